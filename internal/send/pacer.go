@@ -1,4 +1,3 @@
-// Package send paces packets toward one peer, for a viewer's feed and a camera's uplink alike.
 package send
 
 import (

@@ -27,7 +27,7 @@ func (b *bottleneck) wait(now units.Instant) time.Duration { return max(0, b.fre
 
 // modelBottleneck starts the model from the newest report.
 func (f *Feed) modelBottleneck() {
-	b, g := &f.bottleneck, &f.gauge
+	b, g := &f.bottleneck, &f.Gauge
 	switch *b = (bottleneck{}); {
 	case f.protection.byChance():
 		b.rate = f.protection.room.link
@@ -37,8 +37,8 @@ func (f *Feed) modelBottleneck() {
 		return
 	}
 	const mostJitter = 8 * time.Millisecond // on a thin link the rest of what passes for jitter is our own queue
-	b.free = f.ledger.Acked().Add(g.Queue - min(2*g.Held(), mostJitter))
-	for p := range f.ledger.Pending() {
+	b.free = f.Ledger.Acked().Add(g.Queue - min(2*g.Held(), mostJitter))
+	for p := range f.Ledger.Pending() {
 		b.sent(p.At, units.Bytes(p.Size))
 	}
 }

@@ -7,11 +7,13 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/parity"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 // carrier is what takes a feed's packets to its viewer: datagrams, one TCP connection (connection.go),
 // or several (subflows.go). It says when to send, and what a loss means.
 type carrier interface {
+	send.Carrier
 	// opens is asked before a run of packets. Until window none is sent, and no probe goes on; until stalled a probe waits too.
 	opens(now units.Instant) (window, stalled units.Instant)
 	// takes is asked before each packet, and returns when that may be sent.
@@ -22,8 +24,6 @@ type carrier interface {
 	dips(now units.Instant) bool
 	// growth returns how much queue the feed may add to a link that has slowed.
 	growth() time.Duration
-	// send sends an RTP packet, which the ledger is about to enter.
-	send(head, body []byte)
 	// finish follows the last packet of a feed that hands over, and is called until it reports that no more will leave.
 	finish(now units.Instant) bool
 
@@ -51,7 +51,7 @@ func (f *Feed) chooseCarrier() {
 	default:
 		f.carrier = &f.connection
 	}
-	if f.carrier != &f.connection {
+	if f.Carrier = f.carrier; f.carrier != &f.connection {
 		f.connection.timeout = timeout{}
 	}
 }
@@ -64,9 +64,9 @@ func (datagrams) takes(now units.Instant) units.Instant                   { retu
 func (datagrams) backlog() time.Duration                                  { return 0 }
 func (datagrams) dips(units.Instant) bool                                 { return false }
 func (datagrams) growth() time.Duration                                   { return maxGrowth }
-func (d datagrams) send(head, body []byte)                                { d.f.Out.Send(d.f.Session, head, body) }
+func (d datagrams) Carry(head, body []byte)                               { d.f.Out.Send(d.f.Session, head, body) }
 func (datagrams) finish(units.Instant) bool                               { return true }
-func (d datagrams) read(units.Instant, *wire.Report)                      { d.f.gauge.Ordered = false }
+func (d datagrams) read(units.Instant, *wire.Report)                      { d.f.Gauge.Ordered = false }
 func (datagrams) learn(units.Instant, []path.Sample)                      {}
 func (datagrams) ordered() bool                                           { return false }
 func (datagrams) erases(link parity.Path) (parity.Path, bool)             { return link, true }
@@ -74,5 +74,5 @@ func (datagrams) lingers() bool                                           { retu
 
 func (d datagrams) nacked(arrived units.Instant, seq uint16) {
 	f := d.f
-	f.repairs.nacked(arrived.Add(-f.ledger.Reordering()), seq, f.gauge.RTT, f.gauge.Queue)
+	f.repairs.nacked(arrived.Add(-f.Ledger.Reordering()), seq, f.Gauge.RTT, f.Gauge.Queue)
 }

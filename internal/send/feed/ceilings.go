@@ -61,7 +61,7 @@ func (f *Feed) why() control.Why {
 func (f *Feed) limitUntested() {
 	const jittery = 5 * time.Millisecond // tests then fail by chance, and probes would freeze the picture
 	reason, l := selector.AwaitsTest, f.awaitsTest()
-	if f.view.Ceilings.Lift(reason); l != 0 && f.wayBack.Failing() && f.gauge.Noise < jittery {
+	if f.view.Ceilings.Lift(reason); l != 0 && f.wayBack.Failing() && f.Gauge.Noise < jittery {
 		reason = selector.AwaitsRetest
 	}
 	f.view.Ceilings.Withhold(reason, l, units.Never)

@@ -64,7 +64,7 @@ func (c *connection) describe(now units.Instant) *session.Connection {
 
 func (c *connection) read(now units.Instant, report *wire.Report) {
 	const drains = 3 * time.Second // what a higher layer has left in a fallen link and in the kernel
-	f, g := c.f, &c.f.gauge
+	f, g := c.f, &c.f.Gauge
 	if l := max(f.stream.layer, f.decision.Layer); l > media.Base {
 		c.aloft, c.aloftRate = now, f.view.Ladder[l].Rate
 	}
@@ -84,7 +84,7 @@ func (c *connection) learn(now units.Instant, samples []path.Sample) {
 // TCP's repairs too. Nothing is then delivered until the connection has to be reset.
 func (c *connection) growth() time.Duration {
 	const fallen = 30 * time.Millisecond
-	if g := &c.f.gauge; g.Ordered && g.Sheddable && !g.ByChance() && g.Busy.Rate() < c.aloftRate {
+	if g := &c.f.Gauge; g.Ordered && g.Sheddable && !g.ByChance() && g.Busy.Rate() < c.aloftRate {
 		return fallen
 	}
 	return maxGrowth
@@ -96,7 +96,7 @@ func (c *connection) opens(now units.Instant) (window, stalled units.Instant) {
 	allowed := c.f.allowedBacklog(now)
 	if excess := c.backlog() - allowed; excess > 0 {
 		if allowed < burstBacklog { // no packet will be sent behind enough to say so
-			c.f.gauge.Withheld = now
+			c.f.Gauge.Withheld = now
 		}
 		window = now.Add(max(excess/2, unsentRetry))
 	}
@@ -108,7 +108,7 @@ func (c *connection) opens(now units.Instant) (window, stalled units.Instant) {
 // and is given a packet only when it holds none.
 func (c *connection) takes(now units.Instant) units.Instant {
 	f := c.f
-	if !f.gauge.Cramped {
+	if !f.Gauge.Cramped {
 		return now
 	}
 	if c.backlog() > 0 {
@@ -118,27 +118,27 @@ func (c *connection) takes(now units.Instant) units.Instant {
 	}
 	if c.awaited {
 		c.awaited = false
-		f.pacer.Resume(now)
+		f.Pacer.Resume(now)
 	}
 	return now
 }
 
 // noteWithheld tells the gauge that the carrier takes no packet, if that holds up a probe or the video.
 func (f *Feed) noteWithheld(now units.Instant) {
-	if f.pacer.Train().Clocked || f.stream.backlog(now) > burstBacklog {
-		f.gauge.Withheld = now
+	if f.Pacer.Train().Clocked || f.stream.backlog(now) > burstBacklog {
+		f.Gauge.Withheld = now
 	}
 }
 
 // windowIsFull reports whether a probe's padding must wait for TCP.
 func (f *Feed) windowIsFull() bool {
-	return f.pacer.Train().Clocked && f.carrier.backlog() > paddingBacklog
+	return f.Pacer.Train().Clocked && f.carrier.backlog() > paddingBacklog
 }
 
 // excuseWindow keeps a packet's wait for TCP's window from being held against the link.
 // A probe that is clocked by the window never waits for long, so there any wait counts.
 func (f *Feed) excuseWindow(now units.Instant) {
-	if wait := f.carrier.backlog(); wait > burstBacklog || wait > 0 && f.pacer.Train().Clocked {
-		f.gauge.Withheld = now
+	if wait := f.carrier.backlog(); wait > burstBacklog || wait > 0 && f.Pacer.Train().Clocked {
+		f.Gauge.Withheld = now
 	}
 }

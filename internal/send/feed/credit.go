@@ -64,7 +64,7 @@ func (f *Feed) unvouched(now units.Instant) bool {
 	if f.onCredit(now.Add(creditNotice)) {
 		f.pledge.surety.Ask(now)
 	}
-	if now.Add(creditNotice) >= f.leaseEnds().Add(-control.Credit) && f.ledger.Acked() != 0 {
+	if now.Add(creditNotice) >= f.leaseEnds().Add(-control.Credit) && f.Ledger.Acked() != 0 {
 		f.pledge.needed = now
 	}
 	return f.onCredit(now) && now >= f.pledge.surety.Until.Add(-session.StaleAfter)

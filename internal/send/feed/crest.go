@@ -25,7 +25,7 @@ type crest struct {
 // noteCrest takes the time that a reported frame had to spare.
 func (f *Feed) noteCrest(now units.Instant, spare time.Duration) {
 	late := -nearMiss < spare && spare < 0
-	if late && f.decision.Elastic && f.gauge.Queue > leastCrest && now.Sub(f.crest.nudged) > nudgeEvery && !f.gauge.Ordered {
+	if late && f.decision.Elastic && f.Gauge.Queue > leastCrest && now.Sub(f.crest.nudged) > nudgeEvery && !f.Gauge.Ordered {
 		f.crest = crest{now, min(f.capacity().In(nudgeLasts), mostNudge)}
 	}
 }

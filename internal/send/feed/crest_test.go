@@ -19,11 +19,11 @@ func TestOnlyADownloadThatJustMakesFramesLateIsSentABurst(t *testing.T) {
 		{"it is on time", 10 * ms, func(*Feed) {}, 0},
 		{"it is far too late", -200 * ms, func(*Feed) {}, 0},
 		{"the queue is no download's", -10 * ms, func(f *Feed) { f.decision.Elastic = false }, 0},
-		{"distance makes it late", -10 * ms, func(f *Feed) { f.gauge.Queue = 20 * ms }, 0},
+		{"distance makes it late", -10 * ms, func(f *Feed) { f.Gauge.Queue = 20 * ms }, 0},
 		{"the last burst has yet to act", -10 * ms, func(f *Feed) { f.crest.nudged = now.Add(-time.Second) }, 0},
 	} {
 		f := &Feed{policy: measured{}}
-		f.decision.Elastic, f.gauge.Queue = true, 250*ms
+		f.decision.Elastic, f.Gauge.Queue = true, 250*ms
 		tc.amend(f)
 		if f.noteCrest(now, tc.spare); f.crest.owed != tc.want {
 			t.Errorf("%s: the burst is %v, want %v", tc.rule, f.crest.owed, tc.want)

@@ -19,7 +19,7 @@ const (
 // goes to the frame.
 func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
 	transit := f.transit()*3/4 + f.queuedInDip(now)
-	if now.Sub(f.gauge.Reported) > overdue {
+	if now.Sub(f.Gauge.Reported) > overdue {
 		transit = 0
 	}
 	return now.Add(max(transit, writeSlack) - media.Deadline)
@@ -28,7 +28,7 @@ func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
 // oldestKeyframe is oldestOnTime for a keyframe to start from. One that has waited
 // must be likely to make it, and sure to if a picture is given up for it.
 func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
-	s, margin := &f.stream, f.gauge.Margin()
+	s, margin := &f.stream, f.Gauge.Margin()
 	if !s.begun {
 		return oldest
 	}
@@ -54,20 +54,20 @@ func (f *Feed) dropLate(now, oldest units.Instant) {
 		f.giveUp(now)
 	}
 	for {
-		n, lost := f.repairs.pending()
+		n, lost := f.repairs.Pending()
 		if lost == nil {
 			return
 		}
-		if p := f.video(lost); p != nil && p.Captured >= oldest && f.worthRepairing(now, p) {
+		if p := f.Video(lost); p != nil && p.Captured >= oldest && f.worthRepairing(now, p) {
 			return
 		}
-		if f.repairs.done(lost); !lost.lost {
+		if f.repairs.Done(lost); !lost.Lost {
 			continue // the picture may be whole, and a report will tell if it is not
 		}
-		lost.tries = maxTries
+		lost.Tries = maxTries
 		f.Counts.LateRepairs++
 		// Parity may have made up for it, which only the viewer can tell.
-		if lost.sent >= f.stream.keyframeSent && f.protection.share == 0 && n >= f.cover.covered {
+		if lost.Sent >= f.stream.keyframeSent && f.protection.share == 0 && n >= f.cover.covered {
 			f.giveUp(now) // no keyframe since has made up for it
 		}
 	}

@@ -57,13 +57,13 @@ func (f *Feed) allowedBacklog(now units.Instant) time.Duration {
 // On a lossy one the window will not grow back, and to ride that out only keeps a layer that is too high.
 func (c *connection) dips(now units.Instant) bool {
 	f := c.f
-	if f.gauge.Withheld == 0 || f.view.Room < ampleRoom {
+	if f.Gauge.Withheld == 0 || f.view.Room < ampleRoom {
 		return false
 	}
-	if now.Sub(f.gauge.Withheld) >= warning && c.backlog() <= burstBacklog {
+	if now.Sub(f.Gauge.Withheld) >= warning && c.backlog() <= burstBacklog {
 		return false
 	}
-	return !c.resends.lossy(int64(c.describe(now).Resent), f.repairs.log.Head())
+	return !c.resends.lossy(int64(c.describe(now).Resent), f.repairs.Log.Head())
 }
 
 // queuedInDip is queued, but in a dip no more than waits in the kernel now. The reports tell of the window at its

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 const (
@@ -27,9 +25,9 @@ const (
 // A stock player keeps no deadline, and marks nothing as live. So for it the operator's word needs no test.
 func (f *Feed) transit() time.Duration {
 	if !f.Steered {
-		return f.gauge.RTT - f.Asymmetry.Back(f.gauge.RTT)
+		return f.Gauge.RTT - f.Asymmetry.Back(f.Gauge.RTT)
 	}
-	transit := f.gauge.RTT - min(f.credited, f.gauge.RTT/2)
+	transit := f.Gauge.RTT - min(f.credited, f.Gauge.RTT/2)
 	if f.told > 0 { // its bound is from before the way back filled, and the round trip is all that this session has seen
 		return min(transit, f.told)
 	}
@@ -44,7 +42,7 @@ func (f *Feed) mayCredit() bool {
 }
 
 func (f *Feed) proxied() bool {
-	return f.carrier.lingers() && f.gauge.RTT > f.connection.state.RoundTrip+proxyGap
+	return f.carrier.lingers() && f.Gauge.RTT > f.connection.state.RoundTrip+proxyGap
 }
 
 // watchConnection keeps our own TCP from doing the same. A test counts only while each of its packets
@@ -76,12 +74,10 @@ func (f *Feed) testWayBack(now units.Instant) units.Instant {
 		return units.Never
 	}
 	if f.needsWayBack(now) && f.decision.Train.ID == 0 {
-		f.wayBack.Test(now, &f.gauge, f.sending())
+		f.wayBack.Test(now, &f.Gauge, f.sending())
 	}
 	next := f.wayBack.Send(now, func(size units.Bytes) {
-		h := f.asRTX(f.header(&media.Packet{Timestamp: f.stream.last}, 0))
-		f.head = h.AppendPadding(f.head[:0], f.Terms.Extensions, int(size-session.Overhead))
-		f.Counts.Padding += f.write(now, nil, path.Sent{})
+		f.Counts.Padding += f.counted(now, f.SendPadding(now, &f.repairs.Stream, size, f.stream.last, false))
 	})
 	if next != units.Never && f.carrier.lingers() {
 		return min(next, now.Add(unsentRetry)) // for watchConnection
@@ -98,7 +94,7 @@ func (f *Feed) wantsCredit() bool {
 	return f.decision.Why != control.NoCamera && f.view.Room < ampleRoom && f.lacksCredit()
 }
 
-func (f *Feed) lacksCredit() bool { return f.Asymmetry.Back(f.gauge.RTT)-f.credited >= leastCredit }
+func (f *Feed) lacksCredit() bool { return f.Asymmetry.Back(f.Gauge.RTT)-f.credited >= leastCredit }
 
 // sending returns the rate of the video and its parity.
 func (f *Feed) sending() units.Bitrate {

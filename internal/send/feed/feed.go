@@ -64,6 +64,7 @@ type Demand struct {
 // Feed is one viewer's stream.
 type Feed struct {
 	Config
+	send.Link
 	policy   Policy
 	decision bwe.Decision
 	heldBack bool // a Brief ceiling has lowered its layer
@@ -81,7 +82,6 @@ type Feed struct {
 	repairs    repairs
 	protection protection
 	cover      cover
-	pacer      send.Pacer
 	padding    padding
 	lag        lag
 	asks       asks
@@ -96,8 +96,6 @@ type Feed struct {
 	hoarding   hoarding
 	collapse   collapse
 	bottleneck bottleneck
-	ledger     path.Ledger
-	gauge      path.Gauge
 	wayBack    *wayback.Bound // nil unless the operator has stated an Asymmetry
 	credited   time.Duration  // what the viewer says that it holds of that
 	waning     bool           // and that this feed does not renew
@@ -106,9 +104,7 @@ type Feed struct {
 	connection connection
 	subflows   *subflows // nil unless the session may have some
 
-	switched bool // and the new layer's first frame is not all sent
-	rtxSeq   uint16
-	lastSent units.Instant
+	switched bool          // and the new layer's first frame is not all sent
 	drained  units.Instant // when a link that takes no more than its known rate will have served it
 	refuted  units.Bitrate // a reading of the link that has proved too low
 
@@ -125,15 +121,21 @@ type Feed struct {
 
 // New returns a feed for a session that has just opened.
 func New(now units.Instant, c Config) *Feed {
-	f := &Feed{Config: c, gauge: path.NewGauge(), lag: lag{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
+	f := &Feed{Config: c, lag: lag{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
+	f.Link = send.NewLink(&f.Terms, c.Camera, nil)
+	// A keyframe says its layer to a steered viewer, which may have lost every Pong that did.
+	f.repairs.Stream = send.Stream{ID: 1, Ranked: c.Steered, Most: maxKept, Memory: media.Deadline}
+	if streams := c.Terms.Streams; len(streams) > 0 {
+		f.repairs.SSRC, f.repairs.RTX = streams[0].SSRC, streams[0].RTX
+	}
 	if c.Policy == nil {
 		f.near.policy = *bwe.NewPolicy(c.Rand)
 		f.policy = &f.near.policy
 	} else {
 		f.policy = c.Policy(c.Rand)
 	}
-	f.ledger, f.repairs.log = path.LedgerIn(f.near.ledger[:]), ring.In(f.near.log[:])
-	f.view = bwe.View{Gauge: &f.gauge, Beat: c.Beat}
+	f.Ledger, f.repairs.Log = path.LedgerIn(f.near.ledger[:]), ring.In(f.near.log[:])
+	f.view = bwe.View{Gauge: &f.Gauge, Beat: c.Beat}
 	if c.Steered && c.Asymmetry != 0 {
 		f.wayBack = wayback.New(c.Asymmetry, c.Terms.Framing)
 	}
@@ -169,7 +171,7 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 		case wire.KindPLI, wire.KindFIR:
 			f.noteLate(now)
 			// A keyframe that the viewer cannot have seen yet is the answer already.
-			if sent := f.stream.keyframeSent; f.ledger.Acked() >= sent || sent.Add(f.gauge.RTT*3/4+f.gauge.Queue) < arrived {
+			if sent := f.stream.keyframeSent; f.Ledger.Acked() >= sent || sent.Add(f.Gauge.RTT*3/4+f.Gauge.Queue) < arrived {
 				f.heedRequest(now)
 			}
 		}
@@ -184,7 +186,7 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	f.chooseCarrier()
 	f.watchConnection(now)
 	if f.timeline.follow(now, f.Camera) {
-		f.stream = f.stream.anew()
+		f.stream, f.repairs.Offset = f.stream.anew(), f.timeline.offset
 	}
 	if now >= f.decision.Next || f.decision.Layer == media.NoLayer {
 		f.decide(now)
@@ -213,7 +215,7 @@ func (f *Feed) Status() control.Status {
 	const ms = float32(time.Millisecond)
 	s := control.Status{
 		Layer: f.stream.layer, Why: f.why(),
-		QueueMs: float32(f.gauge.Queue) / ms, RTTMs: float32(f.gauge.RTT) / ms, Loss: float32(f.gauge.Loss.Recent()),
+		QueueMs: float32(f.Gauge.Queue) / ms, RTTMs: float32(f.Gauge.RTT) / ms, Loss: float32(f.Gauge.Loss.Recent()),
 	}
 	if s.Why == control.LateSource {
 		s.Source = new(f.sourceDelay())
@@ -230,7 +232,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	room.arrivals = f.report.Arrivals
 	if ok {
 		f.carrier.read(now, &f.report)
-		room.samples, ok = f.ledger.Settle(room.samples[:0], &f.report)
+		room.samples, ok = f.Ledger.Settle(room.samples[:0], &f.report)
 	}
 	if !ok {
 		f.Counts.BadReports++
@@ -243,20 +245,20 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	}
 	if f.discountLateness(room.samples); f.wayBack != nil {
 		f.watchConnection(now)
-		f.wayBack.Report(now, room.samples, &f.gauge)
+		f.wayBack.Report(now, room.samples, &f.Gauge)
 	}
-	f.silence.reported(now, now.Sub(f.gauge.Reported), room.samples)
-	f.hoarding.reported(now, now.Sub(f.gauge.Reported))
-	f.gauge.Rebase(arrived, room.samples)
-	f.gauge.Take(now, arrived, room.samples)
-	f.silence.returned(arrived.Sub(f.ledger.Acked()) - f.gauge.RTT - f.gauge.Queue)
+	f.silence.reported(now, now.Sub(f.Gauge.Reported), room.samples)
+	f.hoarding.reported(now, now.Sub(f.Gauge.Reported))
+	f.Gauge.Rebase(arrived, room.samples)
+	f.Gauge.Take(now, arrived, room.samples)
+	f.silence.returned(arrived.Sub(f.Ledger.Acked()) - f.Gauge.RTT - f.Gauge.Queue)
 	f.takeOpening(now, room.samples)
 	f.watchForCollapse(now, room.samples)
 	f.lookBack(now, f.repairs.reported(room.samples))
-	f.protection.count(room.samples, &f.gauge, now.Sub(arrived))
+	f.protection.count(room.samples, &f.Gauge, now.Sub(arrived))
 	f.carrier.learn(now, room.samples)
-	f.pacer.Reported(room.samples)
-	f.policy.Report(now, room.samples, &f.gauge)
+	f.Pacer.Reported(room.samples)
+	f.policy.Report(now, room.samples, &f.Gauge)
 	f.decision.Next = now
 }
 
@@ -275,14 +277,14 @@ func (f *Feed) decide(now units.Instant) {
 	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent() || f.padding.scarce(now)
 	v.Fragile = f.connection.timeout.recent(now)
 	v.Rationed = f.padding.outgrown
-	v.Spare = v.Room - v.Backlog - f.gauge.Queue
+	v.Spare = v.Room - v.Backlog - f.Gauge.Queue
 	f.budgetTime(now)
 	last := f.decision.Train.ID
 	if f.decision = f.policy.Decide(now, v); f.decision.Train.ID != 0 && f.decision.Train.ID != last {
 		f.Trains.Take()
 	}
 	f.checkTime(now)
-	f.pacer.Even = f.decision.Even
+	f.Pacer.Even = f.decision.Even
 	f.planParity(now)
 	f.modelBottleneck()
 	if f.Steered && !f.lease.lapsed { // silence says nothing of the link, and nobody may be there to keep it
@@ -320,7 +322,7 @@ func (f *Feed) need(now units.Instant) Demand {
 	d := Demand{Layers: media.LayerSet(0).With(s.layer).With(f.decision.Layer) | f.evidence(now), Keyframe: media.NoLayer}
 	// A keyframe that could not be sent in time would cost the camera for nothing.
 	doubted := f.outlook.inDoubt(now) && s.layer != media.NoLayer && !s.switching()
-	waiting := (s.needsKeyframe() || doubted) && (f.leased(now) || now.Sub(f.gauge.Reported) < overdue) && f.blockedUntil(now) <= now.Add(f.stream.age)
+	waiting := (s.needsKeyframe() || doubted) && (f.leased(now) || now.Sub(f.Gauge.Reported) < overdue) && f.blockedUntil(now) <= now.Add(f.stream.age)
 	if f.asks.allow(now, s.wanted, waiting) {
 		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || f.decision.Urgent || doubted
 		if f.lag.recent(now) {

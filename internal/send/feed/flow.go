@@ -27,18 +27,18 @@ const (
 
 // ahead returns the queueing delay in store for a packet sent now.
 func (f *Feed) ahead(now units.Instant) time.Duration {
-	inFlight, _ := f.ledger.InFlight()
-	return f.gauge.Ahead(now, inFlight)
+	inFlight, _ := f.Ledger.InFlight()
+	return f.Gauge.Ahead(now, inFlight)
 }
 
 // queued returns the queue that a packet sent now will meet, as far as the
 // reports and the bytes in flight agree.
-func (f *Feed) queued(now units.Instant) time.Duration { return min(f.gauge.Queue, f.ahead(now)) }
+func (f *Feed) queued(now units.Instant) time.Duration { return min(f.Gauge.Queue, f.ahead(now)) }
 
 // blockedUntil returns when the link will be fit to send on, if it is not now.
 func (f *Feed) blockedUntil(now units.Instant) units.Instant {
-	g := &f.gauge
-	_, since := f.ledger.InFlight()
+	g := &f.Gauge
+	_, since := f.Ledger.InFlight()
 	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT+f.returnWait()), g.Reported, f.lag.woke)) > f.patience(now) {
 		return units.Never
 	}
@@ -59,7 +59,7 @@ func (f *Feed) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
 	switch l := f.stream.layer; {
 	case !stalling && f.overdrawn(now, rate):
 		return f.view.Ladder[l].Rate.Times(slowed)
-	case l == media.NoLayer || f.pacer.Train().ID != 0: // a train would take our queue for the link's limit
+	case l == media.NoLayer || f.Pacer.Train().ID != 0: // a train would take our queue for the link's limit
 		return rate
 	case stalling && f.protection.waited > 0 && f.linkIsLimit() && f.lag.awake == 1:
 		// With reports unread, what overflowed the link could not be repaired in time.
@@ -79,7 +79,7 @@ func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 	if p == nil {
 		return rate
 	}
-	left := f.spare(p.Captured, now.Add(f.gauge.Queue)) - 2*f.gauge.Margin()
+	left := f.spare(p.Captured, now.Add(f.Gauge.Queue)) - 2*f.Gauge.Margin()
 	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
 	if f.linkIsLimit() && !(p.Keyframe && f.limitIsRefuted()) { // which may have been read low
 		return min(max(rate, needed), rate.Times(1.2))
@@ -123,7 +123,7 @@ func (f *Feed) linkRate() units.Bitrate {
 // news comes must drain through it before the picture can return. But it may be
 // only the reports that are late, so no frame is made late for it.
 func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
-	g, s := &f.gauge, &f.stream
+	g, s := &f.Gauge, &f.stream
 	if s.layer <= media.Base || g.Reported == 0 {
 		return false
 	}
@@ -133,11 +133,11 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 	}
 	sending := rung.Rate + f.protection.rate
 	usual := sending.In(g.Lag + g.Usual() + g.Margin())
-	if s.keyframeSent > f.ledger.Acked() {
+	if s.keyframeSent > f.Ledger.Acked() {
 		usual += rung.Keyframe
 	}
 	usual = max(usual, s.sizeOfFrame(rung))
-	if inFlight, _ := f.ledger.InFlight(); rung.Rate == 0 || inFlight <= usual+sending.In(rung.Interval) {
+	if inFlight, _ := f.Ledger.InFlight(); rung.Rate == 0 || inFlight <= usual+sending.In(rung.Interval) {
 		return false
 	}
 	captured := now.Add(-s.age)
@@ -145,6 +145,6 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 		captured = p.Captured
 	}
 	// A clump leaves at once and is waited for afterwards, so the wait is for all of it.
-	resumes := max(now, f.pacer.Free()).Add(rung.Rate.Times(slowed).TimeFor(wire.MaxPayload))
+	resumes := max(now, f.Pacer.Free()).Add(rung.Rate.Times(slowed).TimeFor(wire.MaxPayload))
 	return f.spare(captured, resumes.Add(g.Usual()+rate.TimeFor(onWire(rung.Keyframe)))) > 2*g.Margin()
 }

@@ -94,20 +94,20 @@ func (f *Feed) discountLateness(samples []path.Sample) {
 
 // Doubt says that what was sent between from and until may have left a little late.
 // That happens all the time on a busy machine, and costs a probe only a few of its samples.
-func (f *Feed) Doubt(from, until units.Instant) { f.ledger.Doubt(from, until) }
+func (f *Feed) Doubt(from, until units.Instant) { f.Ledger.Doubt(from, until) }
 
 // Delayed says that the relay was held up between from and until: the timing
 // of that span is not the link's doing, and probes can wait.
 func (f *Feed) Delayed(from, until units.Instant) {
 	f.lag.stalled(from, until)
-	f.ledger.Doubt(from, until)
+	f.Ledger.Doubt(from, until)
 	f.policy.Stalled(from, until)
 	f.heldUp(from, until)
 }
 
 func (f *Feed) heldUp(from, until units.Instant) {
-	f.gauge.Tide.Ignore(until.Add(stallMemory))
-	if from > f.gauge.Reported && f.lastSent > from { // it goes on sending, but has stopped reading
+	f.Gauge.Tide.Ignore(until.Add(stallMemory))
+	if from > f.Gauge.Reported && f.LastSent > from { // it goes on sending, but has stopped reading
 		f.protection.waits(media.Deadline)
 	}
 	f.lag.woke, f.decision.Next = until, 0
@@ -118,7 +118,7 @@ func (f *Feed) heldUp(from, until units.Instant) {
 func (f *Feed) Deaf(from, until units.Instant) {
 	f.lag.awake = 1
 	if !f.lag.habitual() {
-		f.ledger.Doubt(from, until)
+		f.Ledger.Doubt(from, until)
 	}
 	if !f.lag.habitual() || !f.seeking() {
 		f.policy.Interrupt(from, until)

@@ -42,7 +42,7 @@ func (l *lease) ping(now units.Instant, p control.Ping) {
 	}
 }
 
-func (f *Feed) leaseBegins() units.Instant { return max(f.lease.echoed, f.ledger.Acked()) }
+func (f *Feed) leaseBegins() units.Instant { return max(f.lease.echoed, f.Ledger.Acked()) }
 
 // leaseEnds returns when the feed must stop deciding to send, so that a shell
 // that is short of CPU has started its last write by the time that the viewer counts on.
@@ -67,7 +67,7 @@ func (f *Feed) Heeded(now units.Instant) bool {
 	if f.Steered {
 		return !f.lease.lapsed && now < f.leaseEnds()
 	}
-	return now.Sub(f.gauge.Reported) < MaxLease/2
+	return now.Sub(f.Gauge.Reported) < MaxLease/2
 }
 
 // Surrender ends the lease now, as if it had lapsed. Call Advance after it.

@@ -12,7 +12,7 @@ import (
 
 // refuteLimit is called when a picture is given up. If that is at a keyframe, on a link that shows neither queue nor loss, the pace was to blame.
 func (f *Feed) refuteLimit(now units.Instant) {
-	g := &f.gauge
+	g := &f.Gauge
 	if f.lag.recent(now) || now.Sub(g.Reported) >= overdue {
 		return
 	}

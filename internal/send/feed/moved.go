@@ -30,8 +30,8 @@ func (f *Feed) Moving(now units.Instant) {
 	if f.move.heldUntil != 0 && now.Sub(f.move.heldUntil) < wary {
 		return
 	}
-	f.move.heldUntil = now.Add(2*f.gauge.RTT + proofTime)
-	f.pacer.Cut()
+	f.move.heldUntil = now.Add(2*f.Gauge.RTT + proofTime)
+	f.Pacer.Cut()
 }
 
 // Moved says that the viewer's new address is proved. What is unacknowledged
@@ -39,18 +39,18 @@ func (f *Feed) Moving(now units.Instant) {
 func (f *Feed) Moved(now units.Instant) {
 	f.abandonMissed(now, now)
 	f.move = move{}
-	if f.Steered && f.stream.layer != media.NoLayer && f.ledger.Acked() == 0 {
+	if f.Steered && f.stream.layer != media.NoLayer && f.Ledger.Acked() == 0 {
 		f.announce(now) // the viewer has not heard which layer its first keyframe is, and would refuse it
 	}
 	f.Resend(0, units.Never)
-	f.ledger.WriteOff()
+	f.Ledger.WriteOff()
 	f.policy.Interrupt(0, now)
 }
 
 // awaitMove returns until when the feed waits for a new address.
 func (f *Feed) awaitMove(now units.Instant) units.Instant {
 	if until := f.move.heldUntil; now < until {
-		f.abandonMissed(now, max(now, until.Add(-f.gauge.RTT-proofTime)))
+		f.abandonMissed(now, max(now, until.Add(-f.Gauge.RTT-proofTime)))
 	}
 	return f.move.heldUntil
 }
@@ -58,15 +58,15 @@ func (f *Feed) awaitMove(now units.Instant) units.Instant {
 // abandonMissed gives up what is unacknowledged, if it would be late when sent at resume.
 func (f *Feed) abandonMissed(now, resume units.Instant) {
 	r, late := &f.repairs, false
-	for n := r.log.Tail(); n < r.log.Head(); n++ {
-		p := r.log.At(n)
-		if p.layer == media.NoLayer || !f.unheardOf(p) || p.tries == maxTries {
+	for n := r.Log.Tail(); n < r.Log.Head(); n++ {
+		p := r.Log.At(n)
+		if p.Layer == media.NoLayer || !f.unheardOf(p) || p.Tries == maxTries {
 			continue
 		}
-		if !late && f.worthResending(resume, p.layer, f.Camera.Tracks[p.layer].At(p.index)) {
+		if !late && f.worthResending(resume, p.Layer, f.Camera.Tracks[p.Layer].At(p.Index)) {
 			return
 		}
-		late, p.tries = true, maxTries
+		late, p.Tries = true, maxTries
 	}
 	if late && f.stream.layer != media.NoLayer {
 		f.stream.stop()

@@ -65,10 +65,10 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 		return now
 	}
 	if o.slow {
-		return f.gauge.Reported.Add(nextReport)
+		return f.Gauge.Reported.Add(nextReport)
 	}
 	p := f.stream.pending()
-	if inFlight, _ := f.ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
+	if inFlight, _ := f.Ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
 		return now
 	}
 	due := p.Captured.Add(media.Deadline - gateSlack - inHand - o.trip - f.crossing(f.stream.layer, false))
@@ -88,7 +88,7 @@ func (f *Feed) oldestToOpenWith(now units.Instant) units.Instant {
 // behindOpening reports whether frames still wait in the queue that a first layer has left on a fallen link.
 // To go on through a doubt would keep that queue standing, and make the next keyframe late too.
 func (f *Feed) behindOpening(now units.Instant) bool {
-	return now < f.trial.ends && f.stream.layer < f.trial.layer && f.gauge.Queue > maxGrowth && !f.carrier.ordered() &&
+	return now < f.trial.ends && f.stream.layer < f.trial.layer && f.Gauge.Queue > maxGrowth && !f.carrier.ordered() &&
 		f.capacity() < f.view.Ladder[f.trial.layer].Rate/2
 }
 
@@ -104,7 +104,7 @@ func (f *Feed) probeOpening(now units.Instant) units.Instant {
 	}
 	for ; o.probed <= telling; o.probed++ {
 		size := units.Bytes(min(o.probed, 1)) * wire.MaxPayload // the first shows the delay with no queue
-		if due := f.pacer.Due(now, size, false); due > now {
+		if due := f.Pacer.Due(now, size, false); due > now {
 			return due
 		}
 		f.sendPadding(now, size, false)

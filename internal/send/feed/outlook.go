@@ -53,7 +53,7 @@ func (f *Feed) spare(captured, leaves units.Instant) time.Duration {
 
 // lookAhead does what can be done for a stream that has fallen behind.
 func (f *Feed) lookAhead(now units.Instant) {
-	s, o, g := &f.stream, &f.outlook, &f.gauge
+	s, o, g := &f.stream, &f.outlook, &f.Gauge
 	if s.backlog(now) < behind {
 		return
 	}
@@ -100,7 +100,7 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 	}
 	switch {
 	case told.captured == 0 || spare > 0:
-	case spare < -f.gauge.Margin(), f.behindOpening(now):
+	case spare < -f.Gauge.Margin(), f.behindOpening(now):
 		f.giveUp(now)
 	default:
 		f.outlook.doubt(told.captured, now.Add(verdict))
@@ -115,23 +115,23 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 // Parity mends nothing until there is as much of it as there are holes. So a later hole
 // holds up an earlier frame too, unless its repair comes by that frame's deadline.
 func (f *Feed) countHoles(now units.Instant) {
-	log, holes := &f.repairs.log, 0
+	log, holes := &f.repairs.Log, 0
 	var oldest units.Instant // the capture of the first hole's frame
 	inTime := func(sent units.Instant) bool { return f.spare(oldest, sent.Add(f.queued(now))) >= 0 }
-	for n := max(log.Tail(), f.repairs.keyframe); n < log.Head(); n++ {
+	for n := max(log.Tail(), f.repairs.Keyframe); n < log.Head(); n++ {
 		p := log.At(n)
-		if holes == 0 && (!p.missed || p.arrived) || f.video(p) == nil {
+		if holes == 0 && (!p.Missed || p.Arrived) || f.Video(p) == nil {
 			continue
 		}
-		if captured := f.video(p).Captured; holes == 0 {
+		if captured := f.Video(p).Captured; holes == 0 {
 			oldest = captured
-		} else if !inTime(captured.Add(time.Duration(p.age) * time.Millisecond)) {
+		} else if !inTime(captured.Add(time.Duration(p.Age) * time.Millisecond)) {
 			break // and so is the parity after it
 		}
-		if p.missed && !inTime(p.repaired(now)) {
+		if p.Missed && !inTime(repaired(now, p)) {
 			holes++
 		}
-		holes = max(0, holes-int(p.parity))
+		holes = max(0, holes-int(p.Parity))
 	}
 	if holes > 0 {
 		f.outlook.doubt(oldest, now.Add(verdict))

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/parity"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
@@ -10,7 +9,6 @@ import (
 
 // cover is the parity that the video sent so far has earned.
 type cover struct {
-	encoder parity.Encoder
 	owed    float64 // in packets
 	wanted  float64 // in all, if the link has the time
 	covered int64   // the sequence number at which some was last sent
@@ -21,7 +19,7 @@ type cover struct {
 // One wipes out what was owed, since it mends the picture sooner than parity for the frames before it could.
 func (c *cover) sent(n, keyframe int64, p *media.Packet, share, wanted float64) {
 	if p.First && p.Keyframe {
-		c.owed, c.paidTo = 0, n
+		c.owed, c.paidTo, keyframe = 0, n, n
 	}
 	c.owed = min(c.owed+share, max(share*parity.Window, min(c.owed, 1)))
 	c.wanted = min(c.wanted+wanted, max(wanted*parity.Window, min(c.wanted, 1)))
@@ -37,7 +35,7 @@ func (c *cover) sent(n, keyframe int64, p *media.Packet, share, wanted float64) 
 // that the video can do without.
 func (f *Feed) owesParity(now units.Instant) bool {
 	c, s := &f.cover, &f.stream
-	if c.owed < 1 || s.midFrame && f.repairs.log.Head()-c.paidTo < parity.MaxWindow*3/4 {
+	if c.owed < 1 || s.midFrame && f.repairs.Log.Head()-c.paidTo < parity.MaxWindow*3/4 {
 		return false
 	}
 	p := s.pending()
@@ -49,7 +47,7 @@ func (f *Feed) owesParity(now units.Instant) bool {
 	}
 	rest := onWire(s.restOfFrame(&f.view.Ladder[s.layer]))
 	rest += units.Bytes(float64(rest)*f.protection.share + c.owed*wire.MaxPayload)
-	return f.spare(p.Captured, now.Add(f.queued(now)+f.linkRate().TimeFor(rest))) > f.gauge.Margin()
+	return f.spare(p.Captured, now.Add(f.queued(now)+f.linkRate().TimeFor(rest))) > f.Gauge.Margin()
 }
 
 // hasIdleTimeForParity reports whether more is wanted, and the link would otherwise stand idle until the next frame.
@@ -65,31 +63,15 @@ func (f *Feed) hasIdleTimeForParity(now units.Instant) bool {
 // sendParity covers the packets since the last keyframe that could still be on
 // time, and reports whether there were any.
 func (f *Feed) sendParity(now units.Instant) bool {
-	c, log := &f.cover, &f.repairs.log
+	c, log := &f.cover, &f.repairs.Log
 	if c.owed, c.wanted = max(c.owed-1, 0), max(c.wanted-1, 0); c.owed < 1 {
 		c.paidTo = log.Head()
 	}
-	first, oldest := log.Head(), f.oldestOnTime(now)
-	usable := func(p *media.Packet) bool { return p != nil && p.Captured >= oldest }
-	for first > max(log.Tail(), log.Head()-parity.MaxWindow, f.repairs.keyframe) && usable(f.video(log.At(first-1))) {
-		first--
+	f.excuseWindow(now)
+	size := f.SendParity(now, &f.repairs.Stream, parity.MaxWindow, f.oldestOnTime(now))
+	if size > 0 {
+		c.covered = log.Head()
+		f.Counts.Repair += f.paced(now, size)
 	}
-	if first == log.Head() {
-		return false
-	}
-	var h wire.Header
-	c.encoder.Begin(uint16(first))
-	for n := first; n < log.Head(); n++ {
-		p := f.video(log.At(n))
-		h = f.header(p, uint16(n))
-		c.encoder.Add(parity.Packet{Seq: h.Seq, PayloadType: h.PayloadType, Marker: h.Marker, Timestamp: h.Timestamp, Payload: p.Payload})
-	}
-	log.At(log.Head()-1).parity++
-	c.covered = log.Head()
-	last := h.Seq
-	h = f.asRTX(h)
-	h.PayloadType, h.Marker = f.Terms.Formats[f.Camera.Codec].Parity, false
-	f.head = h.Append(f.head[:0], f.Terms.Extensions)
-	f.Counts.Repair += f.emit(now, c.encoder.Payload(), path.Sent{Seq: last})
-	return true
+	return size > 0
 }

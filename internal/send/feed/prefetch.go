@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 // scratch is room for one report's details. Feeds share it, so it stays in the cache.
@@ -23,7 +24,7 @@ type near struct {
 	policy bwe.Policy // unused by the lab's baselines
 	// Enough for the top layer on a short path.
 	ledger [128]path.Sent
-	log    [256]sentPacket
+	log    [256]send.Packet
 }
 
 // A frame of the top layer is about so many packets, and a report tells of so many.
@@ -37,16 +38,16 @@ func (f *Feed) prefetchForReport() {
 	for l := range f.Camera.Tracks {
 		f.Camera.Tracks[l].Prefetch()
 	}
-	unreported := f.ledger.Unreported()
-	f.ledger.Prefetch(min(unreported, reportful), 0)
-	f.repairs.log.Prefetch(f.repairs.log.Head()-int64(unreported), min(unreported, reportful))
+	unreported := f.Ledger.Unreported()
+	f.Ledger.Prefetch(min(unreported, reportful), 0)
+	f.repairs.Log.Prefetch(f.repairs.Log.Head()-int64(unreported), min(unreported, reportful))
 }
 
 // Prefetch fetches what sending a frame will touch. A relay that calls it for
 // all of a camera's feeds, before it advances any, has them wait together.
 func (f *Feed) Prefetch() {
 	prefetch.Until(f, &f.near)
-	f.ledger.Prefetch(0, frameful)
-	f.repairs.log.Prefetch(f.repairs.log.Head(), frameful)
-	f.repairs.log.Prefetch(f.repairs.log.Tail(), frameful)
+	f.Ledger.Prefetch(0, frameful)
+	f.repairs.Log.Prefetch(f.repairs.Log.Head(), frameful)
+	f.repairs.Log.Prefetch(f.repairs.Log.Tail(), frameful)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/parity"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 const (
@@ -74,7 +75,7 @@ func (f *Feed) planParity(now units.Instant) {
 	g.share, g.wanted, g.belated, g.rate, g.planned, g.plannedAt = 0, 0, 0, 0, now, layer
 
 	rung, presumed := &f.view.Ladder[layer], f.presumesLoss()
-	if loses := g.known() || presumed || f.gauge.Tide.Running; !loses || !f.canProtect(rung) {
+	if loses := g.known() || presumed || f.Gauge.Tide.Running; !loses || !f.canProtect(rung) {
 		return
 	}
 	way := f.pathOf(rung)
@@ -88,9 +89,9 @@ func (f *Feed) planParity(now units.Instant) {
 	wanted, tcp := way.Share(), false
 	switch {
 	case wanted > 0 && g.runs > max(1, stuntsTCP*g.packets) && g.waited == 0:
-		f.gauge.Tide.Forget() // it would be the parity's own
-	case f.gauge.Tide.Running && !f.decision.Scarce:
-		way, tcp = g.besideTCP(now, way, &f.gauge), true
+		f.Gauge.Tide.Forget() // it would be the parity's own
+	case f.Gauge.Tide.Running && !f.decision.Scarce:
+		way, tcp = g.besideTCP(now, way, &f.Gauge), true
 		wanted = way.Share()
 	}
 	usuallyRepaired := f.reliesOnRepairs()
@@ -113,7 +114,7 @@ func (f *Feed) canProtect(rung *media.Rung) bool {
 func (f *Feed) pathOf(rung *media.Rung) parity.Path {
 	way := parity.Path{
 		Packets: packetRate(rung), Interval: rung.Interval,
-		RTT: f.gauge.RTT + f.protection.waited, Spare: f.view.Room,
+		RTT: f.Gauge.RTT + f.protection.waited, Spare: f.view.Room,
 	}
 	if capacity := f.capacity(); capacity > 0 {
 		// A loss shows when the next packet has crossed the link, and its repair must cross too.
@@ -137,7 +138,7 @@ func packetRate(rung *media.Rung) float64 {
 // fit takes as much of the share that is wanted as there is room for.
 func (g *protection) fit(rung *media.Rung, wanted float64, usuallyRepaired bool) {
 	// A parity packet is as large as the largest that it covers.
-	oneForOne := (wire.MaxPayload + header).Over(rung.Interval).Times(packetsPerFrame(rung))
+	oneForOne := (wire.MaxPayload + send.Header).Over(rung.Interval).Times(packetsPerFrame(rung))
 	g.rate = min(oneForOne.Times(wanted), g.room.rate)
 	if g.share = float64(g.rate) / float64(oneForOne); g.byChance() {
 		g.wanted = wanted
@@ -150,18 +151,18 @@ func (g *protection) fit(rung *media.Rung, wanted float64, usuallyRepaired bool)
 // queueDrops reports whether the link's queue is dropping for TCP, for neighbours or for a
 // layer that is too much. Parity would then add to the cause.
 func (f *Feed) queueDrops() bool {
-	return f.gauge.Tide.Running || f.decision.Scarce || f.decision.Shared
+	return f.Gauge.Tide.Running || f.decision.Scarce || f.decision.Shared
 }
 
 // reliesOnRepairs reports whether the path loses packets by chance, and most could be sent again in time.
 func (f *Feed) reliesOnRepairs() bool {
-	return f.protection.known() && parity.Repairable(f.view.Room, f.gauge.RTT) && !f.queueDrops() && !f.decision.Even
+	return f.protection.known() && parity.Repairable(f.view.Room, f.Gauge.RTT) && !f.queueDrops() && !f.decision.Even
 }
 
 // presumesLoss reports whether to protect a path that has lost nothing yet, because it is
 // too long for a repair and the first loss would be a freeze.
 func (f *Feed) presumesLoss() bool {
-	tooLong := f.view.Room < (f.gauge.RTT+f.protection.waited)*5/4 // a request that waits to be read makes it longer
+	tooLong := f.view.Room < (f.Gauge.RTT+f.protection.waited)*5/4 // a request that waits to be read makes it longer
 	return tooLong && f.protection.untried() && !f.queueDrops() && f.capacity() > 0
 }
 

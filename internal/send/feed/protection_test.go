@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 func TestAProofCarriesThePathsLossesRoughly(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAProofCarriesThePathsLossesRoughly(t *testing.T) {
 func TestAPacketThatLeavesTooLateForARepairEarnsParity(t *testing.T) {
 	const now, ms = units.Instant(time.Hour), time.Millisecond
 	f := Feed{protection: protection{belated: belatedShare}}
-	f.gauge.RTT = 110 * ms
+	f.Gauge.RTT = 110 * ms
 	for age, want := range map[time.Duration]float64{90 * ms: 0, 190 * ms: belatedShare} {
 		if got := f.parityIfBelated(now, &media.Packet{Captured: now.Add(-age)}); got != want {
 			t.Errorf("a packet %v old earned %v, want %v", age, got, want)
@@ -38,12 +39,12 @@ func TestOnlyChanceLossesEarnThatParity(t *testing.T) {
 	}{
 		{"a lossy path with time for a repair", func(*Feed) {}, true},
 		{"one that has lost nothing", func(f *Feed) { f.protection.runs = 0 }, false},
-		{"one too long for any has a plan of its own", func(f *Feed) { f.gauge.RTT = 200 * ms }, false},
+		{"one too long for any has a plan of its own", func(f *Feed) { f.Gauge.RTT = 200 * ms }, false},
 		{"CoDel would only drop more", func(f *Feed) { f.decision.Even = true }, false},
 		{"and so would a crowd's queue", func(f *Feed) { f.decision.Shared = true }, false},
 	} {
 		var f Feed
-		f.protection.runs, f.gauge.RTT, f.view.Room = 3, 110*ms, 220*ms
+		f.protection.runs, f.Gauge.RTT, f.view.Room = 3, 110*ms, 220*ms
 		if tc.change(&f); f.reliesOnRepairs() != tc.want {
 			t.Errorf("%s: reliesOnRepairs = %v", tc.rule, !tc.want)
 		}
@@ -59,7 +60,7 @@ func TestAShortPathIsProtectedWhileItsReportsAreReadTooLateForARepair(t *testing
 	const ms = time.Millisecond
 	for waited, want := range map[time.Duration]bool{0: false, 60 * ms: false, 250 * ms: true} {
 		f := Feed{policy: measured{}, protection: protection{waited: waited}}
-		if f.gauge.RTT, f.view.Room = 50*ms, 280*ms; f.presumesLoss() != want {
+		if f.Gauge.RTT, f.view.Room = 50*ms, 280*ms; f.presumesLoss() != want {
 			t.Errorf("with reports read %v late, presumesLoss = %v", waited, !want)
 		}
 	}
@@ -155,16 +156,18 @@ func TestWhichHolesParityMendsInTime(t *testing.T) {
 		"xvvvvvvvp": true, // the parity itself is too late
 	} {
 		f, frames := Feed{}, 0
-		f.Camera, f.gauge.RTT = new(media.Camera), 200*time.Millisecond
-		log := &f.repairs.log
+		f.Camera, f.repairs.Memory = new(media.Camera), media.Deadline
+		f.Link = send.NewLink(nil, f.Camera, nil)
+		f.Gauge = path.Gauge{RTT: 200 * time.Millisecond}
+		log := &f.repairs.Log
 		for _, c := range sent {
 			if c == 'p' {
-				log.At(log.Head()-1).parity++
+				log.At(log.Head()-1).Parity++
 				continue
 			}
 			at := start.Add(time.Duration(frames) * interval)
 			track := &f.Camera.Tracks[media.Base]
-			f.repairs.add(sentPacket{index: track.Head(), sent: at, missed: c == 'x', lost: c == 'x'})
+			f.repairs.Add(send.Packet{Index: track.Head(), Sent: at, Missed: c == 'x', Lost: c == 'x'})
 			track.Append(at, media.Packet{Captured: at, First: true, Last: true, Payload: []byte{0}})
 			frames++
 		}
@@ -179,7 +182,7 @@ func TestAPathThatHasLongLostNothingIsProtectedWhileReportsAreReadLate(t *testin
 	const ms = time.Millisecond
 	for waited, want := range map[time.Duration]bool{0: false, 250 * ms: true} {
 		f := Feed{policy: measured{}, protection: protection{waited: waited, losses: losses{seen: 100 * trialPackets}}}
-		if f.gauge.RTT, f.view.Room = 250*ms, 280*ms; f.presumesLoss() != want {
+		if f.Gauge.RTT, f.view.Room = 250*ms, 280*ms; f.presumesLoss() != want {
 			t.Errorf("with reports read %v late, presumesLoss = %v", waited, !want)
 		}
 	}
@@ -189,7 +192,7 @@ func TestAnOverflowLongAgoDoesNotKeepParityFromAPathThatIsReadLate(t *testing.T)
 	const ms, now = time.Millisecond, units.Instant(time.Hour)
 	for ago, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
 		f := Feed{policy: measured{}, protection: protection{waited: 250 * ms, planned: now, losses: losses{overflowed: now.Add(-ago)}}}
-		if f.gauge.RTT, f.view.Room = 50*ms, 280*ms; f.presumesLoss() != want {
+		if f.Gauge.RTT, f.view.Room = 50*ms, 280*ms; f.presumesLoss() != want {
 			t.Errorf("%v after a queue overflowed, presumesLoss = %v", ago, !want)
 		}
 	}

@@ -56,7 +56,7 @@ func (f *Feed) takeProof(now units.Instant, proof control.Proof) {
 			p.Excuse(now)
 		}
 		return
-	case f.lastSent == 0:
+	case f.LastSent == 0:
 		f.policy.Resume(now, f.protection.resume(proof.Link))
 		f.restart.proven = layer
 		f.opening.trip = time.Duration(proof.RTTMs) * time.Millisecond
@@ -92,7 +92,7 @@ func (f *Feed) inPlaceOf(proven media.Layer) media.Layer {
 // only held up, and goes on with the next frame, is not restarted.
 func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
-	if g := &f.gauge; r.last.Sub(max(f.ledger.Acked(), f.lag.woke, r.since)) > g.Lag+g.Queue+broken {
+	if g := &f.Gauge; r.last.Sub(max(f.Ledger.Acked(), f.lag.woke, r.since)) > g.Lag+g.Queue+broken {
 		r.unheard = r.last
 	}
 	if f.stream.layer != media.NoLayer && now.Sub(r.unheard) < media.Deadline {

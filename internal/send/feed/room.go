@@ -55,7 +55,7 @@ func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP boo
 		}
 		return
 	}
-	r.measureLink(now, f.capacity(), f.decision.Tight, &f.gauge)
+	r.measureLink(now, f.capacity(), f.decision.Tight, &f.Gauge)
 	if r.rate = r.link.Times(parityFill) - video; r.rate < misread {
 		r.rate = 0 // it may be no room at all
 	}
@@ -119,7 +119,7 @@ func (f *Feed) parityEarned(now units.Instant) float64 {
 		return g.share
 	}
 	room := g.room.rate.Times(firm)
-	if train := f.pacer.Train(); train.ID != 0 {
+	if train := f.Pacer.Train(); train.ID != 0 {
 		room = min(room, train.Rate-g.room.video)
 	}
 	waiting := f.stream.backlog(now) + f.bottleneck.wait(now)
@@ -130,7 +130,7 @@ func (f *Feed) parityEarned(now units.Instant) float64 {
 // parityIfBelated returns the parity that a packet earns by leaving too late for a repair,
 // as the end of a keyframe does, and what has waited behind one or for a stalled relay.
 func (f *Feed) parityIfBelated(now units.Instant, p *media.Packet) float64 {
-	if f.protection.belated == 0 || parity.Repairable(f.spare(p.Captured, now.Add(f.queued(now))), f.gauge.RTT) {
+	if f.protection.belated == 0 || parity.Repairable(f.spare(p.Captured, now.Add(f.queued(now))), f.Gauge.RTT) {
 		return 0
 	}
 	return f.protection.belated

@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 const (
@@ -25,7 +26,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 			return units.Never // only the viewer can renew it
 		}
 		if f.unvouched(now) || f.mistakable() {
-			f.pacer.Cut()
+			f.Pacer.Cut()
 			return now.Add(creditRetry)
 		}
 		if until := f.awaitMove(now); until > now {
@@ -33,11 +34,11 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		}
 		f.nudge(now)
 		if until := f.blockedUntil(now); until > now {
-			f.pacer.Cut()
+			f.Pacer.Cut()
 			return min(until, f.knock(now))
 		}
 		if windowOpens > now {
-			f.pacer.Cut()
+			f.Pacer.Cut()
 			return windowOpens
 		}
 		if until := f.openingUntil(now); until > now {
@@ -57,7 +58,7 @@ func (f *Feed) send(now units.Instant) units.Instant {
 		if !held {
 			due = f.sendOne(now)
 		}
-		if due > now && f.dark() && !held && f.pacer.Train().ID == 0 {
+		if due > now && f.dark() && !held && f.Pacer.Train().ID == 0 {
 			due = min(due, f.knock(now))
 		}
 		if due > now {
@@ -75,32 +76,32 @@ func (f *Feed) dark() bool {
 // knock draws a report from a link that is being sent nothing else, and returns
 // when to do so again. Without one, nobody would learn that its queue has gone.
 func (f *Feed) knock(now units.Instant) units.Instant {
-	if now.Sub(f.lastSent) >= knockEvery {
+	if now.Sub(f.LastSent) >= knockEvery {
 		f.sendPadding(now, 0, !f.Steered) // GStreamer reports only at a marker
 	}
-	return max(f.lastSent, now.Add(-knockEvery/2)).Add(knockEvery)
+	return max(f.LastSent, now.Add(-knockEvery/2)).Add(knockEvery)
 }
 
 // sendOne sends the packet whose turn it is and returns now, or returns when
 // there may be one.
 func (f *Feed) sendOne(now units.Instant) units.Instant {
-	inTrain := f.pacer.Follow(now, f.train(), f.Trains.Pressed())
+	inTrain := f.Pacer.Follow(now, f.train(), f.Trains.Pressed())
 	if inTrain && (f.troubled(now) || f.overfilled(now) || !f.mayPad(now)) {
-		f.pacer.Cut()
+		f.Pacer.Cut()
 		inTrain = false
 	}
 	due := units.Never
-	if !f.pacer.OwesPadding(now) || !f.canPad() {
-		if n, lost := f.repairs.pending(); lost != nil {
-			p := f.video(lost)
-			if due = f.pacer.Due(now, header+units.Bytes(len(p.Payload)), true); due <= now {
-				f.sendRepair(now, n, lost, p)
+	if !f.Pacer.OwesPadding(now) || !f.canPad() {
+		if n, lost := f.repairs.Pending(); lost != nil {
+			p := f.Video(lost)
+			if due = f.Pacer.Due(now, send.Header+units.Bytes(len(p.Payload)), true); due <= now {
+				f.sendRepair(now, n, lost)
 				return now
 			}
 			return due
 		}
 		if f.owesParity(now) {
-			if due = f.pacer.Due(now, header+wire.MaxPayload, true); due <= now {
+			if due = f.Pacer.Due(now, send.Header+wire.MaxPayload, true); due <= now {
 				f.sendParity(now)
 				return now
 			}
@@ -109,7 +110,7 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 		if p := f.stream.pending(); p != nil {
 			if due = f.stream.heldUntil(p); due <= now {
 				hurry := f.spareFrame(now, p)
-				if due = f.pacer.Due(now, header+units.Bytes(len(p.Payload)), true); due <= now || hurry {
+				if due = f.Pacer.Due(now, send.Header+units.Bytes(len(p.Payload)), true); due <= now || hurry {
 					f.sendVideo(now, p)
 					return now
 				}
@@ -118,7 +119,7 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 		}
 	}
 	if !inTrain && f.hasIdleTimeForParity(now) {
-		if due = f.pacer.Due(now, header+wire.MaxPayload, true); due <= now {
+		if due = f.Pacer.Due(now, send.Header+wire.MaxPayload, true); due <= now {
 			f.sendParity(now)
 			return now
 		}
@@ -126,16 +127,16 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 	if !inTrain || !f.canPad() {
 		return due
 	}
-	if padding := f.pacer.Due(now, f.pacer.Train().Packet, false); padding > now {
+	if padding := f.Pacer.Due(now, f.Pacer.Train().Packet, false); padding > now {
 		return min(due, padding)
 	}
 	if f.windowIsFull() {
 		return min(due, now.Add(unsentRetry))
 	}
 	// Where parity is wanted at all, it makes better padding than zeros do.
-	size := f.pacer.Train().Packet
+	size := f.Pacer.Train().Packet
 	if f.protection.share != 0 && f.sendParity(now) {
-		size = header + wire.MaxPayload
+		size = send.Header + wire.MaxPayload
 	} else {
 		f.sendPadding(now, size, false)
 	}
@@ -145,7 +146,7 @@ func (f *Feed) sendOne(now units.Instant) units.Instant {
 
 // troubled reports whether the picture needs all that the link has, and a probe must wait.
 func (f *Feed) troubled(now units.Instant) bool {
-	if f.pacer.Train().Plain && f.stream.layer == media.NoLayer { // it opens TCP's window for the keyframe
+	if f.Pacer.Train().Plain && f.stream.layer == media.NoLayer { // it opens TCP's window for the keyframe
 		return false
 	}
 	return f.stream.broken() && f.stream.switching() || f.outlook.inDoubt(now)
@@ -162,25 +163,25 @@ func (f *Feed) overfilled(now units.Instant) bool {
 // Where frames always come with little time to spare, each would end the train, and no
 // probe would ever finish. It reports whether the frame should go ahead of its turn instead.
 func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
-	rate := f.pacer.Train().Rate
-	if f.pacer.Train().Guard != 0 {
-		rate = f.pacer.Train().Guard
+	rate := f.Pacer.Train().Rate
+	if f.Pacer.Train().Guard != 0 {
+		rate = f.Pacer.Train().Guard
 	}
 	if rate == 0 {
 		return false
 	}
 	rung := &f.view.Ladder[f.stream.layer]
-	turn := max(now, f.pacer.Due(now, 0, true)) // after what has gone ahead of its own
-	late := f.spare(p.Captured, turn.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.gauge.Margin()
+	turn := max(now, f.Pacer.Due(now, 0, true)) // after what has gone ahead of its own
+	late := f.spare(p.Captured, turn.Add(f.queued(now)+rate.TimeFor(f.stream.restOfFrame(rung)))) < f.Gauge.Margin()
 	// On a shared link neighbours' trains run at the same time, and their queue is yet to be reported.
 	habitual := f.view.Room < ampleRoom/2 && !f.decision.Shared
-	if late && habitual && !p.Keyframe && f.spare(p.Captured, now.Add(f.queued(now))) > f.gauge.Margin() {
+	if late && habitual && !p.Keyframe && f.spare(p.Captured, now.Add(f.queued(now))) > f.Gauge.Margin() {
 		return true
 	}
 	// Where parity stands in for repairs, a frame that waits is also one that goes unguarded.
 	exposed := f.protection.byChance() && f.stream.backlog(now) > f.protection.spare/3 && rate < f.protection.room.video+f.protection.rate
 	if late || exposed || p.Keyframe && rate.TimeFor(rung.Keyframe) > longestFrame && !f.mustOutlastKeyframes() {
-		f.pacer.Cut()
+		f.Pacer.Cut()
 	}
 	return false
 }
@@ -191,5 +192,5 @@ func (f *Feed) spareFrame(now units.Instant, p *media.Packet) (hurry bool) {
 func (f *Feed) mustOutlastKeyframes() bool {
 	const frequent = 2 * time.Second
 	period := f.Camera.Tracks[f.stream.layer].KeyframePeriod()
-	return f.pacer.Train().Guard != 0 && (f.stream.layer == f.view.Ladder.Highest(media.Base) || !f.decision.Tight) && period != 0 && period < frequent
+	return f.Pacer.Train().Guard != 0 && (f.stream.layer == f.view.Ladder.Highest(media.Base) || !f.decision.Tight) && period != 0 && period < frequent
 }

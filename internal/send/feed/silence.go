@@ -45,7 +45,7 @@ const longestReturn = time.Second
 
 // returnWait is that wait, while a keyframe is being sent. To stop halfway through would waste the half that has gone.
 func (f *Feed) returnWait() time.Duration {
-	if p := f.stream.pending(); p != nil && p.Keyframe || f.stream.keyframeSent > f.ledger.Acked() {
+	if p := f.stream.pending(); p != nil && p.Keyframe || f.stream.keyframeSent > f.Ledger.Acked() {
 		return f.silence.queued
 	}
 	return 0

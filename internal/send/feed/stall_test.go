@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 func TestWritesThatTrailMoreAndMoreAreNoQueueOnTheLink(t *testing.T) {
@@ -18,9 +19,9 @@ func TestWritesThatTrailMoreAndMoreAreNoQueueOnTheLink(t *testing.T) {
 		for at := start; at < start.Add(length); at = at.Add(every) {
 			samples = append(samples, path.Sample{Sent: path.Sent{At: at, Size: 1200, Train: 1}, Arrived: at.Sub(start) + trailing(0, at)})
 		}
-		f := Feed{Config: Config{Lateness: known}, gauge: path.NewGauge()}
+		f := Feed{Config: Config{Lateness: known}, Link: send.Link{Gauge: path.NewGauge()}}
 		f.discountLateness(samples)
-		f.gauge.Take(start.Add(length), start.Add(length), samples)
+		f.Gauge.Take(start.Add(length), start.Add(length), samples)
 		first, last := &samples[0], &samples[len(samples)-1]
 		return float64(last.Queue-first.Queue) / float64(last.At.Sub(first.At))
 	}

@@ -48,7 +48,7 @@ func (s *subflows) suffice() bool {
 	f, was := s.f, s.inUse
 	s.open = s.shell.Subflows(f.Session)
 	if s.inUse = s.open.Len() >= leastSubflows && !s.need.Harmful(); s.inUse && !was {
-		s.rtt, f.gauge.Withheld = f.TCP.Connection(f.Session).RoundTrip, 0
+		s.rtt, f.Gauge.Withheld = f.TCP.Connection(f.Session).RoundTrip, 0
 		f.protection.expect(s.losses.Share())
 	}
 	return s.inUse
@@ -64,7 +64,7 @@ func (s *subflows) takes(now units.Instant) units.Instant {
 	}
 	if s.awaited {
 		s.awaited = false
-		s.f.pacer.Resume(now)
+		s.f.Pacer.Resume(now)
 	}
 	return now
 }
@@ -81,12 +81,12 @@ func (s *subflows) find(now units.Instant, set session.SubflowSet) bool {
 	return false
 }
 
-func (s *subflows) send(head, body []byte) {
+func (s *subflows) Carry(head, body []byte) {
 	if s.readyAt == 0 || !s.open.Has(s.next) { // padding that draws a report does not ask
 		s.next = s.open.After(s.turn)
 	}
 	s.turn, s.readyAt = s.next, 0
-	s.reader.Sent(s.f.ledger.NextSeq(), s.turn)
+	s.reader.Sent(s.f.Ledger.NextSeq(), s.turn)
 	s.shell.SendOn(s.f.Session, s.turn, head, body)
 }
 
@@ -94,7 +94,7 @@ func (s *subflows) send(head, body []byte) {
 // So they are followed by parity for all that one subflow may be holding up, and TCP sends nothing again.
 func (s *subflows) finish(now units.Instant) bool {
 	f := s.f
-	for n := min(f.ledger.Unreported()/s.open.Len()+2, parity.Window); !s.finishing; n-- {
+	for n := min(f.Ledger.Unreported()/s.open.Len()+2, parity.Window); !s.finishing; n-- {
 		s.finishing = n == 0 || s.takes(now) > now || !f.sendParity(now)
 	}
 	if f.TCP.Unsent(f.Session) {
@@ -105,17 +105,17 @@ func (s *subflows) finish(now units.Instant) bool {
 }
 
 func (s *subflows) read(_ units.Instant, report *wire.Report) {
-	s.f.gauge.Ordered = false
-	s.reader.Read(report, &s.f.ledger, s.f.gauge.RTT)
+	s.f.Gauge.Ordered = false
+	s.reader.Read(report, &s.f.Ledger, s.f.Gauge.RTT)
 }
 
 func (s *subflows) learn(now units.Instant, samples []path.Sample) {
 	f := s.f
 	f.repairs.forgo() // TCP is making them, and a second copy would only add to a congestion
-	s.losses.Take(now, samples, &f.gauge)
+	s.losses.Take(now, samples, &f.Gauge)
 	s.narrow()
 	s.limit(now)
-	if s.need.Take(now, samples, &f.gauge); s.need.Harmful() {
+	if s.need.Take(now, samples, &f.Gauge); s.need.Harmful() {
 		s.shell.ResetSubflows(f.Session) // or what they send again would keep the link full
 		f.giveUp(now)
 		f.chooseCarrier()
@@ -126,11 +126,10 @@ func (s *subflows) learn(now units.Instant, samples []path.Sample) {
 // If TCP's repair is lost too, a small window leaves it only its timer. What is that overdue goes again on another subflow.
 func (s *subflows) nacked(arrived units.Instant, seq uint16) {
 	const noticed, lightLoss = 30 * time.Millisecond, 0.08
-	r, g := &s.f.repairs, &s.f.gauge
-	n := wire.Unwrap(r.log.Head(), seq)
+	r, g := &s.f.repairs, &s.f.Gauge
 	calm := g.Loss.Recent() < lightLoss && g.Queue < 2*g.Margin()
-	if p := r.log.At(n); calm && p != nil && arrived.Sub(p.sent) > 2*g.RTT+noticed {
-		p.arrived, p.strayed = false, true
+	if n, p := r.Find(seq); calm && p != nil && arrived.Sub(p.Sent) > 2*g.RTT+noticed {
+		p.Arrived, p.Strayed = false, true
 		r.enqueue(n, p)
 	}
 }
@@ -138,7 +137,7 @@ func (s *subflows) nacked(arrived units.Instant, seq uint16) {
 // A loss takes with it what follows on its subflow, until TCP knows of it: in the mean, half of what parity waits for.
 func (s *subflows) erases(link parity.Path) (parity.Path, bool) {
 	const parityWaits = 150 * time.Millisecond
-	rtt := cmp.Or(s.rtt, s.f.gauge.RTT) // TCP waits for no report
+	rtt := cmp.Or(s.rtt, s.f.Gauge.RTT) // TCP waits for no report
 	link.Burst *= 1 + min(rtt, parityWaits).Seconds()/2*link.Packets/float64(s.open.Len())
 	link.RTT = rtt * 5 / 4 // RFC 8985 §6.2
 	return link, true
@@ -159,8 +158,8 @@ func (s *subflows) narrow() {
 // limit withholds the layers whose packets the congestion windows would not let through. One that has ended is soon replaced.
 func (s *subflows) limit(now units.Instant) {
 	f, c := s.f, &s.f.view.Ceilings
-	most, was := s.losses.Packets(&f.gauge, max(s.open.Len(), s.request.Expected(now))), c.Highest(now, selector.Windows)
-	if !parity.Repairable(f.view.Room, f.gauge.RTT) {
+	most, was := s.losses.Packets(&f.Gauge, max(s.open.Len(), s.request.Expected(now))), c.Highest(now, selector.Windows)
+	if !parity.Repairable(f.view.Room, f.Gauge.RTT) {
 		most /= unrepaired
 	}
 	measured := s.losses.Measured() // a guess keeps a viewer from climbing, but takes no layer away
@@ -178,8 +177,8 @@ func (s *subflows) limit(now units.Instant) {
 
 // readTrail reads what is still to be reported of subflows that are no longer in use.
 func (s *subflows) readTrail(report *wire.Report) {
-	if s.trailing = s.reader.Awaits(&s.f.ledger); s.trailing {
-		s.reader.Read(report, &s.f.ledger, s.f.gauge.RTT)
+	if s.trailing = s.reader.Awaits(&s.f.Ledger); s.trailing {
+		s.reader.Read(report, &s.f.Ledger, s.f.Gauge.RTT)
 	}
 }
 
@@ -192,8 +191,8 @@ func (s *subflows) watchFirst(now units.Instant, packets int) {
 	if f.decision.Train.ID != 0 {
 		s.probed = now
 	}
-	s.losses.TakeFirst(now, packets, &f.gauge)
-	if s.need.TakeFirst(now, &f.gauge, max(s.probed, f.stream.keyframeSent)); s.linkIsFull(now) {
+	s.losses.TakeFirst(now, packets, &f.Gauge)
+	if s.need.TakeFirst(now, &f.Gauge, max(s.probed, f.stream.keyframeSent)); s.linkIsFull(now) {
 		s.need.Full(now)
 	}
 	needsCredit := f.wayBack != nil && (f.credited > 0 || f.wantsCredit()) // which only one connection can earn

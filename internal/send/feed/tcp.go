@@ -46,7 +46,7 @@ func (f *Feed) tellExpiry() {
 	}
 	if f.TCP != nil && f.Steered && ends != f.lease.told {
 		f.lease.told = ends
-		f.TCP.Expire(f.Session, ends, f.lease.length, f.gauge.RTT)
+		f.TCP.Expire(f.Session, ends, f.lease.length, f.Gauge.RTT)
 	}
 }
 

@@ -85,7 +85,7 @@ func (f *Feed) tooFarFor(l media.Layer, slack, needs time.Duration) bool {
 // jitter returns the link's own share of the gauge's noise. On a thin link the rest is our
 // packets waiting for each other, which the time that a keyframe takes already counts.
 func (f *Feed) jitter() time.Duration {
-	noise := f.gauge.Noise
+	noise := f.Gauge.Noise
 	if f.view.Room >= ampleRoom || !f.decision.Tight || f.decision.Pace == 0 {
 		return noise
 	}
@@ -143,7 +143,7 @@ func (f *Feed) blame(age time.Duration) (why control.Why, climbing bool) {
 	switch {
 	case age > f.transit():
 		return control.LateSource, false
-	case (f.Asymmetry == 0 || f.proxied()) && age+f.gauge.RTT/2 < media.Deadline:
+	case (f.Asymmetry == 0 || f.proxied()) && age+f.Gauge.RTT/2 < media.Deadline:
 		return control.TooFar, false
 	case f.mayCredit() && f.credited == 0 && f.wayBack.Hopeful():
 		return control.Starting, true

@@ -35,7 +35,7 @@ func (c *connection) stalledUntil(now units.Instant) units.Instant {
 	}
 	pace := max(f.decision.Pace, leastPace/10)
 	if s := c.describe(now); s.Waiting && s.Resent > 1 && s.RoundTrip > 0 && pace.In(s.RoundTrip) < segment {
-		t.since, f.gauge.Withheld = cmp.Or(t.since, now), now
+		t.since, f.Gauge.Withheld = cmp.Or(t.since, now), now
 		return now.Add(unsentRetry)
 	}
 	if t.since != 0 && now.Sub(t.since) > timedOut { // the kernel has just sent what it held, at one go

@@ -20,12 +20,12 @@ func (f *Feed) bearsTest(now units.Instant) bool {
 		return true
 	}
 	due := f.view.KeyframeDue.Sub(now)
-	return f.heldLow() && (due < 0 || due > roundTrips*f.gauge.RTT) && f.bearsTestBetweenKeyframes(l)
+	return f.heldLow() && (due < 0 || due > roundTrips*f.Gauge.RTT) && f.bearsTestBetweenKeyframes(l)
 }
 
 func (f *Feed) bearsTestBetweenKeyframes(l media.Layer) bool {
 	const smaller = 4 // than a keyframe, other frames are
-	return f.view.KeyframeRoom[l] > f.wayBack.Queue()+f.linkRate().TimeFor(f.view.Ladder[l].Keyframe)/smaller+4*f.gauge.Noise
+	return f.view.KeyframeRoom[l] > f.wayBack.Queue()+f.linkRate().TimeFor(f.view.Ladder[l].Keyframe)/smaller+4*f.Gauge.Noise
 }
 
 func (f *Feed) keyframesBearTest(l media.Layer) bool {
@@ -36,7 +36,7 @@ func (f *Feed) keyframesBearTest(l media.Layer) bool {
 // that took it first could not be tested there, and would have no time for the next without the credit.
 func (f *Feed) awaitsTest() media.Layer {
 	l := max(f.stream.layer, f.decision.Layer, media.Base)
-	if !f.mayCredit() || f.credited > 0 || !f.wantsCredit() || !f.wayBack.Pending(&f.gauge) || !f.keyframesBearTest(l) {
+	if !f.mayCredit() || f.credited > 0 || !f.wantsCredit() || !f.wayBack.Pending(&f.Gauge) || !f.keyframesBearTest(l) {
 		return 0
 	}
 	for l != media.NoLayer && f.keyframesBearTest(l) {

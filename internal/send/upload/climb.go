@@ -58,8 +58,8 @@ func (g *governor) probe(now units.Instant, in *selector.Input, f *flight, l *lo
 	for next = g.selector.Next(now, in); next != media.NoLayer && in.Needs[next].Wire <= reach; next = g.selector.Above(now, in, next) {
 		bands[next] = in.Needs[next].Climb
 	}
-	spare := l.spare - f.gauge.Queue - l.backlog - viewersPart
-	g.cluster = g.estimator.Probe(now, &f.gauge, max(l.sent[g.carried()].mean, l.needs[1].mean), spare, bands[:]...)
+	spare := l.spare - f.Gauge.Queue - l.backlog - viewersPart
+	g.cluster = g.estimator.Probe(now, &f.Gauge, max(l.sent[g.carried()].mean, l.needs[1].mean), spare, bands[:]...)
 	// The sender has a forecast of its own. Waiting by a limit that has since gone would back the video up, and so end each search.
 	g.cluster.Drain = 0
 }

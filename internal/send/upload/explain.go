@@ -10,7 +10,7 @@ import (
 // Onward adds to a publisher's account of its source what frames have lately met after it.
 func (s *Sender) Onward(now units.Instant, delay media.SourceDelay) media.SourceDelay {
 	const lately = 3 * time.Second
-	if gauge := &s.flight.gauge; gauge.Reported != 0 && now.Sub(gauge.Reported) < lately {
+	if gauge := &s.flight.Gauge; gauge.Reported != 0 && now.Sub(gauge.Reported) < lately {
 		delay.Uplink = gauge.RTT + max(0, gauge.Standing)
 	}
 	if age := s.source.encoding[media.Base]; !delay.Late() && s.camera.Clock.Latest(now).Sub(s.source.newest) < age+lately {

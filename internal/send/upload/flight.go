@@ -6,6 +6,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 const (
@@ -16,19 +17,15 @@ const (
 	lateReports = 100 * time.Millisecond
 	// rateMemory is how much of the past the recent delivery reflects.
 	rateMemory = 80 * time.Millisecond
-	// logged is how many packets in flight can be repaired on a report's word.
-	logged = 2048
 )
 
 // flight is the packets that a publisher has sent on one session, and what the
 // reports say of them.
 type flight struct {
-	ledger     path.Ledger
-	gauge      path.Gauge
+	send.Link
 	losses     losses
 	bottleneck bottleneck
 
-	cargo   []cargo       // by transport sequence number, which the ledger keeps as Seq
 	since   units.Instant // what left before this was sent under another load
 	arrival time.Duration // the newest, if any packet has arrived
 	arrived bool
@@ -38,12 +35,6 @@ type flight struct {
 	// Reused from one report to the next.
 	report  wire.Report
 	samples []path.Sample
-}
-
-// cargo is the video in a packet, first sent or repeated. Padding has no lane.
-type cargo struct {
-	lane *lane
-	seq  uint16
 }
 
 // delivery is what arrived in a span of time.
@@ -67,15 +58,6 @@ type reading struct {
 	resumed bool // it ends a silence of the reports
 }
 
-func (f *flight) add(now units.Instant, size units.Bytes, c cargo, train path.TrainID) {
-	if f.cargo == nil {
-		f.cargo = make([]cargo, logged)
-	}
-	seq := f.ledger.NextSeq()
-	f.cargo[seq%logged] = c
-	f.ledger.Add(path.Sent{At: now, Size: uint16(size), Seq: seq, Video: c.lane != nil, Train: train})
-}
-
 // restart disregards what is in flight.
 func (f *flight) restart(now units.Instant) {
 	f.since = now
@@ -88,16 +70,16 @@ func (f *flight) read(now units.Instant, packet []byte, video units.Bitrate, int
 	if f.report.Parse(packet) != nil {
 		return r, false
 	}
-	before, _ := f.ledger.InFlight()
-	if f.samples, _ = f.ledger.Settle(f.samples[:0], &f.report); len(f.samples) == 0 {
+	before, _ := f.Ledger.InFlight()
+	if f.samples, _ = f.Ledger.Settle(f.samples[:0], &f.report); len(f.samples) == 0 {
 		return r, false
 	}
-	after, _ := f.ledger.InFlight()
+	after, _ := f.Ledger.InFlight()
 	r.bytes = before - after // which takes in those of any report that was lost
-	r.resumed = f.gauge.Reported != 0 && now.Sub(f.gauge.Reported) > interval+standstill
-	f.gauge.Take(now, now, f.samples)
+	r.resumed = f.Gauge.Reported != 0 && now.Sub(f.Gauge.Reported) > interval+standstill
+	f.Gauge.Take(now, now, f.samples)
 
-	previous, first, least := f.arrival, !f.arrived, f.gauge.Queue
+	previous, first, least := f.arrival, !f.arrived, f.Gauge.Queue
 	for i := range f.samples {
 		if s := &f.samples[i]; !s.Doubtful {
 			if f.take(s, &r); !s.Lost {
@@ -105,7 +87,7 @@ func (f *flight) read(now units.Instant, packet []byte, video units.Bitrate, int
 			}
 		}
 	}
-	r.span, r.queue = f.arrival-previous, max(0, least-f.gauge.Empty(video))
+	r.span, r.queue = f.arrival-previous, max(0, least-f.Gauge.Empty(video))
 	if f.queue = r.queue; first || r.span > interval+standstill {
 		r.delivery = delivery{}
 	}
@@ -135,12 +117,10 @@ func (f *flight) take(s *path.Sample, r *reading) {
 
 // repairLost queues again the video that the last report showed to be lost,
 // unless it has been repeated since.
-func (f *flight) repairLost(now units.Instant) {
+func (f *flight) repairLost(now units.Instant, lanes []lane) {
 	for i := range f.samples {
-		if s := &f.samples[i]; s.Lost {
-			if lost := f.cargo[s.Seq%logged]; lost.lane != nil {
-				lost.lane.nack(now, lost.seq, now.Sub(s.At))
-			}
+		if s := &f.samples[i]; s.Lost && s.Stream != 0 {
+			lanes[s.Stream-1].nack(now, s.Seq, now.Sub(s.At))
 		}
 	}
 }
@@ -148,21 +128,21 @@ func (f *flight) repairLost(now units.Instant) {
 // wait returns the queueing delay in store for a packet sent now. It sees a
 // collapse a round trip before the queue shows it, by what is still in flight.
 func (f *flight) wait(now units.Instant, besideTCP bool) (wait time.Duration) {
-	inFlight, oldest := f.ledger.InFlight()
+	inFlight, oldest := f.Ledger.InFlight()
 	switch {
 	case besideTCP:
-		wait = f.gauge.Queue // our share of the link moves too much to forecast by
+		wait = f.Gauge.Queue // our share of the link moves too much to forecast by
 	case inFlight >= wire.MaxPayload:
-		wait = f.gauge.Ahead(now, inFlight)
+		wait = f.Gauge.Ahead(now, inFlight)
 		if served := f.recent.rate(); f.queue > 0 && served > 0 {
-			if f.gauge.Busy.Rate() == 0 {
+			if f.Gauge.Busy.Rate() == 0 {
 				wait = 0 // it is only the last report's queue, which has been draining since
 			}
-			wait = max(wait, served.TimeFor(inFlight)-f.gauge.Lag) // the gauge takes neighbours' turns for hiccups
+			wait = max(wait, served.TimeFor(inFlight)-f.Gauge.Lag) // the gauge takes neighbours' turns for hiccups
 		}
 	}
 	if oldest != units.Never { // and silence bounds it from below
-		wait = max(wait, now.Sub(max(oldest.Add(f.gauge.Lag), f.gauge.Reported, f.since))-lateReports)
+		wait = max(wait, now.Sub(max(oldest.Add(f.Gauge.Lag), f.Gauge.Reported, f.since))-lateReports)
 	}
 	return wait
 }

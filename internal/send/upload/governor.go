@@ -90,7 +90,7 @@ func (g *governor) besideTCP() bool {
 // that what is in flight says nothing of it from now on.
 func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (changed bool) {
 	g.estimator.Bottleneck(f.bottleneck.rate())
-	g.estimator.Report(now, f.samples, &f.gauge)
+	g.estimator.Report(now, f.samples, &f.Gauge)
 	if r.resumed {
 		g.shortage.resume()
 	}
@@ -143,7 +143,7 @@ func (g *governor) measure(now units.Instant, r reading, f *flight, l *load) {
 	} else if !f.losses.overflowing || now.Sub(g.probed) >= probeWake {
 		g.probeOverflow = false
 	}
-	g.others.observe(now, r.queue, f.gauge.RTT, f.bottleneck.rate(), l.sent[g.carried()].mean)
+	g.others.observe(now, r.queue, f.Gauge.RTT, f.bottleneck.rate(), l.sent[g.carried()].mean)
 	if rate, ok := f.losses.limit(); ok && r.queue == 0 && f.bottleneck.rate() > 2*rate {
 		g.policer.met(now, rate, g.probeOverflow)
 	}
@@ -154,7 +154,7 @@ func (g *governor) measure(now units.Instant, r reading, f *flight, l *load) {
 
 // symptoms returns what a shortage is judged by, on an uplink whose layers have that need.
 func (g *governor) symptoms(now units.Instant, f *flight, n need) symptoms {
-	s := symptoms{overflowing: f.losses.overflowing && !g.probeOverflow, loss: f.gauge.Loss.Recent()}
+	s := symptoms{overflowing: f.losses.overflowing && !g.probeOverflow, loss: f.Gauge.Loss.Recent()}
 	switch {
 	case g.besideTCP():
 		s.queue = ofTCP
@@ -180,7 +180,7 @@ func (g *governor) shed(now units.Instant, in *selector.Input, f *flight, harmle
 	}
 	g.selector.Shed(now, in, g.random)
 	g.shortage.forgive()
-	f.gauge.Loss.Forget(now)
+	f.Gauge.Loss.Forget(now)
 }
 
 // interrupt forgets what was being measured.

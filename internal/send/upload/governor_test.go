@@ -134,7 +134,7 @@ func overflowingAt(rate units.Bitrate) losses {
 // onLink returns a sender whose uplink has that rate, and nothing else on it.
 func onLink(rate units.Bitrate) (*Sender, *governor) {
 	s := Publish(Config{}, NewSource(media.VP8, rand.New(rand.NewPCG(1, 1))))
-	s.flight.bottleneck, s.flight.gauge.Noise = measured(rate), 0
+	s.flight.bottleneck, s.flight.Gauge.Noise = measured(rate), 0
 	return s, &s.source.governor
 }
 
@@ -184,8 +184,8 @@ func TestAShedThatIsNotUrgentGivesNotice(t *testing.T) {
 	for harmless, want := range map[bool]int{true: 3, false: 2} {
 		s, g := onLink(video)
 		rungs := selector.Needs{{Live: true}, {Live: true}, {Live: true}}
-		s.flight.gauge.Take(start, start, []path.Sample{{Sent: path.Sent{At: start}, Lost: true}})
-		if g.shed(start, &selector.Input{Needs: &rungs}, &s.flight, harmless); s.flight.gauge.Loss.Recent() != 0 {
+		s.flight.Gauge.Take(start, start, []path.Sample{{Sent: path.Sent{At: start}, Lost: true}})
+		if g.shed(start, &selector.Input{Needs: &rungs}, &s.flight, harmless); s.flight.Gauge.Loss.Recent() != 0 {
 			t.Error("the losses of the layer that has gone are held against the rest")
 		}
 		if g.sending(start) != want || g.sending(start.Add(notice)) != 2 {
@@ -214,8 +214,8 @@ func TestThePaceAndTheRoomForInsurance(t *testing.T) {
 		{"a fall is followed before packet pairs show it", func(f *flight, _ *governor) {
 			for n := range time.Duration(50) { // sent at 10 Mbps, and served at 6.25
 				sent := start.Add(n * ms)
-				f.gauge.Take(sent, sent, []path.Sample{{Sent: path.Sent{At: sent, Size: 1250}, Arrived: n * 1600 * time.Microsecond}})
-				f.gauge.Noise = 0
+				f.Gauge.Take(sent, sent, []path.Sample{{Sent: path.Sent{At: sent, Size: 1250}, Arrived: n * 1600 * time.Microsecond}})
+				f.Gauge.Noise = 0
 			}
 		}, 6.25, 4, false},
 	} {
@@ -231,10 +231,10 @@ func TestThePaceAndTheRoomForInsurance(t *testing.T) {
 func TestAProbeEndsWhenVideoIsHeldBack(t *testing.T) {
 	s, g := onLink(video)
 	g.cluster = probe.Cluster{ID: 1, Rate: video, Until: start.Add(time.Second), Packet: 1000}
-	s.Out, s.lanes, s.sentAt = nowhere{}, []lane{{}}, start
-	s.flight.gauge.Queue = time.Second
+	s.Out, s.lanes, s.flight.LastSent = nowhere{}, []lane{{}}, start
+	s.flight.Gauge.Queue = time.Second
 	addTCP(g)
-	if s.sendPaced(start, &media.Ladder{}, video); s.pacer.Train().ID != 0 {
+	if s.sendPaced(start, &media.Ladder{}, video); s.flight.Pacer.Train().ID != 0 {
 		t.Error("it goes on into a queue of a second")
 	}
 }
@@ -259,9 +259,9 @@ func TestOnePacketPairSaysLittle(t *testing.T) {
 
 func TestTheForecastGoesByWhatIsInFlightAndNotByAQueueThatHasDrained(t *testing.T) {
 	f := flight{queue: 150 * ms, recent: delivery{62_500, time.Second}} // 500 kbps
-	f.gauge.Queue, f.gauge.Lag = 150*ms, 60*ms
+	f.Gauge.Queue, f.Gauge.Lag = 150*ms, 60*ms
 	for range 5 {
-		f.add(start, 1250, cargo{}, 0)
+		f.Ledger.Add(path.Sent{At: start, Size: 1250})
 	}
 	if got := f.wait(start, false); got != 40*ms {
 		t.Errorf("a wait of %v behind 100 ms of packets, of which 60 ms are only unreported", got)

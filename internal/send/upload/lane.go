@@ -5,7 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 const (
@@ -21,10 +21,9 @@ const (
 
 // lane is one layer's RTP stream.
 type lane struct {
-	session.Stream
-	layer       media.Layer
-	track       *media.Track
-	seq, rtxSeq uint16
+	send.Stream
+	layer media.Layer
+	track *media.Track
 
 	on                   bool
 	next                 media.Index
@@ -38,26 +37,12 @@ type lane struct {
 	seam    bool
 	follows media.Timestamp
 
-	history []record // by sequence number
-	repairs []uint16
-	parity  guard
-}
-
-// record is what was sent under one sequence number.
-type record struct {
-	index  media.Index
-	again  units.Instant // when it was last repaired; Never while it is queued
-	seq    uint16
-	used   bool
-	isSeam bool
+	parity guard
 }
 
 // start makes the lane go on from the end of a frame that the far end has. If
 // that is nil, or no longer here, the lane starts with a keyframe.
 func (l *lane) start(held *media.Timestamp) {
-	if l.history == nil {
-		l.history = make([]record, remembered)
-	}
 	l.on, l.adrift, l.seam, l.next = true, true, false, l.track.Head()
 	if held == nil {
 		return
@@ -90,46 +75,25 @@ func (l *lane) frame() (whole, rest units.Bytes) {
 		for l.frameEnd = l.next + 1; l.frameEnd < l.track.Head() && !l.track.At(l.frameEnd-1).Last; l.frameEnd++ {
 		}
 	}
-	each := units.Bytes(len(l.track.At(l.next).Payload)) + header
+	each := units.Bytes(len(l.track.At(l.next).Payload)) + send.Header
 	return each * units.Bytes(l.frameEnd-l.frameStart), each * units.Bytes(l.frameEnd-l.next)
-}
-
-// number returns the next sequence number, and remembers what it stands for.
-func (l *lane) number(r record) uint16 {
-	r.seq, r.used = l.seq, true
-	l.history[l.seq%remembered] = r
-	l.seq++
-	return r.seq
-}
-
-func (l *lane) lookUp(seq uint16) *record {
-	if l.history == nil || !l.history[seq%remembered].used || l.history[seq%remembered].seq != seq {
-		return nil
-	}
-	return &l.history[seq%remembered]
 }
 
 // nack queues a repair, unless the last one of that packet left within spacing.
 func (l *lane) nack(now units.Instant, seq uint16, spacing time.Duration) {
-	r := l.lookUp(seq)
-	if r != nil && r.again != units.Never && now.Sub(r.again) >= spacing && len(l.repairs) < maxRepairs {
-		r.again, l.repairs = units.Never, append(l.repairs, seq)
+	if n, p := l.Find(seq); p != nil && (p.Tries == 0 || now.Sub(p.Sent) >= spacing) && l.Repairs() < maxRepairs {
+		l.Repair(n, p)
 	}
 }
 
-// nextRepair takes the next repair that can still be of use off the queue. A
-// seam comes back as the packet that it follows.
-func (l *lane) nextRepair(now, oldest units.Instant) (*record, *media.Packet) {
-	for len(l.repairs) > 0 {
-		r := l.lookUp(l.repairs[0])
-		l.repairs = append(l.repairs[:0], l.repairs[1:]...)
-		if r == nil {
-			continue
+// hasRepair drops the repairs that can no longer be of use, and reports whether any is left.
+func (l *lane) hasRepair(now, oldest units.Instant) bool {
+	for _, lost := l.Pending(); lost != nil; _, lost = l.Pending() {
+		if p := l.track.At(lost.Index); p != nil && p.Captured > oldest {
+			return true
 		}
-		r.again = now
-		if p := l.track.At(r.index); p != nil && p.Captured > oldest {
-			return r, p
-		}
+		l.Done(lost)
+		lost.Sent, lost.Tries = now, 1
 	}
-	return nil, nil
+	return false
 }

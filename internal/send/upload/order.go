@@ -32,7 +32,7 @@ const (
 func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) {
 	const repair, urgent, never = -2 * time.Hour, -time.Hour, time.Hour // places in the order
 	g, ceiling := &s.source.governor, s.flight.bottleneck.ceiling()
-	wait := s.flight.wait(now, g.besideTCP()) - 3*s.flight.gauge.Noise
+	wait := s.flight.wait(now, g.besideTCP()) - 3*s.flight.Gauge.Noise
 	first := never
 	s.held = 0
 	for i := range s.lanes {
@@ -45,7 +45,7 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 		switch p := l.peek(s.oldestUseful(now)); {
 		case wait > allowance:
 			s.held = s.held.With(l.layer)
-		case len(l.repairs) > 0 || l.parity.due:
+		case l.Repairs() > 0 || l.parity.due:
 			place = repair
 		case p != nil:
 			place = p.Captured.Sub(now) + time.Duration(i)*headStart
@@ -97,10 +97,10 @@ func (s *Sender) backlog(now units.Instant) (longest time.Duration) {
 // spare returns how long a new packet may wait, here or on the way, before no
 // viewer could show it. The relay counts a whole round trip toward its age.
 func (s *Sender) spare() time.Duration {
-	return max(tooOld-s.source.encoding[media.Base]-s.flight.gauge.RTT, harmfulDelay)
+	return max(tooOld-s.source.encoding[media.Base]-s.flight.Gauge.RTT, harmfulDelay)
 }
 
 // oldestUseful returns the capture time before which nothing is worth sending.
 func (s *Sender) oldestUseful(now units.Instant) units.Instant {
-	return now.Add(min(s.flight.gauge.RTT/2, tooOld/4) - tooOld)
+	return now.Add(min(s.flight.Gauge.RTT/2, tooOld/4) - tooOld)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 const (
@@ -65,7 +66,7 @@ func (s *Sender) limit(now units.Instant, video units.Bitrate) units.Bitrate {
 	if rate, ok := f.losses.limit(); ok {
 		return rate
 	}
-	if busy := &f.gauge.Busy; busy.For >= leastMeasure+8*f.gauge.Noise {
+	if busy := &f.Gauge.Busy; busy.For >= leastMeasure+8*f.Gauge.Noise {
 		return busy.Rate()
 	}
 	return unbounded
@@ -81,7 +82,7 @@ func (s *Sender) dropsBursts(now units.Instant, video units.Bitrate) bool {
 // probeHurts reports whether the cluster under way is keeping video waiting for too long.
 func (s *Sender) probeHurts(now units.Instant) bool {
 	bearable := probeBacklog
-	if s.pacer.Train().Guard != 0 { // behind a policer it holds video back on purpose
+	if s.flight.Pacer.Train().Guard != 0 { // behind a policer it holds video back on purpose
 		bearable = harmfulDelay
 	}
 	return s.held != 0 || s.backlog(now) > bearable
@@ -89,7 +90,7 @@ func (s *Sender) probeHurts(now units.Instant) bool {
 
 // sendPaced sends what is due, and returns when more will be.
 func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.Bitrate) units.Instant {
-	p, g := &s.pacer, &s.source.governor
+	p, g := &s.flight.Pacer, &s.source.governor
 	s.rate, p.Even = s.pace(now, video), s.dropsBursts(now, video)
 	for {
 		l, probing := s.choose(now, ladder), p.Follow(now, g.cluster, false)
@@ -103,9 +104,9 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 				return due
 			}
 			p.Sent(now, s.sendNext(now, l), s.rate)
-			if !probing && now.Sub(s.paired) >= pairEvery {
+			if !probing && now.Sub(s.flight.Paired) >= pairEvery {
 				size := min(max(video.In(moment), leastPair), wire.MaxPayload)
-				p.Sent(now, s.sendPadding(now, int(size)), s.rate)
+				p.Sent(now, s.sendPadding(now, size+session.Overhead), s.rate)
 			}
 			s.exposed = ladder[media.Base].Interval > sparse
 		case probing:
@@ -113,7 +114,7 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 			if due := p.Due(now, size, false); due > now {
 				return due
 			}
-			p.Sent(now, s.sendPadding(now, int(size-session.Overhead)), s.rate)
+			p.Sent(now, s.sendPadding(now, size), s.rate)
 		default:
 			if due := s.nudgeAt(ladder); due > now {
 				return due
@@ -129,19 +130,19 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 func (s *Sender) nudgeAt(ladder *media.Ladder) units.Instant {
 	switch {
 	case s.held != 0:
-		return s.sentAt.Add(nudgeEvery)
+		return s.flight.LastSent.Add(nudgeEvery)
 	case s.exposed:
-		return s.sentAt.Add(moment)
+		return s.flight.LastSent.Add(moment)
 	case ladder[media.Base].Resting, ladder[media.Base].Live && s.source.rest.allowed.Has(media.Base) && s.lanes[media.Base].adrift:
-		return s.sentAt.Add(keepAliveEvery)
+		return s.flight.LastSent.Add(keepAliveEvery)
 	}
 	return units.Never
 }
 
 // nextSize returns the most that a lane's next packet can take on the wire.
 func (s *Sender) nextSize(now units.Instant, l *lane) units.Bytes {
-	if p := l.peek(s.oldestUseful(now)); p != nil && len(l.repairs) == 0 && !l.parity.due {
-		return header + units.Bytes(len(p.Payload))
+	if p := l.peek(s.oldestUseful(now)); p != nil && l.Repairs() == 0 && !l.parity.due {
+		return send.Header + units.Bytes(len(p.Payload))
 	}
-	return header + wire.MaxPayload
+	return send.Header + wire.MaxPayload
 }

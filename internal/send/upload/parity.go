@@ -26,7 +26,7 @@ const (
 // repairs that may prove needless.
 func (s *Sender) room(now units.Instant, video units.Bitrate) units.Bitrate {
 	g, f := &s.source.governor, &s.flight
-	standing := f.gauge.Standing > f.gauge.Empty(max(video, units.Kbps))+f.gauge.Margin()
+	standing := f.Gauge.Standing > f.Gauge.Empty(max(video, units.Kbps))+f.Gauge.Margin()
 	if standing && !g.besideTCP() || g.others.queued && g.shortage.strain > 0 {
 		return 0 // whatever got through that queue was taken from a neighbour
 	}
@@ -54,8 +54,8 @@ func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units
 	}
 	s.planned = now
 	f := &s.flight
-	way := parity.Path{RTT: f.gauge.RTT + f.gauge.Standing, Runs: f.losses.runs(), Burst: f.losses.burst()}
-	if runs := f.gauge.Loss.Seen(); s.source.governor.besideTCP() && runs > way.Runs {
+	way := parity.Path{RTT: f.Gauge.RTT + f.Gauge.Standing, Runs: f.losses.runs(), Burst: f.losses.burst()}
+	if runs := f.Gauge.Loss.Seen(); s.source.governor.besideTCP() && runs > way.Runs {
 		way.Runs, way.Burst = runs, tailDropBurst // a repair would wait in that queue too
 	}
 	var cost units.Bitrate
@@ -65,7 +65,7 @@ func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units
 			continue
 		}
 		way.Packets, way.Interval = max(1, float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5)/rung.Interval.Seconds(), rung.Interval
-		way.Spare = min(longestGap-rung.Interval, s.spare()-viewersPart-f.gauge.Standing)
+		way.Spare = min(longestGap-rung.Interval, s.spare()-viewersPart-f.Gauge.Standing)
 		l.parity.share = way.Share()
 		cost += (units.Bytes(way.Packets) * wire.MaxPayload).Over(time.Second).Times(l.parity.share)
 	}
@@ -79,44 +79,12 @@ func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units
 // guard is the parity that a lane owes.
 type guard struct {
 	share, owed float64 // in packets: for each of video, and so far
-	covers      int     // how many of the newest packets it may cover
 	due         bool    // a frame has just ended
 }
 
 // sent notes a packet of video.
-func (g *guard) sent(p *media.Packet) {
-	if p.First && p.Keyframe {
-		g.covers = 0
-	}
-	g.covers, g.owed = min(g.covers+1, parity.Window), min(g.owed+g.share, 1+g.share*parity.Window)
-}
+func (g *guard) sent() { g.owed = min(g.owed+g.share, 1+g.share*parity.Window) }
 
 // ended notes a frame's last packet. behind says that more frames are waiting:
 // parity would then only add to a backlog, which none but a keyframe's is worth.
 func (g *guard) ended(p *media.Packet, behind bool) { g.due = g.owed >= 1 && (!behind || p.Keyframe) }
-
-// sendParity covers a lane's newest packets, as far back as they are of use.
-func (s *Sender) sendParity(now units.Instant, l *lane) units.Bytes {
-	l.parity.owed--
-	l.parity.due = l.parity.owed >= 1
-	video := func(seq uint16) *media.Packet { return l.track.At(l.history[seq%remembered].index) }
-	first := l.seq
-	for range l.parity.covers {
-		if p := video(first - 1); p == nil || p.Captured < s.oldestUseful(now) {
-			break
-		}
-		first--
-	}
-	if first == l.seq {
-		return 0
-	}
-	format, h := s.Terms.Formats[s.camera.Codec], s.repairHeader(l)
-	s.encoder.Begin(first)
-	for seq := first; seq != l.seq; seq++ {
-		p := video(seq)
-		s.encoder.Add(parity.Packet{Seq: seq, PayloadType: format.Media, Marker: p.Last, Timestamp: p.Timestamp, Payload: p.Payload})
-		h.Timestamp = p.Timestamp
-	}
-	h.PayloadType = format.Parity
-	return s.send(now, h.Append(s.datagram[:0], s.Terms.Extensions), s.encoder.Payload(), cargo{})
-}

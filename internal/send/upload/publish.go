@@ -3,6 +3,7 @@ package upload
 import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 // publish is Advance for a publisher's active session.
@@ -16,7 +17,8 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 		ladder[i].Resting = ladder[i].Resting && i < carried
 		switch l := &s.lanes[i]; {
 		case i >= sending, s.source.rest.resting.Has(l.layer):
-			l.on, l.asked, l.repairs = false, false, l.repairs[:0]
+			l.on, l.asked = false, false
+			l.Forgo(func(*send.Packet) bool { return false })
 		case l.on:
 			s.skipToKeyframe(l, ladder[i])
 		default:
@@ -36,7 +38,7 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 	if !ok {
 		return
 	}
-	s.pacer.Reported(f.samples)
+	s.flight.Pacer.Reported(f.samples)
 	l.spare = s.spare()
 	for i := range s.lanes {
 		l.broke, s.lanes[i].broke = l.broke || s.lanes[i].broke, false
@@ -44,5 +46,5 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 	if s.source.governor.observe(now, r, f, l) {
 		f.restart(now)
 	}
-	f.repairLost(now)
+	f.repairLost(now, s.lanes)
 }

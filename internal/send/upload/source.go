@@ -8,8 +8,8 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/codec"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 // Source is a publisher's video, and what it has learnt of its uplink. It
@@ -100,9 +100,6 @@ func (n need) keyframeWait() time.Duration {
 	return max(0, max(n.mean, units.Kbps).TimeFor(n.keyframe)-100*time.Millisecond)
 }
 
-// header is what a packet takes on the wire beside its payload.
-const header = session.Overhead + 20
-
 func needsOf(ladder media.Ladder) (n needs) {
 	for l, rung := range ladder {
 		n[l+1] = n[l]
@@ -117,5 +114,5 @@ func needsOf(ladder media.Ladder) (n needs) {
 
 // onWire adds the headers to a rate. Half of each frame's last packet is wasted, on average.
 func onWire(payload units.Bitrate, interval time.Duration) units.Bitrate {
-	return payload.Times(1+float64(header)/wire.MaxPayload) + (header / 2).Over(interval)
+	return payload.Times(1+float64(send.Header)/wire.MaxPayload) + (send.Header / 2).Over(interval)
 }

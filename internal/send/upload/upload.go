@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/parity"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 	"github.com/steadycast/steadycast/internal/send"
@@ -39,14 +37,10 @@ type Sender struct {
 	// A publisher has these. Between relays there is no bottleneck to respect.
 	source  *Source
 	flight  flight
-	pacer   send.Pacer
-	encoder parity.Encoder
 	planned units.Instant  // when parity last was
 	rate    units.Bitrate  // the pace
 	held    media.LayerSet // by the queue ahead
-	sentAt  units.Instant
-	paired  units.Instant // when two packets last left together
-	exposed bool          // the loss of the last packet would go unnoticed for long
+	exposed bool           // the loss of the last packet would go unnoticed for long
 
 	answerer control.Answerer
 	told     control.Ladder
@@ -60,7 +54,7 @@ type Sender struct {
 // once, but sends no video until Start or Continue.
 func Publish(c Config, source *Source) *Sender {
 	s := newSender(c, &source.camera)
-	s.source, s.flight.gauge = source, path.NewGauge()
+	s.source = source
 	return s
 }
 
@@ -69,13 +63,17 @@ func Publish(c Config, source *Source) *Sender {
 // or the camera's Ladder may have changed.
 func Serve(c Config, camera *media.Camera) *Sender {
 	c.Terms.Extensions.TransportSeq = 0 // nothing here would read the reports
-	return newSender(c, camera)
+	s := newSender(c, camera)
+	s.flight.Gauge.RTT = 0
+	return s
 }
 
 func newSender(c Config, camera *media.Camera) *Sender {
 	s := &Sender{Config: c, camera: camera}
+	s.flight.Link = send.NewLink(&s.Terms, camera, s)
 	for l, stream := range c.Terms.Streams[:min(len(c.Terms.Streams), media.MaxLayers)] {
-		s.lanes = append(s.lanes, lane{Stream: stream, layer: media.Layer(l), track: &camera.Tracks[l]})
+		rtp := send.Stream{ID: uint8(l + 1), SSRC: stream.SSRC, RTX: stream.RTX, Most: remembered, Memory: time.Hour}
+		s.lanes = append(s.lanes, lane{Stream: rtp, layer: media.Layer(l), track: &camera.Tracks[l]})
 	}
 	return s
 }
@@ -183,7 +181,7 @@ func (s *Sender) Packets() int64 { return s.sent }
 
 // Confirmed returns when the newest packet that the far end has reported was
 // sent, or zero. It stands still if either direction is cut.
-func (s *Sender) Confirmed() units.Instant { return s.flight.ledger.Acked() }
+func (s *Sender) Confirmed() units.Instant { return s.flight.Ledger.Acked() }
 
 func (s *Sender) publishing() bool { return s.source != nil && s.epoch != control.Standby }
 

@@ -127,7 +127,7 @@ func (t *queueTest) take(s *path.Sample) bool {
 		return false
 	}
 	switch t.reported = max(t.reported, s.At); {
-	case s.Video:
+	case s.Stream != 0:
 	case units.Bytes(s.Size) > markerSize:
 		t.load.take(s)
 	case !s.Lost:
