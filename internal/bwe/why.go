@@ -1,6 +1,7 @@
 package bwe
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -17,6 +18,8 @@ func (p *Policy) why(now units.Instant, v *View, in *selector.Input) (why contro
 	switch ceiling := v.Ceilings.Binding(now, selector.Lasting, next); {
 	case p.selector.Starved():
 		return control.TooSlow, false
+	case next == media.NoLayer && slices.ContainsFunc(v.Ladder[layer+1:], func(r media.Rung) bool { return r.Withheld }):
+		return control.RelayLink, false
 	case next == media.NoLayer && layer+1 < media.MaxLayers && v.Ladder[layer+1].Rate > 0:
 		return control.CameraLink, false
 	case next == media.NoLayer && v.Broken != 0 && now.Sub(v.Broken) < lately:

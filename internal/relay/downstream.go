@@ -17,6 +17,8 @@ type downstream struct {
 	sender *upload.Sender // nil until the session opens
 	heard  units.Instant
 	need   control.Need
+
+	lagSeen, writeSeen uint64
 }
 
 func newDownstream(c *camera, id session.ID) *downstream {
@@ -39,7 +41,7 @@ func (c *camera) viewersAt(relay session.Address) int {
 func (d *downstream) opened(now units.Instant, terms session.Terms) {
 	c := d.camera
 	d.heard = now
-	d.sender = upload.Serve(upload.Config{Session: d.id, Terms: terms, Out: c.r.shell}, &c.video)
+	d.sender = upload.Serve(upload.Config{Session: d.id, Terms: terms, Out: c.r.shell, Lateness: c.r.config.Lateness}, &c.video)
 	c.reviewNow(now)
 }
 
@@ -57,6 +59,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 			c.hearByPull(now, arrived, need.From, need.Contender)
 		}
 	default:
+		d.tellLag(now)
 		d.sender.Receive(now, datagram)
 		c.askThrough(now)
 	}
@@ -85,7 +88,18 @@ func (d *downstream) advance(now units.Instant) units.Instant {
 		d.camera.r.close(now, d.id)
 		return units.Never
 	}
+	d.tellLag(now)
 	return min(d.sender.Advance(now), deadline)
+}
+
+// tellLag keeps the sender from taking the relay's own lateness for the link's.
+func (d *downstream) tellLag(now units.Instant) {
+	if l := &d.camera.r.lag; d.lagSeen != l.serial {
+		d.lagSeen, d.writeSeen = l.serial, l.missed(d.writeSeen, d.sender.Doubt)
+		if d.sender.Doubt(l.from, l.until); l.held {
+			d.sender.Stalled(now)
+		}
+	}
 }
 
 func (d *downstream) ended(units.Instant) {

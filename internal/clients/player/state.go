@@ -40,6 +40,7 @@ var reduced = [...]string{
 	control.LateSource:  "The camera’s own delay leaves no time for more",
 	control.TooFar:      "The relay is too far away to bring more in time",
 	control.MaybeShared: "Your connection seems full, and may be shared with other viewers",
+	control.RelayLink:   "A link between two relays has no room for more",
 }
 
 var stopped = [...]string{

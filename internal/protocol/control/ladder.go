@@ -28,4 +28,6 @@ type Want struct {
 	// recent. A layer that starts goes on from that frame, and says so, which proves
 	// that none is missing. Otherwise it starts with a keyframe.
 	Held [media.MaxLayers]*media.Timestamp `json:"held"`
+	// OnwardMs is how much of the deadline the video needs beyond this session, if it goes on to a far relay.
+	OnwardMs uint16 `json:"onward_ms,omitempty"`
 }

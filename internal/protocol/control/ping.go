@@ -116,6 +116,7 @@ const (
 	TooFar                 // the way to the viewer takes too long for a frame to be provably on time
 	MaybeShared            // the link is held to a share, since its readings are like those of other viewers
 	Undelivered            // the top layer is sent, and the viewer has no picture of it
+	RelayLink              // a link between two relays has no room for the higher layers
 )
 
 // These are the least sizes. Words beyond them are left off while they are zero.

@@ -16,6 +16,7 @@ var whyWords = [...]string{
 	TooFar:      "the relay is too far away to prove that a picture is on time; its operator could set --max-asymmetry",
 	MaybeShared: "the link seems to have no room for more, and may be shared with other viewers",
 	Undelivered: "frames are late or missing; the cause is not known",
+	RelayLink:   "a link between two relays has no room for more",
 }
 
 // String returns the reason in plain words.

@@ -13,6 +13,8 @@ type Rung struct {
 	Live bool `json:"live"` // it can be had
 	// Resting says of a live layer that the camera is not sending it, since nobody wants it.
 	Resting bool `json:"resting,omitempty"`
+	// Withheld says of one that is not live that a link between two relays has no room for it.
+	Withheld bool `json:"withheld,omitempty"`
 	// Rate is the mean payload rate while the scene moves, and zero until measured.
 	// A still scene leaves some of it Unused, but may take it all with the next frame.
 	Rate     units.Bitrate `json:"rate"`

@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 const (
@@ -68,8 +68,8 @@ func (l *lag) read(now, arrived units.Instant) (doubtful bool) {
 // habitual reports whether reports have been read late for too long for a stall to explain.
 func (l *lag) habitual() bool { return l.lastLate.Sub(l.firstLate) >= habitAfter }
 
-// Lateness returns how much later than the feed decided a packet left, at the least.
-type Lateness func(id session.ID, decided units.Instant) time.Duration
+// Lateness is a shell's account of its own delay.
+type Lateness = send.Lateness
 
 // discountLateness takes the relay's own share out of the delays. A probe fails on a
 // rise of two milliseconds, and at six the pacer gives up its clumps, which adds to the load.
@@ -77,19 +77,7 @@ func (f *Feed) discountLateness(samples []path.Sample) {
 	if s := f.subflows; s != nil && (s.inUse || s.trailing) {
 		return // the shell times only what goes on the first connection
 	}
-	if f.Lateness == nil {
-		return
-	}
-	var sent units.Instant
-	var late time.Duration
-	for i := range samples {
-		if s := &samples[i]; !s.Lost {
-			if s.At != sent {
-				sent, late = s.At, f.Lateness(f.Session, s.At)
-			}
-			s.Arrived -= late
-		}
-	}
+	f.Lateness.Discount(f.Session, samples)
 }
 
 // Doubt says that what was sent between from and until may have left a little late.

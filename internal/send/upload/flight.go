@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 	"github.com/steadycast/steadycast/internal/send"
 )
@@ -23,6 +24,8 @@ const (
 // reports say of them.
 type flight struct {
 	send.Link
+	session    session.ID
+	lateness   send.Lateness
 	losses     losses
 	bottleneck bottleneck
 
@@ -74,6 +77,7 @@ func (f *flight) read(now units.Instant, packet []byte, video units.Bitrate, int
 	if f.samples, _ = f.Ledger.Settle(f.samples[:0], &f.report); len(f.samples) == 0 {
 		return r, false
 	}
+	f.lateness.Discount(f.session, f.samples)
 	after, _ := f.Ledger.InFlight()
 	r.bytes = before - after // which takes in those of any report that was lost
 	r.resumed = f.Gauge.Reported != 0 && now.Sub(f.Gauge.Reported) > interval+standstill

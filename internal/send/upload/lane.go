@@ -52,6 +52,12 @@ func (l *lane) start(held *media.Timestamp) {
 	}
 }
 
+// stop ends a lane that the link has no room for, with its repairs.
+func (l *lane) stop() {
+	l.on, l.asked = false, false
+	l.Forgo(func(*send.Packet) bool { return false })
+}
+
 // peek returns the next packet worth sending, which was captured after oldest, or nil.
 func (l *lane) peek(oldest units.Instant) *media.Packet {
 	for ; l.on && l.next < l.track.Head(); l.next++ {

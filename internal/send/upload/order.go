@@ -31,7 +31,7 @@ const (
 // then the oldest packet, with a head start for the lower layers.
 func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) {
 	const repair, urgent, never = -2 * time.Hour, -time.Hour, time.Hour // places in the order
-	g, ceiling := &s.source.governor, s.flight.bottleneck.ceiling()
+	g, ceiling := s.governor, s.flight.bottleneck.ceiling()
 	wait := s.flight.wait(now, g.besideTCP()) - 3*s.flight.Gauge.Noise
 	first := never
 	s.held = 0
@@ -39,7 +39,7 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 		l, allowance, place := &s.lanes[i], higherAllowance, never
 		if g.besideTCP() || g.others.mayBeTCP(ceiling) || l.layer == media.Base && g.others.stands(now) {
 			allowance = s.spare()
-		} else if l.layer == media.Base && !l.adrift && s.source.Carried() > 1 {
+		} else if l.layer == media.Base && !l.adrift && s.governor.carried() > 1 {
 			allowance = baseAllowance
 		}
 		switch p := l.peek(s.oldestUseful(now)); {
@@ -49,7 +49,7 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 			place = repair
 		case p != nil:
 			place = p.Captured.Sub(now) + time.Duration(i)*headStart
-			if p.Keyframe && i > 0 && s.source.replacing[l.layer] {
+			if p.Keyframe && i > 0 && s.source != nil && s.source.replacing[l.layer] {
 				place -= headStart + time.Millisecond
 			}
 			if left, near := l.freezesIn(now, ladder[i].Interval, min(s.rate, ceiling)); near {
@@ -73,7 +73,7 @@ func (l *lane) freezesIn(now units.Instant, interval time.Duration, rate units.B
 
 // skipToKeyframe drops what stands before a keyframe that would otherwise be late.
 func (s *Sender) skipToKeyframe(l *lane, rung media.Rung) {
-	at := s.source.keyframes[l.layer]
+	at := l.track.LastKeyframe()
 	next, keyframe := l.track.At(l.next), l.track.At(at)
 	if at <= l.next || next == nil || keyframe == nil || s.rate == 0 {
 		return
@@ -88,16 +88,28 @@ func (s *Sender) skipToKeyframe(l *lane, rung media.Rung) {
 func (s *Sender) backlog(now units.Instant) (longest time.Duration) {
 	for i := range s.lanes {
 		if p := s.lanes[i].peek(s.oldestUseful(now)); p != nil {
-			longest = max(longest, now.Sub(p.Captured)-s.source.encoding[i])
+			longest = max(longest, now.Sub(p.Captured)-s.ageOnArrival(i))
 		}
 	}
 	return longest
 }
 
+// ageOnArrival returns how old a layer's newest packet was when this sender got it.
+func (s *Sender) ageOnArrival(layer int) time.Duration {
+	if s.source != nil {
+		return s.source.encoding[layer]
+	}
+	return s.pull.arrivalAge[layer]
+}
+
 // spare returns how long a new packet may wait, here or on the way, before no
 // viewer could show it. The relay counts a whole round trip toward its age.
 func (s *Sender) spare() time.Duration {
-	return max(tooOld-s.source.encoding[media.Base]-s.flight.Gauge.RTT, harmfulDelay)
+	age := s.camera.ArrivalAge
+	if s.source != nil {
+		age = s.source.encoding[media.Base]
+	}
+	return max(tooOld-age-s.flight.Gauge.RTT, harmfulDelay)
 }
 
 // oldestUseful returns the capture time before which nothing is worth sending.

@@ -41,7 +41,7 @@ const (
 
 // pace returns how fast packets may leave, for video of that rate.
 func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
-	g, f, late := &s.source.governor, &s.flight, float64(s.backlog(now))/float64(hurryAfter)
+	g, f, late := s.governor, &s.flight, float64(s.backlog(now))/float64(hurryAfter)
 	pace := min(max(paceFactor*video, leastPace).Times(1+late), s.limit(now, video))
 	if g.besideTCP() { // TCP leaves us what we take, so a backlog is ours to clear
 		pace = video.Times(gentle * (1 + late/2))
@@ -59,7 +59,7 @@ func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 // limit returns the rate at which the uplink is full, or unbounded. Unlike the bottleneck's,
 // it takes in a token bucket and others' traffic, and it follows a fall at once.
 func (s *Sender) limit(now units.Instant, video units.Bitrate) units.Bitrate {
-	g, f := &s.source.governor, &s.flight
+	g, f := s.governor, &s.flight
 	if rate := g.policer.limit(now, video); rate != unbounded || g.others.mayBeTCP(f.bottleneck.ceiling()) {
 		return rate // what TCP's slow start leaves us is no limit
 	}
@@ -74,7 +74,7 @@ func (s *Sender) limit(now units.Instant, video units.Bitrate) units.Bitrate {
 
 // dropsBursts reports whether the uplink has no room for a few packets at once.
 func (s *Sender) dropsBursts(now units.Instant, video units.Bitrate) bool {
-	g := &s.source.governor
+	g := s.governor
 	full := g.besideTCP() || s.flight.losses.overflowing
 	return full || g.policer.limit(now, video) != unbounded || g.estimate.Limiter == capacity.Shallow
 }
@@ -90,7 +90,7 @@ func (s *Sender) probeHurts(now units.Instant) bool {
 
 // sendPaced sends what is due, and returns when more will be.
 func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.Bitrate) units.Instant {
-	p, g := &s.flight.Pacer, &s.source.governor
+	p, g := &s.flight.Pacer, s.governor
 	s.rate, p.Even = s.pace(now, video), s.dropsBursts(now, video)
 	for {
 		l, probing := s.choose(now, ladder), p.Follow(now, g.cluster, false)
@@ -133,6 +133,7 @@ func (s *Sender) nudgeAt(ladder *media.Ladder) units.Instant {
 		return s.flight.LastSent.Add(nudgeEvery)
 	case s.exposed:
 		return s.flight.LastSent.Add(moment)
+	case s.source == nil:
 	case ladder[media.Base].Resting, ladder[media.Base].Live && s.source.rest.allowed.Has(media.Base) && s.lanes[media.Base].adrift:
 		return s.flight.LastSent.Add(keepAliveEvery)
 	}

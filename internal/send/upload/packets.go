@@ -13,12 +13,15 @@ import (
 // loss, but feeds congestion, so it is heeded only where there is room, and no parity.
 func (s *Sender) repair(now units.Instant, l *lane, seq uint16) {
 	spacing := 12 * time.Millisecond
-	if f := &s.flight; s.source != nil {
-		video := needsOf(flowing(s.source.ladder(now)))[s.source.Carried()].mean
-		tight := f.losses.overflowing || f.Gauge.Queue > harmfulDelay/2 || s.room(now, video) <= video.Times(3*f.losses.share())
-		if tight || l.parity.share > 0 {
-			spacing += f.Gauge.RTT + f.Gauge.Queue
-		}
+	f := &s.flight
+	tight := f.losses.overflowing || f.Gauge.Queue > harmfulDelay/2
+	if !tight && s.governed() {
+		_, load := s.load(now)
+		video := load.sent[s.governor.carried()].mean
+		tight = s.room(now, video) <= video.Times(3*f.losses.share())
+	}
+	if tight || l.parity.share > 0 {
+		spacing += f.Gauge.RTT + f.Gauge.Queue
 	}
 	l.nack(now, seq, spacing)
 }
@@ -33,7 +36,7 @@ func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
 	if l.parity.due {
 		l.parity.owed--
 		l.parity.due = l.parity.owed >= 1
-		return f.SendParity(now, &l.Stream, parity.Window, oldest)
+		return f.SendParity(now, &l.Stream, min(max(parity.Window, l.parity.frame), parity.MaxWindow), oldest)
 	}
 	p := l.peek(oldest)
 	if p == nil {
@@ -44,10 +47,13 @@ func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
 		return f.SendSeam(now, &l.Stream, l.layer, l.next-1, l.follows)
 	}
 	l.next++
-	l.parity.sent()
-	if p.Last && s.source != nil {
-		s.source.sent[l.layer], l.finished = p.Timestamp, now
-		l.parity.ended(p, s.source.newest.Sub(p.Timestamp) > l.track.Rung(now).Interval*3/2)
+	l.parity.sent(p)
+	if p.Last {
+		newest := l.track.At(l.track.Head() - 1).Timestamp
+		if l.finished = now; s.source != nil {
+			s.source.sent[l.layer], newest = p.Timestamp, s.source.newest
+		}
+		l.parity.ended(p, s.governed() && newest.Sub(p.Timestamp) > l.track.Rung(now).Interval*3/2)
 	}
 	return f.SendVideo(now, &l.Stream, l.layer, l.next-1, p)
 }

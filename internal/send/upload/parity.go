@@ -20,12 +20,14 @@ const (
 	insuredShare, caution = 0.6, 1.1
 	// tailDropBurst is the mean run of a paced flow's losses in a queue that TCP overflows.
 	tailDropBurst = 1.3
+	// A pull that is too long for a repair is taken to lose one packet in usualGap, and fewer with each that arrives, up to trialPackets.
+	usualGap, trialPackets = 200, 2000
 )
 
 // room returns what the uplink has left for insurance against loss: parity, and
 // repairs that may prove needless.
 func (s *Sender) room(now units.Instant, video units.Bitrate) units.Bitrate {
-	g, f := &s.source.governor, &s.flight
+	g, f := s.governor, &s.flight
 	standing := f.Gauge.Standing > f.Gauge.Empty(max(video, units.Kbps))+f.Gauge.Margin()
 	if standing && !g.besideTCP() || g.others.queued && g.shortage.strain > 0 {
 		return 0 // whatever got through that queue was taken from a neighbour
@@ -55,8 +57,11 @@ func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units
 	s.planned = now
 	f := &s.flight
 	way := parity.Path{RTT: f.Gauge.RTT + f.Gauge.Standing, Runs: f.losses.runs(), Burst: f.losses.burst()}
-	if runs := f.Gauge.Loss.Seen(); s.source.governor.besideTCP() && runs > way.Runs {
+	if runs := f.Gauge.Loss.Seen(); s.governor.besideTCP() && runs > way.Runs {
 		way.Runs, way.Burst = runs, tailDropBurst // a repair would wait in that queue too
+	}
+	if s.source == nil && s.sent < trialPackets && way.RTT > viewersPart/2 {
+		way.Runs = max(way.Runs, 1/float64(usualGap+s.sent))
 	}
 	var cost units.Bitrate
 	for i := range s.lanes {
@@ -65,11 +70,11 @@ func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units
 			continue
 		}
 		way.Packets, way.Interval = max(1, float64(rung.Rate.In(rung.Interval))/wire.MaxPayload+0.5)/rung.Interval.Seconds(), rung.Interval
-		way.Spare = min(longestGap-rung.Interval, s.spare()-viewersPart-f.Gauge.Standing)
+		way.Spare = min(longestGap-rung.Interval, s.spare()-max(viewersPart, s.onward)-f.Gauge.Standing)
 		l.parity.share = way.Share()
 		cost += (units.Bytes(way.Packets) * wire.MaxPayload).Over(time.Second).Times(l.parity.share)
 	}
-	if room := s.room(now, video); cost > room {
+	if room := s.room(now, video); cost > room && s.governed() {
 		for i := range s.lanes {
 			s.lanes[i].parity.share *= float64(room) / float64(cost)
 		}
@@ -79,11 +84,17 @@ func (s *Sender) planParity(now units.Instant, ladder *media.Ladder, video units
 // guard is the parity that a lane owes.
 type guard struct {
 	share, owed float64 // in packets: for each of video, and so far
+	frame       int64   // packets so far of the newest
 	due         bool    // a frame has just ended
 }
 
 // sent notes a packet of video.
-func (g *guard) sent() { g.owed = min(g.owed+g.share, 1+g.share*parity.Window) }
+func (g *guard) sent(p *media.Packet) {
+	if g.frame++; p.First {
+		g.frame = 1
+	}
+	g.owed = min(g.owed+g.share, 1+g.share*parity.Window)
+}
 
 // ended notes a frame's last packet. behind says that more frames are waiting:
 // parity would then only add to a backlog, which none but a keyframe's is worth.

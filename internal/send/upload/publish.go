@@ -3,22 +3,20 @@ package upload
 import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/send"
 )
 
 // publish is Advance for a publisher's active session.
 func (s *Sender) publish(now units.Instant) units.Instant {
 	s.source.follow(now, s.wanted, s.want != 0)
 	ladder := s.source.ladder(now)
-	carried, sending := s.source.Carried(), s.source.governor.sending(now)
+	carried, sending := s.governor.carried(), s.governor.sending(now)
 	video := needsOf(flowing(ladder))[sending].mean
 	for i := range s.lanes {
 		ladder[i].Live = ladder[i].Live && i < carried
 		ladder[i].Resting = ladder[i].Resting && i < carried
 		switch l := &s.lanes[i]; {
 		case i >= sending, s.source.rest.resting.Has(l.layer):
-			l.on, l.asked = false, false
-			l.Forgo(func(*send.Packet) bool { return false })
+			l.stop()
 		case l.on:
 			s.skipToKeyframe(l, ladder[i])
 		default:
@@ -30,10 +28,21 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	return min(next, s.sendPaced(now, &ladder, video))
 }
 
+// load returns the layers on offer, and what they ask of the link.
+func (s *Sender) load(now units.Instant) (media.Ladder, load) {
+	if s.source == nil {
+		ladder := s.camera.Ladder(now)
+		return ladder, s.pullLoad(ladder)
+	}
+	ladder := s.source.ladder(now)
+	return ladder, load{needs: needsOf(ladder), sent: needsOf(flowing(ladder)), resting: s.source.rest.resting, watched: s.wanted != 0}
+}
+
 func (s *Sender) receiveReport(now units.Instant, packet []byte) {
-	ladder, f := s.source.ladder(now), &s.flight
-	l := load{needs: needsOf(ladder), sent: needsOf(flowing(ladder)), resting: s.source.rest.resting, watched: s.wanted != 0, backlog: s.backlog(now)}
-	sending := max(l.sent[s.source.Carried()].mean, 100*units.Kbps)
+	ladder, l := s.load(now)
+	f := &s.flight
+	l.backlog = s.backlog(now)
+	sending := max(l.sent[s.governor.carried()].mean, 100*units.Kbps)
 	r, ok := f.read(now, packet, sending, ladder[media.Base].Interval)
 	if !ok {
 		return
@@ -43,7 +52,10 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 	for i := range s.lanes {
 		l.broke, s.lanes[i].broke = l.broke || s.lanes[i].broke, false
 	}
-	if s.source.governor.observe(now, r, f, l) {
+	if s.source == nil {
+		s.watchForLimit(now, r, &ladder, sending)
+	}
+	if s.governed() && s.governor.observe(now, r, f, l) {
 		f.restart(now)
 	}
 	f.repairLost(now, s.lanes)

@@ -24,9 +24,8 @@ type Source struct {
 
 	newest media.Timestamp
 	// encoding is how old each layer's last frame was when it was written.
-	encoding  [media.MaxLayers]time.Duration
-	keyframes [media.MaxLayers]media.Index // where the newest starts
-	// keyed is when that was captured, and replacing says that it came so soon after the one before that somebody must have missed that.
+	encoding [media.MaxLayers]time.Duration
+	// keyed is when its newest keyframe was captured, and replacing says that it came so soon after the one before that somebody must have missed that.
 	keyed     [media.MaxLayers]units.Instant
 	replacing [media.MaxLayers]bool
 	// sent is the last frame of each layer that some session sent whole.
@@ -67,7 +66,6 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 	s.rest.layers[frame.Layer].written(now)
 	track := &s.camera.Tracks[frame.Layer]
 	if frame.Keyframe {
-		s.keyframes[frame.Layer] = track.Head()
 		s.keyed[frame.Layer], s.replacing[frame.Layer] = frame.Captured, frame.Captured.Sub(s.keyed[frame.Layer]) < replacedWithin
 	}
 	s.splitter.Split(frame, func(p media.Packet) { track.Append(now, p) })

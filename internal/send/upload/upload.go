@@ -19,9 +19,10 @@ const soonest, ladderEvery = 40 * time.Millisecond, time.Second
 
 // Config is what a Sender is made from.
 type Config struct {
-	Session session.ID
-	Terms   session.Terms
-	Out     session.Sender
+	Session  session.ID
+	Terms    session.Terms
+	Out      session.Sender
+	Lateness send.Lateness // nil if Out writes at once
 }
 
 // Sender is the sending end of one Publish or Pull session.
@@ -31,16 +32,18 @@ type Sender struct {
 	lanes  []lane
 	epoch  control.Epoch
 	want   uint32         // the Serial of the newest Want
-	wanted media.LayerSet // by that, of a publisher
+	wanted media.LayerSet // by that
+	onward time.Duration  // likewise
 	sent   int64          // packets
 
-	// A publisher has these. Between relays there is no bottleneck to respect.
-	source  *Source
-	flight  flight
-	planned units.Instant  // when parity last was
-	rate    units.Bitrate  // the pace
-	held    media.LayerSet // by the queue ahead
-	exposed bool           // the loss of the last packet would go unnoticed for long
+	source   *Source // nil for a pull
+	pull     pull
+	governor *governor
+	flight   flight
+	planned  units.Instant  // when parity last was
+	rate     units.Bitrate  // the pace
+	held     media.LayerSet // by the queue ahead
+	exposed  bool           // the loss of the last packet would go unnoticed for long
 
 	answerer control.Answerer
 	told     control.Ladder
@@ -54,23 +57,13 @@ type Sender struct {
 // once, but sends no video until Start or Continue.
 func Publish(c Config, source *Source) *Sender {
 	s := newSender(c, &source.camera)
-	s.source = source
-	return s
-}
-
-// Serve returns the sender for a Pull session. It sends the layers that the far
-// end wants, as they come: Advance it whenever one of their tracks has grown,
-// or the camera's Ladder may have changed.
-func Serve(c Config, camera *media.Camera) *Sender {
-	c.Terms.Extensions.TransportSeq = 0 // nothing here would read the reports
-	s := newSender(c, camera)
-	s.flight.Gauge.RTT = 0
+	s.source, s.governor = source, &source.governor
 	return s
 }
 
 func newSender(c Config, camera *media.Camera) *Sender {
 	s := &Sender{Config: c, camera: camera}
-	s.flight.Link = send.NewLink(&s.Terms, camera, s)
+	s.flight = flight{Link: send.NewLink(&s.Terms, camera, s), session: c.Session, lateness: c.Lateness}
 	for l, stream := range c.Terms.Streams[:min(len(c.Terms.Streams), media.MaxLayers)] {
 		rtp := send.Stream{ID: uint8(l + 1), SSRC: stream.SSRC, RTX: stream.RTX, Most: remembered, Memory: time.Hour}
 		s.lanes = append(s.lanes, lane{Stream: rtp, layer: media.Layer(l), track: &camera.Tracks[l]})
@@ -83,7 +76,7 @@ func newSender(c Config, camera *media.Camera) *Sender {
 func (s *Sender) Start(now units.Instant, epoch control.Epoch) {
 	s.epoch = epoch
 	s.flight.restart(now)
-	s.source.governor.interrupt(now)
+	s.governor.interrupt(now)
 	s.source.rest.moved(now)
 }
 
@@ -92,7 +85,7 @@ func (s *Sender) Start(now units.Instant, epoch control.Epoch) {
 // none is missing and needs no keyframe.
 func (s *Sender) Continue(now units.Instant, epoch control.Epoch) {
 	s.Start(now, epoch)
-	for i := range s.lanes[:min(len(s.lanes), s.source.Carried())] {
+	for i := range s.lanes[:min(len(s.lanes), s.governor.carried())] {
 		if !s.lanes[i].on {
 			s.lanes[i].start(&s.source.sent[i])
 		}
@@ -126,7 +119,7 @@ func (s *Sender) Receive(now units.Instant, datagram []byte) {
 		switch {
 		case kind == wire.KindApp:
 			s.receiveControl(now, packet)
-		case kind == wire.KindReport && s.publishing():
+		case kind == wire.KindReport && (s.source == nil || s.publishing()):
 			s.receiveReport(now, packet)
 		case kind == wire.KindNACK && l != nil:
 			for seq := range wire.NACKed(packet) {
@@ -143,15 +136,14 @@ func (s *Sender) Advance(now units.Instant) units.Instant {
 	if s.publishing() {
 		return s.publish(now)
 	}
-	next := units.Never
 	if s.source == nil {
-		next = min(s.tell(now, s.camera.Ladder(now)), s.sendDeferred(now))
+		return s.serve(now)
 	}
 	for i := range s.lanes {
 		for s.sendNext(now, &s.lanes[i]) > 0 {
 		}
 	}
-	return next
+	return units.Never
 }
 
 // Layers returns the layers being sent, or about to be.
@@ -207,18 +199,9 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 		if json.Unmarshal(body, &want) != nil || want.Serial <= s.want {
 			return
 		}
-		if s.want = want.Serial; s.source != nil {
-			s.wanted = want.Layers
-			return
-		}
-		for i := range s.lanes {
-			if l := &s.lanes[i]; !want.Layers.Has(l.layer) {
-				l.on, l.asked = false, false
-			} else if !l.on {
-				if l.start(want.Held[i]); want.Held[i] == nil {
-					l.next = l.track.JustMissed()
-				}
-			}
+		s.want, s.wanted, s.onward = want.Serial, want.Layers, time.Duration(want.OnwardMs)*time.Millisecond
+		if s.source == nil {
+			s.follow(now, &want)
 		}
 	}
 }
@@ -264,7 +247,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	changed := s.names != names || s.told.Epoch != s.epoch || s.told.Title != title || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]
-		changed = changed || rung.Live != told.Live || rung.Resting != told.Resting || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
+		changed = changed || rung.Live != told.Live || rung.Resting != told.Resting || rung.Withheld != told.Withheld || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
 	}
 	if changed {
 		s.tellAt, s.tellWait = now, 0
