@@ -111,9 +111,13 @@ func (c *camera) run(ctx context.Context) {
 	for _, rate := range c.spec.Declared() {
 		bitrates = append(bitrates, int(rate))
 	}
+	unwatched := client.SendBase
+	if c.spec.AllLayers {
+		unwatched = client.SendAll
+	}
 	publisher, err := client.Publish(client.PublishConfig{
 		Relays: c.nearest(&c.spec.Client, 0), Camera: c.spec.Name, Token: c.Token, Codec: client.VP8, Layers: len(c.spec.Layers),
-		Bitrates: bitrates, Network: c.clientNetwork(g, c.spec.Clock),
+		Bitrates: bitrates, Unwatched: unwatched, Network: c.clientNetwork(g, c.spec.Clock),
 		OnKeyframeRequest: func(layer int) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -143,6 +147,13 @@ func (c *camera) run(ctx context.Context) {
 		}
 	}
 	for next := time.Duration(0); c.until(ctx, next) && c.running(next); {
+		var paused media.LayerSet
+		for l := range c.spec.Layers {
+			if c.spec.KeyframesOnRequest && !publisher.Wanted(l) {
+				paused = paused.With(media.Layer(l))
+			}
+		}
+		encoder.Pause(paused)
 		mu.Lock()
 		for _, layer := range requested {
 			encoder.RequestKeyframe(layer)

@@ -88,7 +88,7 @@ func (r *resolver) nat(nearest []int) string {
 
 func (r *resolver) cameras(group node) {
 	group.keys("name", "count", "path", "layers", "fps", "encoder", "scene", "frame_spread", "keyframe_ratio", "keyframe_every",
-		"keyframes_on_request", "encode_delay", "still", "declares_layers", "clock", "in", "paths")
+		"keyframes_on_request", "encode_delay", "still", "declares_layers", "all_layers", "clock", "in", "paths")
 	s, in := r.Scenario, r.home(group)
 	count := r.members(group)
 	r.groups[group.get("name").text] = cameraGroup{len(s.Cameras), count}
@@ -106,6 +106,7 @@ func (r *resolver) cameras(group node) {
 			EncodeDelay:        d.duration(group.get("encode_delay"), span, 0),
 			Still:              stillOf(group, d, s.Duration),
 			DeclaresLayers:     group.get("declares_layers").boolean(false),
+			AllLayers:          group.get("all_layers").boolean(false),
 		}
 		camera.useEncoder(group, s.Duration)
 		s.Cameras = append(s.Cameras, camera)

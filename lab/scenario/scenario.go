@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/lab/encoder"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -104,6 +105,7 @@ type Camera struct {
 	EncodeDelay        time.Duration `json:"encode_delay,omitempty"`
 	Still              []Still       `json:"still,omitempty"`
 	DeclaresLayers     bool          `json:"declares_layers,omitempty"`
+	AllLayers          bool          `json:"all_layers,omitempty"` // are sent, wanted or not
 }
 
 // Still is a spell in which nothing moves, so that frames between keyframes
@@ -130,6 +132,14 @@ func (c *Camera) Declared() []units.Bitrate {
 		return nil
 	}
 	return c.Layers
+}
+
+// MayRest returns the layers that are sent only on demand.
+func (c *Camera) MayRest() media.LayerSet {
+	if c.AllLayers {
+		return 0
+	}
+	return media.AllLayers.Without(media.Base)
 }
 
 // FrameTime returns the time from one frame to the next.

@@ -19,7 +19,7 @@ func startCamera(h *host, spec *scenario.Camera) {
 	encoder, random := synthetic.New(spec), rand.New(rand.NewPCG(spec.Seed, 0))
 	machine := publisher.New(publisher.Config{
 		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: h.sim.nearest(&spec.Client, camerasStart),
-		RequestKeyframe: encoder.RequestKeyframe, Rand: random,
+		RequestKeyframe: encoder.RequestKeyframe, MayRest: spec.MayRest(), Pause: encoder.Pause, Rand: random,
 	}, h)
 	h.machine, h.sim.clients.cameras = machine, append(h.sim.clients.cameras, machine)
 	h.timer.Set(camerasStart + time.Duration(random.Int64N(int64(-camerasStart/4))))

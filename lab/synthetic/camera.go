@@ -74,6 +74,18 @@ func (c *Camera) RequestKeyframe(l media.Layer) {
 	}
 }
 
+// Pause stops encoding those layers, and starts any other again with a keyframe. It reports
+// whether the camera can: one that ignores requests for keyframes ignores this too.
+func (c *Camera) Pause(layers media.LayerSet) bool {
+	if !c.spec.KeyframesOnRequest {
+		return false
+	}
+	for l := range c.layers {
+		c.layers[l].pause(layers.Has(media.Layer(l)))
+	}
+	return true
+}
+
 // Advance emits the frames that have left the encoder by the true time now,
 // lowest layer first, and returns when to call it again. A frame's Data is
 // valid until emit returns.

@@ -10,10 +10,11 @@ import (
 
 // layer decides which of one layer's frames are keyframes. Periods are in frames.
 type layer struct {
-	encoder       model
-	period        int // from one unasked keyframe to the next
-	firstPeriod   int // stands in for period once, to give the layer its phase
-	untilKeyframe int
+	encoder          model
+	period           int // from one unasked keyframe to the next
+	firstPeriod      int // stands in for period once, to give the layer its phase
+	untilKeyframe    int
+	paused, resuming bool // the second until its keyframe
 }
 
 // model is how an encoder behaves on one layer.
@@ -42,13 +43,27 @@ func (l *layer) request() {
 	}
 }
 
+// pause stops the encoder, or starts it, which takes as long as the answer to a request.
+func (l *layer) pause(paused bool) {
+	if l.paused && !paused {
+		l.untilKeyframe, _ = l.encoder.answer()
+		l.resuming = true
+	}
+	l.paused = paused
+}
+
 // next returns the size and kind of the layer's next frame.
 func (l *layer) next(motion float64) (size int, keyframe bool) {
+	if l.paused {
+		return 0, false
+	}
 	if l.untilKeyframe > 0 {
-		l.untilKeyframe--
+		if l.untilKeyframe--; l.resuming {
+			return 0, false
+		}
 		return l.encoder.size(motion, false), false
 	}
-	l.untilKeyframe = l.period - 1
+	l.untilKeyframe, l.resuming = l.period-1, false
 	if l.firstPeriod > 0 {
 		l.untilKeyframe, l.firstPeriod = l.firstPeriod-1, 0
 	}

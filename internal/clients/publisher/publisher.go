@@ -249,6 +249,7 @@ func (p *Publisher) askEncoder(now units.Instant) units.Instant {
 	}
 	sender := p.sender(p.lines.Active.Session)
 	waiting := sender.Keyframes()
+	p.stagger.keepTo(sender.Layers())
 	for l := range media.Layer(p.config.Layers) {
 		need := keyframe.None
 		if waiting.Has(l) {

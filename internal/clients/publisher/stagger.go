@@ -35,6 +35,15 @@ func (s *stagger) note(now units.Instant, layer media.Layer, random *rand.Rand) 
 	}
 }
 
+// keepTo leaves alone the layers that are not among those being sent.
+func (s *stagger) keepTo(sent media.LayerSet) {
+	for l := range s.due {
+		if !sent.Has(media.Layer(l)) {
+			s.due[l] = 0
+		}
+	}
+}
+
 // movesAt returns when a layer should be asked for a keyframe, or Never.
 func (s *stagger) movesAt(layer media.Layer) units.Instant {
 	if s.due[layer] == 0 {

@@ -19,7 +19,7 @@ type steered struct {
 
 	askAt units.Instant
 	wait  time.Duration
-	want  control.Want // its Serial is zero on a Publish session
+	want  control.Want
 
 	ladder   control.Ladder
 	ladderAt units.Instant
@@ -35,7 +35,7 @@ type steered struct {
 	haste     haste
 }
 
-// Want tells the relay at the far end of a Pull session which layers to send.
+// Want tells the sender which layers are wanted. A relay sends only those, and a publisher may send more.
 // Call Advance after it.
 func (s *Session) Want(now units.Instant, layers media.LayerSet) {
 	if t := s.steered; t != nil && (t.want.Serial == 0 || layers != t.want.Layers) {
@@ -80,7 +80,7 @@ func (s *Session) ask(now units.Instant) units.Instant {
 
 // held returns the newest whole frame of each wanted layer that is still fresh.
 func (s *Session) held(now units.Instant) (held [media.MaxLayers]*media.Timestamp) {
-	if s.camera == nil || !s.camera.Clock.Known() {
+	if !s.Relayed || s.camera == nil || !s.camera.Clock.Known() {
 		return held
 	}
 	for l := range media.Layer(media.MaxLayers) {

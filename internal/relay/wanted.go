@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// demanded returns the layers that are being sent on from here, or are about to be.
+func (c *camera) demanded() media.LayerSet {
+	layers := c.layers.set()
+	for _, d := range c.downstreams {
+		if d.sender != nil {
+			layers |= d.sender.Layers()
+		}
+	}
+	return layers
+}
+
+// want tells a publisher which layers must not rest, if that is news or it is the first time.
+func (s *source) want(now units.Instant, layers media.LayerSet, first bool) {
+	c := s.camera
+	if s.ingest == nil || !s.steered {
+		return
+	}
+	if c.needed(now) { // from a viewer's offer on, so that an encoder starts while the handshake runs
+		layers = layers.With(media.Base)
+	}
+	switch {
+	case s.barred: // it is shown to nobody, but must be ready to be
+		layers &= media.LayerSet(0).With(media.Base)
+	case s == c.publisher() && !(c.local(now) && c.live(now)):
+		layers |= s.wanted // viewers give up on a silent camera, and want the same when it is back
+	}
+	if first || layers != s.wanted {
+		s.wanted = layers
+		s.ingest.Want(now, layers)
+		c.r.agenda.Set(&s.Task, now)
+	}
+}
+
+// resting returns the layers that the publisher says do.
+func (s *source) resting() (layers media.LayerSet) {
+	for l, rung := range &s.ingest.Ladder().Rungs {
+		if rung.Resting {
+			layers = layers.With(media.Layer(l))
+		}
+	}
+	return layers
+}
