@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -18,22 +19,26 @@ const (
 	SendBase Unwatched = iota
 	// SendAll lets no layer rest.
 	SendAll
-	// SendNothing lets the lowest rest too. The camera stays listed while [Publisher.Alive] is
-	// called, and its first viewer waits for as long as the program takes to make a keyframe.
+	// SendNothing lets the lowest rest too, from the start. It needs the Bitrates. The camera is listed while
+	// [Publisher.Alive] is called, and its first viewer waits for as long as the program takes to make a keyframe.
 	SendNothing
 )
 
 // mayRest returns the layers that are sent only on demand.
-func (u Unwatched) mayRest() (media.LayerSet, error) {
-	switch u {
+func (c PublishConfig) mayRest() (media.LayerSet, error) {
+	all := media.LayerSet(1<<c.Layers - 1)
+	switch c.Unwatched {
 	case SendBase:
-		return media.AllLayers.Without(media.Base), nil
+		return all.Without(media.Base), nil
 	case SendAll:
 		return 0, nil
 	case SendNothing:
-		return media.AllLayers, nil
+		if len(c.Bitrates) == 0 {
+			return 0, errors.New("SendNothing needs the Bitrates, since there may be no frame to measure")
+		}
+		return all, nil
 	}
-	return 0, fmt.Errorf("the Unwatched is %d; give SendBase, SendAll or SendNothing", u)
+	return 0, fmt.Errorf("the Unwatched is %d; give SendBase, SendAll or SendNothing", c.Unwatched)
 }
 
 // resting is the layers that rest, for any goroutine to read.

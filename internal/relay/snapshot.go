@@ -124,8 +124,10 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 			state.Upstream = origin
 		}
 		silent := c.silent(now)
+		state.Resting = state.Resting && !silent
 		for l := range state.Ladder {
 			state.Ladder[l].Live = state.Ladder[l].Live && !silent
+			state.Ladder[l].Resting = state.Ladder[l].Resting && !silent
 		}
 		for _, w := range c.watchers {
 			if layer := w.status().Layer; layer != media.NoLayer && !silent {

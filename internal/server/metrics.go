@@ -101,6 +101,7 @@ func (m metrics) relay(latest *sample) {
 	m.gauge("standbys", "Viewers connected in case their own relay fails.", float64(state.Standbys))
 	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))
 	m.videos(state.Sources)
+	m.layers(state.Sources)
 	m.zone(state)
 	m.gauge("clock_skew_seconds", "How far the wall clock is known to be ahead of the first relay's. The beat makes up for it.", state.Skew.Seconds())
 	m.gauge("lag_seconds", "How far behind the relay's slowest loop has lately been.", state.Lag.Seconds())
@@ -140,6 +141,25 @@ func (m metrics) videos(sources []relay.CameraState) {
 	}
 	m.family(prometheus.GaugeValue, "cameras_by_basis", "Cameras that send this relay video, by what its age is measured from.", "basis", byBasis)
 	m.gauge("contested_cameras", "Cameras that send this relay video while a second publisher sends under their name.", contested)
+}
+
+// layers counts the layers of the cameras that publish here. One that has never had a rate is none.
+func (m metrics) layers(sources []relay.CameraState) {
+	byState := map[string]float64{"flowing": 0, "resting": 0, "stopped": 0}
+	for _, s := range sources {
+		for _, rung := range s.Ladder {
+			switch {
+			case s.Upstream != "":
+			case rung.Resting:
+				byState["resting"]++
+			case rung.Live:
+				byState["flowing"]++
+			case rung.Rate > 0:
+				byState["stopped"]++
+			}
+		}
+	}
+	m.family(prometheus.GaugeValue, "camera_layers", "Layers of the cameras that publish here. Resting ones are wanted by nobody; stopped ones cannot be had.", "state", byState)
 }
 
 func (m metrics) counts(counts relay.Counts) {

@@ -113,7 +113,7 @@ func (s *story) filmAs(name, camera int, relays ...session.Address) {
 	}
 	machine := publisher.New(publisher.Config{
 		Camera: s.scenario.Cameras[name].Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: relays,
-		Basis: s.bases[camera], RequestKeyframe: encoder.RequestKeyframe, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
+		Basis: s.bases[camera], RequestKeyframe: encoder.RequestKeyframe, MayRest: spec.MayRest(), Pause: encoder.Pause, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
 	}, cmp.Or(s.shells[camera], session.Shell(h)))
 	h.machine, s.encoders[camera] = machine, machine
 	var shutter *vtime.Timer

@@ -110,7 +110,7 @@ function showCluster({ relays, zones, cameras, uplinks, fleet, omitted }) {
   table('cameras', cameras?.toSorted((a, b) => sum(b.viewers) - sum(a.viewers)), `No camera is publishing${reach}.`, {
     Camera: (c) => c.name,
     Relay: (c) => host(c.relay) + (c.copies?.length ? ` +${c.copies.length}` : ''),
-    'Layers, kbps': (c) => c.ladder.map(({ live, rate }) => (live ? Math.round(rate / 1e3) : '–')).join(' / '),
+    'Layers, kbps': (c) => c.ladder.map(({ live, resting, rate }) => (live ? Math.round(rate / 1e3) + (resting ? ' resting' : '') : '–')).join(' / '),
     Publisher: (c) => (c.contested ? tinted('fair', `${c.publisher ?? 'One'}; ${c.rival ?? 'another'} is also sending`) : c.publisher ?? ''),
     'Age on arrival': (c) => tinted(c.late ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms) + (c.relay ? SINCE[c.basis] : '')),
     'Viewers on each': (c) => layerBar(c.viewers),

@@ -86,7 +86,7 @@ type Publisher struct {
 func New(c Config, shell session.Shell) *Publisher {
 	source := upload.NewSource(c.Codec, c.Rand)
 	source.SetBasis(c.Basis)
-	source.AllowRest(c.MayRest)
+	source.AllowRest(c.MayRest & (1<<c.Layers - 1))
 	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers, Run: source.Timeline()}
 	p := &Publisher{config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand), source: source}
 	for l, rate := range c.Rates {

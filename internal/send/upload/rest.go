@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -18,30 +19,40 @@ const (
 	pauseAfter, measureFor = 5 * time.Second, time.Minute
 	// One that makes no frame within resumeWithin of being wanted has stopped.
 	resumeWithin = 3 * time.Second
+	// Until a layer has been written for leastMeasured, its first keyframe is most of what is measured.
+	leastMeasured = 3 * time.Second
+	// A relay that has not said what it wants within sayWithin is sent everything.
+	sayWithin = time.Second
 	// aliveFor is how long a call of Alive stands.
 	aliveFor = 2 * time.Second
 )
 
 // rest decides which of a publisher's layers are sent, and which of its encoders must run.
 type rest struct {
-	allowed media.LayerSet // to rest
-	wanted  media.LayerSet // by a relay, lately
-	resting media.LayerSet
-	paused  media.LayerSet // those of them whose encoders are
-	aliveAt units.Instant
-	layers  [media.MaxLayers]restingLayer
+	allowed          media.LayerSet // to rest
+	wanted           media.LayerSet // by a relay, lately
+	resting          media.LayerSet
+	paused           media.LayerSet // those of them whose encoders are
+	aliveAt, movedAt units.Instant
+	layers           [media.MaxLayers]restingLayer
 }
 
 type restingLayer struct {
 	declared    units.Bitrate
-	first, last units.Instant // its frames were written
+	last        units.Instant // when a frame was written
+	measured    time.Duration
 	wantedUntil units.Instant
 	sentAt      units.Instant // when it last did not rest
 	pausedAt    units.Instant // when its encoder last was
 }
 
 // AllowRest says, before the first frame, which layers are sent only while a relay wants them.
-func (s *Source) AllowRest(layers media.LayerSet) { s.rest.allowed = layers }
+// If the base is among them, they need a declared rate, and their encoders are paused from the start.
+func (s *Source) AllowRest(layers media.LayerSet) {
+	if s.rest.allowed = layers; layers.Has(media.Base) {
+		s.rest.resting, s.rest.paused = layers, layers
+	}
+}
 
 // Alive says that the camera has pictures, though none is being encoded. Its clock reads clock now.
 func (s *Source) Alive(now units.Instant, clock media.Timestamp) {
@@ -64,19 +75,32 @@ func (s *Source) Needless(now units.Instant) (layers media.LayerSet) {
 func (s *Source) Paused(layers media.LayerSet) { s.rest.paused = layers }
 
 func (l *restingLayer) written(now units.Instant) {
-	if l.last = now; l.first == 0 {
-		l.first = now
+	if l.last > l.pausedAt {
+		l.measured += now.Sub(l.last)
 	}
+	l.last = now
 }
 
 func (l *restingLayer) mayPause(now units.Instant, rung media.Rung) bool {
-	known := l.bearsOut(rung) || now.Sub(l.first) >= measureFor
-	return rung.Live && rung.Rate > 0 && known && now.Sub(max(l.sentAt, l.first)) >= pauseAfter
+	known := l.bearsOut(rung) || l.measured >= measureFor
+	return rung.Live && rung.Rate > 0 && known && now.Sub(l.sentAt) >= pauseAfter
 }
 
 // bearsOut reports whether a measurement is the declared rate, for all that it can tell.
 func (l *restingLayer) bearsOut(rung media.Rung) bool {
-	return rung.Rate <= l.declared.Times(1+3*float64(rung.Doubt))
+	return l.declared > 0 && (l.measured < leastMeasured || rung.Rate <= l.declared.Times(1+3*float64(rung.Doubt)))
+}
+
+// asDeclared gives a rung the declared rate. One that has never had a frame is taken to be like the agent's.
+func (l *restingLayer) asDeclared(rung media.Rung) media.Rung {
+	const interval, keyframe = time.Second / 30, 4
+	rung.Interval = cmp.Or(rung.Interval, interval)
+	rung.Keyframe = cmp.Or(rung.Keyframe, keyframe*l.declared.In(rung.Interval))
+	if rung.Unused = max(0, l.declared-rung.Current()); l.measured < leastMeasured {
+		rung.Unused, rung.Doubt = 0, 0
+	}
+	rung.Rate = l.declared
+	return rung
 }
 
 // alive reports whether the camera is there, whatever its encoders are doing.
@@ -94,19 +118,23 @@ func (s *Source) ladder(now units.Instant) media.Ladder {
 			l.pausedAt = now
 		}
 		if paused || l.last < l.pausedAt && now.Sub(l.pausedAt) < resumeWithin+rung.Interval {
-			if rung.Live = s.alive(now); l.bearsOut(*rung) {
-				rung.Rate, rung.Unused = l.declared, max(0, l.declared-rung.Current())
-			}
+			rung.Live = s.alive(now)
+		}
+		if l.pausedAt != 0 && l.bearsOut(*rung) {
+			*rung = l.asDeclared(*rung)
 		}
 		rung.Resting = rung.Live && s.rest.resting.Has(media.Layer(i))
 	}
 	return ladder
 }
 
-// follow takes what the relay wants. Until it has said, and while the base layer has stopped, all are sent.
+// follow takes what the relay wants. If it does not say, and while the base layer has stopped, all are sent.
 func (s *Source) follow(now units.Instant, wanted media.LayerSet, said bool) {
 	r := &s.rest
-	mayRest := said && s.ladder(now)[media.Base].Live
+	if !said && now.Sub(r.movedAt) < sayWithin {
+		return
+	}
+	mayRest := said && (s.ladder(now)[media.Base].Live || r.paused.Has(media.Base))
 	r.wanted, r.resting = 0, 0
 	for i := range media.Layer(media.MaxLayers) {
 		l := &r.layers[i]
@@ -126,6 +154,7 @@ func (s *Source) follow(now units.Instant, wanted media.LayerSet, said bool) {
 
 // moved keeps what the last relay wanted going for the next.
 func (r *rest) moved(now units.Instant) {
+	r.movedAt = now
 	for l := range r.layers {
 		if r.wanted.Has(media.Layer(l)) {
 			r.layers[l].wantedUntil = now.Add(regroup)
