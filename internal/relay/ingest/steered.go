@@ -78,9 +78,9 @@ func (s *Session) ask(now units.Instant) units.Instant {
 	return t.askAt
 }
 
-// held returns the newest whole frame of each wanted layer that is still fresh.
+// held returns the newest whole frame of each wanted layer that is still fresh. A publisher is told of none.
 func (s *Session) held(now units.Instant) (held [media.MaxLayers]*media.Timestamp) {
-	if !s.Relayed || s.camera == nil || !s.camera.Clock.Known() {
+	if s.Epoch() != control.Standby || s.camera == nil || !s.camera.Clock.Known() {
 		return held
 	}
 	for l := range media.Layer(media.MaxLayers) {
