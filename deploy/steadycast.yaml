@@ -72,6 +72,9 @@ loops: 1
 # Your word that no path takes over so many times as long toward a viewer as back. Far viewers need it: see docs/deployment.md.
 #max-asymmetry: 2
 
+# Where cameras upload their recordings. Its keys are in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+#store: https://s3.eu-west-1.amazonaws.com/BUCKET
+
 ### Output
 
 log-level: info # or debug, warn, error

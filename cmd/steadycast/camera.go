@@ -16,9 +16,10 @@ import (
 )
 
 type cameraCommand struct {
-	Source string `arg:"" optional:"" help:"An rtsp://, rtmp:// or srt:// URL, a device such as /dev/video0, a file to loop, or the word test. Give one with a password or a key as $$STEADYCAST_SOURCE instead."`
-	Name   string `required:"" help:"The name to publish it under."`
-	Access access `embed:""`
+	Source string      `arg:"" optional:"" help:"An rtsp://, rtmp:// or srt:// URL, a device such as /dev/video0, a file to loop, or the word test. Give one with a password or a key as $$STEADYCAST_SOURCE instead."`
+	Name   string      `required:"" help:"The name to publish it under."`
+	Access access      `embed:""`
+	Keep   recordFlags `embed:"" group:"Recording:"`
 
 	// Listen serves a camera that can only push; there is no measured gain. It is off because it opens a port,
 	// and most sources are dialled. Turn it on for a drone's RTMP or SRT. See journal/camera-agent.md.
@@ -77,26 +78,35 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	publisher, err := client.Publish(client.PublishConfig{
+	live := &publication{config: client.PublishConfig{
 		Relays: c.Access.Relay, Camera: c.Name, Token: token, Network: c.Access.network(), Basis: source.Source.Basis(),
 		Codec: codec, Layers: media.MaxLayers, Bitrates: camera.Bitrates(), OnKeyframeRequest: source.RequestKeyframe,
-	})
+	}}
+	recorder, err := c.Keep.start(c.Name, source, live.room)
 	if err != nil {
 		return badInput(err)
 	}
-	defer publisher.Close()
-	source.Explain = func(delay client.SourceDelay) { publisher.Explain(delay) } // it fails only once Done
+	if err := live.start(); err != nil {
+		return badInput(err)
+	}
+	source.Explain = func(delay client.SourceDelay) { live.Load().Explain(delay) } // it fails only once Done
 
 	ctx, stop := context.WithCancel(ctx)
 	ended := make(chan error, 1)
 	go func() {
 		defer stop()
-		ended <- source.Run(ctx, func(f client.Frame) { publisher.Write(f) }) // it fails only once Done
+		ended <- source.Run(ctx, func(f client.Frame) {
+			if live.Load().Write(f); recorder != nil { // it fails only once Done
+				recorder.Frame(f)
+			}
+		})
 	}()
-	go c.Access.keepRenewing(ctx, log, token, publisher.Renew)
-	err = c.Access.stopped(reportCamera(ctx, log, source, publisher))
+	err = live.run(ctx, log, c.Access, source, recorder != nil)
 	stop()
-	return cmp.Or(err, <-ended)
+	if err = cmp.Or(err, <-ended); recorder != nil {
+		err = errors.Join(err, recorder.Close())
+	}
+	return err
 }
 
 // withoutSource returns a complaint about the command line, unless it quotes what may be

@@ -83,6 +83,10 @@ type Config struct {
 	// lopsided, as a satellite downlink with a land line back is. See journal/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `group:"Viewers" env:"MAX_ASYMMETRY" placeholder:"N" help:"Your word that no path takes over N times as long toward a viewer as back, such as 2. Far viewers then get a picture; if it is false, a late one can pass for live."`
 
+	// Store serves recordings; there is no measured gain. It is off because only the operator has one.
+	// Give every relay the one that the cameras upload to. See journal/a-whole-recording.md.
+	Store string `group:"Viewers" env:"STORE" placeholder:"URL" help:"Serve the recordings in this S3 bucket, such as https://s3.example.com/BUCKET, or in this directory."`
+
 	// CacheDir is where the order of two stock encoders outlives the process. Empty means nowhere.
 	CacheDir string `kong:"-"`
 

@@ -61,6 +61,8 @@ type Server struct {
 	panics   *panics
 	files    []reloader
 
+	recordings *recordings // nil without a store
+
 	life       context.Context
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
@@ -83,7 +85,11 @@ func Start(c Config) (*Server, error) {
 	s.roll.question, s.roll.combine, s.roll.goodFor = (*relay.Relay).Relays, unionOf, 20*time.Millisecond
 	s.statement.question, s.statement.combine, s.statement.goodFor = (*relay.Relay).Statement, wholeStatement, 20*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
-	if err := s.open(); err != nil {
+	err := s.openRecordings()
+	if err == nil {
+		err = s.open()
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+type clipCommand struct {
+	Shelf shelf         `embed:""`
+	From  instant       `required:"" placeholder:"TIME" help:"Such as 2027-01-08T10:40:00Z. The clip begins at the keyframe before."`
+	To    instant       `required:"" xor:"end" placeholder:"TIME" help:"When it ends."`
+	For   time.Duration `required:"" xor:"end" placeholder:"LENGTH" help:"Or how long it is, such as 30s."`
+	Take  string        `help:"Which of several recordings that claim the time. Without it, each gets a file."`
+	Save  string        `placeholder:"FILE" help:"Without it, the file is named for the camera and its UTC time."`
+
+	files int
+}
+
+func (c *clipCommand) Run(ctx context.Context) error {
+	r := archive.Request{Camera: c.Shelf.Camera, From: c.From.at, To: cmp.Or(c.To.at, c.From.at.Add(c.For)), Take: c.Take, Part: true}
+	if r.To.Before(r.From) {
+		return badInput(errors.New("the clip would end before it begins"))
+	}
+	if err := c.saveParts(ctx, r); err != nil {
+		return err
+	}
+	return c.Shelf.tellOfHoles(ctx, r)
+}
+
+// saveParts makes as many files as it takes.
+func (c *clipCommand) saveParts(ctx context.Context, r archive.Request) error {
+	for !r.From.IsZero() {
+		var next time.Time
+		err := c.Shelf.clip(ctx, r, func(label archive.Label, body io.Reader) error {
+			name := cmp.Or(c.Save, label.FileName(r.Camera))
+			if kind := filepath.Ext(name); c.Save != "" && c.files > 0 {
+				name = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(name, kind), c.files+1, kind)
+			}
+			if err := saveNew(name, body, label.SHA256); err != nil {
+				return err
+			}
+			c.files, next = c.files+1, label.Next.Time
+			fmt.Fprintf(os.Stderr, "%s is from %s to %s, timed by %s.\n", name, label.Start, label.End, timedBy(label.Basis))
+			fmt.Printf("%s  %s\n", label.SHA256, name)
+			return nil
+		})
+		if no, ok := errors.AsType[*archive.Refusal](err); ok && r.Take == "" && len(no.Takes) > 0 {
+			var each []error
+			for _, r.Take = range no.Takes {
+				each = append(each, c.saveParts(ctx, r))
+			}
+			return errors.Join(each...)
+		} else if err != nil {
+			return err
+		}
+		r.From = next
+	}
+	return nil
+}
+
+func (s shelf) tellOfHoles(ctx context.Context, r archive.Request) error {
+	return s.list(ctx, r.From, r.To, func(l archive.Listing) error {
+		l.Spans = nil
+		return printListing(os.Stderr, l)
+	})
+}
+
+// saveNew writes a file that did not exist, and leaves none unless its bytes have that checksum.
+func saveNew(name string, body io.Reader, checksum string) error {
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return badInput(fmt.Errorf("%w; choose another name with --save", err))
+	}
+	sum := sha256.New()
+	_, err = io.Copy(io.MultiWriter(file, sum), body)
+	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil && hex.EncodeToString(sum.Sum(nil)) != checksum {
+		err = errors.New("what arrived does not have the checksum that came with it")
+	}
+	if err != nil {
+		os.Remove(name)
+		return fmt.Errorf("%s is not saved: %w", name, err)
+	}
+	return nil
+}
+
+type frameCommand struct {
+	Shelf shelf   `embed:""`
+	At    instant `required:"" placeholder:"TIME" help:"Such as 2027-01-08T10:40:12.4Z."`
+	Take  string  `help:"Which of several recordings that claim the time."`
+	Save  string  `placeholder:"FILE" help:"Without it, the file is named for the camera and the frame's UTC time."`
+}
+
+func (c *frameCommand) Run(ctx context.Context) error {
+	scratch, err := os.MkdirTemp("", "steadycast")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	var label archive.Label
+	clip, r := filepath.Join(scratch, "clip.mp4"), archive.Request{Camera: c.Shelf.Camera, From: c.At.at, To: c.At.at, Take: c.Take}
+	if err := c.Shelf.clip(ctx, r, func(l archive.Label, body io.Reader) error {
+		label = l
+		return saveNew(clip, body, l.SHA256)
+	}); err != nil {
+		return err
+	}
+	const rounding = 1500 * time.Microsecond
+	pick := fmt.Sprintf("select=gte(t\\,%f)", (label.Frame.Sub(label.Start.Time) - rounding).Seconds())
+	ffmpeg := exec.CommandContext(ctx, "ffmpeg", "-v", "error", "-i", clip, "-vf", pick, "-fps_mode", "passthrough", "-frames:v", "1", "-c:v", "png", "-f", "image2pipe", "-")
+	ffmpeg.Stderr = os.Stderr
+	picture, err := ffmpeg.Output()
+	if err != nil || len(picture) == 0 {
+		return errors.Join(errors.New("ffmpeg has not decoded the frame"), err)
+	}
+	name := cmp.Or(c.Save, r.Camera+"_"+label.Frame.Format(archive.FileTime)+".png")
+	sum := fmt.Sprintf("%x", sha256.Sum256(picture))
+	if err := saveNew(name, bytes.NewReader(picture), sum); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "%s is of %s, timed by %s.\n", name, label.Frame, timedBy(label.Basis))
+	fmt.Printf("%s  %s\n", sum, name)
+	return c.Shelf.tellOfHoles(ctx, r)
+}

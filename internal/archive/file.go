@@ -1,0 +1,150 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/abema/go-mp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+// A piece is fragmented MP4. After each fragment comes a checkpoint: a free box, which players skip, with the piece's
+// key so far and a checksum of all before. A file that a crash has cut short is whole up to its last good checkpoint.
+
+const (
+	timescale        = 90_000
+	checkpointPrefix = "steadycast " + Version + " "
+)
+
+func toTicks(d time.Duration) int64 {
+	return int64((d * 9).Round(100*time.Microsecond) / (100 * time.Microsecond))
+}
+
+func fromTicks(ticks int64) time.Duration { return time.Duration(ticks) * 100 * time.Microsecond / 9 }
+
+// Frame is one picture as MP4 stores it.
+type Frame struct {
+	At   time.Duration // when it is shown, from its piece's start
+	Key  bool
+	Data []byte
+}
+
+// decodingTimes returns the frames' own times in order, in ticks, but that each is later than the last and none is before least.
+// So B-frames need no timestamps but those that RTP has.
+func decodingTimes(frames []Frame, least int64) []int64 {
+	times := make([]int64, len(frames))
+	for i, f := range frames {
+		times[i] = toTicks(f.At)
+	}
+	slices.Sort(times)
+	for i := range times {
+		times[i] = max(times[i], least)
+		least = times[i] + 1
+	}
+	return times
+}
+
+// Encoder makes the bytes of one piece.
+type Encoder struct {
+	header    []byte // until it has been given out
+	sum       uint32
+	fragments uint32
+	next      int64 // the least decoding time
+}
+
+// NewEncoder fails if the codec's parameters cannot be read.
+func NewEncoder(codec codecs.Codec) (*Encoder, error) {
+	var header seekablebuffer.Buffer
+	err := fmp4.Init{Tracks: []*fmp4.InitTrack{{ID: 1, TimeScale: timescale, Codec: codec}}}.Marshal(&header)
+	return &Encoder{header: header.Bytes()}, err
+}
+
+// Fragment returns what to append to the file for some more frames, in the order of decoding. p describes the piece with them.
+func (e *Encoder) Fragment(p Piece, frames []Frame) []byte {
+	var body seekablebuffer.Buffer
+	if len(frames) > 0 {
+		times := decodingTimes(frames, e.next)
+		e.next, e.fragments = times[len(times)-1]+1, e.fragments+1
+		times = append(times, max(e.next, toTicks(p.Length)))
+		track := &fmp4.PartTrack{ID: 1, BaseTime: uint64(times[0])}
+		for i, f := range frames {
+			track.Samples = append(track.Samples, &fmp4.Sample{
+				Duration: uint32(times[i+1] - times[i]), PTSOffset: int32(toTicks(f.At) - times[i]), IsNonSyncSample: !f.Key, Payload: f.Data,
+			})
+		}
+		fmp4.Part{SequenceNumber: e.fragments, Tracks: []*fmp4.PartTrack{track}}.Marshal(&body) // only its writer can fail
+	}
+	data := slices.Concat(e.header, body.Bytes(), freeBox([]byte(checkpointPrefix+p.Key()+"\x00\x00\x00\x00")))
+	covered, sum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
+	e.header, e.sum = nil, crc32.Update(e.sum, crc32.IEEETable, covered)
+	binary.BigEndian.PutUint32(sum, e.sum)
+	return data
+}
+
+func freeBox(content []byte) []byte {
+	return append(mp4.EncodeBoxInfo(&mp4.BoxInfo{Type: mp4.BoxTypeFree(), Size: uint64(mp4.SmallHeaderSize + len(content))}), content...)
+}
+
+// Salvage returns the piece that the first Size bytes of a file make. Its Size is zero if none do.
+func Salvage(data []byte) (whole Piece) {
+	var sum uint32
+	for r := bytes.NewReader(data); ; {
+		box, err := mp4.ReadBoxInfo(r)
+		if err != nil || box.Size < box.HeaderSize+crc32.Size && box.Type == mp4.BoxTypeFree() || box.Size < box.HeaderSize || box.Size > uint64(len(data))-box.Offset {
+			return whole
+		}
+		if box.SeekToEnd(r); box.Type != mp4.BoxTypeFree() {
+			continue
+		}
+		end := box.Offset + box.Size - crc32.Size
+		sum = crc32.Update(sum, crc32.IEEETable, data[whole.Size:end])
+		p, ok := ParseKey(string(bytes.TrimPrefix(data[box.Offset+box.HeaderSize:end], []byte(checkpointPrefix))))
+		if !ok || sum != binary.BigEndian.Uint32(data[end:]) {
+			return whole
+		}
+		whole, whole.Size = p, int64(end+crc32.Size)
+	}
+}
+
+// ErrCorrupt is wrapped by the error for a piece whose bytes are not those that were written.
+var ErrCorrupt = errors.New("a piece of the recording has been damaged since it was written")
+
+// Verify checks a file against its checksums and its name.
+func Verify(p Piece, data []byte) error {
+	if whole := Salvage(data); whole.Size != int64(len(data)) || whole.Key() != p.Key() {
+		return p.corrupt()
+	}
+	return nil
+}
+
+func (p Piece) corrupt() error {
+	return fmt.Errorf("%w: the one from %s to %s", ErrCorrupt, Time{p.Start}, Time{p.End()})
+}
+
+func decode(p Piece, data []byte) (codec codecs.Codec, frames []Frame, err error) {
+	var header fmp4.Init
+	var parts fmp4.Parts
+	if Verify(p, data) != nil || header.Unmarshal(bytes.NewReader(data)) != nil || parts.Unmarshal(data) != nil {
+		return nil, nil, p.corrupt()
+	}
+	for _, part := range parts {
+		for _, track := range part.Tracks {
+			at := int64(track.BaseTime)
+			for _, s := range track.Samples {
+				frames = append(frames, Frame{At: fromTicks(at + int64(s.PTSOffset)), Key: !s.IsNonSyncSample, Data: s.Payload})
+				at += int64(s.Duration)
+			}
+		}
+	}
+	if len(frames) == 0 || len(header.Tracks) != 1 {
+		return nil, nil, p.corrupt()
+	}
+	return header.Tracks[0].Codec, frames, nil
+}

@@ -1,0 +1,168 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Time is written in UTC, to the millisecond.
+type Time struct{ time.Time }
+
+func (t Time) String() string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// MarshalJSON implements json.Marshaler.
+func (t Time) MarshalJSON() ([]byte, error) { return strconv.AppendQuote(nil, t.String()), nil }
+
+// ParseTime reads a time as RFC 3339 has it. No text is the zero time.
+func ParseTime(text string) (time.Time, error) {
+	t, err := time.Parse(time.RFC3339, text)
+	if text != "" && (err != nil || t.UTC().Year() < 1969 || t.UTC().Year() > 9000) {
+		return t, fmt.Errorf("%q is not a time with its zone, such as 2027-01-08T10:40:12.4Z", text)
+	}
+	return t.UTC(), nil
+}
+
+// Period is from one time until just before another.
+type Period struct {
+	From Time `json:"from"`
+	To   Time `json:"to"`
+}
+
+func period(from, to time.Time) Period { return Period{Time{from}, Time{to}} }
+
+// touches reports whether it has any instant from one to another, both included.
+func (p Period) touches(from, to time.Time) bool { return p.To.After(from) && !p.From.After(to) }
+
+// Span is a run of pieces that can be one file. It may have holes.
+type Span struct {
+	Period
+	Format
+	Take   string `json:"take"`
+	LateMS int64  `json:"late_ms"`
+	Bytes  int64  `json:"bytes"`
+}
+
+// Hole is a time with no sound video. It has no Cause if the store only cannot say what there is.
+type Hole struct {
+	Period
+	Cause Cause  `json:"cause,omitempty"`
+	Why   string `json:"why"`
+}
+
+// Listing accounts for every instant of its Period. Spans and holes may reach beyond that.
+type Listing struct {
+	Camera string `json:"camera"`
+	Period
+	Spans   []Span `json:"spans"`
+	Holes   []Hole `json:"holes"`
+	Unknown []Hole `json:"unknown"`
+	// Next is where to go on from, if the Period is less than was asked for.
+	Next Time `json:"next,omitzero"`
+}
+
+// MaxListed is the most pieces that are looked at for one answer: 55 hours of the usual ones.
+const MaxListed = 20_000
+
+const notKnown = "nothing here tells of this time: it was not recorded, has not been uploaded yet, or has been deleted"
+
+// List says what there is of a camera. A zero from means since its first piece, and a zero to until now or its last.
+func List(ctx context.Context, s Store, camera string, from, to, now time.Time) (Listing, error) {
+	pieces, next, err := around(ctx, s, camera, from, to)
+	if err != nil {
+		return Listing{}, err
+	}
+	if !next.IsZero() {
+		to = next
+	}
+	if to.IsZero() {
+		to = later(from, now.Truncate(time.Millisecond))
+		for _, p := range pieces {
+			to = later(to, p.End())
+		}
+	}
+	if from.IsZero() {
+		if from = time.Unix(0, 0); len(pieces) > 0 && pieces[0].Start.Before(to) {
+			from = pieces[0].Start
+		}
+	}
+	l := account(pieces, from, to)
+	l.Camera, l.Next = camera, Time{next}
+	return l, nil
+}
+
+// around returns the pieces that may tell of a time. The one after it is among them, since it says why there is none before.
+func around(ctx context.Context, s Store, camera string, from, to time.Time) (pieces []Piece, next time.Time, err error) {
+	first := from
+	if !from.IsZero() {
+		first = from.Add(-MaxPieceLength)
+	}
+	for p, err := range s.Pieces(ctx, camera, first) {
+		if err != nil {
+			return nil, next, fmt.Errorf("what is recorded is not known, since the store cannot be read: %w", err)
+		}
+		if pieces = append(pieces, p); !to.IsZero() && p.Start.After(to) {
+			break
+		}
+		if len(pieces) >= MaxListed && p.Start.After(from) {
+			return pieces, p.Start, nil
+		}
+	}
+	return pieces, next, nil
+}
+
+func account(pieces []Piece, from, to time.Time) Listing {
+	l := Listing{Period: period(from, to), Spans: []Span{}, Holes: []Hole{}, Unknown: []Hole{}}
+	var known []Period
+	hole := func(cause Cause, when Period) {
+		if when.touches(from, to) {
+			l.Holes, known = append(l.Holes, Hole{when, cause, causes[cause]}), append(known, when)
+		}
+	}
+	type tail struct {
+		Piece
+		span int
+	}
+	tails := map[string]tail{} // takes may overlap
+	for _, p := range pieces {
+		if p.Cause != None && (p.Gap > 0 || p.Cause != Clock) {
+			hole(p.Cause, period(p.Start.Add(-p.Gap), p.Start))
+		}
+		for _, f := range p.Flaws {
+			hole(f.Cause, period(p.Start.Add(f.From), p.Start.Add(f.To)))
+		}
+		last, continues := tails[p.take()]
+		continues = continues && p.follows(last.Piece) && p.Format == last.Format
+		when := period(p.begins(), p.End())
+		if !when.touches(from, to) {
+			continue
+		}
+		if !continues {
+			l.Spans, last.span = append(l.Spans, Span{Period: when, Format: p.Format, Take: p.take()}), len(l.Spans)
+		}
+		span := &l.Spans[last.span]
+		span.To, span.Bytes, span.LateMS = when.To, span.Bytes+p.Size, max(span.LateMS, p.Late.Milliseconds())
+		tails[p.take()] = tail{p, last.span}
+	}
+	for _, span := range l.Spans {
+		known = append(known, span.Period)
+	}
+	slices.SortStableFunc(l.Holes, func(a, b Hole) int { return a.From.Compare(b.From.Time) })
+	slices.SortFunc(known, func(a, b Period) int { return a.From.Compare(b.From.Time) })
+	for _, k := range append(known, period(to, to)) {
+		if k.From.After(from) {
+			l.Unknown = append(l.Unknown, Hole{Period: period(from, k.From.Time), Why: notKnown})
+		}
+		from = later(from, k.To.Time)
+	}
+	return l
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,154 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+// S3 is a bucket, or a folder in one, that has the layout of a [Dir].
+type S3 struct {
+	client         *minio.Core
+	keys           *credentials.Credentials
+	bucket, prefix string
+}
+
+// Patience is how long a store may make no progress.
+const Patience = 15 * time.Second
+
+// The variables that have a store's secrets.
+const (
+	SecretVariable  = "AWS_SECRET_ACCESS_KEY"
+	SessionVariable = "AWS_SESSION_TOKEN"
+)
+
+// OpenS3 takes https://HOST/BUCKET[/FOLDER][?region=REGION], and calls nobody yet. Its keys come from the environment or
+// from AWS's credentials file. wrap, if set, is given each new connection.
+func OpenS3(address string, wrap func(*net.TCPConn) net.Conn) (*S3, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" {
+		return nil, errors.New("a store is a URL such as https://s3.eu-west-1.amazonaws.com/BUCKET")
+	}
+	s, options := &S3{}, u.Query()
+	s.bucket, s.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
+	// plain-http spares a store its certificate; there is no measured gain. It is off because whoever has the address
+	// then gets the video, and can confirm it falsely. Turn it on in a network that you trust. See journal/a-whole-recording.md.
+	region, plain := cmp.Or(options.Get("region"), os.Getenv("AWS_REGION")), options.Get("plain-http") == "true"
+	options.Del("region")
+	options.Del("plain-http")
+	switch {
+	case strings.Contains(address, "@"):
+		return nil, errors.New("a store's keys do not go in its URL; give them as AWS_ACCESS_KEY_ID and " + SecretVariable)
+	case s3utils.CheckValidBucketName(s.bucket) != nil:
+		return nil, errors.New("a store's URL needs a bucket's name after its host, as in https://s3.eu-west-1.amazonaws.com/BUCKET")
+	case len(options) > 0:
+		return nil, errors.New("a store's URL has no options but region=REGION and plain-http=true")
+	case u.Scheme == "http" && !plain:
+		return nil, errors.New("nothing proves who answers at an http:// store; use https://, or add ?plain-http=true if its network is safe")
+	}
+	s.keys = credentials.NewFileAWSCredentials("", "")
+	if id := os.Getenv("AWS_ACCESS_KEY_ID"); id != "" {
+		s.keys = credentials.NewStaticV4(id, os.Getenv(SecretVariable), os.Getenv(SessionVariable))
+	}
+	if keys, err := s.keys.GetWithContext(nil); err != nil || keys.SecretAccessKey == "" { // the error may quote the file
+		return nil, errors.New("there are no keys for the store; set AWS_ACCESS_KEY_ID and " + SecretVariable + ", or name a credentials file in AWS_SHARED_CREDENTIALS_FILE")
+	}
+	dialer := net.Dialer{Timeout: Patience}
+	s.client, err = minio.NewCore(u.Host, &minio.Options{
+		Creds: s.keys, Secure: u.Scheme == "https", Region: region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: Patience, ResponseHeaderTimeout: Patience,
+			IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 16, DisableCompression: true,
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := dialer.DialContext(ctx, network, address)
+				if err != nil || wrap == nil {
+					return conn, err
+				}
+				return wrap(conn.(*net.TCPConn)), nil
+			},
+		},
+	})
+	return s, err
+}
+
+func (s *S3) folder(camera string) string { return path.Join(s.prefix, camera, Version) + "/" }
+
+// failed has the credentials file read again after an error, since that may have new keys.
+func (s *S3) failed(err error) error {
+	if err != nil {
+		s.keys.Expire()
+	}
+	return err
+}
+
+// Pieces implements Store.
+func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq2[Piece, error] {
+	return func(yield func(Piece, error) bool) {
+		// Most callers want a few, and a page costs the store in proportion to its length.
+		const firstPage = 32
+		folder := s.folder(camera)
+		options := minio.ListObjectsOptions{Prefix: folder, StartAfter: folder + keyAt(from), Recursive: true, MaxKeys: firstPage, FetchOwner: new(false)}
+		for seen, more := 0, true; more; options.MaxKeys = 1000 {
+			more = false
+			for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+				if object.Err != nil {
+					yield(Piece{}, s.failed(object.Err))
+					return
+				}
+				p, ok := ParseKey(strings.TrimPrefix(object.Key, folder))
+				if p.Size = object.Size; ok && !yield(p, nil) {
+					return
+				}
+				if seen++; seen == firstPage {
+					options.StartAfter, more = object.Key, true
+					break
+				}
+			}
+		}
+		if ctx.Err() != nil { // at which the library ends its list as if it were whole
+			yield(Piece{}, ctx.Err())
+		}
+	}
+}
+
+// Open implements Store.
+func (s *S3) Open(ctx context.Context, camera string, p Piece) (io.ReadCloser, error) {
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.folder(camera)+p.Key(), minio.GetObjectOptions{})
+	return body, s.failed(err)
+}
+
+// Put returns nil once the store has confirmed a piece, which it checks against the sums that go with it.
+func (s *S3) Put(ctx context.Context, camera string, p Piece, data []byte) error {
+	weak, strong := md5.Sum(data), sha256.Sum256(data)
+	_, err := s.client.PutObject(ctx, s.bucket, s.folder(camera)+p.Key(), bytes.NewReader(data), int64(len(data)),
+		base64.StdEncoding.EncodeToString(weak[:]), hex.EncodeToString(strong[:]),
+		minio.PutObjectOptions{ContentType: "video/mp4", DisableContentSha256: true}) // for the sum of the whole, and not of each chunk
+	return s.failed(err)
+}
+
+// Has reports whether the store has a piece now, at its full size.
+func (s *S3) Has(ctx context.Context, camera string, p Piece) (bool, error) {
+	object, err := s.client.StatObject(ctx, s.bucket, s.folder(camera)+p.Key(), minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
+		return false, nil
+	}
+	return err == nil && object.Size == p.Size, s.failed(err)
+}

@@ -1,0 +1,249 @@
+// Package archiver keeps a source's own video in a directory, and sends it on to a store in the uplink's spare room.
+// Whatever becomes of the disk or the store, it never makes the live picture wait.
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+)
+
+// Config says what to record, and where.
+type Config struct {
+	Dir    string
+	Camera string
+	Basis  client.Basis // the source's
+	Codec  client.Codec // the layers'
+	// Store, if set, is a URL for archive.OpenS3.
+	Store string
+	// Keep, if set, is the age at which a piece is deleted from Dir, whether or not a store has it.
+	Keep time.Duration
+	// Room is asked how the live video is faring, while a piece is uploaded.
+	Room func() client.Room
+	Log  *slog.Logger
+}
+
+const (
+	// flushEvery bounds what a crash costs: a frame waits for two flushes at most, and then for the disk.
+	flushEvery = 400 * time.Millisecond
+	// mostQueued bytes wait for a disk that is full or stalled, each unit counting for unitOverhead more than its own.
+	mostQueued, unitOverhead = 256 << 20, 256
+	// closePatience is how long Close waits for the disk, and then for the store.
+	closePatience = 10 * time.Second
+)
+
+// Archiver records one camera. It is a camera.Observer.
+type Archiver struct {
+	Config
+	began    time.Time
+	disk     *disk
+	uploader *uploader // nil without a store
+	stop     context.CancelFunc
+	closing  chan struct{}
+	written  chan struct{} // closed once all is
+	complain rate.Sometimes
+
+	mu         sync.Mutex
+	queue      []unit
+	queued     int // bytes, with those being written
+	limit      int
+	dropping   bool
+	dropped    int
+	connection int
+	ownAt      time.Time // when the source last gave video that MP4 can hold
+}
+
+// Start fails if the directory is another agent's or can never be written, or the store's URL is bad. It waits for no store, nor long for a disk.
+func Start(c Config) (*Archiver, error) {
+	if err := token.CheckCamera(c.Camera); err != nil {
+		return nil, err
+	}
+	a := &Archiver{Config: c, began: time.Now(), limit: mostQueued, closing: make(chan struct{}), written: make(chan struct{})}
+	a.complain.Interval, a.disk = time.Minute, newDisk(c)
+	if c.Store != "" {
+		var err error
+		if a.uploader, err = newUploader(c, a.disk); err != nil {
+			return nil, fmt.Errorf("--store: %w", err)
+		}
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	a.stop = stop
+	claimed := make(chan error, 1)
+	go func() {
+		defer close(a.written)
+		defer a.disk.close()
+		err := a.disk.claim()
+		if claimed <- err; !isPermanent(err) || time.Since(a.began) > time.Second {
+			a.run(ctx)
+		}
+	}()
+	select {
+	case err := <-claimed:
+		if isPermanent(err) {
+			stop()
+			return nil, fmt.Errorf("--record: %w", err)
+		}
+	case <-time.After(time.Second):
+	}
+	return a, nil
+}
+
+// Unit implements camera.Observer.
+func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
+	if !fitsMP4(u.Codec) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	next := unit{Unit: u, basis: string(a.Basis)}
+	if a.Basis == client.Capture { // until its first report
+		next.basis = string(client.Arrival)
+	}
+	if id.Connection != a.connection {
+		next.after = archive.Source
+	}
+	a.connection, a.ownAt = id.Connection, u.Arrived
+	a.enqueue(next)
+}
+
+// Picture implements camera.Observer.
+func (a *Archiver) Picture(camera.Picture) {}
+
+// Frame takes what the agent has encoded. The top layer is recorded if the source has no video of its own that can be.
+func (a *Archiver) Frame(f client.Frame) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case time.Since(a.ownAt) < idle:
+	case a.Codec != client.H264:
+		a.complain.Do(func() { a.Log.Error("nothing is being recorded", "because", ErrNeedsH264) })
+	case f.Layer == media.MaxLayers-1:
+		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), Key: f.Keyframe, Arrived: f.Captured}
+		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true})
+	}
+}
+
+// ErrNeedsH264 says why a source cannot be recorded.
+var ErrNeedsH264 = errors.New("this source gives the agent no compressed video that MP4 can hold; add --codec h264, and its top layer is recorded instead")
+
+func (a *Archiver) enqueue(u unit) {
+	size := len(u.Data) + unitOverhead
+	if a.queued+size > a.limit || a.dropping && a.queued > a.limit/2 {
+		if !a.dropping {
+			a.Log.Error("the recording has a hole from now on, since the disk is full or too slow; the live picture goes on")
+		}
+		a.dropping = true
+		a.dropped++
+		return
+	}
+	if a.dropping {
+		a.dropping, u.after = false, archive.Disk
+	}
+	// The two clocks are read again if we were paused between them, which would look like a step.
+	for now := (time.Time{}); time.Since(now) > 50*time.Millisecond; {
+		now = time.Now()
+		u.epoch = now.Round(0).Add(-now.Sub(a.began))
+		now = now.Round(0)
+	}
+	u.arrived = u.Arrived.Sub(a.began)
+	a.queue, a.queued = append(a.queue, u), a.queued+size
+}
+
+// run writes what is queued, until Close.
+func (a *Archiver) run(ctx context.Context) {
+	c := cutter{cause: archive.Restart}
+	if !a.persist(ctx, a.disk.claim) || !a.persist(ctx, func() (err error) { c.last, err = a.disk.recover(); return err }) {
+		return
+	}
+	go a.disk.expire(ctx)
+	if a.uploader != nil {
+		go a.uploader.run(ctx)
+	}
+	for tick, closing := time.Tick(flushEvery), false; !closing; {
+		select {
+		case <-tick:
+		case <-a.closing:
+			closing = true
+		}
+		a.mu.Lock()
+		units, size, now := a.queue, a.queued, time.Since(a.began)
+		a.queue = nil
+		a.mu.Unlock()
+		for i, u := range units {
+			c.add(u)
+			units[i] = unit{}
+		}
+		if closing {
+			c.finish()
+		}
+		for _, w := range c.flush(now) {
+			if !a.persist(ctx, func() error { return a.disk.append(w) }) || w.last && !a.persist(ctx, func() error { return a.disk.finish(w.piece) }) {
+				return
+			}
+		}
+		a.mu.Lock()
+		a.queued -= size
+		a.mu.Unlock()
+	}
+}
+
+// persist repeats a step until it works, or ctx ends.
+func (a *Archiver) persist(ctx context.Context, step func() error) bool {
+	complain := rate.Sometimes{Interval: time.Minute}
+	for failed := false; ; failed = true {
+		err := step()
+		if err == nil {
+			if failed {
+				a.Log.Info("the recording is being written again")
+			}
+			return true
+		}
+		complain.Do(func() {
+			a.Log.Error("the recording cannot be written, and waits in memory; the live picture goes on", "why", err)
+		})
+		if !sleep(ctx, flushEvery) {
+			return false
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Close finishes the last piece, and gives the store a moment. It fails if any frame is not on the disk.
+func (a *Archiver) Close() error {
+	defer a.stop()
+	close(a.closing)
+	select {
+	case <-a.written:
+	case <-time.After(closePatience):
+		return errors.New("the end of the recording is lost, since the disk is full or has stalled")
+	}
+	if a.uploader != nil {
+		a.uploader.drain(closePatience)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.dropped > 0 {
+		return fmt.Errorf("the recording lacks %d frames, since the disk was full or too slow; steadycast recording list says when", a.dropped)
+	}
+	return nil
+}

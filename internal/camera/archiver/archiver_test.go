@@ -1,0 +1,103 @@
+package archiver
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// startAtDusk is for a test in a bubble.
+func startAtDusk(t *testing.T) (*Archiver, *rig) {
+	time.Sleep(time.Until(dusk))
+	r := newRig(t)
+	r.close()
+	r.Basis, r.Codec = client.Arrival, client.H264
+	a := testkit.Must(Start(r.Config))
+	synctest.Wait()
+	return a, r
+}
+
+func TestAFullOrStalledDiskMakesNoFrameWait(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	for _, tc := range []struct {
+		stalls bool
+		limit  int
+	}{{false, mostQueued}, {true, mostQueued}, {false, 100_000}, {true, 100_000}} {
+		synctest.Test(t, func(t *testing.T) {
+			a, r := startAtDusk(t)
+			var bad atomic.Bool
+			a.limit, a.disk.sync = tc.limit, func(f *os.File) error {
+				for tc.stalls && bad.Load() {
+					time.Sleep(frame)
+				}
+				if bad.Load() {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			for i, u := range v.units {
+				bad.Store(i >= 100 && i < 500)
+				u.Arrived = time.Now()
+				a.Unit(camera.SourceID{Connection: 1}, u)
+				time.Sleep(frame)
+			}
+			if took := time.Since(dusk); took != 30*second {
+				t.Errorf("%+v: the source was read in %v", tc, took)
+			}
+			err := a.Close()
+			l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk.Add(30*second), dusk))
+			if whole := tc.limit == mostQueued; len(l.Unknown) > 0 || whole != (err == nil) || whole != (len(l.Holes) == 0) ||
+				!whole && (len(l.Holes) != 1 || l.Holes[0].Cause != archive.Disk || l.Holes[0].To.Sub(dusk) != 21*second) {
+				t.Errorf("%+v: it ends with %v, and lists %+v", tc, err, l)
+			}
+		})
+	}
+}
+
+func TestADiskThatStaysFullIsAnErrorAtTheEnd(t *testing.T) {
+	t.Parallel()
+	u := plain().units[0]
+	synctest.Test(t, func(t *testing.T) {
+		a, _ := startAtDusk(t)
+		a.disk.sync, u.Arrived = func(*os.File) error { return syscall.ENOSPC }, time.Now()
+		a.Unit(camera.SourceID{Connection: 1}, u)
+		if err := a.Close(); err == nil || !strings.Contains(err.Error(), "is lost") {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+}
+
+func TestTheTopLayerIsKeptOnlyOfASourceWithNoVideoOfItsOwn(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	for _, own := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			a, r := startAtDusk(t)
+			for _, u := range v.units[:50] {
+				if u.Arrived = time.Now(); own {
+					a.Unit(camera.SourceID{Connection: 1}, u)
+				}
+				for layer := range media.MaxLayers {
+					a.Frame(client.Frame{Layer: layer, Keyframe: u.Key, Captured: u.Arrived, Data: u.Data})
+				}
+				time.Sleep(frame)
+			}
+			r.check(a.Close())
+			r.wantListed(2*second, "h264 0-2")
+			if l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk, dusk)); l.Spans[0].Reencoded == own {
+				t.Errorf("with video of its own %v, it lists %+v", own, l)
+			}
+		})
+	}
+}

@@ -1,0 +1,226 @@
+package archiver
+
+import (
+	"cmp"
+	"reflect"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+const (
+	// A piece ends at the first keyframe after so long or so much. At the most, it ends without one.
+	pieceLength, mostLength = 10 * time.Second, time.Minute
+	pieceBytes, mostBytes   = 16 << 20, 64 << 20
+	// idle is how long a source may be silent before its piece is finished, and so can be uploaded.
+	idle = 4 * time.Second
+	// A source's clock may be so slow or so fast, and be taken to drift, as it is for a live picture.
+	slowClock, fastClock = 0.0012, 0.0025
+	// A connection's first frames may be old ones, so its time is settled only after so long.
+	// Later it is moved at once only if frames come that much before it.
+	settling = 2 * time.Second
+)
+
+// unit is a picture, with all that is needed to date it.
+type unit struct {
+	ingest.Unit
+	arrived   time.Duration // by a clock that is never set
+	epoch     time.Time     // what the wall clock now says that the zero of that was
+	basis     string        // unless it says when it was Captured
+	reencoded bool
+	after     archive.Cause // if it does not follow on from the last
+}
+
+// write is some bytes to append to a piece, which describes the file with them.
+type write struct {
+	piece archive.Piece
+	data  []byte
+	last  bool
+}
+
+// cutter dates a source's pictures and deals them into pieces. It does no I/O.
+//
+// A frame's time is its timestamp plus an offset, which the quickest arrival sets. So a late frame keeps its place.
+type cutter struct {
+	last   archive.Piece // the one before, which may be an earlier run's. At first it may have only a Recorder
+	open   *draft
+	closed *draft        // the one before, if what comes next follows on from it
+	cause  archive.Cause // of the hole since then, if it does not
+	lost   bool          // a unit could not be read
+
+	rebase time.Duration // added to timestamps, for their jumps
+	newest time.Duration // the largest so far
+	offset time.Duration
+
+	connected, arrived time.Duration // the first arrival, and the last
+	out                []write
+}
+
+// add takes the next unit in the order of decoding.
+func (c *cutter) add(u unit) {
+	if d := cmp.Or(c.open, c.closed); u.after != "" || d != nil && (d.Codec != string(u.Codec) || d.Reencoded != u.reencoded) {
+		c.finish()
+		c.closed, c.cause = nil, cmp.Or(c.cause, u.after, archive.Source)
+	}
+	data := sample(u.Unit)
+	header, key := parametersOf(u.Unit)
+	d := cmp.Or(c.open, c.closed)
+	if u.Lost, c.lost = u.Lost || c.lost, len(data) == 0; c.lost || d == nil && !key {
+		return
+	}
+	if d == nil {
+		c.rebase, c.newest, c.offset, c.connected, u.Lost = 0, u.PTS, u.arrived-u.PTS, u.arrived, false
+	} else {
+		u.PTS = c.steady(u, d.step)
+	}
+	if u.Lost && c.open != nil {
+		c.open.damage(c.newest - c.open.first + c.open.step)
+	}
+	if c.open != nil && c.open.endsBefore(u, header, key, u.PTS > c.newest) {
+		c.finish()
+	}
+	if c.open == nil && !c.begin(u, header, key) {
+		return
+	}
+	d = c.open
+	if d.damaged || u.Lost && !key {
+		d.damage(u.PTS - d.first)
+	}
+	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data}), d.bytes+len(data)+unitOverhead
+	d.quickest, d.slowest = min(d.quickest, u.arrived-u.PTS), max(d.slowest, u.arrived-u.PTS)
+	if c.closed == nil && u.arrived-c.connected < settling {
+		c.offset = d.quickest
+	}
+	c.newest, c.arrived = max(c.newest, u.PTS), u.arrived
+}
+
+func (d *draft) damage(from time.Duration) {
+	if !d.damaged || from < d.sound {
+		d.damaged, d.sound = true, from
+	}
+}
+
+// steady returns a unit's timestamp on a line that does not jump. After a jump, its arrival says how much time has passed.
+func (c *cutter) steady(u unit, step time.Duration) time.Duration {
+	const mostReordered, slack = 17, time.Second
+	stamp := u.PTS + c.rebase
+	back := stamp <= c.newest && u.Key || c.newest-stamp > min(max(slack, mostReordered*step), pieceLength)
+	forward := stamp-c.newest > max(slack, mostReordered*step) && stamp+c.offset-u.arrived > slack
+	if back || forward {
+		stamp = max(c.newest+step, u.arrived-c.offset)
+		c.rebase = stamp - u.PTS
+	}
+	return stamp
+}
+
+func (u unit) datedBy() string {
+	if !u.Captured.IsZero() {
+		return "capture"
+	}
+	return u.basis
+}
+
+func (d *draft) endsBefore(u unit, header parameters, key, newest bool) bool {
+	length := u.PTS - d.first
+	if !key {
+		return length >= mostLength || d.bytes >= mostBytes && newest || d.bytes >= mostBytes+ingest.MaxUnit
+	}
+	return length >= pieceLength-d.step/2 || d.bytes >= pieceBytes || d.Keyless || d.damaged || len(d.Flaws) > 0 ||
+		!reflect.DeepEqual(header, d.parameters) || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
+}
+
+// begin opens a piece for a unit, or returns false if no header can be made for it.
+func (c *cutter) begin(u unit, header parameters, key bool) bool {
+	before := c.closed
+	d := &draft{parameters: header, first: u.PTS, epoch: u.epoch, step: time.Second / 30, quickest: u.arrived - u.PTS, slowest: u.arrived - u.PTS}
+	d.Piece = archive.Piece{
+		Format:   archive.Format{Codec: string(u.Codec), Width: max(0, header.width), Height: max(0, header.height), Basis: u.datedBy(), Reencoded: u.reencoded},
+		Recorder: c.last.Recorder, Number: c.last.Number + 1, Take: c.last.Number + 1, Cause: cmp.Or(c.cause, archive.None), Keyless: !key,
+	}
+	d.fixed = u.Captured.Round(0)
+	if c.last.Start.IsZero() {
+		d.Cause = archive.None
+	}
+	if before != nil {
+		d.Take, d.step = before.Take, before.step
+		if elapsed := float64(u.PTS - before.first); c.offset-before.quickest > settling {
+			c.offset = before.quickest
+		} else {
+			c.offset += min(max(before.quickest-c.offset, -time.Duration(fastClock*elapsed)), time.Duration(slowClock*elapsed))
+		}
+		if u.Lost {
+			d.Cause = archive.Loss
+		} else if isHole(u.PTS-c.newest, d.step) {
+			d.Cause = archive.Source
+		}
+		if !key {
+			d.parameters, d.Format, d.epoch, d.fixed = before.parameters, before.Format, before.epoch, before.Start.Add(u.PTS-before.first)
+		}
+	}
+	var err error
+	if d.encoder, err = archive.NewEncoder(d.codec); err != nil {
+		c.closed, c.cause = nil, cmp.Or(c.cause, archive.Loss)
+		return false
+	}
+	c.open, c.cause = d, ""
+	return true
+}
+
+// date sets the open piece's time by all that is known so far.
+func (c *cutter) date() {
+	d, before := c.open, c.closed
+	if d.Start = d.fixed; d.Start.IsZero() {
+		d.Start = d.epoch.Add(d.first + c.offset)
+	}
+	d.Start = d.Start.Truncate(ms).UTC()
+	d.Late = max(0, d.epoch.Add(d.first+d.slowest).Sub(d.Start)).Truncate(ms)
+	if !c.last.Start.IsZero() {
+		d.Gap = max(0, d.Start.Sub(c.last.End()))
+	}
+	if before == nil {
+		return
+	}
+	if since := d.first + d.written[0] - before.first - before.written[len(before.written)-1]; d.Cause == archive.Source && !isHole(since, d.step) {
+		d.Cause = archive.None // B-frames have filled it
+	}
+	if d.Start.Sub(before.Start.Add(d.first-before.first)).Abs() > archive.MaxOverlap {
+		if d.Take = d.Number; d.Cause == archive.None {
+			d.Cause = archive.Clock
+		}
+	}
+}
+
+func (c *cutter) emit(frames int, last bool) {
+	d := c.open
+	taken := d.take(frames)
+	c.date()
+	data := d.encoder.Fragment(d.Piece, taken)
+	d.Size, d.waited = d.Size+int64(len(data)), len(d.pending)
+	c.out = append(c.out, write{d.Piece, data, last})
+}
+
+// finish ends the open piece.
+func (c *cutter) finish() {
+	if c.open != nil {
+		c.emit(len(c.open.pending), true)
+		c.last, c.closed, c.open = c.open.Piece, c.open, nil
+	}
+}
+
+// flush returns what is to be written. A frame is left for the next flush if B-frames may follow it, but only once.
+func (c *cutter) flush(now time.Duration) (out []write) {
+	switch d := c.open; {
+	case d == nil:
+	case now-c.arrived > idle:
+		c.finish()
+	case d.settled() < d.waited:
+		c.emit(len(d.pending), false)
+	case d.settled() > 0:
+		c.emit(d.settled(), false)
+	default:
+		d.waited = len(d.pending)
+	}
+	out, c.out = c.out, nil
+	return out
+}

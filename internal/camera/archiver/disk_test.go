@@ -1,0 +1,150 @@
+package archiver
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// platter has only what has been synced: each directory's names, and each file's bytes.
+type platter struct {
+	names map[string][]fs.FileInfo
+	files []syncedFile
+}
+
+type syncedFile struct {
+	fs.FileInfo
+	data []byte
+}
+
+func (p *platter) sync(f *os.File) error {
+	if info := testkit.Must(f.Stat()); !info.IsDir() {
+		p.files = slices.Insert(p.files, 0, syncedFile{info, testkit.Must(os.ReadFile(f.Name()))})
+		return nil
+	}
+	p.names[f.Name()] = testkit.Must(f.Readdir(0))
+	return nil
+}
+
+func (p *platter) restore(from, to string) {
+	os.Mkdir(to, 0o700)
+	for _, info := range p.names[from] {
+		if info.IsDir() {
+			p.restore(filepath.Join(from, info.Name()), filepath.Join(to, info.Name()))
+		} else if i := slices.IndexFunc(p.files, func(f syncedFile) bool { return os.SameFile(f.FileInfo, info) }); i >= 0 {
+			os.WriteFile(filepath.Join(to, info.Name()), p.files[i].data, 0o600)
+		}
+	}
+}
+
+func TestALossOfPowerAtAnyMomentCostsUnderASecond(t *testing.T) {
+	t.Parallel()
+	root, p := t.TempDir(), &platter{names: map[string][]fs.FileInfo{}}
+	r := &rig{TB: t, epoch: dusk, onFlush: func() {}, cutter: cutter{last: archive.Piece{Recorder: "a"}}, disk: newDisk(Config{Dir: filepath.Join(root, "new"), Camera: name})}
+	r.sync = func(f *os.File) error {
+		if r.now > second {
+			after := t.TempDir()
+			p.restore(root, after)
+			l := testkit.Must(archive.List(t.Context(), archive.Dir(filepath.Join(after, "new")), name, dusk, dusk.Add(r.now-second), dusk))
+			if len(l.Holes)+len(l.Unknown) > 0 {
+				t.Fatalf("a loss of power at %v leaves %+v", r.now, l)
+			}
+		}
+		return p.sync(f)
+	}
+	r.check(r.claim())
+	r.send(plain().units, nil)
+	r.stop()
+}
+
+func TestTheNextRunFinishesAPieceThatACrashHasTorn(t *testing.T) {
+	t.Parallel()
+	for how, tear := range map[string]func([]byte) []byte{
+		"cut short":         func(b []byte) []byte { return b[:len(b)-1] },
+		"with a lost block": func(b []byte) []byte { clear(b[len(b)-700:][:512]); return b },
+	} {
+		t.Log(how)
+		r := newRig(t)
+		r.send(plain().units[:330], nil)
+		r.close()
+		os.WriteFile(r.path(archive.OpenKey), tear(testkit.Must(os.ReadFile(r.path(archive.OpenKey)))), 0)
+		r.wantListed(20*second, "h264 0-12.76, unknown 12.76-20")
+		r.wantClip(between(0, 20*second), plain().pictures[:319])
+		r.start(r.Dir)
+		r.pass(20 * second)
+		r.send(plain().units[:50], nil)
+		r.stop()
+		r.wantListed(22*second, "h264 0-12.76, h264 20-22, restart 12.76-20")
+		r.wantClip(between(0, 22*second), slices.Concat(plain().pictures[:319], plain().pictures[:50]))
+	}
+}
+
+func TestADamagedPieceIsNeverServed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units, nil)
+	r.stop()
+	_, pieces := r.split()
+	data := testkit.Must(os.ReadFile(r.path(pieces[1].Key())))
+	data[len(data)/2] ^= 1
+	os.WriteFile(r.path(pieces[1].Key()), data, 0)
+	if _, _, err := cut(t, r.store(), between(0, 30*second)); !errors.Is(err, archive.ErrCorrupt) {
+		t.Errorf("a clip of it gets %v", err)
+	}
+	r.wantClip(between(20*second, 30*second), plain().pictures[500:])
+	os.Remove(r.path(pieces[1].Key()))
+	r.wantListed(30*second, "h264 0-10, h264 20-30, unknown 10-20")
+}
+
+func TestADirectoryHasOneAgentForEachCamera(t *testing.T) {
+	t.Parallel()
+	c := Config{Dir: t.TempDir(), Camera: name, Log: slog.New(slog.DiscardHandler)}
+	first := newDisk(c)
+	if err := first.claim(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Start(c); !errors.Is(err, errTaken) {
+		t.Errorf("a second agent gets %v", err)
+	}
+	other := c
+	other.Camera = "drone-2"
+	testkit.Must(Start(other)).Close()
+	first.close()
+	testkit.Must(Start(c)).Close()
+	c.Dir = filepath.Join(c.Dir, name, "lock")
+	if _, err := Start(c); err == nil || !strings.Contains(err.Error(), "not a directory") {
+		t.Errorf("a file as the directory gets %v", err)
+	}
+}
+
+func TestRetentionDeletesOnlyWhatIsTrulyThatOld(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.epoch = time.Unix(0, 0) // as on a machine with no battery
+	r.send(plain().units[:25], nil)
+	r.pass(2 * time.Hour)
+	r.send(plain().units, func(i int, _ *unit) bool {
+		if i == 240 {
+			r.epoch = time.Now().Add(-r.now - time.Minute)
+		}
+		return true
+	})
+	r.stop()
+	r.start(r.Dir)
+	r.Keep = time.Hour
+	go r.expire(t.Context())
+	eventually(t, "the oldest is deleted", func() bool { p, _ := r.oldest(); return p.Number > 1 })
+	time.Sleep(100 * ms)
+	if left := testkit.Must(filepath.Glob(r.path("*/*/*"))); len(left) != 3 {
+		t.Errorf("it leaves %v", left)
+	}
+}

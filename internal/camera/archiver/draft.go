@@ -1,0 +1,78 @@
+package archiver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+const (
+	ms = time.Millisecond
+	// longestStep is the most that one frame is taken to last.
+	longestStep = 3 * time.Second
+)
+
+// isHole is the rule that watch has too, for the time from one frame to the next.
+func isHole(between, usual time.Duration) bool { return between > max(200*ms, usual*3/2) }
+
+// draft is the piece that is being written.
+type draft struct {
+	archive.Piece
+	parameters
+	encoder *archive.Encoder
+
+	first   time.Duration   // its first frame's timestamp
+	epoch   time.Time       // what the wall clock read at the zero of arrivals, as it began
+	fixed   time.Time       // its start, unless arrivals are to say
+	written []time.Duration // the times of its frames, in order
+	pending []archive.Frame
+	waited  int // of those, how many a flush has left
+	bytes   int
+	step    time.Duration // the usual one between frames
+
+	quickest, slowest time.Duration // of its frames' arrivals, less their timestamps
+	damaged           bool
+	sound             time.Duration // until when it is not
+}
+
+// settled returns how many pending frames no later one can be shown before: all but the last that overtook the rest, and its B-frames.
+func (d *draft) settled() (n int) {
+	for i, f := range d.pending {
+		if f.At > d.pending[n].At {
+			n = i
+		}
+	}
+	return n
+}
+
+// take moves pending frames to the written, and brings the length and the flaws up to date.
+func (d *draft) take(n int) (frames []archive.Frame) {
+	frames, d.pending = d.pending[:n], d.pending[n:]
+	for _, f := range frames {
+		d.written = append(d.written, f.At)
+	}
+	slices.Sort(d.written)
+	var steps []time.Duration
+	for i := 1; i < len(d.written); i++ {
+		steps = append(steps, d.written[i]-d.written[i-1])
+	}
+	if len(steps) > 1 {
+		d.step = min(max(ms, slices.Sorted(slices.Values(steps))[(len(steps)-1)/2]), longestStep)
+	}
+	d.Length, d.Flaws = (d.written[len(d.written)-1] + d.step).Round(ms), nil
+	for i, step := range steps {
+		if isHole(step, d.step) && d.written[i] >= 0 && (!d.damaged || d.written[i+1] <= d.sound) {
+			d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Source, From: (d.written[i] + d.step).Truncate(ms), To: d.written[i+1].Truncate(ms)})
+		}
+	}
+	if d.damaged && d.sound < d.Length {
+		d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Loss, From: max(0, d.sound).Truncate(ms), To: d.Length})
+	}
+	if len(d.Flaws) > archive.MaxFlaws { // the rest become one, of the kind that may have frames
+		last := &d.Flaws[archive.MaxFlaws-1]
+		last.Cause, last.To = archive.Loss, d.Flaws[len(d.Flaws)-1].To
+		d.Flaws = d.Flaws[:archive.MaxFlaws]
+	}
+	return frames
+}
