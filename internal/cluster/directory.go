@@ -21,6 +21,8 @@ type Claim struct {
 	Door session.Address `json:"door,omitempty"`
 	// Doors is among how many relays they should be shared, from that one on, while they come too fast for one.
 	Doors int `json:"doors,omitempty"`
+	// Copies is how many relays the viewers of the busiest other region need, if over one.
+	Copies int `json:"copies,omitempty"`
 	// Home is the region that the camera first reached, if it has had to leave that.
 	Home string `json:"home,omitempty"`
 	// Dry says that the camera has stopped sending. Any other claim beats it.

@@ -33,6 +33,7 @@ const (
 
 // cascade is a camera's search for its video on other relays.
 type cascade struct {
+	heads
 	soughtUntil  units.Instant // for a standby whose own relay is dry
 	missingSince units.Instant // zero unless it is needed and not to be had directly
 	unsettledAt  units.Instant // when pulls other than the direct one were last of use
@@ -87,13 +88,20 @@ func (c *camera) reviewCascade(now units.Instant) {
 	if heir := c.heir(now); heir != c.lastHeir || c.unready(now, heir) {
 		c.lastHeir, c.heirSince = heir, now
 	}
+	c.reviewHead(now)
 	c.reviewUpstreams(now)
 	c.reviewFollowing(now)
 	// Video goes on only from the camera's relay or the one after it. Relays
 	// that pull from each other therefore cannot keep each other believing.
 	local, direct := c.local(now), c.direct(now)
 	supply := control.Supply{Flowing: (local || direct != nil) && c.live(now), Origin: local, Heir: c.lastHeir, Leaving: c.leaving(now)}
+	if c.chooseHeads(now); direct != nil {
+		supply.Head = direct.supply.Head
+	}
 	for _, d := range slices.Backward(c.downstreams) {
+		if local {
+			supply.Head = d.head
+		}
 		d.review(now, supply)
 	}
 }
@@ -116,7 +124,7 @@ func (c *camera) reviewUpstreams(now units.Instant) {
 		c.neededAt = now
 	}
 	for _, u := range slices.Backward(c.upstreams) {
-		if now.Sub(c.unsettledAt) > linger && (u != direct || now.Sub(c.neededAt) > linger) && !u.watchesRival() {
+		if now.Sub(max(c.unsettledAt, u.keptAt)) > linger && (u != direct || now.Sub(c.neededAt) > linger) && !u.watchesRival() {
 			c.r.close(now, u.id)
 		}
 	}

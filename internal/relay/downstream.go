@@ -17,6 +17,7 @@ type downstream struct {
 	sender *upload.Sender // nil until the session opens
 	heard  units.Instant
 	need   control.Need
+	head   session.Address // of its region, if that is another
 
 	lagSeen, writeSeen uint64
 }
@@ -56,6 +57,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 	case control.KindNeed:
 		if need, ok := decode[control.Need](c.r, body); ok {
 			d.need = need
+			d.sender.Expect(c.r.distance(need.From))
 			c.hearByPull(now, arrived, need.From, need.Contender)
 		}
 	default:

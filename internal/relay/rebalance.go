@@ -97,6 +97,7 @@ func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none plac
 	}
 	claim, origin := r.claimOn(c.name), r.describe(now, c.origin(now))
 	switch abroad := !origin.Zone.Near(r.config.Zone); {
+	case r.keepsNear(origin.Address) && !c.hasVisitors(origin.Address):
 	case abroad && claim.Door != "":
 		return r.describe(now, claim.Door)
 	case claim.Door == "" && c.welcomeAt(origin) && (abroad || region.Fits(origin, c.seated) && !c.hasFrailViewers()):

@@ -65,6 +65,11 @@ func (r *Relay) placeInRegion(now units.Instant, name string, door session.Addre
 	if origin.Address == "" {
 		origin = order[0]
 	}
+	if r.keepsNear(origin.Address) {
+		if near := r.placeNear(name, order); near != "" {
+			return near
+		}
+	}
 	spill := order.Spill(origin)
 	if doors := spill.Doors(door, r.claimOn(name).Doors); len(doors) > 0 {
 		if len(doors) > 1 && doors[0] == origin { // it had them all until the others heard of the crowd

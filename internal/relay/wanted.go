@@ -31,7 +31,7 @@ func (s *source) want(now units.Instant, layers media.LayerSet, first bool) {
 	case s == c.publisher() && !(c.local(now) && c.live(now)):
 		layers |= s.wanted // viewers give up on a silent camera, and want the same when it is back
 	}
-	if first || layers != s.wanted {
+	if s.ingest.Onward(now, c.onward) || first || layers != s.wanted {
 		s.wanted = layers
 		s.ingest.Want(now, layers)
 		c.r.agenda.Set(&s.Task, now)

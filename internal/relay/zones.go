@@ -111,9 +111,15 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 	r := c.r
 	fleet, self := r.fleet(now, r.butStrangers(now, c.order())), r.describe(now, r.config.Address)
 	sources = firstDistinct(routeLength, self.Address, slices.Clone(r.butStrangers(now, sources)))
-	if c.standby = c.chooseStandby(now, self, fleet, r.fleet(now, sources), dry); !dry {
-		sources = nil
+	var afar []session.Address
+	if !c.local(now) && len(fleet.Near(self.Zone).Standbys(self)) > 0 { // a standby here has a pull of its own
+		afar = slices.DeleteFunc(slices.Clone(sources), func(s session.Address) bool { return !r.far(s) })
+		sources = slices.DeleteFunc(sources, r.far)
 	}
+	if c.standby = c.chooseStandby(now, self, fleet, r.fleet(now, sources), dry); !dry {
+		sources, afar = nil, afar[:min(len(afar), 1)]
+	}
+	sources = append(sources, afar...)
 	if c.isCopy(now) { // or all copies would have the same second choice
 		twins := fleet.Twins(self)
 		fleet = append(twins, fleet.Where(func(p placement.Relay) bool { return !twins.Has(p.Address) })...)
@@ -128,7 +134,7 @@ func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, s
 		standbys = seated // a relay that is full refuses standbys too
 	}
 	source := sources.First(func(s placement.Relay) bool {
-		apart := standbys.Has(s.Address) || s.Open && !s.Zone.Near(self.Zone) && !c.local(now)
+		apart := standbys.Has(s.Address)
 		return pressed || len(standbys) == 0 || apart && now >= c.reseatUntil && (s.Room > 0 || s.Address == c.standby || c.local(now))
 	})
 	twin := func() session.Address { return fleet.Twins(self).WithRoom(max(c.seated, self.Weight/hotShare)).Address }

@@ -164,9 +164,7 @@ func (e *end) terms() session.Terms {
 	if e.dialled {
 		t.Remote = e.peer.address
 	}
-	if t.Formats[media.VP8] = vp8; e.request.Role == session.Pull {
-		t.Formats[media.VP8].Parity = 0
-	}
+	t.Formats[media.VP8] = vp8
 	if e.socket != nil {
 		t.WebSocket, t.Framing = true, session.WebSocketTerms().Framing
 	}

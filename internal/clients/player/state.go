@@ -41,12 +41,14 @@ var reduced = [...]string{
 	control.TooFar:      "The relay is too far away to bring more in time",
 	control.MaybeShared: "Your connection seems full, and may be shared with other viewers",
 	control.RelayLink:   "A link between two relays has no room for more",
+	control.FarCamera:   "The camera is too far away to bring more in time",
 }
 
 var stopped = [...]string{
 	control.NoCamera:   "Nothing is coming from the camera.",
 	control.TooSlow:    "Your connection is too slow to bring the picture in time.",
 	control.NoLease:    "The relay cannot hear from you.",
+	control.FarCamera:  "The camera is too far away to prove that its picture is on time.",
 	control.NoCodec:    "This browser cannot decode the camera’s video. Try another, or have the camera send VP8.",
 	control.LateSource: "By their timestamps, the camera’s pictures reach the relay too late. The cause is not known.",
 	control.TooFar: "The relay is too far away to prove that the picture is live. " +

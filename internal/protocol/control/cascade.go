@@ -29,6 +29,8 @@ type Supply struct {
 	// Heir is the camera's standby, and Leaving says that it is about to go there.
 	Heir    session.Address `json:"heir,omitempty"`
 	Leaving bool            `json:"leaving,omitempty"`
+	// Head is the relay of the puller's region to take the layers from, if the camera is in another.
+	Head session.Address `json:"head,omitempty"`
 	// Contender answers that of a Need.
 	Contender Contender `json:"contender,omitzero"`
 	// Publishers is left out if there is only one, with no name or rank.

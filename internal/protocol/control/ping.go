@@ -117,6 +117,7 @@ const (
 	MaybeShared            // the link is held to a share, since its readings are like those of other viewers
 	Undelivered            // the top layer is sent, and the viewer has no picture of it
 	RelayLink              // a link between two relays has no room for the higher layers
+	FarCamera              // the way from the camera's region takes too long for a frame to be provably on time
 )
 
 // These are the least sizes. Words beyond them are left off while they are zero.

@@ -17,6 +17,7 @@ var whyWords = [...]string{
 	MaybeShared: "the link seems to have no room for more, and may be shared with other viewers",
 	Undelivered: "frames are late or missing; the cause is not known",
 	RelayLink:   "a link between two relays has no room for more",
+	FarCamera:   "the camera's region is too far away to prove that a picture is on time",
 }
 
 // String returns the reason in plain words.

@@ -87,6 +87,8 @@ type Camera struct {
 	Tracks  [MaxLayers]Track
 	// ArrivalAge is the most that the newest frame's age can have been when it had arrived whole.
 	ArrivalAge time.Duration
+	// Haul is the part of that which is the round trip to the camera's region, if that is another.
+	Haul time.Duration
 
 	delay   SourceDelay
 	delayAt units.Instant

@@ -20,6 +20,7 @@ type steered struct {
 	askAt units.Instant
 	wait  time.Duration
 	want  control.Want
+	spare bool
 
 	ladder   control.Ladder
 	ladderAt units.Instant
@@ -41,6 +42,26 @@ func (s *Session) Want(now units.Instant, layers media.LayerSet) {
 	if t := s.steered; t != nil && (t.want.Serial == 0 || layers != t.want.Layers) {
 		t.want.Serial++
 		t.want.Layers, t.askAt, t.wait = layers, now, 0
+	}
+}
+
+// Onward tells a publisher how much of the deadline its video needs beyond this relay, and reports
+// whether that is news. Call Want and Advance if so.
+func (s *Session) Onward(now units.Instant, onward time.Duration) bool {
+	t, ms := s.steered, uint16(min(onward, media.Deadline).Milliseconds())
+	if ms == t.want.OnwardMs {
+		return false
+	}
+	t.want.Serial++
+	t.want.OnwardMs, t.askAt, t.wait = ms, now, 0
+	return true
+}
+
+// Spare says whether another pull brings the video, and so has the word on which layers can be had.
+func (s *Session) Spare(now units.Instant, spare bool) {
+	was := s.steered.spare
+	if s.steered.spare = spare; was && !spare && s.writing(now) {
+		s.adoptRungs(now)
 	}
 }
 
@@ -178,6 +199,9 @@ func (s *Session) hearLadder(now units.Instant, ladder control.Ladder) {
 }
 
 func (s *Session) adoptRungs(now units.Instant) {
+	if s.steered.spare {
+		return
+	}
 	for l, rung := range s.steered.ladder.Rungs {
 		s.camera.Tracks[l].Adopt(now, rung)
 	}

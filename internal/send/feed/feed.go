@@ -330,7 +330,7 @@ func (f *Feed) need(now units.Instant) Demand {
 		}
 		d.Urgent = d.Urgent && !f.asks.chronic(now, s.wanted, &f.view.Ladder[s.wanted])
 	}
-	if f.shortage.on && f.decision.Why == control.LateSource {
+	if f.shortage.on && (f.decision.Why == control.LateSource || f.decision.Why == control.FarCamera) {
 		return f.watchSource(now, d)
 	}
 	return d

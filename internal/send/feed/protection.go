@@ -162,7 +162,9 @@ func (f *Feed) reliesOnRepairs() bool {
 // presumesLoss reports whether to protect a path that has lost nothing yet, because it is
 // too long for a repair and the first loss would be a freeze.
 func (f *Feed) presumesLoss() bool {
-	tooLong := f.view.Room < (f.Gauge.RTT+f.protection.waited)*5/4 // a request that waits to be read makes it longer
+	const noticed = 40 * time.Millisecond     // a loss at a frame's end shows only with the next
+	trip := f.Gauge.RTT + f.protection.waited // a request that waits to be read makes it longer
+	tooLong := f.view.Room < trip+max(trip/4, min(noticed, f.Camera.Haul))
 	return tooLong && f.protection.untried() && !f.queueDrops() && f.capacity() > 0
 }
 

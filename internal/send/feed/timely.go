@@ -141,6 +141,8 @@ func (f *Feed) lacksOnlyTime(now units.Instant, l media.Layer) bool {
 // It points to --max-asymmetry only where that could help.
 func (f *Feed) blame(age time.Duration) (why control.Why, climbing bool) {
 	switch {
+	case age > f.transit() && f.Camera.Haul > age/2:
+		return control.FarCamera, false
 	case age > f.transit():
 		return control.LateSource, false
 	case (f.Asymmetry == 0 || f.proxied()) && age+f.Gauge.RTT/2 < media.Deadline:

@@ -17,6 +17,7 @@ const (
 	// The pace doubles for a packet that has waited this long, so that an
 	// outsize keyframe is not made late on an uplink that could have carried it.
 	hurryAfter = 60 * time.Millisecond
+	farHaste   = 3
 	// Packets go gently into a queue that TCP keeps nearly full.
 	gentle = 1.5
 	// But a queue is better kept here, where the base and repairs can pass it. So
@@ -42,7 +43,7 @@ const (
 // pace returns how fast packets may leave, for video of that rate.
 func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 	g, f, late := s.governor, &s.flight, float64(s.backlog(now))/float64(hurryAfter)
-	pace := min(max(paceFactor*video, leastPace).Times(1+late), s.limit(now, video))
+	pace := min(max(paceFactor*video, leastPace).Times(s.haste()+late), s.limit(now, video))
 	if g.besideTCP() { // TCP leaves us what we take, so a backlog is ours to clear
 		pace = video.Times(gentle * (1 + late/2))
 	}
@@ -54,6 +55,14 @@ func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 		least = video // the link is just enough, and more would overflow a short queue
 	}
 	return max(pace, least, slowestPace)
+}
+
+// haste returns how many times the usual pace the video needs. Viewers in a far region have no time for a keyframe to be spread out.
+func (s *Sender) haste() float64 {
+	if s.onward > viewersPart && s.spare()-s.onward < 2*hurryAfter {
+		return farHaste
+	}
+	return 1
 }
 
 // limit returns the rate at which the uplink is full, or unbounded. Unlike the bottleneck's,

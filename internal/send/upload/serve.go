@@ -34,8 +34,15 @@ type pull struct {
 func Serve(c Config, camera *media.Camera) *Sender {
 	s := newSender(c, camera)
 	s.pull.random = rand.New(rand.NewPCG(uint64(c.Session), uint64(camera.Timeline)))
-	s.governor, s.flight.Gauge.RTT = new(newGovernor(s.pull.random)), c.Terms.RoundTrip
+	s.governor, s.flight.Gauge.RTT = new(newGovernor(s.pull.random)), 0
 	return s
+}
+
+// Expect gives a pull its round trip, until reports do.
+func (s *Sender) Expect(rtt time.Duration) {
+	if g := &s.flight.Gauge; g.Reported == 0 {
+		g.RTT = rtt
+	}
 }
 
 // governed reports whether packets wait for the pacer, and layers may be shed.

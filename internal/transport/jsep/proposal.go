@@ -19,13 +19,10 @@ type Proposal struct {
 // Propose returns the offer that a request calls for.
 func Propose(request session.Request) Proposal {
 	p := Proposal{formats: []format{
-		media.VP8: {session.Format{Media: 96, RTX: 97}, media.VP8, "", feedback},
-		media.H264: {session.Format{Media: 102, RTX: 103}, media.H264,
+		media.VP8: {session.Format{Media: 96, RTX: 97, Parity: 98}, media.VP8, "", feedback},
+		media.H264: {session.Format{Media: 102, RTX: 103, Parity: 104}, media.H264,
 			"level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", feedback},
 	}}
-	if request.Role != session.Pull {
-		p.formats[media.VP8].Parity, p.formats[media.H264].Parity = 98, 104
-	}
 	if request.Role == session.Publish {
 		p.formats = p.formats[request.Codec:][:1]
 		p.sending = newStreams(max(request.Layers, 1))
