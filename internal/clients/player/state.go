@@ -82,7 +82,7 @@ func (p *Player) state(now units.Instant) State {
 	}
 	known := p.caption.hold(now, cmp.Or(s.Refusal, p.knownCause(now, stats)), now < p.screen.motion.until)
 	s.Cause = cmp.Or(known, p.symptom(now, stats))
-	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.LateSource || stats.Why == control.TooSlow)
+	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.FarCamera || stats.Why == control.LateSource || stats.Why == control.TooSlow)
 	switch {
 	case p.screen.motion.until != 0:
 		s.Headline = "Picture stopped"
