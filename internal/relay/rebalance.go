@@ -17,6 +17,9 @@ const (
 	rebalanceEvery = time.Second
 	// calmFor is how long no relay must have come or gone, and a camera must have stayed, before anything is moved.
 	calmFor = 15 * time.Second
+	// Standbys cost no picture, and are moved after reseatAfter, by when beats have the loads that a fault has left.
+	// All relays act on the same beats, so each round moves only reseatShare of those that have no seat.
+	reseatAfter, reseatShare = 3 * time.Second, 0.2
 	// A viewer with a round trip over farMs may be handed over a layer lower, and is slow to climb.
 	// Its camera is moved only for loads that are frailTolerance from the mean.
 	farMs, frailTolerance = 150, 0.3
@@ -48,7 +51,11 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	for _, c := range cameras {
 		c.reviewExposure(now, standbys)
 	}
-	if now.Sub(max(r.calm.troubled, r.calm.changedAt(now, r.cluster.Version()))) < calmFor {
+	quiet := now.Sub(max(r.calm.troubled, r.calm.changedAt(now, r.cluster.Version())))
+	if quiet >= reseatAfter {
+		r.reseatStandbys(now, standbys, cameras)
+	}
+	if quiet < calmFor {
 		return next
 	}
 	var movable []*camera
@@ -68,8 +75,8 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 			budget, moving = budget-1-c.seated, moving+1
 		}
 	}
-	if moving == 0 && !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) {
-		r.reseatStandbys(now, standbys, movable)
+	if moving == 0 && !r.level(now, self, region, movable, placement.Tolerance) {
+		r.level(now, self, region, movable, frailTolerance)
 	}
 	return next
 }
@@ -161,14 +168,19 @@ func (c *camera) hasFrailViewers() bool {
 	})
 }
 
-// reseatStandbys has one camera's clients stand by elsewhere, if their standby has promised more seats than it has.
-func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, movable []*camera) {
-	if len(movable) == 0 || len(standbys) == 0 {
-		return
-	}
-	c, to := movable[r.config.Rand.IntN(len(movable))], standbys[r.config.Rand.IntN(len(standbys))]
-	if c.seated > 0 && r.describe(now, c.standby).Room < 0 && to.Room >= 2*c.seated {
-		c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
+// reseatStandbys has some cameras' clients stand by elsewhere, if their standby has promised more seats than it has.
+func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, cameras []*camera) {
+	for _, c := range cameras {
+		from := r.describe(now, c.standby)
+		if from.Room >= 0 || c.seated == 0 || len(standbys) == 0 || now < c.reseatUntil || c.move.to != "" || !c.flowing(now) || c.moving(now) {
+			continue
+		}
+		unseated := float64(-from.Room) / float64(max(from.Free-from.Room, 1))
+		to := &standbys[r.config.Rand.IntN(len(standbys))]
+		if to.Room >= 2*c.seated && r.config.Rand.Float64() < max(unseated*reseatShare, 1/float64(len(cameras))) {
+			c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
+			to.Room -= c.seated
+		}
 	}
 }
 
@@ -179,9 +191,11 @@ func (c *camera) reviewExposure(now units.Instant, standbys placement.Fleet) {
 	switch {
 	case !slices.ContainsFunc(c.watchers, func(w *watcher) bool { return r.zoneOf(w.partner) == r.config.Zone }):
 		c.exposedAt = 0
+	case c.move.to != "": // which explains it, until the moment that it is given up
+		c.exposedAt, c.exposedUntil = now.Add(-aimFor/2), now
 	case c.exposedAt == 0:
 		c.exposedAt, c.exposedUntil = now, now.Add(aimFor/2)
-	case now >= c.exposedUntil && c.move.to == "":
+	case now >= c.exposedUntil:
 		others := standbys.Where(func(s placement.Relay) bool { return s.Address != c.standby && s.Zone != r.config.Zone && s.Free > 0 })
 		if len(others) > 0 {
 			c.standby = slices.MaxFunc(others, func(a, b placement.Relay) int { return a.Room - b.Room }).Address

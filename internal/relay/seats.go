@@ -65,15 +65,22 @@ func (r *Relay) room() int {
 	return min(r.free()-r.promised().most(), r.spare(roomy))
 }
 
-// sit gives the viewer a seat, and reports whether there was one.
+// sit gives the viewer a seat in place of the promise of one, and reports whether there was one.
 func (w *watcher) sit() bool {
+	if w.occupy() {
+		w.endStandby()
+	}
+	return w.seated
+}
+
+// occupy is sit for a viewer whose video may not start yet. Its camera goes on expecting it.
+func (w *watcher) occupy() bool {
 	if w.seated {
 		return true
 	}
 	if w.r.free() <= 0 && (w.primary == "" || !w.r.offers.yield()) {
 		return false
 	}
-	w.release()
 	w.seated = true
 	w.r.seats.taken++
 	w.camera.seated++
@@ -99,20 +106,21 @@ func (w *watcher) standBy(now units.Instant, primary session.Address) bool {
 
 // release gives up the viewer's seat, or the promise of one.
 func (w *watcher) release() {
-	if !w.seated && w.primary == "" {
-		return
-	}
-	s := &w.r.seats
-	if w.seated {
-		s.taken--
+	if w.endStandby(); w.seated {
+		w.seated = false
+		w.r.seats.taken--
 		w.r.offers.settle(w)
 		w.camera.seated--
+		w.r.hold()
 	}
-	if w.primary != "" {
+}
+
+func (w *watcher) endStandby() {
+	if s := &w.r.seats; w.primary != "" {
 		s.standbys--
 		s.backing.add(w.domain, -1)
 		w.camera.backing.add(w.primary, -1)
+		w.primary = ""
+		w.r.hold()
 	}
-	w.seated, w.primary = false, ""
-	w.r.hold()
 }

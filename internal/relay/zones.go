@@ -100,10 +100,28 @@ func (r *Relay) failureDomain(relay session.Address) session.Address {
 	return relay
 }
 
-// lastResort reports whether a standby that can be promised no seat here would do no better elsewhere.
-// It is then accepted: if less than its whole zone fails it finds a seat, and either way it can tell a dead relay from its own link.
-func (r *Relay) lastResort(now units.Instant, primary session.Address) bool {
-	return r.zoned() && r.free() > 0 && r.fleet(now, append(r.Peers(), r.config.Address)).Standbys(r.describe(now, primary)).Overbooked()
+// lastResort reports whether to accept a standby that cannot be promised a seat for the loss of its failure domain. Seats are
+// kept for the largest loss that the other zones could absorb: of its zone, or else of its relay. Beyond that it is accepted
+// even by a relay that is full. A seat may come free, and meanwhile it can tell a dead relay from its own link.
+func (r *Relay) lastResort(now units.Instant, address session.Address) bool {
+	if !r.zoned() {
+		return false
+	}
+	fleet, primary := r.fleet(now, append(r.Peers(), r.config.Address)), r.describe(now, address)
+	standbys := fleet.Standbys(primary)
+	switch {
+	case !standbys.Has(r.config.Address): // it is being moved here, or has found no better
+		return r.free() > 0
+	case standbys.Absorbs(fleet.Where(func(p placement.Relay) bool { return r.failureDomain(p.Address) == r.failureDomain(address) })):
+		return false
+	case standbys.Absorbs(placement.Fleet{primary}):
+		promised := 0
+		for _, c := range r.cameras {
+			promised += c.backing[address]
+		}
+		return promised < r.free()
+	}
+	return true
 }
 
 // acrossZones returns a route that outlasts this relay's zone. sources are the relays that have the camera, or would next.
@@ -125,7 +143,7 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, sources placement.Fleet, dry bool) session.Address {
 	standbys, isCopy, pressed := fleet.Standbys(self), c.isCopy(now), dry || c.leaving(now)
 	if seated := standbys.Where(func(s placement.Relay) bool { return s.Free > 0 }); len(seated) > 0 {
-		standbys = seated // a relay that is full refuses standbys too
+		standbys = seated
 	}
 	source := sources.First(func(s placement.Relay) bool {
 		apart := standbys.Has(s.Address) || s.Open && !s.Zone.Near(self.Zone) && !c.local(now)

@@ -303,3 +303,32 @@ faults: [{at: 9s, do: isolate, zone: %s, for: 16s}]`, cameras, zone), func(p pla
 		}
 	}
 }
+
+// Two zones of 16 seats are left for 32 viewers.
+func TestViewersStandByInAnotherZoneThoughItIsFull(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 24s
+relay_capacity: 8
+zones: [{name: eu/a, relays: 2}, {name: eu/b, relays: 2}, {name: eu/c, relays: 2}]
+cameras: [{name: cam, count: 8, path: [line], layers: [60kbps]}]
+viewers: [{name: v, count: 32, path: [line], watch: {cameras: cam}, join: {over: 3s}}]
+faults: [{at: 9s, do: kill, zone: eu/a}]`, func(p placed) { p.allStandByInAnotherZone(24) })
+}
+
+// unpromised returns how many standbys the relays have no seat for.
+func (p placed) unpromised(second int) (n int) {
+	for _, r := range p.at[second].Relays {
+		n += max(0, -r.Room)
+	}
+	return n
+}
+
+func TestStandbysGoToAZoneThatIsBackBeforeAnyViewerIsMoved(t *testing.T) {
+	t.Parallel()
+	place(t, threeZones+"\nduration: 34s\nfaults: [{at: 9s, do: kill, zone: eu/a, for: 11s}]", func(p placed) {
+		if before, after := p.unpromised(19), p.unpromised(34); before < 40 || after > before/2 {
+			p.Errorf("%d standbys had no seat, and 14 s after the zone's return %d", before, after)
+		}
+	})
+}

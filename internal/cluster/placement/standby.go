@@ -31,6 +31,19 @@ func (f Fleet) Overbooked() bool {
 	return room <= 0
 }
 
+// Absorbs reports whether the relays could seat all viewers of some that are lost, with a fifth of their free seats to spare.
+// With less, clients would have to try many relays to find the last seats.
+func (f Fleet) Absorbs(lost Fleet) bool {
+	free, viewers := 0, 0
+	for _, r := range f {
+		free += max(r.Free, 0)
+	}
+	for _, r := range lost {
+		viewers += r.Weight - r.Free
+	}
+	return free > 0 && viewers*5 <= free*4
+}
+
 // WithRoom returns the first relay that has room for so many standbys, or else the first that could seat them if one relay alone failed.
 func (f Fleet) WithRoom(viewers int) Relay {
 	viewers, overbooked := max(viewers, 1), f.Overbooked()
@@ -66,6 +79,10 @@ func (f Fleet) Fallbacks(primary, standby Relay) []session.Address {
 	spares := f.Standbys(primary).Where(func(r Relay) bool { return r.Address != standby.Address })
 	third := func(r Relay) bool { return !r.Zone.FailsWith(standby.Zone) }
 	second := append(spares.Where(third), spares.Where(func(r Relay) bool { return !third(r) })...).WithRoom(1)
+	first := Fleet{second}
+	if second.Free <= 0 { // the other zones are full, and its own may have a seat if only the primary fails
+		first = append(first, f.Near(primary.Zone).First(func(r Relay) bool { return hasSeat(r) && r.Address != primary.Address && r.Address != standby.Address }))
+	}
 	abroad := f.Where(func(r Relay) bool { return !r.Zone.Near(primary.Zone) }).First(hasRoom, hasSeat)
-	return slices.Concat(Fleet{second, abroad}, spares.Where(hasSeat), spares, f).Addresses()
+	return slices.Concat(first, Fleet{abroad}, spares.Where(hasRoom), spares.Where(hasSeat), spares, f).Addresses()
 }
