@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 const (
@@ -68,8 +68,8 @@ func (l *lag) read(now, arrived units.Instant) (doubtful bool) {
 // habitual reports whether reports have been read late for too long for a stall to explain.
 func (l *lag) habitual() bool { return l.lastLate.Sub(l.firstLate) >= habitAfter }
 
-// Lateness returns how much later than the feed decided a packet left, at the least.
-type Lateness func(id session.ID, decided units.Instant) time.Duration
+// Lateness is a shell's account of its own delay.
+type Lateness = send.Lateness
 
 // discountLateness takes the relay's own share out of the delays. A probe fails on a
 // rise of two milliseconds, and at six the pacer gives up its clumps, which adds to the load.
@@ -77,37 +77,25 @@ func (f *Feed) discountLateness(samples []path.Sample) {
 	if s := f.subflows; s != nil && (s.inUse || s.trailing) {
 		return // the shell times only what goes on the first connection
 	}
-	if f.Lateness == nil {
-		return
-	}
-	var sent units.Instant
-	var late time.Duration
-	for i := range samples {
-		if s := &samples[i]; !s.Lost {
-			if s.At != sent {
-				sent, late = s.At, f.Lateness(f.Session, s.At)
-			}
-			s.Arrived -= late
-		}
-	}
+	f.Lateness.Discount(f.Session, samples)
 }
 
 // Doubt says that what was sent between from and until may have left a little late.
 // That happens all the time on a busy machine, and costs a probe only a few of its samples.
-func (f *Feed) Doubt(from, until units.Instant) { f.ledger.Doubt(from, until) }
+func (f *Feed) Doubt(from, until units.Instant) { f.Ledger.Doubt(from, until) }
 
 // Delayed says that the relay was held up between from and until: the timing
 // of that span is not the link's doing, and probes can wait.
 func (f *Feed) Delayed(from, until units.Instant) {
 	f.lag.stalled(from, until)
-	f.ledger.Doubt(from, until)
+	f.Ledger.Doubt(from, until)
 	f.policy.Stalled(from, until)
 	f.heldUp(from, until)
 }
 
 func (f *Feed) heldUp(from, until units.Instant) {
-	f.gauge.Tide.Ignore(until.Add(stallMemory))
-	if from > f.gauge.Reported && f.lastSent > from { // it goes on sending, but has stopped reading
+	f.Gauge.Tide.Ignore(until.Add(stallMemory))
+	if from > f.Gauge.Reported && f.LastSent > from { // it goes on sending, but has stopped reading
 		f.protection.waits(media.Deadline)
 	}
 	f.lag.woke, f.decision.Next = until, 0
@@ -118,7 +106,7 @@ func (f *Feed) heldUp(from, until units.Instant) {
 func (f *Feed) Deaf(from, until units.Instant) {
 	f.lag.awake = 1
 	if !f.lag.habitual() {
-		f.ledger.Doubt(from, until)
+		f.Ledger.Doubt(from, until)
 	}
 	if !f.lag.habitual() || !f.seeking() {
 		f.policy.Interrupt(from, until)

@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 const (
@@ -40,7 +41,7 @@ const (
 
 // pace returns how fast packets may leave, for video of that rate.
 func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
-	g, f, late := &s.source.governor, &s.flight, float64(s.backlog(now))/float64(hurryAfter)
+	g, f, late := s.governor, &s.flight, float64(s.backlog(now))/float64(hurryAfter)
 	pace := min(max(paceFactor*video, leastPace).Times(1+late), s.limit(now, video))
 	if g.besideTCP() { // TCP leaves us what we take, so a backlog is ours to clear
 		pace = video.Times(gentle * (1 + late/2))
@@ -58,14 +59,14 @@ func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 // limit returns the rate at which the uplink is full, or unbounded. Unlike the bottleneck's,
 // it takes in a token bucket and others' traffic, and it follows a fall at once.
 func (s *Sender) limit(now units.Instant, video units.Bitrate) units.Bitrate {
-	g, f := &s.source.governor, &s.flight
+	g, f := s.governor, &s.flight
 	if rate := g.policer.limit(now, video); rate != unbounded || g.others.mayBeTCP(f.bottleneck.ceiling()) {
 		return rate // what TCP's slow start leaves us is no limit
 	}
 	if rate, ok := f.losses.limit(); ok {
 		return rate
 	}
-	if busy := &f.gauge.Busy; busy.For >= leastMeasure+8*f.gauge.Noise {
+	if busy := &f.Gauge.Busy; busy.For >= leastMeasure+8*f.Gauge.Noise {
 		return busy.Rate()
 	}
 	return unbounded
@@ -73,7 +74,7 @@ func (s *Sender) limit(now units.Instant, video units.Bitrate) units.Bitrate {
 
 // dropsBursts reports whether the uplink has no room for a few packets at once.
 func (s *Sender) dropsBursts(now units.Instant, video units.Bitrate) bool {
-	g := &s.source.governor
+	g := s.governor
 	full := g.besideTCP() || s.flight.losses.overflowing
 	return full || g.policer.limit(now, video) != unbounded || g.estimate.Limiter == capacity.Shallow
 }
@@ -81,7 +82,7 @@ func (s *Sender) dropsBursts(now units.Instant, video units.Bitrate) bool {
 // probeHurts reports whether the cluster under way is keeping video waiting for too long.
 func (s *Sender) probeHurts(now units.Instant) bool {
 	bearable := probeBacklog
-	if s.pacer.Train().Guard != 0 { // behind a policer it holds video back on purpose
+	if s.flight.Pacer.Train().Guard != 0 { // behind a policer it holds video back on purpose
 		bearable = harmfulDelay
 	}
 	return s.held != 0 || s.backlog(now) > bearable
@@ -89,7 +90,7 @@ func (s *Sender) probeHurts(now units.Instant) bool {
 
 // sendPaced sends what is due, and returns when more will be.
 func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.Bitrate) units.Instant {
-	p, g := &s.pacer, &s.source.governor
+	p, g := &s.flight.Pacer, s.governor
 	s.rate, p.Even = s.pace(now, video), s.dropsBursts(now, video)
 	for {
 		l, probing := s.choose(now, ladder), p.Follow(now, g.cluster, false)
@@ -103,9 +104,9 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 				return due
 			}
 			p.Sent(now, s.sendNext(now, l), s.rate)
-			if !probing && now.Sub(s.paired) >= pairEvery {
+			if !probing && now.Sub(s.flight.Paired) >= pairEvery {
 				size := min(max(video.In(moment), leastPair), wire.MaxPayload)
-				p.Sent(now, s.sendPadding(now, int(size)), s.rate)
+				p.Sent(now, s.sendPadding(now, size+session.Overhead), s.rate)
 			}
 			s.exposed = ladder[media.Base].Interval > sparse
 		case probing:
@@ -113,7 +114,7 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 			if due := p.Due(now, size, false); due > now {
 				return due
 			}
-			p.Sent(now, s.sendPadding(now, int(size-session.Overhead)), s.rate)
+			p.Sent(now, s.sendPadding(now, size), s.rate)
 		default:
 			if due := s.nudgeAt(ladder); due > now {
 				return due
@@ -129,19 +130,20 @@ func (s *Sender) sendPaced(now units.Instant, ladder *media.Ladder, video units.
 func (s *Sender) nudgeAt(ladder *media.Ladder) units.Instant {
 	switch {
 	case s.held != 0:
-		return s.sentAt.Add(nudgeEvery)
+		return s.flight.LastSent.Add(nudgeEvery)
 	case s.exposed:
-		return s.sentAt.Add(moment)
+		return s.flight.LastSent.Add(moment)
+	case s.source == nil:
 	case ladder[media.Base].Resting, ladder[media.Base].Live && s.source.rest.allowed.Has(media.Base) && s.lanes[media.Base].adrift:
-		return s.sentAt.Add(keepAliveEvery)
+		return s.flight.LastSent.Add(keepAliveEvery)
 	}
 	return units.Never
 }
 
 // nextSize returns the most that a lane's next packet can take on the wire.
 func (s *Sender) nextSize(now units.Instant, l *lane) units.Bytes {
-	if p := l.peek(s.oldestUseful(now)); p != nil && len(l.repairs) == 0 && !l.parity.due {
-		return header + units.Bytes(len(p.Payload))
+	if p := l.peek(s.oldestUseful(now)); p != nil && l.Repairs() == 0 && !l.parity.due {
+		return send.Header + units.Bytes(len(p.Payload))
 	}
-	return header + wire.MaxPayload
+	return send.Header + wire.MaxPayload
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/codec"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 // Source is a publisher's video, and what it has learnt of its uplink. It
@@ -24,9 +24,8 @@ type Source struct {
 
 	newest media.Timestamp
 	// encoding is how old each layer's last frame was when it was written.
-	encoding  [media.MaxLayers]time.Duration
-	keyframes [media.MaxLayers]media.Index // where the newest starts
-	// keyed is when that was captured, and replacing says that it came so soon after the one before that somebody must have missed that.
+	encoding [media.MaxLayers]time.Duration
+	// keyed is when its newest keyframe was captured, and replacing says that it came so soon after the one before that somebody must have missed that.
 	keyed     [media.MaxLayers]units.Instant
 	replacing [media.MaxLayers]bool
 	// sent is the last frame of each layer that some session sent whole.
@@ -67,7 +66,6 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 	s.rest.layers[frame.Layer].written(now)
 	track := &s.camera.Tracks[frame.Layer]
 	if frame.Keyframe {
-		s.keyframes[frame.Layer] = track.Head()
 		s.keyed[frame.Layer], s.replacing[frame.Layer] = frame.Captured, frame.Captured.Sub(s.keyed[frame.Layer]) < replacedWithin
 	}
 	s.splitter.Split(frame, func(p media.Packet) { track.Append(now, p) })
@@ -100,9 +98,6 @@ func (n need) keyframeWait() time.Duration {
 	return max(0, max(n.mean, units.Kbps).TimeFor(n.keyframe)-100*time.Millisecond)
 }
 
-// header is what a packet takes on the wire beside its payload.
-const header = session.Overhead + 20
-
 func needsOf(ladder media.Ladder) (n needs) {
 	for l, rung := range ladder {
 		n[l+1] = n[l]
@@ -117,5 +112,5 @@ func needsOf(ladder media.Ladder) (n needs) {
 
 // onWire adds the headers to a rate. Half of each frame's last packet is wasted, on average.
 func onWire(payload units.Bitrate, interval time.Duration) units.Bitrate {
-	return payload.Times(1+float64(header)/wire.MaxPayload) + (header / 2).Over(interval)
+	return payload.Times(1+float64(send.Header)/wire.MaxPayload) + (send.Header / 2).Over(interval)
 }
