@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,6 +30,7 @@ type cameraCommand struct {
 	Open              bool              `help:"Listen to other machines with no secret. Anybody who can reach the port can then be shown as this camera."`
 	SourceFingerprint []tap.Fingerprint `placeholder:"SHA256" help:"Take only this certificate from an rtsps://, rtmps:// or https:// source, whoever has signed it. A refusal prints the value."`
 	Codec             string            `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
+	Encoding          layering          `embed:""`
 	// SourceDelay counts a delay that nothing in the stream reveals, so that late pictures are not called live. The
 	// gain is the figure given, and was not measured apart. It is off because only the operator can know that. Give it
 	// behind a radio link or a forwarder. See journal/source-age.md.
@@ -58,7 +60,7 @@ const sourceVariable = "STEADYCAST_SOURCE"
 func (c *cameraCommand) Run(ctx context.Context) error {
 	log, done := openLog("text", slog.LevelInfo)
 	defer done()
-	codec := map[string]client.Codec{"h264": client.H264, "vp8": client.VP8}[c.Codec]
+	codec := codecs[c.Codec]
 	name := cmp.Or(conceal(c.Source, camera.Source{Name: c.Source}.LogValue().String()), os.Getenv(sourceVariable))
 	if name == "" {
 		return badInput(errors.New("a camera needs a source, as its argument or in " + sourceVariable + " (see steadycast camera --help)"))
@@ -69,7 +71,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 			Name: name, Listen: c.Listen, Open: c.Open, Pins: c.SourceFingerprint,
 			Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded, Lossless: c.SourceLossless, Unchecked: c.SourceUnchecked,
 		},
-		Codec: codec, Log: log,
+		Codec: codec, Ladder: c.Encoding.Layers, Log: log,
 	})
 	if err != nil {
 		return badInput(err)
@@ -80,7 +82,8 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	}
 	live := &publication{config: client.PublishConfig{
 		Relays: c.Access.Relay, Camera: c.Name, Token: token, Network: c.Access.network(), Basis: source.Source.Basis(),
-		Codec: codec, Layers: media.MaxLayers, Bitrates: camera.Bitrates(), OnKeyframeRequest: source.RequestKeyframe,
+		Codec: codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
+		Unwatched: c.Encoding.unwatched(client.SendBase), OnKeyframeRequest: source.RequestKeyframe,
 	}}
 	recorder, err := c.Keep.start(c.Name, source, live.room)
 	if err != nil {
@@ -88,6 +91,9 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	}
 	if err := live.start(); err != nil {
 		return badInput(err)
+	}
+	source.Wanted = func(layer int) bool {
+		return live.Load().Wanted(layer) || recorder != nil && !source.Source.HasUnits() && layer == len(source.Ladder)-1
 	}
 	source.Explain = func(delay client.SourceDelay) { live.Load().Explain(delay) } // it fails only once Done
 
@@ -97,6 +103,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		defer stop()
 		ended <- source.Run(ctx, func(f client.Frame) {
 			if live.Load().Write(f); recorder != nil { // it fails only once Done
+				f.Layer += media.MaxLayers - len(source.Ladder) // it keeps the top one
 				recorder.Frame(f)
 			}
 		})
@@ -151,7 +158,9 @@ func reportCamera(ctx context.Context, log *slog.Logger, source *camera.Camera, 
 			}
 		case <-seldom:
 			if s := source.TakeStats(); s != (camera.Stats{}) {
-				log.Info("encoding", "fps", s.Frames/media.MaxLayers/int(every.Seconds()), "skipped", s.Skipped, "delay", s.Delay.Round(time.Millisecond))
+				fps := slices.Max(s.Frames[:]) / int(every.Seconds())
+				layers := len(slices.DeleteFunc(s.Frames[:], func(n int) bool { return n == 0 }))
+				log.Info("encoding", "fps", fps, "layers", layers, "skipped", s.Skipped, "delay", s.Delay.Round(time.Millisecond))
 			}
 		case <-publisher.Done():
 			return publisher.Err()

@@ -1,4 +1,4 @@
-// Package camera turns any video source into three layers, each with a keyframe
+// Package camera turns any video source into layers, each encoded only while it is wanted, and with a keyframe
 // on demand. One ffmpeg child decodes the source and one encodes each layer, so
 // the binary needs no cgo, and a codec that crashes takes only itself down.
 package camera
@@ -20,20 +20,6 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// ladder is the layers from Base upward.
-var ladder = [media.MaxLayers]struct {
-	bitrate units.Bitrate
-	pixels  int // what that rate suits
-}{{300 * units.Kbps, 320 * 180}, {1200 * units.Kbps, 640 * 360}, {3500 * units.Kbps, 1280 * 720}}
-
-// Bitrates returns what the layers' encoders are set to, in bits a second.
-func Bitrates() (rates []int) {
-	for _, layer := range ladder {
-		rates = append(rates, int(layer.bitrate))
-	}
-	return rates
-}
-
 // maxRate is the most frames a second that are kept: 60 becomes 30, and 50 becomes 25.
 const maxRate = 31
 
@@ -41,7 +27,10 @@ const maxRate = 31
 type Config struct {
 	Source Source
 	Codec  client.Codec
+	Ladder Ladder
 	Log    *slog.Logger
+	// Wanted, if set, is asked for each picture whether a layer is of use. It must not wait.
+	Wanted func(layer int) bool
 	// Explain, if set, is told what the source's delay is made of: every second
 	// while pictures come, and at once when they become too old to send.
 	Explain func(media.SourceDelay)
@@ -57,6 +46,7 @@ type Camera struct {
 	Config
 	keyframeWanted [media.MaxLayers]atomic.Bool
 	patience       time.Duration // with a late source
+	baseAge        atomic.Int64  // of the last frame, as it left its encoder
 
 	mu    sync.Mutex
 	stats Stats
@@ -64,14 +54,14 @@ type Camera struct {
 
 // Stats is how encoding has gone since it was last asked.
 type Stats struct {
-	Frames  int           // on all layers
+	Frames  [media.MaxLayers]int
 	Skipped int           // because they came too late or could not be dated, or an encoder was behind
 	Delay   time.Duration // the longest, from capture until encoded
 }
 
 // New returns a camera, or says what this machine lacks for it.
 func New(c Config) (*Camera, error) {
-	if err := checkFFmpeg(c.Codec); err != nil {
+	if err := CheckFFmpeg(c.Codec); err != nil {
 		return nil, err
 	}
 	// As a URL it would be taken for a live source, and be neither paced nor looped. ffmpeg decodes no escapes in one either.
@@ -82,6 +72,8 @@ func New(c Config) (*Camera, error) {
 	if err := c.Source.guarded(); err != nil {
 		return nil, err
 	}
+	c.Ladder = c.Ladder.orUsual()
+	c.Source.ladder = c.Ladder
 	c.Source.refused = logRefusals(c.Log)
 	if c.Source.pushed() {
 		return &Camera{Config: c, patience: pushedPatience}, nil
@@ -166,39 +158,9 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 
 // encodeAt returns nil when the source's size or frame rate has changed, and needs other encoders.
 func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder, dates *dater, write func(client.Frame)) error {
-	keepEvery := int(math.Ceil(pace.rate / maxRate))
-	rate := pace.rate / float64(keepEvery)
-	thin := thinning{every: keepEvery, interval: time.Duration(float64(time.Second) / rate)}
-
-	ctx, stop := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	var encoders [media.MaxLayers]encoder
-	defer func() {
-		stop()
-		running.Wait()
-		for layer := range encoders {
-			encoders[layer].drop()
-		}
-	}()
-	var enlarged buffers
-	var baseAge atomic.Int64 // of the last frame, as it left its encoder
-	for layer := range encoders {
-		encoders[layer] = encoder{
-			codec: c.Codec, options: c.Options, layer: layer, width: source.width, height: source.height, rate: rate,
-			in: make(chan picture, 1), keyframeWanted: &c.keyframeWanted[layer],
-			out: func(f client.Frame) {
-				age := time.Since(f.Captured)
-				if media.Layer(layer) == media.Base {
-					baseAge.Store(int64(age))
-				}
-				c.count(func(s *Stats) { s.Frames, s.Delay = s.Frames+1, max(s.Delay, age) })
-				write(f)
-			},
-		}
-		running.Go(func() {
-			keepRunning(ctx, c.Log.With("encoder", layer), func() error { return encoders[layer].run(ctx) })
-		})
-	}
+	layers := c.startLayers(ctx, c.Ladder, source.width, source.height, pace.rate, write)
+	defer layers.close()
+	c.baseAge.Store(0)
 	for {
 		p, err := source.next()
 		if err != nil {
@@ -207,7 +169,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		dated, late := dates.date(&p), dates.delay().Late()
 		source.observe(p, dated, late)
 		live := dated && !late && !p.damaged
-		if err := dates.review(p.arrived, time.Duration(baseAge.Load())); err != nil {
+		if err := dates.review(p.arrived, time.Duration(c.baseAge.Load())); err != nil {
 			return err
 		}
 		if err := dates.reviewLoss(p); err != nil {
@@ -216,31 +178,10 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if err := dates.reviewCount(p.arrived); err != nil {
 			return err
 		}
-		if dates.measured {
-			if dates.measured = false; pace.startsAnew(1 / usualStep(dates.steps).Seconds()) {
-				return nil
-			}
-		}
-		if pace.changed(p.stamp) {
-			dates.followRate(pace.rate)
+		if dates.rateChanged(pace, p.stamp) || !layers.suits(source.width, source.height) {
 			return nil
 		}
-		if !encoders[0].suits(source.width, source.height) {
-			return nil
-		}
-		if !thin.keeps(p.stamp) {
-			continue
-		}
-		if width, height := encoders[0].width, encoders[0].height; live && (source.width != width || source.height != height) {
-			large := enlarged.free(width * height * 3 / 2)
-			enlarge(large.i420, width, height, p.pixels.i420, source.width, source.height)
-			p.pixels = large
-		}
-		for layer := range encoders {
-			if !live || time.Since(p.captured) > media.Deadline || !encoders[layer].offer(p) {
-				c.count(func(s *Stats) { s.Skipped++ })
-			}
-		}
+		layers.offer(p, source.width, source.height, live)
 	}
 }
 

@@ -118,6 +118,20 @@ func (d *dater) date(p *picture) (ok bool) {
 	return true
 }
 
+// rateChanged takes the last picture's timestamp, and reports whether the source's frame rate needs other encoders.
+func (d *dater) rateChanged(pace *frameRate, stamp time.Duration) bool {
+	if d.measured {
+		if d.measured = false; pace.startsAnew(1 / usualStep(d.steps).Seconds()) {
+			return true
+		}
+	}
+	if !pace.changed(stamp) {
+		return false
+	}
+	d.followRate(pace.rate)
+	return true
+}
+
 // followRate takes a new frame rate. What is held back is so many pictures, and so less time at a faster one.
 // A slower one's longer wait has shown as backlog already, and would be counted twice.
 func (d *dater) followRate(rate float64) {

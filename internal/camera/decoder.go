@@ -126,6 +126,9 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	} else if s.standardInput() {
 		d.Stdin = os.Stdin
 	}
+	if s.joins {
+		d.lose(0, joinedLate)
+	}
 	d.holdPipe()
 	prepare(d.child)
 	pictures, picturesErr := d.StdoutPipe()
@@ -235,26 +238,20 @@ func (d *decoder) close(err error) error {
 // settle reads the source's first pictures, which come in a rush and are old.
 // It returns their times without their pixels, and the frame rate.
 func (d *decoder) settle(uneven bool) (first []picture, rate float64, err error) {
-	const leastTime = 500 * time.Millisecond
-	var steps []time.Duration
-	for began := time.Now(); time.Since(began) < leastTime && len(first) < mostSettling || len(steps) < leastSteps; {
+	var s settling
+	for settled := false; !settled; {
 		p, err := d.next()
+		if err == nil {
+			settled, err = s.add(p)
+		}
 		if err != nil {
 			return nil, 0, err
 		}
-		if len(first) == mostSettling {
-			return nil, 0, errors.New("its timestamps stand still")
-		}
-		if len(first) > 0 && p.stamp > first[len(first)-1].stamp {
-			steps = append(steps, p.stamp-first[len(first)-1].stamp)
-		}
-		p.pixels = nil
-		first = append(first, p)
 	}
-	if rate = 1 / usualStep(steps).Seconds(); d.untimed.Load() && math.Abs(rate-assumedRate) < 0.01 {
-		return d.count(first, uneven)
+	if d.untimed.Load() && math.Abs(s.rate()-assumedRate) < 0.01 {
+		return d.count(s.first, uneven)
 	}
-	return first, rate, nil
+	return s.first, s.rate(), nil
 }
 
 // usualStep returns the mean of the middle half, which ignores gaps, and is finer than a millisecond.
@@ -354,6 +351,7 @@ func (d *decoder) next() (picture, error) {
 	} else {
 		p.held = d.holding.Picture(p.stamp, packets)
 	}
+	p.held = max(p.held, d.source.frameThreads-1)
 	d.counter.restamp(&p)
 	return p, nil
 }

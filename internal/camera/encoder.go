@@ -27,14 +27,16 @@ const (
 	inFlight        = 2
 	encoderPatience = 5 * time.Second
 	ticksPerSecond  = 90_000
+	// pixelsPerThread is what one core encodes in about half the time between pictures.
+	pixelsPerThread = 1_500_000
 )
 
 // encoder makes one layer from pictures of one size and rate.
 type encoder struct {
+	Layer
 	codec         client.Codec
 	options       func(units.Bitrate) string // nil for our own
-	layer         int
-	width, height int // of the pictures
+	width, height int                        // of the pictures
 	rate          float64
 
 	in             chan picture
@@ -64,11 +66,12 @@ func (e *encoder) drop() {
 // args returns ffmpeg's arguments. It has no command for a keyframe, so the
 // request rides in the picture's timestamp: an odd one is a keyframe.
 func (e *encoder) args() []string {
-	width, height, bitrate := e.width, e.height, ladder[e.layer].bitrate
-	for width*height > 2*ladder[e.layer].pixels {
-		width, height = width/2, height/2
-	}
+	width, height := e.size(e.width, e.height)
+	bitrate := e.bitrate
 	options := codecs[e.codec].options(bitrate, e.rate)
+	if threads := width*height/pixelsPerThread + 1; threads > 1 {
+		options += fmt.Sprintf(" -threads %d -slices %[1]d", threads)
+	}
 	if e.options != nil {
 		options = e.options(bitrate)
 	}
@@ -105,14 +108,24 @@ func (e *encoder) run(ctx context.Context) error {
 		default:
 			return ffmpeg.close(errors.New("it made a frame from no picture"))
 		}
-		frame.Layer = e.layer
 		e.out(frame)
 	}
 }
 
+// halvings returns how often pictures are halved before ffmpeg, which scales them the rest of the way.
+func (e *encoder) halvings() (n int) {
+	width, _ := e.size(e.width, e.height)
+	for e.width>>n >= 2*width && (e.width|e.height)>>n%4 == 0 {
+		n++
+	}
+	return n
+}
+
 // feed writes pictures as IVF, until the encoder has gone.
 func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time) {
-	header := ivfHeader("I420", e.width, e.height)
+	halvings := e.halvings()
+	header := ivfHeader("I420", e.width>>halvings, e.height>>halvings)
+	halved := make([]byte, min(halvings, 1)*e.width*e.height*3/8)
 	step := 2 * uint64(math.Round(ticksPerSecond/e.rate/2))
 	for stamp := uint64(0); ; stamp += step {
 		p, ok := e.await(ffmpeg, captures)
@@ -129,8 +142,13 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time
 		if e.keyframeWanted.Swap(false) && stamp > 0 { // the first is a keyframe anyway, and sets the origin
 			marked++
 		}
+		i420 := p.pixels.i420
+		for n := range halvings {
+			halve(halved, i420, e.width>>n, e.height>>n)
+			i420 = halved[:len(i420)/4]
+		}
 		// A write fails only if ffmpeg has ended, which run is about to find.
-		writeIVF(stdin, header, int64(marked), p.pixels.i420)
+		writeIVF(stdin, header, int64(marked), i420)
 		p.pixels.release()
 		header = header[:0]
 	}

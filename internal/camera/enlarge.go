@@ -5,10 +5,10 @@ import "math"
 // New encoders freeze the picture while they start, and a drone may change its size whenever its radio
 // falters. So a smaller picture of the same shape is enlarged for those that run, which loses no detail.
 
-// suits reports whether pictures of a size can be enlarged for the encoder.
-func (e *encoder) suits(width, height int) bool {
+// suits reports whether pictures of a size can be enlarged for the encoders.
+func (l *layers) suits(width, height int) bool {
 	const rounding = 0.05 // each side is cut to a multiple of 8
-	return width <= e.width && height <= e.height && math.Abs(float64(width*e.height)/float64(height*e.width)-1) <= rounding
+	return width <= l.width && height <= l.height && math.Abs(float64(width*l.height)/float64(height*l.width)-1) <= rounding
 }
 
 // enlarge fills one I420 picture from another.

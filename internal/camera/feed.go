@@ -42,12 +42,7 @@ func (s Source) decodeStream(ctx context.Context, config ingest.Config) (*decode
 	var other ingest.OtherFormat
 	switch s.standIn = "pipe:0"; {
 	case err == nil:
-		s.codec, s.threaded = first.Codec, first.Codec != ingest.H264
-		s.probe = strings.Fields("-probesize 32 -analyzeduration 0 -fflags +noparse -f ivf")
-		if s.codec == ingest.H265 { // older versions have no tag for it
-			s.probe = append(s.probe, "-c:v", "hevc")
-		}
-		s.feed = func(d *decoder, ffmpeg io.Writer) error { return d.feed(ffmpeg, first, stream) }
+		s = s.fedWith(first, maxRate, func(context.Context) (ingest.Unit, error) { return stream.Read() })
 	case errors.As(err, &other):
 		s.feed = func(_ *decoder, ffmpeg io.Writer) error {
 			io.Copy(ffmpeg, other) // ffmpeg has the better account of why it ends
@@ -66,8 +61,26 @@ func (s Source) decodeStream(ctx context.Context, config ingest.Config) (*decode
 	return d, err
 }
 
+// fedWith returns the source for a decoder of units that come at about that rate. It asks next for those after the first.
+func (s Source) fedWith(first ingest.Unit, rate float64, next func(context.Context) (ingest.Unit, error)) Source {
+	s.standIn, s.codec, s.threaded = "pipe:0", first.Codec, first.Codec != ingest.H264
+	s.probe = strings.Fields("-probesize 32 -analyzeduration 0 -fflags +noparse -f ivf")
+	if s.codec == ingest.H265 { // older versions have no tag for it
+		s.probe = append(s.probe, "-c:v", "hevc")
+	}
+	// Hardware and threads tell less of a damaged picture, so they are only for streams that we check ourselves.
+	if shape := shapeOf(first); shape.width > 0 && !s.Unchecked {
+		if shape.rate = rate; s.Hardware != "" {
+			s.probe = append(s.probe, "-hwaccel", s.Hardware)
+		}
+		s.frameThreads = max(s.frameThreads, shape.frameThreads())
+	}
+	s.feed = func(d *decoder, ffmpeg io.Writer) error { return d.feed(ffmpeg, first, next) }
+	return s
+}
+
 // feed returns why the stream ended, or nil if ffmpeg did.
-func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, stream *ingest.Stream) (err error) {
+func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, next func(context.Context) (ingest.Unit, error)) (err error) {
 	v := vetting{follower: follower{codec: string(u.Codec)}}
 	d.mayThread.Store(u.Codec != ingest.H264)
 	header := ivfHeader(fourCCs[u.Codec], 0, 0)
@@ -75,7 +88,7 @@ func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, stream *ingest.Stream) (
 		writeIVF(ffmpeg, header, ticks(u.PTS), []byte(strings.Repeat(blank, 10))) // if that fails, so does the next
 		header = nil
 	}
-	for ; err == nil; u, err = stream.Read() {
+	for ; err == nil; u, err = next(d.life) {
 		if string(u.Codec) != v.codec {
 			d.kill(errOtherCodec)
 			return nil
@@ -86,7 +99,11 @@ func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, stream *ingest.Stream) (
 		d.vetting.Lock()
 		go func(u ingest.Unit) { // which takes about as long as to decode it
 			defer d.vetting.Unlock()
-			v.vet(d, u)
+			if err := v.tryVet(d, u); err != nil {
+				d.uncounted.Store(true)
+				d.hungUp.Store(&err)
+				d.kill(err)
+			}
 		}(u)
 		d.feeding.Store(true)
 		if writeIVF(ffmpeg, header, ticks(u.PTS), u.Data) != nil {
@@ -113,6 +130,12 @@ type vetting struct {
 	dts        time.Duration // the last
 	arrived    time.Time
 	predicted  bool // some picture has been built on another
+}
+
+func (v *vetting) tryVet(d *decoder, u ingest.Unit) (err error) {
+	defer ingest.Contain(&err)
+	v.vet(d, u)
+	return nil
 }
 
 func (v *vetting) vet(d *decoder, u ingest.Unit) {

@@ -14,7 +14,8 @@ import (
 	"github.com/steadycast/steadycast/client"
 )
 
-func checkFFmpeg(codec client.Codec) error {
+// CheckFFmpeg says what this machine lacks for encoding with the codec.
+func CheckFFmpeg(codec client.Codec) error {
 	const install = "install version 5.1 or later with `sudo apt install ffmpeg`, or on macOS `brew install ffmpeg`"
 	encoders, err := exec.Command("ffmpeg", "-hide_banner", "-encoders").Output()
 	if err != nil {

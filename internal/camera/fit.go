@@ -1,14 +1,18 @@
 package camera
 
-// fit gives pictures square pixels, and a size of at most 720p either way up that is even when quartered for the base layer.
+import "fmt"
+
+// fit returns the filters that give pictures square pixels, and a size within the top layer's, either way up, that is even when quartered.
 // The two fields of an interlaced one are scaled apart. Its colours become BT.601's in the limited range, which is all that
 // VP8 has (RFC 6386 §9.2). That is done last, where there are fewest pixels.
-const fit = "scale=iw*sar:ih:interl=-1,scale='min(iw,if(gt(iw,ih),1280,720))':'min(ih,if(gt(iw,ih),720,1280))'" +
-	":force_original_aspect_ratio=decrease:force_divisible_by=8:interl=-1," +
-	"scale=out_color_matrix=bt601:out_range=tv:interl=-1,format=yuv420p"
+func fit(top Layer) string {
+	return fmt.Sprintf("scale=iw*sar:ih:interl=-1,scale='min(iw,if(gt(iw,ih),%[1]d,%[2]d))':'min(ih,if(gt(iw,ih),%[2]d,%[1]d))'"+
+		":force_original_aspect_ratio=decrease:force_divisible_by=8:interl=-1,"+
+		"scale=out_color_matrix=bt601:out_range=tv:interl=-1,format=yuv420p", top.longSide(), top.lines)
+}
 
 // longestSide is the most that fit leaves.
-const longestSide = 1280
+const longestSide = mostLines * 16 / 9
 
 // nameColours has an encoder say so, if its codec can. Players guess differently about a stream that does not.
 const nameColours = "setparams=range=tv:colorspace=smpte170m:color_primaries=bt709:color_trc=bt709"

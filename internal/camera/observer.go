@@ -28,7 +28,8 @@ type Picture struct {
 	Captured time.Time
 	// Damaged says that a loss may have garbled it, and Late that it is too old to send. No frame is made of either.
 	Damaged, Late bool
-	// I420 is the picture at 720p or less. It lasts only for the call.
+	// I420 is the picture at the top layer's size, as ffmpeg's Filter made it. It lasts only for the call.
+	Filter        string
 	I420          []byte
 	Width, Height int
 }
@@ -51,7 +52,7 @@ func (o observers) unit(u ingest.Unit) {
 // observe shows the decoder's last picture.
 func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers
-	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, I420: p.pixels.i420, Width: d.width, Height: d.height}
+	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, Filter: fit(d.source.ladder.top()), I420: p.pixels.i420, Width: d.width, Height: d.height}
 	if dated {
 		shown.Captured = p.captured
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"runtime/debug"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
@@ -84,20 +85,32 @@ type Stream struct {
 
 // Open returns once the source has answered, or has called and been let in. The stream ends with ctx.
 func Open(ctx context.Context, c Config) (*Stream, error) {
+	return open(ctx, c, protocols[c.URL.Scheme])
+}
+
+func open(ctx context.Context, c Config, connect func(*Stream) (func() error, error)) (*Stream, error) {
 	s := &Stream{Link: tap.New(c.URL, c.Access), config: c, units: make(chan Unit, queued), ended: make(chan struct{})}
 	s.life, s.end = context.WithCancelCause(ctx)
-	read, err := protocols[c.URL.Scheme](s)
+	read, err := connect(s)
 	if err != nil {
 		s.Close(err)
 		return nil, err
 	}
 	go func() {
 		defer close(s.ended)
+		defer Contain(&s.failed)
 		if s.failed = read(); s.life.Err() != nil {
 			s.failed = context.Cause(s.life)
 		}
 	}()
 	return s, nil
+}
+
+// Contain is deferred by code that parses what a source sends. It makes an error of a panic, which would end every other stream.
+func Contain(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("its video met a bug, which should be reported: %v\n%s", value, debug.Stack())
+	}
 }
 
 // Read returns the next unit in the order of decoding. Its first error may be an OtherFormat.

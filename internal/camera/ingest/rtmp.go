@@ -31,6 +31,10 @@ func (s *Stream) openRTMP() (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.answerRTMP(c)
+}
+
+func (s *Stream) answerRTMP(c *rtmpCaller) (func() error, error) {
 	s.closesWithIt(c.socket)
 	s.Link.NoteRoundTrip(c.roundTrip)
 	if err := c.server.AcceptAction(); err != nil {
@@ -43,7 +47,7 @@ func (s *Stream) openRTMP() (func() error, error) {
 	return func() error { return r.readVideo(s.emit) }, nil
 }
 
-// rtmpCaller is one who has asked to publish, with the right key.
+// rtmpCaller is one who has asked to publish.
 type rtmpCaller struct {
 	socket    net.Conn
 	server    gortmplib.ServerConn
@@ -52,6 +56,21 @@ type rtmpCaller struct {
 }
 
 func (s *Stream) admitRTMP(socket net.Conn) (*rtmpCaller, error) {
+	c, err := hearRTMP(socket)
+	if err == nil && !s.config.OpensTo(c.server.URL) {
+		c.server.RejectAction()
+		err = errRefused
+	}
+	if err == errRefused || err == errNoPush {
+		s.config.Refuse(socket.RemoteAddr(), wrongKey)
+	}
+	return c, err
+}
+
+var errNoPush = errors.New("it asks to play, or its URL is malformed")
+
+// hearRTMP returns once a caller has asked to publish.
+func hearRTMP(socket net.Conn) (*rtmpCaller, error) {
 	c := &rtmpCaller{socket: socket}
 	timed := tap.TimeFirstTurn(socket, func(took time.Duration) { c.roundTrip = took })
 	c.server.RW = struct {
@@ -61,13 +80,14 @@ func (s *Stream) admitRTMP(socket net.Conn) (*rtmpCaller, error) {
 	if err := c.server.Initialize(); err != nil {
 		return nil, err
 	}
-	if err := c.server.AcceptConn(); err != nil && !errors.As(err, new(*url.Error)) {
+	switch err := c.server.AcceptConn(); {
+	case errors.As(err, new(*url.Error)):
+		return nil, errNoPush
+	case err != nil:
 		return nil, err
-	} else if err != nil || !c.server.Publish || !s.config.OpensTo(c.server.URL) {
-		if s.config.Refuse(socket.RemoteAddr(), wrongKey); err == nil {
-			c.server.RejectAction()
-		}
-		return nil, errRefused
+	case !c.server.Publish:
+		c.server.RejectAction()
+		return nil, errNoPush
 	}
 	return c, nil
 }

@@ -80,6 +80,10 @@ func (s *Stream) openSRT() (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.readSRT(conn), nil
+}
+
+func (s *Stream) readSRT(conn srt.Conn) func() error {
 	s.closesWithIt(conn)
 	s.Link.Note(func(h *tap.Heard) { h.Pending = true })
 	timing := new(srtTiming)
@@ -98,13 +102,17 @@ func (s *Stream) openSRT() (func() error, error) {
 		last = p
 		return piece{p.Data(), lost}, nil
 	}
-	return func() error { return s.readPlain(next, true) }, nil
+	return func() error { return s.readPlain(next, true) }
+}
+
+func listenSRT(address string, config srt.Config, access tap.Access) (srt.Listener, error) {
+	config.Logger = srtRefusals{srt.NewLogger(nil), access}
+	config.ListenerControl = func(_, _ string, socket syscall.RawConn) error { return socket.Control(unshare) }
+	return srt.Listen("srt", address, config)
 }
 
 func (s *Stream) awaitSRT(config srt.Config) (srt.Conn, error) {
-	config.Logger = srtRefusals{srt.NewLogger(nil), s.config.Access}
-	config.ListenerControl = func(_, _ string, socket syscall.RawConn) error { return socket.Control(unshare) }
-	listener, err := srt.Listen("srt", tap.Address(s.config.URL), config)
+	listener, err := listenSRT(tap.Address(s.config.URL), config, s.config.Access)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ func AwaitCaller[T any](ctx context.Context, u url.URL, admit func(net.Conn) (T,
 	waiting, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	spoke := make(chan T)
-	go func() { stop(accept(waiting, listener, admit, spoke)) }()
+	go func() { stop(Accept(waiting, listener, MaxSilent, admit, spoke)) }()
 	select {
 	case <-waiting.Done():
 		return admitted, context.Cause(waiting)
@@ -28,10 +28,10 @@ func AwaitCaller[T any](ctx context.Context, u url.URL, admit func(net.Conn) (T,
 	}
 }
 
-// accept hears out each connection, until the listener is closed.
-func accept[T any](waiting context.Context, listener net.Listener, admit func(net.Conn) (T, error), spoke chan<- T) error {
-	var hangUps [MaxSilent]context.CancelFunc
-	for n := 0; ; n = (n + 1) % MaxSilent {
+// Accept hears out each connection, until the listener fails. It hangs up on one that is not let in before so many more have come.
+func Accept[T any](waiting context.Context, listener net.Listener, most int, admit func(net.Conn) (T, error), spoke chan<- T) error {
+	hangUps := make([]context.CancelFunc, most)
+	for n := 0; ; n = (n + 1) % most {
 		conn, err := listener.Accept()
 		if err != nil {
 			return err

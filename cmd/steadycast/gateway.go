@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/gateway"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+)
+
+type gatewayCommand struct {
+	Secret []token.Secret `env:"STEADYCAST_GATEWAY_SECRET" placeholder:"TEXT" help:"What stream keys are made with, from: steadycast token secret. To change it, give the new one, a comma, and the old."`
+
+	Serve serveGatewayCommand `cmd:"" default:"withargs" help:"Run a gateway (the default)."`
+	Key   streamKeyCommand    `cmd:"" help:"Print a stream key for a camera."`
+}
+
+func (gatewayCommand) Help() string {
+	return `For example:
+
+    export STEADYCAST_GATEWAY_SECRET=$(steadycast token secret)
+    steadycast gateway key drone-1
+    steadycast gateway --token-file gateway.token
+
+The pilot then pushes to rtmp://HOST/live/KEY. For the flags, see: steadycast gateway serve --help`
+}
+
+type streamKeyCommand struct {
+	Camera string        `arg:"" help:"The name that its stream is published under."`
+	For    time.Duration `default:"8760h" help:"How long the key lasts, rounded up to a whole hour (default: a year)."`
+}
+
+func (c *streamKeyCommand) Run(g *gatewayCommand) error {
+	key, id, err := gateway.NewKey(cmp.Or(g.Secret...), c.Camera, c.For)
+	if err != nil {
+		return badInput(err)
+	}
+	fmt.Fprintf(os.Stderr, "The key's ID, for SRT's stream id and for revoking it, is %s. The key is:\n", id)
+	_, err = fmt.Println(key)
+	return err
+}
+
+type serveGatewayCommand struct {
+	RTMP    string  `name:"rtmp" default:":1935" placeholder:"HOST:PORT" help:"For RTMP and RTMPS; empty for neither (default: ${default})."`
+	SRT     string  `name:"srt" default:":9000" placeholder:"HOST:PORT" help:"For SRT; empty for none (default: ${default})."`
+	Admin   string  `placeholder:"HOST:PORT" help:"For /metrics, /healthz, /readyz and profiles, which ask for no token: keep it private."`
+	TLSCert string  `name:"tls-cert" placeholder:"FILE" help:"Take RTMPS too, with this certificate chain. Renewals apply without a restart."`
+	TLSKey  string  `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+	Revoked string  `placeholder:"FILE" help:"IDs of keys to refuse, one a line. A line that is added ends that key's stream within 2 s."`
+	Cores   float64 `help:"How many it may plan to use, beyond which it refuses newcomers (default: all)."`
+
+	Access   access   `embed:""`
+	Codec    string   `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
+	Encoding layering `embed:""`
+	// PassThrough saves the top encoder, and shows the source at its own size. It is off because a viewer who climbs to that layer or
+	// loses a frame of it waits for the source's next keyframe. Turn it on where viewers' links are good. See journal/the-gateway.md.
+	PassThrough bool `help:"Send a pilot's own H.264 as the top layer. Needs --codec h264."`
+	Hardware    bool `default:"true" negatable:"" help:"Decode with a GPU, if ffmpeg finds one."`
+	// SourceDelay is cameraCommand's, which says what it gains and why it is off.
+	SourceDelay time.Duration `placeholder:"TIME" help:"How old every pilot's pictures are when they are sent. It counts toward the 400 ms."`
+	LogFormat   string        `default:"text" enum:"text,json" help:"text or json."`
+}
+
+func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) error {
+	log, done := openLog(c.LogFormat, slog.LevelInfo)
+	defer done()
+	for _, secret := range []string{"STEADYCAST_GATEWAY_SECRET", "STEADYCAST_TOKEN"} {
+		os.Unsetenv(secret) // ffmpeg parses whatever a pilot sends
+	}
+	if _, err := c.Access.token(); err != nil {
+		return badInput(err)
+	}
+	source := camera.Source{Delay: c.SourceDelay}
+	if c.Hardware {
+		source.Hardware = camera.FindHardware(ctx)
+	}
+	cores := cmp.Or(c.Cores, float64(runtime.GOMAXPROCS(0)))
+	g, err := gateway.Start(gateway.Config{
+		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: parent.Secret, Revoked: c.Revoked,
+		Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
+		Camera: camera.Config{Source: source, Codec: codecs[c.Codec], Ladder: c.Encoding.Layers, Log: log},
+	})
+	if err != nil {
+		return badInput(err)
+	}
+	defer g.Close()
+	log.Info("waiting for pilots", "rtmp", g.Addrs.RTMP, "srt", g.Addrs.SRT, "admin", g.Addrs.Admin, "cores", cores, "decoder", cmp.Or(source.Hardware, "software"))
+	return g.Wait(ctx)
+}
+
+func (c *serveGatewayCommand) publish(ctx context.Context, name string, source *camera.Camera) (*client.Publisher, error) {
+	token, err := c.Access.token()
+	if err != nil {
+		return nil, err
+	}
+	publisher, err := client.Publish(client.PublishConfig{
+		Relays: c.Access.Relay, Camera: name, Token: token, Network: c.Access.network(), Basis: client.Arrival,
+		Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
+		Unwatched: c.Encoding.unwatched(client.SendNothing), OnKeyframeRequest: source.RequestKeyframe,
+	})
+	if err == nil {
+		go c.Access.keepRenewing(ctx, source.Log, token, publisher.Renew)
+	}
+	return publisher, err
+}

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera"
+)
+
+// layering is what camera and gateway make of a source.
+type layering struct {
+	Layers camera.Ladder `default:"180p:300kbps,360p:1.2Mbps,720p:3.5Mbps" placeholder:"SIZE:RATE" help:"One to three layers, from the lowest, up to 2160p and 20Mbps (default: ${default})."`
+	// AllLayers spares the first viewer of a layer the camera's round trip. It is off because an unwatched camera then uploads
+	// 5 Mbps, and runs every encoder. Turn it on where neither matters. See journal/camera-agent.md.
+	AllLayers bool `help:"Encode and send every layer even while nobody wants it."`
+}
+
+var codecs = map[string]client.Codec{"h264": client.H264, "vp8": client.VP8}
+
+// unwatched returns what is sent of a camera that nobody watches, given the command's usual choice.
+func (e layering) unwatched(usual client.Unwatched) client.Unwatched {
+	if e.AllLayers {
+		return client.SendAll
+	}
+	return usual
+}

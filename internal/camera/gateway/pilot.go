@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+var (
+	errReplaced  = errors.New("a newer connection has its camera")
+	errDisplaced = errors.New("a newer connection, at another gateway or publisher, has its camera")
+)
+
+// pilot is one connection, and its camera.
+type pilot struct {
+	gateway *Gateway
+	call    *ingest.Call
+	key     key
+	log     *slog.Logger
+	camera  camera.Resting
+	life    context.Context
+	hangUp  context.CancelCauseFunc
+	cores   float64 // for its decoder and encoders, under the gateway's lock
+}
+
+func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
+	p := &pilot{gateway: g, call: call, key: k, log: g.log.With("camera", k.camera)}
+	p.life, p.hangUp = context.WithCancelCause(g.life)
+	p.camera.Config, p.camera.Reserve, p.camera.PassThrough = g.config.Camera, p.reserve, g.config.PassThrough
+	p.camera.Log = p.log
+	return p
+}
+
+func (p *pilot) run() {
+	began := time.Now()
+	p.log.Info("a pilot has connected", "from", p.call.From, "by", p.call.Protocol, "key", p.key.id)
+	p.publish()
+	p.log.Info("a pilot has gone", "from", p.call.From, "after", time.Since(began).Round(time.Second), "because", context.Cause(p.life))
+}
+
+func (p *pilot) publish() {
+	publisher, err := p.gateway.config.Publish(p.life, p.key.camera, &p.camera.Camera)
+	if err != nil {
+		p.call.Refuse(false)
+		p.hangUp(err)
+		return
+	}
+	defer publisher.Close()
+	// Each of these fails only once the publisher is Done.
+	p.camera.Wanted = publisher.Wanted
+	p.camera.Explain = func(delay client.SourceDelay) { publisher.Explain(delay) }
+	p.camera.Alive = func() { publisher.Alive() }
+	p.gateway.running.Go(func() { p.hangUp(p.supervise(publisher)) })
+	p.hangUp(p.camera.Run(p.life, p.call, func(f client.Frame) { publisher.Write(f) }))
+}
+
+func (p *pilot) reserve(cores float64) (release func(), ok bool) {
+	g := p.gateway
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.room().forDecoder(cores) != nil {
+		g.counters.denied.Inc()
+		return nil, false
+	}
+	p.cores = cores
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		p.cores = 0
+	}, true
+}
+
+// supervise returns once there is a reason to hang up.
+func (p *pilot) supervise(publisher *client.Publisher) error {
+	var last client.PublisherStats
+	var name tenure
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-tick:
+		case <-publisher.Done():
+			if errors.Is(publisher.Err(), client.ErrRefused) {
+				return fmt.Errorf("the relays refuse the gateway's own token: %w", publisher.Err())
+			}
+			return publisher.Err()
+		case <-p.life.Done():
+			return nil
+		}
+		p.gateway.counters.count(p.camera.TakeStats())
+		now := publisher.Stats()
+		if now.Relay == "" && now != last {
+			p.log.Warn("not connected", "why", cmp.Or(now.Problem, "no relay has answered yet"))
+		} else if now.Relay != last.Relay {
+			p.log.Info("connected", "relay", now.Relay)
+		}
+		if last = now; name.lost(now) {
+			return errDisplaced
+		}
+		if err := p.gateway.door.stillGood(time.Now(), p.key); err != nil {
+			return err
+		}
+	}
+}
+
+// tenure follows whose a camera's name is, second by second. The relays decide that, so gateways need not know of each other.
+type tenure struct{ held, displaced int }
+
+// lost reports whether a publisher that had the name has it no longer. One that never had it is
+// outranked, and stays as a spare: if it were hung up on, it would only call again.
+func (t *tenure) lost(s client.PublisherStats) bool {
+	const settled = 3 // seconds, in which a stream is proved and relays hear of each other's publishers
+	if s.Displaced {
+		t.displaced++
+	} else if t.displaced = 0; s.Relay != "" {
+		t.held++
+	}
+	return t.held >= settled && t.displaced >= settled
+}

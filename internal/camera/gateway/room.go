@@ -1,0 +1,49 @@
+package gateway
+
+import "errors"
+
+var (
+	errFull     = errors.New("the gateway is full")
+	errStrained = errors.New("the gateway is full: its decoders have no time to spare")
+)
+
+// usable is the part of its cores that a gateway plans to use.
+const usable = 0.8
+
+// restingCores is about what it takes to read a stream of 1080p, and to keep its sessions with two relays.
+var restingCores = map[string]float64{"rtmp": 0.015, "rtmps": 0.015, "srt": 0.03}
+
+// room is what a gateway's cores are promised to.
+type room struct {
+	cores float64
+	usual float64 // for one watched camera
+
+	pilots, watched, strained int
+	resting, decoding         float64 // cores
+}
+
+// forPilot says why there is none for another stream. Some is always kept for watching a camera.
+func (r room) forPilot(protocol string) error {
+	if r.pilots == 0 {
+		return nil
+	}
+	return r.holds(r.resting + restingCores[protocol] + r.decoding + r.usual)
+}
+
+// forDecoder says why there is none for another watched camera. The first has nobody to harm.
+func (r room) forDecoder(cores float64) error {
+	if r.watched == 0 {
+		return nil
+	}
+	return r.holds(r.resting + r.decoding + cores)
+}
+
+func (r room) holds(cores float64) error {
+	switch {
+	case cores > usable*r.cores:
+		return errFull
+	case r.strained > 1 && 2*r.strained >= r.watched: // its cores are slower than was thought, or shared. One alone may be a bad stream
+		return errStrained
+	}
+	return nil
+}

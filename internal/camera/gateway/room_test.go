@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera"
+)
+
+func TestAGatewayTakesOnNoMoreThanItsCoresHold(t *testing.T) {
+	usual := camera.UsualCores(client.VP8, nil)
+	fleet := func(cores float64, pilots, watched, strained int) room {
+		return room{cores, usual, pilots, watched, strained, float64(pilots) * restingCores["rtmp"], float64(watched) * usual}
+	}
+	for _, tc := range []struct {
+		rule           string
+		room           room
+		pilot, decoder error
+	}{
+		{"three cores hold fifty, and one that is watched", fleet(3, 49, 0, 0), nil, nil},
+		{"some room is kept for watching", fleet(3, 140, 0, 0), errFull, nil},
+		{"those that are watched fill it", fleet(3, 3, 2, 0), errFull, errFull},
+		{"the smallest takes one", fleet(0.1, 0, 0, 0), nil, nil},
+		{"decoders with no time to spare show that it is full", fleet(16, 4, 4, 2), errStrained, errStrained},
+		{"one heavy stream does not", fleet(16, 4, 1, 1), nil, nil},
+	} {
+		if pilot, decoder := tc.room.forPilot("rtmp"), tc.room.forDecoder(usual); pilot != tc.pilot || decoder != tc.decoder {
+			t.Errorf("%s: a pilot: %v; a decoder: %v", tc.rule, pilot, decoder)
+		}
+	}
+}

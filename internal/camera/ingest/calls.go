@@ -1,0 +1,137 @@
+package ingest
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"path"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// Call is a source that has called a port which many share, and has named itself. It must be answered or refused.
+type Call struct {
+	From     net.Addr
+	Protocol string // rtmp, rtmps or srt
+	// Key is the last part of RTMP's path, or SRT's stream id.
+	Key string
+	// Unlocks reports whether the caller has that passphrase. It is nil if it has none.
+	Unlocks func(passphrase string) bool
+	// Refuse hangs up. SRT can also say whether that is for lack of room.
+	Refuse func(full bool)
+
+	answer func(*Stream) (read func() error, err error)
+}
+
+// Answer lets the caller send, until ctx ends. Observe is as in Config.
+func (c *Call) Answer(ctx context.Context, observe func(Unit)) (*Stream, error) {
+	return open(ctx, Config{Observe: observe}, c.answer)
+}
+
+// mostUnnamed bounds the RTMP callers that are yet to give a key. A whole fleet calls at once when another gateway dies.
+const mostUnnamed = 512
+
+// ServeRTMP gives take each call, one at a time, until ctx ends. With a TLS configuration it takes RTMPS too, on the same port.
+func ServeRTMP(ctx context.Context, listener net.Listener, secure *tls.Config, refused func(net.Addr, string), take func(*Call)) {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	calls := make(chan *Call)
+	hear := func(socket net.Conn) (*Call, error) { return hearRTMPCall(socket, secure, refused) }
+	go func() {
+		for !errors.Is(tap.Accept(ctx, listener, mostUnnamed, hear, calls), net.ErrClosed) {
+			time.Sleep(100 * time.Millisecond) // as when there are no more file descriptors
+		}
+	}()
+	for {
+		select {
+		case call := <-calls:
+			take(call)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func hearRTMPCall(raw net.Conn, secure *tls.Config, refused func(net.Addr, string)) (_ *Call, err error) {
+	const tlsHandshake, patience = 22, 10 * time.Second
+	defer Contain(&err)
+	raw.SetDeadline(time.Now().Add(patience))
+	call, said := &Call{From: raw.RemoteAddr(), Protocol: "rtmp"}, bufio.NewReaderSize(raw, 16)
+	var socket net.Conn = peeked{raw, said}
+	if first, _ := said.Peek(1); len(first) == 1 && first[0] == tlsHandshake {
+		if secure == nil {
+			refused(call.From, "it speaks RTMPS, and there is no --tls-cert")
+			return nil, errRefused
+		}
+		socket, call.Protocol = tls.Server(socket, secure), "rtmps"
+	}
+	c, err := hearRTMP(socket)
+	if err == errNoPush {
+		refused(call.From, err.Error())
+	}
+	if err != nil {
+		return nil, err
+	}
+	call.Key = path.Base(c.server.URL.Path)
+	call.Refuse = func(bool) {
+		go func() { // the caller may not be reading
+			c.server.RejectAction()
+			raw.Close()
+		}()
+	}
+	call.answer = func(s *Stream) (func() error, error) {
+		defer raw.SetDeadline(time.Time{})
+		return s.answerRTMP(c)
+	}
+	return call, nil
+}
+
+// peeked is a connection whose first bytes have been looked at.
+type peeked struct {
+	net.Conn
+	rest io.Reader
+}
+
+func (p peeked) Read(b []byte) (int, error) { return p.rest.Read(b) }
+
+// SRTListener is a port for many SRT callers.
+type SRTListener struct{ srt.Listener }
+
+// ListenSRT opens one. Its own wish for latency is small, so that each caller's decides.
+func ListenSRT(address string, refused func(net.Addr, string)) (SRTListener, error) {
+	config := srt.DefaultConfig()
+	config.ReceiverLatency, config.PeerLatency = 20*time.Millisecond, 20*time.Millisecond
+	listener, err := listenSRT(address, config, tap.Access{Refused: refused})
+	return SRTListener{listener}, err
+}
+
+// Serve gives take each call, one at a time, until ctx ends or the port fails.
+func (l SRTListener) Serve(ctx context.Context, take func(*Call)) error {
+	context.AfterFunc(ctx, l.Close)
+	for {
+		request, err := l.Accept2()
+		if err != nil {
+			return err
+		}
+		call := &Call{From: request.RemoteAddr(), Protocol: "srt", Key: request.StreamId()}
+		if request.IsEncrypted() {
+			call.Unlocks = func(passphrase string) bool { return request.SetPassphrase(passphrase) == nil }
+		}
+		call.Refuse = func(full bool) {
+			request.Reject(map[bool]srt.RejectionReason{true: srt.REJ_BACKLOG, false: srt.REJ_PEER}[full])
+		}
+		call.answer = func(s *Stream) (func() error, error) {
+			conn, err := request.Accept()
+			if err != nil {
+				return nil, err
+			}
+			return s.readSRT(conn), nil
+		}
+		take(call)
+	}
+}

@@ -1,0 +1,84 @@
+package camera
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// layers is an encoder for each layer, made for pictures of one size and rate. One that is not wanted is given
+// no pictures. It goes on running, which costs only memory, so that a viewer who climbs to it waits for no process.
+type layers struct {
+	camera        *Camera
+	width, height int
+	encoders      []*encoder
+	thin          thinning
+	enlarged      buffers
+	stop          context.CancelFunc
+	running       sync.WaitGroup
+}
+
+// startLayers starts the encoders of a ladder, which may leave out the camera's top layer.
+func (c *Camera) startLayers(ctx context.Context, ladder Ladder, width, height int, rate float64, write func(client.Frame)) *layers {
+	keepEvery := math.Ceil(rate / maxRate)
+	rate /= keepEvery
+	l := &layers{camera: c, width: width, height: height, thin: thinning{every: int(keepEvery), interval: time.Duration(float64(time.Second) / rate)}}
+	ctx, l.stop = context.WithCancel(ctx)
+	for n, layer := range ladder {
+		e := &encoder{
+			codec: c.Codec, options: c.Options, Layer: layer, width: width, height: height, rate: rate,
+			in: make(chan picture, 1), keyframeWanted: &c.keyframeWanted[n],
+			out: func(f client.Frame) {
+				f.Layer = n
+				c.made(f)
+				write(f)
+			},
+		}
+		l.encoders = append(l.encoders, e)
+		l.running.Go(func() { keepRunning(ctx, c.Log.With("encoder", n), func() error { return e.run(ctx) }) })
+	}
+	return l
+}
+
+func (l *layers) close() {
+	l.stop()
+	l.running.Wait()
+	for _, e := range l.encoders {
+		e.drop()
+	}
+}
+
+// offer gives a picture of a size that suits them to the encoders that are wanted, if it is live.
+func (l *layers) offer(p picture, width, height int, live bool) {
+	if !l.thin.keeps(p.stamp) {
+		return
+	}
+	if live = live && time.Since(p.captured) <= media.Deadline; live && (width != l.width || height != l.height) {
+		large := l.enlarged.free(l.width * l.height * 3 / 2)
+		enlarge(large.i420, l.width, l.height, p.pixels.i420, width, height)
+		p.pixels = large
+	}
+	for n, e := range l.encoders {
+		switch {
+		case !l.camera.wants(n):
+			e.keyframeWanted.Store(true) // nobody has what its next frame would be built on
+		case !live || !e.offer(p):
+			l.camera.count(func(s *Stats) { s.Skipped++ })
+		}
+	}
+}
+
+func (c *Camera) wants(layer int) bool { return c.Wanted == nil || c.Wanted(layer) }
+
+// made counts a frame that is about to be written.
+func (c *Camera) made(f client.Frame) {
+	age := time.Since(f.Captured)
+	if media.Layer(f.Layer) == media.Base {
+		c.baseAge.Store(int64(age))
+	}
+	c.count(func(s *Stats) { s.Frames[f.Layer], s.Delay = s.Frames[f.Layer]+1, max(s.Delay, age) })
+}

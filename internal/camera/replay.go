@@ -1,0 +1,125 @@
+package camera
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// datedUnit is a unit with what was known of its picture's age when it came.
+type datedUnit struct {
+	ingest.Unit
+	captured time.Time // zero if that cannot be told
+	late     bool
+	nth      int // of its stream, from 1
+}
+
+// A replay that outgrows either is emptied, and a decoder must then wait for the next keyframe.
+const mostReplayBytes, mostReplayUnits = 16 << 20, 1200
+
+// replay keeps a stream's units from the last at which a decoder can start. It is also that decoder's queue:
+// one that falls behind by more than the deadline goes on from the newest keyframe, and the stream never waits for it.
+type replay struct {
+	mu      sync.Mutex
+	units   []datedUnit
+	bytes   int
+	dropped int // units before those
+	// The number of the unit to start at, and of the last keyframe.
+	start, key int
+	grown      chan struct{} // closed by the next unit, if a reader waits
+}
+
+// add takes the next unit. A gradual keyframe only begins a refresh, so the one before it is needed too.
+func (r *replay) add(u datedUnit, gradual bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	u.nth = r.dropped + len(r.units) + 1
+	r.units, r.bytes = append(r.units, u), r.bytes+len(u.Data)
+	if u.Key && gradual && r.key > r.dropped {
+		r.start, r.key = r.key, u.nth
+	} else if u.Key {
+		r.start, r.key = u.nth, u.nth
+	}
+	for {
+		oldest := r.units[0]
+		needed := r.dropped+1 == r.start || u.Arrived.Sub(oldest.Arrived) <= media.Deadline
+		if needed && r.bytes <= mostReplayBytes && len(r.units) <= mostReplayUnits {
+			break
+		}
+		r.units[0] = datedUnit{}
+		r.units, r.bytes, r.dropped = r.units[1:], r.bytes-len(oldest.Data), r.dropped+1
+	}
+	if r.grown != nil {
+		close(r.grown)
+		r.grown = nil
+	}
+}
+
+// after returns the unit that a reader should have after its nth. If there is none yet, it returns what to wait for.
+func (r *replay) after(nth int) (datedUnit, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	next := nth + 1
+	if nth == 0 || next <= r.dropped {
+		next = r.start
+	}
+	if next > r.dropped && next <= r.dropped+len(r.units) {
+		return r.units[next-r.dropped-1], nil
+	}
+	if r.grown == nil {
+		r.grown = make(chan struct{})
+	}
+	return datedUnit{}, r.grown
+}
+
+// replayReader is one decoder's place in a replay.
+type replayReader struct {
+	replay *replay
+	nth    int
+
+	mu     sync.Mutex
+	inside []datedUnit // whose pictures are yet to come out
+	bytes  int
+}
+
+func (r *replayReader) read(ctx context.Context) (ingest.Unit, error) {
+	u, grown := r.replay.after(r.nth)
+	for ; grown != nil; u, grown = r.replay.after(r.nth) {
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return ingest.Unit{}, context.Cause(ctx)
+		}
+	}
+	u.Lost, r.nth = r.nth > 0 && (u.Lost || u.nth != r.nth+1), u.nth
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.inside, r.bytes = append(r.inside, u), r.bytes+len(u.Data)
+	for len(r.inside) > mostReplayUnits || r.bytes > mostReplayBytes {
+		r.forget(0, 1)
+	}
+	return u.Unit, nil
+}
+
+// unitOf returns the unit of a picture that has come out. Of two with its timestamp that is the older, so no picture seems too young.
+func (r *replayReader) unitOf(stamp time.Duration) (u datedUnit) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if at := slices.IndexFunc(r.inside, func(u datedUnit) bool { return ticks(u.PTS) == ticks(stamp) }); at >= 0 {
+		u = r.inside[at]
+		r.forget(at, at+1)
+		r.forget(0, max(0, at-mostReordered)) // which gave none
+	}
+	return u
+}
+
+func (r *replayReader) forget(from, to int) {
+	for _, u := range r.inside[from:to] {
+		r.bytes -= len(u.Data)
+	}
+	r.inside = slices.Delete(r.inside, from, to)
+}

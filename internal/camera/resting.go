@@ -1,0 +1,200 @@
+package camera
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// Resting is a camera that is decoded only while a layer is wanted, for one connection of a source that has called.
+// Its pictures are dated as their units come, which needs no decoder, so a first viewer waits for no proof of their age.
+type Resting struct {
+	Camera
+	// Alive is called twice a second while the source sends pictures that could be shown.
+	Alive func()
+	// Reserve asks for the cores that decoding and encoding will take, and is asked again for each picture until it grants them.
+	Reserve func(cores float64) (release func(), ok bool)
+	// PassThrough makes the source's own H.264 the top layer, where players can take it.
+	PassThrough bool
+
+	write  func(client.Frame)
+	link   *decoder // with no ffmpeg: what the units' headers show
+	replay replay
+	shape  atomic.Pointer[shape]
+	// Of the last picture: whether its decoder had no time to spare, and by how much that made it too late.
+	strained atomic.Bool
+	behind   atomic.Int64
+
+	decoding         sync.WaitGroup
+	rest             context.CancelFunc // nil while it does
+	wantedAt, denied time.Time          // when a layer last was, and since when there have been no cores for it
+}
+
+const (
+	// calledPatience is long enough for a gap in a mobile link. A pilot who calls again need not wait for it.
+	calledPatience = 10 * time.Second
+	// restAfter keeps the decoder through a viewer's reload, or a relay's failure.
+	restAfter  = 3 * time.Second
+	aliveEvery = 500 * time.Millisecond
+	// A stream is read no faster than this, so that a file which is pushed at full speed takes no core from the others.
+	mostBytesASecond, mostUnitsASecond = 100e6 / 8, 500
+)
+
+var (
+	errTooLarge    = errors.New("its pictures are larger than 4096x2304; send smaller ones")
+	errStandsStill = errors.New("its timestamps stand still")
+)
+
+// processStalls serves every resting camera, since each one's own timer would cost more than its stream.
+var processStalls = sync.OnceValue(func() *stalls {
+	s := new(stalls)
+	go s.watch(context.Background())
+	return s
+})
+
+// Strained reports whether the camera is being decoded with no time to spare. Only Linux can tell.
+func (r *Resting) Strained() bool { return r.strained.Load() }
+
+// Run answers the call, and gives write each frame that is wanted. It returns why the connection ended.
+func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.Frame)) (err error) {
+	defer r.decoding.Wait()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	defer ingest.Contain(&err)
+	r.write, r.Ladder = write, r.Ladder.orUsual()
+	r.Source.Name, r.Source.ladder, r.Source.observers = call.Protocol+"://caller:0", r.Ladder, observers{r.Observers, 1}
+	stream, err := call.Answer(ctx, r.Source.observers.unit)
+	if err == nil {
+		err = r.follow(ctx, stream)
+	}
+	if errors.As(err, new(ingest.OtherFormat)) {
+		return errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
+	}
+	return inWords(err)
+}
+
+func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
+	watchdog := time.AfterFunc(connectPatience, func() { stream.Close(errSilent) })
+	defer watchdog.Stop()
+	r.link = &decoder{source: r.Source, tap: stream.Link}
+	r.link.source.Unchecked = true // its pictures are read to their ends only when they are decoded
+	dates := &dater{Config: r.Config, recovery: age.Recovery{Patience: pushedPatience}}
+	throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit)
+	var v vetting
+	var settling settling
+	var pace frameRate
+	var seen shape
+	var aliveAt time.Time
+	for {
+		u, err := stream.Read()
+		if err != nil {
+			return err
+		}
+		watchdog.Reset(calledPatience)
+		p, err := r.heed(&v, &seen, u)
+		if err != nil {
+			return err
+		}
+		dated := datedUnit{Unit: u}
+		if dates.source != nil {
+			if dates.date(&p) { // which is for a picture that is shown as it is decoded
+				dated.captured = p.captured.Add(min(u.PTS-p.stamp, dates.meter.Delay().Reordering))
+			}
+			dated.late = dates.delay().Late()
+			dates.rateChanged(&pace, p.stamp)
+		} else if settled, err := settling.add(p); err != nil {
+			return err
+		} else if settled {
+			pace = frameRate{rate: settling.rate(), least: settling.rate()}
+			dates.connect(r.link, usualStep(settling.steps), settling.first)
+			r.Log.Info("the source is connected", "codec", u.Codec, "size", fmt.Sprintf("%dx%d", seen.width, seen.height), "fps", math.Round(pace.rate))
+		}
+		seen.rate = pace.rate
+		r.shape.Store(new(seen))
+		r.replay.add(dated, r.link.gradual.Load())
+		if dates.source != nil {
+			dates.unseen = r.meetDemand(ctx, p.arrived)
+			if err := dates.review(p.arrived, 0); err != nil {
+				return err
+			}
+		}
+		if !dated.captured.IsZero() && !dated.late && p.arrived.Sub(aliveAt) >= aliveEvery {
+			aliveAt = p.arrived
+			r.Alive()
+		}
+		throttle.WaitN(ctx, max(len(u.Data), mostBytesASecond/mostUnitsASecond)) // if ctx has ended, so has the stream
+	}
+}
+
+// heed reads a unit's headers, and returns the picture that a decoder which took no time would give for it.
+func (r *Resting) heed(v *vetting, seen *shape, u ingest.Unit) (picture, error) {
+	if v.codec == "" {
+		v.codec, r.link.source.codec = string(u.Codec), u.Codec
+	} else if v.codec != string(u.Codec) {
+		return picture{}, errOtherCodec
+	}
+	v.vet(r.link, u)
+	r.link.damage = age.Damage{} // each decoder follows that for itself
+	if u.Key {
+		*seen = shapeOf(u)
+	}
+	seen.plain = seen.plain && r.link.reordered() == 0 && !r.link.gradual.Load()
+	if seen.width*seen.height > mostPixels {
+		return picture{}, errTooLarge
+	}
+	return picture{stamp: v.dts, arrived: u.Arrived, stalled: processStalls().until(u.Arrived)}, nil
+}
+
+// meetDemand starts or stops the decoder. It returns how far pictures are behind for lack of cores.
+func (r *Resting) meetDemand(ctx context.Context, now time.Time) time.Duration {
+	wanted := false
+	for layer := range r.Ladder {
+		wanted = wanted || r.wants(layer)
+	}
+	switch {
+	case wanted && r.rest == nil:
+		if !r.wake(ctx, now) {
+			return now.Sub(r.denied)
+		}
+	case !wanted && r.rest != nil && now.Sub(r.wantedAt) > restAfter:
+		r.rest()
+		r.rest = nil
+	}
+	if r.denied = (time.Time{}); wanted {
+		r.wantedAt = now
+	}
+	return time.Duration(r.behind.Load())
+}
+
+func (r *Resting) wake(ctx context.Context, now time.Time) bool {
+	r.decoding.Wait() // for the last one's children, which have been killed
+	release, ok := r.Reserve(r.shape.Load().cores(r.Codec, r.encoded(*r.shape.Load())))
+	if !ok {
+		if r.denied.IsZero() {
+			r.denied = now
+			r.Log.Warn("the camera is wanted, but is not decoded until another rests, since there are no cores for both", "try", "more gateways, or fewer or smaller --layers")
+		}
+		return false
+	}
+	ctx, r.rest = context.WithCancel(ctx)
+	r.decoding.Go(func() {
+		defer release()
+		source := r.Source
+		keepRunning(ctx, r.Log, func() error {
+			err := r.decode(ctx, source)
+			source.Hardware = "" // which may be why it failed
+			return err
+		})
+	})
+	return true
+}

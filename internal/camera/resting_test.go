@@ -1,0 +1,231 @@
+package camera
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// called is a Resting camera at a port of its own, for the first source that calls.
+type called struct {
+	Resting
+	made            *running
+	address         string
+	watched         atomic.Bool
+	alive, decoders atomic.Int32
+}
+
+func answer(t *testing.T, protocol string, set func(*called)) *called {
+	c := &called{made: prepare(t, Source{Name: "test"}, client.H264)}
+	c.Config = Config{Codec: client.H264, Log: c.made.Log, Wanted: func(int) bool { return c.watched.Load() }}
+	c.Alive = func() { c.alive.Add(1) }
+	c.Reserve = func(float64) (func(), bool) {
+		c.decoders.Add(1)
+		return func() { c.decoders.Add(-1) }, true
+	}
+	set(c)
+	calls := make(chan *ingest.Call, 100)
+	take := func(call *ingest.Call) { calls <- call }
+	if protocol == "srt" {
+		listener := testkit.Must(ingest.ListenSRT("127.0.0.1:0", nil))
+		c.address = listener.Addr().String()
+		background(t, func(ctx context.Context) { listener.Serve(ctx, take) })
+	} else {
+		listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		c.address = listener.Addr().String()
+		background(t, func(ctx context.Context) { ingest.ServeRTMP(ctx, listener, nil, nil, take) })
+	}
+	background(t, func(ctx context.Context) {
+		select {
+		case <-ctx.Done():
+		case call := <-calls:
+			t.Log(c.Run(ctx, call, func(f client.Frame) {
+				c.made.mu.Lock()
+				defer c.made.mu.Unlock()
+				f.Codec, f.Timestamp, f.Reached = c.Codec, uint32(f.Captured.UnixMilli()*90), f.Captured
+				c.made.frames[f.Layer] = append(c.made.frames[f.Layer], encoded{f, time.Now()})
+			}))
+		}
+	})
+	return c
+}
+
+func TestACameraThatRestsWakesBetweenKeyframesWithItsPicturesTrueAge(t *testing.T) {
+	const rtmp = "-f flv -tcp_nodelay 1 rtmp://FAR/live/key"
+	for name, output := range map[string]string{
+		"rtmp":               rtmp,
+		"rtmp with B-frames": "-bf 2 -x264-params b-adapt=0:b-pyramid=none " + rtmp,
+		"srt":                "-f mpegts srt://FAR?latency=40000",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var link longLink
+			link.set(40 * time.Millisecond)
+			lead := link.tcp
+			if name == "srt" {
+				needProtocol(t, "srt")
+				lead = link.udp
+			}
+			c, d := answer(t, name, func(*called) {}), newDrone()
+			output := "-g 9000 -sc_threshold 0 " + strings.Replace(output, "FAR", lead(t, c.address), 1) // its only keyframe is the first
+			background(t, func(ctx context.Context) { d.fly(ctx, output) })
+			eventually(t, "it is known to be there", func() bool { return c.alive.Load() >= 3 })
+			if c.decoders.Load() > 0 {
+				t.Fatal("it is decoded for nobody")
+			}
+			wanted := time.Now()
+			c.watched.Store(true)
+			c.made.await(20)
+			c.watched.Store(false)
+			eventually(t, "it rests again", func() bool { return c.decoders.Load() == 0 })
+			frames := c.made.got()[0]
+			pixels := decode(t, frames)
+			for n, f := range frames {
+				filmed := d.filmed(pixels[bands*n:])
+				if f.Captured.Sub(filmed) > unrevealed || wanted.Sub(f.Captured) > media.Deadline {
+					t.Fatalf("frame %d was filmed %v before it was wanted, and %v before it is said to be", n, wanted.Sub(filmed), f.Captured.Sub(filmed))
+				}
+			}
+		})
+	}
+}
+
+// checksums has those of the pictures that pass for whole.
+type checksums struct{ sync.Map }
+
+func (*checksums) Unit(SourceID, ingest.Unit) {}
+
+func (c *checksums) Picture(p Picture) {
+	if !p.Damaged {
+		c.Store((p.ID.Ticks+1500)/3000, crc32.ChecksumIEEE(p.I420))
+	}
+}
+
+func TestALossWhileACameraRestedIsNotShownWhenItWakes(t *testing.T) {
+	file := generated(t, "flight.flv", pan+"-c:v libx264 -preset veryfast -tune zerolatency -threads 1 -sc_threshold 0 -g 100")
+	play := func(threads int, damage string) *checksums {
+		whole := new(checksums)
+		c := answer(t, "rtmp", func(c *called) {
+			c.Observers, c.Source.frameThreads = []Observer{whole}, threads
+			c.Wanted = func(layer int) bool { return layer == 0 && (damage == "null" || c.alive.Load() >= 2) }
+		})
+		background(t, func(ctx context.Context) {
+			exec.CommandContext(ctx, "ffmpeg", strings.Fields("-re -i "+file+" -c copy -bsf:v "+damage+" -flush_packets 1 -f flv rtmp://"+c.address+"/live/key")...).Run()
+		})
+		return whole
+	}
+	truth, played := play(1, "null"), map[string]*checksums{}
+	for _, threads := range []int{1, 3} {
+		for _, damage := range []string{`noise=amount=0:drop=eq(n\,20)`, `noise=amount=200*eq(n\,20)`} {
+			played[fmt.Sprint(damage, " on ", threads)] = play(threads, damage)
+		}
+	}
+	for name, whole := range played {
+		eventually(t, "the next keyframe has mended it", func() bool {
+			_, mended := whole.Load(int64(130))
+			_, known := truth.Load(int64(130))
+			return mended && known
+		})
+		for n := range int64(130) {
+			got, shown := whole.Load(n)
+			if want, known := truth.Load(n); shown && (n >= 20 && n < 100 || known && got != want) {
+				t.Errorf("%s: picture %d passes for whole", name, n)
+			}
+		}
+	}
+}
+
+func TestOnlyASourceThatPlayersCanTakeIsPassedThrough(t *testing.T) {
+	for options, passed := range map[string]bool{"": true, "-bf 1 -x264-params b-adapt=0": false} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			c := answer(t, "rtmp", func(c *called) { c.PassThrough = true })
+			c.watched.Store(true)
+			background(t, func(ctx context.Context) {
+				newDrone().fly(ctx, options+" -s 1400x100 -aspect 14 -f flv rtmp://"+c.address+"/live/key")
+			})
+			c.made.await(35)
+			top := c.made.got()[2]
+			if width := shapeOf(ingest.Unit{Codec: ingest.H264, Data: top[0].Data}).width; (width == 1400) != passed {
+				t.Errorf("the top layer is %d wide", width)
+			}
+			decode(t, top)
+		})
+	}
+}
+
+func TestADecoderThatFallsBehindGoesOnFromTheNewestKeyframe(t *testing.T) {
+	var r replay
+	n, start := 0, time.Now()
+	add := func(units, keyEvery, size int) {
+		for range units {
+			r.add(datedUnit{Unit: ingest.Unit{Key: n%keyEvery == 0, Data: make([]byte, size), PTS: time.Duration(n), Arrived: start.Add(time.Duration(n) * frameTime)}}, false)
+			n++
+		}
+	}
+	ended, end := context.WithCancel(t.Context())
+	end()
+	reader := replayReader{replay: &r}
+	expect := func(rule string, pts time.Duration, lost bool) {
+		if u, err := reader.read(ended); err != nil || u.PTS != pts || u.Lost != lost {
+			t.Fatalf("%s: got unit %d, lost %v, %v", rule, u.PTS, u.Lost, err)
+		}
+	}
+	add(55, 30, 1)
+	for pts := range time.Duration(25) {
+		expect("it starts at the last keyframe", 30+pts, false)
+	}
+	add(8, 30, 1)
+	expect("one that is a little behind loses nothing at the next", 55, false)
+	add(40, 30, 1)
+	expect("one that is far behind does", 90, true)
+	add(20, 1000, 1<<20)
+	if _, err := reader.read(ended); err == nil || r.bytes > mostReplayBytes {
+		t.Errorf("with no keyframe in reach it read on, or %d bytes are kept", r.bytes)
+	}
+	add(1, 1, 1)
+	expect("until the next comes", 123, true)
+}
+
+func TestLargePicturesAreDecodedOnSeveralCores(t *testing.T) {
+	for s, want := range map[shape]int{{width: 1920, height: 1080, rate: 31}: 1, {width: 1920, height: 1080, rate: 60}: 2, {width: 3840, height: 2160, rate: 30}: 3} {
+		if got := s.frameThreads(); got != want {
+			t.Errorf("%+v: %d threads", s, got)
+		}
+	}
+}
+
+// This ffmpeg claims to have VA-API, and fails when it is asked to decode with that.
+func TestHardwareIsTriedAndSoftwareTakesOverIfItFails(t *testing.T) {
+	folder := t.TempDir()
+	os.WriteFile(filepath.Join(folder, "ffmpeg"), fmt.Appendf(nil, `#!/bin/sh
+case "$*" in
+*-hwaccels*) echo cuda vaapi ;;
+*"-init_hw_device cuda"*) exit 1 ;;
+*"-init_hw_device vaapi"*) ;;
+*"-hwaccel vaapi"*) touch "$0.tried"; exit 1 ;;
+*) exec %s "$@" ;;
+esac`, testkit.Must(exec.LookPath("ffmpeg"))), 0o700)
+	t.Setenv("PATH", folder+":"+os.Getenv("PATH"))
+	c := answer(t, "rtmp", func(c *called) { c.Source.Hardware = FindHardware(t.Context()) })
+	c.watched.Store(true)
+	background(t, func(ctx context.Context) { newDrone().fly(ctx, "-f flv rtmp://"+c.address+"/live/key") })
+	c.made.await(1)
+	if _, err := os.Stat(filepath.Join(folder, "ffmpeg.tried")); err != nil {
+		t.Error("the hardware was not tried")
+	}
+}

@@ -1,0 +1,101 @@
+package camera
+
+import (
+	"context"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+const (
+	// A decoder that has just started has caught up once a picture took no longer than caughtUp, or
+	// pictures have been within the deadline for catchingUp. A first keyframe that is any older may arrive too late.
+	caughtUp, catchingUp = 60 * time.Millisecond, 300 * time.Millisecond
+	// wakingFor is how long it is busy for that reason alone.
+	wakingFor = 3 * time.Second
+)
+
+// decode runs one decoder from the last keyframe, and the encoders behind it, until it fails.
+func (r *Resting) decode(ctx context.Context, source Source) (err error) {
+	defer ingest.Contain(&err)
+	defer r.strained.Store(false)
+	defer r.behind.Store(0)
+	units := &replayReader{replay: &r.replay}
+	waiting, stop := context.WithTimeoutCause(ctx, sourcePatience, errNoStart)
+	first, err := units.read(waiting)
+	if stop(); err != nil {
+		return err
+	}
+	source = source.fedWith(first, r.shape.Load().rate, units.read)
+	source.ladder = r.encoded(*r.shape.Load())
+	source.joins, source.probe = true, append(source.probe, "-max_pixels", "10M")
+	d, err := source.decode(ctx, r.link.tap, func(*child) {})
+	if err != nil {
+		return err
+	}
+	defer func() { err = d.close(err) }()
+	return r.show(ctx, d, units)
+}
+
+// encoded returns the layers that need an encoder.
+func (r *Resting) encoded(s shape) Ladder {
+	if r.PassThrough && s.plain && r.Codec == client.H264 {
+		return r.Ladder[:len(r.Ladder)-1]
+	}
+	return r.Ladder
+}
+
+// show gives each picture the date of its unit, and makes frames of those that are whole and in time.
+func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) error {
+	began, made := time.Now(), *r.shape.Load()
+	ladder := d.source.ladder
+	layers := r.startLayers(ctx, ladder, d.width, d.height, made.rate, r.write)
+	defer func() { layers.close() }()
+	losses := dater{Config: r.Config, source: d, wholeAt: began}
+	var newest, tooOldAt time.Time
+	var flowing bool
+	var passed int // the last unit that was sent as it is
+	for {
+		p, err := d.next()
+		if err == nil {
+			err = losses.reviewLoss(p)
+		}
+		if err != nil {
+			return err
+		}
+		if s := *r.shape.Load(); len(r.encoded(s)) != len(ladder) {
+			return errOtherCodec
+		} else if s.rate != made.rate || !layers.suits(d.width, d.height) {
+			layers.close()
+			layers, made = r.startLayers(ctx, ladder, d.width, d.height, s.rate, r.write), s
+		}
+		u := units.unitOf(p.stamp)
+		dated, took := u.captured.After(newest), p.arrived.Sub(u.Arrived)-(u.PTS-u.DTS)
+		if p.captured = u.captured; dated {
+			newest = p.captured
+		}
+		tooOld := dated && (media.SourceDelay{Backlog: p.arrived.Sub(p.captured)}).Late()
+		if tooOld || !dated || tooOldAt.IsZero() {
+			tooOldAt = p.arrived
+		}
+		r.strained.Store(p.busy > 0 && p.arrived.Sub(began) > wakingFor)
+		if tooOld && !u.late && r.Strained() {
+			r.behind.Store(max(r.behind.Load(), int64(took)))
+		} else if !r.Strained() {
+			r.behind.Store(0)
+		}
+		flowing = flowing || dated && took < caughtUp || p.arrived.Sub(tooOldAt) > catchingUp
+		live := flowing && dated && !u.late && !tooOld && !p.damaged
+		d.observe(p, dated, u.late || tooOld || !flowing)
+		layers.offer(p, d.width, d.height, live)
+		// Each frame is built on the last, so after one that is left out none is sent until a keyframe.
+		if top := len(ladder); top < len(r.Ladder) && live && r.wants(top) && (u.Key || passed > 0 && u.nth == passed+1) {
+			f := client.Frame{Layer: top, Keyframe: u.Key, Data: u.Data, Captured: p.captured}
+			passed = u.nth
+			r.made(f)
+			r.write(f)
+		}
+	}
+}
