@@ -73,6 +73,12 @@ func (c *camera) keepReady(now units.Instant, relay session.Address) *upstream {
 	return c.upstreams[i]
 }
 
+// opening reports whether viewers are waiting for a pull from afar that has only just opened.
+func (u *upstream) opening(now units.Instant) bool {
+	c := u.camera
+	return u.far && c.seated > 0 && c.head == nil && now.Sub(u.openedAt) < c.r.distance(u.relay)+dryAfter && u.relay == c.tried
+}
+
 // share returns which of the layers to ask of a pull, and whether another is bringing them all.
 func (u *upstream) share(now units.Instant, layers media.LayerSet) (_ media.LayerSet, spare bool) {
 	switch c := u.camera; {

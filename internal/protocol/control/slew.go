@@ -20,6 +20,12 @@ func (k *Timekeeper) allowForSlew(asked units.Instant, reading media.Timestamp) 
 	}
 }
 
+// Inherit takes a bound that was learnt on another session.
+func (k *Timekeeper) Inherit(at units.Instant, reading media.Timestamp) {
+	k.Learn(at, reading)
+	k.allowForSlew(at, reading)
+}
+
 // Raise says that the bound may be too low by d.
 func (k *Timekeeper) Raise(now units.Instant, d time.Duration) {
 	k.Raised += d

@@ -229,6 +229,8 @@ func (s *Session) claim(now units.Instant) {
 		for l := range c.Tracks {
 			c.Tracks[l].Clear()
 		}
+	} else if s.Relayed {
+		s.keepTighterBound(now)
 	}
 	for i := range s.streams {
 		s.streams[i].splice = splice{}

@@ -175,6 +175,19 @@ func (s *Session) roundabout(now units.Instant) bool {
 		s.time.Latest(now).Sub(c.Clock.Latest(now)) > control.LeastStep
 }
 
+// keepTighterBound lets a pull date frames by the bound of the one before, when the camera has gone to a region that is further
+// off. Viewers keep their own bounds likewise, and are never told this one. No way back is taken for over half of a round trip.
+func (s *Session) keepTighterBound(now units.Instant) {
+	const recent = 10 * time.Second
+	c := s.camera
+	if !c.Clock.Known() || now.Sub(c.Readings.Newest.Asked) > recent || c.Readings.Newest.From != 0 {
+		return
+	}
+	if gain := s.time.Latest(now).Sub(c.Clock.Slewed(now)); gain > control.LeastStep && gain <= max(s.time.RTT, c.Haul)/2 {
+		s.time.Inherit(now, c.Clock.Slewed(now))
+	}
+}
+
 // Nearer says that the sender has just come nearer to the camera, so that its bound is worth asking for again. Call Advance after it.
 func (s *Session) Nearer(now units.Instant) {
 	if t := s.steered; t != nil && s.time.RTT > 2*control.LeastStep {

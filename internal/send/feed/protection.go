@@ -36,6 +36,7 @@ type protection struct {
 
 	losses
 	waited    time.Duration // by the last report, as a request for a repair would
+	haul      time.Duration // the camera's
 	planned   units.Instant
 	plannedAt media.Layer
 }
@@ -71,6 +72,7 @@ func (f *Feed) planParity(now units.Instant) {
 	if layer == media.NoLayer || now.Sub(g.planned) < planEvery && layer == g.plannedAt {
 		return
 	}
+	g.haul = f.Camera.Haul
 	g.fade(min(now.Sub(g.planned), planEvery))
 	g.share, g.wanted, g.belated, g.rate, g.planned, g.plannedAt = 0, 0, 0, 0, now, layer
 
@@ -164,7 +166,7 @@ func (f *Feed) reliesOnRepairs() bool {
 func (f *Feed) presumesLoss() bool {
 	const noticed = 40 * time.Millisecond     // a loss at a frame's end shows only with the next
 	trip := f.Gauge.RTT + f.protection.waited // a request that waits to be read makes it longer
-	tooLong := f.view.Room < trip+max(trip/4, min(noticed, f.Camera.Haul))
+	tooLong := f.view.Room < trip+max(trip/4, min(noticed, f.protection.haul))
 	return tooLong && f.protection.untried() && !f.queueDrops() && f.capacity() > 0
 }
 
