@@ -27,12 +27,6 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} hears some relay only through NATS. Check that each reaches the other's URL and UDP port."}
 
-      - alert: RelaysDisagree
-        expr: steadycast_discordant_peers > 0
-        for: 2m
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} hears relays with another --loops, which cannot stand in for it."}
-
       - alert: FileBroken
         expr: steadycast_broken_files > 0
         for: 1m

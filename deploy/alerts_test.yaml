@@ -132,13 +132,6 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: []}
 
-  - name: a relay was started with another number of loops
-    interval: 1m
-    input_series:
-      - {series: 'steadycast_discordant_peers{instance="a"}', values: 1x30}
-    promql_expr_test:
-      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RelaysDisagree"}', value: 1}]}
-
   - name: one relay's key file is half written, and another's is empty
     interval: 1m
     input_series:

@@ -45,9 +45,8 @@ keys: /etc/steadycast/steadycast.pub
 #peers: [https://relay-2.example.com, https://relay-3.example.com]
 # The most viewers to carry, a dead neighbour's included.
 capacity: 600
-# One for each 600 of that, with two cores each, and the same on all relays. Each
-# loop takes the next port after udp's, and after advertise's.
-loops: 1
+# The most loops to carry video on, if not one for each core. Those that are not needed sleep.
+#loops: 4
 # Where this relay is, as REGION/ZONE. Cameras then stay in their region, standbys go
 # to another zone, and relays take cameras in proportion to their capacity.
 #zone: eu/a

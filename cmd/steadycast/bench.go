@@ -36,7 +36,7 @@ type benchCommand struct {
 	Relays   int    `group:"Our own relay" default:"1" help:"Start a cluster of so many, and add up what they use."`
 	Cores    int    `group:"Our own relay" placeholder:"N" help:"Keep the relays to so many, and the clients to the rest."`
 	Capacity int    `group:"Our own relay" placeholder:"N" help:"Its --capacity (default: twice its share of the viewers)."`
-	Loops    int    `group:"Our own relay" placeholder:"N" help:"Its --loops (default: one for each 500 of its viewers)."`
+	Loops    int    `group:"Our own relay" placeholder:"N" help:"Its --loops (default: as many as it needs)."`
 	Profile  string `group:"Our own relay" placeholder:"FILE" help:"Write its CPU profile."`
 	Binary   string `group:"Our own relay" placeholder:"FILE" help:"Another build of steadycast to run it from."`
 
@@ -55,7 +55,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Viewers: c.Viewers, Cameras: cmp.Or(c.Cameras, (c.Viewers+5)/6), Zipf: c.Zipf, Rush: c.Rush, Native: c.Native,
 		Ramp: cmp.Or(c.Ramp, time.Duration(c.Viewers)*time.Second/100), Settle: c.Settle, Measure: c.Measure,
 		Command: []string{cmp.Or(c.Binary, self)}, Relays: c.Relays, Cores: c.Cores, Capacity: c.Capacity,
-		Loops: cmp.Or(c.Loops, min((c.Viewers-1)/max(c.Relays, 1)/500+1, 16)),
+		Loops: c.Loops,
 		Storm: c.Storm, AtOnce: c.AtOnce, Mix: bench.Mix(c.Mix), WebSocket: c.WebSocket, Secure: c.Secure,
 		Profile: c.Profile, Progress: os.Stderr,
 	}

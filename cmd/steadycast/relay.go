@@ -78,7 +78,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		go headroom.Govern(ctx)
 	}
-	transport.Reserve(max(c.Loops, 1))
+	transport.Reserve(1)
 	if cache, err := os.UserCacheDir(); err == nil {
 		c.CacheDir = filepath.Join(cache, "steadycast")
 	}

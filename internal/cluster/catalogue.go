@@ -145,24 +145,6 @@ func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State)
 	return !mute && !justBack
 }
 
-// Combine makes one Catalogue of those of a relay's loops.
-func Combine(parts []Catalogue) (c Catalogue) {
-	named := map[session.Address]bool{}
-	for _, part := range parts {
-		c.rosters, c.Relays = append(c.rosters, part.rosters...), append(c.Relays, part.Relays...)
-		c.Partial, c.unaccounted = c.Partial || part.Partial, c.unaccounted || part.unaccounted
-		c.Age, c.Removed = max(c.Age, part.Age), max(c.Removed, part.Removed)
-		for _, relay := range part.Unreached {
-			if !named[relay] {
-				c.Unreached, named[relay] = append(c.Unreached, relay), true
-			}
-		}
-	}
-	slices.Sort(c.Relays)
-	c.Relays = slices.Compact(c.Relays)
-	return c
-}
-
 // entry is one roster's word for a camera.
 type entry struct {
 	*Claim

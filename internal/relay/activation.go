@@ -41,12 +41,13 @@ func (w *watcher) advanceActivation(now units.Instant) units.Instant {
 	case w.startAt == 0:
 	case now < w.startAt:
 		return w.startAt
+	case w.r.postpones(&w.Task):
 	default:
 		grant := w.kept
 		grant.Sent = 0 // it has been answered, but for the camera's clock
 		if w.activate(now, now, grant); w.feed != nil {
 			w.feed.AskClock(w.keptAt, w.kept.Sent)
-			w.camera.askThrough(now)
+			w.outlet.askThrough(now)
 		}
 	}
 	return units.Never
@@ -98,7 +99,7 @@ func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
 	}
 	w.feed.Pledge(surety)
 	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
-	c.askThrough(now)
+	w.outlet.askThrough(now)
 	c.viewerRoute.offer(r, w.id, w.routeSeen)
 }
 
@@ -110,7 +111,7 @@ func (w *watcher) answer(now units.Instant, echo control.Stamp) {
 		pong.Epoch = control.Farewell
 	case w.feed != nil:
 		return // an old Ping, overtaken by the activation
-	case !w.camera.flowing(now):
+	case !w.outlet.isFlowing(now):
 		pong.Why = control.NoCamera
 	}
 	w.r.pong(now, w.id, pong)

@@ -48,9 +48,6 @@ func (s *source) tellOfArrears(now units.Instant) {
 
 // remindOfArrears answers a relay that has an offer for the name, and may have only just started.
 func (r *Relay) remindOfArrears(now units.Instant, camera string) {
-	if r.config.Siblings.Lends(camera) {
-		return
-	}
 	for _, a := range slices.Clone(r.ledger.of(now, camera)) {
 		if a = a.retold(now); len(a.Streams) > 0 {
 			r.spread(rumour{Camera: camera, Arrears: &a})

@@ -68,7 +68,7 @@ func (s *source) askOfEncoder(now units.Instant) {
 
 // remind answers that question.
 func (r *Relay) remind(now units.Instant, camera string) {
-	if rec := r.records.byName[camera]; rec != nil && !r.config.Siblings.Lends(camera) {
+	if rec := r.records.byName[camera]; rec != nil {
 		r.showEncoders(now, camera)
 		if kept := rec.retell(now, maxEncoders); len(kept) > 0 {
 			r.spread(rumour{Camera: camera, Kept: kept})

@@ -128,10 +128,6 @@ func (c *camera) search(now units.Instant) {
 	if c.missingSince == 0 {
 		c.missingSince, c.sweepAt = now, now
 	}
-	if c.borrowed {
-		c.connect(now, Sibling)
-		return
-	}
 	c.sweepForRegained(now)
 	location, _ := c.r.cluster.Locate(c.name)
 	if now < c.sweepAt && location.Relay == c.tried {

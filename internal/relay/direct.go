@@ -25,7 +25,7 @@ type direct struct {
 func newDirect(now units.Instant, r *Relay, broker session.Bus) *direct {
 	d := &direct{r: r}
 	d.Mesh = mesh.New(now, mesh.Config{
-		Self: r.config.Address, Loop: r.config.Siblings.Name(), Shell: d, Broker: broker, Heard: r.hear,
+		Self: r.config.Address, Shell: d, Broker: broker, Heard: r.hear,
 		Joined: func(_ units.Instant, peer session.Address) { r.cluster.Greet(peer) },
 	})
 	d.SetPeers(now, r.config.Peers)
@@ -81,11 +81,4 @@ func (r *Relay) Heard(now units.Instant, subject string, message []byte) {
 	if r.direct.IsNews(now, subject, message) {
 		r.hear(now, subject, message)
 	}
-}
-
-// HeardFromSibling takes what a sibling has published for every loop of the cluster.
-// This Relay's peers have no session with that one, so it passes the message on.
-func (r *Relay) HeardFromSibling(now units.Instant, subject string, message []byte) {
-	r.direct.Forward(subject, message)
-	r.Heard(now, subject, message)
 }

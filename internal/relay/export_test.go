@@ -12,6 +12,8 @@ import (
 
 var FindQueues = &findQueues
 
+func (r *Relay) OnSeats(f func()) { r.seatsChanged = f }
+
 func (r *Relay) Member(id session.ID) *share.Member { return r.parties[id].(*watcher).feed.Member() }
 
 // Keeps counts all that sessions can leave behind.

@@ -49,8 +49,9 @@ func (w *world) startRelays(seed uint64, asymmetry wayback.Asymmetry, guard cont
 	}
 	for _, n := range w.nodes {
 		n.Relay = relay.New(w.now, relay.Config{
-			Address: n.name, Peers: names, Rand: rand.New(rand.NewPCG(seed, 2)), TCP: n, Siblings: n, Asymmetry: asymmetry, Guard: guard,
+			Address: n.name, Peers: names, Rand: rand.New(rand.NewPCG(seed, 2)), TCP: n, Asymmetry: asymmetry, Guard: guard,
 		}, n, n)
+		n.OnSeats(func() { n.calls("hold", 0) })
 		n.SetWallClock(w.now, time.Unix(1_800_000_000, 0))
 	}
 	for _, n := range w.nodes {
@@ -103,7 +104,7 @@ func (e *events) Pop() (last any) {
 	return last
 }
 
-// node is a relay with its shell, Bus and siblings. It panics if the relay spins or floods.
+// node is a relay with its shell and Bus. It panics if the relay spins or floods.
 type node struct {
 	*relay.Relay
 	w          *world
@@ -145,11 +146,6 @@ func (n *node) Publish(subject string, message []byte) {
 		}
 	}
 }
-
-func (n *node) Name() string        { return "" }
-func (n *node) Lends(string) bool   { return false }
-func (n *node) Held() relay.Holding { return relay.Holding{} }
-func (n *node) Hold(relay.Holding)  { n.calls("hold", 0) }
 
 func (n *node) OverTCP(id session.ID) bool {
 	n.calls("tcp", id)

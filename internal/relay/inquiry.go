@@ -39,7 +39,7 @@ type inquiry struct {
 // inquire asks other relays about the name, if it is time. latest has it, as far as is known.
 func (c *camera) inquire(now units.Instant, latest contender) {
 	s := c.sending(now)
-	if c.word = (control.Contender{}); s == nil || c.borrowed {
+	if c.word = (control.Contender{}); s == nil {
 		c.doubledSince = 0
 		return
 	}

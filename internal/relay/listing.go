@@ -31,16 +31,6 @@ func (r *Relay) Catalogue(now units.Instant) Catalogue {
 	return c
 }
 
-// Combine makes one Catalogue of those of siblings.
-func Combine(siblings []Catalogue) (c Catalogue) {
-	parts := make([]cluster.Catalogue, len(siblings))
-	for i, sibling := range siblings {
-		c, parts[i] = sibling, sibling.Catalogue
-	}
-	c.Catalogue = cluster.Combine(parts)
-	return c
-}
-
 // Page is cluster.Catalogue.Page, as clients are told it.
 func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) (listings []Listing, more bool) {
 	page, more := c.Catalogue.Page(after, limit, wanted)

@@ -104,7 +104,7 @@ func TestAPanicClosesItsSessionAndNoOther(t *testing.T) {
 	aGuarantor := func(o *office) (*node, session.ID) { return o.b, between(o.b, "none", false) }
 	for where, inject := range map[string]func(*office) victims{
 		"a viewer's datagram":       in("send", "(*watcher).receive", aViewer),
-		"a viewer's turn for video": in("send", "(*camera).serve", aViewer),
+		"a viewer's turn for video": in("send", "(*outlet).serve", aViewer),
 		"a viewer's timer":          in("send", "(*watcher).advance", aViewer),
 		"a publisher's datagram":    in("send", "(*source).receive", aPublisher),
 		"a publisher's timer":       in("send", "(*source).advance", aPublisher),

@@ -1,6 +1,9 @@
 package relay
 
-import "github.com/steadycast/steadycast/internal/base/units"
+import (
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
 
 // readings is what a camera's sessions have been woken for, of the questions about its clock and their answers.
 // See control.Answerer.
@@ -26,8 +29,7 @@ func (c *camera) askThrough(now units.Instant) {
 
 // passReading wakes the sessions that wait for a reading, if one has come.
 func (c *camera) passReading(now units.Instant) {
-	before := c.readings.newest
-	if c.readings.newest = c.video.Readings.Newest.Asked; c.readings.newest == before || c.readings.wanted < before {
+	if !c.readings.answered(&c.video) {
 		return
 	}
 	for _, d := range c.downstreams {
@@ -35,9 +37,21 @@ func (c *camera) passReading(now units.Instant) {
 			c.r.agenda.Set(&d.Task, now)
 		}
 	}
-	for _, w := range c.watchers {
+	c.outlet.wakeReaders(now)
+	c.tellRemotes(now)
+}
+
+// answered reports whether a new reading has come, for which somebody may be waiting.
+func (r *readings) answered(video *media.Camera) bool {
+	before := r.newest
+	r.newest = video.Readings.Newest.Asked
+	return r.newest != before && r.wanted >= before
+}
+
+func (o *outlet) wakeReaders(now units.Instant) {
+	for _, w := range o.watchers {
 		if w.feed.AwaitsReading() {
-			c.r.agenda.Set(&w.Task, now)
+			o.r.agenda.Set(&w.Task, now)
 		}
 	}
 }

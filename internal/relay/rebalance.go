@@ -76,7 +76,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 
 // movable reports whether the camera has settled here, and has clients that can be told to go.
 func (c *camera) movable(now units.Instant) bool {
-	if now < c.move.restUntil || !c.flowing(now) || c.moving(now) || c.borrowed || c.r.claimOn(c.name).Doors > 0 {
+	if now < c.move.restUntil || !c.flowing(now) || c.moving(now) || c.r.claimOn(c.name).Doors > 0 {
 		return false
 	}
 	if s := c.publisher(); s != nil {

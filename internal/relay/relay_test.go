@@ -395,29 +395,34 @@ func TestAViewerCountsAtItsFullCostUntilItIsSentThatMuch(t *testing.T) {
 	}
 }
 
-// siblings are others that hold so much.
-type siblings struct {
-	onlyChild
-	held Holding
+// anotherLoop returns a bench for one more loop of the same relay. Nothing waits for Control there.
+func (b *bench) anotherLoop() *bench {
+	other := *b
+	b.config.Post = func(_ int, f func(units.Instant)) { f(b.now) }
+	other.Relay = b.AddLoop(Loop{Shell: &other, Rand: b.config.Rand})
+	other.lastID = session.ID(other.index) << 32
+	return &other
 }
-
-func (s siblings) Held() Holding { return s.held }
 
 func TestLoopsWithTimeToSpareCanRunOutOfCoresBetweenThem(t *testing.T) {
 	for _, tc := range []struct {
-		rule   string
-		others Holding
-		room   bool
+		rule      string
+		cores     float64 // that another loop uses
+		newcomers int     // whom it has
+		room      bool
 	}{
-		{"half of the cores are in use", Holding{Cores: 3, Expected: 3}, true},
-		{"nearly all are", Holding{Cores: 6, Expected: 6}, false},
-		{"or will be, once the others' newcomers have climbed", Holding{Cores: 3, Expected: 5.8}, false},
+		{"half of the cores are in use", 3, 0, true},
+		{"nearly all are", 6, 0, false},
+		{"or will be, once the others' newcomers have climbed", 3, 2000, false},
 	} {
 		b := newBench(100_000)
-		b.config.Cores, b.config.Siblings = 8, siblings{held: tc.others}
+		b.config.Cores = 8
+		other, _ := b.anotherLoop(), b.anotherLoop()
+		other.seated = tc.newcomers
 		for range 30 {
 			b.run(100 * ms)
 			b.Worked(b.now, session.Work{Loop: 0.4, Cores: 1})
+			other.Worked(b.now, session.Work{Cores: tc.cores})
 		}
 		if _, refusal := b.offer(newcomer); refusal.Reason != session.Busy != tc.room {
 			t.Errorf("%s: a newcomer is told %+v", tc.rule, refusal)

@@ -40,8 +40,11 @@ func (r *round) take(watchers []*watcher) []*watcher {
 
 // serve wakes the next slice's watchers who are sending a layer that has grown. They
 // are taken from the end, because one that closes is replaced by the last.
-func (c *camera) serve(now units.Instant) {
-	watchers, grown := c.round.take(c.watchers), c.round.layers
+func (o *outlet) serve(now units.Instant) {
+	if o.round.left == 0 {
+		return
+	}
+	watchers, grown := o.round.take(o.watchers), o.round.layers
 	for _, w := range watchers {
 		prefetch.Of(w)
 	}

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"maps"
-
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -34,35 +32,15 @@ func (b backing) most() (most int) {
 	return most
 }
 
-// capacity returns the seats that the relay's siblings have left it.
-func (r *Relay) capacity() int { return r.config.Capacity - r.config.Siblings.Held().Taken }
-
 // free returns how many more viewers the relay can carry at all.
-func (r *Relay) free() int { return r.capacity() - r.seats.taken }
-
-// promised returns the standbys of this relay and its siblings. A neighbour's loops
-// fail together, so what each keeps for the same one adds up.
-func (r *Relay) promised() backing {
-	others := r.config.Siblings.Held().backings
-	if len(others) == 0 {
-		return r.seats.backing
-	}
-	all := backing{}
-	maps.Copy(all, r.seats.backing)
-	for _, other := range others {
-		for primary, n := range other {
-			all[primary] += n
-		}
-	}
-	return all
-}
+func (r *Relay) free() int { return r.config.Capacity - r.seats.taken }
 
 // room returns how many more viewers it can carry and still keep its promises.
 func (r *Relay) room() int {
 	if r.lag.behind() || r.reach.cutOff {
 		return 0
 	}
-	return min(r.free()-r.promised().most(), r.spare(roomy))
+	return min(r.free()-r.seats.backing.most(), r.spare(roomy))
 }
 
 // sit gives the viewer a seat, and reports whether there was one.
@@ -76,8 +54,9 @@ func (w *watcher) sit() bool {
 	w.release()
 	w.seated = true
 	w.r.seats.taken++
+	w.r.seated++
 	w.camera.seated++
-	w.r.hold()
+	w.r.seatsChanged()
 	return true
 }
 
@@ -86,14 +65,14 @@ func (w *watcher) standBy(now units.Instant, primary session.Address) bool {
 	w.release()
 	w.r.reviewOffers(now)
 	s, domain := &w.r.seats, w.r.failureDomain(primary)
-	if w.r.promised()[domain] >= w.r.free() && !w.r.lastResort(now, primary) {
+	if w.r.seats.backing[domain] >= w.r.free() && !w.r.lastResort(now, primary) {
 		return false
 	}
 	w.primary, w.domain = primary, domain
 	s.backing.add(domain, 1)
 	w.camera.backing.add(primary, 1)
 	s.standbys++
-	w.r.hold()
+	w.r.seatsChanged()
 	return true
 }
 
@@ -105,6 +84,7 @@ func (w *watcher) release() {
 	s := &w.r.seats
 	if w.seated {
 		s.taken--
+		w.r.seated--
 		w.r.offers.settle(w)
 		w.camera.seated--
 	}
@@ -114,5 +94,5 @@ func (w *watcher) release() {
 		w.camera.backing.add(w.primary, -1)
 	}
 	w.seated, w.primary = false, ""
-	w.r.hold()
+	w.r.seatsChanged()
 }

@@ -67,20 +67,9 @@ func TestWithoutTheBusAFullRelayNamesTheOthers(t *testing.T) {
 	}
 }
 
-// loop is one of two that tell each other what they hold.
-type loop struct {
-	onlyChild
-	own, other *Holding
-}
-
-func (loop) Name() string     { return "#1" }
-func (l loop) Hold(h Holding) { *l.own = h }
-func (l loop) Held() Holding  { return Holding{}.Plus(*l.other) }
-
 func TestLoopsKeepSeatsForAnyOneNeighbourBetweenThem(t *testing.T) {
-	var held [2]Holding
-	a, b := newBench(3), newBench(3)
-	a.config.Siblings, b.config.Siblings = loop{own: &held[0], other: &held[1]}, loop{own: &held[1], other: &held[0]}
+	a := newBench(3)
+	b := a.anotherLoop()
 	for i, step := range []struct {
 		on      *bench
 		primary session.Address

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"net/netip"
+	"reflect"
 	"slices"
 	"time"
 
@@ -88,7 +89,7 @@ type ViewerState struct {
 // Load returns the relay's load. It is cheap.
 func (r *Relay) Load() Load {
 	load := Load{
-		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.capacity(),
+		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.config.Capacity,
 		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(), CutOff: r.reach.cutOff,
 	}
 	if r.zoned() {
@@ -100,9 +101,13 @@ func (r *Relay) Load() Load {
 // Snapshot returns the relay's state. It shares no memory with the relay.
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
-		Load: r.Load(), Isolated: r.isolated(now), Lag: r.lag.recent(now),
-		Skew: r.beat.Offset(), Counts: r.counts, Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
+		Load: r.Load(), Isolated: r.isolated(now),
+		Skew: r.beat.Offset(), Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
 		Down: r.cluster.Down(), Standings: r.cluster.Standings(),
+	}
+	for _, l := range r.loops {
+		s.Lag = max(s.Lag, l.lag.recent(now))
+		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
 	}
 	s.Mesh = r.direct.Stats()
 	s.Counts.BadMessages += s.Mesh.Malformed
@@ -135,6 +140,17 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		s.Sources = append(s.Sources, state)
 	}
 	return s
+}
+
+// addUp adds one struct of counts to another.
+func addUp(sum, more reflect.Value) {
+	if sum.CanInt() {
+		sum.SetInt(sum.Int() + more.Int())
+		return
+	}
+	for i := range sum.NumField() {
+		addUp(sum.Field(i), more.Field(i))
+	}
 }
 
 // Viewers returns the viewers that are being sent video, by session.

@@ -10,8 +10,8 @@ import (
 	"github.com/steadycast/steadycast/internal/send/feed"
 )
 
-// A relay can run out of two things: its loop's time, and the machine's cores, which
-// its siblings and the writing of packets take too. Once either is gone every viewer
+// A relay can run out of two things: a loop's time, and the machine's cores, which
+// the writing of packets takes too. Once either is gone every viewer
 // suffers, so probes give way first, and then newcomers.
 
 // limit is a share of each. A thread that waits for a core counts as using one,
@@ -59,31 +59,38 @@ type mean struct {
 
 // Worked implements session.Server.
 func (r *Relay) Worked(now units.Instant, work session.Work) {
+	if r.apart() {
+		r.later(0, func(now units.Instant) { r.Worked(now, work) })
+		return
+	}
 	s, sent := &r.strain, r.counts.Feeds
-	elapsed := now.Sub(s.at)
+	elapsed := max(now.Sub(s.at), 1)
 	viewers := func(bytes units.Bytes) float64 { return float64(bytes.Over(elapsed)) / float64(viewerRate) }
 	for i, memory := range memories {
 		// One long pause says little about the load that follows it.
 		m, weight := &s.means[i], min(elapsed, time.Second/3).Seconds()/memory.Seconds()
 		m.Loop += weight * (work.Loop - m.Loop)
 		m.Cores += weight * (work.Cores - m.Cores)
-		m.seated += weight * (float64(r.seats.taken) - m.seated)
+		m.seated += weight * (float64(r.seated) - m.seated)
 		m.video += weight * (viewers(sent.Video-s.sent.Video) - m.video)
 		m.padding += weight * (viewers(sent.Padding-s.sent.Padding) - m.padding)
 	}
 	s.at, s.sent = now, sent
-	r.hold()
 
 	share := work.Loop
 	if cores := r.config.Cores; cores > 1 {
-		share = max(share, (work.Cores+r.config.Siblings.Held().Cores)/float64(cores))
+		used := work.Cores - s.means[0].Cores
+		for _, l := range r.loops {
+			used += l.strain.means[0].Cores
+		}
+		share = max(share, used/float64(cores))
 	}
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
 }
 
 // expected returns the load once all who are let in are sent the top layer.
 func (r *Relay) expected() (w session.Work) {
-	seated := float64(r.seats.taken)
+	seated := float64(r.seated)
 	for _, m := range r.strain.means {
 		// Only those who have left make it less than it has been.
 		more := max(seated-m.video-paddingCost*m.padding, min(seated-m.seated, 0))
@@ -94,13 +101,16 @@ func (r *Relay) expected() (w session.Work) {
 
 // spare returns how many more viewers would bring the relay to a limit.
 func (r *Relay) spare(l limit) int {
-	if r.strain.at == 0 {
+	if r.first().strain.at == 0 {
 		return math.MaxInt
 	}
-	expected := r.expected()
-	viewers := (l.loop - expected.Loop) / viewerLoop
+	var viewers, used float64
+	for _, loop := range r.loops {
+		expected := loop.expected()
+		viewers, used = viewers+(l.loop-expected.Loop)/viewerLoop, used+expected.Cores
+	}
 	if cores := r.config.Cores; cores > 0 {
-		viewers = min(viewers, (l.cores*float64(cores)-expected.Cores-r.config.Siblings.Held().Expected)/viewerCores)
+		viewers = min(viewers, (l.cores*float64(cores)-used)/viewerCores)
 	}
 	return int(viewers)
 }

@@ -248,7 +248,6 @@ func TestBadSettingsSayWhatToDo(t *testing.T) {
 		"need --bus-listen":                         {Open: true, BusRoutes: []string{"relay-2:6222"}},
 		"colon before its port":                     {Open: true, UDP: "8189"},
 		"give from 1 to 16":                         {Open: true, Loops: 17},
-		"too few after 65535":                       {Open: true, Loops: 2, Advertise: []string{"203.0.113.7:65535"}},
 		"go together":                               {Open: true, TLSCert: "cert.pem"},
 	} {
 		if _, err := server.Start(c); !errors.Is(err, server.ErrConfig) || !strings.Contains(err.Error(), words) {

@@ -2,43 +2,31 @@ package server
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
-// A loop's questions to other relays travel by HTTP. Package cluster decides whom to ask and when, and what an answer means.
+// The relay's questions to other relays travel by HTTP. Package cluster decides whom to ask and when, and what an answer means.
 
 var stuck = refuse(http.StatusServiceUnavailable, "the relay is stuck, or has stopped; ask another")
 
 var listeners = map[whip.Identity]cluster.Listener{whip.Relay: cluster.SomeRelay, whip.Stranger: cluster.OtherServer, whip.Nobody: cluster.Nobody}
 
-// carry is relay.Config.Ask. A peer answers for all its loops, and this one takes its own cameras.
-func (l *loop) carry(q cluster.Question) {
-	s, ready := l.server, l.relay.Ready()
+// carry is relay.Config.Ask.
+func (s *Server) carry(q cluster.Question) {
+	ready := s.relay.Ready()
 	s.goroutines.Go(func() {
 		a := s.put(q, ready)
-		another := func(camera string) bool { return s.ownLoop(camera) != l }
-		for _, names := range []*[]string{&a.Statement.Here, &a.Statement.Expected, &a.Statement.Idle} {
-			*names = slices.DeleteFunc(*names, another)
-		}
-		for camera := range a.Accounts {
-			if another(camera) {
-				delete(a.Accounts, camera)
-			}
-		}
-		l.endpoint.Do(s.life, func(now units.Instant) { l.relay.Answered(now, a) })
+		s.endpoint.Do(s.life, func(now units.Instant) { s.relay.Answered(now, a) })
 	})
 }
 
@@ -67,8 +55,8 @@ func (s *Server) put(q cluster.Question, ready bool) (a relay.Answer) {
 }
 
 // await begins a round of questions on the loop, and returns it once it is done, or nil.
-func (l *loop) await(ctx context.Context, begin func(units.Instant) *cluster.Round) (round *cluster.Round) {
-	if l.endpoint.Do(ctx, func(now units.Instant) { round = begin(now) }) != nil {
+func (s *Server) await(ctx context.Context, begin func(units.Instant) *cluster.Round) (round *cluster.Round) {
+	if s.endpoint.Do(ctx, func(now units.Instant) { round = begin(now) }) != nil {
 		return nil
 	}
 	select {
@@ -80,30 +68,30 @@ func (l *loop) await(ctx context.Context, begin func(units.Instant) *cluster.Rou
 }
 
 // confirmMissing has every relay asked for a camera that the loop takes for missing. See relay.Relay.Deny.
-func (l *loop) confirmMissing(ctx context.Context, camera string) (refusal *session.Refusal) {
-	call := l.await(ctx, l.relay.Cluster().RollCall)
-	if call == nil || l.endpoint.Do(ctx, func(now units.Instant) { refusal = l.relay.Deny(now, camera, call) }) != nil {
+func (s *Server) confirmMissing(ctx context.Context, camera string) (refusal *session.Refusal) {
+	call := s.await(ctx, s.relay.Cluster().RollCall)
+	if call == nil || s.endpoint.Do(ctx, func(now units.Instant) { refusal = s.relay.Deny(now, camera, call) }) != nil {
 		return &session.Refusal{Reason: session.Busy, Detail: stuck.Error}
 	}
 	return refusal
 }
 
 // discovery returns what NATS may be hiding from the loop.
-func (l *loop) discovery(unsignedBefore uint64) (_ cluster.Discovery, unsigned uint64) {
-	stats := l.bus.Stats()
-	return cluster.Discovery{Blind: l.server.config.BusListen != "" || !stats.Connected, Foreign: stats.Unsigned != unsignedBefore}, stats.Unsigned
+func (s *Server) discovery(unsignedBefore uint64) (_ cluster.Discovery, unsigned uint64) {
+	stats := s.bus.Stats()
+	return cluster.Discovery{Blind: s.config.BusListen != "" || !stats.Connected, Foreign: stats.Unsigned != unsignedBefore}, stats.Unsigned
 }
 
 // followDiscovery tells the loop of each change in that. It begins blind, since those who ignore it on NATS show only by their next beat.
-func (l *loop) followDiscovery() {
+func (s *Server) followDiscovery() {
 	tick := time.NewTicker(250 * time.Millisecond)
 	defer tick.Stop()
 	told, unsigned := cluster.Discovery{Blind: true}, uint64(0)
-	for life := l.server.life; life.Err() == nil; {
+	for life := s.life; life.Err() == nil; {
 		var d cluster.Discovery
-		if d, unsigned = l.discovery(unsigned); d != told {
+		if d, unsigned = s.discovery(unsigned); d != told {
 			told = d
-			l.endpoint.Do(life, func(now units.Instant) { l.relay.Cluster().SetDiscovery(now, d) })
+			s.endpoint.Do(life, func(now units.Instant) { s.relay.Cluster().SetDiscovery(now, d) })
 		}
 		select {
 		case <-tick.C:
@@ -120,28 +108,14 @@ func (s *Server) ownCameras(context.Context, url.Values) (any, *problem) {
 	return own, nil
 }
 
-// wholeStatement makes one of those of the loops.
-func wholeStatement(loops []cluster.Statement) cluster.Statement {
-	w := cluster.Statement{Here: []string{}, Videos: map[string]media.Description{}}
-	for _, l := range loops {
-		maps.Copy(w.Videos, l.Videos)
-		w.Address, w.Here, w.Expected, w.Idle = l.Address, append(w.Here, l.Here...), append(w.Expected, l.Expected...), append(w.Idle, l.Idle...)
-	}
-	return w
-}
-
 func (s *Server) ownArrears(ctx context.Context, parameters url.Values) (any, *problem) {
 	ctx, cancel := context.WithTimeout(ctx, loopPatience)
 	defer cancel()
-	each, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) relay.Accounts {
+	said, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) relay.Accounts {
 		return r.Accounts(now, parameters.Get("camera"))
 	})
 	if err != nil {
 		return nil, stuck
-	}
-	said := relay.Accounts{}
-	for _, accounts := range each {
-		maps.Copy(said, accounts)
 	}
 	return said, nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -56,11 +55,8 @@ type Config struct {
 	// Zone keeps cameras in their region and standbys in another zone. In simulation it took local viewers of three regions from
 	// 55% of their time on the top layer to over 99.9%. It is off because only the operator knows where a relay is.
 	// Give it to every relay of a cluster that spans zones or regions, or whose relays differ in size. See journal/zones.md.
-	Zone string `group:"Cluster" env:"ZONE" placeholder:"REGION/ZONE" help:"Where this relay is, such as eu/a. Cameras then stay in their region, and standbys go to another zone."`
-	// More loops first doubled what eight cores carry, to 2,000 viewers, and later took them to between 2,600 and
-	// 2,980. One is the default because each takes a port and two cores, and all relays must agree. Raise it with a
-	// Capacity over 600. See journal/several-loops.md.
-	Loops        int      `group:"Cluster" env:"LOOPS" default:"1" help:"One for each 600 of --capacity, with two cores, and the same on all relays. Each takes the next port after --udp."`
+	Zone         string   `group:"Cluster" env:"ZONE" placeholder:"REGION/ZONE" help:"Where this relay is, such as eu/a. Cameras then stay in their region, and standbys go to another zone."`
+	Loops        int      `group:"Cluster" env:"LOOPS" placeholder:"N" help:"The most loops to carry video on, up to 16 (default: one for each core). Those that are not needed sleep."`
 	BusListen    string   `group:"Cluster" env:"BUS_LISTEN" placeholder:"HOST:PORT" help:"Where the embedded NATS server takes those of other relays."`
 	BusAdvertise string   `group:"Cluster" env:"BUS_ADVERTISE" placeholder:"HOST:PORT" help:"Where they reach --bus-listen, if that differs."`
 	BusRoutes    []string `group:"Cluster" env:"BUS_ROUTES" placeholder:"HOST:PORT" help:"The --bus-listen of some other relays."`
@@ -96,6 +92,8 @@ type Config struct {
 
 // Lab is how experiments reach into a relay. The zero value leaves it alone.
 type Lab struct {
+	// Fill is relay.Config.Fill. A small one puts a few sessions on several loops.
+	Fill   int
 	Policy feed.NewPolicy
 	// ClockError is added to the wall clock that the relay keeps the beat by.
 	ClockError time.Duration
@@ -197,29 +195,18 @@ func (c Config) address(listening *net.TCPAddr) (session.Address, error) {
 	}
 }
 
-// media returns where one of the loops listens: so many ports after the first, unless any will do.
-func (c Config) media(loop int) (string, error) {
+// media returns where the relay listens for video.
+func (c Config) media() (string, error) {
 	host, service, _ := net.SplitHostPort(cmp.Or(c.UDP, anyLoopbackPort))
-	first, err := net.LookupPort("udp", service)
+	port, err := net.LookupPort("udp", service)
 	if err != nil {
 		return "", mistake("--udp: %w", err)
 	}
-	port, err := portAfter(uint16(first), loop, "--udp")
-	return net.JoinHostPort(host, strconv.Itoa(int(port))), err
+	return net.JoinHostPort(host, strconv.Itoa(port)), nil
 }
 
-func portAfter(first uint16, n int, flag string) (uint16, error) {
-	switch {
-	case first == 0:
-		return 0, nil
-	case int(first)+n > math.MaxUint16:
-		return 0, mistake("each of --loops takes the next port, and there are too few after %d; give %s a lower one", first, flag)
-	}
-	return first + uint16(n), nil
-}
-
-// advertised returns where clients reach one of the loops.
-func (c Config) advertised(loop int) ([]netip.AddrPort, error) {
+// advertised returns where clients reach that.
+func (c Config) advertised() ([]netip.AddrPort, error) {
 	var all []netip.AddrPort
 	for _, text := range c.Advertise {
 		address, err := netip.ParseAddrPort(text)
@@ -229,11 +216,7 @@ func (c Config) advertised(loop int) ([]netip.AddrPort, error) {
 		if err != nil {
 			return nil, mistake("--advertise %q is no IP address; write one such as 203.0.113.7 or 203.0.113.7:8189", text)
 		}
-		port, err := portAfter(address.Port(), loop, "--advertise")
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, netip.AddrPortFrom(address.Addr(), port))
+		all = append(all, address)
 	}
 	return all, nil
 }

@@ -45,14 +45,14 @@ type look struct {
 
 // leadsNowhere reports whether a plain client is better served here than sent to a peer. The peer's silence is
 // not enough, since clients may reach one that this relay cannot. So it is sent there every other time.
-func (s *Server) leadsNowhere(r *http.Request, l *loop, want session.Request, to session.Address) bool {
+func (s *Server) leadsNowhere(r *http.Request, want session.Request, to session.Address) bool {
 	d, key := &s.detours, detour{addressOf(r.RemoteAddr), want.Role, want.Camera, to}
 	if !d.note(key, time.Now()) || d.lookAt(to, func() bool { return s.answers(to) })() {
 		return false
 	}
 	// A player is kept only once there is video for it. Until then its redirect may yet work.
 	var awaited bool
-	if want.Role == session.Watch && l.endpoint.Do(r.Context(), func(now units.Instant) { awaited = l.relay.Summon(now, want.Camera, to) }) != nil || awaited {
+	if want.Role == session.Watch && s.endpoint.Do(r.Context(), func(now units.Instant) { awaited = s.relay.Summon(now, want.Camera, to) }) != nil || awaited {
 		return false
 	}
 	d.mu.Lock()

@@ -48,7 +48,7 @@ func (d dialsNoMesh) Dial(to session.Address, request session.Request) session.I
 
 func TestTheLossOfNATSChangesNothingThatAnOperatorSees(t *testing.T) {
 	f := newFirm(t)
-	stopNATS := f.threeOnNATS(server.Config{Admin: "127.0.0.1:0", Loops: 2})
+	stopNATS := f.threeOnNATS(server.Config{Admin: "127.0.0.1:0", Loops: 2, Lab: thinly})
 	for _, r := range f.relays {
 		r.awaitMetrics(t, "direct_peers 2")
 	}
@@ -83,12 +83,12 @@ func TestASitesBudgetAddsUpOverTheLoopsOfTwoRelaysWithoutNATS(t *testing.T) {
 	if err := lodge.UnmarshalText([]byte("lodge 127.0.0.0/8 5Mbps")); err != nil {
 		t.Fatal(err)
 	}
-	c := server.Config{Admin: "127.0.0.1:0", BusListen: "127.0.0.1:0", Loops: 2, Sites: []site.Site{lodge}}
+	c := server.Config{Admin: "127.0.0.1:0", BusListen: "127.0.0.1:0", Loops: 2, Lab: thinly, Sites: []site.Site{lodge}}
 	c.Peers = []string{f.start(c).url}
 	f.start(c)
 	for loop, want := range [][media.MaxLayers]int{{0, 0, 1}, {0, 2, 0}} {
 		r := f.relays[loop]
-		name := homedAt(r, f.relays, loop, 2)
+		name := homedAt(r, f.relays, 0)
 		r.awaitMetrics(t, "ready 1", "peers 1")
 		f.publish(r, name, footage.Pipeline())
 		f.watch(r, name, client.WatchConfig{})

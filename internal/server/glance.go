@@ -12,12 +12,11 @@ import (
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
-// glance is a question to the relay's loops that is asked only so often, however
+// glance is a question to the relay that is asked only so often, however
 // many want the answer. A loop's time is for video.
 type glance[T any] struct {
-	prepare  func(*cluster.Node, units.Instant) *cluster.Round // if set, what each loop first asks its peers
+	prepare  func(*cluster.Node, units.Instant) *cluster.Round // if set, what it first asks its peers
 	question func(*relay.Relay, units.Instant) T
-	combine  func([]T) T
 	goodFor  time.Duration
 
 	mu     sync.Mutex
@@ -36,25 +35,19 @@ func (g *glance[T]) take(s *Server) (T, error) {
 		ctx, cancel := context.WithTimeout(s.life, loopPatience)
 		defer cancel()
 		if g.prepare != nil {
-			var preparing sync.WaitGroup
-			for _, l := range s.loops {
-				preparing.Go(func() {
-					l.await(ctx, func(now units.Instant) *cluster.Round { return g.prepare(l.relay.Cluster(), now) })
-				})
-			}
-			preparing.Wait()
+			s.await(ctx, func(now units.Instant) *cluster.Round { return g.prepare(s.relay.Cluster(), now) })
 			ctx, cancel = context.WithTimeout(s.life, loopPatience)
 			defer cancel()
 		}
-		answers, err := ask(ctx, s, g.question)
-		g.at, g.answer, g.err = time.Now(), g.combine(answers), err
+		g.answer, g.err = ask(ctx, s, g.question)
+		g.at = time.Now()
 	}
 	return g.answer, g.err
 }
 
 func isReady(r *relay.Relay, _ units.Instant) bool { return r.Ready() }
 
-// health passes if every loop answers, and if need be says that it is ready.
+// health passes if no loop is stuck, and if need be the relay says that it is ready.
 func (s *Server) health(needsReady bool) handler {
 	return func(w http.ResponseWriter, _ *http.Request) *problem {
 		switch ready, err := s.ready.take(s); {

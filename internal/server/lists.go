@@ -85,15 +85,6 @@ func (s *Server) relays(w http.ResponseWriter, r *http.Request) *problem {
 	return nil
 }
 
-// unionOf keeps each relay where it first appears.
-func unionOf(each [][]session.Address) []session.Address {
-	seen := map[session.Address]bool{}
-	return slices.DeleteFunc(slices.Concat(each...), func(relay session.Address) (again bool) {
-		again, seen[relay] = seen[relay], true
-		return again
-	})
-}
-
 // calledAs returns the address at which a client found this relay.
 func calledAs(r *http.Request) session.Address {
 	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {

@@ -15,7 +15,7 @@ const mostAsked = 8
 func (s *Server) makeWay(r *http.Request, next *resource) bool {
 	why := session.Refusal{Reason: session.Unreachable, Detail: "its token needed the place for a newer session"}
 	for _, old := range s.sessions.like(next) {
-		if old.carrier.endpoint.EndIfIdle(r.Context(), old.id, feed.MaxLease, r.Method == http.MethodGet, why) {
+		if s.endpoint.EndIfIdle(r.Context(), old.id, feed.MaxLease, r.Method == http.MethodGet, why) {
 			return true
 		}
 	}

@@ -42,8 +42,7 @@ func (s *Server) ownRecords(ctx context.Context, parameters url.Values) (any, *p
 		s.mergeRecords(ctx, transport.Now(), cluster.Record{Address: from, Standing: cluster.Member, AgeMs: peerPatience.Milliseconds()})
 	}
 	var records []cluster.Record
-	first := s.loops[0]
-	if first.endpoint.Do(ctx, func(now units.Instant) { records = first.relay.Cluster().Records(now) }) != nil {
+	if s.endpoint.Do(ctx, func(now units.Instant) { records = s.relay.Cluster().Records(now) }) != nil {
 		return nil, stuck
 	}
 	return records, nil

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -27,7 +26,7 @@ func (s *Server) mementoFile() string {
 	return filepath.Join(s.config.CacheDir, fmt.Sprintf("encoders-%.8x.json", sha256.Sum256([]byte(s.addrs.URL))))
 }
 
-// recallMementos hands the loops what the last process left, and starts keeping the file.
+// recallMementos hands the relay what the last process left, and starts keeping the file.
 // Nothing can interrupt a call to a disk that hangs, so its goroutine may be left behind.
 func (s *Server) recallMementos() {
 	if s.config.CacheDir == "" {
@@ -61,10 +60,9 @@ func (s *Server) takeMementos(text []byte) {
 		return
 	}
 	for camera, memento := range kept.Cameras {
-		l := s.ownLoop(camera)
-		l.endpoint.Do(s.life, func(now units.Instant) {
+		s.endpoint.Do(s.life, func(now units.Instant) {
 			if age := time.Since(kept.At); age >= 0 && age < relay.MementoLasts {
-				l.relay.TakeMemento(now, camera, memento, age)
+				s.relay.TakeMemento(now, camera, memento, age)
 			}
 		})
 	}
@@ -80,15 +78,11 @@ func (s *Server) keepMementos(exists bool) {
 		case <-s.life.Done():
 			return
 		}
-		all, err := ask(s.life, s, (*relay.Relay).Mementos)
+		cameras, err := ask(s.life, s, (*relay.Relay).Mementos)
 		if err != nil {
 			return
 		}
-		kept := mementos{time.Now(), map[string]json.RawMessage{}}
-		for i, cameras := range all {
-			maps.DeleteFunc(cameras, func(camera string, _ json.RawMessage) bool { return s.ownLoop(camera) != s.loops[i] })
-			maps.Copy(kept.Cameras, cameras)
-		}
+		kept := mementos{time.Now(), cameras}
 		if len(kept.Cameras) > 0 {
 			err = kept.write(s.mementoFile())
 		} else if exists {

@@ -47,23 +47,19 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	m, latest := metrics{}, s.sample.Load()
 	m.gauge("ready", "1 if the relay takes new sessions.", truth(latest.snapshot.Ready && !s.door.shut()))
 	m.relay(latest)
-	connected, direct := true, 0
-	for i, l := range latest.loops {
-		bus := s.loops[i].bus.Stats()
-		connected = connected && bus.Connected
-		if i == 0 || l.Mesh.Peers < direct {
-			direct = l.Mesh.Peers
-		}
-		m.bus(bus)
-		m.mesh(l.Mesh)
-		m.counts(l.Counts)
-		m.transport(l.transport)
+	bus := s.bus.Stats()
+	m.bus(bus)
+	m.mesh(latest.snapshot.Mesh)
+	m.counts(latest.snapshot.Counts)
+	for i, loop := range latest.loops {
+		m.transport(loop)
 		m.counters("loop_busy_seconds_total", "Time that each of the relay's loops has worked. One is full at 1 a second.", "loop", map[string]float64{
-			strconv.Itoa(i + 1): l.transport.Busy.Seconds(),
+			strconv.Itoa(i + 1): loop.Busy.Seconds(),
 		})
+		m.counter("loops_held_seconds_total", "Time for which one loop has held the others, to work on what they share.", loop.Control.Seconds())
 	}
-	m.gauge("bus_connected", "1 while NATS can be reached.", truth(connected))
-	m.gauge("direct_peers", "Other relays that this one would still hear without NATS.", float64(direct))
+	m.gauge("bus_connected", "1 while NATS can be reached.", truth(bus.Connected))
+	m.gauge("direct_peers", "Other relays that this one would still hear without NATS.", float64(latest.snapshot.Mesh.Peers))
 	m.files(s.files, s.door)
 	m.send(out)
 }
@@ -96,7 +92,6 @@ func (m metrics) relay(latest *sample) {
 	state := latest.snapshot
 	m.gauge("isolated", "1 if the relay knows of others and hears none.", truth(state.Isolated))
 	m.gauge("peers", "Other relays that this one hears.", float64(len(state.Peers)))
-	m.gauge("discordant_peers", "Other relays that have another number of loops, and so are no help to this one.", float64(len(latest.dissenters)))
 	m.gauge("capacity_viewers", "The most viewers that the relay carries.", float64(state.Capacity))
 	m.gauge("standbys", "Viewers connected in case their own relay fails.", float64(state.Standbys))
 	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))

@@ -16,7 +16,6 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/relay"
-	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -42,18 +41,18 @@ func (s *Server) offer(role session.Role) handler {
 		}
 		var answer string
 		var missing bool
-		admit := func(e *transport.Endpoint) (id session.ID, refusal *session.Refusal) {
-			id, answer, refusal = e.Accept(r.Context(), want, offer)
-			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && (!s.mayRedirect(r, refusal.Relay) || s.leadsNowhere(r, accepted.carrier, want, refusal.Relay)) {
+		admit := func() (id session.ID, refusal *session.Refusal) {
+			id, answer, refusal = s.endpoint.Accept(r.Context(), want, offer)
+			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && (!s.mayRedirect(r, refusal.Relay) || s.leadsNowhere(r, want, refusal.Relay)) {
 				want.Insist = true
-				id, answer, refusal = e.Accept(r.Context(), want, offer)
+				id, answer, refusal = s.endpoint.Accept(r.Context(), want, offer)
 			}
 			missing = role == session.Watch && refusal != nil && (refusal.Reason == session.NoCamera || refusal.Reason == session.NotKnown)
 			return id, refusal
 		}
 		key, no := s.enrol(w, r, &accepted, admit)
 		if missing && s.config.clustered() { // asking takes a while, and so holds no place of its token's
-			if refusal := accepted.carrier.confirmMissing(r.Context(), want.Camera); refusal != nil {
+			if refusal := s.confirmMissing(r.Context(), want.Camera); refusal != nil {
 				return s.turnAway(w, r, want, *refusal)
 			}
 			key, no = s.enrol(w, r, &accepted, admit)
@@ -61,9 +60,9 @@ func (s *Server) offer(role session.Role) handler {
 		if no != nil {
 			return no
 		}
-		accepted.carrier.endpoint.Expect(addressOf(r.RemoteAddr))
-		if l := accepted.carrier; role == session.Publish && !want.Steered {
-			l.await(r.Context(), func(now units.Instant) *cluster.Round { return l.relay.AuditCamera(now, want.Camera) })
+		s.endpoint.Expect(addressOf(r.RemoteAddr))
+		if role == session.Publish && !want.Steered {
+			s.await(r.Context(), func(now units.Instant) *cluster.Round { return s.relay.AuditCamera(now, want.Camera) })
 		}
 		w.Header().Set("Location", s.sessionURL(query, key))
 		w.Header().Set(whip.NameHeader, string(s.addrs.URL))
@@ -90,21 +89,17 @@ func (s *Server) entitle(r *http.Request, want session.Request) (resource, *prob
 	if relay.IsMesh(want) && !s.config.clustered() {
 		return resource{}, refuse(http.StatusConflict, "this relay is in no cluster; give it --peers, --nats or --bus-listen")
 	}
-	carrier := s.loopFor(want)
-	if carrier == nil {
-		return resource{}, refuse(http.StatusConflict, "this relay has --loops %d and the one that asks has not; give all relays the same", len(s.loops))
-	}
-	return resource{carrier: carrier, request: want, pass: pass, holder: holderOf(r, pass), began: time.Now()}, nil
+	return resource{request: want, pass: pass, holder: holderOf(r, pass), began: time.Now()}, nil
 }
 
-// enrol has a session's loop admit it, within its token's count, and returns its key.
-func (s *Server) enrol(w http.ResponseWriter, r *http.Request, entitled *resource, admit func(*transport.Endpoint) (session.ID, *session.Refusal)) (string, *problem) {
+// enrol has the relay admit a session, within its token's count, and returns its key.
+func (s *Server) enrol(w http.ResponseWriter, r *http.Request, entitled *resource, admit func() (session.ID, *session.Refusal)) (string, *problem) {
 	reserve := func() bool { return s.sessions.reserve(entitled.holder, entitled.pass.Sessions) }
 	if !reserve() && !(s.makeWay(r, entitled) && reserve()) {
 		return "", tooMany(entitled.pass)
 	}
 	var refusal *session.Refusal
-	if entitled.id, refusal = admit(entitled.carrier.endpoint); refusal != nil {
+	if entitled.id, refusal = admit(); refusal != nil {
 		s.sessions.release(entitled.holder)
 		return "", s.turnAway(w, r, entitled.request, *refusal)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -113,11 +112,6 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 			reports[i] = own.report(filter)
 			continue
 		}
-		// One that is heard as a peer too has been put right since.
-		if other, dissents := own.dissenters[peer.Address]; dissents && !lists(own.snapshot.Peers, peer.Address) {
-			reports[i].Relay = overview.Relay{Load: peer, Error: other.why}
-			continue
-		}
 		if i >= askedAtOnce && ctx.Err() == nil {
 			time.Sleep(askedApart)
 		}
@@ -150,11 +144,11 @@ func pageOf(fleet []relay.Load, parameters url.Values) (page []relay.Load, next 
 }
 
 // knownPeers returns the relays that are heard, and those whose silence an
-// operator will want to see: members, retired ones, and those with another number of loops.
+// operator will want to see: members, and retired ones.
 func (s *Server) knownPeers() []relay.Load {
 	latest := s.sample.Load()
 	peers, standings := slices.Clone(latest.snapshot.Peers), latest.snapshot.Standings
-	silent := slices.AppendSeq(slices.Clone(s.namedPeers), maps.Keys(latest.dissenters))
+	silent := slices.Clone(s.namedPeers)
 	for address, standing := range standings {
 		if standing != cluster.Removed {
 			silent = append(silent, address)

@@ -1,6 +1,5 @@
 // Package server is a relay's shell: it gives the relay's state machine its
-// sockets, its HTTP API, its bus and its clock, and checks tokens for it. A large
-// relay runs several such machines, each on a loop of its own.
+// sockets, its HTTP API, its bus and its clock, and checks tokens for it.
 package server
 
 import (
@@ -30,7 +29,7 @@ const anyLoopbackPort = "127.0.0.1:0"
 type Addrs struct {
 	URL   session.Address `json:"url"`
 	HTTP  string          `json:"http"`
-	UDP   string          `json:"udp"` // of the first loop
+	UDP   string          `json:"udp"`
 	Bus   string          `json:"bus,omitempty"`
 	Admin string          `json:"admin,omitempty"`
 }
@@ -42,8 +41,10 @@ type Server struct {
 	log    *slog.Logger
 	began  time.Time
 
-	loops      []*loop
-	discord    *discord
+	endpoint   *transport.Endpoint
+	bus        *bus.Bus
+	relay      *relay.Relay   // to be touched only through the endpoint's Do or Post
+	machine    session.Server // the relay, as the endpoint sees it
 	peers      *whip.Dialer
 	namedPeers []session.Address
 	sample     atomic.Pointer[sample]
@@ -75,15 +76,15 @@ func Start(c Config) (*Server, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
-	c.Loops = max(c.Loops, 1)
+	c.Loops = c.mostLoops()
 	s := &Server{config: c, log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), sessions: newSessions()}
-	s.crowd, s.refusals, s.discord = newCrowd(), newRefusals(s.log), newDiscord(c.Loops, s.log)
+	s.crowd, s.refusals = newCrowd(), newRefusals(s.log)
 	s.panics = newPanics(s.log)
-	s.ready.question, s.ready.combine, s.ready.goodFor = isReady, all, 20*time.Millisecond
+	s.ready.question, s.ready.goodFor = isReady, 20*time.Millisecond
 	s.catalogue.prepare = (*cluster.Node).Refresh
-	s.catalogue.question, s.catalogue.combine, s.catalogue.goodFor = (*relay.Relay).Catalogue, relay.Combine, 500*time.Millisecond
-	s.roll.question, s.roll.combine, s.roll.goodFor = (*relay.Relay).Relays, unionOf, 20*time.Millisecond
-	s.statement.question, s.statement.combine, s.statement.goodFor = (*relay.Relay).Statement, wholeStatement, 20*time.Millisecond
+	s.catalogue.question, s.catalogue.goodFor = (*relay.Relay).Catalogue, 500*time.Millisecond
+	s.roll.question, s.roll.goodFor = (*relay.Relay).Relays, 20*time.Millisecond
+	s.statement.question, s.statement.goodFor = (*relay.Relay).Statement, 20*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	err := s.openRecordings()
 	if err == nil {
@@ -99,7 +100,7 @@ func Start(c Config) (*Server, error) {
 	}
 	s.warnOfPlainNames()
 	if cores := transport.Cores(); c.Loops > cores {
-		s.log.Warn("there are more loops than cores, so video will wait for one; lower --loops on all relays", "loops", c.Loops, "cores", cores)
+		s.log.Warn("there are more loops than cores, so video may wait for one; leave --loops out", "loops", c.Loops, "cores", cores)
 	}
 	return s, nil
 }
@@ -175,10 +176,8 @@ func (s *Server) keepHouse() {
 			}
 			s.expire(now)
 			s.crowd.sweep(now)
-			for _, l := range s.loops {
-				l.endpoint.Post(l.setWallClock)
-				l.endpoint.Post(l.heedDoor)
-			}
+			s.endpoint.Post(s.setWallClock)
+			s.endpoint.Post(s.heedDoor)
 			s.takeSample()
 		case <-s.life.Done():
 			return
@@ -207,11 +206,9 @@ func (s *Server) Wait(ctx context.Context) error {
 func (s *Server) drain() {
 	s.log.Info("draining; a second signal stops at once")
 	began := time.Now()
-	for _, l := range s.loops {
-		l.endpoint.Do(s.life, l.relay.Drain)
-	}
+	s.endpoint.Do(s.life, s.relay.Drain)
 	for range time.Tick(20 * time.Millisecond) {
-		if drained, err := ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { return r.Drained() }); err != nil || all(drained) {
+		if drained, err := ask(s.life, s, func(r *relay.Relay, _ units.Instant) bool { return r.Drained() }); err != nil || drained {
 			break
 		}
 	}

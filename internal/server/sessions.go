@@ -13,7 +13,6 @@ import (
 // resource is a session as HTTP knows it.
 type resource struct {
 	id      session.ID
-	carrier *loop
 	key     string // the secret in its URL
 	request session.Request
 	pass    token.Pass
@@ -32,8 +31,6 @@ type sessions struct {
 	// over has the sessions that ended lately. One may end between the loop's
 	// yes and the handler's add, and most end by DTLS just before their DELETE.
 	over map[session.ID]ending
-
-	audiences audiences
 }
 
 type ending struct {
@@ -44,7 +41,7 @@ type ending struct {
 func newSessions() *sessions {
 	return &sessions{
 		byID: map[session.ID]*resource{}, byKey: map[string]*resource{},
-		held: map[string]int{}, over: map[session.ID]ending{}, audiences: audiences{byCamera: map[string][maxLoops]int32{}},
+		held: map[string]int{}, over: map[session.ID]ending{},
 	}
 }
 
@@ -84,7 +81,6 @@ func (ss *sessions) add(r resource) string {
 		ss.uncount(r.holder)
 	} else {
 		ss.byID[r.id], ss.byKey[r.key] = &r, &r
-		ss.audiences.count(&r, +1)
 	}
 	return r.key
 }
@@ -99,7 +95,6 @@ func (ss *sessions) ended(id session.ID) {
 		return
 	}
 	delete(ss.byID, id)
-	ss.audiences.count(r, -1)
 	ss.over[id] = ending{time.Now(), r.key}
 	ss.uncount(r.holder)
 	ss.gone = append(ss.gone, *r)
@@ -211,7 +206,7 @@ func (s *Server) keepPulling() {
 }
 
 func (s *Server) end(r resource, why session.Refusal) {
-	r.carrier.endpoint.End(s.life, r.id, why)
+	s.endpoint.End(s.life, r.id, why)
 }
 
 // attrs is all that a log may say of a session: neither its key nor its token.

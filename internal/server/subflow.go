@@ -37,7 +37,7 @@ func (s *Server) getSession(w http.ResponseWriter, r *http.Request) *problem {
 		socket.Close()
 	default:
 		socket.Hangup = s.crowd.countSubflow(socket.Conn, pass)
-		found.carrier.endpoint.AddSubflow(found.id, socket)
+		s.endpoint.AddSubflow(found.id, socket)
 	}
 	return nil
 }

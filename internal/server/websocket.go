@@ -38,7 +38,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) *problem {
 	}
 	switch socket, err := greet(w, r, greeting); {
 	case err == nil && no == nil:
-		accepted.carrier.endpoint.Carry(accepted.id, socket)
+		s.endpoint.Carry(accepted.id, socket)
 	case err == nil:
 		socket.Close()
 	case no == nil:
@@ -59,8 +59,8 @@ func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accep
 		accepted, no = s.entitle(r, want)
 	}
 	if no == nil {
-		key, no = s.enrol(w, r, &accepted, func(e *transport.Endpoint) (session.ID, *session.Refusal) {
-			return e.Admit(r.Context(), want, terms)
+		key, no = s.enrol(w, r, &accepted, func() (session.ID, *session.Refusal) {
+			return s.endpoint.Admit(r.Context(), want, terms)
 		})
 	}
 	return accepted, key, no

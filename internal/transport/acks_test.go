@@ -69,7 +69,7 @@ func TestAnAcknowledgementLeavesWithOtherPacketsAndIsNeverLaterForIt(t *testing.
 			_ = p.channel.Receive(reportChunk(101))
 			e.await(p.channel)
 			for _, d := range tc.sent {
-				e.Send(p.id, d, nil)
+				s.relay.Send(p.id, d, nil)
 			}
 			e.outbox.Flush()
 			atOnce := strings.Join(log.trains, " ")

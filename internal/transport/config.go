@@ -35,7 +35,9 @@ type Config struct {
 	// Workers is how many goroutines share encrypting and sending when there is
 	// too much for the loop alone. Zero leaves it all to the loop.
 	Workers int
-	// IDs, if set, counts the sessions of several endpoints, which then use no ID twice between them.
+	// Loops is how many may share the port. Zero means one.
+	Loops int
+	// IDs, if set, is the count of sessions from which their IDs are made.
 	IDs *atomic.Uint64
 	// Guard is told of a panic in reading a datagram or tending a data channel, which
 	// then ends only that session. If it is nil, the panic goes on.

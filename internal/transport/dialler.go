@@ -66,9 +66,8 @@ type caller struct {
 	trial
 }
 
-// Dial implements session.Shell.
-func (d *dialler) Dial(relay session.Address, request session.Request) session.ID {
-	p := d.engine.add(d.engine.newID(), jsep.Party{})
+func (d *dialler) dial(id session.ID, relay session.Address, request session.Request) {
+	p := d.engine.add(id, jsep.Party{})
 	c := &caller{relay: relay, request: request, lag: session.Lag{Best: &d.bestTrip}}
 	c.offer, c.withdraw = context.WithCancel(p.ctx)
 	c.stepped.Store(int64(d.engine.now)) // and no later, or to begin would pass for a step
@@ -80,7 +79,6 @@ func (d *dialler) Dial(relay session.Address, request session.Request) session.I
 			d.engine.inbox.put(func(units.Instant) { d.engine.end(p, *refusal) })
 		}
 	})
-	return p.id
 }
 
 // reach runs off the loop. If a WebSocket gets nowhere, the network may have changed, so UDP is tried after all.

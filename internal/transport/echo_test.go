@@ -32,7 +32,7 @@ func TestAnAddressThatHasStoppedAnsweringGetsLittleMoreThanItSent(t *testing.T) 
 					stun.RawAttribute{Type: attrPieces}, fullOf(link.MaxDatagram), stun.NewShortTermIntegrity(p.local.Password))
 				asked += len(check.Raw)
 				if e.answerCheck(p.path.Route, check, e.now); answers && p.path.drawn != 0 {
-					e.takeAnswer(p.path.Route, stun.MustBuild(stun.NewTransactionIDSetter(p.path.check), stun.BindingSuccess, stun.NewShortTermIntegrity(p.Remote.Password)))
+					e.takeAnswer(p.path.Route, stun.MustBuild(stun.NewTransactionIDSetter(p.path.check), stun.BindingSuccess, stun.NewShortTermIntegrity(p.Remote.Password)), now)
 				}
 			}
 			if answers && large != checks || !answers && sent > amplification*asked {

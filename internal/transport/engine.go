@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -22,6 +23,8 @@ import (
 // its paths, ICE, DTLS, keys and data channel. It opens no socket.
 type engine struct {
 	config     *Config
+	crew       *crew
+	index      int // of its loop there
 	inbox      *inbox
 	intake     tcp.Receiver // of what connections read
 	webSockets *tcp.Poller  // those that the loop reads; nil unless listening
@@ -49,6 +52,7 @@ type engine struct {
 	nextSweep units.Instant
 	portJunk  uint64 // datagrams that a sieve could have stopped
 	searches  allowance
+	seekers   *atomic.Int32 // set while it looks at a datagram that another loop has disowned
 
 	// Scratch.
 	message, reply stun.Message
@@ -57,12 +61,17 @@ type engine struct {
 	loneTrain      [1]link.Train
 }
 
-// OnEnd has f called on the loop whenever a session ends, whoever ended it.
+// OnEnd has f called on its loop whenever a session ends, whoever ended it.
 // Call it before Run.
-func (e *engine) OnEnd(f func(session.ID)) { e.onEnd = f }
+func (e *engine) OnEnd(f func(session.ID)) {
+	for _, loop := range e.crew.loops {
+		loop.onEnd = f
+	}
+}
 
 // EndIfIdle is End for a session that has been silent for so long or, if evenConnecting, has yet to open.
 func (e *engine) EndIfIdle(ctx context.Context, id session.ID, silence time.Duration, evenConnecting bool, why session.Refusal) (ended bool) {
+	e = &e.crew.carrier(id).engine
 	err := e.inbox.do(ctx, func(now units.Instant) {
 		p := e.peers[id]
 		if ended = p != nil && (p.state == open && now.Sub(p.heard) >= silence || p.state == connecting && evenConnecting); ended {
@@ -75,6 +84,7 @@ func (e *engine) EndIfIdle(ctx context.Context, id session.ID, silence time.Dura
 // End ends a session from outside the machine, which is told through Closed:
 // for a DELETE, or a token that has expired. It reports whether there was one.
 func (e *engine) End(ctx context.Context, id session.ID, why session.Refusal) (found bool) {
+	e = &e.crew.carrier(id).engine
 	err := e.inbox.do(ctx, func(units.Instant) {
 		var p *peer
 		if p, found = e.peers[id]; found {
@@ -84,8 +94,7 @@ func (e *engine) End(ctx context.Context, id session.ID, why session.Refusal) (f
 	return err == nil && found
 }
 
-// Close implements session.Shell.
-func (e *engine) Close(id session.ID) {
+func (e *engine) close(id session.ID) {
 	if p := e.peers[id]; p != nil {
 		e.remove(p)
 	}
@@ -99,8 +108,7 @@ func (e *engine) peer(id session.ID) *peer {
 	return e.addressee
 }
 
-// Send implements session.Sender.
-func (e *engine) Send(id session.ID, head, body []byte) {
+func (e *engine) send(id session.ID, head, body []byte) {
 	p := e.peer(id)
 	if p == nil || p.state != open {
 		return
@@ -108,10 +116,7 @@ func (e *engine) Send(id session.ID, head, body []byte) {
 	if len(head) < minDatagram || link.IsRTCP(head) && len(body) > 0 {
 		head, body = slices.Concat(head, body), nil // the head must say what kind it is
 	}
-	kind, _, isControl := control.Parse(head)
-	if isControl && kind == control.KindRelease {
-		e.outbox.Settle()
-	}
+	isControl := e.settleBefore(head)
 	switch {
 	case len(head) < minDatagram || len(head)+len(body) > link.MaxDatagram-seal.MaxTrailer-tunnelHeader:
 		e.count.Drop(Unsendable, 1)
@@ -123,6 +128,15 @@ func (e *engine) Send(id session.ID, head, body []byte) {
 		p.largestSent = max(p.largestSent, len(head)+len(body))
 		e.outbox.Add(e.now, &p.Stream, head, body)
 	}
+}
+
+// settleBefore keeps a Release from overtaking any video. It reports whether the datagram is a control message.
+func (e *engine) settleBefore(datagram []byte) bool {
+	kind, _, isControl := control.Parse(datagram)
+	if isControl && kind == control.KindRelease {
+		e.outbox.Settle()
+	}
+	return isControl
 }
 
 // Lateness returns how much later than decided a session's packet left, at the least.

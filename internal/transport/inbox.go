@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +13,10 @@ import (
 // lost. The other tasks each have a goroutine or a session to bound them.
 const maxWaiting = 8192
 
+// A loop that shares the port is handed all that has come to it in a stall at once, and may have maxQueued waiting.
+// It keeps room for only usualBytes afterwards.
+const maxQueued, usualBytes = 4 * maxWaiting, 512 << 10
+
 // inbox is how other goroutines reach the loop.
 type inbox struct {
 	wake    func()
@@ -21,10 +24,18 @@ type inbox struct {
 	leaving atomic.Bool // the machine has had its last call
 	due     atomic.Bool // to be taken in a moment, so the loop needs no waking
 
-	mu        sync.Mutex
-	closed    bool
-	tasks     []func(units.Instant)
+	mu      sync.Mutex
+	closed  bool
+	tasks   []func(units.Instant)
+	most    int // datagrams
+	filling queue
+	taken   queue // belongs to the loop
+}
+
+// queue is datagrams, and the memory of their data.
+type queue struct {
 	datagrams []datagram
+	bytes     []byte
 }
 
 // datagram is one that a goroutine other than the loop has read.
@@ -54,19 +65,22 @@ func (in *inbox) offer(task func(units.Instant)) bool {
 }
 
 // deliver queues a copy of a datagram if there is room.
-func (in *inbox) deliver(from link.Route, data []byte) bool {
+func (in *inbox) deliver(from link.Route, data []byte, arrived units.Instant) bool {
 	return in.admit(func() bool {
-		room := len(in.datagrams) < maxWaiting
+		q := &in.filling
+		room := len(q.datagrams) < max(in.most, maxWaiting)
 		if room {
-			in.datagrams = append(in.datagrams, datagram{from, slices.Clone(data), Now()})
+			q.bytes = append(q.bytes, data...)
+			end := len(q.bytes)
+			q.datagrams = append(q.datagrams, datagram{from, q.bytes[end-len(data) : end : end], arrived})
 		}
 		return room
 	})
 }
 
 func (in *inbox) admit(add func() bool) bool {
-	in.mu.Lock()
-	idle := len(in.tasks)+len(in.datagrams) == 0 && !in.due.Load()
+	lock(&in.mu)
+	idle := in.empty() && !in.due.Load()
 	added := !in.closed && add()
 	in.mu.Unlock()
 	if added && idle {
@@ -75,13 +89,26 @@ func (in *inbox) admit(add func() bool) bool {
 	return added
 }
 
+func (in *inbox) empty() bool { return len(in.tasks)+len(in.filling.datagrams) == 0 }
+
+// take returns all that is waiting. The datagrams are valid until it is next called.
 func (in *inbox) take() (tasks []func(units.Instant), datagrams []datagram) {
-	in.mu.Lock()
+	if clear(in.taken.datagrams); cap(in.taken.bytes) > usualBytes {
+		in.taken = queue{}
+	}
+	lock(&in.mu)
 	defer in.mu.Unlock()
-	tasks, datagrams = in.tasks, in.datagrams
-	in.tasks, in.datagrams = nil, nil
-	in.due.Store(false)
-	return tasks, datagrams
+	tasks, in.tasks = in.tasks, nil
+	in.taken, in.filling = in.filling, queue{in.taken.datagrams[:0], in.taken.bytes[:0]}
+	return tasks, in.taken.datagrams
+}
+
+// maySleep reports whether nothing is waiting. Whatever comes from then on wakes the loop.
+func (in *inbox) maySleep() bool {
+	lock(&in.mu)
+	defer in.mu.Unlock()
+	in.due.Store(!in.empty())
+	return in.empty()
 }
 
 // refuseOutsiders keeps the functions of Do and Post from running any more.
@@ -95,10 +122,10 @@ func (in *inbox) close() {
 	close(in.stopped)
 }
 
-// Do runs f on the loop, where it may call the machine, and waits for it.
+// Do runs f on the loop, where it may call the machine while no other loop does, and waits for it.
 // Advance follows. If Do returns an error, f has not run and never will.
 func (e *Endpoint) Do(ctx context.Context, f func(now units.Instant)) error {
-	return e.inbox.do(ctx, f)
+	return e.inbox.do(ctx, func(units.Instant) { e.control(true, f) })
 }
 
 func (in *inbox) do(ctx context.Context, f func(now units.Instant)) error {
@@ -129,9 +156,9 @@ func (in *inbox) do(ctx context.Context, f func(now units.Instant)) error {
 // Post is Do without the wait. It reports false, and f never runs, if the loop
 // has ended or has too much waiting.
 func (e *Endpoint) Post(f func(now units.Instant)) bool {
-	return !e.inbox.leaving.Load() && e.inbox.offer(func(now units.Instant) {
+	return !e.inbox.leaving.Load() && e.inbox.offer(func(units.Instant) {
 		if !e.inbox.leaving.Load() {
-			f(now)
+			e.control(true, f)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"net/netip"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -13,9 +12,7 @@ type intake struct{ e *Endpoint }
 
 func (in intake) Arrive(from link.Route, data []byte) {
 	in.e.count.Received(1, len(data))
-	if !in.e.inbox.deliver(from, data) {
-		in.e.count.Drop(Overflow, 1)
-	}
+	in.e.tenant(from).enqueue(from, data, Now())
 }
 
 func (in intake) Prepare(on link.Link, from []netip.AddrPort) {
@@ -29,7 +26,13 @@ func (in intake) Receive(from link.Route, data []byte, arrived units.Instant) {
 }
 
 func (in intake) Sync() {
-	_ = in.e.Do(context.Background(), func(units.Instant) {}) // fails only if the loop has ended
+	in.e.barrier()
+	for _, e := range in.e.crew.atWork()[1:] { // which it may have passed a check to
+		e.barrier()
+	}
 }
 
-func (in intake) Broke(r link.Route) { in.e.inbox.put(func(units.Instant) { in.e.broke(r) }) }
+func (in intake) Broke(r link.Route) {
+	e := in.e.tenant(r)
+	e.inbox.put(func(units.Instant) { e.broke(r) })
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -40,19 +41,6 @@ func (l *listener) Addr() netip.AddrPort { return l.addr }
 // request's Codec and Layers from the offer before it asks Server.Admit. An
 // unusable offer is refused as Denied, with what is wrong in the Detail.
 func (l *listener) Accept(ctx context.Context, request session.Request, sdp string) (id session.ID, answer string, refusal *session.Refusal) {
-	return l.accept(ctx, request, sdp, l.currentCandidates())
-}
-
-// AcceptLocal is Accept for a caller on this machine, which may not be able to reach what is advertised.
-func (l *listener) AcceptLocal(ctx context.Context, request session.Request, sdp string) (id session.ID, answer string, refusal *session.Refusal) {
-	at := l.addr
-	if at.Addr().IsUnspecified() {
-		at = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), at.Port())
-	}
-	return l.accept(ctx, request, sdp, []jsep.Candidate{{Addr: at}})
-}
-
-func (l *listener) accept(ctx context.Context, request session.Request, sdp string, at []jsep.Candidate) (id session.ID, answer string, refusal *session.Refusal) {
 	offer, err := jsep.ParseOffer(sdp, request.Role)
 	if err != nil {
 		return 0, "", &session.Refusal{Reason: session.Denied, Detail: err.Error()}
@@ -63,36 +51,53 @@ func (l *listener) accept(ctx context.Context, request session.Request, sdp stri
 	if request.Role == session.Publish {
 		request.Codec, request.Layers = offer.Codec, len(offer.Terms.Streams)
 	}
-	local := newParty()
-	local.Candidates = at
-	answer = offer.Answer(local) // before the machine has the terms, which it may change
-	if id, refusal = l.admitOnLoop(ctx, request, offer.Agreement, local); refusal != nil {
+	local, agreed := newParty(), offer.Agreement
+	local.Candidates = l.currentCandidates()
+	agreed.Terms.Streams = slices.Clone(agreed.Terms.Streams) // the machine may change them
+	if id, refusal = l.admitOnLoop(ctx, request, agreed, &local); refusal != nil {
 		return 0, "", refusal
 	}
-	return id, answer, nil
+	return id, offer.Answer(local), nil
 }
 
-func (l *listener) admitOnLoop(ctx context.Context, request session.Request, agreed jsep.Agreement, local jsep.Party) (id session.ID, refusal *session.Refusal) {
-	if l.engine.inbox.do(ctx, func(units.Instant) { id, refusal = l.admit(request, agreed, local) }) != nil {
+// admitOnLoop marks local with the session's loop, and returns once that has the session.
+func (l *listener) admitOnLoop(ctx context.Context, request session.Request, agreed jsep.Agreement, local *jsep.Party) (id session.ID, refusal *session.Refusal) {
+	c := l.engine.crew
+	if c.loops[0].Do(ctx, func(units.Instant) { id, refusal = l.admit(request, agreed, local) }) != nil {
 		refusal = &session.Refusal{Reason: session.Busy, Detail: "the relay is stopping, or too far behind to answer"}
+	}
+	if to := c.carrier(id); to.index != 0 {
+		to.barrier()
 	}
 	return id, refusal
 }
 
-func (l *listener) admit(request session.Request, agreed jsep.Agreement, local jsep.Party) (session.ID, *session.Refusal) {
+func (l *listener) admit(request session.Request, agreed jsep.Agreement, local *jsep.Party) (session.ID, *session.Refusal) {
 	if l.engine.server == nil || l.udp == nil {
 		return 0, &session.Refusal{Reason: session.Denied, Detail: "this endpoint takes no offers"}
 	}
-	if l.engine.count.Handshaking.Load() >= maxHandshakes {
+	c, handshakes := l.engine.crew, int64(0)
+	for _, e := range c.atWork() {
+		handshakes += e.count.Handshaking.Load()
+	}
+	if handshakes >= maxHandshakes {
 		return 0, &session.Refusal{Reason: session.Busy, Detail: "too many handshakes are under way; try again in a moment"}
 	}
-	id := l.engine.newID()
-	if refusal := l.engine.server.Admit(l.engine.now, id, request); refusal != nil {
+	first, to := c.loops[0], c.loops[0]
+	if first.loop != nil {
+		to = c.employ(first.loop.Place(request))
+	}
+	id := to.newID()
+	if refusal := to.server.Admit(first.now, id, request); refusal != nil {
 		return 0, refusal
 	}
-	p := l.engine.add(id, local)
-	p.Agreement, p.role, p.wantsChannel = agreed, request.Role, agreed.DataChannel && request.Steered
-	l.engine.ufrags[local.Ufrag] = p
+	local.Ufrag = string(to.mark()) + local.Ufrag[1:]
+	party := *local
+	first.on(to, func() {
+		p := to.add(id, party)
+		p.Agreement, p.role, p.wantsChannel = agreed, request.Role, agreed.DataChannel && request.Steered
+		to.ufrags[party.Ufrag] = p
+	})
 	return id, nil
 }
 
@@ -152,12 +157,13 @@ func (l *listener) bind() (net.PacketConn, error) {
 // Admit judges a request for a session on a WebSocket, whose token was good.
 // Unless it is refused, Carry or End must follow.
 func (l *listener) Admit(ctx context.Context, request session.Request, terms session.Terms) (session.ID, *session.Refusal) {
-	return l.admitOnLoop(ctx, request, jsep.Agreement{Terms: terms}, newParty())
+	return l.admitOnLoop(ctx, request, jsep.Agreement{Terms: terms}, new(newParty()))
 }
 
 // Carry opens an admitted session on a WebSocket, which the endpoint now owns.
 func (l *listener) Carry(id session.ID, socket WebSocket) {
-	if !l.engine.inbox.put(func(units.Instant) { l.engine.openOn(l.engine.peers[id], socket) }) {
+	e := l.engine.crew.carrier(id)
+	if !e.inbox.put(func(units.Instant) { e.openOn(e.peers[id], socket) }) {
 		socket.Close()
 	}
 }

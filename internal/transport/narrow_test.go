@@ -134,7 +134,7 @@ func TestALargeAnswerRestsTheTrial(t *testing.T) {
 	large := stun.MustBuild(stun.NewTransactionIDSetter(p.path.check), stun.BindingSuccess,
 		stun.RawAttribute{Type: attrFiller, Value: filler[:fullSize]}, stun.NewShortTermIntegrity(""))
 	e.noteSize(p.path, len(large.Raw))
-	if !e.takeAnswer(link.Route{}, large) || e.doubtsPath(p) < e.now.Add(wideFor) {
+	if !e.takeAnswer(link.Route{}, large, e.now) || e.doubtsPath(p) < e.now.Add(wideFor) {
 		t.Error("the next check asks for a large answer again")
 	}
 }

@@ -58,14 +58,14 @@ func (e *engine) pathOf(p *peer, r link.Route) *path {
 	made := &path{Route: r, peer: p}
 	p.paths = append(p.paths, made)
 	if e.routes[r] == nil { // taking it from another session needs a proof
-		e.routes[r] = made
+		e.occupy(made)
 	}
 	return made
 }
 
 func (e *engine) forget(path *path) {
 	if e.routes[path.Route] == path {
-		delete(e.routes, path.Route)
+		e.vacate(path.Route)
 	}
 	delete(e.checks, path.check)
 }
@@ -98,13 +98,12 @@ func (e *engine) challenge(path *path) {
 func (e *engine) prove(path *path) {
 	p := path.peer
 	path.proved, path.fills = true, 0
-	if holder := e.routes[path.Route]; holder != nil && holder != path && holder.peer.path == holder && holder.proved {
-		e.end(holder.peer, session.Refusal{Reason: session.Ended, Detail: "another session has proved to be at its address"})
-		if p.state == closed {
+	if holder := e.routes[path.Route]; holder != path {
+		if e.evict(holder); p.state == closed {
 			return
 		}
 	}
-	e.routes[path.Route] = path
+	e.occupy(path)
 	switch {
 	case p.path == nil:
 		if p.caller != nil && path.Link == p.caller.socket {
@@ -121,6 +120,13 @@ func (e *engine) prove(path *path) {
 			e.count.Moves.Add(1)
 			e.server.Moved(e.now, p.id, path.Addr)
 		}
+	}
+}
+
+// evict ends the session that was sending on a path, if there is one, whose address another has proved.
+func (e *engine) evict(holder *path) {
+	if holder != nil && holder.peer.path == holder && holder.proved {
+		e.end(holder.peer, session.Refusal{Reason: session.Ended, Detail: "another session has proved to be at its address"})
 	}
 }
 

@@ -85,7 +85,7 @@ func (s *share) loud(now units.Instant) bool { return s != nil && now < s.loudUn
 
 // quietAddresses returns those on the port whose sessions keep within their shares.
 func (e *engine) quietAddresses(now units.Instant) []netip.AddrPort {
-	known := make([]netip.AddrPort, 0, len(e.routes))
+	known := e.crew.port.othersQuiet(now, e.port)
 	for r, path := range e.routes {
 		if r.Link == e.port && !path.peer.shareOn(r).loud(now) {
 			known = append(known, r.Addr)

@@ -81,6 +81,7 @@ func (s *subflows) drop(l *tcp.Link) {
 // AddSubflow gives an accepted session on a WebSocket one more. The caller has made sure that it
 // is the session's. If that has ended, or has all that it may, the connection is closed.
 func (e *engine) AddSubflow(id session.ID, socket WebSocket) {
+	e = &e.crew.carrier(id).engine
 	if !e.inbox.put(func(units.Instant) { e.addSubflow(e.peers[id], socket) }) {
 		socket.end()
 	}
@@ -161,7 +162,7 @@ func (e *engine) Spread(id session.ID, datagram []byte) {
 		alive = e.peer(id).subflows.heardSince(link.Now().Add(-heardLately))
 	}
 	if alive == 0 {
-		e.Send(id, datagram, nil)
+		e.send(id, datagram, nil)
 		return
 	}
 	s := e.peer(id).subflows

@@ -62,7 +62,7 @@ func (b *bench) findServer(ctx context.Context) (err error) {
 	if b.Secure {
 		ours.TLS = s.credentials.client
 	}
-	if b.Loops > 1 { // a build from before there were loops has no such flag
+	if b.Loops > 0 {
 		ours.Flags = append(ours.Flags, "--loops="+strconv.Itoa(b.Loops))
 	}
 	start := func() (err error) {

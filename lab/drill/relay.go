@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/bwe/site"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/send/feed"
@@ -64,10 +63,7 @@ func ServeRelay(ctx context.Context, policy feed.NewPolicy, input io.Reader, out
 		Zone: s.Zone, Sites: s.Sites, MaxAsymmetry: s.Asymmetry, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	config.Lab.HTTP = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: s.Proxy})}
-	config.Lab.Tap = func(shell session.Shell, build func(session.Shell) session.Server) session.Server {
-		probe.attach(shell, build)
-		return probe
-	}
+	config.Lab.Tap = probe.attach
 	config.Lab.Policy, config.Lab.ClockError = policy, s.ClockError
 	if taken(s.UDP) {
 		config.UDP = ""

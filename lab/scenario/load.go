@@ -68,7 +68,7 @@ type resolver struct {
 }
 
 func (r *resolver) resolve(root node) {
-	root.keys("name", "seed", "duration", "relays", "relay_capacity", "backbone", "links", "cameras", "viewers", "faults",
+	root.keys("name", "seed", "duration", "relays", "relay_capacity", "relay_loops", "backbone", "links", "cameras", "viewers", "faults",
 		"sites", "relay_clock_error", "zones", "distances")
 	s := r.Scenario
 	s.Name = root.get("name").word(strings.TrimSuffix(filepath.Base(root.doc.file), filepath.Ext(root.doc.file)))
@@ -79,6 +79,7 @@ func (r *resolver) resolve(root node) {
 	s.Duration = root.need("duration", "5m").duration(period, 0)
 	s.Relays = root.get("relays").integer(1, maxRelays, 1)
 	s.RelayCapacity = root.get("relay_capacity").integer(1, maxClients, 600)
+	s.RelayLoops = root.get("relay_loops").integer(1, 16, 0)
 	s.Backbone = r.backbone(root.get("backbone"))
 
 	r.links = root.get("links")

@@ -25,6 +25,8 @@ type Scenario struct {
 	Relays   int           `json:"relays"`
 	// RelayCapacity is the most viewers that one relay may carry.
 	RelayCapacity int `json:"relay_capacity"`
+	// RelayLoops, if more than one, is how many loops each simulated relay spreads its sessions over.
+	RelayLoops int `json:"relay_loops,omitempty"`
 	// Backbone describes the link between any two relays.
 	Backbone  netem.Spec `json:"backbone"`
 	Links     []Link     `json:"links"`

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
 	relays "github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -18,7 +19,7 @@ func (r *relay) ask(q cluster.Question) {
 		r.whenAwake(func() {
 			if !settled && r.process == process {
 				settled, a.Question, a.RoundTrip = true, q, r.Now()-asked
-				process.Answered(r.now(), a)
+				r.control(func(now units.Instant) { process.Answered(now, a) })
 			}
 		})
 	}

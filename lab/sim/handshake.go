@@ -167,7 +167,7 @@ func (e *end) serveOffer(client netip.AddrPort) (bool, *session.Refusal) {
 			e.await()
 		}
 		if e.refusal == nil && e.request.Role == session.Publish && !e.request.Steered {
-			h.sim.relays[h.index].process.AuditCamera(h.now(), e.request.Camera)
+			h.control(func(now units.Instant) { h.sim.relays[h.index].process.AuditCamera(now, e.request.Camera) })
 		}
 		h.touch()
 	}

@@ -48,12 +48,17 @@ func (m *sim) addRelay(i int) {
 func (r *relay) start() {
 	m := r.sim
 	r.starts++
-	r.process = relays.New(r.now(), relays.Config{
+	config := relays.Config{
 		Address: m.addresses[r.index], Peers: m.peers(), Ask: r.ask, Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
 		Zone: placement.Zone(r.place), TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
 		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
-	}, r.host, busClient{m.bus, r})
-	r.machine = r.process
+	}
+	if loops := m.scenario.RelayLoops; loops > 1 {
+		r.startCrew(config, loops)
+	} else {
+		r.process = relays.New(r.now(), config, r.host, busClient{m.bus, r})
+		r.machine = r.process
+	}
 	r.setWallClock()
 	r.touch()
 }
@@ -97,7 +102,7 @@ func (r *relay) drain() {
 		}
 	}
 	r.whenAwake(r.ifSameProcess(func() {
-		process.Drain(r.now())
+		r.control(process.Drain)
 		r.touch()
 		poll()
 	}))

@@ -9,6 +9,7 @@ type Task struct {
 	due   units.Instant
 	place int // in the agenda, from 1; zero while it is not there
 	ended bool
+	home  *Agenda // nil unless it is bound
 }
 
 // Ended reports whether the task has been taken off for good.
@@ -29,8 +30,25 @@ type entry struct {
 	*Task
 }
 
+// Bind keeps t on this agenda, whichever it is set on.
+func (a *Agenda) Bind(t *Task) { t.home = a }
+
+// Bound reports whether it has been.
+func (t *Task) Bound() bool { return t.home != nil }
+
+// Due returns the first task if it is due, or nil.
+func (a *Agenda) Due(now units.Instant) *Task {
+	if a.Next() > now {
+		return nil
+	}
+	return a.queue[0].Task
+}
+
 // Set moves t to due, or with units.Never takes it off.
 func (a *Agenda) Set(t *Task, due units.Instant) {
+	if t.home != nil {
+		a = t.home
+	}
 	switch {
 	case due == units.Never || t.ended:
 		if t.place != 0 {
@@ -61,11 +79,11 @@ func (a *Agenda) Run(now units.Instant, t *Task) {
 
 // RunOne runs the first task if it is due, and reports whether it was.
 func (a *Agenda) RunOne(now units.Instant) bool {
-	if a.Next() > now {
-		return false
+	t := a.Due(now)
+	if t != nil {
+		a.Run(now, t)
 	}
-	a.Run(now, a.queue[0].Task)
-	return true
+	return t != nil
 }
 
 // Next returns when the first task is due, or units.Never.

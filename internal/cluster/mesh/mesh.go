@@ -34,9 +34,7 @@ type Shell interface {
 
 // Config is what a Mesh is made from.
 type Config struct {
-	Self session.Address
-	// Loop tells this Mesh from others that a process runs under the same address.
-	Loop   string
+	Self   session.Address
 	Shell  Shell
 	Broker session.Bus
 	// Heard is given each new message that comes by a session, valid until it returns.
@@ -77,7 +75,7 @@ type subscription struct {
 // New returns a Mesh that has no peers.
 func New(now units.Instant, c Config) *Mesh {
 	return &Mesh{
-		config: c, last: stamp{origin: newOrigin(now, c.Self, c.Loop)}, now: now, started: now, due: units.Never, dialAt: units.Never,
+		config: c, last: stamp{origin: newOrigin(now, c.Self)}, now: now, started: now, due: units.Never, dialAt: units.Never,
 		subscriptions: map[string]*subscription{}, byID: map[session.ID]*link{},
 	}
 }

@@ -15,8 +15,8 @@ import (
 // origin names one run of one Mesh.
 type origin uint64
 
-func newOrigin(started units.Instant, self session.Address, loop string) origin {
-	return origin(digestOf(fmt.Sprintf("%s %s %d", self, loop, int64(started))))
+func newOrigin(started units.Instant, self session.Address) origin {
+	return origin(digestOf(fmt.Sprintf("%s  %d", self, int64(started))))
 }
 
 // stamp names a message. It travels as the first member of the JSON object, which those who read the rest pass over.

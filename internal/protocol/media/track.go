@@ -42,6 +42,7 @@ type Track struct {
 	slots      []Packet // a ring whose length is a power of two
 	tail, head Index
 	keyframe   Index
+	shared     Index // a copy may still be reading the packets before this
 	told       Rung
 	toldAt     units.Instant
 	arrivals   arrivals
@@ -53,9 +54,9 @@ type Track struct {
 func (t *Track) Append(now units.Instant, p Packet) {
 	if int(t.head-t.tail) == len(t.slots) {
 		if len(t.slots) == 0 || len(t.slots) < maxSlots && now.Sub(t.slot(t.tail).Captured) < keep {
-			t.grow()
-		} else {
-			t.tail++
+			t.renew(max(16, 2*len(t.slots)))
+		} else if t.tail++; t.tail <= t.shared {
+			t.leaveRing(now)
 		}
 	}
 	if p.First && p.Keyframe {
@@ -78,7 +79,12 @@ func (t *Track) Append(now units.Instant, p Packet) {
 
 // Clear empties the track and forgets its rate, for video that has nothing to
 // do with what it held. Indices go on rising.
-func (t *Track) Clear() { *t = Track{slots: t.slots, tail: t.head, head: t.head} }
+func (t *Track) Clear() {
+	if t.tail < t.shared {
+		t.slots = nil
+	}
+	*t = Track{slots: t.slots, tail: t.head, head: t.head}
+}
 
 // Newest returns the last packet of the newest whole frame stamped no later
 // than limit, or false if there is none.
@@ -141,15 +147,15 @@ func (t *Track) Rung(now units.Instant) Rung {
 
 func (t *Track) slot(i Index) *Packet { return &t.slots[int(i)&(len(t.slots)-1)] }
 
-// grow doubles a full ring. The new slots' buffers lie side by side, which wastes
+// renew moves to a new ring. The new slots' buffers lie side by side, which wastes
 // nothing on the allocator's size classes, and lets the processor read ahead through a frame.
-func (t *Track) grow() {
-	grown, room := make([]Packet, max(16, 2*len(t.slots))), usualRoom
+func (t *Track) renew(slots int) {
+	grown, room := make([]Packet, slots), usualRoom
 	for i := t.tail; i < t.head; i++ {
 		grown[int(i)&(len(grown)-1)] = *t.slot(i)
 		room = max(room, cap(t.slot(i).Payload))
 	}
-	buffers := make([]byte, room*(len(grown)-len(t.slots)))
+	buffers := make([]byte, room*(slots-int(t.head-t.tail)))
 	t.slots = grown
 	for i := t.head; len(buffers) > 0; i, buffers = i+1, buffers[room:] {
 		t.slot(i).Payload = buffers[:0:room]

@@ -35,6 +35,7 @@ type pledge struct {
 	surety  *Surety
 	needed  units.Instant // when the credit last was
 	until   units.Instant // it covers the leases that begin before this
+	ask     func(units.Instant, *Surety)
 }
 
 // Pledge says what the feed's Pongs are to name from now on, which may be nil.
@@ -62,10 +63,21 @@ func (f *Feed) onCredit(at units.Instant) bool {
 // It asks in time to be vouched for.
 func (f *Feed) unvouched(now units.Instant) bool {
 	if f.onCredit(now.Add(creditNotice)) {
-		f.pledge.surety.Ask(now)
+		f.askSurety(now)
 	}
 	if now.Add(creditNotice) >= f.leaseEnds().Add(-control.Credit) && f.Ledger.Acked() != 0 {
 		f.pledge.needed = now
 	}
 	return f.onCredit(now) && now >= f.pledge.surety.Until.Add(-session.StaleAfter)
 }
+
+func (f *Feed) askSurety(now units.Instant) {
+	if f.pledge.ask != nil {
+		f.pledge.ask(now, f.pledge.surety)
+	} else {
+		f.pledge.surety.Ask(now)
+	}
+}
+
+// AskSuretiesBy has the feed call ask in place of a Surety's own Ask, which may belong to another goroutine.
+func (f *Feed) AskSuretiesBy(ask func(units.Instant, *Surety)) { f.pledge.ask = ask }

@@ -35,10 +35,28 @@ type Outbox struct {
 	spare   int           // datagrams that the loop may yet write before it next rests
 	helped  time.Duration // that the loop has spent on what a worker could have done
 	serial  uint64
+	holding bool
+	held    []heldBatch
 	strict  bool // a relay's: lag is reported, and stale batches are dropped
 	lag     lag
 	count   *link.Counters
 	workers sync.WaitGroup
+}
+
+// heldBatch is one that is ready, and waits for the end of a Hold.
+type heldBatch struct {
+	lane  *lane
+	batch *batch
+}
+
+// Hold says whether the loop has a lock that others may want. Only Settle writes meanwhile.
+func (o *Outbox) Hold(holding bool) {
+	if o.holding = holding; !holding && len(o.held) > 0 {
+		for _, h := range o.held {
+			o.dispatch(h.lane, h.batch)
+		}
+		o.held = o.held[:0]
+	}
 }
 
 // Start starts the workers. A strict outbox reports its lag, and drops what has grown stale.
@@ -151,6 +169,8 @@ func (o *Outbox) Relieve(now units.Instant) {
 // order among themselves, so it goes before any word that a feed has stopped.
 func (o *Outbox) Settle() {
 	const aWrite = 50 * time.Microsecond
+	defer o.Hold(o.holding)
+	o.Hold(false)
 	o.Flush()
 	stale := link.Now().Add(session.StaleAfter)
 	for i := range o.lanes {
@@ -161,11 +181,19 @@ func (o *Outbox) Settle() {
 	}
 }
 
-// handOver gets a lane's batch written. Waking a worker costs as much as writing
-// a dozen packets, so the loop does what it has time for itself.
+// handOver ends a lane's batch.
 func (o *Outbox) handOver(l *lane) {
 	b := l.filling
-	l.filling = nil
+	if l.filling = nil; o.holding {
+		o.held = append(o.held, heldBatch{l, b})
+	} else {
+		o.dispatch(l, b)
+	}
+}
+
+// dispatch gets a batch written. Waking a worker costs as much as writing
+// a dozen packets, so the loop does what it has time for itself.
+func (o *Outbox) dispatch(l *lane, b *batch) {
 	if l.bell == nil {
 		o.write(l, b)
 		return

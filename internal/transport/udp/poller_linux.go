@@ -20,6 +20,7 @@ type Poller struct {
 	count   *link.Counters
 	epoll   int
 	sockets map[int32]*socket
+	shared  link.Link
 	events  [64]unix.EpollEvent
 	ready   int  // of events
 	rested  bool // since the last Wait
@@ -69,6 +70,9 @@ func (p *Poller) Adopt(conn net.PacketConn, buffer int) (link.Link, error) {
 	return s, nil
 }
 
+// Share says that a socket is read as a Shared from now on. Wait still returns for it.
+func (p *Poller) Share(socket link.Link) { p.shared = socket }
+
 // WakeFor has Wait also return while fd is readable.
 func (p *Poller) WakeFor(fd int) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
@@ -117,8 +121,8 @@ func (p *Poller) Drain(began units.Instant) {
 	}
 	for rounds := len(p.sockets)/len(p.events) + 1; ; p.poll() {
 		for _, event := range p.events[:max(p.ready, 0)] {
-			if s := p.sockets[event.Fd]; s != nil {
-				s.drain(began)
+			if s := p.sockets[event.Fd]; s != nil && s != p.shared {
+				s.DrainTo(began, p.to)
 			}
 		}
 		if rounds--; rounds == 0 || p.ready < len(p.events) {

@@ -30,6 +30,9 @@ func (p *Poller) Adopt(conn net.PacketConn, buffer int) (link.Link, error) {
 	return newConnLink(conn, buffer, p.to, p.count), nil
 }
 
+// Share has nothing to do here.
+func (p *Poller) Share(link.Link) {}
+
 // WakeFor is of no use here.
 func (p *Poller) WakeFor(int) error { return errors.ErrUnsupported }
 

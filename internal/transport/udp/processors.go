@@ -24,3 +24,10 @@ func Reserve(loops int) {
 		runtime.GOMAXPROCS(cores + int(reserved.Add(int32(loops))))
 	}
 }
+
+// ReserveAnother is for a loop that starts later. It does nothing unless the program has called Reserve.
+func ReserveAnother() {
+	if reserved.Load() > 0 {
+		Reserve(1)
+	}
+}

@@ -57,9 +57,9 @@ func (v *readVectors) rearm(i int) {
 	v.messages[i].SetControllen(int(unsafe.Sizeof(v.slots[i].control)))
 }
 
-// drain hands the loop what arrived before began, and perhaps a little more.
-func (s *socket) drain(began units.Instant) {
-	to, count, v := s.poller.to, s.poller.count, s.vectors
+// DrainTo implements Shared.
+func (s *socket) DrainTo(began units.Instant, to Receiver) {
+	count, v := s.poller.count, s.vectors
 	if v == nil {
 		v = readPool.Get().(*readVectors)
 		defer readPool.Put(v)

@@ -39,3 +39,9 @@ type Sieve interface {
 	// others, which depend on the key, are taken for known.
 	Sift(known []netip.AddrPort, key uint32, sample float64)
 }
+
+// Shared is a link that several loops may read, one at a time.
+type Shared interface {
+	// DrainTo hands over what arrived before began, and perhaps a little more.
+	DrainTo(began units.Instant, to Receiver)
+}

@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// A loop that is awake costs a twentieth of a core, so they are filled one after another. A session stays on its
+// loop for life, and any standby may become a viewer, so a loop's weight counts both alike.
+const (
+	// DefaultFill is the weight at which the next loop is woken: a relay's usual share, with as many standbys.
+	DefaultFill = 640
+	// A camera comes before its viewers, so room is kept beside it for the usual number.
+	usualAudience = 12
+	// One camera takes so many parts in ten of a loop before it spreads. The last viewer waits for all the others' packets.
+	helpingTenths = 3
+)
+
+func (o *outlet) weight() int {
+	if o.remote() {
+		return o.audience
+	}
+	return max(o.audience, usualAudience)
+}
+
+// Place implements session.Loop. All of a camera's sessions are on one loop, but for the viewers that it has no room for.
+func (r *Relay) Place(request session.Request) int {
+	to := r.first()
+	switch c := r.cameras[request.Camera]; {
+	case IsNeighbour(request):
+	case c == nil:
+		to = r.loopForCamera()
+	case request.Role != session.Watch:
+		to = c.r
+	default:
+		to = c.loopForViewer()
+	}
+	r.several = r.several || to != r.first()
+	return to.index
+}
+
+func (r *Relay) loopForCamera() *Relay {
+	for _, l := range r.loops {
+		if l.weight < r.config.Fill && !l.strained() {
+			return l
+		}
+	}
+	return r.lightest()
+}
+
+func (c *camera) loopForViewer() *Relay {
+	fill, lightest := c.r.config.Fill, c.r.lightest()
+	takes := func(o *outlet) bool {
+		return o.audience < fill*helpingTenths/10 && o.r.weight < max(fill, lightest.weight)+fill/4 && !o.r.strained()
+	}
+	if takes(&c.outlet) {
+		return c.r
+	}
+	if i := slices.IndexFunc(c.remotes, takes); i >= 0 {
+		return c.remotes[i].r
+	}
+	if lightest.strained() && c.outlet.audience < fill*helpingTenths/10 { // a copy would only add to the work
+		return c.r
+	}
+	return lightest
+}
+
+// lightest returns the loop with the least weight, of those that have time left if any has.
+func (r *Relay) lightest() *Relay {
+	return slices.MinFunc(r.loops, func(a, b *Relay) int {
+		if x, y := a.strained(), b.strained(); x && !y {
+			return +1
+		} else if y && !x {
+			return -1
+		}
+		return cmp.Compare(a.weight, b.weight)
+	})
+}
+
+func (r *Relay) strained() bool { return r.lag.behind() || r.expected().Loop >= roomy.loop }

@@ -1,0 +1,279 @@
+package transport
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/udp"
+)
+
+const (
+	// spinFor outlasts nearly every call to a machine. To sleep on a lock and be woken takes as long.
+	spinFor = 100 * time.Microsecond
+	// A loop whose Control has to wait for another goes on with its video, for up to controlPatience.
+	controlPatience = 10 * time.Millisecond
+)
+
+// crew is the loops behind one port. The first listens, and the others start when they are first given a session.
+//
+// Each calls its machine under a lock of its own, which nobody else wants but for session.Loop.Control.
+// That takes them all, so the calls are kept short: reading, encrypting and writing are done outside them.
+type crew struct {
+	loops   []*Endpoint
+	working atomic.Int32 // how many have started, from the first on
+	start   func(*Endpoint)
+	port    sharedPort
+
+	turn sync.Mutex // to take all the locks
+	// Whoever has them all may write these.
+	holder       *Endpoint
+	controlledAt units.Instant
+}
+
+// Loops returns the endpoint and the others behind its port. Each is the Shell of one machine.
+func (e *Endpoint) Loops() []*Endpoint { return e.crew.loops }
+
+func (c *crew) atWork() []*Endpoint { return c.loops[:c.working.Load()] }
+
+func (c *crew) several() bool { return c.working.Load() > 1 }
+
+// carrier returns the loop of a session, whose ID names it.
+func (c *crew) carrier(id session.ID) *Endpoint { return c.loops[id%session.ID(len(c.loops))] }
+
+func (e *engine) newID() session.ID {
+	return session.ID(e.config.IDs.Add(1)*uint64(len(e.crew.loops)) + uint64(e.index))
+}
+
+// employ starts the loops up to one. It is called within a Control, which then holds them too.
+func (c *crew) employ(index int) *Endpoint {
+	for n := len(c.atWork()); n <= index; n++ {
+		c.loops[n].calling.Lock()
+		c.working.Add(1)
+		udp.ReserveAnother()
+		c.start(c.loops[n])
+	}
+	return c.loops[index]
+}
+
+// running returns the loop on whose goroutine the endpoint's machine is being called.
+func (e *Endpoint) running() *Endpoint {
+	if e.crew.holder != nil {
+		return e.crew.holder
+	}
+	return e
+}
+
+// Send implements session.Sender.
+func (e *Endpoint) Send(id session.ID, head, body []byte) {
+	if !e.crew.several() {
+		e.engine.send(id, head, body)
+		return
+	}
+	from, to := e.running(), e.crew.carrier(id)
+	if from == to {
+		to.engine.send(id, head, body)
+		return
+	}
+	datagram, stale := slices.Concat(head, body), from.now.Add(session.StaleAfter)
+	from.settleBefore(datagram)
+	if !to.inbox.offer(func(now units.Instant) {
+		if now > stale {
+			to.count.Drop(Stale, 1)
+		} else {
+			to.engine.send(id, datagram, nil)
+		}
+	}) {
+		to.count.Drop(Overflow, 1)
+	}
+}
+
+// Close implements session.Shell.
+func (e *Endpoint) Close(id session.ID) {
+	to := e.crew.carrier(id)
+	e.on(to, func() { to.engine.close(id) })
+}
+
+// Dial implements session.Shell.
+func (e *Endpoint) Dial(relay session.Address, request session.Request) session.ID {
+	id := e.newID()
+	e.on(e, func() { e.dialler.dial(id, relay, request) })
+	return id
+}
+
+// on runs f for the machine on a loop: at once if that is the one running, and otherwise in its next turn.
+func (e *Endpoint) on(loop *Endpoint, f func()) {
+	if loop == e.running() {
+		f()
+	} else {
+		loop.inbox.put(func(units.Instant) { f() })
+	}
+}
+
+// Hand has the loop run f as it would a call to its machine, while the others go on. Advance follows.
+func (e *Endpoint) Hand(f func(now units.Instant)) {
+	e.inbox.put(func(now units.Instant) {
+		if !e.inbox.leaving.Load() {
+			defer e.leave()
+			f(e.enter(now))
+		}
+	})
+}
+
+// enter begins a call to the machine, and returns a time for it that no Control has overtaken.
+func (e *Endpoint) enter(now units.Instant) units.Instant {
+	if !e.controlling {
+		lock(&e.calling)
+		e.now = max(e.now, e.crew.controlledAt)
+		e.outbox.Hold(e.crew.several())
+	}
+	return max(now, e.now)
+}
+
+func (e *Endpoint) leave() {
+	if !e.controlling {
+		e.calling.Unlock()
+		e.outbox.Hold(false)
+	}
+}
+
+// control is session.Loop.Control, or just f for a machine that is no Loop. Unless it insists, it may do nothing.
+func (e *Endpoint) control(insist bool, f func(units.Instant)) {
+	c := e.crew
+	if e.loop == nil {
+		f(e.now)
+		return
+	}
+	if !c.lockAll(insist) {
+		return
+	}
+	e.now, e.controlling = Now(), true
+	c.holder, c.controlledAt = e, e.now
+	e.outbox.Hold(c.several())
+	e.loop.Control(e.now, f)
+	if c.several() {
+		e.count.Control.Add(int64(Now().Sub(c.controlledAt)))
+	}
+	c.holder, e.controlling = nil, false
+	unlockAll(c.atWork())
+	c.turn.Unlock()
+	e.outbox.Hold(false)
+}
+
+// lockAll holds no loop while it waits for another, which the kernel may have taken off its core.
+func (c *crew) lockAll(insist bool) bool {
+	for {
+		if !spin(&c.turn) {
+			if !insist {
+				return false
+			}
+			c.turn.Lock()
+		}
+		loops := c.atWork()
+		late := slices.IndexFunc(loops, func(e *Endpoint) bool { return !spin(&e.calling) })
+		if late < 0 {
+			return true
+		}
+		unlockAll(loops[:late])
+		if c.turn.Unlock(); !insist {
+			return false
+		}
+		awaitFree(&loops[late].calling)
+	}
+}
+
+func unlockAll(loops []*Endpoint) {
+	for _, e := range loops {
+		e.calling.Unlock()
+	}
+}
+
+func awaitFree(mu *sync.Mutex) {
+	mu.Lock()
+	defer mu.Unlock()
+}
+
+func lock(mu *sync.Mutex) {
+	if !spin(mu) {
+		mu.Lock()
+	}
+}
+
+// spin takes a lock if that is free within spinFor.
+func spin(mu *sync.Mutex) bool {
+	if mu.TryLock() {
+		return true
+	}
+	for until := Now().Add(spinFor); Now() < until; {
+		if mu.TryLock() {
+			return true
+		}
+	}
+	return false
+}
+
+// barrier returns once the loop has done what it was given before.
+func (e *Endpoint) barrier() {
+	_ = e.inbox.do(context.Background(), func(units.Instant) {}) // fails only if the loop has ended
+}
+
+// locked is a loop's machine, each call to which takes that loop's lock.
+type locked struct{ e *Endpoint }
+
+func (l locked) Opened(now units.Instant, id session.ID, terms session.Terms) {
+	defer l.e.leave()
+	l.e.loop.Opened(l.e.enter(now), id, terms)
+}
+
+func (l locked) Closed(now units.Instant, id session.ID, why session.Refusal) {
+	defer l.e.leave()
+	l.e.loop.Closed(l.e.enter(now), id, why)
+}
+
+func (l locked) Receive(now, arrived units.Instant, id session.ID, datagram []byte) {
+	defer l.e.leave()
+	l.e.loop.Receive(l.e.enter(now), arrived, id, datagram)
+}
+
+func (l locked) Advance(now units.Instant) units.Instant {
+	defer l.e.leave()
+	next := l.e.loop.Advance(l.e.enter(now))
+	l.e.controlDue = l.e.loop.ControlDue()
+	return next
+}
+
+// Admit is called within a Control, which may be another loop's.
+func (l locked) Admit(now units.Instant, id session.ID, request session.Request) *session.Refusal {
+	return l.e.loop.Admit(now, id, request)
+}
+
+func (l locked) Moving(now units.Instant, id session.ID, to netip.AddrPort) {
+	defer l.e.leave()
+	l.e.loop.Moving(l.e.enter(now), id, to)
+}
+
+func (l locked) Moved(now units.Instant, id session.ID, remote netip.AddrPort) {
+	defer l.e.leave()
+	l.e.loop.Moved(l.e.enter(now), id, remote)
+}
+
+func (l locked) Delayed(from, until units.Instant) {
+	defer l.e.leave()
+	l.e.enter(until)
+	l.e.loop.Delayed(from, until)
+}
+
+func (l locked) Worked(now units.Instant, work session.Work) {
+	defer l.e.leave()
+	l.e.loop.Worked(l.e.enter(now), work)
+}
+
+func (l locked) Heard(now units.Instant, subject string, message []byte) {
+	defer l.e.leave()
+	l.e.loop.Heard(l.e.enter(now), subject, message)
+}
