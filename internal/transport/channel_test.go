@@ -13,8 +13,9 @@ import (
 )
 
 // connectAsPage returns a session through a tunnel, once reports cross its channel.
-func connectAsPage(t *testing.T, config Config) pair {
-	relay := startRelay(t)
+func connectAsPage(t *testing.T, config Config) pair { return connectPage(t, startRelay(t), config) }
+
+func connectPage(t *testing.T, relay *probe, config Config) pair {
 	config.Signal, config.AsPage = relay.signal, true
 	page := start(t, config)
 	page.dial(session.Request{Role: session.Watch, Steered: true})

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ type probe struct {
 	moving   chan netip.AddrPort
 	moved    chan netip.AddrPort
 	delayed  chan time.Duration
+	place    atomic.Int32 // the loop for the next session
 }
 
 type opening struct {
@@ -57,7 +59,7 @@ func start(t testing.TB, config Config) *probe {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
-	go func() { done <- e.Run(ctx, p) }()
+	go func() { done <- e.Run(ctx, p, slices.Repeat([]session.Loop{p}, len(e.Loops())-1)...) }()
 	p.stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-done; err != nil {
@@ -111,6 +113,10 @@ func (p *probe) Moved(_ units.Instant, _ session.ID, to netip.AddrPort)         
 func (p *probe) Delayed(from, until units.Instant)                                 { report(p.delayed, until.Sub(from)) }
 func (p *probe) Worked(units.Instant, session.Work)                                {}
 func (p *probe) Heard(units.Instant, string, []byte)                               {}
+
+func (p *probe) Control(now units.Instant, f func(units.Instant)) { f(now) }
+func (p *probe) ControlDue() units.Instant                        { return units.Never }
+func (p *probe) Place(session.Request) int                        { return int(p.place.Load()) }
 
 func (p *probe) do(f func(now units.Instant)) {
 	p.t.Helper()
