@@ -89,8 +89,8 @@ func (o *outlet) remove(w *watcher) {
 }
 
 func (c *camera) copy(now units.Instant) *cameraCopy {
-	c.copies++
-	return &cameraCopy{c.copies, c.video.Share(), c.local(now), c.flowing(now)}
+	c.lastCopy++
+	return &cameraCopy{c.lastCopy, c.video.Share(), c.local(now), c.flowing(now)}
 }
 
 // tellRemotes sends the camera to the other loops on which it is watched.
