@@ -11,7 +11,7 @@ import (
 // Listing is one camera of the cluster.
 type Listing struct {
 	Name   string            `json:"name"`
-	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes, unless it is hot in a cluster with zones
+	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes, unless it is hot
 	media.Description
 }
 
@@ -56,6 +56,9 @@ func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) 
 func (c Catalogue) router() func(cluster.Location) []session.Address {
 	if c.fleet == nil {
 		return func(at cluster.Location) []session.Address {
+			if at.Doors > 0 { // a crowd's first offers are spread as its requests for lists are
+				return placement.Route(string(c.lister), c.lister, c.Relays, routeLength)
+			}
 			return placement.Route(at.Camera, at.Relay, c.Relays, routeLength)
 		}
 	}

@@ -81,6 +81,7 @@ func (w *watcher) occupy() bool {
 	if w.r.free() <= 0 && (w.primary == "" || !w.r.offers.yield()) {
 		return false
 	}
+	w.arrived()
 	w.seated = true
 	w.r.seats.taken++
 	w.camera.seated++
@@ -106,6 +107,7 @@ func (w *watcher) standBy(now units.Instant, primary session.Address) bool {
 
 // release gives up the viewer's seat, or the promise of one.
 func (w *watcher) release() {
+	w.arrived()
 	if w.endStandby(); w.seated {
 		w.seated = false
 		w.r.seats.taken--

@@ -9,12 +9,14 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
-// With zones, a crowd that joins one camera is shared among several relays of its region at once, and so are its standbys.
+// A crowd that joins one camera is shared among several relays of its region at once, and so are its standbys.
 
 const (
 	// joinsPerDoor is how many viewers a second one relay is sent. Each brings a standby's handshake to
 	// another relay, and a core manages about 300 handshakes a second beside its video.
 	joinsPerDoor = 60
+	// Without zones nothing brings viewers back to their camera, so it is spread only once it has leastCrowd.
+	leastCrowd = 64
 	// joinMemory is the time constant of the rate of joins.
 	joinMemory = 250 * time.Millisecond
 	// hotFor outlasts a failover, after which the camera's new relay does not know at first that it is hot.
@@ -23,6 +25,7 @@ const (
 
 // spill is how hot a camera is.
 type spill struct {
+	arriving  int // viewers that have come to watch, and have yet to ask for a seat
 	total     int // viewers in the cluster, at countedAt
 	countedAt units.Instant
 	joinRate  float64 // a second
@@ -30,23 +33,43 @@ type spill struct {
 	twinned   bool // it publishes here, and has chosen its standby as a copy does
 }
 
+// arrive counts a viewer that insists, as one does that was sent here, four round trips before it asks for a seat.
+func (w *watcher) arrive(now units.Instant) {
+	c := w.camera
+	w.arriving, c.arriving = true, c.arriving+1
+	if c.seated+c.arriving == leastCrowd && c.claimed && c.claim.Doors == 0 {
+		c.reviewNow(now) // until peers hear of the crowd, they send it all here
+	}
+}
+
+func (w *watcher) arrived() {
+	if w.arriving {
+		w.arriving = false
+		w.camera.arriving--
+	}
+}
+
 // doors measures how fast viewers join a camera that publishes here, and returns among how many relays to share them, or zero for one.
 func (c *camera) doors(now units.Instant) int {
-	if !c.r.zoned() {
-		return 0
-	}
-	total := c.seated
+	total := c.seated + c.arriving
 	for _, d := range c.downstreams {
 		total += d.need.Viewers
 	}
 	c.joinRate *= math.Exp(-now.Sub(c.countedAt).Seconds() / joinMemory.Seconds())
 	c.joinRate += float64(max(total-c.total, 0)) / joinMemory.Seconds()
 	c.total, c.countedAt = total, now
-	if c.joinRate <= joinsPerDoor {
-		return 0
+	switch {
+	case !c.r.zoned() && (total < leastCrowd || len(c.order()) < 2):
+	case c.joinRate > joinsPerDoor:
+		return int(math.Ceil(c.joinRate / joinsPerDoor))
+	case !c.r.zoned() && c.r.spreads(c.name):
+		return 1
 	}
-	return int(math.Ceil(c.joinRate / joinsPerDoor))
+	return 0
 }
+
+// spreads reports whether a camera's viewers and standbys are placed by the relays' loads: always with zones, and without them for a crowd.
+func (r *Relay) spreads(name string) bool { return r.zoned() || r.claimOn(name).Doors > 0 }
 
 // doorInRegion returns where the next viewer of a camera that publishes here should go.
 func (c *camera) doorInRegion(now units.Instant) session.Address {

@@ -69,7 +69,7 @@ type resolver struct {
 
 func (r *resolver) resolve(root node) {
 	root.keys("name", "seed", "duration", "relays", "relay_capacity", "backbone", "links", "cameras", "viewers", "faults",
-		"sites", "relay_clock_error", "zones", "distances")
+		"sites", "relay_clock_error", "zones", "distances", "one_name")
 	s := r.Scenario
 	s.Name = root.get("name").word(strings.TrimSuffix(filepath.Base(root.doc.file), filepath.Ext(root.doc.file)))
 	seed, err := strconv.ParseUint(root.get("seed").word("1"), 10, 64)
@@ -86,6 +86,7 @@ func (r *resolver) resolve(root node) {
 		r.link(link, r.dice) // so that a mistake shows even in a link that no path names
 	}
 	r.zones(root)
+	s.OneName = root.get("one_name").boolean(false)
 	for _, distance := range root.get("distances").items() {
 		s.Distances = append(s.Distances, r.distance(distance))
 	}

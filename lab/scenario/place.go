@@ -154,7 +154,7 @@ func (s *Scenario) Nearest(c *Client, at time.Duration) []int {
 }
 
 // ByName reports whether a viewer's first offer reaches any of its Nearest relays, as by a regional name.
-func (s *Scenario) ByName() bool { return len(s.Zones) > 0 }
+func (s *Scenario) ByName() bool { return len(s.Zones) > 0 || s.OneName }
 
 // hides reports whether at a time the fault keeps all of an area's relays from a client.
 func (f *Fault) hides(area, client Place, at time.Duration) bool {

@@ -34,6 +34,8 @@ type Scenario struct {
 	Zones     []Zone     `json:"zones,omitempty"`
 	Distances []Distance `json:"distances,omitempty"`
 	Sites     []Site     `json:"sites,omitempty"`
+	// OneName says that viewers reach the relays by a name that leads to any of them.
+	OneName bool `json:"one_name,omitempty"`
 	// RelayClocks is how far each relay's wall clock is out, beyond what NTP leaves. It may be empty.
 	RelayClocks []time.Duration `json:"relay_clocks,omitempty"`
 	Faults      []Fault         `json:"faults,omitempty"` // in order of time

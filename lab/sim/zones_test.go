@@ -207,17 +207,32 @@ cameras: [{name: cam, path: [line], layers: [40kbps], fps: 15}]
 viewers: [{name: v, count: 1500, path: [line], watch: {cameras: cam}, join: {at: 2s, over: 1500ms}}]
 faults: [{at: 7s, do: kill, relay: "camera:cam-0"}]`, func(p placed) {
 		p.allStandByInAnotherZone(7)
-		last := map[session.Address]int64{}
-		for second := range len(p.at) + 1 {
-			for _, r := range p.at[second].Relays {
-				offers := r.Counts.Admitted + r.Counts.Redirected + r.Counts.Refused
-				if offers-last[r.Address] > 300 {
-					p.Errorf("%s had %d offers in second %d", r.Address, offers-last[r.Address], second)
-				}
-				last[r.Address] = offers
-			}
-		}
+		p.noRelayHasOver300OffersASecond()
 	})
+}
+
+func TestACrowdIsSpreadWithoutZonesToo(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 12s
+relays: 24
+one_name: true
+cameras: [{name: cam, path: [line], layers: [40kbps], fps: 15}]
+viewers: [{name: v, count: 1500, path: [line], watch: {cameras: cam}, join: {at: 2s, over: 1500ms}}]
+faults: [{at: 7s, do: kill, relay: "camera:cam-0"}]`, placed.noRelayHasOver300OffersASecond)
+}
+
+func (p placed) noRelayHasOver300OffersASecond() {
+	last := map[session.Address]int64{}
+	for second := range len(p.at) + 1 {
+		for _, r := range p.at[second].Relays {
+			offers := r.Counts.Admitted + r.Counts.Redirected + r.Counts.Refused
+			if offers-last[r.Address] > 300 {
+				p.Errorf("%s had %d offers in second %d", r.Address, offers-last[r.Address], second)
+			}
+			last[r.Address] = offers
+		}
+	}
 }
 
 // shipped runs a scenario of scenarios/zones, in which only the known misses may break.
