@@ -41,12 +41,14 @@ var reduced = [...]string{
 	control.TooFar:      "The relay is too far away to bring more in time",
 	control.MaybeShared: "Your connection seems full, and may be shared with other viewers",
 	control.RelayLink:   "A link between two relays has no room for more",
+	control.FarCamera:   "The camera is too far away to bring more in time",
 }
 
 var stopped = [...]string{
 	control.NoCamera:   "Nothing is coming from the camera.",
 	control.TooSlow:    "Your connection is too slow to bring the picture in time.",
 	control.NoLease:    "The relay cannot hear from you.",
+	control.FarCamera:  "The camera is too far away to prove that its picture is on time.",
 	control.NoCodec:    "This browser cannot decode the camera’s video. Try another, or have the camera send VP8.",
 	control.LateSource: "By their timestamps, the camera’s pictures reach the relay too late. The cause is not known.",
 	control.TooFar: "The relay is too far away to prove that the picture is live. " +
@@ -80,7 +82,7 @@ func (p *Player) state(now units.Instant) State {
 	}
 	known := p.caption.hold(now, cmp.Or(s.Refusal, p.knownCause(now, stats)), now < p.screen.motion.until)
 	s.Cause = cmp.Or(known, p.symptom(now, stats))
-	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.LateSource || stats.Why == control.TooSlow)
+	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.FarCamera || stats.Why == control.LateSource || stats.Why == control.TooSlow)
 	switch {
 	case p.screen.motion.until != 0:
 		s.Headline = "Picture stopped"
