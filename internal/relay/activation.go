@@ -102,7 +102,7 @@ func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
 	w.feed.Pledge(surety)
 	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
 	w.outlet.askThrough(now)
-	c.viewerRoute.offer(r, w.id, w.routeSeen)
+	w.offerRoute()
 }
 
 // answer sends the Pong of a session that has no feed to do it.

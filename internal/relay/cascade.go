@@ -99,9 +99,6 @@ func (c *camera) reviewCascade(now units.Instant) {
 		supply.Head = direct.supply.Head
 	}
 	for _, d := range slices.Backward(c.downstreams) {
-		if local {
-			supply.Head = d.head
-		}
 		d.review(now, supply)
 	}
 }

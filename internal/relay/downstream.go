@@ -77,6 +77,9 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 	}
 	r := d.camera.r
 	r.agenda.Run(now, &d.Task) // the Ladder goes first
+	if supply.Origin && r.zoned() {
+		d.tellRegion(&supply)
+	}
 	if !d.Ended() {
 		supply.Contender = d.camera.answer(now, d.need.Contender)
 		supply.Publishers = d.camera.publishersToTell(now)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -25,6 +26,7 @@ const (
 type heads struct {
 	head      *upstream // the pull from this region's head, while it flows
 	headSince units.Instant
+	refuge    session.Address                   // as the camera's relay last named it
 	readied   map[session.Address]units.Instant // when each was last dialled
 	onward    time.Duration                     // what the furthest region needs of the deadline
 }
@@ -38,8 +40,14 @@ func (c *camera) reviewHead(now units.Instant) {
 	if origin := c.origin(now); r.zoned() && r.far(origin) && (c.needed(now) || c.audience > 0 && len(c.sources) == 0) {
 		c.keepReady(now, origin)
 		c.video.Haul = r.distance(origin)
-		if direct != nil && c.needed(now) {
-			if r.far(direct.supply.Heir) {
+		switch {
+		case !c.needed(now):
+		case direct == nil:
+			if r.far(c.refuge) && !c.hears(now, c.lastHeir) { // the handshake then runs while the camera's does
+				c.keepReady(now, c.refuge)
+			}
+		default:
+			if c.refuge = direct.supply.Refuge; r.far(direct.supply.Heir) {
 				c.keepReady(now, direct.supply.Heir)
 			}
 			// Two relays that have each been told of the other must not wait for each other.
@@ -54,6 +62,19 @@ func (c *camera) reviewHead(now units.Instant) {
 	for _, u := range c.upstreams {
 		u.far = r.far(u.relay)
 	}
+}
+
+// namedHead returns the head that the camera's relay has named for this region, or "".
+func (c *camera) namedHead(now units.Instant) session.Address {
+	if direct := c.direct(now); direct != nil {
+		return direct.supply.Head
+	}
+	return ""
+}
+
+// hears reports whether a pull from that relay is answering.
+func (c *camera) hears(now units.Instant, relay session.Address) bool {
+	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay && now.Sub(u.heard) < dryAfter })
 }
 
 // keepReady returns the pull from a relay, which it dials if need be, or nil.
@@ -110,6 +131,15 @@ func (c *camera) chooseHeads(now units.Instant) {
 	}
 }
 
+// tellRegion adds to a Supply what a relay in another region needs from the camera's own.
+func (d *downstream) tellRegion(supply *control.Supply) {
+	r, route := d.camera.r, d.camera.publisherRoute.Relays
+	supply.Head = d.head
+	if i := slices.IndexFunc(route, r.far); i >= 0 && r.far(d.need.From) {
+		supply.Refuge = route[i]
+	}
+}
+
 // distance returns the round trip to a relay's region.
 func (r *Relay) distance(relay session.Address) time.Duration {
 	return r.regions.least[r.zoneOf(relay).Region()]
@@ -151,13 +181,21 @@ func (r *Relay) placeNear(name string, order placement.Fleet) session.Address {
 	return near.Seat(nil).Address
 }
 
-// hasVisitors reports whether most of the camera's viewers are as far from here as its own relay is. A fault has then brought them.
+// hasVisitors reports whether any of the camera's viewers may be nearer to its own relay. A fault has then brought them.
 func (c *camera) hasVisitors(origin session.Address) bool {
-	visitors := 0
-	for _, w := range c.watchers {
-		if time.Duration(w.status().RTTMs)*time.Millisecond >= c.r.distance(origin) {
-			visitors++
-		}
-	}
-	return 2*visitors > len(c.watchers)
+	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && !w.isLocal(origin) })
 }
+
+// isLocal reports whether the viewer is too near to be in the region of that relay, and so should not follow its camera there.
+func (w *watcher) isLocal(other session.Address) bool {
+	return w.r.keepsNear(other) && time.Duration(w.status().RTTMs)*time.Millisecond < w.r.distance(other)
+}
+
+// offerRoute sends the viewers' route, unless that is for a move which leaves this one behind.
+func (w *watcher) offerRoute() {
+	if route := &w.camera.viewerRoute; !w.staying() || route.Dry {
+		route.offer(w.r, w.id, w.routeSeen)
+	}
+}
+
+func (w *watcher) staying() bool { return w.stays && w.camera.move.to != "" && !w.r.draining() }

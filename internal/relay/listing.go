@@ -11,7 +11,7 @@ import (
 // Listing is one camera of the cluster.
 type Listing struct {
 	Name   string            `json:"name"`
-	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes, unless it is hot
+	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes, unless it is hot or in another region
 	media.Description
 }
 

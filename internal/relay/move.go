@@ -44,6 +44,9 @@ func (c *camera) departing() bool { return c.departedAt() != 0 }
 
 func (c *camera) moveTo(now units.Instant, relay session.Address) {
 	c.move.to, c.move.aimedAt = relay, now
+	for _, w := range c.watchers {
+		w.stays = w.isLocal(relay)
+	}
 	c.reviewNow(now)
 }
 
@@ -61,7 +64,7 @@ func (c *camera) reviewMove(now units.Instant) {
 		c.giveUpMove(now)
 	case m.wentAt != 0:
 		r.neighbour(now, m.to).heirUntil = now.Add(2 * reviewEvery)
-	case s != nil && s.partner != m.to, slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && w.partner != m.to }):
+	case s != nil && s.partner != m.to, slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && !w.stays && w.partner != m.to }):
 	case to.Free < c.seated:
 		c.giveUpMove(now)
 	default:

@@ -163,7 +163,7 @@ func (c *camera) hasStockViewers() bool {
 
 // hasFrailViewers reports whether a handover may cost any of them a layer.
 func (c *camera) hasFrailViewers() bool {
-	return slices.ContainsFunc(c.watchers, func(w *watcher) bool {
+	return c.onward > farMs*time.Millisecond || slices.ContainsFunc(c.watchers, func(w *watcher) bool {
 		status := w.status()
 		return w.terms.WebSocket || status.RTTMs > farMs || status.Why == control.Starting // the next relay would measure its link anew
 	})

@@ -12,6 +12,7 @@ type Entrances struct {
 	lister Relay
 	zones  map[session.Address]Zone
 	around map[Zone]around
+	local  Fleet // the lister's region
 	spread Fleet // the lister's own others
 }
 
@@ -24,11 +25,12 @@ func (f Fleet) Entrances(lister session.Address) *Entrances {
 	for _, r := range f {
 		e.zones[r.Address] = r.Zone
 	}
-	e.spread = Rank(string(lister), f.Standbys(e.lister), nil)
+	e.local, e.spread = f.Near(e.lister.Zone), Rank(string(lister), f.Standbys(e.lister), nil)
 	return e
 }
 
 // Of returns at least n relays, if there are so many, with repeats: the camera's own, and then one that outlasts its zone.
+// For a camera in another region they are all of the lister's.
 // For a hot camera each lister begins with itself and some others of its own, so that first offers are spread as requests for lists are.
 func (e *Entrances) Of(camera string, origin session.Address, hot bool, n int) []session.Address {
 	other := func(r Relay) bool { return r.Address != origin }
@@ -38,6 +40,9 @@ func (e *Entrances) Of(camera string, origin session.Address, hot bool, n int) [
 	zone, known := e.zones[origin]
 	if !known {
 		zone = e.lister.Zone
+	}
+	if !zone.Near(e.lister.Zone) && len(e.local) > 0 { // its viewers stay in this region
+		return Best(camera, e.local, nil, n).Addresses()
 	}
 	a, known := e.around[zone]
 	if !known {

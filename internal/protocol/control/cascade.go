@@ -29,6 +29,8 @@ type Supply struct {
 	// Heir is the camera's standby, and Leaving says that it is about to go there.
 	Heir    session.Address `json:"heir,omitempty"`
 	Leaving bool            `json:"leaving,omitempty"`
+	// Refuge is where it would go if its whole region failed. Only other regions are told.
+	Refuge session.Address `json:"refuge,omitempty"`
 	// Head is the relay of the puller's region to take the layers from, if the camera is in another.
 	Head session.Address `json:"head,omitempty"`
 	// Contender answers that of a Need.

@@ -35,6 +35,7 @@ type restart struct {
 	firmAt units.Instant
 	// refused says that the viewer has refused a keyframe as too high.
 	refused bool
+	haul    time.Duration // the camera's, when the picture last moved
 }
 
 // sent notes a packet of video. Only what has been acknowledged proves anything.
@@ -94,6 +95,13 @@ func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
 	if g := &f.Gauge; r.last.Sub(max(f.Ledger.Acked(), f.lag.woke, r.since)) > g.Lag+g.Queue+broken {
 		r.unheard = r.last
+	}
+	// The camera has failed over to a region that is further off. Nothing is proved of the longer way, and each try takes a round trip.
+	if haul := f.Camera.Haul; haul > max(r.haul+wobble, ampleRoom/2) && r.last != 0 && now.Sub(r.last) > media.Deadline {
+		f.stream.stop()
+		r.haul, r.proven, r.firmAt = haul, media.Base, units.Never
+	} else if now.Sub(r.last) < broken {
+		r.haul = haul
 	}
 	if f.stream.layer != media.NoLayer && now.Sub(r.unheard) < media.Deadline {
 		f.holdTo(now, selector.Unproven, max(f.stream.layer, r.proven)) // a climb's keyframe may be the one that restarts it

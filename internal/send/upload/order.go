@@ -33,7 +33,7 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 	const repair, urgent, never = -2 * time.Hour, -time.Hour, time.Hour // places in the order
 	g, ceiling := s.governor, s.flight.bottleneck.ceiling()
 	wait := s.flight.wait(now, g.besideTCP()) - 3*s.flight.Gauge.Noise
-	first := never
+	first, hasty := never, s.haste() > 1
 	s.held = 0
 	for i := range s.lanes {
 		l, allowance, place := &s.lanes[i], higherAllowance, never
@@ -48,7 +48,9 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 		case l.Repairs() > 0 || l.parity.due:
 			place = repair
 		case p != nil:
-			place = p.Captured.Sub(now) + time.Duration(i)*headStart
+			if place = p.Captured.Sub(now); !hasty {
+				place += time.Duration(i) * headStart
+			}
 			if p.Keyframe && i > 0 && s.source != nil && s.source.replacing[l.layer] {
 				place -= headStart + time.Millisecond
 			}
