@@ -64,14 +64,6 @@ func (c *camera) reviewHead(now units.Instant) {
 	}
 }
 
-// namedHead returns the head that the camera's relay has named for this region, or "".
-func (c *camera) namedHead(now units.Instant) session.Address {
-	if direct := c.direct(now); direct != nil {
-		return direct.supply.Head
-	}
-	return ""
-}
-
 // hears reports whether a pull from that relay is answering.
 func (c *camera) hears(now units.Instant, relay session.Address) bool {
 	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay && now.Sub(u.heard) < dryAfter })
