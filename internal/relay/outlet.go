@@ -90,7 +90,7 @@ func (o *outlet) remove(w *watcher) {
 
 func (c *camera) copy(now units.Instant) *cameraCopy {
 	c.lastCopy++
-	return &cameraCopy{c.lastCopy, c.video.Share(), c.local(now), c.flowing(now)}
+	return &cameraCopy{c.lastCopy, c.video.Share(now), c.local(now), c.flowing(now)}
 }
 
 // tellRemotes sends the camera to the other loops on which it is watched.
@@ -107,10 +107,11 @@ func (c *camera) tellRemotes(now units.Instant) {
 	}
 }
 
-// reviewRemotes brings them up to date with what has changed though no video came. It needs Control.
+// reviewRemotes brings them all up to date, so that none reads an older copy again. It needs Control.
 func (c *camera) reviewRemotes(now units.Instant) {
+	c.video.Reclaim()
 	for _, o := range c.remotes {
-		o.behind = now.Sub(o.r.lag.due) > media.Deadline && o.r.lag.due != units.Never
+		o.behind = now.Sub(o.r.lag.due) > media.Deadline
 		if o.local, o.flowing = c.local(now), c.flowing(now); len(o.watchers) > 0 {
 			o.refresh(now)
 		}

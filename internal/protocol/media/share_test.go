@@ -17,6 +17,15 @@ func TestASharedCameraNeverChangesUnderItsReader(t *testing.T) {
 		var c Camera
 		var copies []Camera
 		track, now, random := &c.Tracks[0], units.Instant(time.Hour), rand.New(rand.NewPCG(1, 1))
+		intact := func() {
+			for _, shared := range copies {
+				for read, i := &shared.Tracks[0], shared.Tracks[0].Head()-1; read.At(i) != nil; i-- {
+					if got := Index(binary.BigEndian.Uint64(read.At(i).Payload)); got != i {
+						t.Fatalf("%s: packet %d has become %d", tc.source, i, got)
+					}
+				}
+			}
+		}
 		for i := range 30_000 {
 			now = now.Add(tc.gap)
 			track.Append(now, Packet{Captured: now.Add(-tc.late), Payload: binary.BigEndian.AppendUint64(nil, uint64(track.Head()))})
@@ -24,7 +33,15 @@ func TestASharedCameraNeverChangesUnderItsReader(t *testing.T) {
 				t.Fatalf("%s: a packet that may still be sent is gone", tc.source)
 			}
 			if i/2500%2 == 1 && random.IntN(50) == 0 {
-				copies = append(copies, c.Share())
+				copies = append(copies, c.Share(now))
+			}
+			if i < 5_000 && i%40 == 0 {
+				intact()
+				copies = nil
+				c.Reclaim()
+			}
+			if i == 5_000 && tc.gap > time.Millisecond && len(track.slots) > 256 {
+				t.Errorf("%s: though it is reclaimed, the ring has grown to %d", tc.source, len(track.slots))
 			}
 			if i%10_000 == 9_999 {
 				track.Clear()
@@ -33,12 +50,6 @@ func TestASharedCameraNeverChangesUnderItsReader(t *testing.T) {
 		if len(track.slots) > 2*maxSlots {
 			t.Errorf("%s: the ring has grown to %d", tc.source, len(track.slots))
 		}
-		for _, shared := range copies {
-			for read, i := &shared.Tracks[0], shared.Tracks[0].Head()-1; read.At(i) != nil; i-- {
-				if got := Index(binary.BigEndian.Uint64(read.At(i).Payload)); got != i {
-					t.Fatalf("%s: packet %d has become %d", tc.source, i, got)
-				}
-			}
-		}
+		intact()
 	}
 }

@@ -42,22 +42,20 @@ type Track struct {
 	slots      []Packet // a ring whose length is a power of two
 	tail, head Index
 	keyframe   Index
-	shared     Index // a copy may still be reading the packets before this
 	told       Rung
 	toldAt     units.Instant
 	arrivals   arrivals
 	meter      Meter
 	busiest    busiest
+
+	shared                 bool
+	sharedFrom, sharedLast Index // where the oldest copy that may be read begins, and the newest
 }
 
 // Append copies p to the end of the track.
 func (t *Track) Append(now units.Instant, p Packet) {
 	if int(t.head-t.tail) == len(t.slots) {
-		if len(t.slots) == 0 || len(t.slots) < maxSlots && now.Sub(t.slot(t.tail).Captured) < keep {
-			t.renew(max(16, 2*len(t.slots)))
-		} else if t.tail++; t.tail <= t.shared {
-			t.leaveRing(now)
-		}
+		t.makeRoom(now)
 	}
 	if p.First && p.Keyframe {
 		t.keyframe = t.head
@@ -80,7 +78,7 @@ func (t *Track) Append(now units.Instant, p Packet) {
 // Clear empties the track and forgets its rate, for video that has nothing to
 // do with what it held. Indices go on rising.
 func (t *Track) Clear() {
-	if t.tail < t.shared {
+	if t.shared {
 		t.slots = nil
 	}
 	*t = Track{slots: t.slots, tail: t.head, head: t.head}
