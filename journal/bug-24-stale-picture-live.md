@@ -59,6 +59,18 @@ Both tests now first require the screen to be free of any mark. They also keep a
 `TestAPictureThatStopsWhileThePageIsBusyIsMarked` lacked that strip, and on overloaded cores failed 7 runs of 48. In five the last frame filmed had the sign and still its colour, and in two it had no sign. With a strip that began only after 4 s, one run of twelve saw the grey picture at just that moment, with the page still held: so the worker had painted it. With the strip, 36 of 36 pass.
 Most likely the screencast left the frame out. But a strip also makes the compositor draw, so a canvas that Chromium had not presented would look the same. Only a real screen, with no strip and on busy cores, can decide.
 
+**It was the screencast.** Each run below had a fresh Chromium with no GPU and no strip, on two cores that it shared with its relay, its camera and six busy loops. The real screen is Xvfb's own memory.
+
+| what was read | runs | lacked the sign or the grey |
+|---|--:|--:|
+| a headless screencast, to show that this load brings the failure | 24 | 4, one with the badge still green |
+| the real screen | 120 | 0 |
+| both, of one browser at once: the screencast, 5.5 s after the stop | 36 | 7 |
+| and the real screen, 1.5 s after it | 36 | 0 |
+
+So in seven runs the screen had a mark that its own screencast never showed. In the 120, sign and grey were both read within 474 ms of closing the camera (median 407), which includes the starved reader's own time: it is no measure of the 250 ms.
+Nothing in the player was changed. `TestAStopWhileThePageIsBusyIsMarkedOnARealScreen` stays, so that the strip can hide no later fault. A compositor with a GPU was not tried.
+
 Two more faults showed later:
 
 - Any error in the sentry, such as one player's canvas failing, made the worker stop telling it of frames. It then covered every healthy picture with NOT LIVE until the page was reloaded.

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"image"
-	"image/png"
-	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -104,10 +102,10 @@ func (s *screen) settle() {
 	_, _ = conn.Read(make([]byte, 1))
 }
 
-func (s *screen) writePNG(w io.Writer) error {
+func (s *screen) picture() *image.RGBA {
 	picture := image.NewRGBA(image.Rect(0, 0, screenWidth, screenHeight))
 	for i := 0; i < len(picture.Pix); i += 4 {
 		copy(picture.Pix[i:], []byte{s.pixels[i+2], s.pixels[i+1], s.pixels[i], 0xff})
 	}
-	return png.Encode(w, picture)
+	return picture
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"image"
+	"image/png"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -153,13 +155,16 @@ func (w *Window) Load(ctx context.Context, url string) error {
 // Exited is closed if the browser stops.
 func (w *Window) Exited() <-chan struct{} { return w.exited }
 
+// Picture returns a copy of what is on the screen.
+func (w *Window) Picture() *image.RGBA { return w.screen.picture() }
+
 // Screenshot writes the screen to a PNG file.
 func (w *Window) Screenshot(name string) error {
 	file, err := os.Create(name)
 	if err != nil {
 		return err
 	}
-	return errors.Join(w.screen.writePNG(file), file.Close())
+	return errors.Join(png.Encode(file, w.Picture()), file.Close())
 }
 
 // Close ends the browser and its screen, which nobody may still be watching.
