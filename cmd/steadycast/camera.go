@@ -13,7 +13,6 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 type cameraCommand struct {
@@ -85,7 +84,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		Codec: codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
 		Unwatched: c.Encoding.unwatched(client.SendBase), OnKeyframeRequest: source.RequestKeyframe,
 	}}
-	recorder, err := c.Keep.start(c.Name, source, live.room)
+	recorder, err := c.Keep.start(c.Name, source, live.Load)
 	if err != nil {
 		return badInput(err)
 	}
@@ -93,7 +92,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	source.Wanted = func(layer int) bool {
-		return live.Load().Wanted(layer) || recorder != nil && !source.Source.HasUnits() && layer == len(source.Ladder)-1
+		return live.Load().Wanted(layer) || recorder != nil && recorder.Wants(layer)
 	}
 	source.Explain = func(delay client.SourceDelay) { live.Load().Explain(delay) } // it fails only once Done
 
@@ -103,7 +102,6 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		defer stop()
 		ended <- source.Run(ctx, func(f client.Frame) {
 			if live.Load().Write(f); recorder != nil { // it fails only once Done
-				f.Layer += media.MaxLayers - len(source.Ladder) // it keeps the top one
 				recorder.Frame(f)
 			}
 		})

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/gateway"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
@@ -66,9 +68,12 @@ type serveGatewayCommand struct {
 	// SourceDelay is cameraCommand's, which says what it gains and why it is off.
 	SourceDelay time.Duration `placeholder:"TIME" help:"How old every pilot's pictures are when they are sent. It counts toward the 400 ms."`
 	LogFormat   string        `default:"text" enum:"text,json" help:"text or json."`
+
+	Keep      recordFlags `embed:"" group:"Recording:"`
+	recorders *archiver.Fleet
 }
 
-func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) error {
+func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (err error) {
 	log, done := openLog(c.LogFormat, slog.LevelInfo)
 	defer done()
 	for _, secret := range []string{"STEADYCAST_GATEWAY_SECRET", "STEADYCAST_TOKEN"} {
@@ -76,6 +81,11 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) e
 	}
 	if _, err := c.Access.token(); err != nil {
 		return badInput(err)
+	}
+	if c.recorders, err = c.Keep.startFleet(log); err != nil {
+		return badInput(err)
+	} else if c.recorders != nil {
+		defer func() { err = errors.Join(err, c.recorders.Close()) }()
 	}
 	source := camera.Source{Delay: c.SourceDelay}
 	if c.Hardware {
@@ -107,6 +117,13 @@ func (c *serveGatewayCommand) publish(ctx context.Context, name string, source *
 	})
 	if err == nil {
 		go c.Access.keepRenewing(ctx, source.Log, token, publisher.Renew)
+	}
+	if err == nil && c.recorders != nil {
+		if recorder, err := c.recorders.Connect(name, publisher); err != nil {
+			source.Log.Error("this camera is not recorded", "why", err)
+		} else {
+			source.Observers = append(source.Observers, recorder)
+		}
 	}
 	return publisher, err
 }

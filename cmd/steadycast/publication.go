@@ -26,13 +26,6 @@ func (p *publication) start() error {
 	return err
 }
 
-func (p *publication) room() client.Room {
-	if publisher := p.Load(); publisher != nil {
-		return publisher.Room()
-	}
-	return client.Unmeasured
-}
-
 // run renews and reports until ctx ends or the token is refused. If that would end a recording too, it goes on trying instead.
 func (p *publication) run(ctx context.Context, log *slog.Logger, a access, source *camera.Camera, recording bool) error {
 	for complain := (&rate.Sometimes{Interval: time.Minute}); ; {

@@ -2,7 +2,10 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -19,25 +22,52 @@ type recordFlags struct {
 	RecordKeep time.Duration `placeholder:"TIME" help:"Delete pieces from DIR at this age, such as 720h, even if no store has them."`
 }
 
-// start returns nil unless the camera is to be recorded.
-func (f recordFlags) start(name string, source *camera.Camera, room func() client.Room) (*archiver.Archiver, error) {
+func (f recordFlags) config(log *slog.Logger) (c archiver.Config, err error) {
+	c = archiver.Config{Dir: f.Record, Keep: f.RecordKeep, Basis: client.Arrival, Log: log}
 	switch {
-	case f == recordFlags{}:
-		return nil, nil
-	case f.Record == "":
-		return nil, errors.New("--store and --record-keep need --record DIR")
+	case f.Record == "" && f != recordFlags{}:
+		return c, errors.New("--store and --record-keep need --record DIR")
+	case strings.Contains(f.Record, "://"):
+		return c, errors.New("--record takes a directory; give a bucket's URL as --store")
 	case f.RecordKeep < 0:
-		return nil, errors.New("--record-keep is an age, such as 720h, so it cannot be negative")
-	case !source.Source.HasUnits() && source.Codec != client.H264:
-		return nil, errors.New("--record: " + archiver.ErrNeedsH264.Error())
+		return c, errors.New("--record-keep is an age, such as 720h, so it cannot be negative")
+	case f.Store != "":
+		if c.Store, err = archive.OpenS3(f.Store); err != nil {
+			return c, fmt.Errorf("--store: %w", err)
+		}
+		os.Unsetenv(archive.SecretVariable) // ffmpeg has no need of them
+		os.Unsetenv(archive.SessionVariable)
 	}
-	recorder, err := archiver.Start(archiver.Config{
-		Dir: f.Record, Camera: name, Basis: source.Source.Basis(), Codec: source.Codec, Store: f.Store, Keep: f.RecordKeep, Room: room, Log: source.Log,
-	})
-	if err == nil {
-		source.Observers = append(source.Observers, recorder)
+	return c, nil
+}
+
+// start returns nil unless the camera is to be recorded.
+func (f recordFlags) start(name string, source *camera.Camera, publisher func() *client.Publisher) (*archiver.Archiver, error) {
+	c, err := f.config(source.Log)
+	if err != nil || f.Record == "" {
+		return nil, err
 	}
-	os.Unsetenv(archive.SecretVariable) // ffmpeg has no need of them
-	os.Unsetenv(archive.SessionVariable)
-	return recorder, err
+	if !source.Source.HasUnits() && source.Codec != client.H264 {
+		return nil, fmt.Errorf("--record: %w", archiver.ErrNeedsH264)
+	}
+	c.Camera, c.Basis, c.Codec, c.Layers, c.Publisher = name, source.Source.Basis(), source.Codec, len(source.Ladder), publisher
+	recorder, err := archiver.Start(c)
+	if err != nil {
+		return nil, fmt.Errorf("--record: %w", err)
+	}
+	source.Observers = append(source.Observers, recorder)
+	return recorder, nil
+}
+
+// startFleet is start for a gateway.
+func (f recordFlags) startFleet(log *slog.Logger) (*archiver.Fleet, error) {
+	c, err := f.config(log)
+	if err != nil || f.Record == "" {
+		return nil, err
+	}
+	fleet, err := archiver.StartFleet(c)
+	if err != nil {
+		return nil, fmt.Errorf("--record: %w", err)
+	}
+	return fleet, nil
 }

@@ -173,9 +173,13 @@ func (c *uploadCommand) Run(ctx context.Context) error {
 	if err := token.CheckCamera(c.Camera); err != nil {
 		return badInput(err)
 	}
+	store, err := archive.OpenS3(c.Store)
+	if err != nil {
+		return badInput(fmt.Errorf("--store: %w", err))
+	}
 	log, done := openLog("text", slog.LevelInfo)
 	defer done()
-	sent, err := archiver.Upload(ctx, archiver.Config{Dir: c.In, Camera: c.Camera, Store: c.Store, Log: log})
+	sent, err := archiver.Upload(ctx, archiver.Config{Dir: c.In, Camera: c.Camera, Store: store, Log: log})
 	if err == nil {
 		fmt.Printf("The store has every piece. It lacked %d.\n", sent)
 	}

@@ -66,7 +66,12 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 	at := func(d time.Duration) Time { return Time{origin.Add(d).Truncate(time.Millisecond)} }
 	clip := &Clip{Label: Label{Start: at(frames[0].At), End: at(end), Frame: at(shown), Basis: last.Basis, Next: Time{p.next}}}
 	within := account(p.pieces, clip.Start.Time, clip.End.Add(-time.Millisecond))
-	clip.Holes = len(within.Holes) + len(within.Unknown)
+	for _, holes := range [][]Hole{within.Holes, within.Unknown} {
+		for i := range holes {
+			holes[i].Why = "" // new words must not change a checksum
+			clip.Holes++
+		}
+	}
 	note, _ := json.Marshal(map[string]any{
 		"steadycast": Version, "camera": p.Camera, "start": clip.Start, "end": clip.End, "basis": last.Basis, "reencoded": last.Reencoded,
 		"holes": within.Holes, "unknown": within.Unknown,

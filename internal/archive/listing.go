@@ -49,7 +49,7 @@ type Span struct {
 type Hole struct {
 	Period
 	Cause Cause  `json:"cause,omitempty"`
-	Why   string `json:"why"`
+	Why   string `json:"why,omitempty"`
 }
 
 // Listing accounts for every instant of its Period. Spans and holes may reach beyond that.
@@ -126,9 +126,11 @@ func account(pieces []Piece, from, to time.Time) Listing {
 		span int
 	}
 	tails := map[string]tail{} // takes may overlap
-	for _, p := range pieces {
+	for i, p := range pieces {
 		if p.Cause != None && (p.Gap > 0 || p.Cause != Clock) {
-			hole(p.Cause, period(p.Start.Add(-p.Gap), p.Start))
+			for _, when := range uncovered(p, pieces[:i]) {
+				hole(p.Cause, when)
+			}
 		}
 		for _, f := range p.Flaws {
 			hole(f.Cause, period(p.Start.Add(f.From), p.Start.Add(f.To)))
@@ -158,6 +160,26 @@ func account(pieces []Piece, from, to time.Time) Listing {
 		from = later(from, k.To.Time)
 	}
 	return l
+}
+
+// uncovered returns the parts of the gap before a piece that no other recorder has filled, as when a pilot has been at another gateway.
+func uncovered(p Piece, earlier []Piece) (parts []Period) {
+	from, to := p.Start.Add(-p.Gap), p.Start
+	for _, other := range slices.Backward(earlier) {
+		if from.Sub(other.Start) > MaxPieceLength {
+			break
+		}
+		if other.Recorder != p.Recorder && other.End().After(from) {
+			if other.End().Before(to) {
+				parts = append(parts, period(other.End(), to))
+			}
+			to = other.begins()
+		}
+	}
+	if to.After(from) || p.Gap == 0 {
+		parts = append(parts, period(from, later(from, to)))
+	}
+	return parts
 }
 
 func later(a, b time.Time) time.Time {

@@ -99,7 +99,7 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 func checkHole(pieces []Piece, r Request) error {
 	for _, h := range account(pieces, r.From, r.To).Holes {
 		if h.Cause != Loss && !h.From.After(r.From) && h.To.After(r.To) {
-			return &Refusal{Status: http.StatusNotFound, Why: fmt.Sprintf("nothing was recorded from %s to %s: %s", h.From, h.To, h.Why)}
+			return &Refusal{Status: http.StatusNotFound, Why: fmt.Sprintf("the agent recorded nothing from %s to %s: %s", h.From, h.To, h.Why)}
 		}
 	}
 	return nil

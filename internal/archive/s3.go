@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +29,8 @@ import (
 type S3 struct {
 	client         *minio.Core
 	keys           *credentials.Credentials
+	secure         bool
+	host, region   string
 	bucket, prefix string
 }
 
@@ -41,8 +44,8 @@ const (
 )
 
 // OpenS3 takes https://HOST/BUCKET[/FOLDER][?region=REGION], and calls nobody yet. Its keys come from the environment or
-// from AWS's credentials file. wrap, if set, is given each new connection.
-func OpenS3(address string, wrap func(*net.TCPConn) net.Conn) (*S3, error) {
+// from AWS's credentials file.
+func OpenS3(address string) (*S3, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" {
 		return nil, errors.New("a store is a URL such as https://s3.eu-west-1.amazonaws.com/BUCKET")
@@ -71,9 +74,20 @@ func OpenS3(address string, wrap func(*net.TCPConn) net.Conn) (*S3, error) {
 	if keys, err := s.keys.GetWithContext(nil); err != nil || keys.SecretAccessKey == "" { // the error may quote the file
 		return nil, errors.New("there are no keys for the store; set AWS_ACCESS_KEY_ID and " + SecretVariable + ", or name a credentials file in AWS_SHARED_CREDENTIALS_FILE")
 	}
+	s.secure, s.host, s.region = u.Scheme == "https", u.Host, region
+	return s, s.connect(nil)
+}
+
+// Through returns the same store, with connections of its own that wrap is given first.
+func (s S3) Through(wrap func(*net.TCPConn) net.Conn) *S3 {
+	s.connect(wrap) // it has taken these settings before
+	return &s
+}
+
+func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 	dialer := net.Dialer{Timeout: Patience}
-	s.client, err = minio.NewCore(u.Host, &minio.Options{
-		Creds: s.keys, Secure: u.Scheme == "https", Region: region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
+	s.client, err = minio.NewCore(s.host, &minio.Options{
+		Creds: s.keys, Secure: s.secure, Region: s.region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: Patience, ResponseHeaderTimeout: Patience,
 			IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 16, DisableCompression: true,
@@ -86,7 +100,7 @@ func OpenS3(address string, wrap func(*net.TCPConn) net.Conn) (*S3, error) {
 			},
 		},
 	})
-	return s, err
+	return err
 }
 
 func (s *S3) folder(camera string) string { return path.Join(s.prefix, camera, Version) + "/" }
@@ -97,6 +111,20 @@ func (s *S3) failed(err error) error {
 		s.keys.Expire()
 	}
 	return err
+}
+
+// Cameras implements Store.
+func (s *S3) Cameras(ctx context.Context) (names []string, err error) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(s.prefix+"/", "/")}) {
+		if object.Err != nil {
+			return nil, s.failed(object.Err)
+		}
+		if strings.HasSuffix(object.Key, "/") {
+			names = append(names, path.Base(object.Key))
+		}
+	}
+	slices.Sort(names)
+	return names, ctx.Err()
 }
 
 // Pieces implements Store.
@@ -138,9 +166,12 @@ func (s *S3) Open(ctx context.Context, camera string, p Piece) (io.ReadCloser, e
 // Put returns nil once the store has confirmed a piece, which it checks against the sums that go with it.
 func (s *S3) Put(ctx context.Context, camera string, p Piece, data []byte) error {
 	weak, strong := md5.Sum(data), sha256.Sum256(data)
-	_, err := s.client.PutObject(ctx, s.bucket, s.folder(camera)+p.Key(), bytes.NewReader(data), int64(len(data)),
+	stored, err := s.client.PutObject(ctx, s.bucket, s.folder(camera)+p.Key(), bytes.NewReader(data), int64(len(data)),
 		base64.StdEncoding.EncodeToString(weak[:]), hex.EncodeToString(strong[:]),
 		minio.PutObjectOptions{ContentType: "video/mp4", DisableContentSha256: true}) // for the sum of the whole, and not of each chunk
+	if err == nil && stored.ETag == "" {
+		return errors.New("what answered was no S3 store")
+	}
 	return s.failed(err)
 }
 

@@ -17,6 +17,8 @@ import (
 
 // Store is where pieces are read from.
 type Store interface {
+	// Cameras returns the names of its folders, in order.
+	Cameras(ctx context.Context) ([]string, error)
 	// Pieces yields those of a camera that start at from or later, in order of time. An error is the last that it yields.
 	Pieces(ctx context.Context, camera string, from time.Time) iter.Seq2[Piece, error]
 	// Open returns a file that begins with the bytes of one.
@@ -26,7 +28,7 @@ type Store interface {
 // OpenStore returns the store at a URL as [OpenS3] takes it, or in a directory.
 func OpenStore(place string) (Store, error) {
 	if strings.Contains(place, "://") {
-		return OpenS3(place, nil)
+		return OpenS3(place)
 	}
 	if info, err := os.Stat(place); err != nil || !info.IsDir() { // its name is left out, since it may be a URL mistyped
 		return nil, errors.New("it is neither a directory, nor a URL such as https://s3.example.com/BUCKET")
@@ -58,6 +60,17 @@ const OpenKey = "open.mp4"
 // Path returns where a camera's file is.
 func (d Dir) Path(camera, key string) string {
 	return filepath.Join(string(d), camera, Version, filepath.FromSlash(key))
+}
+
+// Cameras implements Store.
+func (d Dir) Cameras(context.Context) (names []string, err error) {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if _, err := os.Stat(d.Path(entry.Name(), "")); err == nil {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
 }
 
 // Pieces implements Store.

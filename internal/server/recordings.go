@@ -1,91 +1,24 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
-	"iter"
 	"mime"
 	"net/http"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
-// What a relay spends on recordings is bounded, so that live video keeps its cores and its memory.
-const (
-	// Small clips, which scrubbing asks for, have memory of their own, so that downloads keep nobody from that.
-	smallClip, smallClipMemory, largeClipMemory = 48 << 20, 256 << 20, 2 * archive.MaxClipBytes
-	// So many bytes a second are read from the store. Opening a piece, and listing one, count for as many as cost the same CPU.
-	storeRate, openCost, listCost = 64 << 20, 64 << 10, 4 << 10
-	// So many requests may be listing at once. One waits so long for its turn, or for memory.
-	listers, turnPatience = 8, 5 * time.Second
-)
-
-// recordings is a store, within those bounds.
-type recordings struct {
-	store                 archive.Store
-	pace                  *rate.Limiter
-	listing, small, large *semaphore.Weighted
-	complain              rate.Sometimes
-}
-
-func (s *Server) openRecordings() error {
-	if s.config.Store == "" {
-		return nil
-	}
-	store, err := archive.OpenStore(s.config.Store)
-	if err != nil {
-		return mistake("--store: %w", err)
-	}
-	s.recordings = &recordings{
-		store: store, complain: rate.Sometimes{Interval: 10 * time.Second}, pace: rate.NewLimiter(storeRate, storeRate/16),
-		listing: semaphore.NewWeighted(listers), small: semaphore.NewWeighted(smallClipMemory), large: semaphore.NewWeighted(largeClipMemory),
-	}
-	return nil
-}
-
-// Pieces implements archive.Store.
-func (r *recordings) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq2[archive.Piece, error] {
-	return func(yield func(archive.Piece, error) bool) {
-		r.pace.WaitN(ctx, 2*openCost) // if ctx has ended, the store says so
-		for p, err := range r.store.Pieces(ctx, camera, from) {
-			if err = cmp.Or(err, r.pace.WaitN(ctx, listCost)); !yield(p, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-// Open implements archive.Store.
-func (r *recordings) Open(ctx context.Context, camera string, p archive.Piece) (io.ReadCloser, error) {
-	for owed := int(p.Size) + openCost; owed > 0; owed -= 4 * openCost { // in turns, so that a small piece does not wait for a large one
-		if err := r.pace.WaitN(ctx, min(owed, 4*openCost)); err != nil {
-			return nil, err
-		}
-	}
-	return r.store.Open(ctx, camera, p)
-}
-
-var errBusy = &archive.Refusal{Status: http.StatusServiceUnavailable, Why: "this relay is serving as many recordings as it may; try again in a moment, or ask another"}
-
-func acquire(ctx context.Context, from *semaphore.Weighted, n int64) (release func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, turnPatience)
-	defer cancel()
-	if from.Acquire(ctx, n) != nil {
-		return nil, errBusy
-	}
-	return func() { from.Release(n) }, nil
-}
-
 func (s *Server) routeRecordings(mux *http.ServeMux) {
+	mux.Handle("GET /api/recordings", gzhttp.GzipHandler(s.api(s.recordedCameras)))
 	mux.Handle("GET "+archive.Path+"{camera}", gzhttp.GzipHandler(s.api(s.forRecordings((*recordings).list))))
 	mux.Handle("GET "+archive.Path+"{camera}/clip", s.crowd.paceDownloads(s.api(s.forRecordings((*recordings).clip))))
 }
@@ -102,7 +35,7 @@ func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *htt
 			return no
 		}
 		if s.recordings == nil {
-			return refuse(http.StatusNotImplemented, "this relay knows nothing of recordings, since it was started without --store")
+			return noStore
 		}
 		request, err := archive.ParseRequest(camera, r.URL.Query())
 		if err != nil {
@@ -112,21 +45,60 @@ func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *htt
 		w = passWriter{w, func() error { return s.door.lapsed(pass, time.Now()) }}
 		ctx, cancel := context.WithTimeout(r.Context(), archive.MostPreparing)
 		defer cancel()
-		err = serve(s.recordings, w, r.WithContext(ctx), request)
-		var refusal *archive.Refusal
-		switch {
-		case err == nil || r.Context().Err() != nil:
-			return nil
-		case errors.As(err, &refusal):
-			reply(w, refusal.Status, refusal)
-			return nil
-		}
-		s.recordings.complain.Do(func() { s.log.Warn("a recording cannot be read", "camera", camera, "why", err) })
-		if errors.Is(err, archive.ErrCorrupt) {
-			return refuse(http.StatusBadGateway, "%v", err)
-		}
-		return refuse(http.StatusServiceUnavailable, "what is recorded is not known, since the store cannot be read; the relay's log says why")
+		return s.explainStore(w, r, serve(s.recordings, w, r.WithContext(ctx), request))
 	}
+}
+
+var noStore = refuse(http.StatusNotImplemented, "this relay knows nothing of recordings, since it was started without --store")
+
+// explainStore answers for an error, if there is one. The store's own words are only for the log.
+func (s *Server) explainStore(w http.ResponseWriter, r *http.Request, err error) *problem {
+	if err == nil {
+		return nil
+	}
+	if refusal, ok := errors.AsType[*archive.Refusal](err); ok {
+		reply(w, refusal.Status, refusal)
+		return nil
+	}
+	if r.Context().Err() == nil {
+		s.recordings.complain.Do(func() { s.log.Warn("a recording cannot be read", "camera", r.PathValue("camera"), "why", err) })
+	}
+	if errors.Is(err, archive.ErrCorrupt) {
+		return refuse(http.StatusBadGateway, "%v", err)
+	}
+	return refuse(http.StatusServiceUnavailable, "what is recorded is not known, since the store cannot be read; the relay's log says why")
+}
+
+// recordedCameras lists those in the store that a token may watch, whether or not they are live.
+func (s *Server) recordedCameras(w http.ResponseWriter, r *http.Request) *problem {
+	pass, no := s.door.check(r)
+	if no != nil {
+		return no
+	}
+	if s.recordings == nil {
+		return noStore
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 2*requestLimit)
+	defer cancel()
+	release, err := acquire(ctx, s.recordings.listing, 1)
+	if err != nil {
+		return s.explainStore(w, r, err)
+	}
+	names, err := s.recordings.Cameras(ctx)
+	if release(); err != nil {
+		return s.explainStore(w, r, err)
+	}
+	query, answer := r.URL.Query(), map[string]any{}
+	find, after := strings.ToLower(query.Get("find")), query.Get("after")
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name <= after || token.CheckCamera(name) != nil || !strings.Contains(strings.ToLower(name), find) || !pass.MayWatch(name)
+	})
+	if limit, _ := strconv.Atoi(query.Get("limit")); limit > 0 && limit < len(names) {
+		names, answer["next"] = names[:limit], names[limit-1]
+	}
+	answer["cameras"] = append([]string{}, names...)
+	reply(w, http.StatusOK, answer)
+	return nil
 }
 
 func (r *recordings) list(w http.ResponseWriter, asked *http.Request, request archive.Request) error {

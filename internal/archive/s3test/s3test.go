@@ -28,9 +28,9 @@ type Server struct {
 	process *exec.Cmd
 }
 
-// Start listens on a free port of a host, until the test ends. Options are the server's own.
-func Start(t testing.TB, host string, options ...string) *Server {
-	free := testkit.Must(net.Listen("tcp", host+":0"))
+// Start listens on a free port, until the test ends. Options are the server's own.
+func Start(t testing.TB, options ...string) *Server {
+	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	free.Close()
 	root := t.TempDir()
 	s := &Server{Address: free.Addr().String(), Dir: filepath.Join(root, "video", "fleet"), t: t}

@@ -16,7 +16,6 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -26,13 +25,13 @@ type Config struct {
 	Camera string
 	Basis  client.Basis // the source's
 	Codec  client.Codec // the layers'
-	// Store, if set, is a URL for archive.OpenS3.
-	Store string
+	Layers int          // how many there are
+	Store  *archive.S3  // nil for none
 	// Keep, if set, is the age at which a piece is deleted from Dir, whether or not a store has it.
 	Keep time.Duration
-	// Room is asked how the live video is faring, while a piece is uploaded.
-	Room func() client.Room
-	Log  *slog.Logger
+	// Publisher, if set, returns the one that an upload must give way to, or nil.
+	Publisher func() *client.Publisher
+	Log       *slog.Logger
 }
 
 const (
@@ -65,18 +64,15 @@ type Archiver struct {
 	ownAt      time.Time // when the source last gave video that MP4 can hold
 }
 
-// Start fails if the directory is another agent's or can never be written, or the store's URL is bad. It waits for no store, nor long for a disk.
+// Start fails if the directory is another agent's or can never be written. It waits for no store, nor long for a disk.
 func Start(c Config) (*Archiver, error) {
 	if err := token.CheckCamera(c.Camera); err != nil {
 		return nil, err
 	}
 	a := &Archiver{Config: c, began: time.Now(), limit: mostQueued, closing: make(chan struct{}), written: make(chan struct{})}
 	a.complain.Interval, a.disk = time.Minute, newDisk(c)
-	if c.Store != "" {
-		var err error
-		if a.uploader, err = newUploader(c, a.disk); err != nil {
-			return nil, fmt.Errorf("--store: %w", err)
-		}
+	if c.Store != nil {
+		a.uploader = newUploader(a.disk)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	a.stop = stop
@@ -93,7 +89,7 @@ func Start(c Config) (*Archiver, error) {
 	case err := <-claimed:
 		if isPermanent(err) {
 			stop()
-			return nil, fmt.Errorf("--record: %w", err)
+			return nil, err
 		}
 	case <-time.After(time.Second):
 	}
@@ -102,11 +98,11 @@ func Start(c Config) (*Archiver, error) {
 
 // Unit implements camera.Observer.
 func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
-	if !fitsMP4(u.Codec) {
-		return
-	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if !fitsMP4(u.Codec) || id.Connection < a.connection {
+		return
+	}
 	next := unit{Unit: u, basis: string(a.Basis)}
 	if a.Basis == client.Capture { // until its first report
 		next.basis = string(client.Arrival)
@@ -119,17 +115,28 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 }
 
 // Picture implements camera.Observer.
-func (a *Archiver) Picture(camera.Picture) {}
+func (a *Archiver) Picture(camera.Picture) {
+	if a.Codec != client.H264 && a.lacksUnits() {
+		a.complain.Do(func() { a.Log.Error("nothing is being recorded", "because", ErrNeedsH264) })
+	}
+}
 
-// Frame takes what the agent has encoded. The top layer is recorded if the source has no video of its own that can be.
-func (a *Archiver) Frame(f client.Frame) {
+func (a *Archiver) lacksUnits() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch {
-	case time.Since(a.ownAt) < idle:
-	case a.Codec != client.H264:
-		a.complain.Do(func() { a.Log.Error("nothing is being recorded", "because", ErrNeedsH264) })
-	case f.Layer == media.MaxLayers-1:
+	return time.Since(a.ownAt) > idle
+}
+
+// Wants reports whether a layer is recorded: the top one is, if the source has no video of its own that can be.
+func (a *Archiver) Wants(layer int) bool {
+	return layer == a.Layers-1 && a.Codec == client.H264 && a.lacksUnits()
+}
+
+// Frame takes what the agent has encoded.
+func (a *Archiver) Frame(f client.Frame) {
+	if a.Wants(f.Layer) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
 		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), Key: f.Keyframe, Arrived: f.Captured}
 		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true})
 	}
@@ -201,16 +208,16 @@ func (a *Archiver) run(ctx context.Context) {
 
 // persist repeats a step until it works, or ctx ends.
 func (a *Archiver) persist(ctx context.Context, step func() error) bool {
-	complain := rate.Sometimes{Interval: time.Minute}
-	for failed := false; ; failed = true {
+	for complained := false; ; {
 		err := step()
 		if err == nil {
-			if failed {
+			if complained {
 				a.Log.Info("the recording is being written again")
 			}
 			return true
 		}
-		complain.Do(func() {
+		a.complain.Do(func() {
+			complained = true
 			a.Log.Error("the recording cannot be written, and waits in memory; the live picture goes on", "why", err)
 		})
 		if !sleep(ctx, flushEvery) {

@@ -21,7 +21,7 @@ func startAtDusk(t *testing.T) (*Archiver, *rig) {
 	time.Sleep(time.Until(dusk))
 	r := newRig(t)
 	r.close()
-	r.Basis, r.Codec = client.Arrival, client.H264
+	r.Basis, r.Codec, r.Layers = client.Arrival, client.H264, media.MaxLayers
 	a := testkit.Must(Start(r.Config))
 	synctest.Wait()
 	return a, r
@@ -100,4 +100,29 @@ func TestTheTopLayerIsKeptOnlyOfASourceWithNoVideoOfItsOwn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFleetKeepsEachCamerasNewestConnection(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		if _, err := StartFleet(r.Config); err != errTaken {
+			t.Errorf("a fleet in an agent's directory gets %v", err)
+		}
+		a.Close()
+		fleet := testkit.Must(StartFleet(r.Config))
+		old, replacement := testkit.Must(fleet.Connect(name, nil)), testkit.Must(fleet.Connect(name, nil))
+		for i, u := range v.units[:100] {
+			if u.Arrived = time.Now(); i >= 50 {
+				replacement.Unit(camera.SourceID{Connection: 1}, u)
+			}
+			if i < 25 || i >= 50 {
+				old.Unit(camera.SourceID{Connection: 1}, u)
+			}
+			time.Sleep(frame)
+		}
+		r.check(fleet.Close())
+		r.wantListed(4*second, "h264 0-1, h264 2-4, source 1-2")
+	})
 }

@@ -3,6 +3,7 @@ package archiver
 import (
 	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -267,4 +268,18 @@ func FuzzTimestamps(f *testing.F) {
 			t.Errorf("%d frames of %d are kept", frames, len(units))
 		}
 	})
+}
+
+func TestWhatAnotherRecorderHasIsNoHole(t *testing.T) {
+	t.Parallel()
+	r, other := newRig(t), newRig(t)
+	r.send(plain().units[:25], nil)
+	r.pass(40 * second)
+	r.send(plain().units[:25], nil)
+	r.stop()
+	other.pass(2 * second)
+	other.send(plain().units, nil)
+	other.stop()
+	r.check(os.CopyFS(r.path(""), os.DirFS(other.path(""))))
+	r.wantListed(41*second, "h264 0-1, h264 2-32, h264 40-41, source 1-2, source 32-40")
 }

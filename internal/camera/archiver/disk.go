@@ -181,7 +181,7 @@ func (d *disk) expire(ctx context.Context) {
 				wait = time.Minute
 				break
 			}
-			if !sent && d.Store != "" {
+			if !sent && d.Store != nil {
 				d.Log.Warn("--record-keep has deleted a piece that the store had not confirmed", "from", archive.Time{Time: p.Start}, "for", p.Length)
 			}
 		}

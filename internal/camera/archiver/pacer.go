@@ -12,7 +12,7 @@ import (
 
 // pacer spreads out what is written to the store's connections, at the rate that a share allows.
 type pacer struct {
-	room func() client.Room
+	publisher func() *client.Publisher
 
 	mu      sync.Mutex
 	share   share
@@ -28,7 +28,14 @@ func (p *pacer) expect(bytes int64) {
 	const seconds = 5
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.wanted = max(units.Bitrate(bytes*8/seconds), 4*firstRate)
+	p.wanted = max(units.Bitrate(bytes*8/seconds), units.Mbps)
+}
+
+func (p *pacer) room() client.Room {
+	if p.publisher == nil || p.publisher() == nil {
+		return client.Unmeasured
+	}
+	return p.publisher().Room()
 }
 
 func (p *pacer) current() units.Bitrate {

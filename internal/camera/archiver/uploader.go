@@ -25,10 +25,9 @@ type uploader struct {
 	failing atomic.Bool
 }
 
-func newUploader(c Config, d *disk) (u *uploader, err error) {
-	u = &uploader{disk: d, pacer: &pacer{room: c.Room}}
-	u.store, err = archive.OpenS3(c.Store, u.pacer.wrap)
-	return u, err
+func newUploader(d *disk) *uploader {
+	p := &pacer{publisher: d.Publisher}
+	return &uploader{disk: d, pacer: p, store: d.Store.Through(p.wrap)}
 }
 
 func (u *uploader) run(ctx context.Context) {
@@ -171,11 +170,8 @@ func (u *uploader) drain(patience time.Duration) {
 
 // Upload sends the store every piece of a camera's that it lacks, for a directory whose agent has stopped. It returns how many that was.
 func Upload(ctx context.Context, c Config) (sent int, err error) {
-	u := &uploader{disk: newDisk(c)}
+	u := &uploader{disk: newDisk(c), store: c.Store}
 	defer u.close()
-	if u.store, err = archive.OpenS3(c.Store, nil); err != nil {
-		return 0, err
-	}
 	if _, err := os.Stat(u.path("")); err != nil {
 		return 0, err
 	}

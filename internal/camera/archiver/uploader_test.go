@@ -7,19 +7,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
-func noVideo() client.Room { return client.Unmeasured }
-
 func TestTheStoreCatchesUpAfterAnOutageAndAfterLosingItsDisk(t *testing.T) {
 	t.Parallel()
-	server, r := s3test.Start(t, "127.0.0.1"), newRig(t)
-	r.Store, r.Room = server.URL, noVideo
-	store, u := testkit.Must(archive.OpenStore(server.URL)), testkit.Must(newUploader(r.Config, r.disk))
+	server, r := s3test.Start(t), newRig(t)
+	r.Store = testkit.Must(archive.OpenS3(server.URL))
+	store, u := r.Store, newUploader(r.disk)
 	ended := make(chan struct{})
 	go func() { u.run(t.Context()); close(ended) }()
 	t.Cleanup(func() { <-ended })
@@ -64,10 +61,10 @@ func TestTheStoreCatchesUpAfterAnOutageAndAfterLosingItsDisk(t *testing.T) {
 
 func TestUploadSendsWhatACrashedAgentLeft(t *testing.T) {
 	t.Parallel()
-	server, r := s3test.Start(t, "127.0.0.1"), newRig(t)
+	server, r := s3test.Start(t), newRig(t)
 	r.send(looped(405), nil) // more than a listing's first page
 	r.close()
-	r.Store = server.URL
+	r.Store = testkit.Must(archive.OpenS3(server.URL))
 	for _, want := range []int{41, 0} {
 		if sent, err := Upload(t.Context(), r.Config); sent != want || err != nil {
 			t.Errorf("it sends %d pieces with %v, want %d", sent, err, want)

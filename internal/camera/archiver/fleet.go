@@ -1,0 +1,106 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// Fleet records cameras that come and go, as at a gateway. Each goes on uploading and expiring once it has gone.
+type Fleet struct {
+	config Config
+
+	mu      sync.Mutex
+	members map[string]*member
+}
+
+type member struct {
+	archiver    func() (*Archiver, error)
+	publisher   *client.Publisher // the last
+	connections int
+}
+
+// StartFleet takes a Config with no Camera or Publisher, and takes up the cameras that its directory has.
+func StartFleet(c Config) (*Fleet, error) {
+	f := &Fleet{config: c, members: map[string]*member{}}
+	if err := newDisk(c).makeDir(c.Dir); err != nil {
+		return nil, err
+	}
+	if probe, err := os.MkdirTemp(c.Dir, "."); isPermanent(err) {
+		return nil, err
+	} else if err == nil {
+		os.Remove(probe)
+	}
+	names, err := archive.Dir(c.Dir).Cameras(context.Background())
+	for _, name := range names {
+		if err == nil {
+			_, err = f.member(name).archiver()
+		}
+	}
+	return f, err
+}
+
+func (f *Fleet) member(name string) *member {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.members[name] == nil {
+		m, c := &member{}, f.config
+		c.Camera, c.Log, c.Publisher = name, c.Log.With("camera", name), func() *client.Publisher {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			return m.publisher
+		}
+		m.archiver, f.members[name] = sync.OnceValues(func() (*Archiver, error) { return Start(c) }), m
+	}
+	return f.members[name]
+}
+
+// Connect returns the observer for a camera's new connection, which takes the place of any before once it brings video.
+func (f *Fleet) Connect(name string, publisher *client.Publisher) (camera.Observer, error) {
+	m := f.member(name)
+	a, err := m.archiver()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err != nil {
+		delete(f.members, name) // so that the next connection tries again
+		return nil, err
+	}
+	m.publisher, m.connections = publisher, m.connections+1
+	return connection{a, m.connections}, nil
+}
+
+type connection struct {
+	*Archiver
+	number int
+}
+
+func (c connection) Unit(id camera.SourceID, u ingest.Unit) {
+	id.Connection = c.number
+	c.Archiver.Unit(id, u)
+}
+
+// Close closes every camera's Archiver at once.
+func (f *Fleet) Close() (all error) {
+	f.mu.Lock()
+	closed := make(chan error, len(f.members))
+	for _, m := range f.members {
+		go func() {
+			a, err := m.archiver()
+			if err == nil {
+				err = a.Close()
+			}
+			closed <- err
+		}()
+	}
+	f.mu.Unlock()
+	for range cap(closed) {
+		all = errors.Join(all, <-closed)
+	}
+	return all
+}

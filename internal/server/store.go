@@ -1,0 +1,93 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+// What a relay spends on recordings is bounded, so that live video keeps its cores and its memory.
+const (
+	// Small clips, which scrubbing asks for, have memory of their own, so that downloads keep nobody from that.
+	smallClip, smallClipMemory, largeClipMemory = 48 << 20, 256 << 20, 2 * archive.MaxClipBytes
+	// So many bytes a second are read from the store. Opening a piece, and listing one, count for as many as cost the same CPU.
+	storeRate, openCost, listCost = 64 << 20, 64 << 10, 4 << 10
+	// So many requests may be listing at once. One waits so long for its turn, or for memory.
+	listers, turnPatience = 8, 5 * time.Second
+)
+
+// recordings is a store, within those bounds.
+type recordings struct {
+	store                 archive.Store
+	pace                  *rate.Limiter
+	listing, small, large *semaphore.Weighted
+	complain              rate.Sometimes
+}
+
+func (s *Server) openRecordings() error {
+	if s.config.Store == "" {
+		return nil
+	}
+	store, err := archive.OpenStore(s.config.Store)
+	if err != nil {
+		return mistake("--store: %w", err)
+	}
+	s.recordings = &recordings{
+		store: store, complain: rate.Sometimes{Interval: 10 * time.Second}, pace: rate.NewLimiter(storeRate, storeRate/16),
+		listing: semaphore.NewWeighted(listers), small: semaphore.NewWeighted(smallClipMemory), large: semaphore.NewWeighted(largeClipMemory),
+	}
+	return nil
+}
+
+// Cameras implements archive.Store.
+func (r *recordings) Cameras(ctx context.Context) ([]string, error) {
+	names, err := r.store.Cameras(ctx)
+	return names, cmp.Or(err, r.pay(ctx, 2*openCost+len(names)*listCost))
+}
+
+// Pieces implements archive.Store.
+func (r *recordings) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq2[archive.Piece, error] {
+	return func(yield func(archive.Piece, error) bool) {
+		r.pace.WaitN(ctx, 2*openCost) // if ctx has ended, the store says so
+		for p, err := range r.store.Pieces(ctx, camera, from) {
+			if err = cmp.Or(err, r.pace.WaitN(ctx, listCost)); !yield(p, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Open implements archive.Store.
+func (r *recordings) Open(ctx context.Context, camera string, p archive.Piece) (io.ReadCloser, error) {
+	if err := r.pay(ctx, int(p.Size)+openCost); err != nil {
+		return nil, err
+	}
+	return r.store.Open(ctx, camera, p)
+}
+
+// pay waits for so many bytes in turns, so that a small piece does not wait for a large one.
+func (r *recordings) pay(ctx context.Context, bytes int) (err error) {
+	for ; bytes > 0 && err == nil; bytes -= 4 * openCost {
+		err = r.pace.WaitN(ctx, min(bytes, 4*openCost))
+	}
+	return err
+}
+
+var errBusy = &archive.Refusal{Status: http.StatusServiceUnavailable, Why: "this relay is serving as many recordings as it may; try again in a moment, or ask another"}
+
+func acquire(ctx context.Context, from *semaphore.Weighted, n int64) (release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	if from.Acquire(ctx, n) != nil {
+		return nil, errBusy
+	}
+	return func() { from.Release(n) }, nil
+}
