@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -70,20 +71,28 @@ func filterOf(parameters url.Values) overview.Filter {
 }
 
 func (s *Server) ownReport(_ context.Context, parameters url.Values) (any, *problem) {
-	report := s.sample.Load().report(filterOf(parameters))
+	return s.sample.Load().reportFor(parameters), nil
+}
+
+func (sm *sample) reportFor(parameters url.Values) overview.Report {
+	report := sm.report(filterOf(parameters))
 	if parameters.Get("only") == "viewers" {
 		report.Sources, report.Uplinks = nil, nil
 	}
-	return report, nil
+	if n, given := count(parameters, "most"); given {
+		report.Trim(n)
+	}
+	return report
+}
+
+func count(parameters url.Values, key string) (n int, given bool) {
+	n, err := strconv.Atoi(parameters.Get(key))
+	return min(n, math.MaxInt32/2), err == nil && n >= 0
 }
 
 func (s *Server) cluster(ctx context.Context, parameters url.Values) (any, *problem) {
 	parameters.Del("only")
-	all := s.gather(ctx, parameters)
-	if n, err := strconv.Atoi(parameters.Get("cameras")); err == nil && n >= 0 {
-		all.KeepCameras(n)
-	}
-	return all, nil
+	return s.gather(ctx, parameters), nil
 }
 
 func (s *Server) viewers(ctx context.Context, parameters url.Values) (any, *problem) {
@@ -105,11 +114,37 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		return slices.Contains(own.snapshot.Down, peer.Address) && !slices.Contains(s.namedPeers, peer.Address)
 	})
 	peers, next := pageOf(fleet, parameters)
+	cameras, limited := count(parameters, "cameras")
+	if parameters.Del("most"); limited {
+		parameters.Set("most", strconv.Itoa(overview.Share(cameras, len(peers))))
+	}
+	reports := s.askForReports(ctx, own, peers, parameters)
+	if lacking := overview.Lacking(reports, cameras); len(lacking) > 0 {
+		again := make([]relay.Load, len(lacking))
+		for i, at := range lacking {
+			again[i] = peers[at]
+		}
+		parameters.Set("most", strconv.Itoa(cameras))
+		for i, report := range s.askForReports(ctx, own, again, parameters) {
+			reports[lacking[i]] = report
+		}
+	}
+	all := overview.Merge(reports, filter.Limit)
+	if limited {
+		all.KeepCameras(cameras)
+	}
+	if all.Next = next; len(peers) < len(fleet) {
+		all.PartOf(fleet)
+	}
+	return all
+}
+
+func (s *Server) askForReports(ctx context.Context, own *sample, peers []relay.Load, parameters url.Values) []overview.Report {
 	reports := make([]overview.Report, len(peers))
 	var asking sync.WaitGroup
 	for i, peer := range peers {
 		if peer.Address == s.addrs.URL {
-			reports[i] = own.report(filter)
+			reports[i] = own.reportFor(parameters)
 			continue
 		}
 		if i >= askedAtOnce && ctx.Err() == nil {
@@ -125,11 +160,7 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	for i, r := range reports {
 		reports[i].Relay.Retired = r.Relay.Error != "" && slices.Contains(own.snapshot.Down, r.Relay.Address)
 	}
-	all := overview.Merge(reports, filter.Limit)
-	if all.Next = next; len(peers) < len(fleet) {
-		all.PartOf(fleet)
-	}
-	return all
+	return reports
 }
 
 // pageOf sorts a fleet, and returns the relays that a request asks for. next is the last of them, if more follow.

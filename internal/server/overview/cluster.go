@@ -31,6 +31,9 @@ type Report struct {
 	Uplinks []Uplink            `json:"uplinks"`
 	Worst   []Viewer            `json:"worst"`
 	Total   int                 `json:"total"` // of the viewers that Worst was cut from
+	// Omitted is what has been cut from Sources, and MostOmitted the most viewers that any of that has.
+	Omitted     Omitted `json:"omitted,omitzero"`
+	MostOmitted int     `json:"most_omitted,omitempty"`
 }
 
 // Camera is one camera, on all the relays that carry it.
@@ -78,7 +81,7 @@ func Merge(reports []Report, limit int) Cluster {
 	cameras := map[string]Camera{}
 	for _, r := range reports {
 		r.Relay.Room = max(r.Relay.Room, 0) // between relays, less says by how much one is overbooked
-		all.Total += r.Total
+		all.Total, all.Omitted = all.Total+r.Total, all.Omitted.plus(r.Omitted)
 		all.Relays, loads = append(all.Relays, r.Relay), append(loads, r.Relay.Load)
 		all.Uplinks = append(all.Uplinks, r.Uplinks...)
 		all.Worst = append(all.Worst, r.Worst...)

@@ -32,6 +32,10 @@ type Omitted struct {
 	Viewers [media.MaxLayers]int `json:"viewers"` // on each layer
 }
 
+func (o Omitted) plus(more Omitted) Omitted {
+	return Omitted{o.Cameras + more.Cameras, add(o.Viewers, more.Viewers)}
+}
+
 // KeepCameras keeps the n that are most watched, and the n that are most delayed.
 func (c *Cluster) KeepCameras(n int) {
 	kept := map[string]bool{}
@@ -45,7 +49,7 @@ func (c *Cluster) KeepCameras(n int) {
 	keep(slices.DeleteFunc(slices.Clone(c.Cameras), func(c Camera) bool { return c.Cause == "" }), func(c Camera) int64 { return c.AgeMs })
 	for _, camera := range c.Cameras {
 		if !kept[camera.Name] && (camera.Relay != "" || total(camera.Viewers) > 0) {
-			c.Omitted = Omitted{c.Omitted.Cameras + 1, add(c.Omitted.Viewers, camera.Viewers)}
+			c.Omitted = c.Omitted.plus(Omitted{1, camera.Viewers})
 		}
 	}
 	c.Cameras = slices.DeleteFunc(c.Cameras, func(c Camera) bool { return !kept[c.Name] })
