@@ -38,6 +38,8 @@ type Load struct {
 	// Room is how many more viewers it welcomes, keeping space for those of any
 	// one neighbour. It is zero while the relay is behind with its work.
 	Room int `json:"room"`
+	// ShortOfCPU says that it refuses every viewer's offer, whatever seats it has.
+	ShortOfCPU bool `json:"short_of_cpu,omitempty"`
 	// CutOff says that it can reach no other relay, though the Bus may still hear it.
 	CutOff bool `json:"cut_off,omitempty"`
 	// Zone is where it is, if it has been told. Weight is then its share of the region's cameras: the seats of all its loops.

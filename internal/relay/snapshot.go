@@ -91,6 +91,7 @@ func (r *Relay) Load() Load {
 	load := Load{
 		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.config.Capacity,
 		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(), CutOff: r.reach.cutOff,
+		ShortOfCPU: r.short(true),
 	}
 	if r.zoned() {
 		load.Zone, load.Weight = r.config.Zone, r.config.Capacity

@@ -74,12 +74,12 @@ func (r *Relay) regionOf(name string) string {
 // describe returns what is known of a relay, which may be this one.
 func (r *Relay) describe(now units.Instant, relay session.Address) placement.Relay {
 	if relay == r.config.Address {
-		return placement.Relay{Address: relay, Zone: r.config.Zone, Weight: r.config.Capacity, Open: r.Ready(), Free: r.free(), Room: r.room()}
+		return placement.Relay{Address: relay, Zone: r.config.Zone, Weight: r.config.Capacity, Open: r.Ready(), Short: r.short(true), Free: r.free(), Room: r.room()}
 	}
 	load := r.cluster.LastLoad(relay)
 	room, open := r.cluster.Room(now, relay)
 	return placement.Relay{
-		Address: relay, Zone: load.Zone, Weight: cmp.Or(load.Weight, load.Capacity), Open: open && !load.CutOff,
+		Address: relay, Zone: load.Zone, Weight: cmp.Or(load.Weight, load.Capacity), Open: open && !load.CutOff, Short: load.ShortOfCPU,
 		Free: load.Capacity - load.Viewers - (load.Room - room), Room: room,
 	}
 }

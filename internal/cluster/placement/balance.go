@@ -20,7 +20,7 @@ func (f Fleet) Load() float64 {
 
 // Fits reports whether one of a region's relays could take so many more viewers, and not have to pass any on.
 func (f Fleet) Fits(to Relay, viewers int) bool {
-	return to.Open && to.Free >= viewers && to.Load(viewers) <= f.Load()+Tolerance
+	return to.Open && !to.Short && to.Free >= viewers && to.Load(viewers) <= f.Load()+Tolerance
 }
 
 // Uneven reports whether one relay is so far above the mean load, or another so far below it, that viewers should move.
@@ -31,7 +31,7 @@ func Uneven(from, to Relay, mean, tolerance float64) bool {
 // Gain returns how much more even a region's loads are once some viewers have moved, given their mean. It is positive only if
 // the move is worth making. Each such move lowers the sum of squared loads, so no series of them leads back to where it began.
 func Gain(from, to Relay, viewers int, mean float64) float64 {
-	if to.Load(viewers) > mean+Tolerance || to.Free < viewers || to.Load(viewers) > from.Load(0)-Tolerance/2 {
+	if to.Short || to.Load(viewers) > mean+Tolerance || to.Free < viewers || to.Load(viewers) > from.Load(0)-Tolerance/2 {
 		return 0
 	}
 	cost := func(r Relay, more int) float64 { return math.Pow(r.Load(more)-mean, 2) }

@@ -14,6 +14,7 @@ type Relay struct {
 	Zone    Zone
 	Weight  int  // its seats
 	Open    bool // clients may be sent there
+	Short   bool // of CPU, so that its free seats are only for those who already stand by there
 	// Free is how many more viewers it can carry, and Room how many it can while keeping seats for the worst zone.
 	Free, Room int
 }
@@ -95,5 +96,5 @@ func (f Fleet) index(relay session.Address) int {
 }
 
 func hasRoom(r Relay) bool { return r.Open && r.Room > 0 }
-func hasSeat(r Relay) bool { return r.Open && r.Free > 0 }
+func hasSeat(r Relay) bool { return r.Open && r.Free > 0 && !r.Short }
 func isOpen(r Relay) bool  { return r.Open }

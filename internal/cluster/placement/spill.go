@@ -31,6 +31,10 @@ func (f Fleet) Doors(door session.Address, n int) Fleet {
 
 // Seat returns where a viewer goes when no relay of a Spill has room. A seat that is kept for a failure is better
 // used than the viewer sent to another region, where each frame would cross the distance twice.
+// Nor does it go there for want of CPU, since the pull would cost its camera's relay more than the viewer.
 func (f Fleet) Seat(rest Fleet) Relay {
+	if slices.ContainsFunc(f, func(r Relay) bool { return r.Open && r.Short && r.Free > 0 }) {
+		return f.First(hasSeat)
+	}
 	return slices.Concat(f, rest.Where(hasRoom), rest).First(hasSeat)
 }

@@ -34,7 +34,7 @@ func (f Fleet) Overbooked() bool {
 // WithRoom returns the first relay that has room for so many standbys, or else the first that could seat them if one relay alone failed.
 func (f Fleet) WithRoom(viewers int) Relay {
 	viewers, overbooked := max(viewers, 1), f.Overbooked()
-	return f.First(func(r Relay) bool { return r.Room >= viewers && !overbooked }, func(r Relay) bool { return r.Free >= viewers }, hasSeat, isOpen)
+	return f.First(func(r Relay) bool { return r.Room >= viewers && !overbooked }, func(r Relay) bool { return r.Free >= viewers && !r.Short }, hasSeat, isOpen)
 }
 
 // Twins reorders the Standbys of a relay that carries a copy of a hot camera, given the camera's order. The first has the same
