@@ -45,7 +45,7 @@ func (c *camera) departing() bool { return c.departedAt() != 0 }
 func (c *camera) moveTo(now units.Instant, relay session.Address) {
 	c.move.to, c.move.aimedAt = relay, now
 	for _, w := range c.watchers {
-		w.stays = w.isLocal(relay)
+		w.stays = w.isLocal(relay) && !c.r.far(w.partner)
 	}
 	c.reviewNow(now)
 }

@@ -49,6 +49,7 @@ type Snapshot struct {
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
 	Sources  []CameraState `json:"sources"`
+	Links    []Link        `json:"-"`
 	Unfit    []Unfit       `json:"-"`
 
 	Standings map[session.Address]cluster.Standing `json:"-"` // of the other relays, past and present
@@ -110,7 +111,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		s.Lag = max(s.Lag, l.lag.recent(now))
 		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
 	}
-	s.Mesh = r.direct.Stats()
+	s.Mesh, s.Links = r.direct.Stats(), r.links(now)
 	s.Counts.BadMessages += s.Mesh.Malformed
 	for _, c := range r.camerasByName() {
 		if p := c.publisher(); p != nil && p.ingest != nil {

@@ -97,6 +97,7 @@ func (m metrics) relay(latest *sample) {
 	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))
 	m.videos(state.Sources)
 	m.layers(state.Sources)
+	m.pulls(state.Links)
 	m.zone(state)
 	m.gauge("clock_skew_seconds", "How far the wall clock is known to be ahead of the first relay's. The beat makes up for it.", state.Skew.Seconds())
 	m.gauge("lag_seconds", "How far behind the relay's slowest loop has lately been.", state.Lag.Seconds())
@@ -120,6 +121,22 @@ func (m metrics) zone(state relay.Snapshot) {
 	}
 	m.family(prometheus.GaugeValue, "zone_info", "1, with the relay's --zone.", "zone", map[string]float64{name: 1})
 	m.family(prometheus.GaugeValue, "zone_loss_unseated_viewers", "Viewers who would find no seat if the relay's zone failed.", "zone", map[string]float64{name: float64(unseated)})
+}
+
+func (m metrics) pulls(links []relay.Link) {
+	pulls, rates := map[string]float64{"whole": 0, "shedding": 0, "ready": 0}, map[string]float64{"same": 0, "other": 0}
+	for _, l := range links {
+		pulls["whole"] += float64(l.Cameras - l.Shedding)
+		pulls["shedding"] += float64(l.Shedding)
+		pulls["ready"] += float64(l.Ready)
+		if l.Far {
+			rates["other"] += float64(l.Rate) / 8
+		} else {
+			rates["same"] += float64(l.Rate) / 8
+		}
+	}
+	m.family(prometheus.GaugeValue, "pulls", "Pulls that the relay serves: with all the layers wanted, with fewer for want of room, or with none wanted.", "state", pulls)
+	m.family(prometheus.GaugeValue, "pull_bytes_per_second", "What they carry, by the region that it goes to.", "region", rates)
 }
 
 // videos counts the cameras whose pictures come first hand.

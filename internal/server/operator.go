@@ -77,7 +77,7 @@ func (s *Server) ownReport(_ context.Context, parameters url.Values) (any, *prob
 func (sm *sample) reportFor(parameters url.Values) overview.Report {
 	report := sm.report(filterOf(parameters))
 	if parameters.Get("only") == "viewers" {
-		report.Sources, report.Uplinks = nil, nil
+		report.Sources, report.Uplinks, report.Links = nil, nil, nil
 	}
 	if n, given := count(parameters, "most"); given {
 		report.Trim(n)

@@ -59,6 +59,7 @@ func (sm *sample) report(f overview.Filter) overview.Report {
 			Load: sm.snapshot.Load, Loops: len(sm.loops), Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
 			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
+		Links:   overview.BusiestLinks(sm.snapshot.Links),
 		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f), Total: sm.viewers.Count(f),
 	}
 }

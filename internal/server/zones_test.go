@@ -54,8 +54,13 @@ func TestClientsAreSentByZone(t *testing.T) {
 
 	publisher := f.publish(eu, "drone", footage.Pipeline())
 	f.awaitListed(us, "drone")
-	eventually(t, "a plain player is sent to the camera's region", func() bool {
-		return strings.HasPrefix(placed(us, "/whep/drone", "player", watching("drone")), "eu")
+	eventually(t, "a plain player stays in its own region", func() bool {
+		return placed(us, "/whep/drone", "player", watching("drone")) == "us/a" && strings.HasPrefix(placed(eu, "/whep/drone", "player", watching("drone")), "eu")
+	})
+	f.watch(us, "drone", client.WatchConfig{}).awaitVideo()
+	eventually(t, "the link between the regions is listed", func() bool {
+		links := f.overview(us).Links
+		return len(links) == 1 && links[0].Far && string(links[0].To) == us.url && links[0].Cameras == 1 && links[0].Rate > 0
 	})
 	v := f.watch(eu, "drone", client.WatchConfig{})
 	v.awaitVideo()

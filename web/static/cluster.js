@@ -67,7 +67,7 @@ function ifLost(zone) {
 
 const SINCE = { capture: '', arrival: ' + camera’s delay', recorded: ', a recording' };
 
-function showCluster({ relays, zones, cameras, uplinks, fleet, omitted }) {
+function showCluster({ relays, zones, links, cameras, uplinks, fleet, omitted }) {
   const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])) + (omitted?.viewers[layer] ?? 0));
   const ready = relays.filter((r) => r.ready && !r.error).length;
   const members = relays.filter((r) => !r.retired);
@@ -106,6 +106,17 @@ function showCluster({ relays, zones, cameras, uplinks, fleet, omitted }) {
     Busy: (r) => (r.error ? '' : loadBar(r.busy, percent(r.busy))),
     Lag: (r) => (r.error ? '' : `${Math.round(r.lag_ms)} ms`),
     Clock: (r) => (r.skew_ms ? tinted('fair', `${Math.round(Math.abs(r.skew_ms))} ms ${r.skew_ms > 0 ? 'ahead' : 'behind'}`) : ''),
+  });
+  byId('linked').hidden = !links;
+  table('links', links, '', {
+    From: (l) => host(l.from),
+    To: (l) => host(l.to) + (l.far ? ', in another region' : ''),
+    Cameras: (l) => l.cameras,
+    Rate: (l) => formatRate(l.rate),
+    'Round trip': (l) => `${Math.round(l.rtt_ms)} ms`,
+    Loss: (l) => percent(l.loss),
+    Parity: (l) => percent(l.parity),
+    Room: (l) => (l.shedding ? tinted('bad', `Too little: ${l.shedding} of ${l.cameras} shed layers`) : tinted('good', 'Enough')),
   });
   table('cameras', cameras?.toSorted((a, b) => sum(b.viewers) - sum(a.viewers)), `No camera is publishing${reach}.`, {
     Camera: (c) => c.name,

@@ -112,12 +112,16 @@ func TestAHotCameraFillsItsRegionEvenlyBeforeAnother(t *testing.T) {
 	}
 }
 
-func TestAListNamesRelaysNearTheCameraOrSpreadsACrowd(t *testing.T) {
+func TestAListNamesRelaysOfItsOwnRegionOrSpreadsACrowd(t *testing.T) {
 	f := zonesOf(10, "eu/a", "eu/b", "us/a")
 	origin, firstOffers := f[0].Address, map[session.Address]int{}
 	for _, lister := range f {
 		cold := f.Entrances(lister.Address).Of("cam", origin, false, 4)[:4]
-		if cold[0] != origin || !strings.HasPrefix(string(cold[1]), "eu/b") || strings.Contains(fmt.Sprint(cold), "us/") {
+		if lister.Zone.Region() == "us" {
+			if want := Rank("cam", f.Near(lister.Zone), nil).Addresses()[:4]; !slices.Equal(cold, want) {
+				t.Errorf("%s lists %v, and not %v", lister.Address, cold, want)
+			}
+		} else if cold[0] != origin || !strings.HasPrefix(string(cold[1]), "eu/b") || strings.Contains(fmt.Sprint(cold), "us/") {
 			t.Errorf("%s lists %v", lister.Address, cold)
 		}
 		firstOffers[Order("cam", f.Entrances(lister.Address).Of("cam", origin, true, 4)[:4])[0]]++

@@ -28,6 +28,7 @@ type Relay struct {
 type Report struct {
 	Relay   Relay               `json:"relay"`
 	Sources []relay.CameraState `json:"sources"`
+	Links   []relay.Link        `json:"links,omitempty"`
 	Uplinks []Uplink            `json:"uplinks"`
 	Worst   []Viewer            `json:"worst"`
 	Total   int                 `json:"total"` // of the viewers that Worst was cut from
@@ -62,6 +63,8 @@ type Cluster struct {
 	Uplinks []Uplink `json:"uplinks"`         // named sites, and addresses with several viewers, the most first
 	Worst   []Viewer `json:"worst"`
 	Total   int      `json:"total"` // of the viewers that Worst was cut from
+	// Links are the busiest between relays.
+	Links []relay.Link `json:"links,omitempty"`
 	// Omitted is what has been cut from Cameras.
 	Omitted Omitted `json:"omitted,omitzero"`
 	// Fleet is set if all the above, but for Zones, is of only some relays. Next is the last of them, if more follow.
@@ -84,12 +87,13 @@ func Merge(reports []Report, limit int) Cluster {
 		all.Total, all.Omitted = all.Total+r.Total, all.Omitted.plus(r.Omitted)
 		all.Relays, loads = append(all.Relays, r.Relay), append(loads, r.Relay.Load)
 		all.Uplinks = append(all.Uplinks, r.Uplinks...)
+		all.Links = append(all.Links, r.Links...)
 		all.Worst = append(all.Worst, r.Worst...)
 		for _, source := range r.Sources {
 			cameras[source.Name] = cameras[source.Name].with(r.Relay.Address, source)
 		}
 	}
-	all.Zones = Zones(loads)
+	all.Zones, all.Links = Zones(loads), BusiestLinks(all.Links)
 	all.Cameras = slices.AppendSeq([]Camera{}, maps.Values(cameras))
 	slices.SortFunc(all.Cameras, func(a, b Camera) int { return cmp.Compare(a.Name, b.Name) })
 	all.Uplinks = slices.DeleteFunc(append([]Uplink{}, addUp(all.Uplinks)...), func(u Uplink) bool { return total(u.Viewers) < 2 && u.Site == "" })

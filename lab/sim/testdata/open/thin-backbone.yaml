@@ -1,4 +1,4 @@
-# The link between the relays falls to twice the middle layer. Viewers on clean links go on pulling the top one over it.
+# The link between the relays falls to twice the middle layer. Those beyond it stay on that one, though their camera's relay has seats for them.
 duration: 70s
 relays: 3
 relay_capacity: 6
