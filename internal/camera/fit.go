@@ -6,9 +6,13 @@ import "fmt"
 // The two fields of an interlaced one are scaled apart. Its colours become BT.601's in the limited range, which is all that
 // VP8 has (RFC 6386 §9.2). That is done last, where there are fewest pixels.
 func fit(top Layer) string {
+	method := "bicubic"
+	if top.lines <= 360 { // as when such a layer is made from a larger one
+		method = "area"
+	}
 	return fmt.Sprintf("scale=iw*sar:ih:interl=-1,scale='min(iw,if(gt(iw,ih),%[1]d,%[2]d))':'min(ih,if(gt(iw,ih),%[2]d,%[1]d))'"+
-		":force_original_aspect_ratio=decrease:force_divisible_by=8:interl=-1,"+
-		"scale=out_color_matrix=bt601:out_range=tv:interl=-1,format=yuv420p", top.longSide(), top.lines)
+		":force_original_aspect_ratio=decrease:force_divisible_by=8:interl=-1:flags=%[3]s,"+
+		"scale=out_color_matrix=bt601:out_range=tv:interl=-1,format=yuv420p", top.longSide(), top.lines, method)
 }
 
 // longestSide is the most that fit leaves.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
@@ -22,8 +23,8 @@ type Resting struct {
 	Camera
 	// Alive is called twice a second while the source sends pictures that could be shown.
 	Alive func()
-	// Reserve asks for the cores that decoding and encoding will take, and is asked again for each picture until it grants them.
-	Reserve func(cores float64) (release func(), ok bool)
+	// Reserve asks to hold so many cores from now on, and reports whether it may. Fewer than before must be granted.
+	Reserve func(cores float64) bool
 	// PassThrough makes the source's own H.264 the top layer, where players can take it.
 	PassThrough bool
 
@@ -35,17 +36,13 @@ type Resting struct {
 	strained atomic.Bool
 	behind   atomic.Int64
 
-	decoding         sync.WaitGroup
-	rest             context.CancelFunc // nil while it does
-	wantedAt, denied time.Time          // when a layer last was, and since when there have been no cores for it
+	demand demand
 }
 
 const (
 	// calledPatience is long enough for a gap in a mobile link. A pilot who calls again need not wait for it.
 	calledPatience = 10 * time.Second
-	// restAfter keeps the decoder through a viewer's reload, or a relay's failure.
-	restAfter  = 3 * time.Second
-	aliveEvery = 500 * time.Millisecond
+	aliveEvery     = 500 * time.Millisecond
 	// A stream is read no faster than this, so that a file which is pushed at full speed takes no core from the others.
 	mostBytesASecond, mostUnitsASecond = 100e6 / 8, 500
 )
@@ -62,17 +59,27 @@ var processStalls = sync.OnceValue(func() *stalls {
 	return s
 })
 
+// CalledSource is the Name of a Resting camera's Source.
+const CalledSource = "rtmp://caller"
+
 // Strained reports whether the camera is being decoded with no time to spare. Only Linux can tell.
 func (r *Resting) Strained() bool { return r.strained.Load() }
 
 // Run answers the call, and gives write each frame that is wanted. It returns why the connection ended.
 func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.Frame)) (err error) {
-	defer r.decoding.Wait()
+	defer r.demand.decoding.Wait()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	defer ingest.Contain(&err)
 	r.write, r.Ladder = write, r.Ladder.orUsual()
-	r.Source.Name, r.Source.ladder, r.Source.observers = call.Protocol+"://caller:0", r.Ladder, observers{r.Observers, 1}
+	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1}
+	if r.PassThrough { // which is chosen to save cores
+		r.Options = func(bitrate units.Bitrate) string {
+			rate := r.shape.Load().rate
+			return codecs[r.Codec].options(bitrate, rate/math.Ceil(rate/maxRate)) + " -preset superfast -threads 1"
+		}
+	}
+	r.demand.asked, r.Wanted = r.Wanted, r.demand.grants
 	stream, err := call.Answer(ctx, r.Source.observers.unit)
 	if err == nil {
 		err = r.follow(ctx, stream)
@@ -153,48 +160,4 @@ func (r *Resting) heed(v *vetting, seen *shape, u ingest.Unit) (picture, error) 
 		return picture{}, errTooLarge
 	}
 	return picture{stamp: v.dts, arrived: u.Arrived, stalled: processStalls().until(u.Arrived)}, nil
-}
-
-// meetDemand starts or stops the decoder. It returns how far pictures are behind for lack of cores.
-func (r *Resting) meetDemand(ctx context.Context, now time.Time) time.Duration {
-	wanted := false
-	for layer := range r.Ladder {
-		wanted = wanted || r.wants(layer)
-	}
-	switch {
-	case wanted && r.rest == nil:
-		if !r.wake(ctx, now) {
-			return now.Sub(r.denied)
-		}
-	case !wanted && r.rest != nil && now.Sub(r.wantedAt) > restAfter:
-		r.rest()
-		r.rest = nil
-	}
-	if r.denied = (time.Time{}); wanted {
-		r.wantedAt = now
-	}
-	return time.Duration(r.behind.Load())
-}
-
-func (r *Resting) wake(ctx context.Context, now time.Time) bool {
-	r.decoding.Wait() // for the last one's children, which have been killed
-	release, ok := r.Reserve(r.shape.Load().cores(r.Codec, r.encoded(*r.shape.Load())))
-	if !ok {
-		if r.denied.IsZero() {
-			r.denied = now
-			r.Log.Warn("the camera is wanted, but is not decoded until another rests, since there are no cores for both", "try", "more gateways, or fewer or smaller --layers")
-		}
-		return false
-	}
-	ctx, r.rest = context.WithCancel(ctx)
-	r.decoding.Go(func() {
-		defer release()
-		source := r.Source
-		keepRunning(ctx, r.Log, func() error {
-			err := r.decode(ctx, source)
-			source.Hardware = "" // which may be why it failed
-			return err
-		})
-	})
-	return true
 }

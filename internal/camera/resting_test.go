@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -31,11 +32,11 @@ type called struct {
 
 func answer(t *testing.T, protocol string, set func(*called)) *called {
 	c := &called{made: prepare(t, Source{Name: "test"}, client.H264)}
-	c.Config = Config{Codec: client.H264, Log: c.made.Log, Wanted: func(int) bool { return c.watched.Load() }}
+	c.Config = Config{Source: Source{Name: CalledSource}, Codec: client.H264, Log: c.made.Log, Wanted: func(int) bool { return c.watched.Load() }}
 	c.Alive = func() { c.alive.Add(1) }
-	c.Reserve = func(float64) (func(), bool) {
-		c.decoders.Add(1)
-		return func() { c.decoders.Add(-1) }, true
+	c.Reserve = func(cores float64) bool {
+		c.decoders.Store(int32(math.Ceil(cores)))
+		return true
 	}
 	set(c)
 	calls := make(chan *ingest.Call, 100)
@@ -101,6 +102,56 @@ func TestACameraThatRestsWakesBetweenKeyframesWithItsPicturesTrueAge(t *testing.
 				}
 			}
 		})
+	}
+}
+
+func TestACameraThatFellBehindWhileItRestedIsNotShownUntilItIsBack(t *testing.T) {
+	t.Parallel()
+	var link longLink
+	var late atomic.Int32 // times that it was said to be
+	c, d := answer(t, "rtmp", func(c *called) {
+		c.Explain = func(delay media.SourceDelay) {
+			if delay.Late() {
+				late.Add(1)
+			}
+		}
+	}), newDrone()
+	far := link.tcp(t, c.address)
+	background(t, func(ctx context.Context) { d.fly(ctx, "-f flv -tcp_nodelay 1 rtmp://"+far+"/live/key") })
+	eventually(t, "it is known to be there", func() bool { return c.alive.Load() > 0 })
+	link.set(700 * time.Millisecond)
+	eventually(t, "it is known to be late", func() bool { return late.Load() > 1 })
+	c.watched.Store(true)
+	eventually(t, "it stays so", func() bool { return late.Load() > 3 })
+	link.set(0)
+	c.made.await(20)
+	frames := c.made.got()[0]
+	pixels := decode(t, frames)
+	for n, f := range frames {
+		if older := f.Captured.Sub(d.filmed(pixels[bands*n:])); older > unrevealed {
+			t.Fatalf("frame %d is %v older than it is said to be", n, older)
+		}
+	}
+}
+
+func TestACameraMakesTheLowestLayersThatThereAreCoresFor(t *testing.T) {
+	t.Parallel()
+	var room, blamed atomic.Bool
+	c := answer(t, "rtmp", func(c *called) {
+		base := shape{width: 640, height: 360, rate: 31}.cores(client.H264, ladder[:1])
+		c.Reserve = func(cores float64) bool { return cores == 0 || room.Load() && cores <= base }
+		c.Explain = func(delay media.SourceDelay) { blamed.Store(delay.Overloaded) }
+	})
+	c.watched.Store(true)
+	background(t, func(ctx context.Context) { newDrone().fly(ctx, "-f flv rtmp://"+c.address+"/live/key") })
+	eventually(t, "viewers are told that the fault is ours", blamed.Load)
+	if len(c.made.got()[0]) > 0 {
+		t.Error("it was decoded with no room")
+	}
+	room.Store(true)
+	eventually(t, "the base layer flows", func() bool { return len(c.made.got()[0]) > 30 && !blamed.Load() })
+	if got := c.made.got(); len(got[1])+len(got[2]) > 0 {
+		t.Error("a layer was encoded with no room")
 	}
 }
 

@@ -47,8 +47,8 @@ func (s shape) frameThreads() int {
 
 // cores returns about what it takes to decode the stream and encode all those layers. journal/the-gateway.md has the measurements.
 func (s shape) cores(codec client.Codec, layers Ladder) float64 {
-	const decoding = 0.45 // for each load, with the check and the scaling
-	encoding := [...]float64{client.VP8: 0.65, client.H264: 1.1}[codec]
+	const decoding = 0.55 // for each load, with the check and the scaling
+	encoding := [...]float64{client.VP8: 0.9, client.H264: 1.3}[codec]
 	cores := decoding * s.load()
 	for _, layer := range layers {
 		width, height := layer.size(cmp.Or(s.width, 1920), cmp.Or(s.height, 1080))

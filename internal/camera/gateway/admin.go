@@ -40,7 +40,7 @@ func newCounters() counters {
 	c := counters{
 		registry:    registry,
 		connections: counter("connections_total", "Pilots who were let in.").WithLabelValues(),
-		denied:      counter("pictures_denied_total", "Pictures of watched cameras for whose decoder there was no room.").WithLabelValues(),
+		denied:      counter("denials_total", "Times that a layer was wanted, and there was no room for it. It is asked for with each picture.").WithLabelValues(),
 		skipped:     counter("frames_skipped_total", "Frames that were wanted and not made: late, damaged, from before a first viewer, or an encoder was behind.").WithLabelValues(),
 		refusals:    counter("refusals_total", "Callers who were turned away.", "reason"),
 		frames:      counter("frames_total", "Frames that were made.", "layer"),

@@ -34,7 +34,7 @@ func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 	p := &pilot{gateway: g, call: call, key: k, log: g.log.With("camera", k.camera)}
 	p.life, p.hangUp = context.WithCancelCause(g.life)
 	p.camera.Config, p.camera.Reserve, p.camera.PassThrough = g.config.Camera, p.reserve, g.config.PassThrough
-	p.camera.Log = p.log
+	p.camera.Log, p.camera.Source.Name = p.log, camera.CalledSource
 	return p
 }
 
@@ -61,20 +61,16 @@ func (p *pilot) publish() {
 	p.hangUp(p.camera.Run(p.life, p.call, func(f client.Frame) { publisher.Write(f) }))
 }
 
-func (p *pilot) reserve(cores float64) (release func(), ok bool) {
+func (p *pilot) reserve(cores float64) bool {
 	g := p.gateway
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.room().forDecoder(cores) != nil {
+	if cores > p.cores && g.room().forDecoder(p.cores, cores) != nil {
 		g.counters.denied.Inc()
-		return nil, false
+		return false
 	}
 	p.cores = cores
-	return func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		p.cores = 0
-	}, true
+	return true
 }
 
 // supervise returns once there is a reason to hang up.

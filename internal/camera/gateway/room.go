@@ -11,7 +11,7 @@ var (
 const usable = 0.8
 
 // restingCores is about what it takes to read a stream of 1080p, and to keep its sessions with two relays.
-var restingCores = map[string]float64{"rtmp": 0.015, "rtmps": 0.015, "srt": 0.03}
+var restingCores = map[string]float64{"rtmp": 0.015, "rtmps": 0.015, "srt": 0.025}
 
 // room is what a gateway's cores are promised to.
 type room struct {
@@ -30,12 +30,12 @@ func (r room) forPilot(protocol string) error {
 	return r.holds(r.resting + restingCores[protocol] + r.decoding + r.usual)
 }
 
-// forDecoder says why there is none for another watched camera. The first has nobody to harm.
-func (r room) forDecoder(cores float64) error {
-	if r.watched == 0 {
+// forDecoder says why a camera that holds some cores may not have more. One that alone is watched has nobody to harm.
+func (r room) forDecoder(held, cores float64) error {
+	if r.decoding == held {
 		return nil
 	}
-	return r.holds(r.resting + r.decoding + cores)
+	return r.holds(r.resting + r.decoding - held + cores)
 }
 
 func (r room) holds(cores float64) error {

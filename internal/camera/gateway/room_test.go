@@ -24,7 +24,7 @@ func TestAGatewayTakesOnNoMoreThanItsCoresHold(t *testing.T) {
 		{"decoders with no time to spare show that it is full", fleet(16, 4, 4, 2), errStrained, errStrained},
 		{"one heavy stream does not", fleet(16, 4, 1, 1), nil, nil},
 	} {
-		if pilot, decoder := tc.room.forPilot("rtmp"), tc.room.forDecoder(usual); pilot != tc.pilot || decoder != tc.decoder {
+		if pilot, decoder := tc.room.forPilot("rtmp"), tc.room.forDecoder(0, usual); pilot != tc.pilot || decoder != tc.decoder {
 			t.Errorf("%s: a pilot: %v; a decoder: %v", tc.rule, pilot, decoder)
 		}
 	}

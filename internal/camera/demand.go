@@ -1,0 +1,86 @@
+package camera
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// restAfter is short, since a relay goes on wanting a layer for some seconds after its last viewer.
+const restAfter = 500 * time.Millisecond
+
+// demand is which of a resting camera's layers are wanted, and which it has the cores for.
+type demand struct {
+	asked    func(layer int) bool
+	granted  atomic.Uint32 // a bit for each layer
+	reserved float64       // cores
+
+	decoding sync.WaitGroup
+	rest     context.CancelFunc // nil while it does
+	// When a layer was last wanted, since when there have been cores for none, and when the log last spoke of that.
+	wantedAt, deniedAt, saidAt time.Time
+}
+
+func (d *demand) grants(layer int) bool { return d.granted.Load()>>layer&1 == 1 }
+
+// meetDemand starts or stops the decoder. It returns how far pictures are behind for lack of cores.
+func (r *Resting) meetDemand(ctx context.Context, now time.Time) time.Duration {
+	d := &r.demand
+	var wanted []int
+	for layer := range r.Ladder {
+		if d.asked(layer) {
+			wanted, d.wantedAt = append(wanted, layer), now
+		}
+	}
+	if granted := r.grant(wanted); granted < len(wanted) && now.Sub(d.saidAt) > time.Minute {
+		d.saidAt = now
+		r.Log.Warn("there are no cores for all of the camera's layers that are wanted", "wanted", len(wanted), "made", granted, "try", "more gateways, or fewer or smaller --layers")
+	}
+	switch {
+	case d.rest == nil && d.granted.Load() != 0:
+		ctx, d.rest = context.WithCancel(ctx)
+		d.decoding.Go(func() { r.keepDecoding(ctx) })
+	case d.rest != nil && now.Sub(d.wantedAt) > restAfter:
+		d.rest()
+		d.decoding.Wait()
+		d.rest, d.reserved = nil, 0
+		r.Reserve(0)
+	}
+	if len(wanted) == 0 || d.granted.Load() != 0 || d.deniedAt.IsZero() {
+		d.deniedAt = now
+	}
+	return max(now.Sub(d.deniedAt), time.Duration(r.behind.Load()))
+}
+
+// grant reserves cores for as many of those layers as it can, from the lowest, and returns how many.
+func (r *Resting) grant(wanted []int) int {
+	d, shape := &r.demand, *r.shape.Load()
+	for ; len(wanted) > 0; wanted = wanted[:len(wanted)-1] {
+		var set uint32
+		var encoded Ladder
+		for _, layer := range wanted {
+			if set |= 1 << layer; layer < len(r.encoded(shape)) {
+				encoded = append(encoded, r.Ladder[layer])
+			}
+		}
+		if cores := shape.cores(r.Codec, encoded); cores == d.reserved || r.Reserve(cores) {
+			d.reserved = cores
+			d.granted.Store(set)
+			return len(wanted)
+		}
+	}
+	d.granted.Store(0)
+	return 0
+}
+
+func (r *Resting) keepDecoding(ctx context.Context) {
+	source := r.Source
+	keepRunning(ctx, r.Log, func() error {
+		err := r.decode(ctx, source)
+		if err != errNoStart {
+			source.Hardware = "" // which may be why it failed
+		}
+		return err
+	})
+}
