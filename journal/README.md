@@ -253,6 +253,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Without NATS, a full relay named no other](a-full-relay-without-nats.md)
 - [Moving one camera](moving-one-camera.md)
 - [Relays that know their zone](zones.md)
+- [A zone lost on real machines](a-zone-lost-on-real-machines.md)
 
 ## Pages and clients
 

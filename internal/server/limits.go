@@ -54,7 +54,7 @@ type crowd struct {
 
 	subflowPasses sync.Map // the token.Pass of each, by its net.Conn
 
-	largeOffers, passedOn, renewalsPassedOn *rate.Limiter
+	largeOffers, passedOn, renewalsPassedOn, firstPulls *rate.Limiter
 }
 
 // network is the addresses that one client can be taken to command.
@@ -70,6 +70,7 @@ func newCrowd() *crowd {
 		open: connlimit.New[net.Conn](connectionLimit), subflows: connlimit.New[net.Conn](subflowLimit), networks: map[netip.Prefix]*network{},
 		largeOffers: rate.NewLimiter(largeOfferRate, largeOfferBurst), passedOn: rate.NewLimiter(passOnRate, passOnBurst),
 		renewalsPassedOn: rate.NewLimiter(passOnRate, passOnBurst), handshakes: throttle.New(transport.Cores()),
+		firstPulls: rate.NewLimiter(firstPullRate, firstPullBurst),
 	}
 }
 
@@ -139,6 +140,9 @@ func (c *crowd) pace(next http.Handler) http.Handler {
 		turn := c.network(r.RemoteAddr).budget.Reserve()
 		c.mu.Unlock()
 		time.Sleep(turn.Delay()) // at most addressLimit / requestRate
+		if !c.queue(r) {
+			panic(http.ErrAbortHandler)
+		}
 		next.ServeHTTP(w, r)
 	})
 }

@@ -6,6 +6,7 @@
 package throttle
 
 import (
+	"context"
 	"slices"
 	"sort"
 	"sync"
@@ -24,10 +25,30 @@ type Slots struct {
 	free    int
 	worked  time.Duration // since the last rest
 	waiting []*Handshake  // by rank
+
+	ration   ration
+	resuming bool // a timer is set for when it allows more
 }
 
 // New returns the slots for half of so many cores.
-func New(cores int) *Slots { return &Slots{free: max(cores/2, 1), rests: cores == 1} }
+func New(cores int) *Slots {
+	slots := max(cores/2, 1)
+	return &Slots{free: slots, rests: cores == 1, ration: ration{slots: slots}}
+}
+
+// Pass waits for a turn, for work that cannot hold a slot and takes about so long. It reports false if ctx ends first.
+func (s *Slots) Pass(ctx context.Context, rank time.Time, work time.Duration) bool {
+	h := s.Begin(rank)
+	defer h.End()
+	defer context.AfterFunc(ctx, h.End)()
+	if h.Step(); ctx.Err() != nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ration.spend(time.Now(), work)
+	return true
+}
 
 // Handshake is one that takes its steps in turn. A nil one never waits.
 type Handshake struct {
@@ -96,7 +117,7 @@ func (h *Handshake) End() {
 
 // grant gives the free slots to the first that wait. Hold s.mu.
 func (s *Slots) grant() {
-	for ; s.free > 0 && len(s.waiting) > 0; s.free-- {
+	for ; s.free > 0 && len(s.waiting) > 0 && !s.heldBack(); s.free-- {
 		h := s.waiting[0]
 		s.waiting[0], s.waiting, h.since = nil, s.waiting[1:], time.Now()
 		h.turn <- struct{}{}
@@ -108,8 +129,9 @@ func (s *Slots) takeBack(h *Handshake) {
 	if h.since.IsZero() {
 		return
 	}
-	if s.rests {
-		s.worked += min(time.Since(h.since), longestStep)
+	work := min(time.Since(h.since), longestStep)
+	if s.ration.spend(time.Now(), work); s.rests {
+		s.worked += work
 	}
 	if h.since = (time.Time{}); s.worked < shortestRest {
 		s.free++

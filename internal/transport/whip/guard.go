@@ -42,8 +42,8 @@ func (t *Trust) Guard(next http.RoundTripper) http.RoundTripper {
 	g := &guard{Trust: t, next: next, proved: map[provedConn]time.Time{}}
 	switch next := next.(type) {
 	case nil:
-		g.transport = ordinary()
-		g.next, g.proving = tether(ordinary()), tether(g.provingCopy())
+		g.transport = t.ordinary()
+		g.next, g.proving = tether(t.ordinary()), tether(g.provingCopy())
 	case *http.Transport:
 		g.transport = next
 		g.proving = g.provingCopy()

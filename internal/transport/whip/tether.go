@@ -28,7 +28,7 @@ func tether(t *http.Transport) tethered {
 		defer cancel()
 		defer context.AfterFunc(w.givenUp, cancel)()
 		conn, err := connect(ctx, network, address)
-		if err == nil {
+		if err == nil && t.MaxConnsPerHost == 0 { // a bounded few cannot pile up, and the next request is spared their handshakes
 			context.AfterFunc(w.givenUp, func() {
 				resetOnClose(conn, true)
 				conn.Close()

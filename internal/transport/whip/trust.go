@@ -17,6 +17,7 @@ import (
 type Trust struct {
 	plainHTTP bool              // credentials may leave this machine unencrypted
 	given     []session.Address // by the user, so each may be a balancer, and introduces the cluster's key
+	ofRelay   bool
 
 	mu    sync.Mutex
 	keys  map[session.Address]ed25519.PublicKey // by who introduced each
@@ -31,6 +32,7 @@ func TrustGiven(given []session.Address, plainHTTP bool) *Trust {
 // TrustSecret returns the Trust of a relay.
 func TrustSecret(secret token.Secret, plainHTTP bool) *Trust {
 	t := TrustGiven(nil, plainHTTP)
+	t.ofRelay = true
 	t.keys[""] = secret.ProofKey().Public()
 	return t
 }
