@@ -2,12 +2,17 @@ package server
 
 import (
 	"crypto/tls"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/throttle"
 )
 
@@ -65,6 +70,58 @@ func TestNoWorkIsDoneForAClientThatIsAboutToGiveUp(t *testing.T) {
 		others.End()
 		if _, served := <-ended; served {
 			t.Error("it was served")
+		}
+	})
+}
+
+func TestNoWorkIsDoneForAClientThatLeftWhileItWaited(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux is asked whether a client has left")
+	}
+	listener, err := net.Listen("tcp", anyLoopbackPort)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for _, leaves := range []bool{false, true} {
+		c := newCrowd()
+		c.handshakes = throttle.New(2)
+		others := c.handshakes.Begin(time.Now())
+		others.Step()
+		client, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		if client.Write([]byte("hello")); leaves {
+			client.Close()
+		}
+		conn, err := throttledListener{transport.Counted(listener)}.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		c.track(tls.Server(conn, nil), http.StateNew)
+		time.AfterFunc(10*patientFor, others.End)
+		if _, err := conn.Read(make([]byte, 1)); (err != nil) != leaves {
+			t.Errorf("the client has left: %v; and its handshake read with the error %v", leaves, err)
+		}
+	}
+}
+
+func TestOffersWaitAmongHandshakesAndOtherRequestsDoNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd()
+		c.handshakes = throttle.New(2)
+		for request, waits := range map[string]bool{"POST /whep/a": true, "POST /whip/a": true, "POST /pull/a": false, "GET /readyz": false, "DELETE /session/a": false} {
+			others, began := c.handshakes.Begin(time.Now()), time.Now()
+			others.Step()
+			time.AfterFunc(time.Second, others.End)
+			method, path, _ := strings.Cut(request, " ")
+			if !c.queue(httptest.NewRequest(method, path, nil)) || time.Since(began) > 0 != waits {
+				t.Errorf("%s waited %v", request, time.Since(began))
+			}
+			others.End()
 		}
 	})
 }

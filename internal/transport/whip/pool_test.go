@@ -1,0 +1,84 @@
+package whip
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/protocol/token"
+)
+
+// slowPeer is a relay whose TLS handshakes wait until turns is closed.
+type slowPeer struct {
+	*httptest.Server
+	network    http.RoundTripper
+	began      chan struct{}
+	turns      chan struct{}
+	handshakes atomic.Int64
+}
+
+func newSlowPeer(t *testing.T) *slowPeer {
+	p := &slowPeer{Server: httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})), began: make(chan struct{}, 1000), turns: make(chan struct{})}
+	p.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		p.handshakes.Add(1)
+		p.began <- struct{}{}
+		<-p.turns
+		return nil, nil
+	}}
+	p.StartTLS()
+	t.Cleanup(p.Close)
+	network := TrustSecret(token.NewSecret(), false).ordinary()
+	network.TLSClientConfig = p.Client().Transport.(*http.Transport).TLSClientConfig
+	p.network = tether(network)
+	return p
+}
+
+// ask makes so many requests at once, and returns how many were answered.
+func (p *slowPeer) ask(ctx context.Context, n int) int {
+	var answered atomic.Int64
+	var all sync.WaitGroup
+	for range n {
+		all.Go(func() {
+			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, p.URL, nil)
+			if response, err := p.network.RoundTrip(request); err == nil {
+				response.Body.Close()
+				answered.Add(1)
+			}
+		})
+	}
+	all.Wait()
+	return int(answered.Load())
+}
+
+func TestBurstsOfRequestsToAPeerShareAFewConnections(t *testing.T) {
+	p := newSlowPeer(t)
+	close(p.turns)
+	for range 3 {
+		if answered := p.ask(t.Context(), 200); answered != 200 {
+			t.Fatalf("%d of 200 were answered", answered)
+		}
+	}
+	if n := p.handshakes.Load(); n > peerConnections {
+		t.Errorf("they cost %d TLS handshakes", n)
+	}
+}
+
+func TestRequestsThatGiveUpOnABusyPeerCostItNoFurtherHandshakes(t *testing.T) {
+	p := newSlowPeer(t)
+	ctx, giveUp := context.WithCancel(t.Context())
+	go func() {
+		for range peerConnections {
+			<-p.began
+		}
+		giveUp()
+	}()
+	p.ask(ctx, peerConnections)
+	close(p.turns)
+	if answered, n := p.ask(t.Context(), 200), p.handshakes.Load(); answered != 200 || n > peerConnections {
+		t.Errorf("%d of 200 were answered, for %d TLS handshakes", answered, n)
+	}
+}
