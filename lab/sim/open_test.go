@@ -183,10 +183,13 @@ func TestFaultsOverTCPKeepThePromisesOnAnySeed(t *testing.T) {
 	}
 	t.Parallel()
 	for seed := uint64(1); seed <= 20; seed++ {
-		s := testkit.Must(scenario.Load(filepath.Join(root, "only-tcp-faults.yaml"), scenario.Options{Seed: &seed}))
-		if broken := testkit.Must(sweep.Judge(t.Context(), s, nil)).Broken(); len(broken) > 0 {
-			t.Fatalf("seed %d broke %v", seed, broken)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := testkit.Must(scenario.Load(filepath.Join(root, "only-tcp-faults.yaml"), scenario.Options{Seed: &seed}))
+			if broken := testkit.Must(sweep.Judge(t.Context(), s, nil)).Broken(); len(broken) > 0 {
+				t.Fatalf("seed %d broke %v", seed, broken)
+			}
+		})
 	}
 }
 
