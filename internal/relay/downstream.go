@@ -77,6 +77,10 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 	}
 	r := d.camera.r
 	r.agenda.Run(now, &d.Task) // the Ladder goes first
+	if d.sender.Limited() && !r.rationing {
+		r.rationing = true
+		r.agenda.Set(&agenda.Task{Run: r.rationLinks}, now)
+	}
 	if supply.Origin && r.zoned() {
 		d.tellRegion(&supply)
 	}

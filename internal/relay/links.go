@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send/upload"
 )
 
 // Link is all the pulls that one relay serves to another.
@@ -43,4 +44,24 @@ func (r *Relay) links(now units.Instant) []Link {
 		}
 	}
 	return slices.SortedFunc(maps.Values(links), func(a, b Link) int { return cmp.Compare(a.To, b.To) })
+}
+
+// rationLinks has the pulls to each relay climb in turn, for as long as any link shows a limit.
+func (r *Relay) rationLinks(now units.Instant) units.Instant {
+	pulls := map[session.Address][]*upload.Sender{}
+	for _, c := range r.cameras {
+		for _, d := range c.downstreams {
+			if d.sender != nil {
+				pulls[d.need.From] = append(pulls[d.need.From], d.sender)
+			}
+		}
+	}
+	r.rationing = false
+	for _, senders := range pulls {
+		r.rationing = upload.TakeTurns(now, senders) || r.rationing
+	}
+	if !r.rationing {
+		return units.Never
+	}
+	return now.Add(upload.TurnEvery)
 }

@@ -47,6 +47,27 @@ faults: [{at: 0s, do: isolate, relay: 0, from: viewers}, {at: 0s, do: isolate, r
 	}
 }
 
+func TestPullsThatShareALinkDoNotTakeItsRoomTogether(t *testing.T) {
+	t.Parallel()
+	for _, queue := range []string{"6ms", "40ms"} {
+		t.Run(queue, func(t *testing.T) {
+			if t.Parallel(); testing.Short() {
+				t.Skip("it takes some seconds")
+			}
+			p := runPlaced(t, parse(t, `
+duration: 70s
+relays: 2
+backbone: {delay: 10ms, capacity: 80Mbps, steps: [{at: 15s, capacity: 25Mbps}], queue: {kind: droptail, size: `+queue+`}}
+cameras: [{name: cam, count: 12}]
+viewers: [{name: v, count: 24, watch: {cameras: cam}, join: {at: 3s}}]
+faults: [{at: 0s, do: isolate, relay: 0, from: viewers}, {at: 0s, do: isolate, relay: 1, from: cameras}]`))
+			if all := p.AllTime; all.NoPicture > 0.01 || all.Kbps < 1200 {
+				t.Errorf("every middle layer fits, but viewers had %+v", all)
+			}
+		})
+	}
+}
+
 func TestVideoFlowsBeyondAThinLinkBetweenRelays(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")

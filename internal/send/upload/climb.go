@@ -27,7 +27,7 @@ func rungsOf(l *load) (rungs selector.Needs) {
 	for i := range rungs {
 		need, below := l.needs[i+1], l.needs[i]
 		// A keyframe must cross in time, though the layers below pass it now and then.
-		rate := max(need.mean, need.keyframe.Over(l.spare)+below.mean/2).Times(selector.Share)
+		rate := (max(need.mean, need.keyframe.Over(l.spare)+below.mean/2) + l.headroom).Times(selector.Share)
 		rungs[i] = selector.Need{
 			Live: need.mean > below.mean, Wire: need.mean,
 			Stay:  selector.Band{To: need.least.Times(selector.Share)},
@@ -71,6 +71,8 @@ func (g *governor) reach(now units.Instant, f *flight) units.Bitrate {
 	}
 	rate := f.bottleneck.rate()
 	switch {
+	case g.turn.waiting:
+		return 0
 	case g.besideTCP(): // padding would only overflow a queue that is full anyway
 		return 0
 	case g.estimator.Searching(), now.Sub(g.probed) > ruledOutFor && !g.confirms(rate):

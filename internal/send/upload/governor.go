@@ -42,6 +42,8 @@ type governor struct {
 	policer  policer
 	shortage shortage
 	bare     bare
+	pulled   bool // it is a pull's
+	turn     turn
 
 	resting       media.LayerSet // as of the last report
 	reserveProved bool           // a probe has found room for a resting layer
@@ -52,12 +54,13 @@ type governor struct {
 
 // load is what the camera asks of the uplink.
 type load struct {
-	needs   needs // if no layer rested
-	sent    needs // as it is
-	resting media.LayerSet
-	watched bool
-	backlog time.Duration // how long packets are waiting to be sent
-	broke   bool          // a frame has gone stale while it waited
+	needs    needs // if no layer rested
+	sent     needs // as it is
+	resting  media.LayerSet
+	watched  bool
+	headroom units.Bitrate // that a climb must leave
+	backlog  time.Duration // how long packets are waiting to be sent
+	broke    bool          // a frame has gone stale while it waited
 	// spare is how long a new packet could wait, here or on the way, and still be of use.
 	spare time.Duration
 }
@@ -81,9 +84,10 @@ func (g *governor) sending(now units.Instant) int {
 
 // besideTCP reports whether the queue is kept full by traffic that gives way. A steady stream
 // that leaves a little too little looks the same, so a deep queue must have been seen to fall.
+// So do other pulls, of any relay, which is what a pull most often shares its link with.
 func (g *governor) besideTCP() bool {
 	c := &g.others
-	return c.queued && g.estimate.Elastic && (c.gaveWay || c.queue < harmfulDelay)
+	return !g.pulled && c.queued && g.estimate.Elastic && (c.gaveWay || c.queue < harmfulDelay)
 }
 
 // observe takes a report's reading. It reports whether the load has changed, so
@@ -108,14 +112,17 @@ func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (cha
 	}
 	g.measure(now, r, f, &l)
 
+	l.headroom = g.turn.headroom
 	rungs := rungsOf(&l)
 	stay := rungs[before-1].Stay.To // the selector is never given less, so it only climbs
 	estimated := g.estimator.Target(now, stay)
 	g.estimate = g.estimator.Capacity()
 	target, rising := g.target(now, f, estimated)
-	in := selector.Input{Target: max(target, stay), Rising: rising, Needs: &rungs, Spare: l.spare}
+	in := selector.Input{Target: max(target, stay), Rising: rising || g.turn.waiting, Needs: &rungs, Spare: l.spare}
 	delivered, short := g.shortage.observe(r, l, l.sent[before], g.symptoms(now, f, l.sent[before]))
-	if short && video > l.needs[1].mean { // the base is sent come what may: there is nobody to make room for
+	if short && g.turn.spares(now) {
+		g.shortage = shortage{}
+	} else if short && video > l.needs[1].mean { // the base is sent come what may: there is nobody to make room for
 		in.Target = delivered.Times(shedMargin * selector.Share)
 		if g.rests(&l) { // to give up only that would free nothing
 			in.Target = 0
@@ -126,7 +133,7 @@ func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (cha
 		in.Target = max(g.estimate.High, l.sent[before].least).Times(selector.Share)
 		g.selector.Shed(now, &in, g.random)
 	} else if g.selector.Select(now, &in, g.random); g.carried() > before {
-		g.shortage, g.policer = shortage{}, policer{}
+		g.shortage, g.policer, g.turn.climbed, g.turn.outranked = shortage{}, policer{}, now, false
 	}
 	if g.carried() != before {
 		changed = true
@@ -180,6 +187,7 @@ func (g *governor) shed(now units.Instant, in *selector.Input, f *flight, harmle
 	}
 	g.selector.Shed(now, in, g.random)
 	g.shortage.forgive()
+	g.turn.shed = now
 	f.Gauge.Loss.Forget(now)
 }
 

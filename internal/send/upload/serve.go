@@ -34,8 +34,14 @@ type pull struct {
 func Serve(c Config, camera *media.Camera) *Sender {
 	s := newSender(c, camera)
 	s.pull.random = rand.New(rand.NewPCG(uint64(c.Session), uint64(camera.Timeline)))
-	s.governor, s.flight.Gauge.RTT = new(newGovernor(s.pull.random)), 0
+	s.governor, s.flight.Gauge.RTT = new(s.pull.newGovernor()), 0
 	return s
+}
+
+func (p *pull) newGovernor() governor {
+	g := newGovernor(p.random)
+	g.pulled = true
+	return g
 }
 
 // Expect gives a pull its round trip, until reports do.
@@ -113,7 +119,7 @@ func (s *Sender) watchForLimit(now units.Instant, r reading, ladder *media.Ladde
 	case f.losses.overflowing, r.queue > congested, f.bottleneck.ceiling() < video.Times(ample):
 		p.governedUntil = now.Add(governFor)
 	case s.governed() && now > p.governedUntil && ladder.Above(s.governor.selector.Layer()) == media.NoLayer:
-		p.governedUntil, *s.governor = 0, newGovernor(p.random)
+		p.governedUntil, *s.governor = 0, p.newGovernor()
 		f.Pacer = send.Pacer{}
 	}
 }
