@@ -21,9 +21,10 @@ type connection struct {
 	dialer   *bearer
 	endpoint *transport.Endpoint
 
-	life context.Context
-	stop context.CancelCauseFunc
-	done chan struct{}
+	life   context.Context
+	stop   context.CancelCauseFunc
+	done   chan struct{}
+	asking sync.WaitGroup // requests that are no session's
 }
 
 // open opens the socket. start must follow.
@@ -54,10 +55,9 @@ func open(relays []string, camera, first string, network Network, carrier Carrie
 // start drives machine until the client is closed, or refusal says that it gave up.
 func (c *connection) start(machine rostered, refusal func() *session.Refusal) {
 	go func() {
-		var asking sync.WaitGroup
-		asking.Go(func() { c.keepRoster(machine) })
+		c.asking.Go(func() { c.keepRoster(machine) })
 		c.stop(c.endpoint.Run(c.life, driven{machine, c, refusal}))
-		asking.Wait()
+		c.asking.Wait()
 		c.dialer.Close()
 		close(c.done)
 	}()

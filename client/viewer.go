@@ -56,9 +56,19 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	}}
 	machine := newWatchful(viewer.Config{
 		Camera: c.Camera, Relays: conn.relays, Scatter: c.Scatter, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
-	}, conn.endpoint, last)
+	}, keeper{conn.endpoint, conn}, last)
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
 	return &Viewer{conn, machine.Viewer, last}, nil
+}
+
+// keeper is an endpoint that is a session.Keeper.
+type keeper struct {
+	*transport.Endpoint
+	conn *connection
+}
+
+func (k keeper) Keep(relay session.Address) {
+	k.conn.asking.Go(func() { k.conn.dialer.Keep(k.conn.life, relay) })
 }
 
 // Hop leaves the camera for another. No frame of the old one follows. If the

@@ -54,7 +54,7 @@ func (w *watcher) advanceActivation(now units.Instant) units.Instant {
 
 func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 	ping, err := control.ParsePing(body)
-	switch {
+	switch w.echoCheck(&ping); {
 	case err != nil:
 		w.r.counts.BadMessages++
 	case ping.Epoch == control.Farewell:

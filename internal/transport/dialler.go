@@ -138,6 +138,7 @@ func (d *dialler) call(p *peer, relay session.Address, request session.Request) 
 	if d.config.AsPage && request.Role == session.Watch {
 		proposal = jsep.ProposeTunnel()
 	}
+	request.FalseStart = d.startsEarly(request)
 	answer, refusal := d.config.Signal(p.caller.traced(p.ctx), relay, request, proposal.SDP(local))
 	if refusal != nil {
 		return refusal

@@ -18,7 +18,7 @@ import (
 // mayDoze reports whether p's DTLS is idle. SRTP from the far end shows that it
 // needs no part of the handshake again.
 func (p *peer) mayDoze() bool {
-	return p.state == open && !p.wantsChannel && p.rouse == nil && p.opener.Heard()
+	return p.state == open && !p.wantsChannel && p.rouse == nil && p.opener.Heard() && !p.dtls.unfinished
 }
 
 // doze stops p's DTLS without a word. Its state is read when it can send no more,

@@ -76,7 +76,7 @@ func (e *engine) receiveDTLS(from link.Route, path *path, data []byte, arrived u
 		e.keepEarly(p, from, data, arrived)
 		return
 	}
-	if p.state == open {
+	if p.state == open && !p.dtls.unfinished {
 		if data = encryptedRecords(data); len(data) == 0 {
 			e.count.Drop(Forged, 1)
 			return
@@ -106,14 +106,18 @@ func (e *engine) startDTLS(p *peer) {
 		interval, doubles = c.lag.Spacing(interval), c.lag.Doubles()
 	} else { // it has a seat, and so goes before those who are still asking for one
 		p.dtls.handshake = e.config.Handshakes.Begin(link.TimeOf(p.began).Add(-handshakeTimeout))
+		e.server.Moving(e.now, p.id, p.path.Addr)
 	}
 	e.attend(p, func(pipe *pipe) session.Refusal {
-		conn, k, err := handshake(p, pipe, interval, doubles)
+		conn, k, err := e.handshake(p, pipe, interval, doubles)
 		if pipe.handshake.End(); err != nil {
 			pipe.Close()
 			return session.Refusal{Reason: session.Unreachable, Detail: "the DTLS handshake failed: " + err.Error()}
 		}
-		e.inbox.put(func(units.Instant) { e.open(p, k) })
+		e.inbox.put(func(units.Instant) {
+			pipe.unfinished = false
+			e.open(p, k)
+		})
 		return e.converse(p, pipe, conn)
 	})
 }
@@ -173,7 +177,7 @@ func (e *engine) converse(p *peer, pipe *pipe, conn *dtls.Conn) session.Refusal 
 	return session.Refusal{Reason: session.Ended, Detail: "closed by the far end"}
 }
 
-func handshake(p *peer, pipe *pipe, interval time.Duration, doubles bool) (conn *dtls.Conn, k keys, err error) {
+func (e *engine) handshake(p *peer, pipe *pipe, interval time.Duration, doubles bool) (conn *dtls.Conn, k keys, err error) {
 	profiles := []dtls.SRTPProtectionProfile{dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AEAD_AES_256_GCM}
 	if !p.Tunnel.Agreed { // Chromium, as the server, would choose this, which costs far more
 		profiles = append(profiles, dtls.SRTP_AES128_CM_HMAC_SHA1_80)
@@ -197,6 +201,12 @@ func handshake(p *peer, pipe *pipe, interval time.Duration, doubles bool) (conn 
 	}
 	// Every WebRTC peer has P-256 (RFC 8827 §6.5). Offered X25519, a browser would choose that, which in Go costs three times as much.
 	asClient := []dtls.ClientOption{dtls.WithEllipticCurves(elliptic.P256, elliptic.P384)}
+	if p.caller != nil && e.dialler.startsEarly(p.caller.request) {
+		asClient = append(asClient, dtls.WithVerifyConnection(func(state *dtls.State) error {
+			e.falseStart(p, pipe, conn, state)
+			return nil
+		}))
+	}
 	// A cookie would cost a round trip to do what a path's proof does.
 	asServer := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
 	for _, option := range options {

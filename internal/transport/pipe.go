@@ -23,7 +23,8 @@ type pipe struct {
 	once     sync.Once
 	state    chan *dtls.State // as DTLS left it
 
-	handshake *throttle.Handshake // which may be nil
+	handshake  *throttle.Handshake // which may be nil
+	unfinished bool                // the session has opened before the handshake has ended; the loop's own
 }
 
 func newPipe(out func(data []byte)) *pipe {

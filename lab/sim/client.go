@@ -41,6 +41,7 @@ func startViewer(h *host, spec *scenario.Viewer) {
 		return
 	}
 	m := h.sim
+	h.idle = map[*host]idle{}
 	cameraOf := func(w scenario.Watch) string { return m.scenario.Cameras[w.Camera].Name }
 	machine := viewer.New(viewer.Config{
 		Camera: cameraOf(spec.Watches[0]), Relays: m.nearest(&spec.Client, spec.Watches[0].At), ReportsPerSecond: spec.ReportsPerSecond,
@@ -59,6 +60,7 @@ func startViewer(h *host, spec *scenario.Viewer) {
 		at(watch.At, func() {
 			m.sink.Watch(record.Watch{At: watch.At, Viewer: h.index, Camera: watch.Camera})
 			if h.machine = machine; i > 0 {
+				h.hopped = true
 				machine.Hop(h.now(), cameraOf(watch))
 			}
 			h.touch()

@@ -44,24 +44,35 @@ type end struct {
 	refusal   *session.Refusal // at the relay: what it said to the offer
 	checks    int              // at the relay: how many came during the handshake
 	stepped   time.Duration    // at the dialler: when the exchange under way began
+	shaken    time.Duration    // at the dialler: how long its ClientHello took to be answered
 	answered  bool             // at the dialler: the relay said yes
 }
 
-// Dial implements session.Shell.
-func (h *host) Dial(address session.Address, request session.Request) session.ID {
+// newEnd returns the dialler's end of a new pair.
+func (h *host) newEnd(address session.Address, request session.Request) *end {
 	r := h.sim.byAddress[address]
 	near := &end{dialled: true, host: h, peer: r.host, camera: h.sim.cameras[request.Camera], request: request}
 	near.enrol()
 	near.lag.Best = &h.bestTrip
 	near.flow = uint32(h.index)<<16 ^ uint32(len(h.kind))<<12 ^ uint32(near.id)
 	near.far = &end{host: r.host, peer: h, far: near, flow: near.flow, camera: near.camera, request: request}
+	return near
+}
+
+// Dial implements session.Shell.
+func (h *host) Dial(address session.Address, request session.Request) session.ID {
+	overTCP := h.kind == scenario.Viewers && h.sim.scenario.Viewers[h.index].OverTCP()
+	request.FalseStart = request.Joins() && !overTCP
+	near := h.newEnd(address, request)
 	near.await()
-	if !h.sim.scenario.CanDial(h.place, r.place) {
+	if !h.sim.scenario.CanDial(h.place, near.peer.place) {
 		near.stepped = h.Now() // the edge's firewall drops every SYN
 		return near.id
 	}
-	if near.onWebSocket = h.kind == scenario.Viewers && h.sim.scenario.Viewers[h.index].OverTCP(); near.onWebSocket {
+	if near.onWebSocket = overTCP; overTCP {
 		near.connect(upgrade)
+	} else if request.Joins() && h.hopped {
+		near.reuse(handshake[2], near.goOn(handshake[3:]), func() { near.connect(handshake) })
 	} else {
 		near.connect(handshake)
 	}
@@ -163,6 +174,9 @@ func (e *end) terms() session.Terms {
 	t := session.Terms{Remote: e.remote, Extensions: session.Extensions{TransportSeq: 1}}
 	if e.dialled {
 		t.Remote = e.peer.address
+	}
+	if e.dialled && e.request.FalseStart {
+		t.FalseStart, t.RoundTrip = true, e.shaken
 	}
 	if t.Formats[media.VP8] = vp8; e.request.Role == session.Pull {
 		t.Formats[media.VP8].Parity = 0

@@ -31,8 +31,7 @@ const (
 var (
 	iceCheck = exchange{128, 92, ice, 80 * time.Millisecond, (*end).serveCheck}
 
-	// Every session pays for a new HTTPS connection: one to a standby or after
-	// a failure always does.
+	// Every session pays for a new HTTPS connection, but for a hop: see idle.
 	handshake = []exchange{
 		{60, 60, syn, time.Second, (*end).serveTCP},
 		{1650, 3900, overTCP, 0, (*end).serveTCP},   // TLS 1.3, ML-KEM, two certificates
@@ -69,18 +68,30 @@ func (e *end) connect(left []exchange) {
 	if e.stepped = e.host.Now(); left[0].by != syn && e.onWebSocket && e.socket == nil {
 		e.plug()
 	}
+	if len(left) == 1 && e.request.FalseStart {
+		e.opened() // whatever the machine sends follows the last flight
+		e.exchange(left[0], func(*session.Refusal) {})
+		return
+	}
 	if left[0].by == ice { // which comes after the answer, and DTLS does not wait for it
 		e.answered = true
+		e.leaveOpen()
 		e.exchange(left[0], func(*session.Refusal) { e.stepped = e.host.Now() })
 		left = left[1:]
 	}
-	e.exchange(left[0], func(no *session.Refusal) {
-		if no != nil {
+	e.exchange(left[0], e.goOn(left[1:]))
+}
+
+// goOn returns what follows an exchange of a handshake that begins now.
+func (e *end) goOn(left []exchange) func(*session.Refusal) {
+	began := e.host.Now()
+	return func(no *session.Refusal) {
+		if e.shaken = e.host.Now() - began; no != nil {
 			e.fail(*no)
 		} else {
-			e.connect(left[1:])
+			e.connect(left)
 		}
-	})
+	}
 }
 
 // exchange calls done with the answer, unless the session's state has changed by then.
@@ -177,7 +188,10 @@ func (e *end) serveOffer(client netip.AddrPort) (bool, *session.Refusal) {
 func (e *end) serveCheck(client netip.AddrPort) (bool, *session.Refusal) {
 	if e.state == connecting {
 		e.remote = client
-		e.checks++
+		if e.checks++; e.checks == 1 && e.request.FalseStart {
+			e.host.machine.(session.Server).Moving(e.host.now(), e.id, client)
+			e.host.touch()
+		}
 	}
 	return e.state == connecting || e.state == open, nil
 }

@@ -37,7 +37,10 @@ type host struct {
 	ends    []*end    // by ID; nil once closed
 	sockets []*socket // a relay's
 
-	bestTrip time.Duration // see session.Lag
+	bestTrip  time.Duration  // see session.Lag
+	idle      map[*host]idle // a viewer's, by relay
+	hopped    bool
+	startedAt time.Duration // a relay's process
 
 	up, down route             // a client's way to the relays of its area, and back
 	far      []*farWay         // by relay, its ways to the others

@@ -47,7 +47,7 @@ func (m *sim) addRelay(i int) {
 // start starts a process that knows nothing.
 func (r *relay) start() {
 	m := r.sim
-	r.starts++
+	r.starts, r.startedAt = r.starts+1, r.Now()
 	r.process = relays.New(r.now(), relays.Config{
 		Address: m.addresses[r.index], Peers: m.peers(), Ask: r.ask, Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
 		Zone: placement.Zone(r.place), TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -83,7 +84,8 @@ type dialer struct {
 	shell    session.Shell
 	random   *rand.Rand
 	request  session.Request
-	order    []*candidate // best first
+	starts   media.LayerSet // for the requests of a join
+	order    []*candidate   // best first
 	limit    int
 	enlisted int // how much of that is for rosters
 	pending  []pending
@@ -226,6 +228,8 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	request.Insist = !d.joining || d.turnedAway || len(d.pending) > 0
 	if !d.joining {
 		request.Purpose = session.Failover
+	} else {
+		request.Starts = d.starts
 	}
 	d.dial(now, best.relay, request)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))

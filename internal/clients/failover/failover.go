@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -50,6 +51,7 @@ type Lines struct {
 	random    *rand.Rand
 	spares    []*Line // open and not active; mostly just the standby
 	dialer    dialer
+	keeping   keeping
 	stale     bool // the active line is for an earlier request
 	standbyAt units.Instant
 	cutOffAt  units.Instant // when the active relay said that it was cut off
@@ -72,6 +74,9 @@ func (ls *Lines) Scatter() {
 		d.prefer([]session.Address{d.order[ls.random.IntN(len(d.order))].relay})
 	}
 }
+
+// StartOn has a viewer's offers say, while it joins, on which layer it expects to start.
+func (ls *Lines) StartOn(l media.Layer) { ls.dialer.starts = media.LayerSet(0).With(l) }
 
 // Retarget starts again for another camera. The active line stays until the
 // owner drops it.
@@ -200,6 +205,7 @@ func (ls *Lines) Opened(now units.Instant, id session.ID, terms session.Terms) *
 		// The last three round trips of its handshake count as Pings answered.
 		l.runStart, l.answered = now.Add(-3*active.RTT()), now.Add(-active.RTT())
 	}
+	ls.keeping.opened(l)
 	ls.spares = append(ls.spares, l)
 	ls.rank()
 	return l

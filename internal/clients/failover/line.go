@@ -1,10 +1,12 @@
 package failover
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -73,10 +75,7 @@ func (l *Line) goesBy(relay session.Address) bool { return relay == l.Relay || r
 
 // RTT returns the line's smoothed round trip.
 func (l *Line) RTT() time.Duration {
-	if l.rtt == 0 {
-		return firstRTT
-	}
-	return l.rtt
+	return cmp.Or(l.rtt, min(l.Terms.RoundTrip, media.Deadline), firstRTT)
 }
 
 // Late returns how far past its expected answer the oldest open Ping is.
@@ -84,8 +83,15 @@ func (l *Line) Late(now units.Instant) time.Duration {
 	if l.waiting == 0 {
 		return 0
 	}
-	return now.Sub(l.waiting) - l.RTT()
+	late := now.Sub(l.waiting) - l.RTT()
+	if l.Unconfirmed() { // it has as long as any step of a handshake, for which a busy relay takes turns
+		late -= resend - allLateIfCalm
+	}
+	return late
 }
+
+// Unconfirmed reports whether the line opened by a false start, and its relay has not been heard since.
+func (l *Line) Unconfirmed() bool { return l.Terms.FalseStart && l.PongAt == 0 }
 
 // Answering reports whether no Ping is overdue.
 func (l *Line) Answering(now units.Instant) bool { return l.Late(now) <= overdue }

@@ -9,6 +9,7 @@ import (
 
 // Advance pings and dials, and returns when to call it again.
 func (ls *Lines) Advance(now units.Instant) units.Instant {
+	ls.keep(now)
 	active := ls.Active
 	if ls.stale {
 		active = nil

@@ -48,6 +48,8 @@ type proof struct {
 	// shown, so the link no longer carries what was proved.
 	choked    bool
 	activated units.Instant
+	// unbrokenUntil is for how long, after a hop from a picture that was moving, the link is taken to be as it was.
+	unbrokenUntil units.Instant
 }
 
 // packetRate is how many packets of video came in a second, while they came.
@@ -88,6 +90,14 @@ func (p *proof) restarts(now units.Instant, frame media.Frame, moved bool) bool 
 // doubts reports whether a frame whose layer is unknown must be refused, since it might be too high.
 func (p *proof) doubts(now units.Instant, frame media.Frame, moved bool) bool {
 	return p.proven < media.MaxLayers-1 && p.restarts(now, frame, moved)
+}
+
+// hop notes a change of camera. Unlike a failover, it is no sign that the link may have fallen.
+func (p *proof) hop(now units.Instant) {
+	const hopTakes = 2 * time.Second
+	if !p.frozen(now) || now < p.unbrokenUntil {
+		p.unbrokenUntil = now.Add(hopTakes)
+	}
 }
 
 // lapse forgets what has not been borne out for too long.
@@ -147,6 +157,7 @@ func (p *proof) delivered(now units.Instant, frame media.Frame, failedOver bool)
 	}
 	p.leastAge = min(p.leastAge, p.age)
 	p.last, p.stamp, p.asleep, p.lowest, p.choked = now, frame.Timestamp, 0, media.Base, false
+	p.unbrokenUntil = 0
 	if layer < p.proven || now.Sub(p.since) >= provenAfter {
 		p.proven = layer
 	}
@@ -163,7 +174,8 @@ func (p *proof) message() control.Proof {
 func (v *Viewer) sendProof(l *failover.Line) {
 	v.subflows.prepare(l)
 	m := v.proof.message()
-	if m.Layer > media.Base || l.Terms.WebSocket {
+	// Told a round trip, a relay holds back the frames after the first until the link has answered for it.
+	if m.Layer > media.Base && v.now >= v.proof.unbrokenUntil || l.Terms.WebSocket {
 		m.RTTMs = int(l.RTT() / time.Millisecond)
 	}
 	if l.Terms.WebSocket {

@@ -97,6 +97,7 @@ func (v *Viewer) takeSpare(now units.Instant) bool {
 		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && hasCamera(l) }),
 		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && !l.Pong.CutOff }),
 		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) }),
+		v.lines.Spare(func(l *failover.Line) bool { return l.Unconfirmed() && now.Sub(l.Opened) < l.RTT()/2 }),
 	)
 	if l == nil || v.handover != nil {
 		return false

@@ -112,6 +112,8 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 	v.abandonHandover(now)
 	v.sayFarewell()
 	v.lines.Retarget(camera)
+	v.lines.Hopped(now, v.lines)
+	v.proof.hop(now)
 	v.hoppedAt, v.transit = v.proof.last, transit{}
 	v.gate = &playout.Gate{Lead: v.config.Lead}
 	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
@@ -120,7 +122,11 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 
 // Succeed makes a new viewer go on from one that has just been closed, as if that
 // had hopped: it need not find out again what their link carries.
-func (v *Viewer) Succeed(old *Viewer) { v.proof, v.hoppedAt = old.proof, old.proof.last }
+func (v *Viewer) Succeed(old *Viewer) {
+	v.proof, v.hoppedAt = old.proof, old.proof.last
+	v.lines.Hopped(old.now, old.lines)
+	v.proof.hop(old.now)
+}
 
 // Learn adds relays to those of its Config.
 func (v *Viewer) Learn(relays []session.Address) { v.lines.Learn(relays) }
@@ -245,6 +251,7 @@ func (v *Viewer) askAboutSource(now units.Instant, l *failover.Line) {
 func (v *Viewer) Advance(now units.Instant) units.Instant {
 	v.now = now
 	v.proof.lapse(now)
+	v.lines.StartOn(v.proof.message().Layer)
 	next := units.Never
 	if v.playout != nil {
 		v.playout.Sparing = v.lines.Jammed(now)

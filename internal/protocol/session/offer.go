@@ -29,6 +29,10 @@ type Request struct {
 	Insist bool
 	// Purpose is for the client's own shell. A relay is told only whether a viewer's is Standby.
 	Purpose Purpose
+	// Starts has the layer on which a viewer that Joins expects to start, so that its keyframe can be asked for ahead.
+	Starts media.LayerSet
+	// FalseStart is set by a shell that will open the session a round trip early: see [Terms].
+	FalseStart bool
 	// Codec and Layers say what a publisher will send.
 	Codec  media.Codec
 	Layers int
@@ -42,6 +46,9 @@ type Request struct {
 	// Badge is set by the relay's shell, for a stock publisher.
 	Badge Badge
 }
+
+// Joins reports whether one of our own viewers is waiting for its first picture of the camera.
+func (r Request) Joins() bool { return r.Starts != 0 }
 
 // Badge has digests of a token, and of the name in it. Either is zero if there is none.
 type Badge struct {
@@ -111,8 +118,10 @@ type Terms struct {
 	Framing units.Bytes
 	// WebSocket says that one carries the session.
 	WebSocket bool
-	// RoundTrip is at least the path's, as the handshake showed it. It is zero unless we answered the offer.
+	// RoundTrip is at least the path's, as the handshake showed it. It is zero unless we answered the offer, or made a FalseStart.
 	RoundTrip time.Duration
+	// FalseStart says that the dialled relay has yet to confirm the handshake. It will open the session as our first datagram arrives.
+	FalseStart bool
 	// Name is what a relay that was dialled calls itself, if it said. It may not be reachable by that.
 	Name Address
 }

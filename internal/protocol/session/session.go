@@ -52,6 +52,7 @@ type Server interface {
 	Admit(now units.Instant, id ID, request Request) *Refusal
 	// Moving says that a session's far end has been heard from a new address,
 	// which is being challenged. It may be said often, and may come to nothing.
+	// It may also be said of the first address, before the session has opened.
 	Moving(now units.Instant, id ID, to AddrPort)
 	// Moved says that a session's far end has proved a new address.
 	Moved(now units.Instant, id ID, remote AddrPort)
@@ -92,6 +93,12 @@ type Shell interface {
 	Stalled(id ID) time.Duration
 	// Close ends a session, open or not, and tells the far end if it can.
 	Close(id ID)
+}
+
+// Keeper is a Shell that can keep a connection open for later offers.
+type Keeper interface {
+	// Keep makes a small request of a relay, on the connection that an offer would use.
+	Keep(relay Address)
 }
 
 // Bus carries soft state between relays. Any message may be lost, and nobody

@@ -26,6 +26,7 @@ type Config struct {
 	Session  session.ID
 	Terms    session.Terms
 	Opened   units.Instant // when the session did; its viewer may refuse what was captured before
+	Expected units.Instant // when a keyframe was asked for on its behalf, if one was
 	Steered  bool          // silent until a Ping with an epoch grants the lease
 	Out      session.Sender
 	Trains   *probe.Quota // shared by all of a relay's feeds
@@ -195,6 +196,9 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	f.holdBack(now)
 	if f.stream.want(f.decision.Layer) && !f.stream.begun {
 		f.stream.rewind(max(f.datable(now), f.oldestToOpenWith(now)))
+		if f.Expected != 0 {
+			f.stream.rewindToKeyframe(max(f.Expected.Add(-f.Camera.ArrivalAge), now.Add(-f.Camera.ArrivalAge-longestKept), f.oldestToOpenWith(now)))
+		}
 	}
 	next := min(f.sendDeferred(now), f.send(now), f.decision.Next, f.watchLease(now))
 	f.demand = f.seam.add(f.need(now), f.stream.layer)

@@ -72,6 +72,17 @@ func (s *stream) rewind(since units.Instant) {
 	}
 }
 
+// longestKept is how long a keyframe that was asked for ahead may have waited for its viewer.
+const longestKept = 110 * time.Millisecond
+
+// rewindToKeyframe lets it begin with the newest, unless that was captured before since.
+func (s *stream) rewindToKeyframe(since units.Instant) {
+	track := &s.camera.Tracks[s.wanted]
+	if k := track.At(track.LastKeyframe()); k != nil && k.Captured >= since {
+		s.scanned = min(s.scanned, track.LastKeyframe())
+	}
+}
+
 // stop abandons the layer being read. A keyframe already waiting in it will do
 // to start again.
 func (s *stream) stop() {

@@ -44,8 +44,13 @@ func Derive(conn *dtls.Conn, active bool) (Keys, error) {
 	if !agreed || !finished {
 		return Keys{}, errors.New("no SRTP profile was agreed")
 	}
+	return Export(&state, profile, active)
+}
+
+// Export is Derive from any exporter of the handshake's.
+func Export(exporter srtp.KeyingMaterialExporter, profile dtls.SRTPProtectionProfile, active bool) (Keys, error) {
 	config := srtp.Config{Profile: srtp.ProtectionProfile(profile)}
-	if err := config.ExtractSessionKeysFromDTLS(&state, active); err != nil {
+	if err := config.ExtractSessionKeysFromDTLS(exporter, active); err != nil {
 		return Keys{}, err
 	}
 	return newKeys(config.Profile, config.Keys)

@@ -59,7 +59,7 @@ func ordinary() *http.Transport {
 	http1.SetHTTP1(true)
 	return &http.Transport{
 		Proxy: http.ProxyFromEnvironment, DialContext: Eagerly((&net.Dialer{Timeout: patience}).DialContext),
-		Protocols: &http1, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: patience,
+		Protocols: &http1, IdleConnTimeout: IdleFor, TLSHandshakeTimeout: patience,
 	}
 }
 
@@ -99,7 +99,9 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 		return transport.Answer{SDP: string(body), Name: name}, nil
 	}
 	return transport.Answer{SDP: string(body), Name: name, Hangup: func(ctx context.Context) {
-		forget()
+		if forget(); request.Role == session.Watch {
+			time.Sleep(offerFirst)
+		}
 		d.do(ctx, http.MethodDelete, resource, d.token(request), "", MaxSDP) // unheard, the relay times the session out
 	}}, nil
 }
@@ -246,6 +248,8 @@ func (d *Dialer) do(ctx context.Context, method, target, token, sdp string, limi
 	}
 	if sdp != "" {
 		request.Header.Set("Content-Type", SDP)
+		// This is not sent. It has the offer made again if a connection that was kept proves to be dead. A session that nobody takes up lapses.
+		request.Header["Idempotency-Key"] = nil
 	}
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)

@@ -3,11 +3,13 @@
 package whip
 
 import (
+	"math/bits"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -35,6 +37,12 @@ func URL(relay session.Address, request session.Request) string {
 	if request.Role == session.Watch && request.Purpose == session.Standby {
 		query.Set("standby", "1")
 	}
+	if request.Joins() {
+		query.Set("start", strconv.Itoa(bits.TrailingZeros8(uint8(request.Starts))))
+	}
+	if request.FalseStart {
+		query.Set("false_start", "1")
+	}
 	if request.Run != 0 {
 		query.Set("run", strconv.FormatUint(uint64(request.Run), 10))
 		query.Set("age", strconv.FormatInt(request.Age.Milliseconds(), 10))
@@ -50,6 +58,9 @@ func Request(role session.Role, camera string, query url.Values) session.Request
 	request := session.Request{Role: role, Camera: camera, Steered: query.Get("steered") == "1", Insist: query.Get("insist") == "1"}
 	if role == session.Watch && request.Insist && query.Get("standby") == "1" {
 		request.Purpose = session.Standby
+	}
+	if start, bad := strconv.ParseUint(query.Get("start"), 10, 8); role == session.Watch && request.Steered && bad == nil && start < media.MaxLayers {
+		request.Starts, request.FalseStart = request.Starts.With(media.Layer(start)), query.Get("false_start") == "1"
 	}
 	const ageBits = 39 // 17 years of milliseconds
 	run, badRun := strconv.ParseUint(query.Get("run"), 10, 32)

@@ -1,0 +1,87 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send/feed"
+)
+
+const (
+	// A keyframe may wait up to a frame for a viewer within nearTrip. A further one has no time to spare.
+	nearTrip = 150 * time.Millisecond
+	// A newcomer's layer is kept coming for so long, if the newcomer does not.
+	expectFor = time.Second
+)
+
+// newcomer is what a relay does for a steered viewer while its handshake runs. It asks the
+// camera for the first keyframe so that the two round trips, the viewer's and the camera's, end together.
+type newcomer struct {
+	starts     media.LayerSet // its first layer, if its offer said
+	falseStart bool
+	offeredAt  units.Instant
+	checkedAt  units.Instant // when its first ICE check came
+	askAt      units.Instant // zero unless the keyframe is yet to be asked for
+	askedAt    units.Instant
+}
+
+func expect(now units.Instant, request session.Request) newcomer {
+	return newcomer{starts: request.Starts, falseStart: request.FalseStart, offeredAt: now}
+}
+
+// checked takes an ICE check from before the session has opened. After a false start, its activation comes a round trip after the first.
+func (w *watcher) checked(now units.Instant) {
+	if n := &w.newcomer; n.checkedAt == 0 && n.falseStart {
+		n.checkedAt = now
+		w.expectIn(now, now.Sub(n.offeredAt))
+		w.r.agenda.Set(&w.Task, now)
+	}
+}
+
+// expectIn plans the keyframe of a viewer whose activation is a round trip away.
+func (w *watcher) expectIn(now units.Instant, trip time.Duration) {
+	c := w.camera
+	// A stock encoder's frames cannot be dated from before the viewer has asked.
+	if w.newcomer.starts == 0 || trip <= 0 || trip > media.Deadline || c.video.Readings.Newest.From != 0 {
+		return
+	}
+	lead := c.video.ArrivalAge - c.video.Delay(now).Total() // about the camera's round trip
+	if lead = max(lead, 0); trip < nearTrip {
+		lead += min(c.interval, time.Second/30)
+	}
+	w.newcomer.askAt = now.Add(max(trip-lead, 0))
+}
+
+// askAhead is for a viewer that has no feed yet, and returns when to call it again.
+func (w *watcher) askAhead(now units.Instant) units.Instant {
+	n := &w.newcomer
+	if n.askAt > now {
+		return n.askAt
+	}
+	if n.askAt != 0 {
+		n.askAt, n.askedAt = 0, now
+		w.setDemand(now, feed.Demand{Layers: n.starts, Keyframe: media.NoLayer})
+		w.camera.ahead |= n.starts
+	}
+	if n.askedAt == 0 {
+		return units.Never
+	}
+	if end := n.askedAt.Add(expectFor); now < end {
+		return end
+	}
+	if n.askedAt = 0; w.handover == nil {
+		w.setDemand(now, noDemand)
+	}
+	return units.Never
+}
+
+// echoCheck gives an activation that came with the handshake, and so has no stamp to echo, one that
+// will do. The viewer counts its lease from when it had our flight, which the first check drew.
+func (w *watcher) echoCheck(ping *control.Ping) {
+	if ping.Echo == 0 && w.newcomer.checkedAt != 0 {
+		ping.Echo = control.StampAt(w.newcomer.checkedAt)
+	}
+}
