@@ -17,9 +17,9 @@ const (
 	expectFor = time.Second
 )
 
-// newcomer is what a relay does for a steered viewer while its handshake runs. It asks the
+// approach is what a relay does for a steered viewer while its handshake runs. It asks the
 // camera for the first keyframe so that the two round trips, the viewer's and the camera's, end together.
-type newcomer struct {
+type approach struct {
 	starts     media.LayerSet // its first layer, if its offer said
 	falseStart bool
 	offeredAt  units.Instant
@@ -28,16 +28,16 @@ type newcomer struct {
 	askedAt    units.Instant
 }
 
-func expect(now units.Instant, request session.Request) newcomer {
-	return newcomer{starts: request.Starts, falseStart: request.FalseStart, offeredAt: now}
+func expect(now units.Instant, request session.Request) approach {
+	return approach{starts: request.Starts, falseStart: request.FalseStart, offeredAt: now}
 }
 
-// checked takes an ICE check from before the session has opened. After a false start, its activation comes a round trip after the first.
-func (w *watcher) checked(now units.Instant) {
-	if n := &w.newcomer; n.checkedAt == 0 && n.falseStart {
-		n.checkedAt = now
-		w.expectIn(now, now.Sub(n.offeredAt))
-		w.r.agenda.Set(&w.Task, now)
+// Checked implements session.Expecter. After a false start, the activation is a round trip away.
+func (r *Relay) Checked(now units.Instant, id session.ID) {
+	if w, ok := r.parties[id].(*watcher); ok && w.approach.falseStart {
+		w.approach.checkedAt = now
+		w.expectIn(now, now.Sub(w.approach.offeredAt))
+		r.agenda.Set(&w.Task, now)
 	}
 }
 
@@ -45,19 +45,19 @@ func (w *watcher) checked(now units.Instant) {
 func (w *watcher) expectIn(now units.Instant, trip time.Duration) {
 	c := w.camera
 	// A stock encoder's frames cannot be dated from before the viewer has asked.
-	if w.newcomer.starts == 0 || trip <= 0 || trip > media.Deadline || c.video.Readings.Newest.From != 0 {
+	if w.approach.starts == 0 || trip <= 0 || trip > media.Deadline || c.video.Readings.Newest.From != 0 {
 		return
 	}
 	lead := c.video.ArrivalAge - c.video.Delay(now).Total() // about the camera's round trip
 	if lead = max(lead, 0); trip < nearTrip {
 		lead += min(c.interval, time.Second/30)
 	}
-	w.newcomer.askAt = now.Add(max(trip-lead, 0))
+	w.approach.askAt = now.Add(max(trip-lead, 0))
 }
 
 // askAhead is for a viewer that has no feed yet, and returns when to call it again.
 func (w *watcher) askAhead(now units.Instant) units.Instant {
-	n := &w.newcomer
+	n := &w.approach
 	if n.askAt > now {
 		return n.askAt
 	}
@@ -81,7 +81,7 @@ func (w *watcher) askAhead(now units.Instant) units.Instant {
 // echoCheck gives an activation that came with the handshake, and so has no stamp to echo, one that
 // will do. The viewer counts its lease from when it had our flight, which the first check drew.
 func (w *watcher) echoCheck(ping *control.Ping) {
-	if ping.Echo == 0 && w.newcomer.checkedAt != 0 {
-		ping.Echo = control.StampAt(w.newcomer.checkedAt)
+	if ping.Echo == 0 && w.approach.checkedAt != 0 {
+		ping.Echo = control.StampAt(w.approach.checkedAt)
 	}
 }

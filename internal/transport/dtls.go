@@ -106,7 +106,9 @@ func (e *engine) startDTLS(p *peer) {
 		interval, doubles = c.lag.Spacing(interval), c.lag.Doubles()
 	} else { // it has a seat, and so goes before those who are still asking for one
 		p.dtls.handshake = e.config.Handshakes.Begin(link.TimeOf(p.began).Add(-handshakeTimeout))
-		e.server.Moving(e.now, p.id, p.path.Addr)
+		if server, expects := e.server.(session.Expecter); expects {
+			server.Checked(e.now, p.id)
+		}
 	}
 	e.attend(p, func(pipe *pipe) session.Refusal {
 		conn, k, err := e.handshake(p, pipe, interval, doubles)

@@ -14,11 +14,16 @@ import (
 type browser uint32
 
 //go:wasmimport browser dial
-func dial(id uint32, carrier, relay string, insist, standby bool) (connection uint32)
+func dial(id uint32, carrier, relay string, insist, standby bool, starts uint32) (connection uint32)
 
 func (b browser) Dial(carrier player.Carrier, relay session.Address, request session.Request) session.ID {
-	return session.ID(dial(uint32(b), carrier.String(), string(relay), request.Insist, request.Purpose == session.Standby))
+	return session.ID(dial(uint32(b), carrier.String(), string(relay), request.Insist, request.Purpose == session.Standby, uint32(request.Starts)))
 }
+
+//go:wasmimport browser keep
+func keep(id uint32, relay string)
+
+func (b browser) Keep(relay session.Address) { keep(uint32(b), string(relay)) }
 
 //go:wasmimport browser send
 func send(id, connection uint32, datagram string)

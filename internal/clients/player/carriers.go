@@ -265,3 +265,10 @@ func (c *call) doubt() (at units.Instant, instead Carrier) {
 	}
 	return at, instead
 }
+
+// Keep implements session.Keeper, if the browser does.
+func (cs *carriers) Keep(relay session.Address) {
+	if browser, can := cs.browser.(session.Keeper); can {
+		browser.Keep(relay)
+	}
+}

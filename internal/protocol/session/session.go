@@ -52,7 +52,6 @@ type Server interface {
 	Admit(now units.Instant, id ID, request Request) *Refusal
 	// Moving says that a session's far end has been heard from a new address,
 	// which is being challenged. It may be said often, and may come to nothing.
-	// It may also be said of the first address, before the session has opened.
 	Moving(now units.Instant, id ID, to AddrPort)
 	// Moved says that a session's far end has proved a new address.
 	Moved(now units.Instant, id ID, remote AddrPort)
@@ -65,6 +64,12 @@ type Server interface {
 	Worked(now units.Instant, work Work)
 	// Heard hands over a message from the Bus, valid until it returns.
 	Heard(now units.Instant, subject string, message []byte)
+}
+
+// Expecter is a Server that gets ready for sessions while their handshakes run.
+type Expecter interface {
+	// Checked says that an admitted session's first ICE check has come, and that our DTLS flight will leave after now.
+	Checked(now units.Instant, id ID)
 }
 
 // Work is a shell's load.
