@@ -204,10 +204,9 @@ func (e *engine) handshake(p *peer, pipe *pipe, interval time.Duration, doubles 
 	// Every WebRTC peer has P-256 (RFC 8827 §6.5). Offered X25519, a browser would choose that, which in Go costs three times as much.
 	asClient := []dtls.ClientOption{dtls.WithEllipticCurves(elliptic.P256, elliptic.P384)}
 	if p.caller != nil && e.dialler.startsEarly(p.caller.request) {
-		asClient = append(asClient, dtls.WithVerifyConnection(func(state *dtls.State) error {
-			e.falseStart(p, pipe, conn, state)
-			return nil
-		}))
+		start := new(falseStart)
+		start.verified = func() { e.openEarly(p, pipe, conn, start) }
+		asClient = append(asClient, start.options()...)
 	}
 	// A cookie would cost a round trip to do what a path's proof does.
 	asServer := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"github.com/pion/dtls/v3"
@@ -19,18 +21,42 @@ func (d *dialler) startsEarly(request session.Request) bool {
 	return request.Joins() && !d.config.AsPage
 }
 
-// falseStart opens a dialled session as its last flight is made. It runs off the loop.
-func (e *engine) falseStart(p *peer, pipe *pipe, conn *dtls.Conn, state *dtls.State) {
-	if state.CipherSuiteID != dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256 { // §5: nothing yet shows that a weaker one was not forced on us
-		return
+// falseStart makes a client's SRTP keys as its last flight is made. Pion's
+// exporter works only once the handshake has ended, but its key log has the secret by then.
+type falseStart struct {
+	verified func() // called when ExportKeyingMaterial may be
+
+	state                *dtls.State // nil until the server has been verified
+	clientRandom, secret []byte
+}
+
+func (f *falseStart) options() []dtls.ClientOption {
+	return []dtls.ClientOption{dtls.WithKeyLogWriter(f), dtls.WithVerifyConnection(func(state *dtls.State) error {
+		f.state = state
+		return nil
+	})}
+}
+
+// Write takes the key log's line. Until the server's Finished, nothing shows that a weaker suite was not forced on us (§5.2).
+func (f *falseStart) Write(line []byte) (int, error) {
+	_, err := fmt.Fscanf(bytes.NewReader(line), "CLIENT_RANDOM %x %x", &f.clientRandom, &f.secret)
+	if err == nil && f.state != nil && f.state.CipherSuiteID == dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256 {
+		f.verified()
 	}
+	return len(line), nil
+}
+
+// ExportKeyingMaterial is that of RFC 5705.
+func (f *falseStart) ExportKeyingMaterial(label string, _ []byte, length int) ([]byte, error) {
+	serverRandom := f.state.RemoteRandomBytes()
+	return prf.PHash(f.secret, slices.Concat([]byte(label), f.clientRandom, serverRandom[:]), length, sha256.New)
+}
+
+// openEarly opens a dialled session whose handshake goes on. It runs off the loop.
+func (e *engine) openEarly(p *peer, pipe *pipe, conn *dtls.Conn, start *falseStart) {
 	profile, _ := conn.SelectedSRTPProtectionProfile()
-	s, err := secretsIn(state)
+	k, err := seal.Export(start, profile, true)
 	if err != nil || profile == dtls.SRTP_AES128_CM_HMAC_SHA1_80 {
-		return
-	}
-	k, err := seal.Export(clientExporter(s), profile, true)
-	if err != nil {
 		return
 	}
 	e.inbox.put(func(units.Instant) {
@@ -39,11 +65,4 @@ func (e *engine) falseStart(p *peer, pipe *pipe, conn *dtls.Conn, state *dtls.St
 			e.open(p, keys{Keys: k})
 		}
 	})
-}
-
-// clientExporter is the exporter of RFC 5705, which Pion withholds until the handshake has ended.
-type clientExporter secrets
-
-func (s clientExporter) ExportKeyingMaterial(label string, _ []byte, length int) ([]byte, error) {
-	return prf.PHash(s.MasterSecret, slices.Concat([]byte(label), s.LocalRandom[:], s.RemoteRandom[:]), length, sha256.New)
 }

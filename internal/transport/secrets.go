@@ -23,12 +23,8 @@ type secretsDecoder struct {
 
 var secretsDecoders = sync.Pool{New: func() any { return new(secretsDecoder) }}
 
-func secretsOf(conn *dtls.Conn) (secrets, error) {
+func secretsOf(conn *dtls.Conn) (s secrets, err error) {
 	state, _ := conn.ConnectionState()
-	return secretsIn(&state)
-}
-
-func secretsIn(state *dtls.State) (s secrets, err error) {
 	encoded, err := state.MarshalBinary()
 	if err != nil {
 		return s, err
