@@ -106,9 +106,7 @@ func (e *engine) startDTLS(p *peer) {
 		interval, doubles = c.lag.Spacing(interval), c.lag.Doubles()
 	} else { // it has a seat, and so goes before those who are still asking for one
 		p.dtls.handshake = e.config.Handshakes.Begin(link.TimeOf(p.began).Add(-handshakeTimeout))
-		if server, expects := e.server.(session.Expecter); expects {
-			server.Checked(e.now, p.id)
-		}
+		e.server.Checked(e.now, p.id)
 	}
 	e.attend(p, func(pipe *pipe) session.Refusal {
 		conn, k, err := e.handshake(p, pipe, interval, doubles)
@@ -203,10 +201,11 @@ func (e *engine) handshake(p *peer, pipe *pipe, interval time.Duration, doubles 
 	}
 	// Every WebRTC peer has P-256 (RFC 8827 §6.5). Offered X25519, a browser would choose that, which in Go costs three times as much.
 	asClient := []dtls.ClientOption{dtls.WithEllipticCurves(elliptic.P256, elliptic.P384)}
+	var clientEnd net.PacketConn = pipe
 	if p.caller != nil && e.dialler.startsEarly(p.caller.request) {
-		start := new(falseStart)
+		start := &falseStart{pipe: pipe}
 		start.verified = func() { e.openEarly(p, pipe, conn, start) }
-		asClient = append(asClient, start.options()...)
+		clientEnd, asClient = start, append(asClient, start.options()...)
 	}
 	// A cookie would cost a round trip to do what a path's proof does.
 	asServer := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
@@ -214,7 +213,7 @@ func (e *engine) handshake(p *peer, pipe *pipe, interval time.Duration, doubles 
 		asClient, asServer = append(asClient, option), append(asServer, option)
 	}
 	if p.Active {
-		conn, err = dtls.ClientWithOptions(pipe, pipe.LocalAddr(), asClient...)
+		conn, err = dtls.ClientWithOptions(clientEnd, pipe.LocalAddr(), asClient...)
 	} else {
 		conn, err = dtls.ServerWithOptions(pipe, pipe.LocalAddr(), asServer...)
 	}

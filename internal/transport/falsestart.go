@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/prf"
+	"github.com/pion/dtls/v3/pkg/protocol"
+	"github.com/pion/dtls/v3/pkg/protocol/handshake"
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -23,16 +27,34 @@ func (d *dialler) startsEarly(request session.Request) bool {
 
 // falseStart makes a client's SRTP keys as its last flight is made. Pion's
 // exporter works only once the handshake has ended, but its key log has the secret by then.
+// It stands between Pion and the pipe, since only the ServerHello has all of the server's random.
 type falseStart struct {
+	*pipe
 	verified func() // called when ExportKeyingMaterial may be
 
 	state                *dtls.State // nil until the server has been verified
 	clientRandom, secret []byte
+	serverRandom         handshake.Random
+}
+
+func (f *falseStart) ReadFrom(b []byte) (int, net.Addr, error) {
+	n, from, err := f.pipe.ReadFrom(b)
+	if records, _ := recordlayer.UnpackDatagram(b[:n]); len(records) > 0 && f.serverRandom == (handshake.Random{}) {
+		var first recordlayer.RecordLayer
+		if first.Unmarshal(records[0]) == nil && first.Content.ContentType() == protocol.ContentTypeHandshake {
+			if hello, ok := first.Content.(*handshake.Handshake).Message.(*handshake.MessageServerHello); ok {
+				f.serverRandom = hello.Random
+			}
+		}
+	}
+	return n, from, err
 }
 
 func (f *falseStart) options() []dtls.ClientOption {
 	return []dtls.ClientOption{dtls.WithKeyLogWriter(f), dtls.WithVerifyConnection(func(state *dtls.State) error {
-		f.state = state
+		if state.RemoteRandomBytes() == f.serverRandom.RandomBytes {
+			f.state = state
+		}
 		return nil
 	})}
 }
@@ -48,7 +70,7 @@ func (f *falseStart) Write(line []byte) (int, error) {
 
 // ExportKeyingMaterial is that of RFC 5705.
 func (f *falseStart) ExportKeyingMaterial(label string, _ []byte, length int) ([]byte, error) {
-	serverRandom := f.state.RemoteRandomBytes()
+	serverRandom := f.serverRandom.MarshalFixed()
 	return prf.PHash(f.secret, slices.Concat([]byte(label), f.clientRandom, serverRandom[:]), length, sha256.New)
 }
 

@@ -106,6 +106,7 @@ func (p *probe) Receive(now, arrived units.Instant, id session.ID, data []byte) 
 }
 func (p *probe) Advance(units.Instant) units.Instant                               { return units.Never }
 func (p *probe) Admit(units.Instant, session.ID, session.Request) *session.Refusal { return nil }
+func (*probe) Checked(units.Instant, session.ID)                                   {}
 func (p *probe) Moving(_ units.Instant, _ session.ID, to netip.AddrPort)           { report(p.moving, to) }
 func (p *probe) Moved(_ units.Instant, _ session.ID, to netip.AddrPort)            { report(p.moved, to) }
 func (p *probe) Delayed(from, until units.Instant)                                 { report(p.delayed, until.Sub(from)) }

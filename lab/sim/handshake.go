@@ -189,7 +189,7 @@ func (e *end) serveCheck(client netip.AddrPort) (bool, *session.Refusal) {
 	if e.state == connecting {
 		e.remote = client
 		if e.checks++; e.checks == 1 && e.request.FalseStart {
-			e.host.machine.(session.Expecter).Checked(e.host.now(), e.id)
+			e.host.machine.(session.Server).Checked(e.host.now(), e.id)
 			e.host.touch()
 		}
 	}

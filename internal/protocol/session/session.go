@@ -50,6 +50,8 @@ type Server interface {
 	// Admit judges an offer whose token was good. A nil result accepts it, and
 	// Opened or Closed follows.
 	Admit(now units.Instant, id ID, request Request) *Refusal
+	// Checked says that an admitted session's first ICE check has come. No DTLS has left before now.
+	Checked(now units.Instant, id ID)
 	// Moving says that a session's far end has been heard from a new address,
 	// which is being challenged. It may be said often, and may come to nothing.
 	Moving(now units.Instant, id ID, to AddrPort)
@@ -64,12 +66,6 @@ type Server interface {
 	Worked(now units.Instant, work Work)
 	// Heard hands over a message from the Bus, valid until it returns.
 	Heard(now units.Instant, subject string, message []byte)
-}
-
-// Expecter is a Server that gets ready for sessions while their handshakes run.
-type Expecter interface {
-	// Checked says that an admitted session's first ICE check has come, and that our DTLS flight will leave after now.
-	Checked(now units.Instant, id ID)
 }
 
 // Work is a shell's load.
