@@ -83,7 +83,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 
 // movable reports whether the camera has settled here, and has clients that can be told to go.
 func (c *camera) movable(now units.Instant) bool {
-	if now < c.move.restUntil || !c.flowing(now) || c.moving(now) || c.borrowed || c.r.claimOn(c.name).Doors > 0 {
+	if now < c.move.restUntil || !c.flowing(now) || c.moving(now) || c.r.claimOn(c.name).Doors > 0 {
 		return false
 	}
 	if s := c.publisher(); s != nil {
@@ -104,6 +104,7 @@ func (c *camera) belongsOn(now units.Instant, region placement.Fleet) (none plac
 	}
 	claim, origin := r.claimOn(c.name), r.describe(now, c.origin(now))
 	switch abroad := !origin.Zone.Near(r.config.Zone); {
+	case r.keepsNear(origin.Address) && !c.hasVisitors(origin.Address):
 	case abroad && claim.Door != "":
 		return r.describe(now, claim.Door)
 	case claim.Door == "" && c.welcomeAt(origin) && (abroad || region.Fits(origin, c.seated) && !c.hasFrailViewers()):

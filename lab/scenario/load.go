@@ -68,8 +68,8 @@ type resolver struct {
 }
 
 func (r *resolver) resolve(root node) {
-	root.keys("name", "seed", "duration", "relays", "relay_capacity", "backbone", "links", "cameras", "viewers", "faults",
-		"sites", "relay_clock_error", "zones", "distances")
+	root.keys("name", "seed", "duration", "relays", "relay_capacity", "relay_loops", "backbone", "links", "cameras", "viewers", "faults",
+		"sites", "relay_clock_error", "zones", "distances", "one_name")
 	s := r.Scenario
 	s.Name = root.get("name").word(strings.TrimSuffix(filepath.Base(root.doc.file), filepath.Ext(root.doc.file)))
 	seed, err := strconv.ParseUint(root.get("seed").word("1"), 10, 64)
@@ -79,6 +79,7 @@ func (r *resolver) resolve(root node) {
 	s.Duration = root.need("duration", "5m").duration(period, 0)
 	s.Relays = root.get("relays").integer(1, maxRelays, 1)
 	s.RelayCapacity = root.get("relay_capacity").integer(1, maxClients, 600)
+	s.RelayLoops = root.get("relay_loops").integer(1, 16, 0)
 	s.Backbone = r.backbone(root.get("backbone"))
 
 	r.links = root.get("links")
@@ -86,6 +87,7 @@ func (r *resolver) resolve(root node) {
 		r.link(link, r.dice) // so that a mistake shows even in a link that no path names
 	}
 	r.zones(root)
+	s.OneName = root.get("one_name").boolean(false)
 	for _, distance := range root.get("distances").items() {
 		s.Distances = append(s.Distances, r.distance(distance))
 	}

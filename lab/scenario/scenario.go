@@ -26,6 +26,8 @@ type Scenario struct {
 	Relays   int           `json:"relays"`
 	// RelayCapacity is the most viewers that one relay may carry.
 	RelayCapacity int `json:"relay_capacity"`
+	// RelayLoops, if more than one, is how many loops each simulated relay spreads its sessions over.
+	RelayLoops int `json:"relay_loops,omitempty"`
 	// Backbone describes the link between any two relays.
 	Backbone  netem.Spec `json:"backbone"`
 	Links     []Link     `json:"links"`
@@ -34,6 +36,8 @@ type Scenario struct {
 	Zones     []Zone     `json:"zones,omitempty"`
 	Distances []Distance `json:"distances,omitempty"`
 	Sites     []Site     `json:"sites,omitempty"`
+	// OneName says that viewers reach the relays by a name that leads to any of them.
+	OneName bool `json:"one_name,omitempty"`
 	// RelayClocks is how far each relay's wall clock is out, beyond what NTP leaves. It may be empty.
 	RelayClocks []time.Duration `json:"relay_clocks,omitempty"`
 	Faults      []Fault         `json:"faults,omitempty"` // in order of time
