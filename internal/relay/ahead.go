@@ -20,19 +20,25 @@ const (
 // approach is what a relay does for a steered viewer while its handshake runs. It asks the
 // camera for the first keyframe so that the two round trips, the viewer's and the camera's, end together.
 type approach struct {
-	starts     media.LayerSet // its first layer, if its offer said
-	falseStart bool
-	offeredAt  units.Instant
-	checkedAt  units.Instant // when its first ICE check came
-	askAt      units.Instant // zero unless the keyframe is yet to be asked for
-	askedAt    units.Instant
+	starts            media.LayerSet // its first layer, if its offer said
+	falseStart        bool
+	cameraTrip, frame time.Duration // what a request takes to be answered, at the least, and how much longer it may
+	offeredAt         units.Instant
+	checkedAt         units.Instant // when its first ICE check came
+	askAt             units.Instant // zero unless the keyframe is yet to be asked for
+	askedAt           units.Instant
 }
 
-func expect(now units.Instant, request session.Request) approach {
-	return approach{starts: request.Starts, falseStart: request.FalseStart, offeredAt: now}
+// expect returns the approach of a viewer who has just made an offer.
+func (c *camera) expect(now units.Instant, request session.Request) approach {
+	a := approach{falseStart: request.FalseStart, offeredAt: now, frame: min(c.interval, time.Second/30)}
+	if c.video.Readings.Newest.From == 0 { // a stock encoder's frames cannot be dated from before the viewer has asked
+		a.starts, a.cameraTrip = request.Starts, max(c.video.ArrivalAge-c.video.Delay(now).Total(), 0)
+	}
+	return a
 }
 
-// Checked implements session.Expecter. After a false start, the activation is a round trip away.
+// Checked implements session.Server. After a false start, the activation is a round trip away.
 func (r *Relay) Checked(now units.Instant, id session.ID) {
 	if w, ok := r.parties[id].(*watcher); ok && w.approach.falseStart {
 		w.approach.checkedAt = now
@@ -43,36 +49,39 @@ func (r *Relay) Checked(now units.Instant, id session.ID) {
 
 // expectIn plans the keyframe of a viewer whose activation is a round trip away.
 func (w *watcher) expectIn(now units.Instant, trip time.Duration) {
-	c := w.camera
-	// A stock encoder's frames cannot be dated from before the viewer has asked.
-	if w.approach.starts == 0 || trip <= 0 || trip > media.Deadline || c.video.Readings.Newest.From != 0 {
+	a := &w.approach
+	if a.starts == 0 || trip <= 0 || trip > media.Deadline {
 		return
 	}
-	lead := c.video.ArrivalAge - c.video.Delay(now).Total() // about the camera's round trip
-	if lead = max(lead, 0); trip < nearTrip {
-		lead += min(c.interval, time.Second/30)
+	lead := a.cameraTrip
+	if trip < nearTrip {
+		lead += a.frame
 	}
-	w.approach.askAt = now.Add(max(trip-lead, 0))
+	a.askAt = now.Add(max(trip-lead, 0))
 }
 
 // askAhead is for a viewer that has no feed yet, and returns when to call it again.
 func (w *watcher) askAhead(now units.Instant) units.Instant {
-	n := &w.approach
-	if n.askAt > now {
-		return n.askAt
+	a := &w.approach
+	if a.askAt > now {
+		return a.askAt
 	}
-	if n.askAt != 0 {
-		n.askAt, n.askedAt = 0, now
-		w.setDemand(now, feed.Demand{Layers: n.starts, Keyframe: media.NoLayer})
-		w.camera.ahead |= n.starts
+	if a.askAt != 0 {
+		a.askAt, a.askedAt = 0, now
+		w.setDemand(now, feed.Demand{Layers: a.starts, Keyframe: media.NoLayer})
+		c, starts := w.camera, a.starts
+		w.outlet.atHome(now, func(now units.Instant) {
+			c.ahead |= starts
+			c.wake(now)
+		})
 	}
-	if n.askedAt == 0 {
+	if a.askedAt == 0 {
 		return units.Never
 	}
-	if end := n.askedAt.Add(expectFor); now < end {
+	if end := a.askedAt.Add(expectFor); now < end {
 		return end
 	}
-	if n.askedAt = 0; w.handover == nil {
+	if a.askedAt = 0; w.handover == nil {
 		w.setDemand(now, noDemand)
 	}
 	return units.Never

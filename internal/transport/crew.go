@@ -252,6 +252,11 @@ func (l locked) Admit(now units.Instant, id session.ID, request session.Request)
 	return l.e.loop.Admit(now, id, request)
 }
 
+func (l locked) Checked(now units.Instant, id session.ID) {
+	defer l.e.leave()
+	l.e.loop.Checked(l.e.enter(now), id)
+}
+
 func (l locked) Moving(now units.Instant, id session.ID, to netip.AddrPort) {
 	defer l.e.leave()
 	l.e.loop.Moving(l.e.enter(now), id, to)

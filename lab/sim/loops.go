@@ -170,6 +170,10 @@ func (c *crew) Receive(_, arrived units.Instant, id session.ID, datagram []byte)
 	c.tell(id, func(r *relays.Relay, now units.Instant) { r.Receive(now, arrived, id, datagram) })
 }
 
+func (c *crew) Checked(at units.Instant, id session.ID) {
+	c.tell(id, func(r *relays.Relay, _ units.Instant) { r.Checked(at, id) })
+}
+
 func (c *crew) Moving(_ units.Instant, id session.ID, to session.AddrPort) {
 	c.tell(id, func(r *relays.Relay, now units.Instant) { r.Moving(now, id, to) })
 }
