@@ -61,7 +61,7 @@ type caller struct {
 	video                    units.Instant // when some last came
 	triedTCP, triedWebSocket bool
 	stepped                  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
-	stepTook                 atomic.Int64 // a Duration
+	stepTook, tlsTook        atomic.Int64 // Durations
 	lag                      session.Lag
 	trial
 }
@@ -105,7 +105,10 @@ func (c *caller) traced(ctx context.Context) context.Context {
 				c.step()
 			}
 		},
-		TLSHandshakeDone: func(tls.ConnectionState, error) { c.step() },
+		TLSHandshakeDone: func(tls.ConnectionState, error) {
+			c.step()
+			c.tlsTook.Store(c.stepTook.Load())
+		},
 	})
 }
 

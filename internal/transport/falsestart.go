@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/prf"
@@ -84,6 +85,7 @@ func (e *engine) openEarly(p *peer, pipe *pipe, conn *dtls.Conn, start *falseSta
 	e.inbox.put(func(units.Instant) {
 		if p.dtls == pipe && p.state == connecting {
 			pipe.unfinished, p.Terms.FalseStart = true, true
+			p.Terms.Roomy = session.Roomy(time.Duration(p.caller.tlsTook.Load()), p.roundTrip(e.now))
 			e.open(p, keys{Keys: k})
 		}
 	})

@@ -45,6 +45,7 @@ type end struct {
 	checks    int              // at the relay: how many came during the handshake
 	stepped   time.Duration    // at the dialler: when the exchange under way began
 	shaken    time.Duration    // at the dialler: how long its ClientHello took to be answered
+	tlsTook   time.Duration    // and its TLS handshake, if it made one
 	answered  bool             // at the dialler: the relay said yes
 }
 
@@ -176,7 +177,7 @@ func (e *end) terms() session.Terms {
 		t.Remote = e.peer.address
 	}
 	if e.dialled && e.request.FalseStart {
-		t.FalseStart, t.RoundTrip = true, e.shaken
+		t.FalseStart, t.RoundTrip, t.Roomy = true, e.shaken, session.Roomy(e.tlsTook, e.shaken)
 	}
 	t.Formats[media.VP8] = vp8
 	if e.socket != nil {

@@ -86,7 +86,10 @@ func (e *end) connect(left []exchange) {
 func (e *end) goOn(left []exchange) func(*session.Refusal) {
 	began := e.host.Now()
 	return func(no *session.Refusal) {
-		if e.shaken = e.host.Now() - began; no != nil {
+		if e.shaken = e.host.Now() - began; len(left) == len(handshake[2:]) {
+			e.tlsTook = e.shaken
+		}
+		if no != nil {
 			e.fail(*no)
 		} else {
 			e.connect(left)

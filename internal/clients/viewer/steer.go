@@ -135,6 +135,8 @@ func (v *Viewer) repeatActivation(now units.Instant) units.Instant {
 			// Twice: if only the Ping arrived, the viewer would start from the base layer.
 			v.sendProof(l)
 			v.sendProof(l)
+		} else if l.Terms.Roomy {
+			v.lines.Send(l, control.KindProof, control.Proof{Roomy: true})
 		}
 		l.PingNow()
 	}

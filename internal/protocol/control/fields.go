@@ -55,6 +55,7 @@ func (p *Proof) fields() []tinyjson.Field {
 		tinyjson.Bytes("link", &p.Link).OmitEmpty(),
 		tinyjson.Bool("refused", &p.Refused).OmitEmpty(),
 		tinyjson.Bool("excused", &p.Excused).OmitEmpty(),
+		tinyjson.Bool("roomy", &p.Roomy).OmitEmpty(),
 		tinyjson.Int("packet_rate", &p.PacketRate).OmitEmpty(),
 		tinyjson.Int("rtt_ms", &p.RTTMs).OmitEmpty(),
 	}

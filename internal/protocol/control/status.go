@@ -47,6 +47,8 @@ type Proof struct {
 	// Excused, to a relay that is already sending, says that it has just been silent while
 	// the standby answered. The link was not to blame, and the viewer is owed its layer as after a move.
 	Excused bool `json:"excused,omitempty"`
+	// Roomy is all that a newcomer may know of its link: see session.Terms.
+	Roomy bool `json:"roomy,omitempty"`
 	// On a WebSocket the viewer adds how many packets of video it has been getting a
 	// second, and this session's round trip, so that the relay can open TCP's window.
 	// It adds the round trip to any Layer above the base too, so that the relay knows how long a frame can wait.

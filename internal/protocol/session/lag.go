@@ -36,3 +36,7 @@ func (l Lag) Spacing(usual time.Duration) time.Duration {
 // Doubles reports whether a handshake should wait twice as long before each
 // further repeat. Its last round trip may have been the first to meet a queue.
 func (l Lag) Doubles() bool { return l.last >= slowTrip }
+
+// Roomy reports whether a TLS handshake, if there was one, took hardly longer than a round trip. Its
+// server sends some 4 kB at once, which a link of under 2 Mbps would hold up, and a short queue or a small bucket drop.
+func Roomy(tls, roundTrip time.Duration) bool { return tls > 0 && tls < roundTrip+15*time.Millisecond }

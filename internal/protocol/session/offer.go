@@ -122,6 +122,8 @@ type Terms struct {
 	RoundTrip time.Duration
 	// FalseStart says that the dialled relay has yet to confirm the handshake. It will open the session as our first datagram arrives.
 	FalseStart bool
+	// Roomy says that the dial's TLS handshake has shown room for a burst like a base keyframe: see [Roomy].
+	Roomy bool
 	// Name is what a relay that was dialled calls itself, if it said. It may not be reachable by that.
 	Name Address
 }

@@ -79,6 +79,7 @@ func (f *Feed) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 	if p == nil {
 		return rate
 	}
+	rate = max(rate, f.openingPace(p))
 	left := f.spare(p.Captured, now.Add(f.Gauge.Queue)) - 2*f.Gauge.Margin()
 	needed := onWire(f.stream.restOfFrame(&f.view.Ladder[f.stream.layer])).Over(max(left, time.Millisecond))
 	if f.linkIsLimit() && !(p.Keyframe && f.limitIsRefuted()) { // which may have been read low

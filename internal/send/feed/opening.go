@@ -39,6 +39,7 @@ type opening struct {
 	fell     units.Instant // when one did
 	asked    units.Instant // for the first keyframe
 	probed   int           // packets of padding since
+	roomy    bool          // by the word of a newcomer, who has no proof
 }
 
 func (o *opening) over() bool { return o.trip <= 0 || o.reported >= telling }
@@ -126,4 +127,12 @@ func (f *Feed) takeOpening(now units.Instant, samples []path.Sample) {
 		}
 	}
 	o.take(now, samples)
+}
+
+// openingPace returns the least pace of a first keyframe. Unless the viewer has seen room for it, it goes as gently as on the thinnest link.
+func (f *Feed) openingPace(p *media.Packet) units.Bitrate {
+	if f.opening.roomy && p.Keyframe && f.Ledger.Acked() == 0 {
+		return units.Mbps
+	}
+	return 0
 }

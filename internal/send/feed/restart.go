@@ -56,6 +56,9 @@ func (f *Feed) takeProof(now units.Instant, proof control.Proof) {
 			p.Excuse(now)
 		}
 		return
+	case proof.Roomy:
+		f.opening.roomy = true
+		return
 	case f.LastSent == 0:
 		f.policy.Resume(now, f.protection.resume(proof.Link))
 		f.restart.proven = layer
