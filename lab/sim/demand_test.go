@@ -34,15 +34,20 @@ func (u *uplinks) between(from, until int) units.Bitrate {
 	return sum.Over(time.Duration(until-from) * time.Second)
 }
 
-// keepPromises runs a scenario in which none may break.
-func keepPromises(t *testing.T, text string) (*uplinks, *check.Result) {
+func runWithUplinks(t *testing.T, text string) (*uplinks, *check.Result) {
 	t.Helper()
 	s := parse(t, text)
 	u, checker := &uplinks{witness: &witness{digests: map[string]uint32{}}, bytes: map[int]units.Bytes{}}, check.New(s)
 	if err := sim.Run(t.Context(), s, record.Tee(u, checker), sim.Options{}); err != nil {
 		t.Fatal(err)
 	}
-	result := checker.Finish()
+	return u, checker.Finish()
+}
+
+// keepPromises runs a scenario in which none may break.
+func keepPromises(t *testing.T, text string) (*uplinks, *check.Result) {
+	t.Helper()
+	u, result := runWithUplinks(t, text)
 	for _, complaint := range complaints("", result.Promises, nil) {
 		t.Error(complaint)
 	}

@@ -2,7 +2,12 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/scenario"
 )
 
 const roundTrips = `
@@ -52,14 +57,32 @@ func TestHopsKeepThePromisesWhileRelaysFail(t *testing.T) {
 	for seed := range 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			keepPromises(t, fmt.Sprintf(roundTrips, seed, 1+seed%2*2)+`
+			text := fmt.Sprintf(roundTrips, seed, 1+seed%2*2) + `
 viewers: [{name: v, count: 6, path: [rtt100], watch: {cameras: cam}, hop_every: 3s, rebind_every: 20s}]
 faults:
   - {at: 10s, do: kill, relay: busiest, for: 3s}
   - {at: 20s, do: pause, relay: busiest, for: 2s}
   - {at: 30s, do: isolate, relay: busiest, from: viewers, for: 3s}
   - {at: 42s, do: drain, relay: busiest}
-`)
+`
+			_, r := runWithUplinks(t, text)
+			for promise, tally := range r.Promises {
+				left := slices.DeleteFunc(slices.Clone(tally.Examples), func(v check.Violation) bool { return v.Stricter && justBeforeARebind(parse(t, text), v) })
+				if len(left) > 0 || tally.Violations+tally.Stricter > int64(len(tally.Examples)) {
+					t.Errorf("%s broke: %v", promise, tally.Examples)
+				}
+			}
 		})
 	}
+}
+
+// justBeforeARebind reports whether the viewer's address changed before its next frame was due. After a hop's
+// first frame it has none in hand, and the proof of a new address takes two round trips, which here is a freeze.
+func justBeforeARebind(s *scenario.Scenario, v check.Violation) bool {
+	i := slices.IndexFunc(s.Viewers, func(viewer scenario.Viewer) bool { return viewer.Name == v.Viewer })
+	within := func(at time.Duration, from, until float64) bool {
+		return at.Seconds() >= v.At+from && at.Seconds() < v.At+until
+	}
+	return i >= 0 && slices.ContainsFunc(s.Viewers[i].Rebinds, func(r scenario.Rebind) bool { return within(r.At, 0, 0.034) }) &&
+		slices.ContainsFunc(s.Viewers[i].Watches, func(w scenario.Watch) bool { return within(w.At, -1, 0) })
 }

@@ -209,8 +209,8 @@ func TestAJoinPaysForEveryRoundTrip(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 80 * time.Millisecond
 	w, _ := run(t, strings.Replace(calm, "45s", "4s", 1), sim.Options{})
-	// TCP, TLS, HTTP, ICE, two of DTLS, and the Ping that starts the feed.
-	if took := w.deliveries[0].At - time.Second; took < 7*roundTrip || took > 13*roundTrip {
+	// TCP, TLS, HTTP, ICE with the ClientHello, and the Finished with the Ping that starts the feed.
+	if took := w.deliveries[0].At - time.Second; took < 5*roundTrip || took > 7*roundTrip {
 		t.Errorf("the first frame took %v, at %v a round trip", took, roundTrip)
 	}
 }
