@@ -97,6 +97,7 @@ func (v *Viewer) takeSpare(now units.Instant) bool {
 		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && hasCamera(l) }),
 		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) && !l.Pong.CutOff }),
 		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) }),
+		v.lines.Spare(func(l *failover.Line) bool { return l.Unconfirmed() && now.Sub(l.Opened) < l.RTT()/2 }),
 	)
 	if l == nil || v.handover != nil {
 		return false
@@ -134,6 +135,8 @@ func (v *Viewer) repeatActivation(now units.Instant) units.Instant {
 			// Twice: if only the Ping arrived, the viewer would start from the base layer.
 			v.sendProof(l)
 			v.sendProof(l)
+		} else if l.Terms.Roomy {
+			v.lines.Send(l, control.KindProof, control.Proof{Roomy: true})
 		}
 		l.PingNow()
 	}
