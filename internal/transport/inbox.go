@@ -14,8 +14,7 @@ import (
 const maxWaiting = 8192
 
 // A loop that shares the port is handed all that has come to it in a stall at once, and may have maxQueued waiting.
-// It keeps room for only usualBytes afterwards.
-const maxQueued, usualBytes = 4 * maxWaiting, 512 << 10
+const maxQueued = 4 * maxWaiting
 
 // inbox is how other goroutines reach the loop.
 type inbox struct {
@@ -35,7 +34,32 @@ type inbox struct {
 // queue is datagrams, and the memory of their data.
 type queue struct {
 	datagrams []datagram
-	bytes     []byte
+	pages     []*page
+	free      []byte // of the last
+}
+
+// A page holds a few frames. Those that a stall has needed are reused, since garbage would prolong it.
+type page [32 << 10]byte
+
+var pages = sync.Pool{New: func() any { return new(page) }}
+
+func (q *queue) add(from link.Route, data []byte, arrived units.Instant) {
+	size := min(len(data), link.MaxDatagram+1) // enough to be refused as too large
+	if len(q.free) < size {
+		p := pages.Get().(*page)
+		q.pages, q.free = append(q.pages, p), p[:]
+	}
+	copy(q.free, data[:size])
+	q.datagrams, q.free = append(q.datagrams, datagram{from, q.free[:size:size], arrived}), q.free[size:]
+}
+
+func (q *queue) reset() {
+	for _, p := range q.pages {
+		pages.Put(p)
+	}
+	clear(q.pages)
+	clear(q.datagrams)
+	*q = queue{datagrams: q.datagrams[:0], pages: q.pages[:0]}
 }
 
 // datagram is one that a goroutine other than the loop has read.
@@ -70,9 +94,7 @@ func (in *inbox) deliver(from link.Route, data []byte, arrived units.Instant) bo
 		q := &in.filling
 		room := len(q.datagrams) < max(in.most, maxWaiting)
 		if room {
-			q.bytes = append(q.bytes, data...)
-			end := len(q.bytes)
-			q.datagrams = append(q.datagrams, datagram{from, q.bytes[end-len(data) : end : end], arrived})
+			q.add(from, data, arrived)
 		}
 		return room
 	})
@@ -93,13 +115,11 @@ func (in *inbox) empty() bool { return len(in.tasks)+len(in.filling.datagrams) =
 
 // take returns all that is waiting. The datagrams are valid until it is next called.
 func (in *inbox) take() (tasks []func(units.Instant), datagrams []datagram) {
-	if clear(in.taken.datagrams); cap(in.taken.bytes) > usualBytes {
-		in.taken = queue{}
-	}
+	in.taken.reset()
 	lock(&in.mu)
 	defer in.mu.Unlock()
 	tasks, in.tasks = in.tasks, nil
-	in.taken, in.filling = in.filling, queue{in.taken.datagrams[:0], in.taken.bytes[:0]}
+	in.taken, in.filling = in.filling, in.taken
 	return tasks, in.taken.datagrams
 }
 
