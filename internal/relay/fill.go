@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -43,7 +42,7 @@ func (r *Relay) Place(request session.Request) int {
 
 func (r *Relay) loopForCamera() *Relay {
 	for _, l := range r.loops {
-		if l.weight < r.config.Fill && !l.strained() {
+		if l.weight < r.config.Fill && l.expected().Loop < roomy.loop {
 			return l
 		}
 	}
@@ -53,7 +52,7 @@ func (r *Relay) loopForCamera() *Relay {
 func (c *camera) loopForViewer() *Relay {
 	fill, lightest := c.r.config.Fill, c.r.lightest()
 	takes := func(o *outlet) bool {
-		return o.audience < fill*helpingTenths/10 && o.r.weight < max(fill, lightest.weight)+fill/4 && !o.r.strained()
+		return o.audience < fill*helpingTenths/10 && o.r.weight < max(fill, lightest.weight)+fill/4 && !o.r.overworked()
 	}
 	if takes(&c.outlet) {
 		return c.r
@@ -61,22 +60,23 @@ func (c *camera) loopForViewer() *Relay {
 	if i := slices.IndexFunc(c.remotes, takes); i >= 0 {
 		return c.remotes[i].r
 	}
-	if lightest.strained() && c.outlet.audience < fill*helpingTenths/10 { // a copy would only add to the work
-		return c.r
-	}
 	return lightest
 }
 
-// lightest returns the loop with the least weight, of those that have time left if any has.
-func (r *Relay) lightest() *Relay {
-	return slices.MinFunc(r.loops, func(a, b *Relay) int {
-		if x, y := a.strained(), b.strained(); x && !y {
-			return +1
-		} else if y && !x {
-			return -1
+// lightest returns the loop with the least weight, of those that are not overworked.
+func (r *Relay) lightest() (best *Relay) {
+	for _, l := range r.loops {
+		if (best == nil || l.weight < best.weight) && !l.overworked() {
+			best = l
 		}
-		return cmp.Compare(a.weight, b.weight)
-	})
+	}
+	return best
 }
 
-func (r *Relay) strained() bool { return r.lag.behind() || r.expected().Loop >= roomy.loop }
+// overworked reports whether a loop is short of time that another has. Where
+// all are about as busy, to spread a camera's viewers would only add to the work.
+func (r *Relay) overworked() bool {
+	const margin = 0.2
+	own := r.expected().Loop
+	return own >= roomy.loop && slices.ContainsFunc(r.loops, func(l *Relay) bool { return l.expected().Loop < own-margin })
+}
