@@ -8,8 +8,9 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
-// A move is a drain of one camera, or of one copy's viewers. First they are all told to stand by on the
-// relay that they are to go to. Once they do, they are handed over as in a drain. Package placement and rebalance.go say when and where.
+// A move hands over one camera with its viewers, or one copy's viewers. First they are all told to stand by on the relay
+// that they are to go to, and once they do, to leave. Package placement and rebalance.go say when and where.
+// A drain moves every camera, at once and to wherever its clients stand by.
 
 const (
 	// aimFor is time to dial a standby twice.
@@ -19,7 +20,7 @@ const (
 )
 
 type move struct {
-	to      session.Address // empty unless one is under way
+	to      session.Address // empty unless one is under way that may be given up
 	aimedAt units.Instant
 	wentAt  units.Instant // zero until the handovers begin
 
@@ -32,15 +33,19 @@ func (m *move) backOff(now units.Instant) {
 	*m = move{rest: rest, restUntil: now.Add(rest)}
 }
 
-// departedAt returns when the camera's clients were told to leave, by a drain or a move, or zero.
-func (c *camera) departedAt() units.Instant {
-	if c.r.draining() {
-		return c.r.drain.began
-	}
-	return c.move.wentAt
-}
+// departing reports whether the camera's clients have been told to leave.
+func (c *camera) departing() bool { return c.move.wentAt != 0 }
 
-func (c *camera) departing() bool { return c.departedAt() != 0 }
+// evacuate starts a drain's move, if the relay drains.
+func (c *camera) evacuate() { c.move = move{wentAt: c.r.drain.began} }
+
+// vacated reports whether all its clients who can be handed over have been. Plain WHIP and WHEP clients cannot.
+func (c *camera) vacated(now units.Instant) bool {
+	s := c.publisher()
+	// One that has only just begun may know of no other relay, and its video is on its way.
+	starting := slices.ContainsFunc(c.sources, func(s *source) bool { return s.joining && now.Sub(s.began) < settling })
+	return !c.hasMovableViewers() && !(s != nil && s.steered && c.local(now)) && !starting
+}
 
 func (c *camera) moveTo(now units.Instant, relay session.Address) {
 	c.move.to, c.move.aimedAt = relay, now
@@ -54,7 +59,7 @@ func (c *camera) reviewMove(now units.Instant) {
 	}
 	s, to := c.publisher(), r.describe(now, m.to)
 	switch {
-	case m.wentAt != 0 && s == nil && !c.hasMovableViewers():
+	case m.wentAt != 0 && c.vacated(now):
 		r.counts.Moves++
 		*m = move{}
 	case !to.Open || !c.flowing(now) && m.wentAt == 0, m.wentAt == 0 && now.Sub(m.aimedAt) > aimFor, m.wentAt != 0 && now.Sub(m.wentAt) > drainLimit:
