@@ -347,3 +347,36 @@ func TestStandbysGoToAZoneThatIsBackBeforeAnyViewerIsMoved(t *testing.T) {
 		}
 	})
 }
+
+// This is zones/unequal.yaml at a sixth of its size, on links that lose nothing, so that no freeze is excused.
+func TestSmallRelaysTakeOverFromALargeOneAndAreEvenedOutUnfrozen(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 80s
+zones: [{name: eu/large, relays: 3, relay_capacity: 50}, {name: eu/small, relays: 5, relay_capacity: 18}]
+cameras: [{name: cam, count: 24, path: [line], layers: [60kbps, 200kbps]}]
+viewers: [{name: v, count: 120, path: [line], watch: {cameras: cam, zipf: 0.8}, join: {over: 5s}}]
+faults: [{at: 12s, do: kill, relay: busiest}]`, func(p placed) {
+		if before, after := p.unevenness(20), p.unevenness(80); before <= 0.15 || after > 0.15 {
+			p.Errorf("loads were %.2f from the mean, and then %.2f", before, after)
+		}
+	})
+}
+
+// This is zones/fleet-zone-dark.yaml at a thirtieth of its size, but with 60% of the seats taken.
+func TestAZoneWithPartOfACrowdGoesDarkWhileOthersLoseNATS(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 28s
+relay_capacity: 110
+zones: [{name: eu/a, relays: 3}, {name: eu/b, relays: 3}, {name: eu/c, relays: 3}]
+cameras: [{name: cam, count: 90, path: [line], layers: [40kbps], fps: 15}, {name: incident, path: [line], layers: [40kbps], fps: 15}]
+viewers:
+  - {name: v, count: 500, path: [line], watch: {cameras: cam, zipf: 0.8}, join: {over: 6s}}
+  - {name: crowd, count: 94, path: [line], watch: {cameras: incident}, join: {at: 4s, over: 1s}}
+faults: [{at: 13s, do: isolate, zone: eu/c}, {at: 13s, do: control_down, relay: random, count: 2, for: 4s}]`, func(p placed) {
+		if p.allStandByInAnotherZone(28); p.Failover.Count < 100 {
+			p.Errorf("only %d viewers were hit", p.Failover.Count)
+		}
+	})
+}

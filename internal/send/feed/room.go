@@ -55,7 +55,9 @@ func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP boo
 		}
 		return
 	}
-	r.measureLink(now, f.capacity(), f.decision.Tight, &f.Gauge)
+	// A viewer who is handed over on the base layer has shown no room beyond what its last relay read.
+	handedOverLow := f.seam.began && f.seam.layer == media.Base && (f.trial.ends == 0 || now < f.trial.ends)
+	r.measureLink(now, f.capacity(), f.decision.Tight || handedOverLow, &f.Gauge)
 	if r.rate = r.link.Times(parityFill) - video; r.rate < misread {
 		r.rate = 0 // it may be no room at all
 	}
