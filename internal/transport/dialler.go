@@ -61,7 +61,7 @@ type caller struct {
 	video                    units.Instant // when some last came
 	triedTCP, triedWebSocket bool
 	stepped                  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
-	stepTook                 atomic.Int64 // a Duration
+	stepTook, tlsTook        atomic.Int64 // Durations
 	lag                      session.Lag
 	trial
 }
@@ -105,7 +105,10 @@ func (c *caller) traced(ctx context.Context) context.Context {
 				c.step()
 			}
 		},
-		TLSHandshakeDone: func(tls.ConnectionState, error) { c.step() },
+		TLSHandshakeDone: func(tls.ConnectionState, error) {
+			c.step()
+			c.tlsTook.Store(c.stepTook.Load())
+		},
 	})
 }
 
@@ -136,6 +139,7 @@ func (d *dialler) call(p *peer, relay session.Address, request session.Request) 
 	if d.config.AsPage && request.Role == session.Watch {
 		proposal = jsep.ProposeTunnel()
 	}
+	request.FalseStart = d.startsEarly(request)
 	answer, refusal := d.config.Signal(p.caller.traced(p.ctx), relay, request, proposal.SDP(local))
 	if refusal != nil {
 		return refusal

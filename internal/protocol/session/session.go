@@ -50,6 +50,8 @@ type Server interface {
 	// Admit judges an offer whose token was good. A nil result accepts it, and
 	// Opened or Closed follows.
 	Admit(now units.Instant, id ID, request Request) *Refusal
+	// Checked says that an admitted session's first ICE check has come. No DTLS has left before now.
+	Checked(now units.Instant, id ID)
 	// Moving says that a session's far end has been heard from a new address,
 	// which is being challenged. It may be said often, and may come to nothing.
 	Moving(now units.Instant, id ID, to AddrPort)
@@ -92,6 +94,12 @@ type Shell interface {
 	Stalled(id ID) time.Duration
 	// Close ends a session, open or not, and tells the far end if it can.
 	Close(id ID)
+}
+
+// Keeper is a Shell that can keep a connection open for later offers.
+type Keeper interface {
+	// Keep makes a small request of a relay, on the connection that an offer would use.
+	Keep(relay Address)
 }
 
 // Bus carries soft state between relays. Any message may be lost, and nobody
