@@ -75,6 +75,8 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
+	history := camera.NewHistory(source.Config)
+	source.Observers = append(source.Observers, history)
 	token, err := c.Access.token()
 	if err != nil {
 		return badInput(err)
@@ -82,7 +84,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	live := &publication{config: client.PublishConfig{
 		Relays: c.Access.Relay, Camera: c.Name, Token: token, Network: c.Access.network(), Basis: source.Source.Basis(),
 		Codec: codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
-		Unwatched: c.Encoding.unwatched(client.SendBase), OnKeyframeRequest: source.RequestKeyframe,
+		Unwatched: c.Encoding.unwatched(client.SendBase), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
 	}}
 	recorder, err := c.Keep.start(c.Name, source, live.Load)
 	if err != nil {
@@ -92,7 +94,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	source.Wanted = func(layer int) bool {
-		return live.Load().Wanted(layer) || recorder != nil && recorder.Wants(layer)
+		return live.Load().Wanted(layer) || history.Wants(layer) || recorder != nil && recorder.Wants(layer)
 	}
 	source.Explain = func(delay client.SourceDelay) { live.Load().Explain(delay) } // it fails only once Done
 
@@ -101,6 +103,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	go func() {
 		defer stop()
 		ended <- source.Run(ctx, func(f client.Frame) {
+			history.Frame(f)
 			if live.Load().Write(f); recorder != nil { // it fails only once Done
 				recorder.Frame(f)
 			}

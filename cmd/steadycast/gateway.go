@@ -110,10 +110,12 @@ func (c *serveGatewayCommand) publish(ctx context.Context, name string, source *
 	if err != nil {
 		return nil, err
 	}
+	history := camera.NewHistory(source.Config)
+	source.Observers = append(source.Observers, history)
 	publisher, err := client.Publish(client.PublishConfig{
 		Relays: c.Access.Relay, Camera: name, Token: token, Network: c.Access.network(), Basis: client.Arrival,
 		Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
-		Unwatched: c.Encoding.unwatched(client.SendNothing), OnKeyframeRequest: source.RequestKeyframe,
+		Unwatched: c.Encoding.unwatched(client.SendNothing), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
 	})
 	if err == nil {
 		go c.Access.keepRenewing(ctx, source.Log, token, publisher.Renew)

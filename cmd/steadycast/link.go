@@ -21,6 +21,7 @@ type linkCommand struct {
 	Servers []string `arg:"" name:"url" help:"WHIP or WHEP servers, such as http://127.0.0.1:8080. All share the link."`
 	Link    []string `required:"" sep:"none" placeholder:"YAML" help:"A link as in a scenario, such as 'capacity: 2Mbps, delay: 30ms'. Repeat it for a chain, in the order that video crosses it."`
 	Listen  string   `default:"127.0.0.1:8090" help:"Where the first server appears. The others get free ports."`
+	Camera  bool     `help:"The client is a camera, so what it uploads by HTTP goes the way of the video."`
 	Seed    uint64   `default:"1" help:"For ranges, loss, jitter and cross traffic."`
 }
 
@@ -43,7 +44,7 @@ func (c *linkCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer network.Close()
-	front, err := link.NewFront(&link.Gateway{Path: network.NewPath(links...)}, c.Listen, c.Servers...)
+	front, err := link.NewFront(&link.Gateway{Path: network.NewPath(links...), Publishes: c.Camera}, c.Listen, c.Servers...)
 	if err != nil {
 		return badInput(err)
 	}

@@ -32,6 +32,7 @@ type Picture struct {
 	Filter        string
 	I420          []byte
 	Width, Height int
+	Interlaced    bool // it was, and its odd rows have been filtered since
 }
 
 // HasUnits reports whether package ingest reads the source. Even so it gives no units if its link brings an ingest.OtherFormat.
@@ -53,7 +54,7 @@ func (o observers) unit(u ingest.Unit) {
 func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers
 	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, Filter: fit(d.source.ladder.top()), I420: p.pixels.i420, Width: d.width, Height: d.height}
-	if dated {
+	if shown.Interlaced = p.interlaced; dated {
 		shown.Captured = p.captured
 	}
 	for _, each := range o.all {

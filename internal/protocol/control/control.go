@@ -38,6 +38,8 @@ const (
 	KindRollCall // a viewer says it back, which shows that it hears the relay
 	KindNames
 	KindSubflows
+
+	KindStill Kind = 29 // see package still
 )
 
 const (

@@ -13,7 +13,7 @@ export const MARKUP = `
   <div id="bottom">
     <span id="reduced" role="status"></span>
     <button id="quality" title="Limit the quality, on a metered connection (Q)"></button>
-    <button id="save" title="Save a still (S)" aria-label="Save a still">${icon('M3 8h4l2-3h6l2 3h4v11H3zM12 16.5a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7')}</button>
+    <button id="save" title="Save a sharp still (S)" aria-label="Save a still">${icon('M3 8h4l2-3h6l2 3h4v11H3zM12 16.5a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7')}</button>
     <button id="full" title="Full screen (F)" aria-label="Full screen">${icon('M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5')}</button>
   </div>
   <slot name="over"></slot>

@@ -2,7 +2,7 @@
 const WORDS = { capture: ['', ''], arrival: ['captured some time before ', 'before_'], recorded: ['a recording, played at ', 'played_'] };
 
 /** Returns a frame as a PNG file, with its camera and what is known of its time in the name and in a strip below. */
-export async function still(camera, { image, basis = 'arrival', publisher, earliest, drawn = Date.now() }) {
+export async function still(camera, { image, basis = 'arrival', publisher, earliest, drawn = Date.now(), remark = '' }) {
   const time = new Date(basis === 'arrival' ? drawn : earliest).toISOString(); // "before" needs the latest that it can have been
   const [words, prefix] = WORDS[basis];
   const { width, height } = image;
@@ -12,7 +12,13 @@ export async function still(camera, { image, basis = 'arrival', publisher, earli
   pen.fillRect(0, height, width, strip);
   pen.drawImage(image, 0, 0);
   Object.assign(pen, { fillStyle: '#fff', font: `${0.6 * strip}px sans-serif`, textBaseline: 'middle' });
-  pen.fillText(`${camera}   ${words}${time}${publisher ? `   from ${publisher}` : ''}`, strip / 2, height + strip / 2, width - strip);
+  pen.fillText(`${camera}   ${words}${time}${publisher ? `   from ${publisher}` : ''}${remark && `   ${remark}`}`, strip / 2, height + strip / 2, width - strip);
   const png = await new Promise((resolve) => canvas.toBlob(resolve));
   return new File([png], `${camera}_${prefix}${time.replaceAll(':', '')}.png`, { type: 'image/png' });
+}
+
+export function saveFile(file) {
+  const href = URL.createObjectURL(file);
+  Object.assign(document.createElement('a'), { href, download: file.name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

@@ -4,7 +4,7 @@
 /** @import { Frame } from '../replay.js' */
 /** @import { Timeline } from './timeline.js' */
 
-const VERBS = { capture: 'Captured', arrival: 'Captured before', recorded: 'Recording, played' };
+export const VERBS = { capture: 'Captured', arrival: 'Captured before', recorded: 'Recording, played' };
 
 /**
  * Returns the time that a frame goes by. "Before" needs the latest that it can have been.

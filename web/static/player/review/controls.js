@@ -11,6 +11,8 @@ export const PIECES = [
   ['picture', 'afterend', '<canvas id="past"></canvas>'],
   ['badge', 'afterend', '<span id="when"></span>'],
   ['figures', 'afterend', '<span id="ago"></span>'],
+  ['top', 'beforeend', `
+    <div id="sharpening" hidden><span id="outcome" role="status"></span><progress id="fetched" aria-label="The sharp still"></progress><button id="enough">Stop</button></div>`],
   ['bottom', 'afterbegin', `
     <div id="remarks"><span id="remark" role="status"></span></div>
     <div id="track"><div id="marks"></div><input id="scrub" type="range" step="any" aria-label="The last 30 seconds"></div>`],
@@ -20,6 +22,7 @@ export const PIECES = [
     button('earlier', 'One frame back', '←', 'M7 6v12M18 6l-8 6 8 6z'),
     button('later', 'One frame on', '→', 'M17 6v12M6 6l8 6-8 6z'),
     '<button id="resume" title="Back to the moving picture (Space)">Back to now</button>',
+    '<button id="sharpen" title="Fetch this frame as the camera took it (E)">Sharpen</button>',
     button('further', 'Zoom out', '−', 'M10.5 17a6.5 6.5 0 1 0 0-13 6.5 6.5 0 0 0 0 13M20 20l-4.5-4.5M8 10.5h5'),
     '<button id="whole" title="The whole picture (0)"></button>',
     button('closer', 'Zoom in', '+', 'M10.5 17a6.5 6.5 0 1 0 0-13 6.5 6.5 0 0 0 0 13M20 20l-4.5-4.5M8 10.5h5M10.5 8v5'),
@@ -33,7 +36,8 @@ export const STYLE = `
 #frame[data-zoomed]:active { cursor: grabbing; }
 #picture > *, #past { transform: var(--zoom); }
 #past { position: absolute; inset: 0; width: 100%; height: 100%; object-fit: contain; }
-#frame:not(.held) :is(#past, #when, #ago, #remarks, #track, #earlier, #later, #resume),
+#frame:not(.held) :is(#past, #when, #ago, #remarks, #track, #earlier, #later, #resume, #sharpen),
+#sharpening:not([data-busy]) :is(#fetched, #enough),
 #frame:not([data-zoomed]) :is(#further, #whole),
 #frame[class=""] :is(#rewind, #hold, #closer),
 .held :is(#hold, #quality, #stopped) { display: none; }
@@ -50,6 +54,10 @@ export const STYLE = `
 #bottom #remarks { position: absolute; bottom: 100%; left: 0; text-align: center; pointer-events: none; }
 #remark { display: inline-block; max-width: 88%; padding: 5px 9px; border-radius: 6px; background: #ffd58a; color: #2b1d00; }
 
+#top #sharpening:not([hidden]) { position: absolute; top: 100%; right: clamp(6px, 1.2cqw, 12px); z-index: 1; display: flex; align-items: center; gap: 8px; max-width: 88%; background: #0d1117ee; white-space: normal; }
+#fetched { flex: none; width: min(140px, 22cqw); accent-color: var(--held); }
+#enough { min-height: 28px; padding: 0 10px; border: 0; border-radius: 5px; background: #2b3441; color: inherit; font: inherit; cursor: pointer; }
+
 /* The thumb's middle stops half its width short of each end, and so do the marks. */
 #marks { position: absolute; inset: calc(50% - 4px) 7px; border-radius: 2px; background: var(--held); }
 #marks > * { position: absolute; height: 100%; min-width: 2px; }
@@ -65,8 +73,9 @@ export const STYLE = `
 @container (max-width: 640px) { .held #publisher { display: none; } }
 @container (max-width: 480px) {
   #further, #frame[data-zoomed] #closer, #frame:not(.held) :is(#rewind, #closer) { display: none; }
+  .held :is(#rewind, #closer), .held[data-zoomed] #full { display: none; }
   .held #top { flex-wrap: wrap; }
   .held #bottom { gap: 4px; }
 }
-@container (max-width: 360px) { #rewind, #closer, .held[data-zoomed] #full { display: none; } }
+@container (max-width: 360px) { #rewind, #closer, .held #full { display: none; } }
 @media (pointer: coarse) { #scrub { height: 36px; } }`;

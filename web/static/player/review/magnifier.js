@@ -73,7 +73,7 @@ export class Magnifier {
   }
 
   #offered() {
-    return !(/** @type {ShadowRoot} */ (this.#parts.frame.getRootNode())).host.hasAttribute('thumbnail');
+    return !(/** @type {ShadowRoot} */ (this.#parts.frame.getRootNode())).host?.hasAttribute('thumbnail');
   }
 
   /**

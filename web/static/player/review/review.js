@@ -6,6 +6,7 @@ import { PIECES, STYLE } from './controls.js';
 import { Cursor } from './cursor.js';
 import { Magnifier } from './magnifier.js';
 import { Pictures } from './pictures.js';
+import { Stills } from './sharp.js';
 import { Timeline } from './timeline.js';
 
 /** @import { Coded, Frame } from '../replay.js' */
@@ -33,7 +34,8 @@ export class Review {
   #scrub;
   #source;
   #onChange;
-  /** @type {{timeline: Timeline, cursor: Cursor, limit: string, timer: number} | undefined} */
+  #host;
+  /** @type {{timeline: Timeline, cursor: Cursor, limit: string, timer: number, sharp?: import('./sharp.js').Shot} | undefined} */
   #hold;
   /** @type {Promise<void> | undefined} From when a hold is asked for until it ends. */
   #holding;
@@ -41,9 +43,10 @@ export class Review {
   /**
    * @param {ShadowRoot} root
    * @param {() => Promise<Past>} source
+   * @param {() => import('./download.js').Line} line
    * @param {() => void} onChange Is called in the task that changes which frame is held, if any.
    */
-  constructor(root, source, onChange) {
+  constructor(root, source, line, onChange) {
     root.adoptedStyleSheets = [...root.adoptedStyleSheets, style];
     for (const [id, where, markup] of PIECES) root.getElementById(id)?.insertAdjacentHTML(where, markup);
     const parts = this.#parts = Object.fromEntries([...root.querySelectorAll('[id]')].map((part) => [part.id, /** @type {HTMLElement} */ (part)]));
@@ -51,11 +54,13 @@ export class Review {
     this.#scrub = /** @type {HTMLInputElement} */ (parts.scrub);
     this.#source = source;
     this.#onChange = onChange;
+    this.#host = root.host;
+    this.stills = new Stills(parts, line, (shot) => this.#sharpened(shot));
     this.magnifier = new Magnifier(parts, () => {
       const shown = this.#hold ? this.#canvas : /** @type {HTMLCanvasElement | HTMLVideoElement} */ (parts.picture.firstChild ?? this.#canvas);
       return 'videoWidth' in shown ? shown.videoWidth / shown.videoHeight : shown.width / shown.height;
     });
-    for (const [id, key] of Object.entries({ rewind: 'j', hold: ' ', earlier: ',', later: '.', resume: ' ', further: '-', whole: '0', closer: '+' })) {
+    for (const [id, key] of Object.entries({ rewind: 'j', hold: ' ', earlier: ',', later: '.', resume: ' ', sharpen: 'e', further: '-', whole: '0', closer: '+' })) {
       parts[id].onclick = () => {
         if (['hold', 'resume', 'whole'].includes(id)) parts.frame.focus({ preventScroll: true }); // the button is about to go
         this.action(key)?.();
@@ -81,7 +86,7 @@ export class Review {
 
   /** Returns the frame that is held, with its picture as it is at this moment. */
   async snapshot() {
-    return { ...this.#hold?.timeline.frames[this.#hold.cursor.shown], image: await createImageBitmap(this.#canvas) };
+    return { ...this.#hold?.timeline.frames[this.#hold.cursor.shown], of: this.#sharp?.of, image: await createImageBitmap(this.#canvas) };
   }
 
   /** @param {number} frames */
@@ -121,7 +126,7 @@ export class Review {
       ' ': () => repeat || (this.#holding ? this.resume() : step(0)()),
       ',': step(-1), '.': step(1), j: skip(-SKIP),
       '+': zoom(Math.SQRT2), '=': zoom(Math.SQRT2), '-': zoom(Math.SQRT1_2), 0: zoom(0),
-      ...this.#holding && { escape: () => this.resume(), arrowleft: step(-1), arrowright: step(1), l: skip(SKIP), home: step(-Infinity), end: step(Infinity) },
+      ...this.#holding && { escape: () => this.resume(), e: () => repeat || void this.#sharpen(), arrowleft: step(-1), arrowright: step(1), l: skip(SKIP), home: step(-Infinity), end: step(Infinity) },
       ...zoomed && { arrowup: pan(0, -PAN), arrowdown: pan(0, PAN) },
       ...zoomed && shiftKey && { arrowleft: pan(-PAN), arrowright: pan(PAN) },
     })).get(key);
@@ -160,9 +165,28 @@ export class Review {
     return holding;
   }
 
+  /** The last sharp still, if it is of the frame that is held. */
+  get #sharp() {
+    const sharp = this.#hold?.sharp;
+    return sharp?.run === this.held?.run && sharp?.timestamp === this.held?.timestamp ? sharp : undefined;
+  }
+
+  async #sharpen() {
+    if (this.#hold) await this.stills.take(this.#host.getAttribute('camera') ?? '', /** @type {import('./sharp.js').Shot} */ (await this.snapshot()), false);
+  }
+
+  /** @param {import('./sharp.js').Shot} shot */
+  #sharpened(shot) {
+    const shown = this.#sharp;
+    if (!this.#hold || shown) return;
+    this.#hold.sharp = shot;
+    if (this.#sharp) this.#paint(shot.image);
+  }
+
   /** @param {import('./pictures.js').Picture} picture Of the frame that the cursor has just moved to. */
   #paint(picture) {
-    const { width, height } = this.held ?? {};
+    const { width, height } = this.#sharp?.image ?? this.held ?? {};
+    picture = this.#sharp?.image ?? picture;
     if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
     const pen = this.#canvas.getContext('2d', { alpha: false });
     if (picture instanceof ImageData) pen?.putImageData(picture, 0, 0);
@@ -194,7 +218,7 @@ export class Review {
     const frame = timeline.frames[shown];
     const texts = {
       when: when(frame),
-      ago: [ago(frame, Date.now()), `${frame.height}p`].filter(Boolean).join(' · '),
+      ago: [ago(frame, Date.now()), this.#sharp ? `sharp ${this.#sharp.image.height}p` : `${frame.height}p`].filter(Boolean).join(' · '),
       remark: failed ? 'That frame could not be decoded, so this one stays.' : !shown && limit || breaks(timeline, shown),
     };
     for (const [id, text] of Object.entries(texts)) if (this.#parts[id].textContent !== text) this.#parts[id].textContent = text;

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package camera
+
+func giveWay(int) {}

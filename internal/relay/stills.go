@@ -1,0 +1,104 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/still"
+	"github.com/steadycast/steadycast/internal/send/scavenge"
+)
+
+const (
+	repeatAskEvery = 200 * time.Millisecond
+	// A publisher that is heard, and ignores so many asks, does not know the message.
+	mostIgnored = 10
+)
+
+// StillCall is one request for a still, on the relay that the camera publishes to.
+type StillCall struct {
+	Camera string
+	Ask    still.Ask
+
+	began, askedAt units.Instant
+	ignored        int
+	reason         still.Reason // the publisher's last
+}
+
+// StillNews is how a StillCall stands. The zero StillNews is none yet.
+type StillNews struct {
+	Absent   bool // the camera does not publish here
+	Replaced bool // the stream that was asked for does not have its name
+	Refused  still.Reason
+	Keyframe *media.Frame // the nearest, of a publisher that makes no stills
+}
+
+// stills is what a camera keeps for them.
+type stills struct {
+	refusals []still.Refusal // that no call has yet seen
+	keyframes
+}
+
+// StillOrigin returns the relay to ask for a camera's stills, or "".
+func (r *Relay) StillOrigin(now units.Instant, camera string) session.Address {
+	origin := r.origin(now, camera)
+	if origin == "" || origin != r.config.Address && r.outOfReach(now, origin) {
+		return cmp.Or(r.cluster.Sighted(now, camera), origin)
+	}
+	return origin
+}
+
+// PursueStill is to be called often, until it has news or the publisher's upload has begun.
+func (r *Relay) PursueStill(now units.Instant, call *StillCall) StillNews {
+	c := r.cameras[call.Camera]
+	if c == nil || c.publisher() == nil || c.forsaken(now) {
+		return StillNews{Absent: true}
+	}
+	s := c.publisher()
+	if c.video.Timeline == 0 {
+		return StillNews{}
+	}
+	if call.Ask.Run != 0 && call.Ask.Run != c.video.Timeline {
+		return StillNews{Replaced: true}
+	}
+	call.began = cmp.Or(call.began, now)
+	c.stills.refusals = slices.DeleteFunc(c.stills.refusals, func(refusal still.Refusal) bool {
+		if refusal.Ticket == call.Ask.Ticket {
+			call.reason = refusal.Reason
+		}
+		return refusal.Ticket == call.Ask.Ticket
+	})
+	switch {
+	case !s.steered || call.reason == still.Declined || call.reason == "" && call.ignored > mostIgnored:
+		return c.nearestKeyframe(now, call)
+	case call.reason != "" && call.reason != still.Making:
+		return StillNews{Refused: call.reason}
+	case call.askedAt == 0 || now.Sub(call.askedAt) >= repeatAskEvery:
+		if s.heard > call.askedAt {
+			call.ignored++
+		}
+		call.began, call.askedAt = now, now
+		r.send(s.id, control.KindStill, call.Ask)
+	}
+	return StillNews{}
+}
+
+func (c *camera) hearOfStill(body []byte) {
+	const most = 4 * still.AtOnce
+	if refusal, ok := decode[still.Refusal](c.r, body); ok {
+		c.stills.refusals = append(slices.Delete(c.stills.refusals, 0, len(c.stills.refusals)/most), refusal)
+	}
+}
+
+// ViewerRoom returns what a viewer's link has to spare, or false if that session is sent no video.
+func (r *Relay) ViewerRoom(now units.Instant, id session.ID) (scavenge.Room, bool) {
+	w, ok := r.parties[id].(*watcher)
+	if !ok || w.feed == nil {
+		return scavenge.Room{}, false
+	}
+	return w.feed.Spare(now), true
+}

@@ -1,0 +1,128 @@
+// Package scavenge paces a transfer that shares a link with live video, so that it takes only what the video leaves.
+//
+// It is a less-than-best-effort sender, like LEDBAT (RFC 6817). But it has no measurements of its own: the video's
+// reports already show the link's capacity and queue, many times a second.
+package scavenge
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
+)
+
+const (
+	// fill is the share of a link that the video and the transfer may take together.
+	fill = 0.95
+	// trickle goes on whatever the link is like, so that nobody takes the transfer for dead.
+	trickle = 8 * units.Kbps
+	// Where the limit is not known, a transfer starts at no less than cautious, and grows by its own rate in each growth.
+	cautious, growth = 100 * units.Kbps, 700 * time.Millisecond
+	// After congestion it grows so many times more slowly, and is not cut again for settling.
+	wariness, settling = 4, 400 * time.Millisecond
+	// Fastest is as much as a transfer ever takes.
+	Fastest = 20 * units.Mbps
+
+	// A write is one TCP segment, or a tick's worth. IP, TCP and TLS add overhead to it.
+	segment, overhead units.Bytes = 1200, 74
+	tick, longestWait             = 5 * time.Millisecond, 40 * time.Millisecond
+
+	// ownQueue is what the video may wait behind a transfer that fits: a segment or two on a thin link.
+	ownQueue = 30 * time.Millisecond
+	// A link that has brought no report for so long, though video is on its way, may have collapsed.
+	silence = 300 * time.Millisecond
+	// Video that has waited so long to be sent, as behind a keyframe, has the link to itself.
+	mostBacklog = 40 * time.Millisecond
+)
+
+// Link is what a sender of video knows of its link. Rates are on the wire.
+type Link struct {
+	Video    units.Bitrate // with its parity, and while the scene moves
+	Proved   units.Bitrate // has been seen to pass
+	Limit    units.Bitrate // zero if that is not known
+	Backlog  time.Duration
+	Unheard  units.Instant // when the oldest packet was sent that no report has told of, or Never
+	Occupied bool          // by a probe, or by a picture that is starting again
+	Gauge    *path.Gauge
+}
+
+// Room is what a link has to spare.
+type Room struct {
+	// Sure is known to be free. Most is all that may be.
+	Sure, Most units.Bitrate
+	// Congested says that the link is overloaded, and Needed that the video wants all of it for a moment.
+	Congested, Needed bool
+}
+
+// Room returns what the link has to spare.
+func (l Link) Room(now units.Instant) Room {
+	g := l.Gauge
+	if !l.Occupied {
+		l.Video = max(l.Video, g.Received()) // an encoder overshoots, and a tunnel adds headers
+	}
+	r := Room{Sure: max(0, l.Proved.Times(fill)-l.Video), Most: Fastest}
+	if l.Limit != 0 {
+		r.Most = min(max(0, l.Limit.Times(fill)-l.Video), Fastest)
+	}
+	r.Sure = min(r.Sure, r.Most)
+	r.Congested = min(g.Queue, g.Standing) > ownQueue+g.Held() || g.Loss.Overflowing()
+	r.Needed = l.Occupied || l.Backlog > mostBacklog || g.Queue > ownQueue+g.Held() || l.Unheard < now.Add(-silence-g.Lag)
+	return r
+}
+
+// Likely returns the payload rate that a transfer can expect.
+func (r Room) Likely() units.Bitrate {
+	rate := r.Most
+	if rate == Fastest {
+		rate = max(r.Sure, cautious)
+	}
+	return payload(max(rate, trickle))
+}
+
+func payload(wire units.Bitrate) units.Bitrate {
+	return wire.Times(float64(segment) / float64(segment+overhead))
+}
+
+// Pacer is for all the transfers on one link. The zero Pacer is ready to use.
+type Pacer struct {
+	rate      units.Bitrate
+	credit    float64 // in bytes
+	at, cutAt units.Instant
+}
+
+// Take returns how much of what is ready may be written now. If that is nothing, ask again after the wait.
+func (p *Pacer) Take(now units.Instant, room Room, ready units.Bytes) (n units.Bytes, wait time.Duration) {
+	if p.at == 0 || now.Sub(p.at) > 2*time.Second {
+		*p = Pacer{rate: max(room.Sure, cautious), at: now}
+	}
+	elapsed := min(now.Sub(p.at), 2*longestWait)
+	p.at = now
+	rate := payload(p.follow(now, room, elapsed))
+	write := max(segment, rate.In(tick))
+	// A timer is always a little late, and what that would lose is kept for the next write.
+	p.credit = min(p.credit+float64(rate)*elapsed.Seconds()/8, float64(write+rate.In(tick)))
+	if n = min(ready, write); p.credit < float64(n) {
+		return 0, min(rate.TimeFor(n-units.Bytes(p.credit)), longestWait)
+	}
+	p.credit -= float64(n)
+	return n, 0
+}
+
+// follow returns the rate for this moment.
+func (p *Pacer) follow(now units.Instant, room Room, elapsed time.Duration) units.Bitrate {
+	switch {
+	case room.Congested && (p.cutAt == 0 || now.Sub(p.cutAt) >= settling):
+		p.rate, p.cutAt = p.rate/2, now
+	case room.Congested || room.Needed:
+	case p.cutAt == 0 && p.rate < room.Sure:
+		p.rate = room.Sure
+	case p.cutAt != 0 && p.rate >= room.Sure:
+		p.rate = p.rate.Times(1 + elapsed.Seconds()/growth.Seconds()/wariness)
+	default:
+		p.rate = p.rate.Times(1 + elapsed.Seconds()/growth.Seconds())
+	}
+	if p.rate = max(min(p.rate, room.Most), cautious/2); room.Congested || room.Needed {
+		return trickle
+	}
+	return max(min(p.rate, room.Most), trickle)
+}

@@ -1,0 +1,126 @@
+// @ts-check
+// Fetching a sharp still from whichever relay is sending the video, which alone knows what the link has to spare.
+
+import { sha256 } from '../digest.js';
+import { fetchWithToken } from '../http.js';
+
+/**
+ * @typedef {object} Line How the player is connected at this moment.
+ * @property {string} [session] Its address. There is none between two relays.
+ * @property {string} token
+ *
+ * @typedef {object} Description The header Steadycast-Still: see docs/stills.md.
+ * @property {number} run
+ * @property {number} timestamp
+ * @property {boolean} exact
+ * @property {number} offset_ms
+ * @property {'source' | 'layer' | 'keyframe'} of
+ * @property {string} type
+ * @property {number} width
+ * @property {number} height
+ * @property {number} size
+ * @property {string} sha256
+ *
+ * @typedef {object} Order
+ * @property {string} camera
+ * @property {{run: number, timestamp?: number, height: number}} frame
+ * @property {() => Line} line Throws if the player has stopped.
+ * @property {boolean} [best]
+ * @property {AbortSignal} [signal]
+ * @property {(loaded: number, total: number) => void} [onProgress]
+ */
+
+// It is given up when nothing has come for so long, which is a little more than a relay waits for a camera.
+const PATIENCE = 35_000;
+const RETRY_AFTER = 500;
+const LOOK_EVERY = 100;
+
+class Refusal extends Error {}
+
+/** One still, which outlasts failovers: each relay is asked for the rest. */
+export class Download {
+  #order;
+  /** @type {Description | undefined} */
+  #description;
+  #bytes = new Uint8Array();
+  #loaded = 0;
+  #movedAt = performance.now();
+
+  /** @param {Order} order */
+  constructor(order) {
+    this.#order = order;
+  }
+
+  /** Promises the still, or nothing if it would be no sharper than the frame that the page has. */
+  async finish() {
+    const { line, signal } = this.#order;
+    let trouble = 'no relay answers';
+    while (!this.#stalled()) {
+      signal?.throwIfAborted();
+      const { session, token } = line();
+      try {
+        if (session) return await this.#ask(session, token);
+      } catch (error) {
+        if (error instanceof Refusal && ![429, 503].includes(Number(error.cause))) throw error;
+        if (error instanceof Refusal) trouble = error.message;
+      }
+      await new Promise((resolve) => setTimeout(resolve, line().session === session && session && !signal?.aborted ? RETRY_AFTER : LOOK_EVERY));
+    }
+    throw new Error(trouble);
+  }
+
+  #stalled() {
+    return performance.now() - this.#movedAt > PATIENCE;
+  }
+
+  /**
+   * @param {string} session
+   * @param {string} token
+   */
+  async #ask(session, token) {
+    const { camera, frame: { run, timestamp, height }, line, best, signal, onProgress } = this.#order;
+    const [relay, key] = session.split('/session/');
+    const asking = new AbortController();
+    const watch = setInterval(() => { // a relay that is paused or cut off closes no connection
+      try {
+        if (signal?.aborted || this.#stalled() || line().session !== session) asking.abort();
+      } catch {
+        asking.abort();
+      }
+    }, LOOK_EVERY);
+    try {
+      const url = `${relay}/api/still/${camera}?run=${run}&timestamp=${timestamp}&session=${key}${best ? '&quality=best' : ''}`;
+      const headers = this.#loaded ? { Range: `bytes=${this.#loaded}-`, 'If-Range': `"${this.#description?.sha256}"` } : {};
+      const response = await fetchWithToken(url, token, { headers, signal: asking.signal, cache: 'no-store' });
+      if (!response.ok || !response.body) throw new Refusal((await response.json()).error, { cause: response.status });
+      const description = this.#begin(response);
+      if (description.of !== 'source' && description.height <= height) return undefined;
+      const reader = response.body.getReader();
+      for (let part; (part = (await reader.read()).value);) {
+        this.#bytes.set(part, this.#loaded);
+        this.#loaded += part.length;
+        this.#movedAt = performance.now();
+        onProgress?.(this.#loaded, description.size);
+      }
+      return await this.#checked(description);
+    } finally {
+      clearInterval(watch);
+      asking.abort();
+    }
+  }
+
+  /** @param {Response} response */
+  #begin(response) {
+    /** @type {Description} */
+    const description = JSON.parse(response.headers.get('Steadycast-Still') ?? '');
+    if (response.status !== 206) [this.#bytes, this.#loaded] = [new Uint8Array(description.size), 0];
+    return this.#description = description;
+  }
+
+  /** @param {Description} description */
+  async #checked(description) {
+    if (this.#loaded < description.size) throw new Error('It ended early.');
+    if (await sha256(this.#bytes) !== description.sha256) throw new Refusal('it was damaged on the way');
+    return { description, bytes: this.#bytes };
+  }
+}
