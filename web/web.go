@@ -1,5 +1,5 @@
 // Package web is the browser's side of Steadycast, embedded in the binary: the
-// inspector's page at /, the operator's at /cluster, and the player that a
+// inspector's pages at / and /recordings, the operator's at /cluster, and the player that a
 // firm's own portal can import from /static/player.js.
 //
 // The scripts are plain ES modules, served as they are written. What the player
@@ -56,6 +56,7 @@ func Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", keptForADay(page("static/index.html")))
 	mux.Handle("GET /cluster", page("static/cluster.html"))
+	mux.Handle("GET /recordings", page("static/recordings.html"))
 	mux.HandleFunc("GET /static/{file...}", serveFile)
 	mux.HandleFunc("GET /static/player.js", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Location", version()+"/player.js") // relative, for a relay under a proxy's path

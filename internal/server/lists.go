@@ -59,6 +59,9 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if catalogue.Removed > 0 {
 		answer["removed"] = catalogue.Removed
 	}
+	if s.recordings != nil {
+		answer["recordings"] = true
+	}
 	if len(pass.Watch) == 0 {
 		answer["may_watch"] = false
 	}

@@ -1,7 +1,7 @@
 // The inspector's page: a list of cameras, and a wall of their pictures.
 
 import { pressesButton } from './player.js';
-import { byId, el, homeRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token } from './page.js';
+import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token } from './page.js';
 import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
 
@@ -69,6 +69,7 @@ function render() {
   // The address brings the same wall back.
   const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['layout', even && 'grid'], ['max-layer', maxLayer], ['token', token]];
   const address = new URLSearchParams(choices.filter(([, value]) => value));
+  byId('recordings').href = `${knownRelays()[0]}/recordings#${new URLSearchParams({ camera: focused ?? '', token })}`;
   history.replaceState(null, '', `${location.pathname}#${address}`);
 }
 
@@ -125,7 +126,8 @@ function renderWall() {
 async function fetchCameras() {
   const find = sought();
   const query = new URLSearchParams([['find', find], ['limit', MAX_LISTED], ...[focused ?? '', ...kept].map((name) => ['also', name])]);
-  await listCameras(query, (found, whole) => {
+  await listCameras(query, (found, whole, recordings) => {
+    byId('recordings').hidden = !recordings;
     if (find !== sought()) return; // a later search has overtaken it
     [cameras, complete, searched] = [found, whole, find];
     byId('incomplete').hidden = complete;

@@ -45,6 +45,13 @@ addEventListener('hashchange', () => location.reload());
 /** The relays to ask, starting with the one that served the page. Any can answer for all. */
 const relays = [new URL('.', location).href.replace(/\/$/, '')];
 
+export const knownRelays = () => [...relays];
+
+/** Sends a relay to the back of the line, if it is at the front. */
+export function passOver(relay) {
+  if (relays[0] === relay) relays.push(relays.shift());
+}
+
 /** The relays that are known before any has been asked. A proxy that renames them is not one itself. */
 export const homeRelays = aliases.length ? aliases.map(([, alias]) => alias) : [...relays];
 
@@ -83,10 +90,10 @@ export async function api(path, relay = relays[0], method = 'GET') {
     response = await fetchWithToken(relay + path, token, { method, signal: AbortSignal.timeout(4000) });
     body = await response.json();
   } catch {
-    if (relays[0] === relay) relays.push(relays.shift());
+    passOver(relay);
     throw new Error(`No answer from ${relay}. Still trying.`);
   }
-  if (response.status >= 500 && relays[0] === relay) relays.push(relays.shift());
+  if (response.status >= 500) passOver(relay);
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   plainHTTP ||= Boolean(body.plain_http);
   return body;
@@ -99,14 +106,14 @@ const beyond = new Map(); // what each relay that it names as unreached last lis
 /**
  * Gets a list of cameras, with those of the relays that the one asked cannot reach. They are
  * dead as a rule, so none is waited for: show is called at once, and again when one answers.
- * It is given the cameras, and whether every relay's are among them.
+ * It is given the cameras, whether every relay's are among them, and whether there are recordings.
  */
 export async function listCameras(query, show) {
   const path = `/api/cameras?${query}`;
   const merge = () => {
     const all = [...(near.unreached ?? []).flatMap((relay) => beyond.get(relay) ?? []), ...near.cameras];
     const complete = near.complete !== false || (near.knows_all !== false && (near.unreached?.every((relay) => beyond.has(relay)) ?? false));
-    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete);
+    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete, Boolean(near.recordings));
   };
   near = await api(path);
   if (near.may_watch === false) throw Object.assign(new Error('This token may not watch any camera. Ask for one made with --watch.'), { status: 403 });

@@ -1,0 +1,151 @@
+// @ts-check
+// The page of recordings. It has no live picture, so it can be taken for none, and its downloads crowd out none.
+
+import { api, el, learnAllRelays, poll, settings, token } from '../page.js';
+import { VERBS } from '../player/review/captions.js';
+import { Magnifier } from '../player/review/magnifier.js';
+import { Bar } from './bar.js';
+import { Clipper } from './clipper.js';
+import { Playback } from './playback.js';
+import { newest } from './store.js';
+import { sentence, titleOf, utc, write } from './words.js';
+
+const SKIP = 5000;
+const PAN = 0.1;
+
+const parts = Object.fromEntries([...document.querySelectorAll('[id]')].map((part) => [part.id, /** @type {HTMLElement} */ (part)]));
+const fields = /** @type {Record<string, HTMLInputElement>} */ (parts);
+
+// The name may come from a stranger's link, and goes into the addresses that the token is sent to.
+fields.camera.value = settings.get('camera') ?? '';
+const camera = fields.camera.checkValidity() ? fields.camera.value : '';
+
+const bar = new Bar(camera, parts, (time) => void playback.goTo(time));
+/** @type {Playback} */
+const playback = new Playback(camera, parts.videos, (time) => bar.ask(time), render);
+const clipper = new Clipper(camera, parts);
+const magnifier = new Magnifier(parts, () => (playback.shown ? playback.shown.video.videoWidth / playback.shown.video.videoHeight : 16 / 9));
+
+/** @type {(name: string, time?: number) => string} */
+const address = (name, time) => `#${new URLSearchParams(Object.entries({ camera: name, time: time ? new Date(time).toISOString() : '', token }).filter(([, value]) => value))}`;
+
+function render() {
+  const { time, shown, loading, failure, playing } = playback;
+  const periods = bar.at(time);
+  const spans = periods.filter(({ kind }) => kind === 'recorded');
+  const missing = periods.findLast(({ kind, cause }) => kind !== 'recorded' && cause !== 'loss');
+  const busy = !failure && !missing && loading !== undefined;
+  let [headline, cause] = busy ? ['Loading', `${Math.round(100 * loading)}%`] : ['', ''];
+  if (missing) [headline, cause] = [titleOf(missing), sentence(missing.why)];
+  else if (failure) [headline, cause] = ['No picture', sentence(failure)];
+  parts.cover.ariaBusy = `${busy}`;
+  write(parts, { headline, cause, play: playing ? 'Pause' : 'Play', ...shown?.presented && !missing ? caption(shown) : { when: `${utc(time)} UTC`, remark: '' } });
+  bar.point(time, clipper);
+  offerTakes([...new Set(spans.map(({ take }) => take ?? ''))]);
+}
+
+/**
+ * Says what the frame on the screen is, which while another loads is not the one at the bar's thumb.
+ * @param {import('./part.js').Part} part
+ */
+function caption({ presented, take, clip: { basis } }) {
+  const periods = bar.at(presented + 1);
+  const late = periods.find((period) => period.take === take)?.late_ms;
+  const damage = periods.find(({ cause }) => cause === 'loss');
+  const behind = basis === 'arrival' && late && late >= 1000 ? `Frames here came up to ${(late / 1000).toFixed(1)} s after their times.` : '';
+  return { when: `${basis === 'arrival' ? 'Received about' : VERBS[basis]} ${utc(presented)} UTC`, remark: damage ? `${titleOf(damage)}. ${sentence(damage.why)}` : behind };
+}
+
+/** @param {string[]} takes */
+function offerTakes(takes) {
+  parts.takes.hidden = takes.length < 2;
+  if (parts.take.textContent !== takes.join('')) parts.take.replaceChildren(...takes.map((take) => el('option', {}, take)));
+  if (playback.shown?.take && playback.loading === undefined) fields.take.value = playback.shown.take;
+}
+
+function playOrPause() {
+  if (playback.playing) return playback.pause();
+  const next = bar.periods.find(({ kind, to }) => kind === 'recorded' && to > playback.time);
+  return playback.goTo(Math.max(playback.time, next?.from ?? 0), true);
+}
+
+/**
+ * Does what a key does, and reports whether it does anything.
+ * @param {string} key
+ */
+function press(key, { shiftKey = false, repeat = false } = {}) {
+  const skip = (/** @type {number} */ by) => () => playback.goTo(Math.max(1, playback.time + by));
+  const zoom = (/** @type {number} */ factor) => () => magnifier.move(factor);
+  const pan = (x = 0, y = 0) => () => magnifier.move(1, [x, y], [0, 0]);
+  const action = playback.time && new Map(Object.entries({
+    ' ': () => repeat || playOrPause(),
+    arrowleft: () => playback.step(-1), ',': () => playback.step(-1), arrowright: () => playback.step(1), '.': () => playback.step(1),
+    j: skip(-SKIP), l: skip(SKIP), pageup: skip(-bar.length), pagedown: skip(bar.length),
+    '+': zoom(Math.SQRT2), '=': zoom(Math.SQRT2), '-': zoom(Math.SQRT1_2), 0: zoom(0),
+    i: () => clipper.mark('from', playback.frameTime), o: () => clipper.mark('to', playback.frameTime),
+    d: () => repeat || clipper.download(parts.takes.hidden ? undefined : fields.take.value),
+    ...shiftKey && { arrowleft: pan(-PAN), arrowright: pan(PAN), arrowup: pan(0, -PAN), arrowdown: pan(0, PAN) },
+  })).get(key);
+  if (!action) return false;
+  action();
+  render();
+  return true;
+}
+
+addEventListener('keydown', (event) => {
+  const target = /** @type {Element} */ (event.target);
+  if (event.ctrlKey || event.metaKey || event.altKey || target.matches(event.key === ' ' ? 'form *, select, button' : 'form *, select')) return;
+  if (press(event.key.toLowerCase(), event)) event.preventDefault();
+});
+
+addEventListener('click', ({ target, detail }) => {
+  const button = /** @type {Element} */ (target).closest('button');
+  if (detail) button?.blur(); // so that Space plays, and does not press it again
+  press(button?.dataset.key ?? '');
+});
+
+parts.pick.onsubmit = (/** @type {Event} */ event) => {
+  event.preventDefault();
+  const time = fields.time.valueAsNumber; // which takes it for UTC
+  if (fields.camera.value === camera && time) {
+    parts.frame.focus();
+    playback.goTo(time);
+  } else {
+    history.replaceState(null, '', address(fields.camera.value, time));
+    clearInterval(bookmarking);
+    location.reload();
+  }
+};
+
+parts.length.onchange = () => {
+  if (!playback.time) return;
+  bar.centre(playback.time);
+  playback.goTo(playback.time);
+};
+
+parts.take.onchange = () => Object.assign(playback, { take: fields.take.value }).goTo(playback.time);
+
+// The address brings the same frame back. Browsers limit how often it may change.
+const bookmarking = setInterval(() => playback.time && history.replaceState(null, '', location.pathname + address(camera, playback.time)), 1000);
+
+parts.live.setAttribute('href', `./${address(camera)}`);
+write(parts, { name: camera });
+learnAllRelays();
+fields.camera.onfocus = fields.camera.oninput = () => api(`/api/recordings?${new URLSearchParams({ find: fields.camera.value, limit: '100' })}`).then(
+  ({ cameras }) => parts.cameras.replaceChildren(...cameras.map((/** @type {string} */ value) => el('option', { value }))),
+  () => {}); // a name can still be typed
+
+poll(10_000, async () => {
+  if (playback.time) {
+    await bar.refresh();
+    if (!playback.shown && playback.loading === undefined) await playback.goTo(playback.time); // it may have been uploaded since
+    return render();
+  }
+  await api('/api/relays'); // which says what is wrong with a token
+  if (!camera) return write(parts, { headline: 'Choose a camera', cause: 'One that is switched off still has its recordings.' });
+  const asked = Date.parse(settings.get('time')?.match(/^\d{4}-.*(Z|[+-]\d\d:\d\d)$/)?.[0] ?? '');
+  if (settings.has('time') && !(asked > 0)) throw new Error('The link’s time is not one such as 2027-01-08T10:40:12Z. Choose a time.');
+  const span = asked ? undefined : await newest(camera);
+  if (!asked && !span) throw new Error(`The store has no recording of ${camera}. One may still be on its way there.`);
+  return playback.goTo(span ? Math.max(span.from, span.to - 2 * SKIP) : asked);
+});

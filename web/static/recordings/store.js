@@ -1,0 +1,125 @@
+// @ts-check
+// Asking the relays for a camera's recording. Any can answer, so one that fails costs only time. Times are in milliseconds since 1970.
+
+import { knownRelays, passOver, token } from '../page.js';
+import { sha256 } from '../player/digest.js';
+import { fetchWithToken } from '../player/http.js';
+
+/**
+ * @typedef {object} Period
+ * @property {'recorded' | 'hole' | 'unknown'} kind
+ * @property {number} from
+ * @property {number} to
+ * @property {string} [why]
+ * @property {string} [cause] Of a hole. One whose cause is `loss` has frames, which may be damaged.
+ * @property {string} [take]
+ * @property {string} [codec]
+ * @property {number} [late_ms]
+ *
+ * @typedef {object} Clip
+ * @property {File} file
+ * @property {number} start
+ * @property {number} end
+ * @property {number} next Where a further part begins, or NaN.
+ * @property {'capture' | 'arrival' | 'recorded'} basis
+ * @property {number} holes
+ * @property {string} sha256
+ * @property {boolean} checked A page on plain HTTP has no way to.
+ *
+ * @typedef {{signal?: AbortSignal, patience?: number, onProgress?: (share: number) => void}} Options
+ */
+
+const PATIENCE = 10_000;
+const MOST_TRIED = 4;
+
+/**
+ * Promises a whole answer. Its rest is asked of the next relay if one fails, or brings nothing for `patience`.
+ * @param {string} path
+ * @param {Options} options
+ */
+async function get(path, { signal, patience = PATIENCE, onProgress }) {
+  /** @type {Uint8Array<ArrayBuffer>[]} */
+  let parts = [];
+  let [loaded, tag] = [0, ''];
+  /** @type {Error | undefined} */
+  let refusal;
+  for (const relay of knownRelays().slice(0, MOST_TRIED)) {
+    const silence = new AbortController();
+    let timer = setTimeout(() => silence.abort(), patience);
+    try {
+      const headers = loaded && tag ? { Range: `bytes=${loaded}-`, 'If-Range': tag } : {};
+      const response = await fetchWithToken(relay + path, token, { headers, signal: AbortSignal.any([silence.signal, ...signal ? [signal] : []]) });
+      if (!response.ok || !response.body) {
+        refusal = Object.assign(new Error((await response.json()).error), { status: response.status });
+        if (response.status < 500) break;
+        continue;
+      }
+      if (response.status !== 206) [parts, loaded, tag] = [[], 0, response.headers.get('Steadycast-Sha256')?.replace(/.+/, '"$&"') ?? ''];
+      const [reader, size] = [response.body.getReader(), loaded + Number(response.headers.get('Content-Length'))];
+      for (let part; (part = (await reader.read()).value);) {
+        parts.push(part);
+        loaded += part.length;
+        onProgress?.(loaded / size);
+        clearTimeout(timer);
+        timer = setTimeout(() => silence.abort(), PATIENCE);
+      }
+      return { headers: response.headers, body: new Blob(parts) };
+    } catch {
+      signal?.throwIfAborted();
+      passOver(relay);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+  throw refusal ?? new Error('No relay answers, so it is not known what is recorded.');
+}
+
+/** @type {(from: number, to: number) => string} */
+const between = (from, to) => `from=${new Date(from).toISOString()}${to < Infinity ? `&to=${new Date(to).toISOString()}` : ''}`;
+
+/**
+ * Promises what there is between two times. A `to` of Infinity is the present.
+ * @param {string} camera
+ * @param {number} from
+ * @param {number} to
+ */
+export async function list(camera, from, to) {
+  /** @type {Period[]} */
+  const periods = [];
+  for (;;) {
+    const listing = JSON.parse(await (await get(`/api/recordings/${camera}?${between(from, to)}`, {})).body.text());
+    for (const [kind, all] of Object.entries({ unknown: listing.unknown, recorded: listing.spans, hole: listing.holes })) {
+      for (const period of all) periods.push({ ...period, kind, from: Date.parse(period.from), to: Date.parse(period.to) });
+    }
+    if (!listing.next) return periods;
+    from = Date.parse(listing.next);
+  }
+}
+
+/**
+ * Promises the last span that is recorded, if any is. It looks ever further back, since a long list is dear.
+ * @param {string} camera
+ */
+export async function newest(camera) {
+  for (const hours of [1, 24, 24 * 14, Infinity]) {
+    const spans = (await list(camera, Math.max(0, Date.now() - hours * 3_600_000), Infinity)).filter(({ kind }) => kind === 'recorded');
+    if (spans.length) return spans.reduce((a, b) => (b.to > a.to ? b : a));
+  }
+  return undefined;
+}
+
+/**
+ * Promises a clip, or its first part if it cannot be one file.
+ * @param {{camera: string, from: number, to: number, take?: string}} wanted
+ * @param {Options} options
+ * @returns {Promise<Clip>}
+ */
+export async function clip({ camera, from, to, take }, options) {
+  const { headers, body } = await get(`/api/recordings/${camera}/clip?${between(from, to)}&part=1${take ? `&take=${encodeURIComponent(take)}` : ''}`, options);
+  const label = (/** @type {string} */ name) => headers.get(`Steadycast-${name}`) ?? '';
+  if (isSecureContext && await sha256(await body.arrayBuffer()) !== label('Sha256')) throw new Error('The clip was damaged on the way.');
+  const [start, end, next] = ['Start', 'End', 'Next'].map((name) => Date.parse(label(name)));
+  const name = /filename="?([^"]+)/.exec(headers.get('Content-Disposition') ?? '')?.[1] ?? `${camera}.mp4`;
+  const basis = /** @type {Clip['basis']} */ (label('Basis'));
+  return { file: new File([body], name, { type: 'video/mp4' }), start, end, next, basis, holes: Number(label('Holes')), sha256: label('Sha256'), checked: isSecureContext };
+}

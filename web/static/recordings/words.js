@@ -1,0 +1,21 @@
+// @ts-check
+
+const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known' };
+
+/** @param {import('./store.js').Period} period */
+export const titleOf = ({ kind, cause }) => (cause === 'loss' ? 'May be damaged' : KINDS[kind]);
+
+/** @type {(time: number, from?: number, to?: number) => string} Some of `2027-01-08 10:41:07.233`. */
+export const utc = (time, from = 0, to = 23) => new Date(time).toISOString().replace('T', ' ').slice(from, to);
+
+/** Makes a sentence of the API's words. */
+export const sentence = (text = '') => text.replace(/^./, (first) => first.toUpperCase()).replace(/[^.]$/, '$&.');
+
+/**
+ * Sets elements' texts. One that has not changed is left alone, or a screen reader would repeat it.
+ * @param {Record<string, HTMLElement>} parts
+ * @param {Record<string, string>} texts
+ */
+export function write(parts, texts) {
+  for (const [id, text] of Object.entries(texts)) if (parts[id].textContent !== text) parts[id].textContent = text;
+}
