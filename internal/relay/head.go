@@ -33,6 +33,11 @@ type heads struct {
 
 func (r *Relay) far(relay session.Address) bool { return !r.zoneOf(relay).Near(r.config.Zone) }
 
+// regional reports whether the relay knows of other regions.
+func (r *Relay) regional() bool {
+	return slices.ContainsFunc(r.regions.nearest, func(region string) bool { return region != "" && region != r.config.Zone.Region() })
+}
+
 // reviewHead keeps open the pulls of a camera that publishes in another region, and says which of them carry video.
 func (c *camera) reviewHead(now units.Instant) {
 	r, direct, was := c.r, c.direct(now), c.head
@@ -98,7 +103,7 @@ func (u *upstream) share(now units.Instant, layers media.LayerSet) (_ media.Laye
 	case !u.far:
 	case c.head != nil && now.Sub(c.headSince) < linger: // the head may be waiting for a keyframe
 		return layers & u.layers, false
-	case c.head != nil, !u.supply.Origin && now.Sub(c.unsettledAt) > linger:
+	case c.head != nil, !u.supply.Origin && (now.Sub(c.unsettledAt) > linger || u.dialled > c.unsettledAt):
 		return 0, true
 	}
 	return layers, false

@@ -176,3 +176,21 @@ faults: [{at: 10s, do: kill, zone: eu, for: 4s}]`, func(p placed) {
 		}
 	})
 }
+
+func TestViewersWhoChangeCamerasStayInTheirRegion(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 30s
+zones: [{name: eu/a}, {name: eu/b}, {name: us/a}, {name: us/b}]
+distances: [{between: [eu, us], delay: 40ms}]
+cameras: [{name: cam, in: eu, count: 8, path: [line], layers: [60kbps]}]
+viewers: [{name: v, in: us, count: 6, path: [line], watch: {cameras: cam}, hop_every: 5s}]`, func(p placed) {
+		for second, census := range p.at {
+			for i, v := range census.Viewers {
+				if p.zones[v.Relay].Region() == "eu" {
+					p.Fatalf("at %d s viewer %d is in eu", second, i)
+				}
+			}
+		}
+	})
+}

@@ -70,6 +70,7 @@ func ParseRoute(body []byte) (r Route, err error) {
 		tinyjson.Bool("adrift", &r.Adrift),
 		tinyjson.Bool("leaving", &r.Leaving),
 		tinyjson.Bool("cut_off", &r.CutOff),
+		tinyjson.Bool("regional", &r.Regional),
 	})
 	return r, err
 }

@@ -24,6 +24,8 @@ type Route struct {
 	// CutOff says that the relay can reach no other. A publisher should move at once
 	// to one that can, and so should a viewer if the Route is also Dry.
 	CutOff bool `json:"cut_off,omitempty"`
+	// Regional says that some relays are in other regions, and would keep a viewer who came to them first.
+	Regional bool `json:"regional,omitempty"`
 }
 
 // Standing tells a relay where a client's other session is. A standby's relay
