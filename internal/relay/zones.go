@@ -17,6 +17,9 @@ import (
 // reseatTurns is over how many seconds standbys go to a zone that has come up.
 const reseatTurns = 4
 
+// reroutedBy is more than a round trip on the mesh can gain by waiting for its acknowledgement.
+const reroutedBy = 30 * time.Millisecond
+
 // regions is how far away the cluster's regions are.
 type regions struct {
 	least   map[string]time.Duration // the shortest round trip to each
@@ -28,14 +31,15 @@ func (r *Relay) zoned() bool { return r.config.Zone != "" }
 // measureRegions keeps the other regions in order of distance.
 func (r *Relay) measureRegions(now units.Instant) units.Instant {
 	least := map[string]time.Duration{}
-	for _, peer := range r.Peers() {
-		if region := r.zoneOf(peer).Region(); r.regions.least[region] > 0 {
-			least[region] = r.regions.least[region]
-		}
-	}
 	for peer, rtt := range r.direct.RoundTrips() {
 		region := r.zoneOf(peer).Region()
 		least[region] = min(cmp.Or(least[region], rtt), rtt)
+	}
+	for _, peer := range r.Peers() { // the old one stands, so that the order is steady, unless every route has become far longer
+		region := r.zoneOf(peer).Region()
+		if old := r.regions.least[region]; old > 0 && least[region] < old*3/2+reroutedBy {
+			least[region] = min(cmp.Or(least[region], old), old)
+		}
 	}
 	r.regions = regions{least, slices.SortedFunc(maps.Keys(least), func(a, b string) int {
 		return cmp.Or(cmp.Compare(least[a], least[b]), cmp.Compare(a, b))
