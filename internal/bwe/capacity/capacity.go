@@ -52,6 +52,8 @@ type Estimate struct {
 	Kept units.Bytes
 	// Elastic says that traffic which gives way, such as TCP, keeps the link full.
 	Elastic bool
+	// Varying says that the link's rate changes from second to second, so the estimate is that of Frames.
+	Varying bool
 }
 
 // Hidden returns how much the link may take beyond rate without showing it.

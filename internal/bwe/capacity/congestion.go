@@ -60,5 +60,5 @@ func (b *Bounds) Overloaded(g *path.Gauge) {
 	b.elastic.overloaded()
 }
 
-// WindowShrinks says that a layer has failed over TCP. The window that proved it is gone, and only a search opens it again.
-func (b *Bounds) WindowShrinks() { b.known.Low, b.before.Low = 0, 0 }
+// Unprove says that a layer has failed, and that only a new search may allow it again.
+func (b *Bounds) Unprove() { b.known.Low, b.before.Low = 0, 0 }

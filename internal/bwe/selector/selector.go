@@ -56,6 +56,8 @@ type Input struct {
 	Missed int
 	// Rising says that the target is about to rise further, so a climb should wait.
 	Rising bool
+	// Varying says that the target follows a link whose rate varies, and has already allowed for a fade.
+	Varying bool
 }
 
 // Highest returns the highest layer that the ceilings let the Selector choose.
@@ -111,11 +113,11 @@ func (s *Selector) Select(now units.Instant, in *Input, random *rand.Rand) media
 	case lowest && s.arrears > reaction && broke:
 		s.memory.fail(now, s.layer+1, random)
 	case !lowest && s.fails(now, in):
-		if s.Shed(now, in, random); s.layer > in.Needs.Highest(media.Base) && s.startsLate(in) {
+		if s.Shed(now, in, random); s.layer > in.Needs.Highest(media.Base) && !in.Varying && s.startsLate(in) {
 			s.Shed(now, in, random)
 		}
 	case !in.Rising && in.Target > need.Stay.To: // a target that only follows a swollen layer proves nothing
-		for l := s.Next(now, in); l != media.NoLayer && in.Target >= in.Needs[l].Climb.From; l = s.Next(now, in) {
+		for l := s.Next(now, in); l != media.NoLayer && in.Target >= s.toClimb(now, in, l); l = s.Next(now, in) {
 			s.move(now, l)
 		}
 	}
@@ -152,6 +154,9 @@ func (s *Selector) fails(now units.Instant, in *Input) bool {
 	}
 	if in.Overrunning {
 		patience = fade
+	}
+	if in.Varying {
+		patience = 0
 	}
 	return s.arrears > arrears || now.Sub(s.overSince) > patience || s.breaks >= mostBreaks || in.Missed >= mostMissed || s.restarts.futile
 }
@@ -207,7 +212,7 @@ func (s *Selector) Next(now units.Instant, in *Input) media.Layer { return s.Abo
 
 // Above is Next from any layer.
 func (s *Selector) Above(now units.Instant, in *Input, l media.Layer) media.Layer {
-	if l = in.Needs.Above(l); l == media.NoLayer || l > in.Highest(now) || in.Needs[l].Climb.From == 0 || now < s.memory.allows(l) {
+	if l = in.Needs.Above(l); l == media.NoLayer || l > in.Highest(now) || in.Needs[l].Climb.From == 0 || now < s.memory.allows(l) && !in.Varying {
 		return media.NoLayer
 	}
 	return l

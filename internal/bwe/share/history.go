@@ -11,9 +11,6 @@ import (
 const (
 	// What a link has done is held against it for between one and two stretches.
 	stretch = 15 * time.Second
-	// A delay that rises by standstill between two packets, beyond twice the time between them,
-	// is no queue's doing. No generated crowd shows that, and the recorded cellular links do every few seconds.
-	standstill = 30 * time.Millisecond
 	// A limit is rough if it may be so many times the likely one. The least of many such is too low by chance.
 	rough = 1.3
 	// Each standstill excuses a link's ways for so long, and all together for no longer than the second.
@@ -37,7 +34,7 @@ func (h *linkHistory) observe(s *path.Sample) {
 	if s.Lost || s.Doubtful || s.At < h.sent {
 		return
 	}
-	if h.sent != 0 && s.Queue-h.queue > standstill+2*s.At.Sub(h.sent) {
+	if h.sent != 0 && path.StoodStill(s.Queue-h.queue, s.At.Sub(h.sent)) {
 		h.excused = min(max(h.excused, s.At).Add(excuse), s.At.Add(longestExcuse))
 	}
 	h.sent, h.queue = s.At, s.Queue

@@ -66,7 +66,7 @@ func (datagrams) dips(units.Instant) bool                                 { retu
 func (datagrams) growth() time.Duration                                   { return maxGrowth }
 func (d datagrams) Carry(head, body []byte)                               { d.f.Out.Send(d.f.Session, head, body) }
 func (datagrams) finish(units.Instant) bool                               { return true }
-func (d datagrams) read(units.Instant, *wire.Report)                      { d.f.Gauge.Ordered = false }
+func (d datagrams) read(units.Instant, *wire.Report)                      { d.f.Gauge.TCP, d.f.Gauge.Ordered = false, false }
 func (datagrams) learn(units.Instant, []path.Sample)                      {}
 func (datagrams) ordered() bool                                           { return false }
 func (datagrams) erases(link parity.Path) (parity.Path, bool)             { return link, true }

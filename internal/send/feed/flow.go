@@ -42,6 +42,9 @@ func (f *Feed) blockedUntil(now units.Instant) units.Instant {
 	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT+f.returnWait()), g.Reported, f.lag.woke)) > f.patience(now) {
 		return units.Never
 	}
+	if f.paused(now) {
+		return units.Never
+	}
 	// A keyframe would only wait in the queue that the broken picture left behind,
 	// and one made when that has drained is whole as soon, and younger.
 	if drained := f.restart.last.Add(g.Queue - g.Margin()); f.stream.broken() && f.linkIsLimit() && g.Queue < media.Deadline && drained > now {

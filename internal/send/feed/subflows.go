@@ -105,7 +105,7 @@ func (s *subflows) finish(now units.Instant) bool {
 }
 
 func (s *subflows) read(_ units.Instant, report *wire.Report) {
-	s.f.Gauge.Ordered = false
+	s.f.Gauge.TCP, s.f.Gauge.Ordered = true, false
 	s.reader.Read(report, &s.f.Ledger, s.f.Gauge.RTT)
 }
 

@@ -47,6 +47,8 @@ type governor struct {
 
 	resting       media.LayerSet // as of the last report
 	reserveProved bool           // a probe has found room for a resting layer
+	// flowed is the share of each layer's rate, with those below, that was sent when it last was the highest.
+	flowed [media.MaxLayers]float64
 
 	parting int // how many layers were carried before, and are sent until partsAt
 	partsAt units.Instant
@@ -128,12 +130,19 @@ func (g *governor) observe(now units.Instant, r reading, f *flight, l load) (cha
 			in.Target = 0
 		}
 		g.shed(now, &in, f, r.queue+l.backlog < harmfulDelay && !f.losses.overflowing)
+	} else if g.estimate.Varying {
+		g.follow(now, &in, &l)
 	} else if g.lacksReserve(now, f, &l) {
 		// A layer that flows is left for a shortage to judge.
 		in.Target = max(g.estimate.High, l.sent[before].least).Times(selector.Share)
 		g.selector.Shed(now, &in, g.random)
 	} else if g.selector.Select(now, &in, g.random); g.carried() > before {
 		g.shortage, g.policer, g.turn.climbed, g.turn.outranked = shortage{}, policer{}, now, false
+	}
+	if g.carried() > before {
+		g.estimator.Climbed(now)
+	} else if g.carried() < before && !l.resting.Has(media.Layer(before-1)) {
+		g.estimator.Failed(now, stay)
 	}
 	if g.carried() != before {
 		changed = true

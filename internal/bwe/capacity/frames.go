@@ -1,0 +1,126 @@
+package capacity
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
+)
+
+// The constants were searched for on recorded LTE links: see journal/frames-are-probes.md.
+const (
+	// The rate is kept over two spans. The mean says what the link is good for, and the recent one that it is not in a fade.
+	meanMemory   = 3500 * time.Millisecond
+	recentMemory = 100 * time.Millisecond
+	// An outage says little of the rate after it, so no packet counts for longer than these.
+	meanLongest   = 120 * time.Millisecond
+	recentLongest = 16 * time.Millisecond
+	// The lower bound lies so many times under each.
+	meanMargin   = 1.12
+	recentMargin = 1.6
+
+	// A packet that finds the link idle waits for its turn, and not only for its bytes. So it counts for less.
+	idleWeight = 0.2
+	// Packets that leave within backToBack of each other queue on any cellular link.
+	backToBack = 300 * time.Microsecond
+	// jitterStep is how far one packet moves the median of those waits.
+	jitterStep = 250 * time.Microsecond
+	// A delay that every packet has met for between one and two floorSpans is a longer route's, or others' queue.
+	floorSpan = time.Second
+	// A queue that most frames meet is a download's, and the link's time is not spent on them. That holds until few do.
+	contendedFrom, contendedUpTo = 0.5, 0.25
+	occupiedMemory               = 10 * time.Second
+)
+
+// Frames reads a link's rate from the video itself. Each frame leaves as a burst, and the time that
+// the link spends on it is a sample: thirty a second, with no padding.
+//
+// That cannot see a token bucket, and is too rough to place a steady link at a layer's edge, as Bounds does.
+// But where the rate changes every second a probe's answer is out of date when it comes.
+// The zero Frames knows nothing.
+type Frames struct {
+	newest       path.Sample
+	mean, recent service
+	stalls       stalls
+	occupied     float64 // the share of recent frames that have met a queue
+	contended    bool
+
+	// The part of a packet's queueing delay that is none of our making: the least of late, and the median of the rest.
+	floor     [2]time.Duration
+	floorFrom units.Instant
+	jitter    time.Duration
+}
+
+// service is what a link has lately delivered, and for how long that kept it busy.
+type service struct{ bytes, seconds float64 }
+
+func (s service) rate() units.Bitrate {
+	return units.Bitrate(8 * s.bytes / max(s.seconds, backToBack.Seconds()))
+}
+
+func (s *service) add(bytes, seconds float64, elapsed, memory time.Duration) {
+	kept := float64(memory) / float64(memory+elapsed)
+	s.bytes, s.seconds = kept*s.bytes+bytes, kept*s.seconds+seconds
+}
+
+// Observe takes the samples of one report, which the gauge has already taken.
+func (f *Frames) Observe(now units.Instant, samples []path.Sample, g *path.Gauge) {
+	for i := range samples {
+		s := &samples[i]
+		if s.Lost || s.Skipped > 0 {
+			f.stalls.lost = s.At
+		}
+		if s.Lost || s.At < f.newest.At {
+			continue
+		}
+		if f.newest.At != 0 && !s.Doubtful {
+			f.stalls.add(now, s, &f.newest, f.mean, g)
+			f.add(s, g)
+		}
+		f.newest = *s
+	}
+	f.stalls.lapse(now, g)
+}
+
+// add takes the time that the link spent on a packet. It goes by delays and not by
+// arrival times, since a camera's next session has another clock at its far end.
+func (f *Frames) add(s *path.Sample, g *path.Gauge) {
+	if f.floor[0] = min(f.floor[0], s.Queue); s.At.Sub(f.floorFrom) > floorSpan {
+		f.floor, f.floorFrom = [2]time.Duration{s.Queue, f.floor[0]}, s.At
+	}
+	empty, apart := min(f.floor[0], f.floor[1])+f.jitter, s.At.Sub(f.newest.At)
+	gap := max(0, apart+s.Queue-f.newest.Queue)
+	took, weight := gap, 1.0
+	idle := apart > backToBack && f.newest.Queue-empty < apart
+	if f.occupy(min(apart, meanLongest), idle); idle {
+		if took, weight = max(0, s.Queue-empty), idleWeight; took > 0 {
+			f.jitter = min(f.jitter+jitterStep, 3*g.Held())
+		} else {
+			f.jitter = max(0, f.jitter-jitterStep)
+		}
+	}
+	bytes := weight * float64(s.Size)
+	f.mean.add(bytes, weight*min(took, meanLongest).Seconds(), min(gap, meanLongest), meanMemory)
+	f.recent.add(bytes, weight*min(took, recentLongest).Seconds(), min(gap, recentLongest), recentMemory)
+}
+
+// occupy takes a time in which nothing was sent, and whether the link was idle at its end.
+func (f *Frames) occupy(pause time.Duration, idle bool) {
+	weight := float64(pause) * (1 / float64(occupiedMemory))
+	if f.occupied *= 1 - weight; !idle {
+		f.occupied += weight
+	}
+	f.contended = f.occupied > contendedFrom || f.contended && f.occupied > contendedUpTo
+}
+
+// Varies reports whether the link is one whose frames say more than probes do.
+func (f *Frames) Varies() bool { return f.stalls.habitual && !f.contended }
+
+// Estimate returns what the frames say. They give no upper bound.
+func (f *Frames) Estimate() Estimate {
+	mean := f.mean.rate()
+	return Estimate{
+		Low: min(mean.Times(1/meanMargin), f.recent.rate().Times(1/recentMargin)), High: Unbounded,
+		Likely: mean, Limited: true, Limiter: Queue, Varying: true,
+	}
+}

@@ -1,0 +1,48 @@
+package capacity
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
+)
+
+const (
+	// Each stall is remembered for stallMemory, and all together for no longer than longestStallMemory.
+	stallMemory, longestStallMemory = 20 * time.Second, 2 * time.Minute
+	// Two that are closer than oneStall are one, and so are two between which the queue was never under drained.
+	oneStall, drained = 300 * time.Millisecond, 10 * time.Millisecond
+	// A rise within afterLoss of a lost packet may be the time of what is missing.
+	afterLoss = 50 * time.Millisecond
+	// A stall lasts for more than so many packets' time. Less is a link that is only slow.
+	stallPackets = 4
+)
+
+// stalls tells a radio that serves many in turn from a link of one rate. It stands still every few seconds, loses
+// nothing, and goes on. Jitter, other traffic and a crowd raise the delay more gently, and a fall raises it once.
+type stalls struct {
+	habitual    bool // one has come while another was remembered
+	last, until units.Instant
+	drained     bool          // since the last
+	lost        units.Instant // when the newest packet that is missing was sent
+}
+
+// add takes a packet and the one before it, on a link that has lately given that service.
+func (t *stalls) add(now units.Instant, s, before *path.Sample, link service, g *path.Gauge) {
+	t.drained = t.drained || s.Queue < drained+2*g.Noise
+	rise := s.Queue - before.Queue
+	switch {
+	case !path.StoodStill(rise, s.At.Sub(before.At)):
+	case !t.drained, now.Sub(t.last) < oneStall:
+	case before.At.Sub(t.lost) < afterLoss:
+	case g.TCP, g.Tide.Ignores(s.At): // its repairs look the same, and so does a sender that catches up
+	case rise < 2*g.Held(), rise < stallPackets*max(link.rate(), 1).TimeFor(units.Bytes(s.Size)):
+	default:
+		t.habitual, t.drained, t.last = now < t.until, false, now
+		t.until = min(max(t.until, now).Add(stallMemory), now.Add(longestStallMemory))
+	}
+}
+
+func (t *stalls) lapse(now units.Instant, g *path.Gauge) {
+	t.habitual = t.habitual && now < t.until && !g.TCP
+}
