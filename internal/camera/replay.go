@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/ingest"
@@ -76,10 +77,18 @@ func (r *replay) after(nth int) (datedUnit, <-chan struct{}) {
 	return datedUnit{}, r.grown
 }
 
+// newest returns the last unit, of which there must be one.
+func (r *replay) newest() datedUnit {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.units[len(r.units)-1]
+}
+
 // replayReader is one decoder's place in a replay.
 type replayReader struct {
-	replay *replay
-	nth    int
+	replay    *replay
+	nth       int
+	skippedTo atomic.Int64 // the unit that it last did
 
 	mu     sync.Mutex
 	inside []datedUnit // whose pictures are yet to come out
@@ -95,7 +104,11 @@ func (r *replayReader) read(ctx context.Context) (ingest.Unit, error) {
 			return ingest.Unit{}, context.Cause(ctx)
 		}
 	}
-	u.Lost, r.nth = r.nth > 0 && (u.Lost || u.nth != r.nth+1), u.nth
+	if u.Lost = u.Lost && r.nth > 0; r.nth > 0 && u.nth != r.nth+1 {
+		u.Lost = true
+		r.skippedTo.Store(int64(u.nth))
+	}
+	r.nth = u.nth
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.inside, r.bytes = append(r.inside, u), r.bytes+len(u.Data)

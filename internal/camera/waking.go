@@ -2,6 +2,7 @@ package camera
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -31,6 +32,8 @@ func (r *Resting) decode(ctx context.Context, source Source) (err error) {
 	source = source.fedWith(first, r.shape.Load().rate, units.read)
 	source.ladder = r.encoded(*r.shape.Load())
 	source.joins, source.probe = true, append(source.probe, "-max_pixels", "10M")
+	// The pictures until now are only built on. To scale them and bring them here would take as long again as to decode them.
+	source.before = fmt.Sprintf("select='not(between(t,%f,%f))',", first.PTS.Seconds()-0.001, r.replay.newest().DTS.Seconds()-0.001)
 	d, err := source.decode(ctx, r.link.tap, func(*child) {})
 	if err != nil {
 		return err
@@ -56,12 +59,9 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 	losses := dater{Config: r.Config, source: d, wholeAt: began}
 	var newest, tooOldAt time.Time
 	var flowing bool
-	var passed int // the last unit that was sent as it is
+	var whole, passed int // the last unit that was undamaged, and that was sent as it is
 	for {
 		p, err := d.next()
-		if err == nil {
-			err = losses.reviewLoss(p)
-		}
 		if err != nil {
 			return err
 		}
@@ -72,6 +72,14 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 			layers, made = r.startLayers(ctx, ladder, d.width, d.height, s.rate, r.write), s
 		}
 		u := units.unitOf(p.stamp)
+		if !p.damaged {
+			whole = u.nth
+		}
+		if int64(whole) >= units.skippedTo.Load() { // or the loss is our own
+			if err := losses.reviewLoss(p); err != nil {
+				return err
+			}
+		}
 		dated, took := u.captured.After(newest), p.arrived.Sub(u.Arrived)-(u.PTS-u.DTS)
 		if p.captured = u.captured; dated {
 			newest = p.captured
