@@ -35,6 +35,7 @@ type stream struct {
 	resendAt  units.Instant
 	backoff   time.Duration
 	rtt       time.Duration // smoothed; zero until measured
+	repeats   int           // acknowledgements in a row that came after a repeat
 
 	received []byte            // in order, and not yet consumed
 	expected uint32            // the number of the segment that follows them
@@ -85,10 +86,14 @@ func (s *stream) acknowledged(now units.Instant, upTo uint32) {
 	if n == 0 || n > uint32(len(s.flight)) {
 		return
 	}
-	// Karn's rule, but for the first sample: on a path longer than the timeout there would be no other.
+	// Karn's rule, but for the first sample and a long run of repeats: on a path that is, or has become, longer than the timeout there would be no other.
+	const longRun = 8
+	if s.repeats++; !s.flight[0].repeated {
+		s.repeats = 0
+	}
 	newest := s.flight[n-1]
-	if sample := now.Sub(newest.at); s.rtt == 0 {
-		s.rtt = sample
+	if sample := now.Sub(newest.at); s.rtt == 0 || s.repeats == longRun {
+		s.rtt, s.repeats = sample, 0
 	} else if !s.flight[0].repeated {
 		s.rtt += (sample - s.rtt) / 4
 	}
