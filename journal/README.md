@@ -112,6 +112,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Changing a camera's source without a keyframe](one-track-many-writers.md)
 - [Each base keyframe waits behind another layer's (open)](a-base-keyframe-behind-another.md)
 - [Frames that were dated in clumps kept viewers on a low layer](frames-dated-in-clumps.md)
+- [Layers on demand](layers-on-demand.md)
 - [Publishers with one name: a rank, and one record](publishers-rank-and-record.md)
 - [Two stock encoders were dark, and nothing said why](stock-encoders-dark-for-no-reason-given.md)
 - [What one viewer's keyframes may cost](one-viewers-keyframes.md)
@@ -277,6 +278,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [On plain WHEP, a dead camera in focus kept the wall's others paused](a-dead-camera-paused-a-plain-wall.md)
 - [One list of ceilings](one-list-of-ceilings.md)
 - [One viewer](one-viewer.md)
+- [Quick joins and hops](quick-joins.md)
 - [Reasons that claim no more than is known](true-reasons.md)
 - [The browser player](browser-player.md)
 - [The Go client knew only five relays](five-relays.md)
