@@ -57,6 +57,8 @@ type Options struct {
 	// Profile, if set, is where to write the first one's CPU profile, and Metrics
 	// its metrics as they stand at the end.
 	Profile, Metrics string
+	// AllLayers has cameras send layers that nobody watches.
+	AllLayers bool
 	// Foreign, if set, is a server to load in place of our own.
 	Foreign *Foreign
 
@@ -95,7 +97,7 @@ func (o Options) scenario() (*scenario.Scenario, error) {
 	var text strings.Builder
 	settling := camerasFirst + o.Ramp
 	fmt.Fprintf(&text, "name: bench\nduration: %v\nrelays: %d\nrelay_capacity: %d\n", settling+o.Settle+o.Measure, o.Relays, o.Viewers+o.Rush)
-	fmt.Fprintf(&text, narrowLinks+"cameras: [{name: camera, count: %d, path: []}]\nviewers:\n", o.Cameras)
+	fmt.Fprintf(&text, narrowLinks+"cameras: [{name: camera, count: %d, path: [], all_layers: %t}]\nviewers:\n", o.Cameras, o.AllLayers)
 	group := func(name string, count int, at, over time.Duration) {
 		for layer, count := range o.Mix.split(count) {
 			if path := pathFor[layer]; count > 0 {

@@ -68,7 +68,7 @@ func (c *camera) begin(shell *member) session.Machine {
 	}
 	c.sender = publisher.New(publisher.Config{
 		Camera: c.spec.Name, Codec: media.VP8, Layers: len(c.spec.Layers), Relays: c.relays,
-		RequestKeyframe: c.encoder.RequestKeyframe, Rand: rand.New(rand.NewPCG(c.spec.Seed, 0)),
+		RequestKeyframe: c.encoder.RequestKeyframe, MayRest: c.spec.MayRest(), Rand: rand.New(rand.NewPCG(c.spec.Seed, 0)),
 	}, c)
 	return c
 }
