@@ -55,7 +55,7 @@ func (w *watcher) advanceActivation(now units.Instant) units.Instant {
 
 func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 	ping, err := control.ParsePing(body)
-	switch {
+	switch w.echoCheck(&ping); {
 	case err != nil:
 		w.r.counts.BadMessages++
 	case ping.Epoch == control.Farewell:
@@ -102,7 +102,7 @@ func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
 	w.feed.Pledge(surety)
 	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
 	w.outlet.askThrough(now)
-	c.viewerRoute.offer(r, w.id, w.routeSeen)
+	w.offerRoute()
 }
 
 // answer sends the Pong of a session that has no feed to do it.

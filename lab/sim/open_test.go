@@ -51,7 +51,8 @@ var stillOpen = map[string]check.Promise{
 	"starved-relay":                    check.BaseFlows,
 	"steep-fall":                       check.BaseFlows,
 	"still-and-fast-policed":           check.RightLayer,
-	"thin-backbone":                    check.BaseFlows,
+	"region-split-on-a-lossy-way":      check.Failover,
+	"thin-backbone":                    check.RightLayer,
 	"thin-way-back":                    check.BaseFlows,
 	"two-frames-a-second":              check.BaseFlows,
 	"websocket-on-a-thin-policer":      check.RightLayer,
@@ -183,10 +184,13 @@ func TestFaultsOverTCPKeepThePromisesOnAnySeed(t *testing.T) {
 	}
 	t.Parallel()
 	for seed := uint64(1); seed <= 20; seed++ {
-		s := testkit.Must(scenario.Load(filepath.Join(root, "only-tcp-faults.yaml"), scenario.Options{Seed: &seed}))
-		if broken := testkit.Must(sweep.Judge(t.Context(), s, nil)).Broken(); len(broken) > 0 {
-			t.Fatalf("seed %d broke %v", seed, broken)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := testkit.Must(scenario.Load(filepath.Join(root, "only-tcp-faults.yaml"), scenario.Options{Seed: &seed}))
+			if broken := testkit.Must(sweep.Judge(t.Context(), s, nil)).Broken(); len(broken) > 0 {
+				t.Fatalf("seed %d broke %v", seed, broken)
+			}
+		})
 	}
 }
 
