@@ -23,7 +23,7 @@ func reason(s viewer.Stats) string {
 // onlyLowers reports whether a reason is one for a lower layer, and none for a picture that has stopped.
 func onlyLowers(why control.Why) bool {
 	switch why {
-	case control.Link, control.Unsteady, control.Shared, control.MaybeShared, control.CameraLink, control.RelayLink, control.Capped:
+	case control.Link, control.Unsteady, control.Shared, control.MaybeShared, control.CameraLink, control.RelayLink, control.RelayBusy, control.Capped:
 		return true
 	}
 	return false

@@ -28,6 +28,8 @@ func (p *Policy) why(now units.Instant, v *View, in *selector.Input) (why contro
 		return control.Best, false
 	case ceiling == selector.Wish:
 		return control.Capped, false
+	case ceiling == selector.RelayBusy:
+		return control.RelayBusy, false
 	case ceiling == selector.Site:
 		return control.Shared, false
 	case ceiling == selector.Crowd && p.share.Rate == 0 && !e.Limited: // nothing has found the link's end

@@ -45,6 +45,7 @@ type Snapshot struct {
 	Lag      time.Duration `json:"lag"`      // how far behind it has lately been
 	Skew     time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
 	Counts   Counts        `json:"counts"`
+	Lowered  float64       `json:"-"` // layers that its busiest loop has taken from each viewer, for want of CPU
 	Mesh     mesh.Stats    `json:"-"`
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
@@ -112,6 +113,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
 	}
 	s.Mesh, s.Links = r.direct.Stats(), r.links(now)
+	s.Lowered = r.lowered()
 	s.Counts.BadMessages += s.Mesh.Malformed
 	for _, c := range r.camerasByName() {
 		if p := c.publisher(); p != nil && p.ingest != nil {

@@ -41,10 +41,11 @@ const (
 // Every viewer is provided for as if on the top layer, since any link may come to
 // carry it, and a climb sends about as much.
 type strain struct {
-	at     units.Instant
-	sent   feed.Counts // by then
-	means  [len(memories)]mean
-	trains probe.Quota
+	at       units.Instant
+	sent     feed.Counts // by then
+	means    [len(memories)]mean
+	trains   probe.Quota
+	overload overload
 }
 
 // The load is judged over two spans, and the worse counts. A shared machine is a
@@ -77,14 +78,16 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	}
 	s.at, s.sent = now, sent
 
-	share := work.Loop
-	if cores := r.config.Cores; cores > 1 {
-		used := work.Cores - s.means[0].Cores
-		for _, l := range r.loops {
-			used += l.strain.means[0].Cores
-		}
-		share = max(share, used/float64(cores))
+	share, lately, used := work.Loop, s.means[0].Loop, 0.0
+	for _, l := range r.loops {
+		used += l.strain.means[0].Cores
 	}
+	if cores := float64(r.config.Cores); cores > 0 {
+		if lately = max(lately, used/cores); cores > 1 {
+			share = max(share, (used-s.means[0].Cores+work.Cores)/cores)
+		}
+	}
+	r.shed(now, elapsed, lately)
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
 }
 
@@ -111,6 +114,9 @@ func (r *Relay) spare(l limit) int {
 	}
 	if cores := r.config.Cores; cores > 0 {
 		viewers = min(viewers, (l.cores*float64(cores)-used)/viewerCores)
+	}
+	if l == roomy && r.lowered() > 0 { // those who are here come first
+		viewers = min(viewers, 0)
 	}
 	return int(viewers)
 }

@@ -9,16 +9,17 @@ import (
 
 // Reason is why a viewer may have no more than some layer, whatever the target rate.
 // Each is one bit, so that several make a set.
-type Reason uint16
+type Reason uint32
 
 // The reasons. Where several forbid a layer, the first is the one that people are told.
 const (
-	Wish    Reason = 1 << iota // the viewer has asked for no more
-	Site                       // its share of a capacity that an operator has stated
-	Crowd                      // its share of a link that was inferred to be shared
-	Policer                    // one was found under the next layer, over TCP
-	Windows                    // TCP's congestion windows would not let the next layer through
-	Suspect                    // the link may be shared, and that is being looked into
+	Wish      Reason = 1 << iota // the viewer has asked for no more
+	RelayBusy                    // the relay is short of CPU
+	Site                         // its share of a capacity that an operator has stated
+	Crowd                        // its share of a link that was inferred to be shared
+	Policer                      // one was found under the next layer, over TCP
+	Windows                      // TCP's congestion windows would not let the next layer through
+	Suspect                      // the link may be shared, and that is being looked into
 
 	LateKeyframes // the next layer's have kept coming late
 	WaningCredit  // they lose their time with the credit for the return path
@@ -54,7 +55,7 @@ type Ceilings struct {
 	until  [reasons]units.Instant
 }
 
-func (r Reason) first() int { return bits.TrailingZeros16(uint16(r)) }
+func (r Reason) first() int { return bits.TrailingZeros32(uint32(r)) }
 
 // Set replaces a reason's entry.
 func (c *Ceilings) Set(r Reason, highest media.Layer, until units.Instant) {

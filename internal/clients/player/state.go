@@ -41,6 +41,7 @@ var reduced = [...]string{
 	control.TooFar:      "The relay is too far away to bring more in time",
 	control.MaybeShared: "Your connection seems full, and may be shared with other viewers",
 	control.RelayLink:   "A link between two relays has no room for more",
+	control.RelayBusy:   "The relay is too busy to send more",
 	control.FarCamera:   "The camera is too far away to bring more in time",
 }
 

@@ -118,6 +118,7 @@ const (
 	Undelivered            // the top layer is sent, and the viewer has no picture of it
 	RelayLink              // a link between two relays has no room for the higher layers
 	FarCamera              // the way from the camera's region takes too long for a frame to be provably on time
+	RelayBusy              // the relay is short of CPU
 )
 
 // These are the least sizes. Words beyond them are left off while they are zero.

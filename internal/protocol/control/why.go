@@ -18,6 +18,7 @@ var whyWords = [...]string{
 	Undelivered: "frames are late or missing; the cause is not known",
 	RelayLink:   "a link between two relays has no room for more",
 	FarCamera:   "the camera's region is too far away to prove that a picture is on time",
+	RelayBusy:   "the relay is too busy to send more",
 }
 
 // String returns the reason in plain words.

@@ -66,3 +66,8 @@ func (f *Feed) limitUntested() {
 	}
 	f.view.Ceilings.Withhold(reason, l, units.Never)
 }
+
+// SpareRelay sets the highest layer that the relay has the CPU for. It binds from the next decision.
+func (f *Feed) SpareRelay(highest media.Layer) {
+	f.view.Ceilings.Set(selector.RelayBusy, highest, units.Never)
+}

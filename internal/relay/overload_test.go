@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
+	const viewers = 100
+	cost := [media.MaxLayers]float64{0.5, 0.65, 1}
+	for _, tc := range []struct {
+		rule               string
+		needs              float64 // of the loop, with all on the top layer
+		lasts              time.Duration
+		room               int    // at their standby
+		onTop, stay, later [2]int // least and most; later is those on top after a minute at ease
+	}{
+		{"a full loop that keeps up lowers nobody", 0.95, 20 * time.Second, 100, [2]int{100, 100}, [2]int{100, 100}, [2]int{100, 100}},
+		{"nor does a moment's overload", 1.2, 3 * time.Second, 100, [2]int{100, 100}, [2]int{100, 100}, [2]int{100, 100}},
+		{"one that lasts lowers layers, and sends nobody away", 1.2, 20 * time.Second, 100, [2]int{0, 50}, [2]int{100, 100}, [2]int{100, 100}},
+		{"if the base is too much, some go to their standbys", 2.6, 25 * time.Second, 100, [2]int{0, 0}, [2]int{50, 76}, [2]int{50, 76}},
+		{"unless those have no room", 2.6, 20 * time.Second, 0, [2]int{0, 0}, [2]int{100, 100}, [2]int{100, 100}},
+	} {
+		b := newBench(1000)
+		for range viewers {
+			id, _ := b.offer(insister)
+			b.ping(id, 1, b.now)
+			b.Receive(b.now, b.now, id, control.AppendJSON(nil, control.KindStanding, control.Standing{Partner: next}))
+		}
+		c, o := b.cameras["cam"], &b.strain.overload
+		work := func(d time.Duration, needs float64) (onTop int) {
+			for range d / (100 * ms) {
+				share := 0.0
+				onTop = 0
+				for _, w := range c.watchers {
+					share, onTop = share+needs*cost[o.ceiling(w)]/viewers, onTop+int(o.ceiling(w)/deepest)
+					b.ping(w.id, 1, b.now)
+				}
+				if b.run(100 * ms); share > 1 {
+					b.Delayed(b.now.Add(-80*ms), b.now)
+				}
+				b.hear(next, tc.room)
+				b.Worked(b.now, session.Work{Loop: min(share, 1)})
+			}
+			return onTop
+		}
+		work(5*time.Second, 0.5)
+		onTop := work(tc.lasts, tc.needs)
+		if stay := len(c.watchers); onTop < tc.onTop[0] || onTop > tc.onTop[1] || stay < tc.stay[0] || stay > tc.stay[1] {
+			t.Errorf("%s: %d stay, %d of them on the top layer", tc.rule, stay, onTop)
+		}
+		if work(3*time.Second, 0.5); onTop < viewers && b.room() > 0 {
+			t.Errorf("%s: it has room for newcomers while its viewers are lowered", tc.rule)
+		}
+		if later := work(time.Minute, 0.5); later < tc.later[0] || later > tc.later[1] || b.room() <= 0 {
+			t.Errorf("%s: a minute after it, %d are on the top layer, and there is room for %d", tc.rule, later, b.room())
+		}
+	}
+}
