@@ -30,7 +30,7 @@ func (r *Relay) Place(request session.Request) int {
 	switch c := r.cameras[request.Camera]; {
 	case IsNeighbour(request):
 	case c == nil:
-		to = r.loopForCamera()
+		to = r.firstWithRoom()
 	case request.Role != session.Watch:
 		to = c.r
 	default:
@@ -40,7 +40,7 @@ func (r *Relay) Place(request session.Request) int {
 	return to.index
 }
 
-func (r *Relay) loopForCamera() *Relay {
+func (r *Relay) firstWithRoom() *Relay {
 	for _, l := range r.loops {
 		if l.weight < r.config.Fill && l.expected().Loop < roomy.loop {
 			return l
@@ -51,14 +51,18 @@ func (r *Relay) loopForCamera() *Relay {
 
 func (c *camera) loopForViewer() *Relay {
 	fill, lightest := c.r.config.Fill, c.r.lightest()
+	helping := fill * helpingTenths / 10
 	takes := func(o *outlet) bool {
-		return o.audience < fill*helpingTenths/10 && o.r.weight < max(fill, lightest.weight)+fill/4 && !o.r.overworked()
+		return o.audience < helping && o.r.weight < max(fill, lightest.weight)+fill/4 && !o.r.overworked()
 	}
 	if takes(&c.outlet) {
 		return c.r
 	}
 	if i := slices.IndexFunc(c.remotes, takes); i >= 0 {
 		return c.remotes[i].r
+	}
+	if c.outlet.audience < helping { // it is no crowd, and worth waking no loop for
+		return c.r.firstWithRoom()
 	}
 	return lightest
 }

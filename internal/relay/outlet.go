@@ -47,6 +47,14 @@ func (c *camera) outletOn(r *Relay) *outlet {
 	return nil
 }
 
+// watchersOf returns those of a camera's that have their feeds on this loop.
+func (r *Relay) watchersOf(c *camera) []*watcher {
+	if o := c.outletOn(r); o != nil {
+		return o.watchers
+	}
+	return nil
+}
+
 // enter counts a viewer's session on a loop, and returns its outlet.
 func (c *camera) enter(now units.Instant, r *Relay) *outlet {
 	o := c.outletOn(r)

@@ -129,12 +129,12 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		if origin := c.origin(now); origin != r.config.Address {
 			state.Upstream = origin
 		}
-		silent := c.silent(now)
+		silent := c.outlet.silent(now)
 		for l := range state.Ladder {
 			state.Ladder[l].Live = state.Ladder[l].Live && !silent
 		}
 		for _, w := range c.watchers {
-			if layer := w.status().Layer; layer != media.NoLayer && !silent {
+			if layer := w.feed.Layer(); layer != media.NoLayer && !silent {
 				state.Viewers[layer]++
 			}
 		}
@@ -176,20 +176,28 @@ func (w *watcher) viewerState() ViewerState {
 	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted}
 }
 
-// ViewersAt is Viewers for operators. A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
+// ViewersAt is Viewers for operators, but only this loop's, in no order. It needs no Control.
+// A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
 func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
-	viewers := r.Viewers()
-	for i := range viewers {
-		if v := &viewers[i]; v.Layer != media.NoLayer && r.cameras[v.Camera].silent(now) {
-			v.Layer, v.Why = media.NoLayer, control.NoCamera
+	viewers := make([]ViewerState, 0, r.feeds)
+	for _, c := range r.cameras {
+		for _, w := range r.watchersOf(c) {
+			if !w.seated {
+				continue
+			}
+			v := w.viewerState()
+			if v.Layer != media.NoLayer && w.outlet.silent(now) {
+				v.Layer, v.Why = media.NoLayer, control.NoCamera
+			}
+			viewers = append(viewers, v)
 		}
 	}
 	return viewers
 }
 
 // silent reports whether the camera has stopped, whatever its last Ladder said.
-func (c *camera) silent(now units.Instant) bool {
-	return !c.local(now) && !c.video.Arriving(now) && !c.video.Delay(now).Late()
+func (o *outlet) silent(now units.Instant) bool {
+	return !o.isLocal(now) && !o.video.Arriving(now) && !o.video.Delay(now).Late()
 }
 
 func (w *watcher) status() control.Status {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -40,6 +41,9 @@ func (g *glance[T]) take(s *Server) (T, error) {
 			defer cancel()
 		}
 		g.answer, g.err = ask(ctx, s, g.question)
+		for _, e := range s.endpoint.Loops()[1:] { // one may be stuck outside its machine
+			g.err = cmp.Or(g.err, e.Visit(ctx, func(units.Instant) {}))
+		}
 		g.at = time.Now()
 	}
 	return g.answer, g.err

@@ -102,6 +102,9 @@ type relay struct {
 func (f *firm) start(c server.Config) relay {
 	c.Keys, c.Secret, c.PlainHTTP = f.keys, f.secret, f.plainHTTP
 	c.Log = slog.New(slog.NewTextHandler(&f.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	if os.Getenv("STEADYCAST_TEST_LOOPS") != "" && c.Loops == 0 { // every test then runs on several
+		c.Loops, c.Lab.Fill = 3, 1
+	}
 	s := testkit.Must(server.Start(c))
 	f.Cleanup(s.Close)
 	f.relays = append(f.relays, relay{s, string(s.Addrs().URL)})

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -22,17 +24,21 @@ type sample struct {
 
 func (s *Server) takeSample() {
 	last, next := s.sample.Load(), &sample{}
-	viewers, err := ask(s.life, s, func(r *relay.Relay, now units.Instant) []relay.ViewerState {
-		next.snapshot = r.Snapshot(now)
-		return r.ViewersAt(now)
-	})
-	if err != nil {
+	var viewers []relay.ViewerState
+	for i, r := range s.loops { // one at a time, or all would wait for thousands of viewers to be looked at
+		e := s.endpoint.Loops()[i]
+		var own []relay.ViewerState
+		if e.Visit(s.life, func(now units.Instant) { own = r.ViewersAt(now) }) != nil {
+			return
+		}
+		viewers, next.loops = append(viewers, own...), append(next.loops, e.Stats())
+	}
+	slices.SortFunc(viewers, func(a, b relay.ViewerState) int { return cmp.Compare(a.Session, b.Session) })
+	var err error
+	if next.snapshot, err = ask(s.life, s, (*relay.Relay).Snapshot); err != nil {
 		return
 	}
 	next.at = time.Now()
-	for _, e := range s.endpoint.Loops() {
-		next.loops = append(next.loops, e.Stats())
-	}
 	for i, before := range last.loops {
 		worked := next.loops[i].Busy - before.Busy
 		next.busy = max(next.busy, min(1, worked.Seconds()/next.at.Sub(last.at).Seconds()))

@@ -44,6 +44,7 @@ type Server struct {
 	endpoint   *transport.Endpoint
 	bus        *bus.Bus
 	relay      *relay.Relay   // to be touched only through the endpoint's Do or Post
+	loops      []*relay.Relay // that, and the others that share its machine
 	machine    session.Server // the relay, as the endpoint sees it
 	peers      *whip.Dialer
 	namedPeers []session.Address

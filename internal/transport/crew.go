@@ -125,6 +125,17 @@ func (e *Endpoint) Hand(f func(now units.Instant)) {
 	})
 }
 
+// Visit is Hand with a wait, as in Do. A loop that has yet to start has nothing to show, and f is then not run.
+func (e *Endpoint) Visit(ctx context.Context, f func(now units.Instant)) error {
+	if e.index >= len(e.crew.atWork()) {
+		return nil
+	}
+	return e.inbox.do(ctx, func(now units.Instant) {
+		defer e.leave()
+		f(e.enter(now))
+	})
+}
+
 // enter begins a call to the machine, and returns a time for it that no Control has overtaken.
 func (e *Endpoint) enter(now units.Instant) units.Instant {
 	if !e.controlling {

@@ -30,6 +30,7 @@ type settings struct {
 	NATS       string
 	Secret     token.Secret
 	Capacity   int
+	Loops      int // to spread sessions over from the first, if more than one
 	Zone       string
 	Sites      site.List
 	ClockError time.Duration
@@ -65,6 +66,9 @@ func ServeRelay(ctx context.Context, policy feed.NewPolicy, input io.Reader, out
 	config.Lab.HTTP = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: s.Proxy})}
 	config.Lab.Tap = probe.attach
 	config.Lab.Policy, config.Lab.ClockError = policy, s.ClockError
+	if s.Loops > 1 {
+		config.Loops, config.Lab.Fill = s.Loops, 1
+	}
 	if taken(s.UDP) {
 		config.UDP = ""
 	}
