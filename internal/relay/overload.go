@@ -55,10 +55,8 @@ func (r *Relay) shed(now units.Instant, elapsed time.Duration, share float64) {
 		return
 	}
 	for _, c := range r.cameras {
-		if outlet := c.outletOn(r); outlet != nil {
-			for _, w := range outlet.watchers {
-				w.feed.SpareRelay(o.ceiling(w))
-			}
+		for _, w := range r.watchersOf(c) {
+			w.feed.SpareRelay(o.ceiling(w))
 		}
 	}
 }
