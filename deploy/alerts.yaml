@@ -60,6 +60,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "If zone {{ $labels.zone }} fails, {{ $value }} of its viewers find no seat. Add relays to the other zones."}
 
+      - alert: RelayLinkFull
+        expr: steadycast_pulls{state="shedding"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no room to send other relays all layers of {{ $value }} cameras. /cluster names the link."}
+
       - alert: OffersRefused
         expr: sum(rate(steadycast_offers_total{answer="refused"}[5m])) > 0.1 * sum(rate(steadycast_offers_total[5m]))
         for: 5m

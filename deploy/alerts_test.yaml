@@ -63,6 +63,14 @@ tests:
           - exp_labels: {severity: critical, zone: eu/a}
             exp_annotations: {summary: "If zone eu/a fails, 42 of its viewers find no seat. Add relays to the other zones."}
 
+  - name: a link between relays is full
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_pulls{instance="a",state="shedding"}', values: 3x30}
+      - {series: 'steadycast_pulls{instance="b",state="whole"}', values: 9x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RelayLinkFull"}', value: 1}]}
+
   - name: the cluster is too small
     interval: 1m
     input_series:

@@ -210,7 +210,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A drain froze other relays' viewers, if the publisher took no keyframe requests](a-drain-before-the-heirs-keyframe.md)
 - [A far viewer's failover took 3 to 11 s (in part)](bug-47-far-failover.md)
 - [A hop went by a stale list of relays](a-hop-by-a-stale-list.md)
-- [A thin link between two relays (open)](a-thin-link-between-relays.md)
+- [A thin link between two relays](a-thin-link-between-relays.md)
 - [A viewer gave up its standby on the last relay left](the-last-relay-left.md)
 - [A viewer stayed dark while its camera was behind a cut](a-camera-that-moves-behind-a-cut.md)
 - [A warm standby, and what else it is good for](warm-standby.md)
@@ -253,6 +253,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Without NATS, a dead relay's cameras stayed listed](a-dead-relays-cameras-without-nats.md)
 - [Without NATS, a full relay named no other](a-full-relay-without-nats.md)
 - [Moving one camera](moving-one-camera.md)
+- [Pulls that adapt](pulls-that-adapt.md)
+- [One copy for each region, and viewers near home](one-copy-for-each-region.md)
 - [Relays that know their zone](zones.md)
 - [A zone lost on real machines](a-zone-lost-on-real-machines.md)
 

@@ -1,6 +1,6 @@
-# A thin link between two relays (open)
+# A thin link between two relays
 
-Found by a tester.
+Found by a tester, and since [mended](pulls-that-adapt.md).
 
 **How it showed.** On real processes, the way into the relays that pulled a camera fell to 2.5 Mbps: twice its middle layer, and eight times its base. Their viewers had clean links.
 One was dark for 7 to 13 s, and then went between the top two layers for up to a minute, with a freeze each time, until it came to the camera's own relay. In simulation, where that relay is full, they stay dark on 20 seeds of 20.

@@ -95,7 +95,7 @@ func (s *Sender) follow(now units.Instant, want *control.Want) {
 		if l := &s.lanes[i]; !want.Layers.Has(l.layer) {
 			l.on, l.asked = false, false
 		} else if !l.on && i < s.governor.sending(now) {
-			if l.start(want.Held[i]); want.Held[i] == nil && s.flight.Gauge.RTT < viewersPart { // further off, a keyframe that has waited is late
+			if l.start(want.Held[i]); want.Held[i] == nil {
 				l.next = l.track.JustMissed()
 			}
 			s.planned = 0 // its first keyframe is the worst to lose
