@@ -64,8 +64,8 @@ func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 	case now.Sub(arrived) > stalePing:
 	case ping.Epoch == control.Standby || w.retired:
 		w.answer(now, ping.Sent)
-	case w.feed == nil && w.r.zoned() && !w.occupy():
-		w.refuse(now) // a zone's viewers compete for the last seats, and one that has none must look elsewhere at once
+	case w.feed == nil && w.r.zoned() && !w.claimSeat(now):
+		w.turnAway(now) // a zone's viewers compete for the last seats, and one that has none must look elsewhere at once
 	case w.feed == nil && w.mustWait(now, arrived, ping):
 		w.answer(now, ping.Sent)
 	default:

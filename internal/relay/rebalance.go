@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // Once a second a relay that has a zone looks for what it should move: cameras that are abroad,
@@ -171,16 +172,17 @@ func (c *camera) hasFrailViewers() bool {
 
 // reseatStandbys has some cameras' clients stand by elsewhere, if their standby has promised more seats than it has.
 func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, cameras []*camera) {
+	given := map[session.Address]int{}
 	for _, c := range cameras {
 		from := r.describe(now, c.standby)
-		if from.Room >= 0 || c.seated == 0 || len(standbys) == 0 || now < c.reseatUntil || c.move.to != "" || !c.flowing(now) || c.moving(now) {
+		if from.Room >= 0 || c.seated == 0 || now < c.reseatUntil || c.move.to != "" || !c.flowing(now) || c.moving(now) {
 			continue
 		}
 		unseated := float64(-from.Room) / float64(max(from.Free-from.Room, 1))
-		to := &standbys[r.config.Rand.IntN(len(standbys))]
-		if to.Room >= 2*c.seated && r.config.Rand.Float64() < max(unseated*reseatShare, 1/float64(len(cameras))) {
-			c.standby, c.reseatUntil = to.Address, now.Add(aimFor)
-			to.Room -= c.seated
+		roomy := standbys.Where(func(s placement.Relay) bool { return s.Room-given[s.Address] >= 2*c.seated })
+		if len(roomy) > 0 && r.config.Rand.Float64() < max(unseated*reseatShare, 1/float64(len(cameras))) {
+			c.standby, c.reseatUntil = roomy[r.config.Rand.IntN(len(roomy))].Address, now.Add(aimFor)
+			given[c.standby] += c.seated
 		}
 	}
 }

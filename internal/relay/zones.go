@@ -139,7 +139,7 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 	}
 	sources = append(sources, afar...)
 	if c.isCopy(now) { // or all copies would have the same second choice
-		twins := fleet.Twins(self)
+		twins := append(fleet.Twins(self), fleet.Refuge(self)...)
 		fleet = append(twins, fleet.Where(func(p placement.Relay) bool { return !twins.Has(p.Address) })...)
 	}
 	return r.putFirst(append([]session.Address{c.standby}, sources...), fleet.Fallbacks(self, r.describe(now, c.standby)))

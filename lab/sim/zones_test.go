@@ -380,3 +380,15 @@ faults: [{at: 13s, do: isolate, zone: eu/c}, {at: 13s, do: control_down, relay: 
 		}
 	})
 }
+
+func TestACrowdThatFitsNoOneRelayOutlivesItsRegion(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 16s
+relay_capacity: 24
+zones: [{name: eu/a, relays: 5}, {name: eu/b, relays: 5}, {name: us/a, relays: 5}, {name: us/b, relays: 5}]
+distances: [{between: [eu, us], delay: 40ms}]
+cameras: [{name: cam, in: eu, path: [line], layers: [60kbps]}]
+viewers: [{name: v, in: eu, count: 110, path: [line], watch: {cameras: cam}, join: {over: 6s}}]
+faults: [{at: 10s, do: isolate, zone: eu}]`, func(p placed) { p.camerasAreIn("us", 16) })
+}

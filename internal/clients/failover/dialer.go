@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -33,6 +34,8 @@ const (
 	standbyTimeout = 3 * time.Second
 	// A relay is shunned for twice as long each time.
 	leastShun, mostShun = 5 * time.Second, 5 * time.Minute
+	// A relay that a refusal names goes to the front, unless it is among the first soonTried.
+	soonTried = 6
 	// maxRelays bounds how many are remembered, beyond those given at the start.
 	maxRelays = 16
 )
@@ -161,6 +164,11 @@ func (d *dialer) rank(relay session.Address) int {
 	return len(d.order)
 }
 
+func (d *dialer) wasGiven(relay session.Address) bool {
+	i := d.rank(relay)
+	return i < len(d.order) && d.order[i].given
+}
+
 func (d *dialer) shun(now units.Instant, relay session.Address) {
 	i := d.rank(relay)
 	if i == len(d.order) {
@@ -208,8 +216,11 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	var best *candidate
 	var bestFailed units.Instant
 	next := again
-	for _, c := range d.order {
+	for i, c := range d.order {
 		has, failed := lines(c.relay), c.failed(now)
+		if i < control.RouteLength && d.raced >= 2 && len(d.order) > 2*soonTried {
+			failed = 0 // it may be the only one outside a region that has failed, and the rest would take many seconds
+		}
 		if has == silent {
 			failed = now
 		}
@@ -316,6 +327,8 @@ func (d *dialer) keepOnly(now units.Instant, relay session.Address) (kept bool) 
 			if now.Sub(p.at)-d.shell.Stalled(p.id) >= slowStep { // it went on, as one to a dead or paused relay does not
 				d.jam.waste(now)
 			}
+		} else if !d.joining && now.Sub(p.at) < hedge {
+			p.to.dialled = 0 // it has had no chance, and must not come last in the next race
 		}
 		d.shell.Close(p.id)
 		return true
@@ -382,7 +395,7 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 		return
 	case why.Reason == session.Denied:
 		d.stop()
-	case why.Relay != "" && d.rank(why.Relay) == len(d.order):
+	case why.Relay != "" && d.rank(why.Relay) >= min(len(d.order), soonTried):
 		d.prefer([]session.Address{why.Relay})
 	}
 	d.refusal = &why

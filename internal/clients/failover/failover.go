@@ -52,6 +52,7 @@ type Lines struct {
 	spares    []*Line // open and not active; mostly just the standby
 	dialer    dialer
 	keeping   keeping
+	scattered bool
 	stale     bool // the active line is for an earlier request
 	standbyAt units.Instant
 	cutOffAt  units.Instant // when the active relay said that it was cut off
@@ -70,6 +71,7 @@ func (ls *Lines) Learn(relays []session.Address) { ls.dialer.learn(relays) }
 
 // Scatter has the next offer go to any of the relays, as if they were behind one name, and not to the camera's likeliest.
 func (ls *Lines) Scatter() {
+	ls.scattered = true
 	if d := &ls.dialer; len(d.order) > 1 {
 		d.prefer([]session.Address{d.order[ls.random.IntN(len(d.order))].relay})
 	}
@@ -84,6 +86,10 @@ func (ls *Lines) Retarget(camera string) {
 	ls.closeSpares(nil)
 	ls.dialer.retarget(camera)
 	ls.stale = ls.Active != nil
+	// A relay that was only learnt of may be in another region, and those that were given may all have failed.
+	if d := &ls.dialer; ls.scattered && ls.stale && !(d.order[0].given && d.wasGiven(ls.Active.Relay)) {
+		d.prefer([]session.Address{ls.Active.Relay})
+	}
 }
 
 // Close ends all sessions, and dials no more.

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -29,6 +31,18 @@ func (f Fleet) Doors(door session.Address, n int) Fleet {
 	return doors[:min(len(doors), max(n, 1))]
 }
 
+// Shuffled returns the relays in a random order, in which each comes first in proportion to its free seats.
+func (f Fleet) Shuffled(random *rand.Rand) Fleet {
+	waits := make(map[session.Address]float64, len(f))
+	for _, r := range f {
+		waits[r.Address] = random.ExpFloat64() / float64(max(r.Free, 1))
+	}
+	return slices.SortedFunc(slices.Values(f), func(a, b Relay) int { return cmp.Compare(waits[a.Address], waits[b.Address]) })
+}
+
+// Seats returns the relays that have room, and then all that have a seat.
+func (f Fleet) Seats() Fleet { return append(f.Where(hasRoom), f.Where(hasSeat)...) }
+
 // Seat returns where a viewer goes when no relay of a Spill has room. A seat that is kept for a failure is better
 // used than the viewer sent to another region, where each frame would cross the distance twice.
 // Nor does it go there for want of CPU, since the pull would cost its camera's relay more than the viewer.
@@ -36,5 +50,5 @@ func (f Fleet) Seat(rest Fleet) Relay {
 	if slices.ContainsFunc(f, func(r Relay) bool { return r.Open && r.Short && r.Free > 0 }) {
 		return f.First(hasSeat)
 	}
-	return slices.Concat(f, rest.Where(hasRoom), rest).First(hasSeat)
+	return slices.Concat(f, rest.Seats()).First(hasSeat)
 }

@@ -73,6 +73,17 @@ func (f Fleet) Twins(primary Relay) Fleet {
 	return twins
 }
 
+// Refuge returns where the viewers of a copy of a hot camera go if their region fails, given the camera's order: the relay
+// of the same rank in the nearest other region. All copies would not fit on the first.
+func (f Fleet) Refuge(primary Relay) Fleet {
+	abroad := f.Where(func(r Relay) bool { return hasSeat(r) && !r.Zone.Near(primary.Zone) })
+	if len(abroad) == 0 {
+		return nil
+	}
+	abroad = abroad.Near(abroad[0].Zone)
+	return Fleet{abroad[max(f.Near(primary.Zone).index(primary.Address), 0)%len(abroad)]}
+}
+
 // Fallbacks returns what follows the standby in a client's route. First comes a second standby, for a client that the first has
 // no seat for, in a third zone if there is one. Next is the nearest other region, for the day when the whole region fails.
 func (f Fleet) Fallbacks(primary, standby Relay) []session.Address {
