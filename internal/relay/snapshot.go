@@ -45,6 +45,7 @@ type Snapshot struct {
 	Lag      time.Duration `json:"lag"`      // how far behind it has lately been
 	Skew     time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
 	Counts   Counts        `json:"counts"`
+	Lowered  float64       `json:"-"` // layers that its busiest loop has taken from each viewer, for want of CPU
 	Mesh     mesh.Stats    `json:"-"`
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
@@ -112,6 +113,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
 	}
 	s.Mesh, s.Links = r.direct.Stats(), r.links(now)
+	s.Lowered = r.lowered()
 	s.Counts.BadMessages += s.Mesh.Malformed
 	for _, c := range r.camerasByName() {
 		if p := c.publisher(); p != nil && p.ingest != nil {
@@ -130,14 +132,14 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		if origin := c.origin(now); origin != r.config.Address {
 			state.Upstream = origin
 		}
-		silent := c.silent(now)
+		silent := c.outlet.silent(now)
 		state.Resting = state.Resting && !silent
 		for l := range state.Ladder {
 			state.Ladder[l].Live = state.Ladder[l].Live && !silent
 			state.Ladder[l].Resting = state.Ladder[l].Resting && !silent
 		}
 		for _, w := range c.watchers {
-			if layer := w.status().Layer; layer != media.NoLayer && !silent {
+			if layer := w.feed.Layer(); layer != media.NoLayer && !silent {
 				state.Viewers[layer]++
 			}
 		}
@@ -179,20 +181,28 @@ func (w *watcher) viewerState() ViewerState {
 	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted}
 }
 
-// ViewersAt is Viewers for operators. A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
+// ViewersAt is Viewers for operators, but only this loop's, in no order. It needs no Control.
+// A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
 func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
-	viewers := r.Viewers()
-	for i := range viewers {
-		if v := &viewers[i]; v.Layer != media.NoLayer && r.cameras[v.Camera].silent(now) {
-			v.Layer, v.Why = media.NoLayer, control.NoCamera
+	viewers := make([]ViewerState, 0, r.feeds)
+	for _, c := range r.cameras {
+		for _, w := range r.watchersOf(c) {
+			if !w.seated {
+				continue
+			}
+			v := w.viewerState()
+			if v.Layer != media.NoLayer && w.outlet.silent(now) {
+				v.Layer, v.Why = media.NoLayer, control.NoCamera
+			}
+			viewers = append(viewers, v)
 		}
 	}
 	return viewers
 }
 
 // silent reports whether the camera has stopped, whatever its last Ladder said.
-func (c *camera) silent(now units.Instant) bool {
-	return !c.local(now) && !c.video.Arriving(now) && !c.video.Delay(now).Late()
+func (o *outlet) silent(now units.Instant) bool {
+	return !o.isLocal(now) && !o.video.Arriving(now) && !o.video.Delay(now).Late()
 }
 
 func (w *watcher) status() control.Status {
