@@ -103,7 +103,7 @@ type dialer struct {
 	joining, turnedAway bool
 	sentOn              bool          // a relay has taken the token, and named a better one
 	raced               int           // dials in this race
-	nextDial            units.Instant // of this race
+	racedFrom, nextDial units.Instant // of this race
 	heard               bool          // a dial of this race has made a step
 	slowed              bool          // one has shown a jam
 	deserted            bool          // there is an active line, but it is silent
@@ -218,11 +218,11 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	next := again
 	for i, c := range d.order {
 		has, failed := lines(c.relay), c.failed(now)
-		if i < control.RouteLength && d.raced >= 2 && len(d.order) > 2*soonTried {
-			failed = 0 // it may be the only one outside a region that has failed, and the rest would take many seconds
-		}
 		if has == silent {
 			failed = now
+		}
+		if d.dueBeforeTheRest(i, has) {
+			failed, c.dialled = 0, 0
 		}
 		switch {
 		case has == connected:
@@ -244,11 +244,19 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	}
 	d.dial(now, best.relay, request)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
-	d.raced++
+	if d.raced++; d.raced == 1 {
+		d.racedFrom = now
+	}
 	if stuck {
 		d.backOff(now)
 	}
 	return min(d.nextDial, again)
+}
+
+// dueBeforeTheRest reports whether a race is to forget what it holds against one of the Route's relays, once it has tried the likelier
+// ones. That may be the only one outside a region that has failed, and in a large cluster the rest would take many seconds.
+func (d *dialer) dueBeforeTheRest(rank int, has standing) bool {
+	return rank < control.RouteLength && len(d.order) > 2*soonTried && d.order[rank].dialled < d.racedFrom && (d.raced > 2 || d.raced == 2 && has != silent)
 }
 
 func (d *dialer) dial(now units.Instant, relay session.Address, request session.Request) {
@@ -327,8 +335,6 @@ func (d *dialer) keepOnly(now units.Instant, relay session.Address) (kept bool) 
 			if now.Sub(p.at)-d.shell.Stalled(p.id) >= slowStep { // it went on, as one to a dead or paused relay does not
 				d.jam.waste(now)
 			}
-		} else if !d.joining && now.Sub(p.at) < hedge {
-			p.to.dialled = 0 // it has had no chance, and must not come last in the next race
 		}
 		d.shell.Close(p.id)
 		return true
