@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -33,6 +34,8 @@ const (
 	standbyTimeout = 3 * time.Second
 	// A relay is shunned for twice as long each time.
 	leastShun, mostShun = 5 * time.Second, 5 * time.Minute
+	// A relay that a refusal names goes to the front, unless it is among the first soonTried.
+	soonTried = 6
 	// maxRelays bounds how many are remembered, beyond those given at the start.
 	maxRelays = 16
 )
@@ -100,7 +103,7 @@ type dialer struct {
 	joining, turnedAway bool
 	sentOn              bool          // a relay has taken the token, and named a better one
 	raced               int           // dials in this race
-	nextDial            units.Instant // of this race
+	racedFrom, nextDial units.Instant // of this race
 	heard               bool          // a dial of this race has made a step
 	slowed              bool          // one has shown a jam
 	deserted            bool          // there is an active line, but it is silent
@@ -161,6 +164,11 @@ func (d *dialer) rank(relay session.Address) int {
 	return len(d.order)
 }
 
+func (d *dialer) wasGiven(relay session.Address) bool {
+	i := d.rank(relay)
+	return i < len(d.order) && d.order[i].given
+}
+
 func (d *dialer) shun(now units.Instant, relay session.Address) {
 	i := d.rank(relay)
 	if i == len(d.order) {
@@ -208,10 +216,13 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	var best *candidate
 	var bestFailed units.Instant
 	next := again
-	for _, c := range d.order {
+	for i, c := range d.order {
 		has, failed := lines(c.relay), c.failed(now)
 		if has == silent {
 			failed = now
+		}
+		if d.dueBeforeTheRest(i, has) {
+			failed, c.dialled = 0, 0
 		}
 		switch {
 		case has == connected:
@@ -233,11 +244,19 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	}
 	d.dial(now, best.relay, request)
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
-	d.raced++
+	if d.raced++; d.raced == 1 {
+		d.racedFrom = now
+	}
 	if stuck {
 		d.backOff(now)
 	}
 	return min(d.nextDial, again)
+}
+
+// dueBeforeTheRest reports whether a race is to forget what it holds against one of the Route's relays, once it has tried the likelier
+// ones. That may be the only one outside a region that has failed, and in a large cluster the rest would take many seconds.
+func (d *dialer) dueBeforeTheRest(rank int, has standing) bool {
+	return rank < control.RouteLength && len(d.order) > 2*soonTried && d.order[rank].dialled < d.racedFrom && (d.raced > 2 || d.raced == 2 && has != silent)
 }
 
 func (d *dialer) dial(now units.Instant, relay session.Address, request session.Request) {
@@ -382,7 +401,7 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 		return
 	case why.Reason == session.Denied:
 		d.stop()
-	case why.Relay != "" && d.rank(why.Relay) == len(d.order):
+	case why.Relay != "" && d.rank(why.Relay) >= min(len(d.order), soonTried):
 		d.prefer([]session.Address{why.Relay})
 	}
 	d.refusal = &why
