@@ -184,8 +184,9 @@ func (c *camera) hasVisitors(origin session.Address) bool {
 }
 
 // isLocal reports whether the viewer is too near to be in the region of that relay, and so should not follow its camera there.
+// Between regions that are close, a round trip cannot tell, and a viewer loses little by staying.
 func (w *watcher) isLocal(other session.Address) bool {
-	return w.r.keepsNear(other) && time.Duration(w.status().RTTMs)*time.Millisecond < w.r.distance(other)
+	return w.r.keepsNear(other) && time.Duration(w.status().RTTMs)*time.Millisecond < max(w.r.distance(other), lastMile)
 }
 
 // offerRoute sends the viewers' route, unless that is for a move which leaves this one behind.

@@ -89,6 +89,8 @@ func (ls *Lines) Retarget(camera string) {
 	// A relay that was only learnt of may be in another region, and those that were given may all have failed.
 	if d := &ls.dialer; ls.scattered && ls.stale && !(d.order[0].given && d.wasGiven(ls.Active.Relay)) {
 		d.prefer([]session.Address{ls.Active.Relay})
+	} else if i := slices.IndexFunc(d.order, func(c *candidate) bool { return c.given }); ls.stale && ls.Active.Route.Regional && i >= 0 {
+		d.prefer([]session.Address{d.order[i].relay, ls.Active.Relay})
 	}
 }
 
