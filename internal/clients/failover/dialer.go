@@ -96,6 +96,7 @@ type dialer struct {
 	denier   *candidate    // the last to deny the token, since a session opened
 	deniedAt units.Instant // when the denials of this race began, with no other answer since
 	stopped  bool
+	regional bool          // relays that it has learnt of may be in other regions
 	began    units.Instant // the first dial
 	// joining is true until the first session is active. Till then a relay may
 	// send the client to a better one, unless it has been turned away already:
@@ -125,7 +126,10 @@ func (d *dialer) retarget(camera string) {
 	for i, c := range d.order {
 		relays[i] = c.relay
 	}
-	d.prefer(placement.Order(camera, relays))
+	relays = placement.Order(camera, relays)
+	if d.prefer(relays); d.regional {
+		d.prefer(slices.DeleteFunc(relays, func(relay session.Address) bool { return !d.wasGiven(relay) }))
+	}
 	d.cancel()
 	d.settled()
 	d.request.Camera, d.joining, d.stopped = camera, true, false

@@ -89,8 +89,6 @@ func (ls *Lines) Retarget(camera string) {
 	// A relay that was only learnt of may be in another region, and those that were given may all have failed.
 	if d := &ls.dialer; ls.scattered && ls.stale && !(d.order[0].given && d.wasGiven(ls.Active.Relay)) {
 		d.prefer([]session.Address{ls.Active.Relay})
-	} else if i := slices.IndexFunc(d.order, func(c *candidate) bool { return c.given }); ls.stale && ls.Active.Route.Regional && i >= 0 {
-		d.prefer([]session.Address{d.order[i].relay, ls.Active.Relay})
 	}
 }
 
@@ -262,7 +260,7 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 			ls.cutOffAt = now
 		}
 		before := l.Route
-		l.Route = route
+		l.Route, ls.dialer.regional = route, route.Regional
 		ls.sendStanding(l)
 		if l == ls.Active && !ls.stale {
 			ls.dialer.prefer(route.Relays)
