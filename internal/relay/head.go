@@ -180,7 +180,9 @@ func (r *Relay) placeNear(name string, order placement.Fleet) session.Address {
 
 // hasVisitors reports whether any of the camera's viewers may be nearer to its own relay. A fault has then brought them.
 func (c *camera) hasVisitors(origin session.Address) bool {
-	return slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && !w.isLocal(origin) })
+	return slices.ContainsFunc(c.watchers, func(w *watcher) bool {
+		return w.steered && w.seated && w.heard.Sub(w.openedAt) > settling && !w.isLocal(origin) // a new one's round trip is a guess
+	})
 }
 
 // isLocal reports whether the viewer is too near to be in the region of that relay, and so should not follow its camera there.
