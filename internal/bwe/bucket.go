@@ -39,8 +39,10 @@ func (e *Estimator) Failed(now units.Instant, needed units.Bitrate) {
 	if !e.estimate.Varying || b.climbed == 0 { // a fall in two steps is one failure
 		return
 	}
-	if b.failures++; now.Sub(b.climbed) > atOnce {
+	if now.Sub(b.climbed) > atOnce {
 		b.failures = 0
+	} else if e.frames.Stalled() < b.climbed {
+		b.failures++
 	}
 	if b.climbed = 0; b.failures >= mostAtOnce || e.rate.dropping() && e.rate.delay < untroubled {
 		b.doubted = needed

@@ -20,6 +20,8 @@ const (
 	breakEven   = 133 * time.Millisecond
 	halving     = 180 * time.Millisecond
 	deepestFade = 300 * time.Millisecond
+	// A link that is going so many times as fast as the layer needs has only stalled.
+	catchingUp = 1.5
 	// A queue that has been served for longFade, stalls aside, is not going to pass by itself.
 	longFade = time.Second
 )
@@ -29,7 +31,8 @@ func (c *rateController) follow(e *capacity.Estimate, needs units.Bitrate) units
 	c.ceiling, c.provedAt = 0, 0
 	target := max(needs, e.Low.Times(gcc.Beta))
 	if c.delay > untroubled {
-		target = min(needs, e.Likely.Times(math.Exp2(float64(breakEven-min(c.delay, deepestFade))/float64(halving))))
+		faded := e.Likely.Times(math.Exp2(float64(breakEven-min(c.delay, deepestFade)) / float64(halving)))
+		target = min(needs, max(faded, e.Recent.Times(1/catchingUp)))
 	}
 	switch {
 	case !c.congested:

@@ -53,7 +53,9 @@ type Estimate struct {
 	// Elastic says that traffic which gives way, such as TCP, keeps the link full.
 	Elastic bool
 	// Varying says that the link's rate changes from second to second, so the estimate is that of Frames.
+	// Likely is then the mean of the last seconds, and Recent the rate of the last moments, stalls aside.
 	Varying bool
+	Recent  units.Bitrate
 }
 
 // Hidden returns how much the link may take beyond rate without showing it.

@@ -16,7 +16,7 @@ const (
 	meanLongest   = 120 * time.Millisecond
 	recentLongest = 16 * time.Millisecond
 	// The lower bound lies so many times under each.
-	meanMargin   = 1.12
+	meanMargin   = 1.24
 	recentMargin = 1.6
 
 	// A packet that finds the link idle waits for its turn, and not only for its bytes. So it counts for less.
@@ -63,8 +63,12 @@ func (s *service) add(bytes, seconds float64, elapsed, memory time.Duration) {
 	s.bytes, s.seconds = kept*s.bytes+bytes, kept*s.seconds+seconds
 }
 
-// Observe takes the samples of one report, which the gauge has already taken.
-func (f *Frames) Observe(now units.Instant, samples []path.Sample, g *path.Gauge) {
+// Observe takes the samples of one report, which the gauge has already taken, and the rate that probes have found likely.
+func (f *Frames) Observe(now units.Instant, samples []path.Sample, g *path.Gauge, probed units.Bitrate) {
+	rate := f.mean.rate()
+	if !f.stalls.habitual { // frames of one packet make a smooth link seem much faster than it is
+		rate = min(rate, probed)
+	}
 	for i := range samples {
 		s := &samples[i]
 		if s.Lost || s.Skipped > 0 {
@@ -74,7 +78,7 @@ func (f *Frames) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 			continue
 		}
 		if f.newest.At != 0 && !s.Doubtful {
-			f.stalls.add(now, s, &f.newest, f.mean, g)
+			f.stalls.add(now, s, &f.newest, rate, g)
 			f.add(s, g)
 		}
 		f.newest = *s
@@ -116,11 +120,14 @@ func (f *Frames) occupy(pause time.Duration, idle bool) {
 // Varies reports whether the link is one whose frames say more than probes do.
 func (f *Frames) Varies() bool { return f.stalls.habitual && !f.contended }
 
+// Stalled returns when the link was last heard to have stood still.
+func (f *Frames) Stalled() units.Instant { return f.stalls.last }
+
 // Estimate returns what the frames say. They give no upper bound.
 func (f *Frames) Estimate() Estimate {
-	mean := f.mean.rate()
+	mean, recent := f.mean.rate(), f.recent.rate()
 	return Estimate{
-		Low: min(mean.Times(1/meanMargin), f.recent.rate().Times(1/recentMargin)), High: Unbounded,
-		Likely: mean, Limited: true, Limiter: Queue, Varying: true,
+		Low: min(mean.Times(1/meanMargin), recent.Times(1/recentMargin)), High: Unbounded,
+		Likely: mean, Limited: true, Limiter: Queue, Varying: true, Recent: recent,
 	}
 }

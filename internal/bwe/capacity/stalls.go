@@ -14,8 +14,8 @@ const (
 	oneStall, drained = 300 * time.Millisecond, 10 * time.Millisecond
 	// A rise within afterLoss of a lost packet may be the time of what is missing.
 	afterLoss = 50 * time.Millisecond
-	// A stall lasts for more than so many packets' time. Less is a link that is only slow.
-	stallPackets = 4
+	// On a thin link, a rise that firstFlight would make may be another connection's, such as the standby's handshake (RFC 6928).
+	firstFlight units.Bytes = 15_000
 )
 
 // stalls tells a radio that serves many in turn from a link of one rate. It stands still every few seconds, loses
@@ -27,8 +27,8 @@ type stalls struct {
 	lost        units.Instant // when the newest packet that is missing was sent
 }
 
-// add takes a packet and the one before it, on a link that has lately given that service.
-func (t *stalls) add(now units.Instant, s, before *path.Sample, link service, g *path.Gauge) {
+// add takes a packet and the one before it, on a link of that rate.
+func (t *stalls) add(now units.Instant, s, before *path.Sample, rate units.Bitrate, g *path.Gauge) {
 	t.drained = t.drained || s.Queue < drained+2*g.Noise
 	rise := s.Queue - before.Queue
 	switch {
@@ -36,7 +36,7 @@ func (t *stalls) add(now units.Instant, s, before *path.Sample, link service, g 
 	case !t.drained, now.Sub(t.last) < oneStall:
 	case before.At.Sub(t.lost) < afterLoss:
 	case g.TCP, g.Tide.Ignores(s.At): // its repairs look the same, and so does a sender that catches up
-	case rise < 2*g.Held(), rise < stallPackets*max(link.rate(), 1).TimeFor(units.Bytes(s.Size)):
+	case rise < 2*g.Held(), rise < max(rate, 1).TimeFor(firstFlight):
 	default:
 		t.habitual, t.drained, t.last = now < t.until, false, now
 		t.until = min(max(t.until, now).Add(stallMemory), now.Add(longestStallMemory))

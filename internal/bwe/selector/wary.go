@@ -10,10 +10,10 @@ import (
 
 // A link whose rate varies never gives a stretch of quiet to wait for. There a layer that has
 // failed needs more room instead: so many times as much at first, which fades over waryFor.
-const (
-	wariest = 1.45
-	waryFor = 20 * time.Second
-)
+// The lower step gains less, and a fade below it costs more.
+var wariest = [media.MaxLayers]float64{1: 1.45, 2: 1.15}
+
+const waryFor = 20 * time.Second
 
 // toClimb returns the target from which a layer is taken.
 func (s *Selector) toClimb(now units.Instant, in *Input, l media.Layer) units.Bitrate {
@@ -21,5 +21,5 @@ func (s *Selector) toClimb(now units.Instant, in *Input, l media.Layer) units.Bi
 	if !in.Varying || s.memory.failures[l] == 0 {
 		return from
 	}
-	return from.Times(math.Pow(wariest, math.Exp(-float64(now.Sub(s.memory.failed))/float64(waryFor))))
+	return from.Times(math.Pow(wariest[l], math.Exp(-float64(now.Sub(s.memory.failed))/float64(waryFor))))
 }

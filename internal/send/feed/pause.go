@@ -8,7 +8,7 @@ import (
 )
 
 // pauseAfter is how much later than usual a report must be, for a link that often stalls to have done so again.
-const pauseAfter = 35 * time.Millisecond
+const pauseAfter = 20 * time.Millisecond
 
 // paused reports whether a layer above the base waits for such a report. What is sent into a stall must drain
 // before a keyframe can follow. If the stall is short, the frames that waited are younger than the one that met it.
