@@ -53,7 +53,7 @@ func (c *camera) loopForViewer() *Relay {
 	fill, lightest := c.r.config.Fill, c.r.lightest()
 	helping := fill * helpingTenths / 10
 	takes := func(o *outlet) bool {
-		return o.audience < helping && o.r.weight < max(fill, lightest.weight)+fill/4 && !o.r.overworked()
+		return o.audience < helping && o.r.audience < max(fill, lightest.audience)+fill/8 && !o.r.overworked()
 	}
 	if takes(&c.outlet) {
 		return c.r

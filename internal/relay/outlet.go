@@ -80,6 +80,7 @@ func (o *outlet) count(n int) {
 	o.r.weight -= o.weight()
 	o.audience += n
 	o.camera.audience += n
+	o.r.audience += n
 	o.r.weight += o.weight()
 }
 

@@ -110,9 +110,23 @@ func (r *Relay) spare(l limit) int {
 		viewers, used = viewers+(l.loop-expected.Loop)/viewerLoop, used+expected.Cores
 	}
 	if cores := r.config.Cores; cores > 0 {
-		viewers = min(viewers, (l.cores*float64(cores)-used)/viewerCores)
+		viewers = min(viewers, (l.cores*r.usable(cores)-used)/viewerCores)
 	}
 	return int(viewers)
+}
+
+// usable returns how many of its cores the relay may plan on. Where most have a loop, the collector and
+// the handshakes can only take one's away, and a loop that has lost a moment needs time in hand to catch up.
+func (m *machine) usable(cores int) float64 {
+	const withLoopsOnMost = 0.87
+	working := 0
+	for _, l := range m.loops {
+		working += min(l.weight, 1)
+	}
+	if 2*working > max(cores, 2) {
+		return withLoopsOnMost * float64(cores)
+	}
+	return float64(cores)
 }
 
 // short reports whether a viewer's offer must be refused for want of CPU.
