@@ -145,7 +145,7 @@ func (r *Relay) level(now units.Instant, self placement.Relay, region placement.
 		}
 		for _, c := range movable {
 			if gain := placement.Gain(self, to, c.seated, mean); gain > most && (overbooked || c.welcomeAt(to) || to.Zone == self.Zone) &&
-				!c.hasStockViewers() && (tolerance > placement.Tolerance || !c.hasFrailViewers()) {
+				c.seated <= r.affordableHandovers() && !c.hasStockViewers() && (tolerance > placement.Tolerance || !c.hasFrailViewers()) {
 				best, most = c, gain
 			}
 		}
@@ -155,6 +155,13 @@ func (r *Relay) level(now units.Instant, self placement.Relay, region placement.
 		}
 	}
 	return false
+}
+
+// affordableHandovers returns how many viewers the relay has the CPU to hand over at once. For a second each costs about
+// as much as ten who watch. A few are always allowed, or a relay that is short could shed nothing.
+func (r *Relay) affordableHandovers() int {
+	const cost, least = 10, 16
+	return max(r.spare(full)/cost, least)
 }
 
 // hasStockViewers reports whether any cannot follow the camera, and so would cost a pull.

@@ -47,3 +47,19 @@ func TestARelayThatIsShortOfCPUSendsClientsOnlyToANearOneThatIsNot(t *testing.T)
 		}
 	}
 }
+
+func TestABusyRelayEvensOutLoadByItsSmallerCameras(t *testing.T) {
+	for loop, want := range map[float64]string{0.1: "large", 0.7: "small"} {
+		b := newBench(600)
+		for range 20 {
+			b.run(time.Second / 3)
+			b.Worked(b.now, session.Work{Loop: loop})
+		}
+		large, small := b.camera(b.now, "large"), b.camera(b.now, "small")
+		large.seated, small.seated = 110, 10
+		region := placement.Fleet{{Address: self, Weight: 600, Open: true, Free: 50}, {Address: next, Weight: 600, Open: true, Free: 600, Room: 600}}
+		if b.level(b.now, region[0], region, []*camera{large, small}, placement.Tolerance); b.cameras[want].move.to != next {
+			t.Errorf("with its loop %v busy, it did not move the %s one", loop, want)
+		}
+	}
+}
