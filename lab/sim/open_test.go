@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -153,27 +155,45 @@ func holdsOnManySeeds(t *testing.T, file string, promise check.Promise) {
 // holdsBeyondLuck goes on to 200 more, for a bug that is rare. The first breach ends it.
 func holdsBeyondLuck(t *testing.T, file string, promise check.Promise) {
 	holdsOnManySeeds(t, file, promise)
-	for seed := uint64(21); seed <= 220; seed++ {
-		holdsOnce(t, file, scenario.Options{Seed: &seed}, promise)
-	}
+	holdsOnSeeds(t, file, promise, 21, 220)
 }
 
 func holdsOnTwentySeeds(t *testing.T, file string, promise check.Promise) {
-	for seed := uint64(1); seed <= 20; seed++ {
-		holdsOnce(t, file, scenario.Options{Seed: &seed}, promise)
+	holdsOnSeeds(t, file, promise, 1, 20)
+}
+
+// holdsOnSeeds judges them in order. The longer none breaks, the more it runs at once.
+func holdsOnSeeds(t *testing.T, file string, promise check.Promise, first, last uint64) {
+	for next := first; next <= last; {
+		wave := min(1+next/3, uint64(runtime.GOMAXPROCS(0)), last+1-next)
+		results := make([]*check.Result, wave)
+		var runs sync.WaitGroup
+		for i := range wave {
+			runs.Go(func() {
+				results[i] = testkit.Must(sweep.Judge(t.Context(), load(file, scenario.Options{Seed: new(next + i)}), nil))
+			})
+		}
+		runs.Wait()
+		for _, result := range results {
+			heldOnSeed(t, next, result, promise)
+			next++
+		}
 	}
 }
 
 func holdsOnce(t *testing.T, file string, o scenario.Options, promise check.Promise) {
 	s := load(file, o)
-	result := testkit.Must(sweep.Judge(t.Context(), s, nil))
+	heldOnSeed(t, s.Seed, testkit.Must(sweep.Judge(t.Context(), s, nil)), promise)
+}
+
+func heldOnSeed(t *testing.T, seed uint64, result *check.Result, promise check.Promise) {
 	for _, wrong := range []check.Promise{check.Decodable, check.Fresh, check.OneFeed} {
 		if tally := result.Promises[wrong.String()]; wrong != promise && tally.Violations > 0 {
-			t.Fatalf("seed %d has a wrong picture, which the known bug does not excuse: %v", s.Seed, tally.Examples)
+			t.Fatalf("seed %d has a wrong picture, which the known bug does not excuse: %v", seed, tally.Examples)
 		}
 	}
 	if tally := result.Promises[promise.String()]; tally.Violations+tally.Stricter > 0 {
-		t.Fatalf("%v broke on seed %d: %v", promise, s.Seed, tally.Examples)
+		t.Fatalf("%v broke on seed %d: %v", promise, seed, tally.Examples)
 	}
 }
 
