@@ -38,6 +38,12 @@ A camera used to find a thin uplink in its first seconds, by overloading it. A r
 
 Not built: shedding on packet pairs alone, since jitter makes a wide link read as a thin one; and sending every layer for the first seconds, or probing at every start, which costs an idle camera more than it has to spare.
 
+## A layer that seemed to take no time
+
+A viewer that is short of time is kept off a layer by how late its keyframes reach the relay. That reading lapses after 15 s, and for a resting layer it then said zero. So far viewers, and those of a late camera,
+climbed, froze, and came down again: `base_flows` broke 48 times in `far-and-late.yaml`, where it had 18. The survey's cameras did not show it. A pull that leaves a layer out had the same fault.
+Such a layer is now expected as early as one that does arrive, with keyframes at a publisher's pace. On three seeds that gives 17, 21 and 12, against 18, 21 and 15 with all layers sent.
+
 ## What is left
 
 - A policer that falls while layers rest is found by the next wake, as a fall is. So is somebody's upload: beside BBR, one case of twenty froze for 1.1 s at its first climb.

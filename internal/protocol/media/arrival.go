@@ -72,3 +72,20 @@ func (t *Track) KeyframePeriod() time.Duration { return t.arrivals.period }
 
 // NextKeyframe returns when one will come unasked, if the encoder keeps a period.
 func (t *Track) NextKeyframe() units.Instant { return t.arrivals.keyframeAt.Add(t.arrivals.period) }
+
+// Arrival is the track's, if that is arriving. A layer that rests, or is not pulled, is expected as early as
+// one that does arrive, and its keyframes at a publisher's pace. An old reading would never be put right.
+func (c *Camera) Arrival(now units.Instant, l Layer) Arrival {
+	const paceFactor, leastPace = 2.5, 5 * units.Mbps
+	if own := c.Tracks[l].Arrival(now); own.First != 0 {
+		return own
+	}
+	for other := range c.Tracks {
+		if like := c.Tracks[other].Arrival(now); like.First != 0 {
+			rung := c.Tracks[l].Rung(now)
+			like.Whole = like.First + max(rung.Rate.Times(paceFactor), leastPace).TimeFor(rung.Keyframe)
+			return like
+		}
+	}
+	return c.Tracks[l].Arrival(now)
+}

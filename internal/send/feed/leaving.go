@@ -41,7 +41,7 @@ func (f *Feed) slowForHandover(now units.Instant, slacks *slacks) media.Layer {
 		return 0
 	}
 	takes := func(l media.Layer) time.Duration {
-		arrival := f.Camera.Tracks[l].Arrival(now)
+		arrival := f.Camera.Arrival(now, l)
 		return arrival.Whole - arrival.First
 	}
 	slowBase := takes(media.Base) > media.Deadline/4 // a relay that pulls the camera may have timed no other layer

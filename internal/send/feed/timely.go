@@ -60,7 +60,7 @@ func (f *Feed) budgetTime(now units.Instant) {
 	usable := media.Deadline - gateSlack - f.transit() - 3*f.jitter()
 	var slack slacks
 	for l := range f.view.KeyframeRoom {
-		arrival := f.Camera.Tracks[l].Arrival(now)
+		arrival := f.Camera.Arrival(now, media.Layer(l))
 		left := usable - arrival.Jitter
 		if f.view.KeyframeRoom[l] = left - arrival.First; arrival.Whole > left || left-arrival.First < thinSlack {
 			f.view.KeyframeRoom[l] = 0 // the camera's own link takes too long over it, or even a probe's queue would
@@ -106,7 +106,7 @@ func (f *Feed) checkTime(now units.Instant) {
 		*d = bwe.Decision{Layer: media.NoLayer, Next: d.Next}
 		d.Why, d.Climbing = f.blame(arrival.Whole)
 	} else if next := ladder.Above(d.Layer); d.Layer != media.NoLayer && next != media.NoLayer && f.lacksOnlyTime(now, next) {
-		d.Why, d.Climbing = f.blame(f.Camera.Tracks[next].Arrival(now).Whole)
+		d.Why, d.Climbing = f.blame(f.Camera.Arrival(now, next).Whole)
 	}
 }
 
