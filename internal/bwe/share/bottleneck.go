@@ -75,6 +75,9 @@ func (g *Group) conclude(number int64) {
 	if f.grazed && 2*f.Dropped > f.Weight && (!f.policed || f.Level.Times(ramp.Margin*g.shares()) > link.Onset) {
 		return // its bucket ran out when it always does
 	}
+	if g.scattered(&f) {
+		return
+	}
 	for m := range g.each {
 		if !m.read(number) || m.last.Level == 0 || !m.sharing.known() {
 			continue
@@ -101,6 +104,15 @@ func (g *Group) conclude(number int64) {
 		link.doubt()
 	}
 	g.noticeFall(&f)
+}
+
+// scattered reports whether a ramp lacks a majority only because a fair queue delayed its heavy members at different
+// moments, as it does those who are in a keyframe. Their median bears out what many have twice read alike, which was no chance.
+// Two such ramps would undo a capacity that has yet to settle, and empty the pool.
+func (g *Group) scattered(f *finding) bool {
+	link := &g.link
+	return !f.majority && link.FIFO < 0 && link.Quorate && g.populous() && link.Capacity.Repeated() && !link.Capacity.Sure() &&
+		f.full() && f.Heavy.Full == f.Heavy.Read && ramp.Near(g.carriedBy(f), link.Capacity.Rate)
 }
 
 // joltedIn reports whether most of this relay's members lost a layer during a ramp, or just before it.
