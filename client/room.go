@@ -2,25 +2,21 @@ package client
 
 import (
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/send/upload"
+	"github.com/steadycast/steadycast/internal/clients/publisher"
 )
 
-// Room is what the video shows of its uplink.
-type Room = upload.Room
-
-// The states of an uplink.
-const (
-	Unmeasured = upload.Unmeasured // no video is being reported on
-	Clear      = upload.Clear
-	Shed       = upload.Shed      // a layer is left out for want of room, though there is no queue now
-	Congested  = upload.Congested // there is a queue, or the losses of a full one
-)
+// Room is what the video shows of its uplink: rates in bits a second that are Sure to be free or at Most may be, and whether it is Congested.
+type Room = publisher.Room
 
 // Room is for other traffic on the uplink that should give way to the video. Ask several times in a round trip.
 func (p *Publisher) Room() Room {
 	var room Room
-	if p.do(func(now units.Instant) { room = p.machine.Room(now, p.layers) }) != nil {
-		return Unmeasured
+	wanted := p.layers
+	for wanted > 0 && !p.Wanted(wanted-1) {
+		wanted--
+	}
+	if p.do(func(now units.Instant) { room = p.machine.Room(now, wanted) }) != nil {
+		return Room{}
 	}
 	return room
 }

@@ -358,8 +358,10 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [`watch` and `camera` at the ends of pipes](pipes-that-never-ended.md)
 - [A recording's frames waited for the next](frames-that-waited-for-the-next.md)
 - [A valid frame ended a recording](bug-06-a-valid-frame-ends-a-recording.md)
+- [A whole recording](a-whole-recording.md)
 - [After a stall of its disk, a recording did not go on](a-recording-that-did-not-resume.md)
 - [Bug 62, in part: a recording declared the base layer's size](bug-62-a-recordings-size.md)
+- [Uploading beside live video](uploading-beside-live-video.md)
 
 ## The lab and the tests
 

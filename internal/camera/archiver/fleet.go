@@ -29,8 +29,10 @@ type member struct {
 // StartFleet takes a Config with no Camera or Publisher, and takes up the cameras that its directory has.
 func StartFleet(c Config) (*Fleet, error) {
 	f := &Fleet{config: c, members: map[string]*member{}}
-	if err := newDisk(c).makeDir(c.Dir); err != nil {
+	if err := newDisk(c).makeDir(c.Dir); isPermanent(err) {
 		return nil, err
+	} else if err != nil { // each camera keeps trying
+		return f, nil
 	}
 	if probe, err := os.MkdirTemp(c.Dir, "."); isPermanent(err) {
 		return nil, err

@@ -31,6 +31,7 @@ var (
 	later  = flag.String("later", "", "what that becomes halfway")
 	way    = flag.String("way", "delay: 20ms", "the rest of the video's way")
 	layer  = flag.Int("layer", 2, "the highest that fits")
+	blind  = flag.Bool("blind", false, "upload with no regard for the video, to see that the test can fail")
 	lasts  = flag.Duration("for", 20*second, "how long to upload")
 )
 
@@ -114,17 +115,19 @@ func TestABacklogIsUploadedInTheRoomThatTheLivePictureLeaves(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
-	kernel(t, `ip link set lo up mtu 1500
-		tc qdisc add dev lo root handle 1: htb
-		tc class add dev lo parent 1: classid 1:1 htb rate 1gbit quantum 1500
-		tc qdisc add dev lo parent 1:1 handle 2: tbf `+*uplink)
+	// The queue is on the way in, as a modem's is. In one on the way out, Linux would keep TCP short by itself.
+	kernel(t, `ip link set lo up mtu 1500 gso_max_segs 1
+		ip route replace local 127.0.0.1 dev lo table local congctl reno
+		ip link add name modem up type ifb
+		tc qdisc add dev lo ingress
+		tc qdisc add dev modem root tbf `+*uplink)
 	r, s3 := newRig(t), s3test.Start(t)
 	r.send(padded(looped(20*int(lasts.Seconds())), 2500), nil)
 	r.stop()
 	relay := testkit.Must(server.Start(server.Config{Open: true}))
 	defer relay.Close()
 	for _, address := range []string{s3.Address, fmt.Sprint(relay.Addrs().UDP)} {
-		kernel(t, fmt.Sprintf("tc filter add dev lo parent 1: protocol ip u32 match ip dport %d 0xffff flowid 1:1", netip.MustParseAddrPort(address).Port()))
+		kernel(t, fmt.Sprintf("tc filter add dev lo parent ffff: protocol ip u32 match ip dport %d 0xffff action mirred egress redirect dev modem", netip.MustParseAddrPort(address).Port()))
 	}
 	relays, network := []string{string(relay.Addrs().URL)}, testkit.Must(link.NewNetwork())
 	defer network.Close()
@@ -165,10 +168,13 @@ func TestABacklogIsUploadedInTheRoomThatTheLivePictureLeaves(t *testing.T) {
 	eventually(t, "the viewer has the best layer", func() bool { return take().layers[*layer] > 0 })
 
 	r.Store, r.Publisher = testkit.Must(archive.OpenS3(s3.URL)), func() *client.Publisher { return publisher }
+	if *blind {
+		r.Publisher = nil
+	}
 	a := testkit.Must(Start(r.Config))
 	defer a.stop()
 	if time.Sleep(*lasts / 2); *later != "" {
-		kernel(t, "tc qdisc change dev lo parent 1:1 handle 2: tbf "+*later)
+		kernel(t, "tc qdisc change dev modem root tbf "+*later)
 	}
 	time.Sleep(*lasts / 2)
 	during, stored := take(), int64(0)

@@ -8,84 +8,106 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/send/scavenge"
 )
 
-// pacer spreads out what is written to the store's connections, at the rate that a share allows.
+const (
+	// turn is how long the upload rests, and then goes on, while a layer is shed, so that probes can find the room for that.
+	turn = 30 * time.Second
+	// With no layer shed nothing probes, so a limit that was once found is never lifted. Whatever that says, the
+	// upload may have a rate that grows by the larger of these in each second, and is halved by congestion.
+	doubtStep, doubtGrowth = 40 * units.Kbps, 0.03
+	// slack is the share of the spare room that is taken, since it will meet every keyframe.
+	slack = 0.85
+)
+
+// share decides how much of the uplink an upload may take, which may go on for hours. It does no I/O.
+type share struct {
+	pacer scavenge.Pacer
+	room  client.Room
+	doubt units.Bitrate
+
+	at, shedAt units.Instant
+}
+
+func (s *share) observe(now units.Instant, room client.Room) {
+	if room.Measured != s.room.Measured {
+		s.pacer = scavenge.Pacer{}
+	}
+	if room.Shed && !s.room.Shed {
+		s.shedAt = now
+	}
+	switch {
+	case room.Shed || !room.Measured:
+		s.doubt = 0
+	case room.Congested && !s.room.Congested:
+		s.doubt /= 2
+	case !room.Congested:
+		s.doubt += max(doubtStep, s.doubt.Times(doubtGrowth)).Times(min(now.Sub(s.at), time.Second/10).Seconds())
+	}
+	s.doubt, s.at = min(s.doubt, room.Unused), now
+	room.Most = max(room.Most, s.doubt).Times(slack)
+	if !room.Measured { // there is no picture to harm, but one may begin
+		room.Sure, room.Most = units.Mbps, scavenge.Fastest
+	}
+	room.Needed = room.Needed || room.Shed && now.Sub(s.shedAt)/turn%2 == 0
+	s.room = room
+}
+
+// pacer spreads out what is written to the store's connections, as a share allows.
 type pacer struct {
 	publisher func() *client.Publisher
+	began     time.Time
 
-	mu      sync.Mutex
-	share   share
-	rate    units.Bitrate
-	wanted  units.Bitrate
-	asked   time.Time // when room last was
-	written int       // since then
-	due     time.Time
+	mu    sync.Mutex
+	share share
+	asked units.Instant // when the publisher last was
 }
 
-// expect says how much is waiting. Sending that in less than a few seconds is not worth finding the link's limit.
-func (p *pacer) expect(bytes int64) {
-	const seconds = 5
+// await returns how many of some bytes may go, once any may.
+func (p *pacer) await(ready int) int {
+	const askEvery = 10 * time.Millisecond
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.wanted = max(units.Bitrate(bytes*8/seconds), units.Mbps)
-}
-
-func (p *pacer) room() client.Room {
-	if p.publisher == nil || p.publisher() == nil {
-		return client.Unmeasured
+	for {
+		now := units.Instant(time.Second + time.Since(p.began))
+		if now.Sub(p.asked) >= askEvery {
+			var room client.Room
+			if p.publisher != nil && p.publisher() != nil {
+				room = p.publisher().Room()
+			}
+			p.asked = now
+			p.share.observe(now, room)
+		}
+		n, wait := p.share.pacer.Take(now, p.share.room.Room, units.Bytes(ready))
+		if n > 0 {
+			return int(n)
+		}
+		time.Sleep(wait)
 	}
-	return p.publisher().Room()
-}
-
-func (p *pacer) current() units.Bitrate {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.rate
-}
-
-// take returns how many of some bytes may go next, and when.
-func (p *pacer) take(bytes int) (n int, at time.Time, rate units.Bitrate) {
-	const askEvery, burst, segment = 20 * time.Millisecond, 2 * time.Millisecond, 1400
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	if since := now.Sub(p.asked); since >= askEvery {
-		// A rate that TCP does not reach has not been tried.
-		reached := units.Bitrate(float64(p.written*8) / since.Seconds())
-		p.rate = min(p.share.next(now, p.room(), min(p.wanted, reached.Times(1.5))), max(p.wanted, firstRate))
-		p.asked, p.written = now, 0
-	}
-	perSecond := float64(p.rate) / 8
-	n = min(bytes, max(min(segment, int(perSecond/10)), int(perSecond*burst.Seconds())))
-	if at = p.due; now.Sub(at) > 2*burst {
-		at = now
-	}
-	p.due, p.written = at.Add(time.Duration(float64(n)/perSecond*float64(time.Second))), p.written+n
-	return n, at, p.rate
 }
 
 func (p *pacer) wrap(conn *net.TCPConn) net.Conn { return &pacedConn{Conn: conn, tcp: conn, pacer: p} }
 
 type pacedConn struct {
 	net.Conn
-	tcp    *net.TCPConn
-	pacer  *pacer
-	buffer int
+	tcp     *net.TCPConn
+	pacer   *pacer
+	sized   time.Time // when its buffer last was
+	written int       // since then
 }
 
 func (c *pacedConn) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
-		n, at, rate := c.pacer.take(len(data) - written)
-		time.Sleep(time.Until(at))
+		n := c.pacer.await(len(data) - written)
 		// What the kernel holds goes at TCP's own pace, and cannot be called back. So that is half a second's worth, which Linux doubles.
-		if buffer := max(16<<10, int(rate/8/2)); rate > trickle && (buffer > c.buffer*3/2 || buffer < c.buffer/2) {
-			c.buffer = buffer
-			c.tcp.SetWriteBuffer(buffer)
+		if since := time.Since(c.sized); since > time.Second/4 {
+			c.tcp.SetWriteBuffer(max(16<<10, int(float64(c.written)/since.Seconds()/2)))
+			c.sized, c.written = time.Now(), 0
 		}
 		c.SetWriteDeadline(time.Now().Add(archive.Patience))
 		n, err = c.Conn.Write(data[written:][:n])
-		written += n
+		written, c.written = written+n, c.written+n
 	}
 	return written, err
 }

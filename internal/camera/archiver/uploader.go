@@ -26,7 +26,7 @@ type uploader struct {
 }
 
 func newUploader(d *disk) *uploader {
-	p := &pacer{publisher: d.Publisher}
+	p := &pacer{publisher: d.Publisher, began: time.Now()}
 	return &uploader{disk: d, pacer: p, store: d.Store.Through(p.wrap)}
 }
 
@@ -45,7 +45,7 @@ func (u *uploader) run(ctx context.Context) {
 		if err == nil {
 			err = errors.Join(u.makeRoom(ctx), u.sendNext(ctx))
 		}
-		length, _ := u.backlog()
+		length := u.backlog()
 		failed := u.failing.Swap(err != nil)
 		switch {
 		case ctx.Err() != nil:
@@ -60,7 +60,7 @@ func (u *uploader) run(ctx context.Context) {
 		case length > 0:
 			if wait = 0; length > time.Minute {
 				report.Do(func() {
-					u.Log.Info("uploading the recording in the uplink's spare room", "waiting", length, "rate", u.pacer.current())
+					u.Log.Info("uploading the recording in the uplink's spare room", "waiting", length)
 				})
 			}
 		default:
@@ -69,12 +69,12 @@ func (u *uploader) run(ctx context.Context) {
 	}
 }
 
-func (u *uploader) backlog() (length time.Duration, bytes int64) {
+func (u *uploader) backlog() (length time.Duration) {
 	_, unsent := u.split()
 	for _, p := range unsent {
-		length, bytes = length+p.Length, bytes+p.Size
+		length += p.Length
 	}
-	return length, bytes
+	return length
 }
 
 // compare goes on from the newest piece that the store has, be that further on than we knew, as at first, or
@@ -105,8 +105,6 @@ func (u *uploader) compare(ctx context.Context, first bool) (err error) {
 // sendNext uploads the oldest piece that is waiting, and passes over any that is not there to send.
 func (u *uploader) sendNext(ctx context.Context) error {
 	_, unsent := u.split()
-	_, bytes := u.backlog()
-	u.pacer.expect(bytes)
 	for _, p := range unsent {
 		err := u.send(ctx, p)
 		if err != nil && !errors.Is(err, errUnreadable) {
@@ -159,7 +157,7 @@ func (u *uploader) makeRoom(ctx context.Context) error {
 // drain waits a while for the store to have everything, unless it is failing.
 func (u *uploader) drain(patience time.Duration) {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if length, _ := u.backlog(); length == 0 {
+		if length := u.backlog(); length == 0 {
 			return
 		} else if u.failing.Load() || time.Since(began) > patience {
 			u.Log.Warn("the store lacks the end of the recording, which is sent when the agent next runs, or by steadycast recording upload", "waiting", length)

@@ -1,0 +1,43 @@
+package archiver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/send/scavenge"
+)
+
+func TestAnUploadsShareOfTheUplink(t *testing.T) {
+	const mbps, trickle = units.Mbps, 10 * units.Kbps
+	free := scavenge.Room{Most: 2 * mbps}
+	for _, tc := range []struct {
+		rule        string
+		room        client.Room
+		after       time.Duration
+		least, most units.Bitrate
+	}{
+		{"it leaves slack, however long it goes on", client.Room{Measured: true, Room: free, Unused: 2 * mbps}, 10 * time.Minute, mbps * 3 / 2, mbps * 17 / 10},
+		{"an old limit does not starve it", client.Room{Measured: true, Unused: 2 * mbps}, time.Minute, mbps * 3 / 2, mbps * 17 / 10},
+		{"a fast link keeps up with a large source", client.Room{Measured: true, Room: free, Unused: 90 * mbps}, 4 * time.Minute, 60 * mbps, 77 * mbps},
+		{"a shed layer has the room first", client.Room{Measured: true, Room: free, Shed: true}, 20 * second, 0, trickle},
+		{"and then it has a turn", client.Room{Measured: true, Room: free, Shed: true}, 50 * second, mbps, 2 * mbps},
+		{"it gives way to a queue", client.Room{Measured: true, Room: scavenge.Room{Most: mbps, Congested: true}}, 0, 0, trickle},
+		{"it needs no relay", client.Room{}, 5 * second, 15 * mbps, 20 * mbps},
+	} {
+		const measured = 5 * second
+		var s share
+		var sent units.Bytes
+		for at := time.Duration(0); at < tc.after+measured; at += ms {
+			now := units.Instant(second + at)
+			s.observe(now, tc.room)
+			if n, _ := s.pacer.Take(now, s.room.Room, 32<<10); at >= tc.after {
+				sent += n
+			}
+		}
+		if sent < tc.least.In(measured) || sent > tc.most.In(measured) {
+			t.Errorf("%s: %v go in %v", tc.rule, sent, measured)
+		}
+	}
+}
