@@ -137,7 +137,13 @@ func TestAPhoneFindsTheNewestRecordingAndScrubsByTouch(t *testing.T) {
 	if next := f.shown(b); next != n+1 {
 		t.Errorf("frame %d follows %d", next, n)
 	}
-	b.tap(`$('#scrub')`, 0.5)
+	picked := f.at(280).UTC().Truncate(time.Second)
+	b.run(`$('#time').focus(); $('#time').value = %q`, picked.Format("2006-01-02T15:04:05"))
+	b.tap(`$('#go')`, 0.5)
+	if early := picked.Sub(f.at(f.shown(b))); early < -3*time.Millisecond || early > 37*time.Millisecond {
+		t.Errorf("the frame for %v is of %v before", picked, early)
+	}
+	b.tap(`$('[data-key=end]')`, 0.5)
 	f.shown(b)
 	b.run(`globalThis.times = []; new MutationObserver(() => times.push($('#when').textContent)).observe($('#when'), { childList: true })`)
 	b.tap(`$('#play')`, 0.5)

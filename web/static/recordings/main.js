@@ -23,6 +23,7 @@ const camera = fields.camera.checkValidity() ? fields.camera.value : '';
 const bar = new Bar(camera, parts, (time) => void playback.goTo(time));
 /** @type {Playback} */
 const playback = new Playback(camera, parts.videos, (time) => bar.ask(time), render);
+let picking = false; // a time, which must then be left as it is typed
 const clipper = new Clipper(camera, parts);
 const magnifier = new Magnifier(parts, () => (playback.shown ? playback.shown.video.videoWidth / playback.shown.video.videoHeight : 16 / 9));
 
@@ -40,6 +41,7 @@ function render() {
   else if (failure) [headline, cause] = ['No picture', sentence(failure)];
   parts.cover.ariaBusy = `${busy}`;
   write(parts, { headline, cause, play: playing ? 'Pause' : 'Play', ...shown?.presented && !missing ? caption(shown) : { when: `${utc(time)} UTC`, remark: '' } });
+  if (!picking) fields.time.valueAsNumber = 1000 * Math.floor(time / 1000);
   bar.point(time, clipper);
   offerTakes([...new Set(spans.map(({ take }) => take ?? ''))]);
 }
@@ -63,6 +65,12 @@ function offerTakes(takes) {
   if (playback.shown?.take && playback.loading === undefined) fields.take.value = playback.shown.take;
 }
 
+async function goToNewest() {
+  const span = await newest(camera);
+  if (!span) throw new Error(`The store has no recording of ${camera}. One may still be on its way there.`);
+  return playback.goTo(Math.max(span.from, span.to - 2 * SKIP));
+}
+
 function playOrPause() {
   if (playback.playing) return playback.pause();
   const next = bar.periods.find(({ kind, to }) => kind === 'recorded' && to > playback.time);
@@ -81,6 +89,7 @@ function press(key, { shiftKey = false, repeat = false } = {}) {
     ' ': () => repeat || playOrPause(),
     arrowleft: () => playback.step(-1), ',': () => playback.step(-1), arrowright: () => playback.step(1), '.': () => playback.step(1),
     j: skip(-SKIP), l: skip(SKIP), pageup: skip(-bar.length), pagedown: skip(bar.length),
+    end: () => repeat || goToNewest().catch(({ message }) => write(parts, { remark: sentence(message) })),
     '+': zoom(Math.SQRT2), '=': zoom(Math.SQRT2), '-': zoom(Math.SQRT1_2), 0: zoom(0),
     i: () => clipper.mark('from', playback.frameTime), o: () => clipper.mark('to', playback.frameTime),
     d: () => repeat || clipper.download(parts.takes.hidden ? undefined : fields.take.value),
@@ -104,10 +113,13 @@ addEventListener('click', ({ target, detail }) => {
   press(button?.dataset.key ?? '');
 });
 
+fields.time.onfocus = () => { picking = true; };
+
 parts.pick.onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
   const time = fields.time.valueAsNumber; // which takes it for UTC
   if (fields.camera.value === camera && time) {
+    picking = false;
     parts.frame.focus();
     playback.goTo(time);
   } else {
@@ -145,7 +157,5 @@ poll(10_000, async () => {
   if (!camera) return write(parts, { headline: 'Choose a camera', cause: 'One that is switched off still has its recordings.' });
   const asked = Date.parse(settings.get('time')?.match(/^\d{4}-.*(Z|[+-]\d\d:\d\d)$/)?.[0] ?? '');
   if (settings.has('time') && !(asked > 0)) throw new Error('The link’s time is not one such as 2027-01-08T10:40:12Z. Choose a time.');
-  const span = asked ? undefined : await newest(camera);
-  if (!asked && !span) throw new Error(`The store has no recording of ${camera}. One may still be on its way there.`);
-  return playback.goTo(span ? Math.max(span.from, span.to - 2 * SKIP) : asked);
+  return asked ? playback.goTo(asked) : goToNewest();
 });
