@@ -3,7 +3,10 @@ package web_test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
+	"image"
+	"image/jpeg"
 	"image/png"
 	"net"
 	"os"
@@ -17,6 +20,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/lab/footage"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
 
@@ -159,6 +163,52 @@ func TestAStillOfAStockEncoderIsAKeyframeOfItsBestLayer(t *testing.T) {
 			b.await(`movingHeight() === 180 && part('hold')`)
 			// The encoder adds its layers one by one.
 			b.await(`players()[0].sharpStill().then((still) => still.of === 'keyframe' && still.height > 180 && Math.abs(still.offset) < 4000)`)
+		})
+	}
+}
+
+// photograph publishes footage whose stills are of the size that is asked for, and of at least 60 kB.
+func (r relay) photograph(url string) {
+	publisher, err := footage.Pipeline().Camera(0).Publish(client.PublishConfig{
+		Relays: []string{url}, Camera: "mast", Token: r.token(token.Everything, time.Hour),
+		Still: func(_ context.Context, request client.StillRequest) (client.Still, error) {
+			var file bytes.Buffer
+			err := jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 64, 36)), nil)
+			return client.Still{Captured: request.Captured, JPEG: append(file.Bytes(), make([]byte, min(max(request.Size, 60_000), 400_000))...)}, err
+		},
+	})
+	must(r.t, err)
+	r.t.Cleanup(publisher.Close)
+}
+
+// The base layer leaves under 180 kbps of these links, and TCP by itself would take most of each.
+func TestAStillKeepsToWhatEitherLinkHasToSpare(t *testing.T) {
+	const thin = "--link=capacity: 500kbps, delay: 20ms"
+	for _, whose := range []string{"viewer", "camera"} {
+		t.Run(whose, func(t *testing.T) {
+			r := startRelay(t)
+			if whose == "camera" {
+				r.photograph(behindLink(t, []relay{r}, thin, "--camera")[0])
+			} else {
+				r.photograph(r.url)
+			}
+			b := openAfter(t, keepSaved, r.url+"/healthz") // so that the player does not cross the link
+			door := r.url
+			if whose == "viewer" {
+				door = behindLink(t, []relay{r}, thin)[0]
+			}
+			b.run(`import('/static/player.js')`)
+			b.run(`document.body.append(Object.assign(document.createElement('steadycast-player'), { relays: %q, camera: 'mast', token: %q }))`, door, r.token(token.Everything, time.Hour))
+			b.await(`movingHeight() === 180 && part('hold')`)
+			b.run(`framesLater(60)`)
+			kbps := eval[float64](b, `(async () => {
+				let first, last;
+				await players()[0].sharpStill({ onProgress(loaded) { last = [loaded, performance.now()]; first ??= last; } });
+				return 8 * (last[0] - first[0]) / (last[1] - first[1]);
+			})()`)
+			if t.Logf("%.0f kbps", kbps); kbps > 200 {
+				t.Errorf("the still took %.0f kbps", kbps)
+			}
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -169,5 +170,20 @@ func TestAnotherFrameIsNeverPassedOffAsAStill(t *testing.T) {
 	}
 	if exact := call("GET", r.url+path+"&exact=1", pass, ""); exact.StatusCode != http.StatusConflict {
 		t.Errorf("with exact=1: %s", exact.Status)
+	}
+}
+
+func TestAStillEndsWithItsToken(t *testing.T) {
+	f := newFirm(t)
+	r := f.lone()
+	p := f.photograph(r, 1000)
+	_, path := f.frameOf(r)
+	brief := testkit.Must(f.signer.Sign("tester", watching("drone"), time.Now().Add(2*time.Second)))
+	p.busy.Lock()
+	time.AfterFunc(3*time.Second, p.busy.Unlock)
+	answer := testkit.Must(http.Get(r.url + path + "&token=" + brief))
+	defer answer.Body.Close()
+	if got, err := io.ReadAll(answer.Body); answer.StatusCode == http.StatusOK && (err == nil || len(got) > 0) {
+		t.Errorf("%d bytes came after the token had expired: %v", len(got), err)
 	}
 }

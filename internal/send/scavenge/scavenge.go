@@ -20,6 +20,8 @@ const (
 	cautious, growth = 100 * units.Kbps, 700 * time.Millisecond
 	// After congestion it grows so many times more slowly, and is not cut again for settling.
 	wariness, settling = 4, 400 * time.Millisecond
+	// When the room seems to fall suddenly, so much of it is still tried for so long, while the queue allows.
+	recalled, recalledFor = 0.75, 10 * time.Second
 	// Fastest is as much as a transfer ever takes.
 	Fastest = 20 * units.Mbps
 
@@ -29,6 +31,8 @@ const (
 
 	// ownQueue is what the video may wait behind a transfer that fits: a segment or two on a thin link.
 	ownQueue = 30 * time.Millisecond
+	// Jitter excuses so much more. A transfer that is too fast makes jitter of its own.
+	mostJitter = 15 * time.Millisecond
 	// A link that has brought no report for so long, though video is on its way, may have collapsed.
 	silence = 300 * time.Millisecond
 	// Video that has waited so long to be sent, as behind a keyframe, has the link to itself.
@@ -52,6 +56,8 @@ type Room struct {
 	Sure, Most units.Bitrate
 	// Congested says that the link is overloaded, and Needed that the video wants all of it for a moment.
 	Congested, Needed bool
+	// Queued says that it is Needed because the video has just had to wait, perhaps behind the transfer.
+	Queued bool
 }
 
 // Room returns what the link has to spare.
@@ -65,15 +71,16 @@ func (l Link) Room(now units.Instant) Room {
 		r.Most = min(max(0, l.Limit.Times(fill)-l.Video), Fastest)
 	}
 	r.Sure = min(r.Sure, r.Most)
-	r.Congested = min(g.Queue, g.Standing) > ownQueue+g.Held() || g.Loss.Overflowing()
-	r.Needed = l.Occupied || l.Backlog > mostBacklog || g.Queue > ownQueue+g.Held() || l.Unheard < now.Add(-silence-g.Lag)
+	bearable := ownQueue + min(g.Held(), mostJitter)
+	r.Queued, r.Congested = g.Queue > bearable, min(g.Queue, g.Standing) > bearable || g.Loss.Overflowing()
+	r.Needed = l.Occupied || l.Backlog > mostBacklog || r.Queued || l.Unheard < now.Add(-silence-g.Lag)
 	return r
 }
 
 // Likely returns the payload rate that a transfer can expect.
 func (r Room) Likely() units.Bitrate {
-	rate := r.Most
-	if rate == Fastest {
+	rate := (r.Sure + r.Most) / 2
+	if r.Most == Fastest {
 		rate = max(r.Sure, cautious)
 	}
 	return payload(max(rate, trickle))
@@ -88,6 +95,8 @@ type Pacer struct {
 	rate      units.Bitrate
 	credit    float64 // in bytes
 	at, cutAt units.Instant
+	most      units.Bitrate // the room, before any sudden fall
+	mostAt    units.Instant
 }
 
 // Take returns how much of what is ready may be written now. If that is nothing, ask again after the wait.
@@ -110,12 +119,19 @@ func (p *Pacer) Take(now units.Instant, room Room, ready units.Bytes) (n units.B
 
 // follow returns the rate for this moment.
 func (p *Pacer) follow(now units.Instant, room Room, elapsed time.Duration) units.Bitrate {
+	// The video's estimator takes this transfer for others' traffic, and may put the link's limit that much lower.
+	if room.Most < Fastest && room.Most >= p.most.Times(recalled) || now.Sub(p.mostAt) > recalledFor {
+		p.most, p.mostAt = room.Most, now
+	}
+	if p.most < Fastest {
+		room.Most = max(room.Most, p.most.Times(recalled))
+	}
 	switch {
 	case room.Congested && (p.cutAt == 0 || now.Sub(p.cutAt) >= settling):
 		p.rate, p.cutAt = p.rate/2, now
+	case room.Queued && !room.Congested:
+		p.rate = p.rate.Times(1 - 2*elapsed.Seconds()/growth.Seconds())
 	case room.Congested || room.Needed:
-	case p.cutAt == 0 && p.rate < room.Sure:
-		p.rate = room.Sure
 	case p.cutAt != 0 && p.rate >= room.Sure:
 		p.rate = p.rate.Times(1 + elapsed.Seconds()/growth.Seconds()/wariness)
 	default:

@@ -23,6 +23,8 @@ func TestATransferTakesOnlyWhatTheVideoLeaves(t *testing.T) {
 		{"which costs nothing afterwards", thin, time.Second, 135 * kbps, 160 * kbps},
 		{"congestion stops it", Room{Sure: thin.Sure, Most: thin.Most, Congested: true}, time.Second, 0, 21 * kbps},
 		{"and it comes back slowly", thin, time.Second, 50 * kbps, 120 * kbps},
+		{"a sudden fall in the room may be its own doing", Room{}, 5 * time.Second, 100 * kbps, 115 * kbps},
+		{"but that is not believed for long", Room{}, 6 * time.Second, 80 * kbps, 100 * kbps},
 		{"a full link still has a trickle", Room{}, 10 * time.Second, 6 * kbps, 10 * kbps},
 		{"with no known limit it grows", unknown, 30 * time.Second, 1000 * kbps, Fastest},
 		{"but not without end", unknown, time.Second, Fastest * 9 / 10, Fastest * 101 / 100},

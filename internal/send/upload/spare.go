@@ -9,11 +9,13 @@ import (
 func (s *Sender) Spare(now units.Instant) scavenge.Room {
 	g, f := &s.source.governor, &s.flight
 	l := scavenge.Link{
-		Video: needsOf(flowing(s.source.ladder(now)))[g.sending(now)].mean, Proved: g.estimate.Likely, Limit: min(f.bottleneck.rate(), scavenge.Fastest),
+		Video: needsOf(flowing(s.source.ladder(now)))[g.sending(now)].mean, Proved: g.estimate.Likely, Limit: f.bottleneck.rate(),
 		Backlog: s.backlog(now),
 	}
-	if g.estimate.Limited {
-		l.Limit = min(l.Limit, g.estimate.Likely.Times(shedMargin)) // it was read while the link fell short
+	// The estimate may have been read while the link fell short. It is kept to only where no queue would show the limit.
+	if g.estimate.Limited && l.Limit > 2*g.estimate.Likely {
+		l.Limit = g.estimate.Likely
 	}
+	l.Limit = min(l.Limit, g.policer.limit(now, l.Video))
 	return f.Leftover(now, l)
 }
