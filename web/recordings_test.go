@@ -28,11 +28,11 @@ func (f flight) at(frame int) time.Time { return f.start.Add(time.Duration(frame
 func recordFlight(t *testing.T) flight {
 	f := flight{t.TempDir(), time.Now().Add(-time.Hour)}
 	frames := h264Cards(t, 0)[:900]
-	recorder, err := archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Codec: client.H264, Log: slog.New(slog.DiscardHandler)})
+	recorder, err := archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Codec: client.H264, Layers: 1, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	for n, data := range frames {
 		if n < 300 || n >= 450 {
-			recorder.Frame(client.Frame{Layer: 2, Keyframe: n%h264Period == 0, Captured: f.at(n), Data: data})
+			recorder.Frame(client.Frame{Keyframe: n%h264Period == 0, Captured: f.at(n), Data: data})
 		}
 	}
 	must(t, recorder.Close())
