@@ -95,3 +95,9 @@ On the survey's own seeds, before the two mends below, 9 crowds of 120 broke, ag
 ## What is left
 
 Most generated crowds that break are wrongly measured, and no allocator can mend that. A policer or a fair queue drops other constant traffic, so the link reads too wide. On/off traffic comes between ramps. A link that the base layer all but fills cannot bear a ramp.
+
+## Scattered readings behind a fair queue
+
+`crowd-on-a-fair-queue` later broke `no_lockstep` on seeds 186 and 267. In both, all the heavy members found the link full soon after their climb, but at levels too far apart for a majority.
+That undid a capacity of 9.9 Mbps that had yet to settle, and a second such ramp put them out of the pool. On seed 186 the two who were left then read 1.3 Mbps, and all gave their layer back at once.
+Such a ramp is now passed over, if its median bears out what a quorum of eight or more has read. The first try asked for two readings, and mended only seed 186.

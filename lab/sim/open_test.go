@@ -79,11 +79,17 @@ func TestThePromisesHoldWhereABugIsKnown(t *testing.T) {
 				if testkit.KnownBug(t, promise.String()+" broke on seed") {
 					return
 				}
+				for seed := uint64(221); seed <= lastSeed[name]; seed++ {
+					holdsOnce(t, file+variant, scenario.Options{Seed: &seed}, promise)
+				}
 				holdsBeyondLuck(t, file+variant, promise)
 			})
 		}
 	}
 }
+
+// lastSeed is for a bug that shows on about one seed in two hundred, which 220 would often miss.
+var lastSeed = map[string]uint64{"few-at-one-address": 1200}
 
 // These were open, and are pinned now. One seed would not show that their bugs had come back.
 func TestThePromisesHoldWhereABugWasMended(t *testing.T) {

@@ -107,11 +107,11 @@ func (g *Group) conclude(number int64) {
 }
 
 // scattered reports whether a ramp lacks a majority only because a fair queue delayed its heavy members at different
-// moments, as it does those who are in a keyframe. Their median bears out what many have twice read alike, which was no chance.
+// moments, as it does those who are in a keyframe. Their median bears out what many have read alike, which was no chance.
 // Two such ramps would undo a capacity that has yet to settle, and empty the pool.
 func (g *Group) scattered(f *finding) bool {
 	link := &g.link
-	return !f.majority && link.FIFO < 0 && link.Quorate && g.populous() && link.Capacity.Repeated() && !link.Capacity.Sure() &&
+	return !f.majority && link.FIFO < 0 && link.Quorate && g.populous() && link.Capacity.Full && link.Capacity.N < ramp.SettledAfter &&
 		f.full() && f.Heavy.Full == f.Heavy.Read && ramp.Near(g.carriedBy(f), link.Capacity.Rate)
 }
 
