@@ -28,11 +28,11 @@ func (f flight) at(frame int) time.Time { return f.start.Add(time.Duration(frame
 func recordFlight(t *testing.T) flight {
 	f := flight{t.TempDir(), time.Now().Add(-time.Hour)}
 	frames := h264Cards(t, 0)[:900]
-	recorder, err := archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Codec: client.H264, Log: slog.New(slog.DiscardHandler)})
+	recorder, err := archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Codec: client.H264, Layers: 1, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	for n, data := range frames {
 		if n < 300 || n >= 450 {
-			recorder.Frame(client.Frame{Layer: 2, Keyframe: n%h264Period == 0, Captured: f.at(n), Data: data})
+			recorder.Frame(client.Frame{Keyframe: n%h264Period == 0, Captured: f.at(n), Data: data})
 		}
 	}
 	must(t, recorder.Close())
@@ -137,7 +137,13 @@ func TestAPhoneFindsTheNewestRecordingAndScrubsByTouch(t *testing.T) {
 	if next := f.shown(b); next != n+1 {
 		t.Errorf("frame %d follows %d", next, n)
 	}
-	b.tap(`$('#scrub')`, 0.5)
+	picked := f.at(280).UTC().Truncate(time.Second)
+	b.run(`$('#time').focus(); $('#time').value = %q`, picked.Format("2006-01-02T15:04:05"))
+	b.tap(`$('#go')`, 0.5)
+	if early := picked.Sub(f.at(f.shown(b))); early < -3*time.Millisecond || early > 37*time.Millisecond {
+		t.Errorf("the frame for %v is of %v before", picked, early)
+	}
+	b.tap(`$('[data-key=end]')`, 0.5)
 	f.shown(b)
 	b.run(`globalThis.times = []; new MutationObserver(() => times.push($('#when').textContent)).observe($('#when'), { childList: true })`)
 	b.tap(`$('#play')`, 0.5)
