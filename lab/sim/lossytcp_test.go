@@ -60,7 +60,5 @@ func TestAWebSocketNearAnEdgeIsBackOnItsLayerAfterAFaultOnAnySeed(t *testing.T) 
 	if t.Parallel(); testkit.KnownBug(t, `failover broke on seed .* its target`) {
 		return
 	}
-	for seed := uint64(452); seed < 752; seed++ {
-		holdsOnce(t, root+"/only-tcp-faults.yaml", scenario.Options{Seed: &seed}, check.Failover)
-	}
+	holdsOnSeeds(t, root+"/only-tcp-faults.yaml", check.Failover, 452, 751)
 }

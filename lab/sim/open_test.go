@@ -141,9 +141,7 @@ func TestNewcomersAtASiteHaveTheirShareInTimeWithoutNATSOnAnySeed(t *testing.T) 
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	for seed := uint64(41); seed <= 100; seed++ {
-		holdsOnce(t, filepath.Join(root, "regressions", "site-grows-without-nats.yaml"), scenario.Options{Seed: &seed}, check.RightLayer)
-	}
+	holdsOnSeeds(t, filepath.Join(root, "regressions", "site-grows-without-nats.yaml"), check.RightLayer, 41, 100)
 }
 
 // holdsOnManySeeds runs a scenario on its own seed and on twenty more.
@@ -165,7 +163,7 @@ func holdsOnTwentySeeds(t *testing.T, file string, promise check.Promise) {
 // holdsOnSeeds judges them in order. The longer none breaks, the more it runs at once.
 func holdsOnSeeds(t *testing.T, file string, promise check.Promise, first, last uint64) {
 	for next := first; next <= last; {
-		wave := min(1+next/3, uint64(runtime.GOMAXPROCS(0)), last+1-next)
+		wave := min(1+(next-first)/2, uint64(runtime.GOMAXPROCS(0)), last+1-next)
 		results := make([]*check.Result, wave)
 		var runs sync.WaitGroup
 		for i := range wave {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/lab/check"
-	"github.com/steadycast/steadycast/lab/scenario"
 )
 
 // About one seed in 250 breaks, so those of TestNobodyInACrowdWithNoAddressTakesTooMuchOnAnySeed do not show it.
@@ -17,7 +16,5 @@ func TestNobodyInACrowdWithNoAddressTakesTooMuchOnARareSeed(t *testing.T) {
 	if t.Parallel(); testkit.KnownBug(t, check.RightLayer.String()+" broke on seed") {
 		return
 	}
-	for seed := uint64(9187); seed < 9687; seed++ {
-		holdsOnce(t, root+"/regressions/latecomers-with-no-address.yaml", scenario.Options{Seed: &seed}, check.RightLayer)
-	}
+	holdsOnSeeds(t, root+"/regressions/latecomers-with-no-address.yaml", check.RightLayer, 9187, 9686)
 }

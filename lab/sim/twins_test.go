@@ -76,7 +76,5 @@ func TestNewcomersAtASiteHaveTheirShareInTimeThoughNoRelayHearsAnother(t *testin
 	if t.Parallel(); testkit.KnownBug(t, check.RightLayer.String()+" broke on seed") {
 		return
 	}
-	for seed := uint64(1); seed <= 200; seed++ {
-		holdsOnce(t, filepath.Join(root, "regressions/site-grows-without-nats.yaml")+twin, scenario.Options{Seed: &seed}, check.RightLayer)
-	}
+	holdsOnSeeds(t, filepath.Join(root, "regressions/site-grows-without-nats.yaml")+twin, check.RightLayer, 1, 200)
 }
