@@ -31,6 +31,10 @@ func (b *Bounds) weighBusyEnd(now units.Instant, served units.Bitrate, stderr fl
 			// Jitter hides a bucket of a few packets, so what passed ahead of a rough reading may have been one.
 			// On a faster link that doubt would only call for search after search, each of which overflows it.
 			e.Searched = served.Times(1 - significance*stderr)
+		} else if filled := b.cluster.start.at.Sub(b.rested.at) < time.Second && b.video < served/2; filled && stderr > slight && b.before.Limiter == Shallow && !g.Ordered {
+			// Twice no bucket has shown, though one had time to fill. None lies anywhere within a rough
+			// reading, and more clusters fast enough to find one would only overflow before they had measured.
+			e.Searched = max(served, e.High)
 		}
 	}
 	b.prove(now, served.Times(1-significance*stderr))

@@ -34,6 +34,8 @@ const (
 	// On a thin link it may be longer by the time of two of the largestPacket, up to longestPacerWait.
 	longestPacerWait = 200 * time.Millisecond
 	largestPacket    = 1200
+	// A sender that misses a cluster's rate by over this share has been held up.
+	heldUp = 0.1
 )
 
 // Question is what the prober is to find out.
@@ -195,14 +197,19 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 	}
 	p.schedule.spend(now, beyond(q.Sending))
 	rise := p.rise(e, g)
+	// A search that starts small again may fit its first clusters between the stalls that will cut into its last.
+	between := !p.final && p.shortfall > heldUp && p.schedule.rest > 2*firstRest && !g.Ordered
 	if took := p.heard.Sub(p.first); rise > harmless/2 {
 		p.shortfall = 0
-	} else if took >= shortest/2 {
+	} else if took >= shortest/2 && !between {
 		p.shortfall = min(max(0, float64(p.cluster.Rate)/float64(p.sent.Over(took))-1), 0.5)
 	}
 	p.served = (p.sent - e.Bucket).Over(p.cluster.Rate.TimeFor(p.sent) + max(rise, p.queue-p.usual-g.Noise, min(harmless/2, g.Noise*3/2)))
 	p.excess = max(beyond(max(q.Sending, e.Low))*units.Bytes(p.bearable)/units.Bytes(rise), 1)
 	unsettled := p.final || rise >= harmless || now.Sub(p.began) > longestSearch
+	if p.close && p.final && p.sent < p.cluster.Size*9/10 && e.Low < p.asked.From && e.High >= p.asked.From {
+		p.close = false // it was stopped by a reading that its own last packets took back
+	}
 	borne := p.bear(now, unsettled || !e.Straddles(p.asked), e, g)
 	if p.cluster, p.unsent = (Cluster{}), p.unsent+1; p.sent != 0 || !p.done {
 		p.unsent = 0
