@@ -152,6 +152,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Retransmission alone, or parity as well](repair-or-parity.md)
 - [The ceiling on padding kept viewers from a very fast layer](a-layer-beyond-the-ceiling.md)
 - [Three bad spells that nobody had traced (open)](three-bad-spells.md)
+- [Three searches that kept a viewer a layer low (partly open)](three-searches-that-stalled.md)
 - [Through jitter, a link just over an edge was read as just under it](an-edge-that-was-narrowly-missed.md)
 - [What a layer costs when nothing moves](still-scenes.md)
 - [When a viewer's address changes](new-address.md)
