@@ -27,8 +27,8 @@ const (
 	jitterStep = 250 * time.Microsecond
 	// A delay that every packet has met for between one and two floorSpans is a longer route's, or others' queue.
 	floorSpan = time.Second
-	// A queue that most frames meet is a download's, and the link's time is not spent on them. That holds until few do.
-	contendedFrom, contendedUpTo = 0.5, 0.25
+	// Where a download keeps the link busy for such a share of the time, that time is not spent on our frames.
+	contendedFrom, contendedUpTo = 0.3, 0.15
 	occupiedMemory               = 10 * time.Second
 )
 
@@ -42,7 +42,7 @@ type Frames struct {
 	newest       path.Sample
 	mean, recent service
 	stalls       stalls
-	occupied     float64 // the share of recent frames that have met a queue
+	occupied     float64 // the share of recent time in which others have kept the link busy
 	contended    bool
 
 	// The part of a packet's queueing delay that is none of our making: the least of late, and the median of the rest.
@@ -96,7 +96,8 @@ func (f *Frames) add(s *path.Sample, g *path.Gauge) {
 	gap := max(0, apart+s.Queue-f.newest.Queue)
 	took, weight := gap, 1.0
 	idle := apart > backToBack && f.newest.Queue-empty < apart
-	if f.occupy(min(apart, meanLongest), idle); idle {
+	f.occupy(min(apart, meanLongest), !idle && gap > apart/2) // a queue of our own would have closed the gap
+	if idle {
 		if took, weight = max(0, s.Queue-empty), idleWeight; took > 0 {
 			f.jitter = min(f.jitter+jitterStep, 3*g.Held())
 		} else {
@@ -108,10 +109,10 @@ func (f *Frames) add(s *path.Sample, g *path.Gauge) {
 	f.recent.add(bytes, weight*min(took, recentLongest).Seconds(), min(gap, recentLongest), recentMemory)
 }
 
-// occupy takes a time in which nothing was sent, and whether the link was idle at its end.
-func (f *Frames) occupy(pause time.Duration, idle bool) {
+// occupy takes a time in which nothing was sent, and whether others kept the link busy meanwhile.
+func (f *Frames) occupy(pause time.Duration, byOthers bool) {
 	weight := float64(pause) * (1 / float64(occupiedMemory))
-	if f.occupied *= 1 - weight; !idle {
+	if f.occupied *= 1 - weight; byOthers {
 		f.occupied += weight
 	}
 	f.contended = f.occupied > contendedFrom || f.contended && f.occupied > contendedUpTo
