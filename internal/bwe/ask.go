@@ -64,6 +64,9 @@ func (p *Policy) spareForProbes(now units.Instant, v *View) time.Duration {
 	e, layer := &p.estimate, p.selector.Layer()
 	soon := keyframeSoon(now, v) && now.Sub(p.betweenKeyframes) < longestWait
 	tight := e.Limited && e.Likely > 0 && e.Likely.TimeFor(v.Ladder[layer].Keyframe)+queued > min(v.KeyframeRoom[layer], frozen)
+	if e.Limiter == capacity.Shallow && p.prober.Took() > 2*v.Ladder[layer].Keyframe {
+		tight = false // it no longer drops bursts, and has no queue for a probe to leave
+	}
 	if p.prober.Thwarted() && tight { // the only moment that is a second before a keyframe may be that of the one before
 		soon = v.InKeyframe || keyframeSoon(now, v) && v.KeyframeDue.Sub(now) < v.Gauge.Lag+2*frozen
 	}

@@ -25,6 +25,8 @@ const (
 	// A search whose clusters have stopped growing would go on for ever, and hold up the climb
 	// that it has already earned. One that grows has reached any edge within longestSearch.
 	longestSearch = 4 * time.Second
+	// A policer has risen if it passes so many times what was known to get through.
+	risen = 1.25
 	// A cluster that takes so many report lags to make its queue is stopped before it has added a third more.
 	steerable = 3
 	// A guard lets video by a little faster than it comes, or somewhat under the policer's rate if that is more.
@@ -58,6 +60,7 @@ type Prober struct {
 	patience patience
 
 	asked    capacity.Edge
+	proved   units.Bitrate // before the cluster
 	final    bool          // the cluster is long enough to settle the question
 	usual    time.Duration // the queueing delay without it
 	bearable time.Duration // and the most that it may add
@@ -77,6 +80,14 @@ type Prober struct {
 
 // Searching reports whether a cluster is on its way, or another is about to follow it.
 func (p *Prober) Searching() bool { return p.cluster.ID != 0 || p.excess != 0 }
+
+// Took returns how much the link has taken of the search's newest cluster, or zero if it lost any.
+func (p *Prober) Took() units.Bytes {
+	if p.excess == 0 || p.lost > 0 {
+		return 0
+	}
+	return p.through
+}
 
 // Thwarted reports whether its clusters keep being cut before they begin.
 func (p *Prober) Thwarted() bool { return p.unsent >= 3 }
@@ -136,6 +147,7 @@ func (p *Prober) begin(now units.Instant, q Question, e *capacity.Estimate, g *p
 		p.patience.until = 0
 	}
 	carried := max(q.Sending, e.Low)
+	p.proved = carried
 	p.asked, p.bearable, p.usual = q.Edge, min(harmless, q.Spare/2), min(g.Usual(), 3*g.Noise)
 	if e.Elastic {
 		p.usual = g.Queue
@@ -205,8 +217,11 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 		p.shortfall = min(max(0, float64(p.cluster.Rate)/float64(p.sent.Over(took))-1), 0.5)
 	}
 	p.served = (p.sent - e.Bucket).Over(p.cluster.Rate.TimeFor(p.sent) + max(rise, p.queue-p.usual-g.Noise, min(harmless/2, g.Noise*3/2)))
+	last := p.excess
 	p.excess = max(beyond(max(q.Sending, e.Low))*units.Bytes(p.bearable)/units.Bytes(rise), 1)
-	unsettled := p.final || rise >= harmless || now.Sub(p.began) > longestSearch
+	// Where each cluster must wait for a keyframe to pass, a search that started small again would never get any further.
+	outgrows := p.schedule.rest > firstRest && p.excess > last*3/2
+	unsettled := p.final || rise >= harmless || now.Sub(p.began) > longestSearch && !outgrows
 	if p.close && p.final && p.sent < p.cluster.Size*9/10 && e.Low < p.asked.From && e.High >= p.asked.From {
 		p.close = false // it was stopped by a reading that its own last packets took back
 	}
@@ -224,6 +239,8 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 			p.began = now // it has not stopped growing
 		}
 		p.missed = narrowly(p.asked.From, e, g)
+	case e.Limiter == capacity.Policer && !e.Limited && e.Low > p.proved.Times(risen):
+		// Its bucket comes off each proof, so it takes several clusters to follow. None of them is in vain.
 	case unsettled:
 		p.missed = narrowly(p.asked.From, e, g)
 		if p.schedule.unsettled(now) {
