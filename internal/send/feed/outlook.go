@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 const (
@@ -117,7 +118,12 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 func (f *Feed) countHoles(now units.Instant) {
 	log, holes := &f.repairs.Log, 0
 	var oldest units.Instant // the capture of the first hole's frame
-	inTime := func(sent units.Instant) bool { return f.spare(oldest, sent.Add(f.queued(now))) >= 0 }
+	// A doubt that proves needless costs a keyframe. One that is left to the viewer costs a round trip more of the freeze.
+	crossing := f.queued(now) + f.Gauge.Margin()/2
+	if pace := f.decision.Pace; pace > 0 {
+		crossing += pace.TimeFor(2 * wire.MaxPayload)
+	}
+	inTime := func(sent units.Instant) bool { return f.spare(oldest, sent.Add(crossing)) >= 0 }
 	for n := max(log.Tail(), f.repairs.Keyframe); n < log.Head(); n++ {
 		p := log.At(n)
 		if holes == 0 && (!p.Missed || p.Arrived) || f.Video(p) == nil {
