@@ -21,8 +21,12 @@ const root = "../../scenarios"
 
 // elsewhere lists the scenarios that a test cannot run, and why.
 var elsewhere = map[string]string{
-	"harrowgate.yaml": "the whole fleet takes a large machine to itself",
-	"field-vans.yaml": "its traces are not in the repository",
+	"harrowgate.yaml":             "the whole fleet takes a large machine to itself",
+	"field-vans.yaml":             "its traces are not in the repository",
+	"cellular/van-lte.yaml":       "its traces are not in the repository",
+	"cellular/van-lte-more.yaml":  "its traces are not in the repository",
+	"cellular/van-lte-noisy.yaml": "its traces are not in the repository",
+	"cellular/drone-lte.yaml":     "its traces are not in the repository",
 }
 
 // inPart lists the groups to run of a scenario whose others need a trace.
