@@ -10,6 +10,9 @@ import (
 // restAfter is short, since a relay goes on wanting a layer for some seconds after its last viewer.
 const restAfter = 500 * time.Millisecond
 
+// hopeFor is how long a source that is late, or not in real time, keeps its decoder and the cores for that.
+const hopeFor = 5 * time.Second
+
 // demand is which of a resting camera's layers are wanted, and which it has the cores for.
 type demand struct {
 	asked    func(layer int) bool
@@ -20,6 +23,7 @@ type demand struct {
 	rest     context.CancelFunc // nil while it does
 	// When a layer was last wanted, since when there have been cores for none, and when the log last spoke of that.
 	wantedAt, deniedAt, saidAt time.Time
+	aliveAt                    time.Time
 }
 
 func (d *demand) grants(layer int) bool { return d.granted.Load()>>layer&1 == 1 }
@@ -29,7 +33,7 @@ func (r *Resting) meetDemand(ctx context.Context, now time.Time) time.Duration {
 	d := &r.demand
 	var wanted []int
 	for layer := range r.Ladder {
-		if d.asked(layer) {
+		if d.asked(layer) && now.Sub(d.aliveAt) < hopeFor {
 			wanted, d.wantedAt = append(wanted, layer), now
 		}
 	}

@@ -101,7 +101,6 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	var settling settling
 	var pace frameRate
 	var seen shape
-	var aliveAt time.Time
 	for {
 		u, err := stream.Read()
 		if err != nil {
@@ -135,8 +134,8 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 				return err
 			}
 		}
-		if !dated.captured.IsZero() && !dated.late && p.arrived.Sub(aliveAt) >= aliveEvery {
-			aliveAt = p.arrived
+		if !dated.captured.IsZero() && !dated.late && p.arrived.Sub(r.demand.aliveAt) >= aliveEvery {
+			r.demand.aliveAt = p.arrived
 			r.Alive()
 		}
 		throttle.WaitN(ctx, max(len(u.Data), mostBytesASecond/mostUnitsASecond)) // if ctx has ended, so has the stream
@@ -147,6 +146,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 func (r *Resting) heed(v *vetting, seen *shape, u ingest.Unit) (picture, error) {
 	if v.codec == "" {
 		v.codec, r.link.source.codec = string(u.Codec), u.Codec
+		r.demand.aliveAt = u.Arrived // so that a decoder can start while its pace is being proved
 	} else if v.codec != string(u.Codec) {
 		return picture{}, errOtherCodec
 	}

@@ -122,7 +122,7 @@ func TestACameraThatFellBehindWhileItRestedIsNotShownUntilItIsBack(t *testing.T)
 	link.set(700 * time.Millisecond)
 	eventually(t, "it is known to be late", func() bool { return late.Load() > 1 })
 	c.watched.Store(true)
-	eventually(t, "it stays so", func() bool { return late.Load() > 3 })
+	eventually(t, "it stays so, and gives its cores back", func() bool { return late.Load() > 3 && c.decoders.Load() == 0 })
 	link.set(0)
 	c.made.await(20)
 	frames := c.made.got()[0]

@@ -36,7 +36,7 @@ func shapeOf(u ingest.Unit) shape {
 
 // load returns its pixels a second, as a multiple of 1080p's at 30 frames.
 func (s shape) load() float64 {
-	return float64(cmp.Or(s.width*s.height, fullHD)) / fullHD * s.rate / 30
+	return float64(cmp.Or(s.width*s.height, fullHD)) / fullHD * min(s.rate, fastestRate) / 30
 }
 
 // frameThreads returns how many pictures to decode at once. Each after the first delays them all by a frame.

@@ -81,6 +81,7 @@ func (g *Gateway) serveAdmin() error {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return value(now()) })
 	}
 	gauge("pilots", "Pilots who are connected.", func(r room) float64 { return float64(r.pilots) })
+	gauge("pilots_cut_off", "Those whose cameras reach no relay.", func(r room) float64 { return float64(r.cutOff) })
 	gauge("decoders", "Cameras that are being decoded.", func(r room) float64 { return float64(r.watched) })
 	gauge("decoders_strained", "Those of them with no time to spare.", func(r room) float64 { return float64(r.strained) })
 	gauge("load_ratio", "The part of its room that is promised.", func(r room) float64 { return (r.resting + r.decoding) / (usable * r.cores) })
@@ -92,7 +93,9 @@ func (g *Gateway) serveAdmin() error {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := now().forPilot("srt"); err != nil {
+		if r := now(); r.pilots > 0 && r.cutOff == r.pilots {
+			http.Error(w, "none of its cameras reaches a relay", http.StatusServiceUnavailable)
+		} else if err := r.forPilot("srt"); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else {
 			fmt.Fprintln(w, "ok")

@@ -79,6 +79,8 @@ func (c Config) check() error {
 		return errors.New("a gateway needs --rtmp or --srt")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("give both --tls-cert and --tls-key, or neither")
+	case c.Camera.Source.Delay < 0:
+		return errors.New("--source-delay is how old pictures are when they are sent, so it cannot be negative")
 	case !(c.Cores > 0):
 		return errors.New("--cores must be more than 0")
 	case c.PassThrough && (c.Camera.Codec != client.H264 || len(c.Camera.Ladder) == 1):
@@ -221,6 +223,9 @@ func (g *Gateway) room() room {
 		r.resting, r.decoding = r.resting+restingCores[p.call.Protocol], r.decoding+p.cores
 		if p.cores > 0 {
 			r.watched++
+		}
+		if p.cutOff.Load() {
+			r.cutOff++
 		}
 		if p.camera.Strained() {
 			r.strained++

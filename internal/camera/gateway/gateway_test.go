@@ -226,6 +226,22 @@ func TestAFullGatewayRefusesOnlyNewcomersAndARevokedKeyEndsItsStream(t *testing.
 	r.watch("newcomer")(112)
 }
 
+func TestAGatewayThatReachesNoRelayIsNotReady(t *testing.T) {
+	r, dead := newRig(t), httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer dead.Close()
+	r.relays = []string{dead.URL}
+	g := r.gateway(func(*Config) {})
+	key, _ := keyFor("drone")
+	ended := r.fly(g, "96", key)
+	eventually(t, "it says so", func() bool {
+		status, why := get(g, "/readyz")
+		return status == http.StatusServiceUnavailable && strings.Contains(why, "relay")
+	})
+	if ended() {
+		t.Error("it hung up on the pilot")
+	}
+}
+
 func TestBadStreamsHarmNoOther(t *testing.T) {
 	r := newRig(t)
 	g := r.gateway(func(*Config) {})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -27,7 +28,8 @@ type pilot struct {
 	camera  camera.Resting
 	life    context.Context
 	hangUp  context.CancelCauseFunc
-	cores   float64 // for its decoder and encoders, under the gateway's lock
+	cores   float64     // for its decoder and encoders, under the gateway's lock
+	cutOff  atomic.Bool // from the relays
 }
 
 func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
@@ -90,7 +92,7 @@ func (p *pilot) supervise(publisher *client.Publisher) error {
 		}
 		p.gateway.counters.count(p.camera.TakeStats())
 		now := publisher.Stats()
-		if now.Relay == "" && now != last {
+		if p.cutOff.Store(now.Relay == ""); now.Relay == "" && now != last {
 			p.log.Warn("not connected", "why", cmp.Or(now.Problem, "no relay has answered yet"))
 		} else if now.Relay != last.Relay {
 			p.log.Info("connected", "relay", now.Relay)

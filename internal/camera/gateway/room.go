@@ -20,6 +20,7 @@ type room struct {
 
 	pilots, watched, strained int
 	resting, decoding         float64 // cores
+	cutOff                    int     // pilots whose cameras reach no relay
 }
 
 // forPilot says why there is none for another stream. Some is always kept for watching a camera.
