@@ -98,7 +98,7 @@ survey-limits:
 
 # Static binaries in dist/, each packed with the licence and deploy/. Its files are
 # named, since whoever has tried compose.yaml has a signing key beside them.
-DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast.service steadycast.yaml)
+DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast-gateway.service steadycast.service steadycast.yaml)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 release:
 	go test ./web/module/build

@@ -93,6 +93,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The age of a source](source-age.md)
 - [The camera agent](camera-agent.md)
 - [The camera's side trusts nobody](the-cameras-side-trusts-nobody.md)
+- [The gateway: many pilots, and decoding only what is watched](the-gateway.md)
 - [The source's colours, and 8.5 s that were a colour](the-sources-colours.md)
 - [What the agent can prove of an age, and of its cause](what-the-agent-can-prove.md)
 

@@ -61,8 +61,8 @@ type serveGatewayCommand struct {
 	Access   access   `embed:""`
 	Codec    string   `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
 	Encoding layering `embed:""`
-	// PassThrough saves the top encoder, and shows the source at its own size. It is off because a viewer who climbs to that layer or
-	// loses a frame of it waits for the source's next keyframe. Turn it on where viewers' links are good. See journal/the-gateway.md.
+	// PassThrough takes a watched camera from 1.2 cores to 0.6, and shows it at its own size. It is off because some browsers lack H.264,
+	// and each pilot then chooses the top layer's rate and keyframes. Turn it on where you set the drones. See journal/the-gateway.md.
 	PassThrough bool `help:"Send a pilot's own H.264 as the top layer. Needs --codec h264."`
 	Hardware    bool `default:"true" negatable:"" help:"Decode with a GPU, if ffmpeg finds one."`
 	// SourceDelay is cameraCommand's, which says what it gains and why it is off.
