@@ -94,7 +94,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	cores := cmp.Or(c.Cores, float64(runtime.GOMAXPROCS(0)))
 	g, err := gateway.Start(gateway.Config{
 		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: parent.Secret, Revoked: c.Revoked,
-		Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
+		Cores: cores, PassThrough: c.PassThrough, Prepare: c.prepare,
 		Camera: camera.Config{Source: source, Codec: codecs[c.Codec], Ladder: c.Encoding.Layers, Log: log},
 	})
 	if err != nil {
@@ -105,27 +105,33 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	return g.Wait(ctx)
 }
 
-func (c *serveGatewayCommand) publish(ctx context.Context, name string, source *camera.Camera) (*client.Publisher, error) {
-	token, err := c.Access.token()
-	if err != nil {
-		return nil, err
-	}
+func (c *serveGatewayCommand) prepare(name string, source *camera.Camera) gateway.Publish {
 	history := camera.NewHistory(source.Config)
 	source.Observers = append(source.Observers, history)
-	publisher, err := client.Publish(client.PublishConfig{
-		Relays: c.Access.Relay, Camera: name, Token: token, Network: c.Access.network(), Basis: client.Arrival,
-		Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
-		Unwatched: c.Encoding.unwatched(client.SendNothing), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
-	})
-	if err == nil {
-		go c.Access.keepRenewing(ctx, source.Log, token, publisher.Renew)
-	}
-	if err == nil && c.recorders != nil {
-		if recorder, err := c.recorders.Connect(name, publisher); err != nil {
+	if c.recorders != nil {
+		if recorder, err := c.recorders.Connect(name, nil); err != nil {
 			source.Log.Error("this camera is not recorded", "why", err)
 		} else {
 			source.Observers = append(source.Observers, recorder)
 		}
 	}
-	return publisher, err
+	return func(ctx context.Context) (*client.Publisher, error) {
+		token, err := c.Access.token()
+		if err != nil {
+			return nil, err
+		}
+		publisher, err := client.Publish(client.PublishConfig{
+			Relays: c.Access.Relay, Camera: name, Token: token, Network: c.Access.network(), Basis: client.Arrival,
+			Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
+			Unwatched: c.Encoding.unwatched(client.SendNothing), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
+		})
+		if err != nil {
+			return nil, err
+		}
+		go c.Access.keepRenewing(ctx, source.Log, token, publisher.Renew)
+		if c.recorders != nil {
+			c.recorders.Follow(name, publisher)
+		}
+		return publisher, nil
+	}
 }

@@ -77,6 +77,14 @@ func (f *Fleet) Connect(name string, publisher *client.Publisher) (camera.Observ
 	return connection{a, m.connections}, nil
 }
 
+// Follow takes a camera's next publisher.
+func (f *Fleet) Follow(name string, publisher *client.Publisher) {
+	m := f.member(name)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	m.publisher = publisher
+}
+
 type connection struct {
 	*Archiver
 	number int

@@ -31,9 +31,12 @@ type Config struct {
 	PassThrough      bool
 	// Camera is what every camera's settings are made from.
 	Camera camera.Config
-	// Publish starts a camera's session with the relays, and may add to its settings. All that it starts is to end with ctx.
-	Publish func(ctx context.Context, name string, c *camera.Camera) (*client.Publisher, error)
+	// Prepare may add to a new connection's camera. What it returns is called again whenever the relays have refused the last publisher.
+	Prepare func(name string, c *camera.Camera) Publish
 }
+
+// Publish starts a camera's session with the relays. Whatever else it starts is to end with ctx.
+type Publish func(ctx context.Context) (*client.Publisher, error)
 
 // Gateway is one that is listening.
 type Gateway struct {

@@ -34,6 +34,7 @@ var eventually = testkit.Poll{Every: 20 * time.Millisecond, Patience: time.Minut
 type rig struct {
 	*testing.T
 	relays []string
+	token  atomic.Value
 	mu     sync.Mutex
 	log    strings.Builder
 }
@@ -67,11 +68,14 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 	c := Config{
 		RTMP: "127.0.0.1:0", SRT: "127.0.0.1:0", Admin: "127.0.0.1:0", Secrets: []token.Secret{secret}, Cores: 8,
 		Camera: camera.Config{Codec: client.VP8, Log: slog.New(slog.NewTextHandler(r, nil))},
-		Publish: func(_ context.Context, name string, c *camera.Camera) (*client.Publisher, error) {
-			return client.Publish(client.PublishConfig{
-				Relays: r.relays, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: c.Ladder.Bitrates(), Basis: client.Arrival,
-				Unwatched: client.SendNothing, OnKeyframeRequest: c.RequestKeyframe,
-			})
+		Prepare: func(name string, c *camera.Camera) Publish {
+			return func(context.Context) (*client.Publisher, error) {
+				token, _ := r.token.Load().(string)
+				return client.Publish(client.PublishConfig{
+					Relays: r.relays, Token: token, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: c.Ladder.Bitrates(), Basis: client.Arrival,
+					Unwatched: client.SendNothing, OnKeyframeRequest: c.RequestKeyframe,
+				})
+			}
 		},
 	}
 	c.Camera.Ladder.UnmarshalText([]byte("180p:300kbps"))
@@ -238,6 +242,21 @@ func TestAGatewayThatReachesNoRelayIsNotReady(t *testing.T) {
 		return status == http.StatusServiceUnavailable && strings.Contains(why, "relay")
 	})
 	if ended() {
+		t.Error("it hung up on the pilot")
+	}
+}
+
+func TestAPilotStaysWhileTheGatewaysTokenIsRefused(t *testing.T) {
+	r, signer, keys := newRig(t), token.NewSigner(), filepath.Join(t.TempDir(), "keys.pub")
+	os.WriteFile(keys, signer.PublicPEM(), 0o600)
+	relay := testkit.Must(server.Start(server.Config{Keys: keys, UDP: ":0"}))
+	t.Cleanup(relay.Close)
+	r.relays = []string{string(relay.Addrs().URL)}
+	key, _ := keyFor("drone")
+	ended := r.fly(r.gateway(func(*Config) {}), "96", key)
+	r.awaitLog("until the relays take the gateway's token")
+	r.token.Store(testkit.Must(signer.Sign("gateway", token.Everything, time.Now().Add(time.Hour))))
+	if r.awaitLog("msg=connected camera=drone"); ended() {
 		t.Error("it hung up on the pilot")
 	}
 }

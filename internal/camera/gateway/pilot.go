@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
@@ -28,8 +29,11 @@ type pilot struct {
 	camera  camera.Resting
 	life    context.Context
 	hangUp  context.CancelCauseFunc
-	cores   float64     // for its decoder and encoders, under the gateway's lock
-	cutOff  atomic.Bool // from the relays
+	cores   float64 // for its decoder and encoders, under the gateway's lock
+
+	publish         Publish
+	publisher       atomic.Pointer[client.Publisher]
+	cutOff, refused atomic.Bool // from the relays, or by them
 }
 
 func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
@@ -43,24 +47,43 @@ func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 func (p *pilot) run() {
 	began := time.Now()
 	p.log.Info("a pilot has connected", "from", p.call.From, "by", p.call.Protocol, "key", p.key.id)
-	p.publish()
+	p.fly()
 	p.log.Info("a pilot has gone", "from", p.call.From, "after", time.Since(began).Round(time.Second), "because", context.Cause(p.life))
 }
 
-func (p *pilot) publish() {
-	publisher, err := p.gateway.config.Publish(p.life, p.key.camera, &p.camera.Camera)
-	if err != nil {
+func (p *pilot) fly() {
+	p.publish = p.gateway.config.Prepare(p.key.camera, &p.camera.Camera)
+	if err := p.startPublisher(); err != nil {
 		p.call.Refuse(false)
 		p.hangUp(err)
 		return
 	}
-	defer publisher.Close()
 	// Each of these fails only once the publisher is Done.
-	p.camera.Wanted = publisher.Wanted
-	p.camera.Explain = func(delay client.SourceDelay) { publisher.Explain(delay) }
-	p.camera.Alive = func() { publisher.Alive() }
-	p.gateway.running.Go(func() { p.hangUp(p.supervise(publisher)) })
-	p.hangUp(p.camera.Run(p.life, p.call, func(f client.Frame) { publisher.Write(f) }))
+	p.camera.Wanted = func(layer int) bool { return p.publisher.Load().Wanted(layer) && !p.refused.Load() }
+	p.camera.Explain = func(delay client.SourceDelay) { p.publisher.Load().Explain(delay) }
+	p.camera.Alive = func() { p.publisher.Load().Alive() }
+	p.gateway.running.Go(func() {
+		p.hangUp(p.supervise())
+		p.publisher.Load().Close()
+	})
+	p.hangUp(p.camera.Run(p.life, p.call, func(f client.Frame) { p.publisher.Load().Write(f) }))
+}
+
+func (p *pilot) startPublisher() error {
+	ctx, end := context.WithCancel(p.life)
+	publisher, err := p.publish(ctx)
+	if err != nil {
+		end()
+		return err
+	}
+	if last := p.publisher.Swap(publisher); last != nil {
+		last.Close()
+	}
+	go func() {
+		<-publisher.Done()
+		end()
+	}()
+	return nil
 }
 
 func (p *pilot) reserve(cores float64) bool {
@@ -76,25 +99,32 @@ func (p *pilot) reserve(cores float64) bool {
 }
 
 // supervise returns once there is a reason to hang up.
-func (p *pilot) supervise(publisher *client.Publisher) error {
+func (p *pilot) supervise() error {
 	var last client.PublisherStats
 	var name tenure
+	complain, retry := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: 3 * time.Second}
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-tick:
-		case <-publisher.Done():
-			if errors.Is(publisher.Err(), client.ErrRefused) {
-				return fmt.Errorf("the relays refuse the gateway's own token: %w", publisher.Err())
-			}
-			return publisher.Err()
 		case <-p.life.Done():
 			return nil
 		}
+		publisher := p.publisher.Load()
+		select {
+		case <-publisher.Done(): // the pilot stays, since its stream may be being recorded
+			p.refused.Store(true)
+			complain.Do(func() {
+				p.log.Error("nobody can watch the camera until the relays take the gateway's token", "why", publisher.Err())
+			})
+			retry.Do(func() { p.startPublisher() }) // if it fails, the last refusal stands
+		default:
+		}
 		p.gateway.counters.count(p.camera.TakeStats())
 		now := publisher.Stats()
-		if p.cutOff.Store(now.Relay == ""); now.Relay == "" && now != last {
+		if p.cutOff.Store(now.Relay == ""); now.Relay == "" && now != last && !p.refused.Load() {
 			p.log.Warn("not connected", "why", cmp.Or(now.Problem, "no relay has answered yet"))
-		} else if now.Relay != last.Relay {
+		} else if now.Relay != "" && now.Relay != last.Relay {
+			p.refused.Store(false)
 			p.log.Info("connected", "relay", now.Relay)
 		}
 		if last = now; name.lost(now) {
