@@ -33,6 +33,8 @@ type subflows struct {
 	turn, next  session.Subflow    // that took the last packet, and will take the next
 	readyAt     units.Instant      // when that was found ready
 	probed      units.Instant      // when the first connection last carried a probe
+	layer       media.Layer        // as of the last report on the first connection
+	climbed     units.Instant      // to that, with nothing lost before
 
 	inUse, awaited, finishing bool
 	trailing                  bool // the report in hand is partly of them, though they are no longer in use
@@ -188,7 +190,12 @@ func (s *subflows) watchFirst(now units.Instant, packets int) {
 	if f.view.Ceilings.Lift(selector.Windows); s.trailing {
 		f.repairs.forgo()
 	}
-	if f.decision.Train.ID != 0 {
+	// A connection that has lost nothing until it climbs may be emptying a policer's bucket. A sounding takes over by then.
+	const untilSounded = 3200 * time.Millisecond
+	if f.stream.layer > s.layer && f.Gauge.Resent == 0 {
+		s.climbed = now
+	}
+	if s.layer = max(f.stream.layer, media.Base); f.decision.Train.ID != 0 || s.climbed != 0 && now.Sub(s.climbed) < untilSounded {
 		s.probed = now
 	}
 	s.losses.TakeFirst(now, packets, &f.Gauge)
