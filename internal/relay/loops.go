@@ -70,7 +70,7 @@ func (m *machine) apart() bool { return m.several && !m.held }
 // waiting is what a loop has left for its next Control.
 type waiting struct {
 	calls    []call
-	sessions map[session.ID]int       // how many of those are each one's, whose datagrams must keep their order
+	sessions map[session.ID]int       // how many of those open, move or close each one, whose datagrams wait behind them
 	partners map[session.Address]bool // that its viewers have needed
 	asked    map[*feed.Surety]units.Instant
 	since    units.Instant // zero if nothing is in a hurry
@@ -226,7 +226,8 @@ func (r *Relay) keeps(arrived units.Instant, id session.ID, p party, datagram []
 		return true
 	}
 	datagram = slices.Clone(datagram)
-	r.later(id, func(now units.Instant) { r.deliver(now, arrived, id, r.parties[id], datagram) })
+	// Its video may overtake it, as on any network, and so goes on if Control is long in coming.
+	r.later(0, func(now units.Instant) { r.deliver(now, arrived, id, r.parties[id], datagram) })
 	return true
 }
 

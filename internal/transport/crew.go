@@ -13,12 +13,8 @@ import (
 	"github.com/steadycast/steadycast/internal/transport/udp"
 )
 
-const (
-	// spinFor outlasts nearly every call to a machine. To sleep on a lock and be woken takes as long.
-	spinFor = 100 * time.Microsecond
-	// A loop whose Control has to wait for another goes on with its video, for up to controlPatience.
-	controlPatience = 10 * time.Millisecond
-)
+// spinFor outlasts nearly every call to a machine. To sleep on a lock and be woken takes as long.
+const spinFor = 100 * time.Microsecond
 
 // crew is the loops behind one port. The first listens, and the others start when they are first given a session.
 //
@@ -31,6 +27,7 @@ type crew struct {
 	port    sharedPort
 
 	turn sync.Mutex // to take all the locks
+	late int        // the loop whose lock could last not be had
 	// Whoever has them all may write these.
 	holder       *Endpoint
 	controlledAt units.Instant
@@ -153,15 +150,31 @@ func (e *Endpoint) leave() {
 	}
 }
 
-// control is session.Loop.Control, or just f for a machine that is no Loop. Unless it insists, it may do nothing.
-func (e *Endpoint) control(insist bool, f func(units.Instant)) {
-	c := e.crew
-	if e.loop == nil {
+// inControl has f run within session.Loop.Control, which among several loops may be in a later turn.
+func (e *Endpoint) inControl(f func(units.Instant)) {
+	if e.loop == nil || e.inbox.leaving.Load() {
 		f(e.now)
-		return
+	} else if e.crew.several() || !e.control(f) {
+		e.errands = append(e.errands, f)
 	}
-	if !c.lockAll(insist) {
-		return
+}
+
+// runErrands runs what inControl has kept, for about a turn at the most.
+func (e *Endpoint) runErrands() {
+	for until := e.now.Add(gather); len(e.errands) > 0 && e.now < until && e.control(e.errands[0]); {
+		e.errands[0], e.errands = nil, e.errands[1:]
+	}
+}
+
+// control calls session.Loop.Control, and reports whether it could. It never waits for a loop
+// that has lost its core: the host may keep that for half a second, and this one has video to carry.
+func (e *Endpoint) control(f func(units.Instant)) bool {
+	c := e.crew
+	if !spin(&c.turn) {
+		return false
+	} else if !c.lockAll() {
+		c.turn.Unlock()
+		return false
 	}
 	e.now, e.controlling = Now(), true
 	c.holder, c.controlledAt = e, e.now
@@ -174,39 +187,28 @@ func (e *Endpoint) control(insist bool, f func(units.Instant)) {
 	unlockAll(c.atWork())
 	c.turn.Unlock()
 	e.outbox.Hold(false)
+	return true
 }
 
-// lockAll holds no loop while it waits for another, which the kernel may have taken off its core.
-func (c *crew) lockAll(insist bool) bool {
-	for {
-		if !spin(&c.turn) {
-			if !insist {
-				return false
+// lockAll begins with the loop that was last late, so that it holds no other while that one still is.
+func (c *crew) lockAll() bool {
+	loops := c.atWork()
+	for n := range loops {
+		if i := (c.late + n) % len(loops); !spin(&loops[i].calling) {
+			for held := range n {
+				loops[(c.late+held)%len(loops)].calling.Unlock()
 			}
-			c.turn.Lock()
-		}
-		loops := c.atWork()
-		late := slices.IndexFunc(loops, func(e *Endpoint) bool { return !spin(&e.calling) })
-		if late < 0 {
-			return true
-		}
-		unlockAll(loops[:late])
-		if c.turn.Unlock(); !insist {
+			c.late = i
 			return false
 		}
-		awaitFree(&loops[late].calling)
 	}
+	return true
 }
 
 func unlockAll(loops []*Endpoint) {
 	for _, e := range loops {
 		e.calling.Unlock()
 	}
-}
-
-func awaitFree(mu *sync.Mutex) {
-	mu.Lock()
-	defer mu.Unlock()
 }
 
 func lock(mu *sync.Mutex) {

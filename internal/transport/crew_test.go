@@ -4,9 +4,9 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
@@ -111,20 +111,28 @@ func TestAReleaseOnOneLoopOvertakesNoVideoOfAnother(t *testing.T) {
 	}
 }
 
-func TestALoopThatIsStuckHoldsUpControlAndNoOtherLoop(t *testing.T) {
+func TestALoopThatIsStuckHoldsUpControlAndNoOthersVideo(t *testing.T) {
 	relay := startLoops(t)
-	connect(t, relay.next(1), Config{})
-	other := connect(t, relay.next(2), Config{})
+	others := []pair{connect(t, relay.next(0), Config{}), connect(t, relay.next(2), Config{})}
 	stuck, release, controlled := make(chan bool), make(chan bool), make(chan bool, 1)
-	relay.Loops()[1].Hand(func(units.Instant) { stuck <- true; <-release })
+	relay.Loops()[1].Hand(func(units.Instant) {
+		relay.crew.port.reader.mu.Lock() // as if it were reading for all, too
+		defer relay.crew.port.reader.mu.Unlock()
+		stuck <- true
+		<-release
+	})
 	await(t, stuck)
+	free := sync.OnceFunc(func() { close(release) })
+	defer free()
 	relay.Post(func(units.Instant) { controlled <- true })
-	time.Sleep(2 * controlPatience)
-	other.viewer.send(other.atViewer.id, receiverReport())
-	if await(t, relay.received); len(controlled) > 0 {
-		t.Error("Control ran while a loop was in a call")
+	relay.barrier()
+	for _, other := range others {
+		other.viewer.send(other.atViewer.id, receiverReport())
+		if await(t, relay.received); len(controlled) > 0 {
+			t.Error("Control ran while a loop was in a call")
+		}
 	}
-	close(release)
+	free()
 	await(t, controlled)
 }
 

@@ -145,18 +145,29 @@ func (in *inbox) close() {
 // Do runs f on the loop, where it may call the machine while no other loop does, and waits for it.
 // Advance follows. If Do returns an error, f has not run and never will.
 func (e *Endpoint) Do(ctx context.Context, f func(now units.Instant)) error {
-	return e.inbox.do(ctx, func(units.Instant) { e.control(true, f) })
+	return e.inbox.doBy(ctx, e.inControl, f)
 }
 
+// do is Do for what needs only this loop.
 func (in *inbox) do(ctx context.Context, f func(now units.Instant)) error {
+	return in.doBy(ctx, nil, f)
+}
+
+// doBy has the loop give the task to run, if that is set.
+func (in *inbox) doBy(ctx context.Context, run func(func(units.Instant)), f func(now units.Instant)) error {
 	var settled atomic.Bool // by whichever comes first: the loop, or the caller giving up
 	done := make(chan struct{})
-	in.put(func(now units.Instant) {
+	task := func(now units.Instant) {
 		if !in.leaving.Load() && settled.CompareAndSwap(false, true) {
 			f(now)
 			close(done)
 		}
-	})
+	}
+	if run == nil {
+		in.put(task)
+	} else {
+		in.put(func(units.Instant) { run(task) })
+	}
 	var err error
 	select {
 	case <-done:
@@ -177,8 +188,10 @@ func (in *inbox) do(ctx context.Context, f func(now units.Instant)) error {
 // has ended or has too much waiting.
 func (e *Endpoint) Post(f func(now units.Instant)) bool {
 	return !e.inbox.leaving.Load() && e.inbox.offer(func(units.Instant) {
-		if !e.inbox.leaving.Load() {
-			e.control(true, f)
+		if len(e.errands) >= maxWaiting {
+			e.count.Drop(Overflow, 1)
+		} else if !e.inbox.leaving.Load() {
+			e.inControl(f)
 		}
 	})
 }

@@ -5,25 +5,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/transport/link"
-	"github.com/steadycast/steadycast/internal/transport/udp"
 )
-
-// A loop does not read the port if another has within justRead, nor wait for one that is reading unless the port is so far behind.
-const justRead, farBehind = 250 * time.Microsecond, 5 * time.Millisecond
 
 // sharedPort gets what comes to a crew's ports to the loop that carries its session. Whichever loop
 // begins a turn reads for them all. What is from an address that none has goes to the first, which passes on what it cannot place.
 type sharedPort struct {
-	reading sync.Mutex
-	readTo  atomic.Int64 // the Instant before which all that arrived has been handed out
-	senders []netip.AddrPort
-	owners  []*Endpoint // of those, in the read under way
+	reader, spare reader
+	stuckAt       atomic.Uint64 // reader.reads, when it was last found to stand still
+	readTo        atomic.Int64  // the Instant before which all that arrived has been handed out
 
-	mu     sync.Mutex
+	mu     sync.RWMutex
 	routes map[link.Route]tenancy
 	junk   atomic.Uint64 // the sum of the other loops' portJunk
 }
@@ -33,47 +27,6 @@ type tenancy struct {
 	loop      int
 	loudUntil units.Instant // see share
 }
-
-// readPort has what arrived before a turn began put in the loops' inboxes.
-func (c *crew) readPort(began units.Instant) {
-	p := &c.port
-	socket, ok := c.loops[0].listener.udp.(udp.Shared)
-	behind := began.Sub(units.Instant(p.readTo.Load()))
-	switch {
-	case !ok, behind < justRead:
-		return
-	case behind >= farBehind:
-		lock(&p.reading)
-	case !p.reading.TryLock():
-		return
-	}
-	defer p.reading.Unlock()
-	socket.DrainTo(began, sorter{c})
-	p.readTo.Store(max(p.readTo.Load(), int64(began)))
-}
-
-// sorter is the udp.Receiver of a port that several loops read.
-type sorter struct{ *crew }
-
-func (s sorter) Prepare(on link.Link, from []netip.AddrPort) {
-	p := &s.port
-	p.senders, p.owners = from, p.owners[:0]
-	lock(&p.mu)
-	defer p.mu.Unlock()
-	for _, addr := range from {
-		p.owners = append(p.owners, s.loops[p.routes[link.Route{Link: on, Addr: addr}].loop])
-	}
-}
-
-func (s sorter) Receive(from link.Route, data []byte, arrived units.Instant) {
-	p := &s.port
-	for p.senders[0] != from.Addr {
-		p.senders = p.senders[1:]
-	}
-	p.owners[len(p.owners)-len(p.senders)].enqueue(from, data, arrived)
-}
-
-func (s sorter) Arrive(from link.Route, data []byte) { intake{s.loops[0]}.Arrive(from, data) }
 
 func (e *Endpoint) enqueue(from link.Route, data []byte, arrived units.Instant) {
 	if !e.inbox.deliver(from, data, arrived) {

@@ -57,9 +57,16 @@ func (v *readVectors) rearm(i int) {
 	v.messages[i].SetControllen(int(unsafe.Sizeof(v.slots[i].control)))
 }
 
+// Another implements Shared.
+func (s *socket) Another() Shared {
+	other := &socket{poller: s.poller, fd: s.fd, first: s}
+	other.coalesce()
+	return other
+}
+
 // DrainTo implements Shared.
 func (s *socket) DrainTo(began units.Instant, to Receiver) {
-	count, v := s.poller.count, s.vectors
+	count, v, own := s.poller.count, s.vectors, cmp.Or(s.first, s)
 	if v == nil {
 		v = readPool.Get().(*readVectors)
 		defer readPool.Put(v)
@@ -71,7 +78,7 @@ func (s *socket) DrainTo(began units.Instant, to Receiver) {
 		for i := range n {
 			v.senders[i] = v.slots[i].from.get()
 		}
-		to.Prepare(s, v.senders[:n])
+		to.Prepare(own, v.senders[:n])
 		for i := range n {
 			m, slot := &v.messages[i], &v.slots[i]
 			stamp, segment := s.readControl(unsafe.Slice(m.Control, m.Controllen))
@@ -82,7 +89,7 @@ func (s *socket) DrainTo(began units.Instant, to Receiver) {
 				train = nil
 			}
 			for data := range slices.Chunk(train, cmp.Or(segment, len(slot.data))) {
-				to.Receive(link.Route{Link: s, Addr: v.senders[i]}, data, arrived)
+				to.Receive(link.Route{Link: own, Addr: v.senders[i]}, data, arrived)
 				datagrams++
 			}
 			bytes += len(train)
@@ -104,6 +111,9 @@ func (s *socket) readControl(control []byte) (stamp int64, segment int) {
 		if err != nil {
 			break
 		}
+		if control = rest; s.first != nil && header.Type != unix.UDP_GRO {
+			continue
+		}
 		switch header.Type {
 		case unix.SO_TIMESTAMPNS:
 			stamp = (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
@@ -118,7 +128,6 @@ func (s *socket) readControl(control []byte) (stamp int64, segment int) {
 			s.poller.count.Drop(why, int(total-s.overflow))
 			s.overflow = total
 		}
-		control = rest
 	}
 	return stamp, segment
 }

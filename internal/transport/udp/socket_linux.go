@@ -24,6 +24,7 @@ type socket struct {
 	vectors  *readVectors // nil to borrow them
 	sifting  bool         // so the kernel's drops are mostly the sieve's
 	overflow uint32       // the kernel's count of drops, as last seen
+	first    *socket      // set if this is Another of that, which reads too seldom to keep that count, or to know whether the wall clock was set
 	stamps   stamps
 
 	mu sync.RWMutex // keeps a worker from writing to a number that has been reused

@@ -44,4 +44,6 @@ type Sieve interface {
 type Shared interface {
 	// DrainTo hands over what arrived before began, and perhaps a little more.
 	DrainTo(began units.Instant, to Receiver)
+	// Another returns the same socket, for one more to read at the same time.
+	Another() Shared
 }

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/udp"
+)
+
+const (
+	// A loop does not read the port if another has within justRead, nor wait for one that is reading unless the port is so far behind.
+	justRead, farBehind = 250 * time.Microsecond, 5 * time.Millisecond
+	// One that reads nothing for readerStuck has lost its core, and the others read past it.
+	readerStuck = 2 * time.Millisecond
+)
+
+// reader is a turn at a port that several loops read, and its udp.Receiver.
+type reader struct {
+	mu      sync.Mutex
+	reads   atomic.Uint64
+	crew    *crew
+	socket  udp.Shared
+	senders []netip.AddrPort
+	owners  []*Endpoint // of those, in the read under way
+}
+
+// readPort has what arrived before a turn began put in the loops' inboxes.
+func (c *crew) readPort(began units.Instant) {
+	p := &c.port
+	socket, ok := c.loops[0].listener.udp.(udp.Shared)
+	if !ok || began.Sub(units.Instant(p.readTo.Load())) < justRead {
+		return
+	}
+	r := p.takeReader(began)
+	if r == nil {
+		return
+	}
+	defer r.mu.Unlock()
+	if r.reads.Add(1); r.socket == nil {
+		if r.crew, r.socket = c, socket; r == &p.spare {
+			r.socket = socket.Another()
+		}
+	}
+	r.socket.DrainTo(began, r)
+	p.readTo.Store(max(p.readTo.Load(), int64(began)))
+}
+
+// takeReader returns one that is locked, or nil if another loop has read enough.
+func (p *sharedPort) takeReader(began units.Instant) *reader {
+	for reads, since := p.reader.reads.Load(), Now(); !p.reader.mu.TryLock(); time.Sleep(spinFor) {
+		switch latest := p.reader.reads.Load(); {
+		case latest == p.stuckAt.Load():
+			lock(&p.spare.mu)
+			return &p.spare
+		case began.Sub(units.Instant(p.readTo.Load())) < farBehind:
+			return nil
+		case latest != reads:
+			reads, since = latest, Now()
+		case Now().Sub(since) >= readerStuck:
+			p.stuckAt.Store(latest)
+		}
+	}
+	return &p.reader
+}
+
+func (r *reader) Prepare(on link.Link, from []netip.AddrPort) {
+	p := &r.crew.port
+	r.reads.Add(1)
+	r.senders, r.owners = from, r.owners[:0]
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, addr := range from {
+		r.owners = append(r.owners, r.crew.loops[p.routes[link.Route{Link: on, Addr: addr}].loop])
+	}
+}
+
+func (r *reader) Receive(from link.Route, data []byte, arrived units.Instant) {
+	for r.senders[0] != from.Addr {
+		r.senders = r.senders[1:]
+	}
+	r.owners[len(r.owners)-len(r.senders)].enqueue(from, data, arrived)
+}
+
+func (r *reader) Arrive(from link.Route, data []byte) { intake{r.crew.loops[0]}.Arrive(from, data) }
