@@ -80,7 +80,7 @@ export class Playback {
     await this.#inTurn(async (signal) => {
       const from = this.frameTime;
       if (heading < 0) return this.#show(from - JUST_BEFORE, signal);
-      for (let n = 1; n <= MOST_STRIDES && this.shown && this.frameTime < from + JUST_BEFORE; n++) await this.#show(from + JUST_BEFORE + n * STRIDE, signal);
+      for (let n = 1; n <= MOST_STRIDES && (this.shown || n === 1) && this.frameTime < from + JUST_BEFORE; n++) await this.#show(from + JUST_BEFORE + n * STRIDE, signal);
       return undefined;
     });
     this.#steps--;
@@ -110,6 +110,7 @@ export class Playback {
     });
     await part?.seek(time);
     signal.throwIfAborted();
+    this.playing &&= time < (part?.clip.end ?? 0); // a video that is played at its end starts again
     this.#put(part);
     if (!part || !this.playing) return;
     part.video.play().catch(() => {}); // it has been paused again
