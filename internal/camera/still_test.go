@@ -21,7 +21,7 @@ import (
 
 // numbered starts a camera on a source of 1408x792 whose frames carry their numbers. It is pushed to a URL, or else is a file with that ending.
 func numbered(t *testing.T, to, options string) (*running, *History) {
-	args := strings.Fields("-v error -f lavfi -i testsrc2=size=1408x792:rate=10000/1001," + testcard.Numbering() + " -pix_fmt yuv420p " + options)
+	args := strings.Fields("-v error -f lavfi -i testsrc2=size=1408x792:rate=15000/1001," + testcard.Numbering() + " -pix_fmt yuv420p " + options)
 	source := Source{Name: filepath.Join(t.TempDir(), "flight"+to)}
 	if strings.Contains(to, "://") {
 		free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
@@ -41,6 +41,7 @@ func numbered(t *testing.T, to, options string) (*running, *History) {
 	r := prepare(t, source, client.VP8)
 	history := NewHistory(r.Config)
 	r.Observers = []Observer{history}
+	r.Wanted = func(layer int) bool { return layer == 0 }
 	r.start(history.Frame)
 	return r, history
 }
@@ -77,7 +78,6 @@ func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
 		"Matroska":        {".mkv", "-c:v libx264 -preset superfast -g 6"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			r, history := numbered(t, source[0], source[1])
 			r.await(12)
 			frames := r.got()[0]

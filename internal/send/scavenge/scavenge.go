@@ -62,13 +62,16 @@ type Room struct {
 
 // Room returns what the link has to spare.
 func (l Link) Room(now units.Instant) Room {
-	g := l.Gauge
+	g, usual := l.Gauge, l.Video
 	if !l.Occupied {
 		l.Video = max(l.Video, g.Received()) // an encoder overshoots, and a tunnel adds headers
 	}
 	r := Room{Sure: max(0, l.Proved.Times(fill)-l.Video), Most: Fastest}
 	if l.Limit != 0 {
 		r.Most = min(max(0, l.Limit.Times(fill)-l.Video), Fastest)
+	}
+	if l.Limit != 0 && l.Limit < usual.Times(fill) { // the video itself would not pass, so if no queue shows that, it is a misreading
+		r.Most = cautious
 	}
 	r.Sure = min(r.Sure, r.Most)
 	bearable := ownQueue + min(g.Held(), mostJitter)

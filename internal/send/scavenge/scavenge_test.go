@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
 )
 
 func TestATransferTakesOnlyWhatTheVideoLeaves(t *testing.T) {
@@ -38,6 +39,30 @@ func TestATransferTakesOnlyWhatTheVideoLeaves(t *testing.T) {
 		}
 		if rate := sent.Over(step.lasts); rate < step.least || rate > step.most {
 			t.Errorf("%s: %v, want %v to %v", step.rule, rate, step.least, step.most)
+		}
+	}
+}
+
+func TestWhatALinkHasToSpare(t *testing.T) {
+	const kbps, ms = units.Kbps, time.Millisecond
+	for _, tc := range []struct {
+		rule            string
+		link            Link
+		queue, standing time.Duration
+		want            Room
+	}{
+		{"a limit leaves a margin", Link{Proved: 500 * kbps, Limit: 500 * kbps}, 0, 0, Room{Sure: 150 * kbps, Most: 150 * kbps}},
+		{"with none, only what was proved is sure", Link{Proved: 500 * kbps}, 0, 0, Room{Sure: 150 * kbps, Most: Fastest}},
+		{"a link that just fits has nothing", Link{Proved: 330 * kbps, Limit: 330 * kbps}, 0, 0, Room{}},
+		{"a limit that the video refutes is tried gently", Link{Proved: 300 * kbps, Limit: 300 * kbps}, 0, 0, Room{Most: cautious}},
+		{"video that waits at the sender goes first", Link{Backlog: 50 * ms}, 0, 0, Room{Most: Fastest, Needed: true}},
+		{"as does video that waits on the way", Link{}, 40 * ms, 0, Room{Most: Fastest, Needed: true, Queued: true}},
+		{"a queue that stands is congestion", Link{}, 40 * ms, 40 * ms, Room{Most: Fastest, Needed: true, Queued: true, Congested: true}},
+	} {
+		l := tc.link
+		l.Video, l.Unheard, l.Gauge = 325*kbps, units.Never, &path.Gauge{Queue: tc.queue, Standing: tc.standing}
+		if got := l.Room(units.Instant(time.Hour)); got != tc.want {
+			t.Errorf("%s: %+v, want %+v", tc.rule, got, tc.want)
 		}
 	}
 }
