@@ -43,6 +43,16 @@ func (c *rateController) follow(e *capacity.Estimate, needs units.Bitrate) units
 	return target
 }
 
+// toRestart returns the most that a stopped picture may start again with. The mean is
+// slow to follow a fall, and each keyframe that is then late uses up a request.
+func (c *rateController) toRestart(e *capacity.Estimate) units.Bitrate {
+	const rough = 1.25 // the recent rate may be read so many times too low
+	if c.delay <= untroubled {
+		return capacity.Unbounded
+	}
+	return e.Recent.Times(rough)
+}
+
 // Backlog takes how long video is waiting at the sender, and how long it may wait in all. Only the
 // first after each report counts: the wait grows all through an outage, which is no reason to leave a layer.
 func (e *Estimator) Backlog(wait, room time.Duration) {
