@@ -44,6 +44,10 @@ A viewer that is short of time is kept off a layer by how late its keyframes rea
 climbed, froze, and came down again: `base_flows` broke 48 times in `far-and-late.yaml`, where it had 18. The survey's cameras did not show it. A pull that leaves a layer out had the same fault.
 Such a layer is now expected as early as one that does arrive, with keyframes at a publisher's pace. On three seeds that gives 17, 21 and 12, against 18, 21 and 15 with all layers sent.
 
+That first expectation was too slow, and a layer that is withheld is never measured. In two of the survey's ten `antipodes` cases all viewers stayed on the middle layer. Keyframes had really become slower, too:
+the uplink's pace was twice what flowed, which no longer counted the resting layers. It is now twice what is offered, as it had been, and the expectation goes by that.
+Those ten cases went from 769 to 1,232 kbps, and thirty others gained 177 kbps in the mean. `far-and-late.yaml` then broke 12 and 18 times on the first two of those seeds.
+
 ## What is left
 
 - A policer that falls while layers rest is found by the next wake, as a fall is. So is somebody's upload: beside BBR, one case of twenty froze for 1.1 s at its first climb.

@@ -82,8 +82,14 @@ func (c *Camera) Arrival(now units.Instant, l Layer) Arrival {
 	}
 	for other := range c.Tracks {
 		if like := c.Tracks[other].Arrival(now); like.First != 0 {
-			rung := c.Tracks[l].Rung(now)
-			like.Whole = like.First + max(rung.Rate.Times(paceFactor), leastPace).TimeFor(rung.Keyframe)
+			var offered units.Bitrate
+			ladder := c.Ladder(now)
+			for _, rung := range ladder {
+				if rung.Live {
+					offered += rung.Rate
+				}
+			}
+			like.Whole = like.First + max(offered.Times(paceFactor), leastPace).TimeFor(ladder[l].Keyframe)
 			return like
 		}
 	}

@@ -43,7 +43,7 @@ const (
 // pace returns how fast packets may leave, for video of that rate.
 func (s *Sender) pace(now units.Instant, video units.Bitrate) units.Bitrate {
 	g, f, late := s.governor, &s.flight, float64(s.backlog(now))/float64(hurryAfter)
-	pace := min(max(paceFactor*video, leastPace).Times(s.haste()+late), s.limit(now, video))
+	pace := min(max(paceFactor*max(video, s.offered), leastPace).Times(s.haste()+late), s.limit(now, video))
 	if g.besideTCP() { // TCP leaves us what we take, so a backlog is ours to clear
 		pace = video.Times(gentle * (1 + late/2))
 	}

@@ -23,6 +23,8 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 			l.start(nil)
 		}
 	}
+	// The link has room for the layers that rest. Without their share of the pace, each keyframe would reach its viewers later.
+	s.offered = needsOf(ladder)[media.MaxLayers].mean
 	next := s.tell(now, ladder)
 	s.planParity(now, &ladder, video)
 	return min(next, s.sendPaced(now, &ladder, video))

@@ -42,6 +42,7 @@ type Sender struct {
 	flight   flight
 	planned  units.Instant  // when parity last was
 	rate     units.Bitrate  // the pace
+	offered  units.Bitrate  // by a publisher, if no layer rested
 	held     media.LayerSet // by the queue ahead
 	exposed  bool           // the loss of the last packet would go unnoticed for long
 
