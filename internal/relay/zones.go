@@ -141,12 +141,15 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 	if c.standby = c.chooseStandby(now, self, fleet, r.fleet(now, sources), dry); !dry {
 		sources, afar = nil, afar[:min(len(afar), 1)]
 	}
-	sources = append(sources, afar...)
 	if c.isCopy(now) { // or all copies would have the same second choice
 		twins := append(fleet.Twins(self), fleet.Refuge(self)...)
 		fleet = append(twins, fleet.Where(func(p placement.Relay) bool { return !twins.Has(p.Address) })...)
 	}
-	return r.putFirst(append([]session.Address{c.standby}, sources...), fleet.Fallbacks(self, r.describe(now, c.standby)))
+	fallbacks := fleet.Fallbacks(self, r.describe(now, c.standby))
+	if len(afar) > 0 && !dry { // a viewer that its standby has no seat for takes the next
+		sources = fallbacks[:1]
+	}
+	return r.putFirst(slices.Concat([]session.Address{c.standby}, sources, afar), fallbacks)
 }
 
 // chooseStandby keeps to its last choice while that will do, since a new one costs each client a handshake.

@@ -113,12 +113,13 @@ func TestOneCopyCrossesToARegionWhicheverEndFails(t *testing.T) {
 		for _, of := range []string{"zone: us/a", "zone: us/b", `relay: "camera:cam-0"`} {
 			t.Run(fault+" "+of, func(t *testing.T) {
 				t.Parallel()
-				place(t, twoRegions+fmt.Sprintf("\nduration: 26s\nfaults: [{at: 14s, do: %s, %s}]", fault, of), func(p placed) {
+				crowd := strings.Replace(twoRegions, "count: 12", "count: 18", 1) // those who join within a round trip go to one relay
+				place(t, crowd+fmt.Sprintf("\nduration: 26s\nfaults: [{at: 14s, do: %s, %s}]", fault, of), func(p placed) {
 					serving := 0
 					for _, r := range p.at[13].Relays {
 						serving += min(r.Viewers, 1)
 					}
-					if serving < 2 {
+					if serving < 3 {
 						p.Errorf("only %d relays have viewers", serving)
 					}
 					p.allStandByInAnotherZone(13)
