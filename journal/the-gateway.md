@@ -70,6 +70,7 @@ First pictures came in 193, 170 and 42 ms, and the top layer in 1.7, 1.6 and 0.9
 
 Slice threads do nothing for a stream of one slice, and hide H.264's errors. Frame threads cost a frame's delay each, so there is one for each 1.5 times 1080p30, by the stream's own header.
 4K H.264 at 30 frames and H.265 at 25 then played whole at a gateway, 210 to 330 ms old, on 2.5 and 2.2 cores. Hardware encoders were left out: few have VP8, and there was no GPU on which to bound their keyframes.
+Hardware decoding was at first on wherever ffmpeg found a device. It is now a choice: no GPU has been tried, and the decoder's own complaints, which hardware seldom makes, are one of the signs by which a damaged picture is held back.
 
 ## Room
 

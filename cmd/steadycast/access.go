@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/textfile"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // access is how a client command reaches the cluster.
@@ -39,8 +42,30 @@ func (a access) token() (string, error) {
 	return "", fmt.Errorf("--token-file %s is empty; fill it with the output of: steadycast token", a.TokenFile)
 }
 
-// retryRefused is how often a refused token is shown again. It may have come before its key did.
-const retryRefused = 3 * time.Second
+// check finds the mistakes that a publisher which keeps trying would only log.
+func (a access) check() error {
+	if len(a.Relay) == 0 {
+		return errors.New("no relay to connect to; give the URL of one")
+	}
+	_, badRelay := whip.ParseAddresses(a.Relay)
+	_, badToken := a.token()
+	return cmp.Or(badToken, badRelay)
+}
+
+// publishing returns a camera.Publication's Start.
+func (a access) publishing(log *slog.Logger, c client.PublishConfig) func(context.Context) (*client.Publisher, error) {
+	c.Relays, c.Network = a.Relay, a.network()
+	return func(ctx context.Context) (publisher *client.Publisher, err error) {
+		if c.Token, err = a.token(); err == nil {
+			publisher, err = client.Publish(c)
+		}
+		if err != nil {
+			return nil, badInput(err)
+		}
+		go a.keepRenewing(ctx, log, c.Token, publisher.Renew)
+		return publisher, nil
+	}
+}
 
 // keepRenewing gives renew each token that follows the last in the file, until ctx ends.
 func (a access) keepRenewing(ctx context.Context, log *slog.Logger, last string, renew func(context.Context, string) error) {
@@ -57,7 +82,7 @@ func (a access) keepRenewing(ctx context.Context, log *slog.Logger, last string,
 		if err != nil || next == last { // a file that is being rewritten is empty for a moment
 			continue
 		}
-		if next == refused && now.Sub(refusedAt) < retryRefused {
+		if next == refused && now.Sub(refusedAt) < camera.RetryRefused {
 			continue
 		}
 		switch err := renew(ctx, next); {

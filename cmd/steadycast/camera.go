@@ -77,26 +77,21 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	}
 	history := camera.NewHistory(source.Config)
 	source.Observers = append(source.Observers, history)
-	token, err := c.Access.token()
-	if err != nil {
+	if err := c.Access.check(); err != nil {
 		return badInput(err)
 	}
-	live := &publication{config: client.PublishConfig{
-		Relays: c.Access.Relay, Camera: c.Name, Token: token, Network: c.Access.network(), Basis: source.Source.Basis(),
-		Codec: codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
+	live := &camera.Publication{Start: c.Access.publishing(log, client.PublishConfig{
+		Camera: c.Name, Basis: source.Source.Basis(), Codec: codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
 		Unwatched: c.Encoding.unwatched(client.SendBase), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
-	}}
-	recorder, err := c.Keep.start(c.Name, source, live.Load)
+	})}
+	recorder, err := c.Keep.start(c.Name, source, live.Publisher)
 	if err != nil {
 		return badInput(err)
 	}
-	if err := live.start(); err != nil {
-		return badInput(err)
-	}
+	live.Recorded, source.Explain = recorder != nil, live.Explain
 	source.Wanted = func(layer int) bool {
-		return live.Load().Wanted(layer) || history.Wants(layer) || recorder != nil && recorder.Wants(layer)
+		return live.Wanted(layer) || history.Wants(layer) || recorder != nil && recorder.Wants(layer)
 	}
-	source.Explain = func(delay client.SourceDelay) { live.Load().Explain(delay) } // it fails only once Done
 
 	ctx, stop := context.WithCancel(ctx)
 	ended := make(chan error, 1)
@@ -104,12 +99,12 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		defer stop()
 		ended <- source.Run(ctx, func(f client.Frame) {
 			history.Frame(f)
-			if live.Load().Write(f); recorder != nil { // it fails only once Done
+			if live.Write(f); recorder != nil {
 				recorder.Frame(f)
 			}
 		})
 	}()
-	err = live.run(ctx, log, c.Access, source, recorder != nil)
+	err = live.Run(ctx, log, func(p *client.Publisher) error { return c.Access.stopped(reportCamera(ctx, log, source, p)) })
 	stop()
 	if err = cmp.Or(err, <-ended); recorder != nil {
 		err = errors.Join(err, recorder.Close())

@@ -64,7 +64,9 @@ type serveGatewayCommand struct {
 	// PassThrough takes a watched camera from 1.2 cores to 0.6, and shows it at its own size. It is off because some browsers lack H.264,
 	// and each pilot then chooses the top layer's rate and keyframes. Turn it on where you set the drones. See journal/the-gateway.md.
 	PassThrough bool `help:"Send a pilot's own H.264 as the top layer. Needs --codec h264."`
-	Hardware    bool `default:"true" negatable:"" help:"Decode with a GPU, if ffmpeg finds one."`
+	// Hardware should spare a watched camera's decoder its half core; that has not been measured. It is off because it has never run on a GPU,
+	// whose driver may garble a picture, or pass a damaged one, without a word. Turn it on once you have seen yours right. See journal/the-gateway.md.
+	Hardware bool `help:"Decode with a GPU, if ffmpeg finds one, though that may not report a damaged picture."`
 	// SourceDelay is cameraCommand's, which says what it gains and why it is off.
 	SourceDelay time.Duration `placeholder:"TIME" help:"How old every pilot's pictures are when they are sent. It counts toward the 400 ms."`
 	LogFormat   string        `default:"text" enum:"text,json" help:"text or json."`
@@ -79,7 +81,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	for _, secret := range []string{"STEADYCAST_GATEWAY_SECRET", "STEADYCAST_TOKEN"} {
 		os.Unsetenv(secret) // ffmpeg parses whatever a pilot sends
 	}
-	if _, err := c.Access.token(); err != nil {
+	if err := c.Access.check(); err != nil {
 		return badInput(err)
 	}
 	if c.recorders, err = c.Keep.startFleet(log); err != nil {
@@ -105,27 +107,20 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	return g.Wait(ctx)
 }
 
-func (c *serveGatewayCommand) publish(ctx context.Context, name string, source *camera.Camera) (*client.Publisher, error) {
-	token, err := c.Access.token()
-	if err != nil {
-		return nil, err
-	}
+func (c *serveGatewayCommand) publish(name string, source *camera.Camera) *camera.Publication {
 	history := camera.NewHistory(source.Config)
 	source.Observers = append(source.Observers, history)
-	publisher, err := client.Publish(client.PublishConfig{
-		Relays: c.Access.Relay, Camera: name, Token: token, Network: c.Access.network(), Basis: client.Arrival,
-		Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
+	live := &camera.Publication{Start: c.Access.publishing(source.Log, client.PublishConfig{
+		Camera: name, Basis: client.Arrival, Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
 		Unwatched: c.Encoding.unwatched(client.SendNothing), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
-	})
-	if err == nil {
-		go c.Access.keepRenewing(ctx, source.Log, token, publisher.Renew)
+	})}
+	if c.recorders == nil {
+		return live
 	}
-	if err == nil && c.recorders != nil {
-		if recorder, err := c.recorders.Connect(name, publisher); err != nil {
-			source.Log.Error("this camera is not recorded", "why", err)
-		} else {
-			source.Observers = append(source.Observers, recorder)
-		}
+	if recorder, err := c.recorders.Connect(name, live.Publisher); err != nil {
+		source.Log.Error("this camera is not recorded", "why", err)
+	} else {
+		source.Observers, live.Recorded = append(source.Observers, recorder), true
 	}
-	return publisher, err
+	return live
 }

@@ -15,10 +15,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -83,10 +85,18 @@ func unusedAddress() string {
 	return l.Addr().String()
 }
 
-func TestARecordingOutlivesTheRelayTheTokenAKillAndTheCamera(t *testing.T) {
-	if at := slices.Index(os.Args, "steadycast"); at > 0 {
+// ranCommand runs one, if a site has started this process for that.
+func ranCommand() bool {
+	at := slices.Index(os.Args, "steadycast")
+	if at > 0 {
 		os.Args = os.Args[at:]
 		main()
+	}
+	return at > 0
+}
+
+func TestARecordingOutlivesTheRelayTheTokenAKillAndTheCamera(t *testing.T) {
+	if ranCommand() {
 		return
 	}
 	relay, door, signer := unusedAddress(), unusedAddress(), token.NewSigner()
@@ -152,4 +162,54 @@ func TestARecordingOutlivesTheRelayTheTokenAKillAndTheCamera(t *testing.T) {
 		t.Error("the still is of another frame")
 	}
 	s.run(2, "%s", still)
+}
+
+func TestAGatewayRecordsItsPilotsWhileItsTokenIsRefusedOrMissing(t *testing.T) {
+	if ranCommand() {
+		return
+	}
+	relay, door, signer := unusedAddress(), unusedAddress(), token.NewSigner()
+	s := site{t, t.TempDir(), []string{"STEADYCAST_RELAY=http://" + relay, "GORACE=atexit_sleep_ms=0"}}
+	s.env = append(s.env, "STEADYCAST_GATEWAY_SECRET="+strings.TrimSpace(s.run(0, "steadycast token secret")))
+	until := testkit.Poll{Every: 50 * time.Millisecond, Patience: time.Minute}.Until
+	await := func(pattern string) {
+		until(t, "the log has "+pattern, func() bool {
+			log := s.run(0, "cat log")
+			if strings.Contains(log, "a pilot has gone") {
+				t.Fatal("a pilot was hung up on")
+			}
+			return regexp.MustCompile(pattern).MatchString(log)
+		})
+	}
+	s.write("keys", signer.PublicPEM())
+	s.write("token", []byte(testkit.Must(token.NewSigner().Sign("eve", token.Everything, time.Now().Add(time.Hour)))))
+	s.run(0, "ffmpeg -v error -f lavfi -i testsrc2=size=160x90:rate=25 -t 120 -c:v libx264 -preset ultrafast -g 25 source.flv")
+	s.start("steadycast relay --listen %s --udp 127.0.0.1:0 --keys keys", relay)
+	gateway := s.start("steadycast gateway --token-file token --rtmp %s --srt= --record video", door)
+	await("waiting for pilots")
+	cameras := []string{"refused", "tokenless"}
+	for _, camera := range cameras {
+		s.start("ffmpeg -v error -re -i source.flv -c copy -f flv rtmp://%s/live/%s", door, s.run(0, "steadycast gateway key %s", camera))
+		await("still recorded.* camera=" + camera)
+		s.write("token", nil)
+	}
+	s.write("token", []byte(testkit.Must(signer.Sign("ada", token.Everything, time.Now().Add(time.Hour)))))
+	for _, camera := range cameras {
+		await("msg=connected camera=" + camera)
+	}
+	var frames atomic.Int32
+	viewer := testkit.Must(client.Watch(client.WatchConfig{Relays: []string{"http://" + relay}, Camera: "refused", Token: s.run(0, "cat token"), OnFrame: func(client.Frame) { frames.Add(1) }}))
+	defer viewer.Close()
+	until(t, "the camera can be watched", func() bool { return frames.Load() > 0 })
+	gateway.Process.Signal(syscall.SIGTERM)
+	if err := gateway.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	source := s.pictures("source.flv")
+	for _, camera := range cameras {
+		s.run(0, "steadycast recording clip %s --in video --save %[1]s.mp4 --for 1h --from %s", camera, archive.Time{Time: time.Now().Add(-time.Hour)})
+		if got := s.pictures(camera + ".mp4"); len(got) < 25 || !slices.Equal(got, source[:len(got)]) {
+			t.Errorf("%s has %d pictures, which are not the first that were sent", camera, len(got))
+		}
+	}
 }

@@ -121,7 +121,7 @@ func TestAServerThatIsNoStoreNeitherConfirmsNorDeniesAnything(t *testing.T) {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, page) }))
 		defer server.Close()
 		s := testkit.Must(OpenS3(server.URL + "/video?plain-http=true&region=r"))
-		if has, _ := s.Has(t.Context(), name, Piece{Size: int64(len(page))}); has || s.Put(t.Context(), name, Piece{}, []byte("video")) == nil {
+		if _, err := s.Size(t.Context(), name, Piece{}); err == nil || s.Put(t.Context(), name, Piece{}, []byte("video")) == nil {
 			t.Errorf("%q confirms a piece", page)
 		}
 		if l, err := List(t.Context(), s, name, dusk, dusk.Add(time.Hour), dusk); err == nil && len(l.Unknown) != 1 {

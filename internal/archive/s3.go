@@ -175,11 +175,11 @@ func (s *S3) Put(ctx context.Context, camera string, p Piece, data []byte) error
 	return s.failed(err)
 }
 
-// Has reports whether the store has a piece now, at its full size.
-func (s *S3) Has(ctx context.Context, camera string, p Piece) (bool, error) {
+// Size returns that of the store's copy of a piece, or -1 if it has none now.
+func (s *S3) Size(ctx context.Context, camera string, p Piece) (int64, error) {
 	object, err := s.client.StatObject(ctx, s.bucket, s.folder(camera)+p.Key(), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
-		return false, nil
+		return -1, nil
 	}
-	return err == nil && object.Size == p.Size, s.failed(err)
+	return object.Size, s.failed(err)
 }

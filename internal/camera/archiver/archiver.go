@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,6 +40,8 @@ const (
 	flushEvery = 400 * time.Millisecond
 	// mostQueued bytes wait for a disk that is full or stalled, each unit counting for unitOverhead more than its own.
 	mostQueued, unitOverhead = 256 << 20, 256
+	// mostQueuedInAll bounds a fleet, whose cameras share one disk, and would all lose their live pictures if memory ran out.
+	mostQueuedInAll = 1 << 30
 	// closePatience is how long Close waits for the disk, and then for the store.
 	closePatience = 10 * time.Second
 )
@@ -53,6 +56,7 @@ type Archiver struct {
 	closing  chan struct{}
 	written  chan struct{} // closed once all is
 	complain rate.Sometimes
+	inAll    *atomic.Int64 // queued, by all in its fleet
 
 	mu         sync.Mutex
 	queue      []unit
@@ -65,11 +69,13 @@ type Archiver struct {
 }
 
 // Start fails if the directory is another agent's or can never be written. It waits for no store, nor long for a disk.
-func Start(c Config) (*Archiver, error) {
+func Start(c Config) (*Archiver, error) { return start(c, new(atomic.Int64)) }
+
+func start(c Config, inAll *atomic.Int64) (*Archiver, error) {
 	if err := token.CheckCamera(c.Camera); err != nil {
 		return nil, err
 	}
-	a := &Archiver{Config: c, began: time.Now(), limit: mostQueued, closing: make(chan struct{}), written: make(chan struct{})}
+	a := &Archiver{Config: c, began: time.Now(), limit: mostQueued, inAll: inAll, closing: make(chan struct{}), written: make(chan struct{})}
 	a.complain.Interval, a.disk = time.Minute, newDisk(c)
 	if c.Store != nil {
 		a.uploader = newUploader(a.disk)
@@ -147,7 +153,8 @@ var ErrNeedsH264 = errors.New("this source gives the agent no compressed video t
 
 func (a *Archiver) enqueue(u unit) {
 	size := len(u.Data) + unitOverhead
-	if a.queued+size > a.limit || a.dropping && a.queued > a.limit/2 {
+	full := func(queued, limit int) bool { return queued+size > limit || a.dropping && queued > limit/2 }
+	if full(a.queued, a.limit) || full(int(a.inAll.Load()), mostQueuedInAll) {
 		if !a.dropping {
 			a.Log.Error("the recording has a hole from now on, since the disk is full or too slow; the live picture goes on")
 		}
@@ -166,6 +173,7 @@ func (a *Archiver) enqueue(u unit) {
 	}
 	u.arrived = u.Arrived.Sub(a.began)
 	a.queue, a.queued = append(a.queue, u), a.queued+size
+	a.inAll.Add(int64(size))
 }
 
 // run writes what is queued, until Close.
@@ -202,6 +210,7 @@ func (a *Archiver) run(ctx context.Context) {
 		}
 		a.mu.Lock()
 		a.queued -= size
+		a.inAll.Add(-int64(size))
 		a.mu.Unlock()
 	}
 }

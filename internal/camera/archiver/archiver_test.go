@@ -1,6 +1,8 @@
 package archiver
 
 import (
+	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -75,6 +78,7 @@ func TestADiskThatStaysFullIsAnErrorAtTheEnd(t *testing.T) {
 		if err := a.Close(); err == nil || !strings.Contains(err.Error(), "is lost") {
 			t.Errorf("it ends with %v", err)
 		}
+		synctest.Wait() // or its last try may write to the directory as that is removed
 	})
 }
 
@@ -125,4 +129,41 @@ func TestAFleetKeepsEachCamerasNewestConnection(t *testing.T) {
 		r.check(fleet.Close())
 		r.wantListed(4*second, "h264 0-1, h264 2-4, source 1-2")
 	})
+}
+
+func TestAFleetsMemoryIsBoundedWhileItsDiskIsFull(t *testing.T) {
+	t.Parallel()
+	u := ingest.Unit{Codec: ingest.VP9, Data: make([]byte, ingest.MaxUnit)}
+	synctest.Test(t, func(t *testing.T) {
+		fleet, queued := testkit.Must(StartFleet(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})), 0
+		defer fleet.Close()
+		var all []connection
+		for n := range 20 {
+			all = append(all, testkit.Must(fleet.Connect(fmt.Sprint("drone-", n), nil)).(connection))
+		}
+		for _, c := range all {
+			for range mostQueued / ingest.MaxUnit { // in no time, so none is written
+				c.Unit(camera.SourceID{}, u)
+			}
+			queued += c.queued
+		}
+		if queued > 1<<30 {
+			t.Errorf("%d MiB wait for the disk", queued>>20)
+		}
+		time.Sleep(second)
+		last := all[len(all)-1]
+		if last.Unit(camera.SourceID{}, u); last.dropping {
+			t.Error("a camera is not recorded again once the disk has caught up")
+		}
+	})
+}
+
+func TestAFleetSaysOfAnUnwatchedCameraThatItsCodecCannotBeKept(t *testing.T) {
+	t.Parallel()
+	var log strings.Builder
+	fleet := testkit.Must(StartFleet(Config{Dir: t.TempDir(), Log: slog.New(slog.NewTextHandler(&log, nil))}))
+	testkit.Must(fleet.Connect(name, nil)).Unit(camera.SourceID{}, ingest.Unit{Codec: ingest.Sorenson})
+	if fleet.Close(); !strings.Contains(log.String(), "nothing is being recorded") {
+		t.Errorf("its log has %q", &log)
+	}
 }

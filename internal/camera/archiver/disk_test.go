@@ -148,3 +148,22 @@ func TestRetentionDeletesOnlyWhatIsTrulyThatOld(t *testing.T) {
 		t.Errorf("it leaves %v", left)
 	}
 }
+
+func TestRetentionDoesNotAgeAPieceByAClockThatWasNeverSet(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.epoch = time.Unix(0, 0)
+	r.send(plain().units[:25], nil)
+	r.stop()
+	r.start(r.Dir) // with the clock set
+	if p, _ := r.oldest(); time.Since(p.made) > time.Hour {
+		t.Errorf("what has just been recorded is taken to be %v old", time.Since(p.made))
+	}
+	r.epoch = time.Now().Add(-48 * time.Hour)
+	r.send(plain().units[:25], nil)
+	r.stop()
+	r.start(r.Dir)
+	if p, _ := r.oldest(); time.Since(p.made).Round(time.Hour) != 48*time.Hour {
+		t.Errorf("what came before a piece of two days ago is taken to be %v old", time.Since(p.made))
+	}
+}

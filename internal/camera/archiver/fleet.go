@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/archive"
@@ -15,6 +16,7 @@ import (
 // Fleet records cameras that come and go, as at a gateway. Each goes on uploading and expiring once it has gone.
 type Fleet struct {
 	config Config
+	queued atomic.Int64
 
 	mu      sync.Mutex
 	members map[string]*member
@@ -22,7 +24,7 @@ type Fleet struct {
 
 type member struct {
 	archiver    func() (*Archiver, error)
-	publisher   *client.Publisher // the last
+	publisher   func() *client.Publisher // the last connection's
 	connections int
 }
 
@@ -56,15 +58,18 @@ func (f *Fleet) member(name string) *member {
 		c.Camera, c.Log, c.Publisher = name, c.Log.With("camera", name), func() *client.Publisher {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			return m.publisher
+			if m.publisher == nil {
+				return nil
+			}
+			return m.publisher()
 		}
-		m.archiver, f.members[name] = sync.OnceValues(func() (*Archiver, error) { return Start(c) }), m
+		m.archiver, f.members[name] = sync.OnceValues(func() (*Archiver, error) { return start(c, &f.queued) }), m
 	}
 	return f.members[name]
 }
 
 // Connect returns the observer for a camera's new connection, which takes the place of any before once it brings video.
-func (f *Fleet) Connect(name string, publisher *client.Publisher) (camera.Observer, error) {
+func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (camera.Observer, error) {
 	m := f.member(name)
 	a, err := m.archiver()
 	f.mu.Lock()
@@ -83,9 +88,16 @@ type connection struct {
 }
 
 func (c connection) Unit(id camera.SourceID, u ingest.Unit) {
-	id.Connection = c.number
+	if id.Connection = c.number; !fitsMP4(u.Codec) {
+		c.complain.Do(func() {
+			c.Log.Error("nothing is being recorded", "because", "MP4 cannot hold this codec; send H.264 or H.265", "codec", u.Codec)
+		})
+	}
 	c.Archiver.Unit(id, u)
 }
+
+// Picture has nothing to say: no layer is recorded in a fleet, whose cameras may rest.
+func (connection) Picture(camera.Picture) {}
 
 // Close closes every camera's Archiver at once.
 func (f *Fleet) Close() (all error) {

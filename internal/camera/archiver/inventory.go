@@ -23,12 +23,19 @@ type inventory struct {
 	unsent int // that of the first which the store is not known to have
 }
 
+// earliest is before any recording was made. A clock that says less has not been set since its machine was switched on.
+var earliest = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // load takes the pieces that earlier runs have made, in order.
 func (v *inventory) load(pieces []archive.Piece, now time.Time) {
-	made := make([]time.Time, len(pieces))
+	made := append(make([]time.Time, len(pieces)), now)
 	var steps time.Duration
 	for i, p := range slices.Backward(pieces) {
-		if made[i] = now.Add(min(0, p.End().Sub(now)+steps)); p.Cause == archive.Clock {
+		made[i] = made[i+1] // which is all that is known of one with no true date
+		if end := p.End().Add(steps); end.After(earliest) {
+			made[i] = now.Add(min(0, end.Sub(now)))
+		}
+		if p.Cause == archive.Clock {
 			steps += p.Gap
 		}
 	}

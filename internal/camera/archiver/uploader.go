@@ -87,7 +87,7 @@ func (u *uploader) compare(ctx context.Context, first bool) (err error) {
 	lacks := func(i int) bool {
 		var has bool
 		if err == nil {
-			has, err = u.store.Has(ctx, u.Camera, pieces[i].Piece)
+			has, err = u.stored(ctx, pieces[i])
 		}
 		return !has
 	}
@@ -100,6 +100,19 @@ func (u *uploader) compare(ctx context.Context, first bool) (err error) {
 		u.sendFrom(pieces[0].rank + lacked)
 	}
 	return err
+}
+
+// stored reports whether the store has a piece now. If its copy has another size, that counts only if ours is the damaged one.
+func (u *uploader) stored(ctx context.Context, p *kept) (bool, error) {
+	size, err := u.store.Size(ctx, u.Camera, p.Piece)
+	if err != nil || size < 0 {
+		return false, err
+	}
+	if size == p.Size {
+		return true, nil
+	}
+	data, err := archive.Read(ctx, archive.Dir(u.Dir), u.Camera, p.Piece)
+	return err == nil && archive.Verify(p.Piece, data) != nil, nil // one that cannot be read is for send to report
 }
 
 // sendNext uploads the oldest piece that is waiting, and passes over any that is not there to send.
@@ -136,7 +149,7 @@ func (u *uploader) send(ctx context.Context, p *kept) error {
 // makeRoom deletes the oldest pieces while the disk is short of room, each just after the store has said that it has it.
 func (u *uploader) makeRoom(ctx context.Context) error {
 	for p, sent := u.oldest(); sent && u.short(); p, sent = u.oldest() {
-		has, err := u.store.Has(ctx, u.Camera, p.Piece)
+		has, err := u.stored(ctx, p)
 		if err == nil && !has {
 			err = u.send(ctx, p)
 		}
@@ -184,7 +197,7 @@ func Upload(ctx context.Context, c Config) (sent int, err error) {
 	var skipped error
 	_, pieces := u.split()
 	for _, p := range pieces {
-		has, err := u.store.Has(ctx, u.Camera, p.Piece)
+		has, err := u.stored(ctx, p)
 		if err == nil && !has {
 			if err = u.send(ctx, p); err == nil {
 				sent++

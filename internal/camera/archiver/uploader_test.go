@@ -77,3 +77,22 @@ func TestUploadSendsWhatACrashedAgentLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAPieceThatTheDiskHasDamagedNeverReplacesTheStoresCopy(t *testing.T) {
+	t.Parallel()
+	server, r := s3test.Start(t), newRig(t)
+	r.send(plain().units, nil)
+	r.stop()
+	r.Store = testkit.Must(archive.OpenS3(server.URL))
+	testkit.Must(Upload(t.Context(), r.Config))
+	_, pieces := r.split()
+	r.check(os.Truncate(r.path(pieces[2].Key()), pieces[2].Size/2))
+	r.check(os.Truncate(archive.Dir(server.Dir).Path(name, pieces[0].Key()), pieces[0].Size/2)) // which a sound one must replace
+	r.check(testkit.Must(Start(r.Config)).Close())
+	testkit.Must(Upload(t.Context(), r.Config))
+	_, file, err := cut(t, r.Store, between(0, 30*second))
+	r.check(err)
+	if got, _ := play(file); !slices.Equal(got, plain().pictures) {
+		t.Errorf("the store has %d pictures, which are not those that it confirmed", len(got))
+	}
+}

@@ -31,8 +31,8 @@ type Config struct {
 	PassThrough      bool
 	// Camera is what every camera's settings are made from.
 	Camera camera.Config
-	// Publish starts a camera's session with the relays, and may add to its settings. All that it starts is to end with ctx.
-	Publish func(ctx context.Context, name string, c *camera.Camera) (*client.Publisher, error)
+	// Publish says how a camera is to reach the relays, and may add to its settings.
+	Publish func(name string, c *camera.Camera) *camera.Publication
 }
 
 // Gateway is one that is listening.

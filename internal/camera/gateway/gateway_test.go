@@ -67,11 +67,13 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 	c := Config{
 		RTMP: "127.0.0.1:0", SRT: "127.0.0.1:0", Admin: "127.0.0.1:0", Secrets: []token.Secret{secret}, Cores: 8,
 		Camera: camera.Config{Codec: client.VP8, Log: slog.New(slog.NewTextHandler(r, nil))},
-		Publish: func(_ context.Context, name string, c *camera.Camera) (*client.Publisher, error) {
-			return client.Publish(client.PublishConfig{
-				Relays: r.relays, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: c.Ladder.Bitrates(), Basis: client.Arrival,
-				Unwatched: client.SendNothing, OnKeyframeRequest: c.RequestKeyframe,
-			})
+		Publish: func(name string, c *camera.Camera) *camera.Publication {
+			return &camera.Publication{Start: func(context.Context) (*client.Publisher, error) {
+				return client.Publish(client.PublishConfig{
+					Relays: r.relays, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: c.Ladder.Bitrates(), Basis: client.Arrival,
+					Unwatched: client.SendNothing, OnKeyframeRequest: c.RequestKeyframe,
+				})
+			}}
 		},
 	}
 	c.Camera.Ladder.UnmarshalText([]byte("180p:300kbps"))
@@ -240,6 +242,22 @@ func TestAGatewayThatReachesNoRelayIsNotReady(t *testing.T) {
 	if ended() {
 		t.Error("it hung up on the pilot")
 	}
+}
+
+func TestARecordedPilotWithNoPublisherIsCutOffAndCanBeRevoked(t *testing.T) {
+	r, file := newRig(t), filepath.Join(t.TempDir(), "revoked")
+	os.WriteFile(file, nil, 0o600)
+	g := r.gateway(func(c *Config) {
+		c.Revoked, c.Publish = file, func(string, *camera.Camera) *camera.Publication {
+			return &camera.Publication{Recorded: true, Start: func(context.Context) (*client.Publisher, error) { return nil, client.ErrRefused }}
+		}
+	})
+	key, id := keyFor("drone")
+	ended := r.fly(g, "96", key)
+	eventually(t, "it is not ready", func() bool { _, why := get(g, "/readyz"); return strings.Contains(why, "relay") })
+	os.WriteFile(file, []byte(id), 0o600)
+	eventually(t, "the pilot is hung up on", ended)
+	r.awaitLog(errRevoked.Error())
 }
 
 func TestBadStreamsHarmNoOther(t *testing.T) {

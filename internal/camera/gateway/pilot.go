@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,19 +49,27 @@ func (p *pilot) run() {
 }
 
 func (p *pilot) publish() {
-	publisher, err := p.gateway.config.Publish(p.life, p.key.camera, &p.camera.Camera)
-	if err != nil {
-		p.call.Refuse(false)
-		p.hangUp(err)
-		return
+	live := p.gateway.config.Publish(p.key.camera, &p.camera.Camera)
+	p.camera.Wanted, p.camera.Explain, p.camera.Alive = live.Wanted, live.Explain, live.Alive
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { p.hangUp(p.attend(live)) })
+	beside.Go(func() { p.hangUp(live.Run(p.life, p.log, p.supervise)) })
+	p.hangUp(p.camera.Run(p.life, p.call, live.Write))
+}
+
+// attend keeps the pilot's figures, with a publisher or without. It returns once its key is no longer good, or it has gone.
+func (p *pilot) attend(live *camera.Publication) (err error) {
+	for tick := time.Tick(time.Second); err == nil; err = p.gateway.door.stillGood(time.Now(), p.key) {
+		select {
+		case <-tick:
+		case <-p.life.Done():
+			return nil
+		}
+		p.gateway.counters.count(p.camera.TakeStats())
+		p.cutOff.Store(live.Publisher() == nil || live.Publisher().Stats().Relay == "")
 	}
-	defer publisher.Close()
-	// Each of these fails only once the publisher is Done.
-	p.camera.Wanted = publisher.Wanted
-	p.camera.Explain = func(delay client.SourceDelay) { publisher.Explain(delay) }
-	p.camera.Alive = func() { publisher.Alive() }
-	p.gateway.running.Go(func() { p.hangUp(p.supervise(publisher)) })
-	p.hangUp(p.camera.Run(p.life, p.call, func(f client.Frame) { publisher.Write(f) }))
+	return err
 }
 
 func (p *pilot) reserve(cores float64) bool {
@@ -75,7 +84,7 @@ func (p *pilot) reserve(cores float64) bool {
 	return true
 }
 
-// supervise returns once there is a reason to hang up.
+// supervise returns why a publisher has stopped, or nil once the pilot has gone.
 func (p *pilot) supervise(publisher *client.Publisher) error {
 	var last client.PublisherStats
 	var name tenure
@@ -90,18 +99,14 @@ func (p *pilot) supervise(publisher *client.Publisher) error {
 		case <-p.life.Done():
 			return nil
 		}
-		p.gateway.counters.count(p.camera.TakeStats())
 		now := publisher.Stats()
-		if p.cutOff.Store(now.Relay == ""); now.Relay == "" && now != last {
+		if now.Relay == "" && now != last {
 			p.log.Warn("not connected", "why", cmp.Or(now.Problem, "no relay has answered yet"))
 		} else if now.Relay != last.Relay {
 			p.log.Info("connected", "relay", now.Relay)
 		}
 		if last = now; name.lost(now) {
-			return errDisplaced
-		}
-		if err := p.gateway.door.stillGood(time.Now(), p.key); err != nil {
-			return err
+			p.hangUp(errDisplaced)
 		}
 	}
 }

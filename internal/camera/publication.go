@@ -1,0 +1,84 @@
+package camera
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/client"
+)
+
+// RetryRefused is how often a refused token is shown again. It may have come before its key did.
+const RetryRefused = 3 * time.Second
+
+// Publication is a camera's present publisher. What it is given while it has none, or one that has stopped, goes nowhere.
+type Publication struct {
+	// Start makes a publisher with the token as it is now. All else that it starts is to end with ctx.
+	Start func(ctx context.Context) (*client.Publisher, error)
+	// Recorded says that the camera must go on without a publisher, since its recording would end with it.
+	Recorded bool
+
+	present atomic.Pointer[client.Publisher]
+}
+
+// Publisher returns the last that was started, or nil.
+func (p *Publication) Publisher() *client.Publisher { return p.present.Load() }
+
+// Run gives follow a publisher, and returns that one's error, or nil once it is time to stop. If the camera is Recorded, it tries another after an error.
+func (p *Publication) Run(ctx context.Context, log *slog.Logger, follow func(*client.Publisher) error) error {
+	for complain := (&rate.Sometimes{Interval: time.Minute}); ; {
+		err := p.runOnce(ctx, follow)
+		if err == nil || !p.Recorded {
+			return err
+		}
+		complain.Do(func() {
+			log.Error("the camera is still recorded, but nobody can watch it until its token is taken", "why", err)
+		})
+		select {
+		case <-time.After(RetryRefused):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (p *Publication) runOnce(ctx context.Context, follow func(*client.Publisher) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	publisher, err := p.Start(ctx)
+	if err != nil {
+		return err
+	}
+	defer publisher.Close()
+	p.present.Store(publisher)
+	return follow(publisher)
+}
+
+// Wanted is the publisher's.
+func (p *Publication) Wanted(layer int) bool {
+	return p.Publisher() != nil && p.Publisher().Wanted(layer)
+}
+
+// Write is the publisher's.
+func (p *Publication) Write(f client.Frame) {
+	if publisher := p.Publisher(); publisher != nil {
+		publisher.Write(f)
+	}
+}
+
+// Explain is the publisher's.
+func (p *Publication) Explain(delay client.SourceDelay) {
+	if publisher := p.Publisher(); publisher != nil {
+		publisher.Explain(delay)
+	}
+}
+
+// Alive is the publisher's.
+func (p *Publication) Alive() {
+	if publisher := p.Publisher(); publisher != nil {
+		publisher.Alive()
+	}
+}
