@@ -88,7 +88,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	live.Recorded, source.Explain = recorder != nil, live.Explain
+	live.Persistent, source.Explain = recorder != nil, live.Explain
 	source.Wanted = func(layer int) bool {
 		return live.Wanted(layer) || history.Wants(layer) || recorder != nil && recorder.Wants(layer)
 	}

@@ -110,7 +110,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 func (c *serveGatewayCommand) publish(name string, source *camera.Camera) *camera.Publication {
 	history := camera.NewHistory(source.Config)
 	source.Observers = append(source.Observers, history)
-	live := &camera.Publication{Start: c.Access.publishing(source.Log, client.PublishConfig{
+	live := &camera.Publication{Persistent: true, Start: c.Access.publishing(source.Log, client.PublishConfig{
 		Camera: name, Basis: client.Arrival, Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
 		Unwatched: c.Encoding.unwatched(client.SendNothing), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
 	})}
@@ -120,7 +120,7 @@ func (c *serveGatewayCommand) publish(name string, source *camera.Camera) *camer
 	if recorder, err := c.recorders.Connect(name, live.Publisher); err != nil {
 		source.Log.Error("this camera is not recorded", "why", err)
 	} else {
-		source.Observers, live.Recorded = append(source.Observers, recorder), true
+		source.Observers = append(source.Observers, recorder)
 	}
 	return live
 }

@@ -190,7 +190,7 @@ func TestAGatewayRecordsItsPilotsWhileItsTokenIsRefusedOrMissing(t *testing.T) {
 	cameras := []string{"refused", "tokenless"}
 	for _, camera := range cameras {
 		s.start("ffmpeg -v error -re -i source.flv -c copy -f flv rtmp://%s/live/%s", door, s.run(0, "steadycast gateway key %s", camera))
-		await("still recorded.* camera=" + camera)
+		await("nobody can watch.* camera=" + camera)
 		s.write("token", nil)
 	}
 	s.write("token", []byte(testkit.Must(signer.Sign("ada", token.Everything, time.Now().Add(time.Hour)))))

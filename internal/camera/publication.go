@@ -14,28 +14,28 @@ import (
 // RetryRefused is how often a refused token is shown again. It may have come before its key did.
 const RetryRefused = 3 * time.Second
 
-// Publication is a camera's present publisher. What it is given while it has none, or one that has stopped, goes nowhere.
+// Publication is a camera's present publisher. What it is given while it has none goes nowhere.
 type Publication struct {
 	// Start makes a publisher with the token as it is now. All else that it starts is to end with ctx.
 	Start func(ctx context.Context) (*client.Publisher, error)
-	// Recorded says that the camera must go on without a publisher, since its recording would end with it.
-	Recorded bool
+	// Persistent says that the camera must go on without a publisher, as when its recording would end with it.
+	Persistent bool
 
 	present atomic.Pointer[client.Publisher]
 }
 
-// Publisher returns the last that was started, or nil.
+// Publisher returns nil while there is none.
 func (p *Publication) Publisher() *client.Publisher { return p.present.Load() }
 
-// Run gives follow a publisher, and returns that one's error, or nil once it is time to stop. If the camera is Recorded, it tries another after an error.
+// Run gives follow a publisher, and returns that one's error, or nil once it is time to stop. A Persistent one tries another after an error.
 func (p *Publication) Run(ctx context.Context, log *slog.Logger, follow func(*client.Publisher) error) error {
 	for complain := (&rate.Sometimes{Interval: time.Minute}); ; {
 		err := p.runOnce(ctx, follow)
-		if err == nil || !p.Recorded {
+		if err == nil || !p.Persistent {
 			return err
 		}
 		complain.Do(func() {
-			log.Error("the camera is still recorded, but nobody can watch it until its token is taken", "why", err)
+			log.Error("nobody can watch the camera until its token is taken; any recording goes on", "why", err)
 		})
 		select {
 		case <-time.After(RetryRefused):
@@ -54,12 +54,14 @@ func (p *Publication) runOnce(ctx context.Context, follow func(*client.Publisher
 	}
 	defer publisher.Close()
 	p.present.Store(publisher)
+	defer p.present.Store(nil)
 	return follow(publisher)
 }
 
 // Wanted is the publisher's.
 func (p *Publication) Wanted(layer int) bool {
-	return p.Publisher() != nil && p.Publisher().Wanted(layer)
+	publisher := p.Publisher()
+	return publisher != nil && publisher.Wanted(layer)
 }
 
 // Write is the publisher's.

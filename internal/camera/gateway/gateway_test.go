@@ -34,6 +34,7 @@ var eventually = testkit.Poll{Every: 20 * time.Millisecond, Patience: time.Minut
 type rig struct {
 	*testing.T
 	relays []string
+	token  atomic.Value
 	mu     sync.Mutex
 	log    strings.Builder
 }
@@ -68,9 +69,10 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 		RTMP: "127.0.0.1:0", SRT: "127.0.0.1:0", Admin: "127.0.0.1:0", Secrets: []token.Secret{secret}, Cores: 8,
 		Camera: camera.Config{Codec: client.VP8, Log: slog.New(slog.NewTextHandler(r, nil))},
 		Publish: func(name string, c *camera.Camera) *camera.Publication {
-			return &camera.Publication{Start: func(context.Context) (*client.Publisher, error) {
+			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) {
+				token, _ := r.token.Load().(string)
 				return client.Publish(client.PublishConfig{
-					Relays: r.relays, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: c.Ladder.Bitrates(), Basis: client.Arrival,
+					Relays: r.relays, Token: token, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: c.Ladder.Bitrates(), Basis: client.Arrival,
 					Unwatched: client.SendNothing, OnKeyframeRequest: c.RequestKeyframe,
 				})
 			}}
@@ -244,12 +246,27 @@ func TestAGatewayThatReachesNoRelayIsNotReady(t *testing.T) {
 	}
 }
 
-func TestARecordedPilotWithNoPublisherIsCutOffAndCanBeRevoked(t *testing.T) {
+func TestAPilotStaysWhileTheGatewaysTokenIsRefused(t *testing.T) {
+	r, signer, keys := newRig(t), token.NewSigner(), filepath.Join(t.TempDir(), "keys.pub")
+	os.WriteFile(keys, signer.PublicPEM(), 0o600)
+	relay := testkit.Must(server.Start(server.Config{Keys: keys, UDP: ":0"}))
+	t.Cleanup(relay.Close)
+	r.relays = []string{string(relay.Addrs().URL)}
+	key, _ := keyFor("drone")
+	ended := r.fly(r.gateway(func(*Config) {}), "96", key)
+	r.awaitLog("until its token is taken")
+	r.token.Store(testkit.Must(signer.Sign("gateway", token.Everything, time.Now().Add(time.Hour))))
+	if r.awaitLog("msg=connected camera=drone"); ended() {
+		t.Error("it hung up on the pilot")
+	}
+}
+
+func TestAPilotWithNoPublisherIsCutOffAndCanBeRevoked(t *testing.T) {
 	r, file := newRig(t), filepath.Join(t.TempDir(), "revoked")
 	os.WriteFile(file, nil, 0o600)
 	g := r.gateway(func(c *Config) {
 		c.Revoked, c.Publish = file, func(string, *camera.Camera) *camera.Publication {
-			return &camera.Publication{Recorded: true, Start: func(context.Context) (*client.Publisher, error) { return nil, client.ErrRefused }}
+			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) { return nil, client.ErrRefused }}
 		}
 	})
 	key, id := keyFor("drone")

@@ -67,7 +67,8 @@ func (p *pilot) attend(live *camera.Publication) (err error) {
 			return nil
 		}
 		p.gateway.counters.count(p.camera.TakeStats())
-		p.cutOff.Store(live.Publisher() == nil || live.Publisher().Stats().Relay == "")
+		publisher := live.Publisher()
+		p.cutOff.Store(publisher == nil || publisher.Stats().Relay == "")
 	}
 	return err
 }
