@@ -69,10 +69,11 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 		RTMP: "127.0.0.1:0", SRT: "127.0.0.1:0", Admin: "127.0.0.1:0", Secrets: []token.Secret{secret}, Cores: 8,
 		Camera: camera.Config{Codec: client.VP8, Log: slog.New(slog.NewTextHandler(r, nil))},
 		Publish: func(name string, c *camera.Camera) *camera.Publication {
+			bitrates := c.Ladder.Bitrates()
 			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) {
 				token, _ := r.token.Load().(string)
 				return client.Publish(client.PublishConfig{
-					Relays: r.relays, Token: token, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: c.Ladder.Bitrates(), Basis: client.Arrival,
+					Relays: r.relays, Token: token, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: bitrates, Basis: client.Arrival,
 					Unwatched: client.SendNothing, OnKeyframeRequest: c.RequestKeyframe,
 				})
 			}}
