@@ -145,7 +145,9 @@ func TestAFleetsMemoryIsBoundedWhileItsDiskIsFull(t *testing.T) {
 			for range mostQueued / ingest.MaxUnit { // in no time, so none is written
 				c.Unit(camera.SourceID{}, u)
 			}
+			c.mu.Lock()
 			queued += c.queued
+			c.mu.Unlock()
 		}
 		if queued > 1<<30 {
 			t.Errorf("%d MiB wait for the disk", queued>>20)
