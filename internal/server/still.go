@@ -137,7 +137,10 @@ var (
 )
 
 func readStillRequest(r *http.Request) (request still.Request, _ *problem) {
-	query := r.URL.Query()
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return request, refuse(http.StatusBadRequest, "the query cannot be read: %v", err)
+	}
 	for name := range query {
 		// A misspelt timestamp would otherwise bring the newest frame.
 		if !strings.Contains(" run timestamp quality exact session token passed ", " "+name+" ") {

@@ -93,6 +93,7 @@ func TestAnyRelayGivesAStillAndItsRest(t *testing.T) {
 		{"GET", "/api/still/mast", f.token(token.Everything), http.StatusNotFound},
 		{"GET", "/api/still/drone?timestamp=5", pass, http.StatusBadRequest},
 		{"GET", "/api/still/drone?time=5", pass, http.StatusBadRequest},
+		{"GET", "/api/still/drone?run=1;timestamp=5", pass, http.StatusBadRequest},
 		{"GET", path + "&quality=9", pass, http.StatusBadRequest},
 		{"GET", path + "&session=none", pass, http.StatusServiceUnavailable},
 		{"GET", fmt.Sprintf("/api/still/drone?run=%d&timestamp=%d", frame.Run, frame.Timestamp+9), pass, http.StatusGone},
