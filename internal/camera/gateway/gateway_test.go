@@ -68,14 +68,15 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 	c := Config{
 		RTMP: "127.0.0.1:0", SRT: "127.0.0.1:0", Admin: "127.0.0.1:0", Secrets: []token.Secret{secret}, Cores: 8,
 		Camera: camera.Config{Codec: client.VP8, Log: slog.New(slog.NewTextHandler(r, nil))},
-		Prepare: func(name string, c *camera.Camera) Publish {
-			return func(context.Context) (*client.Publisher, error) {
+		Publish: func(name string, c *camera.Camera) *camera.Publication {
+			bitrates := c.Ladder.Bitrates()
+			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) {
 				token, _ := r.token.Load().(string)
 				return client.Publish(client.PublishConfig{
-					Relays: r.relays, Token: token, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: c.Ladder.Bitrates(), Basis: client.Arrival,
+					Relays: r.relays, Token: token, Camera: name, Codec: c.Codec, Layers: 1, Bitrates: bitrates, Basis: client.Arrival,
 					Unwatched: client.SendNothing, OnKeyframeRequest: c.RequestKeyframe,
 				})
-			}
+			}}
 		},
 	}
 	c.Camera.Ladder.UnmarshalText([]byte("180p:300kbps"))
@@ -254,11 +255,27 @@ func TestAPilotStaysWhileTheGatewaysTokenIsRefused(t *testing.T) {
 	r.relays = []string{string(relay.Addrs().URL)}
 	key, _ := keyFor("drone")
 	ended := r.fly(r.gateway(func(*Config) {}), "96", key)
-	r.awaitLog("until the relays take the gateway's token")
+	r.awaitLog("until its token is taken")
 	r.token.Store(testkit.Must(signer.Sign("gateway", token.Everything, time.Now().Add(time.Hour))))
 	if r.awaitLog("msg=connected camera=drone"); ended() {
 		t.Error("it hung up on the pilot")
 	}
+}
+
+func TestAPilotWithNoPublisherIsCutOffAndCanBeRevoked(t *testing.T) {
+	r, file := newRig(t), filepath.Join(t.TempDir(), "revoked")
+	os.WriteFile(file, nil, 0o600)
+	g := r.gateway(func(c *Config) {
+		c.Revoked, c.Publish = file, func(string, *camera.Camera) *camera.Publication {
+			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) { return nil, client.ErrRefused }}
+		}
+	})
+	key, id := keyFor("drone")
+	ended := r.fly(g, "96", key)
+	eventually(t, "it is not ready", func() bool { _, why := get(g, "/readyz"); return strings.Contains(why, "relay") })
+	os.WriteFile(file, []byte(id), 0o600)
+	eventually(t, "the pilot is hung up on", ended)
+	r.awaitLog(errRevoked.Error())
 }
 
 func TestBadStreamsHarmNoOther(t *testing.T) {
