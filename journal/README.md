@@ -122,6 +122,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 ## Choosing a layer, and sending it
 
 - [A belief over links, or a pair of bounds](belief-or-bounds.md)
+- [Frames are probes](frames-are-probes.md)
 - [Rough readings, and waits behind others' queues](rough-readings.md)
 - [Single viewers' bugs that fresh luck uncovers](single-viewers-under-fresh-luck.md)
 - [A camera restarted while a viewer's link was too slow, and the viewer stayed dark for good](a-restart-while-a-link-is-starved.md)

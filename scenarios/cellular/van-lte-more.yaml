@@ -1,4 +1,4 @@
-# Four Mahimahi LTE traces that field-vans does not use, two of them recorded as uplinks: a guard against tuning to one set.
+# Four Mahimahi LTE traces that field-vans does not use, two of them recorded as uplinks.
 name: van-lte-more
 duration: 300s
 relays: 3
