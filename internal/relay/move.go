@@ -21,6 +21,7 @@ const (
 
 type move struct {
 	to      session.Address // empty unless one is under way that may be given up
+	partial bool            // only some viewers go, and not the publisher
 	aimedAt units.Instant
 	wentAt  units.Instant // zero until the handovers begin
 
@@ -44,7 +45,7 @@ func (c *camera) vacated(now units.Instant) bool {
 	s := c.publisher()
 	// One that has only just begun may know of no other relay, and its video is on its way.
 	starting := slices.ContainsFunc(c.sources, func(s *source) bool { return s.joining && now.Sub(s.began) < settling })
-	return !c.hasMovableViewers() && !(s != nil && s.steered && c.local(now)) && !starting
+	return !c.hasMovableViewers() && (c.move.partial || !(s != nil && s.steered && c.local(now)) && !starting)
 }
 
 func (c *camera) moveTo(now units.Instant, relay session.Address) {
@@ -53,6 +54,15 @@ func (c *camera) moveTo(now units.Instant, relay session.Address) {
 		w.stays = w.isLocal(relay) && !c.r.far(w.partner)
 	}
 	c.reviewNow(now)
+}
+
+// moveSome is moveTo for only some of the camera's viewers.
+func (c *camera) moveSome(now units.Instant, relay session.Address, viewers []*watcher) {
+	c.moveTo(now, relay)
+	c.move.partial = true
+	for _, w := range c.watchers {
+		w.stays = !slices.Contains(viewers, w)
+	}
 }
 
 func (c *camera) reviewMove(now units.Instant) {
@@ -69,7 +79,7 @@ func (c *camera) reviewMove(now units.Instant) {
 		c.giveUpMove(now)
 	case m.wentAt != 0:
 		r.neighbour(now, m.to).heirUntil = now.Add(2 * reviewEvery)
-	case s != nil && s.partner != m.to, slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && !w.stays && w.partner != m.to }):
+	case s != nil && s.partner != m.to && !m.partial, slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && !w.stays && w.partner != m.to }):
 	case to.Free < c.seated:
 		c.giveUpMove(now)
 	default:

@@ -21,6 +21,8 @@ const (
 	// Standbys cost no picture, and are moved after reseatAfter, by when beats have the loads that a fault has left.
 	// All relays act on the same beats, so each round moves only reseatShare of those that have no seat.
 	reseatAfter, reseatShare = 3 * time.Second, 0.2
+	// Fewer viewers than leastSplit are not worth a pull.
+	leastSplit = 4
 	// A viewer with a round trip over farMs may be handed over a layer lower, and is slow to climb.
 	// Its camera is moved only for loads that are frailTolerance from the mean.
 	farMs, frailTolerance = 150, 0.3
@@ -76,8 +78,8 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 			budget, moving = budget-1-c.seated, moving+1
 		}
 	}
-	if moving == 0 && !r.level(now, self, region, movable, placement.Tolerance) {
-		r.level(now, self, region, movable, frailTolerance)
+	if moving == 0 && !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) {
+		r.split(now, self, region, movable)
 	}
 	return next
 }
@@ -157,6 +159,30 @@ func (r *Relay) level(now units.Instant, self placement.Relay, region placement.
 	return false
 }
 
+// split moves part of a hot camera's viewers, if the relay has too many and they fit on no other together.
+func (r *Relay) split(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera) {
+	mean := region.Load()
+	for _, c := range movable {
+		if self.Load(0) <= mean+placement.Tolerance || c.seated <= self.Weight/hotShare {
+			continue
+		}
+		to := region[r.config.Rand.IntN(len(region))]
+		most, room := min(placement.Surplus(self, to, mean), joinsPerDoor, r.affordableHandovers()), to.Room
+		var some []*watcher
+		for _, w := range c.watchers {
+			if len(some) < most && w.steered && !w.frail() && (w.partner == to.Address || room > 0) { // or its standby would be refused
+				if some = append(some, w); w.partner != to.Address {
+					room--
+				}
+			}
+		}
+		if len(some) >= leastSplit {
+			c.moveSome(now, to.Address, some)
+			return
+		}
+	}
+}
+
 // affordableHandovers returns how many viewers the relay has the CPU to hand over at once. For a second each costs about
 // as much as ten who watch. A few are always allowed, or a relay that is short could shed nothing.
 func (r *Relay) affordableHandovers() int {
@@ -171,10 +197,12 @@ func (c *camera) hasStockViewers() bool {
 
 // hasFrailViewers reports whether a handover may cost any of them a layer.
 func (c *camera) hasFrailViewers() bool {
-	return c.onward > farMs*time.Millisecond || slices.ContainsFunc(c.watchers, func(w *watcher) bool {
-		status := w.status()
-		return w.terms.WebSocket || status.RTTMs > farMs || status.Why == control.Starting // the next relay would measure its link anew
-	})
+	return c.onward > farMs*time.Millisecond || slices.ContainsFunc(c.watchers, (*watcher).frail)
+}
+
+func (w *watcher) frail() bool {
+	status := w.status()
+	return w.terms.WebSocket || status.RTTMs > farMs || status.Why == control.Starting // the next relay would measure its link anew
 }
 
 // reseatStandbys has some cameras' clients stand by elsewhere, if their standby has promised more seats than it has.
@@ -194,22 +222,26 @@ func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, came
 	}
 }
 
-// reviewExposure chooses another standby if some viewer has long stood by in this zone. One that the first relay of its Route
+// reviewExposure names another standby to each viewer that has long stood by in this zone. One that the first relay of its Route
 // has turned away tries no other while it has any standby. It may also be unable to reach other zones, so the waits grow.
 func (c *camera) reviewExposure(now units.Instant, standbys placement.Fleet) {
 	r := c.r
+	exposed := func(w *watcher) bool { return r.zoneOf(w.partner) == r.config.Zone }
 	switch {
-	case !slices.ContainsFunc(c.watchers, func(w *watcher) bool { return r.zoneOf(w.partner) == r.config.Zone }):
+	case !slices.ContainsFunc(c.watchers, exposed), len(standbys) == 0, standbys[0].Zone == r.config.Zone:
 		c.exposedAt = 0
 	case c.move.to != "": // which explains it, until the moment that it is given up
-		c.exposedAt, c.exposedUntil = now.Add(-aimFor/2), now
+		c.exposedAt, c.exposedUntil = now, now
 	case c.exposedAt == 0:
 		c.exposedAt, c.exposedUntil = now, now.Add(aimFor/2)
-	case now >= c.exposedUntil:
-		others := standbys.Where(func(s placement.Relay) bool { return s.Address != c.standby && s.Zone != r.config.Zone && s.Free > 0 })
-		if len(others) > 0 {
-			c.standby = slices.MaxFunc(others, func(a, b placement.Relay) int { return a.Room - b.Room }).Address
-			c.reseatUntil, c.exposedUntil = now.Add(aimFor), now.Add(min(now.Sub(c.exposedAt), mostRest))
+	case now >= c.exposedUntil && c.viewerRoute.current() && !c.viewerRoute.Dry && !c.departing():
+		c.exposedUntil = now.Add(min(max(now.Sub(c.exposedAt)/2, aimFor/2), mostRest))
+		others := standbys.Where(func(s placement.Relay) bool { return s.Address != c.standby })
+		for _, w := range c.watchers {
+			if route := c.viewerRoute.Route; exposed(w) {
+				route.Relays = r.putFirst([]session.Address{others.Shuffled(r.config.Rand).WithRoom(1).Address}, route.Relays)
+				w.r.send(w.id, control.KindRoute, route)
+			}
 		}
 	}
 }

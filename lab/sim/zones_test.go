@@ -392,3 +392,17 @@ cameras: [{name: cam, in: eu, path: [line], layers: [60kbps]}]
 viewers: [{name: v, in: eu, count: 110, path: [line], watch: {cameras: cam}, join: {over: 6s}}]
 faults: [{at: 10s, do: isolate, zone: eu}]`, func(p placed) { p.camerasAreIn("us", 16) })
 }
+
+func TestACrowdThatFillsItsRelaysIsSplitAmongNewOnes(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 80s
+relay_capacity: 50
+zones: [{name: eu/old, relays: 2}, {name: eu/new, relays: 2, from: 8s}]
+cameras: [{name: cam, path: [line], layers: [60kbps]}]
+viewers: [{name: v, count: 90, path: [line], watch: {cameras: cam}, join: {over: 5s}}]`, func(p placed) {
+		if uneven := p.unevenness(65); uneven > 0.15 || p.Frozen.Mean > 0 || p.moves(80) > p.moves(65) {
+			p.Errorf("loads were %.2f from the mean, with %v of the time frozen; %d moves, and then %d", uneven, p.Frozen.Mean, p.moves(65), p.moves(80))
+		}
+	})
+}

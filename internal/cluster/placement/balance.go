@@ -37,3 +37,11 @@ func Gain(from, to Relay, viewers int, mean float64) float64 {
 	cost := func(r Relay, more int) float64 { return math.Pow(r.Load(more)-mean, 2) }
 	return cost(from, 0) + cost(to, 0) - cost(from, -viewers) - cost(to, viewers)
 }
+
+// Surplus returns how many viewers can go from one relay to another before either passes the mean load.
+func Surplus(from, to Relay, mean float64) int {
+	if to.Short {
+		return 0
+	}
+	return int(min((from.Load(0)-mean)*float64(from.Weight), (mean-to.Load(0))*float64(to.Weight)))
+}
