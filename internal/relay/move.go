@@ -50,6 +50,7 @@ func (c *camera) vacated(now units.Instant) bool {
 
 func (c *camera) moveTo(now units.Instant, relay session.Address) {
 	c.move.to, c.move.aimedAt = relay, now
+	c.viewerRoute.datagram = nil // it is news to any viewer that was given a route of its own
 	for _, w := range c.watchers {
 		w.stays = w.isLocal(relay) && !c.r.far(w.partner)
 	}
@@ -80,7 +81,7 @@ func (c *camera) reviewMove(now units.Instant) {
 	case m.wentAt != 0:
 		r.neighbour(now, m.to).heirUntil = now.Add(2 * reviewEvery)
 	case s != nil && s.partner != m.to && !m.partial, slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && !w.stays && w.partner != m.to }):
-	case to.Free < c.seated:
+	case to.Free < c.seated && !m.partial:
 		c.giveUpMove(now)
 	default:
 		m.wentAt = now

@@ -232,11 +232,11 @@ func (c *camera) reviewExposure(now units.Instant, standbys placement.Fleet) {
 		c.exposedAt = 0
 	case c.move.to != "": // which explains it, until the moment that it is given up
 		c.exposedAt, c.exposedUntil = now, now
-	case c.exposedAt == 0:
-		c.exposedAt, c.exposedUntil = now, now.Add(aimFor/2)
+	case c.exposedAt == 0, c.exposedFrom != c.standby: // they may be on their way
+		c.exposedAt, c.exposedUntil, c.exposedFrom = now, now.Add(aimFor/4), c.standby
 	case now >= c.exposedUntil && c.viewerRoute.current() && !c.viewerRoute.Dry && !c.departing():
 		c.exposedUntil = now.Add(min(max(now.Sub(c.exposedAt)/2, aimFor/2), mostRest))
-		others := standbys.Where(func(s placement.Relay) bool { return s.Address != c.standby })
+		others := standbys.Where(func(s placement.Relay) bool { return s.Address != c.standby || s.Room > 0 })
 		for _, w := range c.watchers {
 			if route := c.viewerRoute.Route; exposed(w) {
 				route.Relays = r.putFirst([]session.Address{others.Shuffled(r.config.Rand).WithRoom(1).Address}, route.Relays)
