@@ -74,8 +74,11 @@ func (c *camera) reviewMove(now units.Instant) {
 	s, to := c.publisher(), r.describe(now, m.to)
 	switch {
 	case m.wentAt != 0 && c.vacated(now):
-		r.counts.Moves++
-		*m = move{}
+		if r.counts.Moves++; m.partial {
+			m.backOff(now) // they may be sent back to their camera
+		} else {
+			*m = move{}
+		}
 	case !to.Open || !c.flowing(now) && m.wentAt == 0, m.wentAt == 0 && now.Sub(m.aimedAt) > aimFor, m.wentAt != 0 && now.Sub(m.wentAt) > drainLimit:
 		c.giveUpMove(now)
 	case m.wentAt != 0:

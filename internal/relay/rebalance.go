@@ -159,11 +159,11 @@ func (r *Relay) level(now units.Instant, self placement.Relay, region placement.
 	return false
 }
 
-// split moves part of a hot camera's viewers, if the relay has too many and they fit on no other together.
+// split moves part of a hot camera's viewers, if loads are uneven and they fit on no other relay together.
 func (r *Relay) split(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera) {
 	mean := region.Load()
 	for _, c := range movable {
-		if self.Load(0) <= mean+placement.Tolerance || c.seated <= self.Weight/hotShare {
+		if c.seated <= self.Weight/hotShare {
 			continue
 		}
 		to := region[r.config.Rand.IntN(len(region))]
@@ -176,7 +176,7 @@ func (r *Relay) split(now units.Instant, self placement.Relay, region placement.
 				}
 			}
 		}
-		if len(some) >= leastSplit {
+		if len(some) >= leastSplit && placement.Uneven(self, to, mean, placement.Tolerance) {
 			c.moveSome(now, to.Address, some)
 			return
 		}
