@@ -31,12 +31,9 @@ type Config struct {
 	PassThrough      bool
 	// Camera is what every camera's settings are made from.
 	Camera camera.Config
-	// Prepare may add to a new connection's camera. What it returns is called again whenever the relays have refused the last publisher.
-	Prepare func(name string, c *camera.Camera) Publish
+	// Publish says how a camera is to reach the relays, and may add to its settings.
+	Publish func(name string, c *camera.Camera) *camera.Publication
 }
-
-// Publish starts a camera's session with the relays. Whatever else it starts is to end with ctx.
-type Publish func(ctx context.Context) (*client.Publisher, error)
 
 // Gateway is one that is listening.
 type Gateway struct {
