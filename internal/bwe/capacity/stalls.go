@@ -14,6 +14,8 @@ const (
 	oneStall, drained = 300 * time.Millisecond, 10 * time.Millisecond
 	// A rise within afterLoss of a lost packet may be the time of what is missing.
 	afterLoss = 50 * time.Millisecond
+	// Reordering is forgotten by one part in so many of the time that passes.
+	overtakenFades = 500
 	// On a thin link, a rise that firstFlight would make may be another connection's, such as the standby's handshake (RFC 6928).
 	firstFlight units.Bytes = 15_000
 )
@@ -24,6 +26,7 @@ type stalls struct {
 	habitual    bool // one has come while another was remembered
 	last, until units.Instant
 	drained     bool          // since the last
+	overtaken   time.Duration // the most by which a packet has lately come before an earlier one
 	lost        units.Instant // when the newest packet that is missing was sent
 }
 
@@ -31,12 +34,15 @@ type stalls struct {
 func (t *stalls) add(now units.Instant, s, before *path.Sample, rate units.Bitrate, g *path.Gauge) {
 	t.drained = t.drained || s.Queue < drained+2*g.Noise
 	rise := s.Queue - before.Queue
+	apart := s.At.Sub(before.At)
+	t.overtaken = max(t.overtaken-apart/overtakenFades, -rise-apart)
 	switch {
-	case !path.StoodStill(rise, s.At.Sub(before.At)):
+	case !path.StoodStill(rise, apart):
 	case !t.drained, now.Sub(t.last) < oneStall:
 	case before.At.Sub(t.lost) < afterLoss:
 	case g.TCP, g.Tide.Ignores(s.At): // its repairs look the same, and so does a sender that catches up
-	case rise < 2*g.Held(), rise < max(rate, 1).TimeFor(firstFlight):
+	case rise < 2*max(g.Held(), t.overtaken): // jitter that reorders makes a rise as readily as a fall
+	case rise < max(rate, 1).TimeFor(firstFlight):
 	default:
 		t.habitual, t.drained, t.last = now < t.until, false, now
 		t.until = min(max(t.until, now).Add(stallMemory), now.Add(longestStallMemory))
