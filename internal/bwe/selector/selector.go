@@ -172,6 +172,9 @@ func (s *Selector) Shed(now units.Instant, in *Input, random *rand.Rand) {
 	s.move(now, in.Needs.Within(s.layer-1, in.Target))
 	s.overSince = overSince
 	s.memory.fail(now, s.layer+1, random)
+	if in.Contested && s.memory.failures[s.layer+1] == 1 { // a download that has undone one climb is seldom over in a moment
+		s.memory.failures[s.layer+1]++
+	}
 }
 
 // countBreaks reports whether the picture has just broken. A break after which the feed had to
