@@ -18,7 +18,7 @@ func (g *governor) rests(l *load) bool {
 // give cause. They cannot see a policer, which is looked for once, when the camera is first watched.
 func (g *governor) doubtedReserve(f *flight, l *load) selector.Band {
 	const nearly = 0.95
-	need := l.needs[g.carried()].least
+	need := g.reserve(l)
 	g.reserveProved = g.reserveProved || g.estimate.Low >= need.Times(nearly) && g.rests(l)
 	if g.rests(l) && !g.besideTCP() && (f.bottleneck.ceiling() < need || l.watched && !g.reserveProved) {
 		return selector.Band{From: need.Times(nearly * selector.Share), To: need.Times(selector.Share)}
@@ -28,6 +28,12 @@ func (g *governor) doubtedReserve(f *flight, l *load) selector.Band {
 
 // lacksReserve reports whether the uplink has been found too narrow for a resting layer.
 func (g *governor) lacksReserve(now units.Instant, f *flight, l *load) bool {
-	need := l.needs[g.carried()].least
+	need := g.reserve(l)
 	return g.rests(l) && !g.estimate.Elastic && g.estimate.High < need && (f.bottleneck.ceiling() < need || now.Sub(g.probed) < probeWake)
+}
+
+// reserve returns the least that the uplink must have. A slow camera's rate is long in doubt, but its keyframe must cross in time.
+func (g *governor) reserve(l *load) units.Bitrate {
+	n := l.needs[g.carried()]
+	return max(n.least, n.keyframe.Over(l.spare))
 }
