@@ -33,7 +33,6 @@ type Counts struct {
 	Silenced         int64 // viewers that lost their seats by falling silent
 	Moves            int64 // of one camera, or of one copy's viewers, to another relay
 	MovesGivenUp     int64
-	ProbesGivenUp    int64 // since their loop was late
 	Stalls           int64 // times that the relay found itself behind
 	BadMessages      int64 // from the Bus or a session
 	Excess           int64 // datagrams left unread, since their session was over its limit

@@ -121,10 +121,10 @@ func (r *Relay) spare(l limit) int {
 	return int(viewers)
 }
 
-// usable returns how many of its cores the relay may plan on. Where most have a loop,
-// no worker waits for one, and so the measure does not read high as the limits expect.
+// usable returns how many of its cores the relay may plan on. Where most have a loop, the collector and
+// the handshakes can only take one's away, and a loop that has lost a moment needs time in hand to catch up.
 func (m *machine) usable(cores int) float64 {
-	const withLoopsOnMost = 0.95
+	const withLoopsOnMost = 0.87
 	working := 0
 	for _, l := range m.loops {
 		working += min(l.weight, 1)

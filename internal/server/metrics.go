@@ -176,7 +176,6 @@ func (m metrics) layers(sources []relay.CameraState) {
 }
 
 func (m metrics) counts(counts relay.Counts) {
-	m.counter("probes_given_up_total", "Probes that were ended early, since their loop was busy and late.", float64(counts.ProbesGivenUp))
 	m.counters("offers_total", "Offers with a good token, by the relay's answer.", "answer", map[string]float64{
 		"admitted": float64(counts.Admitted), "redirected": float64(counts.Redirected), "refused": float64(counts.Refused),
 	})
