@@ -351,6 +351,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 ## Speed
 
 - [A relay takes more viewers than its cores carry](bug-55-more-viewers-than-cores.md)
+- [Loops behind one port](loops-behind-one-port.md)
 - [Several loops in one relay](several-loops.md)
 - [Splitting the endpoint](splitting-the-endpoint.md)
 - [Storms of joins](storms-of-joins.md)

@@ -1,5 +1,7 @@
 # Several loops in one relay
 
+[Loops behind one port](loops-behind-one-port.md) have since replaced this.
+
 **The problem.** One relay was to carry 3,000 viewers of the top layer on eight cores, and [its one loop](forwarding-cost.md#the-loop-is-the-limit)
 is full at about 900. In a profile at 700 viewers the loop took 0.41 of a core, writes aside: 0.15 reading and decrypting, 0.05 on cameras,
 0.07 on reports and 0.13 forwarding. At 3,000 that is 1.75 loops, where one should not pass 0.72.
