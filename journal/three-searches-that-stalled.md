@@ -9,4 +9,7 @@ The mendings are narrow: together they change the report of one of 151 scenarios
 | A close call was stopped by a reading under its edge, which its last packets then took back. It still counted as a no, for 14 s | It counts as not made | None of 60 either way, so only its own seed shows it |
 | Behind a queue of 20 ms with jitter, each cluster that was fast enough to find a bucket overflowed before it had measured the link | After two that show no bucket, none is looked for within the rough reading | Of 480 viewers, 18 and 18 broke `right_layer`. The slowest climb was shorter in four runs of eight, and longer in one |
 
+A fourth, in bad spell 1470, was the feed's. Both layers made a large keyframe every second, the wanted one's 110 ms behind the other's on the link, so each was too old in its turn and the ration allowed no other.
+The viewer stayed on the base layer for good. After four such keyframes the next now jumps its turn, at the cost of one gap.
+
 So the third is mostly still open. In the worst case that we listed, the clusters ended on their losses before the limit's kind had been judged at all, and so never counted as the first of the two.

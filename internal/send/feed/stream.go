@@ -34,6 +34,7 @@ type stream struct {
 	keyframe media.Index   // the newest found there
 	missed   int           // how many in a row were too old to start a stopped picture from
 	missedAt units.Instant // when the last of those was captured
+	stale    int           // how many have grown too old while the picture that they were to replace went on
 	straggle straggle
 }
 
@@ -54,7 +55,7 @@ func (s *stream) want(l media.Layer) bool {
 	if l == s.wanted {
 		return false
 	}
-	s.wanted, s.keyframe, s.missed = l, noKeyframe, 0
+	s.wanted, s.keyframe, s.missed, s.stale = l, noKeyframe, 0, 0
 	if l == media.NoLayer {
 		s.layer, s.midFrame = media.NoLayer, false
 		return false
@@ -98,6 +99,13 @@ func (s *stream) broken() bool { return s.begun && s.layer == media.NoLayer }
 func (s *stream) switching() bool { return s.wanted != s.layer && s.wanted != media.NoLayer }
 
 func (s *stream) needsKeyframe() bool { return s.switching() && s.keyframe == noKeyframe }
+
+// overdue reports whether the wanted layer's next keyframe must jump its turn. If they always come just behind the
+// present layer's, each waits too long on a tight link, and a camera that makes one every second can be asked for no other.
+func (s *stream) overdue() bool {
+	const mostStale = 4
+	return s.stale >= mostStale
+}
 
 // lost reports whether the track has let go of the next packet.
 func (s *stream) lost() bool {
@@ -184,15 +192,17 @@ func (s *stream) trySwitch(now, oldest units.Instant, urgent bool) bool {
 			s.missed, s.missedAt = s.missed+1, k.Captured
 		} else if k != nil && k.Captured >= oldest && s.layer != media.NoLayer {
 			s.straggle.note(now, k.Captured)
+		} else if k != nil && s.layer != media.NoLayer {
+			s.stale++
 		}
 		s.keyframe = noKeyframe
 		return false
 	}
-	if p := s.pending(); p != nil && !urgent && p.Timestamp.Sub(k.Timestamp) < 0 {
+	if p := s.pending(); p != nil && !urgent && !s.overdue() && p.Timestamp.Sub(k.Timestamp) < 0 {
 		return false
 	}
 	s.layer, s.next, s.keyframe, s.midFrame, s.missed = s.wanted, s.keyframe, noKeyframe, false, 0
-	s.straggle = straggle{}
+	s.straggle, s.stale = straggle{}, 0
 	return true
 }
 
