@@ -46,3 +46,11 @@ A drill's relays meet before their links get their delay, which is a change of r
 A region 140 ms away seemed to be 8 ms away, and its local viewers were taken for visitors and moved abroad. A stream now believes the eighth such sample in a row.
 
 A pull with `insist=1` is a neighbour's session. The first pulls to a refuge opened, and never brought a frame.
+
+## The whole scenarios, on seeds 201 to 203
+
+| | |
+|---|---|
+| `regions`: worst 1%; violations | 100, 79 and 89%; 0, 12 and 3 |
+| `regions-lossy`: the 24 viewers at 200 ms, without a picture | 0.38, 0.65 and 0.14%. The worse dozen had 1.2% once |
+| `region-dies`: the slowest of 144 failovers | 2.6, 2.3 and 2.4 s. `failover` still broke 1, 4 and 2 times, by layers not regained and by far viewers' freezes |
