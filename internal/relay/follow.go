@@ -35,7 +35,8 @@ func (c *camera) watchedAt(now units.Instant) (relay session.Address) {
 			relay, most = d.need.From, d.need.Viewers
 		}
 	}
-	if most == 0 || slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.seated }) {
+	arriving := c.r.zoned() && c.seated > 0 // a move may be bringing them here, and the two must not cross
+	if most == 0 || arriving || slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.seated }) {
 		return ""
 	}
 	return relay

@@ -79,7 +79,7 @@ func (c *camera) reviewMove(now units.Instant) {
 		} else {
 			*m = move{}
 		}
-	case !to.Open || !c.flowing(now) && m.wentAt == 0, m.wentAt == 0 && now.Sub(m.aimedAt) > aimFor, m.wentAt != 0 && now.Sub(m.wentAt) > drainLimit:
+	case !to.Open || m.wentAt == 0 && (!c.flowing(now) || s == nil && c.moving(now)), m.wentAt == 0 && now.Sub(m.aimedAt) > aimFor, m.wentAt != 0 && now.Sub(m.wentAt) > drainLimit:
 		c.giveUpMove(now)
 	case m.wentAt != 0:
 		r.neighbour(now, m.to).heirUntil = now.Add(2 * reviewEvery)

@@ -118,6 +118,7 @@ func (r *Relay) lastResort(now units.Instant, address session.Address) bool {
 		return r.free() > 0
 	case standbys.Absorbs(fleet.Where(func(p placement.Relay) bool { return r.failureDomain(p.Address) == r.failureDomain(address) })):
 		return false
+	case now < r.exodus.until.Add(calmFor): // after a fault every viewer needs a standby, and has no time to try several
 	case standbys.Absorbs(placement.Fleet{primary}):
 		promised := 0
 		for _, c := range r.cameras {
