@@ -259,6 +259,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Pulls that adapt](pulls-that-adapt.md)
 - [One copy for each region, and viewers near home](one-copy-for-each-region.md)
 - [Relays that know their zone](zones.md)
+- [Which seats are kept, and for whom](keeping-seats.md)
 - [A zone lost on real machines](a-zone-lost-on-real-machines.md)
 
 ## Pages and clients

@@ -21,6 +21,26 @@ A camera's home is in its claim, and each relay that takes it over copies that f
   and stayed a layer low. Such cameras now wait. We did not establish that the move caused the false crowd.
 - A move within one zone that was given up could leave viewers standing by in that zone for good, if their old standby then refused them. The relay now chooses another for them.
 
+## Freezes in a move
+
+We counted every freeze within 2 s of a handover, and found two causes.
+
+- **Parity flooded a thin link.** The next relay knew the link's losses but not its limit, and took it to have 600 kbps to spare. The queue made Pings late, the viewer dialled others, and their handshakes made it worse.
+  After a handover on the base layer, parity now keeps to the capacity that was proved. In 3,592 handovers on lossy links of 500 to 600 kbps, 44 freezes became 23, and those that began in the second after one, 25 became 6. We worked on those seeds.
+- **A camera and its viewers crossed.** It followed them to one relay while a move brought them to the other, and they froze for 0.8 s. Each now waits for the other.
+
+On real machines, handing over 110 viewers at once took a relay from 2.4 to 3.8 of its four cores, and their picture stopped. A move for load is now limited by the CPU to spare. We have not run that there again.
+
+## Part of a crowd
+
+On a fresh seed `scale-out` ended 31 points from the mean, and with one thin layer two seeds of eight ended over 15. No camera's viewers fitted on another relay together. A relay can now move some of them,
+and those eight end within 12. It takes those who already stand by on the target, since others may be refused there.
+
+## One mechanism
+
+A drain is now a move of every camera that has no target and is never given up. The two share their start and their test of being over. That also mended a move whose target had filled meanwhile:
+its viewers go to their next standby, as in a drain, where they waited 25 s.
+
 ## Not done
 
-A drain still has its own rules for when it is over, and a camera that follows its viewers or answers a plea still leaves in its own way. Those run without zones too, where nothing was to change.
+A camera that follows its viewers or answers a plea still leaves in its own way.

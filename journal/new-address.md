@@ -44,3 +44,6 @@ it was not kept. Leaving 0 or 60 ms for large frames, not 30, left 142 and 136.
 In the cases that we read: a path of 50 ms or more, where most freezes are of 200 to 230 ms; a second change before the first is over; and a change just after two keyframes, when
 [the ration](../internal/send/keyframe/keyframe.go) is spent. Sending a little to an unproved address, as QUIC does,
 would not help: three times a report is not one frame.
+
+A change of address is still the commonest cause in `search --cluster`: 22 of the 41 schedules in 300 that broke a promise. [Holding the frame in hand 25 ms longer](new-address-longer-hold.diff) after a silence
+took those 22 to 16, but on fresh schedules 21 only to 17. It changed 28 other scenarios, and leaves less room for a late timer, so it was not kept. A longer first gap and an earlier check of the address added nothing.

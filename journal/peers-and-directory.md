@@ -46,7 +46,10 @@ Taking a Catalogue costs the loop 0.1 ms. Mocks refuse sessions, which is why th
 
 A wrong guess: that decoding 600 reports at once caused the stalls. Decoding one at a time left 12 of them.
 
-What is left: the operator's own page, of 64 relays, takes 69 to 78 ms, with 2 or 3 stalls. With neither NATS nor any session, a list must ask all 600. One in several then takes 1 to 1.7 s, with 7 or 8 stalls.
+The operator's own page decoded all 3,200 cameras of 64 relays to show 200. Each relay now sends twice its share of those, and adds up the rest. It is asked again only if it has left out one that may count, so the list is still exact.
+Run alternately, four spans of 8 s each, the median went from 85 to 99 ms to 23 to 27, and the stalls from 6 to 9 to none.
+
+What is left: with neither NATS nor any session, a list must ask all 600. One in several then takes 1 to 1.7 s, with 7 or 8 stalls.
 
 ## An idle relay
 
