@@ -83,7 +83,7 @@ padding of 1.5% for 10.5%, six changes for ten, and marked as stopped for 7.9% o
   It found that two rates do as well as three, that the recent one should nearly ignore stalls, and that the step down should go by the mean and the wait. Measures of how much the rate varies added nothing.
 - **Stepping down only on GCC's overuse** froze 0.2 points more.
 - **A margin that shrinks while the link does not stall** gave `van-lte-more` a worst 1% of 97.0, and `van-lte` 4.8 changes.
-- **We took any sudden wait for a stall.** On a link of 700 kbps a standby's handshake makes one, and frames of one packet then promised twice the real rate. A stall must now outlast 15 kB.
+- **We took any sudden wait for a stall.** On a link of 700 kbps a standby's handshake makes one, and frames of one packet then promised twice the real rate. A stall must now outlast 15 kB. Jitter that reorders passed for one too.
 - **We took any standing queue for a download's.** The top layer on a bursty link makes its own.
 - **Arrival times.** A camera's estimator outlives its session, and the next relay's clock is another. It then ignored every packet, and stayed on the base layer.
 - **We expected to delete the prober's rules for radios.** Steady links with jitter, and every link before its second stall, still use them.
@@ -100,3 +100,16 @@ But viewers behind a bucket then take a layer and lose it. On ten seeds each, th
 - **A policer that had risen** (spell 50285). Each cluster waited a second for a keyframe to pass, so the search ran out of time and began small again. And a cluster that proved far more than before counted as in vain. Of 18 draws, 17 were late or stuck, and 2 are late.
 - **Parity that came just too late** was counted on, so the keyframe waited for the viewer to ask. On 18 seeds of `long-lossy`'s bursts, frozen time went from 0.431% to 0.412%. `right_layer` breaks as often as before there, 15 times for 14.
 - **A policer's first drop** came before the new layer was sounded, and passed for chance. The further connections then hid the policer for a minute. None of 100 seeds breaks, where 2 did. Leaving the layer once they were open did not help, since each probe passed through the bucket.
+
+## Climbs beside a download
+
+The same redraw took the gate's `links` to 0.4855 changes a minute, past its limit of 0.48. A quarter of the steps down beside a download came within 3 s of a climb. These were judged on Reno, CUBIC and BBR, with seeds from 11 on:
+
+| | Changes a minute | Good picture, points | |
+|---|--:|--:|---|
+| A first failure waits 12 s, and not 3 | -0.02 ± 0.02 | none | Kept |
+| A climb waits while a deep queue is above its mean | -0.01 ± 0.03 | +0.27 ± 0.23 | Kept |
+| A second failure waits 34 s | -0.02 ± 0.02 | -0.33 ± 0.43 | |
+| A layer that was just stepped down to is excused the queue | none | none | That case is rare |
+
+The gate's figure is then 0.4799, so it has no slack.
