@@ -41,8 +41,8 @@ func recordFlight(t *testing.T) flight {
 
 const seeRecording = keepSaved + `;
 	globalThis.$ = (selector) => document.querySelector(selector);
-	globalThis.settled = () => $('video.shown') && !$('#headline').textContent && $('#play').textContent === 'Play';
-	globalThis.watched = async () => ({ when: $('#when').textContent, png: small(await createImageBitmap($('video.shown'))) });`
+	globalThis.settled = () => $('.shown') && !$('#headline').textContent && $('#play').textContent === 'Play';
+	globalThis.watched = async () => ({ when: $('#when').textContent, png: small(await createImageBitmap($('.shown'))) });`
 
 // shown returns the number of the frame on the page once its caption has changed from the last, and holds that against it.
 func (f flight) shown(b tab) int {
@@ -93,7 +93,7 @@ func TestARecordingIsPlayedAndClippedThoughItsCameraIsOffAndARelayDies(t *testin
 	b.press(" ")
 	b.await(`$('#headline').textContent === 'Not recorded' && getComputedStyle($('#cover')).opacity === '1' && $('#marks .hole').offsetWidth && !$('#when').textContent.includes('Captured')`)
 	b.click(`[...$('#periods').children].findLast((item) => item.textContent.includes('Not known')).firstChild`)
-	b.await(`$('#headline').textContent === 'Not known' && !$('video.shown')`)
+	b.await(`$('#headline').textContent === 'Not known' && !$('.shown')`)
 	b.press("j")
 	last := f.shown(b)
 	b.press("o")

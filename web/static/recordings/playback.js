@@ -134,7 +134,7 @@ export class Playback {
     part.video.ontimeupdate = () => this.#played(part);
     part.video.onended = () => this.#ended(part);
     part.video.addEventListener('error', () => part === this.shown && this.pause()); // which then says why
-    this.#stage.append(part.video);
+    this.#stage.append(part.video, part.canvas);
     if (this.#parts.push(part) > MOST_PARTS) this.#parts.splice(this.#parts[0] === this.shown ? 1 : 0, 1)[0].close();
     await part.ready;
     return part;
@@ -159,8 +159,9 @@ export class Playback {
 
   /** @param {Part | undefined} part */
   #put(part) {
-    this.shown?.video.classList.remove('shown');
-    part?.video.classList.add('shown');
+    this.shown?.canvas.classList.remove('shown');
+    part?.canvas.classList.add('shown');
     Object.assign(this, { shown: part, loading: undefined, playing: this.playing && Boolean(part) });
+    this.#onChange();
   }
 }
