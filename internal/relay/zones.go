@@ -118,6 +118,7 @@ func (r *Relay) lastResort(now units.Instant, address session.Address) bool {
 		return r.free() > 0
 	case standbys.Absorbs(fleet.Where(func(p placement.Relay) bool { return r.failureDomain(p.Address) == r.failureDomain(address) })):
 		return false
+	case now < r.exodus.until.Add(calmFor): // after a fault every viewer needs a standby, and has no time to try several
 	case standbys.Absorbs(placement.Fleet{primary}):
 		promised := 0
 		for _, c := range r.cameras {
@@ -141,12 +142,15 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 	if c.standby = c.chooseStandby(now, self, fleet, r.fleet(now, sources), dry); !dry {
 		sources, afar = nil, afar[:min(len(afar), 1)]
 	}
-	sources = append(sources, afar...)
 	if c.isCopy(now) { // or all copies would have the same second choice
 		twins := append(fleet.Twins(self), fleet.Refuge(self)...)
 		fleet = append(twins, fleet.Where(func(p placement.Relay) bool { return !twins.Has(p.Address) })...)
 	}
-	return r.putFirst(append([]session.Address{c.standby}, sources...), fleet.Fallbacks(self, r.describe(now, c.standby)))
+	fallbacks := fleet.Fallbacks(self, r.describe(now, c.standby))
+	if len(afar) > 0 && !dry { // a viewer that its standby has no seat for takes the next
+		sources = fallbacks[:1]
+	}
+	return r.putFirst(slices.Concat([]session.Address{c.standby}, sources, afar), fallbacks)
 }
 
 // chooseStandby keeps to its last choice while that will do, since a new one costs each client a handshake.

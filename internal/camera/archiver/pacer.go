@@ -73,8 +73,10 @@ func (p *pacer) await(ready int) int {
 		now := units.Instant(time.Second + time.Since(p.began))
 		if now.Sub(p.asked) >= askEvery {
 			var room client.Room
-			if p.publisher != nil && p.publisher() != nil {
-				room = p.publisher().Room()
+			if p.publisher != nil {
+				if publisher := p.publisher(); publisher != nil {
+					room = publisher.Room()
+				}
 			}
 			p.asked = now
 			p.share.observe(now, room)

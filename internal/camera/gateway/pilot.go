@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
@@ -29,11 +29,8 @@ type pilot struct {
 	camera  camera.Resting
 	life    context.Context
 	hangUp  context.CancelCauseFunc
-	cores   float64 // for its decoder and encoders, under the gateway's lock
-
-	publish         Publish
-	publisher       atomic.Pointer[client.Publisher]
-	cutOff, refused atomic.Bool // from the relays, or by them
+	cores   float64     // for its decoder and encoders, under the gateway's lock
+	cutOff  atomic.Bool // from the relays
 }
 
 func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
@@ -47,43 +44,33 @@ func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 func (p *pilot) run() {
 	began := time.Now()
 	p.log.Info("a pilot has connected", "from", p.call.From, "by", p.call.Protocol, "key", p.key.id)
-	p.fly()
+	p.publish()
 	p.log.Info("a pilot has gone", "from", p.call.From, "after", time.Since(began).Round(time.Second), "because", context.Cause(p.life))
 }
 
-func (p *pilot) fly() {
-	p.publish = p.gateway.config.Prepare(p.key.camera, &p.camera.Camera)
-	if err := p.startPublisher(); err != nil {
-		p.call.Refuse(false)
-		p.hangUp(err)
-		return
-	}
-	// Each of these fails only once the publisher is Done.
-	p.camera.Wanted = func(layer int) bool { return p.publisher.Load().Wanted(layer) && !p.refused.Load() }
-	p.camera.Explain = func(delay client.SourceDelay) { p.publisher.Load().Explain(delay) }
-	p.camera.Alive = func() { p.publisher.Load().Alive() }
-	p.gateway.running.Go(func() {
-		p.hangUp(p.supervise())
-		p.publisher.Load().Close()
-	})
-	p.hangUp(p.camera.Run(p.life, p.call, func(f client.Frame) { p.publisher.Load().Write(f) }))
+func (p *pilot) publish() {
+	live := p.gateway.config.Publish(p.key.camera, &p.camera.Camera)
+	p.camera.Wanted, p.camera.Explain, p.camera.Alive = live.Wanted, live.Explain, live.Alive
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { p.hangUp(p.attend(live)) })
+	beside.Go(func() { p.hangUp(live.Run(p.life, p.log, p.supervise)) })
+	p.hangUp(p.camera.Run(p.life, p.call, live.Write))
 }
 
-func (p *pilot) startPublisher() error {
-	ctx, end := context.WithCancel(p.life)
-	publisher, err := p.publish(ctx)
-	if err != nil {
-		end()
-		return err
+// attend keeps the pilot's figures, with a publisher or without. It returns once its key is no longer good, or it has gone.
+func (p *pilot) attend(live *camera.Publication) (err error) {
+	for tick := time.Tick(time.Second); err == nil; err = p.gateway.door.stillGood(time.Now(), p.key) {
+		select {
+		case <-tick:
+		case <-p.life.Done():
+			return nil
+		}
+		p.gateway.counters.count(p.camera.TakeStats())
+		publisher := live.Publisher()
+		p.cutOff.Store(publisher == nil || publisher.Stats().Relay == "")
 	}
-	if last := p.publisher.Swap(publisher); last != nil {
-		last.Close()
-	}
-	go func() {
-		<-publisher.Done()
-		end()
-	}()
-	return nil
+	return err
 }
 
 func (p *pilot) reserve(cores float64) bool {
@@ -98,40 +85,29 @@ func (p *pilot) reserve(cores float64) bool {
 	return true
 }
 
-// supervise returns once there is a reason to hang up.
-func (p *pilot) supervise() error {
+// supervise returns why a publisher has stopped, or nil once the pilot has gone.
+func (p *pilot) supervise(publisher *client.Publisher) error {
 	var last client.PublisherStats
 	var name tenure
-	complain, retry := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: 3 * time.Second}
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-tick:
+		case <-publisher.Done():
+			if errors.Is(publisher.Err(), client.ErrRefused) {
+				return fmt.Errorf("the relays refuse the gateway's own token: %w", publisher.Err())
+			}
+			return publisher.Err()
 		case <-p.life.Done():
 			return nil
 		}
-		publisher := p.publisher.Load()
-		select {
-		case <-publisher.Done(): // the pilot stays, since its stream may be being recorded
-			p.refused.Store(true)
-			complain.Do(func() {
-				p.log.Error("nobody can watch the camera until the relays take the gateway's token", "why", publisher.Err())
-			})
-			retry.Do(func() { p.startPublisher() }) // if it fails, the last refusal stands
-		default:
-		}
-		p.gateway.counters.count(p.camera.TakeStats())
 		now := publisher.Stats()
-		if p.cutOff.Store(now.Relay == ""); now.Relay == "" && now != last && !p.refused.Load() {
+		if now.Relay == "" && now != last {
 			p.log.Warn("not connected", "why", cmp.Or(now.Problem, "no relay has answered yet"))
-		} else if now.Relay != "" && now.Relay != last.Relay {
-			p.refused.Store(false)
+		} else if now.Relay != last.Relay {
 			p.log.Info("connected", "relay", now.Relay)
 		}
 		if last = now; name.lost(now) {
-			return errDisplaced
-		}
-		if err := p.gateway.door.stillGood(time.Now(), p.key); err != nil {
-			return err
+			p.hangUp(errDisplaced)
 		}
 	}
 }
