@@ -105,6 +105,8 @@ func (u *upstream) share(now units.Instant, layers media.LayerSet) (_ media.Laye
 		return layers & u.layers, false
 	case c.head != nil, !u.supply.Origin && (now.Sub(c.unsettledAt) > linger || u.dialled > c.unsettledAt):
 		return 0, true
+	case !c.needed(now) && now.Sub(c.neededAt) > linger: // viewers who have fallen silent still want their layers
+		return 0, false
 	}
 	return layers, false
 }

@@ -195,3 +195,15 @@ viewers: [{name: v, in: us, count: 6, path: [line], watch: {cameras: cam}, hop_e
 		}
 	})
 }
+
+// Its viewers have gone without a word, and their sessions are still there.
+func TestAHeadThatWasCutOffStopsPulling(t *testing.T) {
+	t.Parallel()
+	for _, zone := range []string{"us/a", "us/b"} {
+		t.Run(zone, func(t *testing.T) {
+			t.Parallel()
+			few := strings.Replace(twoRegions, "count: 12", "count: 3", 1)
+			place(t, few+"\nduration: 24s\nfaults: [{at: 11s, do: isolate, zone: "+zone+", for: 5s}]", func(p placed) { p.oneCopyCrosses(23) })
+		})
+	}
+}
