@@ -203,7 +203,11 @@ func TestAHeadThatWasCutOffStopsPulling(t *testing.T) {
 		t.Run(zone, func(t *testing.T) {
 			t.Parallel()
 			few := strings.Replace(twoRegions, "count: 12", "count: 3", 1)
-			place(t, few+"\nduration: 24s\nfaults: [{at: 11s, do: isolate, zone: "+zone+", for: 5s}]", func(p placed) { p.oneCopyCrosses(23) })
+			place(t, few+"\nduration: 24s\nfaults: [{at: 11s, do: isolate, zone: "+zone+", for: 5s}]", func(p placed) {
+				for second := 19; second <= 23; second++ {
+					p.oneCopyCrosses(second)
+				}
+			})
 		})
 	}
 }
