@@ -10,3 +10,66 @@ A drill on 32 cores carries about a thousand viewers before the clients' own wor
 
 The smallest cluster that can: over 2,000 viewers in the lost zone at 60% of 600 seats is six relays a zone, so 18 in one region, and two in another.
 Their 7,200 viewers and 1,200 cameras need about two dozen machines of eight cores, to stay under half busy, and the browsers one more.
+
+## The rig
+
+[`lab/drill/zone-lost.yaml`](../lab/drill/zone-lost.yaml), with TLS and tokens, no NATS, and 80 ms between the regions. The VMs' network is a tunnel in user space with an MTU of 1,500,
+which takes about as much of a relay's machine as the relay does. A packet costs a relay there some 20 us, for 5 on the bench. Hosts took 3 to 5% of a typical VM's time, and up to 35% of one's.
+Every relay's machine sent every client's a heartbeat 40 times a second. The drill cannot run browsers against relays that are already up, so three or four pages in headless Chromium
+watched real agents beside it, and noted their own gaps.
+
+## Every run
+
+| | Relays' cores; clients' machines | Fault | Failovers: p50, p99, longest | No picture | Worst 1% |
+|---|---|---|---|--:|--:|
+| 1 | 4; 24 | kill | Void: our one token allowed 64 sessions a relay | | |
+| 2 | 4; 24 | kill | The cluster was dark before the fault | 84% | 0% |
+| 3 | 4; 24 | none | The same | 79% | |
+| 4 | 6; 32 | kill | 0.70, 2.53, 4.50 s | 0.79% | 52% |
+| 5 | 6; 32 | pause | 0.66, 2.64, 3.29 s | 0.97% | 34% |
+| 6 | 6; 32 | cut | 1.11, 2.93, 8.58 s | 1.43% | 35% |
+| 7 | 6, with `--loops 1`; 32 | kill | 1.15, 30, 34 s | 4.43% | 6% |
+| 8 | 8; 48 | kill | 0.58, 2.07, 2.25 s | 0.21% | 64% |
+| 9 | 8; 48 | pause | 0.57, 1.72, 2.50 s | 0.52% | 42% |
+| 10 | 8; 48 | cut | 0.93, 2.04, 2.26 s | 0.25% | 60% |
+
+Runs 1 to 3 are of `61369a48`. Runs 4 to 7 add the ration below, loops behind one port, and layers on demand. Runs 8 to 10, at `3ec9517a`, add loops that do not wait for each other;
+they also had more cores, so what that gains by itself is not known. Cuts struck 0.3 to 0.6 s after the time from which they are counted. One machine's verdicts on runs 9 and 10, for 290 and 242 viewers, were lost.
+
+## A cluster that never came back
+
+In runs 2 and 3 the relays ran out of CPU at about 280 viewers each. Ten seconds later **nobody in either region had a picture, and it stayed so**, with every loop seconds behind and no video to carry.
+A profile had the loop at 6% of the process. The rest was a circle:
+
+1. A late relay answers Pings late, so its viewers and cameras dial others.
+2. Handshakes had half the cores, but the tunnel had the other half. They were served in order with a patience of 8 s, so most were for clients who had left.
+3. Cameras went missing, and each relay sought each of them on five peers: 300 answers of 404 a second.
+4. Go keeps two idle connections to a host, and we closed any whose request was given up. So nearly each of those requests cost both relays a TLS handshake, and the dialling side's took no turn at all.
+
+Three changes, all in the shell:
+
+- **While a loop is 30 ms late, handshakes and offers get a sixteenth of their slots' time**, after a burst that lets a hundred joins through. Offers to peers take turns too, but for those that tell who is alive.
+- A TLS handshake that has waited asks the kernel whether its client is still there.
+- A relay has at most 16 connections to each peer, keeps them, and finishes their handshakes.
+
+They were measured together, on seven relays and 2,520 viewers, one run each. Those hosts were faster and did not collapse by themselves, so busy loops took their cores.
+
+| | Before | After |
+|---|---|---|
+| Starved for 6 s: time until 95% are fed again; no picture | 6 to 11 s; 17% | under 6 s; 12% |
+| Four busy loops on four cores, for good: viewers fed, of about 1,600 seated | 0 to 47 | 340 to 730 |
+| Direct sessions, of 42; cameras, of 420 | 0 to 4; 263 to 438 | 38 to 42; 410 to 422 |
+| Refusals a second at each relay | 290 | 12 |
+
+So the cluster now holds together, but the ration cannot give back what the host took. That led to lowering layers on a relay that stays saturated.
+Seven relays on one core of one machine collapse with and without the changes, since none can see what the others take, and seven rations are nearly half of it. It was a poor model.
+
+Not tried: serving the newest handshake first, which would undo the fairness between networks, and bounding the sweeps in the state machine, which would redraw every seed.
+
+## The answer
+
+**Yes, on eight cores a relay: 2,100 to 2,200 viewers failed over in 2.5 s at most**, and there were as many standbys as viewers 15 s later. But six or seven promises broke in each run.
+Hundreds of bystanders froze, in the examples kept for 0.4 s at the median and 2.5 s at most, as their relays took the others in, and viewers of upper layers were slow to climb back. Frames that arrived over 400 ms old, 15 to 182 of 110 million packets,
+came from one to eight relays; only a tap at the relay could say whether they left late. No viewer was handed one. `one_feed` broke twice, by 2 and 6 ms, which is within what arrival times can tell there.
+
+One loop is not enough on such machines (run 7): it sat at 0.9, and refused 300 to 600 viewers for as long as the zone was away.
