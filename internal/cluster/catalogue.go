@@ -48,9 +48,14 @@ const (
 // Complete reports whether the Catalogue lacks no camera that has been live for Age.
 func (c Catalogue) Complete() bool { return !c.unaccounted && !c.Partial }
 
-// inDoubt reports whether a peer's claims may leave out a camera: they are not in sync, or one may be between two claims.
+// upToDate reports whether a list can rest on a peer's beats alone.
+func (d *Directory) upToDate(now units.Instant, p *peer) bool {
+	return d.inSync(now, p) && p.listedAt >= p.backlogUntil
+}
+
+// inDoubt reports whether a peer's claims may leave out a camera: they are not up to date, or one may be between two claims.
 func (d *Directory) inDoubt(now units.Instant, p *peer) bool {
-	return !d.inSync(now, p) || d.Unsettled(now)
+	return !d.upToDate(now, p) || d.Unsettled(now)
 }
 
 // Refresh asks the peers whose word a Catalogue would need, unless they have lately been asked.
@@ -110,7 +115,7 @@ func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State)
 			c.rosters = append(c.rosters, roster{p.Address, by, cameras})
 		}
 	}
-	inSync, inDoubt := d.inSync(now, p), d.inDoubt(now, p)
+	upToDate, inDoubt := d.upToDate(now, p), d.inDoubt(now, p)
 	stated := p.said.at != 0 && now.Sub(p.said.at) < saidFor
 	mute := inDoubt && p.failedAt > p.said.at && now.Sub(p.failedAt) < saidFor && !p.said.down
 	if stated {
@@ -132,7 +137,7 @@ func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State)
 		c.Relays = append(c.Relays, p.Address)
 	}
 	switch {
-	case inSync:
+	case upToDate:
 		c.Age = max(c.Age, now.Sub(p.listedAt))
 	case stated && !mute:
 		c.Age = max(c.Age, now.Sub(p.said.at))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -68,5 +69,37 @@ func BenchmarkCatalogue(b *testing.B) {
 	for b.Loop() {
 		m.Refresh(m.world.now)
 		m.Catalogue(m.world.now, Statement{})
+	}
+}
+
+func TestARosterThatMayHaveWaitedOutAPauseMakesNoListComplete(t *testing.T) {
+	for _, others := range [][]Claim{nil, {{Camera: "mast"}}} {
+		w := newWorld("a", "b")
+		a, b := w.members[0], w.members[1]
+		for _, claim := range others {
+			b.Claim(w.now, claim)
+		}
+		w.run(2 * ExpectedFor)
+		if !a.Catalogue(w.now, Statement{}).Complete() {
+			t.Fatal("the list is not complete before the pause")
+		}
+		waited, _ := json.Marshal(announcement{Load: a.byAddress["b"].Load, Roster: true, Claims: others})
+		a.dead = true
+		b.Claim(w.now, Claim{Camera: "moved"})
+		w.run(20 * time.Second)
+		a.dead = false
+		a.Heard(w.now, waited)
+		complete := false
+		for range 10 * time.Second / gather {
+			c := a.Catalogue(w.now, Statement{})
+			page, _ := c.Page("", 1, func(name string) bool { return name == "moved" })
+			if complete = c.Complete(); complete && len(page) == 0 {
+				t.Fatalf("beside %v, a complete list that is %v old lacks a camera that has been live for 20 s", others, c.Age)
+			}
+			w.run(gather)
+		}
+		if !complete {
+			t.Error("the list is not complete 10 s after the pause")
+		}
 	}
 }

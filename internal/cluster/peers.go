@@ -37,13 +37,15 @@ type beats struct {
 	heardOn  time.Duration // heardAt, by Peers.busTime
 	backAt   units.Instant // when it last stopped being gone
 	listedAt units.Instant // when it last told of all its cameras
-	gone     bool          // it has missed beats that others did not
-	seed     bool
-	rostered bool
-	outdated bool   // it has been gone since its last roster
-	lapsed   bool   // it has missed a beat since its last roster, or has sent none
-	promised int    // viewers sent there that its Load may not show yet
-	claims   claims // those that others have beaten too
+	// What comes before this, after a silence, may have waited in a socket since that began.
+	backlogUntil units.Instant
+	gone         bool // it has missed beats that others did not
+	seed         bool
+	rostered     bool
+	outdated     bool   // it has been gone since its last roster
+	lapsed       bool   // it has missed a beat since its last roster, or has sent none
+	promised     int    // viewers sent there that its Load may not show yet
+	claims       claims // those that others have beaten too
 }
 
 func (p *peer) usable() bool { return p.Ready && !p.Draining && !p.gone }
@@ -135,6 +137,9 @@ func (ps *Peers) heard(now units.Instant, load Load) *peer {
 	}
 	if p.gone {
 		p.backAt = now
+	}
+	if p.heardAt != 0 && ps.overdue(now, p.heardAt) {
+		p.backlogUntil = now.Add(ps.Beat())
 	}
 	p.lapsed = p.lapsed || p.heardAt == 0 || ps.overdue(now, p.heardAt)
 	was, moved := p.usable(), p.Zone != load.Zone || p.Weight != load.Weight

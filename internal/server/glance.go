@@ -40,11 +40,16 @@ func (g *glance[T]) take(s *Server) (T, error) {
 			ctx, cancel = context.WithTimeout(s.life, loopPatience)
 			defer cancel()
 		}
-		g.answer, g.err = ask(ctx, s, g.question)
+		g.answer, g.err = ask(ctx, s, func(r *relay.Relay, now units.Instant) T {
+			g.at = time.Now() // and no later, or a pause would make the answer seem fresh
+			return g.question(r, now)
+		})
 		for _, e := range s.endpoint.Loops()[1:] { // one may be stuck outside its machine
 			g.err = cmp.Or(g.err, e.Visit(ctx, func(units.Instant) {}))
 		}
-		g.at = time.Now()
+		if g.err != nil {
+			g.at = time.Now()
+		}
 	}
 	return g.answer, g.err
 }
