@@ -71,7 +71,7 @@ func (r *running) got() [media.MaxLayers][]encoded {
 	return r.frames
 }
 
-// await waits for n more frames on every layer, and returns them.
+// await waits for n more frames on every layer that is wanted, and returns them.
 func (r *running) await(n int) (next [media.MaxLayers][]encoded) {
 	r.t.Helper()
 	before := r.got()
@@ -81,10 +81,12 @@ func (r *running) await(n int) (next [media.MaxLayers][]encoded) {
 		case <-limit:
 			r.t.Fatalf("%d more frames never came", n)
 		}
+		enough := true
 		for layer, frames := range r.got() {
 			next[layer] = frames[len(before[layer]):]
+			enough = enough && (len(next[layer]) >= n || !r.wants(layer))
 		}
-		if !slices.ContainsFunc(next[:], func(frames []encoded) bool { return len(frames) < n }) {
+		if enough {
 			return next
 		}
 	}
