@@ -132,7 +132,7 @@ func (d *dialer) retarget(camera string) {
 	}
 	d.cancel()
 	d.settled()
-	d.request.Camera, d.joining, d.stopped = camera, true, false
+	d.request.Camera, d.joining, d.stopped, d.refusal = camera, true, false, nil
 }
 
 // prefer moves relays to the front of the order.

@@ -88,3 +88,16 @@ func TestAJoinOutlivesOneGivenRelayWithTheWrongKey(t *testing.T) {
 		t.Errorf("it gave up, though it was given other relays: %+v", w.Refusal())
 	}
 }
+
+func TestAHopForgetsWhyAnEarlierOfferFailed(t *testing.T) {
+	w := newWorld(50 * ms)
+	for _, c := range w.dialer.order {
+		w.refusals[c.relay] = session.Refusal{Reason: session.Unreachable}
+	}
+	if w.run(time.Second); w.Refusal() == nil {
+		t.Fatal("no offer failed")
+	}
+	if w.Retarget("mast"); w.Refusal() != nil {
+		t.Errorf("before any offer for the new camera, it says %+v", w.Refusal())
+	}
+}
