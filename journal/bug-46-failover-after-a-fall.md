@@ -47,6 +47,10 @@ The viewer's Proof says its round trip for that. After one slow packet the feed 
 **What is left.** The six that we traced were at a round trip of over 100 ms, and late by under 0.1 s. Four had waited for the fresh keyframe. For four the base layer began behind what was left of the queue, and its first keyframes were late.
 `failover-at-a-fall` is still expected to fail, and has one of those seeds as its own. Seed 1, which it had before, and seeds 2 to 20 must hold (`TestAFailoverAtAFallIsInTimeOnTheSeedsThatWereMended`). To try the link before any video would slow every failover, and was not tried.
 
+**A keyframe that overtook the padding's reports.** On seed 20 the relay had tried the link with padding, but the keyframe came before the reports did, and left whole: 1.2 s of queue, and a picture after 3.24 s.
+After such padding a keyframe now waits for them too, for as long as it has the time. Holding only its first packet changed no run. On seeds 1 to 140, late failovers went from 17 on 15 seeds to 10 on 9 of those.
+With no fall, the table of 30 seeds stayed the same.
+
 ## Slow to its layer after a dip
 
 **How it showed.** In `failover-after-a-dip.yaml` a viewer was still on the base layer 10 s after its relay was cut off for half a second: 46 of 120, on all of 20 seeds.

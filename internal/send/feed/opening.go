@@ -69,6 +69,9 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 		return f.Gauge.Reported.Add(nextReport)
 	}
 	p := f.stream.pending()
+	if o.probed > 0 && p != nil && p.Keyframe { // the padding's reports are on their way
+		return p.Captured.Add(media.Deadline - gateSlack - inHand - o.trip/2 - f.crossing(f.stream.layer, true))
+	}
 	if inFlight, _ := f.Ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
 		return now
 	}
