@@ -79,9 +79,7 @@ func TestThePromisesHoldWhereABugIsKnown(t *testing.T) {
 				if testkit.KnownBug(t, promise.String()+" broke on seed") {
 					return
 				}
-				for seed := uint64(221); seed <= lastSeed[name]; seed++ {
-					holdsOnce(t, file+variant, scenario.Options{Seed: &seed}, promise)
-				}
+				holdsOnSeeds(t, file+variant, promise, 221, lastSeed[name])
 				holdsBeyondLuck(t, file+variant, promise)
 			})
 		}
