@@ -70,7 +70,10 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 	}
 	p := f.stream.pending()
 	if o.probed > 0 && p != nil && p.Keyframe { // the padding's reports are on their way
-		return p.Captured.Add(media.Deadline - gateSlack - inHand - o.trip/2 - f.crossing(f.stream.layer, true))
+		due := p.Captured.Add(media.Deadline - gateSlack - inHand - o.trip/2 - f.crossing(f.stream.layer, true))
+		if due > o.asked.Add(usualWait+o.trip) { // or it would spend its time, and still leave before them
+			return due
+		}
 	}
 	if inFlight, _ := f.Ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
 		return now
