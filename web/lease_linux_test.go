@@ -54,7 +54,7 @@ func TestAPageThatHasStoppedIsNotFedAndOneThatComesBackIs(t *testing.T) {
 	}
 	leave := func(b tab) (back func()) {
 		b.run(`globalThis.cached = true`)
-		must(b.t, b.Do(chromedp.Navigate(eval[string](b, `location.origin`)+"/readyz")))
+		must(b.t, b.Do(chromedp.Navigate(eval[string](b, `players()[0].state.relay`)+"/readyz"))) // the page's own may have exited
 		return func() {
 			b.run(`history.back()`)
 			eventually(b.t, "the page is back", func() bool {

@@ -19,9 +19,9 @@ import (
 	"github.com/steadycast/steadycast/lab/testcard"
 )
 
-// numbered starts a camera on a source of 1408x792 whose frames carry their numbers. It is pushed to a URL, or else is a file with that ending.
+// numbered starts a camera on a source of 1408x264 whose frames carry their numbers. It is pushed to a URL, or else is a file with that ending.
 func numbered(t *testing.T, to, options string) (*running, *History) {
-	args := strings.Fields("-v error -f lavfi -i testsrc2=size=1408x792:rate=15000/1001," + testcard.Numbering() + " -pix_fmt yuv420p " + options)
+	args := strings.Fields("-v error -f lavfi -i testsrc2=size=1408x264:rate=15000/1001," + testcard.Numbering() + " -pix_fmt yuv420p " + options)
 	source := Source{Name: filepath.Join(t.TempDir(), "flight"+to)}
 	if strings.Contains(to, "://") {
 		free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
