@@ -50,7 +50,7 @@ The viewer's Proof says its round trip for that. After one slow packet the feed 
 **A keyframe that overtook the padding's reports.** On seed 20 the relay had tried the link with padding, but the keyframe came before the reports did, and left whole: 1.2 s of queue, and a picture after 3.24 s.
 After such padding a keyframe now waits for them too, for as long as it has the time. Holding only its first packet changed no run. On seeds 1 to 140, late failovers went from 17 on 15 seeds to 10 on 9 of those.
 With no fall, the table of 30 seeds stayed the same. But a far viewer's keyframe spent its time and still left before the reports: `far-failover` went from 12 late failovers to 18, on 16 seeds.
-So it waits only if they can come in time, which gives the 12 again, and keeps the 10.
+So it waits only if they can come in time, which gives the 12 again, and keeps the 10. It does move ordinary failovers: the survey's `faults` broke in 8 cases of 140, from 6, which was not traced.
 
 ## Slow to its layer after a dip
 
