@@ -61,3 +61,9 @@ The limits are for whole populations, since ten cases of a kind say too little.
 
 It is a net for broad losses. It would take some seven to thirteen more broken cases in a population to exceed that limit, so one kind can get much worse unseen: compare by kind before changing a design.
 Rate and padding have limits too, within a percent or a few tenths of a point, so a deliberate trade of one for another needs an edit to the file, and its reason here.
+
+## A shorter wait after a failover gains nothing
+
+`faults` missed its limit of good picture, 99.492% for 99.5%. In its worst case, `faults/bad-link` 6, a viewer that loses 11.65% of its packets is a layer too low from 45.2 s to 63.1 s.
+The relay's fault comes at 55.7 s, and the next relay then waits 3 s before it tries the failed layer. With 1.2 s instead, over seeds 1-20, good picture moved by +0.01 ±0.02 points in `faults/bad-link`
+and +0.00 ±0.00 in `faults/brief`, so the wait stays. Not traced: at 54.5 s, before the fault, that viewer's capacity is read as 329 kbps on a link of 1,873, just after a burst of random loss.
