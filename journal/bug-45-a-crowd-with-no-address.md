@@ -47,3 +47,7 @@ Going only by the policers that ramps have found missed some, and `steady` broke
 
 **A latecomer in a ramp,** found by seed 16 of `latecomers-with-no-address` once other fixes had changed its luck. One who joined during the crowd's ramp took that queue for distance, so was not held, and took the top layer.
 The least queue that the crowd has now is allowed for. That seed fails without it, and seeds 1 to 20 then break no promise. It costs a stranger who is that much further away the same wait, if it joins just then.
+
+**Suspicions that lapsed together,** found by seed 2 of `crowd-with-no-address` once other changes had redrawn it. A suspicion is counted in ramps, so neighbours' ran out at the same instant.
+Three then probed at once, the policer's bucket let each through, and all climbed within 50 ms. Where the last ramp filled a policer, each is now held for up to 3.5 s more, by the jitter that it already has (`share/suspect.go`).
+On seeds 1 to 120, `no_lockstep` breaks on 2 where it broke on 5, and any promise on 8 where it was 11, at 580 kbps against 578. Those are small counts, and two of the eight are new: 53 (`no_lockstep`) and 61 (`base_flows`). They and seed 14 were not traced.

@@ -25,7 +25,7 @@ func (m *Member) planAsSingle(now units.Instant, r ramp.Ramp, in *Input, random 
 	if everybody && m.shutOut(in) {
 		m.suspect(now, g)
 	}
-	m.sharing.ramped(now)
+	m.ageSuspicion(now)
 	from, pads, until, queue := m.rampFrom(), video, m.edge(m.cap), shallow+ramp.Deviations*g.Noise
 	switch {
 	case now > r.Reaches(from):

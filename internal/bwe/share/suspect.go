@@ -45,6 +45,16 @@ func (m *Member) suspect(now units.Instant, g *path.Gauge) {
 	}
 }
 
+// ageSuspicion counts a new ramp against a suspicion. Neighbours count the same ramps, so theirs lapse at the same instant.
+// Behind a policer they would all probe at once, each be let through by the bucket, and climb together.
+// So where the last ramp filled one, each is held for a while of its own, and meets the load of those who went before.
+func (m *Member) ageSuspicion(now units.Instant) {
+	suspected := m.sharing.suspected()
+	if m.sharing.ramped(now); suspected && !m.sharing.suspected() && m.policer.Found() && m.sweep.Reading.Full {
+		m.released = now.Add(time.Duration(float64(leisure) * float64(m.jitter) / float64(stagger)))
+	}
+}
+
 // watch looks for congestion well under what the link has carried, or room for a layer well over where it has ended.
 func (m *Member) watch(now units.Instant, in *Input) {
 	c, g := &m.sharing, in.Gauge
