@@ -51,14 +51,11 @@ func TestAWebSocketSeesAFallThatShrinksItsWindowOnAnySeed(t *testing.T) {
 	holdsBeyondLuck(t, root+"/regressions/websocket-fall-unseen.yaml", check.BaseFlows)
 }
 
-// About one seed in a hundred breaks, so the twenty of TestFaultsOverTCPKeepThePromisesOnAnySeed do not show it.
-// The one that does comes first, so that the test is short while it does.
+// A fault that breaks one seed in a hundred would not show in the twenty of TestFaultsOverTCPKeepThePromisesOnAnySeed.
 func TestAWebSocketNearAnEdgeIsBackOnItsLayerAfterAFaultOnAnySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
-	if t.Parallel(); testkit.KnownBug(t, `failover broke on seed .* its target`) {
-		return
-	}
+	t.Parallel()
 	holdsOnSeeds(t, root+"/only-tcp-faults.yaml", check.Failover, 452, 751)
 }
