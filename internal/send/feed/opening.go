@@ -14,6 +14,8 @@ import (
 const (
 	// A link that just carries the base layer takes a second over mostUntried.
 	mostUntried units.Bytes = 50_000
+	// It drains harmless before the lease lapses, so that much of a keyframe need not wait.
+	harmless units.Bytes = 35_000
 	// The reports of so many packets show how fast the link serves them.
 	telling = 4
 	// A frame that waits for them keeps so much in hand, and leaves no longer gap than longestGap.
@@ -69,7 +71,7 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 		return f.Gauge.Reported.Add(nextReport)
 	}
 	p := f.stream.pending()
-	if o.probed > 0 && p != nil && p.Keyframe { // the padding's reports are on their way
+	if inFlight, _ := f.Ledger.InFlight(); o.probed > 0 && p != nil && p.Keyframe && inFlight >= harmless { // the padding's reports are on their way
 		due := p.Captured.Add(media.Deadline - gateSlack - inHand - o.trip/2 - f.crossing(f.stream.layer, true))
 		if due > o.asked.Add(usualWait+o.trip) { // or it would spend its time, and still leave before them
 			return due
