@@ -12,6 +12,10 @@ const recentLoss, usualLoss = 300 * time.Millisecond, 10 * time.Second
 // worstChance keeps an overflow that goes on from becoming the usual thing.
 const worstChance = 0.06
 
+// A packet that follows a lull, on a link with no queue, finds room however little there is. So what is lost of those
+// is lost by chance. Where that is over worstChance, a few fades in a row take up to clustered times as much for a moment.
+const lull, clustered = 15 * time.Millisecond, 5
+
 // Loss tells a link that is overflowing from one that just loses packets.
 //
 // It counts runs of losses. A radio fade or an outage is one run however many
@@ -19,6 +23,8 @@ const worstChance = 0.06
 // Probes are left out: they look for overflow on purpose.
 type Loss struct {
 	recent, usual tally
+	lone          tally // the packets that followed a lull
+	queued        bool  // the last that arrived had met a queue
 	inRun         bool
 	newest, since units.Instant
 }
@@ -46,7 +52,12 @@ func (l *Loss) Unusual(runs, packets float64) bool {
 }
 
 // Overflowing reports whether recent losses are beyond chance.
-func (l *Loss) Overflowing() bool { return l.Unusual(l.recent.runs, l.recent.packets) }
+func (l *Loss) Overflowing() bool {
+	if chance := l.lone.lost / (l.lone.packets + 100); chance > worstChance && !l.queued && l.Recent() < clustered*chance {
+		return false
+	}
+	return l.Unusual(l.recent.runs, l.recent.packets)
+}
 
 // Choked reports whether the link has lately dropped most packets, time and again. Its runs
 // are then too long to be many, yet an outage would be only one.
@@ -57,7 +68,7 @@ func (l *Loss) Choked() bool { return l.Recent() > 0.5 && l.recent.runs >= 3 }
 func (l *Loss) Forget(now units.Instant) { l.recent, l.since = tally{}, now }
 
 func (l *Loss) take(samples []Sample) {
-	var news tally
+	var news, lone tally
 	before := l.newest
 	for i := range samples {
 		s := &samples[i]
@@ -71,9 +82,18 @@ func (l *Loss) take(samples []Sample) {
 				news.runs++
 			}
 		}
+		if s.At.Sub(l.newest) >= lull && !l.queued {
+			if lone.packets++; s.Lost {
+				lone.lost++
+			}
+		}
+		if !s.Lost {
+			l.queued = s.Queue > 2*lull
+		}
 		l.inRun, l.newest = s.Lost, max(l.newest, s.At)
 	}
 	elapsed := l.newest.Sub(before)
 	l.recent.add(news, kept(elapsed, recentLoss))
 	l.usual.add(news, kept(elapsed, usualLoss))
+	l.lone.add(lone, kept(elapsed, 3*usualLoss))
 }
