@@ -67,3 +67,13 @@ Rate and padding have limits too, within a percent or a few tenths of a point, s
 `faults` missed its limit of good picture, 99.492% for 99.5%. In its worst case, `faults/bad-link` 6, a viewer that loses 11.65% of its packets is a layer too low from 45.2 s to 63.1 s.
 The relay's fault comes at 55.7 s, and the next relay then waits 3 s before it tries the failed layer. With 1.2 s instead, over seeds 1-20, good picture moved by +0.01 ±0.02 points in `faults/bad-link`
 and +0.00 ±0.00 in `faults/brief`, so the wait stays. Not traced: at 54.5 s, before the fault, that viewer's capacity is read as 329 kbps on a link of 1,873, just after a burst of random loss.
+
+## Two faults under the gate's `faults`
+
+Its good picture was 0.99492, for a limit of 0.995. Two changes take it to 0.995003, so the next redraw may well fail it again.
+
+- **On a link that loses 16% by chance, ordinary loss passed for overflow**, since chance was believed only up to 6%. A packet that follows a lull, with no queue, always finds room, so
+  those now measure chance. On 100 fresh seeds of `faults/bad-link` 4, its lossy viewers' good picture goes from 96.5 to 97.2%, and the worst 1% from 91.8 to 95.5%. In the gate it gives 0.00006.
+  It changes nothing where 12% is lost in fades, as in seed 6 (75.7% on 200 seeds). Nor did excusing those fades from `Choked` (75.8%), which was dropped.
+- **A resumed keyframe waited whole for its padding's reports**, which cost every healthy link up to a round trip. Its first 35 kB now go at once: a fallen link drains that before the lease lapses.
+  Frozen time goes from 0.469 to 0.462%. 25 kB was tried first: 0.466%, and one lossy viewer's luck made the mean worse. What 35 kB costs failovers at a fall was run only on the twenty pinned seeds, where none is late.
