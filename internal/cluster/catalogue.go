@@ -50,7 +50,7 @@ func (c Catalogue) Complete() bool { return !c.unaccounted && !c.Partial }
 
 // upToDate reports whether a list can rest on a peer's beats alone.
 func (d *Directory) upToDate(now units.Instant, p *peer) bool {
-	return d.inSync(now, p) && p.listedAt >= p.backlogUntil
+	return d.inSync(now, p) && !p.longSilent
 }
 
 // inDoubt reports whether a peer's claims may leave out a camera: they are not up to date, or one may be between two claims.

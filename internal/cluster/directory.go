@@ -95,8 +95,8 @@ func (d *Directory) roster() []Claim {
 
 func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 	before := p.claims
-	if a.Roster || a.Cameras == 0 {
-		p.listedAt = now
+	if (a.Roster || a.Cameras == 0) && now >= p.backlogUntil {
+		p.listedAt, p.longSilent = now, false
 	}
 	if a.Roster {
 		p.claims, p.rostered, p.lapsed = nil, true, false

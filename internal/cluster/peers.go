@@ -39,6 +39,7 @@ type beats struct {
 	listedAt units.Instant // when it last told of all its cameras
 	// What comes before this, after a silence, may have waited in a socket since that began.
 	backlogUntil units.Instant
+	longSilent   bool // since listedAt, which is then too old for a list
 	gone         bool // it has missed beats that others did not
 	seed         bool
 	rostered     bool
@@ -139,7 +140,7 @@ func (ps *Peers) heard(now units.Instant, load Load) *peer {
 		p.backAt = now
 	}
 	if p.heardAt != 0 && ps.overdue(now, p.heardAt) {
-		p.backlogUntil = now.Add(ps.Beat())
+		p.backlogUntil, p.longSilent = now.Add(ps.Beat()), p.longSilent || !ps.current(now, p)
 	}
 	p.lapsed = p.lapsed || p.heardAt == 0 || ps.overdue(now, p.heardAt)
 	was, moved := p.usable(), p.Zone != load.Zone || p.Weight != load.Weight
