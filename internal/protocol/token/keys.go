@@ -86,7 +86,10 @@ var (
 )
 
 // Check returns what a token allows at now.
-func (ks Keys) Check(text string, now time.Time) (Pass, error) {
+func (ks Keys) Check(text string, now time.Time) (Pass, error) { return ks.CheckAt("", text, now) }
+
+// CheckAt is Check for a relay of the edge with that name, or with none, of the cluster.
+func (ks Keys) CheckAt(edge, text string, now time.Time) (Pass, error) {
 	if text == "" {
 		return Pass{}, ErrMissing
 	}
@@ -95,11 +98,13 @@ func (ks Keys) Check(text string, now time.Time) (Pass, error) {
 			claims
 			Rank json.RawMessage `json:"rank"`
 		}
-		switch err := parse(text, &c, k.public, now, audience, "EdDSA", "ES256", "RS256"); err {
+		switch err := parse(text, &c, k.public, now, audienceAt(edge), "EdDSA", "ES256", "RS256"); err {
 		case nil:
 			bad := c.Rank != nil && json.Unmarshal(c.Rank, &c.Grant.Rank) != nil
 			return Pass{Grant: c.Grant, Subject: c.Subject, Expires: c.ExpiresAt.Time, KeyID: k.id, BadRank: bad}, nil
 		case ErrUntrusted: // try the next
+		case ErrClaims:
+			return Pass{}, misplaced(c.Audience, edge)
 		default:
 			return Pass{}, err
 		}

@@ -55,7 +55,7 @@ func (s *Signer) Sign(subject string, grant Grant, expires time.Time) (string, e
 	}
 	text, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{
-			Subject: subject, Audience: jwt.ClaimStrings{audience}, ExpiresAt: jwt.NewNumericDate(expires),
+			Subject: subject, Audience: jwt.ClaimStrings{audienceAt(grant.At)}, ExpiresAt: jwt.NewNumericDate(expires),
 			ID: rand.Text()[:12], // or two that are made in one second would share one count of sessions
 		},
 		Grant: grant,

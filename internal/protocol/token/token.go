@@ -28,6 +28,11 @@ type Grant struct {
 	Sessions int `json:"sessions,omitempty"`
 	// Rank orders publishers that send under one camera's name: the highest is shown.
 	Rank uint32 `json:"rank,omitempty"`
+	// Edge makes it the credential of the edge with that name, whose relays may pull what it may watch.
+	// The claim's name is one that a firm's own issuer will not have used for something else.
+	Edge string `json:"steadycast_edge,omitempty"`
+	// At makes it good only at the edge with that name, which therefore cannot use it elsewhere. It is carried in "aud".
+	At string `json:"-"`
 }
 
 // Everything is what a relay that runs open grants to anybody.
@@ -52,7 +57,7 @@ func (g Grant) validate() error {
 			return fmt.Errorf("%q is no camera pattern; write a name, or one with wildcards such as turbine-*", pattern)
 		}
 	}
-	return nil
+	return g.validateEdge()
 }
 
 // Names appear in URLs, logs and NATS subjects, and need escaping in none.

@@ -1,0 +1,52 @@
+package token
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// An edge reads the tokens of its viewers and cameras, and is not trusted. So theirs have an audience that nobody else accepts.
+const edgeAudience = audience + "-edge:"
+
+func audienceAt(edge string) string {
+	if edge == "" {
+		return audience
+	}
+	return edgeAudience + edge
+}
+
+// CheckEdge returns an error if name cannot be an edge's.
+func CheckEdge(name string) error {
+	if !cameraName.MatchString(name) {
+		return fmt.Errorf("%.70q is no edge's name; use 1 to 64 letters, digits, - and _", name)
+	}
+	return nil
+}
+
+func (g Grant) validateEdge() error {
+	switch {
+	case g.Edge != "" && g.At != "":
+		return errors.New("an edge shows its own token to the cluster, so that cannot be good only at an edge")
+	case g.Edge != "" && g.Operate:
+		return errors.New("an edge is not trusted, so its token may not operate the cluster")
+	case g.Edge+g.At != "":
+		return CheckEdge(g.Edge + g.At)
+	}
+	return nil
+}
+
+// misplaced explains ErrClaims for a token whose signature is good, if it is meant for another place.
+func misplaced(audiences []string, edge string) error {
+	if slices.Contains(audiences, audienceAt(edge)) {
+		return ErrClaims
+	}
+	if edge != "" {
+		return fmt.Errorf("this is the edge %[1]s, which takes only tokens made with --at %[1]s (the \"aud\" %[2]s)", edge, audienceAt(edge))
+	}
+	if slices.ContainsFunc(audiences, func(a string) bool { return strings.HasPrefix(a, edgeAudience) }) {
+		return errors.New("the token is good only at an edge; use that edge's address, or a token made without --at")
+	}
+	return ErrClaims
+}
