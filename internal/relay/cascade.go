@@ -56,6 +56,9 @@ func (c *camera) direct(now units.Instant) (best *upstream) {
 			best = u
 		}
 	}
+	if best == nil && c.r.isEdge() {
+		return c.flowingFromCluster(now)
+	}
 	return best
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/send/upload"
 )
 
-// downstream is a Pull session that another relay dialled.
+// downstream is a Pull session that another relay dialled, or a session of an uplink.
 type downstream struct {
 	agenda.Task
 	intake
@@ -18,12 +18,14 @@ type downstream struct {
 	heard  units.Instant
 	need   control.Need
 	head   session.Address // of its region, if that is another
+	edge   fromEdge
+	uplink *uplink // nil for a pull
 
 	lagSeen, writeSeen uint64
 }
 
-func newDownstream(c *camera, id session.ID) *downstream {
-	d := &downstream{camera: c, id: id}
+func newDownstream(c *camera, id session.ID, edge string) *downstream {
+	d := &downstream{camera: c, id: id, edge: fromEdge{name: edge}}
 	d.Run = c.r.guarded(&d.id, d.advance)
 	c.downstreams = append(c.downstreams, d)
 	return d
@@ -42,7 +44,11 @@ func (c *camera) viewersAt(relay session.Address) int {
 func (d *downstream) opened(now units.Instant, terms session.Terms) {
 	c := d.camera
 	d.heard = now
-	d.sender = upload.Serve(upload.Config{Session: d.id, Terms: terms, Out: c.r.shell, Lateness: c.r.config.Lateness}, &c.video)
+	if d.uplink != nil {
+		d.sender = d.uplink.opened(now, d.id, terms)
+	} else {
+		d.sender = upload.Serve(upload.Config{Session: d.id, Terms: terms, Out: c.r.shell, Lateness: c.r.config.Lateness}, &c.video)
+	}
 	c.reviewNow(now)
 }
 
@@ -53,9 +59,14 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 	c := d.camera
 	d.heard = now
 	sent := d.sender.Packets()
-	switch kind, body, _ := control.Parse(datagram); kind {
-	case control.KindNeed:
+	switch kind, body, _ := control.Parse(datagram); {
+	case d.uplink != nil:
+		d.tellLag(now)
+		d.uplink.receive(now, arrived, d.id, datagram)
+		c.askThrough(now)
+	case kind == control.KindNeed:
 		if need, ok := decode[control.Need](c.r, body); ok {
+			need = d.edge.believed(need)
 			d.need = need
 			d.sender.Expect(c.r.distance(need.From))
 			c.hearByPull(now, arrived, need.From, need.Contender)
@@ -81,7 +92,12 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 		r.rationing = true
 		r.agenda.Set(&agenda.Task{Run: r.rationLinks}, now)
 	}
-	if supply.Origin && r.zoned() {
+	switch {
+	case d.uplink != nil:
+		return
+	case d.edge.name != "":
+		d.tellEdge(now, &supply)
+	case supply.Origin && r.zoned():
 		d.tellRegion(&supply)
 	}
 	if !d.Ended() {
@@ -93,6 +109,9 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 
 func (d *downstream) advance(now units.Instant) units.Instant {
 	deadline := d.heard.Add(pullTimeout)
+	if d.uplink != nil { // its publisher judges when to give a session up
+		deadline = units.Never
+	}
 	if now >= deadline {
 		d.camera.r.close(now, d.id)
 		return units.Never

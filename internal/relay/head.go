@@ -31,7 +31,9 @@ type heads struct {
 	onward    time.Duration                     // what the furthest region needs of the deadline
 }
 
-func (r *Relay) far(relay session.Address) bool { return !r.zoneOf(relay).Near(r.config.Zone) }
+func (r *Relay) far(relay session.Address) bool {
+	return !r.zoneOf(relay).Near(r.config.Zone) || r.outside(relay)
+}
 
 // regional reports whether the relay knows of other regions.
 func (r *Relay) regional() bool {
@@ -42,7 +44,9 @@ func (r *Relay) regional() bool {
 func (c *camera) reviewHead(now units.Instant) {
 	r, direct, was := c.r, c.direct(now), c.head
 	c.head, c.video.Haul = nil, 0
-	if origin := c.origin(now); r.zoned() && r.far(origin) && (c.needed(now) || c.audience > 0 && len(c.sources) == 0) {
+	if r.isEdge() {
+		c.reviewEdgePull(now)
+	} else if origin := c.origin(now); r.zoned() && r.far(origin) && (c.needed(now) || c.audience > 0 && len(c.sources) == 0) {
 		c.keepReady(now, origin)
 		c.video.Haul = r.distance(origin)
 		switch {
@@ -55,10 +59,7 @@ func (c *camera) reviewHead(now units.Instant) {
 			if c.refuge = direct.supply.Refuge; r.far(direct.supply.Heir) {
 				c.keepReady(now, direct.supply.Heir)
 			}
-			// Two relays that have each been told of the other must not wait for each other.
-			if u := c.keepReady(now, direct.supply.Head); u != nil && u.flowing(now) && u.supply.Head == u.relay {
-				c.head = u
-			}
+			c.followHead(now, direct.supply.Head)
 		}
 	}
 	if c.head != was {
@@ -69,6 +70,13 @@ func (c *camera) reviewHead(now units.Instant) {
 	}
 }
 
+func (c *camera) followHead(now units.Instant, head session.Address) {
+	// Two relays that have each been told of the other must not wait for each other.
+	if u := c.keepReady(now, head); u != nil && u.flowing(now) && u.supply.Head == u.relay {
+		c.head = u
+	}
+}
+
 // hears reports whether a pull from that relay is answering.
 func (c *camera) hears(now units.Instant, relay session.Address) bool {
 	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay && now.Sub(u.heard) < dryAfter })
@@ -76,7 +84,7 @@ func (c *camera) hears(now units.Instant, relay session.Address) bool {
 
 // keepReady returns the pull from a relay, which it dials if need be, or nil.
 func (c *camera) keepReady(now units.Instant, relay session.Address) *upstream {
-	if now.Sub(c.readied[relay]) >= redialEvery && c.r.cluster.Usable(relay) {
+	if now.Sub(c.readied[relay]) >= redialEvery && (c.r.cluster.Usable(relay) || c.r.outside(relay)) {
 		if len(c.readied) == 0 || len(c.readied) > routeLength {
 			c.readied = map[session.Address]units.Instant{}
 		}
@@ -103,7 +111,7 @@ func (u *upstream) share(now units.Instant, layers media.LayerSet) (_ media.Laye
 	case !u.far:
 	case c.head != nil && now.Sub(c.headSince) < linger: // the head may be waiting for a keyframe
 		return layers & u.layers, false
-	case c.head != nil, !u.supply.Origin && (now.Sub(c.unsettledAt) > linger || u.dialled > c.unsettledAt):
+	case c.head != nil, !u.supply.Origin && u != c.direct(now) && (now.Sub(c.unsettledAt) > linger || u.dialled > c.unsettledAt):
 		return 0, true
 	case !c.needed(now) && now.Sub(c.neededAt) > linger: // viewers who have fallen silent still want their layers
 		return 0, false

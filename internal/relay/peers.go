@@ -51,7 +51,7 @@ func (r *Relay) Relays(now units.Instant) []session.Address {
 }
 
 func (r *Relay) butStrangers(now units.Instant, relays []session.Address) []session.Address {
-	return r.cluster.WithoutStrangers(now, relays)
+	return r.cluster.WithoutStrangers(now, r.butOutsiders(relays))
 }
 
 func (r *Relay) stranger(now units.Instant, relay session.Address) bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	relays "github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -138,11 +139,31 @@ func (m *sim) nearest(c *scenario.Client, at time.Duration) []session.Address {
 }
 
 // peers returns the relays that one is told of, if it starts now.
-func (m *sim) peers() []session.Address {
-	if len(m.scenario.Zones) == 0 {
-		return m.addresses
+func (r *relay) peers() []session.Address {
+	if len(r.sim.scenario.Zones) == 0 {
+		return r.sim.addresses
 	}
-	return m.addressesOf(m.scenario.Fleet(m.world.Now()))
+	return r.sim.membersOf(r.edgeName())
+}
+
+// edgeName returns the relay's zone if that can only dial out, and so is no member of the cluster. Otherwise it returns "".
+func (r *relay) edgeName() string {
+	if z := r.sim.scenario.Edge(r.place); z != nil && !z.Inbound {
+		return string(z.Name)
+	}
+	return ""
+}
+
+func (r *relay) edge() relays.Edge {
+	if r.edgeName() == "" {
+		return relays.Edge{}
+	}
+	return relays.Edge{Name: r.edgeName(), Upstream: r.sim.membersOf("")}
+}
+
+// membersOf returns the relays that an edge has by now, or with no name, the cluster.
+func (m *sim) membersOf(edge string) []session.Address {
+	return m.addressesOf(slices.DeleteFunc(m.scenario.Fleet(m.world.Now()), func(i int) bool { return m.relays[i].edgeName() != edge }))
 }
 
 func (m *sim) addressesOf(relays []int) (addresses []session.Address) {

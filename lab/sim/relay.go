@@ -49,9 +49,12 @@ func (r *relay) start() {
 	m := r.sim
 	r.starts, r.startedAt = r.starts+1, r.Now()
 	config := relays.Config{
-		Address: m.addresses[r.index], Peers: m.peers(), Ask: r.ask, Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
+		Address: m.addresses[r.index], Peers: r.peers(), Ask: r.ask, Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
 		Zone: placement.Zone(r.place), TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
 		Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
+	}
+	if config.Edge = r.edge(); config.Edge.Name != "" {
+		config.Zone, config.Seal = "", token.Secret(r.place).Mark
 	}
 	if loops := m.scenario.RelayLoops; loops > 1 {
 		r.startCrew(config, loops)

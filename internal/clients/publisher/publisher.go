@@ -76,6 +76,7 @@ type Publisher struct {
 	failovers int
 	scouting
 	pleas
+	forwarding
 
 	deliveredAt units.Instant // when the newest packet that any relay has confirmed was sent
 	kept        []byte        // the last Keepsake

@@ -30,7 +30,7 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 	fresh := p.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) })
 	l := p.lines.Active
 	if l == nil {
-		if fresh != nil {
+		if fresh != nil && !p.held {
 			p.activate(now, fresh)
 			p.sender(fresh.Session).Start(now, p.epoch)
 		}
@@ -80,7 +80,7 @@ func expects(route control.Route, to *failover.Line) bool {
 }
 
 func (p *Publisher) activate(now units.Instant, l *failover.Line) {
-	if p.epoch > 0 {
+	if p.epoch > p.firstEpoch {
 		p.failovers++
 	}
 	p.epoch++

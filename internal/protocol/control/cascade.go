@@ -33,6 +33,8 @@ type Supply struct {
 	Refuge session.Address `json:"refuge,omitempty"`
 	// Head is the relay of the puller's region to take the layers from, if the camera is in another.
 	Head session.Address `json:"head,omitempty"`
+	// Nearer is a better relay to pull from. Only an edge is told, since it does not hear where cameras are.
+	Nearer session.Address `json:"nearer,omitempty"`
 	// Contender answers that of a Need.
 	Contender Contender `json:"contender,omitzero"`
 	// Publishers is left out if there is only one, with no name or rank.

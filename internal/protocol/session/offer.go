@@ -45,6 +45,8 @@ type Request struct {
 	Rank uint32
 	// Badge is set by the relay's shell, for a stock publisher.
 	Badge Badge
+	// Edge is the name of the edge whose relay dials the cluster, to Pull or Publish. The cluster's shell takes it from the token.
+	Edge string
 }
 
 // Joins reports whether one of our own viewers is waiting for its first picture of the camera.

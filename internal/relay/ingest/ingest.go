@@ -38,7 +38,7 @@ type Config struct {
 	// Steered says that the sender speaks the control protocol, as Steadycast's
 	// publishers and relays do.
 	Steered bool
-	// Publisher is the name in a publisher's token. Relayed says that the sender is a relay, whose word for it is taken instead.
+	// Publisher is the name in a publisher's token. Relayed says that the sender is a relay, whose word is taken if there is none.
 	Publisher string
 	Relayed   bool
 	Out       session.Sender

@@ -1,14 +1,26 @@
 package ingest
 
+import "github.com/steadycast/steadycast/internal/protocol/media"
+
 // describe tells the camera whose video it holds, and what its timestamps are measured from.
 // What was said of another timeline is never used, and a stock encoder proves nothing of capture.
 func (s *Session) describe() {
 	if s.time.Timeline == s.timeline {
 		s.camera.Basis = s.time.Basis
 	}
-	if !s.Relayed {
+	if !s.Relayed || s.Publisher != "" {
 		s.camera.Publisher = s.Publisher
 	} else if names := s.steered.names; names.Timeline == s.timeline {
 		s.camera.Publisher = names.Publisher
 	}
+}
+
+// Codec returns the video's, or before any has come, the first that was agreed.
+func (s *Session) Codec() media.Codec {
+	for codec, format := range s.Terms.Formats {
+		if !s.described && format.Media != 0 {
+			return media.Codec(codec)
+		}
+	}
+	return s.codec
 }

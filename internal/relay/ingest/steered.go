@@ -232,3 +232,6 @@ func plausible(ladder control.Ladder) bool {
 	}
 	return ladder.Codec < media.Codecs && ladder.Source.Plausible()
 }
+
+// RoundTrip returns that to the sender, or zero before it is measured.
+func (s *Session) RoundTrip() time.Duration { return s.time.RTT }

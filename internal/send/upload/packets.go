@@ -52,6 +52,8 @@ func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
 		newest := l.track.At(l.track.Head() - 1).Timestamp
 		if l.finished = now; s.source != nil {
 			s.source.sent[l.layer], newest = p.Timestamp, s.source.newest
+		} else if s.pull.forwards != nil {
+			s.pull.forwards.sent[l.layer] = p.Timestamp
 		}
 		l.parity.ended(p, s.governed() && newest.Sub(p.Timestamp) > l.track.Rung(now).Interval*3/2)
 	}

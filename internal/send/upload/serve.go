@@ -24,6 +24,7 @@ const (
 type pull struct {
 	governedUntil units.Instant // zero while the link has shown no limit
 	random        *rand.Rand
+	forwards      *Source // nil unless the far end takes the session for a publisher's
 	// arrivalAge is how old each track's newest packet was when it came, and seen is where the track then ended.
 	arrivalAge [media.MaxLayers]time.Duration
 	seen       [media.MaxLayers]media.Index

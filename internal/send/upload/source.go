@@ -19,6 +19,8 @@ type Source struct {
 	splitter codec.Splitter
 	governor governor
 	rest     rest
+
+	forwarded *forwarded // nil unless a relay has the video, in place of camera
 	// Title is repeated in every session's Ladders.
 	Title control.Title
 

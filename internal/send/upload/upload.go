@@ -57,6 +57,9 @@ type Sender struct {
 // Publish returns the sender for a publisher's session. It answers Pings at
 // once, but sends no video until Start or Continue.
 func Publish(c Config, source *Source) *Sender {
+	if source.forwarded != nil {
+		return forward(c, source)
+	}
 	s := newSender(c, &source.camera)
 	s.source, s.governor = source, &source.governor
 	return s
@@ -78,7 +81,7 @@ func (s *Sender) Start(now units.Instant, epoch control.Epoch) {
 	s.epoch = epoch
 	s.flight.restart(now)
 	s.governor.interrupt(now)
-	s.source.rest.moved(now)
+	s.origin().rest.moved(now)
 }
 
 // Continue is Start for a handover. It goes on from where the source's last
@@ -88,7 +91,7 @@ func (s *Sender) Continue(now units.Instant, epoch control.Epoch) {
 	s.Start(now, epoch)
 	for i := range s.lanes[:min(len(s.lanes), s.governor.carried())] {
 		if !s.lanes[i].on {
-			s.lanes[i].start(&s.source.sent[i])
+			s.lanes[i].start(&s.origin().sent[i])
 		}
 	}
 }
@@ -120,7 +123,7 @@ func (s *Sender) Receive(now units.Instant, datagram []byte) {
 		switch {
 		case kind == wire.KindApp:
 			s.receiveControl(now, packet)
-		case kind == wire.KindReport && (s.source == nil || s.publishing()):
+		case kind == wire.KindReport && (s.serving() || s.publishing()):
 			s.receiveReport(now, packet)
 		case kind == wire.KindNACK && l != nil:
 			for seq := range wire.NACKed(packet) {
@@ -137,7 +140,7 @@ func (s *Sender) Advance(now units.Instant) units.Instant {
 	if s.publishing() {
 		return s.publish(now)
 	}
-	if s.source == nil {
+	if s.serving() {
 		return s.serve(now)
 	}
 	for i := range s.lanes {
@@ -201,7 +204,7 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 			return
 		}
 		s.want, s.wanted, s.onward = want.Serial, want.Layers, time.Duration(want.OnwardMs)*time.Millisecond
-		if s.source == nil {
+		if s.keepBase(&want); s.serving() {
 			s.follow(now, &want)
 		}
 	}
@@ -241,8 +244,8 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 		delay.Stale = (stuck || age > tooOld) && s.camera.Clock.Latest(now).Sub(s.source.newest) < age+time.Second
 	}
 	var title control.Title
-	if s.source != nil {
-		title = s.source.Title
+	if source := s.origin(); source != nil {
+		title = source.Title
 	}
 	names := control.NamesOf(now, s.camera)
 	changed := s.names != names || s.told.Epoch != s.epoch || s.told.Title != title || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()

@@ -1,0 +1,46 @@
+package publisher
+
+import (
+	"math/rand/v2"
+
+	"github.com/steadycast/steadycast/internal/clients/failover"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send"
+	"github.com/steadycast/steadycast/internal/send/upload"
+)
+
+// Forwarding is what an edge's relay needs to publish a camera to the cluster.
+type Forwarding struct {
+	Camera   string
+	Codec    media.Codec
+	Run      uint32
+	Video    *media.Camera
+	Relays   []session.Address
+	Lateness send.Lateness
+	Rand     *rand.Rand
+}
+
+type forwarding struct {
+	held       bool // it keeps a session open, and sends nothing
+	firstEpoch control.Epoch
+}
+
+// Forward returns a publisher that has no encoder. It connects at its first Advance, and sends nothing until Release.
+// Its owner reads from each session's Sender which layers and keyframes are needed, and advances that as the video grows.
+func Forward(f Forwarding, shell session.Shell) *Publisher {
+	request := session.Request{Role: session.Publish, Camera: f.Camera, Steered: true, Codec: f.Codec, Layers: media.MaxLayers, Run: f.Run}
+	return &Publisher{
+		shell: shell, lines: failover.New(request, f.Relays, shell, f.Rand),
+		source: upload.Forwarded(f.Video, f.Run, f.Lateness), forwarding: forwarding{held: true},
+	}
+}
+
+// Release has a publisher from Forward start, with epochs above the one given. Call Advance after it.
+func (p *Publisher) Release(above control.Epoch) {
+	p.forwarding, p.epoch = forwarding{firstEpoch: above}, above
+}
+
+// Sender returns that of an open session, or nil.
+func (p *Publisher) Sender(id session.ID) *upload.Sender { return p.sender(id) }

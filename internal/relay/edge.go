@@ -1,0 +1,40 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// An edge is a small cluster of its own, as a rule two relays, which dials a larger one and is never dialled.
+// It pulls the cameras that its viewers want (edgepull.go), and publishes its own (uplink.go). Its clients are told of no relay outside.
+
+// Edge is what the relays of an edge are told of it.
+type Edge struct {
+	Name string
+	// Upstream are some relays of the cluster, or a name for all. They name others.
+	Upstream []session.Address
+}
+
+func (r *Relay) isEdge() bool { return r.config.Edge.Name != "" }
+
+// outside reports whether this is an edge's relay, and the other is not of that edge.
+func (r *Relay) outside(relay session.Address) bool {
+	return r.isEdge() && relay != "" && relay != r.config.Address && r.cluster.LastLoad(relay).Address == ""
+}
+
+// edgeToward returns session.Request.Edge, for an offer to a relay.
+func (r *Relay) edgeToward(relay session.Address) string {
+	if r.outside(relay) {
+		return r.config.Edge.Name
+	}
+	return ""
+}
+
+// butOutsiders leaves its argument as it is.
+func (r *Relay) butOutsiders(relays []session.Address) []session.Address {
+	if !r.isEdge() {
+		return relays
+	}
+	return slices.DeleteFunc(slices.Clone(relays), r.outside)
+}

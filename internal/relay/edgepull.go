@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
+)
+
+// An edge does not hear where the cluster's cameras are. It pulls from any relay, which fetches the camera if need be and
+// names a nearer one. From then on it does as a region does (head.go), so that one copy of each layer crosses its link.
+
+// Another relay of the cluster is tried when all dials have stalled for hedgeAfter, and ever less often while none answers.
+const hedgeAfter, slowestHedge = 300 * time.Millisecond, time.Second
+
+type edgePull struct {
+	hedges  int // dials since a relay of the cluster last answered
+	hedgeAt units.Instant
+}
+
+// inEdge reports whether the camera publishes to one of the edge's relays. Any of that name in the cluster is then ignored.
+func (c *camera) inEdge(now units.Instant) bool {
+	location, located := c.r.cluster.Locate(c.name)
+	return c.local(now) || located && !location.Dry && c.r.cluster.Current(now, location.Relay) ||
+		slices.ContainsFunc(c.sources, func(s *source) bool { return now.Sub(s.heard) < standbySilence })
+}
+
+// reviewEdgePull is reviewHead for an edge.
+func (c *camera) reviewEdgePull(now units.Instant) {
+	if c.inEdge(now) {
+		c.leaveCluster(now)
+		return
+	}
+	if !c.needed(now) && c.audience == 0 {
+		return
+	}
+	best := cmp.Or(c.direct(now), c.bestFromCluster(now))
+	if best == nil {
+		c.dialCluster(now)
+		return
+	}
+	c.hedges, best.keptAt, c.video.Haul = 0, now, best.ingest.RoundTrip()
+	if c.keepReady(now, best.supply.Nearer); c.needed(now) {
+		c.keepReady(now, best.supply.Heir)
+		c.followHead(now, best.supply.Head)
+	}
+}
+
+func (c *camera) leaveCluster(now units.Instant) {
+	if c.r.outside(c.lastHeir) {
+		c.lastHeir = ""
+	}
+	for _, u := range slices.Backward(c.upstreams) {
+		if u.outside {
+			c.r.close(now, u.id)
+		}
+	}
+}
+
+// bestFromCluster returns the pull that is nearest to the camera, of those that answer. Among equals it is the oldest.
+func (c *camera) bestFromCluster(now units.Instant) (best *upstream) {
+	merit := func(u *upstream) (n int) {
+		if u.supply.Flowing {
+			n += 2
+		}
+		if u.supply.Nearer == "" {
+			n++
+		}
+		return n
+	}
+	for _, u := range c.upstreams {
+		if u.outside && now.Sub(u.heard) < dryAfter && (best == nil || merit(u) > merit(best)) {
+			best = u
+		}
+	}
+	return best
+}
+
+// flowingFromCluster stands in for the pull from the camera's own relay, which may be far off or out of the edge's reach.
+func (c *camera) flowingFromCluster(now units.Instant) *upstream {
+	if u := c.bestFromCluster(now); u != nil && u.flowing(now) {
+		return u
+	}
+	return nil
+}
+
+// dialCluster tries the next of the relays that the edge was given, unless a pull may yet answer.
+func (c *camera) dialCluster(now units.Instant) {
+	r, hopeful := c.r, false
+	for _, u := range c.upstreams {
+		if u.outside {
+			u.keptAt = now
+			hopeful = hopeful || u.ingest == nil && r.shell.Stalled(u.id) < hedgeAfter || u.ingest != nil && u.heard == 0
+		}
+	}
+	if hopeful || now < c.hedgeAt {
+		return
+	}
+	order := placement.Order(c.name, r.config.Edge.Upstream)
+	relay := order[c.hedges%len(order)]
+	c.hedges++
+	c.hedgeAt = now.Add(min(time.Duration(c.hedges)*reviewEvery, slowestHedge))
+	if len(order) > 1 {
+		c.connect(now, relay)
+	} else { // one name may lead to another relay each time
+		c.pullFrom(now, relay)
+	}
+}

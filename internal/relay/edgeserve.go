@@ -1,0 +1,91 @@
+package relay
+
+import (
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// The cluster does not trust an edge. Its pull may ask for layers and keyframes, as a viewer could.
+// It cannot speak as a relay, tell of a rival publisher, or have the camera moved or spread.
+
+// EdgePrefix, before an edge's name, stands for all its relays in a Link.
+const EdgePrefix = "edge:"
+
+// fromEdge is what a downstream keeps of the edge that dialled it.
+type fromEdge struct {
+	name  string          // from its token; empty for a relay of the cluster
+	relay session.Address // by its own word, which is repeated only to that edge
+	head  bool            // it takes the layers for all of the edge's relays
+}
+
+// believed returns as much of a Need as the cluster acts on.
+func (e *fromEdge) believed(need control.Need) control.Need {
+	const longestAddress = 256
+	if e.name == "" {
+		return need
+	}
+	if len(need.From) <= longestAddress {
+		e.relay = need.From
+	}
+	return control.Need{
+		From: session.Address(EdgePrefix + e.name), Viewers: min(max(need.Viewers, 0), 1),
+		Playing: need.Playing, Wanted: need.Wanted, Urgent: need.Urgent,
+	}
+}
+
+func (r *Relay) judgeEdgePull(camera string) *session.Refusal {
+	switch {
+	case r.Publishes(camera):
+	case r.draining():
+		return busy("this relay is shutting down")
+	case r.reach.cutOff:
+		return busy("this relay is cut off from the others")
+	}
+	return nil
+}
+
+// tellEdge makes a Supply fit for an edge. If this relay can no longer serve it, the pull is closed.
+func (d *downstream) tellEdge(now units.Instant, supply *control.Supply) {
+	c, r := d.camera, d.camera.r
+	if !supply.Flowing && r.judgeEdgePull(c.name) != nil {
+		r.close(now, d.id)
+		return
+	}
+	supply.Head = c.headOf(now, d.edge.name)
+	if r.far(supply.Heir) && !supply.Origin {
+		supply.Heir = ""
+	}
+	if nearest := c.nearestForEdge(now); nearest != r.config.Address {
+		supply.Nearer = nearest
+	}
+}
+
+// nearestForEdge returns the camera's relay, or if that is in another region, the first in this one.
+func (c *camera) nearestForEdge(now units.Instant) session.Address {
+	r, origin := c.r, c.origin(now)
+	if r.far(origin) {
+		if near := r.fleet(now, c.order()).Near(r.config.Zone); len(near) > 0 {
+			return near[0].Address
+		}
+	}
+	return origin
+}
+
+// headOf is chooseHeads for one edge.
+func (c *camera) headOf(now units.Instant, edge string) session.Address {
+	var chosen *fromEdge
+	for _, d := range c.downstreams {
+		if e := &d.edge; e.name == edge {
+			if d.need.Viewers > 0 && now.Sub(d.heard) < dryAfter && (chosen == nil || e.head) {
+				chosen = e
+			}
+			e.head = false
+		}
+	}
+	if chosen == nil {
+		return ""
+	}
+	chosen.head = true
+	return chosen.relay
+}
