@@ -1,13 +1,15 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-real-time test-floods test-recovery test-survey survey-limits
+.PHONY: check same release test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
-REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./lab/drill/... ./cmd/... ./client/... \
+REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
 	./web/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/bench/... ./lab/link/...))
 # Whole scenarios in virtual time take ten times as long under the race
 # detector, so it sees only the short ones.
 SIM := ./lab/sim/...
-UNITS = $(filter-out $(shell go list $(REAL_TIME) $(SIM)),$(shell go list ./...))
+# A drill is a whole cluster of processes with its clients, or several browsers, which is more than a lane carries.
+DRILLS := ./lab/drill/...
+UNITS = $(filter-out $(shell go list $(REAL_TIME) $(DRILLS) $(SIM)),$(shell go list ./...))
 
 # A large machine gives three eighths of its cores to the tests on the real clock, and runs
 # those in virtual time meanwhile on the rest. A small one does one thing at a time.
@@ -23,7 +25,7 @@ test:
 	@$(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-on-some-cores test-on-other-cores
 
 test-on-some-cores:
-	@MAKEFLAGS= $(SOME_CORES) $(MAKE) --keep-going test-player test-real-time test-survey
+	@MAKEFLAGS= $(SOME_CORES) $(MAKE) --keep-going test-player test-drills test-real-time test-survey
 
 test-on-other-cores:
 	@MAKEFLAGS= $(OTHER_CORES) $(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-units test-sim
@@ -62,17 +64,20 @@ test-player:
 	node --test --test-reporter=dot web/test/*.test.js
 
 # These would end last, so they start first, and the others give way to them.
-LONGEST := 'TestThePromisesHoldInTheScenarios/^(office|stampede)'
+LONGEST := 'TestThePromisesHoldInTheScenarios/^(office|stampede)|TestAWebSocketNearAnEdgeIsBack'
 test-sim: test-sim-longest test-sim-others test-sim-race
 
 test-sim-longest:
-	go test -timeout 60m $(SIM) -run $(LONGEST)
+	GOGC=400 go test -timeout 3h $(SIM) -run $(LONGEST)
 
 test-sim-others:
 	scripts/test-sim -timeout 60m -skip $(LONGEST)
 
 test-sim-race:
 	scripts/test-sim -race -short -timeout 30m
+
+test-drills:
+	@scripts/test-real-time --alone $(DRILLS)
 
 test-real-time:
 	@scripts/test-real-time $(REAL_TIME)
