@@ -82,9 +82,6 @@ func TestAViewerWithNoCameraStaysOnAPathThatIsWideEnough(t *testing.T) {
 
 func TestAPublisherGetsThroughAPathThatLosesLargePackets(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, `no frame got through`) {
-		return
-	}
 	f := alone(t)
 	r, path, clip := f.lone(), f.smallMTU(1000), footage.Pipeline()
 	path.triedUDP.Store(true)

@@ -63,6 +63,7 @@ type caller struct {
 	stepped                  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
 	stepTook, tlsTook        atomic.Int64 // Durations
 	lag                      session.Lag
+	mtu                      pathMTU
 	trial
 }
 
@@ -216,7 +217,7 @@ func (d *dialler) sendChecks(now units.Instant) {
 	}
 	d.nextCheck = units.Never
 	for _, p := range d.dialled {
-		d.nextCheck = min(d.nextCheck, d.keepChecking(p, now), d.raceWebSocket(p, now))
+		d.nextCheck = min(d.nextCheck, d.probeMTU(p, now), d.keepChecking(p, now), d.raceWebSocket(p, now))
 	}
 }
 

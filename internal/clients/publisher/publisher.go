@@ -114,6 +114,9 @@ func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {
 	p.source.Write(now, frame)
 }
 
+// Fit says how large a datagram the path passes: see [upload.Source.Fit].
+func (p *Publisher) Fit(datagram int) { p.source.Fit(datagram) }
+
 // Explain tells the relay what the source's delay is made of: see [upload.Source.Explain].
 // Call Advance after it.
 func (p *Publisher) Explain(now units.Instant, clock media.Timestamp, delay media.SourceDelay) {

@@ -49,6 +49,9 @@ func Join(frame []byte, c media.Codec, payload []byte) ([]byte, error) {
 
 // Splitter cuts frames into packets. The zero Splitter is ready to use.
 type Splitter struct {
+	// Short is by how much payloads must be smaller than wire.MaxPayload.
+	Short int
+
 	payload []byte
 	units   [][]byte
 }
@@ -72,8 +75,8 @@ func (s *Splitter) Split(frame media.Frame, emit func(media.Packet)) {
 // share returns how much of the rest of a frame goes in its next packet. All
 // packets but the last come out equal, and the last no larger, which is the
 // shape that lets the kernel send them in one call (UDP GSO).
-func share(whole, rest, header int) int {
-	room := wire.MaxPayload - header
+func (s *Splitter) share(whole, rest, header int) int {
+	room := wire.MaxPayload - s.Short - header
 	packets := (whole + room - 1) / room
 	return min(rest, (whole+packets-1)/packets)
 }

@@ -105,14 +105,14 @@ func (s *Splitter) splitH264(frame []byte, flush func(last bool)) {
 	}
 	for units := s.units; len(units) > 0; {
 		fit := 0
-		for size := 1; fit < len(units) && size+2+len(units[fit]) <= wire.MaxPayload; fit++ {
+		for size := 1; fit < len(units) && size+2+len(units[fit]) <= wire.MaxPayload-s.Short; fit++ {
 			size += 2 + len(units[fit])
 		}
 		switch {
 		case fit > 1:
 			s.payload = aggregate(s.payload[:0], units[:fit]...)
 			flush(fit == len(units))
-		case len(units[0]) <= wire.MaxPayload:
+		case len(units[0]) <= wire.MaxPayload-s.Short:
 			s.payload = append(s.payload[:0], units[0]...)
 			flush(len(units) == 1)
 		default:
@@ -136,7 +136,7 @@ func aggregate(b []byte, units ...[]byte) []byte {
 // fragment sends one unit as FU-As.
 func (s *Splitter) fragment(unit []byte, last bool, flush func(last bool)) {
 	for rest, flags := unit[1:], byte(fuStart); len(rest) > 0; flags = 0 {
-		n := share(len(unit)-1, len(rest), 2)
+		n := s.share(len(unit)-1, len(rest), 2)
 		if n == len(rest) {
 			flags |= fuEnd
 		}

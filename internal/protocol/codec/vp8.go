@@ -53,7 +53,7 @@ func (v vp8Descriptor) trim(payload []byte) []byte {
 
 func (s *Splitter) splitVP8(frame []byte, flush func(last bool)) {
 	for rest, descriptor := frame, byte(vp8Start); len(rest) > 0; descriptor = 0 {
-		n := share(len(frame), len(rest), 1)
+		n := s.share(len(frame), len(rest), 1)
 		s.payload = append(append(s.payload[:0], descriptor), rest[:n]...)
 		rest = rest[n:]
 		flush(len(rest) == 0)

@@ -6,6 +6,8 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/parity"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
+	"github.com/steadycast/steadycast/internal/send"
 )
 
 // repair queues a packet to be sent again. The far end asks again before a repair
@@ -61,6 +63,9 @@ func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
 }
 
 func (s *Sender) sendPadding(now units.Instant, size units.Bytes) units.Bytes {
+	if s.source != nil && s.source.splitter.Short > 0 {
+		size = min(size, send.Header+wire.MaxPayload-units.Bytes(s.source.splitter.Short))
+	}
 	return s.flight.SendPadding(now, &s.lanes[media.Base].Stream, size, 0, false)
 }
 

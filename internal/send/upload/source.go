@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/codec"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/parity"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 	"github.com/steadycast/steadycast/internal/send"
 )
@@ -52,6 +53,14 @@ func (s *Source) SetBasis(b media.Basis) { s.camera.Basis = b }
 func (s *Source) Declare(l media.Layer, rate units.Bitrate) {
 	s.camera.Tracks[l].Declare(rate)
 	s.rest.layers[l].declared = rate
+}
+
+// Fit keeps the datagrams of later frames, with their repairs and parity, to that size. Zero is no limit.
+func (s *Source) Fit(datagram int) {
+	const full = 24 + parity.Overhead + wire.MaxPayload + 16 // with the longest RTP header, and SRTP's tag
+	if s.splitter.Short = 0; datagram > 0 {
+		s.splitter.Short = max(0, full-datagram)
+	}
 }
 
 // Write takes a frame, whose Data it does not keep. Advance the senders after it.
