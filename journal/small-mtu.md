@@ -47,8 +47,7 @@ For a page that has just joined, congestion or heavy loss with small keyframes c
   ends its other sessions on UDP too. That failover took 0.9 s, and the first steady picture 5 and 9 s, for 9 to 11. `TestOnlyAJoinTriesANarrowPathAgain` and `TestAPageThatFindsHolesKeepsNoStandbyOnUDP` fail without that.
   The cost: a page whose path widens stays on WebSockets until it joins a camera; and one whose path does not pays for finding out again at a join that is over a minute later.
 
-**Left.** At 1,150 bytes the page stays, and its picture keeps stopping; so it does if the path narrows later. A publisher has no other carrier to try: `TestAPublisherGetsThroughAPathThatLosesLargePackets`.
-It could cut its frames smaller, which was not tried.
+**Left.** At 1,150 bytes the page stays, and its picture keeps stopping; so it does if the path narrows later.
 
 Nor does any viewer leave such a path within the 2 s that it may be dark. These are expected to fail. No shorter wait was tried, since the waits are what tells a narrow path from a full or lossy one.
 
@@ -68,3 +67,26 @@ A frame's last packet now vouches for nothing, and any other for 25 s if no fram
 
 **A test of that failed once** on a starved host, where even the publisher kept dialling again. Its viewers had left UDP in time. They take 3.7 to 4.4 s, and under stalls no longer than that and the time that was lost.
 So the 8 s of `TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe` no longer count what a witness has seen the host lose. As before, it fails if a trial never ends, begins after 6.5 s, or is sent no pieces.
+
+## At the camera
+
+A publisher has no other carrier, but it cuts its own packets. So it searches for its path's MTU, as in RFC 8899 (`transport/mtu.go`).
+The probe is an ICE check with filler, which older relays answer too. A wrong verdict costs only some headers for 10 s, so it needs none of the viewer's care to tell a narrow path from a full one.
+
+| When to search | |
+|---|---|
+| At the start only | Misses a VPN that comes up later. Not built |
+| With each consent check | 4 kbps for each session, idle ones too. Not built |
+| When the relay asks for a keyframe, at most once a second | Chosen. A lost frame always leads to that, and a healthy path pays one probe for each session |
+
+`steadycast camera` ran in a namespace, behind a veth pair whose far end drops larger packets with no ICMP. These are the frames that `watch` got, in one run each:
+
+| MTU | Before | After |
+|---|--:|--:|
+| 1,500 | 239 of 240 | 238 |
+| 1,240 | 160 | 238 |
+| 1,100 | 11 | 238 |
+| 1,000 | 4 | 238 |
+| Falls to 1,100 in mid-stream | 139 of 480 | 448 |
+
+The fall cost two freezes of 0.5 s, and 7 s on the base layer, since the uplink's estimator takes those losses for a full link.
