@@ -1,0 +1,74 @@
+package history
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Fetch is a question for one relay, the Holder, about what another or itself recorded.
+type Fetch struct {
+	Holder, Of session.Address
+	Interval
+}
+
+// Plan returns whom to ask about a time, given what each relay that answers holds. A copy is asked for only where it fills a hole.
+func Plan(holdings map[session.Address]Holdings, during Interval) (plan []Fetch) {
+	planned := Holdings{}
+	ask := func(holder, of session.Address) {
+		var fills Times
+		for _, hole := range planned[of].holes(during) {
+			fills = append(fills, holdings[holder][of].within(hole)...)
+		}
+		if len(fills) > 0 {
+			plan, planned[of] = append(plan, Fetch{holder, of, Interval{fills[0].From, fills[len(fills)-1].To}}), planned[of].union(fills...)
+		}
+	}
+	holders := slices.Sorted(maps.Keys(holdings))
+	for _, holder := range holders {
+		ask(holder, holder)
+	}
+	for _, holder := range holders {
+		for _, of := range slices.Sorted(maps.Keys(holdings[holder])) {
+			ask(holder, of)
+		}
+	}
+	return plan
+}
+
+// Add notes more times for which all of a relay's Parts are at hand.
+func (h Holdings) Add(relay session.Address, times Times) { h[relay] = h[relay].union(times...) }
+
+// Gap is a time for which an answer lacks a relay's record.
+type Gap struct {
+	Relay session.Address `json:"relay"`
+	Interval
+	Reason string `json:"reason"`
+}
+
+// Gaps returns what the Holdings lack of a time, for each relay that they name.
+func (h Holdings) Gaps(during Interval, answered func(session.Address) bool) []Gap {
+	gaps := []Gap{}
+	for _, relay := range slices.Sorted(maps.Keys(h)) {
+		reason := "it does not answer, and no other relay gave a copy"
+		if answered(relay) {
+			reason = "it was not running then, or does not have its record"
+		}
+		for _, hole := range h[relay].holes(during) {
+			gaps = append(gaps, Gap{relay, hole, reason})
+		}
+	}
+	return gaps
+}
+
+// Answer is what operators are told.
+type Answer struct {
+	Interval
+	Viewings []Viewing `json:"viewings"`
+	Total    int       `json:"total"`
+	// Complete says that there are no Gaps, and no Caveats.
+	Complete bool     `json:"complete"`
+	Gaps     []Gap    `json:"gaps"`
+	Caveats  []string `json:"caveats"` // what else it may lack
+}
