@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"strings"
 	"sync"
@@ -31,6 +32,7 @@ func newBearer(network http.RoundTripper, token string) *bearer {
 		defer b.mu.Unlock()
 		return b.token
 	})
+	b.Viewing = rand.Text()
 	return b
 }
 

@@ -28,6 +28,9 @@ const (
 
 // Dialer makes the requests of one client, or of one relay toward the others.
 type Dialer struct {
+	// Viewing, if set before the first request, names a viewer across its sessions, so that operators see them as one.
+	Viewing string
+
 	http  http.Client
 	token func(session.Request) string
 
@@ -86,7 +89,7 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 		ctx, done = lingering(ctx)
 		defer done()
 	}
-	response, body, err := d.do(ctx, http.MethodPost, URL(relay, request), d.tokenFor(ctx, request), offer, MaxSDP)
+	response, body, err := d.do(ctx, http.MethodPost, d.named(URL(relay, request), request), d.tokenFor(ctx, request), offer, MaxSDP)
 	if err != nil {
 		return transport.Answer{}, unreachable(relay, err)
 	}
@@ -104,6 +107,17 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 		}
 		d.do(ctx, http.MethodDelete, resource, d.token(request), "", MaxSDP) // unheard, the relay times the session out
 	}}, nil
+}
+
+// named adds the Viewing to a viewer's URL.
+func (d *Dialer) named(target string, request session.Request) string {
+	switch {
+	case d.Viewing == "" || request.Role != session.Watch:
+		return target
+	case strings.Contains(target, "?"):
+		return target + "&viewing=" + d.Viewing
+	}
+	return target + "?viewing=" + d.Viewing
 }
 
 // unlessRenewed keeps a client from giving up for a token that it has replaced since it asked.

@@ -56,7 +56,7 @@ func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request ses
 		}
 	}
 	renewals := d.renewals.Load()
-	socket, greeting, err := d.dialWebSocket(context.WithValue(ctx, joining{}, request.Purpose == session.Join), target.String(), request)
+	socket, greeting, err := d.dialWebSocket(context.WithValue(ctx, joining{}, request.Purpose == session.Join), d.named(target.String(), request), request)
 	switch {
 	case err != nil:
 		return transport.WebSocket{}, unreachable(relay, err)

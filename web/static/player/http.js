@@ -30,6 +30,9 @@ export async function fetchWithToken(url, token, options) {
   }
 }
 
+/** Returns a name for all of one player's sessions, by which operators see them as one viewing. */
+export const newViewing = () => `v${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+
 /** Returns a session's address. The token follows it, so it is taken only as a path on the relay that answered. */
 export const sessionAt = (given, asked) => new URL(new URL(asked).origin + new URL(given, asked).pathname.replace(/^\/?/, '/'));
 

@@ -1,6 +1,6 @@
 import aliases from './aliases.js';
 import { Doubt } from './doubt.js';
-import { fetchWithToken, isMisnamed } from './http.js';
+import { fetchWithToken, isMisnamed, newViewing } from './http.js';
 import { Motion } from './motion.js';
 import { Peer } from './peer.js';
 
@@ -26,6 +26,7 @@ export class PlainWatch {
   #doubt = new Doubt();
   signs = [this.#doubt.element];
   #options;
+  #viewing = newViewing();
   #peer;
   #relay;
   #offers = new Map(); // the Peers that await an answer, by relay, oldest first
@@ -126,6 +127,7 @@ export class PlainWatch {
     peer.offer({
       url: `${relay}/whep/${encodeURIComponent(camera)}`,
       token,
+      viewing: this.#viewing,
       onStep: (step) => {
         if (step === 'connected' && !this.#named) this.#askForRelays(relay); // the camera may begin after this relay is gone
         if (step !== 'answered') return;
