@@ -67,10 +67,10 @@ function render() {
   byId('even').ariaPressed = even;
   renderWall();
   // The address brings the same wall back.
-  const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['layout', even && 'grid'], ['max-layer', maxLayer], ['token', token]];
+  const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['layout', even && 'grid'], ['max-layer', maxLayer]];
   const address = new URLSearchParams(choices.filter(([, value]) => value));
   byId('recordings').href = `${knownRelays()[0]}/recordings#${new URLSearchParams({ camera: focused ?? '', token })}`;
-  history.replaceState(null, '', `${location.pathname}#${address}`);
+  history.replaceState(history.state, '', `${location.pathname}#${address}`);
 }
 
 function listItem(name, remark) {

@@ -33,11 +33,24 @@ export function formatRate(bitsPerSecond) {
 /** The page's settings, from after the # of its address, which no server sees, or else after the ?. */
 export const settings = new URLSearchParams(`${location.hash.slice(1)}&${location.search.slice(1)}`);
 
+/** Moves the token out of the address, which people share, to where this tab finds it after a reload. */
+function takeToken() {
+  let text = settings.get('token') ?? history.state?.token;
+  try {
+    text ??= sessionStorage.getItem('steadycast-token');
+    if (text !== null) sessionStorage.setItem('steadycast-token', text);
+  } catch { /* storage may be blocked, and history.state is enough for a reload */ }
+  const without = (part) => part.slice(1).split('&').filter((pair) => !new URLSearchParams(pair).has('token')).join('&');
+  history.replaceState({ token: text }, '', Object.assign(new URL(location), { search: without(location.search), hash: without(location.hash) }));
+  settings.delete('token');
+  return text ?? '';
+}
+
 /** Returns the token in what was pasted, which may be the whole link. */
 const tokenIn = (text) => /[#?&]token=([^&#>]*)/.exec(text)?.[1] ?? text;
 
 // Mail and chat put quotes around a token, and invisible characters or line breaks in it. None is ever part of one.
-export const token = tokenIn((settings.get('token') ?? '').replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, ''));
+export const token = tokenIn(takeToken().replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, ''));
 
 // A browser loads nothing for a link that differs only after the #, such as one with a new token.
 addEventListener('hashchange', () => location.reload());

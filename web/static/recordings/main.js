@@ -27,8 +27,8 @@ let picking = false; // a time, which must then be left as it is typed
 const clipper = new Clipper(camera, parts);
 const magnifier = new Magnifier(parts, () => (playback.shown ? playback.shown.video.videoWidth / playback.shown.video.videoHeight : 16 / 9));
 
-/** @type {(name: string, time?: number) => string} */
-const address = (name, time) => `#${new URLSearchParams(Object.entries({ camera: name, time: time ? new Date(time).toISOString() : '', token }).filter(([, value]) => value))}`;
+/** @type {(name: string, time?: number, token?: string) => string} */
+const address = (name, time, token = '') => `#${new URLSearchParams(Object.entries({ camera: name, time: time ? new Date(time).toISOString() : '', token }).filter(([, value]) => value))}`;
 
 function render() {
   const { time, shown, loading, failure, playing } = playback;
@@ -123,7 +123,7 @@ parts.pick.onsubmit = (/** @type {Event} */ event) => {
     parts.frame.focus();
     playback.goTo(time);
   } else {
-    history.replaceState(null, '', address(fields.camera.value, time));
+    history.replaceState(history.state, '', address(fields.camera.value, time));
     clearInterval(bookmarking);
     location.reload();
   }
@@ -138,9 +138,9 @@ parts.length.onchange = () => {
 parts.take.onchange = () => Object.assign(playback, { take: fields.take.value }).goTo(playback.time);
 
 // The address brings the same frame back. Browsers limit how often it may change.
-const bookmarking = setInterval(() => playback.time && history.replaceState(null, '', location.pathname + address(camera, playback.time)), 1000);
+const bookmarking = setInterval(() => playback.time && history.replaceState(history.state, '', location.pathname + address(camera, playback.time)), 1000);
 
-parts.live.setAttribute('href', `./${address(camera)}`);
+parts.live.setAttribute('href', `./${address(camera, 0, token)}`);
 write(parts, { name: camera });
 learnAllRelays();
 fields.camera.onfocus = fields.camera.oninput = () => api(`/api/recordings?${new URLSearchParams({ find: fields.camera.value, limit: '100' })}`).then(
