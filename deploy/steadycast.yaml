@@ -25,7 +25,11 @@ udp: ":8189"
 
 # One or more public keys, from `steadycast token keygen`. A change applies within
 # two seconds, and removing a key ends the sessions that it let in.
+# It may also be a JWKS: a file, or an issuer's https:// URL.
 keys: /etc/steadycast/steadycast.pub
+# Where this relay keeps revocations. `steadycast token revoke` needs it on every relay.
+# steadycast.service sets it.
+#state-dir: /var/lib/steadycast
 # In place of keys: let anybody watch, publish and operate.
 #open: true
 
@@ -41,6 +45,8 @@ keys: /etc/steadycast/steadycast.pub
 # From `steadycast token secret`, and the same on all relays. Whoever has it can
 # see every camera, so prefer STEADYCAST_SECRET to a file that others can read.
 #secret: the-same-long-secret-on-every-relay
+# A second one to accept, only while the secret is being changed.
+#other-secret: the-next-or-the-last-long-secret
 # Other relays, which are then found without NATS. This one may be listed too.
 #peers: [https://relay-2.example.com, https://relay-3.example.com]
 # The most viewers to carry, a dead neighbour's included.

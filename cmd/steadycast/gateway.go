@@ -55,7 +55,6 @@ type serveGatewayCommand struct {
 	Admin   string  `placeholder:"HOST:PORT" help:"For /metrics, /healthz, /readyz and profiles, which ask for no token: keep it private."`
 	TLSCert string  `name:"tls-cert" placeholder:"FILE" help:"Take RTMPS too, with this certificate chain. Renewals apply without a restart."`
 	TLSKey  string  `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
-	Revoked string  `placeholder:"FILE" help:"IDs of keys to refuse, one a line. A line that is added ends that key's stream within 2 s."`
 	Cores   float64 `help:"How many it may plan to use, beyond which it refuses newcomers (default: all)."`
 
 	Access   access   `embed:""`
@@ -94,8 +93,10 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 		source.Hardware = camera.FindHardware(ctx)
 	}
 	cores := cmp.Or(c.Cores, float64(runtime.GOMAXPROCS(0)))
+	revoked := c.openRevokedKeys(log)
 	g, err := gateway.Start(gateway.Config{
-		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: parent.Secret, Revoked: c.Revoked,
+		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: parent.Secret,
+		Revoked: revoked.saved, Revocations: revoked.follow,
 		Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
 		Camera: camera.Config{Source: source, Codec: codecs[c.Codec], Ladder: c.Encoding.Layers, Log: log},
 	})

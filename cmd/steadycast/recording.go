@@ -60,14 +60,13 @@ func (s shelf) ask(direct func(archive.Store) error, remote func(archive.Relay) 
 	if err != nil {
 		return badInput(err)
 	}
-	plain := s.Access.PlainHTTP || slices.Contains([]string{"true", "1", "yes"}, strings.ToLower(os.Getenv("STEADYCAST_PLAIN_HTTP")))
 	err = badInput(errors.New("give a --relay to ask, or a directory as --in"))
 	for _, relay := range s.Access.Relay {
 		address, bad := whip.ParseAddress(relay)
 		if bad != nil {
 			return badInput(bad)
 		}
-		err = remote(archive.Relay{URL: string(address), Token: bearer, HTTP: whip.TrustGiven([]session.Address{address}, plain).Guard(nil)})
+		err = remote(archive.Relay{URL: string(address), Token: bearer, HTTP: whip.TrustGiven([]session.Address{address}, s.Access.plainHTTP()).Guard(nil)})
 		switch no, refused := errors.AsType[*archive.Refusal](err); {
 		case refused && (no.Status == http.StatusUnauthorized || no.Status == http.StatusForbidden):
 			return badInput(err)

@@ -12,9 +12,11 @@ import (
 )
 
 type tokenCommand struct {
-	Sign   signCommand   `cmd:"" default:"withargs" help:"Print a token (the default)."`
-	Keygen keygenCommand `cmd:"" help:"Make a signing key, and the public key for relays."`
-	Secret secretCommand `cmd:"" help:"Print a secret for the relays of a cluster to share."`
+	Sign    signCommand    `cmd:"" default:"withargs" help:"Print a token (the default)."`
+	Keygen  keygenCommand  `cmd:"" help:"Make a signing key, and the public key for relays."`
+	Secret  secretCommand  `cmd:"" help:"Print a secret for the relays of a cluster to share."`
+	Revoke  revokeCommand  `cmd:"" help:"End the access of one token, name or stream key, on every relay."`
+	Revoked revokedCommand `cmd:"" help:"List what has been revoked."`
 }
 
 func (tokenCommand) Help() string {
@@ -23,7 +25,8 @@ func (tokenCommand) Help() string {
     steadycast token keygen
     steadycast token --publish drone-1 --for 720h
     steadycast token --watch 'drone-*' --name ada
-    steadycast token --operate`
+    steadycast token --operate
+    steadycast token revoke --name ada`
 }
 
 type signCommand struct {
@@ -47,13 +50,9 @@ func (c *signCommand) Run() error {
 	if c.Rank != 0 && len(c.Publish) == 0 {
 		return badInput(errors.New("--rank orders publishers; give --publish CAMERA too"))
 	}
-	key, err := textfile.Read(c.Key)
+	signer, err := readSigner(c.Key)
 	if err != nil {
-		return badInput(fmt.Errorf("%w; make a key with: steadycast token keygen", err))
-	}
-	signer, err := token.ParseSigner(key)
-	if err != nil {
-		return badInput(fmt.Errorf("%s: %w", c.Key, err))
+		return badInput(err)
 	}
 	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions, Rank: c.Rank}
 	text, err := signer.Sign(c.Name, grant, time.Now().Add(c.For))
@@ -62,6 +61,18 @@ func (c *signCommand) Run() error {
 	}
 	_, err = fmt.Println(text) // a job that renews a token file must learn of a full disk
 	return err
+}
+
+func readSigner(file string) (*token.Signer, error) {
+	key, err := textfile.Read(file)
+	if err != nil {
+		return nil, fmt.Errorf("%w; make a key with: steadycast token keygen", err)
+	}
+	signer, err := token.ParseSigner(key)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	return signer, nil
 }
 
 type keygenCommand struct {

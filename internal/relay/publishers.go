@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
@@ -101,6 +102,14 @@ func (c *camera) sealed(word control.Contender) control.Contender {
 	return word
 }
 
+// hasSeal asks for one part in common. While the cluster's secret is being changed, a seal has one for each secret.
 func (c *camera) hasSeal(word control.Contender) bool {
-	return word.Seal != "" && subtle.ConstantTimeCompare([]byte(word.Seal), []byte(c.sealed(word).Seal)) == 1
+	for own := range strings.FieldsSeq(c.sealed(word).Seal) {
+		for shown := range strings.FieldsSeq(word.Seal) {
+			if subtle.ConstantTimeCompare([]byte(shown), []byte(own)) == 1 {
+				return true
+			}
+		}
+	}
+	return false
 }

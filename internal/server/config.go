@@ -34,7 +34,10 @@ type Config struct {
 	// journal/a-crowded-relay.md shows what its traces found.
 	Admin string `group:"Addresses" env:"ADMIN" placeholder:"HOST:PORT" help:"For metrics and profiles, which ask for no token: keep it private."`
 
-	Keys string `group:"Access" env:"KEYS" placeholder:"FILE" help:"The public keys that tokens are checked with. Changes apply without a restart."`
+	Keys string `group:"Access" env:"KEYS" placeholder:"FILE|URL" help:"The public keys that tokens are checked with, as PEM or a JWKS. Changes apply without a restart."`
+	// StateDir lets tokens be revoked, which has no figure. It is off because only the operator knows a disk that
+	// lasts. Give every relay one of its own. See journal/revocation.md.
+	StateDir string `group:"Access" env:"STATE_DIR" placeholder:"DIRECTORY" help:"Where this relay keeps what must outlast it, such as revocations. Each relay needs its own."`
 	// Open spares making keys and tokens; that gain was not measured. It is off because anybody could then watch, or
 	// take a camera's name. Turn it on only for a trial, on a network that is all yours. No journal entry weighs it;
 	// journal/relay-shell.md has what checking tokens costs.
@@ -49,9 +52,12 @@ type Config struct {
 	// network that you trust. See journal/proved-connections.md.
 	PlainHTTP bool `group:"Access" env:"PLAIN_HTTP" name:"plain-http" help:"Take and send tokens over plain HTTP between machines, as from a proxy that adds HTTPS. They are then only as safe as that network."`
 
-	Secret   token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
-	Peers    []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, which are then found without NATS."`
-	Capacity int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
+	Secret token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
+	// OtherSecret lets the secret be changed with no split, which has no figure. It is off because whoever has either is let in.
+	// Give it only during a change. See journal/revocation.md.
+	OtherSecret token.Secret `group:"Cluster" env:"OTHER_SECRET" placeholder:"TEXT" help:"A second secret to accept while the cluster's is being changed: first the new one, then the old."`
+	Peers       []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, which are then found without NATS."`
+	Capacity    int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
 	// Zone keeps cameras in their region and standbys in another zone. In simulation it took local viewers of three regions from
 	// 55% of their time on the top layer to over 99.9%. It is off because only the operator knows where a relay is.
 	// Give it to every relay of a cluster that spans zones or regions, or whose relays differ in size. See journal/zones.md.
@@ -126,6 +132,14 @@ func mistake(format string, a ...any) error {
 
 func (c Config) clustered() bool { return len(c.Peers)+len(c.NATS) > 0 || c.BusListen != "" }
 
+// secrets returns those that the relay accepts, with its own first.
+func (c Config) secrets() token.Secrets {
+	if c.OtherSecret == "" {
+		return token.Secrets{c.Secret}
+	}
+	return token.Secrets{c.Secret, c.OtherSecret}
+}
+
 // validate checks the settings against each other.
 func (c Config) validate() error {
 	for flag, address := range map[string]string{"--listen": c.Listen, "--udp": c.UDP, "--admin": c.Admin, "--bus-listen": c.BusListen} {
@@ -152,6 +166,10 @@ func (c Config) validate() error {
 		return mistake("--nats-creds needs --nats")
 	case c.clustered() && c.Secret == "":
 		return mistake("the relays of a cluster need a --secret in common; make one with: steadycast token secret")
+	case c.OtherSecret != "" && c.Secret == "":
+		return mistake("--other-secret needs a --secret")
+	case c.OtherSecret != "" && c.OtherSecret.Validate() != nil:
+		return mistake("--other-secret: %w", c.OtherSecret.Validate())
 	case c.clustered() && c.nameless():
 		return mistake("a relay in a cluster needs a name that others can reach it by; give --url, such as https://relay-1.example.com")
 	}

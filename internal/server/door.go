@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
@@ -17,7 +18,7 @@ import (
 // door decides who may do what.
 type door struct {
 	keys   *watched[token.Keys] // nil if the relay runs open
-	secret token.Secret
+	secret token.Secrets
 	// plainHTTP says that tokens may have crossed a network unencrypted.
 	plainHTTP bool
 	// checking bounds the signatures being checked at once. Anybody can ask for
@@ -25,6 +26,9 @@ type door struct {
 	checking chan struct{}
 	// othersOpen says that some other relay is ready, and so has keys.
 	othersOpen atomic.Bool
+	revoked    atomic.Pointer[revocation.List]
+	// behind says that the relay has yet to learn what was revoked while it was away.
+	behind atomic.Bool
 }
 
 // The scopes of the credentials that relays show each other.
@@ -33,11 +37,11 @@ const reportScope = "report"
 func pullScope(camera string) string { return "pull/" + camera }
 
 func (s *Server) openDoor() (err error) {
-	s.door = &door{secret: s.config.Secret, plainHTTP: s.config.plainHTTP(), checking: make(chan struct{}, max(1, transport.Cores()/4))}
+	s.door = &door{secret: s.config.secrets(), plainHTTP: s.config.plainHTTP(), checking: make(chan struct{}, max(1, transport.Cores()/4))}
 	if s.config.Open {
 		return nil
 	}
-	s.door.keys, err = watch(func(files [][]byte) (token.Keys, error) { return token.ParseKeys(files[0]) }, s.config.Keys)
+	s.door.keys, err = s.watchKeys()
 	if err != nil {
 		return mistake("--keys: %w", err)
 	}
@@ -69,8 +73,13 @@ func (d *door) read(r *http.Request) (string, *problem) {
 	return text, nil
 }
 
+var catchingUp = refuse(http.StatusServiceUnavailable, "this relay admits nobody until another has told it what is revoked; try another, or see its log")
+
 // check returns what a client's token allows.
 func (d *door) check(r *http.Request) (token.Pass, *problem) {
+	if d.behind.Load() {
+		return token.Pass{}, catchingUp
+	}
 	if d.keys == nil {
 		return token.Pass{Grant: token.Everything}, nil
 	}
@@ -81,6 +90,9 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	d.checking <- struct{}{}
 	pass, err := d.keys.current().Check(text, time.Now())
 	<-d.checking
+	if err == nil && d.revoked.Load().Revokes(pass) {
+		err = token.ErrRevoked
+	}
 	if err != nil {
 		return pass, refuse(http.StatusUnauthorized, "%v", err)
 	}
@@ -122,6 +134,8 @@ func (d *door) lapsed(pass token.Pass, now time.Time) error {
 		return nil
 	case now.After(pass.Expires):
 		return token.ErrExpired
+	case d.revoked.Load().Revokes(pass):
+		return token.ErrRevoked
 	case pass.KeyID != "" && !d.keys.current().Has(pass.KeyID):
 		return fmt.Errorf("key %s, which signed the token, has been withdrawn", pass.KeyID)
 	default:
@@ -134,4 +148,4 @@ func verb(role session.Role) string {
 }
 
 // shut reports whether no token can be good.
-func (d *door) shut() bool { return d.keys != nil && len(d.keys.current()) == 0 }
+func (d *door) shut() bool { return d.behind.Load() || d.keys != nil && len(d.keys.current()) == 0 }

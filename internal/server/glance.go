@@ -62,6 +62,8 @@ func (s *Server) health(needsReady bool) handler {
 		switch ready, err := s.ready.take(s); {
 		case err != nil:
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is stuck, or has stopped"})
+		case needsReady && s.door.behind.Load():
+			reply(w, catchingUp.status, catchingUp.Problem)
 		case needsReady && s.door.shut():
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay has no keys, and admits nobody"})
 		case needsReady && !ready:

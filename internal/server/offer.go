@@ -79,7 +79,7 @@ func (s *Server) entitle(r *http.Request, want session.Request) (resource, *prob
 	if err := token.CheckCamera(want.Camera); err != nil {
 		return resource{}, refuse(http.StatusBadRequest, "%v", err)
 	}
-	if want.Role != session.Pull && s.door.shut() && s.door.othersOpen.Load() { // a 401 would end a client whose token is good at the others
+	if want.Role != session.Pull && s.door.shut() && !s.door.behind.Load() && s.door.othersOpen.Load() { // a 401 would end a client whose token is good at the others
 		return resource{}, refuse(http.StatusServiceUnavailable, "this relay has no keys, and admits nobody; try another")
 	}
 	pass, no := s.door.admit(r, want)

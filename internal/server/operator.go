@@ -40,13 +40,15 @@ func (q query) serve(w http.ResponseWriter, r *http.Request) *problem {
 	return no
 }
 
+var notOperator = refuse(http.StatusForbidden, "this token is not an operator's; ask for one made with --operate")
+
 func (s *Server) forOperators(q query) handler {
 	return func(w http.ResponseWriter, r *http.Request) *problem {
 		switch pass, no := s.door.check(r); {
 		case no != nil:
 			return no
 		case !pass.Operate:
-			return refuse(http.StatusForbidden, "this token is not an operator's; ask for one made with --operate")
+			return notOperator
 		default:
 			return q.serve(w, r)
 		}

@@ -27,9 +27,11 @@ const youngFor = 5 * time.Second
 // ownerOf returns the peer that made a key, or "". It reports whether there is one, or may be one that is not known yet.
 func (s *Server) ownerOf(key string) (owner session.Address, anothers bool) {
 	const longest = 64
-	random, _, ok := strings.Cut(key, "-")
-	own := s.marked(random, s.addrs.URL)
-	if !ok || len(key) > longest || len(key) != len(own) || key == own || !s.config.clustered() {
+	random, mark, ok := strings.Cut(key, "-")
+	madeBy := func(relay session.Address) bool {
+		return slices.Contains(s.config.secrets().Marks(random+" "+string(relay)), mark)
+	}
+	if !ok || len(key) > longest || len(key) != len(s.marked(random, s.addrs.URL)) || madeBy(s.addrs.URL) || !s.config.clustered() {
 		return "", false
 	}
 	peers, err := s.roll.take(s) // the sample lacks those that were first heard in the last second
@@ -38,7 +40,7 @@ func (s *Server) ownerOf(key string) (owner session.Address, anothers bool) {
 		peers = append(peers, peer.Address)
 	}
 	for _, peer := range peers {
-		if s.marked(random, peer) == key {
+		if madeBy(peer) {
 			return peer, true
 		}
 	}

@@ -17,7 +17,7 @@ func (c Config) plainHTTP() bool { return c.PlainHTTP || c.Open }
 
 // prove returns the handler by which the relay shows that it is one of its cluster, before it is sent a credential.
 func (s *Server) prove() handler {
-	key := s.config.Secret.ProofKey()
+	key := s.config.secrets().ProofKey()
 	return func(w http.ResponseWriter, r *http.Request) *problem {
 		s.door.checking <- struct{}{}
 		proof := whip.Prove(key, s.addrs.URL, r, connOf(r))

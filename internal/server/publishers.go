@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"net/http"
+	"strings"
 
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -36,7 +37,7 @@ func (s *Server) seal() func(string) string {
 	if s.config.Secret == "" {
 		return nil
 	}
-	return s.config.Secret.Mark
+	return func(text string) string { return strings.Join(s.config.secrets().Marks(text), " ") }
 }
 
 func (s *Server) logPublisherChange(camera string, from, to control.Publisher) {

@@ -42,6 +42,7 @@ func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *htt
 			return refuse(http.StatusBadRequest, "%v", err)
 		}
 		http.NewResponseController(w).SetWriteDeadline(time.Time{})
+		defer s.abortIfRevoked(r, pass)()
 		w = passWriter{w, func() error { return s.door.lapsed(pass, time.Now()) }}
 		ctx, cancel := context.WithTimeout(r.Context(), archive.MostPreparing)
 		defer cancel()

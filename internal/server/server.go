@@ -58,6 +58,7 @@ type Server struct {
 
 	crowd    *crowd
 	door     *door
+	denials  *denials
 	sessions *sessions
 	refusals *refusals
 	panics   *panics
@@ -121,7 +122,10 @@ func (s *Server) open() (err error) {
 	if s.addrs.URL, err = s.config.address(public.Addr().(*net.TCPAddr)); err != nil {
 		return mistake("--url: %w", err)
 	}
-	guarded := whip.TrustSecret(s.config.Secret, s.config.plainHTTP()).Guard(s.config.Lab.HTTP)
+	if err := s.openDenials(); err != nil {
+		return err
+	}
+	guarded := whip.TrustSecret(s.config.Secret, s.config.plainHTTP(), s.config.secrets()[1:]...).Guard(s.config.Lab.HTTP)
 	s.peers = whip.NewDialer(guarded, func(r session.Request) string {
 		return s.config.Secret.Credential(pullScope(r.Camera), time.Now())
 	})
@@ -134,6 +138,7 @@ func (s *Server) open() (err error) {
 	if err := s.openLoops(nats); err != nil {
 		return err
 	}
+	s.denials.recallMembers()
 	s.recallMementos()
 	s.takeSample()
 	s.began = time.Now()
@@ -142,6 +147,7 @@ func (s *Server) open() (err error) {
 	}
 	s.goroutines.Go(s.keepHouse)
 	s.goroutines.Go(s.keepPulling)
+	s.goroutines.Go(s.denials.keep)
 	return nil
 }
 
@@ -151,10 +157,13 @@ func (s *Server) findNATS() (c bus.Config, err error) {
 	if len(c.URLs) > 0 {
 		c.Key = s.config.Secret.BusKey()          // the embedded servers admit nobody else
 		c.WaitUntil = time.Now().Add(time.Second) // for all the loops together
+		if other := s.config.OtherSecret; other != "" {
+			c.OtherKey = other.BusKey()
+		}
 		return c, nil
 	}
 	mesh := bus.Mesh{Listen: s.config.BusListen, Advertise: s.config.BusAdvertise, Routes: s.config.BusRoutes}
-	if mesh.TLS, err = s.config.Secret.TLS(); err != nil {
+	if mesh.TLS, err = s.config.secrets().TLS(); err != nil {
 		return c, err
 	}
 	if c.Embedded, err = bus.Embed(mesh, s.log); err != nil {

@@ -211,5 +211,8 @@ func (s *Server) end(r resource, why session.Refusal) {
 
 // attrs is all that a log may say of a session: neither its key nor its token.
 func (r resource) attrs(more ...any) []any {
+	if r.pass.ID != "" {
+		more = append(more, "token_id", r.pass.ID)
+	}
 	return append([]any{"session", r.id, "role", verb(r.request.Role), "camera", r.request.Camera, "name", r.pass.Subject}, more...)
 }

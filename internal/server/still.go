@@ -91,6 +91,7 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 	defer release()
 	ctx, cancel := s.stillContext(w, r)
 	defer cancel()
+	defer s.abortIfRevoked(r, entitled.pass)()
 
 	link := &viewerLink{server: s, ctx: ctx, pass: entitled.pass}
 	if key != "" {

@@ -92,9 +92,11 @@ func (s *stills) ownStill(ctx context.Context, q stillQuery) (stillBody, *proble
 func (s *stills) takeStill(w http.ResponseWriter, r *http.Request) *problem {
 	w.Header().Set("Connection", "close") // or a refusal would wait for the rest of the body
 	camera := r.PathValue("camera")
-	if _, no := s.door.admit(r, session.Request{Role: session.Publish, Camera: camera}); no != nil {
+	pass, no := s.door.admit(r, session.Request{Role: session.Publish, Camera: camera})
+	if no != nil {
 		return no
 	}
+	defer s.abortIfRevoked(r, pass)()
 	d, err := still.Parse(r.Header.Get(still.Header))
 	if err != nil {
 		return refuse(http.StatusBadRequest, "%v", err)

@@ -42,6 +42,7 @@ type watched[T any] struct {
 	linked bool // the files had names at the start, which not every file system counts
 	// piped has the contents of those that can be read only once, and would then seem to have been emptied.
 	piped map[string][]byte
+	fetch func() reading // if set, in place of reading files
 
 	reloaded chan struct{} // of the reload under way, if any
 	began    time.Time     // that one
@@ -136,6 +137,9 @@ func (w *watched[T]) adopt() error {
 }
 
 func (w *watched[T]) read() (r reading) {
+	if w.fetch != nil {
+		return w.fetch()
+	}
 	for _, path := range w.paths {
 		if content, ok := w.piped[path]; ok {
 			r.contents = append(r.contents, content)

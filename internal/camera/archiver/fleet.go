@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // Fleet records cameras that come and go, as at a gateway. Each goes on uploading and expiring once it has gone.
@@ -43,7 +44,7 @@ func StartFleet(c Config) (*Fleet, error) {
 	}
 	names, err := archive.Dir(c.Dir).Cameras(context.Background())
 	for _, name := range names {
-		if err == nil {
+		if err == nil && token.CheckCamera(name) == nil {
 			_, err = f.member(name).archiver()
 		}
 	}

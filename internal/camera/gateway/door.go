@@ -3,18 +3,17 @@ package gateway
 import (
 	"crypto/hmac"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -35,10 +34,10 @@ const (
 // door judges stream keys.
 type door struct {
 	secrets []token.Secret
+	revoked atomic.Pointer[revocation.List]
 
 	mu      sync.Mutex
 	guesses map[guesser]*rate.Limiter
-	revoked map[string]bool // by ID
 }
 
 type guesser struct {
@@ -92,29 +91,11 @@ func (d *door) verify(now time.Time, call *ingest.Call, k key) error {
 
 // stillGood takes a genuine key.
 func (d *door) stillGood(now time.Time, k key) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	switch {
-	case d.revoked[k.id]:
-		return errRevoked
+	switch revoked := d.revoked.Load(); {
 	case !now.Before(k.expires):
 		return errExpired
+	case revoked != nil && revoked.RevokesStreamKey(k.id):
+		return errRevoked
 	}
 	return nil
-}
-
-// readRevoked adds the keys or IDs in a file, one a line. None is let back in until a restart, so a file that is half written does no harm.
-func (d *door) readRevoked(file string) error {
-	text, err := textfile.Read(file)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for n, line := range strings.Split(string(text), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		if k, bad := parseKey(line); bad == nil {
-			d.revoked[k.id] = true
-		} else if strings.TrimSpace(line) != "" && err == nil {
-			err = fmt.Errorf("%s:%d: this is neither a stream key nor its ID, such as drone-1-1a7k3m9qx", file, n+1)
-		}
-	}
-	return err
 }

@@ -2,14 +2,13 @@ package gateway
 
 import (
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -91,11 +90,12 @@ func TestGuessingIsSlowAndHoldsUpNoOtherPilot(t *testing.T) {
 }
 
 func TestARevokedKeyIsRefusedAndItsCamerasNextIsNot(t *testing.T) {
-	d, file := door{secrets: []token.Secret{secret}, revoked: map[string]bool{}}, filepath.Join(t.TempDir(), "revoked")
-	os.WriteFile(file, []byte("\ufeffdrone-1\r\n"+sampleID+" # a contractor\r\n"), 0o600)
-	if err := d.readRevoked(file); err == nil || !strings.Contains(err.Error(), "revoked:1:") {
-		t.Errorf("a line that revokes nothing: %v", err)
+	if id, _, err := IdentifyKey("drone-1"); err == nil {
+		t.Errorf("a camera's name passed for the key %q", id)
 	}
+	d := door{secrets: []token.Secret{secret}}
+	id, _, _ := IdentifyKey(sample + "\r\n")
+	d.revoked.Store(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: id}))
 	next, _, _ := NewKey(secret, "drone-1", time.Hour)
 	_, old := d.admit(epoch, callFrom("192.0.2.1", sample))
 	if _, err := d.admit(epoch, callFrom("192.0.2.1", next)); old != errRevoked || err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -26,11 +27,15 @@ type Config struct {
 	RTMP, SRT, Admin string // where to listen; empty for nowhere
 	TLSCert, TLSKey  string // files
 	Secrets          []token.Secret
-	Revoked          string // a file of keys' IDs
 	Cores            float64
 	PassThrough      bool
 	// Camera is what every camera's settings are made from.
 	Camera camera.Config
+	// Revoked is what the gateway knew when it last ran, or nil.
+	Revoked *revocation.List
+	// Revocations gives take the cluster's list once a relay answers, and at each change, until ctx ends.
+	// Until then pilots are recorded, since that cannot be done later, but not published.
+	Revocations func(ctx context.Context, take func(*revocation.List))
 	// Publish says how a camera is to reach the relays, and may add to its settings.
 	Publish func(name string, c *camera.Camera) *camera.Publication
 }
@@ -46,6 +51,7 @@ type Gateway struct {
 	end         context.CancelCauseFunc
 	running     sync.WaitGroup
 	door        door
+	caughtUp    chan struct{} // closed once a relay has said what is revoked
 	certificate atomic.Pointer[tls.Certificate]
 	counters    counters
 	logRation   *rate.Limiter // for refusals, which strangers can cause
@@ -57,7 +63,7 @@ type Gateway struct {
 // Start opens a gateway's ports.
 func Start(c Config) (*Gateway, error) {
 	g := &Gateway{
-		config: c, log: c.Camera.Log, door: door{secrets: c.Secrets, revoked: map[string]bool{}},
+		config: c, log: c.Camera.Log, door: door{secrets: c.Secrets},
 		counters: newCounters(), logRation: rate.NewLimiter(5, 100),
 	}
 	if err := errors.Join(c.check(), g.readFiles()); err != nil {
@@ -65,12 +71,25 @@ func Start(c Config) (*Gateway, error) {
 	}
 	g.pilots = map[string]*pilot{}
 	g.life, g.end = context.WithCancelCause(context.Background())
+	g.followRevocations()
 	if err := errors.Join(g.serveRTMP(), g.serveSRT(), g.serveAdmin()); err != nil {
 		g.Close()
 		return nil, err
 	}
 	g.running.Go(g.watchFiles)
 	return g, nil
+}
+
+func (g *Gateway) followRevocations() {
+	g.caughtUp = make(chan struct{})
+	g.door.revoked.Store(g.config.Revoked)
+	heard := sync.OnceFunc(func() { close(g.caughtUp) })
+	g.running.Go(func() {
+		g.config.Revocations(g.life, func(list *revocation.List) {
+			g.door.revoked.Store(list.Merge(g.config.Revoked))
+			heard()
+		})
+	})
 }
 
 func (c Config) check() error {
@@ -152,9 +171,6 @@ func (g *Gateway) readFiles() (err error) {
 		} else {
 			g.certificate.Store(&pair)
 		}
-	}
-	if g.config.Revoked != "" {
-		err = errors.Join(err, g.door.readRevoked(g.config.Revoked))
 	}
 	return err
 }

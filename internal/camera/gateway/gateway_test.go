@@ -24,8 +24,11 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 var eventually = testkit.Poll{Every: 20 * time.Millisecond, Patience: time.Minute}.Until
@@ -34,6 +37,7 @@ var eventually = testkit.Poll{Every: 20 * time.Millisecond, Patience: time.Minut
 type rig struct {
 	*testing.T
 	relays []string
+	first  session.Address // which gateways ask what is revoked
 	token  atomic.Value
 	mu     sync.Mutex
 	log    strings.Builder
@@ -41,9 +45,9 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", StateDir: t.TempDir()}))
 	t.Cleanup(relay.Close)
-	return &rig{T: t, relays: []string{string(relay.Addrs().URL)}}
+	return &rig{T: t, first: relay.Addrs().URL, relays: []string{string(relay.Addrs().URL)}}
 }
 
 func (r *rig) Write(line []byte) (int, error) {
@@ -68,6 +72,11 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 	c := Config{
 		RTMP: "127.0.0.1:0", SRT: "127.0.0.1:0", Admin: "127.0.0.1:0", Secrets: []token.Secret{secret}, Cores: 8,
 		Camera: camera.Config{Codec: client.VP8, Log: slog.New(slog.NewTextHandler(r, nil))},
+		Revocations: func(ctx context.Context, take func(*revocation.List)) {
+			dialer := whip.NewDialer(nil, nil)
+			defer dialer.Close()
+			whip.Follower{Dialer: dialer, Relays: []session.Address{r.first}, Token: func() string { return "" }, Take: take, Failed: func(session.Address, error) {}}.Run(ctx)
+		},
 		Publish: func(name string, c *camera.Camera) *camera.Publication {
 			bitrates := c.Ladder.Bitrates()
 			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) {
@@ -84,6 +93,11 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 	g := testkit.Must(Start(c))
 	r.Cleanup(g.Close)
 	return g
+}
+
+func (r *rig) revoke(id string) {
+	entry := revocation.Entry{Kind: revocation.StreamKey, ID: id}
+	testkit.Must(whip.NewDialer(nil, nil).Call(r.Context(), http.MethodPost, string(r.first)+revocation.Path, "", entry, &revocation.Receipt{}))
 }
 
 func keyFor(camera string) (text, id string) {
@@ -207,9 +221,8 @@ func TestAPilotWhoCallsAgainReplacesTheOldConnectionAtAnyGateway(t *testing.T) {
 }
 
 func TestAFullGatewayRefusesOnlyNewcomersAndARevokedKeyEndsItsStream(t *testing.T) {
-	r, file := newRig(t), filepath.Join(t.TempDir(), "revoked")
-	os.WriteFile(file, nil, 0o600)
-	g := r.gateway(func(c *Config) { c.Cores, c.Revoked = 0.1, file })
+	r := newRig(t)
+	g := r.gateway(func(c *Config) { c.Cores = 0.1 })
 	key, id := keyFor("drone")
 	newcomer, _ := keyFor("newcomer")
 	r.fly(g, "96", key)
@@ -223,7 +236,7 @@ func TestAFullGatewayRefusesOnlyNewcomersAndARevokedKeyEndsItsStream(t *testing.
 	again := r.fly(g, "104", key)
 	r.watch("drone")(104)
 
-	os.WriteFile(file, []byte(id), 0o600)
+	r.revoke(id)
 	eventually(t, "a revoked key is hung up on", again)
 	eventually(t, "and stays out", r.fly(g, "96", key))
 	eventually(t, "there is room", func() bool { status, _ := get(g, "/readyz"); return status == http.StatusOK })
@@ -263,19 +276,48 @@ func TestAPilotStaysWhileTheGatewaysTokenIsRefused(t *testing.T) {
 }
 
 func TestAPilotWithNoPublisherIsCutOffAndCanBeRevoked(t *testing.T) {
-	r, file := newRig(t), filepath.Join(t.TempDir(), "revoked")
-	os.WriteFile(file, nil, 0o600)
+	r := newRig(t)
 	g := r.gateway(func(c *Config) {
-		c.Revoked, c.Publish = file, func(string, *camera.Camera) *camera.Publication {
+		c.Publish = func(string, *camera.Camera) *camera.Publication {
 			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) { return nil, client.ErrRefused }}
 		}
 	})
 	key, id := keyFor("drone")
 	ended := r.fly(g, "96", key)
 	eventually(t, "it is not ready", func() bool { _, why := get(g, "/readyz"); return strings.Contains(why, "relay") })
-	os.WriteFile(file, []byte(id), 0o600)
+	r.revoke(id)
 	eventually(t, "the pilot is hung up on", ended)
 	r.awaitLog(errRevoked.Error())
+}
+
+func TestAGatewayPublishesNoPilotBeforeItKnowsWhatIsRevoked(t *testing.T) {
+	r, reachable := newRig(t), make(chan struct{})
+	heal := sync.OnceFunc(func() { close(reachable) })
+	defer heal()
+	g := r.gateway(func(c *Config) {
+		follow, publish := c.Revocations, c.Publish
+		c.Publish = func(name string, source *camera.Camera) *camera.Publication {
+			live := publish(name, source)
+			if name == "revoked" {
+				live.Start = func(context.Context) (*client.Publisher, error) {
+					t.Error("a revoked pilot was published")
+					return nil, client.ErrRefused
+				}
+			}
+			return live
+		}
+		c.Revocations = func(ctx context.Context, take func(*revocation.List)) { <-reachable; follow(ctx, take) }
+	})
+	key, id := keyFor("revoked")
+	other, _ := keyFor("drone")
+	r.revoke(id)
+	ended := r.fly(g, "96", key)
+	r.awaitLog("a pilot has connected")
+	r.fly(g, "104", other)
+	eventually(t, "it is not ready", func() bool { _, why := get(g, "/readyz"); return strings.Contains(why, "relay") })
+	heal()
+	eventually(t, "the revoked pilot is hung up on", ended)
+	r.watch("drone")(104)
 }
 
 func TestBadStreamsHarmNoOther(t *testing.T) {

@@ -67,6 +67,12 @@ func checkSecret(secret token.Secret) error {
 	return nil
 }
 
+// IdentifyKey returns the ID of a key, or of an ID as somebody may have typed it, and when that key expires.
+func IdentifyKey(text string) (id string, expires time.Time, err error) {
+	k, err := parseKey(text)
+	return k.id, k.expires, err
+}
+
 // parseKey reads a key or its ID, as somebody may have typed it.
 func parseKey(text string) (key, error) {
 	text = strings.TrimSpace(text)

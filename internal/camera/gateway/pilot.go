@@ -54,8 +54,25 @@ func (p *pilot) publish() {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { p.hangUp(p.attend(live)) })
-	beside.Go(func() { p.hangUp(live.Run(p.life, p.log, p.supervise)) })
+	beside.Go(func() { p.hangUp(p.goLive(live)) })
 	p.hangUp(p.camera.Run(p.life, p.call, live.Write))
+}
+
+// goLive publishes the camera, once the gateway knows that its key is not revoked.
+func (p *pilot) goLive(live *camera.Publication) error {
+	for late := time.After(time.Second); ; {
+		select {
+		case <-p.gateway.caughtUp:
+			if err := p.gateway.door.stillGood(time.Now(), p.key); err != nil {
+				return err
+			}
+			return live.Run(p.life, p.log, p.supervise)
+		case <-late:
+			p.log.Warn("nobody can watch, until a relay has said which stream keys are revoked")
+		case <-p.life.Done():
+			return nil
+		}
+	}
 }
 
 // attend keeps the pilot's figures, with a publisher or without. It returns once its key is no longer good, or it has gone.

@@ -22,9 +22,12 @@ type key struct {
 	public crypto.PublicKey
 }
 
-// ParseKeys reads PEM public keys: Ed25519, or for a firm's own issuer also
+// ParseKeys reads public keys, as PEM or a JWKS: Ed25519, or for a firm's own issuer also
 // ECDSA P-256 or RSA. A Blank text gives no keys, which accept no token.
 func ParseKeys(text []byte) (Keys, error) {
+	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+		return parseJWKS(text)
+	}
 	var keys Keys
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != "PUBLIC KEY" {
@@ -101,7 +104,9 @@ func (ks Keys) CheckAt(edge, text string, now time.Time) (Pass, error) {
 		switch err := parse(text, &c, k.public, now, audienceAt(edge), "EdDSA", "ES256", "RS256"); err {
 		case nil:
 			bad := c.Rank != nil && json.Unmarshal(c.Rank, &c.Grant.Rank) != nil
-			return Pass{Grant: c.Grant, Subject: c.Subject, Expires: c.ExpiresAt.Time, KeyID: k.id, BadRank: bad}, nil
+			pass := describe(text, c.RegisteredClaims)
+			pass.Grant, pass.KeyID, pass.BadRank = c.Grant, k.id, bad
+			return pass, nil
 		case ErrUntrusted: // try the next
 		case ErrClaims:
 			return Pass{}, misplaced(c.Audience, edge)

@@ -12,23 +12,30 @@ type Proof struct {
 	Direct    bool              `json:"direct"`
 	Key       ed25519.PublicKey `json:"key"` // the same on all relays of a cluster
 	Signature []byte            `json:"signature"`
+	// Endorsement, while the cluster's secret is being changed, is the other secret's signature of Key.
+	Endorsement []byte `json:"endorsement,omitempty"`
 }
 
 // ProofKey returns the key with which a cluster's relays sign their Proofs. Anybody can work out that of no Secret.
-func (s Secret) ProofKey() ProofKey { return ProofKey{ed25519.NewKeyFromSeed(s.derive("proof"))} }
+func (s Secret) ProofKey() ProofKey {
+	return ProofKey{private: ed25519.NewKeyFromSeed(s.derive("proof"))}
+}
 
 // BusKey returns the key with which a cluster's relays sign what they publish on NATS.
 func (s Secret) BusKey() []byte { return s.derive("bus") }
 
 // ProofKey signs Proofs.
-type ProofKey struct{ private ed25519.PrivateKey }
+type ProofKey struct {
+	private     ed25519.PrivateKey
+	endorsement []byte
+}
 
 // Public returns what its Proofs have as their Key.
 func (k ProofKey) Public() ed25519.PublicKey { return k.private.Public().(ed25519.PublicKey) }
 
 // Prove answers a challenge.
 func (k ProofKey) Prove(challenge, relay string, direct bool) Proof {
-	p := Proof{Relay: relay, Direct: direct, Key: k.Public()}
+	p := Proof{Relay: relay, Direct: direct, Key: k.Public(), Endorsement: k.endorsement}
 	p.Signature = ed25519.Sign(k.private, p.signed(challenge))
 	return p
 }

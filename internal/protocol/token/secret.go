@@ -71,8 +71,12 @@ func (s Secret) Pass(text, scope string, now time.Time) (Pass, error) {
 
 // TLS returns a configuration, for either end, that connects only to another
 // holder of the secret. All derive the same key pair, and each end pins it.
-func (s Secret) TLS() (*tls.Config, error) {
-	private := ed25519.NewKeyFromSeed(s.derive("tls"))
+func (s Secret) TLS() (*tls.Config, error) { return s.tlsToward(Secrets{s}) }
+
+func (s Secret) tlsKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(s.derive("tls")) }
+
+func (s Secret) tlsToward(peers Secrets) (*tls.Config, error) {
+	private := s.tlsKey()
 	public := private.Public().(ed25519.PublicKey)
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, public, private)
 	if err != nil {
@@ -84,10 +88,12 @@ func (s Secret) TLS() (*tls.Config, error) {
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // there is no chain and no name; VerifyConnection pins the key instead
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || !public.Equal(state.PeerCertificates[0].PublicKey) {
-				return ErrStranger
+			for _, peer := range peers {
+				if len(state.PeerCertificates) > 0 && peer.tlsKey().Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey) {
+					return nil
+				}
 			}
-			return nil
+			return ErrStranger
 		},
 	}, nil
 }

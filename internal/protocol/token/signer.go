@@ -56,7 +56,8 @@ func (s *Signer) Sign(subject string, grant Grant, expires time.Time) (string, e
 	text, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject: subject, Audience: jwt.ClaimStrings{audienceAt(grant.At)}, ExpiresAt: jwt.NewNumericDate(expires),
-			ID: rand.Text()[:12], // or two that are made in one second would share one count of sessions
+			IssuedAt: jwt.NewNumericDate(time.Now()), // so that it outlives an earlier revocation of its name
+			ID:       rand.Text()[:12],               // or two that are made in one second would share one count of sessions
 		},
 		Grant: grant,
 	}).SignedString(s.key)

@@ -77,6 +77,8 @@ func CheckCamera(name string) error {
 // Pass is a token that has been checked.
 type Pass struct {
 	Grant
+	ID      string    // by which it is logged and revoked
+	Issued  time.Time // zero if it does not say
 	Subject string    // who holds it, for logs and operators
 	Expires time.Time // zero for never
 	KeyID   string    // the key that signed it

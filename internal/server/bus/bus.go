@@ -41,6 +41,8 @@ type Config struct {
 	Credentials string
 	// Key, if set, signs every message, and those that it has not signed are ignored.
 	Key []byte
+	// OtherKey, if set, is accepted too.
+	OtherKey []byte
 	// Heard is given each message to keep, and returns false if it had no room.
 	Heard func(subject string, message []byte) bool
 	Log   *slog.Logger
@@ -60,9 +62,9 @@ type Stats struct {
 
 // Bus is a connection to NATS that mends itself. Its methods never wait.
 type Bus struct {
-	conn   *nats.Conn // nil until tried is closed, and after that if the Config was wrong
-	dialer dialer
-	signer signer
+	conn          *nats.Conn // nil until tried is closed, and after that if the Config was wrong
+	dialer        dialer
+	signer, other signer
 	// While the client seeks a server it holds its lock, for as long as DNS takes to fail.
 	reached    atomic.Bool
 	tried      chan struct{}
@@ -107,7 +109,7 @@ func Connect(c Config) (*Bus, error) {
 	}
 	b := &Bus{
 		out: make(chan *nats.Msg, queued), in: make(chan *nats.Msg, queued), refused: make(chan struct{}, 1),
-		changed: make(chan struct{}, 1), stop: make(chan struct{}), tried: make(chan struct{}), changes: map[string]bool{}, signer: c.Key,
+		changed: make(chan struct{}, 1), stop: make(chan struct{}), tried: make(chan struct{}), changes: map[string]bool{}, signer: c.Key, other: c.OtherKey,
 	}
 	// The client gives each silent server two seconds before it returns. A mistake it reports at once.
 	var err error
@@ -326,7 +328,7 @@ func (b *Bus) receive(heard func(string, []byte) bool, log *slog.Logger) {
 	for {
 		select {
 		case message := <-b.in:
-			if !b.signer.signed(message) {
+			if !b.signer.signed(message) && (b.other == nil || !b.other.signed(message)) {
 				b.unsigned.Add(1)
 				complaints.Do(func() {
 					log.Warn("ignoring messages on NATS that are not signed with this cluster's secret; they may be an older relay's")

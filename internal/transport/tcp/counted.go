@@ -93,5 +93,11 @@ func beneathTLS(conn net.Conn) *countedConn {
 	}
 }
 
+// Abort is Abandon, and discards what the kernel has yet to send.
+func Abort(conn net.Conn) {
+	setLinger(beneathTLS(conn).Conn, discard)
+	Abandon(conn)
+}
+
 // Abandon closes a connection beneath its TLS, whose goodbye could wait for the far end.
 func Abandon(conn net.Conn) { beneathTLS(conn).Close() }

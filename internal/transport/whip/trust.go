@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -19,9 +20,10 @@ type Trust struct {
 	given     []session.Address // by the user, so each may be a balancer, and introduces the cluster's key
 	ofRelay   bool
 
-	mu    sync.Mutex
-	keys  map[session.Address]ed25519.PublicKey // by who introduced each
-	known map[session.Address]bool              // the given addresses that have proved to be a relay's own
+	mu     sync.Mutex
+	keys   map[session.Address]ed25519.PublicKey // by who introduced each
+	others []ed25519.PublicKey                   // those of the secrets that the cluster has changed to, or is changing from
+	known  map[session.Address]bool              // the given addresses that have proved to be a relay's own
 }
 
 // TrustGiven returns the Trust of a client, which learns the cluster's key from the relays that it was given.
@@ -29,11 +31,14 @@ func TrustGiven(given []session.Address, plainHTTP bool) *Trust {
 	return &Trust{plainHTTP: plainHTTP, given: slices.Clone(given), keys: map[session.Address]ed25519.PublicKey{}, known: map[session.Address]bool{}}
 }
 
-// TrustSecret returns the Trust of a relay.
-func TrustSecret(secret token.Secret, plainHTTP bool) *Trust {
+// TrustSecret returns the Trust of a relay, which may accept other secrets beside its own.
+func TrustSecret(secret token.Secret, plainHTTP bool, others ...token.Secret) *Trust {
 	t := TrustGiven(nil, plainHTTP)
 	t.ofRelay = true
 	t.keys[""] = secret.ProofKey().Public()
+	for _, other := range others {
+		t.others = append(t.others, other.ProofKey().Public())
+	}
 	return t
 }
 
@@ -68,7 +73,7 @@ func (t *Trust) accept(address session.Address, p token.Proof) error {
 		return fmt.Errorf("what answers there passes requests on to the relay %.100q, so it was sent no token; name each relay by its --url", p.Relay)
 	}
 	introduces := given && t.keys[address] == nil
-	if !introduces && !t.holds(p.Key) {
+	if !introduces && !t.holds(p.Key) && !t.adopts(p) {
 		return errForeign
 	}
 	if introduces && !p.Key.Equal(anybodysKey()) {
@@ -81,12 +86,21 @@ func (t *Trust) accept(address session.Address, p token.Proof) error {
 }
 
 func (t *Trust) holds(key ed25519.PublicKey) bool {
-	for _, held := range t.keys {
-		if held.Equal(key) {
-			return true
-		}
+	return slices.ContainsFunc(t.held(), func(held ed25519.PublicKey) bool { return held.Equal(key) })
+}
+
+func (t *Trust) held() []ed25519.PublicKey {
+	return slices.AppendSeq(slices.Clone(t.others), maps.Values(t.keys))
+}
+
+// adopts has a client follow a change of the cluster's secret. A relay takes only those that it was given.
+func (t *Trust) adopts(p token.Proof) bool {
+	const mostChanges = 256
+	if t.ofRelay || len(t.others) == mostChanges || !slices.ContainsFunc(t.held(), p.EndorsedBy) {
+		return false
 	}
-	return false
+	t.others = append(t.others, p.Key)
+	return true
 }
 
 // introducers returns whom to ask for the cluster's key, if an address cannot be judged without it.

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/internal/cluster/denylist"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/server/statedir"
+	"github.com/steadycast/steadycast/internal/transport/whip"
+)
+
+// revokedKeys is how a gateway learns which stream keys are revoked. One that records does so
+// even when it has started with no relay to ask, so it keeps them beside its recordings.
+type revokedKeys struct {
+	access access
+	log    *slog.Logger
+	dir    *statedir.Dir    // or nil
+	saved  *revocation.List // at the start
+}
+
+func (c *serveGatewayCommand) openRevokedKeys(log *slog.Logger) revokedKeys {
+	k := revokedKeys{access: c.Access, log: log, saved: revocation.Of()}
+	if c.Keep.Record == "" {
+		return k
+	}
+	if dir, state, err := statedir.Open(filepath.Join(c.Keep.Record, ".state")); err != nil {
+		log.Warn("revoked stream keys are not kept across a restart", "why", err)
+	} else {
+		k.dir, k.saved = dir, state.List
+	}
+	return k
+}
+
+// follow is a gateway's Revocations.
+func (k revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
+	dialer, relays := k.access.dialer()
+	defer dialer.Close()
+	var latest atomic.Pointer[revocation.List]
+	if k.dir != nil {
+		go k.keepSaved(ctx, &latest)
+	}
+	bearer, complain := "", rate.Sometimes{Interval: time.Minute}
+	whip.Follower{
+		Dialer: dialer, Relays: relays,
+		Take: func(list *revocation.List) {
+			take(list)
+			latest.Store(list.Merge(k.saved))
+		},
+		Token: func() string {
+			text, _ := k.access.token() // a file that is being rewritten is empty for a moment
+			bearer = cmp.Or(text, bearer)
+			return bearer
+		},
+		Failed: func(relay session.Address, err error) {
+			complain.Do(func() { k.log.Warn("a relay has not said which stream keys are revoked", "relay", relay, "why", err) })
+		},
+	}.Run(ctx)
+}
+
+func (k revokedKeys) keepSaved(ctx context.Context, latest *atomic.Pointer[revocation.List]) {
+	defer k.dir.Close()
+	written, complain := k.saved, rate.Sometimes{Interval: time.Minute}
+	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; <-tick {
+		list := latest.Load()
+		if list == nil || list.Digest() == written.Digest() {
+			continue
+		}
+		if err := k.dir.Save(denylist.State{List: list}); err != nil {
+			complain.Do(func() { k.log.Error("revoked stream keys cannot be saved", "why", err) })
+		} else {
+			written = list
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package denylist
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// world runs replicas in virtual time. One that is down is nil.
+type world struct {
+	now        units.Instant
+	names      []session.Address
+	up         map[session.Address]*Replica
+	cut        func(from, to session.Address) bool
+	incomplete bool
+	exchanges  int
+}
+
+func newWorld(names ...session.Address) *world {
+	return &world{names: names, up: map[session.Address]*Replica{}, cut: func(_, _ session.Address) bool { return false }}
+}
+
+func key(id string) revocation.Entry { return revocation.Entry{Kind: revocation.StreamKey, ID: id} }
+
+var (
+	empty   = State{List: revocation.Of()}
+	old     = State{List: revocation.Of(), Founded: true}
+	current = State{List: revocation.Of(key("k")), Founded: true}
+)
+
+func (w *world) start(name session.Address, disk State) { w.up[name] = New(w.now, name, disk) }
+
+func (w *world) run(d time.Duration, each func()) {
+	for end := w.now.Add(d); w.now < end; w.now = w.now.Add(250 * time.Millisecond) {
+		for i, name := range w.names {
+			r := w.up[name]
+			if r == nil {
+				continue
+			}
+			r.SetMembers(Members{All: slices.Delete(slices.Clone(w.names), i, i+1), Complete: !w.incomplete})
+			due := r.Advance(w.now)
+			if each != nil {
+				each()
+			}
+			for _, to := range due {
+				if w.exchanges++; w.up[to] == nil || w.cut(name, to) {
+					r.Failed(to)
+				} else if rest, lacks := r.Answered(to, w.up[to].Asked(r.Summary())); lacks {
+					w.up[to].Asked(rest)
+				}
+			}
+		}
+	}
+}
+
+func TestWhenARelayThatHasStartedAdmitsClients(t *testing.T) {
+	const never = time.Hour
+	for _, tc := range []struct {
+		rule       string
+		disks      []State // a's, b's and c's; the rest are down
+		incomplete bool
+		after      time.Duration
+		knows      bool
+	}{
+		{"a new cluster starts by itself", []State{empty, empty, empty}, false, 0, false},
+		{"but not while a member is silent, which may know more", []State{empty, empty}, false, never, false},
+		{"nor while it may have more members", []State{empty, empty, empty}, true, never, false},
+		{"an empty relay that nobody answers waits", []State{empty}, false, never, false},
+		{"having been told of one revocation does not make it less empty", []State{{List: current.List}}, false, never, true},
+		{"it starts once one that has a list has done waiting", []State{empty, current}, false, Grace, true},
+		{"an old relay asks every peer, and not only the first", []State{old, old, current}, false, 0, true},
+		{"so does an empty one", []State{empty, old, current}, false, 0, true},
+		{"an old one that nobody answers gives them time to start", []State{old}, false, Grace, false},
+	} {
+		w := newWorld("a", "b", "c")
+		for i, disk := range tc.disks {
+			w.start(w.names[i], disk)
+		}
+		a, took := w.up["a"], never
+		w.incomplete = tc.incomplete
+		w.run(time.Minute, func() {
+			if a.CaughtUp() && took == never {
+				if took = w.now.Sub(0); a.State().List.RevokesStreamKey("k") != tc.knows {
+					t.Errorf("%s: it began with %v", tc.rule, a.State().List.Entries())
+				}
+			}
+		})
+		if took < tc.after || took > tc.after+1500*time.Millisecond {
+			t.Errorf("%s: it took %v, want %v", tc.rule, took, tc.after)
+		}
+	}
+}
+
+func fleet(n int) *world {
+	w := newWorld()
+	for i := range n {
+		w.names = append(w.names, session.Address(fmt.Sprint("relay-", 100+i)))
+		w.start(w.names[i], empty)
+	}
+	w.run(2*time.Second, nil)
+	return w
+}
+
+func TestOneWorkingLinkInEitherDirectionIsEnough(t *testing.T) {
+	for _, outward := range []bool{true, false} {
+		w := fleet(60)
+		far, bridge := w.names[59], w.names[31]
+		w.cut = func(from, to session.Address) bool {
+			return from == far && !(outward && to == bridge) || to == far && !(!outward && from == bridge)
+		}
+		w.run(2*time.Second, nil)
+		w.up[w.names[0]].Add(time.Time{}, key("k"))
+		within := map[bool]time.Duration{false: 3 * time.Second, true: 60 * spotCheckEvery}[outward]
+		if w.run(within, nil); !w.up[far].State().List.RevokesStreamKey("k") {
+			t.Errorf("outward = %v: not known within %v", outward, within)
+		}
+	}
+}
+
+func TestAFleetAtRestCostsEachRelayTwoExchangesASecond(t *testing.T) {
+	w := fleet(60)
+	w.exchanges = 0
+	if w.run(10*time.Second, nil); w.exchanges > 60*2*10 {
+		t.Errorf("%d exchanges in 10 s", w.exchanges)
+	}
+}
+
+// Relays die, are cut off, and come back with any disk that they have ever had. The first takes the revocations, and keeps its disk.
+func TestNoRevocationIsLostOrMissedAtAStart(t *testing.T) {
+	for seed := range uint64(200) {
+		random, w := rand.New(rand.NewPCG(seed, 0)), fleet(5)
+		keeper, disks, apart := w.names[0], []State{empty}, map[session.Address]bool{}
+		w.cut = func(from, to session.Address) bool { return apart[from] != apart[to] }
+		for step := range 40 {
+			switch name := w.names[1+random.IntN(4)]; random.IntN(4) {
+			case 0:
+				w.up[keeper].Add(time.Time{}, key(fmt.Sprint(step)))
+			case 1:
+				apart[name] = !apart[name]
+			case 2:
+				if r := w.up[name]; r != nil {
+					disks, w.up[name] = append(disks, r.State()), nil
+				}
+			case 3:
+				w.start(name, disks[random.IntN(len(disks))])
+				w.run(2*Grace, func() {
+					if r := w.up[name]; r.CaughtUp() && !apart[name] && r.State().List.Len() < w.up[keeper].State().List.Len() {
+						t.Fatalf("seed %d: %s admits clients, and lacks what it could have asked for", seed, name)
+					}
+				})
+			}
+			w.run(time.Duration(random.IntN(3))*time.Second, nil)
+		}
+		clear(apart)
+		w.run(2*time.Second, nil)
+		for name, r := range w.up {
+			if r != nil && (!r.CaughtUp() || r.State().List.Digest() != w.up[keeper].State().List.Digest()) {
+				t.Fatalf("seed %d: %s has not caught up 2 s after the cuts healed", seed, name)
+			}
+		}
+	}
+}

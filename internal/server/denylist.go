@@ -1,0 +1,282 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/cluster/denylist"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/server/statedir"
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/transport/whip"
+)
+
+const (
+	// denyScope is that of the credential with which relays compare revocations.
+	denyScope, peerDenyPath = "revocations", "/peer/revocations"
+	// A peer has so long to answer, and a disk so long within that.
+	denyPatience, savePatience = 3 * time.Second, 2 * time.Second
+)
+
+// denials is the shell of a denylist.Replica: its disk, and its exchanges by HTTP. The door reads the list
+// without a lock, so no offer waits for either.
+type denials struct {
+	*Server
+	dir *statedir.Dir // nil if the relay keeps no state; it then enforces what it is told, and asks nobody
+
+	mu              sync.Mutex
+	replica         *denylist.Replica
+	upstreamUnheard bool
+
+	disk    chan struct{}  // holds one while a save is under way
+	saved   denylist.State // belongs to that save
+	unsaved atomic.Bool
+}
+
+// openDenials reads the state directory, before anybody is served.
+func (s *Server) openDenials() (err error) {
+	d := &denials{Server: s, disk: make(chan struct{}, 1), saved: denylist.State{List: revocation.Of()}}
+	if s.config.StateDir != "" {
+		if d.dir, d.saved, err = statedir.Open(s.config.StateDir); err != nil {
+			return fmt.Errorf("--state-dir: %w", err)
+		}
+		s.closers = append(s.closers, d.close)
+	}
+	s.denials, d.replica = d, denylist.New(transport.Now(), s.addrs.URL, d.saved)
+	d.with(func(r *denylist.Replica) {
+		if d.dir != nil && !s.config.clustered() {
+			r.Start()
+		}
+	})
+	return nil
+}
+
+// close lets a save end, and lets no other begin.
+func (d *denials) close() {
+	select {
+	case d.disk <- struct{}{}:
+	case <-time.After(diskPatience):
+	}
+	d.dir.Close()
+}
+
+// with calls the replica, and shows the door what came of it.
+func (d *denials) with(f func(*denylist.Replica)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f(d.replica)
+	d.door.revoked.Store(d.replica.State().List)
+	d.door.behind.Store(d.dir != nil && !d.replica.CaughtUp() || d.upstreamUnheard)
+}
+
+// keep runs the replica for the relay's life.
+func (d *denials) keep() {
+	if d.dir == nil {
+		return
+	}
+	go d.keepSaved() // nothing can interrupt a disk that hangs, so this may be left behind
+	explain := rate.Sometimes{Interval: complainEvery}
+	for behind := true; ; {
+		var due []session.Address
+		if members, err := d.members(d.life); err == nil {
+			d.with(func(r *denylist.Replica) {
+				r.SetMembers(members)
+				due = r.Advance(transport.Now())
+			})
+		}
+		for _, peer := range due {
+			d.goroutines.Go(func() { d.compare(peer) })
+		}
+		pause := 500 * time.Millisecond
+		switch {
+		case !behind:
+		case d.caughtUp():
+			behind = false
+			d.endpoint.Post(d.heedDoor)
+			d.log.Info("caught up with revocations", "count", d.door.revoked.Load().Len())
+		case time.Since(d.began) < denylist.Grace+time.Second:
+			pause = 50 * time.Millisecond
+		default:
+			explain.Do(func() { d.log.Error("admitting nobody", "why", d.whyBehind()) })
+		}
+		select {
+		case <-time.After(pause):
+		case <-d.life.Done():
+			return
+		}
+	}
+}
+
+func (d *denials) caughtUp() (yes bool) {
+	d.with(func(r *denylist.Replica) { yes = r.CaughtUp() })
+	return yes
+}
+
+func (d *denials) whyBehind() string {
+	var awaited []session.Address
+	d.with(func(r *denylist.Replica) { awaited = r.Awaited() })
+	return fmt.Sprintf("the state directory is empty, and no relay has answered that knows what is revoked (silent: %v); "+
+		"start the others, or to go on without their revocations, create the file %s", awaited, filepath.Join(d.config.StateDir, statedir.StartFile))
+}
+
+// recallMembers tells the relay of those that the last process knew. Any peer's record of one is later.
+func (d *denials) recallMembers() {
+	var records []cluster.Record
+	for _, member := range d.saved.Members {
+		records = append(records, cluster.Record{Address: member, Standing: cluster.Member, AgeMs: math.MaxInt64})
+	}
+	if d.dir != nil && d.config.clustered() {
+		d.endpoint.Post(d.heedDoor)
+		d.mergeRecords(d.life, transport.Now(), records...)
+	}
+}
+
+func (d *denials) members(ctx context.Context) (denylist.Members, error) {
+	return ask(ctx, d.Server, func(r *relay.Relay, now units.Instant) (m denylist.Members) {
+		standings := r.Cluster().Standings()
+		// A NATS on which nobody speaks does not show that there is nobody else.
+		m.Complete = !d.config.clustered() || r.Cluster().KnowsAllMembers() && len(standings)+len(d.namedPeers) > 0
+		maps.DeleteFunc(standings, func(_ session.Address, s cluster.Standing) bool { return s == cluster.Removed })
+		m.All = slices.Sorted(maps.Keys(standings))
+		for _, record := range r.Cluster().Records(now) {
+			if standings[record.Address] != "" {
+				m.Heard = append(m.Heard, record.Address)
+			}
+		}
+		return m
+	})
+}
+
+// awaitUpstream keeps the door shut until adopt is called.
+func (d *denials) awaitUpstream() { d.with(func(*denylist.Replica) { d.upstreamUnheard = true }) }
+
+// adopt takes the list of a cluster that this relay follows and does not belong to. nil says that it has not changed.
+func (d *denials) adopt(list *revocation.List) {
+	d.with(func(r *denylist.Replica) {
+		r.Asked(denylist.Message{List: list})
+		d.upstreamUnheard = false
+	})
+}
+
+// compare brings this relay and a peer to the same list.
+func (d *denials) compare(peer session.Address) {
+	var m denylist.Message
+	d.with(func(r *denylist.Replica) { m = r.Summary() })
+	answer, err := d.tell(d.life, peer, m)
+	if errors.Is(err, errTooOld) { // it has no revocations, and can take none
+		answer, err = denylist.Message{Digest: m.Digest}, nil
+	}
+	var lacks bool
+	d.with(func(r *denylist.Replica) {
+		if err != nil {
+			r.Failed(peer)
+		} else {
+			m, lacks = r.Answered(peer, answer)
+		}
+	})
+	if lacks {
+		d.tell(d.life, peer, m) // if that fails, the two still differ at the next comparison
+	}
+}
+
+var errTooOld = errors.New("it runs a release that cannot revoke; upgrade it")
+
+func (d *denials) tell(ctx context.Context, peer session.Address, m denylist.Message) (answer denylist.Message, err error) {
+	ctx, cancel := context.WithTimeout(ctx, denyPatience)
+	defer cancel()
+	status, err := d.peers.Call(ctx, http.MethodPost, string(peer)+peerDenyPath, d.config.Secret.Credential(denyScope, time.Now()), m, &answer)
+	switch {
+	case status == http.StatusMethodNotAllowed && d.askPeer(ctx, peer, "/peer/report", url.Values{"limit": {"0"}}, &struct{}{}) == nil:
+		return answer, errTooOld
+	case err == nil && answer.Digest == "":
+		return answer, whip.ErrNoRelay
+	}
+	return answer, err
+}
+
+var errNoStateDir = errors.New("it was started without --state-dir")
+
+// answerPeer serves the other end of tell.
+func (d *denials) answerPeer(w http.ResponseWriter, r *http.Request) *problem {
+	if _, no := d.door.checkPeer(r, denyScope); no != nil {
+		return no
+	}
+	var m, answer denylist.Message
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, revocation.MaxJSON)).Decode(&m); err != nil {
+		return refuse(http.StatusBadRequest, "the revocations cannot be read: %v", err)
+	}
+	d.with(func(r *denylist.Replica) { answer = r.Asked(m) })
+	if m.List != nil {
+		if err := d.save(); err != nil {
+			answer.Unsaved = err.Error()
+		}
+	}
+	reply(w, http.StatusOK, answer)
+	return nil
+}
+
+// save returns nil once all that the replica had when it was called is on disk.
+func (d *denials) save() error {
+	if d.dir == nil {
+		return errNoStateDir
+	}
+	late, done := time.After(savePatience), make(chan error, 1)
+	for turn := d.disk; ; turn = nil {
+		select {
+		case turn <- struct{}{}:
+			go func() { done <- d.write(); <-d.disk }()
+		case err := <-done:
+			return err
+		case <-late:
+			return fmt.Errorf("its disk did not answer within %v", savePatience)
+		}
+	}
+}
+
+func (d *denials) write() (err error) {
+	var state denylist.State
+	d.with(func(r *denylist.Replica) { state = r.State() })
+	if !state.Equal(d.saved) {
+		if err = d.dir.Save(state); err == nil {
+			d.saved = state
+		}
+	}
+	return err
+}
+
+// keepSaved writes what was learnt from peers or could not be written before, and looks for the operator's word.
+func (d *denials) keepSaved() {
+	complain := rate.Sometimes{Interval: complainEvery}
+	for tick := time.Tick(250 * time.Millisecond); d.life.Err() == nil; <-tick {
+		if d.dir.TakeStartFile() && !d.caughtUp() {
+			d.log.Warn("starting without the peers' revocations, on the operator's word")
+			d.with((*denylist.Replica).Start)
+		}
+		err := d.save()
+		if d.unsaved.Store(err != nil); err != nil && d.life.Err() == nil {
+			complain.Do(func() { d.log.Error("revocations cannot be saved, and are kept in memory meanwhile", "error", err) })
+		}
+	}
+}
+
+func (m metrics) denials(d *denials) {
+	m.gauge("revocations", "Tokens, names and stream keys that the relay knows to be revoked.", float64(d.door.revoked.Load().Len()))
+	m.gauge("state_unsaved", "1 if the state directory cannot be written. Revocations are then only in memory.", truth(d.unsaved.Load()))
+}

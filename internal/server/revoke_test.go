@@ -1,0 +1,186 @@
+package server_test
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/lab/footage"
+)
+
+func (f *firm) revoke(at relay, bearer string) (receipt revocation.Receipt) {
+	f.Helper()
+	entry := testkit.Must(json.Marshal(revocation.Entry{Kind: revocation.Token, ID: testkit.Must(token.Inspect(bearer)).ID}))
+	answer := call("POST", at.url+revocation.Path, f.token(token.Grant{Operate: true}), string(entry))
+	if json.Unmarshal([]byte(answer.body), &receipt); answer.StatusCode != http.StatusOK {
+		f.Fatalf("revoking: %s", answer.body)
+	}
+	return receipt
+}
+
+// stateful starts a new cluster, and waits until it confirms revocations.
+func (f *firm) stateful(configs ...server.Config) []relay {
+	for i, c := range configs {
+		if c.BusListen = "127.0.0.1:0"; i > 0 {
+			c.BusRoutes = []string{f.relays[0].Addrs().Bus}
+		}
+		f.start(c)
+	}
+	for i, r := range f.relays {
+		eventually(f.T, "ready", func() bool { return call("GET", r.url+"/readyz", "", "").StatusCode == http.StatusOK })
+		if configs[i].StateDir == "" {
+			continue
+		}
+		spare := f.token(watching("*"))
+		eventually(f.T, "it knows the others", func() bool {
+			receipt := f.revoke(r, spare)
+			return receipt.KnowsAll && len(receipt.Saved)+len(receipt.Unsaved) == len(configs)
+		})
+	}
+	return f.relays
+}
+
+func refusesAsRevoked(r relay, bearer string) bool {
+	answer := call("GET", r.url+"/api/relays", bearer, "")
+	return answer.StatusCode == http.StatusUnauthorized && strings.Contains(answer.body, "revoked")
+}
+
+func TestARevokedTokenOpensNothingAnywhereAndNobodyElseIsTouched(t *testing.T) {
+	f := newFirm(t)
+	relays := f.stateful(server.Config{StateDir: t.TempDir()}, server.Config{StateDir: t.TempDir()})
+	f.publish(relays[0], "drone", footage.Pipeline())
+	bearer := f.token(token.Everything)
+	fired, colleague := f.watch(relays[1], "drone", client.WatchConfig{Token: bearer}), f.watch(relays[1], "drone", client.WatchConfig{})
+	fired.awaitVideo()
+	colleague.awaitVideo()
+	eventually(t, "a standby", func() bool { return fired.Stats().Standby != "" })
+
+	if receipt := f.revoke(relays[0], bearer); !receipt.Confirmed || len(receipt.Saved) != 2 {
+		t.Fatalf("got %+v", receipt)
+	}
+	for _, r := range relays {
+		for _, route := range []string{
+			"POST /whep/drone", "POST /whip/drone", "GET /api/cameras", "GET /api/relays", "GET /api/cluster", "GET /api/viewers", "DELETE /api/relay",
+			"GET /api/still/drone", "PUT /api/still/drone", "GET /api/recordings", "GET /api/recordings/drone/clip", "GET /api/revocations", "POST /api/revocations",
+		} {
+			method, path, _ := strings.Cut(route, " ")
+			if answer := call(method, r.url+path, bearer, ""); answer.StatusCode != http.StatusUnauthorized || !strings.Contains(answer.body, "revoked") {
+				t.Errorf("%s: %s %.99s", route, answer.Status, answer.body)
+			}
+		}
+	}
+	id := "token_id=" + testkit.Must(token.Inspect(bearer)).ID
+	lines := func(message string) (its, others int) {
+		for line := range strings.Lines(f.log.String()) {
+			if strings.Contains(line, message) && strings.Contains(line, id) {
+				its++
+			} else if strings.Contains(line, message) {
+				others++
+			}
+		}
+		return its, others
+	}
+	eventually(t, "its sessions end, and the viewer knows why", func() bool {
+		begun, _ := lines("session accepted")
+		ended, _ := lines("session ended")
+		return begun >= 2 && ended == begun && errors.Is(fired.Err(), client.ErrRefused) && strings.Contains(fired.Err().Error(), "revoked")
+	})
+	colleague.awaitVideo()
+	if _, others := lines("ending a session"); others > 0 {
+		t.Errorf("%d other sessions were ended", others)
+	}
+}
+
+func TestARelayThatIsCutOffIsNamedAndLearnsWhenTheCutHeals(t *testing.T) {
+	f := newFirm(t)
+	var cut atomic.Bool
+	lab := server.Lab{HTTP: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if cut.Load() {
+			return nil, errors.New("no answer")
+		}
+		response, err := http.DefaultTransport.RoundTrip(r)
+		if err == nil && cut.Load() {
+			return nil, errors.Join(errors.New("no answer"), response.Body.Close())
+		}
+		return response, err
+	})}
+	relays := f.stateful(server.Config{StateDir: t.TempDir(), Lab: lab}, server.Config{StateDir: t.TempDir(), Lab: lab})
+	bearers := []string{f.token(watching("*")), f.token(watching("*"))}
+	cut.Store(true)
+	for i, r := range relays {
+		receipt := f.revoke(r, bearers[i])
+		if receipt.Confirmed || len(receipt.Unreached) != 1 || string(receipt.Unreached[0].Relay) != relays[1-i].url || !refusesAsRevoked(r, bearers[i]) {
+			t.Errorf("got %+v", receipt)
+		}
+		if status := call("GET", relays[1-i].url+"/api/relays", bearers[i], "").StatusCode; status != http.StatusOK {
+			t.Errorf("beyond the cut, a relay answers %d", status)
+		}
+	}
+	cut.Store(false)
+	eventually(t, "each has the other's", func() bool { return refusesAsRevoked(relays[0], bearers[1]) && refusesAsRevoked(relays[1], bearers[0]) })
+}
+
+func TestARelayThatCannotSaveEnforcesButDoesNotConfirm(t *testing.T) {
+	f, dir := newFirm(t), t.TempDir()
+	relays := f.stateful(server.Config{StateDir: dir}, server.Config{})
+	obstacle, bearer := filepath.Join(dir, "revocations.json.new"), f.token(watching("*"))
+	eventually(t, "the disk refuses writes", func() bool { return os.Mkdir(obstacle, 0o700) == nil })
+	receipt := f.revoke(relays[0], bearer)
+	if receipt.Confirmed || len(receipt.Unsaved) != 2 || !strings.Contains(receipt.Unsaved[1].Why, "--state-dir") {
+		t.Errorf("got %+v", receipt)
+	}
+	if !refusesAsRevoked(relays[0], bearer) || !refusesAsRevoked(relays[1], bearer) {
+		t.Error("it is not in force")
+	}
+	os.Remove(obstacle)
+	eventually(t, "it is saved once it can be", func() bool {
+		text, _ := os.ReadFile(filepath.Join(dir, "revocations.json"))
+		return strings.Contains(string(text), receipt.Entry.ID)
+	})
+}
+
+func TestOnlyAnOperatorRevokesAndAGatewaySeesOnlyItsKeys(t *testing.T) {
+	f := newFirm(t)
+	r, operator := f.start(server.Config{StateDir: t.TempDir()}), f.token(token.Grant{Operate: true})
+	gateway := f.token(token.Grant{Publish: []string{"drone-*"}, Watch: []string{"*"}})
+	const ada = `{"kind": "name", "id": "ada"}`
+	for _, tc := range []struct {
+		url, bearer, body string
+		status            int
+		says              string
+	}{
+		{r.url + "/api", gateway, ada, 403, "--operate"},
+		{r.url + "/peer", operator, `{}`, 401, "cluster's relays"},
+		{f.lone().url + "/api", operator, ada, 501, "--state-dir"},
+		{r.url + "/api", operator, `{"name": "ada"}`, 400, "such as"},
+		{r.url + "/api", operator, `{"kind": "name"}`, 400, "1 to 256"},
+		{r.url + "/api", operator, `{"kind": "camera", "id": "x"}`, 400, "stream_key"},
+		{r.url + "/api", operator, `{"kind": "token", "id": "eyJa.b.c"}`, 400, "whole token"},
+		{r.url + "/api", operator, `{"kind": "name", "id": "ada", "at": 99999999999}`, 400, "clock"},
+		{r.url + "/api", operator, ada, 200, `"confirmed":true`},
+		{r.url + "/api", operator, `{"kind": "stream_key", "id": "drone-1-10stzw8es"}`, 200, ""},
+		{r.url + "/api", operator, `{"kind": "stream_key", "id": "crane-10stzw8es"}`, 200, ""},
+	} {
+		if answer := call("POST", tc.url+"/revocations", tc.bearer, tc.body); answer.StatusCode != tc.status || !strings.Contains(answer.body, tc.says) {
+			t.Errorf("%s: %s %s", tc.body, answer.Status, answer.body)
+		}
+	}
+	for bearer, want := range map[string]int{operator: 3, gateway: 1} {
+		if got := get[revocation.Listing](r.url+revocation.Path, bearer).Revoked; got.Len() != want {
+			t.Errorf("got %v, want %d", got.Entries(), want)
+		}
+	}
+	if status := call("GET", r.url+revocation.Path, f.token(watching("*")), "").StatusCode; status != http.StatusForbidden {
+		t.Errorf("a viewer gets %d", status)
+	}
+}
