@@ -66,6 +66,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has no room to send other relays all layers of {{ $value }} cameras. /cluster names the link."}
 
+      - alert: EdgeOutOfTouch
+        expr: steadycast_upstream_down == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster does not hear the edge's relay {{ $labels.instance }}. Its log says whether the link or the token is why."}
+
+      - alert: EdgeTokenExpiring
+        expr: (steadycast_edge_token_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The token of the edge's relay {{ $labels.instance }} has under a week left. Replace its --edge-token file."}
+
       - alert: OffersRefused
         expr: sum(rate(steadycast_offers_total{answer="refused"}[5m])) > 0.1 * sum(rate(steadycast_offers_total[5m]))
         for: 5m

@@ -67,6 +67,13 @@ capacity: 600
 # Where no address is used twice, as under an autoscaler: leave the cluster for good at SIGTERM.
 #remove-on-stop: true
 
+### Edge
+
+# For the two relays of an office or a vessel, which only dial out: see docs/edges.md.
+# Their secret and peers are their own, and never the cluster's.
+#upstream: [https://relay-1.example.com, https://relay-2.example.com]
+#edge-token: /etc/steadycast/edge.token
+
 ### Viewers
 
 # Viewers who share an uplink: a name, their public addresses, and what the link

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -37,7 +41,9 @@ type signCommand struct {
 	// watches it. Turn it on in the tokens of those who run the cluster. No journal entry weighs it;
 	// journal/relay-shell.md says how that API is served.
 	Operate  bool          `help:"The holder may read the operator's page and API."`
-	Sessions int           `default:"64" help:"The most sessions that it may have on one relay at once; 0 for no limit."`
+	Edge     string        `placeholder:"NAME" help:"The holder is this edge. Its relays may pull what --watch names, and forward what --publish names."`
+	At       string        `placeholder:"EDGE" help:"The token is good at this edge, and nowhere else."`
+	Sessions int           `default:"64" help:"The most sessions that it may have on one relay at once; 0 for no limit. With --edge it is 1024 unless given."`
 	For      time.Duration `default:"12h" help:"How long the token lasts, such as 30m or 720h."`
 	Name     string        `help:"Who holds it, for the logs and the operator's page. Viewers are told a publisher's."`
 	Rank     uint32        `help:"Of publishers that send under one camera's name, the highest rank is shown; between equals, the last to start."`
@@ -54,8 +60,8 @@ func (c *signCommand) Run() error {
 	if err != nil {
 		return badInput(err)
 	}
-	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions, Rank: c.Rank}
-	text, err := signer.Sign(c.Name, grant, time.Now().Add(c.For))
+	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions, Rank: c.Rank, Edge: c.Edge, At: c.At}
+	text, err := signer.Sign(cmp.Or(c.Name, c.Edge), grant, time.Now().Add(c.For))
 	if err != nil {
 		return badInput(err)
 	}
@@ -73,6 +79,14 @@ func readSigner(file string) (*token.Signer, error) {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
 	return signer, nil
+}
+
+// AfterApply allows an edge, which has two for each camera, more than a person.
+func (c *signCommand) AfterApply(line *kong.Context) error {
+	if c.Edge != "" && !slices.ContainsFunc(line.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "sessions" }) {
+		c.Sessions = 1024
+	}
+	return nil
 }
 
 type keygenCommand struct {

@@ -108,3 +108,8 @@ func (c *camera) dialCluster(now units.Instant) {
 		c.pullFrom(now, relay)
 	}
 }
+
+// FoundUpstream says that the cluster has a camera which Admit took for missing. The offer may then be made again.
+func (r *Relay) FoundUpstream(now units.Instant, name string) {
+	r.camera(now, name).calledUntil = now.Add(seekFor)
+}

@@ -52,6 +52,9 @@ func (r *Relay) missing(now units.Instant, name string) bool {
 	if c != nil && slices.ContainsFunc(c.sources, func(s *source) bool { return s.standsBy(now) && silent(s.partner) }) {
 		return false // its relay lives, beyond a cut, and a viewer who waits here has it come
 	}
+	if c != nil && r.isEdge() && now < c.calledUntil {
+		return false
+	}
 	nowhere := origin == "" || silent(origin) && (c == nil || !c.flowing(now))
 	return nowhere && !r.cluster.MayTurnUp(now, name)
 }

@@ -43,9 +43,12 @@ type stills struct {
 	keyframes
 }
 
-// StillOrigin returns the relay to ask for a camera's stills, or "".
+// StillOrigin returns the relay to ask for a camera's stills, or "", or on an edge, Upstream.
 func (r *Relay) StillOrigin(now units.Instant, camera string) session.Address {
 	origin := r.origin(now, camera)
+	if c := r.cameras[camera]; r.outside(origin) || r.isEdge() && c != nil && now < c.calledUntil && !c.inEdge(now) {
+		return Upstream
+	}
 	if origin == "" || origin != r.config.Address && r.outOfReach(now, origin) {
 		return cmp.Or(r.cluster.Sighted(now, camera), origin)
 	}

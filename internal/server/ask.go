@@ -73,7 +73,7 @@ func (s *Server) confirmMissing(ctx context.Context, camera string) (refusal *se
 	if call == nil || s.endpoint.Do(ctx, func(now units.Instant) { refusal = s.relay.Deny(now, camera, call) }) != nil {
 		return &session.Refusal{Reason: session.Busy, Detail: stuck.Error}
 	}
-	return refusal
+	return s.upstream.confirm(ctx, camera, refusal)
 }
 
 // discovery returns what NATS may be hiding from the loop.

@@ -73,6 +73,12 @@ type Config struct {
 	// used twice, as under an autoscaler. See journal/silence-is-not-no.md.
 	RemoveOnStop bool `group:"Cluster" env:"REMOVE_ON_STOP" help:"Your word that this relay will not start again after SIGTERM, as under an autoscaler. It then removes itself from the cluster."`
 
+	// Upstream makes the relay an edge's. In simulation that took an office of 400 on 200 Mbps from 90% of its time on the base
+	// layer to 99% on the top one. It is off because it needs machines on site. Turn it on for the two relays of an office
+	// whose uplink is too thin for a copy for each viewer, or of a vessel. See journal/edges.md.
+	Upstream  []string `group:"Edge" env:"UPSTREAM" placeholder:"URL" help:"Be an edge of the cluster with these relays, and only dial out to it. --secret and --peers are then the edge's own."`
+	EdgeToken string   `group:"Edge" env:"EDGE_TOKEN" placeholder:"FILE" help:"What the edge shows the cluster, from: steadycast token --edge NAME. Changes apply without a restart."`
+
 	// Sites spares finding out by trial who shares a link. Of 132 made-up crowds, 79 kept every promise untold, 88
 	// with their addresses and 107 with their capacity too; padding was 8.9%, 6.9% and 4.1%. It is off because only
 	// the operator knows these, and relays obey a capacity that the link has outgrown. Turn it on for any office whose
@@ -154,6 +160,12 @@ func (c Config) validate() error {
 		return mistake("--open would let in those whom --keys keeps out; give one of the two")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return mistake("--tls-cert and --tls-key go together")
+	case (len(c.Upstream) == 0) != (c.EdgeToken == ""):
+		return mistake("--upstream and --edge-token go together; make the token with: steadycast token --edge NAME")
+	case len(c.Upstream) > 0 && c.StateDir == "" && !c.Open:
+		return mistake("an edge needs a --state-dir, to know what is revoked if it starts while its link is down")
+	case len(c.Upstream) > 0 && c.Zone != "":
+		return mistake("an edge is in none of the cluster's zones; leave out --zone")
 	case c.Capacity < 0:
 		return mistake("--capacity is %d; give a number of viewers", c.Capacity)
 	case c.Loops < 0 || c.Loops > maxLoops:

@@ -44,6 +44,7 @@ type denials struct {
 	mu              sync.Mutex
 	replica         *denylist.Replica
 	upstreamUnheard bool
+	opened          time.Time
 
 	disk    chan struct{}  // holds one while a save is under way
 	saved   denylist.State // belongs to that save
@@ -52,7 +53,7 @@ type denials struct {
 
 // openDenials reads the state directory, before anybody is served.
 func (s *Server) openDenials() (err error) {
-	d := &denials{Server: s, disk: make(chan struct{}, 1), saved: denylist.State{List: revocation.Of()}}
+	d := &denials{Server: s, opened: time.Now(), disk: make(chan struct{}, 1), saved: denylist.State{List: revocation.Of()}}
 	if s.config.StateDir != "" {
 		if d.dir, d.saved, err = statedir.Open(s.config.StateDir); err != nil {
 			return fmt.Errorf("--state-dir: %w", err)
@@ -83,7 +84,9 @@ func (d *denials) with(f func(*denylist.Replica)) {
 	defer d.mu.Unlock()
 	f(d.replica)
 	d.door.revoked.Store(d.replica.State().List)
-	d.door.behind.Store(d.dir != nil && !d.replica.CaughtUp() || d.upstreamUnheard)
+	// An edge that starts while its link is down goes on from what it, or its peer, last heard.
+	offline := d.replica.State().Followed && time.Since(d.opened) >= denylist.Grace
+	d.door.behind.Store(d.dir != nil && !d.replica.CaughtUp() || d.upstreamUnheard && !offline)
 }
 
 // keep runs the replica for the relay's life.
@@ -170,7 +173,7 @@ func (d *denials) awaitUpstream() { d.with(func(*denylist.Replica) { d.upstreamU
 // adopt takes the list of a cluster that this relay follows and does not belong to. nil says that it has not changed.
 func (d *denials) adopt(list *revocation.List) {
 	d.with(func(r *denylist.Replica) {
-		r.Asked(denylist.Message{List: list})
+		r.Follow(list)
 		d.upstreamUnheard = false
 	})
 }

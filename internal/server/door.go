@@ -21,6 +21,7 @@ type door struct {
 	secret token.Secrets
 	// plainHTTP says that tokens may have crossed a network unencrypted.
 	plainHTTP bool
+	edge      string // the name of the edge that the relay is of, if any
 	// checking bounds the signatures being checked at once. Anybody can ask for
 	// that, and with a crowd of them runnable the loop would wait its turn.
 	checking chan struct{}
@@ -88,7 +89,7 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 		return token.Pass{}, no
 	}
 	d.checking <- struct{}{}
-	pass, err := d.keys.current().Check(text, time.Now())
+	pass, err := d.keys.current().CheckAt(d.edge, text, time.Now())
 	<-d.checking
 	if err == nil && d.revoked.Load().Revokes(pass) {
 		err = token.ErrRevoked
@@ -114,6 +115,9 @@ func (d *door) checkPeer(r *http.Request, scope string) (token.Pass, *problem) {
 
 // admit returns the Pass on which a session may be had.
 func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *problem) {
+	if want.Edge != "" {
+		return d.admitEdge(r, want)
+	}
 	if want.Role == session.Pull {
 		return d.checkPeer(r, pullScope(want.Camera))
 	}

@@ -122,6 +122,9 @@ func (s *Server) offerToPeer(ctx context.Context, to session.Address, request se
 	if !relay.IsNeighbour(request) && !s.crowd.handshakes.Pass(ctx, s.crowd.rankOfPull(), offerWork) {
 		return transport.Answer{}, &session.Refusal{Reason: session.Busy, Detail: "this relay is too far behind to ask"}
 	}
+	if request.Edge != "" {
+		return s.upstream.dialer.Signal(ctx, to, request, offer)
+	}
 	return s.peers.Signal(ctx, to, request, offer)
 }
 

@@ -62,6 +62,8 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	m.gauge("direct_peers", "Other relays that this one would still hear without NATS.", float64(latest.snapshot.Mesh.Peers))
 	m.files(s.files, s.door)
 	m.denials(s.denials)
+	m.edges(latest.edges)
+	m.upstream(s.upstream)
 	m.send(out)
 }
 

@@ -51,7 +51,7 @@ func (s *Server) offer(role session.Role) handler {
 			return id, refusal
 		}
 		key, no := s.enrol(w, r, &accepted, admit)
-		if missing && s.config.clustered() { // asking takes a while, and so holds no place of its token's
+		if missing && (s.config.clustered() || s.upstream != nil) { // asking takes a while, and so holds no place of its token's
 			if refusal := s.confirmMissing(r.Context(), want.Camera); refusal != nil {
 				return s.turnAway(w, r, want, *refusal)
 			}

@@ -111,7 +111,7 @@ func (d *denials) list(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
-	if !pass.Operate && len(pass.Publish) == 0 {
+	if !pass.Operate && pass.Edge == "" && len(pass.Publish) == 0 {
 		return notOperator
 	}
 	relays, err := d.roll.take(d.Server)
@@ -125,7 +125,7 @@ func (d *denials) list(w http.ResponseWriter, r *http.Request) *problem {
 	listing := revocation.Listing{Digest: all.Digest(), Relays: relays}
 	switch {
 	case r.URL.Query().Get("have") == listing.Digest:
-	case pass.Operate:
+	case pass.Operate, pass.Edge != "":
 		listing.Revoked = all
 	default:
 		listing.Revoked = all.Only(func(e revocation.Entry) bool {

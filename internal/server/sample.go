@@ -18,6 +18,7 @@ type sample struct {
 	loops    []transport.Stats
 	snapshot relay.Snapshot
 	viewers  overview.Viewers
+	edges    []overview.Edge
 	busy     float64 // of the busiest loop
 	unfit    map[relay.Unfit]bool
 }
@@ -39,6 +40,7 @@ func (s *Server) takeSample() {
 		return
 	}
 	next.at = time.Now()
+	next.edges = s.edges.list(next.at)
 	for i, before := range last.loops {
 		worked := next.loops[i].Busy - before.Busy
 		next.busy = max(next.busy, min(1, worked.Seconds()/next.at.Sub(last.at).Seconds()))
@@ -65,7 +67,7 @@ func (sm *sample) report(f overview.Filter) overview.Report {
 			Load: sm.snapshot.Load, Loops: len(sm.loops), Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
 			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
-		Links:   overview.BusiestLinks(sm.snapshot.Links),
+		Links: overview.BusiestLinks(sm.snapshot.Links), Edges: sm.edges,
 		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f), Total: sm.viewers.Count(f),
 	}
 }

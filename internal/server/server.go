@@ -48,6 +48,8 @@ type Server struct {
 	machine    session.Server // the relay, as the endpoint sees it
 	peers      *whip.Dialer
 	namedPeers []session.Address
+	upstream   *upstream // nil except on an edge
+	edges      edges
 	sample     atomic.Pointer[sample]
 
 	ready     glance[bool]
@@ -114,6 +116,9 @@ func (s *Server) open() (err error) {
 	if err := s.openDoor(); err != nil {
 		return err
 	}
+	if err := s.openUpstream(); err != nil {
+		return err
+	}
 	public, err := s.listen("--listen", cmp.Or(s.config.Listen, anyLoopbackPort))
 	if err != nil {
 		return err
@@ -142,6 +147,7 @@ func (s *Server) open() (err error) {
 	s.recallMementos()
 	s.takeSample()
 	s.began = time.Now()
+	s.upstream.start()
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
 		return err
 	}

@@ -66,6 +66,7 @@ func routeStills(server *Server, handle func(string, handler)) {
 	handle("GET "+still.Path+"{camera}", s.serveStill)
 	handle("PUT "+still.Path+"{camera}", s.takeStill)
 	handle("GET "+peerStillPath+"{camera}", s.serveStillToPeer)
+	handle("GET "+edgeStillPath+"{camera}", s.serveStillToEdge)
 }
 
 func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {

@@ -107,7 +107,7 @@ func (s *stills) tryStill(ctx context.Context, q stillQuery, end time.Time) (bod
 
 // denyStill says that there is no such camera, if that can be known.
 func (s *stills) denyStill(ctx context.Context, camera string) *problem {
-	if !s.config.clustered() {
+	if !s.config.clustered() && s.upstream == nil {
 		return refuse(http.StatusNotFound, "no camera called %s is publishing", camera)
 	}
 	if refusal := s.confirmMissing(ctx, camera); refusal != nil {
@@ -118,8 +118,11 @@ func (s *stills) denyStill(ctx context.Context, camera string) *problem {
 
 func (s *stills) peerStill(ctx context.Context, peer session.Address, q stillQuery) (stillBody, *problem) {
 	text, _ := json.Marshal(q)
-	target := string(peer) + peerStillPath + q.Camera + "?query=" + url.QueryEscape(string(text))
-	response, err := s.peers.Transfer(ctx, http.MethodGet, target, s.config.Secret.Credential(pullScope(q.Camera), time.Now()), http.Header{}, nil, 0)
+	dialer, target, credential := s.peers, string(peer)+peerStillPath+q.Camera+"?", s.config.Secret.Credential(pullScope(q.Camera), time.Now())
+	if peer == relay.Upstream {
+		dialer, target, credential = s.upstream.stillAt(q.Camera)
+	}
+	response, err := dialer.Transfer(ctx, http.MethodGet, target+"query="+url.QueryEscape(string(text)), credential, http.Header{}, nil, 0)
 	if err != nil {
 		return stillBody{}, cameraUnreached
 	}

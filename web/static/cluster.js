@@ -65,9 +65,26 @@ function ifLost(zone) {
   return tinted('good', `All fit in ${zone.falls_back_on.join(', ')}`);
 }
 
+function showEdges(edges) {
+  const silent = (e) => e.heard_ms > 10_000;
+  const ifHeard = (cell) => (e) => (silent(e) ? '' : cell(e));
+  const span = (ms) => (ms < 120_000 ? `${Math.round(ms / 1000)} s` : `${Math.round(ms / 60_000)} min`);
+  byId('edged').hidden = !edges;
+  table('edges', edges, '', {
+    Edge: (e) => e.name,
+    Relay: (e) => host(e.relay),
+    State: (e) => (silent(e) ? tinted('bad', `● Silent for ${span(e.heard_ms)}`) : tinted('good', '● In touch')),
+    Viewers: ifHeard((e) => loadBar(e.viewers / e.capacity, `${e.viewers} of ${e.capacity}`)),
+    'Cameras pulled': ifHeard((e) => e.pulled),
+    'Cameras forwarded': ifHeard((e) => (e.cameras ? `${e.forwarded} of ${e.cameras}, ${formatRate(e.rate)}` : 0)),
+    Room: ifHeard((e) => (e.shedding ? tinted('fair', `Too little: ${e.shedding} shed layers`) : e.forwarded ? tinted('good', 'Enough') : '')),
+    'Token expires': (e) => (e.expires ? tinted(new Date(e.expires) - Date.now() < 7 * 86_400_000 ? 'fair' : '', new Date(e.expires).toLocaleString()) : ''),
+  });
+}
+
 const SINCE = { capture: '', arrival: ' + camera’s delay', recorded: ', a recording' };
 
-function showCluster({ relays, zones, links, cameras, uplinks, fleet, omitted }) {
+function showCluster({ relays, zones, edges, links, cameras, uplinks, fleet, omitted }) {
   const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])) + (omitted?.viewers[layer] ?? 0));
   const ready = relays.filter((r) => r.ready && !r.error).length;
   const members = relays.filter((r) => !r.retired);
@@ -107,6 +124,7 @@ function showCluster({ relays, zones, links, cameras, uplinks, fleet, omitted })
     Lag: (r) => (r.error ? '' : `${Math.round(r.lag_ms)} ms`),
     Clock: (r) => (r.skew_ms ? tinted('fair', `${Math.round(Math.abs(r.skew_ms))} ms ${r.skew_ms > 0 ? 'ahead' : 'behind'}`) : ''),
   });
+  showEdges(edges);
   byId('linked').hidden = !links;
   table('links', links, '', {
     From: (l) => host(l.from),

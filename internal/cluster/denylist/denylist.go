@@ -33,6 +33,8 @@ type Message struct {
 	Brief bool `json:"brief,omitempty"`
 	// CaughtUp says that the sender keeps state, and has asked its peers since it started.
 	CaughtUp bool `json:"caught_up,omitempty"`
+	// Followed is as in State.
+	Followed bool `json:"followed,omitempty"`
 	// Unsaved, in an answer, is why the List that it answers is not on disk.
 	Unsaved string `json:"unsaved,omitempty"`
 }
@@ -42,13 +44,15 @@ type State struct {
 	List *revocation.List `json:"list"`
 	// Founded says that the relay has caught up at least once. Until then it counts as empty, whatever it has been told.
 	Founded bool `json:"founded"`
+	// Followed says, on an edge, that List has had all of the cluster's at some time.
+	Followed bool `json:"followed,omitempty"`
 	// Members are kept so that one which is down when all the others restart is still asked, and still named as unreached.
 	Members []session.Address `json:"members,omitempty"`
 }
 
 // Equal reports whether two states are the same.
 func (s State) Equal(other State) bool {
-	return s.List.Digest() == other.List.Digest() && s.Founded == other.Founded && slices.Equal(s.Members, other.Members)
+	return s.List.Digest() == other.List.Digest() && s.Founded == other.Founded && s.Followed == other.Followed && slices.Equal(s.Members, other.Members)
 }
 
 // Replica is one relay's copy. Its shell carries the exchanges, and saves its State.
@@ -84,6 +88,11 @@ func (r *Replica) CaughtUp() bool { return r.caughtUp }
 
 // Start has the relay admit clients without waiting for its peers.
 func (r *Replica) Start() { r.caughtUp, r.state.Founded = true, true }
+
+// Follow takes the list of the cluster, on one of its edges.
+func (r *Replica) Follow(list *revocation.List) {
+	r.state.List, r.state.Followed = r.state.List.Merge(list), true
+}
 
 // Members are the other relays of a cluster, in order.
 type Members struct {
@@ -160,7 +169,7 @@ func (r *Replica) Awaited() []session.Address {
 
 // Summary returns the Message that begins an exchange.
 func (r *Replica) Summary() Message {
-	return Message{Relay: r.self, Digest: r.state.List.Digest(), CaughtUp: r.caughtUp}
+	return Message{Relay: r.self, Digest: r.state.List.Digest(), CaughtUp: r.caughtUp, Followed: r.state.Followed}
 }
 
 // Asked takes a peer's Message, and returns the answer.
@@ -175,7 +184,7 @@ func (r *Replica) Asked(m Message) Message {
 
 // Answered takes the answer to a Summary. If the peer lacks something, it returns a Message to send it, whose answer is not needed.
 func (r *Replica) Answered(from session.Address, m Message) (rest Message, lacks bool) {
-	r.state.List = r.state.List.Merge(m.List)
+	r.state.List, r.state.Followed = r.state.List.Merge(m.List), r.state.Followed || m.Followed
 	if p := r.peers[from]; p != nil {
 		p.asking, p.tried, p.merged, p.digest = false, true, true, m.Digest
 		p.caughtUp = p.caughtUp || m.CaughtUp

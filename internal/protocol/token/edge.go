@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 )
 
 // An edge reads the tokens of its viewers and cameras, and is not trusted. So theirs have an audience that nobody else accepts.
@@ -23,6 +26,28 @@ func CheckEdge(name string) error {
 		return fmt.Errorf("%.70q is no edge's name; use 1 to 64 letters, digits, - and _", name)
 	}
 	return nil
+}
+
+// MayPull reports whether g is an edge's, and allows it the camera's live video. That is no leave to watch, as recordings need.
+func (g Grant) MayPull(camera string) bool { return g.Edge != "" && matches(g.Watch, camera) }
+
+// EdgeCredential is an edge's own token, with what that says of itself.
+type EdgeCredential struct {
+	Text, Edge string
+	Expires    time.Time
+}
+
+// ParseEdgeCredential checks neither the signature nor the date. The cluster does, and an edge must serve its own cameras regardless.
+func ParseEdgeCredential(text string) (EdgeCredential, error) {
+	var c claims
+	text = strings.TrimSpace(text)
+	if _, _, err := jwt.NewParser().ParseUnverified(text, &c); err != nil {
+		return EdgeCredential{}, ErrMalformed
+	}
+	if c.Edge == "" || c.ExpiresAt == nil {
+		return EdgeCredential{}, errors.New("this is no edge's token; make one with: steadycast token --edge NAME")
+	}
+	return EdgeCredential{text, c.Edge, c.ExpiresAt.Time}, CheckEdge(c.Edge)
 }
 
 func (g Grant) validateEdge() error {

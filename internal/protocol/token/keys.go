@@ -103,6 +103,7 @@ func (ks Keys) CheckAt(edge, text string, now time.Time) (Pass, error) {
 		}
 		switch err := parse(text, &c, k.public, now, audienceAt(edge), "EdDSA", "ES256", "RS256"); err {
 		case nil:
+			c.Operate = c.Operate && c.Edge == ""
 			bad := c.Rank != nil && json.Unmarshal(c.Rank, &c.Grant.Rank) != nil
 			pass := describe(text, c.RegisteredClaims)
 			pass.Grant, pass.KeyID, pass.BadRank = c.Grant, k.id, bad

@@ -39,7 +39,7 @@ type Grant struct {
 var Everything = Grant{Watch: []string{"*"}, Publish: []string{"*"}, Operate: true}
 
 // MayWatch reports whether g allows watching the camera.
-func (g Grant) MayWatch(camera string) bool { return matches(g.Watch, camera) }
+func (g Grant) MayWatch(camera string) bool { return g.Edge == "" && matches(g.Watch, camera) }
 
 // MayPublish reports whether g allows publishing as the camera.
 func (g Grant) MayPublish(camera string) bool { return matches(g.Publish, camera) }

@@ -28,6 +28,7 @@ type Relay struct {
 type Report struct {
 	Relay   Relay               `json:"relay"`
 	Sources []relay.CameraState `json:"sources"`
+	Edges   []Edge              `json:"edges,omitempty"`
 	Links   []relay.Link        `json:"links,omitempty"`
 	Uplinks []Uplink            `json:"uplinks"`
 	Worst   []Viewer            `json:"worst"`
@@ -62,7 +63,8 @@ type Cluster struct {
 	Cameras []Camera `json:"cameras"`         // by name
 	Uplinks []Uplink `json:"uplinks"`         // named sites, and addresses with several viewers, the most first
 	Worst   []Viewer `json:"worst"`
-	Total   int      `json:"total"` // of the viewers that Worst was cut from
+	Total   int      `json:"total"`           // of the viewers that Worst was cut from
+	Edges   []Edge   `json:"edges,omitempty"` // by name
 	// Links are the busiest between relays.
 	Links []relay.Link `json:"links,omitempty"`
 	// Omitted is what has been cut from Cameras.
@@ -79,7 +81,7 @@ func Merge(reports []Report, limit int) Cluster {
 	})
 	// A relay that was renamed may still answer at its old address.
 	reports = slices.CompactFunc(reports, func(a, b Report) bool { return a.Relay.Address == b.Relay.Address })
-	all := Cluster{Relays: []Relay{}}
+	all := Cluster{Relays: []Relay{}, Edges: latestEdges(reports)}
 	var loads []relay.Load
 	cameras := map[string]Camera{}
 	for _, r := range reports {

@@ -43,6 +43,9 @@ func URL(relay session.Address, request session.Request) string {
 	if request.FalseStart {
 		query.Set("false_start", "1")
 	}
+	if request.Edge != "" {
+		query.Set("edge", request.Edge)
+	}
 	if request.Run != 0 {
 		query.Set("run", strconv.FormatUint(uint64(request.Run), 10))
 		query.Set("age", strconv.FormatInt(request.Age.Milliseconds(), 10))
@@ -61,6 +64,9 @@ func Request(role session.Role, camera string, query url.Values) session.Request
 	}
 	if start, bad := strconv.ParseUint(query.Get("start"), 10, 8); role == session.Watch && request.Steered && bad == nil && start < media.MaxLayers {
 		request.Starts, request.FalseStart = request.Starts.With(media.Layer(start)), query.Get("false_start") == "1"
+	}
+	if role != session.Watch && request.Steered {
+		request.Edge = query.Get("edge")
 	}
 	const ageBits = 39 // 17 years of milliseconds
 	run, badRun := strconv.ParseUint(query.Get("run"), 10, 32)
