@@ -48,6 +48,8 @@ type Frame struct {
 	// set, and is the same as Captured if the Basis is [Capture].
 	Reached time.Time
 	Basis   Basis
+	// Delayed says that it is no live frame, but one of the delayed picture that [WatchConfig.Delay] asked for. Reached gives its age.
+	Delayed bool
 	// Publisher is the name in the publisher's token, and Run changes whenever another takes over or it starts
 	// again. Either is zero if there is none, or for the moment that word of it is lost.
 	Publisher string

@@ -47,7 +47,7 @@ func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) b
 		Layer: int(f.Layer), Keyframe: f.Keyframe, Data: f.Data,
 		Codec: f.Codec, Timestamp: uint32(f.Timestamp),
 		Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
-		Basis: Basis(f.Origin.Basis.String()), Publisher: f.Origin.Name, Run: f.Origin.Run,
+		Basis: Basis(f.Origin.Basis.String()), Publisher: f.Origin.Name, Run: f.Origin.Run, Delayed: f.Grace > 0,
 	}
 	now, wall := w.both()
 	captured = captured.Add(-w.sleep.Since(captured, now, wall))
@@ -55,7 +55,7 @@ func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) b
 		frame.Captured = frame.Reached
 	}
 	// A stall after this reading is the application's own, so nothing else belongs there.
-	if !playout.Fresh(w.now().Add(w.starved.margin()), captured) {
+	if !playout.Fresh(w.now().Add(w.starved.margin()), captured, f.Grace) {
 		return false
 	}
 	w.show(frame)
@@ -70,7 +70,7 @@ type watchful struct {
 
 // newWatchful makes a machine whose frames go to last.
 func newWatchful(c viewer.Config, shell session.Shell, last *lastWord) watchful {
-	c.Deliver = last.deliver
+	c.Deliver, last.sleep.Grace = last.deliver, media.GraceFor(c.Delay)
 	machine := viewer.New(c, shell)
 	last.sleep.Woke = func(now units.Instant, slept time.Duration) { machine.Slept(last.clock.local(now), slept) }
 	return watchful{machine, last}

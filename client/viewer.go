@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -24,6 +25,11 @@ type WatchConfig struct {
 	// There is no queue, in which frames could grow old unseen: OnFrame runs
 	// on the Viewer's own goroutine, must be quick, and must not call the Viewer.
 	OnFrame func(Frame)
+	// Delay asks for a delayed picture, whose frames may be so old in place of 400 ms, and are marked Delayed. It is from
+	// over 400 ms to 30 s. The relay's --max-delay may allow less, and without that the picture stays live: see [ViewerStats.Delay].
+	// It keeps a picture moving from a satellite link or a slow radio, where a live one has none. It is off because the picture
+	// is then always nearly that old. Turn it on where live cannot be had. See journal/a-delayed-picture.md.
+	Delay time.Duration
 	// ReportsPerSecond is how often the relay is told what has arrived. Zero means 20.
 	ReportsPerSecond int
 	Carrier          Carrier
@@ -46,6 +52,9 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	if c.OnFrame == nil {
 		return nil, errors.New("WatchConfig.OnFrame is nil, so the video would go nowhere")
 	}
+	if err := media.CheckDelay(c.Delay); err != nil {
+		return nil, fmt.Errorf("WatchConfig.Delay: %w", err)
+	}
 	conn, err := open(c.Relays, c.Camera, c.Token, c.Network, c.Carrier)
 	if err != nil {
 		return nil, err
@@ -55,7 +64,7 @@ func Watch(c WatchConfig) (*Viewer, error) {
 		c.OnFrame(f)
 	}}
 	machine := newWatchful(viewer.Config{
-		Camera: c.Camera, Relays: conn.relays, Scatter: c.Scatter, ReportsPerSecond: c.ReportsPerSecond, Rand: newRand(),
+		Camera: c.Camera, Relays: conn.relays, Scatter: c.Scatter, ReportsPerSecond: c.ReportsPerSecond, Delay: c.Delay, Rand: newRand(),
 	}, keeper{conn.endpoint, conn}, last)
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
 	return &Viewer{conn, machine.Viewer, last}, nil
@@ -92,6 +101,8 @@ type ViewerStats struct {
 	RTT           time.Duration
 	Frames, Bytes int64
 	Failovers     int
+	// Delay is as much of the config's as the relay allows. It is zero for a live picture, and until a relay has said.
+	Delay time.Duration
 	// Contested says that a second publisher is sending under the camera's name, and
 	// is not shown. Rival is the name in its token, if that is known.
 	Contested bool
@@ -106,9 +117,13 @@ func (v *Viewer) Stats() ViewerStats {
 	if v.do(func(units.Instant) { s = v.machine.Stats() }) != nil {
 		return ViewerStats{Layer: int(media.NoLayer)}
 	}
+	var delay time.Duration
+	if s.Grace > 0 {
+		delay = media.Deadline + s.Grace
+	}
 	return ViewerStats{
 		Relay: string(s.Relay), Standby: string(s.Standby), Layer: int(s.Layer), Why: reason(s),
-		RTT: s.RTT, Frames: s.Frames, Bytes: int64(s.Bytes), Failovers: s.Failovers,
+		RTT: s.RTT, Frames: s.Frames, Bytes: int64(s.Bytes), Failovers: s.Failovers, Delay: delay,
 		Contested: s.Rival.Sending, Rival: s.Rival.Name, Notice: s.Notice(),
 	}
 }

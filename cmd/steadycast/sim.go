@@ -122,9 +122,6 @@ func (c *simCommand) sweep(ctx context.Context, sideBySide int) error {
 
 func (c *simCommand) load(seed *uint64) (*scenario.Scenario, error) {
 	s, err := scenario.Load(c.File, scenario.Options{Seed: seed, Traces: c.Traces, Only: c.Only})
-	if err == nil {
-		err = s.Runnable()
-	}
 	if err != nil {
 		return nil, badInput(err)
 	}

@@ -21,7 +21,8 @@ const stalePing = time.Second
 // activation is a steered viewer's way from its session's opening to a feed.
 type activation struct {
 	greetAt   units.Instant
-	greetings int // still to send
+	greetings int           // still to send
+	grace     time.Duration // that its Pings ask for
 	// kept is a Ping that came before startAt, when the viewer's last relay has stopped and TCP's window is open.
 	kept    control.Ping
 	keptAt  units.Instant
@@ -55,6 +56,7 @@ func (w *watcher) advanceActivation(now units.Instant) units.Instant {
 
 func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 	ping, err := control.ParsePing(body)
+	w.grace = ping.Grace
 	switch w.echoCheck(&ping); {
 	case err != nil:
 		w.r.counts.BadMessages++

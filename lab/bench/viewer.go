@@ -70,7 +70,7 @@ func (v *viewer) watch(now units.Instant, camera int) {
 }
 
 func (v *viewer) deliver(_ units.Instant, f media.Frame, from steered.Source) bool {
-	if !playout.Fresh(transport.Now(), f.Captured) {
+	if !playout.Fresh(transport.Now(), f.Captured, 0) {
 		return false
 	}
 	if at, running := v.timeOf(transport.Now()); running {

@@ -26,6 +26,8 @@ type camera struct {
 	ladder ladder
 	paths  []path
 	uplink uplinkTerms
+	// delay is the longest deadline of the delayed viewers who ever watch it. Relays may pass it on for that long.
+	delay time.Duration
 
 	mu        sync.RWMutex
 	captures  []capture // a ring
@@ -153,7 +155,7 @@ func (c *camera) carry(e record.Carry, betweenRegions bool) {
 		c.hops[i].last = e.At
 	}
 	if e.From != record.NoRelay {
-		c.stale.sent(e.At, previous, c.find(e.Stamp).at, deadline, e.From, e.To)
+		c.stale.sent(e.At, previous, c.find(e.Stamp).at, max(deadline, c.delay), e.From, e.To)
 	}
 }
 

@@ -94,6 +94,9 @@ func New(s *scenario.Scenario) *Checker {
 	}
 	for i := range s.Viewers {
 		v := &s.Viewers[i]
+		for _, w := range v.Watches {
+			c.cameras[w.Camera].delay = max(c.cameras[w.Camera].delay, v.Deadline)
+		}
 		c.viewers = append(c.viewers, &viewer{Viewer: v, paths: pathsOf(&v.Client), backbone: backbone, plot: newPlot(s.Duration, len(s.Viewers))})
 	}
 	return c

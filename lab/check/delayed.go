@@ -12,6 +12,8 @@ type Delayed struct {
 	Viewers int `json:"viewers"`
 	// Promises has decodable, and fresh by each viewer's own deadline.
 	Promises map[string]Tally `json:"promises"`
+	// LeastMoving is the share of its time in which the worst viewer's picture moved, as [AllTime] counts it.
+	LeastMoving float64 `json:"least_moving"`
 }
 
 // Add returns the verdict on the viewers of both. Either may be nil.
@@ -19,7 +21,7 @@ func (d *Delayed) Add(other *Delayed) *Delayed {
 	if d == nil || other == nil {
 		return cmp.Or(d, other)
 	}
-	d.Viewers += other.Viewers
+	d.Viewers, d.LeastMoving = d.Viewers+other.Viewers, min(d.LeastMoving, other.LeastMoving)
 	for key, tally := range d.Promises {
 		tally.add(other.Promises[key])
 		d.Promises[key] = tally
@@ -35,7 +37,7 @@ func (v *viewer) oldest() time.Duration { return cmp.Or(v.Deadline, deadline) }
 func delayedOf(viewers []*viewer) (d *Delayed) {
 	for _, v := range viewers {
 		if v.delayed() {
-			d = d.Add(&Delayed{1, map[string]Tally{Decodable.String(): v.tallies[Decodable], Fresh.String(): v.tallies[Fresh]}})
+			d = d.Add(&Delayed{1, map[string]Tally{Decodable.String(): v.tallies[Decodable], Fresh.String(): v.tallies[Fresh]}, 1 - v.allTime().figures().NoPicture})
 		}
 	}
 	return d

@@ -26,7 +26,7 @@ func (p *Part) UnmarshalText(text []byte) error {
 
 // Check returns an error if the scenario cannot be run with these options.
 func (o *Options) Check(s *scenario.Scenario) error {
-	if err := cmp.Or(s.Runnable(), o.checkBrowsers(s)); err != nil {
+	if err := o.checkBrowsers(s); err != nil {
 		return err
 	}
 	if len(o.Relays) == 0 {

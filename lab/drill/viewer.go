@@ -49,7 +49,7 @@ func (v *viewer) join(ctx context.Context, g *link.Gateway, camera string) (play
 	}
 	return client.Watch(client.WatchConfig{
 		Relays: v.nearest(&v.spec.Client, v.spec.Watches[0].At), Scatter: v.scenario.ByName(), Camera: camera, Token: v.Token, Carrier: carrier,
-		ReportsPerSecond: v.spec.ReportsPerSecond, OnFrame: v.deliver, Network: v.clientNetwork(g, v.spec.Clock),
+		ReportsPerSecond: v.spec.ReportsPerSecond, Delay: v.spec.Deadline, OnFrame: v.deliver, Network: v.clientNetwork(g, v.spec.Clock),
 	})
 }
 

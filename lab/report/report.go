@@ -70,8 +70,8 @@ func (j *Judge) Finish() (*Report, error) {
 		r.Notes = append(r.Notes, "Some video came SEALED in its carrier: its age on the wire was not checked, and its padding and repair are not counted.")
 	}
 	if d := r.Delayed; d != nil {
-		r.Notes = append(r.Notes, fmt.Sprintf("%s had a DELAYED picture, and count toward no figure. By their own deadline: decodable %s, fresh %s.",
-			plural(d.Viewers, "viewer"), verdict(d.Promises[check.Decodable.String()]), verdict(d.Promises[check.Fresh.String()])))
+		r.Notes = append(r.Notes, fmt.Sprintf("%s had a DELAYED picture, and count toward no figure. By their own deadline: decodable %s, fresh %s. The worst one's moved %.1f%% of the time.",
+			plural(d.Viewers, "viewer"), verdict(d.Promises[check.Decodable.String()]), verdict(d.Promises[check.Fresh.String()]), 100*d.LeastMoving))
 	}
 	var err error
 	if j.writer != nil {

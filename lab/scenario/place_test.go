@@ -67,7 +67,7 @@ faults: [{at: 20s, do: kill, zone: eu, for: 10s}]`), Options{})
 	}
 }
 
-func TestNothingPretendsToUsePathsOrADeadline(t *testing.T) {
+func TestNothingPretendsToUsePaths(t *testing.T) {
 	s, err := Parse("f.yaml", []byte(`
 duration: 9s
 links: {lte: {capacity: [1Mbps, 9Mbps]}}
@@ -80,8 +80,8 @@ viewers: [{name: far, watch: {cameras: drone}, deadline: 1500ms}]`), Options{})
 	if second := c.OtherPaths[0]; second.Address.Addr() == c.Address.Addr() || s.Links[second.Path[0]].Spec.Capacity == s.Links[c.Path[0]].Spec.Capacity {
 		t.Errorf("the two paths have one address or one draw: %+v", c)
 	}
-	if !strings.Contains(fmt.Sprint(s.Caveats()), "drone") || !strings.Contains(fmt.Sprint(s.Runnable()), `"far"`) {
-		t.Errorf("the caveats are %q, and the refusal is %v", s.Caveats(), s.Runnable())
+	if !strings.Contains(fmt.Sprint(s.Caveats()), "drone") || s.MaxDelay() != 1500*time.Millisecond {
+		t.Errorf("the caveats are %q, and relays must allow a delay of %v", s.Caveats(), s.MaxDelay())
 	}
 }
 

@@ -8,16 +8,6 @@ import (
 
 // The format has keys that the checker can judge, and that no client can act on.
 
-// Runnable returns an error if the scenario asks of a client what none can do.
-func (s *Scenario) Runnable() error {
-	for _, v := range s.Viewers {
-		if v.Deadline != 0 {
-			return fmt.Errorf("viewers %q have a deadline of %v, but no viewer can ask for a delayed picture; leave out deadline", v.Group, v.Deadline)
-		}
-	}
-	return nil
-}
-
 // Caveats returns what the report of a run must say of clients that did less than the scenario describes.
 func (s *Scenario) Caveats() []string {
 	var groups []string

@@ -17,6 +17,7 @@ import (
 // startCamera runs an encoder and a publisher on a host.
 func startCamera(h *host, spec *scenario.Camera) {
 	encoder, random := synthetic.New(spec), rand.New(rand.NewPCG(spec.Seed, 0))
+	encoder.Behind = h.sim.Behind[spec.Group]
 	machine := publisher.New(publisher.Config{
 		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: h.sim.nearest(&spec.Client, camerasStart),
 		RequestKeyframe: encoder.RequestKeyframe, MayRest: spec.MayRest(), Pause: encoder.Pause, Rand: random,
@@ -45,7 +46,7 @@ func startViewer(h *host, spec *scenario.Viewer) {
 	cameraOf := func(w scenario.Watch) string { return m.scenario.Cameras[w.Camera].Name }
 	machine := viewer.New(viewer.Config{
 		Camera: cameraOf(spec.Watches[0]), Relays: m.nearest(&spec.Client, spec.Watches[0].At), ReportsPerSecond: spec.ReportsPerSecond,
-		Scatter: m.scenario.ByName(), Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
+		Scatter: m.scenario.ByName(), Delay: spec.Deadline, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
 		Deliver: func(_ units.Instant, frame media.Frame, from viewer.Source) bool {
 			m.sink.Deliver(record.Delivery{
 				At: h.Now(), Viewer: h.index, Relay: m.byAddress[from.Relay].index, Session: uint64(from.Session),

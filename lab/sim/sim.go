@@ -28,6 +28,8 @@ type Options struct {
 	Policy feed.NewPolicy // nil, except for a baseline
 	// Asymmetry is the relays' --max-asymmetry.
 	Asymmetry wayback.Asymmetry
+	// Behind has [synthetic.Camera.Behind] for some groups of cameras.
+	Behind map[string]func(at time.Duration) time.Duration
 	// Workers is the most cores to use. It changes nothing but the speed. Zero
 	// picks a number that suits the scenario's size.
 	Workers int
@@ -78,10 +80,10 @@ type sim struct {
 
 // Run plays a scenario and tells sink what happened. The same scenario gives
 // the same events from each source, in the same order. It fails only if ctx ends,
-// the [Salt] is bad, or the scenario is not Runnable.
+// or the [Salt] is bad.
 func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options) error {
 	salt, err := Salt()
-	if err = cmp.Or(err, s.Runnable()); err != nil {
+	if err != nil {
 		return err
 	}
 	s = s.Redrawn(salt)

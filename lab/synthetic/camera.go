@@ -31,6 +31,9 @@ func (f *Frame) Capture(camera int) record.Capture {
 // Camera captures and encodes on a scenario's time line. It does no I/O, and
 // is not safe for concurrent use.
 type Camera struct {
+	// Behind, if set, returns how long a picture that was captured then takes to reach the encoder. None may overtake another.
+	Behind func(at time.Duration) time.Duration
+
 	spec     *scenario.Camera
 	layers   []layer
 	phase    time.Duration   // the camera's clock at the first capture
@@ -96,7 +99,7 @@ func (c *Camera) Advance(now time.Duration, emit func(Frame)) (next time.Duratio
 	done, buffer := 0, buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	for _, o := range c.encoding {
-		if o.at+c.spec.EncodeDelay > now {
+		if c.leaves(o.at) > now {
 			break
 		}
 		*buffer = o.appendTo((*buffer)[:0], c.spec.Seed)
@@ -107,9 +110,17 @@ func (c *Camera) Advance(now time.Duration, emit func(Frame)) (next time.Duratio
 	}
 	c.encoding = append(c.encoding[:0], c.encoding[done:]...)
 	if len(c.encoding) > 0 {
-		return min(c.next, c.encoding[0].at+c.spec.EncodeDelay)
+		return min(c.next, c.leaves(c.encoding[0].at))
 	}
 	return c.next
+}
+
+// leaves returns when a picture that was captured at a time has been encoded.
+func (c *Camera) leaves(at time.Duration) time.Duration {
+	if c.Behind != nil {
+		at += c.Behind(at)
+	}
+	return at + c.spec.EncodeDelay
 }
 
 func (c *Camera) capture() {

@@ -46,6 +46,8 @@ type Lines struct {
 	// Scout is set by the owner to have further relays dialled, although the
 	// active one answers.
 	Scout bool
+	// Grace is set by a viewer that asks for a delayed picture.
+	Grace time.Duration
 
 	shell     session.Shell
 	random    *rand.Rand

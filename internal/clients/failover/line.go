@@ -78,6 +78,9 @@ func (l *Line) RTT() time.Duration {
 	return cmp.Or(l.rtt, min(l.Terms.RoundTrip, media.Deadline), firstRTT)
 }
 
+// Measured reports whether a Ping has been answered, so that RTT is no guess.
+func (l *Line) Measured() bool { return l.answered != 0 }
+
 // Late returns how far past its expected answer the oldest open Ping is.
 func (l *Line) Late(now units.Instant) time.Duration {
 	if l.waiting == 0 {
@@ -153,7 +156,7 @@ func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *
 		ls.sendStanding(l)
 	}
 	ping := l.Grant
-	ping.Sent = control.StampAt(now)
+	ping.Sent, ping.Grace = control.StampAt(now), ls.Grace
 	ls.buffer = ping.Append(ls.buffer[:0])
 	ls.shell.Send(l.Session, ls.buffer, nil)
 	return now.Add(every)

@@ -55,7 +55,7 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 	if captured <= s.disprovedAt {
 		return false
 	}
-	if !playout.Fresh(now.Add(toShow), captured) {
+	if !playout.Fresh(now.Add(toShow), captured, 0) {
 		if now.Sub(delivered) >= slowDecode {
 			s.undecoded(now)
 		}

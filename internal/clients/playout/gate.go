@@ -42,6 +42,11 @@ type Gate struct {
 
 	time control.Timekeeper
 
+	// For a delayed picture, the buffer takes the place of the frame in hand.
+	grace  time.Duration
+	buffer jitterBuffer
+	since  units.Instant
+
 	last     media.Timestamp // of the newest frame taken
 	lastAt   units.Instant
 	interval time.Duration // between frames
@@ -63,7 +68,7 @@ type waiting struct {
 // session.
 func (g *Gate) Advance(now units.Instant) units.Instant {
 	if g.inHand.deliver == nil {
-		return units.Never
+		return g.play(now)
 	}
 	oldest := oldestHeld - g.Lead
 	if g.atBreak {
@@ -82,7 +87,7 @@ func (g *Gate) Advance(now units.Instant) units.Instant {
 // show hands over the frame in hand, unless it has gone stale there.
 func (g *Gate) show(now units.Instant) {
 	w := g.inHand
-	if g.adrift = g.adrift && !w.Keyframe || !Fresh(now, w.Captured) || !w.deliver(now, w.Frame); !g.adrift {
+	if g.adrift = g.adrift && !w.Keyframe || !Fresh(now, w.Captured, 0) || w.Captured < g.since || !w.deliver(now, w.Frame); !g.adrift {
 		g.shownAt = now
 	}
 	if g.spare = w.Data[:0]; w.Keyframe {
@@ -107,13 +112,20 @@ func (g *Gate) forKeyframe(frame []byte) []byte {
 // and whether it could be shown now.
 func (g *Gate) admits(now units.Instant, t media.Timestamp) (captured units.Instant, ok bool) {
 	if captured, ok = g.time.Date(now, t); !ok && t.Sub(g.last) < longestBurst {
-		g.age(media.Deadline) // a frame from the future may be the only sign that both our clocks stood still
+		g.age(media.Deadline + g.time.Grace) // a frame from the future may be the only sign that both our clocks stood still
 	}
-	return captured, ok && Fresh(now, captured) && !g.goesBack(now, captured, t) && !g.time.Retired(now, t)
+	ok = ok && (g.grace == 0 || captured >= g.since) // a delayed picture would find that out too late
+	return captured, ok && Fresh(now, captured, g.grace) && !g.goesBack(now, captured, t) && !g.time.Retired(now, t)
 }
 
-// age says that the frame in hand may be so much older than it was dated.
-func (g *Gate) age(d time.Duration) { g.inHand.Captured = g.inHand.Captured.Add(-d) }
+// age says that the frames that wait may be so much older than they were dated.
+func (g *Gate) age(d time.Duration) {
+	g.inHand.Captured = g.inHand.Captured.Add(-d)
+	for i := range g.buffer.frames {
+		f := &g.buffer.frames[i]
+		f.Captured = f.Captured.Add(-d)
+	}
+}
 
 // Transit returns how much older a frame seems here than it did to the relay that sent a Pong, which has just come, or zero if there is no telling.
 func (g *Gate) Transit(now units.Instant, pong control.Pong) time.Duration {
@@ -129,8 +141,10 @@ func (g *Gate) WayBack(now units.Instant) time.Duration { return g.time.WayBack(
 // Dates reports whether it has a bound on the camera's clock, without which it admits no frame.
 func (g *Gate) Dates() bool { return g.time.Known() }
 
-// Fresh reports whether a frame may still be shown at now.
-func Fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media.Deadline-slack }
+// Fresh reports whether a frame may still be shown at now, with its Grace.
+func Fresh(now, captured units.Instant, grace time.Duration) bool {
+	return now.Sub(captured) <= media.Deadline+grace-slack
+}
 
 // goesBack reports whether t is no later than the last frame taken. That one
 // was fresh, so a while later the deadline alone rules out all before it, and
@@ -139,15 +153,18 @@ func Fresh(now, captured units.Instant) bool { return now.Sub(captured) <= media
 func (g *Gate) goesBack(now, captured units.Instant, t media.Timestamp) bool {
 	step := t.Sub(g.last)
 	back := step <= 0
-	if step > 2*media.Deadline || step <= -longestBurst {
+	if step > 2*(media.Deadline+g.grace) || step <= -longestBurst-g.grace {
 		back = captured < g.lastAt
 	}
-	return back && g.lastAt != 0 && now.Sub(g.lastAt) < 2*media.Deadline
+	return back && g.lastAt != 0 && now.Sub(g.lastAt) < 2*(media.Deadline+g.grace)
 }
 
 // take keeps a frame that was admitted, with its Data, and returns memory for the
 // next. It returns false if nothing more will be shown until a keyframe.
 func (g *Gate) take(now units.Instant, w waiting) (spare []byte, ok bool) {
+	if w.Grace > 0 {
+		return w.Data[:0], g.enqueue(now, w)
+	}
 	if g.inHand.deliver != nil {
 		g.show(now)
 	}

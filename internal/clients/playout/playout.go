@@ -84,6 +84,9 @@ func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 			s.step.Check(arrived, &pong, &s.Gate.time)
 			s.Gate.age(s.Gate.time.Raised - raised)
 			s.Gate.time.Hear(arrived, pong)
+			if pong.HasClock {
+				s.Gate.grant(pong.Grace)
+			}
 			if pong.Layer != media.NoLayer && pong.Layer != s.told {
 				s.told, s.toldAt = pong.Layer, arrived
 			}
@@ -158,6 +161,7 @@ func (s *Session) add(arrived units.Instant, p parity.Packet, repair bool, rank 
 
 // drain takes what is in order. Until the camera's clock is known, packets wait.
 func (s *Session) drain(now units.Instant) {
+	s.buffer.Grace = s.Gate.grace
 	for s.Gate.time.Known() {
 		p, gap := s.buffer.Peek(now, !s.following)
 		if p == nil {
@@ -212,7 +216,7 @@ func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) 
 	}
 	s.feedback.plis = 0
 	frame := media.Frame{Codec: c, Layer: s.layer, Keyframe: piece.Keyframe, Timestamp: piece.Timestamp, Captured: captured, Data: s.frame}
-	frame.Origin, frame.Credit = origin, s.Gate.WayBack(now)
+	frame.Origin, frame.Credit, frame.Grace = origin, s.Gate.WayBack(now), s.Gate.grace
 	if frame.Keyframe && !s.unnamed {
 		s.unnamed = s.likeness.doubts(frame)
 	}

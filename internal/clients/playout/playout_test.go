@@ -46,7 +46,7 @@ type relay struct {
 func watch(gate *Gate, keyframes ...int) *relay {
 	r := &relay{now: start, origin: media.Timestamp(0).Add(-100 * ms), keyframes: keyframes}
 	r.Session = New(start, Config{Terms: terms, Out: r, Gate: gate, Deliver: func(_ units.Instant, f media.Frame) bool {
-		if r.now = r.now.Add(r.behindGate); !Fresh(r.now, f.Captured) {
+		if r.now = r.now.Add(r.behindGate); !Fresh(r.now, f.Captured, f.Grace) {
 			r.behindGate = 0
 			return false
 		}

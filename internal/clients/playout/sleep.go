@@ -13,6 +13,8 @@ import (
 type Sleep struct {
 	// Woke, if set, is told of each sleep as it is noticed: see [Gate.Slept].
 	Woke func(now units.Instant, slept time.Duration)
+	// Grace is the most that frames may have.
+	Grace time.Duration
 
 	// The wall clock's lead over the monotonic at the last reading, and the most that it has lately been.
 	lead, highest time.Duration
@@ -42,7 +44,7 @@ func (s *Sleep) Read(now units.Instant, wall int64) {
 	if slept <= shortestSleep {
 		return
 	}
-	if now.Sub(s.noticed) > media.Deadline { // or a frame may have waited through both
+	if now.Sub(s.noticed) > media.Deadline+s.Grace { // or a frame may have waited through both
 		s.lasted = 0
 	}
 	if s.lasted, s.noticed = s.lasted+slept, now; s.Woke != nil {

@@ -102,6 +102,7 @@ func New(c Config, shell session.Shell) *Publisher {
 func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {
 	size, meter := units.Bytes(len(frame.Data)), &p.meters[frame.Layer]
 	meter.Add(now, frame.Timestamp, size, frame.Keyframe)
+	p.rations[frame.Layer].Slow = slowness(now.Sub(frame.Captured))
 	if frame.Keyframe {
 		charged := min(frame.Captured, now) // or a source's wrong clock would put off the next until then
 		// One that is too old to send answers nobody. By its capture it would be paid

@@ -55,7 +55,7 @@ func (v *Viewer) beginHandover(now units.Instant) bool {
 		v.sayFarewell() // there is no picture to keep
 		return false
 	}
-	length := leaseFor(heir.RTT(), v.config.ReportsPerSecond)
+	length := v.leaseOn(heir)
 	v.handover = &handover{heir: heir, lease: lease{length: length}, notBefore: now.Add(v.subflows.opening(heir)), Handover: control.Handover{
 		Ticket: v.config.Rand.Uint32(), To: heir.Name(), Epoch: v.epoch + 1, LeaseMs: int(length / time.Millisecond),
 	}}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/clients/failover"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 )
 
@@ -28,6 +29,16 @@ func leaseFor(rtt time.Duration, reportsPerSecond int) time.Duration {
 		reportsPerSecond = usualReports
 	}
 	return min(leaseSlack+rtt+time.Second/time.Duration(reportsPerSecond), longestLease).Round(time.Millisecond)
+}
+
+// leaseOn returns the lease to grant on a line. A delayed picture may come from so far that the longest would lapse before any report renewed it.
+func (v *Viewer) leaseOn(l *failover.Line) time.Duration {
+	const usuallyFurthest = longestLease - leaseSlack - 50*time.Millisecond
+	further := max(l.RTT()-usuallyFurthest, 0)
+	if l.Terms.WebSocket {
+		further += 2 * l.RTT() // reports stop while TCP mends a loss, which this viewer has time for
+	}
+	return leaseFor(l.RTT(), v.config.ReportsPerSecond) + min(further, v.lines.Grace, longestLease).Round(time.Millisecond)
 }
 
 // lease is the viewer's bound on how long the active relay may go on sending.

@@ -99,11 +99,11 @@ func (v *Viewer) takeSpare(now units.Instant) bool {
 		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) }),
 		v.lines.Spare(func(l *failover.Line) bool { return l.Unconfirmed() && now.Sub(l.Opened) < l.RTT()/2 }),
 	)
-	if l == nil || v.handover != nil {
+	if l == nil || v.handover != nil || v.lines.Grace > 0 && !l.Measured() { // it may be far, and its lease must fit
 		return false
 	}
 	v.epoch++
-	v.activate(now, l, leaseFor(l.RTT(), v.config.ReportsPerSecond))
+	v.activate(now, l, v.leaseOn(l))
 	return true
 }
 

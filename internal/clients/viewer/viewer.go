@@ -24,6 +24,8 @@ type Config struct {
 	Scatter bool
 	// ReportsPerSecond is the rate of transport-wide feedback. Zero means 20.
 	ReportsPerSecond int
+	// Delay, if over media.Deadline, asks for a delayed picture whose frames may be so old. The relay may allow less, or none.
+	Delay time.Duration
 	// Lead is how long a frame may take from Deliver to the screen: see [playout.Gate].
 	Lead time.Duration
 	// Deliver is given each frame that is whole, fresh and decodable. The
@@ -55,6 +57,7 @@ type Stats struct {
 	Rival                       media.Rival        // of that one's publisher
 	Replaced                    bool               // that publisher has lately followed another
 	RTT                         time.Duration
+	Grace                       time.Duration // as the relay has granted; zero for a live picture
 	Frames                      int64
 	Bytes                       units.Bytes
 	Failovers                   int
@@ -72,7 +75,6 @@ type Viewer struct {
 
 	gate      *playout.Gate
 	playout   *playout.Session // of the active line; nil once the viewer is leaving it
-	hoppedAt  units.Instant    // when the last frame of another camera was shown
 	videoAt   units.Instant    // when the active line last brought video, or was activated
 	bestSince units.Instant    // when the relay last gave another reason than Best
 
@@ -99,8 +101,10 @@ func New(c Config, shell session.Shell) *Viewer {
 	dialer, _ := shell.(session.SubflowDialer)
 	v := &Viewer{
 		config: c, shell: shell, subflows: subflows{shell: dialer}, lines: failover.New(request, c.Relays, shell, c.Rand),
-		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting}, gate: &playout.Gate{Lead: c.Lead},
+		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting},
 	}
+	v.lines.Grace = media.GraceFor(c.Delay)
+	v.renewGate()
 	if c.Scatter {
 		v.lines.Scatter()
 	}
@@ -114,16 +118,20 @@ func (v *Viewer) Hop(now units.Instant, camera string) {
 	v.lines.Retarget(camera)
 	v.lines.Hopped(now, v.lines)
 	v.proof.hop(now)
-	v.hoppedAt, v.transit = v.proof.last, transit{}
-	v.gate = &playout.Gate{Lead: v.config.Lead}
+	v.transit = transit{}
+	v.renewGate()
 	v.stats.Camera, v.stats.Layer, v.stats.Why = camera, media.NoLayer, control.Starting
 	v.stats.Origin, v.senders = media.Origin{}, publishers{}
 }
 
+// renewGate starts afresh. What was captured before the last frame was shown may be older than that, and is refused.
+func (v *Viewer) renewGate() { v.gate = playout.NewGate(v.config.Lead, v.lines.Grace, v.proof.last) }
+
 // Succeed makes a new viewer go on from one that has just been closed, as if that
 // had hopped: it need not find out again what their link carries.
 func (v *Viewer) Succeed(old *Viewer) {
-	v.proof, v.hoppedAt = old.proof, old.proof.last
+	v.proof = old.proof
+	v.renewGate()
 	v.lines.Hopped(old.now, old.lines)
 	v.proof.hop(old.now)
 }
@@ -141,7 +149,7 @@ func (v *Viewer) Close() {
 func (v *Viewer) Stats() Stats {
 	stats := v.stats
 	stats.Replaced, stats.Frozen = v.now < v.senders.announceUntil, v.proof.frozen(v.now)
-	if stats.Why == control.Best && stats.Layer == media.NoLayer && v.now.Sub(v.bestSince) < media.Deadline {
+	if stats.Grace = v.gate.Grace(); stats.Why == control.Best && stats.Layer == media.NoLayer && v.now.Sub(v.bestSince) < media.Deadline+stats.Grace {
 		stats.Why = control.Starting // the first frame is on its way
 	} else if stats.Why == control.Best && stats.Frozen {
 		stats.Why = control.Undelivered
@@ -275,16 +283,13 @@ func (v *Viewer) play(now units.Instant) {
 	playing = playout.New(now, playout.Config{
 		Session: l.Session, Terms: l.Terms, Out: v.feedbackOn(l), Gate: v.gate, ReportsPerSecond: v.config.ReportsPerSecond,
 		Deliver: func(now units.Instant, frame media.Frame) bool {
-			if frame.Captured < v.hoppedAt {
-				return false // it may be older than the last frame of the camera before
-			}
-			if v.proof.needsKeyframe(now, frame) {
+			switch {
+			case frame.Grace > 0: // it crossed the link long ago, and to refuse it would throw away all that has since
+			case v.proof.needsKeyframe(now, frame):
 				return false
-			}
-			if playing.Unnamed() && v.stats.Layer != media.NoLayer && v.proof.doubts(now, frame, !shown) {
+			case playing.Unnamed() && v.stats.Layer != media.NoLayer && v.proof.doubts(now, frame, !shown):
 				return false // the next keyframe comes with Pongs of its own
-			}
-			if !v.proof.allows(now, frame, !shown) {
+			case !v.proof.allows(now, frame, !shown):
 				v.lines.Send(l, control.KindProof, control.Proof{Layer: v.proof.proven, Refused: true})
 				return false
 			}

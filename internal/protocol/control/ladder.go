@@ -16,6 +16,8 @@ type Ladder struct {
 	// Source is left out by a publisher that knows nothing of it. While it is
 	// Late no video comes, and this is the only sign that the camera is there.
 	Source media.SourceDelay `json:"source,omitzero"`
+	// Late says that the video is too old for any live viewer, and is sent and repaired for delayed ones.
+	Late bool `json:"late,omitempty"`
 	// Title is the last that a publisher was told, by any relay.
 	Title Title `json:"title,omitzero"`
 }
@@ -30,4 +32,6 @@ type Want struct {
 	Held [media.MaxLayers]*media.Timestamp `json:"held"`
 	// OnwardMs is how much of the deadline the video needs beyond this session, if it goes on to a far relay.
 	OnwardMs uint16 `json:"onward_ms,omitempty"`
+	// GraceMs is the longest that a viewer of a delayed picture has, beyond this session.
+	GraceMs uint16 `json:"grace_ms,omitempty"`
 }

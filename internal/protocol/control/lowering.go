@@ -20,9 +20,9 @@ type lowering struct {
 	by   time.Duration
 }
 
-// add takes a bound that has fallen to latest. It forgets the lowerings whose earlier frames are too old in any case.
-func (l *lowerings) add(latest, from media.Timestamp, by time.Duration) {
-	*l = slices.DeleteFunc(*l, func(old lowering) bool { return latest.Sub(old.from).Abs() > media.Deadline })
+// add takes a bound that has fallen to latest. It forgets the lowerings whose earlier frames are past the deadline in any case.
+func (l *lowerings) add(latest, from media.Timestamp, by, deadline time.Duration) {
+	*l = slices.DeleteFunc(*l, func(old lowering) bool { return latest.Sub(old.from).Abs() > deadline })
 	if len(*l) == mostLowerings { // to join two only makes frames seem older
 		last := (*l)[mostLowerings-1]
 		if *l, by = (*l)[:mostLowerings-1], max(by, 0)+last.by; last.from.Sub(from) > 0 {
@@ -30,7 +30,7 @@ func (l *lowerings) add(latest, from media.Timestamp, by time.Duration) {
 		}
 	}
 	if by > 0 {
-		*l = append(*l, lowering{from, min(by, media.Deadline)})
+		*l = append(*l, lowering{from, min(by, deadline)})
 	}
 }
 

@@ -57,6 +57,8 @@ type Ping struct {
 	Transit time.Duration
 	// Urgent asks for a deferred Pong too: the sender needs an answer that rests on no earlier Ping.
 	Urgent bool
+	// Grace asks for a delayed picture: see media.GraceFor. It is fixed for a session.
+	Grace time.Duration
 }
 
 // Pong answers a Ping at once. If the camera's clock had first to be asked for, a [Pong.Deferred] one follows.
@@ -84,6 +86,8 @@ type Pong struct {
 	Since Stamp
 	// From, unless it is zero, is the first timestamp that Clock can date: see [media.Reading].
 	From media.Timestamp
+	// Grace is as much of a viewer's as the operator allows.
+	Grace time.Duration
 }
 
 // Deferred reports whether the Pong waited for the camera, and so says nothing of the path that it came by.
@@ -129,7 +133,7 @@ func (p Ping) Append(b []byte) []byte {
 	words := []uint32{
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()),
 		uint32(p.Pledge.Milliseconds()), uint32(p.Wait.Milliseconds()), uint32(p.Bond), uint32(p.WayBack.Milliseconds()),
-		uint32(p.Transit.Milliseconds()), uint32(flag(p.Urgent)),
+		uint32(p.Transit.Milliseconds()), uint32(flag(p.Urgent)), uint32(p.Grace.Milliseconds()),
 	}
 	words = trimZeros(words, pingSize/4)
 	return appendWords(appendHeader(b, KindPing, 4*len(words)), words...)
@@ -143,14 +147,14 @@ func ParsePing(body []byte) (Ping, error) {
 	return Ping{
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Lease: millis(word(body, 3)), Pledge: millis(word(body, 4)), Wait: millis(word(body, 5)), Bond: Bond(word(body, 6)),
-		WayBack: millis(word(body, 7)), Transit: millis(word(body, 8)), Urgent: word(body, 9) != 0,
+		WayBack: millis(word(body, 7)), Transit: millis(word(body, 8)), Urgent: word(body, 9) != 0, Grace: millis(word(body, 10)),
 	}, nil
 }
 
 // Append appends the message to b.
 func (p Pong) Append(b []byte) []byte {
 	const reserved = 0 // older viewers add it to their bounds
-	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds()), reserved, uint32(p.Since), uint32(p.From)}, 0)
+	optional := trimZeros([]uint32{uint32(p.Bond), uint32(p.WayBack.Milliseconds()), reserved, uint32(p.Since), uint32(p.From), uint32(p.Grace.Milliseconds())}, 0)
 	start := len(b)
 	b = appendWords(appendHeader(b, KindPong, pongSize+4*len(optional)),
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Clock))
@@ -167,7 +171,7 @@ func ParsePong(body []byte) (Pong, error) {
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Clock: media.Timestamp(word(body, 3)),
 		Layer: media.Layer(body[17]), Why: Why(body[18]), CutOff: body[19] != 0, Bond: Bond(word(body, 5)),
-		WayBack: millis(word(body, 6)), Since: Stamp(word(body, 8)), From: media.Timestamp(word(body, 9)),
+		WayBack: millis(word(body, 6)), Since: Stamp(word(body, 8)), From: media.Timestamp(word(body, 9)), Grace: millis(word(body, 10)),
 	}
 	pong.setClockFlags(body[16])
 	return pong, nil

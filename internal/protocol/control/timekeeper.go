@@ -23,6 +23,8 @@ const rounding = 2 * time.Millisecond
 // the camera does. The zero Timekeeper is ready to use.
 type Timekeeper struct {
 	media.Clock
+	// Grace is that of the frames which it must date.
+	Grace time.Duration
 	// Timeline and Basis are what the last Pong to tell the time said of that clock.
 	Timeline uint32
 	Basis    media.Basis
@@ -51,7 +53,7 @@ func (k *Timekeeper) Hear(arrived units.Instant, pong Pong) (asked units.Instant
 	if asked, ok = pong.Echo.Instant(arrived); !ok {
 		return 0, false
 	}
-	if sample := min(arrived.Sub(asked), media.Deadline); k.RTT == 0 {
+	if sample := min(arrived.Sub(asked), k.deadline()); k.RTT == 0 {
 		k.RTT = sample
 	} else if !pong.Deferred() {
 		k.RTT += (sample - k.RTT) / 4
@@ -88,11 +90,13 @@ func (k *Timekeeper) noteLowering(now units.Instant, before media.Clock, from me
 	case from == 0:
 		k.lowerings = k.lowerings[:0]
 	case before.Known():
-		k.lowerings.add(k.Latest(now), from, before.Latest(now).Sub(k.Latest(now)))
+		k.lowerings.add(k.Latest(now), from, before.Latest(now).Sub(k.Latest(now)), k.deadline())
 	default: // they may be of any age
-		k.lowerings.add(k.Latest(now), from, media.Deadline)
+		k.lowerings.add(k.Latest(now), from, k.deadline(), k.deadline())
 	}
 }
+
+func (k *Timekeeper) deadline() time.Duration { return media.Deadline + k.Grace }
 
 // Slept says that our own clock has stood still for d, at some point before now, while the camera's ran on.
 // The bound is raised by as much, and Pings that may be from before then prove nothing.

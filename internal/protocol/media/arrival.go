@@ -30,9 +30,13 @@ type arrivals struct {
 	spread     units.Least // from the usual first packet to a keyframe's last
 	keyframeAt units.Instant
 	period     time.Duration // the longest wait for a keyframe so far; requests only shorten it
+	lateness
 }
 
 func (a *arrivals) add(now units.Instant, p *Packet) {
+	if a.delayed && a.setAside(now, p) {
+		return
+	}
 	if p.Captured < a.firstAt && now.Sub(a.firstAt) > frameMemory {
 		return // it has waited out a silence somewhere, and may be the only reading for a long while
 	}

@@ -72,7 +72,7 @@ func (d SourceDelay) Total() time.Duration {
 const onward = 50 * time.Millisecond
 
 // Late reports whether pictures have no chance of being on time when they set out.
-func (d SourceDelay) Late() bool { return d.Stale || d.Total() >= Deadline-onward }
+func (d SourceDelay) Late() bool { return d.Stale || PastLive(d.Total()) }
 
 // WorthMending reports whether the source and its uplink take so much of the time that distant viewers will feel it.
 func (d SourceDelay) WorthMending() bool { return d.Total()+d.Unexplained+d.Uplink >= Deadline/3 }

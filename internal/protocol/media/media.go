@@ -65,6 +65,8 @@ type Frame struct {
 	// Credit is how much of Captured rests on an operator's word: see package wayback. What is proved is so much earlier.
 	Credit time.Duration
 	Origin Origin // for a viewer
+	// Grace is zero unless it is a frame of a delayed picture.
+	Grace time.Duration
 	// Data is a VP8 frame, or an H.264 access unit in Annex B form.
 	Data []byte
 }

@@ -11,7 +11,7 @@ func (c *Camera) Share(now units.Instant) Camera {
 		// But a source that is late has nothing else, and its readers must see that.
 		t, s := &c.Tracks[l], &shared.Tracks[l]
 		s.tail = max(s.tail, t.sharedLast)
-		for int(s.head-s.tail) > len(s.slots)/2 && now.Sub(s.slot(s.tail).Captured) >= keep {
+		for int(s.head-s.tail) > len(s.slots)/2 && now.Sub(s.slot(s.tail).Captured) >= keep+t.grace {
 			s.tail++
 		}
 		if t.sharedLast = s.tail; !t.shared {
@@ -31,7 +31,7 @@ func (c *Camera) Reclaim() {
 // makeRoom frees a slot of a full ring.
 func (t *Track) makeRoom(now units.Instant) {
 	switch n, shared := len(t.slots), t.shared && t.tail >= t.sharedFrom; {
-	case n == 0 || n < maxSlots && (shared || now.Sub(t.slot(t.tail).Captured) < keep):
+	case n == 0 || n < maxSlots && (shared || now.Sub(t.slot(t.tail).Captured) < keep+t.grace):
 		t.renew(max(16, 2*n))
 	case shared: // so the ring is left to its readers
 		t.tail = t.head - maxSlots

@@ -47,6 +47,7 @@ type Track struct {
 	arrivals   arrivals
 	meter      Meter
 	busiest    busiest
+	grace      time.Duration
 
 	shared                 bool
 	sharedFrom, sharedLast Index // where the oldest copy that may be read begins, and the newest

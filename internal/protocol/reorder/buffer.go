@@ -81,6 +81,8 @@ type Buffer struct {
 
 	// Lost counts the packets given up.
 	Lost int64
+	// Grace is how much longer a hole is waited for, for the sake of a delayed picture.
+	Grace time.Duration
 }
 
 // Add takes a copy of p.
@@ -173,7 +175,7 @@ func (b *Buffer) GivesUp(adrift bool) units.Instant {
 func (b *Buffer) giveUp(adrift bool) (when units.Instant, to int) {
 	held := b.held()
 	to = slices.IndexFunc(held, func(s slot) bool { return s.packet != nil })
-	when = held[to].packet.Expires
+	when = held[to].packet.Expires.Add(b.Grace)
 	entry := -1
 	for i := to; i < len(held); i++ {
 		p := held[i].packet
@@ -186,7 +188,7 @@ func (b *Buffer) giveUp(adrift bool) (when units.Instant, to int) {
 			entry = i
 		}
 		if entry >= 0 && p.Marker {
-			if overtakes := b.moved.Add(patience); overtakes < when {
+			if overtakes := b.moved.Add(patience + b.Grace); overtakes < when {
 				return overtakes, entry
 			}
 			break

@@ -206,6 +206,7 @@ func (s *Session) hearLadder(now units.Instant, ladder control.Ladder) {
 	}
 	t.ladder, t.ladderAt, t.epoch = ladder, now, ladder.Epoch
 	s.described, s.timeline, s.codec = true, ladder.Timeline, ladder.Codec
+	s.fitPatience()
 	if s.writing(now) {
 		s.adoptRungs(now)
 	}

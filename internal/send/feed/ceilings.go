@@ -45,7 +45,7 @@ func (f *Feed) why() control.Why {
 	switch d := &f.decision; {
 	case f.lease.lapsed:
 		return control.NoLease
-	case f.sourceDelay().Late():
+	case f.sourceIsLate():
 		return control.LateSource
 	case d.Why == control.Undelivered:
 	case f.stream.layer == media.NoLayer && (d.Layer != media.NoLayer || d.Why == control.Best):

@@ -45,7 +45,7 @@ func (f *Feed) receiveControl(now, arrived units.Instant, kind control.Kind, bod
 // a report would say so too late.
 func (f *Feed) timeGreeting(arrived units.Instant, ping control.Ping) {
 	if greeted, ok := ping.Echo.Instant(arrived); ok && f.lease.epoch == control.Standby && ping.Epoch == 1 {
-		f.Gauge.RTT = max(f.Gauge.RTT, min(arrived.Sub(greeted), media.Deadline*4/5))
+		f.Gauge.RTT = max(f.Gauge.RTT, min(arrived.Sub(greeted), f.deadline()*4/5))
 	}
 }
 
@@ -66,7 +66,7 @@ func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
 
 // pong returns what every Pong says.
 func (f *Feed) pong(now units.Instant, ping control.Ping) control.Pong {
-	pong := control.Pong{Sent: control.StampAt(now), Epoch: f.lease.epoch, Echo: ping.Sent, Layer: f.stream.layer, Why: f.why()}
+	pong := control.Pong{Sent: control.StampAt(now), Epoch: f.lease.epoch, Echo: ping.Sent, Layer: f.stream.layer, Why: f.why(), Grace: f.Grace}
 	if f.timeline.follow(now, f.Camera) {
 		f.stream, f.repairs.Offset = newStream(f.Camera), f.timeline.offset
 	}

@@ -22,7 +22,7 @@ func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
 	if now.Sub(f.Gauge.Reported) > overdue {
 		transit = 0
 	}
-	return now.Add(max(transit, writeSlack) - media.Deadline)
+	return now.Add(max(transit, writeSlack) - f.deadline())
 }
 
 // oldestKeyframe is oldestOnTime for a keyframe to start from. One that has waited

@@ -48,7 +48,7 @@ func (f *Feed) allowedBacklog(now units.Instant) time.Duration {
 	if p == nil {
 		return maxBacklog
 	}
-	left := p.Captured.Add(media.Deadline - windowStands).Sub(now)
+	left := p.Captured.Add(f.deadline() - windowStands).Sub(now)
 	return min(max(left/windowFall, leastBacklog), maxBacklog)
 }
 

@@ -39,6 +39,7 @@ type Config struct {
 	Counts   *Counts     // shared by all of a relay's feeds
 
 	Asymmetry wayback.Asymmetry
+	Grace     time.Duration // zero unless its viewer has a delayed picture
 }
 
 // Counts is what feeds have sent, and what they have dropped and why.
@@ -125,7 +126,7 @@ func New(now units.Instant, c Config) *Feed {
 	f := &Feed{Config: c, lag: lag{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
 	f.Link = send.NewLink(&f.Terms, c.Camera, nil)
 	// A keyframe says its layer to a steered viewer, which may have lost every Pong that did.
-	f.repairs.Stream = send.Stream{ID: 1, Ranked: c.Steered, Most: maxKept, Memory: media.Deadline}
+	f.repairs.Stream = send.Stream{ID: 1, Ranked: c.Steered, Most: maxKept, Memory: f.deadline()}
 	if streams := c.Terms.Streams; len(streams) > 0 {
 		f.repairs.SSRC, f.repairs.RTX = streams[0].SSRC, streams[0].RTX
 	}
@@ -275,8 +276,8 @@ func (f *Feed) decide(now units.Instant) {
 	v.Ceilings.Lift(selector.Brief)
 	f.heldBack = false
 	v.Ladder, v.Sending = f.Camera.Ladder(now), f.stream.layer
-	v.Backlog, v.Missed, v.Deaf = f.stream.backlog(now), f.stream.missed, f.lag.habitual()
-	v.Room = media.Deadline - f.stream.age - f.transit()
+	v.Backlog, v.Missed, v.Deaf = f.backlog(now), f.stream.missed, f.lag.habitual()
+	v.Room = f.room()
 	v.Reserved = f.protection.reserves(v.Room)
 	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent() || f.padding.scarce(now)
 	v.Fragile = f.connection.timeout.recent(now)

@@ -81,7 +81,7 @@ func (f *Feed) worthResending(resume units.Instant, layer media.Layer, first *me
 	if first == nil {
 		return false
 	}
-	spare := media.Deadline - resume.Add(f.transit()+f.crossing(layer, first.Keyframe)).Sub(first.Captured)
+	spare := f.deadline() - resume.Add(f.transit()+f.crossing(layer, first.Keyframe)).Sub(first.Captured)
 	if spare > leastRoom && spare <= sizeRoom {
 		f.outlook.doubt(first.Captured, first.Captured.Add(verdict))
 	}

@@ -72,7 +72,7 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 	}
 	p := f.stream.pending()
 	if inFlight, _ := f.Ledger.InFlight(); o.probed > 0 && p != nil && p.Keyframe && inFlight >= harmless { // the padding's reports are on their way
-		due := p.Captured.Add(media.Deadline - gateSlack - inHand - o.trip/2 - f.crossing(f.stream.layer, true))
+		due := p.Captured.Add(f.deadline() - gateSlack - inHand - o.trip/2 - f.crossing(f.stream.layer, true))
 		if due > o.asked.Add(usualWait+o.trip) { // or it would spend its time, and still leave before them
 			return due
 		}
@@ -80,7 +80,7 @@ func (f *Feed) openingUntil(now units.Instant) units.Instant {
 	if inFlight, _ := f.Ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
 		return now
 	}
-	due := p.Captured.Add(media.Deadline - gateSlack - inHand - o.trip - f.crossing(f.stream.layer, false))
+	due := p.Captured.Add(f.deadline() - gateSlack - inHand - o.trip - f.crossing(f.stream.layer, false))
 	return min(due, f.restart.last.Add(longestGap))
 }
 

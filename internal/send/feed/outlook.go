@@ -49,7 +49,7 @@ func (o *outlook) sent(p *media.Packet) {
 // spare returns how much later a frame could leave the bottleneck, and still be
 // shown.
 func (f *Feed) spare(captured, leaves units.Instant) time.Duration {
-	return media.Deadline - gateSlack - f.transit() - leaves.Sub(captured)
+	return f.deadline() - gateSlack - f.transit() - leaves.Sub(captured)
 }
 
 // lookAhead does what can be done for a stream that has fallen behind.
@@ -86,7 +86,7 @@ func (f *Feed) lookAhead(now units.Instant) {
 	if spare >= 0 || anew < spare+behind {
 		return
 	}
-	o.doubt(p.Captured, p.Captured.Add(verdict))
+	o.doubt(p.Captured, p.Captured.Add(verdict+f.Grace))
 }
 
 // lookBack learns from a report what the viewer is about to complain of. That is

@@ -188,7 +188,7 @@ func (s *stream) trySwitch(now, oldest units.Instant, urgent bool) bool {
 	}
 	k := track.At(s.keyframe)
 	if k == nil || k.Captured < oldest || s.passed(k) {
-		if k != nil && k.Captured < oldest && s.layer == media.NoLayer {
+		if k != nil && k.Captured < oldest && s.layer == media.NoLayer && s.camera.Late(now) == 0 {
 			s.missed, s.missedAt = s.missed+1, k.Captured
 		} else if k != nil && k.Captured >= oldest && s.layer != media.NoLayer {
 			s.straggle.note(now, k.Captured)

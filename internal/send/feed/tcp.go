@@ -54,6 +54,6 @@ func (f *Feed) tellExpiry() {
 // plain player, which would show it.
 func (f *Feed) tellDeadline(p *media.Packet) {
 	if p.First && f.TCP != nil {
-		f.TCP.Perish(f.Session, p.Timestamp+f.timeline.offset, p.Captured.Add(media.Deadline-resetSlack))
+		f.TCP.Perish(f.Session, p.Timestamp+f.timeline.offset, p.Captured.Add(f.deadline()-resetSlack))
 	}
 }

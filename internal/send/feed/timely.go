@@ -57,7 +57,7 @@ func (f *Feed) budgetTime(now units.Instant) {
 	p := f.stream.pending()
 	f.view.InKeyframe = p != nil && p.Keyframe
 	// A late keyframe is a freeze, so both links' jitter is allowed for. The round trip is its least, three deviations under its mean.
-	usable := media.Deadline - gateSlack - f.transit() - 3*f.jitter()
+	usable := f.deadline() - gateSlack - f.transit() - 3*f.jitter()
 	var slack slacks
 	for l := range f.view.KeyframeRoom {
 		arrival := f.Camera.Arrival(now, media.Layer(l))
@@ -100,8 +100,13 @@ func (f *Feed) checkTime(now units.Instant) {
 	if lowest == media.NoLayer {
 		return
 	}
+	if age := f.Camera.Late(now); age > 0 && (f.Grace == 0 || age+f.transit() > f.deadline()) { // its frames are for others
+		*d = bwe.Decision{Layer: media.NoLayer, Next: min(d.Next, now.Add(knockEvery))}
+		d.Why, d.Climbing = f.blame(age)
+		return
+	}
 	arrival := f.Camera.Tracks[lowest].Arrival(now)
-	f.shortage.update(media.Deadline-gateSlack-f.transit()-arrival.Whole, max(f.view.Broken, f.stream.missedAt))
+	f.shortage.update(f.deadline()-gateSlack-f.transit()-arrival.Whole, max(f.view.Broken, f.stream.missedAt))
 	if f.shortage.on {
 		*d = bwe.Decision{Layer: media.NoLayer, Next: d.Next}
 		d.Why, d.Climbing = f.blame(arrival.Whole)

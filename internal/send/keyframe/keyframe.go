@@ -43,6 +43,9 @@ const (
 
 // Ration is one layer's allowance. The zero Ration is full.
 type Ration struct {
+	// Slow is how much longer than usual the encoder may take to answer.
+	Slow time.Duration
+
 	last  units.Instant // capture of the newest keyframe
 	paid  units.Instant // when all keyframes so far will have been paid for
 	cost  time.Duration // of the newest
@@ -87,7 +90,7 @@ func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant
 func (r *Ration) Newest() units.Instant { return r.last }
 
 func (r *Ration) due(need Need) units.Instant {
-	allowed := max(r.asked.Add(retry), r.recent[0].Add(window+r.behind))
+	allowed := max(r.asked.Add(retry+r.Slow), r.recent[0].Add(window+r.behind))
 	switch need {
 	case Again:
 		return max(allowed, r.last.Add(r.apart/2), r.paid.Add(-r.cost))

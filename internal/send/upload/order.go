@@ -111,10 +111,10 @@ func (s *Sender) spare() time.Duration {
 	if s.source != nil {
 		age = s.source.encoding[media.Base]
 	}
-	return max(tooOld-age-s.flight.Gauge.RTT, harmfulDelay)
+	return max(tooOld+s.overtime.grace-age-s.flight.Gauge.RTT, harmfulDelay)
 }
 
 // oldestUseful returns the capture time before which nothing is worth sending.
 func (s *Sender) oldestUseful(now units.Instant) units.Instant {
-	return now.Add(min(s.flight.Gauge.RTT/2, tooOld/4) - tooOld)
+	return now.Add(min(s.flight.Gauge.RTT/2, tooOld/4) - tooOld - s.overtime.grace)
 }

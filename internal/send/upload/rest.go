@@ -110,7 +110,7 @@ func (s *Source) alive(now units.Instant) bool {
 
 // ladder returns what the camera has to offer, with no regard to its uplink.
 func (s *Source) ladder(now units.Instant) media.Ladder {
-	ladder := s.camera.Ladder(now)
+	ladder := s.camera.Ladder(s.stalledAt(now))
 	for i := range ladder {
 		rung, l := &ladder[i], &s.rest.layers[i]
 		paused := s.rest.paused.Has(media.Layer(i))

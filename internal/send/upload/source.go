@@ -25,7 +25,8 @@ type Source struct {
 	// Title is repeated in every session's Ladders.
 	Title control.Title
 
-	newest media.Timestamp
+	newest              media.Timestamp
+	writtenAt, gracedAt units.Instant
 	// encoding is how old each layer's last frame was when it was written.
 	encoding [media.MaxLayers]time.Duration
 	// keyed is when its newest keyframe was captured, and replacing says that it came so soon after the one before that somebody must have missed that.
@@ -73,6 +74,7 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 		clock.Learn(frame.Captured, frame.Timestamp)
 	}
 	frame.Codec, s.encoding[frame.Layer] = s.camera.Codec, now.Sub(frame.Captured)
+	s.writtenAt = now
 	s.governor.written(now, frame.Layer)
 	s.rest.layers[frame.Layer].written(now)
 	track := &s.camera.Tracks[frame.Layer]

@@ -38,6 +38,7 @@ type Sender struct {
 
 	source   *Source // nil for a pull
 	pull     pull
+	overtime overtime
 	governor *governor
 	flight   flight
 	planned  units.Instant  // when parity last was
@@ -137,7 +138,7 @@ func (s *Sender) Receive(now units.Instant, datagram []byte) {
 
 // Advance sends what is due, and returns when to call it again.
 func (s *Sender) Advance(now units.Instant) units.Instant {
-	if s.publishing() {
+	if s.reviewOvertime(now); s.publishing() {
 		return s.publish(now)
 	}
 	if s.serving() {
@@ -172,6 +173,9 @@ func (s *Sender) Keyframes() (layers media.LayerSet) {
 	return layers
 }
 
+// Grace returns the longest that a viewer beyond the far end has.
+func (s *Sender) Grace() time.Duration { return s.overtime.wanted }
+
 // Packets returns how many it has sent, control messages aside.
 func (s *Sender) Packets() int64 { return s.sent }
 
@@ -204,6 +208,7 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 			return
 		}
 		s.want, s.wanted, s.onward = want.Serial, want.Layers, time.Duration(want.OnwardMs)*time.Millisecond
+		s.overtime.wanted = media.GraceFor(media.Deadline + time.Duration(want.GraceMs)*time.Millisecond)
 		if s.keepBase(&want); s.serving() {
 			s.follow(now, &want)
 		}
@@ -236,7 +241,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	}
 	delay := s.camera.Delay(now)
 	if s.source != nil && delay.WorthMending() { // the relay cannot judge frames that it never gets
-		delay.Stale = now.Add(-s.source.encoding[media.Base]) < s.oldestUseful(now)
+		delay.Stale = now.Add(-s.source.encoding[media.Base]) < s.oldestUseful(now).Add(s.overtime.grace)
 	} else if s.source != nil { // a program need not explain its delay, and may have stopped since
 		age := s.source.encoding[media.Base]
 		// One that is only just in time to set out leaves none for a keyframe.
@@ -249,6 +254,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	}
 	names := control.NamesOf(now, s.camera)
 	changed := s.names != names || s.told.Epoch != s.epoch || s.told.Title != title || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
+	changed = changed || s.told.Late != (s.overtime.grace > 0)
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]
 		changed = changed || rung.Live != told.Live || rung.Resting != told.Resting || rung.Withheld != told.Withheld || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
@@ -258,7 +264,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	}
 	if now >= s.tellAt {
 		s.told = control.Ladder{
-			Serial: s.told.Serial + 1, Epoch: s.epoch,
+			Serial: s.told.Serial + 1, Epoch: s.epoch, Late: s.overtime.grace > 0,
 			Codec: s.camera.Codec, Timeline: s.camera.Timeline, Rungs: rungs, Source: delay, Title: title,
 		}
 		if s.names = names; names != (control.Names{}) {
