@@ -81,9 +81,6 @@ func (c *simCommand) Run(ctx context.Context) (err error) {
 		if s.Browsers() > 0 {
 			fmt.Println(noBrowsers)
 		}
-		for _, caveat := range s.Caveats() {
-			fmt.Println(caveat)
-		}
 		return c.sweep(ctx, sideBySide)
 	}
 	verdict, err := c.once(ctx, s, c.Out, sim.Options{Workers: c.Workers, Progress: simProgress()})
@@ -140,7 +137,7 @@ func (c *simCommand) once(ctx context.Context, s *scenario.Scenario, out string,
 	if err != nil {
 		return nil, badInput(err)
 	}
-	if judge.Notes = s.Caveats(); s.Browsers() > 0 {
+	if s.Browsers() > 0 {
 		judge.Notes = append(judge.Notes, noBrowsers)
 	}
 	if c.salt != 0 {

@@ -3,6 +3,8 @@
 package send
 
 import (
+	"slices"
+
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -14,7 +16,7 @@ import (
 // Header is what a packet of video takes on the wire beside its payload.
 const Header = session.Overhead + 20
 
-// Carrier takes a Link's RTP packets to its peer, over one path or several. The Ledger enters each just after.
+// Carrier takes a Link's RTP packets to its peer. The Ledger enters each just after.
 type Carrier interface{ Carry(head, body []byte) }
 
 // Link writes a camera's packets to one peer, and keeps account of them. Each Send method
@@ -30,11 +32,18 @@ type Link struct {
 	terms  *session.Terms
 	camera *media.Camera
 	head   []byte
+	paths  *paths // nil unless there are several, which then stand in for the Carrier
 }
 
 // NewLink returns a Link that has sent nothing.
 func NewLink(terms *session.Terms, camera *media.Camera, carrier Carrier) Link {
-	return Link{Carrier: carrier, Gauge: path.NewGauge(), terms: terms, camera: camera}
+	l := Link{Carrier: carrier, Gauge: path.NewGauge(), terms: terms, camera: camera}
+	lacksRTX := func(s session.Stream) bool { return s.RTX == 0 }
+	// Only reports tell the paths apart, and only a repair stream gives a second copy a number of its own.
+	if terms != nil && terms.Paths != nil && terms.Extensions.TransportSeq != 0 && terms.Formats[camera.Codec].RTX != 0 && !slices.ContainsFunc(terms.Streams, lacksRTX) {
+		l.paths = newPaths(terms.Paths)
+	}
+	return l
 }
 
 // SendVideo sends the packet at index in a layer's track, which is p.
@@ -44,7 +53,7 @@ func (l *Link) SendVideo(now units.Instant, s *Stream, layer media.Layer, index 
 		s.Keyframe = s.Log.Head()
 	}
 	s.Add(Packet{Index: index, Sent: now, transportSeq: h.TransportSeq, Layer: layer, Age: uint16(now.Sub(p.Captured).Milliseconds())})
-	return l.write(now, h.Append(l.head[:0], l.terms.Extensions), p.Payload, s.entry(h.Seq))
+	return l.write(now, s, h.Append(l.head[:0], l.terms.Extensions), p.Payload, s.entry(h.Seq))
 }
 
 // SendSeam sends a marker with no payload, which says that what comes next follows the frame that ends at index.
@@ -52,13 +61,17 @@ func (l *Link) SendSeam(now units.Instant, s *Stream, layer media.Layer, index m
 	h := l.header(s, &media.Packet{Timestamp: follows, Last: true}, layer, s.Log.Head())
 	s.Add(Packet{Index: index, Sent: now, Layer: layer, marked: true})
 	s.Keyframe = s.Log.Head()
-	return l.write(now, h.AppendPadding(l.head[:0], l.terms.Extensions, 0), nil, s.entry(h.Seq))
+	return l.write(now, s, h.AppendPadding(l.head[:0], l.terms.Extensions, 0), nil, s.entry(h.Seq))
 }
 
 // SendRepair sends the stream's Pending packet again. It must still be in its track.
 func (l *Link) SendRepair(now units.Instant, s *Stream) units.Bytes {
 	n, lost := s.Pending()
 	s.Done(lost)
+	return l.sendAgain(now, s, n, lost)
+}
+
+func (l *Link) sendAgain(now units.Instant, s *Stream, n int64, lost *Packet) units.Bytes {
 	lost.Sent, lost.Lost, lost.Tries = now, false, max(lost.Tries, lost.Tries+1)
 	p := l.Video(lost)
 	h, body := l.header(s, p, lost.Layer, n), p.Payload
@@ -69,7 +82,8 @@ func (l *Link) SendRepair(now units.Instant, s *Stream) units.Bytes {
 		h.TransportSeq = lost.transportSeq
 		return l.repeat(h.Append(l.head[:0], l.terms.Extensions), body)
 	}
-	return l.write(now, l.asRTX(s, h).AppendRTX(l.head[:0], l.terms.Extensions, h.Seq), body, s.entry(h.Seq))
+	lost.transportSeq = h.TransportSeq
+	return l.write(now, s, l.asRTX(s, h).AppendRTX(l.head[:0], l.terms.Extensions, h.Seq), body, s.entry(h.Seq))
 }
 
 // SendParity covers the newest packets since the last keyframe, up to window of them, that were
@@ -94,7 +108,7 @@ func (l *Link) SendParity(now units.Instant, s *Stream, window int64, oldest uni
 	last := h.Seq
 	h = l.asRTX(s, h)
 	h.PayloadType, h.Marker = l.terms.Formats[l.camera.Codec].Parity, false
-	return l.write(now, h.Append(l.head[:0], l.terms.Extensions), s.encoder.Payload(), path.Sent{Seq: last})
+	return l.write(now, s, h.Append(l.head[:0], l.terms.Extensions), s.encoder.Payload(), path.Sent{Seq: last})
 }
 
 // SendPadding sends a packet of that size, or the least possible, that holds nothing.
@@ -109,7 +123,7 @@ func (l *Link) SendPadding(now units.Instant, s *Stream, size units.Bytes, after
 		}
 		s.Add(Packet{Sent: now, Layer: media.NoLayer, transportSeq: h.TransportSeq, padding: uint16(size), marked: marked, Index: media.Index(h.Timestamp)})
 	}
-	return l.write(now, h.AppendPadding(l.head[:0], l.terms.Extensions, int(size-session.Overhead)), nil, path.Sent{})
+	return l.write(now, s, h.AppendPadding(l.head[:0], l.terms.Extensions, int(size-session.Overhead)), nil, path.Sent{})
 }
 
 // RepeatPadding sends again the padding that took the number n.
@@ -158,13 +172,17 @@ func (l *Link) repeat(head, body []byte) units.Bytes {
 	return Header + units.Bytes(len(body))
 }
 
-func (l *Link) write(now units.Instant, head, body []byte, sent path.Sent) units.Bytes {
-	l.Carrier.Carry(head, body)
+func (l *Link) write(now units.Instant, s *Stream, head, body []byte, sent path.Sent) units.Bytes {
 	size := session.Overhead + l.terms.Framing + units.Bytes(len(head)+len(body))
 	if train := l.Pacer.Train(); !train.Plain {
 		sent.Train = train.ID
 	}
-	if sent.At, sent.Size = now, uint16(size); l.terms.Extensions.TransportSeq != 0 {
+	if sent.At, sent.Size = now, uint16(size); l.paths == nil {
+		l.Carrier.Carry(head, body)
+	} else {
+		l.paths.carry(head, body, s, sent)
+	}
+	if l.terms.Extensions.TransportSeq != 0 {
 		l.Ledger.Add(sent)
 	}
 	if l.LastSent == now {

@@ -15,7 +15,7 @@ import (
 type Packet struct {
 	Index           media.Index   // padding is in no track, and has its timestamp here
 	Sent            units.Instant // most recently
-	transportSeq    uint16        // the first time
+	transportSeq    uint16        // of its latest sending
 	padding         uint16        // the size of padding that took a sequence number
 	Age             uint16        // of its frame when it was first sent, in milliseconds
 	Layer           media.Layer   // NoLayer for padding

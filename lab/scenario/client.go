@@ -50,6 +50,11 @@ func (r *resolver) client(group node, kind string, in Place, i int) (Client, dic
 	for i, other := range paths[1:] {
 		c.OtherPaths = append(c.OtherPaths, OtherPath{Path: r.path(other, d.of(fmt.Sprint("path ", i+1)))})
 	}
+	if metered := group.get("metered"); metered.boolean(false) {
+		if metered.require(len(paths) > 1, "keeps the last of several paths for rescue; give paths, as in [[dish], [lte]]"); len(paths) > 1 {
+			c.OtherPaths[len(paths)-2].Metered = true
+		}
+	}
 	return c, d
 }
 
@@ -88,7 +93,7 @@ func (r *resolver) nat(nearest []int) string {
 
 func (r *resolver) cameras(group node) {
 	group.keys("name", "count", "path", "layers", "fps", "encoder", "scene", "frame_spread", "keyframe_ratio", "keyframe_every",
-		"keyframes_on_request", "encode_delay", "still", "declares_layers", "all_layers", "clock", "in", "paths")
+		"keyframes_on_request", "encode_delay", "still", "declares_layers", "all_layers", "clock", "in", "paths", "metered")
 	s, in := r.Scenario, r.home(group)
 	count := r.members(group)
 	r.groups[group.get("name").text] = cameraGroup{len(s.Cameras), count}
@@ -129,7 +134,7 @@ func layersOf(n node, d dice) []units.Bitrate {
 
 func (r *resolver) viewers(group node) {
 	group.keys("name", "count", "path", "watch", "join", "leave", "rebind_every", "hop_every", "reports_per_second", "clock",
-		"client", "first_visit", "carrier", "one_connection", "in", "paths", "deadline")
+		"client", "first_visit", "carrier", "one_connection", "in", "paths", "metered", "deadline")
 	s, in := r.Scenario, r.home(group)
 	favour := r.popularity(group.need("watch", "{cameras: cam}"))
 	for i := range r.members(group) {

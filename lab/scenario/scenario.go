@@ -71,6 +71,7 @@ type Client struct {
 type OtherPath struct {
 	Path    []int          `json:"path"`
 	Address netip.AddrPort `json:"address"`
+	Metered bool           `json:"metered,omitempty"` // it is for rescue only
 }
 
 // Paths returns all of the client's paths, Path first.

@@ -6,9 +6,7 @@ import (
 	"strings"
 )
 
-// The format has keys that the checker can judge, and that no client can act on.
-
-// Caveats returns what the report of a run must say of clients that did less than the scenario describes.
+// Caveats returns what the report of a drill must say of clients that did less than the scenario describes.
 func (s *Scenario) Caveats() []string {
 	var groups []string
 	for _, c := range s.Clients() {
@@ -19,6 +17,6 @@ func (s *Scenario) Caveats() []string {
 	if groups == nil {
 		return nil
 	}
-	return []string{fmt.Sprintf("No client can use several paths. These ran on their FIRST PATH ALONE, and are judged by what all their paths allow: %s.",
+	return []string{fmt.Sprintf("A drill gives a client one path. These ran on their FIRST PATH ALONE, and are judged by what all their paths allow: %s.",
 		strings.Join(slices.Compact(groups), ", "))}
 }

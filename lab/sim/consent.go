@@ -32,6 +32,7 @@ func (e *end) hears(client netip.AddrPort, video bool) {
 	now := e.host.Now()
 	switch e.heard = now; {
 	case e.socket != nil: // it has no ICE
+	case e.paths != nil:
 	case e.dialled && video:
 		if e.video = now; e.booked > now+videoGap {
 			e.book()
@@ -48,6 +49,8 @@ func (e *end) nextCheck() time.Duration {
 	switch {
 	case !e.dialled || e.socket != nil:
 		return vtime.Never
+	case e.paths != nil:
+		return e.paths.nextCheck()
 	case e.checked <= e.video:
 		return min(max(e.video+videoGap, e.checked+e.lag.Spacing(0)), e.checked+consentInterval)
 	case e.heard < e.checked:
@@ -80,7 +83,9 @@ func (e *end) tend() {
 	if e.state != open {
 		return
 	}
-	if now >= e.nextCheck() {
+	if e.paths != nil && e.dialled {
+		e.paths.check()
+	} else if now >= e.nextCheck() {
 		e.check(e.host.address)
 	}
 	e.book()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -39,6 +40,8 @@ type end struct {
 	subflows    *subflows // nil until it has asked for one, or been offered one
 	session     *end      // whose subflow it is; nil if it is a session's first connection
 	connection  int       // its number in the record
+	paths       *paths    // nil unless it has several
+	modem       *host     // at the dialler: the one that its handshake is on, if not the first
 	consent
 	roundTrip time.Duration    // at the dialler: as its SYN found
 	refusal   *session.Refusal // at the relay: what it said to the offer
@@ -139,7 +142,7 @@ func (e *end) fail(why session.Refusal) {
 // client returns the dialler's address, as this end knows it.
 func (e *end) client() netip.AddrPort {
 	if e.dialled {
-		return e.host.address
+		return cmp.Or(e.modem, e.host).address
 	}
 	return e.remote
 }
@@ -160,6 +163,7 @@ func (e *end) after(d time.Duration, still state, f func()) {
 func (e *end) opened() {
 	now := e.host.Now()
 	e.state, e.heard, e.checked, e.video = open, now, now, relaysStart
+	e.openPaths()
 	e.book()
 	e.host.machine.Opened(e.host.now(), e.id, e.terms())
 	e.host.touch()
@@ -178,6 +182,9 @@ func (e *end) terms() session.Terms {
 	}
 	if e.dialled && e.request.FalseStart {
 		t.FalseStart, t.RoundTrip, t.Roomy = true, e.shaken, session.Roomy(e.tlsTook, e.shaken)
+	}
+	if e.paths != nil {
+		t.Paths = e.paths
 	}
 	t.Formats[media.VP8] = vp8
 	if e.socket != nil {

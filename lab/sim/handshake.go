@@ -107,12 +107,12 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 			from.emit(size, client, x.by == syn && from.dialled, effect)
 		}
 	}
-	ask := func(life time.Duration) {
+	askFrom := func(from netip.AddrPort, life time.Duration) {
 		if answered {
 			return
 		}
 		sent := e.host.Now()
-		send(e, x.request, e.host.address, func(client netip.AddrPort) {
+		send(e, x.request, from, func(client netip.AddrPort) {
 			answers, no := x.serve(far, client)
 			if !answers {
 				return
@@ -129,11 +129,20 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 					return
 				}
 				if answered = true; x.by == syn {
-					e.roundTrip = e.host.Now() - sent
+					e.roundTrip, e.modem = e.host.Now()-sent, e.host.modemAt(client)
 				}
 				done(no)
 			})
 		})
+	}
+	ask := func(life time.Duration) {
+		if x.by == overTCP || e.onWebSocket {
+			askFrom(e.client(), life)
+			return
+		}
+		for on := range session.Path(1 + len(e.host.modems)) {
+			askFrom(e.host.modem(on).address, life)
+		}
 	}
 	lag := e.lag // which a SYN has yet to learn
 	patience := lag.Spacing(x.patience)

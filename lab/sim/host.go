@@ -42,8 +42,10 @@ type host struct {
 	hopped    bool
 	startedAt time.Duration // a relay's process
 
-	up, down route             // a client's way to the relays of its area, and back
-	far      []*farWay         // by relay, its ways to the others
+	up, down route     // a client's way to the relays of its area, and back
+	far      []*farWay // by relay, its ways to the others
+	modems   []*host   // a client's paths after the first; each has only an address and routes
+	metered  session.PathSet
 	backbone []route           // a relay's way to each other one
 	cuts     []*scenario.Fault // the isolations in force
 	side     int               // of a split of the cluster, which nothing between relays crosses
@@ -87,7 +89,7 @@ func (h *host) advance() {
 // arrive takes a packet from the network.
 func (h *host) arrive(p *packet) {
 	switch {
-	case h.kind != scenario.Cluster && p.client != h.address: // one that it had before
+	case h.kind != scenario.Cluster && p.client != h.modemAt(p.client).address: // one that it had before
 		h.stock().release(p)
 	case h.cuts != nil && h.isCut(p.from.kind, scenario.Inbound):
 		h.stock().release(p)
@@ -103,6 +105,7 @@ func (h *host) take(p *packet) {
 	switch e := p.end; {
 	case p.effect != nil:
 		p.effect(p.client)
+	case e.state == open && e.paths != nil && !e.paths.takes(p):
 	case e.state == open:
 		e.hears(p.client, !wire.IsRTCP(p.datagram))
 		h.machine.Receive(h.now(), h.instant(p.arrived), e.id, p.datagram)
@@ -120,9 +123,9 @@ func (h *host) transmit(p *packet, to *host) {
 	case p.kernel && (h.onlyUDP || to.onlyUDP), h.isSplitFrom(to):
 		h.stock().release(p)
 	case h.kind != scenario.Cluster:
-		p.launch(h.Island, h.wayTo(to).up)
+		p.launch(h.Island, h.modemAt(p.client).wayTo(to).up)
 	case to.kind != scenario.Cluster:
-		p.launch(h.Island, to.wayTo(h).down)
+		p.launch(h.Island, to.modemAt(p.client).wayTo(h).down)
 	case h.side != to.side && h != h.sim.bus.host:
 		h.stock().release(p)
 	default:
@@ -152,6 +155,15 @@ func (h *host) Send(id session.ID, head, body []byte) {
 		e.sendOnSocket(head, body)
 		return
 	}
+	if e.paths != nil {
+		e.paths.send(head, body)
+		return
+	}
+	h.sendVia(e, e.client(), 0, head, body)
+}
+
+// sendVia sends a datagram from or to the dialler at an address.
+func (h *host) sendVia(e *end, client netip.AddrPort, index uint32, head, body []byte) {
 	size := units.Bytes(len(head)+len(body)) + session.Overhead
 	if wire.IsRTCP(head) {
 		size += srtcpIndex
@@ -160,7 +172,7 @@ func (h *host) Send(id session.ID, head, body []byte) {
 	}
 	p := h.stock().packet(head, body)
 	p.end, p.size = e.far, size
-	p.flow, p.client = e.flow, e.client()
+	p.flow, p.client, p.index = e.flow, client, index
 	h.transmit(p, e.peer)
 }
 

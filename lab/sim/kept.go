@@ -24,7 +24,7 @@ var reset = &session.Refusal{Reason: session.Unreachable, Detail: "connection re
 // leaveOpen notes that the relay has answered on the session's connection.
 func (e *end) leaveOpen() {
 	if e.host.idle != nil {
-		e.host.idle[e.peer] = idle{e.host.address, e.host.Now(), e.roundTrip}
+		e.host.idle[e.peer] = idle{e.client(), e.host.Now(), e.roundTrip}
 	}
 }
 
@@ -43,7 +43,7 @@ func (e *end) reuse(x exchange, done func(*session.Refusal), afresh func()) {
 		}
 		return serve(far, client)
 	}
-	e.roundTrip, e.stepped = c.roundTrip, e.host.Now()
+	e.roundTrip, e.stepped, e.modem = c.roundTrip, e.host.Now(), e.host.modemAt(c.from)
 	e.exchange(x, func(no *session.Refusal) {
 		if no == reset {
 			afresh()

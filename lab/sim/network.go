@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/vtime"
@@ -37,39 +38,52 @@ func (m *sim) lay() []*host {
 	for i, client := range clients {
 		at := sites[i]
 		h := m.newHost(at.home, scenario.Cameras, i, client.Clock)
-		path, away, toward := client.Path, at.home, at.back // the video's way, and the other
 		if i >= len(s.Cameras) {
 			h.kind, h.index = scenario.Viewers, i-len(s.Cameras)
 		}
-		var forward, reverse []*pipe
-		for _, index := range path {
-			pipes, made := shared[index]
-			if !made {
-				link := &s.Links[index]
-				model, common := netem.New(link.Spec, 0, link.Seed), isCommon(link)
-				pipes = [2]*pipe{newPipe(away, model.Forward, common), newPipe(toward, model.Reverse, common)}
-				if common {
-					shared[index] = pipes
-				}
+		h.address, h.place, hosts[i] = client.Address, client.In, h
+		m.layPath(h, at, client.Path, client.Seed, shared)
+		for n, other := range client.OtherPaths {
+			modem := &host{kind: h.kind, address: other.Address, place: h.place}
+			m.layPath(modem, at, other.Path, client.Seed+uint64(n+1)<<32, shared)
+			h.modems = append(h.modems, modem)
+			if other.Metered {
+				h.metered = h.metered.With(session.Path(n + 1))
 			}
-			forward, reverse = append(forward, pipes[0]), append(reverse, pipes[1])
-		}
-		slices.Reverse(reverse)
-		if h.kind == scenario.Viewers {
-			forward, reverse = reverse, forward
-		}
-		h.address, h.place = client.Address, client.In
-		h.up, h.down = m.route(at.home, forward, m.relays[0].Island), m.route(at.back, reverse, at.home)
-		m.layFarWays(h, at, forward, client.Seed)
-		if hosts[i] = h; at.hasViewers {
-			at.notice = min(at.notice, h.up.notice)
-			at.home.GivesNotice(at.notice)
-		} else {
-			at.notice = min(at.notice, h.down.notice)
-			at.home.GetsNotice(at.notice)
 		}
 	}
 	return hosts
+}
+
+// layPath gives a client, or one of its further modems, its routes over some links.
+func (m *sim) layPath(h *host, at *site, path []int, seed uint64, shared map[int][2]*pipe) {
+	away, toward := at.home, at.back // the video's way, and the other
+	var forward, reverse []*pipe
+	for _, index := range path {
+		pipes, made := shared[index]
+		if !made {
+			link := &m.scenario.Links[index]
+			model, common := netem.New(link.Spec, 0, link.Seed), isCommon(link)
+			pipes = [2]*pipe{newPipe(away, model.Forward, common), newPipe(toward, model.Reverse, common)}
+			if common {
+				shared[index] = pipes
+			}
+		}
+		forward, reverse = append(forward, pipes[0]), append(reverse, pipes[1])
+	}
+	slices.Reverse(reverse)
+	if h.kind == scenario.Viewers {
+		forward, reverse = reverse, forward
+	}
+	h.up, h.down = m.route(at.home, forward, m.relays[0].Island), m.route(at.back, reverse, at.home)
+	m.layFarWays(h, at, forward, seed)
+	if at.hasViewers {
+		at.notice = min(at.notice, h.up.notice)
+		at.home.GivesNotice(at.notice)
+	} else {
+		at.notice = min(at.notice, h.down.notice)
+		at.home.GetsNotice(at.notice)
+	}
 }
 
 // isCommon reports whether the packets of a link's users can affect each other.
@@ -94,7 +108,7 @@ func (m *sim) sites(clients []*scenario.Client) []*site {
 	firstUser := map[int]int{}
 	for i, client := range clients {
 		leader[i] = i
-		for _, index := range client.Path {
+		for _, index := range slices.Concat(client.Paths()...) {
 			if other, used := firstUser[index]; used {
 				leader[find(i)] = find(other)
 			} else if isCommon(&m.scenario.Links[index]) {

@@ -36,6 +36,7 @@ type packet struct {
 	from, to *host
 	size     units.Bytes    // with its IP header
 	flow     uint32         // stands for its addresses and ports
+	index    uint32         // SRTCP's, if its session has several paths
 	client   netip.AddrPort // the public address of the end that dialled
 	arrived  time.Duration
 

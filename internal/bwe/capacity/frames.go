@@ -44,6 +44,7 @@ type Frames struct {
 	stalls       stalls
 	occupied     float64 // the share of recent time in which others have kept the link busy
 	contended    bool
+	sum          path.Sum // stands in for both rates, if there is one
 
 	// The part of a packet's queueing delay that is none of our making: the least of late, and the median of the rest.
 	floor     [2]time.Duration
@@ -84,6 +85,7 @@ func (f *Frames) Observe(now units.Instant, samples []path.Sample, g *path.Gauge
 		f.newest = *s
 	}
 	f.stalls.lapse(now, g)
+	f.sum = g.Sum
 }
 
 // add takes the time that the link spent on a packet. It goes by delays and not by
@@ -119,7 +121,7 @@ func (f *Frames) occupy(pause time.Duration, byOthers bool) {
 }
 
 // Varies reports whether the link is one whose frames say more than probes do.
-func (f *Frames) Varies() bool { return f.stalls.habitual && !f.contended }
+func (f *Frames) Varies() bool { return f.stalls.habitual && !f.contended || f.sum.Mean != 0 }
 
 // Stalled returns when the link was last heard to have stood still.
 func (f *Frames) Stalled() units.Instant { return f.stalls.last }
@@ -127,6 +129,9 @@ func (f *Frames) Stalled() units.Instant { return f.stalls.last }
 // Estimate returns what the frames say. They give no upper bound.
 func (f *Frames) Estimate() Estimate {
 	mean, recent := f.mean.rate(), f.recent.rate()
+	if f.sum.Mean != 0 {
+		mean, recent = f.sum.Mean, f.sum.Recent
+	}
 	return Estimate{
 		Low: min(mean.Times(1/meanMargin), recent.Times(1/recentMargin)), High: Unbounded,
 		Likely: mean, Limited: true, Limiter: Queue, Varying: true, Recent: recent,

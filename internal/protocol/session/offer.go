@@ -118,6 +118,8 @@ type Terms struct {
 	// Framing is what each packet costs on the wire beyond Overhead. Left uncounted,
 	// it would make every link seem a few per cent narrower than it is.
 	Framing units.Bytes
+	// Paths is nil unless the session has several.
+	Paths Paths
 	// WebSocket says that one carries the session.
 	WebSocket bool
 	// RoundTrip is at least the path's, as the handshake showed it. It is zero unless we answered the offer, or made a FalseStart.

@@ -138,7 +138,7 @@ func New(now units.Instant, c Config) *Feed {
 	}
 	f.Ledger, f.repairs.Log = path.LedgerIn(f.near.ledger[:]), ring.In(f.near.log[:])
 	f.view = bwe.View{Gauge: &f.Gauge, Beat: c.Beat}
-	if c.Steered && c.Asymmetry != 0 {
+	if c.Steered && c.Asymmetry != 0 && c.Terms.Paths == nil { // the statement is of one path, and a round trip may cross two
 		f.wayBack = wayback.New(c.Asymmetry, c.Terms.Framing)
 	}
 	f.decision.Layer, f.demand.Keyframe = media.NoLayer, media.NoLayer
@@ -167,8 +167,10 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 			f.receiveReport(now, arrived, packet)
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
-				f.carrier.nacked(arrived, seq)
-				f.repeatPadding(now, seq)
+				if !f.Overtaken(&f.repairs.Stream, seq) {
+					f.carrier.nacked(arrived, seq)
+					f.repeatPadding(now, seq)
+				}
 			}
 		case wire.KindPLI, wire.KindFIR:
 			f.noteLate(now)
@@ -202,6 +204,9 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 		}
 	}
 	next := min(f.sendDeferred(now), f.send(now), f.decision.Next, f.watchLease(now))
+	if f.Several() {
+		next = min(next, f.rescue(now))
+	}
 	f.demand = f.seam.add(f.need(now), f.stream.layer)
 	return next
 }
@@ -237,7 +242,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	room.arrivals = f.report.Arrivals
 	if ok {
 		f.carrier.read(now, &f.report)
-		room.samples, ok = f.Ledger.Settle(room.samples[:0], &f.report)
+		room.samples, ok = f.Settle(now, arrived, room.samples[:0], &f.report)
 	}
 	if !ok {
 		f.Counts.BadReports++

@@ -42,6 +42,18 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *send.Packet) {
 	}
 }
 
+// rescue sends again what is overdue on one of several paths, and returns when to call it again.
+func (f *Feed) rescue(now units.Instant) units.Instant {
+	if !f.leased(now) || f.unvouched(now) || f.mistakable() || f.seam.stopped {
+		return units.Never
+	}
+	before := f.Ledger.NextSeq()
+	video, padding, next := f.Rescue(now, f.oldestOnTime(now), &f.repairs.Stream, f.stream.last)
+	f.Counts.Repair, f.Counts.Padding = f.Counts.Repair+video, f.Counts.Padding+padding
+	f.Counts.Packets += int64(f.Ledger.NextSeq() - before)
+	return next
+}
+
 // canPad reports whether padding may be sent. With no repair stream to carry
 // it, it takes the video's sequence numbers, and so must not split a frame.
 func (f *Feed) canPad() bool {

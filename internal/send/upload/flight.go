@@ -74,7 +74,7 @@ func (f *flight) read(now units.Instant, packet []byte, video units.Bitrate, int
 		return r, false
 	}
 	before, _ := f.Ledger.InFlight()
-	if f.samples, _ = f.Ledger.Settle(f.samples[:0], &f.report); len(f.samples) == 0 {
+	if f.samples, _ = f.Settle(now, now, f.samples[:0], &f.report); len(f.samples) == 0 {
 		return r, false
 	}
 	f.lateness.Discount(f.session, f.samples)
@@ -108,7 +108,9 @@ func (f *flight) take(s *path.Sample, r *reading) {
 	if r.packets++; s.Lost && f.losses.run == 0 {
 		r.runs++
 	}
-	f.bottleneck.add(s)
+	if !f.Several() { // a pair measures one path at the most
+		f.bottleneck.add(s)
+	}
 	if s.At >= f.since {
 		f.losses.add(s, f.queue)
 	}

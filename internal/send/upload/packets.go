@@ -16,6 +16,9 @@ import (
 func (s *Sender) repair(now units.Instant, l *lane, seq uint16) {
 	spacing := 12 * time.Millisecond
 	f := &s.flight
+	if f.Overtaken(&l.Stream, seq) {
+		return
+	}
 	tight := f.losses.overflowing || f.Gauge.Queue > harmfulDelay/2
 	if !tight && s.governed() {
 		_, load := s.load(now)

@@ -27,6 +27,10 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	s.offered = needsOf(ladder)[media.MaxLayers].mean
 	next := s.tell(now, ladder)
 	s.planParity(now, &ladder, video)
+	if s.flight.Several() {
+		_, _, again := s.flight.Rescue(now, s.oldestUseful(now), &s.lanes[media.Base].Stream, 0)
+		next = min(next, again)
+	}
 	return min(next, s.sendPaced(now, &ladder, video))
 }
 

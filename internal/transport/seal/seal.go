@@ -22,7 +22,7 @@ const (
 	MaxTrailer = 16 + rtcpIndexSize
 	// ReplayWindow spans a deadline's worth of the top layer three times over,
 	// for publishers that repair by sending the same packet again.
-	ReplayWindow, rtcpReplayWindow = 512, 64
+	ReplayWindow, RTCPReplayWindow = 512, 64
 	// maxSources bounds what a far end can make us remember. Three layers, their
 	// repairs and audio, each with its RTCP, come to fourteen.
 	maxSources = 32
@@ -59,7 +59,7 @@ func Export(exporter srtp.KeyingMaterialExporter, profile dtls.SRTPProtectionPro
 func newKeys(profile srtp.ProtectionProfile, k srtp.SessionKeys) (Keys, error) {
 	out, outErr := srtp.CreateContext(k.LocalMasterKey, k.LocalMasterSalt, profile)
 	in, inErr := srtp.CreateContext(k.RemoteMasterKey, k.RemoteMasterSalt, profile,
-		srtp.SRTPReplayProtection(ReplayWindow), srtp.SRTCPReplayProtection(rtcpReplayWindow))
+		srtp.SRTPReplayProtection(ReplayWindow), srtp.SRTCPReplayProtection(RTCPReplayWindow))
 	// A profile has one kind of tag or the other. Only HMAC's follows the index.
 	aeadTag, aeadErr := profile.AEADAuthTagLen()
 	hmacTag, hmacErr := profile.AuthTagRTPLen()

@@ -1,0 +1,299 @@
+package send
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/ring"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
+)
+
+const (
+	// maxTrips bounds the record of packets. It is as far back as a report can go.
+	maxTrips = 2048
+	// The least time that a report takes may rise by one part in so many of the time that passes.
+	backCreep = 20
+	// Reports are taken to come firstSpacing apart until that is measured. A gap of over longestSpacing is a silence.
+	firstSpacing, longestSpacing              = 50 * time.Millisecond, 250 * time.Millisecond
+	noPath                       session.Path = session.MaxPaths
+)
+
+// Either path may have to take the other's load at any moment. So toward a layer, the fastest counts for bestShare
+// of its rate and any other for otherShare. One that is deadAfter late counts for nothing.
+const (
+	bestShare, otherShare = 0.75, 0.375
+	deadAfter             = 200 * time.Millisecond
+)
+
+// paths spreads a Link's packets over several paths, each to the one on which it should arrive first.
+//
+// The receiver knows nothing of that: it reports all packets in one sequence, and those that are overtaken as missing.
+// So each path is measured here, by its own packets. The Ledger is told of a packet once its own path has
+// decided its fate, and sees one link that keeps order. journal/two-modems.md has the trials.
+type paths struct {
+	shell  session.Paths
+	routes [session.MaxPaths]route
+	trips  ring.Ring[trip] // numbered as in the Ledger
+	told   int64           // the first whose fate the Ledger has yet to hear
+
+	open, metered session.PathSet
+	forecastAt    units.Instant
+	forced        session.Path // takes the next packet, unless it is noPath
+
+	reported units.Instant
+	spacing  time.Duration // between reports
+	newest   units.Instant // the last arrival that the Ledger was told of, less the way there
+	back     time.Duration // the way back, less the clocks' offset
+	inOrder  wire.Report   // reused
+}
+
+// trip is one packet's way over one path.
+type trip struct {
+	sent    units.Instant
+	arrived time.Duration // on the receiver's clock
+	due     units.Instant // when its path should have served it
+	floor   time.Duration // the delay that is no queue, as it was sent; zero if none was known
+	stream  *Stream       // nil unless it holds video
+	seq     uint16        // in that
+	size    uint16
+	on      session.Path
+	fate    fate
+	passed  bool // it has arrived, or a later one on its path has
+	// abandoned says that nobody waits for it: it has gone again on another path, or holds nothing.
+	abandoned bool
+}
+
+type fate uint8
+
+const (
+	unreported fate = iota
+	missing
+	received
+)
+
+func newPaths(shell session.Paths) *paths {
+	p := &paths{shell: shell, forced: noPath, spacing: firstSpacing}
+	for i := range p.routes {
+		p.routes[i].gauge = path.NewGauge()
+	}
+	return p
+}
+
+// carry sends the packet that the Ledger is about to enter.
+func (p *paths) carry(head, body []byte, s *Stream, sent path.Sent) {
+	now, on := sent.At, p.forced
+	if p.forecast(now); on == noPath {
+		on = p.choose(now, units.Bytes(sent.Size))
+	}
+	if p.trips.Len() == maxTrips {
+		p.forget()
+	}
+	if sent.Stream == 0 {
+		s = nil
+	}
+	r := &p.routes[on]
+	r.flight.Push(p.trips.Head())
+	r.free, r.lastSent = max(r.free, now).Add(r.rate().TimeFor(units.Bytes(sent.Size))), now
+	p.trips.Push(trip{sent: now, due: r.free, floor: p.floor(r), stream: s, seq: sent.Seq, size: sent.Size, on: on, abandoned: s == nil && on == p.forced})
+	p.forced = noPath
+	p.shell.SendOn(on, head, body)
+}
+
+// floor returns the delay that the Ledger is not to take for a queue, of a packet on r. A longer path is only
+// distance. And a short, thin path fills until a wider one is as quick, which is no sign that the two are full.
+func (p *paths) floor(r *route) time.Duration {
+	if widest := p.widest(); widest != nil {
+		return widest.delay
+	}
+	return r.delay
+}
+
+// forget lets go of the oldest packet.
+func (p *paths) forget() {
+	if t := p.trips.Oldest(); !t.passed {
+		p.routes[t.on].flight.Pop()
+	}
+	p.trips.Pop()
+	p.told = max(p.told, p.trips.Tail())
+}
+
+// forecast brings what is expected of each path up to now.
+func (p *paths) forecast(now units.Instant) {
+	if p.forecastAt == now {
+		return
+	}
+	p.forecastAt = now
+	p.open, p.metered = p.shell.Open()
+	late := max(0, now.Sub(p.reported)-p.spacing)
+	for i := range p.routes {
+		if r := &p.routes[i]; p.reported == 0 {
+			r.silent, late = now.Add(-r.gauge.Lag), 0
+		}
+		p.routes[i].forecast(&p.trips, late)
+	}
+}
+
+// widest returns the fastest of the paths that work, or nil if none has been measured.
+func (p *paths) widest() (best *route) {
+	working := p.working()
+	for on := range noPath {
+		if r := &p.routes[on]; working.Has(on) && r.measured && (best == nil || r.rate() > best.rate()) {
+			best = r
+		}
+	}
+	return best
+}
+
+// working returns the paths that may be given video: those that have not stalled, and a metered one only if there is no other.
+func (p *paths) working() (set session.PathSet) {
+	for on := range noPath {
+		if p.open.Has(on) && !p.routes[on].stalled() {
+			set = set.With(on)
+		}
+	}
+	if set&^p.metered != 0 {
+		return set &^ p.metered
+	}
+	return set
+}
+
+func (p *paths) choose(now units.Instant, size units.Bytes) session.Path {
+	for _, among := range [...]session.PathSet{p.working(), p.open} {
+		if among != 0 {
+			return p.quickest(now, size, among)
+		}
+	}
+	return 0
+}
+
+// quickest returns the one of some paths on which a packet should arrive first.
+func (p *paths) quickest(now units.Instant, size units.Bytes, among session.PathSet) session.Path {
+	best, least := noPath, time.Duration(0)
+	for on := range noPath {
+		if !among.Has(on) {
+			continue
+		}
+		if wait := p.routes[on].wait(now, size); best == noPath || wait < least {
+			best, least = on, wait
+		}
+	}
+	return best
+}
+
+// read takes a report, and returns false if it is about packets that were never sent.
+func (p *paths) read(now, arrived units.Instant, report *wire.Report) bool {
+	first := wire.Unwrap(p.trips.Head(), report.Base)
+	if first < 0 || first+int64(len(report.Arrivals)) > p.trips.Head() {
+		return false
+	}
+	var latest time.Duration
+	for i, a := range report.Arrivals {
+		if a.Received {
+			latest = max(latest, a.At)
+		}
+		switch t := p.trips.At(first + int64(i)); {
+		case t == nil || t.fate == received:
+		case a.Received:
+			t.fate, t.arrived = received, a.At
+		default:
+			t.fate = missing
+		}
+	}
+	if latest == 0 {
+		return true
+	}
+	if gap := arrived.Sub(p.reported); gap < longestSpacing {
+		p.spacing += (gap - p.spacing) / 16
+	}
+	if back := time.Duration(arrived) - latest; p.reported == 0 {
+		p.back = back
+	} else {
+		p.back = min(back, p.back+arrived.Sub(p.reported)/backCreep)
+	}
+	p.reported, p.forecastAt = arrived, 0
+
+	var known *route
+	for i := range p.routes {
+		r := &p.routes[i]
+		if r.learn(now, arrived, &p.trips); r.measured {
+			known = r
+		}
+	}
+	for i := range p.routes {
+		r := &p.routes[i]
+		if !r.measured && known != nil {
+			r.delay = known.delay + stalledAfter
+		}
+		r.silent = min(max(r.silent, units.Instant(latest-r.delay)), arrived)
+	}
+	return true
+}
+
+// settle tells a Ledger of the packets up to the first that is still awaited, and appends its samples.
+func (p *paths) settle(ledger *path.Ledger, samples []path.Sample) []path.Sample {
+	run := &p.inOrder
+	run.Base, run.Arrivals = uint16(p.told), run.Arrivals[:0]
+	for t := p.trips.At(p.told); t != nil && (t.abandoned || t.passed && !p.mayRescue(t)); t = p.trips.At(p.told) {
+		p.told++
+		switch {
+		case t.abandoned, t.fate == unreported: // as if its report had been lost
+			if len(run.Arrivals) > 0 {
+				samples, _ = ledger.Settle(samples, run)
+			}
+			run.Base, run.Arrivals = uint16(p.told), run.Arrivals[:0]
+			samples, _ = ledger.Settle(samples, run)
+		case t.fate == received:
+			queue := max(0, t.arrived-time.Duration(t.sent)-cmp.Or(t.floor, p.routes[t.on].delay))
+			p.newest = max(p.newest, min(t.sent.Add(queue), p.reported))
+			run.Arrivals = append(run.Arrivals, wire.Arrival{Received: true, At: time.Duration(p.newest)})
+		default:
+			run.Arrivals = append(run.Arrivals, wire.Arrival{})
+		}
+	}
+	samples, _ = ledger.Settle(samples, run)
+	for p.trips.Tail() < p.told && p.trips.Oldest().passed {
+		p.trips.Pop()
+	}
+	return samples
+}
+
+// sum returns what the paths carry together, or nothing unless the rate of one varies.
+func (p *paths) sum(now units.Instant) (sum path.Sum) {
+	p.forecast(now)
+	var best path.Sum
+	varies, counted := false, p.open&^p.metered|p.working()
+	for on := range noPath {
+		r := &p.routes[on]
+		varies = varies || counted.Has(on) && r.frames.Varies()
+		if e := r.frames.Estimate(); counted.Has(on) && r.overdue < deadAfter {
+			sum.Mean, sum.Recent = sum.Mean+e.Likely, sum.Recent+e.Recent
+			best.Mean, best.Recent = max(best.Mean, e.Likely), max(best.Recent, e.Recent)
+		}
+	}
+	if !varies {
+		return path.Sum{}
+	}
+	weigh := func(best, all units.Bitrate) units.Bitrate {
+		return best.Times(bestShare) + (all - best).Times(otherShare)
+	}
+	return path.Sum{Mean: weigh(best.Mean, sum.Mean), Recent: weigh(best.Recent, sum.Recent)}
+}
+
+// Settle appends to samples what is news in a report that arrived then. It returns false for one about packets that were never sent.
+func (l *Link) Settle(now, arrived units.Instant, samples []path.Sample, report *wire.Report) ([]path.Sample, bool) {
+	p := l.paths
+	if p == nil {
+		return l.Ledger.Settle(samples, report)
+	}
+	if !p.read(now, arrived, report) {
+		return samples, false
+	}
+	l.Gauge.Sum = p.sum(now)
+	if r := p.widest(); r != nil { // the gauge would take minutes to give up a dead path's round trip
+		l.Gauge.RTT = max(l.Gauge.RTT, min(r.delay+p.back, time.Second))
+	}
+	return p.settle(&l.Ledger, samples), true
+}
