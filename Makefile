@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-recovery test-survey survey-limits
+.PHONY: check same release player-package test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
@@ -101,9 +101,10 @@ test-survey:
 survey-limits:
 	$(GATE) --tighten
 
-# Static binaries in dist/, each packed with the licence and deploy/. Its files are
+# Static binaries in dist/, each packed with the licence, the guides and deploy/. That one's files are
 # named, since whoever has tried compose.yaml has a signing key beside them.
 DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast-gateway.service steadycast.service steadycast.yaml)
+GUIDES := README.md CHANGELOG.md $(wildcard docs/*.md docs/*.yaml docs/img/*)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 release:
 	go test ./web/module/build
@@ -111,6 +112,10 @@ release:
 	for platform in $(PLATFORMS); do \
 		case $$platform in windows-*) exe=.exe;; *) exe=;; esac; \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags=-s -o dist/steadycast$$exe ./cmd/steadycast && \
-		tar -czf dist/steadycast-$$platform.tar.gz LICENSE $(DEPLOY) -C dist steadycast$$exe || exit; \
+		tar -czf dist/steadycast-$$platform.tar.gz LICENSE $(GUIDES) $(DEPLOY) -C dist steadycast$$exe || exit; \
 	done
 	cd dist && rm -f steadycast steadycast.exe && shasum -a 256 *.tar.gz > SHA256SUMS
+
+# The player as an npm tarball in dist/. make release empties that, so run it first.
+player-package: node_modules
+	scripts/pack-player dist

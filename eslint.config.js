@@ -3,6 +3,6 @@ import globals from "globals";
 
 export default [
   js.configs.recommended,
-  { files: ["web/static/**", "lab/**"], languageOptions: { globals: globals.browser } },
+  { files: ["web/static/**", "web/npm/**", "lab/**"], languageOptions: { globals: globals.browser } },
   { files: ["web/test/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
 ];

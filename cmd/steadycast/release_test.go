@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +23,12 @@ func TestAReleaseHasTheFilesOfDeployAndNoSecretThatLiesBesideThem(t *testing.T) 
 		t.Fatal(err)
 	}
 	write("Makefile", string(testkit.Must(os.ReadFile("../../Makefile"))))
+	if err := os.CopyFS(filepath.Join(dir, "docs"), os.DirFS("../../docs")); err != nil {
+		t.Fatal(err)
+	}
 	write("LICENSE", "")
+	write("README.md", "")
+	write("CHANGELOG.md", "")
 	write("deploy/steadycast.key", "a signing key")
 	write("deploy/.env", "the cluster's secret")
 	write("go", "#!/bin/sh\n[ $1 != build ] || touch dist/steadycast dist/steadycast.exe\n")
@@ -35,6 +41,13 @@ func TestAReleaseHasTheFilesOfDeployAndNoSecretThatLiesBesideThem(t *testing.T) 
 		t.Fatalf("%v: %s", err, listing)
 	}
 	packed := strings.Fields(string(listing))
+	for _, pattern := range []string{"*.md", "docs/*.*", "docs/*/*"} {
+		for _, guide := range testkit.Must(fs.Glob(os.DirFS(dir), pattern)) {
+			if got := slices.Contains(packed, guide); got == (filepath.Ext(guide) == ".go") {
+				t.Errorf("%s is in the release: %v", guide, got)
+			}
+		}
+	}
 	for _, file := range testkit.Must(os.ReadDir(filepath.Join(dir, "deploy"))) {
 		wanted := slices.Contains([]string{"", ".dockerignore", ".yaml", ".json", ".service"}, filepath.Ext(file.Name()))
 		if got := slices.Contains(packed, "deploy/"+file.Name()); got != wanted {
