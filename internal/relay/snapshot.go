@@ -55,6 +55,7 @@ type Snapshot struct {
 
 	Standings map[session.Address]cluster.Standing `json:"-"` // of the other relays, past and present
 	Down      []session.Address                    `json:"-"` // those that said goodbye, and refuse connections
+	KnowsAll  bool                                 `json:"-"` // Standings leaves none out
 }
 
 // Unfit is a publisher whose video cannot be shown, and which cannot be told so.
@@ -106,7 +107,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.isolated(now),
 		Skew: r.beat.Offset(), Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
-		Down: r.cluster.Down(), Standings: r.cluster.Standings(),
+		Down: r.cluster.Down(), Standings: r.cluster.Standings(), KnowsAll: r.cluster.KnowsAllMembers(),
 	}
 	for _, l := range r.loops {
 		s.Lag = max(s.Lag, l.lag.recent(now))

@@ -95,6 +95,12 @@ type Config struct {
 	// Give every relay the one that the cameras upload to. See journal/a-whole-recording.md.
 	Store string `group:"Viewers" env:"STORE" placeholder:"URL" help:"Serve the recordings in this S3 bucket, such as https://s3.example.com/BUCKET, or in this directory."`
 
+	HistoryMB int `group:"History and webhooks" env:"HISTORY_MB" name:"history-mb" placeholder:"N" help:"The memory for the history of viewings, with the copies that it keeps for other relays (default: 64)."`
+	// Webhook spares polling the API; there is no measured gain. It is off because only the operator has a receiver.
+	// Give every relay the same. See journal/webhooks.md.
+	Webhook       string `group:"History and webhooks" env:"WEBHOOK" placeholder:"URL" help:"Post to this when a camera comes up, goes down or is late. Give every relay the same."`
+	WebhookSecret string `group:"History and webhooks" env:"WEBHOOK_SECRET" placeholder:"TEXT" help:"What those are signed with: whsec_ and 24 bytes or more in base64."`
+
 	// CacheDir is where the order of two stock encoders outlives the process. Empty means nowhere.
 	CacheDir string `kong:"-"`
 
@@ -168,6 +174,8 @@ func (c Config) validate() error {
 		return mistake("an edge is in none of the cluster's zones; leave out --zone")
 	case c.Capacity < 0:
 		return mistake("--capacity is %d; give a number of viewers", c.Capacity)
+	case c.HistoryMB < 0 || c.HistoryMB > mostHistoryMB:
+		return mistake("--history-mb is %d; give from 1 to %d", c.HistoryMB, mostHistoryMB)
 	case c.Loops < 0 || c.Loops > maxLoops:
 		return mistake("--loops is %d; give from 1 to %d", c.Loops, maxLoops)
 	case len(c.NATS) > 0 && c.BusListen != "":

@@ -64,6 +64,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	m.denials(s.denials)
 	m.edges(latest.edges)
 	m.upstream(s.upstream)
+	m.webhooks(s.webhooks)
 	m.send(out)
 }
 

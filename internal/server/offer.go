@@ -36,6 +36,7 @@ func (s *Server) offer(role session.Role) handler {
 		if no != nil {
 			return no
 		}
+		accepted.viewing = viewingOf(query, offer)
 		if role == session.Publish {
 			s.identifyPublisher(&want, r, accepted.pass)
 		}

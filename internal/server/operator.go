@@ -44,15 +44,19 @@ var notOperator = refuse(http.StatusForbidden, "this token is not an operator's;
 
 func (s *Server) forOperators(q query) handler {
 	return func(w http.ResponseWriter, r *http.Request) *problem {
-		switch pass, no := s.door.check(r); {
-		case no != nil:
+		if no := s.checkOperator(r); no != nil {
 			return no
-		case !pass.Operate:
-			return notOperator
-		default:
-			return q.serve(w, r)
 		}
+		return q.serve(w, r)
 	}
+}
+
+func (s *Server) checkOperator(r *http.Request) *problem {
+	pass, no := s.door.check(r)
+	if no == nil && !pass.Operate {
+		return notOperator
+	}
+	return no
 }
 
 func (s *Server) forPeers(q query) handler {
@@ -209,7 +213,11 @@ func lists(peers []relay.Load, address session.Address) bool {
 }
 
 func (s *Server) askPeer(ctx context.Context, peer session.Address, path string, parameters url.Values, into any) *session.Refusal {
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	return s.askPeerWithin(ctx, peerPatience, peer, path, parameters, into)
+}
+
+func (s *Server) askPeerWithin(ctx context.Context, patience time.Duration, peer session.Address, path string, parameters url.Values, into any) *session.Refusal {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return s.peers.Get(ctx, peer, fmt.Sprintf("%s?%s", path, parameters.Encode()), s.config.Secret.Credential(reportScope, time.Now()), into)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/overview"
+	"github.com/steadycast/steadycast/internal/server/webhook"
 	"github.com/steadycast/steadycast/internal/transport"
 )
 
@@ -21,6 +22,8 @@ type sample struct {
 	edges    []overview.Edge
 	busy     float64 // of the busiest loop
 	unfit    map[relay.Unfit]bool
+
+	sightings webhook.Sightings
 }
 
 func (s *Server) takeSample() {
@@ -47,7 +50,9 @@ func (s *Server) takeSample() {
 	}
 	next.unfit = s.tellOfUnfit(last.unfit, next.snapshot.Unfit)
 	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.name)
+	next.sightings = last.sightings.Next(next.at, next.cameras())
 	s.sample.Store(next)
+	s.recordHistory(next.at, viewers)
 }
 
 // tellOfUnfit logs the publishers that have become unfit since the last sample, and returns all that are.

@@ -19,6 +19,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/bus"
+	"github.com/steadycast/steadycast/internal/server/history"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
@@ -67,6 +68,9 @@ type Server struct {
 	files    []reloader
 
 	recordings *recordings // nil without a store
+	history    *history.Store
+	searching  chan struct{} // held while an answer is made of the history
+	webhooks   *webhooks     // nil if it sends none
 
 	life       context.Context
 	stop       context.CancelCauseFunc
@@ -145,7 +149,11 @@ func (s *Server) open() (err error) {
 	}
 	s.denials.recallMembers()
 	s.recallMementos()
+	s.openHistory()
 	s.takeSample()
+	if err := s.openWebhooks(); err != nil {
+		return err
+	}
 	s.began = time.Now()
 	s.upstream.start()
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {

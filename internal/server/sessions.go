@@ -17,6 +17,7 @@ type resource struct {
 	request session.Request
 	pass    token.Pass
 	holder  string // whose count of sessions it is in
+	viewing string // a viewer's own name for all its sessions
 	began   time.Time
 }
 

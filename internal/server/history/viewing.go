@@ -24,7 +24,7 @@ const (
 	Unknown     Picture = "unknown"     // there is no record
 )
 
-const noRecord = "not known: no relay has a record of this time"
+const noRecord = "not known: no relay that answers has a record of this time"
 
 func (s Span) picture() Picture {
 	switch {

@@ -1,0 +1,206 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/server/history"
+)
+
+const (
+	// An answer is made of at most so much history.Weight: about 8 MB of JSON from one relay, and 50 MB from all.
+	mostFromOne, mostFromAll = 80_000, 500_000
+	// unsampled is the last of the time, of which a relay may have no sample yet.
+	unsampled = 1500 * time.Millisecond
+)
+
+var tooMuchHistory = refuse(http.StatusUnprocessableEntity, "that is more history than one answer can hold; ask for a shorter time, a name or a camera")
+
+func (s *Server) routeHistory(handle func(string, handler)) {
+	handle("GET /api/viewings", s.forOperators(s.viewings))
+	handle("GET /api/viewings.csv", s.viewingsAsCSV)
+	handle("GET /peer/history", s.forPeers(s.ownHistory))
+	handle("GET /peer/history/held", s.forPeers(s.ownHoldings))
+	handle("GET /peer/history/changes", s.forPeers(s.ownHistoryChanges))
+}
+
+func (s *Server) viewings(ctx context.Context, parameters url.Values) (any, *problem) {
+	answer, no := s.searchHistory(ctx, parameters)
+	if no != nil {
+		return nil, no
+	}
+	if id := parameters.Get("id"); id != "" {
+		answer.Viewings = slices.DeleteFunc(answer.Viewings, func(v history.Viewing) bool { return v.ID != id })
+	} else {
+		for i := range answer.Viewings {
+			answer.Viewings[i].Periods = nil
+		}
+	}
+	answer.Total = len(answer.Viewings)
+	answer.Viewings = answer.Viewings[:min(answer.Total, filterOf(parameters).Limit)]
+	return answer, nil
+}
+
+func (s *Server) viewingsAsCSV(w http.ResponseWriter, r *http.Request) *problem {
+	if no := s.checkOperator(r); no != nil {
+		return no
+	}
+	answer, no := s.searchHistory(r.Context(), r.URL.Query())
+	if no != nil {
+		return no
+	}
+	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	w.Header().Set("Content-Disposition", `attachment; filename="viewings.csv"`)
+	answer.WriteCSV(w) // it fails only if the client has gone
+	return nil
+}
+
+// historyQuery reads what an operator asks for. That is the last hour, unless it says otherwise.
+func historyQuery(now time.Time, parameters url.Values) (q history.Query, no *problem) {
+	read := func(key string, otherwise int64) int64 {
+		text := strings.ReplaceAll(parameters.Get(key), " ", "+") // an offset's sign, as it comes if it was not escaped
+		if text == "" {
+			return otherwise
+		} else if at, err := time.Parse(time.RFC3339, text); err == nil {
+			return max(0, at.UnixMilli())
+		} else if ms, err := strconv.ParseUint(text, 10, 48); err == nil {
+			return int64(ms)
+		}
+		no = refuse(http.StatusBadRequest, "%s= is no time; write one such as 2027-01-08T10:40:00Z, or Unix milliseconds", key)
+		return 0
+	}
+	q.Name, q.Camera, q.To = parameters.Get("name"), parameters.Get("camera"), read("to", now.UnixMilli())
+	if q.From = read("from", max(0, q.To-time.Hour.Milliseconds())); no == nil && q.From > min(q.To, now.UnixMilli()) {
+		no = refuse(http.StatusBadRequest, "that time begins after it ends, or has not come yet; it is now %s", now.UTC().Format(time.RFC3339))
+	}
+	q.To = max(q.From, min(q.To, now.Add(-unsampled).UnixMilli()))
+	return q, no
+}
+
+// searchHistory asks every relay what it holds, and then fetches each relay's record once: from itself, or else from a copy.
+func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answer history.Answer, no *problem) {
+	q, no := historyQuery(time.Now(), parameters)
+	if no != nil {
+		return answer, no
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*requestLimit)
+	defer cancel()
+	holdings, got := s.askForHoldings(ctx)
+	select {
+	case s.searching <- struct{}{}:
+		defer func() { <-s.searching }()
+	case <-time.After(requestLimit / 2):
+		return answer, refuse(http.StatusServiceUnavailable, "this relay is busy with another search of the history; try again")
+	}
+	var (
+		mu       sync.Mutex
+		parts    []history.Part
+		weight   int
+		fetching errgroup.Group
+	)
+	fetching.SetLimit(4)
+	for _, f := range history.Plan(holdings, q.Interval) {
+		fetching.Go(func() error {
+			found, answered := s.fetchHistory(ctx, f, q)
+			mu.Lock()
+			defer mu.Unlock()
+			if weight += history.Weight(found.Parts); found.TooMany || weight > mostFromAll {
+				no = tooMuchHistory
+				cancel()
+			} else if parts = append(parts, found.Parts...); answered {
+				got.Add(f.Of, found.Held)
+			} else {
+				answer.Caveats = append(answer.Caveats, fmt.Sprintf("%s has a record of %s, but stopped answering", f.Holder, f.Of))
+				got.Add(f.Of, holdings[f.Holder][f.Of]) // which is thereby told of
+			}
+			return nil
+		})
+	}
+	if fetching.Wait(); no != nil {
+		return answer, no
+	}
+	answer.Interval, answer.Viewings = q.Interval, history.Viewings(parts, q.Interval)
+	answer.Gaps = got.Gaps(q.Interval, func(relay session.Address) bool { return holdings[relay] != nil })
+	answer.Caveats = append(s.historyCaveats(got), answer.Caveats...)
+	answer.Complete = len(answer.Gaps)+len(answer.Caveats) == 0
+	return answer, nil
+}
+
+// historyCaveats tells of the relays that an answer has no Gaps for, since they are not among those that it speaks of.
+func (s *Server) historyCaveats(spokenOf history.Holdings) []string {
+	caveats, snapshot, removed := []string{}, s.sample.Load().snapshot, 0
+	for relay, standing := range snapshot.Standings {
+		if _, named := spokenOf[relay]; standing == cluster.Removed && !named {
+			removed++
+		}
+	}
+	if removed > 0 {
+		caveats = append(caveats, fmt.Sprintf("there is no record of %d of the relays that have been removed", removed))
+	}
+	if !snapshot.KnowsAll {
+		caveats = append(caveats, "the relay that was asked may not know all the others")
+	}
+	return caveats
+}
+
+// held is a relay's Holdings, under the name that it gives itself.
+type held struct {
+	Relay    session.Address  `json:"relay"`
+	Holdings history.Holdings `json:"holdings"`
+}
+
+// askForHoldings returns those of each relay that answers, and empty ones that name every member.
+func (s *Server) askForHoldings(ctx context.Context) (byHolder map[session.Address]history.Holdings, members history.Holdings) {
+	byHolder, members = map[session.Address]history.Holdings{s.addrs.URL: s.history.Holdings()}, history.Holdings{s.addrs.URL: nil}
+	var mu sync.Mutex
+	eachAtOnce(s.knownAddresses(), func(_ int, peer session.Address) {
+		answer := held{Relay: peer}
+		no := s.askPeer(ctx, peer, "/peer/history/held", nil, &answer)
+		mu.Lock()
+		defer mu.Unlock()
+		if members[answer.Relay] = nil; no == nil {
+			byHolder[answer.Relay] = answer.Holdings
+		}
+	})
+	return byHolder, members
+}
+
+func (s *Server) knownAddresses() (addresses []session.Address) {
+	for _, peer := range s.knownPeers() {
+		addresses = append(addresses, peer.Address)
+	}
+	return addresses
+}
+
+func (s *Server) ownHoldings(context.Context, url.Values) (any, *problem) {
+	return held{s.addrs.URL, s.history.Holdings()}, nil
+}
+
+func (s *Server) fetchHistory(ctx context.Context, f history.Fetch, q history.Query) (found history.Found, answered bool) {
+	if q.Interval = f.Interval; f.Holder == s.addrs.URL {
+		return s.history.Find(f.Of, q, mostFromOne), true
+	}
+	if s.fetchFromPeer(ctx, f.Holder, "/peer/history", url.Values{
+		"of": {string(f.Of)}, "name": {q.Name}, "camera": {q.Camera}, "from": {strconv.FormatInt(q.From, 10)}, "to": {strconv.FormatInt(q.To, 10)},
+	}, &found) != nil {
+		return history.Found{}, false
+	}
+	return found, true
+}
+
+func (s *Server) ownHistory(_ context.Context, parameters url.Values) (any, *problem) {
+	q := history.Query{Name: parameters.Get("name"), Camera: parameters.Get("camera")}
+	q.From, q.To = int64(unsigned(parameters, "from")), int64(unsigned(parameters, "to"))
+	return s.history.Find(session.Address(parameters.Get("of")), q, mostFromOne), nil
+}

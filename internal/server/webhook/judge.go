@@ -1,0 +1,97 @@
+package webhook
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// A camera that moves, fails over or redials is nowhere for a moment, and relays are not asked at one instant.
+	// So it must be missing for absentFor, in at least absentRounds that follow each other.
+	absentFor, absentRounds = 8 * time.Second, 4
+	// longestBreak is the most between two Rounds that follow each other.
+	longestBreak = 4 * time.Second
+)
+
+// Round is what the relays said when all were asked.
+type Round struct {
+	Began     time.Time
+	Sightings []Sighting
+	// Doubt says, in words, why there may be other cameras. It is empty if every relay is accounted for.
+	Doubt string
+}
+
+// Judge turns Rounds into Events. The zero value is ready.
+type Judge struct {
+	absences map[string]absence
+	lastAt   time.Time
+}
+
+// absence is Rounds in a row without a camera: any, and those with no Doubt.
+type absence struct{ any, proved streak }
+
+type streak struct {
+	began  time.Time
+	rounds int
+}
+
+func (s *streak) extend(now time.Time) (long bool) {
+	if s.rounds++; s.rounds == 1 {
+		s.began = now
+	}
+	return s.rounds >= absentRounds && now.Sub(s.began) >= absentFor
+}
+
+// Consider returns the Events that a Round gives rise to, given each camera's last.
+func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events []Event) {
+	before := j.absences
+	if now.Sub(j.lastAt) > longestBreak {
+		before = nil
+	}
+	if j.absences, j.lastAt = map[string]absence{}, now; now.Sub(r.Began) > longestBreak { // this relay was paused, and what it heard may no longer hold
+		return nil
+	}
+	sighted := map[string][]Sighting{}
+	for _, s := range r.Sightings {
+		sighted[s.Camera] = append(sighted[s.Camera], s)
+	}
+	for camera, all := range sighted {
+		// Two relays have it while it moves, and nothing has changed if either says so, or cannot yet say.
+		if slices.ContainsFunc(all, func(s Sighting) bool { return s.State == "" || s.State == last[camera].Type }) {
+			continue
+		}
+		s := slices.MaxFunc(all, func(a, b Sighting) int { return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Relay, b.Relay)) })
+		data := Data{Camera: camera, Relay: s.Relay, Publisher: s.Publisher}
+		if s.State == Late {
+			data.Reason = s.Cause
+		}
+		events = append(events, last[camera].then(now, s.State, s.Since, data))
+	}
+	for camera, e := range last {
+		if sighted[camera] != nil || e.Type == Down {
+			continue
+		}
+		a := before[camera]
+		if r.Doubt != "" {
+			a.proved = streak{}
+		}
+		switch missing := a.any.extend(now); {
+		case r.Doubt == "" && a.proved.extend(now):
+			events = append(events, e.then(now, Down, 0, Data{Camera: camera, Reason: "no relay has a picture from it"}))
+		case r.Doubt != "" && missing && e.Type != Unknown:
+			events = append(events, e.then(now, Unknown, 0, Data{Camera: camera, Reason: "no relay that answers has a picture from it, but " + r.Doubt}))
+		}
+		j.absences[camera] = a
+	}
+	return events
+}
+
+// then returns the Event that follows e, which may be zero. Nothing of the relay that judges is in its ID.
+func (e Event) then(now time.Time, t Type, since int64, data Data) Event {
+	data.Previous = e.Type
+	digest := sha256.Sum256(fmt.Appendln(nil, e.ID, data.Camera, t, data.Relay, since))
+	return Event{ID: fmt.Sprintf("evt_%.16x", digest[:]), Type: t, At: max(now.UnixMilli(), e.At+1), Data: data}
+}

@@ -1,0 +1,196 @@
+// Package webhook tells an operator's server when a camera comes up, goes down or is late.
+//
+// Each relay has Sightings of its own cameras. One of them judges those of all, and enters each change in a Ledger, of which all hold a copy.
+// An Event's ID is a digest of the camera's last Event and of the evidence, so relays that judge the same change give it the same ID.
+package webhook
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Type is what an Event says of a camera.
+type Type string
+
+// The Types.
+const (
+	Up      Type = "camera.up"      // its pictures reach a relay on time
+	Late    Type = "camera.late"    // they are too old to be live
+	Down    Type = "camera.down"    // every relay has said that it has no picture from it
+	Unknown Type = "camera.unknown" // every relay that answers has
+)
+
+const (
+	// GiveUpAfter is how long an Event is retried.
+	GiveUpAfter = 24 * time.Hour
+	// An Event that is done with is kept until the other relays have heard so. A camera's last is kept while it may have a next.
+	keepDone, keepAbsent = 10 * time.Minute, 7 * 24 * time.Hour
+	// MostEvents bounds a Ledger, at five for each camera of the largest fleet.
+	MostEvents = 50_000
+	// batchEvents keeps a Batch to about 3 MB.
+	batchEvents = 10_000
+)
+
+// Event is one change of a camera's state.
+type Event struct {
+	ID   string `json:"id"`
+	Type Type   `json:"type"`
+	At   int64  `json:"at"` // Unix milliseconds, later than the camera's last
+	Data Data   `json:"data"`
+	Done int64  `json:"done,omitempty"` // when it was delivered or given up
+}
+
+// Data is what receivers are told of an Event.
+type Data struct {
+	Camera    string          `json:"camera"`
+	Relay     session.Address `json:"relay,omitempty"`
+	Publisher string          `json:"publisher,omitempty"`
+	Reason    string          `json:"reason,omitempty"`
+	Previous  Type            `json:"previous,omitempty"`
+}
+
+func inOrder(a, b Event) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.ID, b.ID)) }
+
+// Ledger is each camera's last Event, and those that have yet to be delivered. Any goroutine may use it.
+type Ledger struct {
+	run uint64
+
+	mu      sync.Mutex
+	events  map[string]Event  // by ID
+	changed map[string]uint64 // the serial of each
+	last    map[string]Event  // by camera
+	serial  uint64
+}
+
+// NewLedger returns an empty Ledger. run is to differ each time that a relay starts.
+func NewLedger(run uint64) *Ledger {
+	return &Ledger{run: run, events: map[string]Event{}, changed: map[string]uint64{}, last: map[string]Event{}}
+}
+
+// Merge enters Events. Ledgers that have been given the same ones, in any order, agree.
+func (l *Ledger) Merge(events ...Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range events {
+		if held, ok := l.events[e.ID]; ok {
+			done := max(e.Done, held.Done)
+			if held.At <= e.At { // two relays judged it, and what follows either is later than the earlier
+				e = held
+			}
+			if e.Done = done; e == held {
+				continue
+			}
+		}
+		l.serial++
+		l.events[e.ID], l.changed[e.ID] = e, l.serial
+		switch last := l.last[e.Data.Camera]; {
+		case last.ID == e.ID && e.At < last.At:
+			l.findLast(e)
+		case inOrder(last, e) <= 0:
+			l.last[e.Data.Camera] = e
+		}
+	}
+}
+
+// findLast is for a camera's last Event that has turned out to be earlier.
+func (l *Ledger) findLast(last Event) {
+	for _, e := range l.events {
+		if e.Data.Camera == last.Data.Camera && inOrder(last, e) < 0 {
+			last = e
+		}
+	}
+	l.last[last.Data.Camera] = last
+}
+
+// Last returns each camera's last Event.
+func (l *Ledger) Last() map[string]Event {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.last)
+}
+
+// Pending returns, of the Events that are not done with, the first of each camera. The oldest come first.
+func (l *Ledger) Pending() []Event {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	first := map[string]Event{}
+	for _, e := range l.events {
+		if held, ok := first[e.Data.Camera]; e.Done == 0 && (!ok || inOrder(e, held) < 0) {
+			first[e.Data.Camera] = e
+		}
+	}
+	return slices.SortedFunc(maps.Values(first), inOrder)
+}
+
+// Prune forgets what is no longer needed, and keeps the Ledger within its bounds. It returns how many Events that leaves undelivered.
+func (l *Ledger) Prune(now time.Time) (givenUp int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	since := func(ms int64) time.Duration { return now.Sub(time.UnixMilli(ms)) }
+	forget := func(e Event) {
+		delete(l.events, e.ID)
+		if delete(l.changed, e.ID); l.last[e.Data.Camera].ID == e.ID {
+			delete(l.last, e.Data.Camera)
+		}
+	}
+	var spare []Event
+	for _, e := range l.events {
+		if e.Done == 0 && since(e.At) > GiveUpAfter {
+			e.Done = now.UnixMilli()
+			l.events[e.ID], givenUp = e, givenUp+1
+		}
+		switch isLast := l.last[e.Data.Camera].ID == e.ID; {
+		case isLast && (e.Type == Up || e.Type == Late):
+		case e.Done != 0 && (since(e.Done) > keepAbsent || !isLast && since(e.Done) > keepDone):
+			forget(e)
+		case len(l.events) > MostEvents:
+			spare = append(spare, e)
+		}
+	}
+	slices.SortFunc(spare, func(a, b Event) int { return cmp.Or(cmp.Compare(min(b.Done, 1), min(a.Done, 1)), inOrder(a, b)) })
+	for _, e := range spare[:min(len(spare), max(0, len(l.events)-MostEvents))] {
+		if forget(e); e.Done == 0 {
+			givenUp++
+		}
+	}
+	return givenUp
+}
+
+// Cursor is how far a Ledger's changes have been read. The zero value is the beginning, and so is one from an earlier run.
+type Cursor struct {
+	Run    uint64 `json:"run"`
+	Serial uint64 `json:"serial"`
+}
+
+// Batch is some of a Ledger's changes.
+type Batch struct {
+	Events []Event `json:"events"`
+	Next   Cursor  `json:"next"`
+	More   bool    `json:"more,omitempty"`
+}
+
+// Changes returns the Events that have changed since a Cursor.
+func (l *Ledger) Changes(since Cursor) Batch {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b := Batch{Next: Cursor{l.run, l.serial}}
+	if since == b.Next {
+		return b
+	}
+	for id, serial := range l.changed {
+		if since.Run != l.run || serial > since.Serial {
+			b.Events = append(b.Events, l.events[id])
+		}
+	}
+	if b.More = len(b.Events) > batchEvents; b.More {
+		slices.SortFunc(b.Events, func(x, y Event) int { return cmp.Compare(l.changed[x.ID], l.changed[y.ID]) })
+		b.Events = b.Events[:batchEvents]
+		b.Next.Serial = l.changed[b.Events[batchEvents-1].ID]
+	}
+	return b
+}

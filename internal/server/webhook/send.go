@@ -1,0 +1,133 @@
+package webhook
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+)
+
+const (
+	// patience and leastSecret are the least that Standard Webhooks recommends.
+	patience, leastSecret = 15 * time.Second, 24
+	// atOnce bounds the requests under way.
+	atOnce = 16
+	// The wait after a failure doubles from firstWait to longestWait.
+	firstWait, longestWait = time.Second, time.Minute
+)
+
+// Sender delivers a Ledger's Events to one URL, signed by the Standard Webhooks convention.
+type Sender struct {
+	url    string
+	signer *standardwebhooks.Webhook
+	client http.Client
+}
+
+// NewSender checks its settings. No error repeats either, since a URL may hold a secret too.
+func NewSender(target, secret string) (*Sender, error) {
+	if u, err := url.Parse(target); err != nil || u.Hostname() == "" || u.Scheme != "https" && u.Scheme != "http" {
+		return nil, errors.New("--webhook is no URL; give one such as https://portal.example.com/hooks/steadycast")
+	}
+	key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(strings.TrimSpace(secret), "whsec_"))
+	if err != nil || len(key) < leastSecret {
+		return nil, fmt.Errorf("--webhook-secret must be whsec_ and at least %d bytes in base64; make one with: echo whsec_$(openssl rand -base64 32)", leastSecret)
+	}
+	signer, err := standardwebhooks.NewWebhookRaw(key)
+	return &Sender{target, signer, http.Client{
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: atOnce, IdleConnTimeout: time.Minute}, Timeout: patience,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}, err
+}
+
+// Body is what a receiver gets.
+type Body struct {
+	Type      Type   `json:"type"`
+	Timestamp string `json:"timestamp"`
+	Data      Data   `json:"data"`
+}
+
+func (s *Sender) post(ctx context.Context, e Event) error {
+	body, _ := json.Marshal(Body{e.Type, time.UnixMilli(e.At).UTC().Format("2006-01-02T15:04:05.000Z"), e.Data}) // it is all strings
+	now := time.Now()
+	signature, err := s.signer.Sign(e.ID, now, body)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(standardwebhooks.HeaderWebhookID, e.ID)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	response, err := s.client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // the wrapper has the URL
+	}
+	defer response.Body.Close()
+	io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered %d", response.StatusCode)
+	}
+	return nil
+}
+
+// attempts is how an Event has fared at this relay.
+type attempts struct {
+	since    time.Time // when it became its camera's first
+	underWay bool
+	wait     time.Duration
+	nextAt   time.Time
+}
+
+// Run delivers the pending Events that are this relay's to send, each camera's in order, until ctx ends. It reports the outcome of each attempt.
+func (s *Sender) Run(ctx context.Context, l *Ledger, ours func(waited time.Duration) bool, report func(error)) {
+	type outcome struct {
+		Event
+		err error
+	}
+	var posting sync.WaitGroup
+	defer s.client.CloseIdleConnections()
+	defer posting.Wait()
+	var due []Event
+	tried, outcomes, underWay := map[string]attempts{}, make(chan outcome, atOnce), 0
+	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; {
+		select {
+		case now := <-tick:
+			before := tried
+			due, tried = nil, map[string]attempts{}
+			for _, e := range l.Pending() {
+				a := cmp.Or(before[e.ID], attempts{since: now})
+				if tried[e.ID] = a; !a.underWay && now.After(a.nextAt) && ours(now.Sub(a.since)) {
+					due = append(due, e)
+				}
+			}
+		case o := <-outcomes:
+			wait := min(max(2*tried[o.ID].wait, firstWait), longestWait)
+			tried[o.ID], underWay = attempts{since: tried[o.ID].since, wait: wait, nextAt: time.Now().Add(wait)}, underWay-1
+			if report(o.err); o.err == nil {
+				o.Done = time.Now().UnixMilli()
+				l.Merge(o.Event)
+			}
+		case <-ctx.Done():
+		}
+		for ; len(due) > 0 && underWay < atOnce; due, underWay = due[1:], underWay+1 {
+			e := due[0]
+			tried[e.ID] = attempts{since: tried[e.ID].since, underWay: true, wait: tried[e.ID].wait}
+			posting.Go(func() { outcomes <- outcome{e, s.post(ctx, e)} })
+		}
+	}
+}

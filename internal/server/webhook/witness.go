@@ -1,0 +1,66 @@
+package webhook
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/server/overview"
+)
+
+const (
+	// A camera becomes late when lateSamples of the last windowSamples were, and is on time again when none was.
+	windowSamples, lateSamples = 5, 3
+	// missedSamples is how many a camera may be missing from and still be the same Sighting.
+	missedSamples = 2
+)
+
+// Sighting is a relay's own word for a camera that publishes to it.
+type Sighting struct {
+	Camera    string          `json:"camera"`
+	Relay     session.Address `json:"relay"`
+	State     Type            `json:"state"` // Up or Late, or empty for the first seconds
+	Since     int64           `json:"since"` // when that began on this relay, in Unix milliseconds
+	Publisher string          `json:"publisher,omitempty"`
+	Cause     string          `json:"cause,omitempty"`
+
+	late         uint8 // a bit for each sample, the newest lowest
+	seen, missed int
+}
+
+// Sightings is a relay's, by camera.
+type Sightings map[string]Sighting
+
+// Next returns them after one more sample, and leaves ss as it was.
+func (ss Sightings) Next(now time.Time, cameras []overview.Camera) Sightings {
+	next := make(Sightings, len(ss))
+	for name, s := range ss {
+		if s.missed++; s.missed <= missedSamples {
+			next[name] = s
+		}
+	}
+	for _, c := range cameras {
+		if c.Relay != "" { // and not a copy
+			next[c.Name] = ss[c.Name].after(now, c)
+		}
+	}
+	return next
+}
+
+func (s Sighting) after(now time.Time, c overview.Camera) Sighting {
+	s.Camera, s.Relay, s.Publisher, s.seen, s.missed = c.Name, c.Relay, c.Publisher, s.seen+1, 0
+	if s.late = s.late << 1 & (1<<windowSamples - 1); c.Late {
+		s.late, s.Cause = s.late|1, c.Cause
+	}
+	state := s.State
+	switch late := bits.OnesCount8(s.late); {
+	case late >= lateSamples:
+		state = Late
+	case late == 0 && s.seen >= lateSamples, state == "" && s.seen >= windowSamples:
+		state = Up
+	}
+	if state != s.State {
+		s.State, s.Since = state, now.UnixMilli()
+	}
+	return s
+}
