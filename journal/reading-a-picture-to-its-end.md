@@ -79,3 +79,27 @@ So it is hidden with 9, which copies on a thread of its own, and adds about 3 ms
 
 Other codecs are not read. MPEG-2 and MPEG-4 had 300 losses through the agent, and one was shown: a cut keyframe of MPEG-4, with ffmpeg 9 on busy cores.
 ffmpeg does complain of that one, and three more runs withheld it. So the complaint probably outran word of the packets before it, and the keyframe was taken to mend itself.
+
+## The codecs that are not read
+
+**A wrong guess:** that MPEG-2 and MPEG-4 were the weak ones, and that a stricter decoder would help. Noisy pictures of 320×240 lost 184, 1,400 or 2,944 bytes from their middle.
+This is how often ffmpeg 5.1 gave a changed picture before any complaint that the agent heeds:
+
+| | As the agent runs it | With every `-err_detect` flag and `-strict 1` |
+|---|--:|--:|
+| MPEG-1 | 10 of 1,500 | 10 |
+| MPEG-2 | 1 of 1,500 | 1 |
+| MPEG-4 | 4 of 1,500 | 4 |
+| Sorenson's H.263 | 10 of 1,500 | 7 |
+| VP8 | 150 of 150 | 150 |
+| VP9 | 150 of 150 | 150 |
+
+For the first four the decoder already reads to the end and counts blocks. What is left is mostly the smallest loss, whose codes fall into step again, as in JPEG: a limit.
+No second decoder was asked whether those pictures are valid. AV1 did not decode in this rig.
+
+VP8 and VP9 showed every loss. VP8's arithmetic code has no end to check, and a reader of VP9 or AV1 would need their motion vectors.
+Nor can the agent tell an encoder from a media server that has numbered its packets anew. So a live picture that nothing can check is now withheld, unless with `--source-lossless`.
+**The cost:** a healthy source in such a codec needs that flag.
+
+The reader used to give up for good once FLV had sent any further header, even the same one. Now it keeps the first. If the settings have really changed, and no keyframe repeats them,
+the pictures read as broken and are withheld, until a new connection brings the header. ffmpeg gives it to no output that we read, so a pipe stays dark.

@@ -46,8 +46,9 @@ type cameraCommand struct {
 	SourceRecorded bool `help:"The source plays a recording as it is: do not count what its encoder held back when that was made."`
 	// SourceLossless gives a picture to a bare stream in datagrams. It is off because a lost datagram can then garble
 	// pictures unnoticed: 2 of 20 did in H.264, and every cut that was tried in H.265. Turn it on only for a sender that
-	// cannot use MPEG-TS, on a link that loses nothing. See journal/a-picture-that-lost-a-part.md.
-	SourceLossless bool `help:"The source's link loses no datagram: show a bare stream over UDP, SRT or RIST, though a loss could garble it unnoticed."`
+	// cannot use MPEG-TS, on a link that loses nothing. See journal/a-picture-that-lost-a-part.md. It also gives a picture to VP8,
+	// VP9 and AV1, in which a loss before a media server is never noticed. Turn it on for those if they come straight from their encoder.
+	SourceLossless bool `help:"Nothing is lost unseen on the source's way here: show VP8, VP9, AV1, or a bare stream over UDP, SRT or RIST, though a loss could garble it unnoticed."`
 	// SourceUnchecked gives a picture to an encoder that breaks its standard in a way that ffmpeg forgives, and spares the check's CPU.
 	// It is off because a picture that lost a part can then be shown. Turn it on only if the log keeps saying that a picture lacks
 	// a part, on a link that loses nothing. See journal/reading-a-picture-to-its-end.md.

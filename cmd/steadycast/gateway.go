@@ -68,7 +68,9 @@ type serveGatewayCommand struct {
 	Hardware bool `help:"Decode with a GPU, if ffmpeg finds one, though that may not report a damaged picture."`
 	// SourceDelay is cameraCommand's, which says what it gains and why it is off.
 	SourceDelay time.Duration `placeholder:"TIME" help:"How old every pilot's pictures are when they are sent. It counts toward the 400 ms."`
-	LogFormat   string        `default:"text" enum:"text,json" help:"text or json."`
+	// SourceLossless is cameraCommand's too.
+	SourceLossless bool   `help:"Nothing is lost unseen on any pilot's way here: show VP9 and AV1, though a loss could garble them unnoticed."`
+	LogFormat      string `default:"text" enum:"text,json" help:"text or json."`
 
 	Keep      recordFlags `embed:"" group:"Recording:"`
 	recorders *archiver.Fleet
@@ -88,7 +90,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	} else if c.recorders != nil {
 		defer func() { err = errors.Join(err, c.recorders.Close()) }()
 	}
-	source := camera.Source{Delay: c.SourceDelay}
+	source := camera.Source{Delay: c.SourceDelay, Lossless: c.SourceLossless}
 	if c.Hardware {
 		source.Hardware = camera.FindHardware(ctx)
 	}

@@ -187,7 +187,7 @@ func (d *dater) say(delay media.SourceDelay) {
 	total := delay.Total().Round(time.Millisecond)
 	cause, remedy := delay.Explain()
 	switch {
-	case d.source != nil && d.source.uncounted.Load(): // none is sent whatever its age, as reviewLoss says
+	case d.source != nil && (d.source.uncounted.Load() || d.source.doubts(unreadable)): // none is sent whatever its age, as reviewLoss says
 	case d.said == late:
 		d.Log.Warn("the source's pictures are withheld", "age", total, "because", cause, "try", remedy)
 	case d.said == live && delay.WorthMending():

@@ -41,6 +41,7 @@ func TestEachCodecThatIsFedToTheDecoderIsShownFromItsFirstKeyframe(t *testing.T)
 			ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
 			defer stop()
 			whole := func(source Source, pictures int) (checksums []uint32) {
+				source.Lossless = strings.Contains(tc.encoder, "libvpx")
 				d, err := source.open(ctx)
 				for err == nil && len(checksums) < pictures {
 					var p picture

@@ -29,9 +29,13 @@ const (
 	unexplainedGap  doubt = "its timestamps have a gap, in which pictures may be missing"
 	unaccounted     doubt = "a picture came without its packet"
 	decodingFailed  doubt = "the decoder found an error"
+	unreadable      doubt = "nothing shows a lost part in its codec, or with its encoder's settings"
 )
 
-const keyframesHelp = "a keyframe every second at the source, and no intra-refresh"
+const (
+	keyframesHelp = "a keyframe every second at the source, and no intra-refresh"
+	neverWhole    = "the source's pictures can never be known to be whole, so none is sent"
+)
 
 var errUnmended = errors.New("its pictures need a keyframe, and it sent none")
 
@@ -101,9 +105,12 @@ func (d *dater) reviewLoss(p picture) error {
 	case p.arrived.Sub(d.lossSaidAt) < remindOfLoss, why == joinedLate && p.arrived.Sub(d.wholeAt) < sourcePatience:
 	case d.source.uncounted.Load():
 		d.lossSaidAt = p.arrived
-		d.Log.Warn("the source's pictures can never be known to be whole, so none is sent",
+		d.Log.Warn(neverWhole,
 			"because", "nothing shows a lost datagram in such a stream",
 			"try", "MPEG-TS (-f mpegts in ffmpeg, mpegtsmux in GStreamer), RTSP or tcp://; or --source-lossless, if you vouch that its link loses nothing")
+	case why == unreadable:
+		d.lossSaidAt = p.arrived
+		d.Log.Warn(neverWhole, "because", why, "try", "H.264, H.265 or baseline JPEG; or --source-lossless, if you vouch that nothing is lost unseen on its way here")
 	default:
 		d.lossSaidAt = p.arrived
 		remedy := keyframesHelp
@@ -111,6 +118,9 @@ func (d *dater) reviewLoss(p picture) error {
 			remedy += "; a longer SRT latency, or RTMP or RTSP"
 		}
 		d.Log.Warn("the source's pictures are not known to be whole, so none is sent until its next keyframe", "because", why, "try", remedy)
+	}
+	if why == partMissing && d.source.copies && d.source.headed.Load() && d.Source.remote() {
+		keyframeAt = time.Time{} // FLV may have replaced its header, which ffmpeg gives us only as it connects
 	}
 	if min(p.arrived.Sub(d.wholeAt), p.arrived.Sub(keyframeAt)) > connectPatience && d.meter.MayHangUp() {
 		return errUnmended

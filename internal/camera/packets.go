@@ -102,7 +102,6 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 			io.CopyN(&whole, io.MultiReader(bytes.NewReader(packet), packets), size)
 			packet = whole.Bytes()
 		}
-		follower.parts.heedSideData(lines.Text())
 		if join.decodes(lines.Text()) {
 			follower.follow(d, packet, key, dts)
 		}
@@ -194,9 +193,7 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	}
 	depth := f.headers.depth()
 	s, ok := f.headers.read(f.codec, start, key)
-	if !d.source.Unchecked && (f.parts.broken(f.codec, start, key) || f.parts.checker.Tainted()) {
-		d.cut(partMissing)
-	}
+	f.checkSyntax(d, start, key)
 	if key && s.headless {
 		d.cut(packetsMissing)
 	}

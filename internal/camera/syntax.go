@@ -3,14 +3,29 @@ package camera
 import (
 	"bytes"
 	"encoding/binary"
-	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/steadycast/steadycast/internal/camera/intact"
 )
 
 // readWhole reports whether all of a codec's packets are read, to see that they lack no part.
 func readWhole(codec string) bool { return codec == "h264" || codec == "hevc" || codec == "mjpeg" }
+
+// toldByDecoder are the other codecs in which a lost part shows. ffmpeg counts the blocks of the first few, and the bytes of the rest.
+// In VP8 or VP9 it decodes whatever is left, and says nothing.
+var toldByDecoder = strings.Fields("mpeg1video mpeg2video mpeg4 h263 flv1 rawvideo wrapped_avframe v210 ppm pgm pam bmp png")
+
+// checkSyntax takes the next packet. A picture that nothing can prove whole is damaged.
+func (f *follower) checkSyntax(d *decoder, packet []byte, key bool) {
+	switch {
+	case d.source.Unchecked, slices.Contains(toldByDecoder, f.codec):
+	case f.parts.broken(f.codec, packet, key) || f.parts.checker.Tainted():
+		d.cut(partMissing)
+	case key && !d.source.Lossless && !f.parts.checker.Read():
+		d.cut(unreadable)
+	}
+}
 
 // parts takes a stream's pictures out of their container's framing, and has them checked.
 type parts struct {
@@ -59,16 +74,6 @@ func (r record) parameters(codec string) (units [][]byte, lengthSize int) {
 		}
 	}
 	return units, lengthSize
-}
-
-// sideData finds any of ten bytes or more in a line of the framecrc muxer.
-var sideData = regexp.MustCompile(`S=\d.*, +\d\d+(,|$)`)
-
-// heedSideData forgets the parameter sets when a container such as FLV has brought new ones, which ffmpeg gives only to its decoder.
-func (p *parts) heedSideData(line string) {
-	if p.record != nil && sideData.MatchString(line) {
-		p.checker = intact.Checker{}
-	}
 }
 
 // cut says that the packet which is being read lacks a part.

@@ -100,11 +100,33 @@ func TestALostPartIsFoundInAContainerWithAHeaderUnlessTheCheckIsOff(t *testing.T
 	}
 }
 
-func TestPicturesAreNotJudgedByAHeaderThatFLVHasReplaced(t *testing.T) {
-	const fileHeader = 13
+// ffmpeg gives a later header only to its decoder. Pictures that the first one cannot prove whole are withheld.
+func TestPicturesAreStillReadAfterFLVHasSentAnotherHeader(t *testing.T) {
+	const fileHeader, all = 13, 75 - leastSteps
 	first := testkit.Must(os.ReadFile(encodeTo(t, "first.flv", shortH264+" -frames:v 30")))
-	second := testkit.Must(os.ReadFile(encodeTo(t, "second.flv", shortH264+" -s 160x120 -coder 0 -output_ts_offset 1")))
-	if got := shown(t, slices.Concat(first, second[fileHeader:]), false); len(got) != 75-leastSteps {
-		t.Errorf("only %d pictures pass for whole", len(got))
+	for _, tc := range []struct {
+		rule, settings string
+		unchecked      bool
+		want           int
+	}{
+		{"the same header", "", false, all},
+		{"another, which its keyframes repeat", "-s 160x120 -coder 0 -x264-params repeat-headers=1", false, all},
+		{"another", "-s 160x120 -coder 0", false, 30 - leastSteps},
+		{"another, unchecked", "-s 160x120 -coder 0", true, all},
+	} {
+		second := testkit.Must(os.ReadFile(encodeTo(t, "second.flv", shortH264+" -output_ts_offset 1 "+tc.settings)))
+		if got := shown(t, slices.Concat(first, second[fileHeader:]), tc.unchecked); len(got) != tc.want {
+			t.Errorf("%s: %d pictures pass for whole, want %d", tc.rule, len(got), tc.want)
+		}
+	}
+}
+
+func TestACodecInWhichNoLossShowsIsWithheldUnlessTheCheckIsOff(t *testing.T) {
+	const vpx, all = " -deadline realtime -cpu-used 8 -lag-in-frames 0", 75 - leastSteps
+	for encoder, want := range map[string]int{"libvpx" + vpx: 0, "libvpx-vp9" + vpx: 0, "ljpeg -strict -1": 0, "rawvideo": all, "png": all} {
+		stream := testkit.Must(os.ReadFile(encodeTo(t, "flight.nut", "-s 160x120 -g 10 -c:v "+encoder)))
+		if checked, unchecked := shown(t, stream, false), shown(t, stream, true); len(checked) != want || len(unchecked) != all {
+			t.Errorf("%s: %d pictures pass for whole, and %d unchecked", encoder, len(checked), len(unchecked))
+		}
 	}
 }

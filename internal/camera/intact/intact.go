@@ -28,7 +28,11 @@ type Checker struct {
 	hevc  hevc.Reader
 	jpeg  mjpeg.Reader
 	habit int // by how many its untidy pictures have lately outnumbered its broken ones
+	read  bool
 }
+
+// Read reports whether there was a last picture, and it could be read to its end or to a fault.
+func (c *Checker) Read() bool { return c.read }
 
 // H264 takes the NAL units of the next access unit, without start codes or lengths.
 func (c *Checker) H264(units [][]byte) Verdict { return c.verdict(c.avc.Read(units)) }
@@ -45,6 +49,7 @@ func (c *Checker) JPEG(picture []byte) Verdict { return c.verdict(c.jpeg.Read(pi
 // verdict forgives an untidy end once it has proved to be the encoder's habit. Losses leave one rarely, among many that are broken.
 func (c *Checker) verdict(err error) Verdict {
 	const strongest = 16
+	c.read = !errors.Is(err, errors.ErrUnsupported)
 	switch {
 	case err == nil:
 		return Whole
