@@ -184,7 +184,7 @@ func (d *denials) compare(peer session.Address) {
 	d.with(func(r *denylist.Replica) { m = r.Summary() })
 	answer, err := d.tell(d.life, peer, m)
 	if errors.Is(err, errTooOld) { // it has no revocations, and can take none
-		answer, err = denylist.Message{Digest: m.Digest}, nil
+		answer, err = denylist.Message{Digest: m.Digest, Outdated: true}, nil
 	}
 	var lacks bool
 	d.with(func(r *denylist.Replica) {
@@ -208,6 +208,8 @@ func (d *denials) tell(ctx context.Context, peer session.Address, m denylist.Mes
 	switch {
 	case status == http.StatusMethodNotAllowed && d.askPeer(ctx, peer, "/peer/report", url.Values{"limit": {"0"}}, &struct{}{}) == nil:
 		return answer, errTooOld
+	case errors.Is(err, context.DeadlineExceeded):
+		return answer, fmt.Errorf("it did not answer within %v", denyPatience)
 	case err == nil && answer.Digest == "":
 		return answer, whip.ErrNoRelay
 	}

@@ -37,6 +37,8 @@ type Message struct {
 	Followed bool `json:"followed,omitempty"`
 	// Unsaved, in an answer, is why the List that it answers is not on disk.
 	Unsaved string `json:"unsaved,omitempty"`
+	// Outdated stands in for the answer of a release that keeps no revocations, and cannot say who the members are.
+	Outdated bool `json:"-"`
 }
 
 // State is what a relay keeps on disk.
@@ -69,9 +71,10 @@ type Replica struct {
 type peer struct {
 	next     units.Instant // when it may be asked again
 	asking   bool
-	tried    bool   // an exchange has ended, well or not
-	merged   bool   // all that it had at some time since the start is in the list
-	caughtUp bool   // and it had caught up by then
+	tried    bool // an exchange has ended, well or not
+	merged   bool // all that it had at some time since the start is in the list
+	caughtUp bool // and it had caught up by then
+	outdated bool
 	digest   string // as it last answered
 }
 
@@ -152,14 +155,14 @@ func (r *Replica) Advance(now units.Instant) (due []session.Address) {
 
 // heardEnough is the rule for admitting clients after a start.
 func (r *Replica) heardEnough(now units.Instant) bool {
-	allMerged, someCaughtUp := r.knowsAll, false
+	allMerged, someCaughtUp, allOutdated := true, false, len(r.peers) > 0
 	for _, p := range r.peers {
 		if !p.tried {
 			return false
 		}
-		allMerged, someCaughtUp = allMerged && p.merged, someCaughtUp || p.caughtUp
+		allMerged, someCaughtUp, allOutdated = allMerged && p.merged, someCaughtUp || p.caughtUp, allOutdated && p.outdated
 	}
-	return someCaughtUp || allMerged || r.state.Founded && now.Sub(r.began) >= Grace
+	return someCaughtUp || allMerged && r.knowsAll || allOutdated || r.state.Founded && now.Sub(r.began) >= Grace
 }
 
 // Awaited returns the peers that have not answered since the start.
@@ -187,7 +190,7 @@ func (r *Replica) Answered(from session.Address, m Message) (rest Message, lacks
 	r.state.List, r.state.Followed = r.state.List.Merge(m.List), r.state.Followed || m.Followed
 	if p := r.peers[from]; p != nil {
 		p.asking, p.tried, p.merged, p.digest = false, true, true, m.Digest
-		p.caughtUp = p.caughtUp || m.CaughtUp
+		p.caughtUp, p.outdated = p.caughtUp || m.CaughtUp, m.Outdated
 	}
 	rest = r.Summary()
 	rest.List, rest.Brief = r.state.List, true

@@ -97,6 +97,20 @@ func TestWhenARelayThatHasStartedAdmitsClients(t *testing.T) {
 	}
 }
 
+func TestTheFirstRelayOfAnUpgradeStartsByItself(t *testing.T) {
+	r := New(0, "a", empty)
+	r.SetMembers(Members{All: []session.Address{"b", "c"}})
+	r.Answered("b", Message{Outdated: true})
+	r.Failed("c")
+	if r.Advance(0); r.CaughtUp() {
+		t.Error("it did not wait for a silent peer, which may have been upgraded before it")
+	}
+	r.Answered("c", Message{Outdated: true})
+	if r.Advance(0); !r.CaughtUp() {
+		t.Error("it waits for a list of members that no peer can give")
+	}
+}
+
 func fleet(n int) *world {
 	w := newWorld()
 	for i := range n {
