@@ -7,7 +7,7 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -ldflags=-s -o /steadycast ./cmd/steadycast
+RUN CGO_ENABLED=0 go build -trimpath -ldflags=-s -o /steadycast ./cmd/steadycast && mkdir /state
 
 FROM debian:stable-slim AS camera
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates ffmpeg && rm -rf /var/lib/apt/lists/*
@@ -18,6 +18,8 @@ ENTRYPOINT ["steadycast", "camera"]
 FROM scratch AS relay
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /steadycast /
+# A new volume that is mounted here takes this owner.
+COPY --from=build --chown=65534 /state /state
 USER 65534
 EXPOSE 8080 8189 8189/udp
 ENTRYPOINT ["/steadycast"]

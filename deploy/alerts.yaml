@@ -33,6 +33,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot use its key or certificate file. A key that was removed from it still works."}
 
+      - alert: StateUnsaved
+        expr: steadycast_state_unsaved > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write its state directory, so it has revocations only in memory."}
+
       - alert: NoKeys
         expr: steadycast_keys == 0
         for: 1m

@@ -143,10 +143,11 @@ tests:
   - name: one relay's key file is half written, and another's is empty
     interval: 1m
     input_series:
+      - {series: 'steadycast_state_unsaved{instance="a"}', values: 1x30}
       - {series: 'steadycast_broken_files{instance="a"}', values: 1x30}
       - {series: 'steadycast_keys{instance="a"}', values: 2x30}
       - {series: 'steadycast_keys{instance="b"}', values: 0x30}
     promql_expr_test:
       - expr: *firing
         eval_time: 25m
-        exp_samples: [{labels: '{alertname="FileBroken"}', value: 1}, {labels: '{alertname="NoKeys"}', value: 1}]
+        exp_samples: [{labels: '{alertname="FileBroken"}', value: 1}, {labels: '{alertname="NoKeys"}', value: 1}, {labels: '{alertname="StateUnsaved"}', value: 1}]

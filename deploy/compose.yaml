@@ -7,13 +7,13 @@
 
 x-relay: &relay
   build: {context: .., dockerfile: deploy/Dockerfile}
-  volumes: ["./keys:/keys:ro"] # a folder, since a file that is mounted alone stays as it was when it is replaced
   read_only: true
   restart: unless-stopped
   stop_grace_period: 30s # for the drain
 
 x-settings: &settings
   STEADYCAST_KEYS: /keys/steadycast.pub
+  STEADYCAST_STATE_DIR: /state
   STEADYCAST_SECRET: ${STEADYCAST_SECRET:?make one with steadycast token secret}
   STEADYCAST_PLAIN_HTTP: "true" # tokens are as safe as this network; beyond a trial, use HTTPS
   STEADYCAST_PEERS: http://${HOST_IP:?set it to the address of this machine}:8081,http://${HOST_IP}:8082,http://${HOST_IP}:8083
@@ -21,16 +21,22 @@ x-settings: &settings
   STEADYCAST_BUS_ROUTES: relay-1:6222,relay-2:6222,relay-3:6222
   STEADYCAST_ADMIN: :9189
 
+volumes: {state-1: {}, state-2: {}, state-3: {}}
+
+# The keys are mounted as a folder, since a file that is mounted alone stays as it was when it is replaced.
 services:
   relay-1:
     <<: *relay
+    volumes: ["./keys:/keys:ro", "state-1:/state"]
     ports: ["8081:8080", "8181:8189", "8181:8189/udp"]
     environment: {<<: *settings, STEADYCAST_URL: "http://${HOST_IP}:8081", STEADYCAST_ADVERTISE: "${HOST_IP}:8181"}
   relay-2:
     <<: *relay
+    volumes: ["./keys:/keys:ro", "state-2:/state"]
     ports: ["8082:8080", "8182:8189", "8182:8189/udp"]
     environment: {<<: *settings, STEADYCAST_URL: "http://${HOST_IP}:8082", STEADYCAST_ADVERTISE: "${HOST_IP}:8182"}
   relay-3:
     <<: *relay
+    volumes: ["./keys:/keys:ro", "state-3:/state"]
     ports: ["8083:8080", "8183:8189", "8183:8189/udp"]
     environment: {<<: *settings, STEADYCAST_URL: "http://${HOST_IP}:8083", STEADYCAST_ADVERTISE: "${HOST_IP}:8183"}

@@ -299,6 +299,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [`token` reported success on a full disk](a-token-on-a-full-disk.md)
 - [A bad token displaced a good one](a-bad-token-displaced-a-good-one.md)
 - [A credential goes only into a connection that has proved itself](proved-connections.md)
+- [Revocation without a leader](revocation.md)
 - [A key file that hung stopped sessions from expiring](a-key-file-that-hangs.md)
 - [A NATS password reached the log](a-nats-password-in-the-log.md)
 - [A relay with no keys ended clients that had others to try](a-relay-with-no-keys-ended-clients.md)
