@@ -10,7 +10,9 @@ import (
 func TestAClientTakesANewClusterKeyOnlyOnTheOldOnesWord(t *testing.T) {
 	const relay = "http://relay"
 	old, next, foreign := token.NewSecret(), token.NewSecret(), token.NewSecret()
-	proof := func(secrets ...token.Secret) token.Proof { return token.Secrets(secrets).ProofKey().Prove("", relay, true) }
+	proof := func(secrets ...token.Secret) token.Proof {
+		return token.Secrets(secrets).ProofKey().Prove("", relay, true)
+	}
 	borrowed := proof(foreign)
 	borrowed.Endorsement = proof(next, old).Endorsement
 	client := TrustGiven([]session.Address{relay}, true)
