@@ -50,7 +50,7 @@ func (s *Server) takeSample() {
 	}
 	next.unfit = s.tellOfUnfit(last.unfit, next.snapshot.Unfit)
 	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.name)
-	next.sightings = last.sightings.Next(next.at, next.cameras())
+	next.sightings = last.sightings.Next(next.at, next.cameras(), s.sessions.forwarders())
 	s.sample.Store(next)
 	s.recordHistory(next.at, viewers)
 }

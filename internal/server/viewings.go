@@ -96,7 +96,7 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*requestLimit)
 	defer cancel()
-	holdings, got := s.askForHoldings(ctx)
+	holdings, got, edges := s.askForHoldings(ctx)
 	select {
 	case s.searching <- struct{}{}:
 		defer func() { <-s.searching }()
@@ -132,13 +132,13 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	}
 	answer.Interval, answer.Viewings = q.Interval, history.Viewings(parts, q.Interval)
 	answer.Gaps = got.Gaps(q.Interval, func(relay session.Address) bool { return holdings[relay] != nil })
-	answer.Caveats = append(s.historyCaveats(got), answer.Caveats...)
+	answer.Caveats = append(s.historyCaveats(got, edges), answer.Caveats...)
 	answer.Complete = len(answer.Gaps)+len(answer.Caveats) == 0
 	return answer, nil
 }
 
 // historyCaveats tells of the relays that an answer has no Gaps for, since they are not among those that it speaks of.
-func (s *Server) historyCaveats(spokenOf history.Holdings) []string {
+func (s *Server) historyCaveats(spokenOf history.Holdings, edges bool) []string {
 	caveats, snapshot, removed := []string{}, s.sample.Load().snapshot, 0
 	for relay, standing := range snapshot.Standings {
 		if _, named := spokenOf[relay]; standing == cluster.Removed && !named {
@@ -147,6 +147,9 @@ func (s *Server) historyCaveats(spokenOf history.Holdings) []string {
 	}
 	if removed > 0 {
 		caveats = append(caveats, fmt.Sprintf("there is no record of %d of the relays that have been removed", removed))
+	}
+	if edges {
+		caveats = append(caveats, "viewings on an edge are left out; ask one of its own relays")
 	}
 	if !snapshot.KnowsAll {
 		caveats = append(caveats, "the relay that was asked may not know all the others")
@@ -158,10 +161,12 @@ func (s *Server) historyCaveats(spokenOf history.Holdings) []string {
 type held struct {
 	Relay    session.Address  `json:"relay"`
 	Holdings history.Holdings `json:"holdings"`
+	Edges    bool             `json:"edges,omitempty"` // some edge has lately reported to it
 }
 
-// askForHoldings returns those of each relay that answers, and empty ones that name every member.
-func (s *Server) askForHoldings(ctx context.Context) (byHolder map[session.Address]history.Holdings, members history.Holdings) {
+// askForHoldings returns those of each relay that answers, empty ones that name every member, and whether there are edges.
+func (s *Server) askForHoldings(ctx context.Context) (byHolder map[session.Address]history.Holdings, members history.Holdings, edges bool) {
+	edges = len(s.sample.Load().edges) > 0
 	byHolder, members = map[session.Address]history.Holdings{s.addrs.URL: s.history.Holdings()}, history.Holdings{s.addrs.URL: nil}
 	var mu sync.Mutex
 	eachAtOnce(s.knownAddresses(), func(_ int, peer session.Address) {
@@ -170,10 +175,10 @@ func (s *Server) askForHoldings(ctx context.Context) (byHolder map[session.Addre
 		mu.Lock()
 		defer mu.Unlock()
 		if members[answer.Relay] = nil; no == nil {
-			byHolder[answer.Relay] = answer.Holdings
+			byHolder[answer.Relay], edges = answer.Holdings, edges || answer.Edges
 		}
 	})
-	return byHolder, members
+	return byHolder, members, edges
 }
 
 func (s *Server) knownAddresses() (addresses []session.Address) {
@@ -184,7 +189,7 @@ func (s *Server) knownAddresses() (addresses []session.Address) {
 }
 
 func (s *Server) ownHoldings(context.Context, url.Values) (any, *problem) {
-	return held{s.addrs.URL, s.history.Holdings()}, nil
+	return held{s.addrs.URL, s.history.Holdings(), len(s.sample.Load().edges) > 0}, nil
 }
 
 func (s *Server) fetchHistory(ctx context.Context, f history.Fetch, q history.Query) (found history.Found, answered bool) {

@@ -186,6 +186,19 @@ func (sm *sample) cameras() []overview.Camera {
 	return overview.Merge([]overview.Report{{Relay: overview.Relay{Load: sm.snapshot.Load}, Sources: sm.snapshot.Sources}}, 0).Cameras
 }
 
+// forwarders returns the edges that publish here, by camera.
+func (ss *sessions) forwarders() map[string]string {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	edges := map[string]string{}
+	for _, r := range ss.byID {
+		if r.request.Edge != "" && r.request.Role == session.Publish {
+			edges[r.request.Camera] = r.request.Edge
+		}
+	}
+	return edges
+}
+
 func (s *Server) ownTestimony(_ context.Context, parameters url.Values) (any, *problem) {
 	var t testimony
 	if own, fresh := s.sightings(); !fresh {

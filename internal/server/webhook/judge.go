@@ -60,29 +60,33 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 	}
 	for camera, all := range sighted {
 		// Two relays have it while it moves, and nothing has changed if either says so, or cannot yet say.
-		if slices.ContainsFunc(all, func(s Sighting) bool { return s.State == "" || s.State == last[camera].Type }) {
+		was := last[camera]
+		if slices.ContainsFunc(all, func(s Sighting) bool { return s.State == "" || s.State == was.Type && s.Edge == was.Data.Edge }) {
 			continue
 		}
 		s := slices.MaxFunc(all, func(a, b Sighting) int { return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Relay, b.Relay)) })
-		data := Data{Camera: camera, Relay: s.Relay, Publisher: s.Publisher}
+		data := Data{Camera: camera, Relay: s.Relay, Edge: s.Edge, Publisher: s.Publisher}
 		if s.State == Late {
 			data.Reason = s.Cause
 		}
-		events = append(events, last[camera].then(now, s.State, s.Since, data))
+		events = append(events, was.then(now, s.State, s.Since, data))
 	}
 	for camera, e := range last {
 		if sighted[camera] != nil || e.Type == Down {
 			continue
 		}
-		a := before[camera]
-		if r.Doubt != "" {
+		a, doubt := before[camera], r.Doubt
+		if e.Data.Edge != "" { // whose relays cannot be asked
+			doubt = "the edge " + e.Data.Edge + " may still have it"
+		}
+		if doubt != "" {
 			a.proved = streak{}
 		}
 		switch missing := a.any.extend(now); {
-		case r.Doubt == "" && a.proved.extend(now):
+		case doubt == "" && a.proved.extend(now):
 			events = append(events, e.then(now, Down, 0, Data{Camera: camera, Reason: "no relay has a picture from it"}))
-		case r.Doubt != "" && missing && e.Type != Unknown:
-			events = append(events, e.then(now, Unknown, 0, Data{Camera: camera, Reason: "no relay that answers has a picture from it, but " + r.Doubt}))
+		case doubt != "" && missing && e.Type != Unknown:
+			events = append(events, e.then(now, Unknown, 0, Data{Camera: camera, Edge: e.Data.Edge, Reason: "no relay that answers has a picture from it, but " + doubt}))
 		}
 		j.absences[camera] = a
 	}

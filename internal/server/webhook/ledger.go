@@ -49,6 +49,7 @@ type Event struct {
 type Data struct {
 	Camera    string          `json:"camera"`
 	Relay     session.Address `json:"relay,omitempty"`
+	Edge      string          `json:"edge,omitempty"`
 	Publisher string          `json:"publisher,omitempty"`
 	Reason    string          `json:"reason,omitempty"`
 	Previous  Type            `json:"previous,omitempty"`

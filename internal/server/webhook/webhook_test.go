@@ -24,7 +24,7 @@ import (
 
 func at(second int) time.Time { return time.Unix(1_800_000_000+int64(second), 0) }
 
-// judged plays a letter a second for each relay: the camera is Up on it, Late, not there (.), or the relay does not answer (?).
+// judged plays a letter a second for each relay: the camera is Up on it, Late, from an Edge, not there (.), or the relay does not answer (?).
 // The last letter lasts. The judge asks every so many seconds, by a clock that is so many ahead.
 func judged(every, ahead int, relays ...string) (events []Event) {
 	var j Judge
@@ -35,10 +35,14 @@ func judged(every, ahead int, relays ...string) (events []Event) {
 		for i, letters := range relays {
 			var cameras []overview.Camera
 			letter := letters[min(second, len(letters)-1)]
-			if letter == 'U' || letter == 'L' {
+			edges := map[string]string{}
+			if letter == 'E' {
+				edges["drone"] = "vessel"
+			}
+			if letter != '.' && letter != '?' {
 				cameras = append(cameras, overview.Camera{Name: "drone", Relay: session.Address(fmt.Sprint(i)), Late: letter == 'L'})
 			}
-			if sightings[i] = sightings[i].Next(at(second), cameras); letter == '?' {
+			if sightings[i] = sightings[i].Next(at(second), cameras, edges); letter == '?' {
 				round.Doubt = "one does not answer"
 			} else {
 				round.Sightings = slices.AppendSeq(round.Sightings, maps.Values(sightings[i]))
@@ -63,6 +67,7 @@ func TestOnlyAProvedChangeIsAnEventAndAnyJudgeGivesItTheSameID(t *testing.T) {
 		{"a long one is not down", "UUUUUUUU????????????????U", ".", "up unknown up"},
 		{"a camera may have gone to the relay that is silent", "UUUUUUUU.", "?", "up unknown"},
 		{"until that answers", "UUUUUUUU.", "??????????????????????????????.", "up unknown down"},
+		{"an edge that falls silent may only have lost its link", "EEEEEEEE.", ".", "up unknown"},
 		{"late, and on time again", "UUUUUUUULLLLLLLLU", ".", "up late up"},
 		{"one late moment is nothing", "UUUUUUUULLU", ".", "up"},
 		{"one good moment is nothing", "LLLLLLLLUUUL", ".", "late"},

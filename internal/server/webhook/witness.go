@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -23,6 +24,7 @@ type Sighting struct {
 	Since     int64           `json:"since"` // when that began on this relay, in Unix milliseconds
 	Publisher string          `json:"publisher,omitempty"`
 	Cause     string          `json:"cause,omitempty"`
+	Edge      string          `json:"edge,omitempty"` // that forwards it
 
 	late         uint8 // a bit for each sample, the newest lowest
 	seen, missed int
@@ -31,8 +33,8 @@ type Sighting struct {
 // Sightings is a relay's, by camera.
 type Sightings map[string]Sighting
 
-// Next returns them after one more sample, and leaves ss as it was.
-func (ss Sightings) Next(now time.Time, cameras []overview.Camera) Sightings {
+// Next returns them after one more sample, and leaves ss as it was. edges has those that forward cameras, by camera.
+func (ss Sightings) Next(now time.Time, cameras []overview.Camera, edges map[string]string) Sightings {
 	next := make(Sightings, len(ss))
 	for name, s := range ss {
 		if s.missed++; s.missed <= missedSamples {
@@ -41,7 +43,9 @@ func (ss Sightings) Next(now time.Time, cameras []overview.Camera) Sightings {
 	}
 	for _, c := range cameras {
 		if c.Relay != "" { // and not a copy
-			next[c.Name] = ss[c.Name].after(now, c)
+			s := ss[c.Name].after(now, c)
+			s.Edge = cmp.Or(edges[c.Name], s.Edge) // its session may have ended since the sample
+			next[c.Name] = s
 		}
 	}
 	return next
