@@ -1,8 +1,6 @@
 package outbox
 
 import (
-	"bytes"
-	"encoding/binary"
 	"sync"
 
 	"github.com/steadycast/steadycast/internal/base/prefetch"
@@ -20,25 +18,24 @@ const (
 )
 
 // batch is datagrams that the machine has sent and the kernel has not yet had.
-// A body that goes to several viewers is held once, which spares the loop most
-// of the copying and a worker most of the fetching from another core.
+// Each is copied once, to where it will be sealed and written from.
 type batch struct {
 	decided units.Instant // the machine's now for the first of them
 	serial  uint64        // differs between uses
 	size    int           // of them all, once sealed
 	packets []packet
 	runs    []run
-	parts   []byte    // their heads and bodies
-	bodies  [256]span // recent ones, by a hash of their last bytes
+
+	headers   seal.Headers
+	trains    []link.Train
+	datagrams [batchPackets][]byte
+	bytes     [batchBytes]byte // last, so that the collector does not scan it
 }
 
-// span is a part of batch.parts.
-type span struct{ start, end int32 }
-
 type packet struct {
-	head, body span
-	next       int32 // in its run
-	sealed     bool  // already
+	start, end, limit int32 // in batch.bytes; from end on is room for its trailer
+	next              int32 // in its run
+	sealed            bool  // already
 }
 
 // run is the packets of one session that will make one train. They need not
@@ -63,8 +60,7 @@ func (b *batch) full() bool {
 
 func (b *batch) add(now units.Instant, s *Stream, head, body []byte) {
 	index, size := int32(len(b.packets)), len(head)+len(body)+s.Sealer.Trailer(head)
-	b.packets = append(b.packets, packet{head: b.keep(head), body: b.share(body)})
-	b.size += size
+	b.keep(head, body, size, false)
 	r := b.extend(s, index, size)
 	r.departures, r.decided = s.departures, now
 }
@@ -72,8 +68,7 @@ func (b *batch) add(now units.Instant, s *Stream, head, body []byte) {
 // addSealed adds a datagram that keeps no order. So it may go before a shorter one, to share its train.
 func (b *batch) addSealed(s *Stream, datagram []byte) {
 	index, size := int32(len(b.packets)), len(datagram)
-	b.packets = append(b.packets, packet{head: b.keep(datagram), sealed: true})
-	b.size += size
+	b.keep(datagram, nil, size, true)
 	if r := b.runOf(s); r != nil && r.count == 1 && r.size < size && r.to == s.Route {
 		b.packets[index].next = r.first
 		r.first, r.size, r.count, r.ended = index, size, 2, true
@@ -106,62 +101,37 @@ func (r *run) takes(to link.Route, size int) bool {
 	return !r.ended && size <= r.size && r.count < maxTrainPackets && (r.count+1)*r.size <= maxTrainBytes && to == r.to
 }
 
-func (b *batch) part(s span) []byte { return b.parts[s.start:s.end] }
-
-func (b *batch) keep(part []byte) span {
-	start := len(b.parts)
-	b.parts = append(b.parts, part...)
-	return span{int32(start), int32(len(b.parts))}
+// keep copies a datagram, which will have that size on the wire.
+func (b *batch) keep(head, body []byte, size int, sealed bool) {
+	end := b.size + copy(b.bytes[b.size:], head)
+	end += copy(b.bytes[end:], body)
+	b.packets = append(b.packets, packet{start: int32(b.size), end: int32(end), limit: int32(b.size + size), sealed: sealed})
+	b.size += size
 }
-
-// share is keep for a part that the batch may hold already.
-func (b *batch) share(body []byte) span {
-	if len(body) < 8 {
-		return b.keep(body)
-	}
-	const golden = 0x9e3779b97f4a7c15 // mixes all the bits into the top ones
-	known := &b.bodies[binary.LittleEndian.Uint64(body[len(body)-8:])*golden>>56]
-	if int(known.end) > len(b.parts) || !bytes.Equal(b.part(*known), body) {
-		*known = b.keep(body)
-	}
-	return *known
-}
-
-// stage is where a batch is put together and sealed.
-type stage struct {
-	bytes     [batchBytes]byte
-	datagrams [batchPackets][]byte
-	trains    []link.Train
-	headers   seal.Headers
-}
-
-var stages = sync.Pool{New: func() any { return new(stage) }}
 
 // write seals the batch and writes it, with one call for each change of link.
 func (b *batch) write(expires units.Instant, count *link.Counters) {
-	s := stages.Get().(*stage)
-	defer stages.Put(s)
 	for i := range b.runs {
 		b.runs[i].sealer.Prefetch()
 		prefetch.Of(b.runs[i].departures)
 	}
-	free, datagrams, unwritten := s.bytes[:], s.datagrams[:0], 0
+	datagrams, unwritten := b.datagrams[:0], 0
 	for i := range b.runs {
 		r, from := &b.runs[i], len(datagrams)
 		for next, left := r.first, r.count; left > 0; next, left = b.packets[next].next, left-1 {
 			p := b.packets[next]
-			sealed, err := append(append(free[:0], b.part(p.head)...), b.part(p.body)...), error(nil)
+			sealed, err := b.bytes[p.start:p.end:p.limit], error(nil)
 			if !p.sealed {
-				sealed, err = r.sealer.Seal(sealed, &s.headers)
+				sealed, err = r.sealer.Seal(sealed, &b.headers)
 			}
 			if err != nil {
 				count.Drop(link.Unsendable, 1)
 				continue
 			}
-			free, datagrams = free[len(sealed):], append(datagrams, sealed)
+			datagrams = append(datagrams, sealed)
 		}
 		if len(datagrams) > from {
-			s.trains = append(s.trains, link.Train{To: r.to.Addr, Datagrams: datagrams[from:]})
+			b.trains = append(b.trains, link.Train{To: r.to.Addr, Datagrams: datagrams[from:]})
 		}
 		if i+1 == len(b.runs) || b.runs[i+1].to.Link != r.to.Link {
 			for leaving := link.Now(); unwritten <= i; unwritten++ {
@@ -169,14 +139,14 @@ func (b *batch) write(expires units.Instant, count *link.Counters) {
 					r.departures.add(r.decided, leaving)
 				}
 			}
-			r.to.Link.Write(s.trains, expires)
-			s.trains = s.trains[:0]
+			r.to.Link.Write(b.trains, expires)
+			b.trains = b.trains[:0]
 		}
 	}
 }
 
 func (b *batch) recycle() {
 	clear(b.runs) // lets go of their sessions
-	b.size, b.packets, b.runs, b.parts = 0, b.packets[:0], b.runs[:0], b.parts[:0]
+	b.size, b.packets, b.runs = 0, b.packets[:0], b.runs[:0]
 	batches.Put(b)
 }
