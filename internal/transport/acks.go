@@ -5,6 +5,7 @@ import (
 
 	"github.com/pion/dtls/v3/pkg/protocol"
 
+	"github.com/steadycast/steadycast/internal/base/ring"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/transport/datachannel"
 )
@@ -14,9 +15,12 @@ import (
 
 // How long after one acknowledgement the next may do so. A control message is taken sooner, since the two
 // always make one train. A frame and an acknowledgement do only if the frame's packets are all of one size.
+// So on a calm channel frames take none, and it waits for the next Pong.
 const ackWithFrame, ackWithControl = datachannel.Tick * 19 / 20, datachannel.Tick / 2
 
-// channelTimer is a place in the engine's queue. All wait equally long, so that stays in order.
+// channelTimers is one of the engine's queues. All in it wait equally long, so it stays in order.
+type channelTimers = ring.Ring[channelTimer]
+
 type channelTimer struct {
 	due     units.Instant
 	channel *channel // nil if it was stopped
@@ -24,22 +28,34 @@ type channelTimer struct {
 
 // await has a channel advanced, if it needs that.
 func (e *engine) await(c *channel) {
-	if c.peer.owesAck = c.Owes(); !c.timed && c.Waiting() {
-		c.timed, c.timer = true, e.timers.Head()
-		e.timers.Push(channelTimer{e.now.Add(datachannel.Tick), c})
+	if c.timers == &e.lulls && !c.Owes() {
+		e.stopTimer(c)
 	}
+	if c.peer.owesAck, c.peer.calm = c.Owes(), c.Calm(); c.timers != nil || !c.Waiting() {
+		return
+	}
+	timers, wait := &e.ticks, datachannel.Tick
+	if c.Calm() {
+		timers, wait = &e.lulls, datachannel.Lull
+	}
+	c.timers, c.timer = timers, timers.Head()
+	timers.Push(channelTimer{e.now.Add(wait), c})
 }
 
 func (e *engine) stopTimer(c *channel) {
-	if c.timed {
-		e.timers.At(c.timer).channel, c.timed = nil, false
+	if c.timers != nil {
+		c.timers.At(c.timer).channel, c.timers = nil, nil
 	}
 }
 
 // advanceChannels advances those that are due, and returns when the next is.
 func (e *engine) advanceChannels(now units.Instant) units.Instant {
-	for ; e.timers.Len() > 0; e.timers.Pop() {
-		first := *e.timers.Oldest()
+	return min(e.advanceTimers(now, &e.lulls), e.advanceTimers(now, &e.ticks))
+}
+
+func (e *engine) advanceTimers(now units.Instant, timers *channelTimers) units.Instant {
+	for ; timers.Len() > 0; timers.Pop() {
+		first := *timers.Oldest()
 		c := first.channel
 		if c == nil {
 			continue

@@ -81,3 +81,45 @@ func TestAnAcknowledgementLeavesWithOtherPacketsAndIsNeverLaterForIt(t *testing.
 		})
 	}
 }
+
+func TestACalmChannelsAcknowledgementWaitsForAPongUntilSomethingIsLost(t *testing.T) {
+	s := connectAsPage(t, Config{})
+	s.relay.do(func(now units.Instant) {
+		e, log := &s.relay.engine, new(trainLog)
+		p, tsn := e.peers[s.atRelay.id], byte(100)
+		defer func(port link.Link) { e.port, p.Route.Link, p.path.Link = port, port, port }(e.port)
+		e.port, p.Route.Link, p.path.Link = log, log, log
+		for ; tsn <= 200; tsn++ {
+			_ = p.channel.Receive(reportChunk(tsn))
+		}
+		frame := video(1, 700)
+		frame[1] |= marker
+		for _, tc := range []struct {
+			rule   string
+			lost   byte
+			sent   []byte
+			waited time.Duration
+			want   string
+		}{
+			{"neither a frame nor a tick brings it", 0, frame, datachannel.Tick, "s"},
+			{"a Pong does", 0, control.Pong{}.Append(nil), 0, "as"},
+			{"and so does a lull", 0, nil, datachannel.Lull, "a"},
+			{"a loss is acknowledged at once", 1, nil, 0, "a"},
+			{"and what follows it within a tick", 0, nil, datachannel.Tick, "a"},
+		} {
+			p.channel.TakeAck()
+			e.stopTimer(p.channel)
+			log.trains, p.acked = nil, now.Add(-datachannel.Tick)
+			_ = p.channel.Receive(reportChunk(tsn + tc.lost))
+			tsn += tc.lost + 1
+			if e.await(p.channel); tc.sent != nil {
+				s.relay.Send(p.id, tc.sent, nil)
+			}
+			e.outbox.Flush()
+			e.advanceChannels(now.Add(tc.waited))
+			if got := strings.Join(log.trains, " "); got != tc.want {
+				t.Errorf("%s: sent %q, want %q", tc.rule, got, tc.want)
+			}
+		}
+	})
+}

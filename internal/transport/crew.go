@@ -23,6 +23,7 @@ const spinFor = 100 * time.Microsecond
 type crew struct {
 	loops   []*Endpoint
 	working atomic.Int32 // how many have started, from the first on
+	lent    atomic.Int32 // how many have left their turns to the first
 	start   func(*Endpoint)
 	port    sharedPort
 

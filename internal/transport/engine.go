@@ -9,7 +9,6 @@ import (
 
 	"github.com/pion/stun/v4"
 
-	"github.com/steadycast/steadycast/internal/base/ring"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -45,10 +44,11 @@ type engine struct {
 	routes map[link.Route]*path
 	checks map[transactionID]*path // unanswered
 
-	timers ring.Ring[channelTimer]
+	ticks, lulls channelTimers
 
-	addressee *peer // of the last Send, and most likely of the next
+	addressee *peer // of the last datagram, in or out, and most likely of the next Send
 
+	hadVideo  bool // in or out, since the loop last rested
 	nextSweep units.Instant
 	portJunk  uint64 // datagrams that a sieve could have stopped
 	searches  allowance
@@ -116,10 +116,17 @@ func (e *engine) send(id session.ID, head, body []byte) {
 	if len(head) < minDatagram || link.IsRTCP(head) && len(body) > 0 {
 		head, body = slices.Concat(head, body), nil // the head must say what kind it is
 	}
-	isControl := e.settleBefore(head)
-	switch {
-	case len(head) < minDatagram || len(head)+len(body) > link.MaxDatagram-seal.MaxTrailer-tunnelHeader:
+	if len(head) < minDatagram || len(head)+len(body) > link.MaxDatagram-seal.MaxTrailer-tunnelHeader {
 		e.count.Drop(Unsendable, 1)
+		return
+	}
+	isControl := false
+	if link.IsRTCP(head) {
+		isControl = e.settleBefore(head)
+	} else {
+		e.hadVideo = true
+	}
+	switch {
 	case p.tunnelled:
 		e.sendInTunnel(p, head, body)
 	case p.wantsChannel && isControl:

@@ -22,8 +22,7 @@ type audioTunnel struct {
 	timestamp   uint32
 }
 
-// wrap appends to b the head of the packet that carries a datagram. The body is
-// left alone, so it is still shared with the camera's other viewers.
+// wrap appends to b the head of the packet that carries a datagram. The body is left alone.
 //
 // A packet that holds video is marked, and has its frame's timestamp. No viewer reads
 // either, but a capture of the wire then shows as much as it does of plain SRTP.
@@ -46,7 +45,7 @@ func (e *engine) sendInTunnel(p *peer, head, body []byte) {
 	e.outbox.Add(e.now, &p.Stream, e.wrapped, body)
 	if link.IsRTCP(head) {
 		e.piggyback(p, ackWithControl)
-	} else if head[1]&marker != 0 {
+	} else if head[1]&marker != 0 && !p.calm {
 		e.piggyback(p, ackWithFrame)
 	}
 }

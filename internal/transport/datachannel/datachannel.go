@@ -15,6 +15,10 @@ import (
 const (
 	// Tick is how long an acknowledgement waits for more to acknowledge, and how often a step of the handshake is repeated.
 	Tick = 100 * time.Millisecond
+	// Lull is how long one may wait on a Calm channel. RFC 9260 §6.2 allows 500 ms, and Chromium times out after 400.
+	Lull = 270 * time.Millisecond
+	// calmAfter is a few seconds of a viewer's messages.
+	calmAfter = 100
 	// MaxMessage is the largest message that is put together from fragments.
 	MaxMessage = 4096
 
@@ -53,6 +57,7 @@ type Channel struct {
 	repeats  int
 
 	unacknowledged int    // bytes
+	inTurn         int    // messages since the far end last lost one or gave one up, up to calmAfter
 	fragments      []byte // of a message whose end is yet to come
 	packet         []byte // scratch
 	ack            [commonHeader + chunkHeader + sackSize]byte
@@ -146,18 +151,26 @@ func (c *Channel) converse(ch chunk) {
 	case chunkData:
 		tsn, data := binary.BigEndian.Uint32(ch.value), ch.value[dataHeader:]
 		next := tsn == c.remote.tsn+1
-		if c.unacknowledged += chunkHeader + len(ch.value); !next {
-			c.unacknowledged += ackAt // the far end may be stalled on what was lost
+		c.unacknowledged, c.inTurn = c.unacknowledged+chunkHeader+len(ch.value), min(c.inTurn+1, calmAfter)
+		if !next {
+			c.hurry()
 		}
 		c.skipTo(tsn)
 		c.assemble(ch.flags, next, data)
 	case chunkForwardTSN:
 		c.skipTo(binary.BigEndian.Uint32(ch.value))
-		c.fragments, c.unacknowledged = nil, c.unacknowledged+ackAt
+		c.fragments = nil
+		c.hurry()
 	case chunkHeartbeat:
 		c.write(appendChunk(c.begin(c.remote.tag), chunkHeartbeatAck, ch.value))
 	}
 }
+
+// hurry is for a far end that may be stalled on what was lost.
+func (c *Channel) hurry() { c.unacknowledged, c.inTurn = c.unacknowledged+ackAt, 0 }
+
+// Calm reports whether the far end has lately lost nothing, and waited too long for nothing. Advance may then wait for a Lull.
+func (c *Channel) Calm() bool { return c.inTurn == calmAfter }
 
 // skipTo takes all up to tsn as received. What is lost would not be sent again, so
 // to report it would only make a browser shrink the window that renews its lease.

@@ -102,10 +102,8 @@ func (p *Poller) Rest(until units.Instant) {
 	if left.Nano() <= 0 {
 		return
 	}
-	// Told of a blocking call, Go's scheduler wakes several times to look after it.
-	// It is not told by a loop that has a processor of its own.
 	defer resting.Add(-1)
-	if resting.Add(1) <= max(reserved.Load(), int32(Cores()/4)) {
+	if mayKeepProcessor() {
 		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&left)), 0, 0)
 	} else {
 		_ = unix.Nanosleep(&left, nil)
@@ -113,6 +111,10 @@ func (p *Poller) Rest(until units.Instant) {
 }
 
 var resting atomic.Int32 // loops in this process
+
+// mayKeepProcessor counts a loop as resting, and reports whether it has one of Go's processors of its own.
+// Such a loop does not tell the scheduler of a short blocking call, which that would wake dozens of times to look after.
+func mayKeepProcessor() bool { return resting.Add(1) <= max(reserved.Load(), int32(Cores()/4)) }
 
 // Drain hands the loop every datagram that arrived before began.
 func (p *Poller) Drain(began units.Instant) {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -91,7 +93,10 @@ func (s *threadSleeper) sleep(until units.Instant) error {
 	if left <= 0 {
 		return nil
 	}
-	_, err := unix.Ppoll(s.watched[:], new(unix.NsecToTimespec(int64(left))), nil)
+	ready, err := s.sleepBriefly(left)
+	if left = until.Sub(link.Now()); err == nil && !ready && left > 0 {
+		_, err = unix.Ppoll(s.watched[:], new(unix.NsecToTimespec(int64(left))), nil)
+	}
 	if err == nil && s.watched[1].Revents != 0 {
 		var rings [8]byte
 		_, err = unix.Read(s.bell, rings[:])
@@ -100,6 +105,22 @@ func (s *threadSleeper) sleep(until units.Instant) error {
 		return nil
 	}
 	return os.NewSyscallError("ppoll", err)
+}
+
+// sleepBriefly is the start of a sleep, which is all of it for a loop that has video.
+func (s *threadSleeper) sleepBriefly(most time.Duration) (ready bool, err error) {
+	const brief = 4 * time.Millisecond
+	s.watched[1].Revents = 0
+	defer resting.Add(-1)
+	if !mayKeepProcessor() {
+		return false, nil
+	}
+	timeout := unix.NsecToTimespec(int64(min(most, brief)))
+	n, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&s.watched)), uintptr(len(s.watched)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	if errno != 0 {
+		return false, errno
+	}
+	return n > 0, nil
 }
 
 func (s *threadSleeper) Wake() {
