@@ -99,7 +99,7 @@ func (n Network) Cameras(ctx context.Context, relayURL, token string) ([]string,
 	if no := checkToken(token); no != nil {
 		return nil, errorOf(no)
 	}
-	guarded, err := n.guarded(address)
+	guarded, err := n.guarded(modemsOf(n.Paths), address)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/transport/modem"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -19,6 +20,7 @@ type connection struct {
 	relays   []session.Address
 	clock    skew
 	dialer   *bearer
+	modems   modem.Set
 	endpoint *transport.Endpoint
 
 	life   context.Context
@@ -39,13 +41,15 @@ func open(relays []string, camera, first string, network Network, carrier Carrie
 	if no := checkToken(first); no != nil {
 		return nil, errorOf(no)
 	}
-	c := &connection{relays: addresses, clock: network.skew(), done: make(chan struct{})}
-	guarded, err := network.guarded(addresses...)
+	c := &connection{relays: addresses, clock: network.skew(), modems: modemsOf(network.Paths), done: make(chan struct{})}
+	guarded, err := network.guarded(c.modems, addresses...)
 	if err != nil {
 		return nil, err
 	}
 	c.dialer = newBearer(guarded, first)
-	if c.endpoint, err = transport.Listen(carrier.ways(c.dialer)); err != nil {
+	ways := carrier.ways(c.dialer)
+	ways.Modems = c.modems
+	if c.endpoint, err = transport.Listen(ways); err != nil {
 		return nil, err
 	}
 	c.life, c.stop = context.WithCancelCause(context.Background())

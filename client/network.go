@@ -9,11 +9,12 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/modem"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // Network changes how a client reaches relays, and how its clock errs. The
-// zero value is right for all but tests, private certificate authorities and plain HTTP.
+// zero value is right for all but tests, private certificate authorities, plain HTTP and modems.
 type Network struct {
 	// HTTP carries the signalling. On http://, a token follows a challenge on the same connection.
 	// So one that is no *http.Transport must be built on one that keeps connections alive.
@@ -22,6 +23,10 @@ type Network struct {
 	// That spares them certificates. It is off because anybody on the way can read the token, so turn it on
 	// only in a network that you trust. See journal/proved-connections.md.
 	PlainHTTP bool
+	// Paths, if there are any, are used side by side in place of the system's route. With two modems, a van's time
+	// without a picture fell from 4.6% to 0.4%. There are none by default, since only the program knows which
+	// interfaces may carry video. An HTTP of the program's own keeps to its own route. See journal/two-modems.md.
+	Paths []Path
 	// ClockOffset and ClockDriftPPM make the client's clock wrong, and fast or
 	// slow. The times in Frames stay true.
 	ClockOffset   time.Duration
@@ -29,7 +34,7 @@ type Network struct {
 }
 
 // guarded returns the way to the relays of the cluster that the given ones belong to.
-func (n Network) guarded(given ...session.Address) (http.RoundTripper, error) {
+func (n Network) guarded(modems modem.Set, given ...session.Address) (http.RoundTripper, error) {
 	const variable = "STEADYCAST_PLAIN_HTTP"
 	switch value := os.Getenv(variable); strings.ToLower(value) { // as the commands read it
 	case "true", "1", "yes":
@@ -38,7 +43,11 @@ func (n Network) guarded(given ...session.Address) (http.RoundTripper, error) {
 	default:
 		return nil, fmt.Errorf("%s is %q; give true or false", variable, value)
 	}
-	return whip.TrustGiven(given, n.PlainHTTP).Guard(n.HTTP), nil
+	trust := whip.TrustGiven(given, n.PlainHTTP)
+	if len(modems) > 0 {
+		trust.Over(modems.Dial)
+	}
+	return trust.Guard(n.HTTP), modems.Check()
 }
 
 // skew turns true instants into a wrong clock's, and back.

@@ -22,10 +22,14 @@ type access struct {
 	TokenFile string   `env:"STEADYCAST_TOKEN_FILE" placeholder:"FILE" help:"Take the token from a file instead. Write a new one there before the old expires, and the video goes on unbroken."`
 	// PlainHTTP is client.Network's, which says what it gains and why it is off.
 	PlainHTTP bool `name:"plain-http" help:"Send the token to http:// relays on other machines. It is then only as safe as the network ($$STEADYCAST_PLAIN_HTTP)."`
+
+	paths []client.Path // of a command that has pathFlags
 }
 
 // network leaves the environment to the client, which reads it for every program.
-func (a access) network() client.Network { return client.Network{PlainHTTP: a.PlainHTTP} }
+func (a access) network() client.Network {
+	return client.Network{PlainHTTP: a.PlainHTTP, Paths: a.paths}
+}
 
 // token returns the token as it is now.
 func (a access) token() (string, error) {
@@ -49,7 +53,7 @@ func (a access) check() error {
 	}
 	_, badRelay := whip.ParseAddresses(a.Relay)
 	_, badToken := a.token()
-	return cmp.Or(badToken, badRelay)
+	return cmp.Or(badToken, badRelay, client.CheckPaths(a.paths))
 }
 
 // publishing returns a camera.Publication's Start.
@@ -63,6 +67,7 @@ func (a access) publishing(log *slog.Logger, c client.PublishConfig) func(contex
 			return nil, badInput(err)
 		}
 		go a.keepRenewing(ctx, log, c.Token, publisher.Renew)
+		go logPaths(ctx, log, publisher.Paths)
 		return publisher, nil
 	}
 }

@@ -19,6 +19,7 @@ type cameraCommand struct {
 	Source string      `arg:"" optional:"" help:"An rtsp://, rtmp:// or srt:// URL, a device such as /dev/video0, a file to loop, or the word test. Give one with a password or a key as $$STEADYCAST_SOURCE instead."`
 	Name   string      `required:"" help:"The name to publish it under."`
 	Access access      `embed:""`
+	Modems pathFlags   `embed:"" group:"Two modems:"`
 	Keep   recordFlags `embed:"" group:"Recording:"`
 
 	// Listen serves a camera that can only push; there is no measured gain. It is off because it opens a port,
@@ -60,6 +61,7 @@ const sourceVariable = "STEADYCAST_SOURCE"
 func (c *cameraCommand) Run(ctx context.Context) error {
 	log, done := openLog("text", slog.LevelInfo)
 	defer done()
+	c.Access.paths = c.Modems.paths()
 	codec := codecs[c.Codec]
 	name := cmp.Or(conceal(c.Source, camera.Source{Name: c.Source}.LogValue().String()), os.Getenv(sourceVariable))
 	if name == "" {

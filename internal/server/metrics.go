@@ -207,6 +207,9 @@ func (m metrics) transport(t transport.Stats) {
 	m.family(prometheus.GaugeValue, "sessions", "WebRTC sessions.", "state", map[string]float64{
 		"open": float64(t.Open), "handshaking": float64(t.Handshaking),
 	})
+	m.family(prometheus.GaugeValue, "paths", "Paths of the sessions that have several, such as a client's modems.", "state", map[string]float64{
+		"up": float64(t.PathsUp), "silent": float64(t.PathsDead),
+	})
 	m.counters("packets_total", "Datagrams.", "direction", map[string]float64{"in": float64(t.PacketsIn), "out": float64(t.PacketsOut)})
 	m.counters("bytes_total", "Bytes in datagrams.", "direction", map[string]float64{"in": float64(t.BytesIn), "out": float64(t.BytesOut)})
 	dropped := map[string]float64{}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
+	"github.com/steadycast/steadycast/internal/transport/modem"
 	"github.com/steadycast/steadycast/internal/transport/throttle"
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	Signal Signal
 	// Upgrade, if set, gives Dial a way where UDP is blocked. Without Signal, it is the only way.
 	Upgrade Upgrade
+	// Modems, if there are any, carry each dialled session side by side.
+	Modems modem.Set
 	// AsPage has viewers dial as the page does, for a tunnel: video comes inside
 	// audio, and reports go up a data channel. It is for measuring what pages cost a relay.
 	// It is off because it gains a Go viewer nothing, and costs a relay about 7% of the viewers on a core; only the

@@ -45,6 +45,7 @@ type dialler struct {
 	picturedAt units.Instant
 	lostSize   int           // the last UDP path to be tried lost every packet of that size; zero if not
 	bestTrip   time.Duration // see session.Lag
+	modems     [session.MaxPaths]ModemStats
 }
 
 // caller is what only the dialling end of a session has: it is ICE's
@@ -63,7 +64,8 @@ type caller struct {
 	stepped                  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
 	stepTook, tlsTook        atomic.Int64 // Durations
 	lag                      session.Lag
-	mtu                      pathMTU
+	mtu                      [session.MaxPaths]pathMTU
+	plugs                    [session.MaxPaths]plug // in place of socket, if there are modems
 	trial
 }
 
@@ -156,13 +158,16 @@ func (d *dialler) call(p *peer, relay session.Address, request session.Request) 
 	}
 	agreed, err := proposal.ParseAnswer(answer.SDP)
 	var conn net.PacketConn
-	if err == nil {
+	if err == nil && len(d.config.Modems) == 0 {
 		conn, err = d.newConn()
 	}
 	if err != nil {
 		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
 	}
-	agreed.Terms.Name = answer.Name
+	if agreed.Terms.Name = answer.Name; conn == nil {
+		d.engine.inbox.put(func(units.Instant) { d.connectModems(p, local, agreed) })
+		return nil
+	}
 	if !d.engine.inbox.put(func(units.Instant) { d.connect(p, request, local, agreed, conn) }) {
 		conn.Close()
 	}
@@ -187,12 +192,8 @@ func (d *dialler) connect(p *peer, request session.Request, local jsep.Party, ag
 		d.engine.end(p, session.Refusal{Reason: session.Unreachable, Detail: "cannot use the socket: " + err.Error()})
 		return
 	}
-	p.local, p.Agreement, p.wantsChannel = local, agreed, agreed.DataChannel
-	c := p.caller
-	c.socket, c.answered = socket, d.engine.now
-	c.lag.Add(time.Duration(c.stepTook.Load()))
-	c.lag.Add(d.engine.now.Sub(units.Instant(c.stepped.Load())))
-	d.engine.ufrags[local.Ufrag], d.dialled[p.id] = p, p
+	p.caller.socket = socket
+	d.agree(p, local, agreed)
 	for _, c := range agreed.Remote.Candidates {
 		if !c.TCP {
 			d.engine.pathOf(p, link.Route{Link: socket, Addr: c.Addr})
@@ -210,6 +211,19 @@ func (d *dialler) connect(p *peer, request session.Request, local jsep.Party, ag
 	d.engine.startDTLS(p)
 }
 
+// agree takes the answer to a session's offer.
+func (d *dialler) agree(p *peer, local jsep.Party, agreed jsep.Agreement) {
+	p.local, p.Agreement, p.wantsChannel = local, agreed, agreed.DataChannel
+	c := p.caller
+	c.answered = d.engine.now
+	c.lag.Add(time.Duration(c.stepTook.Load()))
+	c.lag.Add(d.engine.now.Sub(units.Instant(c.stepped.Load())))
+	d.engine.ufrags[local.Ufrag], d.dialled[p.id] = p, p
+}
+
+// byUDP reports whether a path is on one of the session's own sockets.
+func (c *caller) byUDP(path *path) bool { return path.labelled || path.Link == c.socket }
+
 // sendChecks sends those that are due, and starts the races that are.
 func (d *dialler) sendChecks(now units.Instant) {
 	if now < d.nextCheck {
@@ -217,7 +231,7 @@ func (d *dialler) sendChecks(now units.Instant) {
 	}
 	d.nextCheck = units.Never
 	for _, p := range d.dialled {
-		d.nextCheck = min(d.nextCheck, d.probeMTU(p, now), d.keepChecking(p, now), d.raceWebSocket(p, now))
+		d.nextCheck = min(d.nextCheck, d.probeMTU(p, now), d.keepChecking(p, now), d.tendModems(p, now), d.raceWebSocket(p, now))
 	}
 }
 
@@ -233,6 +247,9 @@ func (d *dialler) noteVideo(c *caller, now units.Instant) {
 // keepChecking sends a dialled session's checks, and returns when more are due.
 func (d *dialler) keepChecking(p *peer, now units.Instant) units.Instant {
 	c := p.caller
+	if p.several != nil && p.state == open {
+		return units.Never // each modem has a timer of its own
+	}
 	if due := min(c.due(p), d.trialDue(p)); now < due {
 		return due
 	}
@@ -277,7 +294,11 @@ func (c *caller) due(p *peer) units.Instant {
 
 // dialTCP gives a dialled session a path over TCP. It runs off the loop.
 func (d *dialler) dialTCP(p *peer, to netip.AddrPort) {
-	conn, err := new(net.Dialer).DialContext(p.ctx, "tcp", to.String())
+	dial := new(net.Dialer).DialContext
+	if len(d.config.Modems) > 0 {
+		dial = d.config.Modems.Dial
+	}
+	conn, err := dial(p.ctx, "tcp", to.String())
 	if err != nil {
 		return // UDP may yet answer
 	}

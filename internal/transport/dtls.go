@@ -130,7 +130,7 @@ func (e *engine) newPipe(p *peer) *pipe {
 	})
 }
 
-// writeDTLS sends on the session's path, or on all that a dialler is still checking.
+// writeDTLS sends on the session's paths, or on all that a dialler is still checking.
 func (e *engine) writeDTLS(p *peer, data []byte) {
 	if p.dtls == nil {
 		return // a WebSocket has overtaken the handshake
@@ -138,12 +138,14 @@ func (e *engine) writeDTLS(p *peer, data []byte) {
 	if p.greeted == 0 {
 		p.greeted = e.now
 	}
-	if p.path != nil {
+	if p.path != nil && p.several == nil {
 		e.write(p.path, data)
 		return
 	}
 	for _, path := range p.paths {
-		e.write(path, data)
+		if p.path == nil || path == p.path || p.several.uses(path.Route) {
+			e.write(path, data)
+		}
 	}
 }
 

@@ -127,6 +127,8 @@ func (e *engine) send(id session.ID, head, body []byte) {
 		e.hadVideo = true
 	}
 	switch {
+	case p.several != nil:
+		p.several.send(head, body)
 	case p.tunnelled:
 		e.sendInTunnel(p, head, body)
 	case p.wantsChannel && isControl:

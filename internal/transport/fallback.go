@@ -65,7 +65,7 @@ func (d *dialler) learnFromEnd(p *peer) {
 // hearsByUDP reports whether an open session is doing well on UDP. A handshake that stands is then its relay's fault.
 func (d *dialler) hearsByUDP() bool {
 	for _, p := range d.dialled {
-		if p.state == open && p.path != nil && p.path.Link == p.caller.socket && d.engine.now.Sub(p.heard) < udpHeadStart {
+		if p.state == open && p.path != nil && p.caller.byUDP(p.path) && d.engine.now.Sub(p.heard) < udpHeadStart {
 			return true
 		}
 	}
@@ -86,7 +86,7 @@ func (d *dialler) dialWebSocket(p *peer, request session.Request) *session.Refus
 			socket.Close()
 			return
 		}
-		if p.caller.socket != nil {
+		if p.caller.answered != 0 {
 			d.fallback = fallback{blocked: now}
 		}
 		p.caller.withdraw()

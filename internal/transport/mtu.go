@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -38,7 +39,9 @@ type pathMTU struct {
 func (d *dialler) LargestDatagram() int {
 	narrowest := 0
 	for _, p := range d.dialled {
-		narrowest = max(narrowest, p.caller.mtu.fits)
+		for _, m := range &p.caller.mtu {
+			narrowest = max(narrowest, m.fits)
+		}
 	}
 	if narrowest == 0 {
 		return 0
@@ -49,17 +52,35 @@ func (d *dialler) LargestDatagram() int {
 // DoubtMTU says that a publisher's video may not be getting through. Only the loop may call it.
 func (d *dialler) DoubtMTU() {
 	for _, p := range d.dialled {
-		if m := &p.caller.mtu; p.caller.request.Role == session.Publish && m.probe == (transactionID{}) {
-			m.due = max(d.engine.now, m.ended.Add(searchRest))
-			d.nextCheck = min(d.nextCheck, m.due)
+		for on := range p.caller.mtu {
+			if m := &p.caller.mtu[on]; p.caller.request.Role == session.Publish && m.probe == (transactionID{}) {
+				m.due = max(d.engine.now, m.ended.Add(searchRest))
+				d.nextCheck = min(d.nextCheck, m.due)
+			}
 		}
 	}
 }
 
 // probeMTU sends a probe if one is due, and returns when the next is.
 func (d *dialler) probeMTU(p *peer, now units.Instant) units.Instant {
-	c, m := p.caller, &p.caller.mtu
-	if m.due == 0 || p.state != open || p.path.Link != c.socket {
+	if p.state != open {
+		return units.Never
+	} else if p.several == nil {
+		return d.probePath(p.path, now)
+	}
+	next := units.Never
+	for _, path := range p.several.paths {
+		if slices.Contains(p.paths, path) {
+			next = min(next, d.probePath(path, now))
+		}
+	}
+	return next
+}
+
+func (d *dialler) probePath(path *path, now units.Instant) units.Instant {
+	p := path.peer
+	c, m := p.caller, &p.caller.mtu[path.number]
+	if m.due == 0 || !c.byUDP(path) {
 		return units.Never
 	} else if now < m.due {
 		return m.due
@@ -72,10 +93,10 @@ func (d *dialler) probeMTU(p *peer, now units.Instant) units.Instant {
 	parts := append(head, stun.NewShortTermIntegrity(p.Remote.Password), stun.Fingerprint)
 	if e.reply.Build(parts...) == nil {
 		parts[len(head)-1] = stun.RawAttribute{Type: attrFiller, Value: filler[:max(0, probeSizes[m.tries]-len(e.reply.Raw))]}
-		e.writeSTUN(p.path, parts...)
+		e.writeSTUN(path, parts...)
 	}
 	m.due, m.sent, c.checked = 0, true, now
-	e.check(p.path)
+	e.check(path)
 	return c.due(p)
 }
 
@@ -84,7 +105,7 @@ func (d *dialler) takeProbe(path *path, answer *stun.Message) bool {
 	if path == nil || path.peer.caller == nil {
 		return false
 	}
-	m, now := &path.peer.caller.mtu, d.engine.now
+	m, now := &path.peer.caller.mtu[path.number], d.engine.now
 	if answer.TransactionID != m.probe || stun.NewShortTermIntegrity(path.peer.Remote.Password).Check(answer) != nil {
 		return false
 	}
@@ -95,8 +116,8 @@ func (d *dialler) takeProbe(path *path, answer *stun.Message) bool {
 }
 
 // missProbe takes the answer to an ordinary check.
-func (d *dialler) missProbe(c *caller) {
-	m, now := &c.mtu, d.engine.now
+func (d *dialler) missProbe(path *path) {
+	m, now := &path.peer.caller.mtu[path.number], d.engine.now
 	if !m.sent {
 		return
 	}

@@ -31,6 +31,7 @@ const (
 // a session moves only on a new proof.
 type path struct {
 	link.Route
+	label
 	peer    *peer
 	proved  bool
 	credit  int // bytes that may be sent while it is not
@@ -47,7 +48,7 @@ func (e *engine) pathOf(p *peer, r link.Route) *path {
 		return p.paths[i]
 	}
 	if len(p.paths) == maxPaths {
-		oldest := slices.IndexFunc(p.paths, func(path *path) bool { return path != p.path })
+		oldest := slices.IndexFunc(p.paths, func(path *path) bool { return path != p.path && !p.several.uses(path.Route) })
 		e.forget(p.paths[oldest])
 		p.paths[oldest].hangUp()
 		p.paths = slices.Delete(p.paths, oldest, oldest+1)
@@ -81,7 +82,7 @@ func (path *path) hangUp() {
 // holds its video until the path is proved. So the datagram must be both authentic and no replay.
 func (e *engine) follow(path *path) {
 	e.challenge(path)
-	if p := path.peer; path != p.path && p.caller == nil && p.state == open {
+	if p := path.peer; path != p.path && p.caller == nil && p.state == open && p.several == nil {
 		e.server.Moving(e.now, p.id, path.Addr)
 	}
 }
@@ -89,7 +90,11 @@ func (e *engine) follow(path *path) {
 // challenge asks for proof that an accepted session's far end is on path, unless that is known.
 func (e *engine) challenge(path *path) {
 	p := path.peer
-	if (path != p.path || !path.proved) && p.caller == nil && e.now.Sub(path.checked) >= challengeInterval {
+	unknown := path != p.path || !path.proved
+	if p.several != nil && (path.labelled || p.state == open) {
+		unknown = path.labelled && !p.several.uses(path.Route)
+	}
+	if unknown && p.caller == nil && e.now.Sub(path.checked) >= challengeInterval {
 		e.check(path)
 	}
 }
@@ -106,13 +111,14 @@ func (e *engine) prove(path *path) {
 	e.occupy(path)
 	switch {
 	case p.path == nil:
-		if p.caller != nil && path.Link == p.caller.socket {
+		if p.caller != nil && p.caller.byUDP(path) {
 			e.dialler.learnThatUDPWorks()
 		}
 		e.choose(path)
 		if len(p.paths) > 1 {
 			e.check(path) // now to nominate it
 		}
+	case p.several != nil && (path.labelled || p.state == open): // it moves no other path
 	case p.path != path && p.caller == nil:
 		p.path, p.Route = path, path.Route
 		p.applyLease()

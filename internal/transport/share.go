@@ -58,7 +58,7 @@ func (p *peer) shareOn(r link.Route) *share {
 	switch {
 	case p.caller != nil:
 		return nil
-	case p.Route == r:
+	case p.Route == r, p.several.uses(r):
 		return &p.inUse
 	}
 	return &p.aside

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -35,26 +34,6 @@ var (
 	lasts  = flag.Duration("for", 20*second, "how long to upload")
 )
 
-// isolated runs the test again with a network and mounts of its own, and reports whether this is that run.
-func isolated(t *testing.T) bool {
-	if os.Getenv("ISOLATED") != "" {
-		return true
-	}
-	own := []string{"--user", "--map-root-user", "--net", "--mount"}
-	if out, err := exec.Command("unshare", append(own, "true")...).CombinedOutput(); err != nil {
-		t.Skipf("this system allows no namespaces: %v: %s", err, out)
-	}
-	again := exec.CommandContext(t.Context(), "unshare", slices.Concat(own, os.Args, []string{"-test.v=true", "-test.count=1", "-test.run=^" + t.Name() + "$"})...)
-	again.Env = append(os.Environ(), "ISOLATED=1", "PATH="+os.Getenv("PATH")+":/usr/sbin")
-	out, err := again.CombinedOutput()
-	if t.Logf("%s", out); err != nil {
-		t.Fail()
-	} else if bytes.Contains(out, []byte("--- SKIP")) {
-		t.SkipNow()
-	}
-	return false
-}
-
 func kernel(t *testing.T, script string) {
 	if out, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
 		testkit.Unjudged(t, fmt.Sprintf("this kernel cannot %s: %s", script, out))
@@ -71,7 +50,7 @@ func padded(units []ingest.Unit, size int) []ingest.Unit {
 }
 
 func TestAFullDiskIsClearedOnlyOfWhatTheStoreHas(t *testing.T) {
-	if t.Parallel(); !isolated(t) {
+	if t.Parallel(); !testkit.Isolated(t) {
 		return
 	}
 	dir := t.TempDir()
@@ -112,7 +91,7 @@ type seen struct {
 
 // The camera's way to the relay and to the store is one queue in the kernel. Its viewer is beyond that.
 func TestABacklogIsUploadedInTheRoomThatTheLivePictureLeaves(t *testing.T) {
-	if !isolated(t) {
+	if !testkit.Isolated(t) {
 		return
 	}
 	// The queue is on the way in, as a modem's is. In one on the way out, Linux would keep TCP short by itself.

@@ -19,6 +19,7 @@ type Trust struct {
 	plainHTTP bool              // credentials may leave this machine unencrypted
 	given     []session.Address // by the user, so each may be a balancer, and introduces the cluster's key
 	ofRelay   bool
+	connect   Connect // nil for the system's routes
 
 	mu     sync.Mutex
 	keys   map[session.Address]ed25519.PublicKey // by who introduced each
