@@ -110,7 +110,7 @@ func TestOnlyARefreshThatIsExactAndCompleteMendsALoss(t *testing.T) {
 		"one that says nothing":       {predicted, 0},
 		"intra pictures":              {intra, 2},
 	} {
-		var d decoder
+		d := decoder{source: Source{Lossless: true}} // these are only the starts of pictures
 		f, mendedBy := follower{codec: "h264"}, 0
 		d.damage.Lost(0)
 		for n := 1; n < 100 && mendedBy == 0; n++ {
