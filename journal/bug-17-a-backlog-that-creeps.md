@@ -52,14 +52,41 @@ On a route that changes by up to 120 ms every 7 minutes, 3 runs of 40 lost pictu
 **What failed.** Withholding drift with no step as well left healthy sources up to 244 ms too old for good. Feeding what was withheld back in each minute made it add up.
 A backlog that drained was fitted as a fast clock, and left up to a second withheld. So nothing is once the lows have sunk by more than a queue wanders, and never over 200 ms.
 
+## A queue that wanders for hours
+
+Its falls were followed as a fast clock's gain, and its rises stood as backlog, so the baseline sank without bound.
+Now up to twelve hours of lows are kept while they lie within 250 ms of one line, which gives the clock's rate (`backlog/corridor.go`).
+If one of them was on time, and they have fallen in ten minutes about as far as they have risen, the baseline keeps to that line, within 30 ms. A queue that wanders looks the same backward; a backlog that forms does not.
+
+Thirty runs each, at a picture a second, for clocks that are true, 50 ppm slow and 50 ppm fast:
+
+| Runs that lost over 3 minutes by the test's count | Before | After |
+|---|---|---|
+| Wanders by 150 ms, 24 hours | 12, 16, 7 | 1, 1, 0 |
+| By 200 ms, 8 hours | 15, 16, 7 | 0, 0, 0 |
+| By 200 ms, 48 hours | 30, 30, 22 | 0, 0, 0 |
+| The same for 24, with a backlog of 1 s every two | 27, 30, 15 | 0, 0, 0 |
+| By 240 ms, 8 hours | 14, 18, 7 | 1, 1, 1 |
+
+| A real backlog, and a true clock: ms too young in the median run, and the worst | Before | After | The first try |
+|---|---|---|---|
+| 500 ms, on a wander of 100 | 14, 155 | the same | 400, 433 |
+| 150 ms more every 50 minutes, on 100 | 74, 406 | the same | 1,249, 1,414 |
+| 200 ms, on 100 | 43, 155 | 43, 208 | 124, 273 |
+| 500 ms from the third hour of 24, on 200 | 166, 663 | 166, 637 | 668, 684 |
+
+**The cost** is in the last two rows: the sinking had leant to the safe side. With the fast clock the last median is 440, for 298. Such a source's age is from arrival, and is stated so.
+
+**The first try** had neither condition. It kept the baseline from falling under any earlier one, at the least rate that the corridor allowed. A random walk with a floor only climbs, so that wore every backlog away.
+**The second** only raised the baseline. One that had wandered too high then made each fall of the queue look like a backlog being sent, which cost 1.4 s of picture about twice an hour, and the test its seed 4.
+
 ## What is left
 
 - [A creep that a real clock could make](bug-31-delays-that-nothing-reveals.md). A queue that rises evenly for minutes is one, as is a step that a fast clock has made up before its rate is known. The worst of the runs above was 291 ms too young, as before (`TestNoQueueThatWandersPassesForDrift`).
 - **A clock that NTP slews** by 500 ppm sends, to the nanosecond, what a backlog does that creeps at that rate. Its reports do not help: both their clocks are slewed, and a queue holds them up as it does the pictures.
   Forgiving it is this bug again, so it stays dark (`TestAClockThatNTPSlewsCostsNoPicture`). A wall clock that comes to rest on ours is a hint, but so is a clock that was ahead by just the backlog.
   Nor does a server's `Date`: see below.
-- **A queue that wanders by 200 ms for hours** leaves about half of healthy sources dark, with or without hindsight. Its falls are followed as a fast clock's gain, and its rises stand as backlog (`TestAQueueThatWandersFarForHoursCostsNoPicture`).
-  So does a backlog that drains by 0.04% on a busy link (`TestABacklogThatDrainsForMinutesOnABusyLinkLeavesNoAge`).
+- **A backlog that drains by 0.04% on a busy link** is followed as a fast clock's gain, and leaves its source dark (`TestABacklogThatDrainsForMinutesOnABusyLinkLeavesNoAge`).
   The lows of whole hours do not mend that safely: see below.
 
 Each of those tests is expected to fail.

@@ -48,14 +48,23 @@ func TestASourceOnAQueueThatWandersIsLiveOnceItsBacklogHasGone(t *testing.T) {
 	}
 }
 
-// A fall of the queue is taken for a fast clock's gain, and a rise for a backlog, so the two add up.
+// Were each fall of the queue taken for a fast clock's gain, and each rise for a backlog, the two would add up.
 func TestAQueueThatWandersFarForHoursCostsNoPicture(t *testing.T) {
-	if testkit.KnownBug(t, `of pictures that were on time was lost`) {
-		return
-	}
+	t.Parallel()
 	for seed := range uint64(20) {
 		if got := (source{delay: []curve{wander(seed, 200*ms)}, silent: sparse}).film(6 * hour); got.lost > 4*second {
 			t.Fatalf("seed %d: %v of pictures that were on time was lost", seed, got.lost)
+		}
+	}
+}
+
+// Such steps keep near one line too, but never fall.
+func TestABacklogThatGrowsByStepsOnABusyLinkIsNotTakenForWandering(t *testing.T) {
+	t.Parallel()
+	stairs := func(at time.Duration) time.Duration { return at / (50 * minute) * 150 * ms }
+	for seed := range uint64(10) {
+		if got := (source{delay: []curve{wander(seed, 30*ms), stairs}, silent: sparse}).film(6 * hour); got.tooYoung > 72*ms {
+			t.Errorf("seed %d: a picture that passed for fresh was %v older than its date", seed, got.tooYoung)
 		}
 	}
 }

@@ -25,6 +25,7 @@ type drift struct {
 	began  time.Duration // this span
 	floors floors
 	past   hindsight
+	hours  corridor
 
 	level   time.Duration // the backlog above which the drift is being followed
 	strays  int           // spans in a row that were not at that level
@@ -51,6 +52,7 @@ func (d *drift) restart(now, baseline time.Duration) {
 	d.baseline, d.was, d.at, d.began, d.floors = baseline, baseline, now, now, floors{}
 	d.floors.keep(point{now, baseline})
 	d.past.restart(point{now, baseline})
+	d.hours = corridor{}
 }
 
 // observe takes a picture's offset, and returns how far it was under the baseline.
@@ -77,6 +79,11 @@ func (d *drift) endSpan(low point) {
 		d.follow(low)
 	} else {
 		d.learn(low)
+	}
+	if d.quiet() {
+		d.hours = corridor{}
+	} else if move := d.hours.observe(low, d.baselineAt(low.at)); move != 0 {
+		d.baseline, d.level = d.baseline+move, max(0, d.level-move)
 	}
 	if d.past.over {
 		return
