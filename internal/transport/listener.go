@@ -148,7 +148,7 @@ func (l *listener) bind() (net.PacketConn, error) {
 			return conn, nil
 		}
 		conn.Close()
-		if tries == 10 { // only a port that the system picks can do better next time
+		if tries == 200 { // only a port that the system picks can do better next time, and on a busy host most are taken
 			return nil, err
 		}
 	}
