@@ -130,7 +130,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A far viewer keeps trying a layer that freezes it (open)](a-climb-that-is-just-too-far.md)
 - [A keyframe every 1.1 s cut every probe](probes-that-keyframes-cut.md)
 - [A longer route passed for a queue for minutes](a-longer-route.md)
-- [A player with no transport-wide feedback stays on the base layer (open)](bug-60-a-player-without-feedback.md)
+- [A player with no transport-wide feedback](bug-60-a-player-without-feedback.md)
 - [A relay that lags, on links that we had not tried it with](a-relay-that-lags.md)
 - [A steep fall stopped the picture for over 2 s](a-steep-fall.md)
 - [An overtaken packet is no loss](reordering.md)

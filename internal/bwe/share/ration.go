@@ -213,6 +213,9 @@ func (c *claims) count(m *Member, r *rations) {
 	}
 }
 
+// AtStatedSite reports whether the operator has stated the capacity of the member's site.
+func (m *Member) AtStatedSite() bool { return m.group != nil && m.group.configured != 0 }
+
 // keepToRation returns the highest layer that a stated capacity allows the member, and plans for none above it.
 func (m *Member) keepToRation(now units.Instant) media.Layer {
 	if !m.rationed || m.allotted() {

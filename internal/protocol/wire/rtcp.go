@@ -156,6 +156,18 @@ func (r ReceiverReport) Append(b []byte) []byte {
 	return finish(b, start)
 }
 
+// Reception reads what a packet of KindReceiverReport says of one stream: the highest
+// sequence number that has come, and the share that was lost since the last report.
+func Reception(packet []byte, ssrc uint32) (highest uint16, loss float64, ok bool) {
+	const header, block = 8, 24
+	for n, at := 0, header; at+block <= len(packet) && n < int(packet[0]&0x1f); n, at = n+1, at+block {
+		if be.Uint32(packet[at:]) == ssrc {
+			return be.Uint16(packet[at+10:]), float64(packet[at+4]) / 256, true
+		}
+	}
+	return 0, 0, false
+}
+
 func begin(b []byte, kind Kind, sender uint32) []byte {
 	return be.AppendUint32(append(b, version2|byte(kind), byte(kind>>8), 0, 0), sender)
 }

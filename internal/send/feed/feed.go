@@ -96,6 +96,7 @@ type Feed struct {
 	opening    opening
 	silence    silence
 	hoarding   hoarding
+	reception  reception
 	collapse   collapse
 	bottleneck bottleneck
 	wayBack    *wayback.Bound // nil unless the operator has stated an Asymmetry
@@ -123,7 +124,7 @@ type Feed struct {
 
 // New returns a feed for a session that has just opened.
 func New(now units.Instant, c Config) *Feed {
-	f := &Feed{Config: c, lag: lag{awake: 1}, stream: newStream(c.Camera), proofChecked: now}
+	f := &Feed{Config: c, lag: lag{awake: 1}, stream: newStream(c.Camera), proofChecked: now, reception: reception{began: now}}
 	f.Link = send.NewLink(&f.Terms, c.Camera, nil)
 	// A keyframe says its layer to a steered viewer, which may have lost every Pong that did.
 	f.repairs.Stream = send.Stream{ID: 1, Ranked: c.Steered, Most: maxKept, Memory: f.deadline()}
@@ -165,12 +166,15 @@ func (f *Feed) Receive(now, arrived units.Instant, datagram []byte) {
 		switch kind {
 		case wire.KindReport:
 			f.receiveReport(now, arrived, packet)
+		case wire.KindReceiverReport:
+			f.receiveReception(now, arrived, packet)
 		case wire.KindNACK:
 			for seq := range wire.NACKed(packet) {
 				if !f.Overtaken(&f.repairs.Stream, seq) {
 					f.carrier.nacked(arrived, seq)
 					f.repeatPadding(now, seq)
 				}
+				f.countNACK(now, seq)
 			}
 		case wire.KindPLI, wire.KindFIR:
 			f.noteLate(now)
@@ -286,7 +290,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Reserved = f.protection.reserves(v.Room)
 	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent() || f.padding.scarce(now)
 	v.Fragile = f.connection.timeout.recent(now)
-	v.Rationed = f.padding.outgrown
+	v.Rationed, v.Padding = f.padding.outgrown, f.Pacer.Train().ID != 0
 	v.Spare = v.Room - v.Backlog - f.Gauge.Queue
 	f.budgetTime(now)
 	last := f.decision.Train.ID

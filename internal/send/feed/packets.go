@@ -20,7 +20,7 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	f.excuseWindow(now)
 	f.Counts.Video += f.paced(now, f.SendVideo(now, &f.repairs.Stream, f.stream.layer, f.stream.next, p))
 	f.padding.earn(now, units.Bytes(len(p.Payload)))
-	f.restart.sent(now, f.Ledger.Acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
+	f.restart.sent(now, f.acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
 	f.trial.sent(now, f.stream.layer)
 	f.stream.advance(now, p)
 }
@@ -57,7 +57,7 @@ func (f *Feed) rescue(now units.Instant) units.Instant {
 // canPad reports whether padding may be sent. With no repair stream to carry
 // it, it takes the video's sequence numbers, and so must not split a frame.
 func (f *Feed) canPad() bool {
-	return f.Terms.Extensions.TransportSeq != 0 && (f.hasRTX() || !f.stream.midFrame)
+	return (f.Terms.Extensions.TransportSeq != 0 || f.coarse()) && (f.hasRTX() || !f.stream.midFrame)
 }
 
 func (f *Feed) sendPadding(now units.Instant, size units.Bytes, marked bool) {
@@ -82,6 +82,7 @@ func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
 // counted notes a packet of that size, which it returns.
 func (f *Feed) counted(now units.Instant, size units.Bytes) units.Bytes {
 	f.bottleneck.sent(now, size)
+	f.reception.sent += size
 	f.Counts.Packets++
 	return size
 }

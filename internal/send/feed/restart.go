@@ -96,7 +96,7 @@ func (f *Feed) inPlaceOf(proven media.Layer) media.Layer {
 // only held up, and goes on with the next frame, is not restarted.
 func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
-	if g := &f.Gauge; r.last.Sub(max(f.Ledger.Acked(), f.lag.woke, r.since)) > g.Lag+g.Queue+broken {
+	if g := &f.Gauge; r.last.Sub(max(f.Ledger.Acked(), f.lag.woke, r.since)) > g.Lag+g.Queue+broken && !f.coarse() {
 		r.unheard = r.last
 	}
 	// The camera has failed over to a region that is further off. Nothing is proved of the longer way, and each try takes a round trip.

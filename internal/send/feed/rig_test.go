@@ -238,6 +238,8 @@ type viewer struct {
 	begun    frame
 	frames   []frame
 
+	reportsEvery time.Duration // it sends receiver reports, if set
+
 	mute    bool                  // it sends nothing of its own accord
 	content bool                  // it asks for nothing, as if parity had mended every loss
 	forge   func([]byte) [][]byte // if set, replaces each report
@@ -303,6 +305,9 @@ func (r *rig) respond() {
 		for _, report := range reports {
 			r.back.send(r.now, report)
 		}
+	}
+	if r.reportsEvery != 0 && r.now.Sub(start)%r.reportsEvery == 0 && r.end > 0 {
+		r.back.send(r.now, wire.ReceiverReport{SSRC: videoSSRC, HighestSeq: uint32(r.end - 1)}.Append(nil))
 	}
 	if r.content {
 		return
