@@ -17,7 +17,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
-func (s *Server) routeRecordings(mux *http.ServeMux) {
+func (s *Server) routeRecordings(mux *router) {
 	mux.Handle("GET /api/recordings", gzhttp.GzipHandler(s.api(s.recordedCameras)))
 	mux.Handle("GET "+archive.Path+"{camera}", gzhttp.GzipHandler(s.api(s.forRecordings((*recordings).list))))
 	mux.Handle("GET "+archive.Path+"{camera}/clip", s.crowd.paceDownloads(s.api(s.forRecordings((*recordings).clip))))

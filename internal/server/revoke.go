@@ -18,7 +18,7 @@ import (
 // mostAhead is how far past this relay's clock a revocation may be dated. The signer's clock may be ahead of it.
 const mostAhead = 24 * time.Hour
 
-func (d *denials) route(mux *http.ServeMux) {
+func (d *denials) route(mux *router) {
 	mux.Handle("POST "+revocation.Path, d.api(d.revoke))
 	mux.Handle("GET "+revocation.Path, gzhttp.GzipHandler(d.api(d.list)))
 	mux.Handle("POST "+peerDenyPath, gzhttp.GzipHandler(d.api(d.answerPeer)))

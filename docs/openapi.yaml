@@ -1,0 +1,872 @@
+openapi: 3.1.0
+info:
+  title: Steadycast
+  version: "1"
+  description: |
+    The HTTP API of a relay. Any relay answers for the whole cluster, to any origin.
+    Answers may gain fields. Rates are bits a second. Layers count from 0, and -1 is no video.
+    Paths under /peer/, /pull/ and /edge/ are between relays, and are left out, as are the pages and the --admin port.
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+servers:
+  - url: https://relay-1.example.com
+security:
+  - bearer: []
+  - query: []
+tags:
+  - {name: sessions, description: Publishing by WHIP and watching by WHEP.}
+  - {name: cameras, description: "Lists, stills and recordings."}
+  - {name: operators, description: These need a token with `operate`.}
+  - {name: health, description: These need no token.}
+
+paths:
+  /whip/{camera}:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    post:
+      operationId: publish
+      summary: Publish a camera (RFC 9725)
+      tags: [sessions]
+      parameters: [{$ref: "#/components/parameters/insist"}, {$ref: "#/components/parameters/steered"}]
+      requestBody: {$ref: "#/components/requestBodies/Offer"}
+      responses:
+        "201": {$ref: "#/components/responses/Answer"}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: probeWhip
+      summary: See whether a relay is there
+      tags: [health]
+      security: []
+      responses:
+        "200": {description: It is. There is no body.}
+  /rtc/v1/whip/:
+    post:
+      operationId: publishByQuery
+      summary: Publish from a DJI dock that takes no other path
+      tags: [sessions]
+      parameters:
+        - {name: stream, in: query, required: true, schema: {$ref: "#/components/schemas/CameraName"}}
+      requestBody: {$ref: "#/components/requestBodies/Offer"}
+      responses:
+        "201": {$ref: "#/components/responses/Answer"}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /whep/{camera}:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    post:
+      operationId: watch
+      summary: Watch a camera
+      description: 404 means that every relay has said that it has no such camera. If one does not answer, it is 503.
+      tags: [sessions]
+      parameters: [{$ref: "#/components/parameters/insist"}, {$ref: "#/components/parameters/steered"}, {$ref: "#/components/parameters/viewing"}]
+      requestBody: {$ref: "#/components/requestBodies/Offer"}
+      responses:
+        "201": {$ref: "#/components/responses/Answer"}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: probeWhep
+      summary: See whether a relay is there
+      tags: [health]
+      security: []
+      responses:
+        "200": {description: It is. There is no body.}
+  /watch/{camera}:
+    get:
+      operationId: watchOnWebSocket
+      summary: Watch on a WebSocket, as protocol.md describes
+      tags: [sessions]
+      parameters:
+        - $ref: "#/components/parameters/camera"
+        - $ref: "#/components/parameters/insist"
+        - $ref: "#/components/parameters/viewing"
+        - {name: codecs, in: query, schema: {type: string}, example: "vp8,h264"}
+      responses:
+        "101": {description: The first message says whether the session was accepted.}
+        4XX: {$ref: "#/components/responses/Refused"}
+  /session/{key}:
+    parameters:
+      - {name: key, in: path, required: true, description: From an answer's Location., schema: {type: string}}
+    get:
+      operationId: joinSession
+      summary: Open one more WebSocket of a session, on its own relay
+      tags: [sessions]
+      responses:
+        "101": {description: The first message says whether it was accepted.}
+        "200": {description: The request was for no WebSocket.}
+    patch:
+      operationId: renewSession
+      summary: With no body, make a session last as long as this token
+      tags: [sessions]
+      requestBody:
+        description: Trickled candidates are ignored, and an ICE restart gets 422.
+        content: {application/trickle-ice-sdpfrag: {schema: {type: string}}}
+      responses:
+        "204": {description: Done.}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: endSession
+      summary: End a session. Its key is all the proof needed
+      tags: [sessions]
+      security: []
+      responses:
+        "200": {description: It has ended.}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+
+  /api/relays:
+    get:
+      operationId: listRelays
+      summary: All the relays that this one knows of, even those that are down
+      tags: [cameras]
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/RelayList"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/cameras:
+    get:
+      operationId: listCameras
+      summary: The live cameras that the token may watch, by name
+      tags: [cameras]
+      parameters:
+        - $ref: "#/components/parameters/find"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - {name: also, in: query, description: Cameras to list regardless., schema: {type: array, items: {type: string}}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/CameraList"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/still/{camera}:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    get:
+      operationId: getStill
+      summary: One frame at the source's size, by default the newest
+      description: It is 410 if the frame is over a minute old, or was never sent.
+      tags: [cameras]
+      parameters:
+        - {name: run, in: query, schema: {type: integer, format: int64}}
+        - {name: timestamp, in: query, schema: {type: integer, format: int64}}
+        - {name: quality, in: query, description: "The finest, however long it takes.", schema: {type: string, enum: [best]}}
+        - {name: exact, in: query, description: 409 in place of another frame., schema: {type: integer, enum: [1]}}
+        - {name: session, in: query, description: The key of a session whose video the transfer is to spare., schema: {type: string}}
+        - $ref: "#/components/parameters/range"
+        - $ref: "#/components/parameters/ifRange"
+      responses:
+        "200": {$ref: "#/components/responses/Still"}
+        "206": {$ref: "#/components/responses/Still"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: uploadStill
+      summary: A publisher's answer to a relay that has asked for a still, as protocol.md describes
+      tags: [sessions]
+      requestBody:
+        content: {image/jpeg: {}}
+      responses:
+        2XX: {description: It was taken.}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/recordings:
+    get:
+      operationId: listRecordedCameras
+      summary: The cameras in the store that the token may watch
+      description: This and the paths under it are 501 on a relay with no --store.
+      tags: [cameras]
+      parameters: [{$ref: "#/components/parameters/find"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/after"}]
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/RecordedCameras"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/recordings/{camera}:
+    get:
+      operationId: getRecording
+      summary: Every instant of a time, as recorded, a hole or not known
+      tags: [cameras]
+      parameters:
+        - $ref: "#/components/parameters/camera"
+        - {name: from, in: query, schema: {type: string, format: date-time}}
+        - {name: to, in: query, schema: {type: string, format: date-time}}
+      responses:
+        "200": {description: The account., content: {application/json: {schema: {$ref: "#/components/schemas/Recording"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/recordings/{camera}/clip:
+    get:
+      operationId: getClip
+      summary: A clip of a recording
+      description: It is 404 if all of that time is a known hole, and 409 with `next` or `takes` if it cannot be one file.
+      tags: [cameras]
+      parameters:
+        - $ref: "#/components/parameters/camera"
+        - {name: from, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: to, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: part, in: query, description: As much as can be one file., schema: {type: integer, enum: [1]}}
+        - {name: take, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/range"
+        - $ref: "#/components/parameters/ifRange"
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        "206": {$ref: "#/components/responses/Clip"}
+        "416": {description: The Range is not in the file.}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+
+  /api/cluster:
+    get:
+      operationId: getCluster
+      summary: Relays, cameras, links and the viewers who are worst off, up to a second ago
+      tags: [operators]
+      parameters:
+        - $ref: "#/components/parameters/most"
+        - $ref: "#/components/parameters/relays"
+        - $ref: "#/components/parameters/after"
+        - {name: cameras, in: query, description: "Only so many of the most watched, and of the most delayed.", schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {description: The view., content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/viewers:
+    get:
+      operationId: listViewers
+      summary: Those who are watching now, the worst off first
+      tags: [operators]
+      parameters:
+        - $ref: "#/components/parameters/partOfName"
+        - $ref: "#/components/parameters/partOfCamera"
+        - $ref: "#/components/parameters/most"
+        - $ref: "#/components/parameters/relays"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/ViewerList"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/viewer:
+    get:
+      operationId: getViewer
+      summary: One open session, with each second of its last two minutes
+      tags: [operators]
+      parameters:
+        - $ref: "#/components/parameters/relay"
+        - {name: session, in: query, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200": {description: The viewer., content: {application/json: {schema: {$ref: "#/components/schemas/Viewer"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/viewings:
+    get:
+      operationId: listViewings
+      summary: What each viewer was sent and why, across failovers, the latest first
+      description: It is 422 if that is more than one answer can hold.
+      tags: [operators]
+      parameters:
+        - $ref: "#/components/parameters/partOfName"
+        - $ref: "#/components/parameters/partOfCamera"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/most"
+        - {name: id, in: query, description: "Only this viewing, with its periods.", schema: {type: string}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/viewings.csv:
+    get:
+      operationId: exportViewings
+      summary: A row for each viewing, as history.md describes
+      tags: [operators]
+      parameters:
+        - $ref: "#/components/parameters/partOfName"
+        - $ref: "#/components/parameters/partOfCamera"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+      responses:
+        "200": {description: The file., content: {text/csv: {}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/relay:
+    delete:
+      operationId: removeRelay
+      summary: Remove a dead relay from the cluster
+      description: It is 409 if that relay is still heard from.
+      tags: [operators]
+      parameters: [{$ref: "#/components/parameters/relay"}]
+      responses:
+        "200": {description: It is removed., content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/revocations:
+    post:
+      operationId: revoke
+      summary: Revoke one token, name or stream key
+      description: It is 501 on a relay with no --state-dir, and 507 if the list is full.
+      tags: [operators]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+      responses:
+        "200": {description: It is in force on this relay. See whether it is confirmed., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: listRevocations
+      summary: Every revocation, or for a gateway's token those of its stream keys
+      tags: [operators]
+      parameters:
+        - {name: have, in: query, description: The digest of the list that you have., schema: {type: string}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/RevocationList"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+
+  /api/proof:
+    get:
+      operationId: challenge
+      summary: Have a relay prove itself over plain HTTP, as protocol.md describes
+      tags: [health]
+      security: []
+      parameters:
+        - {name: challenge, in: query, schema: {type: string}}
+      responses:
+        "200": {description: The proof., content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Whether the relay runs, and no loop is stuck
+      tags: [health]
+      security: []
+      responses:
+        "200": {description: It does., content: {application/json: {schema: {type: object}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Whether it takes new sessions
+      tags: [health]
+      security: []
+      responses:
+        "200": {description: It does., content: {application/json: {schema: {type: object}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+webhooks:
+  camera:
+    post:
+      operationId: cameraChanged
+      summary: A camera is up, late, down or not known
+      description: Sent to --webhook, signed as Standard Webhooks says, and retried for 24 hours.
+      tags: [operators]
+      security: []
+      parameters:
+        - {name: webhook-id, in: header, required: true, description: The same from any relay. Ignore one that you have handled., schema: {type: string}}
+        - {name: webhook-timestamp, in: header, required: true, description: "Of this attempt, in Unix seconds.", schema: {type: integer, format: int64}}
+        - {name: webhook-signature, in: header, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CameraEvent"}}}
+      responses:
+        2XX: {description: It is not sent again.}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, bearerFormat: JWT}
+    query: {type: apiKey, in: query, name: token, description: The same token.}
+
+  parameters:
+    camera: {name: camera, in: path, required: true, schema: {$ref: "#/components/schemas/CameraName"}}
+    insist: {name: insist, in: query, description: Do not redirect., schema: {type: integer, enum: [1]}}
+    steered: {name: steered, in: query, description: "The client speaks protocol.md, which has further parameters. A redirect is then 421.", schema: {type: integer, enum: [1]}}
+    viewing: {name: viewing, in: query, description: "A random name for all of one player's sessions, which makes them one row of the history.", schema: {type: string, pattern: '^[A-Za-z0-9][\w-]{0,63}$'}}
+    find: {name: find, in: query, description: Part of a name., schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
+    after: {name: after, in: query, description: The last answer's `next`., schema: {type: string}}
+    most: {name: limit, in: query, description: How many viewers or viewings., schema: {type: integer, minimum: 0, maximum: 1000, default: 20}}
+    relay: {name: relay, in: query, required: true, description: Its address., schema: {type: string}}
+    relays: {name: relays, in: query, description: "Ask only so many relays, by address.", schema: {type: integer, minimum: 1}}
+    partOfName: {name: name, in: query, description: Part of the name in a viewer's token., schema: {type: string}}
+    partOfCamera: {name: camera, in: query, description: Part of a camera's name., schema: {type: string}}
+    from: {name: from, in: query, description: "As in RFC 3339, or Unix milliseconds. The default is an hour before `to`.", schema: {type: string}}
+    to: {name: to, in: query, description: Likewise. The default is now., schema: {type: string}}
+    range: {name: Range, in: header, schema: {type: string}, example: bytes=7000-}
+    ifRange: {name: If-Range, in: header, description: The ETag of the part that you have., schema: {type: string}}
+
+  requestBodies:
+    Offer:
+      required: true
+      description: At most 64 KB.
+      content: {application/sdp: {schema: {type: string}}}
+
+  responses:
+    Answer:
+      description: The answer, with every candidate in it.
+      headers:
+        Location: {required: true, description: The session., schema: {type: string}}
+        Steadycast-Relay: {required: true, description: The relay's --url., schema: {type: string}}
+      content: {application/sdp: {schema: {type: string}}}
+    Elsewhere:
+      description: Another relay has the camera, or more room.
+      headers:
+        Location: {required: true, schema: {type: string}}
+    Refused:
+      description: The request is bad, or the token is missing or bad (401), is not for this (403), or has all its sessions (429).
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unavailable:
+      description: This relay cannot do it, or the answer is not known. After a 503, try again, or ask another.
+      headers:
+        Retry-After: {schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Still:
+      description: The picture. It is a keyframe, and no JPEG, if the publisher keeps no stills.
+      headers:
+        ETag: {required: true, schema: {type: string}}
+        Steadycast-Still:
+          required: true
+          description: JSON, as StillDescription.
+          schema: {type: string}
+      content: {image/jpeg: {}, image/webp: {}, video/h264: {}}
+    Clip:
+      description: The clip.
+      headers:
+        ETag: {required: true, schema: {type: string}}
+        Steadycast-Start: {required: true, description: Its first frame., schema: {type: string, format: date-time}}
+        Steadycast-End: {required: true, schema: {type: string, format: date-time}}
+        Steadycast-Frame: {required: true, description: "The frame that shows at `from`, or else the first after it.", schema: {type: string, format: date-time}}
+        Steadycast-Basis: {required: true, schema: {$ref: "#/components/schemas/Basis"}}
+        Steadycast-Holes: {required: true, description: How many holes and unknown times lie within it., schema: {type: integer}}
+        Steadycast-Sha256: {required: true, description: Of the whole file., schema: {type: string}}
+        Steadycast-Next: {description: The `from` of the next part., schema: {type: string, format: date-time}}
+      content: {video/mp4: {}}
+
+  schemas:
+    CameraName: {type: string, pattern: '^[\w-]{1,64}$'}
+    Basis: {type: string, enum: [capture, arrival, recorded], description: What ages and times are measured from.}
+    Layer: {type: integer, minimum: -1, maximum: 2}
+    PerLayer: {type: array, items: {type: integer}, minItems: 3, maxItems: 3, description: A count for each layer.}
+    UnixMs: {type: integer, format: int64, description: Milliseconds since 1970.}
+    CameraEventType: {type: string, enum: [camera.up, camera.late, camera.down, camera.unknown]}
+    Problem:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string, description: In words that are fit to show.}
+        relay: {type: string, description: A better one to ask.}
+        next: {type: string, format: date-time, description: Where a clip's second file would have to begin.}
+        takes: {type: array, items: {type: string}, description: "A recording's takes, to choose from."}
+    RelayList:
+      type: object
+      required: [relays]
+      properties:
+        relays: {type: array, items: {type: string}}
+        plain_http: {type: boolean, description: "Tokens may go to its http:// addresses."}
+    CameraList:
+      type: object
+      required: [cameras, complete, age_ms]
+      properties:
+        cameras: {type: array, items: {$ref: "#/components/schemas/ListedCamera"}}
+        complete: {type: boolean, description: "Every relay is accounted for. If false, the list may lack any camera."}
+        age_ms: {type: integer, description: How old its oldest part may be.}
+        next: {type: string, description: Give it as `after` for the next page.}
+        unreached: {type: array, items: {type: string}, description: "Relays that are dead, or cut off from this one. Ask them too."}
+        knows_all: {type: boolean, description: False if this relay may not know all the others.}
+        removed: {type: integer, description: How many relays an operator has removed.}
+        may_watch: {type: boolean, description: False if the token may watch nothing.}
+        recordings: {type: boolean, description: The relay has a store.}
+        plain_http: {type: boolean}
+    ListedCamera:
+      type: object
+      required: [name, relays, basis]
+      properties:
+        name: {$ref: "#/components/schemas/CameraName"}
+        relays: {type: array, items: {type: string}, description: To try in order.}
+        basis: {$ref: "#/components/schemas/Basis"}
+        publisher: {type: string, description: The name in its token.}
+        contested: {type: boolean, description: A second publisher is sending under this name.}
+        rival: {type: string, description: The name in that one's token.}
+        resting: {type: boolean, description: It sends no video until somebody watches.}
+    StillDescription:
+      type: object
+      required: [run, timestamp, exact, offset_ms, time, basis, of, type, width, height, size, sha256]
+      properties:
+        run: {type: integer, format: int64}
+        timestamp: {type: integer, format: int64}
+        exact: {type: boolean, description: It is the frame that was asked for.}
+        offset_ms: {type: integer, description: "How much later it is, if not."}
+        time: {type: string, format: date-time}
+        basis: {$ref: "#/components/schemas/Basis"}
+        of: {type: string, description: What it was made of.}
+        type: {type: string}
+        width: {type: integer}
+        height: {type: integer}
+        size: {type: integer, description: In bytes.}
+        sha256: {type: string}
+    RecordedCameras:
+      type: object
+      required: [cameras]
+      properties:
+        cameras: {type: array, items: {$ref: "#/components/schemas/CameraName"}}
+        next: {type: string}
+    Recording:
+      type: object
+      required: [camera, from, to, spans, holes, unknown]
+      properties:
+        camera: {$ref: "#/components/schemas/CameraName"}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        spans: {type: array, items: {$ref: "#/components/schemas/RecordedSpan"}}
+        holes: {type: array, items: {$ref: "#/components/schemas/Hole"}}
+        unknown: {type: array, items: {$ref: "#/components/schemas/Hole"}}
+        next: {type: string, format: date-time, description: Ask again from here.}
+    RecordedSpan:
+      type: object
+      required: [from, to, codec, basis, reencoded, take, late_ms, bytes]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        codec: {type: string}
+        width: {type: integer}
+        height: {type: integer}
+        basis: {$ref: "#/components/schemas/Basis"}
+        reencoded: {type: boolean, description: "It is the agent's top layer, and not the source's own video."}
+        take: {type: string}
+        late_ms: {type: integer}
+        bytes: {type: integer, format: int64}
+    Hole:
+      type: object
+      required: [from, to]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        cause: {type: string}
+        why: {type: string}
+    Cluster:
+      type: object
+      required: [relays, cameras, uplinks, worst, total]
+      properties:
+        relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        zones: {type: array, items: {$ref: "#/components/schemas/Zone"}}
+        edges: {type: array, items: {$ref: "#/components/schemas/EdgeRelay"}}
+        cameras: {type: array, items: {$ref: "#/components/schemas/Camera"}}
+        uplinks: {type: array, items: {$ref: "#/components/schemas/Uplink"}}
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        worst: {type: array, items: {$ref: "#/components/schemas/Viewer"}}
+        total: {type: integer, description: Of the viewers that `worst` was cut from.}
+        omitted: {$ref: "#/components/schemas/Omitted"}
+        fleet: {$ref: "#/components/schemas/Fleet"}
+        next: {type: string, description: Give it as `after` for the next page.}
+    Omitted:
+      type: object
+      required: [cameras, viewers]
+      properties:
+        cameras: {type: integer, description: How many `cameras=` left out.}
+        viewers: {$ref: "#/components/schemas/PerLayer"}
+    Fleet:
+      type: object
+      required: [relays, ready, viewers, cameras]
+      properties:
+        relays: {type: integer, description: "In the whole cluster, if the rest is of one page."}
+        ready: {type: integer}
+        viewers: {type: integer}
+        cameras: {type: integer}
+    Relay:
+      type: object
+      required: [address, ready, draining, isolated, capacity, viewers, standbys, room, cameras, loops, busy, lag_ms, skew_ms]
+      properties:
+        address: {type: string}
+        zone: {type: string}
+        ready: {type: boolean}
+        draining: {type: boolean}
+        isolated: {type: boolean, description: "It knows of others, and hears none."}
+        cut_off: {type: boolean, description: It can reach no other.}
+        capacity: {type: integer}
+        weight: {type: integer, description: Its share of its region's cameras.}
+        viewers: {type: integer}
+        standbys: {type: integer}
+        room: {type: integer, description: How many more viewers it welcomes.}
+        short_of_cpu: {type: boolean}
+        cameras: {type: integer}
+        loops: {type: integer}
+        busy: {type: number, description: Its busiest loop's share of a core.}
+        lag_ms: {type: number}
+        skew_ms: {type: number, description: How far its clock is known to be ahead.}
+        error: {type: string, description: Why it gave no report. Its figures then mean nothing.}
+        retired: {type: boolean, description: "It said goodbye, and refuses connections."}
+    Zone:
+      type: object
+      required: [name, relays, ready, seats, viewers, cameras, unseated]
+      properties:
+        name: {type: string}
+        relays: {type: integer}
+        ready: {type: integer}
+        seats: {type: integer}
+        viewers: {type: integer}
+        cameras: {type: integer}
+        falls_back_on: {type: array, items: {type: string}}
+        unseated: {type: integer, description: How many of its viewers would find no seat if it failed.}
+    EdgeRelay:
+      type: object
+      required: [name, relay, viewers, capacity, pulled, cameras, forwarded, shedding, rate, heard_ms]
+      properties:
+        name: {type: string, description: The edge's.}
+        relay: {type: string}
+        viewers: {type: integer}
+        capacity: {type: integer}
+        pulled: {type: integer, description: Cameras that it takes from the cluster.}
+        cameras: {type: integer, description: That publish to it.}
+        forwarded: {type: integer, description: "Of those, how many it sends to the cluster."}
+        shedding: {type: integer}
+        rate: {type: integer, format: int64, description: To the cluster.}
+        heard_ms: {type: integer, description: Ago.}
+        expires: {type: string, format: date-time, description: Its token.}
+    Camera:
+      type: object
+      required: [name, relay, copies, ladder, viewers, basis, age_ms, late]
+      properties:
+        name: {$ref: "#/components/schemas/CameraName"}
+        relay: {type: string, description: Where it publishes. Empty if on none that reported.}
+        copies: {type: array, items: {type: string}, description: The relays that pull it.}
+        ladder: {type: array, items: {$ref: "#/components/schemas/Rung"}}
+        viewers: {$ref: "#/components/schemas/PerLayer"}
+        run: {type: integer, format: int64}
+        basis: {$ref: "#/components/schemas/Basis"}
+        publisher: {type: string, description: The name in its token.}
+        contested: {type: boolean, description: A second publisher is sending under this name.}
+        rival: {type: string, description: The name in that one's token.}
+        resting: {type: boolean, description: It sends no video until somebody watches.}
+        age_ms: {type: integer, format: int64, description: How old its pictures are on arrival.}
+        late: {type: boolean, description: Too old to be live.}
+        source_delay: {$ref: "#/components/schemas/SourceDelay"}
+        cause: {type: string}
+        remedy: {type: string}
+    Rung:
+      type: object
+      required: [live, rate, doubt, keyframe, interval]
+      properties:
+        live: {type: boolean, description: The layer can be had.}
+        resting: {type: boolean, description: Nobody wants it.}
+        withheld: {type: boolean, description: A link between relays has no room for it.}
+        rate: {type: integer, format: int64}
+        unused: {type: integer, format: int64, description: "Of that rate, while the scene is still."}
+        doubt: {type: number, description: "The rate's standard error, as a share of it."}
+        keyframe: {type: integer, description: In bytes.}
+        interval: {type: integer, format: int64, description: Nanoseconds between frames.}
+    SourceDelay:
+      type: object
+      description: The parts of a picture's age, in nanoseconds, as cameras.md describes them.
+      properties:
+        backlog: {type: integer, format: int64}
+        round_trip: {type: integer, format: int64}
+        latency: {type: integer, format: int64}
+        reordering: {type: integer, format: int64}
+        reported: {type: integer, format: int64}
+        declared: {type: integer, format: int64}
+        decoding: {type: integer, format: int64}
+        unexplained: {type: integer, format: int64}
+        uplink: {type: integer, format: int64}
+        overloaded: {type: boolean}
+        stale: {type: boolean}
+    Uplink:
+      type: object
+      description: A named site, or a public address with several viewers.
+      required: [viewers, shared, suspected]
+      properties:
+        site: {type: string}
+        capacity: {type: integer, format: int64}
+        address: {type: string}
+        viewers: {$ref: "#/components/schemas/PerLayer"}
+        shared: {type: boolean, description: Some are held back for the others' sake.}
+        suspected: {type: boolean, description: "That rests on readings, and not on a stated capacity."}
+    Link:
+      type: object
+      description: Between two relays.
+      required: [from, to, far, cameras, shedding, ready, rate, rtt_ms, loss, parity]
+      properties:
+        from: {type: string}
+        to: {type: string}
+        far: {type: boolean, description: They are in different regions.}
+        cameras: {type: integer}
+        shedding: {type: integer}
+        ready: {type: integer}
+        rate: {type: integer, format: int64}
+        rtt_ms: {type: number}
+        loss: {type: number}
+        parity: {type: number}
+    ViewerList:
+      type: object
+      required: [viewers, total]
+      properties:
+        viewers: {type: array, items: {$ref: "#/components/schemas/Viewer"}}
+        total: {type: integer}
+        next: {type: string}
+    Viewer:
+      type: object
+      required: [relay, session, name, camera, remote, layer, why, capacity, target, trend_ms, threshold_ms, queue_ms, rtt_ms, loss, reason, stopped_s, undelivered_s, mean_layer, shortfall, changes]
+      properties:
+        relay: {type: string}
+        session: {type: integer, format: int64}
+        name: {type: string}
+        camera: {$ref: "#/components/schemas/CameraName"}
+        remote: {type: string}
+        layer: {$ref: "#/components/schemas/Layer"}
+        why: {type: integer, description: "Why no higher, as protocol.md numbers it."}
+        capacity: {type: integer, format: int64, description: "As measured, or 0."}
+        target: {type: integer, format: int64}
+        trend_ms: {type: number}
+        threshold_ms: {type: number}
+        queue_ms: {type: number}
+        rtt_ms: {type: number}
+        loss: {type: number}
+        source: {$ref: "#/components/schemas/SourceDelay"}
+        reason: {type: string, description: "`why`, in words."}
+        stopped_s: {type: integer, description: Seconds of the last two minutes in which no video was sent.}
+        undelivered_s: {type: integer, description: And the others in which frames were late or missing.}
+        mean_layer: {type: number}
+        shortfall: {type: number, description: How far that was below the layer asked for.}
+        changes: {type: integer, description: Of layer.}
+        history: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: Only from /api/viewer.}
+    Sample:
+      type: object
+      required: [at, layer, why, capacity, target, trend_ms, threshold_ms, queue_ms, rtt_ms, loss]
+      properties:
+        at: {$ref: "#/components/schemas/UnixMs"}
+        layer: {$ref: "#/components/schemas/Layer"}
+        why: {type: integer, description: "Why no higher, as protocol.md numbers it."}
+        capacity: {type: integer, format: int64, description: "As measured, or 0."}
+        target: {type: integer, format: int64}
+        trend_ms: {type: number}
+        threshold_ms: {type: number}
+        queue_ms: {type: number}
+        rtt_ms: {type: number}
+        loss: {type: number}
+        source: {$ref: "#/components/schemas/SourceDelay"}
+    History:
+      type: object
+      required: [from, to, viewings, total, complete, gaps, caveats]
+      properties:
+        from: {$ref: "#/components/schemas/UnixMs"}
+        to: {$ref: "#/components/schemas/UnixMs"}
+        viewings: {type: array, items: {$ref: "#/components/schemas/Viewing"}}
+        total: {type: integer, description: Whatever the limit.}
+        complete: {type: boolean, description: There are no gaps and no caveats.}
+        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}}
+        caveats: {type: array, items: {type: string}, description: "What else it may lack, in words."}
+    Gap:
+      type: object
+      description: A time for which the answer lacks a relay's record.
+      required: [relay, from, to, reason]
+      properties:
+        relay: {type: string}
+        from: {$ref: "#/components/schemas/UnixMs"}
+        to: {$ref: "#/components/schemas/UnixMs"}
+        reason: {type: string}
+    Viewing:
+      type: object
+      description: One player's time on one camera, cut to the time that was asked for.
+      required: [id, name, camera, from, to, tokens, addresses, relays, ms, reason]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        camera: {$ref: "#/components/schemas/CameraName"}
+        from: {$ref: "#/components/schemas/UnixMs"}
+        to: {$ref: "#/components/schemas/UnixMs"}
+        tokens: {type: array, items: {type: string}, description: Each one's jti.}
+        addresses: {type: array, items: {type: string}}
+        relays: {type: array, items: {type: string}, description: In turn.}
+        ms: {$ref: "#/components/schemas/PictureTimes"}
+        reason: {type: string, description: The one that held for longest while the picture was not good.}
+        periods: {type: array, items: {$ref: "#/components/schemas/Period"}, description: Only if the request has `id`.}
+    PictureTimes:
+      type: object
+      description: Milliseconds.
+      required: [good, reduced, undelivered, stopped, unknown]
+      properties:
+        good: {type: integer, format: int64}
+        reduced: {type: integer, format: int64}
+        undelivered: {type: integer, format: int64}
+        stopped: {type: integer, format: int64}
+        unknown: {type: integer, format: int64}
+    Period:
+      type: object
+      description: If its picture is unknown, it has only what is required.
+      required: [from, to, picture, reason]
+      properties:
+        from: {$ref: "#/components/schemas/UnixMs"}
+        to: {$ref: "#/components/schemas/UnixMs"}
+        picture: {type: string, enum: [good, reduced, undelivered, stopped, unknown]}
+        reason: {type: string}
+        relay: {type: string}
+        layer: {$ref: "#/components/schemas/Layer"}
+        why: {type: integer}
+        capacity: {type: integer, format: int64, description: "The least that was measured, or 0."}
+        rtt_ms: {type: number, description: The worst.}
+        loss: {type: number, description: The worst.}
+    Removal:
+      type: object
+      required: [removed, untold]
+      properties:
+        removed: {type: string}
+        untold: {type: array, items: {type: string}, description: "These did not answer, and learn of it when they do."}
+    Revocation:
+      type: object
+      required: [kind, id]
+      properties:
+        kind: {type: string, enum: [token, name, stream_key]}
+        id: {type: string}
+        at: {type: integer, format: int64, description: "Unix seconds. In a request, it may be left out."}
+        expires: {type: integer, format: int64, description: "When what it names expires, if that is known."}
+    Receipt:
+      type: object
+      required: [entry, confirmed, saved, unsaved, unreached, knows_all]
+      properties:
+        entry: {$ref: "#/components/schemas/Revocation"}
+        confirmed: {type: boolean, description: Every relay has it on disk.}
+        saved: {type: array, items: {type: string}}
+        unsaved: {type: array, items: {$ref: "#/components/schemas/Failure"}, description: "These enforce it, but only from memory."}
+        unreached: {type: array, items: {$ref: "#/components/schemas/Failure"}, description: These learn of it later.}
+        knows_all: {type: boolean}
+    Failure:
+      type: object
+      required: [relay, why]
+      properties:
+        relay: {type: string}
+        why: {type: string}
+    RevocationList:
+      type: object
+      required: [digest, relays]
+      properties:
+        digest: {type: string}
+        revoked: {$ref: "#/components/schemas/Revoked", description: Left out if `have` is the digest.}
+        relays: {type: array, items: {type: string}}
+    Revoked:
+      type: object
+      required: [entries]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
+        horizon: {type: integer, format: int64, description: Entries that expired before this Unix second have been dropped.}
+    Proof:
+      type: object
+      required: [relay, direct, key, signature]
+      properties:
+        relay: {type: string}
+        direct: {type: boolean}
+        key: {type: string, description: "In base64, as are the next two."}
+        signature: {type: string}
+        endorsement: {type: string}
+    CameraEvent:
+      type: object
+      required: [type, timestamp, data]
+      properties:
+        type: {$ref: "#/components/schemas/CameraEventType"}
+        timestamp: {type: string, format: date-time, description: "Of a camera's events, the latest holds."}
+        data: {$ref: "#/components/schemas/CameraEventData"}
+    CameraEventData:
+      type: object
+      required: [camera]
+      properties:
+        camera: {$ref: "#/components/schemas/CameraName"}
+        relay: {type: string}
+        edge: {type: string, description: That forwards it.}
+        publisher: {type: string}
+        reason: {type: string}
+        previous: {$ref: "#/components/schemas/CameraEventType"}
