@@ -87,6 +87,16 @@ capacity: 600
 # Where cameras upload their recordings. Its keys are in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 #store: https://s3.eu-west-1.amazonaws.com/BUCKET
 
+### History and webhooks
+
+# The memory for the history of viewings: see docs/history.md.
+#history-mb: 64
+
+# Where to post when a camera comes up, goes down or is late: see docs/webhooks.md. Give all relays the same.
+# Make the secret with: echo whsec_$(openssl rand -base64 32)
+#webhook: https://portal.example.com/hooks/steadycast
+#webhook-secret: whsec_SECRET
+
 ### Output
 
 log-level: info # or debug, warn, error
