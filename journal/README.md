@@ -282,6 +282,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Firefox stayed dark long after an outage](firefox-after-an-outage.md)
 - [Looking again](looking-again.md)
 - [Sharp stills](sharp-stills.md)
+- [A delayed picture](a-delayed-picture.md)
 - [Playing recordings on the page](playing-recordings.md)
 - [On plain WHEP, a dead camera in focus kept the wall's others paused](a-dead-camera-paused-a-plain-wall.md)
 - [One list of ceilings](one-list-of-ceilings.md)

@@ -91,7 +91,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	live.Persistent, source.Explain = recorder != nil, live.Explain
+	live.Persistent, source.Explain, source.Deadline = recorder != nil, live.Explain, live.Deadline
 	source.Wanted = func(layer int) bool {
 		return live.Wanted(layer) || history.Wants(layer) || recorder != nil && recorder.Wants(layer)
 	}

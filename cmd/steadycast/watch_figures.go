@@ -20,6 +20,7 @@ type tally struct {
 	oldest    time.Duration
 	basis     client.Basis // Capture only if that of them all is
 	publisher string       // of the last
+	delayed   bool         // any of them
 }
 
 const tallyFormat = "%-8s  %-7s %3v  %9v  %6v  %6v  %-24s  %-9s  %-10s  %s\n"
@@ -33,6 +34,7 @@ func (t *tally) add(f client.Frame) {
 		t.basis = f.Basis
 	}
 	t.frames++
+	t.delayed = t.delayed || f.Delayed
 	t.size += units.Bytes(len(f.Data))
 	t.oldest, t.publisher = max(t.oldest, time.Since(f.Reached)), f.Publisher
 }
@@ -53,13 +55,15 @@ func (t *tally) line(now time.Time, s client.ViewerStats) string {
 	}
 	line := fmt.Sprintf(tallyFormat, now.Format(time.TimeOnly), layer, t.frames, fmt.Sprintf("%.0fkbps", float64(t.size.Over(time.Second))/float64(units.Kbps)),
 		t.oldest.Round(time.Millisecond), s.RTT.Round(time.Millisecond), cmp.Or(s.Relay, "-"), picture, publisher, why)
-	t.frames, t.size, t.oldest, t.publisher = 0, 0, 0, ""
+	t.frames, t.size, t.oldest, t.publisher, t.delayed = 0, 0, 0, "", false
 	return line
 }
 
 // picture says what the ages are measured from, as the page's badge does, but in one word.
 func (t *tally) picture() string {
 	switch {
+	case t.delayed:
+		return "DELAYED"
 	case t.basis == client.Recorded:
 		return "RECORDING"
 	case t.basis != client.Capture:

@@ -31,6 +31,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Wanted, if set, is asked for each picture whether a layer is of use. It must not wait.
 	Wanted func(layer int) bool
+	// Deadline, if set, is asked about pictures that are too old to be live: see [client.Publisher.Deadline].
+	Deadline func() time.Duration
 	// Explain, if set, is told what the source's delay is made of: every second
 	// while pictures come, and at once when they become too old to send.
 	Explain func(media.SourceDelay)
@@ -166,7 +168,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if err != nil {
 			return err
 		}
-		dated, late := dates.date(&p), dates.delay().Late()
+		dated, late := dates.date(&p), c.tooOld(dates.delay().Total())
 		source.observe(p, dated, late)
 		live := dated && !late && !p.damaged
 		if err := dates.review(p.arrived, time.Duration(c.baseAge.Load())); err != nil {

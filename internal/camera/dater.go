@@ -176,7 +176,7 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 		d.say(delay)
 	}
 	needsThreads := delay.Overloaded && d.Source.remote() && d.source.mayThread.Load() && !d.source.source.threaded
-	if (d.meter.MayHangUp() || needsThreads || !d.Source.streamed()) && d.recovery.HangUp(now, delay, encoded) {
+	if (d.meter.MayHangUp() || needsThreads || !d.Source.streamed()) && d.recovery.HangUp(now, d.curable(delay), encoded) {
 		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
 		return errLate
 	}
@@ -188,6 +188,8 @@ func (d *dater) say(delay media.SourceDelay) {
 	cause, remedy := delay.Explain()
 	switch {
 	case d.source != nil && (d.source.uncounted.Load() || d.source.doubts(unreadable)): // none is sent whatever its age, as reviewLoss says
+	case d.said == late && !d.tooOld(delay.Total()):
+		d.Log.Warn("the source's pictures are sent only to viewers of a delayed picture", "age", total, "because", cause, "try", remedy)
 	case d.said == late:
 		d.Log.Warn("the source's pictures are withheld", "age", total, "because", cause, "try", remedy)
 	case d.said == live && delay.WorthMending():

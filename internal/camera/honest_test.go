@@ -36,7 +36,7 @@ type inspection struct {
 }
 
 func inspect(t *testing.T, source Source, d *drone, output string) *inspection {
-	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", MaxDelay: 3 * time.Second}))
 	t.Cleanup(relay.Close)
 	i := &inspection{T: t, drone: d, relay: string(relay.Addrs().URL)}
 	agent := prepare(t, source, client.VP8)
@@ -45,7 +45,7 @@ func inspect(t *testing.T, source Source, d *drone, output string) *inspection {
 		Relays: []string{i.relay}, Camera: "drone", Layers: 1, Basis: i.basis, OnKeyframeRequest: agent.RequestKeyframe,
 	}))
 	t.Cleanup(publisher.Close)
-	agent.patience = 2 * time.Second
+	agent.patience, agent.Deadline = 2*time.Second, publisher.Deadline
 	agent.Explain = func(delay media.SourceDelay) {
 		i.locked(func() { i.told = delay })
 		publisher.Explain(delay)

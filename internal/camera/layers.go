@@ -57,7 +57,8 @@ func (l *layers) offer(p picture, width, height int, live bool) {
 	if !l.thin.keeps(p.stamp) {
 		return
 	}
-	if live = live && time.Since(p.captured) <= media.Deadline; live && (width != l.width || height != l.height) {
+	age := time.Since(p.captured)
+	if live = live && (age <= media.Deadline || !l.camera.tooOld(age)); live && (width != l.width || height != l.height) {
 		large := l.enlarged.free(l.width * l.height * 3 / 2)
 		enlarge(large.i420, l.width, l.height, p.pixels.i420, width, height)
 		p.pixels = large

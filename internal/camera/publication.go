@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // RetryRefused is how often a refused token is shown again. It may have come before its key did.
@@ -62,6 +63,14 @@ func (p *Publication) runOnce(ctx context.Context, follow func(*client.Publisher
 func (p *Publication) Wanted(layer int) bool {
 	publisher := p.Publisher()
 	return publisher != nil && publisher.Wanted(layer)
+}
+
+// Deadline is the publisher's.
+func (p *Publication) Deadline() time.Duration {
+	if publisher := p.Publisher(); publisher != nil {
+		return publisher.Deadline()
+	}
+	return media.Deadline
 }
 
 // Write is the publisher's.

@@ -116,7 +116,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 			if dates.date(&p) { // which is for a picture that is shown as it is decoded
 				dated.captured = p.captured.Add(min(u.PTS-p.stamp, dates.meter.Delay().Reordering))
 			}
-			dated.late = dates.delay().Late()
+			dated.late = r.tooOld(dates.delay().Total())
 			dates.rateChanged(&pace, p.stamp)
 		} else if settled, err := settling.add(p); err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 const (
@@ -84,7 +83,7 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 		if p.captured = u.captured; dated {
 			newest = p.captured
 		}
-		tooOld := dated && (media.SourceDelay{Backlog: p.arrived.Sub(p.captured)}).Late()
+		tooOld := dated && r.tooOld(p.arrived.Sub(p.captured))
 		if tooOld || !dated || tooOldAt.IsZero() {
 			tooOldAt = p.arrived
 		}

@@ -87,6 +87,8 @@ type ViewerState struct {
 	control.Status
 	// Forgone is how many of the top layers the viewer has not asked for, or the camera does not make.
 	Forgone media.Layer `json:"-"`
+	// Delayed says that the viewer has chosen a delayed picture.
+	Delayed bool `json:"delayed,omitempty"`
 }
 
 // Load returns the relay's load. It is cheap.
@@ -179,7 +181,7 @@ func (w *watcher) viewerState() ViewerState {
 	if status.Why == control.Best && status.Layer != media.NoLayer {
 		wanted = status.Layer
 	}
-	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted}
+	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted, w.feed.Grace > 0}
 }
 
 // ViewersAt is Viewers for operators, but only this loop's, in no order. It needs no Control.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/bwe/site"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/send/feed"
@@ -90,6 +91,10 @@ type Config struct {
 	// late by 1/(1+N) of the round trip. Turn it on for viewers that far away, if you know that their paths are not
 	// lopsided, as a satellite downlink with a land line back is. See journal/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `group:"Viewers" env:"MAX_ASYMMETRY" placeholder:"N" help:"Your word that no path takes over N times as long toward a viewer as back, such as 2. Far viewers then get a picture; if it is false, a late one can pass for live."`
+	// MaxDelay lets inspectors choose a delayed picture. From 600 ms away, or behind a radio of 1 s, that moves all the
+	// time, where a live one never does. It is off because somebody may steer by an old picture in spite of its badge, and
+	// cameras then spend data on late frames. Turn it on where live cannot be had. See journal/a-delayed-picture.md.
+	MaxDelay time.Duration `group:"Viewers" env:"MAX_DELAY" placeholder:"TIME" help:"Let viewers choose a picture that is marked DELAYED, and up to this old, such as 3s. Give every relay the same."`
 
 	// Store serves recordings; there is no measured gain. It is off because only the operator has one.
 	// Give every relay the one that the cameras upload to. See journal/a-whole-recording.md.
@@ -201,6 +206,9 @@ func (c Config) validate() error {
 	}
 	if err := c.MaxAsymmetry.Validate(); err != nil {
 		return mistake("--max-asymmetry: %w", err)
+	}
+	if err := media.CheckDelay(c.MaxDelay); err != nil {
+		return mistake("--max-delay: %w", err)
 	}
 	if c.Secret != "" {
 		if err := c.Secret.Validate(); err != nil {

@@ -63,6 +63,9 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if s.recordings != nil {
 		answer["recordings"] = true
 	}
+	if s.config.MaxDelay > 0 {
+		answer["max_delay_ms"] = s.config.MaxDelay.Milliseconds()
+	}
 	if len(pass.Watch) == 0 {
 		answer["may_watch"] = false
 	}

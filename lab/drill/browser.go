@@ -116,7 +116,14 @@ func (d *drill) closeBrowsers() {
 func (i *inspector) address(camera string) string {
 	near := i.scenario.Nearest(&i.spec.Client, i.now())
 	front := i.relays[near[max(0, slices.IndexFunc(near, func(relay int) bool { return i.relays[relay].serves() }))]]
-	return front.url + "/#" + url.Values{"camera": {camera}}.Encode()
+	choices := url.Values{"camera": {camera}}
+	for _, w := range i.spec.Watches {
+		if i.spec.Deadline != 0 {
+			choices.Add("delayed", i.scenario.Cameras[w.Camera].Name)
+			choices.Set("delay", fmt.Sprint(i.spec.Deadline.Milliseconds()))
+		}
+	}
+	return front.url + "/#" + choices.Encode()
 }
 
 // join opens the page, and begins to watch the screen.

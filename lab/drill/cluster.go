@@ -43,7 +43,7 @@ func (d *drill) startRelays(ctx context.Context) error {
 	d.layEdges()
 	secret := token.NewSecret()
 	for i, n := range d.relays {
-		n.settings = settings{URL: n.url, Secret: secret, Capacity: n.zone.RelayCapacity, Zone: string(n.zone.Name), Asymmetry: d.Asymmetry}
+		n.settings = settings{URL: n.url, Secret: secret, Capacity: n.zone.RelayCapacity, Zone: string(n.zone.Name), Asymmetry: d.Asymmetry, MaxDelay: d.scenario.MaxDelay()}
 		n.settings.Loops = d.scenario.RelayLoops
 		n.settings.Sites, n.settings.ClockError = d.scenario.SiteList(onLoopback), d.scenario.RelayClock(i)
 		if err := n.connect(); err != nil {

@@ -35,6 +35,7 @@ type settings struct {
 	Sites      site.List
 	ClockError time.Duration
 	Asymmetry  wayback.Asymmetry
+	MaxDelay   time.Duration
 }
 
 type order struct {
@@ -61,7 +62,7 @@ func ServeRelay(ctx context.Context, policy feed.NewPolicy, input io.Reader, out
 	probe := new(probe)
 	config := server.Config{
 		URL: s.URL, UDP: s.UDP, Peers: s.Peers, NATS: []string{s.NATS}, Secret: s.Secret, Capacity: s.Capacity, Open: true,
-		Zone: s.Zone, Sites: s.Sites, MaxAsymmetry: s.Asymmetry, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Zone: s.Zone, Sites: s.Sites, MaxAsymmetry: s.Asymmetry, MaxDelay: s.MaxDelay, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	config.Lab.HTTP = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: s.Proxy})}
 	config.Lab.Tap = probe.attach

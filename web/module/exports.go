@@ -36,9 +36,10 @@ func inboxAddress() unsafe.Pointer { return unsafe.Pointer(&inbox) }
 // start reads a camera, and then relays.
 //
 //go:wasmexport start
-func start(id uint32, now float64, size uint32) {
+func start(id uint32, now float64, size uint32, delay float64) {
 	text := lines(size)
 	c := player.Config{Camera: text[0], Relays: addresses(text[1:]), Network: &network, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	c.Delay = time.Duration(delay * 1e6)
 	players[id] = player.New(instant(now), c, browser(id))
 }
 

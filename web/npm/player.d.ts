@@ -10,6 +10,8 @@ export interface Frame {
   publisher: string;
   /** Changes with each new stream. 0 while it is not known. */
   run: number;
+  /** It is of a delayed picture, and never live. */
+  delayed: boolean;
 }
 
 /** A frame that is held on the screen. */
@@ -102,6 +104,7 @@ export interface SteadycastPlayerEventMap extends HTMLElementEventMap {
   live: Event;
   streaming: Event;
   recording: Event;
+  delayed: Event;
   /** The picture is live no longer, or has ceased to move. */
   stopped: Event;
   frame: CustomEvent<Frame>;
@@ -120,6 +123,10 @@ export interface PlayerAttributes {
   relays?: string;
   /** The highest layer wanted: 0, 1 or 2. */
   'max-layer'?: number | `${number}`;
+  /** Asks for a delayed picture, up to so many milliseconds old. The relay must allow it. */
+  delay?: number | `${number}`;
+  /** Gives the inspector buttons that set `delay` to this, and back. */
+  'offer-delay'?: number | `${number}`;
   /** The base layer, and no buttons. */
   thumbnail?: boolean | '';
   /** No video. Its value is shown as the reason. */
@@ -134,6 +141,7 @@ export class SteadycastPlayer extends HTMLElement {
   token: string;
   relays: string;
   maxLayer: number;
+  delay: number;
   readonly state: State;
 
   /** Holds the frame on the screen. Like `step` and `skip`, it gives `undefined` if the hold ends first, and rejects if there is no picture. */

@@ -16,6 +16,10 @@ let even = settings.get('layout') === 'grid';
 let focused = settings.get('camera');
 const kept = new Set(settings.getAll('wall').filter(Boolean)); // on the wall even when not focused
 let maxLayer = settings.get('max-layer'); // for all cameras, since it is the link that is metered
+// Those that the inspector has chosen to see delayed, and by how much at most. A link may ask for less than the relays allow.
+const delayed = new Set(settings.getAll('delayed'));
+let delay = settings.get('delay');
+let maxDelay = 0;
 const players = new Map();
 const thrift = new Thrift();
 let lastUsed = []; // the relays of the last picture that moved
@@ -67,7 +71,7 @@ function render() {
   byId('even').ariaPressed = even;
   renderWall();
   // The address brings the same wall back.
-  const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['layout', even && 'grid'], ['max-layer', maxLayer]];
+  const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['layout', even && 'grid'], ['max-layer', maxLayer], ...[...delayed].map((name) => ['delayed', name]), ['delay', delayed.size && delay]];
   const address = new URLSearchParams(choices.filter(([, value]) => value));
   byId('recordings').href = `${knownRelays()[0]}/recordings#${new URLSearchParams({ camera: focused ?? '', token })}`;
   history.replaceState(history.state, '', `${location.pathname}#${address}`);
@@ -105,6 +109,8 @@ function renderWall() {
     if (name !== focused && !kept.has(name)) continue;
     if (!players.has(name)) players.set(name, tile(name));
     const player = players.get(name);
+    player.delay = delayed.has(name) ? delay ?? maxDelay : 0;
+    player.setAttribute('offer-delay', maxDelay);
     if (!player.isConnected) byId('wall').append(Object.assign(player, { relays: relays.join(' ') }));
     // The list may be from before some relays died and others came back. Those that a player is told of later, it tries last.
     player.relays = [...new Set([...relays, ...lastUsed])].join(' ');
@@ -126,7 +132,8 @@ function renderWall() {
 async function fetchCameras() {
   const find = sought();
   const query = new URLSearchParams([['find', find], ['limit', MAX_LISTED], ...[focused ?? '', ...kept].map((name) => ['also', name])]);
-  await listCameras(query, (found, whole, recordings) => {
+  await listCameras(query, (found, whole, recordings, allowed) => {
+    maxDelay = allowed;
     byId('recordings').hidden = !recordings;
     if (find !== sought()) return; // a later search has overtaken it
     [cameras, complete, searched] = [found, whole, find];
@@ -164,7 +171,9 @@ setInterval(() => {
 }, 250);
 
 byId('wall').onchange = ({ target }) => {
-  maxLayer = `${target.maxLayer}`;
+  if (target.hasAttribute('max-layer')) maxLayer = `${target.maxLayer}`;
+  delayed[target.delay ? 'add' : 'delete'](target.camera);
+  delay = target.delay || delay;
   render();
 };
 

@@ -126,7 +126,7 @@ export async function listCameras(query, show) {
   const merge = () => {
     const all = [...(near.unreached ?? []).flatMap((relay) => beyond.get(relay) ?? []), ...near.cameras];
     const complete = near.complete !== false || (near.knows_all !== false && (near.unreached?.every((relay) => beyond.has(relay)) ?? false));
-    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete, Boolean(near.recordings));
+    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete, Boolean(near.recordings), near.max_delay_ms ?? 0);
   };
   near = await api(path);
   if (near.may_watch === false) throw Object.assign(new Error('This token may not watch any camera. Ask for one made with --watch.'), { status: 403 });

@@ -50,7 +50,7 @@ func (p *pilot) run() {
 
 func (p *pilot) publish() {
 	live := p.gateway.config.Publish(p.key.camera, &p.camera.Camera)
-	p.camera.Wanted, p.camera.Explain, p.camera.Alive = live.Wanted, live.Explain, live.Alive
+	p.camera.Wanted, p.camera.Explain, p.camera.Alive, p.camera.Deadline = live.Wanted, live.Explain, live.Alive, live.Deadline
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { p.hangUp(p.attend(live)) })

@@ -38,6 +38,7 @@ type motion struct {
 	until units.Instant
 	// marginal says that the relay expects few frames to be on time.
 	marginal bool
+	grace    time.Duration // of a delayed picture, which is never live
 
 	// A run is frames that were drawn without a stop.
 	runFrom, runUntil units.Instant
@@ -65,7 +66,7 @@ func (m *motion) draw(now, captured units.Instant, c *cadence) (resumed bool) {
 	m.usualAge = min(age, m.usualAge+(age-m.usualAge)/16)
 
 	overdue := c.allowed() * 3 / 2
-	oldest := max(media.Deadline-toMark, m.usualAge+max(mostBehind, overdue))
+	oldest := max(media.Deadline+m.grace-toMark, m.usualAge+max(mostBehind, overdue))
 	m.runUntil = min(now.Add(max(longestGap, overdue)), captured.Add(oldest))
 
 	// Where only scraps of video get through, showing each as moving would make the page flash.

@@ -43,6 +43,7 @@ type Browser interface {
 type Config struct {
 	Camera string
 	Relays []session.Address
+	Delay  time.Duration // as in viewer.Config
 	// Network is shared by the players of a page.
 	Network *Network
 	Rand    *rand.Rand
@@ -68,8 +69,8 @@ type Player struct {
 // New returns a player that connects at its first Advance.
 func New(now units.Instant, c Config, browser Browser) *Player {
 	p := &Player{browser: browser, reportAt: units.Never, preferred: media.MaxLayers - 1, bearable: media.MaxLayers - 1}
-	p.viewer = viewer.New(viewer.Config{Camera: c.Camera, Relays: c.Relays, Rand: c.Rand, Lead: toDecode, Deliver: p.deliver}, &p.carriers)
-	p.screen.sleep.Woke = p.viewer.Slept
+	p.viewer = viewer.New(viewer.Config{Camera: c.Camera, Relays: c.Relays, Rand: c.Rand, Delay: c.Delay, Lead: toDecode, Deliver: p.deliver}, &p.carriers)
+	p.screen.sleep.Woke, p.screen.sleep.Grace = p.viewer.Slept, media.GraceFor(c.Delay)
 	p.carriers = carriers{browser: browser, machine: p.viewer, network: c.Network}
 	if n := c.Network; n.left != nil && now.Sub(n.leftAt) < hopWithin {
 		p.viewer.Succeed(n.left)
@@ -162,6 +163,7 @@ func (p *Player) deliver(now units.Instant, frame media.Frame, from viewer.Sourc
 		return false
 	}
 	p.screen.cadence.note(frame)
+	p.screen.allow(now, frame.Grace)
 	return true
 }
 

@@ -31,6 +31,7 @@ type screen struct {
 	// Whether the viewer can date frames, and when it last ceased to.
 	dated       bool
 	disprovedAt units.Instant
+	gracedAt    units.Instant // when the frames' grace last changed
 }
 
 // follow takes whether the viewer can date frames. One from the future may be the only sign that both our
@@ -43,6 +44,13 @@ func (s *screen) follow(now units.Instant, dated bool) {
 	s.dated = dated
 }
 
+// allow takes the grace of a frame that goes to the decoder.
+func (s *screen) allow(now units.Instant, grace time.Duration) {
+	if grace != s.motion.grace {
+		s.motion.grace, s.motion.runFrom, s.gracedAt = grace, 0, now
+	}
+}
+
 // undecoded notes a frame that the decoder refused, or made late.
 func (s *screen) undecoded(now units.Instant) {
 	s.undecodedAt = now
@@ -52,10 +60,10 @@ func (s *screen) undecoded(now units.Instant) {
 // draw implements Player.Draw. A frame that is not drawn has still been decoded, so the next needs no keyframe.
 func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.Instant, credit time.Duration) bool {
 	captured = captured.Add(-s.sleep.Since(captured, now, wall))
-	if captured <= s.disprovedAt {
+	if captured <= s.disprovedAt || delivered < s.gracedAt {
 		return false
 	}
-	if !playout.Fresh(now.Add(toShow), captured, 0) {
+	if !playout.Fresh(now.Add(toShow), captured, s.motion.grace) {
 		if now.Sub(delivered) >= slowDecode {
 			s.undecoded(now)
 		}
@@ -63,7 +71,7 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 	}
 	s.captured = captured.Add(-credit) // an operator's word may let a frame be drawn, but proves nothing
 	resumed := s.motion.draw(now, captured, &s.cadence)
-	if s.cadence.known() { // the first frame does not say how long it must last
+	if s.cadence.known() && s.motion.grace == 0 { // the first frame does not say how long it must last
 		s.badge.draw(now, s.captured, &s.cadence, resumed, s.motion.until)
 	} else {
 		s.badge.until, s.badge.freshUntil = min(s.badge.until, now-1), 0

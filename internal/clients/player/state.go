@@ -83,6 +83,9 @@ func (p *Player) state(now units.Instant) State {
 	}
 	known := p.caption.hold(now, cmp.Or(s.Refusal, p.knownCause(now, stats)), now < p.screen.motion.until)
 	s.Cause = cmp.Or(known, p.symptom(now, stats))
+	if stats.GraceRefused {
+		s.Cause += " " + viewer.NoDelay
+	}
 	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.FarCamera || stats.Why == control.LateSource || stats.Why == control.TooSlow)
 	switch {
 	case p.screen.motion.until != 0:
@@ -113,6 +116,8 @@ func (p *Player) knownCause(now units.Instant, stats viewer.Stats) string {
 // symptom says what can be seen, and blames nobody that it cannot be sure of.
 func (p *Player) symptom(now units.Instant, stats viewer.Stats) string {
 	switch hasMoved := p.screen.motion.until != 0; {
+	case stats.Answering && stats.Grace > 0 && !hasMoved && stats.Why != control.Undelivered && now.Sub(p.videoAt) < longestGap:
+		return "Buffering the delayed picture."
 	case stats.Answering && (hasMoved || stats.Why == control.Undelivered) && now.Sub(p.videoAt) < longestGap:
 		return "Frames are arriving late or incomplete."
 	case stats.Answering:

@@ -81,8 +81,14 @@ func (s Stats) Notice() (notice string) {
 	if s.Rival.Sending {
 		notice += " " + quotedOr(s.Rival.Name, "Another publisher") + " is also sending as this camera."
 	}
+	if s.GraceRefused {
+		notice += " " + NoDelay
+	}
 	return strings.TrimPrefix(notice, " ")
 }
+
+// NoDelay is said to a viewer whose relay will not grant what it asked.
+const NoDelay = "This relay allows no delayed picture. Its operator can set --max-delay."
 
 func quotedOr(name, nameless string) string {
 	if name == "" {

@@ -58,6 +58,7 @@ type Stats struct {
 	Replaced                    bool               // that publisher has lately followed another
 	RTT                         time.Duration
 	Grace                       time.Duration // as the relay has granted; zero for a live picture
+	GraceRefused                bool          // some was asked for, and the relay allows none
 	Frames                      int64
 	Bytes                       units.Bytes
 	Failovers                   int
@@ -154,7 +155,7 @@ func (v *Viewer) Stats() Stats {
 	} else if stats.Why == control.Best && stats.Frozen {
 		stats.Why = control.Undelivered
 	}
-	stats.Refusal = v.lines.Refusal()
+	stats.Refusal, stats.GraceRefused = v.lines.Refusal(), v.lines.Grace > 0 && stats.Grace == 0 && v.gate.Dates()
 	if l := v.lines.Active; l != nil {
 		stats.Relay, stats.Session, stats.RTT, stats.Answering = l.Relay, l.Session, l.RTT(), l.Answering(v.now)
 		stats.Rival = v.senders.rival(stats.Origin.Run)

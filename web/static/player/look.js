@@ -5,13 +5,14 @@ export const icon = (path) => `<svg viewBox="0 0 24 24" aria-hidden="true"><path
 export const MARKUP = `
 <div id="frame" tabindex="-1">
   <div id="picture"></div>
-  <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span><progress id="progress" hidden></progress></div>
+  <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span><progress id="progress" hidden></progress><button id="offer" hidden></button></div>
   <div id="top">
     <span id="badge"></span><span id="name"></span><span id="publisher" title="The publisher"></span><span id="figures"></span><span id="notice" role="status"></span>
   </div>
   <div id="signs" aria-hidden="true"></div>
   <div id="bottom">
     <span id="reduced" role="status"></span>
+    <button id="delay" hidden></button>
     <button id="quality" title="Limit the quality, on a metered connection (Q)"></button>
     <button id="save" title="Save a sharp still (S)" aria-label="Save a still">${icon('M3 8h4l2-3h6l2 3h4v11H3zM12 16.5a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7')}</button>
     <button id="full" title="Full screen (F)" aria-label="Full screen">${icon('M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5')}</button>
@@ -25,13 +26,13 @@ export const STYLE = `
 #picture, #picture > *, #stopped { position: absolute; inset: 0; width: 100%; height: 100%; box-sizing: border-box; object-fit: contain; }
 
 /* No transition: an old frame must never look live. */
-#frame:not(.live, .near, .unchecked, .streaming, .recording) #picture { filter: grayscale(1) brightness(.45); }
+#frame:not(.live, .near, .unchecked, .streaming, .recording, .delayed) #picture { filter: grayscale(1) brightness(.45); }
 #frame[class=""] #picture { opacity: 0; }
 #stopped { display: grid; place-content: center; gap: 4px; padding: 0 8%; text-align: center; }
 #stopped b { font-size: clamp(13px, 2.6cqw, 24px); }
 #cause { color: #d5dbe3; font-size: clamp(11px, 1.7cqw, 15px); }
 #progress { justify-self: center; width: min(240px, 60cqw); margin-top: 6px; accent-color: #4cc2ff; }
-:is(.live, .near, .unchecked, .streaming, .recording) #stopped { visibility: hidden; }
+:is(.live, .near, .unchecked, .streaming, .recording, .delayed) #stopped { visibility: hidden; }
 .stale #stopped { border: 3px solid #ff6b6b; border-radius: 10px; }
 
 #top, #bottom { position: absolute; inset-inline: 0; display: flex; align-items: center; gap: 6px; padding: clamp(6px, 1.2cqw, 12px); }
@@ -44,11 +45,14 @@ export const STYLE = `
 .live #badge { background: #3fcf8e; color: #06210f; }
 :is(.near, .unchecked) #badge { background: #ffd58a; color: #2b1d00; }
 :is(.streaming, .recording) #badge { background: #d5dbe3; color: #0d1117; }
+.delayed #badge { background: #ff9f43; color: #2b1400; }
+.delayed::after { content: ''; position: absolute; inset: 0; border: 3px solid #ff9f43; border-radius: 10px; pointer-events: none; }
+#offer { justify-self: center; z-index: 1; margin-top: 4px; padding: 7px 12px; border: 0; border-radius: 6px; background: #ff9f43; color: #2b1400; font: inherit; font-weight: 600; cursor: pointer; pointer-events: auto; }
 .near #badge { animation: wait .15s; } /* a picture passes through this state as it starts */
 @keyframes wait { from, to { visibility: hidden; } }
 .stale #badge { background: #ff6b6b; color: #2b0505; }
 #signs > * { position: absolute; top: clamp(6px, 1.2cqw, 12px); left: clamp(6px, 1.2cqw, 12px); width: 96px; height: 27px; pointer-events: none; }
-#frame:not(.live) .near-sign, #frame:not(.live, .near) .unproved-sign, #frame:not(.live, .near, .streaming, .recording) .stale-sign { opacity: 0; }
+#frame:not(.live) .near-sign, #frame:not(.live, .near) .unproved-sign, #frame:not(.live, .near, .streaming, .recording, .delayed) .stale-sign { opacity: 0; }
 #signs > .doubt-sign { width: 140px; border-radius: 6px; background: #ff6b6b; color: #2b0505; font-size: 11px; font-weight: 700; line-height: 27px; text-align: center; }
 #frame:not(.unchecked) .doubt-sign { visibility: hidden; }
 #name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
@@ -62,7 +66,7 @@ button:disabled { opacity: .4; }
 #frame { outline: none; }
 button:focus-visible { outline: 2px solid #4cc2ff; }
 svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
-:host([thumbnail]) :is(#bottom, #figures, #publisher) { display: none; }
+:host([thumbnail]) :is(#bottom, #figures, #publisher, #offer) { display: none; }
 :host([thumbnail]) #top #notice { overflow: hidden; white-space: nowrap; text-overflow: ellipsis; }
 @container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } #publisher { display: none; } }
 @container (max-width: 480px) { #bottom #reduced { position: absolute; bottom: 100%; left: 6px; max-width: 85%; } }

@@ -10,6 +10,7 @@ const LOOKS = {
   near: ['near', 'NEAR LIVE', '#ffd58a', '#2b1d00'],
   stale: ['stale', 'NOT LIVE', '#ff6b6b', '#2b0505'],
   arrival: ['unproved', 'STREAMING', '#d5dbe3', '#0d1117'],
+  delayed: ['unproved', 'DELAYED', '#ff9f43', '#2b1400'],
   recorded: ['unproved', 'RECORDING', '#d5dbe3', '#0d1117'],
 };
 const SIGNS = ['near', 'unproved', 'stale'];
