@@ -16,9 +16,10 @@ const (
 	maxTrips = 2048
 	// The least time that a report takes may rise by one part in so many of the time that passes.
 	backCreep = 20
-	// Reports are taken to come firstSpacing apart until that is measured. A gap of over longestSpacing is a silence.
-	firstSpacing, longestSpacing              = 50 * time.Millisecond, 250 * time.Millisecond
-	noPath                       session.Path = session.MaxPaths
+	// Reports are taken to come firstSpacing apart until that is measured.
+	firstSpacing = 50 * time.Millisecond
+
+	noPath session.Path = session.MaxPaths
 )
 
 // Either path may have to take the other's load at any moment. So toward a layer, the fastest counts for bestShare
@@ -176,7 +177,7 @@ func (p *paths) quickest(now units.Instant, size units.Bytes, among session.Path
 		if !among.Has(on) {
 			continue
 		}
-		if wait := p.routes[on].wait(now, size); best == noPath || wait < least {
+		if wait := p.routes[on].cost(now, size); best == noPath || wait < least {
 			best, least = on, wait
 		}
 	}
@@ -205,9 +206,8 @@ func (p *paths) read(now, arrived units.Instant, report *wire.Report) bool {
 	if latest == 0 {
 		return true
 	}
-	if gap := arrived.Sub(p.reported); gap < longestSpacing {
-		p.spacing += (gap - p.spacing) / 16
-	}
+	// A long gap is more likely an outage than a receiver that reports so seldom.
+	p.spacing += (min(max(arrived.Sub(p.reported), 0), 2*p.spacing+firstSpacing) - p.spacing) / 16
 	if back := time.Duration(arrived) - latest; p.reported == 0 {
 		p.back = back
 	} else {

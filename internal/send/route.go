@@ -47,10 +47,21 @@ func (r *route) rate() units.Bitrate {
 
 func (r *route) stalled() bool { return r.overdue > stalledAfter }
 
+// queued returns how long a packet would spend at the bottleneck.
+func (r *route) queued(now units.Instant, size units.Bytes) time.Duration {
+	return max(0, r.free.Sub(now)) + r.rate().TimeFor(size)
+}
+
 // wait returns how long after now a packet would arrive, beyond a constant that all paths share.
 // A path that is late is likely to stay so for as long again.
 func (r *route) wait(now units.Instant, size units.Bytes) time.Duration {
-	return r.delay + max(0, r.free.Sub(now)) + r.rate().TimeFor(size) + r.overdue + time.Duration(r.gauge.Loss.Recent()*float64(lossCost))
+	return r.delay + r.queued(now, size) + r.overdue + time.Duration(r.gauge.Loss.Recent()*float64(lossCost))
+}
+
+// cost is wait, with the time in the path's queue counted three times, since its rate is known only roughly. Otherwise a
+// thin path beside a longer one is kept full, and holds up many frames for the little that it adds.
+func (r *route) cost(now units.Instant, size units.Bytes) time.Duration {
+	return r.wait(now, size) + 2*r.queued(now, size)
 }
 
 // learn takes what a report has shown of the path's packets. It keeps their order, so all before one that has arrived are lost.
@@ -62,11 +73,9 @@ func (r *route) learn(now, arrived units.Instant, trips *ring.Ring[trip]) {
 	r.samples = r.samples[:0]
 	for ; r.flight.Tail() < end; r.flight.Pop() {
 		t := trips.At(*r.flight.Oldest())
-		if t.passed = true; t.fate != unreported {
+		// One that was given up went missing in an outage, which says nothing of the time after it.
+		if t.passed = true; t.fate == received || t.fate == missing && !t.abandoned {
 			r.samples = append(r.samples, path.Sample{Sent: path.Sent{At: t.sent, Size: t.size}, Lost: t.fate == missing, Arrived: t.arrived})
-		}
-		if t.fate == missing && t.abandoned { // in an outage, which says nothing of the time after it
-			r.samples = r.samples[:len(r.samples)-1]
 		}
 	}
 	if len(r.samples) == 0 {

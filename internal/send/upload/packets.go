@@ -16,7 +16,7 @@ import (
 func (s *Sender) repair(now units.Instant, l *lane, seq uint16) {
 	spacing := 12 * time.Millisecond
 	f := &s.flight
-	if f.Overtaken(&l.Stream, seq) {
+	if s.publishing() && f.Overtaken(&l.Stream, seq) {
 		return
 	}
 	tight := f.losses.overflowing || f.Gauge.Queue > harmfulDelay/2
