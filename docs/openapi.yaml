@@ -473,6 +473,7 @@ components:
         removed: {type: integer, description: How many relays an operator has removed.}
         may_watch: {type: boolean, description: False if the token may watch nothing.}
         recordings: {type: boolean, description: The relay has a store.}
+        max_delay_ms: {type: integer, description: The relay's --max-delay.}
         plain_http: {type: boolean}
     ListedCamera:
       type: object
@@ -763,7 +764,7 @@ components:
     Viewing:
       type: object
       description: One player's time on one camera, cut to the time that was asked for.
-      required: [id, name, camera, from, to, tokens, addresses, relays, ms, reason]
+      required: [id, name, camera, from, to, tokens, addresses, relays, ms, delayed_ms, reason]
       properties:
         id: {type: string}
         name: {type: string}
@@ -774,6 +775,7 @@ components:
         addresses: {type: array, items: {type: string}}
         relays: {type: array, items: {type: string}, description: In turn.}
         ms: {$ref: "#/components/schemas/PictureTimes"}
+        delayed_ms: {type: integer, format: int64, description: For how long the viewer had chosen a delayed picture.}
         reason: {type: string, description: The one that held for longest while the picture was not good.}
         periods: {type: array, items: {$ref: "#/components/schemas/Period"}, description: Only if the request has `id`.}
     PictureTimes:
@@ -801,6 +803,7 @@ components:
         capacity: {type: integer, format: int64, description: "The least that was measured, or 0."}
         rtt_ms: {type: number, description: The worst.}
         loss: {type: number, description: The worst.}
+        delayed: {type: boolean, description: The viewer had chosen a delayed picture.}
     Removal:
       type: object
       required: [removed, untold]

@@ -339,6 +339,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [`kill -9` of the demo left its relays running](a-killed-demo-left-its-relays.md)
 - [A comma in the config file was altered](commas-in-the-config-file.md)
 - [A dead relay raised HandshakesFail on all the others](a-dead-peer-failed-our-handshakes.md)
+- [A history of viewings, with no database](a-history-of-viewings.md)
 - [A log that was not read stopped a relay's housekeeping](a-log-that-is-not-read.md)
 - [A relay that had never reached NATS did not say why](a-bus-that-was-never-reached.md)
 - [A relay whose machine changed its address took no camera again](a-machine-that-changed-its-address.md)
@@ -349,6 +350,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The operator's API left out relays without a word](relays-that-the-operator-did-not-see.md)
 - [The relay's shell: HTTP, access and the bus](relay-shell.md)
 - [v0.1.0](v0.1.0.md)
+- [Webhooks from a cluster with no leader](webhooks.md)
+- [What integrators get: an OpenAPI file and an npm package](for-integrators.md)
 - [With DNS silent, `/metrics` and a stop waited for NATS](a-relay-waited-for-dns.md)
 
 ## Speed

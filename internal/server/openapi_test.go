@@ -176,6 +176,7 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	f, spec := newFirm(t), loadSpec(t)
 	e, hook := &examiner{T: t, spec: spec, router: testkit.Must(gorillamux.NewRouter(spec))}, f.receiver()
 	c := hook.Config
+	c.MaxDelay = 3 * time.Second
 	f.plainHTTP, c.BusListen, c.Zone, c.Store, c.StateDir = true, "127.0.0.1:0", "eu/a", t.TempDir(), t.TempDir()
 	if err := os.CopyFS(c.Store, os.DirFS("../archive/testdata/v1")); err != nil {
 		t.Fatal(err)

@@ -11,7 +11,7 @@ import (
 )
 
 var columns = []string{
-	"name", "camera", "from_utc", "to_utc", "seconds", "good_s", "reduced_s", "undelivered_s", "stopped_s", "unknown_s",
+	"name", "camera", "from_utc", "to_utc", "seconds", "good_s", "reduced_s", "undelivered_s", "stopped_s", "unknown_s", "delayed_s",
 	"main_reason", "relays", "addresses", "token_ids", "viewing", "note",
 }
 
@@ -24,7 +24,7 @@ func (a Answer) WriteCSV(w io.Writer) error {
 	for _, v := range a.Viewings {
 		out.Write([]string{
 			inert(v.Name), inert(v.Camera), utc(v.From), utc(v.To), seconds(v.length()),
-			seconds(v.Ms[Good]), seconds(v.Ms[Reduced]), seconds(v.Ms[Undelivered]), seconds(v.Ms[Stopped]), seconds(v.Ms[Unknown]),
+			seconds(v.Ms[Good]), seconds(v.Ms[Reduced]), seconds(v.Ms[Undelivered]), seconds(v.Ms[Stopped]), seconds(v.Ms[Unknown]), seconds(v.DelayedMs),
 			inert(v.Reason), inert(spaced(v.Relays)), inert(spaced(v.Addresses)), inert(spaced(v.Tokens)), inert(v.ID), "",
 		})
 	}

@@ -30,14 +30,15 @@ type Span struct {
 	Interval
 	Layer    media.Layer   `json:"layer"`
 	Why      control.Why   `json:"why"`
+	Delayed  bool          `json:"delayed,omitempty"`
 	RTTMs    float32       `json:"rtt_ms"`
 	Loss     float32       `json:"loss"`
 	Capacity units.Bitrate `json:"capacity"`         // zero if it was not measured
 	Detail   string        `json:"detail,omitempty"` // the reason at its end, if that says more than Why
 }
 
-func spanOf(during Interval, s control.Status) Span {
-	span := Span{Interval: during, Layer: s.Layer, Why: s.Why, RTTMs: s.RTTMs, Loss: s.Loss, Capacity: s.Capacity}
+func spanOf(during Interval, s Sample) Span {
+	span := Span{Interval: during, Layer: s.Layer, Why: s.Why, Delayed: s.Delayed, RTTMs: s.RTTMs, Loss: s.Loss, Capacity: s.Capacity}
 	if reason := s.Reason(); reason != s.Why.String() {
 		span.Detail = reason
 	}
@@ -61,7 +62,7 @@ func (s Span) reason() string {
 
 // absorb extends s over the Span that follows it, if that tells the same story.
 func (s *Span) absorb(next Span) bool {
-	if s.Layer != next.Layer || s.Why != next.Why || beforeFigures(s.Detail) != beforeFigures(next.Detail) || !s.good() && s.length() >= longestPoorSpan {
+	if s.Layer != next.Layer || s.Why != next.Why || s.Delayed != next.Delayed || beforeFigures(s.Detail) != beforeFigures(next.Detail) || !s.good() && s.length() >= longestPoorSpan {
 		return false
 	}
 	s.To, s.Detail, s.RTTMs, s.Loss = next.To, next.Detail, max(s.RTTMs, next.RTTMs), max(s.Loss, next.Loss)

@@ -55,6 +55,7 @@ func NewStore(self session.Address, run uint64, limit int64) *Store {
 type Sample struct {
 	Viewer
 	control.Status
+	Delayed bool // the viewer has chosen a delayed picture
 }
 
 // Record takes the state of all the relay's viewers, as standing for the time since the last call.
@@ -68,7 +69,7 @@ func (s *Store) Record(now time.Time, samples []Sample) {
 		s.hold(s.self, step)
 	}
 	for _, sample := range samples {
-		span, element := spanOf(step, sample.Status), s.open[sample.Session]
+		span, element := spanOf(step, sample), s.open[sample.Session]
 		if element == nil {
 			span.From = step.To
 		} else if e := element.Value.(*entry); e.Viewer == sample.Viewer {

@@ -54,6 +54,7 @@ type Sent struct {
 	Capacity units.Bitrate   `json:"capacity"`
 	RTTMs    float32         `json:"rtt_ms"`
 	Loss     float32         `json:"loss"`
+	Delayed  bool            `json:"delayed,omitempty"`
 }
 
 // Viewing is one player's time on one camera, on however many relays, within the time that was asked for.
@@ -66,6 +67,7 @@ type Viewing struct {
 	Addresses []netip.Addr      `json:"addresses"`
 	Relays    []session.Address `json:"relays"` // in turn
 	Ms        map[Picture]int64 `json:"ms"`
+	DelayedMs int64             `json:"delayed_ms"` // of all that, for how long the viewer had chosen a delayed picture
 	// Reason is the one that held for longest while the Picture was not Good.
 	Reason  string   `json:"reason"`
 	Periods []Period `json:"periods,omitempty"`
@@ -137,7 +139,7 @@ func (v *Viewing) lay(spans []placed) {
 			v.Periods = append(v.Periods, Period{during, Unknown, noRecord, nil})
 		default:
 			v.visit(now.part)
-			v.Periods = append(v.Periods, Period{during, now.picture(), now.reason(), &Sent{now.part.Relay, now.Layer, now.Why, now.Capacity, now.RTTMs, now.Loss}})
+			v.Periods = append(v.Periods, Period{during, now.picture(), now.reason(), &Sent{now.part.Relay, now.Layer, now.Why, now.Capacity, now.RTTMs, now.Loss, now.Delayed}})
 		}
 		last = now
 	}
@@ -158,6 +160,9 @@ func (v *Viewing) visit(p *Part) {
 func (v *Viewing) summarise() {
 	lasted := map[string]int64{}
 	for _, p := range v.Periods {
+		if p.Sent != nil && p.Delayed {
+			v.DelayedMs += p.length()
+		}
 		if v.Ms[p.Picture] += p.length(); p.Picture == Good {
 			continue
 		}

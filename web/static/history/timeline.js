@@ -14,8 +14,8 @@ const MOST_ROWS = 500;
 const keyed = (picture, words) => el('span', { className: 'key' }, el('i', { className: `is-${picture}` }), words);
 
 /** @param {Period} period */
-function sent({ picture, layer = -1 }) {
-  const name = LAYER_NAMES[layer];
+function sent({ picture, layer = -1, delayed }) {
+  const name = LAYER_NAMES[layer]?.concat(delayed ? ', delayed by choice' : '');
   return keyed(picture, !name ? PICTURES[picture] : picture === 'undelivered' ? `${name}, late or lost` : name);
 }
 

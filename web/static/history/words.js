@@ -6,7 +6,7 @@ import { el } from '../page.js';
 /**
  * @typedef {keyof typeof PICTURES} Picture
  * @typedef {{from: number, to: number}} Interval
- * @typedef {Interval & {picture: Picture, reason: string, relay?: string, layer?: number, capacity?: number, rtt_ms?: number, loss?: number}} Period
+ * @typedef {Interval & {picture: Picture, reason: string, relay?: string, layer?: number, capacity?: number, rtt_ms?: number, loss?: number, delayed?: boolean}} Period
  * @typedef {Interval & {id: string, name: string, camera: string, addresses: string[], relays: string[], ms: Record<Picture, number>, reason: string, periods?: Period[]}} Viewing
  * @typedef {Interval & {viewings: Viewing[], total: number, complete: boolean, gaps: (Interval & {relay: string, reason: string})[], caveats: string[]}} Answer
  */
