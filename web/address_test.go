@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -26,4 +28,14 @@ func TestTheTokenLeavesTheAddressBarAndAReloadStillWorks(t *testing.T) {
 	must(t, b.Do(chromedp.Navigate(r.url+"/#camera=mast"))) // as typed, in the same tab
 	b.await(`liveHeight() && !/token|eyJ/.test(location.href)`)
 	open(t, eval[string](b, `location.href`)).await(`notice.querySelector('input') && players().every((player) => player.state.denied)`)
+}
+
+func TestAPageWhoseTokenIsRevokedStopsAndSaysSo(t *testing.T) {
+	r, _ := startRelayWith(t, token.NewSigner(), "--state-dir", t.TempDir())
+	r.publish("mast")
+	bearer := r.token(token.Everything, time.Hour)
+	b := open(t, r.url+"/#camera=mast&token="+bearer)
+	b.await(`liveHeight()`)
+	must(t, exec.Command(filepath.Join(binaries, "steadycast"), "token", "revoke", bearer, "--relay", r.url, "--token", bearer).Run())
+	b.await(`notice.textContent.includes('revoked') && notice.querySelector('input') && players().every((player) => player.state.denied)`)
 }
