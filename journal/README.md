@@ -153,6 +153,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Over UDP a bucket still hid a limit, in two ways](a-bucket-that-hides-a-limit.md)
 - [Retransmission alone, or parity as well](repair-or-parity.md)
 - [The ceiling on padding kept viewers from a very fast layer](a-layer-beyond-the-ceiling.md)
+- [Very heavy top layers](a-ramp-slower-than-its-video.md)
 - [Three bad spells that nobody had traced (open)](three-bad-spells.md)
 - [Three searches that kept a viewer a layer low (partly open)](three-searches-that-stalled.md)
 - [Through jitter, a link just over an edge was read as just under it](an-edge-that-was-narrowly-missed.md)

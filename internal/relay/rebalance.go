@@ -201,8 +201,9 @@ func (c *camera) hasFrailViewers() bool {
 }
 
 func (w *watcher) frail() bool {
-	status := w.status()
-	return w.terms.WebSocket || status.RTTMs > farMs || status.Why == control.Starting // the next relay would measure its link anew
+	status, measuring := w.status(), false
+	w.r.guard(w.id, func() { measuring = w.feed.Measuring() })
+	return w.terms.WebSocket || status.RTTMs > farMs || measuring // the next relay would measure its link anew
 }
 
 // reseatStandbys has some cameras' clients stand by elsewhere, if their standby has promised more seats than it has.

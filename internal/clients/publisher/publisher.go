@@ -59,6 +59,7 @@ type Publisher struct {
 	// relay before it asked for.
 	rations [media.MaxLayers]keyframe.Ration
 	meters  [media.MaxLayers]media.Meter
+	broken  [media.MaxLayers]bool // a frame was too large to send, so none decodes until a keyframe
 	stagger stagger
 	paused  media.LayerSet // as the encoder was last told
 	// ahead is the highest keyframe lately asked for, and when it will have left.
@@ -112,7 +113,13 @@ func (p *Publisher) WriteFrame(now units.Instant, frame media.Frame) {
 		}
 		p.rations[frame.Layer].Seen(charged, size, meter.Rung(now).Rate)
 	}
-	p.source.Write(now, frame)
+	switch l := frame.Layer; {
+	case size > media.MaxFrameSize:
+		p.broken[l] = true
+	case frame.Keyframe || !p.broken[l]:
+		p.broken[l] = false
+		p.source.Write(now, frame)
+	}
 }
 
 // Fit says how large a datagram the path passes: see [upload.Source.Fit].
@@ -259,7 +266,7 @@ func (p *Publisher) askEncoder(now units.Instant) units.Instant {
 		need := keyframe.None
 		if waiting.Has(l) {
 			need = keyframe.Again // the relay keeps its requests apart, where it should
-		} else if p.stagger.movesAt(l) <= now {
+		} else if p.stagger.movesAt(l) <= now || p.broken[l] {
 			need = keyframe.Wanted
 		} else {
 			next = min(next, p.stagger.movesAt(l))

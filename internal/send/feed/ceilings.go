@@ -40,8 +40,19 @@ func (f *Feed) holdTo(now units.Instant, r selector.Reason, highest media.Layer)
 	c.Set(r, min(highest, c.Highest(now, r)), units.Never)
 }
 
-// why returns what people are told: the decision's reason, unless something else keeps its layer from them.
+// why returns what people are told. A picture is not the best until that layer's keyframe has come.
 func (f *Feed) why() control.Why {
+	if why := f.reason(); why != control.Best || f.stream.layer >= f.decision.Layer {
+		return why
+	}
+	return control.Starting
+}
+
+// Measuring reports whether the feed has yet to find its layer.
+func (f *Feed) Measuring() bool { return f.reason() == control.Starting }
+
+// reason returns the decision's, unless something else keeps its layer from the viewer.
+func (f *Feed) reason() control.Why {
 	switch d := &f.decision; {
 	case f.lease.lapsed:
 		return control.NoLease
