@@ -28,8 +28,8 @@ const (
 	viewerRate                         = 3700 * units.Kbps
 	// Padding leaves in smaller clumps than video, and so costs more for each byte.
 	paddingCost = 1.5
-	// Past pressed of either, trains are sent in clumps.
-	pressed = 0.3
+	// Past pressed of either, trains are sent in clumps. Past strained, with those who are expected, ramps leave with the frames.
+	pressed, strained = 0.3, 0.45
 	// leastTrains may start in each of the shell's periods however busy the loop
 	// is, so that a link that has shrunk is still found out.
 	leastTrains = 16
@@ -89,6 +89,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	}
 	r.shed(now, elapsed, lately)
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
+	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0)
 }
 
 // expected returns the load once all who are let in are sent the top layer.

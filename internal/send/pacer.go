@@ -25,6 +25,9 @@ const (
 	// A pressed relay sends a train of longTrain or more in clumps, up to coarsest apart.
 	// That many are enough to show a slope.
 	longTrain, coarsest = 150 * time.Millisecond, 10 * time.Millisecond
+	// All its viewers pad to a ramp at once, and it is each send that costs. So on a strained one that
+	// padding waits for the next frame, for up to frameGap.
+	frameGap = 40 * time.Millisecond
 )
 
 // Pacer decides when the next packet may leave.
@@ -37,6 +40,8 @@ const (
 type Pacer struct {
 	// Even says that the link drops bursts, so each packet waits its turn.
 	Even bool
+	// Strained says that the relay has no time for a ramp's padding to leave apart from the frames.
+	Strained bool
 
 	free      units.Instant // when the link will have served what was sent
 	clump     clump.Limit
@@ -45,8 +50,10 @@ type Pacer struct {
 	slot      units.Instant // the end of the train's last packet's time
 	trainSent units.Bytes
 	lastSent  units.Instant
+	together  units.Bytes   // that left then
 	refilled  units.Instant // the pace is even until then
 	coarse    bool          // its packets leave a few at a time
+	framed    bool          // and its padding with the video, where it can
 	ended     path.TrainID  // was cut short by the sender
 }
 
@@ -60,6 +67,7 @@ func (p *Pacer) Follow(now units.Instant, order probe.Cluster, pressed bool) boo
 		p.slot, p.ended, p.trainSent = max(now, p.free), 0, 0
 		fast := p.clump.Bytes() >= fastClump
 		p.coarse = !p.Even && (order.Coarse && fast || pressed && order.Until.Sub(now) >= longTrain)
+		p.framed = p.coarse && order.Coarse && p.Strained
 	}
 	if p.train = order; order.Size != 0 && p.trainSent >= order.Size {
 		p.Cut()
@@ -103,23 +111,47 @@ func (p *Pacer) Due(now units.Instant, size units.Bytes, video bool) units.Insta
 		return p.lastSent.Add(p.train.Guard.TimeFor(size))
 	}
 	due := p.slot.Add(p.train.Rate.TimeFor(size))
+	if p.framed {
+		return p.dueWithFrames(now, due, size, video)
+	}
 	if due > now {
 		return max(due, p.lastSent.Add(p.grain()))
 	}
 	return due
 }
 
+// dueWithFrames is Due for a packet of a framed train, given its own time. Padding is as often
+// early as late, so the train keeps its rate. It leaves room for the rest of a frame that comes in parts.
+func (p *Pacer) dueWithFrames(now, own units.Instant, size units.Bytes, video bool) units.Instant {
+	grain := p.grain()
+	switch {
+	case p.lastSent == now && p.together+size > p.clump.Bytes():
+		return own
+	case video && own.Sub(now) <= grain, p.lastSent == now && own.Sub(now) <= grain/2:
+		return now
+	case video:
+		return max(own.Add(-grain), p.lastSent.Add(min(grain, coarsest)))
+	}
+	return max(own.Add(-grain/2), p.lastSent.Add(grain))
+}
+
 // grain returns how long a train's packets may wait for others to go with.
 func (p *Pacer) grain() time.Duration {
-	if !p.coarse {
-		return 0
+	switch {
+	case p.framed:
+		return min(p.train.Rate.TimeFor(p.clump.Bytes()), frameGap)
+	case p.coarse:
+		return min(p.train.Rate.TimeFor(p.clump.Bytes()), coarsest)
 	}
-	return min(p.train.Rate.TimeFor(p.clump.Bytes()), coarsest)
+	return 0
 }
 
 // Sent records a packet, which outside a train is paced at rate.
 func (p *Pacer) Sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
-	p.lastSent, p.trainSent = now, p.trainSent+size
+	if p.lastSent != now {
+		p.together = 0
+	}
+	p.lastSent, p.together, p.trainSent = now, p.together+size, p.trainSent+size
 	if p.train.ID == 0 {
 		from := now
 		if p.Even {

@@ -71,3 +71,41 @@ func TestVideoWaitsUntilATrainsQueueHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrainedRelaysRampLeavesWithTheFramesAndKeepsItsRate(t *testing.T) {
+	const rate, size, frames, interval, ms = 4800 * units.Kbps, 1200, 30, 33, time.Millisecond // a packet in 2 ms
+	for _, tc := range []struct {
+		rule        string
+		strained    bool
+		harmless    units.Bytes
+		least, most int // sends
+	}{
+		{"with time to spare, a clump leaves every 10 ms", false, 27_000, 3 * frames, 5 * frames},
+		{"strained, padding needs no sends of its own", true, 27_000, frames, frames},
+		{"unless the link has taken only small clumps", true, 3000, 4 * frames, 6 * frames},
+	} {
+		start := units.Instant(time.Hour)
+		p := Pacer{lastSent: start, Strained: tc.strained}
+		p.clump.Arrived(start, tc.harmless, 0)
+		order := probe.Cluster{ID: 1, Rate: rate, Until: units.Never, Packet: size, Coarse: true}
+		sends, packets, video := 0, 0, 0
+		for i := range frames * interval {
+			now, before := start.Add(time.Duration(i)*ms), packets
+			if p.Follow(now, order, true); i%interval == 0 {
+				video += 5
+			} else if !tc.strained && now.Sub(p.lastSent) < coarsest {
+				continue // its timer is not due
+			}
+			for ; p.Due(now, size, video > 0) <= now; packets, video = packets+1, max(video-1, 0) {
+				p.Sent(now, size, rate)
+			}
+			sends += min(packets-before, 1)
+			if sent := units.Bytes(packets-before) * size; sent > tc.harmless+2*size {
+				t.Fatalf("%s: %d bytes left at once", tc.rule, sent)
+			}
+		}
+		if want := frames * interval / 2; sends < tc.least || sends > tc.most || packets < want-10 || packets > want+10 {
+			t.Errorf("%s: %d packets in %d sends, want about %d in %d to %d", tc.rule, packets, sends, want, tc.least, tc.most)
+		}
+	}
+}

@@ -3,12 +3,20 @@ package probe
 // Quota is what a relay has the CPU for. A cluster's packets leave one by one, so it
 // costs several times what a viewer does. The zero Quota has no limit, and nor has a nil one.
 type Quota struct {
-	limited, pressed bool
-	left             int
+	limited, pressed, strained bool
+	left                       int
 }
 
 // Refill allows so many clusters from now on, and says whether the relay is pressed for time.
-func (q *Quota) Refill(clusters int, pressed bool) { *q = Quota{true, pressed, clusters} }
+func (q *Quota) Refill(clusters int, pressed bool) {
+	q.limited, q.pressed, q.left = true, pressed, clusters
+}
+
+// Strain says whether the relay is so busy that a ramp, which doubles its sends, would be too much for it.
+func (q *Quota) Strain(strained bool) { q.strained = strained }
+
+// Strained reports what Strain said.
+func (q *Quota) Strained() bool { return q != nil && q.strained }
 
 // Pressed reports whether clusters should leave in clumps, where a link can take them.
 func (q *Quota) Pressed() bool { return q != nil && q.pressed }
