@@ -158,9 +158,13 @@ func (c *Channel) converse(ch chunk) {
 		c.skipTo(tsn)
 		c.assemble(ch.flags, next, data)
 	case chunkForwardTSN:
-		c.skipTo(binary.BigEndian.Uint32(ch.value))
-		c.fragments = nil
-		c.hurry()
+		// One from far behind is a matter of routine, like our own, and nobody waits for its answer.
+		if tsn := binary.BigEndian.Uint32(ch.value); int32(c.remote.tsn-tsn) < forwardBehind-1 {
+			c.skipTo(tsn)
+			c.fragments = nil
+			c.hurry()
+		}
+		c.unacknowledged += chunkHeader
 	case chunkHeartbeat:
 		c.write(appendChunk(c.begin(c.remote.tag), chunkHeartbeatAck, ch.value))
 	}
