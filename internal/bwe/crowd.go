@@ -24,6 +24,9 @@ func (p *Policy) Report(now units.Instant, samples []path.Sample, g *path.Gauge)
 // takeShare holds a viewer in a crowd to its share, which the crowd has proved for it.
 func (p *Policy) takeShare(now units.Instant, v *View, in *selector.Input) {
 	v.Ceilings.Lift(selector.Site | selector.Crowd | selector.Suspect)
+	if v.Saturated {
+		p.member.Curtail(now, v.Gauge.Noise)
+	}
 	p.share = p.member.Advance(now, &share.Input{
 		Needs: &p.needs, Layer: p.needs.Highest(p.selector.Layer()), Cap: in.Highest(now),
 		Own: p.estimate.Likely, Most: p.estimate.High, Limited: p.estimate.Limited, Elastic: p.estimate.Elastic, Target: in.Target, Probing: p.prober.Until() > now, Congested: p.Congested(),

@@ -27,9 +27,12 @@ const (
 	viewerLoop, viewerCores, trainLoop = 0.0005, 0.0014, 0.0007
 	viewerRate                         = 3700 * units.Kbps
 	// Padding leaves in smaller clumps than video, and so costs more for each byte.
-	paddingCost = 1.5
+	// Where it leaves with the frames, it costs less.
+	paddingCost, framedPaddingCost = 1.5, 0.7
 	// Past pressed of either, trains are sent in clumps. Past strained, with those who are expected, ramps leave with the frames.
 	pressed, strained = 0.3, 0.45
+	// A loop that has only one core, for itself and its writes, is saturated at noRest of that.
+	noRest = 0.95
 	// leastTrains may start in each of the shell's periods however busy the loop
 	// is, so that a link that has shrunk is still found out.
 	leastTrains = 16
@@ -67,6 +70,10 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	s, sent := &r.strain, r.counts.Feeds
 	elapsed := max(now.Sub(s.at), 1)
 	viewers := func(bytes units.Bytes) float64 { return float64(bytes.Over(elapsed)) / float64(viewerRate) }
+	padding := paddingCost * viewers(sent.Padding-s.sent.Padding)
+	if framed, _ := s.trains.Strained(); framed {
+		padding *= framedPaddingCost / paddingCost
+	}
 	for i, memory := range memories {
 		// One long pause says little about the load that follows it.
 		m, weight := &s.means[i], min(elapsed, time.Second/3).Seconds()/memory.Seconds()
@@ -74,7 +81,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 		m.Cores += weight * (work.Cores - m.Cores)
 		m.seated += weight * (float64(r.seated) - m.seated)
 		m.video += weight * (viewers(sent.Video-s.sent.Video) - m.video)
-		m.padding += weight * (viewers(sent.Padding-s.sent.Padding) - m.padding)
+		m.padding += weight * (padding - m.padding)
 	}
 	s.at, s.sent = now, sent
 
@@ -89,7 +96,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	}
 	r.shed(now, elapsed, lately)
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
-	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0)
+	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0, share >= full.loop || r.loopsOnMost() && work.Cores >= noRest)
 }
 
 // expected returns the load once all who are let in are sent the top layer.
@@ -97,7 +104,7 @@ func (r *Relay) expected() (w session.Work) {
 	seated := float64(r.seated)
 	for _, m := range r.strain.means {
 		// Only those who have left make it less than it has been.
-		more := max(seated-m.video-paddingCost*m.padding, min(seated-m.seated, 0))
+		more := max(seated-m.video-m.padding, min(seated-m.seated, 0))
 		w = session.Work{Loop: max(w.Loop, m.Loop+more*viewerLoop), Cores: max(w.Cores, m.Cores+more*viewerCores)}
 	}
 	return w
@@ -124,16 +131,21 @@ func (r *Relay) spare(l limit) int {
 
 // usable returns how many of its cores the relay may plan on. Where most have a loop, the collector and
 // the handshakes can only take one's away, and a loop that has lost a moment needs time in hand to catch up.
-func (m *machine) usable(cores int) float64 {
+func (r *Relay) usable(cores int) float64 {
 	const withLoopsOnMost = 0.87
-	working := 0
-	for _, l := range m.loops {
-		working += min(l.weight, 1)
-	}
-	if 2*working > max(cores, 2) {
+	if r.loopsOnMost() {
 		return withLoopsOnMost * float64(cores)
 	}
 	return float64(cores)
+}
+
+// loopsOnMost reports whether most of the relay's cores have a loop at work.
+func (r *Relay) loopsOnMost() bool {
+	working := 0
+	for _, l := range r.loops {
+		working += min(l.weight, 1)
+	}
+	return 2*working > max(r.config.Cores, 2)
 }
 
 // short reports whether a viewer's offer must be refused for want of CPU.

@@ -3,8 +3,8 @@ package probe
 // Quota is what a relay has the CPU for. A cluster's packets leave one by one, so it
 // costs several times what a viewer does. The zero Quota has no limit, and nor has a nil one.
 type Quota struct {
-	limited, pressed, strained bool
-	left                       int
+	limited, pressed, strained, saturated bool
+	left                                  int
 }
 
 // Refill allows so many clusters from now on, and says whether the relay is pressed for time.
@@ -12,11 +12,13 @@ func (q *Quota) Refill(clusters int, pressed bool) {
 	q.limited, q.pressed, q.left = true, pressed, clusters
 }
 
-// Strain says whether the relay is so busy that a ramp, which doubles its sends, would be too much for it.
-func (q *Quota) Strain(strained bool) { q.strained = strained }
+// Strain says whether the relay is too busy for a ramp to double its sends, and whether it has no time left at all.
+func (q *Quota) Strain(strained, saturated bool) { q.strained, q.saturated = strained, saturated }
 
-// Strained reports what Strain said.
-func (q *Quota) Strained() bool { return q != nil && q.strained }
+// Strained returns what Strain said.
+func (q *Quota) Strained() (strained, saturated bool) {
+	return q != nil && q.strained, q != nil && q.saturated
+}
 
 // Pressed reports whether clusters should leave in clumps, where a link can take them.
 func (q *Quota) Pressed() bool { return q != nil && q.pressed }

@@ -17,6 +17,7 @@ const (
 
 // send sends all that is due, repairs first, and returns when more will be.
 func (f *Feed) send(now units.Instant) units.Instant {
+	f.Pacer.Strained, f.view.Saturated = f.Trains.Strained()
 	f.tellExpiry()
 	windowOpens, stalled := f.carrier.opens(now)
 	for {
@@ -85,7 +86,6 @@ func (f *Feed) knock(now units.Instant) units.Instant {
 // sendOne sends the packet whose turn it is and returns now, or returns when
 // there may be one.
 func (f *Feed) sendOne(now units.Instant) units.Instant {
-	f.Pacer.Strained = f.Trains.Strained()
 	inTrain := f.Pacer.Follow(now, f.train(), f.Trains.Pressed())
 	if inTrain && (f.troubled(now) || f.overfilled(now) || !f.mayPad(now)) {
 		f.Pacer.Cut()
