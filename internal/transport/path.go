@@ -56,7 +56,11 @@ func (e *engine) pathOf(p *peer, r link.Route) *path {
 	if connection, ok := r.Link.(*tcp.Link); ok {
 		p.claim(connection)
 	}
-	made := &path{Route: r, peer: p}
+	made := &p.firstPath
+	if made.peer != nil {
+		made = new(path)
+	}
+	*made = path{Route: r, peer: p}
 	p.paths = append(p.paths, made)
 	if e.routes[r] == nil { // taking it from another session needs a proof
 		e.occupy(made)

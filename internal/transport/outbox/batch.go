@@ -62,7 +62,7 @@ func (b *batch) add(now units.Instant, s *Stream, head, body []byte) {
 	index, size := int32(len(b.packets)), len(head)+len(body)+s.Sealer.Trailer(head)
 	b.keep(head, body, size, false)
 	r := b.extend(s, index, size)
-	r.departures, r.decided = s.departures, now
+	r.departures, r.decided = &s.departures, now
 }
 
 // addSealed adds a datagram that keeps no order. So it may go before a shorter one, to share its train.

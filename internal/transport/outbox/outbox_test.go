@@ -22,7 +22,7 @@ func TestTheLoopWritesWhatNoWorkerComesFor(t *testing.T) {
 	var o Outbox
 	o.Start(1, true, new(link.Counters))
 	defer o.Stop()
-	l, s, port := &o.lanes[0], NewStream(), new(witness)
+	l, s, port := &o.lanes[0], Stream{}, new(witness)
 	defer func(bell chan struct{}) { l.bell = bell }(l.bell)
 	s.Route.Link, l.bell = port, make(chan struct{})
 	o.Add(link.Now(), &s, linktest.Video(1, 100), nil)

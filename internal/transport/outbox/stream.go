@@ -8,13 +8,13 @@ import (
 	"github.com/steadycast/steadycast/internal/transport/seal"
 )
 
-// Stream is what the outbox knows of one session. It belongs to the loop.
+// Stream is what the outbox knows of one session. It belongs to the loop, and needs a Route and a Sealer before anything is sent.
 type Stream struct {
 	place place
 	// Route is where its packets go from now on.
 	Route      link.Route
 	Sealer     seal.Sealer
-	departures *departures
+	departures departures
 }
 
 // place is where a session's newest packets are.
@@ -23,9 +23,6 @@ type place struct {
 	serial uint64 // of the batch
 	run    int
 }
-
-// NewStream returns one that needs a Route and a Sealer before anything is sent.
-func NewStream() Stream { return Stream{departures: new(departures)} }
 
 // Unwritten reports whether the outbox still holds some of its packets.
 func (s *Stream) Unwritten() bool { return s.place.lane != nil && s.place.lane.holds(s.place.serial) }
