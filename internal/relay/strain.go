@@ -121,22 +121,12 @@ func (r *Relay) spare(l limit) int {
 		viewers, used = viewers+(l.loop-expected.Loop)/viewerLoop, used+expected.Cores
 	}
 	if cores := r.config.Cores; cores > 0 {
-		viewers = min(viewers, (l.cores*r.usable(cores)-used)/viewerCores)
+		viewers = min(viewers, (l.cores*float64(cores)-used)/viewerCores)
 	}
 	if l == roomy && r.lowered() > 0 { // those who are here come first
 		viewers = min(viewers, 0)
 	}
 	return int(viewers)
-}
-
-// usable returns how many of its cores the relay may plan on. Where most have a loop, the collector and
-// the handshakes can only take one's away, and a loop that has lost a moment needs time in hand to catch up.
-func (r *Relay) usable(cores int) float64 {
-	const withLoopsOnMost = 0.87
-	if r.loopsOnMost() {
-		return withLoopsOnMost * float64(cores)
-	}
-	return float64(cores)
 }
 
 // loopsOnMost reports whether most of the relay's cores have a loop at work.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -23,5 +24,28 @@ func TestARushDoesNotBringInMoreViewersThanOneCoreCarries(t *testing.T) {
 	}
 	if n := b.Load().Viewers; n > carries {
 		t.Errorf("one core took %d viewers", n)
+	}
+}
+
+func TestFeedsAreToldWhenTheRelayHasNoTimeForARamp(t *testing.T) {
+	for _, tc := range []struct {
+		rule                string
+		usual, last         session.Work
+		strained, saturated bool
+	}{
+		{"at ease", session.Work{Loop: 0.3, Cores: 0.7}, session.Work{Loop: 0.3, Cores: 0.7}, false, false},
+		{"half its loop is taken", session.Work{Loop: 0.5, Cores: 1}, session.Work{Loop: 0.5, Cores: 1}, true, false},
+		{"half its cores are", session.Work{Loop: 0.3, Cores: 2}, session.Work{Loop: 0.3, Cores: 2}, true, false},
+		{"a ramp has just taken the rest", session.Work{Loop: 0.5, Cores: 1}, session.Work{Loop: 0.9, Cores: 2}, true, true},
+	} {
+		b := newBench(1200)
+		b.config.Cores = 4
+		for _, work := range append(slices.Repeat([]session.Work{tc.usual}, 50), tc.last) {
+			b.now = b.now.Add(100 * ms)
+			b.Worked(b.now, work)
+		}
+		if strained, saturated := b.strain.trains.Strained(); strained != tc.strained || saturated != tc.saturated {
+			t.Errorf("%s: strained = %v, saturated = %v", tc.rule, strained, saturated)
+		}
 	}
 }

@@ -137,7 +137,10 @@ func (e *Endpoint) Visit(ctx context.Context, f func(now units.Instant)) error {
 // enter begins a call to the machine, and returns a time for it that no Control has overtaken.
 func (e *Endpoint) enter(now units.Instant) units.Instant {
 	if !e.controlling {
-		lock(&e.calling)
+		if !e.calling.TryLock() {
+			e.outbox.Flush() // which takes about as long as a Control
+			lock(&e.calling)
+		}
 		e.now = max(e.now, e.crew.controlledAt)
 		e.outbox.Hold(e.crew.several())
 	}
