@@ -198,6 +198,9 @@ func (c *camera) hasVisitors(origin session.Address) bool {
 // isLocal reports whether the viewer is too near to be in the region of that relay, and so should not follow its camera there.
 // Between regions that are close, a round trip cannot tell, and a viewer loses little by staying.
 func (w *watcher) isLocal(other session.Address) bool {
+	if w.home != "" && !w.abroad() {
+		return w.r.keepsNear(other)
+	}
 	return w.r.keepsNear(other) && time.Duration(w.status().RTTMs)*time.Millisecond < max(w.r.distance(other), lastMile)
 }
 

@@ -74,7 +74,7 @@ func (c *camera) reviewMove(now units.Instant) {
 	s, to := c.publisher(), r.describe(now, m.to)
 	switch {
 	case m.wentAt != 0 && c.vacated(now):
-		if r.counts.Moves++; m.partial {
+		if r.counts.Moves++; m.partial && !r.far(m.to) {
 			m.backOff(now) // they may be sent back to their camera
 		} else {
 			*m = move{}

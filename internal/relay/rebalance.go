@@ -73,7 +73,9 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	// Each client that moves makes two handshakes.
 	budget, region := min(self.Weight/hotShare+1-moving, joinsPerDoor), fleet.Near(self.Zone)
 	for _, c := range movable {
-		if to := c.belongsOn(now, region); to.Open && to.Address != self.Address && budget > 0 {
+		if sent := c.sendViewersHome(now, min(budget, r.affordableHandovers())); sent > 0 {
+			budget, moving = budget-sent, moving+1
+		} else if to := c.belongsOn(now, region); to.Open && to.Address != self.Address && budget > 0 {
 			c.moveTo(now, to.Address)
 			budget, moving = budget-1-c.seated, moving+1
 		}

@@ -54,6 +54,7 @@ type Lines struct {
 	spares    []*Line // open and not active; mostly just the standby
 	dialer    dialer
 	keeping   keeping
+	home      home
 	scattered bool
 	stale     bool // the active line is for an earlier request
 	standbyAt units.Instant
@@ -164,6 +165,7 @@ func (ls *Lines) Activate(l *Line) {
 	ls.spares = slices.DeleteFunc(ls.spares, func(s *Line) bool { return s == l })
 	ls.Active, ls.stale, ls.standbyAt = l, false, 0
 	ls.dialer.settled()
+	ls.reviewHome()
 	l.PingNow()
 }
 
@@ -251,6 +253,7 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		newest := err == nil && l.heard(now, pong)
 		if l.answered != before {
 			ls.gauge(now, l, before, pong)
+			ls.reviewHome()
 		}
 		return newest
 	case control.KindRoute:

@@ -37,7 +37,7 @@ func (k *keeping) opened(l *Line) {
 
 // Hopped says that the client has changed cameras, from those of old, which may be these.
 func (ls *Lines) Hopped(now units.Instant, old *Lines) {
-	ls.keeping = keeping{slices.Clone(old.keeping.relays), now.Add(keepFor)}
+	ls.keeping, ls.home = keeping{slices.Clone(old.keeping.relays), now.Add(keepFor)}, old.home
 	for i := range ls.keeping.relays {
 		// Those that have lapsed are opened again one by one, clear of the first picture.
 		if r := &ls.keeping.relays[i]; now.Sub(r.usedAt) > keepEvery {

@@ -43,8 +43,8 @@ type Line struct {
 	// Trip is the round trip of a viewer's last Ping to be answered.
 	Trip time.Duration
 
-	rtt    time.Duration
-	pinged units.Instant
+	rtt, quickest time.Duration
+	pinged        units.Instant
 	// answered is when the newest Ping to be answered was sent. Those since
 	// runStart have been answered without a long gap.
 	answered, runStart units.Instant
@@ -123,6 +123,7 @@ func (l *Line) heard(now units.Instant, pong control.Pong) bool {
 		} else {
 			l.rtt += min(rtt-l.rtt, l.rtt) / 8
 		}
+		l.quickest = min(l.rtt, cmp.Or(l.quickest, l.rtt))
 	}
 	if l.PongAt != 0 && int32(pong.Sent-l.Pong.Sent) < 0 {
 		return false
@@ -164,7 +165,7 @@ func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *
 
 func (ls *Lines) sendStanding(l *Line) {
 	standing := l.standing
-	standing.Route = l.Route.Version
+	standing.Route, standing.Home = l.Route.Version, ls.home.told()
 	ls.Send(l, control.KindStanding, standing)
 }
 

@@ -114,6 +114,7 @@ func (v *Viewer) activate(now units.Instant, l *failover.Line, length time.Durat
 	v.lease.echo(now, l.Pong)
 	l.Grant = control.Ping{Epoch: v.epoch, Echo: l.Pong.Sent, Lease: length, Pledge: v.lease.pledge}
 	l.Grant.WayBack = v.gate.WayBack(now)
+	v.transit.abroad = v.lines.Abroad(l)
 	v.transit.begin(l)
 	v.remnant.tell(now, &l.Grant)
 	v.lines.Activate(l)

@@ -27,6 +27,7 @@ func (s Standing) appendJSON(b []byte) []byte {
 		tinyjson.Int("route", &s.Route).OmitEmpty(),
 		tinyjson.String("partner", &s.Partner).OmitEmpty(),
 		tinyjson.Bool("seeking", &s.Seeking).OmitEmpty(),
+		tinyjson.String("home", &s.Home).OmitEmpty(),
 	})
 }
 

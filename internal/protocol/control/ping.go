@@ -53,7 +53,7 @@ type Ping struct {
 	// WayBack is how much the sender's bound on the camera's clock now owes to Pongs' WayBack.
 	WayBack time.Duration
 	// Transit is how much older a frame seems to the sender than it did to the relay as it left. It is said
-	// only where that is far less than the round trip, whose way back has filled since the bound was learnt.
+	// only where that is far less than the round trip, whose way back has filled or grown since the bound was learnt.
 	Transit time.Duration
 	// Urgent asks for a deferred Pong too: the sender needs an answer that rests on no earlier Ping.
 	Urgent bool

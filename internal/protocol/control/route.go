@@ -37,6 +37,8 @@ type Standing struct {
 	// Seeking says that the Partner is adrift, and asks a standby's relay to look
 	// for the camera, so that its Pongs can say whether it would do better.
 	Seeking bool `json:"seeking,omitempty"`
+	// Home is the nearest relay that a viewer has watched from. It is said only by one that has also watched from another region.
+	Home session.Address `json:"home,omitempty"`
 }
 
 // Plea goes from the relay where a publisher stands by, through that publisher, to
