@@ -14,6 +14,9 @@ func (w *watcher) hearOfHome(relay session.Address) {
 	if zone := w.r.zoneOf(relay); zone != "" {
 		w.home = zone.Region()
 	}
+	if w.abroad() && w.feed != nil {
+		w.feed.Abroad()
+	}
 }
 
 // abroad reports whether the viewer has said that it belongs in another region.

@@ -18,6 +18,8 @@ const (
 	rebalanceEvery = time.Second
 	// calmFor is how long no relay must have come or gone, and a camera must have stayed, before anything is moved.
 	calmFor = 15 * time.Second
+	// A camera that is stranded waits only for urgentAfter, since its viewers have less time with each second.
+	urgentAfter = 4 * time.Second
 	// Standbys cost no picture, and are moved after reseatAfter, by when beats have the loads that a fault has left.
 	// All relays act on the same beats, so each round moves only reseatShare of those that have no seat.
 	reseatAfter, reseatShare = 3 * time.Second, 0.2
@@ -58,7 +60,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	if quiet >= reseatAfter {
 		r.reseatStandbys(now, standbys, cameras)
 	}
-	if quiet < calmFor {
+	if quiet < urgentAfter {
 		return next
 	}
 	var movable []*camera
@@ -66,7 +68,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	for _, c := range cameras {
 		if c.move.to != "" {
 			moving += 1 + c.seated
-		} else if c.movable(now) {
+		} else if c.movable(now) && (quiet >= calmFor || c.stranded()) {
 			movable = append(movable, c)
 		}
 	}
@@ -80,7 +82,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 			budget, moving = budget-1-c.seated, moving+1
 		}
 	}
-	if moving == 0 && !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) {
+	if moving == 0 && quiet >= calmFor && !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) {
 		r.split(now, self, region, movable)
 	}
 	return next
@@ -95,6 +97,11 @@ func (c *camera) movable(now units.Instant) bool {
 		return s.steered && c.local(now) && now.Sub(c.claimedAt) >= calmFor && !c.video.Description(now).Contested
 	}
 	return c.hasMovableViewers()
+}
+
+// stranded reports whether the camera is away from its own region, and watched in one that is far from here.
+func (c *camera) stranded() bool {
+	return c.publisher() != nil && c.claim.Home != "" && c.onward > farMs*time.Millisecond+lastMile
 }
 
 // belongsOn returns a relay that suits the camera or its viewers better, or the zero Relay.

@@ -1,10 +1,33 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
+
+// onSeeds runs a scenario on the first so many seeds, and has each run looked at.
+func onSeeds(t *testing.T, seeds int, text string, look func(placed)) {
+	for seed := 1; seed <= seeds; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			if t.Parallel(); testing.Short() {
+				t.Skip("it takes some seconds")
+			}
+			look(runPlaced(t, parse(t, fmt.Sprint("seed: ", seed, "\n", text))))
+		})
+	}
+}
+
+func (p placed) kept(promises ...check.Promise) {
+	p.Helper()
+	for _, promise := range promises {
+		if tally := p.Promises[promise.String()]; tally.Violations > 0 || tally.Checked == 0 {
+			p.Errorf("%v broke, or was not checked: %v", promise, tally.Examples)
+		}
+	}
+}
 
 func (p placed) viewersIn(region scenario.Place, second int) (n int) {
 	for _, v := range p.at[second].Viewers {
@@ -42,4 +65,46 @@ faults: [{at: 12s, do: `+fault+`, zone: us, for: 6s}]`, func(p placed) {
 			})
 		})
 	}
+}
+
+// By the new way alone, 400 ms could not be proved of the top layer's keyframes.
+func TestViewersKeepTheirLayerWhenTheyAndTheirCameraFailOverToAnotherRegion(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 2, `
+duration: 48s
+zones: [{name: eu/a}, {name: eu/b}, {name: us/a}, {name: us/b}]
+distances: [{between: [eu, us], delay: 40ms}]
+links:
+  up: {capacity: 20Mbps, delay: 32ms}
+  van: {capacity: 4.8Mbps, delay: 36ms}
+cameras: [{name: cam, in: eu, path: [up]}]
+viewers: [{name: v, in: eu, count: 3, path: [van], watch: {cameras: cam}}]
+faults: [{at: 32s, do: isolate, zone: eu}]`, func(p placed) {
+		p.kept(check.Failover, check.RightLayer, check.BaseFlows, check.Fresh)
+	})
+}
+
+// Nothing has probed their links, since the camera has one layer.
+func TestViewersWhoAreSentAbroadHaveParityBeforeTheFirstLoss(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 4, "links: {line: {capacity: 5Mbps, delay: [5ms, 30ms]}}"+twoRegions+`
+backbone: {delay: 2ms}
+duration: 26s
+faults: [{at: 14s, do: split, zone: us, from: cluster}]`, func(p placed) {
+		p.kept(check.BaseFlows, check.Fresh)
+	})
+}
+
+func TestACameraThatAThirdRegionWatchesHurriesHome(t *testing.T) {
+	t.Parallel()
+	place(t, `
+duration: 40s
+zones: [{name: eu/a}, {name: eu/b}, {name: us/a}, {name: us/b}, {name: ap/a}, {name: ap/b}]
+distances: [{between: [eu, us], delay: 30ms}, {between: [us, ap], delay: 60ms}, {between: [eu, ap], delay: 85ms}]
+cameras: [{name: cam, in: us, path: [line], layers: [300kbps]}]
+viewers: [{name: v, in: ap, count: 4, path: [line], watch: {cameras: cam}, join: {at: 2s}}]
+faults: [{at: 10s, do: kill, zone: us, for: 15s}]`, func(p placed) {
+		p.camerasAreIn("eu", 25)
+		p.camerasAreIn("us", 38)
+	})
 }

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -19,7 +20,7 @@ type home struct {
 
 // Abroad reports whether a line leads to another region than the viewer's own.
 func (ls *Lines) Abroad(l *Line) bool {
-	return ls.home.relay != "" && l.quickest > ls.home.trip+anotherRegion
+	return ls.home.relay != "" && cmp.Or(l.quickest, l.RTT()) > ls.home.trip+anotherRegion
 }
 
 // reviewHome takes the round trip of the active line.

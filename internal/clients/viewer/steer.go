@@ -159,6 +159,7 @@ func (v *Viewer) pong(now units.Instant, l *failover.Line) {
 	if l.Pong.Why != control.Best {
 		v.bestSince = now
 	}
+	v.transit.abroad = v.lines.Abroad(l)
 	v.transit.hear(l, v.gate.Transit(now, l.Pong))
 	if asked, ok := l.Pong.Echo.Instant(now); ok && v.handover == nil && v.lease.lengthen(now, now.Sub(asked)) {
 		v.regrant(l, v.lease.length)

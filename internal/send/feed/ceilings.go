@@ -18,7 +18,7 @@ func (f *Feed) Cap() media.Layer { return f.view.Ceilings.Highest(0, selector.Wi
 // limitByTime brings the Timing ceilings up to date, before each decision.
 func (f *Feed) limitByTime(now units.Instant, slacks *slacks) {
 	f.limitLateLayer(now, slacks)
-	f.limitWaning(now)
+	f.limitWaning(now, slacks)
 	f.limitUntested()
 	f.limitFailedTrial(now, slacks)
 	f.limitForDrain(now, slacks)

@@ -102,7 +102,8 @@ type Feed struct {
 	wayBack    *wayback.Bound // nil unless the operator has stated an Asymmetry
 	credited   time.Duration  // what the viewer says that it holds of that
 	waning     bool           // and that this feed does not renew
-	told       time.Duration  // the Transit of its last Ping
+	detour     detour
+	told       time.Duration // the Transit of its last Ping
 	carrier    carrier
 	connection connection
 	subflows   *subflows // nil unless the session may have some

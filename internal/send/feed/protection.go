@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -101,7 +102,7 @@ func (f *Feed) planParity(now units.Instant) {
 		return
 	}
 	if f.measureRoom(now, selector.Wire(*rung), tcp); presumed {
-		g.room.keepClearOf(f.capacity())
+		g.room.keepClearOf(cmp.Or(f.capacity(), g.room.link))
 	}
 	g.fit(rung, wanted, usuallyRepaired)
 	g.room.short = g.rate == g.room.rate && !presumed
@@ -167,7 +168,7 @@ func (f *Feed) presumesLoss() bool {
 	const noticed = 40 * time.Millisecond     // a loss at a frame's end shows only with the next
 	trip := f.Gauge.RTT + f.protection.waited // a request that waits to be read makes it longer
 	tooLong := f.view.Room < trip+max(trip/4, min(noticed, f.protection.haul))
-	return tooLong && f.protection.untried() && !f.queueDrops() && f.capacity() > 0
+	return tooLong && f.protection.untried() && !f.queueDrops() && (f.capacity() > 0 || f.detour.viewer)
 }
 
 // besideTCP adds to a path the queue that a repair would meet, and the losses

@@ -102,7 +102,7 @@ func (f *Feed) limitRestart(now units.Instant) {
 	// The camera has failed over to a region that is further off. Nothing is proved of the longer way, and each try takes a round trip.
 	if haul := f.Camera.Haul; haul > max(r.haul+wobble, ampleRoom/2) && r.last != 0 && now.Sub(r.last) > media.Deadline {
 		f.stream.stop()
-		r.haul, r.proven, r.firmAt = haul, media.Base, units.Never
+		r.haul, r.proven, r.firmAt, f.detour.haul = haul, media.Base, units.Never, haul
 	} else if now.Sub(r.last) < broken {
 		r.haul = haul
 	}

@@ -18,7 +18,11 @@ const outgrownFor = 20 * time.Second
 // It must, though the Pings show no drift: that could be hiding a way back that shortens.
 // It can be proved again only by a test, which a layer that is short of time cannot bear. Left
 // alone, the picture would freeze for seconds. A layer lower the test passes, and the viewer climbs back.
-func (f *Feed) limitWaning(now units.Instant) {
+func (f *Feed) limitWaning(now units.Instant, slacks *slacks) {
+	if f.ageing() {
+		f.limitAgeing(now, slacks)
+		return
+	}
 	if !f.waning || !f.lacksCredit() {
 		f.view.Ceilings.Lift(selector.WaningCredit)
 		return
