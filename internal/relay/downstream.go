@@ -67,7 +67,9 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 	case kind == control.KindNeed:
 		if need, ok := decode[control.Need](c.r, body); ok {
 			need = d.edge.believed(need)
-			d.need = need
+			if d.need = need; need.Link != nil {
+				d.sender.Share(now, *need.Link)
+			}
 			d.sender.Expect(c.r.distance(need.From))
 			c.hearByPull(now, arrived, need.From, need.Contender)
 		}
@@ -94,6 +96,7 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 	}
 	switch {
 	case d.uplink != nil:
+		d.sender.Share(now, d.camera.sharedLink(now, outward))
 		return
 	case d.edge.name != "":
 		d.tellEdge(now, &supply)

@@ -39,6 +39,9 @@ func (c *camera) reviewEdgePull(now units.Instant) {
 	best := cmp.Or(c.direct(now), c.bestFromCluster(now))
 	if best == nil {
 		c.dialCluster(now)
+		for _, u := range c.upstreams {
+			u.keptAt = now
+		}
 		return
 	}
 	c.hedges, best.keptAt, c.video.Haul = 0, now, best.ingest.RoundTrip()
@@ -88,14 +91,11 @@ func (c *camera) flowingFromCluster(now units.Instant) *upstream {
 
 // dialCluster tries the next of the relays that the edge was given, unless a pull may yet answer.
 func (c *camera) dialCluster(now units.Instant) {
-	r, hopeful := c.r, false
-	for _, u := range c.upstreams {
-		if u.outside {
-			u.keptAt = now
-			hopeful = hopeful || u.ingest == nil && r.shell.Stalled(u.id) < hedgeAfter || u.ingest != nil && u.heard == 0
-		}
+	r := c.r
+	hopeful := func(u *upstream) bool {
+		return u.outside && u.heard == 0 && (u.ingest != nil || r.shell.Stalled(u.id) < hedgeAfter)
 	}
-	if hopeful || now < c.hedgeAt {
+	if slices.ContainsFunc(c.upstreams, hopeful) || now < c.hedgeAt {
 		return
 	}
 	order := placement.Order(c.name, r.config.Edge.Upstream)

@@ -30,7 +30,7 @@ func (e *fromEdge) believed(need control.Need) control.Need {
 	}
 	return control.Need{
 		From: session.Address(EdgePrefix + e.name), Viewers: min(max(need.Viewers, 0), 1),
-		Playing: need.Playing, Wanted: need.Wanted, Urgent: need.Urgent,
+		Playing: need.Playing, Wanted: need.Wanted, Urgent: need.Urgent, Link: need.Link,
 	}
 }
 

@@ -200,7 +200,7 @@ func (c *camera) viewers(now units.Instant) (n int) {
 
 // pulled reports whether another relay gets the camera from this one for its viewers.
 func (c *camera) pulled(now units.Instant) bool {
-	return slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 && now.Sub(d.heard) < pullTimeout })
+	return c.uplink.inTouch(now) || slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.Viewers > 0 && now.Sub(d.heard) < pullTimeout })
 }
 
 // pulls reports whether a relay answers this one's pull.

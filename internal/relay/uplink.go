@@ -24,6 +24,8 @@ const (
 	deniedFor = 5 * time.Second
 	// heldEvery is how often an uplink that only stands by looks at its session.
 	heldEvery = time.Second
+	// inTouchFor outlasts the time between two of the cluster's Pings.
+	inTouchFor = 700 * time.Millisecond
 )
 
 // uplink publishes a camera of an edge to the cluster, with a standby, as the camera itself would.
@@ -36,7 +38,9 @@ type uplink struct {
 	run       control.Run
 	began     units.Instant // the camera's publisher
 	madeAt    units.Instant
-	released  bool
+	awaiting  bool          // the camera is being handed over to this relay
+	epoch     control.Epoch // the camera's here; Standby until it is released
+	noWorseAt units.Instant // when it last reached the cluster as well as the camera's standby does
 	now       units.Instant // of the call to the publisher that is under way
 }
 
@@ -46,8 +50,8 @@ func (c *camera) reviewUplink(now units.Instant) {
 		return
 	}
 	s, run := c.forwardable(now)
-	sending := s != nil && s == c.publisher()
-	if u := c.uplink; u != nil && (u.run != run || u.released && !sending || u.denied() && now.Sub(u.madeAt) > deniedFor) {
+	sending := s != nil && s == c.publisher() && now.Sub(s.heard) < goneAfter
+	if u := c.uplink; u != nil && (u.run != run || u.released() && (!sending || u.epoch != s.epoch) || u.denied() && now.Sub(u.madeAt) > deniedFor) {
 		c.closeUplink()
 	}
 	if run == 0 {
@@ -56,17 +60,55 @@ func (c *camera) reviewUplink(now units.Instant) {
 	if c.uplink == nil {
 		c.uplink = newUplink(now, s, run)
 	}
-	if u := c.uplink; sending && !u.released && c.local(now) && control.Run(c.video.Timeline) == run {
-		u.released = true
-		u.publisher.Release(min(s.epoch-1, control.Farewell/epochsEach-1) * epochsEach)
-		c.r.agenda.Set(&u.Task, now)
+	if u := c.uplink; sending && !u.released() && control.Run(c.video.Timeline) == run {
+		u.epoch = s.epoch
+		u.publisher.Release(now, min(s.epoch-1, control.Farewell/epochsEach-1)*epochsEach)
+		u.wake(now)
+	}
+	c.uplink.reviewReach(now, s)
+}
+
+// heardAt returns when the cluster was last heard on any of its sessions, or zero.
+func (u *uplink) heardAt() (at units.Instant) {
+	for _, d := range u.camera.downstreams {
+		if d.uplink == u {
+			at = max(at, d.heard)
+		}
+	}
+	return at
+}
+
+func (u *uplink) inTouch(now units.Instant) bool {
+	return u != nil && now.Sub(u.heardAt()) < inTouchFor
+}
+
+// reviewReach brings the camera to the edge's other relay, if only that one can reach the cluster.
+func (u *uplink) reviewReach(now units.Instant, s *source) {
+	c := u.camera
+	partner := c.r.edgeLink.peers[s.partner]
+	partnerHeard := now.Sub(partner.at) < dryAfter
+	if u.inTouch(now) || !partnerHeard || !partner.InTouch {
+		u.noWorseAt = max(u.noWorseAt, now)
+	}
+	was := u.awaiting
+	if u.awaiting = s.standsBy(now) && (c.moving(now) || c.r.cluster.LastLoad(s.partner).Draining && partnerHeard); u.awaiting {
+		c.soughtUntil = max(c.soughtUntil, now.Add(linger))
+	}
+	switch {
+	case u.awaiting && !was:
+		u.wake(now)
+	case !u.released() && u.inTouch(now) && !partnerHeard && s.standsBy(now): // see plead
+		c.calledUntil, c.soughtUntil = now.Add(dryAfter), max(c.soughtUntil, now.Add(dryAfter))
+	case u.released() && now.Sub(u.noWorseAt) > inTouchFor && c.local(now) && c.move.to == "" && !c.departing() && now >= c.move.restUntil:
+		c.moveTo(now, s.partner)
 	}
 }
 
 // forwardable returns the source whose video the cluster should get from this relay, now or after a failover.
 func (c *camera) forwardable(now units.Instant) (*source, control.Run) {
 	// What is pulled, from the edge's other relay or from the cluster itself, must not go up again.
-	if s := c.publisher(); s != nil && (c.local(now) || !c.flowing(now) || now.Sub(s.videoAt) < c.dryAfter()) && !s.ingest.Displaced() && !c.forsaken(now) {
+	handedOver := c.departing() && c.direct(now) != nil
+	if s := c.publisher(); s != nil && !handedOver && (!c.flowing(now) || now.Sub(s.videoAt) < c.dryAfter()) && !s.ingest.Displaced() && !c.forsaken(now) {
 		if s.steered {
 			return s, s.run
 		}
@@ -82,7 +124,7 @@ func (c *camera) forwardable(now units.Instant) (*source, control.Run) {
 
 func newUplink(now units.Instant, s *source, run control.Run) *uplink {
 	c, r := s.camera, s.camera.r
-	u := &uplink{camera: c, run: run, began: s.began, madeAt: now}
+	u := &uplink{camera: c, run: run, began: s.began, madeAt: now, noWorseAt: now.Add(dialTimeout)}
 	u.publisher = publisher.Forward(publisher.Forwarding{
 		Camera: c.name, Codec: s.ingest.Codec(), Run: uint32(run), Video: &c.video,
 		Relays: r.config.Edge.Upstream, Lateness: r.config.Lateness, Rand: r.config.Rand,
@@ -120,7 +162,24 @@ func (u *uplink) advance(now units.Instant) units.Instant {
 }
 
 // resting reports whether it has the session that it needs to stand by. A publisher with none active would ping in a hurry.
-func (u *uplink) resting() bool { return !u.released && u.publisher.Stats().Standby != "" }
+func (u *uplink) resting() bool {
+	return !u.released() && !u.awaiting && u.publisher.Stats().Standby != ""
+}
+
+func (u *uplink) released() bool { return u.epoch != control.Standby }
+
+// awaited returns the layers to pull of a camera that is being handed over to this relay, so that the cluster gets them without a break.
+func (u *uplink) awaited() (layers media.LayerSet) {
+	if u == nil || !u.awaiting {
+		return 0
+	}
+	for _, d := range u.camera.downstreams {
+		if d.uplink == u && d.sender != nil {
+			layers |= d.sender.Wanted()
+		}
+	}
+	return layers
+}
 
 func (u *uplink) wake(now units.Instant) { u.camera.r.agenda.Set(&u.Task, now) }
 

@@ -7,7 +7,7 @@ import (
 
 // demanded returns the layers that are being sent on from here, or are about to be.
 func (c *camera) demanded() media.LayerSet {
-	layers := c.layers.set()
+	layers := c.layers.set() | c.uplink.awaited()
 	for _, d := range c.downstreams {
 		if d.sender != nil {
 			layers |= d.sender.Layers()

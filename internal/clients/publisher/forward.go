@@ -3,6 +3,7 @@ package publisher
 import (
 	"math/rand/v2"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/clients/failover"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -24,6 +25,7 @@ type Forwarding struct {
 
 type forwarding struct {
 	held       bool // it keeps a session open, and sends nothing
+	takingOver bool // it has been released, and has yet to start
 	firstEpoch control.Epoch
 }
 
@@ -33,14 +35,25 @@ func Forward(f Forwarding, shell session.Shell) *Publisher {
 	request := session.Request{Role: session.Publish, Camera: f.Camera, Steered: true, Codec: f.Codec, Layers: media.MaxLayers, Run: f.Run}
 	return &Publisher{
 		shell: shell, lines: failover.New(request, f.Relays, shell, f.Rand),
-		source: upload.Forwarded(f.Video, f.Run, f.Lateness), forwarding: forwarding{held: true},
+		source: upload.Forwarded(f.Video, f.Run, f.Lateness, f.Rand), forwarding: forwarding{held: true},
 	}
 }
 
 // Release has a publisher from Forward start, with epochs above the one given. Call Advance after it.
-func (p *Publisher) Release(above control.Epoch) {
-	p.forwarding, p.epoch = forwarding{firstEpoch: above}, above
+func (p *Publisher) Release(now units.Instant, above control.Epoch) {
+	p.forwarding, p.epoch = forwarding{takingOver: true, firstEpoch: above}, above
+	p.source.TakeOver(now)
 }
 
 // Sender returns that of an open session, or nil.
 func (p *Publisher) Sender(id session.ID) *upload.Sender { return p.sender(id) }
+
+// start has a sender carry the video, when no other does.
+func (p *Publisher) start(now units.Instant, sender *upload.Sender) {
+	if p.takingOver {
+		sender.Continue(now, p.epoch)
+	} else {
+		sender.Start(now, p.epoch)
+	}
+	p.takingOver = false
+}

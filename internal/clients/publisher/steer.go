@@ -32,7 +32,7 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 	if l == nil {
 		if fresh != nil && !p.held {
 			p.activate(now, fresh)
-			p.sender(fresh.Session).Start(now, p.epoch)
+			p.start(now, p.sender(fresh.Session))
 		}
 		return units.Never
 	}

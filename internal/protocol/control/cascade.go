@@ -1,6 +1,7 @@
 package control
 
 import (
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -16,8 +17,20 @@ type Need struct {
 	// Urgent those on which someone has no picture until then.
 	Wanted media.LayerSet `json:"wanted,omitempty"`
 	Urgent media.LayerSet `json:"urgent,omitempty"`
+	// Link is given by an edge, whose pulls share one though they are from several relays.
+	Link *SharedLink `json:"link,omitempty"`
 	// Contender is the puller's own publisher, if it may have a rival. It asks for the other's.
 	Contender Contender `json:"contender,omitzero"`
+}
+
+// SharedLink is all the video that crosses an edge's link in one direction.
+type SharedLink struct {
+	Rate   units.Bitrate  `json:"rate,omitempty"`
+	Layers media.LayerSet `json:"layers,omitempty"`
+	// Fewest is how many layers there is room for, of the watched camera that has fewest. It is zero if none lacks any.
+	Fewest int `json:"fewest,omitempty"`
+	// Turn says that this session may probe for a higher layer.
+	Turn bool `json:"turn,omitempty"`
 }
 
 // Supply goes down a Pull session ten times a second.

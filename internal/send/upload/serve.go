@@ -22,9 +22,11 @@ const (
 
 // pull is what a Sender keeps only for a Pull session.
 type pull struct {
-	governedUntil units.Instant // zero while the link has shown no limit
-	random        *rand.Rand
-	forwards      *Source // nil unless the far end takes the session for a publisher's
+	governedUntil   units.Instant // zero while the link has shown no limit
+	random          *rand.Rand
+	forwards        *Source             // nil unless the far end takes the session for a publisher's
+	link            *control.SharedLink // nil unless it is an edge's
+	shared, watched bool                // that has been short of room; the far end wants some layer
 	// arrivalAge is how old each track's newest packet was when it came, and seen is where the track then ended.
 	arrivalAge [media.MaxLayers]time.Duration
 	seen       [media.MaxLayers]media.Index

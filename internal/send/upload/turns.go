@@ -57,6 +57,11 @@ func TakeTurns(now units.Instant, pulls []*Sender) (limited bool) {
 			turns--
 		}
 	}
+	for _, s := range pulls {
+		if link := s.pull.link; link != nil {
+			total, layers = max(total, link.Rate), layers|link.Layers
+		}
+	}
 	slices.SortFunc(pulls, func(a, b *Sender) int {
 		return cmp.Or(a.governor.carried()-b.governor.carried(), cmp.Compare(a.governor.turn.last, b.governor.turn.last), cmp.Compare(a.Session, b.Session))
 	})
@@ -69,7 +74,7 @@ func TakeTurns(now units.Instant, pulls []*Sender) (limited bool) {
 		t.provedWith = min(t.provedWith, t.headroom)
 		switch {
 		case g.estimator.Searching():
-		case turns <= 0, s.State(now).Withheld == 0, len(pulls) > 1 && total > t.limit(now, link).Times(fullAt):
+		case turns <= 0, s.State(now).Withheld == 0, s.awaitsLink(now), len(pulls) > 1 && total > t.limit(now, link).Times(fullAt):
 			t.waiting = true
 		default:
 			if turns, t.waiting, t.last = turns-1, false, now; t.headroom > t.provedWith.Times(grown) { // the room that it found may have been taken

@@ -91,7 +91,7 @@ func (s *Sender) Start(now units.Instant, epoch control.Epoch) {
 func (s *Sender) Continue(now units.Instant, epoch control.Epoch) {
 	s.Start(now, epoch)
 	for i := range s.lanes[:min(len(s.lanes), s.governor.carried())] {
-		if !s.lanes[i].on {
+		if !s.lanes[i].on && (s.source != nil || s.wanted.Has(media.Layer(i))) {
 			s.lanes[i].start(&s.origin().sent[i])
 		}
 	}
