@@ -18,21 +18,25 @@ const unproved = 2
 // A link needs withHeaders times its layers' rate to keep them, and more to take on another.
 const withHeaders, withHeadersAndKeyframes = 1.08, 1.15
 
+// mostBeside bounds the padding that an edge can draw, by saying that much else crosses its link.
+const mostBeside = 100 * units.Mbps
+
 // Share tells the sender of a pull, or of a forwarded camera, what else crosses its link.
 func (s *Sender) Share(now units.Instant, link control.SharedLink) {
 	p, g := &s.pull, s.governor
+	link.Fewest, link.Rate = min(max(link.Fewest, 0), media.MaxLayers), min(max(link.Rate, 0), unbounded)
 	p.link = &link
 	start := link.Fewest
 	if p.forwards != nil {
 		start = cmp.Or(start, unproved)
 	}
-	if start <= 0 || !s.serving() {
+	if start == 0 || !s.serving() {
 		return
 	}
 	switch p.governedUntil = now.Add(governFor); {
 	case !s.Watched(), !p.shared && s.Layers()>>start == 0:
-		g.selector.Resume(now, media.Layer(min(start, media.MaxLayers)-1), [media.MaxLayers]uint8{})
-	case link.Fewest <= 0:
+		g.selector.Resume(now, media.Layer(start-1), [media.MaxLayers]uint8{})
+	case link.Fewest == 0:
 	case g.carried() > link.Fewest+1, // no camera keeps its top layer while another has only the base
 		g.carried() > link.Fewest && link.Rate.Times(withHeaders) > s.flight.bottleneck.ceiling():
 		g.parting, g.partsAt = g.carried(), now.Add(notice)
@@ -58,5 +62,5 @@ func (s *Sender) awaitsLink(now units.Instant) bool {
 	rungs, carried := s.camera.Ladder(now), s.governor.carried()
 	others := link.Rate > needsOf(rungs)[carried].mean
 	gain := rungs[min(carried, media.MaxLayers-1)].Rate - rungs[carried-1].Rate
-	return !link.Turn || others && (link.Rate + gain).Times(withHeadersAndKeyframes) > s.flight.bottleneck.rate()
+	return !link.Turn || others && (link.Rate+gain).Times(withHeadersAndKeyframes) > s.flight.bottleneck.rate()
 }

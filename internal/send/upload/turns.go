@@ -59,7 +59,7 @@ func TakeTurns(now units.Instant, pulls []*Sender) (limited bool) {
 	}
 	for _, s := range pulls {
 		if link := s.pull.link; link != nil {
-			total, layers = max(total, link.Rate), layers|link.Layers
+			total, layers = max(total, min(link.Rate, mostBeside)), layers|link.Layers
 		}
 	}
 	slices.SortFunc(pulls, func(a, b *Sender) int {
