@@ -79,6 +79,17 @@ func TestAViewingIsOneRowAfterItsRelayHasDiedAndItsViewerHasLeft(t *testing.T) {
 			if rows[1][0] != "tester" || rows[1][1] != "drone" || !strings.HasPrefix(rows[2][len(rows[2])-1], "Incomplete: ") {
 				t.Errorf("the CSV is %q", rows)
 			}
+
+			eventually(t, "the dead relay is removed", func() bool {
+				return call("DELETE", other.url+"/api/relay?relay="+home.url, f.token(token.Everything), "").StatusCode == http.StatusOK
+			})
+			eventually(t, "the time since then is complete", func() bool { return f.past(other, time.Now().Add(-2*time.Second)).Complete })
+			if answer := f.past(other, began); answer.Complete || videoFrom(answer, home.url) == 0 {
+				t.Errorf("of the time before, it now has %+v", answer)
+			}
+			if answer := get[history.Answer](other.url+"/api/viewings?to=1000", f.token(token.Everything)); !strings.Contains(fmt.Sprint(answer.Caveats), home.url) {
+				t.Errorf("for a time of which it has no copy, the caveats are %q", answer.Caveats)
+			}
 		})
 	}
 }

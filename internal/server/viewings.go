@@ -13,8 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/history"
 )
 
@@ -96,6 +98,14 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*requestLimit)
 	defer cancel()
+	records, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record { return r.Cluster().Records(now) })
+	if err != nil {
+		return answer, stuck
+	}
+	// One that was removed before the time in question had no part in it, on its operator's word.
+	removed := slices.DeleteFunc(records, func(r cluster.Record) bool {
+		return r.Standing != cluster.Removed || time.Now().UnixMilli()-r.AgeMs < q.From
+	})
 	holdings, got, edges := s.askForHoldings(ctx)
 	select {
 	case s.searching <- struct{}{}:
@@ -132,26 +142,23 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	}
 	answer.Interval, answer.Viewings = q.Interval, history.Viewings(parts, q.Interval)
 	answer.Gaps = got.Gaps(q.Interval, func(relay session.Address) bool { return holdings[relay] != nil })
-	answer.Caveats = append(s.historyCaveats(got, edges), answer.Caveats...)
+	answer.Caveats = append(s.historyCaveats(got, removed, edges), answer.Caveats...)
 	answer.Complete = len(answer.Gaps)+len(answer.Caveats) == 0
 	return answer, nil
 }
 
 // historyCaveats tells of the relays that an answer has no Gaps for, since they are not among those that it speaks of.
-func (s *Server) historyCaveats(spokenOf history.Holdings, edges bool) []string {
-	caveats, snapshot, removed := []string{}, s.sample.Load().snapshot, 0
-	for relay, standing := range snapshot.Standings {
-		if _, named := spokenOf[relay]; standing == cluster.Removed && !named {
-			removed++
+func (s *Server) historyCaveats(spokenOf history.Holdings, removed []cluster.Record, edges bool) []string {
+	caveats := []string{}
+	for _, r := range removed {
+		if _, named := spokenOf[r.Address]; !named {
+			caveats = append(caveats, fmt.Sprintf("no record of %s, which has since been removed", r.Address))
 		}
-	}
-	if removed > 0 {
-		caveats = append(caveats, fmt.Sprintf("there is no record of %d of the relays that have been removed", removed))
 	}
 	if edges {
 		caveats = append(caveats, "viewings on an edge are left out; ask one of its own relays")
 	}
-	if !snapshot.KnowsAll {
+	if !s.sample.Load().snapshot.KnowsAll {
 		caveats = append(caveats, "the relay that was asked may not know all the others")
 	}
 	return caveats
