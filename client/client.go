@@ -41,6 +41,8 @@ type Frame struct {
 	// Data is a VP8 frame, or an H.264 access unit in Annex B form, whose
 	// keyframes carry their SPS and PPS.
 	Data []byte
+	// Telemetry travels with the frame. A thin layer carries fewer of its changes, so a viewer may be given earlier values, with their true Age.
+	Telemetry Telemetry
 
 	// The rest is filled in for a viewer, and ignored when publishing.
 

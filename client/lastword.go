@@ -49,6 +49,7 @@ func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) b
 		Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
 		Basis: Basis(f.Origin.Basis.String()), Publisher: f.Origin.Name, Run: f.Origin.Run, Delayed: f.Grace > 0,
 	}
+	frame.Telemetry, _ = checked(f.Telemetry) // a publisher may send anything
 	now, wall := w.both()
 	captured = captured.Add(-w.sleep.Since(captured, now, wall))
 	if frame.Reached = timeOf(captured.Add(-f.Credit)); frame.Basis == Capture {

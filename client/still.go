@@ -37,7 +37,8 @@ type Still struct {
 	Captured time.Time
 	JPEG     []byte // of 16 MB at most
 	// OfLayer says that it was made of a published layer, for want of the source's own frame.
-	OfLayer bool
+	OfLayer   bool
+	Telemetry Telemetry // of that frame
 }
 
 // ErrFrameGone is for a PublishConfig's Still to return, if it does not have the frame.
@@ -222,7 +223,7 @@ func (s *stills) find(ctx context.Context, a *ask) (made madeStill, err error) {
 func (s *stills) describe(frame still.Frame, picture Still) (madeStill, error) {
 	shape, err := jpeg.DecodeConfig(bytes.NewReader(picture.JPEG))
 	d := still.Description{
-		Frame: frame, Time: picture.Captured, Basis: s.basis, Source: still.Original, Type: still.JPEG,
+		Frame: frame, Time: picture.Captured, Basis: s.basis, Source: still.Original, Type: still.JPEG, Telemetry: still.TelemetryOf(picture.Telemetry),
 		Width: shape.Width, Height: shape.Height, Size: len(picture.JPEG), SHA256: fmt.Sprintf("%x", sha256.Sum256(picture.JPEG)),
 	}
 	if picture.OfLayer {

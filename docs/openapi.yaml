@@ -493,6 +493,14 @@ components:
         run: {type: integer, format: int64}
         timestamp: {type: integer, format: int64}
         exact: {type: boolean, description: It is the frame that was asked for.}
+        telemetry:
+          type: object
+          description: Where the camera was, if that is known.
+          required: [values, age_ms, stale]
+          properties:
+            values: {type: object, additionalProperties: true, description: "Numbers, strings and booleans."}
+            age_ms: {type: integer, description: How long before the frame they were measured.}
+            stale: {type: boolean}
         offset_ms: {type: integer, description: "How much later it is, if not."}
         time: {type: string, format: date-time}
         basis: {$ref: "#/components/schemas/Basis"}

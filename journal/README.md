@@ -284,6 +284,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Looking again](looking-again.md)
 - [Sharp stills](sharp-stills.md)
 - [A delayed picture](a-delayed-picture.md)
+- [Telemetry inside the frame](telemetry.md)
 - [Playing recordings on the page](playing-recordings.md)
 - [On plain WHEP, a dead camera in focus kept the wall's others paused](a-dead-camera-paused-a-plain-wall.md)
 - [One list of ceilings](one-list-of-ceilings.md)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -31,6 +32,9 @@ type cameraCommand struct {
 	SourceFingerprint []tap.Fingerprint `placeholder:"SHA256" help:"Take only this certificate from an rtsps://, rtmps:// or https:// source, whoever has signed it. A refusal prints the value."`
 	Codec             string            `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
 	Encoding          layering          `embed:""`
+	// Telemetry says where a camera was whose stream has no KLV; there is no measured gain. It is off because it opens a port.
+	// Give it where a program beside the agent knows that, as a crawler's cable reel does. See journal/telemetry.md.
+	Telemetry string `placeholder:"URL" env:"STEADYCAST_TELEMETRY" help:"Listen there, as at http://127.0.0.1:8090, for JSON such as a position. It travels with the pictures, as the source's KLV does."`
 	// SourceDelay counts a delay that nothing in the stream reveals, so that late pictures are not called live. The
 	// gain is the figure given, and was not measured apart. It is off because only the operator can know that. Give it
 	// behind a radio link or a forwarder. See journal/source-age.md.
@@ -77,6 +81,13 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	})
 	if err != nil {
 		return badInput(err)
+	}
+	if c.Telemetry != "" {
+		at, err := source.Telemetry.Listen(ctx, c.Telemetry, c.Open)
+		if err != nil {
+			return badInput(fmt.Errorf("--telemetry: %w", err))
+		}
+		log.Info("waiting for telemetry to be posted", "to", at)
 	}
 	history := camera.NewHistory(source.Config)
 	source.Observers = append(source.Observers, history)

@@ -55,7 +55,7 @@ func (c *clipCommand) saveParts(ctx context.Context, r archive.Request) error {
 			c.files, next = c.files+1, label.Next.Time
 			fmt.Fprintf(os.Stderr, "%s is from %s to %s, timed by %s.\n", name, label.Start, label.End, timedBy(label.Basis))
 			fmt.Printf("%s  %s\n", label.SHA256, name)
-			return nil
+			return saveReadings(name, readingsIn(name))
 		})
 		if no, ok := errors.AsType[*archive.Refusal](err); ok && r.Take == "" && len(no.Takes) > 0 {
 			var each []error
@@ -132,5 +132,8 @@ func (c *frameCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(os.Stderr, "%s is of %s, timed by %s.\n", name, label.Frame, timedBy(label.Basis))
 	fmt.Printf("%s  %s\n", sum, name)
+	if err := saveReadings(name, readingAt(readingsIn(clip), label.Frame.Sub(label.Start.Time))); err != nil {
+		return err
+	}
 	return c.Shelf.tellOfHoles(ctx, r)
 }

@@ -72,10 +72,14 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 			clip.Holes++
 		}
 	}
-	note, _ := json.Marshal(map[string]any{
+	about := map[string]any{
 		"steadycast": Version, "camera": p.Camera, "start": clip.Start, "end": clip.End, "basis": last.Basis, "reencoded": last.Reencoded,
 		"holes": within.Holes, "unknown": within.Unknown,
-	})
+	}
+	if readings := readingsOf(frames, clip.Start.Time); readings != nil {
+		about["telemetry"] = readings
+	}
+	note, _ := json.Marshal(about)
 	header, err := clipHeader(codec, frames, end, clip.Start.Time)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // A piece is fragmented MP4. After each fragment comes a checkpoint: a free box, which players skip, with the piece's
@@ -31,9 +33,10 @@ func fromTicks(ticks int64) time.Duration { return time.Duration(ticks) * 100 * 
 
 // Frame is one picture as MP4 stores it.
 type Frame struct {
-	At   time.Duration // when it is shown, from its piece's start
-	Key  bool
-	Data []byte
+	At        time.Duration // when it is shown, from its piece's start
+	Key       bool
+	Data      []byte
+	Telemetry media.Telemetry
 }
 
 // decodingTimes returns the frames' own times in order, in ticks, but that each is later than the last and none is before least.
@@ -81,15 +84,17 @@ func (e *Encoder) Fragment(p Piece, frames []Frame) []byte {
 		}
 		fmp4.Part{SequenceNumber: e.fragments, Tracks: []*fmp4.PartTrack{track}}.Marshal(&body) // only its writer can fail
 	}
-	data := slices.Concat(e.header, body.Bytes(), freeBox([]byte(checkpointPrefix+p.Key()+"\x00\x00\x00\x00")))
+	data := slices.Concat(e.header, body.Bytes(), telemetryBox(frames), freeBox([]byte(checkpointPrefix+p.Key()+"\x00\x00\x00\x00")))
 	covered, sum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
 	e.header, e.sum = nil, crc32.Update(e.sum, crc32.IEEETable, covered)
 	binary.BigEndian.PutUint32(sum, e.sum)
 	return data
 }
 
-func freeBox(content []byte) []byte {
-	return append(mp4.EncodeBoxInfo(&mp4.BoxInfo{Type: mp4.BoxTypeFree(), Size: uint64(mp4.SmallHeaderSize + len(content))}), content...)
+func freeBox(content []byte) []byte { return box(mp4.BoxTypeFree(), content) }
+
+func box(kind mp4.BoxType, content []byte) []byte {
+	return append(mp4.EncodeBoxInfo(&mp4.BoxInfo{Type: kind, Size: uint64(mp4.SmallHeaderSize + len(content))}), content...)
 }
 
 // Salvage returns the piece that the first Size bytes of a file make. Its Size is zero if none do.
@@ -134,16 +139,18 @@ func decode(p Piece, data []byte) (codec codecs.Codec, frames []Frame, err error
 	if Verify(p, data) != nil || header.Unmarshal(bytes.NewReader(data)) != nil || parts.Unmarshal(data) != nil {
 		return nil, nil, p.corrupt()
 	}
-	for _, part := range parts {
+	fragments := make([][]Frame, len(parts))
+	for i, part := range parts {
 		for _, track := range part.Tracks {
 			at := int64(track.BaseTime)
 			for _, s := range track.Samples {
-				frames = append(frames, Frame{At: fromTicks(at + int64(s.PTSOffset)), Key: !s.IsNonSyncSample, Data: s.Payload})
+				fragments[i] = append(fragments[i], Frame{At: fromTicks(at + int64(s.PTSOffset)), Key: !s.IsNonSyncSample, Data: s.Payload})
 				at += int64(s.Duration)
 			}
 		}
 	}
-	if len(frames) == 0 || len(header.Tracks) != 1 {
+	readTelemetry(data, fragments)
+	if frames = slices.Concat(fragments...); len(frames) == 0 || len(header.Tracks) != 1 {
 		return nil, nil, p.corrupt()
 	}
 	return header.Tracks[0].Codec, frames, nil

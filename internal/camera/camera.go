@@ -17,6 +17,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -46,6 +47,9 @@ type Config struct {
 // Camera is a source and its encoders.
 type Camera struct {
 	Config
+	// Telemetry has the source's KLV, and may be set to listen for more.
+	Telemetry telemetry.Log
+
 	keyframeWanted [media.MaxLayers]atomic.Bool
 	patience       time.Duration // with a late source
 	baseAge        atomic.Int64  // of the last frame, as it left its encoder
@@ -110,7 +114,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	var swapped time.Time // when the source's file last was
 	source := c.Source
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
-		source.observers = observers{c.Observers, source.observers.connection + 1}
+		source.observers = observers{c.Observers, source.observers.connection + 1, &c.Telemetry}
 		decoder, err := source.open(ctx)
 		if err == nil {
 			err = decoder.close(c.encode(ctx, decoder, dates, write))
@@ -169,6 +173,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 			return err
 		}
 		dated, late := dates.date(&p), c.tooOld(dates.delay().Total())
+		c.locate(&p, dated)
 		source.observe(p, dated, late)
 		live := dated && !late && !p.damaged
 		if err := dates.review(p.arrived, time.Duration(c.baseAge.Load())); err != nil {

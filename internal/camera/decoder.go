@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -35,6 +36,7 @@ type picture struct {
 	busy       time.Duration // for so long had the decoder had no time to spare
 	waited     time.Duration // since the one before, if it is stamped by its arrival
 	interlaced bool
+	telemetry  client.Telemetry
 }
 
 // decoder is one connection to a source.

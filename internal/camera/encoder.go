@@ -84,7 +84,7 @@ func (e *encoder) args() []string {
 }
 
 // run runs one ffmpeg until it fails. The encoders are set to give one frame
-// for each picture, in order, so a queue carries the capture times round them.
+// for each picture, in order, so a queue carries the capture times and telemetry round them.
 func (e *encoder) run(ctx context.Context) error {
 	ffmpeg := newChild(ctx, encoderPatience, e.args()...)
 	stdin, inErr := ffmpeg.StdinPipe()
@@ -92,7 +92,7 @@ func (e *encoder) run(ctx context.Context) error {
 	if err := errors.Join(inErr, outErr, ffmpeg.Start()); err != nil {
 		return ffmpeg.close(err)
 	}
-	captures := make(chan time.Time, inFlight)
+	captures := make(chan client.Frame, inFlight)
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
 	feeding.Go(func() { e.feed(ffmpeg, stdin, captures) })
@@ -104,7 +104,8 @@ func (e *encoder) run(ctx context.Context) error {
 		}
 		ffmpeg.watchdog.Reset(encoderPatience)
 		select {
-		case frame.Captured = <-captures:
+		case of := <-captures:
+			frame.Captured, frame.Telemetry = of.Captured, of.Telemetry
 		default:
 			return ffmpeg.close(errors.New("it made a frame from no picture"))
 		}
@@ -122,7 +123,7 @@ func (e *encoder) halvings() (n int) {
 }
 
 // feed writes pictures as IVF, until the encoder has gone.
-func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time) {
+func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- client.Frame) {
 	halvings := e.halvings()
 	header := ivfHeader("I420", e.width>>halvings, e.height>>halvings)
 	halved := make([]byte, min(halvings, 1)*e.width*e.height*3/8)
@@ -133,7 +134,7 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time
 			return
 		}
 		select {
-		case captures <- p.captured:
+		case captures <- client.Frame{Captured: p.captured, Telemetry: p.telemetry}:
 		case <-ffmpeg.life.Done():
 			p.pixels.release()
 			return
@@ -156,7 +157,7 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- time.Time
 
 // await returns the next picture, or false if the encoder has gone. One that owes
 // no frame is not hanging, however long a late source keeps it waiting.
-func (e *encoder) await(ffmpeg *child, owed chan<- time.Time) (picture, bool) {
+func (e *encoder) await(ffmpeg *child, owed chan<- client.Frame) (picture, bool) {
 	for {
 		select {
 		case p := <-e.in:

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // Observer is shown the source's own video. Its methods are called from two goroutines, and hold up the live picture, so they must not wait.
@@ -25,7 +27,8 @@ type SourceID struct {
 type Picture struct {
 	ID SourceID
 	// Captured is that of the frames which are made of it, on every layer. It is zero if it could not be dated.
-	Captured time.Time
+	Captured  time.Time
+	Telemetry media.Telemetry
 	// Damaged says that a loss may have garbled it, and Late that it is too old to send. No frame is made of either.
 	Damaged, Late bool
 	// I420 is the picture at the top layer's size, as ffmpeg's Filter made it. It lasts only for the call.
@@ -42,6 +45,7 @@ func (s Source) HasUnits() bool { return s.remote() && ingest.Reads(parseAddress
 type observers struct {
 	all        []Observer
 	connection int
+	telemetry  *telemetry.Log
 }
 
 func (o observers) unit(u ingest.Unit) {
@@ -50,12 +54,20 @@ func (o observers) unit(u ingest.Unit) {
 	}
 }
 
+// locate gives a picture that has been dated its telemetry.
+func (c *Camera) locate(p *picture, dated bool) {
+	if dated {
+		c.Telemetry.Date(p.stamp, p.captured)
+		p.telemetry = c.Telemetry.At(p.stamp, p.arrived)
+	}
+}
+
 // observe shows the decoder's last picture.
 func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers
 	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, Filter: fit(d.source.ladder.top()), I420: p.pixels.i420, Width: d.width, Height: d.height}
 	if shown.Interlaced = p.interlaced; dated {
-		shown.Captured = p.captured
+		shown.Captured, shown.Telemetry = p.captured, p.telemetry
 	}
 	for _, each := range o.all {
 		each.Picture(shown)

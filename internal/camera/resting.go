@@ -72,7 +72,8 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	defer hangUp()
 	defer ingest.Contain(&err)
 	r.write, r.Ladder = write, r.Ladder.orUsual()
-	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1}
+	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, &r.Telemetry}
+	call.Telemetry = &r.Telemetry
 	if r.PassThrough { // which is chosen to save cores
 		r.Options = func(bitrate units.Bitrate) string {
 			rate := r.shape.Load().rate

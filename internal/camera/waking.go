@@ -95,11 +95,12 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 		}
 		flowing = flowing || dated && took < caughtUp || p.arrived.Sub(tooOldAt) > catchingUp
 		live := flowing && dated && !u.late && !tooOld && !p.damaged
+		r.locate(&p, dated)
 		d.observe(p, dated, u.late || tooOld || !flowing)
 		layers.offer(p, d.width, d.height, live)
 		// Each frame is built on the last, so after one that is left out none is sent until a keyframe.
 		if top := len(ladder); top < len(r.Ladder) && live && r.wants(top) && (u.Key || passed > 0 && u.nth == passed+1) {
-			f := client.Frame{Layer: top, Keyframe: u.Key, Data: u.Data, Captured: p.captured}
+			f := client.Frame{Layer: top, Keyframe: u.Key, Data: u.Data, Captured: p.captured, Telemetry: p.telemetry}
 			passed = u.nth
 			r.made(f)
 			r.write(f)

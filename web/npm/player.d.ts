@@ -1,6 +1,16 @@
 /** What an age or a time is measured from. Only `capture` is ever live. */
 export type Basis = 'capture' | 'arrival' | 'recorded';
 
+/** What was known of a camera when it took a frame, such as its position. */
+export interface Telemetry {
+  /** They are the publisher's, so show them as text. */
+  values: Record<string, number | string | boolean>;
+  /** How many milliseconds before the frame they were measured. */
+  age: number;
+  /** They are too old to describe the frame. */
+  stale: boolean;
+}
+
 /** A frame that has just been drawn. */
 export interface Frame {
   /** Milliseconds since its basis, at most. */
@@ -12,6 +22,7 @@ export interface Frame {
   run: number;
   /** It is of a delayed picture, and never live. */
   delayed: boolean;
+  telemetry?: Telemetry;
 }
 
 /** A frame that is held on the screen. */
@@ -98,6 +109,7 @@ export interface SharpStill {
   offset: number;
   /** What it was made of. It is `screen` if nothing sharper is kept. */
   of: string;
+  telemetry?: Telemetry;
 }
 
 export interface SteadycastPlayerEventMap extends HTMLElementEventMap {

@@ -2,6 +2,7 @@
 
 import { pressesButton } from './player.js';
 import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token } from './page.js';
+import { showTelemetry } from './player/telemetry.js';
 import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
 
@@ -118,6 +119,7 @@ function renderWall() {
   const columns = Math.ceil(Math.sqrt(players.size)) || 1;
   byId('wall').classList.toggle('even', even && players.size > 1);
   byId('wall').style.cssText = `--columns: ${columns}; --rows: ${Math.ceil(players.size / columns)}`;
+  renderTelemetry();
   let others = 0;
   for (const [name, player] of players) {
     player.style.setProperty('--place', [...kept].indexOf(name)); // to move the element would start it again
@@ -128,6 +130,13 @@ function renderWall() {
     else player.removeAttribute('paused');
   }
 }
+
+function renderTelemetry() {
+  const { telemetry, shown, moving, held } = players.get(focused)?.state ?? {};
+  showTelemetry(byId('telemetry'), shown ? telemetry : undefined, moving || held ? '' : 'Of the last frame. The picture has stopped.');
+}
+
+for (const type of ['frame', 'stopped', 'held', 'resumed']) byId('wall').addEventListener(type, ({ target }) => target.camera === focused && renderTelemetry(), true);
 
 async function fetchCameras() {
   const find = sought();

@@ -42,6 +42,8 @@ const (
 	mostQueued, unitOverhead = 256 << 20, 256
 	// mostQueuedInAll bounds a fleet, whose cameras share one disk, and would all lose their live pictures if memory ran out.
 	mostQueuedInAll = 1 << 30
+	// A unit's telemetry has come locateAfter units later, and may be forgotten by the time that a stalled disk goes on.
+	locateAfter = 16
 	// closePatience is how long Close waits for the disk, and then for the store.
 	closePatience = 10 * time.Second
 )
@@ -144,7 +146,7 @@ func (a *Archiver) Frame(f client.Frame) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), Key: f.Keyframe, Arrived: f.Captured}
-		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true})
+		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true, telemetry: f.Telemetry})
 	}
 }
 
@@ -174,6 +176,9 @@ func (a *Archiver) enqueue(u unit) {
 	u.arrived = u.Arrived.Sub(a.began)
 	a.queue, a.queued = append(a.queue, u), a.queued+size
 	a.inAll.Add(int64(size))
+	if n := len(a.queue) - locateAfter; n >= 0 {
+		a.queue[n].locate()
+	}
 }
 
 // run writes what is queued, until Close.

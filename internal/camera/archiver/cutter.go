@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 const (
@@ -30,6 +31,14 @@ type unit struct {
 	basis     string        // unless it says when it was Captured
 	reencoded bool
 	after     archive.Cause // if it does not follow on from the last
+	telemetry media.Telemetry
+}
+
+// locate looks up its telemetry, once.
+func (u *unit) locate() {
+	if u.Telemetry != nil {
+		u.telemetry, u.Telemetry = u.Telemetry.At(u.PTS, u.Arrived), nil
+	}
 }
 
 // write is some bytes to append to a piece, which describes the file with them.
@@ -63,6 +72,7 @@ func (c *cutter) add(u unit) {
 		c.finish()
 		c.closed, c.cause = nil, cmp.Or(c.cause, u.after, archive.Source)
 	}
+	u.locate()
 	data := sample(u.Unit)
 	header, key := parametersOf(u.Unit)
 	d := cmp.Or(c.open, c.closed)
@@ -87,7 +97,7 @@ func (c *cutter) add(u unit) {
 	if d.damaged || u.Lost && !key {
 		d.damage(u.PTS - d.first)
 	}
-	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data}), d.bytes+len(data)+unitOverhead
+	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
 	d.quickest, d.slowest = min(d.quickest, u.arrived-u.PTS), max(d.slowest, u.arrived-u.PTS)
 	if c.closed == nil && u.arrived-c.connected < settling {
 		c.offset = d.quickest

@@ -13,6 +13,7 @@ import (
 	srt "github.com/datarhei/gosrt"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
 // Call is a source that has called a port which many share, and has named itself. It must be answered or refused.
@@ -25,13 +26,15 @@ type Call struct {
 	Unlocks func(passphrase string) bool
 	// Refuse hangs up. SRT can also say whether that is for lack of room.
 	Refuse func(full bool)
+	// Telemetry may be set before it is answered, as in Config.
+	Telemetry *telemetry.Log
 
 	answer func(*Stream) (read func() error, err error)
 }
 
 // Answer lets the caller send, until ctx ends. Observe is as in Config.
 func (c *Call) Answer(ctx context.Context, observe func(Unit)) (*Stream, error) {
-	return open(ctx, Config{Observe: observe}, c.answer)
+	return open(ctx, Config{Observe: observe, Telemetry: c.Telemetry}, c.answer)
 }
 
 // mostUnnamed bounds the RTMP callers that are yet to give a key. A whole fleet calls at once when another gateway dies.

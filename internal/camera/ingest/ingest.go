@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
 // Unit is one picture, as the source encoded it. One that is known to lack a part is left out.
@@ -33,6 +34,8 @@ type Unit struct {
 	Unmarked bool
 	// Captured is when the source's reports say that it was taken. It is zero unless that clock is Synchronised.
 	Captured time.Time
+	// Telemetry is the Config's. What goes with this picture may come a moment after it.
+	Telemetry *telemetry.Log
 }
 
 // Config says where a source is.
@@ -48,6 +51,8 @@ type Config struct {
 	Synchronised bool
 	// Observe, if set, is shown each unit as it comes, before it waits for the reader. It must not wait itself.
 	Observe func(Unit)
+	// Telemetry, if set, is given the source's KLV.
+	Telemetry *telemetry.Log
 }
 
 const (
@@ -132,7 +137,7 @@ func (s *Stream) Close(why error) { s.end(why) }
 func (s *Stream) closesWithIt(c io.Closer) { context.AfterFunc(s.life, func() { c.Close() }) }
 
 func (s *Stream) emit(u Unit) {
-	u.Arrived = time.Now()
+	u.Arrived, u.Telemetry = time.Now(), s.config.Telemetry
 	if heard := s.Link.Heard(); s.config.Synchronised && !heard.Report.Arrived.IsZero() {
 		u.Captured = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
 	}

@@ -27,6 +27,7 @@ var streamTypes = map[astits.StreamType]Codec{
 // demuxer finds the first video in MPEG-TS, however its bytes are cut up.
 type demuxer struct {
 	assembler
+	klv    tsKLV
 	rest   []byte         // of a packet that is yet to be completed
 	counts [1 << 13]uint8 // the next of each PID, with a high bit once it is known
 	last   [tsPacket]byte // of the video
@@ -124,6 +125,7 @@ func (d *demuxer) packet(p []byte) error {
 		if skipped {
 			d.hint()
 		}
+		d.takeKLV(pid, p[1]&begins != 0, p)
 		return d.table(pid, p[1]&begins != 0, p)
 	}
 	if d.last = [tsPacket]byte(p); skipped || p[1]&damaged != 0 {
@@ -193,6 +195,7 @@ func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
 			if d.setCodec(codec, nil); stream.ElementaryPID != d.video {
 				d.losePES()
 			}
+			d.klv.follow(table)
 			d.program, d.video = program, stream.ElementaryPID
 			return nil
 		}

@@ -129,7 +129,7 @@ func endsInRTP(read []piece) (kind uint8, run int) {
 }
 
 func (s *Stream) readMPEGTS(next pieces) error {
-	for d := (&demuxer{assembler: assembler{emit: s.emit}}); ; {
+	for d := (&demuxer{assembler: assembler{emit: s.emit}, klv: tsKLV{log: s.config.Telemetry}}); ; {
 		p, err := next()
 		if p.lost {
 			d.interrupt()

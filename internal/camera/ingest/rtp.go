@@ -23,6 +23,7 @@ type rtpVideo struct {
 	numbers numbering
 	payload payload
 	ts      demuxer // whose assembler serves every other payload too
+	klv     rtpKLV
 	clock   unwrapper
 	count   uint16 // of packets that have been unpacked
 	begun   bool
@@ -32,6 +33,7 @@ type rtpVideo struct {
 func (s *Stream) newRTPVideo(f format.Format, reordered int) *rtpVideo {
 	v := &rtpVideo{stream: s, kind: f.PayloadType()}
 	v.numbers, v.ts.emit = numbering{room: reordered, pass: v.unpack}, s.emit
+	v.ts.klv.log = s.config.Telemetry
 	v.payload, _ = payloadOf(f) // MPEG-TS has none
 	v.ts.setCodec(v.payload.codec, v.payload.sets)
 	return v
@@ -45,6 +47,7 @@ func (v *rtpVideo) take(p *rtp.Packet, ofVideo bool) {
 		v.numbers.take(p)
 	} else {
 		v.numbers.account(p.SequenceNumber)
+		v.takeKLV(p)
 	}
 }
 

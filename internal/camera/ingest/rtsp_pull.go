@@ -94,11 +94,11 @@ func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
 		avc.PacketizationMode = 1
 	}
 	video, overTCP := s.newRTPVideo(f, reorderedOverTCP), *client.Protocol == gortsplib.ProtocolTCP
-	video.reporting = true
+	video.reporting, video.klv = true, klvOf(session)
 	for _, m := range session.Medias {
 		if overTCP { // a server may number all its packets as one, so all are asked for
 			hearUnnamed(m)
-		} else if m != chosen {
+		} else if m != chosen && m != video.klv.media {
 			continue
 		}
 		var refusal liberrors.ErrClientBadStatusCode

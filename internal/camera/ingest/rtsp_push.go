@@ -134,7 +134,7 @@ func (p *rtspPush) announce(sdp []byte) (err error) {
 		return err
 	}
 	p.chosen, p.video = chosen, p.stream.newRTPVideo(f, reorderedOverTCP)
-	p.video.reporting = true
+	p.video.reporting, p.video.klv = true, klvOf(&p.session)
 	return nil
 }
 

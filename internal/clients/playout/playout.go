@@ -46,11 +46,12 @@ type Session struct {
 	// Sparing is set by the owner while the way back is full. Reports are then fewer.
 	Sparing bool
 
-	step     control.Step
-	buffer   reorder.Buffer
-	parity   parity.Decoder
-	framer   codec.Framer
-	feedback feedback
+	step      control.Step
+	buffer    reorder.Buffer
+	parity    parity.Decoder
+	framer    codec.Framer
+	feedback  feedback
+	telemetry codec.TelemetryReader
 
 	// following is set from the start of a keyframe until a frame is missed.
 	following bool
@@ -217,6 +218,7 @@ func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) 
 	s.feedback.plis = 0
 	frame := media.Frame{Codec: c, Layer: s.layer, Keyframe: piece.Keyframe, Timestamp: piece.Timestamp, Captured: captured, Data: s.frame}
 	frame.Origin, frame.Credit, frame.Grace = origin, s.Gate.WayBack(now), s.Gate.grace
+	s.telemetry.Extract(&frame)
 	if frame.Keyframe && !s.unnamed {
 		s.unnamed = s.likeness.doubts(frame)
 	}

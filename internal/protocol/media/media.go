@@ -63,8 +63,9 @@ type Frame struct {
 	// no later than the truth. What it is the time of is the Origin's Basis.
 	Captured units.Instant
 	// Credit is how much of Captured rests on an operator's word: see package wayback. What is proved is so much earlier.
-	Credit time.Duration
-	Origin Origin // for a viewer
+	Credit    time.Duration
+	Origin    Origin    // for a viewer
+	Telemetry Telemetry // likewise
 	// Grace is zero unless it is a frame of a delayed picture.
 	Grace time.Duration
 	// Data is a VP8 frame, or an H.264 access unit in Annex B form.

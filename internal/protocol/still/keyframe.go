@@ -9,12 +9,16 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"github.com/steadycast/steadycast/internal/protocol/codec"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // OfKeyframe returns a keyframe of that time as a still, without decoding it. Its size is left zero if its headers cannot be read.
 func OfKeyframe(f *media.Frame, at time.Time) (Description, []byte) {
-	d, data := Description{Frame: Frame{f.Origin.Run, f.Timestamp}, Time: at, Basis: f.Origin.Basis, Source: Keyframe}, f.Data
+	bare := *f
+	bare.Data = slices.Clone(f.Data)
+	new(codec.TelemetryReader).Extract(&bare)
+	d, data := Description{Frame: Frame{f.Origin.Run, f.Timestamp}, Time: at, Basis: f.Origin.Basis, Source: Keyframe, Telemetry: TelemetryOf(bare.Telemetry)}, bare.Data
 	if f.Codec == media.H264 {
 		d.Type = H264
 		d.Width, d.Height = sizeOfH264(data)

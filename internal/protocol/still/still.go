@@ -97,9 +97,10 @@ type Description struct {
 	Exact    bool  `json:"exact"`
 	OffsetMs int64 `json:"offset_ms"`
 	// Time is that of its Basis, by the clock of whoever kept it.
-	Time   time.Time   `json:"time"`
-	Basis  media.Basis `json:"basis"`
-	Source Source      `json:"of"`
+	Time      time.Time   `json:"time"`
+	Basis     media.Basis `json:"basis"`
+	Source    Source      `json:"of"`
+	Telemetry *Telemetry  `json:"telemetry,omitempty"`
 
 	Type   string `json:"type"`
 	Width  int    `json:"width"`
@@ -123,7 +124,7 @@ func (d Description) Extension() string { return extensions[d.Type] }
 func (d Description) String() string {
 	d.Time = d.Time.UTC().Truncate(time.Millisecond)
 	text, _ := json.Marshal(d) // only a year past 9999 fails, and is then not parsed
-	return string(text)
+	return inASCII(string(text))
 }
 
 // IsDigest reports whether a text may be a SHA256.

@@ -24,6 +24,7 @@ const DEADLINE = 400;
  * @property {number} run The publisher's stream, or 0 if that is not known.
  * @property {number} [timestamp] By the run's 90 kHz clock. It is the same on each layer and relay.
  * @property {boolean} [delayed] It was shown as part of a delayed picture.
+ * @property {import('./telemetry.js').Telemetry} [telemetry]
  * @property {number} [layer]
  * @property {string} [codec]
  * @property {number} width

@@ -1,21 +1,37 @@
+import { captions } from './telemetry.js';
+
 // What goes before the time, in the strip and in the name.
 const WORDS = { capture: ['', ''], arrival: ['captured some time before ', 'before_'], recorded: ['a recording, played at ', 'played_'] };
 
 /** Returns a frame as a PNG file, with its camera and what is known of its time in the name and in a strip below. */
-export async function still(camera, { image, basis = 'arrival', delayed = false, publisher, earliest, drawn = Date.now(), remark = '' }) {
+export async function still(camera, { image, basis = 'arrival', delayed = false, publisher, earliest, drawn = Date.now(), remark = '', ...frame }) {
   const time = new Date(basis === 'arrival' ? drawn : earliest).toISOString(); // "before" needs the latest that it can have been
   const [words, prefix] = WORDS[basis];
   const late = delayed ? `   DELAYED ${((drawn - earliest) / 1000).toFixed(1)} s` : '';
-  const { width, height } = image;
+  const [{ width, height }, { telemetry }] = [image, frame];
   const strip = Math.max(16, Math.round(height / 24));
-  const canvas = Object.assign(document.createElement('canvas'), { width, height: height + strip });
-  const pen = canvas.getContext('2d');
-  pen.fillRect(0, height, width, strip);
+  const canvas = document.createElement('canvas');
+  const font = `${0.6 * strip}px sans-serif`;
+  const pen = Object.assign(canvas.getContext('2d'), { font });
+  const lines = telemetry ? wrap(pen, captions(telemetry), width - strip) : [];
+  Object.assign(canvas, { width, height: height + strip * (1 + lines.length) });
+  pen.fillRect(0, height, width, canvas.height);
   pen.drawImage(image, 0, 0);
-  Object.assign(pen, { fillStyle: '#fff', font: `${0.6 * strip}px sans-serif`, textBaseline: 'middle' });
+  Object.assign(pen, { fillStyle: '#fff', font, textBaseline: 'middle' });
   pen.fillText(`${camera}   ${words}${time}${late}${publisher ? `   from ${publisher}` : ''}${remark && `   ${remark}`}`, strip / 2, height + strip / 2, width - strip);
+  lines.forEach((line, i) => pen.fillText(line, strip / 2, height + strip * (i + 1.5), width - strip));
   const png = await new Promise((resolve) => canvas.toBlob(resolve));
   return new File([png], `${camera}_${prefix}${time.replaceAll(':', '')}${delayed ? '_delayed' : ''}.png`, { type: 'image/png' });
+}
+
+function wrap(pen, texts, width) {
+  const lines = [];
+  for (const text of texts) {
+    const longer = `${lines.at(-1)}   ${text}`;
+    if (lines.length && pen.measureText(longer).width <= width) lines[lines.length - 1] = longer;
+    else lines.push(text);
+  }
+  return lines;
 }
 
 export function saveFile(file) {

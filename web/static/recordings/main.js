@@ -4,9 +4,11 @@
 import { api, el, learnAllRelays, poll, settings, token } from '../page.js';
 import { VERBS } from '../player/review/captions.js';
 import { Magnifier } from '../player/review/magnifier.js';
+import { showTelemetry } from '../player/telemetry.js';
 import { Bar } from './bar.js';
 import { Clipper } from './clipper.js';
 import { Playback } from './playback.js';
+import { telemetryAt } from './readings.js';
 import { newest } from './store.js';
 import { sentence, titleOf, utc, write } from './words.js';
 
@@ -41,6 +43,7 @@ function render() {
   else if (failure) [headline, cause] = ['No picture', sentence(failure)];
   parts.cover.ariaBusy = `${busy}`;
   write(parts, { headline, cause, play: playing ? 'Pause' : 'Play', ...shown?.presented && !missing ? caption(shown) : { when: `${utc(time)} UTC`, remark: '' } });
+  showTelemetry(parts.telemetry, shown?.presented && !missing ? telemetryAt(shown.clip, shown.presented) : undefined);
   if (!picking) fields.time.valueAsNumber = 1000 * Math.floor(time / 1000);
   bar.point(time, clipper);
   offerTakes([...new Set(spans.map(({ take }) => take ?? ''))]);

@@ -4,6 +4,7 @@
 import { knownRelays, passOver, token } from '../page.js';
 import { sha256 } from '../player/digest.js';
 import { fetchWithToken } from '../player/http.js';
+import { readingsIn } from './readings.js';
 
 /**
  * @typedef {object} Period
@@ -23,6 +24,7 @@ import { fetchWithToken } from '../player/http.js';
  * @property {number} next Where a further part begins, or NaN.
  * @property {'capture' | 'arrival' | 'recorded'} basis
  * @property {number} holes
+ * @property {import('./readings.js').Reading[]} readings
  * @property {string} sha256
  * @property {boolean} checked A page on plain HTTP has no way to.
  *
@@ -121,5 +123,5 @@ export async function clip({ camera, from, to, take }, options) {
   const [start, end, next] = ['Start', 'End', 'Next'].map((name) => Date.parse(label(name)));
   const name = /filename="?([^"]+)/.exec(headers.get('Content-Disposition') ?? '')?.[1] ?? `${camera}.mp4`;
   const basis = /** @type {Clip['basis']} */ (label('Basis'));
-  return { file: new File([body], name, { type: 'video/mp4' }), start, end, next, basis, holes: Number(label('Holes')), sha256: label('Sha256'), checked: isSecureContext };
+  return { file: new File([body], name, { type: 'video/mp4' }), start, end, next, basis, holes: Number(label('Holes')), sha256: label('Sha256'), checked: isSecureContext, readings: await readingsIn(body) };
 }

@@ -10,6 +10,7 @@ import { fetchWithToken } from '../http.js';
  * @property {string} token
  *
  * @typedef {object} Description The header Steadycast-Still: see docs/stills.md.
+ * @property {{values: object, age_ms: number}} [telemetry]
  * @property {number} run
  * @property {number} timestamp
  * @property {boolean} exact

@@ -80,8 +80,8 @@ export class Review {
     if (!this.#hold) return undefined;
     const { timeline, cursor: { shown: index } } = this.#hold;
     const frame = timeline.frames[index];
-    const { basis, delayed, publisher, run, timestamp, layer, codec, width, height } = frame;
-    return { time: timeOf(frame), basis, delayed, publisher, run, timestamp, layer, codec, width, height, index, count: timeline.last + 1, gap: timeline.gapBefore(index) };
+    const { basis, delayed, telemetry, publisher, run, timestamp, layer, codec, width, height } = frame;
+    return { time: timeOf(frame), basis, delayed, telemetry, publisher, run, timestamp, layer, codec, width, height, index, count: timeline.last + 1, gap: timeline.gapBefore(index) };
   }
 
   /** Returns the frame that is held, with its picture as it is at this moment. */

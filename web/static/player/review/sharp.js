@@ -2,6 +2,7 @@
 // Sharp stills: a frame as its camera took it, in place of the layer that the link allowed.
 
 import { saveFile, still } from '../still.js';
+import { parseTelemetry } from '../telemetry.js';
 import { Download } from './download.js';
 
 /** @import { Frame } from '../replay.js' */
@@ -22,11 +23,12 @@ async function sharpen(shot, order) {
   if (!shot.run || shot.timestamp === undefined) throw new Error('this player cannot tell which frame it is');
   const got = await new Download({ ...order, frame: { ...shot, height: shot.image.height } }).finish();
   if (!got) return shot;
-  const { type, run, timestamp, of } = got.description;
+  const { type, run, timestamp, of, telemetry: told } = got.description;
   if (run !== shot.run) throw new Error('it is of another stream');
   const image = await (type === 'video/h264' ? decodeKeyframe(got.bytes) : createImageBitmap(new Blob([got.bytes], { type })));
   const offset = (timestamp - shot.timestamp | 0) / 90;
-  return { ...shot, image, of, offset, timestamp, earliest: shot.earliest + offset, drawn: shot.drawn + offset };
+  const telemetry = told ? parseTelemetry(JSON.stringify(told.values), told.age_ms) : offset ? undefined : shot.telemetry;
+  return { ...shot, image, of, offset, telemetry, timestamp, earliest: shot.earliest + offset, drawn: shot.drawn + offset };
 }
 
 /** @param {Uint8Array} data */
@@ -102,8 +104,8 @@ export class Stills {
    */
   async give(camera, shot, options) {
     const sharp = await this.#fetch(camera, shot, options);
-    const { image: { width, height }, run, timestamp, offset = 0, of = 'screen' } = sharp;
-    return { file: await fileOf(camera, sharp), width, height, run, timestamp, offset, of };
+    const { image: { width, height }, run, timestamp, offset = 0, of = 'screen', telemetry } = sharp;
+    return { file: await fileOf(camera, sharp), width, height, run, timestamp, offset, of, telemetry };
   }
 
   /**

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+func readingsIn(clip string) []archive.Reading {
+	file, err := os.Open(clip)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	return archive.Readings(file)
+}
+
+// readingAt returns the one, if any, of a clip's frame at that time, as if the clip began there.
+func readingAt(readings []archive.Reading, at time.Duration) []archive.Reading {
+	for _, r := range slices.Backward(readings) {
+		if r.FromMs <= at.Milliseconds()+1 { // both are rounded
+			r.FromMs = 0
+			return []archive.Reading{r}
+		}
+	}
+	return nil
+}
+
+// saveReadings puts a file's telemetry, if it has any, in another beside it.
+func saveReadings(beside string, readings []archive.Reading) error {
+	if len(readings) == 0 {
+		return nil
+	}
+	name := beside + ".telemetry.json"
+	text, err := json.MarshalIndent(readings, "", " ")
+	if err == nil {
+		err = saveNew(name, bytes.NewReader(text), fmt.Sprintf("%x", sha256.Sum256(text)))
+	}
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Its telemetry is in %s.\n", name)
+	}
+	return err
+}

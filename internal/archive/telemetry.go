@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/abema/go-mp4"
+
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// A fragment whose frames have telemetry is followed by a skip box, before its checkpoint. It holds
+// telemetryPrefix, and then a JSON list with an entry for each frame. Players and earlier versions pass over it.
+const telemetryPrefix = "steadycast telemetry 1 "
+
+type storedTelemetry struct {
+	// Values is left out if it is the last frame's, and is null if there are none.
+	Values json.RawMessage `json:"values,omitempty"`
+	AgeMs  int64           `json:"age_ms,omitempty"`
+}
+
+func valuesOf(t media.Telemetry) json.RawMessage {
+	if t.JSON == "" {
+		return json.RawMessage("null")
+	}
+	return json.RawMessage(t.JSON)
+}
+
+// telemetryBox returns nothing if no frame has any.
+func telemetryBox(frames []Frame) []byte {
+	if !slices.ContainsFunc(frames, func(f Frame) bool { return f.Telemetry.JSON != "" }) {
+		return nil
+	}
+	stored := make([]storedTelemetry, len(frames))
+	for i, f := range frames {
+		if stored[i].AgeMs = f.Telemetry.Age.Milliseconds(); i == 0 || f.Telemetry.JSON != frames[i-1].Telemetry.JSON {
+			stored[i].Values = valuesOf(f.Telemetry)
+		}
+	}
+	list, _ := json.Marshal(stored) // package telemetry has made or checked the values
+	return box(mp4.BoxTypeSkip(), append([]byte(telemetryPrefix), list...))
+}
+
+// readTelemetry gives the frames of each of a file's fragments theirs. The video is worth having even if that cannot be read.
+func readTelemetry(data []byte, fragments [][]Frame) {
+	boxes, _ := mp4.ExtractBoxes(bytes.NewReader(data), nil, []mp4.BoxPath{{mp4.BoxTypeMoof()}, {mp4.BoxTypeSkip()}})
+	var frames []Frame
+	for _, b := range boxes {
+		if b.Type == mp4.BoxTypeMoof() && len(fragments) > 0 {
+			frames, fragments = fragments[0], fragments[1:]
+			continue
+		}
+		var stored []storedTelemetry
+		list, ours := bytes.CutPrefix(data[b.Offset+b.HeaderSize:b.Offset+b.Size], []byte(telemetryPrefix))
+		if !ours || json.Unmarshal(list, &stored) != nil || len(stored) != len(frames) {
+			continue
+		}
+		values := "null"
+		for i, s := range stored {
+			if s.Values != nil {
+				values = string(s.Values)
+			}
+			if values != "null" {
+				frames[i].Telemetry = media.Telemetry{JSON: values, Age: time.Duration(s.AgeMs) * time.Millisecond}
+			}
+		}
+	}
+}
+
+// Reading is the telemetry of a clip's frames, from one on until the next Reading's.
+type Reading struct {
+	FromMs   int64           `json:"from_ms"` // that frame's time in the file
+	Measured Time            `json:"measured,omitzero"`
+	Stale    bool            `json:"stale"`
+	Values   json.RawMessage `json:"values"`
+}
+
+// readingsOf returns those of a clip whose first frame is of that time.
+func readingsOf(frames []Frame, start time.Time) (readings []Reading) {
+	const rounding = 20 * time.Millisecond
+	var last media.Telemetry
+	var lastMeasured time.Duration
+	for _, f := range slices.SortedStableFunc(slices.Values(frames), byTime) {
+		t, at := f.Telemetry, f.At-frames[0].At
+		if t.JSON == last.JSON && (t.JSON == "" || t.Stale() == last.Stale() && (at-t.Age-lastMeasured).Abs() < rounding) {
+			continue
+		}
+		r := Reading{FromMs: at.Milliseconds(), Stale: t.Stale(), Values: valuesOf(t)}
+		if last, lastMeasured = t, at-t.Age; t.JSON != "" {
+			r.Measured = Time{start.Add(lastMeasured)}
+		}
+		readings = append(readings, r)
+	}
+	return readings
+}
+
+// Readings returns those of a clip's file, in order.
+func Readings(clip io.ReadSeeker) []Reading {
+	var note struct{ Telemetry []Reading }
+	boxes, _ := mp4.ExtractBoxWithPayload(clip, nil, mp4.BoxPath{mp4.BoxTypeFree()})
+	for _, b := range boxes {
+		json.Unmarshal(b.Payload.(*mp4.Free).Data, &note)
+	}
+	return note.Telemetry
+}

@@ -1,0 +1,188 @@
+package telemetry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"math"
+	"strings"
+	"time"
+)
+
+// datalinkKey begins a packet of the UAS Datalink Local Set (MISB ST 0601).
+const datalinkKey = "\x06\x0e\x2b\x34\x02\x0b\x01\x01\x0e\x01\x03\x01\x01\x00\x00\x00"
+
+// item is one of that set's.
+type item struct {
+	tag  uint64
+	name string
+	read func([]byte) any // nil if the value is not known
+}
+
+// items are those that say where the camera was, and what it looked at.
+var items = [...]item{
+	{13, "latitude", signed(4, 90, 7)},
+	{14, "longitude", signed(4, 180, 7)},
+	{15, "altitude_m", unsigned(2, -900, 19_000, 1)},
+	{75, "ellipsoid_height_m", unsigned(2, -900, 19_000, 1)},
+	{5, "heading_deg", unsigned(2, 0, 360, 1)},
+	{6, "pitch_deg", signed(2, 20, 1)},
+	{7, "roll_deg", signed(2, 50, 1)},
+	{18, "pan_deg", unsigned(4, 0, 360, 1)},
+	{19, "tilt_deg", signed(4, 180, 1)},
+	{16, "fov_deg", unsigned(2, 0, 180, 1)},
+	{21, "range_m", unsigned(4, 0, 5_000_000, 1)},
+	{23, "centre_latitude", signed(4, 90, 7)},
+	{24, "centre_longitude", signed(4, 180, 7)},
+	{25, "centre_altitude_m", unsigned(2, -900, 19_000, 1)},
+	{2, "time", microseconds},
+	{3, "mission", text},
+}
+
+func integer(value []byte) (n uint64) {
+	for _, b := range value {
+		n = n<<8 | uint64(b)
+	}
+	return n
+}
+
+func round(x float64, digits int) float64 {
+	return math.Round(x*math.Pow10(digits))/math.Pow10(digits) + 0
+} // -0 + 0 is 0
+
+// unsigned reads an integer of so many bytes that spans a range.
+func unsigned(size int, least, most float64, digits int) func([]byte) any {
+	return func(value []byte) any {
+		if len(value) != size {
+			return nil
+		}
+		return round(least+float64(integer(value))*(most-least)/float64(uint64(1)<<(8*size)-1), digits)
+	}
+}
+
+// signed reads one that spans as much on either side of zero. Its lowest value stands for an error.
+func signed(size int, most float64, digits int) func([]byte) any {
+	return func(value []byte) any {
+		half, unused := int64(1)<<(8*size-1), 64-8*size
+		n := int64(integer(value)) << unused >> unused
+		if len(value) != size || n == -half {
+			return nil
+		}
+		return round(float64(n)*most/float64(half-1), digits)
+	}
+}
+
+func microseconds(value []byte) any {
+	at := time.UnixMicro(int64(integer(value))).UTC()
+	if len(value) != 8 || at.Year() < 1970 || at.Year() > 9999 {
+		return nil
+	}
+	return at.Format("2006-01-02T15:04:05.000Z")
+}
+
+// text reads ISO 646. What would take too many bytes of each keyframe is cut short, and shows that it is.
+func text(value []byte) any {
+	const longest = 40
+	printable := strings.Map(func(r rune) rune {
+		if r < ' ' || r > '~' {
+			return '?'
+		}
+		return r
+	}, string(bytes.TrimRight(value, "\x00")))
+	if len(printable) > longest {
+		return printable[:longest] + "…"
+	} else if printable == "" {
+		return nil
+	}
+	return printable
+}
+
+// cutValue splits off a value that follows its length, in BER.
+func cutValue(data []byte) (value, rest []byte, ok bool) {
+	const long = 0x80
+	if len(data) == 0 {
+		return nil, nil, false
+	}
+	length, data := uint64(data[0]), data[1:]
+	if size := length - long; length >= long {
+		if size == 0 || size > 8 || size > uint64(len(data)) {
+			return nil, nil, false
+		}
+		length, data = integer(data[:size]), data[size:]
+	}
+	if length > uint64(len(data)) {
+		return nil, nil, false
+	}
+	return data[:length], data[length:], true
+}
+
+// cutTag splits off a tag, in BER-OID.
+func cutTag(data []byte) (tag uint64, rest []byte) {
+	const more = 0x80
+	for i, b := range data {
+		if tag = tag<<7 | uint64(b&^more); b < more {
+			return tag, data[i+1:]
+		}
+	}
+	return 0, nil
+}
+
+// checks reports whether a packet ends in its checksum, which is the sum of all 16-bit words before.
+func checks(packet []byte) bool {
+	var sum uint16
+	end := len(packet) - 2
+	for i, b := range packet[:end] {
+		sum += uint16(b) << (8 * (1 - i%2))
+	}
+	return bytes.HasSuffix(packet[:end], []byte{1, 2}) && sum == binary.BigEndian.Uint16(packet[end:])
+}
+
+// datalink follows a stream of packets. A sender may leave out what has not changed, but so may one whose receiver has failed,
+// so a value is dropped unless it is repeatedWithin.
+type datalink [len(items)]struct {
+	value any
+	told  time.Time
+}
+
+const repeatedWithin = 1250 * time.Millisecond
+
+// take reads some KLV, and returns false unless that has a whole packet with its checksum right.
+func (d *datalink) take(now time.Time, klv []byte) (found bool) {
+	for len(klv) > len(datalinkKey) {
+		set, rest, ok := cutValue(klv[len(datalinkKey):])
+		if ok && bytes.HasPrefix(klv, []byte(datalinkKey)) && checks(klv[:len(klv)-len(rest)]) {
+			d.takeSet(now, set)
+			found = true
+		}
+		klv = rest
+	}
+	return found
+}
+
+func (d *datalink) takeSet(now time.Time, set []byte) {
+	for len(set) > 0 {
+		tag, rest := cutTag(set)
+		value, rest, _ := cutValue(rest)
+		for i, item := range items {
+			if item.tag == tag {
+				d[i].value, d[i].told = item.read(value), now
+			}
+		}
+		set = rest
+	}
+}
+
+// json returns the values that are known.
+func (d *datalink) json(now time.Time) string {
+	var pairs []string
+	for i, known := range d {
+		if known.value != nil && now.Sub(known.told) <= repeatedWithin {
+			var value strings.Builder
+			encoder := json.NewEncoder(&value)
+			encoder.SetEscapeHTML(false)
+			encoder.Encode(known.value) // a finite number or a string
+			pairs = append(pairs, `"`+items[i].name+`":`+strings.TrimSpace(value.String()))
+		}
+	}
+	return "{" + strings.Join(pairs, ",") + "}"
+}
