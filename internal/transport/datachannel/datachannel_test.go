@@ -132,6 +132,7 @@ func TestWhatIsAcknowledgedAndDelivered(t *testing.T) {
 		{"a loss is acknowledged as if it had come", [][]byte{data(3, whole, "c")}, []uint32{3}, nil, []string{"c"}},
 		{"what was overtaken is still delivered", [][]byte{data(2, whole, "b"), data(1, whole, "a")}, []uint32{2, 2}, nil, []string{"b", "a"}},
 		{"so is what the far end gave up", [][]byte{appendForwardTSN(appendCommonHeader(nil, 1), 9)}, []uint32{9}, nil, nil},
+		{"what it gave up long ago is in no hurry", [][]byte{data(200, whole, "a"), appendForwardTSN(appendCommonHeader(nil, 1), 9)}, []uint32{200}, []uint32{200}, []string{"a"}},
 		{"fragments make a message", [][]byte{data(1, flagFirst, "a"), data(2, 0, "b"), data(3, flagLast, "c")}, nil, []uint32{3}, []string{"abc"}},
 		{"unless one is lost", [][]byte{data(1, flagFirst, "a"), data(3, flagLast, "c")}, []uint32{3}, nil, nil},
 		{"or they are too many", [][]byte{data(1, flagFirst, long), data(2, flagLast, "b")}, []uint32{1}, []uint32{2}, nil},
