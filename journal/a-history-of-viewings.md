@@ -49,3 +49,9 @@ The store counted 55 MB when the heap had 46.
 
 Three relays with `--state-dir`, three cameras and twelve viewers, once. One relay was paused for 14 s; one was killed and came back with an empty disk; one was drained; then all were killed and restarted.
 The answer had twelve viewings. Its six gaps were the times that a relay had been away, and began at most 2 s before each fault. A failover left 1.1 s not known after the pause, and 2.9 s after the kill.
+
+## A reason that was wrong
+
+A recorder that shares no code with the history cut a viewer's link to 60 kbps, and the next 33 s were put down to "starting, or still measuring the link".
+A feed says that whenever it waits for a keyframe. Changing what it says would change what viewers do, so only the operator's sample was mended: after a session's first 3 s, such a stop has a cause that is not known.
+The viewer's own words for it are as they were.

@@ -184,6 +184,10 @@ func (w *watcher) viewerState() ViewerState {
 	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted, w.feed.Grace > 0}
 }
 
+// A feed says Starting whenever it waits for a keyframe that it can send, as it also does on a link that is too thin
+// for any. After longestStart that is no explanation, and operators are told that the cause is not known.
+const longestStart = 3 * time.Second
+
 // ViewersAt is Viewers for operators, but only this loop's, in no order. It needs no Control.
 // A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
 func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
@@ -196,6 +200,8 @@ func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
 			v := w.viewerState()
 			if v.Layer != media.NoLayer && w.outlet.silent(now) {
 				v.Layer, v.Why = media.NoLayer, control.NoCamera
+			} else if v.Layer == media.NoLayer && v.Why == control.Starting && now.Sub(w.openedAt) > longestStart {
+				v.Why = control.Undelivered
 			}
 			viewers = append(viewers, v)
 		}

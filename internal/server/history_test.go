@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,6 +140,34 @@ func TestTheHistoryOutlivesARestart(t *testing.T) {
 			t.Errorf("it has %+v", answer)
 		}
 	})
+}
+
+func TestALongWaitForAKeyframeIsNotPutDownToStarting(t *testing.T) {
+	f := newFirm(t)
+	r, camera, began := f.lone(), footage.Pipeline().Camera(0), time.Now()
+	var deaf atomic.Bool
+	publisher := testkit.Must(client.Publish(client.PublishConfig{Relays: []string{r.url}, Camera: "drone", Token: f.token(token.Everything), Layers: 1}))
+	t.Cleanup(publisher.Close)
+	key, delta := camera.Next()[0], camera.Next()[0]
+	repeat(t, footage.FrameInterval, func(now time.Time) {
+		frame := delta
+		if !deaf.Load() && now.UnixMilli()%500 < 50 {
+			frame = key
+		}
+		publisher.Write(client.Frame{Keyframe: frame.Keyframe, Captured: now, Data: frame.Data})
+	})
+	f.awaitListed(r, "drone")
+	deaf.Store(true)
+	time.Sleep(time.Second) // by when the last keyframe is too old to be sent
+	f.watch(r, "drone", client.WatchConfig{})
+	var viewings []history.Viewing
+	eventually(t, "a long stop is on record", func() bool {
+		viewings = f.past(r, began).Viewings
+		return len(viewings) == 1 && viewings[0].Ms[history.Stopped] >= 8000
+	})
+	if reason := viewings[0].Reason; reason != control.Undelivered.String() {
+		t.Errorf("its main reason is %q", reason)
+	}
 }
 
 func TestTheHistoryIsForOperatorsAndRefusesBadTimes(t *testing.T) {
