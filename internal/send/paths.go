@@ -40,9 +40,9 @@ type paths struct {
 	trips  ring.Ring[trip] // numbered as in the Ledger
 	told   int64           // the first whose fate the Ledger has yet to hear
 
-	open, metered session.PathSet
-	forecastAt    units.Instant
-	forced        session.Path // takes the next packet, unless it is noPath
+	open, metered, silent session.PathSet
+	forecastAt            units.Instant
+	forced                session.Path // takes the next packet, unless it is noPath
 
 	reported units.Instant
 	spacing  time.Duration // between reports
@@ -127,7 +127,7 @@ func (p *paths) forecast(now units.Instant) {
 		return
 	}
 	p.forecastAt = now
-	p.open, p.metered = p.shell.Open()
+	p.open, p.metered, p.silent = p.shell.Open()
 	late := max(0, now.Sub(p.reported)-p.spacing)
 	for i := range p.routes {
 		if r := &p.routes[i]; p.reported == 0 {
@@ -151,7 +151,8 @@ func (p *paths) widest() (best *route) {
 // working returns the paths that may be given video: those that have not stalled, and a metered one only if there is no other.
 func (p *paths) working() (set session.PathSet) {
 	for on := range noPath {
-		if p.open.Has(on) && !p.routes[on].stalled() {
+		// A session that was a standby has no reports yet, but its Pings have shown which paths are dead.
+		if r := &p.routes[on]; p.open.Has(on) && !r.stalled() && (r.measured || !p.silent.Has(on)) {
 			set = set.With(on)
 		}
 	}

@@ -14,8 +14,8 @@ import (
 // twoPaths counts the packets on each.
 type twoPaths [2]int
 
-func (*twoPaths) Open() (open, metered session.PathSet) { return 0b11, 0 }
-func (p *twoPaths) SendOn(on session.Path, _, _ []byte) { p[on]++ }
+func (*twoPaths) Open() (open, metered, silent session.PathSet) { return 0b11, 0, 0 }
+func (p *twoPaths) SendOn(on session.Path, _, _ []byte)         { p[on]++ }
 
 func TestReportsThatMakeNoSenseKeepSeveralPathsWithinTheirBounds(t *testing.T) {
 	shell, random := new(twoPaths), rand.New(rand.NewPCG(1, 1))

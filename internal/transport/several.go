@@ -67,9 +67,14 @@ func (c *copies) Write(trains []link.Train, expires units.Instant) {
 func (*copies) Close() {}
 
 // Open implements session.Paths.
-func (s *several) Open() (open, metered session.PathSet) {
+func (s *several) Open() (open, metered, silent session.PathSet) {
 	sets := s.sets.Load()
-	return session.PathSet(sets), session.PathSet(sets >> 8)
+	return session.PathSet(sets), session.PathSet(sets >> 8), session.PathSet(sets >> 16)
+}
+
+func (s *several) storeSets() {
+	open, metered, silent := s.Table.Open()
+	s.sets.Store(uint32(open) | uint32(metered)<<8 | uint32(silent)<<16)
 }
 
 // SendOn implements session.Paths.
@@ -89,6 +94,7 @@ func (s *several) SendOn(on session.Path, head, body []byte) {
 func (s *several) send(head, body []byte) {
 	var routes copies
 	set := s.Message(s.engine.now)
+	s.storeSets()
 	for on, path := range s.paths {
 		if set.Has(session.Path(on)) {
 			routes[on] = path.Route
@@ -126,6 +132,7 @@ func (s *several) hear(path *path, size int, video bool) {
 	if s.Heard(path.number); video {
 		s.Carried(s.engine.now, path.number)
 	}
+	s.storeSets()
 	s.count(path.number, 0, size)
 }
 
@@ -171,8 +178,7 @@ func (s *several) prove(path *path) {
 	}
 	s.paths[path.number] = path
 	s.Proved(path.number, path.metered)
-	open, metered := s.Table.Open()
-	s.sets.Store(uint32(open) | uint32(metered)<<8)
+	s.storeSets()
 	if p.path != nil && (p.path == before || !p.path.proved) {
 		p.path, p.Route = path, path.Route
 	}

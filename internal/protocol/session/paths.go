@@ -18,8 +18,8 @@ func (s PathSet) Has(p Path) bool { return s&(1<<p) != 0 }
 // Paths is a shell's side of one session that has several. The machine chooses a path for each packet of video.
 // What it gives to [Sender.Send] goes on all that are in use, and the far machine gets only the first copy.
 type Paths interface {
-	// Open returns those that may be sent on, and which of them are metered.
-	Open() (open, metered PathSet)
+	// Open returns those that may be sent on, which of them are metered, and on which messages are going unanswered.
+	Open() (open, metered, silent PathSet)
 	// SendOn is [Sender.Send], on one path.
 	SendOn(on Path, head, body []byte)
 }

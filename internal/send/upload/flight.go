@@ -108,9 +108,7 @@ func (f *flight) take(s *path.Sample, r *reading) {
 	if r.packets++; s.Lost && f.losses.run == 0 {
 		r.runs++
 	}
-	if !f.Several() { // a pair measures one path at the most
-		f.bottleneck.add(s)
-	}
+	f.bottleneck.add(s)
 	if s.At >= f.since {
 		f.losses.add(s, f.queue)
 	}

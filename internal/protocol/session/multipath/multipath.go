@@ -25,6 +25,7 @@ const (
 // Table is one end's record of a session's paths. The zero Table has none open.
 type Table struct {
 	open, metered session.PathSet
+	silent        session.PathSet                 // as of the last message
 	unanswered    [session.MaxPaths]units.Instant // the first sending since anything was heard; zero if there was none
 	checked       [session.MaxPaths]units.Instant
 	rescued       units.Instant // when a metered path last carried video
@@ -38,11 +39,13 @@ func (t *Table) Proved(p session.Path, metered bool) {
 	t.Heard(p)
 }
 
-// Open returns the paths that may be sent on, and which of them are metered.
-func (t *Table) Open() (open, metered session.PathSet) { return t.open, t.metered }
+// Open is that of session.Paths.
+func (t *Table) Open() (open, metered, silent session.PathSet) { return t.open, t.metered, t.silent }
 
 // Heard notes any datagram from the far end, even a second copy.
-func (t *Table) Heard(p session.Path) { t.unanswered[p] = 0 }
+func (t *Table) Heard(p session.Path) {
+	t.unanswered[p], t.silent = 0, t.silent&^session.PathSet(0).With(p)
+}
 
 // Carried notes RTP that was sent or received.
 func (t *Table) Carried(now units.Instant, p session.Path) {
@@ -53,12 +56,13 @@ func (t *Table) Carried(now units.Instant, p session.Path) {
 
 // Message returns the paths on which to send one now.
 func (t *Table) Message(now units.Instant) session.PathSet {
-	free, answered := t.open&^t.metered, false
 	for p := range session.Path(session.MaxPaths) {
-		answered = answered || free.Has(p) && t.Silence(now, p) < meteredAfter
+		if t.Silence(now, p) >= meteredAfter {
+			t.silent = t.silent.With(p)
+		}
 	}
-	on := free
-	if !answered || t.rescued != 0 && now.Sub(t.rescued) < meteredFor {
+	on := t.open &^ t.metered
+	if on&^t.silent == 0 || t.rescued != 0 && now.Sub(t.rescued) < meteredFor {
 		on = t.open
 	}
 	for p := range session.Path(session.MaxPaths) {
