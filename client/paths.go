@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -22,7 +23,7 @@ type PathState string
 
 // The states.
 const (
-	PathUp     PathState = "up"     // a relay answers on it
+	PathUp     PathState = "up"     // a relay answers on it, by UDP
 	PathSilent PathState = "silent" // none has yet, or for a second
 	PathAbsent PathState = "absent" // the machine has no such interface or address at the moment
 )
@@ -57,13 +58,14 @@ func (c *connection) Paths() []PathStats {
 	var paths []PathStats
 	for i, m := range modems {
 		p := PathStats{Path: Path{c.modems[i].Name, c.modems[i].Metered}, State: PathSilent, Sent: int64(m.Sent), Received: int64(m.Received)}
-		if m.At.Addr.IsValid() {
-			p.Address = m.At.Addr.String()
+		at, absent := c.modems[i].Locate()
+		if absent == nil {
+			p.Address = at.Addr.String()
 		}
-		if m.Up {
+		if err := cmp.Or(absent, m.Refused); err != nil {
+			p.State, p.Problem = PathAbsent, err.Error()
+		} else if m.Up {
 			p.State, p.RTT = PathUp, m.RTT
-		} else if m.Absent != nil {
-			p.State, p.Problem = PathAbsent, m.Absent.Error()
 		}
 		paths = append(paths, p)
 	}

@@ -47,7 +47,7 @@ func logPaths(ctx context.Context, log *slog.Logger, paths func() []client.PathS
 			case p.State == client.PathAbsent:
 				log.Warn("a path is absent", "path", p.Name, "why", p.Problem)
 			default:
-				log.Warn("no relay answers on a path; has it a signal, and a default route?", "path", p.Name)
+				log.Warn("no relay answers by UDP on a path; has it a signal, and a default route?", "path", p.Name)
 			}
 			if seconds%60 == 0 {
 				log.Info("path", "path", p.Name, "state", p.State, "rtt", p.RTT.Round(time.Millisecond), "sent_bytes", p.Sent, "received_bytes", p.Received)

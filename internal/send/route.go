@@ -73,6 +73,7 @@ func (r *route) learn(now, arrived units.Instant, trips *ring.Ring[trip]) {
 	r.samples = r.samples[:0]
 	for ; r.flight.Tail() < end; r.flight.Pop() {
 		t := trips.At(*r.flight.Oldest())
+		r.overdue = 0
 		// One that was given up went missing in an outage, which says nothing of the time after it.
 		if t.passed = true; t.fate == received || t.fate == missing && !t.abandoned {
 			r.samples = append(r.samples, path.Sample{Sent: path.Sent{At: t.sent, Size: t.size}, Lost: t.fate == missing, Arrived: t.arrived})
@@ -95,13 +96,14 @@ func (r *route) learn(now, arrived units.Instant, trips *ring.Ring[trip]) {
 
 // forecast works out when the path will be free. The next report is so late.
 func (r *route) forecast(trips *ring.Ring[trip], late time.Duration) {
-	r.free, r.overdue = r.served, 0
+	r.free = r.served
 	rate, silent := r.rate(), r.silent.Add(late)
 	for i := r.flight.Tail(); i < r.flight.Head(); i++ {
 		t := trips.At(*r.flight.At(i))
 		r.free = max(r.free, t.sent).Add(rate.TimeFor(units.Bytes(t.size)))
 		if i == r.flight.Tail() && r.free < silent {
-			r.free, r.overdue = silent, silent.Sub(r.free)
+			// An old report that comes back by a longer path shows less, and is no sign of life.
+			r.free, r.overdue = silent, max(r.overdue, silent.Sub(r.free))
 		}
 		t.due = r.free
 	}

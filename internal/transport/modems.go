@@ -17,8 +17,7 @@ import (
 // ModemStats is how one of Config.Modems is doing, over all sessions.
 type ModemStats struct {
 	Up             bool  // some relay answers on it
-	Absent         error // why it could not be used, when that was last tried
-	At             modem.Place
+	Refused        error // why no socket could be opened on it, when that was last tried
 	RTT            time.Duration
 	Sent, Received units.Bytes // of RTP and RTCP, with their IP headers
 }
@@ -48,14 +47,15 @@ func (d *dialler) findModem(p *peer, on session.Path) {
 	plug.looking = true
 	go func(was modem.Place) {
 		var conn net.PacketConn
-		at, err := m.Locate()
-		if err == nil && at != was {
+		var err error
+		at, absent := m.Locate()
+		if absent == nil && at != was {
 			conn, err = m.Listen(at)
 		}
 		queued := d.engine.inbox.put(func(units.Instant) {
-			plug.looking, d.modems[on].At, d.modems[on].Absent = false, at, err
+			plug.looking, d.modems[on].Refused = false, err
 			if conn != nil {
-				d.modems[on].Absent = d.plugIn(p, on, at, conn)
+				d.modems[on].Refused = d.plugIn(p, on, at, conn)
 			}
 		})
 		if !queued && conn != nil {
