@@ -112,7 +112,7 @@ func (c *camera) forwardable(now units.Instant) (*source, control.Run) {
 		if s.steered {
 			return s, s.run
 		}
-		return s, control.Run(c.video.Timeline)
+		return s, control.Run(s.ingest.Timeline())
 	}
 	for _, s := range c.sources {
 		if s.standsBy(now) {

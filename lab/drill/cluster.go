@@ -7,9 +7,11 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/link"
@@ -155,6 +157,9 @@ func (n *node) gatewayTo(peer *node) *link.Gateway {
 		},
 		Watch: func(request *http.Request, answer string) link.Tap {
 			camera := n.cameraAsked(request)
+			if strings.HasPrefix(request.URL.Path, whip.Prefix(session.Publish)) { // an edge forwards it
+				return n.tap(link.Up, answer, func(p packet) { n.sink.Carry(p.carry(camera, n.index, peer.index)) })
+			}
 			return n.tap(link.Down, answer, func(p packet) { n.sink.Carry(p.carry(camera, peer.index, n.index)) })
 		},
 		Dropped: func(at units.Instant, why netem.Verdict, offer *http.Request) {

@@ -78,7 +78,8 @@ func (n *node) spawn() error {
 	if n.playing.Load() {
 		now = n.now()
 	}
-	n.settings.Peers = n.urls(n.scenario.Fleet(now))
+	n.settings.Peers = n.urls(n.scenario.Members(n.zone.EdgeName(), now))
+	n.settings.Edge, n.settings.Upstream = n.zone.EdgeName(), n.urls(n.scenario.Members("", now))
 	p.orders = json.NewEncoder(input)
 	p.order(n.settings)
 	n.process.Store(p)

@@ -32,6 +32,8 @@ type settings struct {
 	Capacity   int
 	Loops      int // to spread sessions over from the first, if more than one
 	Zone       string
+	Edge       string
+	Upstream   []string // for an Edge
 	Sites      site.List
 	ClockError time.Duration
 	Asymmetry  wayback.Asymmetry
@@ -72,6 +74,13 @@ func ServeRelay(ctx context.Context, policy feed.NewPolicy, input io.Reader, out
 	}
 	if taken(s.UDP) {
 		config.UDP = ""
+	}
+	if s.Edge != "" {
+		credential, err := s.makeEdge(&config)
+		if err != nil {
+			return err
+		}
+		defer credential.Close()
 	}
 	running, err := server.Start(config)
 	if err != nil {

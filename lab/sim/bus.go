@@ -93,7 +93,7 @@ func (c busClient) Publish(subject string, message []byte) {
 	message = bytes.Clone(message)
 	c.tell(func() {
 		for _, to := range c.bus.subscribers[subject] {
-			if to != c.relay && c.bus.outages+c.relay.busOutages+to.busOutages == 0 && to.side == c.relay.side && to.busSide == c.relay.busSide && to.edgeName() == c.relay.edgeName() {
+			if to != c.relay && c.bus.outages+c.relay.busOutages+to.busOutages == 0 && to.side == c.relay.side && to.busSide == c.relay.busSide && to.edgeName == c.relay.edgeName {
 				c.bus.deliver(c.relay, to, subject, message)
 			}
 		}

@@ -143,27 +143,19 @@ func (r *relay) peers() []session.Address {
 	if len(r.sim.scenario.Zones) == 0 {
 		return r.sim.addresses
 	}
-	return r.sim.membersOf(r.edgeName())
-}
-
-// edgeName returns the relay's zone if that can only dial out, and so is no member of the cluster. Otherwise it returns "".
-func (r *relay) edgeName() string {
-	if z := r.sim.scenario.Edge(r.place); z != nil && !z.Inbound {
-		return string(z.Name)
-	}
-	return ""
+	return r.sim.membersOf(r.edgeName)
 }
 
 func (r *relay) edge() relays.Edge {
-	if r.edgeName() == "" {
+	if r.edgeName == "" {
 		return relays.Edge{}
 	}
-	return relays.Edge{Name: r.edgeName(), Upstream: r.sim.membersOf("")}
+	return relays.Edge{Name: r.edgeName, Upstream: r.sim.membersOf("")}
 }
 
 // membersOf returns the relays that an edge has by now, or with no name, the cluster.
 func (m *sim) membersOf(edge string) []session.Address {
-	return m.addressesOf(slices.DeleteFunc(m.scenario.Fleet(m.world.Now()), func(i int) bool { return m.relays[i].edgeName() != edge }))
+	return m.addressesOf(m.scenario.Members(edge, m.world.Now()))
 }
 
 func (m *sim) addressesOf(relays []int) (addresses []session.Address) {

@@ -26,6 +26,7 @@ type relay struct {
 	busServer  *host         // from which its messages set out
 	busOutages int           // of its own
 	process    *relays.Relay // nil while it is dead
+	edgeName   string
 	starts     uint64
 	draining   bool
 	wallError  time.Duration // what NTP leaves
@@ -38,7 +39,7 @@ func (m *sim) addRelay(i int) {
 	r := &relay{host: m.newHost(m.world.Island(relayStage), scenario.Cluster, i, clock)}
 	r.wallError = m.scenario.RelayClock(i) + time.Duration((10*random.Float64()-5)*float64(time.Millisecond))
 	r.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 8189)
-	r.reader, r.place = r.Timer(r.read), m.scenario.ZoneOf(i).Name
+	r.reader, r.place, r.edgeName = r.Timer(r.read), m.scenario.ZoneOf(i).Name, m.scenario.ZoneOf(i).EdgeName()
 	address := session.Address(scenario.RelayURL(i))
 	m.relays, m.addresses, m.byAddress[address] = append(m.relays, r), append(m.addresses, address), r
 	r.After(-r.Now(), r.observe)

@@ -24,3 +24,6 @@ func (s *Session) Codec() media.Codec {
 	}
 	return s.codec
 }
+
+// Timeline returns the video's, or zero before any has come.
+func (s *Session) Timeline() uint32 { return s.timeline }
