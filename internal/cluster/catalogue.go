@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // Catalogue is the cameras of the whole cluster as of one instant, and what it may lack. It is made of each relay's
@@ -24,6 +25,8 @@ type Catalogue struct {
 	Age time.Duration
 	// Removed is how many relays it leaves out on an operator's word.
 	Removed int
+	// SilentEdges may have other cameras, which Complete does not allow for.
+	SilentEdges []token.Pass
 }
 
 // roster is some cameras of one relay.
@@ -77,7 +80,7 @@ func (n *Node) Refresh(now units.Instant) *Round {
 
 // Catalogue returns the cameras that are known. own is this relay's Statement.
 func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
-	c := Catalogue{Relays: []session.Address{n.self}, Partial: !n.KnowsAllMembers() || !n.caughtUp}
+	c := Catalogue{Relays: []session.Address{n.self}, Partial: !n.KnowsAllMembers() || !n.caughtUp, SilentEdges: n.SilentEdges(now)}
 	c.rosters = append(make([]roster, 0, len(n.list)+4), roster{n.self, byOldClaim, n.roster()})
 	mine := own.kept(now)
 	for i, claim := range mine.here {

@@ -53,6 +53,8 @@ type announcement struct {
 	// Claims are those that have changed or, if Roster is set, all of them.
 	Claims []Claim `json:"claims,omitempty"`
 	Roster bool    `json:"roster,omitempty"`
+	// Edges are those that have reported since the last beat or, to one peer, all.
+	Edges []edgeWord `json:"edges,omitempty"`
 	// Call asks everyone to send their roster to the caller's inbox.
 	Call bool `json:"call,omitempty"`
 	// News says that this is no beat, and counts against the fleet's budget.
@@ -91,6 +93,7 @@ type Node struct {
 	Directory
 	membership
 	config Config
+	edges  map[string]*edge
 
 	rounds             []*Round // that are not over
 	lastCall, nextCall *Round
@@ -106,7 +109,7 @@ type Node struct {
 
 // Join starts listening to the cluster.
 func Join(now units.Instant, c Config) *Node {
-	n := &Node{config: c, nextBeat: now, nextAt: units.Never, repeatAt: units.Never}
+	n := &Node{config: c, edges: map[string]*edge{}, nextBeat: now, nextAt: units.Never, repeatAt: units.Never}
 	n.Directory = Directory{Peers: newPeers(now, c), own: map[string]Claim{}, locations: map[string]Location{}, sightings: map[string]sighting{}}
 	n.caughtUp = len(c.Seeds) > 0 && len(n.list) == 0
 	c.Bus.Subscribe(inbox(c.Self))
@@ -135,6 +138,9 @@ func (n *Node) Heard(now units.Instant, message []byte) error {
 		return errors.New("cluster: too many relays")
 	}
 	n.learn(now, p, a)
+	for _, word := range a.Edges {
+		n.learnOfEdge(now, word)
+	}
 	// Cameras may have moved while the Bus was away, or before it was first reached.
 	if n.caughtUp && wasIsolated {
 		n.next.Call = true
@@ -144,13 +150,15 @@ func (n *Node) Heard(now units.Instant, message []byte) error {
 		n.budget.spend(now)
 	}
 	if a.Call {
-		n.Greet(a.Address)
+		n.Greet(now, a.Address)
 	}
 	return nil
 }
 
 // Greet sends this relay's roster to a peer that may have missed some of what it said.
-func (n *Node) Greet(relay session.Address) { n.say(inbox(relay), announcement{Roster: true}) }
+func (n *Node) Greet(now units.Instant, relay session.Address) {
+	n.say(inbox(relay), announcement{Roster: true, Edges: n.edgeWords(now, true)})
+}
 
 // Announce tells the others that this relay's Load has changed: at once, or with
 // the next beat if the fleet has more news than its budget.
@@ -180,6 +188,7 @@ func (n *Node) Advance(now units.Instant) units.Instant {
 			n.nextBeat = now.Add(recall)
 		}
 		n.expire(now)
+		n.next.Edges = n.edgeWords(now, false)
 		n.speak()
 	case now >= n.nextAt && n.budget.allows(now):
 		n.budget.spend(now)

@@ -26,7 +26,7 @@ func newDirect(now units.Instant, r *Relay, broker session.Bus) *direct {
 	d := &direct{r: r}
 	d.Mesh = mesh.New(now, mesh.Config{
 		Self: r.config.Address, Shell: d, Broker: broker, Heard: r.hear,
-		Joined: func(_ units.Instant, peer session.Address) { r.cluster.Greet(peer) },
+		Joined: func(now units.Instant, peer session.Address) { r.cluster.Greet(now, peer) },
 	})
 	d.SetPeers(now, r.config.Peers)
 	return d

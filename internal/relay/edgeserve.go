@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"fmt"
+
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -88,4 +90,17 @@ func (c *camera) headOf(now units.Instant, edge string) session.Address {
 	}
 	chosen.head = true
 	return chosen.relay
+}
+
+// unlessBeyondAnEdge takes back the denial of a camera that a silent edge may have.
+func (r *Relay) unlessBeyondAnEdge(now units.Instant, camera string, refusal *session.Refusal) *session.Refusal {
+	if refusal == nil || refusal.Reason != session.NoCamera {
+		return refusal
+	}
+	for _, edge := range r.cluster.SilentEdges(now) {
+		if edge.MayPublish(camera) {
+			return &session.Refusal{Reason: session.NotKnown, Detail: fmt.Sprintf("it is not known whether %q is live, since the edge %s has been out of touch; try again", camera, edge.Edge)}
+		}
+	}
+	return refusal
 }

@@ -66,5 +66,5 @@ func (r *Relay) Deny(now units.Instant, camera string, call *cluster.Round) *ses
 	if relay := r.cluster.Sighted(now, camera); !r.cluster.Current(now, relay) {
 		r.neighbour(now, relay) // it was taken for dead, and may have others
 	}
-	return refusal
+	return r.unlessBeyondAnEdge(now, camera, refusal)
 }

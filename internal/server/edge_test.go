@@ -217,3 +217,38 @@ func TestARevocationReachesAnEdgeAndOutlastsARestartWithNoLink(t *testing.T) {
 		t.Errorf("the revoked token got %d from the relay that kept its disk, and %d from one with an empty disk", revoked, unknown)
 	}
 }
+
+func TestTheClusterDeniesNoCameraThatASilentEdgeMayHave(t *testing.T) {
+	f := newFirm(t)
+	shore := f.stateful(server.Config{StateDir: t.TempDir()}, server.Config{StateDir: t.TempDir()})
+	ship := f.edge(token.Grant{Edge: "ship", Publish: []string{"deck-*"}}, shore[0].url, 1)
+	says := func(r relay, camera string, status int) bool {
+		bearer := f.token(watching(camera))
+		got, known := call("POST", r.url+"/whep/"+camera, bearer, offer("player")), status == http.StatusNotFound
+		return got.StatusCode == status && (known || strings.Contains(got.body, "the edge ship")) &&
+			get[struct{ Complete bool }](r.url+"/api/cameras", bearer).Complete == known
+	}
+	eventually(t, "the edge has reported", func() bool { return strings.Contains(ship.log.String(), "in touch with the cluster") })
+	eventually(t, "404 while it is heard", func() bool { return says(shore[0], "deck-1", 404) && says(shore[1], "deck-1", 404) })
+	ship.relays[0].Close()
+	eventually(t, "503 from a relay that it never reported to", func() bool { return says(shore[1], "deck-1", 503) && says(shore[1], "quay", 404) })
+	late := f.start(server.Config{BusListen: "127.0.0.1:0", BusRoutes: []string{shore[0].Addrs().Bus}, StateDir: t.TempDir()})
+	eventually(t, "and from one that starts later", func() bool {
+		if call("POST", late.url+"/whep/deck-1", f.token(watching("*")), offer("player")).StatusCode == http.StatusNotFound {
+			t.Fatal("it denied the camera")
+		}
+		return says(late, "deck-1", 503)
+	})
+	f.revoke(shore[0], strings.TrimSpace(string(testkit.Must(os.ReadFile(ship.credential)))))
+	eventually(t, "404 once the edge is revoked", func() bool { return says(shore[1], "deck-1", 404) })
+}
+
+func TestAnEdgeForwardsAStockEncoder(t *testing.T) {
+	f := newFirm(t)
+	shore := f.lone()
+	ship := f.edge(token.Grant{Edge: "ship", Publish: []string{"drone"}}, shore.url, 1)
+	bareEncoder{offer: "ffmpeg", path: "/whip/drone", payloadType: 106, layers: []int{0}, token: ship.crew()}.publish(ship.firm, ship.relays[0])
+	v := f.watch(shore, "drone", client.WatchConfig{})
+	v.await("video, with no age from capture", func(frame client.Frame) bool { return !proved(frame) })
+	decodes(t, v.got())
+}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/still"
@@ -118,8 +119,19 @@ func (s *Server) hearEdge(w http.ResponseWriter, r *http.Request) *problem {
 		return refuse(http.StatusBadRequest, "load must be an edge's figures, as JSON of at most %d bytes", longestEdgeReport)
 	}
 	s.edges.hear(time.Now(), e)
+	s.endpoint.Post(func(now units.Instant) { s.relay.Cluster().HeardEdge(now, pass) })
 	reply(w, http.StatusOK, struct{}{})
 	return nil
+}
+
+func (s *Server) forgetLapsedEdges(units.Instant) {
+	s.relay.Cluster().ForgetEdges(func(pass token.Pass) bool { return s.door.keys != nil && s.door.lapsed(pass, time.Now()) != nil })
+}
+
+// seenBy marks a Catalogue as partial, if an edge that is silent may have a camera for that token.
+func seenBy(pass token.Pass, c relay.Catalogue) relay.Catalogue {
+	c.Partial = c.Partial || slices.ContainsFunc(c.SilentEdges, func(edge token.Pass) bool { return edge.Edge != pass.Edge && pass.MayWatchSomeOf(edge.Grant) })
+	return c
 }
 
 // edgeListing is the cameras that an edge may pull.
@@ -139,7 +151,7 @@ func (s *Server) listForEdge(w http.ResponseWriter, r *http.Request) *problem {
 	if err != nil {
 		return stuck
 	}
-	listing := edgeListing{Cameras: map[string]media.Description{}, Complete: catalogue.Complete(), AgeMs: (catalogue.Age + s.catalogue.goodFor).Milliseconds()}
+	listing := edgeListing{Cameras: map[string]media.Description{}, Complete: seenBy(pass, catalogue).Complete(), AgeMs: (catalogue.Age + s.catalogue.goodFor).Milliseconds()}
 	locations, _ := catalogue.Catalogue.Page("", math.MaxInt, pass.MayPull)
 	for _, at := range locations {
 		listing.Cameras[at.Camera] = at.Video

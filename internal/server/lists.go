@@ -26,7 +26,7 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if err != nil {
 		return stuck
 	}
-	catalogue = s.upstream.addTo(catalogue)
+	catalogue = s.upstream.addTo(seenBy(pass, catalogue))
 	query, answer := r.URL.Query(), map[string]any{"complete": catalogue.Complete()}
 	limit, noLimit := strconv.Atoi(query.Get("limit"))
 	if noLimit != nil {

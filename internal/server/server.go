@@ -202,6 +202,7 @@ func (s *Server) keepHouse() {
 			s.crowd.sweep(now)
 			s.endpoint.Post(s.setWallClock)
 			s.endpoint.Post(s.heedDoor)
+			s.endpoint.Post(s.forgetLapsedEdges)
 			s.takeSample()
 		case <-s.life.Done():
 			return

@@ -20,7 +20,7 @@ import (
 
 const (
 	// An edge's relay reports to the cluster this often, and asks for its cameras no oftener.
-	upstreamEvery = 2 * time.Second
+	upstreamEvery = cluster.EdgeEvery
 	// upstreamPatience allows for a new connection over a satellite.
 	upstreamPatience = 3 * time.Second
 	// After upstreamSilence the link counts as down, and what the cluster last listed is no longer repeated.

@@ -31,6 +31,19 @@ func CheckEdge(name string) error {
 // MayPull reports whether g is an edge's, and allows it the camera's live video. That is no leave to watch, as recordings need.
 func (g Grant) MayPull(camera string) bool { return g.Edge != "" && matches(g.Watch, camera) }
 
+// MayWatchSomeOf reports whether g's patterns for watching may match a name that other may publish. In doubt it says so.
+func (g Grant) MayWatchSomeOf(other Grant) bool {
+	fixedStart := func(pattern string) string { return pattern[:strings.IndexAny(pattern+"*", `*?[\`)] }
+	for _, watch := range g.Watch {
+		for _, publish := range other.Publish {
+			if a, b := fixedStart(watch), fixedStart(publish); strings.HasPrefix(a, b) || strings.HasPrefix(b, a) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // EdgeCredential is an edge's own token, with what that says of itself.
 type EdgeCredential struct {
 	Text, Edge string
