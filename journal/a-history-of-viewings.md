@@ -45,6 +45,10 @@ The obvious place is the offer's URL. But browsers keep CORS preflights by URL, 
 That is about a twentieth of a core, on a relay that needs ten for so many top-layer viewers. Sending only the parts whose state has changed would save most of it, and was not worth a second kind of message.
 The store counted 55 MB when the heap had 46.
 
+**The effect on video was not settled.** `steadycast bench --relays 3 --cores 3 --cameras 40 --zipf 1.1 --mix base` was run in turn with and without the history, three times each, on a host with a load of about 100.
+With 2,400 viewers no run of either counted. With 1,200, one of each did: 1.39 cores and 40 ms of added delay at p99 without, and 1.54 cores and 50 ms with.
+That is ten times the CPU that the table accounts for, but the other four runs delivered 8 to 22% of their frames, with either build. It needs a quiet host.
+
 ## On real processes
 
 Three relays with `--state-dir`, three cameras and twelve viewers, once. One relay was paused for 14 s; one was killed and came back with an empty disk; one was drained; then all were killed and restarted.
