@@ -18,6 +18,8 @@ const (
 	overtakenFades = 500
 	// On a thin link, a rise that firstFlight would make may be another connection's, such as the standby's handshake (RFC 6928).
 	firstFlight units.Bytes = 15_000
+	// No radio goes for steadyFor without a stall, at a mean rate that stays within a factor of steadyWithin.
+	steadyFor, steadyWithin = 12 * time.Second, 1.1
 )
 
 // stalls tells a radio that serves many in turn from a link of one rate. It stands still every few seconds, loses
@@ -28,6 +30,19 @@ type stalls struct {
 	drained     bool          // since the last
 	overtaken   time.Duration // the most by which a packet has lately come before an earlier one
 	lost        units.Instant // when the newest packet that is missing was sent
+	steady      plateau
+}
+
+// plateau is the latest stretch of time in which a rate has hardly changed.
+type plateau struct {
+	from        units.Instant
+	least, most units.Bitrate
+}
+
+func (p *plateau) add(now units.Instant, rate units.Bitrate) {
+	if p.least, p.most = min(p.least, rate), max(p.most, rate); p.most > p.least.Times(steadyWithin) {
+		*p = plateau{now, rate, rate}
+	}
 }
 
 // add takes a packet and the one before it, on a link of that rate.
@@ -36,6 +51,12 @@ func (t *stalls) add(now units.Instant, s, before *path.Sample, rate units.Bitra
 	rise := s.Queue - before.Queue
 	apart := s.At.Sub(before.At)
 	t.overtaken = max(t.overtaken-apart/overtakenFades, -rise-apart)
+	if t.habitual {
+		// Stalls that are over, as those of a busy host, must not keep a link of one rate from being probed.
+		// They are still remembered, so a single new one makes the habit again.
+		t.steady.add(now, rate)
+		t.habitual = now.Sub(max(t.last, t.steady.from)) < steadyFor
+	}
 	switch {
 	case !path.StoodStill(rise, apart):
 	case !t.drained, now.Sub(t.last) < oneStall:
