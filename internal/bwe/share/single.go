@@ -84,6 +84,7 @@ func (m *Member) outdated(now units.Instant, in *Input) bool {
 // weighEvidence takes the reading of a common ramp as evidence for or against there being neighbours.
 func (m *Member) weighEvidence(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	if m.established() || m.part.weight != 1 {
+		m.retestSharing(now, g, random)
 		return
 	}
 	c, r := &m.sharing, m.sweep.Reading
