@@ -27,6 +27,7 @@ type move struct {
 
 	rest      time.Duration
 	restUntil units.Instant
+	roomyAt   units.Instant // when the link that brings the camera last had room for all its layers
 }
 
 func (m *move) backOff(now units.Instant) {
@@ -69,6 +70,7 @@ func (c *camera) moveSome(now units.Instant, relay session.Address, viewers []*w
 func (c *camera) reviewMove(now units.Instant) {
 	m, r := &c.move, c.r
 	if m.to == "" {
+		c.bypassThinLink(now)
 		return
 	}
 	s, to := c.publisher(), r.describe(now, m.to)

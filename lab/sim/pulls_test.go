@@ -72,11 +72,10 @@ func TestVideoFlowsBeyondAThinLinkBetweenRelays(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
-	const file = "testdata/open/thin-backbone.yaml"
-	for _, variant := range variants(file) {
-		t.Run("thin-backbone"+variant, func(t *testing.T) {
+	for name, folder := range map[string]string{"thin-backbone": root + "/regressions/", "thin-backbone-and-no-seat": "testdata/"} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			holdsOnManySeeds(t, file+variant, check.BaseFlows)
+			holdsOnManySeeds(t, folder+name+".yaml", check.BaseFlows)
 		})
 	}
 }

@@ -1,4 +1,4 @@
-# A region's relays are cut off, and its viewers go to the camera's. Their feeds start there with no parity, so the first loss on the long way is a freeze.
+# A region's relays are cut off, and its viewers go to the camera's. Their feeds there have no parity for the first round trip, so a loss then is a freeze.
 seed: 2
 backbone: {delay: 2ms}
 links: {line: {capacity: 5Mbps, delay: [5ms, 30ms]}}

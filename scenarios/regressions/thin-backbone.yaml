@@ -1,4 +1,4 @@
-# The link between the relays falls to twice the middle layer. Those beyond it stay on that one, though their camera's relay has seats for them.
+# The link between the relays falls to twice the middle layer. Those beyond it are handed to their camera's relay, which has seats for them.
 duration: 70s
 relays: 3
 relay_capacity: 6
