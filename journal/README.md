@@ -196,6 +196,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Behind a proxy on the relay's machine, WebSockets escaped their site](a-site-behind-our-own-proxy.md)
 - [Bug 39: viewers with one address never left a base layer of 100 kbps](bug-39-a-crowd-on-a-thin-base-layer.md)
 - [Finding the viewers who share a bottleneck](finding-groups.md)
+- [A layer low for minutes, after a host was busy](after-a-busy-host.md)
 - [Many viewers behind one uplink](shared-uplinks.md)
 - [Named sites, and a shared budget](named-sites.md)
 - [One allocator, whose tallies carry their age](one-allocator.md)
@@ -259,6 +260,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Moving one camera](moving-one-camera.md)
 - [Pulls that adapt](pulls-that-adapt.md)
 - [One copy for each region, and viewers near home](one-copy-for-each-region.md)
+- [While a region is abroad, and coming home](a-region-abroad.md)
 - [Relays that know their zone](zones.md)
 - [Which seats are kept, and for whom](keeping-seats.md)
 - [A zone lost on real machines](a-zone-lost-on-real-machines.md)
