@@ -77,7 +77,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	}
 	e.At = time.Now().Unix() // tokens are dated by the signer's clock, which is more likely this one than a relay's
 	var receipt revocation.Receipt
-	if err := c.Operator.call(ctx, http.MethodPost, e, &receipt); err != nil {
+	if _, err := c.Operator.call(ctx, http.MethodPost, e, &receipt); err != nil {
 		return err
 	}
 	if receipt.Entry.ID != e.ID {
@@ -110,9 +110,11 @@ type revokedCommand struct {
 
 func (c *revokedCommand) Run(ctx context.Context) error {
 	var listing revocation.Listing
-	if err := c.Operator.call(ctx, http.MethodGet, nil, &listing); err != nil || listing.Revoked == nil {
+	relay, err := c.Operator.call(ctx, http.MethodGet, nil, &listing)
+	if err != nil || listing.Revoked == nil {
 		return cmp.Or(err, whip.ErrNoRelay)
 	}
+	fmt.Fprintf(os.Stderr, "In force on %s. A relay that is cut off from it may know of more.\n", relay)
 	for _, e := range listing.Revoked.Entries() {
 		if _, err := fmt.Printf("%s  %-10s  %q\n", time.Unix(e.At, 0).UTC().Format(time.RFC3339), kindOf(e), e.ID); err != nil {
 			return err
@@ -121,10 +123,10 @@ func (c *revokedCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// call asks one relay after another about revocations, until one answers or finds fault with the request.
-func (o operatorAccess) call(ctx context.Context, method string, body, into any) error {
+// call asks one relay after another about revocations, until one answers or finds fault with the request. It returns the one that answered.
+func (o operatorAccess) call(ctx context.Context, method string, body, into any) (session.Address, error) {
 	if err := o.Access.check(); err != nil {
-		return badInput(err)
+		return "", badInput(err)
 	}
 	dialer, relays := o.Access.dialer()
 	defer dialer.Close()
@@ -135,15 +137,15 @@ func (o operatorAccess) call(ctx context.Context, method string, body, into any)
 		status, err := dialer.Call(limited, method, string(relay)+revocation.Path, bearer, body, into)
 		switch cancel(); {
 		case err == nil:
-			return nil
+			return relay, nil
 		case status == http.StatusUnauthorized && noToken != nil:
-			return badInput(fmt.Errorf("the relay asks for an operator's token; give it as --token, or the signing key as --key (%w)", noToken))
+			return "", badInput(fmt.Errorf("the relay asks for an operator's token; give it as --token, or the signing key as --key (%w)", noToken))
 		case (status/100 == 4 && status != http.StatusTooManyRequests || status == http.StatusNotImplemented) && !errors.Is(err, whip.ErrNoRelay):
-			return badInput(fmt.Errorf("%s: %w", relay, err))
+			return "", badInput(fmt.Errorf("%s: %w", relay, err))
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", relay, err))
 	}
-	return errors.Join(failures...)
+	return "", errors.Join(failures...)
 }
 
 func (o operatorAccess) token() (string, error) {
