@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
-Object.assign(globalThis, { location: new URL('https://one.example/'), addEventListener() {} });
+Object.assign(globalThis, { location: new URL('https://one.example/'), history: { replaceState() {} }, addEventListener() {} });
 const { learnRelays, listCameras } = await import('../static/page.js');
 
 const listing = (...names) => names.map((name) => ({ name, relays: [] }));
