@@ -6,6 +6,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -42,5 +43,25 @@ viewers:
 		if err != nil || times[tc.given] == 0 || times[tc.never] > 0 {
 			t.Errorf("%s: the reasons were %v, and the error %v", tc.rule, times, err)
 		}
+	}
+}
+
+func TestAPictureThatKeepsBreakingOffIsNotSaidToBeStarting(t *testing.T) {
+	s := testkit.Must(scenario.Parse("reasons.yaml", []byte(`
+duration: 30s
+links:
+  thin: {capacity: 60kbps, delay: 20ms}
+cameras:
+  - {name: cam}
+viewers:
+  - {name: v, path: [thin], watch: {cameras: cam}, join: {over: 0s}}`), scenario.Options{}))
+	times := map[control.Why]int{}
+	err := sim.Run(t.Context(), s, check.New(s), sim.Options{Workers: 1, Observe: func(at time.Duration, _, _ int, v relay.ViewerState) {
+		if at > 10*time.Second && v.Layer == media.NoLayer {
+			times[v.Why]++
+		}
+	}})
+	if err != nil || times[control.Undelivered] == 0 || times[control.Starting] > 0 {
+		t.Errorf("with no layer the reasons were %v, and the error %v", times, err)
 	}
 }

@@ -119,7 +119,7 @@ const (
 	LateSource             // the camera's pictures are too old when they reach the relay
 	TooFar                 // the way to the viewer takes too long for a frame to be provably on time
 	MaybeShared            // the link is held to a share, since its readings are like those of other viewers
-	Undelivered            // the top layer is sent, and the viewer has no picture of it
+	Undelivered            // video is sent, and the viewer has no picture of it
 	RelayLink              // a link between two relays has no room for the higher layers
 	FarCamera              // the way from the camera's region takes too long for a frame to be provably on time
 	RelayBusy              // the relay is short of CPU

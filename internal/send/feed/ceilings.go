@@ -40,9 +40,13 @@ func (f *Feed) holdTo(now units.Instant, r selector.Reason, highest media.Layer)
 	c.Set(r, min(highest, c.Highest(now, r)), units.Never)
 }
 
-// why returns what people are told. A picture is not the best until that layer's keyframe has come.
+// why returns what people are told. A picture is not the best until that layer's keyframe has come,
+// and one that has broken off is not starting.
 func (f *Feed) why() control.Why {
-	if why := f.reason(); why != control.Best || f.stream.layer >= f.decision.Layer {
+	switch why := f.reason(); {
+	case why == control.Starting && f.stream.layer == media.NoLayer && f.Begun():
+		return control.Undelivered
+	case why != control.Best || f.stream.layer >= f.decision.Layer:
 		return why
 	}
 	return control.Starting
