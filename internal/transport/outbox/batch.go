@@ -106,7 +106,9 @@ func (b *batch) keep(head, body []byte, size int, sealed bool) {
 	end := b.size + copy(b.bytes[b.size:], head)
 	end += copy(b.bytes[end:], body)
 	b.packets = append(b.packets, packet{start: int32(b.size), end: int32(end), limit: int32(b.size + size), sealed: sealed})
-	b.size += size
+	if b.size += size; b.size+2*size < batchBytes {
+		prefetch.ToWrite(&b.bytes[b.size+size], size) // which a worker's core may have had last
+	}
 }
 
 // write seals the batch and writes it, with one call for each change of link.
