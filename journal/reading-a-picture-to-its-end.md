@@ -99,7 +99,8 @@ No second decoder was asked whether those pictures are valid. AV1 did not decode
 
 VP8 and VP9 showed every loss. VP8's arithmetic code has no end to check, and a reader of VP9 or AV1 would need their motion vectors.
 Nor can the agent tell an encoder from a media server that has numbered its packets anew. So a live picture that nothing can check is now withheld, unless with `--source-lossless`.
-**The cost:** a healthy source in such a codec needs that flag.
+**The cost:** a healthy source in such a codec needs that flag. That holds in a pipe too, whose writer may only be copying what reached it by RTP.
+At first the rule also darkened FFV1, HuffYUV, Ut Video and ProRes in a pipe, though no such writer can have had them in datagrams. They and their like are exempt.
 
 The reader used to give up for good once FLV had sent any further header, even the same one. Now it keeps the first. If the settings have really changed, and no keyframe repeats them,
 the pictures read as broken and are withheld, until a new connection brings the header. ffmpeg gives it to no output that we read, so a pipe stays dark.

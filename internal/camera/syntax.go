@@ -16,10 +16,13 @@ func readWhole(codec string) bool { return codec == "h264" || codec == "hevc" ||
 // In VP8 or VP9 it decodes whatever is left, and says nothing.
 var toldByDecoder = strings.Fields("mpeg1video mpeg2video mpeg4 h263 flv1 rawvideo wrapped_avframe v210 ppm pgm pam bmp png")
 
+// neverInDatagrams are codecs that neither RTP nor MPEG-TS brings to ffmpeg, so no hop on their way loses a part.
+var neverInDatagrams = strings.Fields("ffv1 huffyuv ffvhuff utvideo magicyuv prores dnxhd cfhd qtrle tiff targa dpx qoi gif r210 v308 v410")
+
 // checkSyntax takes the next packet. A picture that nothing can prove whole is damaged.
 func (f *follower) checkSyntax(d *decoder, packet []byte, key bool) {
 	switch {
-	case d.source.Unchecked, slices.Contains(toldByDecoder, f.codec):
+	case d.source.Unchecked, slices.Contains(toldByDecoder, f.codec), slices.Contains(neverInDatagrams, f.codec):
 	case f.parts.broken(f.codec, packet, key) || f.parts.checker.Tainted():
 		d.cut(partMissing)
 	case key && !d.source.Lossless && !f.parts.checker.Read():

@@ -123,7 +123,7 @@ func TestPicturesAreStillReadAfterFLVHasSentAnotherHeader(t *testing.T) {
 
 func TestACodecInWhichNoLossShowsIsWithheldUnlessTheCheckIsOff(t *testing.T) {
 	const vpx, all = " -deadline realtime -cpu-used 8 -lag-in-frames 0", 75 - leastSteps
-	for encoder, want := range map[string]int{"libvpx" + vpx: 0, "libvpx-vp9" + vpx: 0, "ljpeg -strict -1": 0, "rawvideo": all, "png": all} {
+	for encoder, want := range map[string]int{"libvpx" + vpx: 0, "libvpx-vp9" + vpx: 0, "ljpeg -strict -1": 0, "rawvideo": all, "png": all, "ffv1": all, "prores": all} {
 		stream := testkit.Must(os.ReadFile(encodeTo(t, "flight.nut", "-s 160x120 -g 10 -c:v "+encoder)))
 		if checked, unchecked := shown(t, stream, false), shown(t, stream, true); len(checked) != want || len(unchecked) != all {
 			t.Errorf("%s: %d pictures pass for whole, and %d unchecked", encoder, len(checked), len(unchecked))
