@@ -29,7 +29,7 @@ type revokeCommand struct {
 	What      string `arg:"" optional:"" name:"token-or-key" help:"A whole token, or a stream key or its ID."`
 	File      string `placeholder:"FILE" help:"Take that from a file instead."`
 	Name      string `help:"Every token that has been made with this --name. Those made later work."`
-	ID        string `name:"id" help:"The token that has this ID in the relays' logs, which is its jti."`
+	ID        string `name:"id" help:"The token that has this ID in the relays' logs, which is its jti; or the stream key that has it."`
 	StreamKey string `placeholder:"KEY" help:"A stream key, or its ID."`
 
 	Operator operatorAccess `embed:""`
@@ -50,12 +50,10 @@ func (c *revokeCommand) entry() (e revocation.Entry, err error) {
 	if len(slices.DeleteFunc([]string{c.What, c.File, c.Name, c.ID, c.StreamKey}, func(s string) bool { return s == "" })) != 1 {
 		return e, errors.New("give one thing to revoke: a token, a stream key, --name NAME or --id ID; --token is for your own, an operator's")
 	}
-	text := []byte(cmp.Or(c.What, c.StreamKey))
+	text := []byte(cmp.Or(c.What, c.StreamKey, c.ID))
 	switch {
 	case c.Name != "":
 		return revocation.Entry{Kind: revocation.Name, ID: c.Name}, nil
-	case c.ID != "":
-		return revocation.Entry{Kind: revocation.Token, ID: strings.TrimSpace(c.ID)}, nil
 	case c.File != "":
 		if text, err = textfile.Read(c.File); err != nil {
 			return e, err
@@ -63,6 +61,9 @@ func (c *revokeCommand) entry() (e revocation.Entry, err error) {
 	}
 	if id, expires, err := gateway.IdentifyKey(string(text)); err == nil {
 		return revocation.Entry{Kind: revocation.StreamKey, ID: id, Expires: expires.Unix()}, nil
+	}
+	if c.ID != "" {
+		return revocation.Entry{Kind: revocation.Token, ID: strings.TrimSpace(c.ID)}, nil
 	}
 	if pass, err := token.Inspect(strings.TrimSpace(string(text))); err == nil {
 		return revocation.Entry{Kind: revocation.Token, ID: pass.ID, Expires: max(0, pass.Expires.Unix())}, nil
