@@ -76,8 +76,11 @@ func (s *source) standsBy(now units.Instant) bool {
 
 // plead asks for a camera that viewers wait for, and whose own relay does not answer a pull.
 func (c *camera) plead(now units.Instant) {
-	r := c.r
-	if c.missingSince == 0 || now.Sub(c.missingSince) < pleadAfter || now.Sub(c.pleadedAt) < pleadEvery {
+	r, wait := c.r, pleadAfter
+	if c.uplink.inTouch(now) { // those who watch in the cluster cannot come to an edge
+		wait = dryAfter
+	}
+	if c.missingSince == 0 || now.Sub(c.missingSince) < wait || now.Sub(c.pleadedAt) < pleadEvery {
 		return
 	}
 	// From a relay that is cut off or drains, it would have to go on at once.

@@ -99,7 +99,7 @@ func (u *uplink) reviewReach(now units.Instant, s *source) {
 		u.wake(now)
 	case !u.released() && u.inTouch(now) && !partnerHeard && s.standsBy(now): // see plead
 		c.calledUntil, c.soughtUntil = now.Add(dryAfter), max(c.soughtUntil, now.Add(dryAfter))
-	case u.released() && now.Sub(u.noWorseAt) > inTouchFor && c.local(now) && c.move.to == "" && !c.departing() && now >= c.move.restUntil:
+	case u.released() && now.Sub(u.noWorseAt) > dryAfter && c.local(now) && c.move.to == "" && !c.departing() && now >= c.move.restUntil:
 		c.moveTo(now, s.partner)
 	}
 }

@@ -74,14 +74,15 @@ func TestAnEdgeKeepsEveryPromiseThroughFaults(t *testing.T) {
 		outages, faults, more string
 		unfeltAboard          bool
 	}{
-		"each of its relays dies":    {faults: eachDies},
-		"on several loops":           {faults: eachDies, more: "relay_loops: 3"},
-		"each pauses":                {faults: "{at: 12s, do: pause, relay: 4, for: 5s}, {at: 28s, do: pause, relay: 5, for: 1s}"},
-		"each is unplugged":          {faults: "{at: 12s, do: isolate, relay: 4, from: all, for: 8s}, {at: 30s, do: isolate, relay: 5, from: all, for: 1s}"},
-		"each drains":                {faults: "{at: 12s, do: drain, relay: 4, for: 8s}, {at: 30s, do: drain, relay: 5, for: 8s}", unfeltAboard: true},
-		"the cluster's zones fail":   {faults: "{at: 12s, do: kill, zone: eu/a, for: 5s}, {at: 32s, do: pause, zone: eu/b, for: 5s}", unfeltAboard: true},
-		"the cluster's relays drain": {faults: "{at: 12s, do: drain, relay: 0, for: 8s}, {at: 30s, do: drain, relay: 2}", unfeltAboard: true},
-		"the link goes":              {outages: "{at: 12s, for: 1500ms}, {at: 20s, for: 12s}", unfeltAboard: true},
+		"each of its relays dies":     {faults: eachDies},
+		"on several loops":            {faults: eachDies, more: "relay_loops: 3"},
+		"each pauses":                 {faults: "{at: 12s, do: pause, relay: 4, for: 5s}, {at: 28s, do: pause, relay: 5, for: 1s}"},
+		"each is unplugged":           {faults: "{at: 12s, do: isolate, relay: 4, from: all, for: 8s}, {at: 30s, do: isolate, relay: 5, from: all, for: 1s}"},
+		"each loses all other relays": {faults: "{at: 12s, do: isolate, relay: 4, from: cluster, for: 8s}, {at: 30s, do: isolate, relay: 5, from: cluster, for: 8s}"},
+		"each drains":                 {faults: "{at: 12s, do: drain, relay: 4, for: 8s}, {at: 30s, do: drain, relay: 5, for: 8s}", unfeltAboard: true},
+		"the cluster's zones fail":    {faults: "{at: 12s, do: kill, zone: eu/a, for: 5s}, {at: 32s, do: pause, zone: eu/b, for: 5s}", unfeltAboard: true},
+		"the cluster's relays drain":  {faults: "{at: 12s, do: drain, relay: 0, for: 8s}, {at: 30s, do: drain, relay: 2}", unfeltAboard: true},
+		"the link goes":               {outages: "{at: 12s, for: 1500ms}, {at: 20s, for: 12s}", unfeltAboard: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := runEdge(t, parse(t, fmt.Sprintf(bothWays, tc.outages, tc.faults, tc.more)))
