@@ -261,6 +261,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Moving one camera](moving-one-camera.md)
 - [Pulls that adapt](pulls-that-adapt.md)
 - [One copy for each region, and viewers near home](one-copy-for-each-region.md)
+- [Edges](edges.md)
 - [While a region is abroad, and coming home](a-region-abroad.md)
 - [Relays that know their zone](zones.md)
 - [Which seats are kept, and for whom](keeping-seats.md)

@@ -41,6 +41,7 @@ The fourth at first changed little, since it "shed" to the layer that it was on.
 - **A drain froze those ashore for 0.3 s,** as the other relay waited for keyframes. That one now pulls the forwarded layers first, and goes on from a named frame.
   This made it worse, at 93.8% good against 96.2%: the old relay sent on what it pulled back for 300 ms, which filled the link and shed the middle layer. With that stopped, 12 seeds had no freeze.
 - **A relay that lost the cluster kept its cameras** for as long as the cut lasted. It now hands them over if its peer is in touch, or the peer pleads for them.
+  After a plea's usual wait of 1 s, viewers ashore had begun to try other relays, and 2 seeds of 15 took over 3 s. After 0.3 s, none of 24 does.
 - **The cluster said 404 for a vessel's camera** from 6 s into an outage, while the crew watched it. A relay that remembered only what it had carried would still deny a camera that began meanwhile.
   So beats tell which edges are heard, and a silent one's whole `publish` grant is not known.
 
@@ -48,3 +49,7 @@ The fourth at first changed little, since it "shed" to the layer that it was on.
 
 A relay that starts must know what is revoked. Waiting for the cluster would leave a vessel dark after a power cut at sea.
 So it goes on after 5 s if its disk, or its peer, has ever had the cluster's list. That is what it would have known had it not restarted.
+
+## Still missed
+
+After an outage of 1.5 s, viewers ashore who had a top layer took 2.01 s to have a picture, on one seed of nine. `office-edge-thin` breaks `right_layer` or `base_flows`, for a few viewers, on three seeds of seven.
