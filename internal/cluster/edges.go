@@ -88,3 +88,18 @@ func (n *Node) SilentEdges(now units.Instant) (silent []token.Pass) {
 func (n *Node) ForgetEdges(lapsed func(token.Pass) bool) {
 	maps.DeleteFunc(n.edges, func(_ string, e *edge) bool { return lapsed(e.pass) })
 }
+
+// Edges returns the tokens of all that are known, by name.
+func (n *Node) Edges() (all []token.Pass) {
+	for _, name := range slices.Sorted(maps.Keys(n.edges)) {
+		all = append(all, n.edges[name].pass)
+	}
+	return all
+}
+
+// RecallEdges takes those that the last process knew. They are silent until they are heard.
+func (n *Node) RecallEdges(now units.Instant, all []token.Pass) {
+	for _, pass := range all {
+		n.learnOfEdge(now, edgeWord{Pass: pass, AgoMs: time.Hour.Milliseconds()})
+	}
+}

@@ -141,6 +141,9 @@ func (d *denials) whyBehind() string {
 
 // recallMembers tells the relay of those that the last process knew. Any peer's record of one is later.
 func (d *denials) recallMembers() {
+	if edges := d.saved.Edges; len(edges) > 0 {
+		d.endpoint.Do(d.life, func(now units.Instant) { d.relay.Cluster().RecallEdges(now, edges) })
+	}
 	var records []cluster.Record
 	for _, member := range d.saved.Members {
 		records = append(records, cluster.Record{Address: member, Standing: cluster.Member, AgeMs: math.MaxInt64})
@@ -157,7 +160,7 @@ func (d *denials) members(ctx context.Context) (denylist.Members, error) {
 		// A NATS on which nobody speaks does not show that there is nobody else.
 		m.Complete = !d.config.clustered() || r.Cluster().KnowsAllMembers() && len(standings)+len(d.namedPeers) > 0
 		maps.DeleteFunc(standings, func(_ session.Address, s cluster.Standing) bool { return s == cluster.Removed })
-		m.All = slices.Sorted(maps.Keys(standings))
+		m.All, m.Edges = slices.Sorted(maps.Keys(standings)), r.Cluster().Edges()
 		for _, record := range r.Cluster().Records(now) {
 			if standings[record.Address] != "" {
 				m.Heard = append(m.Heard, record.Address)

@@ -192,13 +192,7 @@ func TestARevocationReachesAnEdgeAndOutlastsARestartWithNoLink(t *testing.T) {
 	ship.watch(ship.relays[0], "deck", client.WatchConfig{Token: dismissed}).awaitVideo()
 	f.revoke(shore, dismissed)
 	eventually(t, "the viewer's session ends", func() bool { return strings.Contains(ship.log.String(), "ending a session") })
-	eventually(t, "the edge has saved it", func() bool {
-		files, _ := filepath.Glob(filepath.Join(ship.disks, "0", "*.json"))
-		return slices.ContainsFunc(files, func(file string) bool {
-			text, _ := os.ReadFile(file)
-			return strings.Contains(string(text), testkit.Must(token.Inspect(dismissed)).ID)
-		})
-	})
+	awaitSaved(t, filepath.Join(ship.disks, "0"), testkit.Must(token.Inspect(dismissed)).ID)
 
 	f.revoke(shore, strings.TrimSpace(string(testkit.Must(os.ReadFile(ship.credential)))))
 	eventually(t, "the edge's camera is gone from the cluster", func() bool {
@@ -251,4 +245,30 @@ func TestAnEdgeForwardsAStockEncoder(t *testing.T) {
 	v := f.watch(shore, "drone", client.WatchConfig{})
 	v.await("video, with no age from capture", func(frame client.Frame) bool { return !proved(frame) })
 	decodes(t, v.got())
+}
+
+func awaitSaved(t *testing.T, stateDir, text string) {
+	t.Helper()
+	eventually(t, text+" is on disk", func() bool {
+		files, _ := filepath.Glob(filepath.Join(stateDir, "*.json"))
+		return slices.ContainsFunc(files, func(file string) bool {
+			saved, _ := os.ReadFile(file)
+			return strings.Contains(string(saved), text)
+		})
+	})
+}
+
+func TestASilentEdgeIsKnownAfterTheWholeClusterRestarts(t *testing.T) {
+	f := newFirm(t)
+	disk := t.TempDir()
+	shore := f.start(server.Config{StateDir: disk})
+	ship := f.edge(token.Grant{Edge: "ship", Publish: []string{"deck-*"}}, shore.url, 1)
+	awaitSaved(t, disk, "deck-*")
+	ship.relays[0].Close()
+	shore.Close()
+	shore = f.start(server.Config{StateDir: disk})
+	eventually(t, "ready", func() bool { return call("GET", shore.url+"/readyz", "", "").StatusCode == http.StatusOK })
+	if got := call("POST", shore.url+"/whep/deck-1", f.token(watching("*")), offer("player")); got.StatusCode != 503 || !strings.Contains(got.body, "the edge ship") {
+		t.Errorf("%s %s", got.Status, got.body)
+	}
 }

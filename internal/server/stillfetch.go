@@ -107,7 +107,7 @@ func (s *stills) tryStill(ctx context.Context, q stillQuery, end time.Time) (bod
 
 // denyStill says that there is no such camera, if that can be known.
 func (s *stills) denyStill(ctx context.Context, camera string) *problem {
-	if !s.config.clustered() && s.upstream == nil && len(s.sample.Load().edges) == 0 {
+	if !s.config.clustered() && s.upstream == nil && !s.knowsEdges(ctx) {
 		return refuse(http.StatusNotFound, "no camera called %s is publishing", camera)
 	}
 	if refusal := s.confirmMissing(ctx, camera); refusal != nil {

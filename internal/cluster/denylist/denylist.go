@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 const (
@@ -50,11 +51,14 @@ type State struct {
 	Followed bool `json:"followed,omitempty"`
 	// Members are kept so that one which is down when all the others restart is still asked, and still named as unreached.
 	Members []session.Address `json:"members,omitempty"`
+	// Edges are the tokens of those that have reported, kept so that a silent one's cameras are not denied after such a restart.
+	Edges []token.Pass `json:"edges,omitempty"`
 }
 
 // Equal reports whether two states are the same.
 func (s State) Equal(other State) bool {
-	return s.List.Digest() == other.List.Digest() && s.Founded == other.Founded && s.Followed == other.Followed && slices.Equal(s.Members, other.Members)
+	return s.List.Digest() == other.List.Digest() && s.Founded == other.Founded && s.Followed == other.Followed && slices.Equal(s.Members, other.Members) &&
+		slices.EqualFunc(s.Edges, other.Edges, func(a, b token.Pass) bool { return a.Edge == b.Edge && a.ID == b.ID })
 }
 
 // Replica is one relay's copy. Its shell carries the exchanges, and saves its State.
@@ -102,11 +106,13 @@ type Members struct {
 	All      []session.Address
 	Heard    []session.Address // those that are known by more than a setting
 	Complete bool              // no more are expected to be found
+	Edges    []token.Pass
 }
 
 // SetMembers takes them whenever they may have changed.
 func (r *Replica) SetMembers(m Members) {
 	known := r.peers
+	r.state.Edges = m.Edges
 	r.knowsAll, r.state.Members, r.peers = m.Complete, m.Heard, make(map[session.Address]*peer, len(m.All))
 	for _, address := range m.All {
 		r.peers[address] = cmp.Or(known[address], &peer{next: r.began})
