@@ -66,10 +66,28 @@ The time frozen during a long upload rose by at most 5%. This was not run again 
 
 - A far WebSocket that the upload has reset goes to its standby, and takes over 3 s to dial another. If it loses that relay too meanwhile, the failover takes up to 4.6 s.
   `TestAFarWebSocketThatAnUploadHasResetFailsOverInTime` is expected to fail.
-- From about 50 ms each way, the first upload of a session freezes a UDP viewer for 1 to 3 s: the Ping that stretches its lease comes too late. A failover or drain just as an upload begins can freeze it too.
-  `TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway` is expected to fail, and shows the first.
+- A failover or drain just as an upload begins can freeze a UDP viewer.
 - A WebSocket can still be reset as the queue fills: the first Ping to ask comes too late, or acknowledgements stop for so long that video is due while it waits for TCP's window. The next connection must then open its window at a round trip of a second,
   and is often reset too. `TestAnUploadThatFillsADeepQueueFreezesNoWebSocket` is expected to fail.
 - A viewer that joins behind the queue, or hops to another camera, has no round trip by which to prove a frame on time, so it must show none. `TestAViewerThatJoinsBehindADeepQueueHasAPicture` is expected to fail.
 
 **Tried.** To begin with 3 s in place of 2 kept no more WebSockets. To give the next session the stretched lease from its start made their failovers slower: a median of 8.7 s for 6.1 behind 1 s, and 14 s for 6.7 behind 1.5 s.
+
+## Further away
+
+From about 50 ms each way, an upload's start froze a UDP viewer for 1 to 3 s.
+
+**A wrong guess:** that the lease alone was to blame. With one of 2.9 s from the start, most still froze. The feed took all that was unreported for a queue on the way *there*, and slowed its frames to their deadline.
+So it now allows for reports that keep coming later (`feed/silence.go`). And a far viewer stretches its lease at the first sign of a queue on a way back that was empty, without waiting for its standby, which is pinged once a second (`failover/onset.go`).
+
+| Seeds of 20 that froze behind 1 s, at 50, 80 and 115 ms each way | UDP | WebSocket |
+|---|---|---|
+| Before | 11, 20, 20 | 15, 20, 20 |
+| A lease of 2.9 s | 6, 19, 20 | 7, 10, 19 |
+| The feed's allowance alone | 6, 12, 13 | 10, 18, 20 |
+| A stretch alone, for any Ping that is 150 ms late | 3, 19, 20 | 10, 17, 20 |
+| Both, for any that is 75 ms late | 0, 0, 0 | 3, 3, 4 |
+| Both, for a measured queue where there was none | **0, 0, 4** | 3, 7, 8 |
+
+The fifth would stretch at every lost Ping, and at a cut of the way back, so failovers would be slower. The last is kept, for UDP only.
+[On a WebSocket](an-early-stretch-for-websockets.diff) at 115 ms it made 33 failovers of 100 around a short upload take over 3 s, for 9. On UDP none of 200 did, before or after.

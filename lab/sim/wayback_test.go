@@ -126,11 +126,9 @@ func TestAnUploadThatHasEndedDoesNotSlowAFailover(t *testing.T) {
 	}
 }
 
-// The Ping that stretches the lease comes too late there.
+// The Ping that stretches the lease must leave at the first sign of the queue there.
 func TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway(t *testing.T) {
-	if testkit.KnownBug(t, `the picture stopped`) {
-		return
-	}
+	t.Parallel()
 	for seed := uint64(1); seed <= 10; seed++ {
 		text := fmt.Sprintf(uploadScenario, time.Second, uploadBegins, byUDP, time.Second, "")
 		s := newStory(t, seed, strings.Replace(text, "delay: 15ms", "delay: 80ms", 1))

@@ -59,6 +59,7 @@ type Line struct {
 	// queue is how long the last one did. It surges if that was much longer than the one before did.
 	queue  time.Duration
 	surges bool
+	onset  onset
 }
 
 // Name returns what other relays call the line's relay. Relay is only what was dialled, which may be

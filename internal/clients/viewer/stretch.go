@@ -24,10 +24,11 @@ const (
 // stretch keeps a lease ahead of a queue on the way back, which the Ping that lengthens it must cross too. A lapse
 // would cost a WebSocket its connection, and a session that begins behind a deep queue takes that for distance.
 type stretch struct {
-	usual  time.Duration // the lease without it, or zero if there is none
-	needed time.Duration // the most since began
-	began  units.Instant
-	trips  time.Duration // what those of a failover take, with no queue
+	usual   time.Duration // the lease without it, or zero if there is none
+	needed  time.Duration // the most since began
+	began   units.Instant
+	stopped units.Instant // when video last was not flowing
+	trips   time.Duration // what those of a failover take, with no queue
 }
 
 func (s *stretch) longest() time.Duration {
@@ -66,11 +67,19 @@ func (s *stretch) lapsed() {
 // stretchLease fits the active line's lease to the way back. Only video shows that a relay whose answers are late is alive.
 // The viewer counts on a longer lease at once, and on a shorter one only when the relay says that it has it.
 func (v *Viewer) stretchLease(now units.Instant, l *failover.Line, flowing bool) {
+	const hiccup = 75 * time.Millisecond // the least pause that could pass for a surge
+	if now.Sub(v.videoAt) > hiccup {
+		v.lease.stretch.stopped = now
+	}
 	if v.handover != nil || !flowing {
 		return
 	}
 	wait := l.Trip
 	queued, surging := v.lines.Queued(now)
+	// A relay's pause delays Pings too, but stops its video. A far WebSocket's failover has no time for a lease that is stretched so soon.
+	if v.lines.UploadBegins(now) && now.Sub(v.lease.stretch.stopped) > time.Second && !l.Terms.WebSocket {
+		queued, surging = true, true
+	}
 	if surging {
 		wait = max(2*wait, surgeWait) // an upload that starts doubles the queue in each round trip
 	} else if l.Terms.WebSocket {

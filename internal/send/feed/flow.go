@@ -136,7 +136,7 @@ func (f *Feed) overdrawn(now units.Instant, rate units.Bitrate) bool {
 		return false
 	}
 	sending := rung.Rate + f.protection.rate
-	usual := sending.In(g.Lag + g.Usual() + g.Margin())
+	usual := sending.In(g.Lag + g.Usual() + g.Margin() + f.filling())
 	if s.keyframeSent > f.Ledger.Acked() {
 		usual += rung.Keyframe
 	}

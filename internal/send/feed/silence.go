@@ -16,6 +16,7 @@ type silence struct {
 	at  units.Instant
 	// queued is how long the last report waited on the way back, if that was long. The next will wait as long.
 	queued time.Duration
+	grown  int // how often that has grown, since it was last short. After an outage it only shrinks
 }
 
 // reported takes a report that came so long after the last. A gap that is overdue
@@ -35,9 +36,24 @@ func (s *silence) patience(now units.Instant) time.Duration {
 
 // returned takes how much longer than a round trip the newest packet took to be reported, the queue on the way there aside.
 func (s *silence) returned(excess time.Duration) {
+	if excess <= overdue {
+		s.grown = 0
+	} else if excess > s.queued {
+		s.grown++
+	}
 	if s.queued = 0; excess > overdue {
 		s.queued = min(excess, longestReturn)
 	}
+}
+
+// filling returns how late the next report may be, if a queue has been growing on the way back. What is unreported has then arrived.
+// The viewer must have seen that queue too, and stretched the lease for it.
+func (f *Feed) filling() time.Duration {
+	const leastGrown, unstretched = 3, 1500 * time.Millisecond
+	if f.silence.grown < leastGrown || f.lease.length <= unstretched || f.Grace != 0 || f.lag.habitual() || f.carrier.ordered() {
+		return 0
+	}
+	return f.silence.queued + overdue
 }
 
 // longestReturn bounds what is sent into a link that stalls just when its way back is full.
