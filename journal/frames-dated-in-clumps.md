@@ -15,4 +15,4 @@ Found by a tester, with a Go publisher whose `Captured` went in steps of 100 ms,
 
 A camera of over 100 frames a second looks the same if it loses over half of them in just that rhythm. Its rate is then read too low, until 64 frames in a row have come and the meter starts again: `TestAFastCameraThatLosesFramesIsNotTakenForClumps`, `TestAFastCameraThatWasTakenForClumpsSoonHasItsTrueRate`.
 
-**What is left.** Frames that are 10 ms or more apart within a clump are not taken for one, which may be what that host did. `TestClumpsWhoseFramesAreFurtherApartHaveTheirTrueRate` is expected to fail.
+**Further apart.** At 10 ms or more they were still not taken for a clump. Now twelve equal runs of three to eight frames, each followed by a long wait, are a habit at any spacing. Runs with a keyframe do not count, since one follows each real loss.

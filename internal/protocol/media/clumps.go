@@ -29,6 +29,7 @@ type clump struct {
 
 	within time.Duration // a shorter step does not end a clump
 	close  closeRun
+	rhythm rhythm
 }
 
 // closeRun is the frames that have come under closeDate apart.
@@ -51,6 +52,28 @@ func (r *closeRun) note(lasted time.Duration) bool {
 	return r.seen == closeHabit
 }
 
+// rhythm is clumps of any spacing: a few frames, always as many, and then a wait that would pass for a loss.
+// A real loss is followed by a keyframe.
+type rhythm struct {
+	frames, before, seen uint8
+	keyed                bool
+}
+
+// note reports whether a step shows that such clumps are a habit.
+func (r *rhythm) note(wait, keyframe bool) bool {
+	const most, often = 8, 12
+	if r.frames, r.keyed = min(r.frames, most)+1, r.keyed || keyframe; !wait {
+		return false
+	}
+	if r.frames != r.before || r.frames < 3 || r.frames > most {
+		r.seen = 0
+	} else if !r.keyed {
+		r.seen++
+	}
+	*r = rhythm{before: r.frames, seen: r.seen}
+	return r.seen == often
+}
+
 // step ends the frame being counted.
 func (m *Meter) step(lasted time.Duration) {
 	c := &m.clump
@@ -58,6 +81,8 @@ func (m *Meter) step(lasted time.Duration) {
 		within := sameDate
 		if c.close.note(lasted) {
 			within = max(closeDate, lasted/4) // a frame can take longer to encode than these did
+		} else if c.rhythm.note(lasted > m.interval*2, m.isKeyframe) {
+			within = lasted / 2
 		} else if !c.note(lasted) {
 			m.endFrame(lasted)
 			return

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
@@ -37,7 +36,7 @@ func TestFramesThatAreDatedInClumpsHaveTheirTrueRate(t *testing.T) {
 func TestClumpsWhoseFramesAreSomeMillisecondsApartHaveTheirTrueRate(t *testing.T) {
 	const interval, size = time.Second / 30, 4000
 	for _, frames := range []int{3, 4, 6} {
-		for _, gap := range []time.Duration{3 * time.Millisecond, 5 * time.Millisecond, 8 * time.Millisecond} {
+		for _, gap := range []time.Duration{3 * time.Millisecond, 5 * time.Millisecond, 8 * time.Millisecond, 11 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond} {
 			for seed := range uint64(20) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				var m Meter
@@ -55,9 +54,6 @@ func TestClumpsWhoseFramesAreSomeMillisecondsApartHaveTheirTrueRate(t *testing.T
 }
 
 func TestClumpsWhoseFramesAreFurtherApartHaveTheirTrueRate(t *testing.T) {
-	if testkit.KnownBug(t, `the rate is`) {
-		return
-	}
 	const interval, gap, size = time.Second / 30, 11 * time.Millisecond, 4000
 	var m Meter
 	var now units.Instant
