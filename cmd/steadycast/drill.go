@@ -93,6 +93,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		return err
 	}
 	judge.Notes = append(append(s.Caveats(), browserNotes(s)...), timing.String())
+	judge.Notes = append(judge.Notes, s.ModelCaveats()...)
 	verdict, err := judge.Finish()
 	if err != nil {
 		return err

@@ -140,6 +140,7 @@ func (c *simCommand) once(ctx context.Context, s *scenario.Scenario, out string,
 	if s.Browsers() > 0 {
 		judge.Notes = append(judge.Notes, noBrowsers)
 	}
+	judge.Notes = append(judge.Notes, s.ModelCaveats()...)
 	if c.salt != 0 {
 		judge.Notes = append(judge.Notes, fmt.Sprintf("STEADYCAST_SALT=%d redrew this seed's luck.", c.salt))
 	}
