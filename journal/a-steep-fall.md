@@ -21,4 +21,14 @@ video waits for the next report, or 60 ms (`feed/collapse.go`). It does not over
 
 **What is left (open).** `steep-fall` is expected to fail, and so does `keyframe-every-second` on seed 5: by 2.2 s, where it was 2.9. There the link falls just as a keyframe of 58 KB leaves, and 86 KB are on their way at the first sign.
 Until then the relay sees just what it would on a link that has not fallen. From a round trip of about 200 ms the top layer's own rate puts too much in flight, so no relay could keep the promise at such a fall.
-Nearer, one could, by a bound on what is in flight that slows every keyframe. We have not tried that. Nor have we tried to keep the lease through the wait, whose lapse costs about 150 ms.
+Nearer, one could, by a bound on what is in flight that slows every keyframe. Or one could keep the lease through the wait, whose lapse costs about 150 ms.
+
+**Both have since been tried in a rough form,** on 60 other seeds of `steep-fall`, and left out.
+
+| | Seeds that break `base_flows` | Violations |
+|---|--:|--:|
+| As it is | 13 | 48 |
+| [Paced at 1.2 times the layer, or a keyframe in 150 ms](a-steep-fall-slower-keyframes.diff) | 14 | 33 |
+| A lease of 2.9 s | 29 | 79 |
+
+The first makes every keyframe later, and ends the fault on no more seeds. Why the second is worse was not traced.
