@@ -173,3 +173,21 @@ It fails without the labels. The lost frame is tested in `web/test` only.
 
 The Go viewer still takes the layer from Pongs. They come in the video's own order, but if both around a keyframe are lost it is judged by the layer before, and
 the rule then rests on the relay alone. No run has shown that.
+
+## Seeds 20001 to 20500
+
+77 broke a promise, which is 15.4% against an aim of 7%. We sorted them by their reports, and read seven. The counts are rough.
+
+| class | schedules | example |
+|---|--:|--:|
+| A freeze of a viewer whose address changes, mostly of 200 to 250 ms | 30 | 20054 |
+| A freeze on a lossy link, half of them while reports are read late | 17 | 20067 |
+| Not on its target in time, mostly on a link at a layer's edge | 10 | 20026 |
+| A join or hop took over 2 s | 7 | 20236 |
+| No lasting picture in 3 s, with a second fault near | 5 | 20198 |
+| A freeze in a drain, or from a fault off the path | 8 | 20398 |
+
+None was mended. A change of address costs 60 ms to notice, four trips and a keyframe. A base keyframe would save 40 to 75 ms, but cost two changes of layer each time, which `steady` does not allow.
+
+We found two causes of the freezes while reports are read late. A loss behind a queue, as in a join's probes, keeps presumed parity away for 10 s (20067, 20489). And a path that has lost one packet in a thousand
+gets less parity than its true loss needs (20187). Each may be worth half a point, and either would redraw the survey's faults.
