@@ -24,7 +24,7 @@ round trip counted. It says so in its Ladder, and only then does the far end wai
 
 The policy is told of no more room than 400 ms, since it sizes its probes by that. That was not measured apart.
 
-The viewer's jitter buffer starts with 500 ms and two round trips, and plays an eighth slower until it is 285 ms short of its deadline. A delay that shrinks to what has been needed
+The viewer's jitter buffer starts with 500 ms, two of its round trips and one of the camera's, and plays an eighth slower until it is 285 ms short of its deadline. A delay that shrinks to what has been needed
 would be fresher, but would freeze at each first dip. One that is fixed from the start would make each first picture, and each keyframe that a decoder needs, wait for the whole of it.
 
 ## What each change gained
@@ -43,9 +43,27 @@ The fourth was our wrong guess. We took it that a live feed which drops late fra
 ones, and so came back from each dip on the base layer. With them set aside, live viewers are back 2.4 s sooner than with no delayed viewer.
 We think that is since the camera no longer spends its ration of keyframes on frames that it then drops.
 
+## On other seeds
+
+Seeds 1 and 2 passed, and flattered it. Of seeds 11 to 30, 13 had a viewer under 99%, and the worst moved 67% of the time. Each time it was the WebSocket at 600 ms with 0.5% loss.
+One TCP connection carries about 330 kbps there, and further ones were not opened in time, if at all.
+
+| Change | Of 16 such viewers, those with no stop |
+|---|--:|
+| Not taking the grace for a sign of a short path, on which a small window means a full link | 9, and the worst 69% |
+| And opening further connections at the first loss, whatever its cause seems | 14, and 15 on another seed |
+| And opening them from the start, which was kept | 14, and 16 |
+
+A far camera's viewers also stopped in their first seconds, in 11 of those 20 seeds, since the cushion had no time for a repair on the camera's link. With that added, it was 5 of 24.
+That made such a camera's failover take up to 6.3 s, so a picture that has stopped now does without the 500 ms.
+On seeds 31 to 54, every viewer then moved 99% of the time after its first 10 s: all of it in 22 seeds, and 99.04% at worst.
+
+More seeds of `delayed-faults.yaml` showed two faults that the first three had let pass. A camera at 600 ms often had no standby, since its handshake outlasts the 3 s that one is given.
+With 8 s while it has delayed viewers, its failovers fell from up to 6.3 s to at most 2.3. And a far viewer that had to dial anew took a guessed round trip for a measured one, so its lease kept lapsing for 20 s. It now waits for an answered Ping.
+
 ## With real processes
 
-Two relays, the agent, ffmpeg and Chromium on three cores, with `--max-delay 3s`. One run of 50 s each, from the first picture. A stop is a gap of over 200 ms.
+Two relays, the agent, ffmpeg and Chromium on three cores, with `--max-delay 3s`. One run of 50 s each, before the changes for other seeds, from the first picture. A stop is a gap of over 200 ms.
 
 | Case | First picture | Moving |
 |---|--:|--:|

@@ -93,6 +93,22 @@ func TestADelayedPictureMovesWhereALiveOneCannot(t *testing.T) {
 	})
 }
 
+func TestADelayedPictureKeepsMovingOnAFarAndLossyWebSocket(t *testing.T) {
+	onDelayedSeeds(t, 2, func(t *testing.T, seed uint64) {
+		s, _, seen := runDelayed(t, "testdata/delayed-by-tcp.yaml", seed, asWritten)
+		const opened = 20 * time.Second // its further connections
+		for i, v := range s.Viewers {
+			var stopped time.Duration
+			for _, stop := range seen.all[i] {
+				stopped += max(0, stop.To-max(stop.From, opened))
+			}
+			if stopped > (s.Duration-opened)/100 {
+				t.Errorf("%s stopped at %v", v.Name, seen.all[i])
+			}
+		}
+	})
+}
+
 func TestADelayedPictureOutlivesItsRelays(t *testing.T) {
 	onDelayedSeeds(t, 3, func(t *testing.T, seed uint64) {
 		s, _, seen := runDelayed(t, "testdata/delayed-faults.yaml", seed, asWritten)
@@ -105,6 +121,9 @@ func TestADelayedPictureOutlivesItsRelays(t *testing.T) {
 				if v.Deadline != 0 && stop.To > 15*time.Second && stop.Length() > limit {
 					t.Errorf("%s had no picture from %v to %v", v.Name, stop.From, stop.To)
 				}
+			}
+			if len(seen.all[i]) > 1+2*len(s.Faults) {
+				t.Errorf("%s kept stopping: %v", v.Name, seen.all[i])
 			}
 			if v.Deadline == 0 && seen.all[i][0].To != s.Duration {
 				t.Errorf("%s was given a frame of a camera that is never live", v.Name)

@@ -4,6 +4,7 @@ package telemetry
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,8 +44,13 @@ func (l *Log) KLV(now time.Time, stamp time.Duration, klv []byte) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.datalink.take(now, klv) {
-		l.klv = keep(l.klv, reading{l.datalink.json(now), now, stamp})
+	if !l.datalink.take(now, klv) {
+		return
+	}
+	// An encoder may go on repeating what it last heard. If that has a time, it shows that nothing has been measured since.
+	r := reading{l.datalink.json(now), now, stamp}
+	if n := len(l.klv); n == 0 || l.klv[n-1].json != r.json || !strings.Contains(r.json, `"time":`) {
+		l.klv = keep(l.klv, r)
 	}
 }
 

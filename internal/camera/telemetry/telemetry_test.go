@@ -89,6 +89,18 @@ func TestAPictureGetsTheNewestReadingThatIsNoLater(t *testing.T) {
 	}
 }
 
+func TestAPacketThatIsRepeatedWithItsOldTimeGoesStale(t *testing.T) {
+	for items, stale := range map[string]bool{everyItem: true, "050271c2": false} {
+		var l Log
+		for at := time.Duration(0); at <= 3*time.Second; at += 100 * ms {
+			l.KLV(noon.Add(at), at, packet(items))
+		}
+		if got := l.At(3*time.Second, noon.Add(3*time.Second)); got.JSON == "" || got.Stale() != stale {
+			t.Errorf("it has %+v", got)
+		}
+	}
+}
+
 func TestABadPostIsToldWhyAndChangesNothing(t *testing.T) {
 	const good = `{"distance_m":38.60,"joint":"007 <b>Zoë"}`
 	var l Log

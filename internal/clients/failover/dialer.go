@@ -84,6 +84,8 @@ type pending struct {
 
 // dialer chooses which relays to offer sessions to, and when.
 type dialer struct {
+	patient bool // the client may be so far away that every handshake outlasts standbyTimeout
+
 	shell    session.Shell
 	random   *rand.Rand
 	request  session.Request
@@ -332,7 +334,7 @@ func (d *dialer) keepOnly(now units.Instant, relay session.Address) (kept bool) 
 	d.pending = slices.DeleteFunc(d.pending, func(p pending) bool {
 		if p.to.relay == relay && !kept && !p.spared {
 			kept = true
-			if now.Sub(p.at) < standbyTimeout || now < d.jam.until && now.Sub(p.at) < longestDial {
+			if now.Sub(p.at) < standbyTimeout || (now < d.jam.until || d.patient) && now.Sub(p.at) < longestDial {
 				return false
 			}
 			d.shun(now, relay)

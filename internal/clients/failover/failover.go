@@ -46,7 +46,7 @@ type Lines struct {
 	// Scout is set by the owner to have further relays dialled, although the
 	// active one answers.
 	Scout bool
-	// Grace is set by a viewer that asks for a delayed picture.
+	// Grace is set by a viewer that asks for a delayed picture, and by a publisher that has such viewers.
 	Grace time.Duration
 
 	shell     session.Shell

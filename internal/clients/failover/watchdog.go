@@ -96,6 +96,7 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 		ls.closeSpares(ls.spares[0])
 	}
 	ls.yield(now)
+	ls.dialer.patient = ls.Grace > 0
 	want := ls.dialer.standbyFor(now, ls.Active, ls.Spare(func(*Line) bool { return true }))
 	if want == "" {
 		ls.standbyAt = 0

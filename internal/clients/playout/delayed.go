@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A delayed picture starts with leastCushion in hand, and two round trips for repairs.
-	leastCushion = 500 * time.Millisecond
+	// A delayed picture starts with time for repairs in hand: two of its own round trips, and one of the camera's. That is part
+	// of the frame's age, and is taken to be no more than furthest. It has firstCushion more, unless it has stopped and is waited for.
+	firstCushion, furthest = 500 * time.Millisecond, 1200 * time.Millisecond
 	// It then plays slower, by one part in slower, until it is as old as it may be less mostMargin.
 	slower, mostMargin = 8, 250 * time.Millisecond
 	// These bound what a relay can make a viewer hold: the longest delay at 60 frames a second and 16 Mbps.
@@ -85,7 +86,10 @@ func (g *Gate) due(f *buffered) units.Instant {
 	b, step := &g.buffer, f.Timestamp.Sub(g.buffer.last)
 	due := b.lastAt.Add(step + step/slower)
 	if f.Keyframe && (b.lastAt == 0 || step <= 0 || step > longestBurst || due < f.came) { // the picture starts afresh
-		due = f.came.Add(leastCushion + 2*g.time.RTT)
+		due = f.came.Add(g.time.RTT + min(f.came.Sub(f.Captured), furthest+g.time.RTT))
+	}
+	if b.lastAt == 0 {
+		due = due.Add(firstCushion)
 	}
 	return min(due, f.Captured.Add(oldestHeld+f.Grace-min(f.Grace/4, mostMargin)-g.Lead))
 }

@@ -213,6 +213,7 @@ func (p *Publisher) Receive(now, _ units.Instant, id session.ID, datagram []byte
 
 // Advance implements session.Machine.
 func (p *Publisher) Advance(now units.Instant) units.Instant {
+	p.lines.Grace = p.source.Grace()
 	next := p.steer(now)
 	next = min(next, p.lines.Advance(now))
 	p.senders = slices.DeleteFunc(p.senders, func(s *upload.Sender) bool {

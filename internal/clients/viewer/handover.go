@@ -48,7 +48,7 @@ func (v *Viewer) handOver(now units.Instant) units.Instant {
 
 func (v *Viewer) beginHandover(now units.Instant) bool {
 	heir := v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) })
-	if heir == nil || now < v.remnant.ends {
+	if heir == nil || now < v.remnant.ends || !v.mayLease(heir) {
 		return false
 	}
 	if v.stats.Layer == media.NoLayer || now.Sub(v.videoAt) > dryFor {

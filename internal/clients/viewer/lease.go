@@ -31,6 +31,9 @@ func leaseFor(rtt time.Duration, reportsPerSecond int) time.Duration {
 	return min(leaseSlack+rtt+time.Second/time.Duration(reportsPerSecond), longestLease).Round(time.Millisecond)
 }
 
+// mayLease reports whether enough is known of a line. A delayed picture may come from far away, so it waits for a Ping to be answered.
+func (v *Viewer) mayLease(l *failover.Line) bool { return v.lines.Grace == 0 || l.Pong.Echo != 0 }
+
 // leaseOn returns the lease to grant on a line. A delayed picture may come from so far that the longest would lapse before any report renewed it.
 func (v *Viewer) leaseOn(l *failover.Line) time.Duration {
 	const usuallyFurthest = longestLease - leaseSlack - 50*time.Millisecond

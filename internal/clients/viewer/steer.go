@@ -99,7 +99,7 @@ func (v *Viewer) takeSpare(now units.Instant) bool {
 		v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(now) }),
 		v.lines.Spare(func(l *failover.Line) bool { return l.Unconfirmed() && now.Sub(l.Opened) < l.RTT()/2 }),
 	)
-	if l == nil || v.handover != nil || v.lines.Grace > 0 && !l.Measured() { // it may be far, and its lease must fit
+	if l == nil || v.handover != nil || !v.mayLease(l) {
 		return false
 	}
 	v.epoch++

@@ -57,7 +57,7 @@ func (f *Feed) allowedBacklog(now units.Instant) time.Duration {
 // On a lossy one the window will not grow back, and to ride that out only keeps a layer that is too high.
 func (c *connection) dips(now units.Instant) bool {
 	f := c.f
-	if f.Gauge.Withheld == 0 || f.view.Room < ampleRoom {
+	if f.Gauge.Withheld == 0 || !f.pathIsShort() {
 		return false
 	}
 	if now.Sub(f.Gauge.Withheld) >= warning && c.backlog() <= burstBacklog {

@@ -16,6 +16,11 @@ func (f *Feed) room() time.Duration {
 	return min(f.deadline()-f.stream.age-f.transit(), media.Deadline)
 }
 
+// pathIsShort reports whether a frame has ample room, and not merely by its grace.
+func (f *Feed) pathIsShort() bool {
+	return f.view.Room >= ampleRoom && (f.Grace == 0 || f.transit() <= media.Deadline-ampleRoom)
+}
+
 // backlog returns how long the link has kept the next packet waiting. The frames of a source that is
 // behind come late, and then all at once. That is not the link's doing, and a delayed picture has time for it.
 func (f *Feed) backlog(now units.Instant) time.Duration {

@@ -199,6 +199,9 @@ func (s *subflows) watchFirst(now units.Instant, packets int) {
 		s.probed = now
 	}
 	s.losses.TakeFirst(now, packets, &f.Gauge)
+	if f.Grace > 0 && f.transit() > media.Deadline { // so far off, packets always wait for the window, and each loss passes for a queue's
+		s.need.Presume(now)
+	}
 	if s.need.TakeFirst(now, &f.Gauge, max(s.probed, f.stream.keyframeSent)); s.linkIsFull(now) {
 		s.need.Full(now)
 	}
@@ -209,7 +212,7 @@ func (s *subflows) watchFirst(now units.Instant, packets int) {
 // linkIsFull reports whether it is the link that holds the viewer down, and not TCP. On a long path the window passes for a thin link.
 func (s *subflows) linkIsFull(now units.Instant) bool {
 	f := s.f
-	thin := f.linkIsLimit() && f.capacity() < 2*selector.Wire(f.view.Ladder[media.Base]) && f.view.Room >= ampleRoom
+	thin := f.linkIsLimit() && f.capacity() < 2*selector.Wire(f.view.Ladder[media.Base]) && f.pathIsShort()
 	return thin || f.view.Ceilings.Holds(now, selector.Policer|selector.Crowd)
 }
 

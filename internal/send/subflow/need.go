@@ -53,6 +53,13 @@ func (n *Need) Full(now units.Instant) {
 	n.fullAt, n.doubtedUntil = now, max(n.doubtedUntil, now.Add(firstDoubt))
 }
 
+// Presume wants subflows with no sign of chance, unless the link has lately been found full.
+func (n *Need) Presume(now units.Instant) {
+	if now >= n.doubtedUntil {
+		n.chanceAt = now
+	}
+}
+
 // TakeFirst follows a report of what the first connection has carried alone. It was last sent a probe or a keyframe at provoked.
 func (n *Need) TakeFirst(now units.Instant, g *path.Gauge, provoked units.Instant) {
 	if lost := g.Resent - n.resent; lost != 0 {
