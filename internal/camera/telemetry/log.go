@@ -31,6 +31,7 @@ type reading struct {
 	json    string
 	arrived time.Time
 	stamp   time.Duration // of KLV
+	carried time.Duration // by how much the oldest value is from an earlier packet
 }
 
 func keep(readings []reading, r reading) []reading {
@@ -48,7 +49,8 @@ func (l *Log) KLV(now time.Time, stamp time.Duration, klv []byte) {
 		return
 	}
 	// An encoder may go on repeating what it last heard. If that has a time, it shows that nothing has been measured since.
-	r := reading{l.datalink.json(now), now, stamp}
+	r := reading{arrived: now, stamp: stamp}
+	r.json, r.carried = l.datalink.json(now)
 	if n := len(l.klv); n == 0 || l.klv[n-1].json != r.json || !strings.Contains(r.json, `"time":`) {
 		l.klv = keep(l.klv, r)
 	}
@@ -89,7 +91,7 @@ func (r reading) aged(age time.Duration) media.Telemetry {
 	if r.json == "{}" {
 		return media.Telemetry{}
 	}
-	return media.Telemetry{JSON: r.json, Age: max(age, 0)}
+	return media.Telemetry{JSON: r.json, Age: max(age, 0) + r.carried}
 }
 
 func (l *Log) klvAt(stamp time.Duration, arrived time.Time) media.Telemetry {

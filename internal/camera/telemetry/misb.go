@@ -172,11 +172,12 @@ func (d *datalink) takeSet(now time.Time, set []byte) {
 	}
 }
 
-// json returns the values that are known.
-func (d *datalink) json(now time.Time) string {
+// json returns the values that are known, and how long ago the oldest of them was told.
+func (d *datalink) json(now time.Time) (_ string, carried time.Duration) {
 	var pairs []string
 	for i, known := range d {
 		if known.value != nil && now.Sub(known.told) <= repeatedWithin {
+			carried = max(carried, now.Sub(known.told))
 			var value strings.Builder
 			encoder := json.NewEncoder(&value)
 			encoder.SetEscapeHTML(false)
@@ -184,5 +185,5 @@ func (d *datalink) json(now time.Time) string {
 			pairs = append(pairs, `"`+items[i].name+`":`+strings.TrimSpace(value.String()))
 		}
 	}
-	return "{" + strings.Join(pairs, ",") + "}"
+	return "{" + strings.Join(pairs, ",") + "}", carried
 }

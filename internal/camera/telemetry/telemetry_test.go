@@ -56,7 +56,8 @@ func FuzzAnyKLVIsFitToSend(f *testing.F) {
 		var d datalink
 		d.take(noon, items)
 		d.take(noon, testcard.KLV(string(items)))
-		if _, err := values.Compact([]byte(d.json(noon)), media.MaxTelemetry-mostPosted); err != nil {
+		object, _ := d.json(noon)
+		if _, err := values.Compact([]byte(object), media.MaxTelemetry-mostPosted); err != nil {
 			t.Error(err)
 		}
 	})
@@ -98,6 +99,15 @@ func TestAPacketThatIsRepeatedWithItsOldTimeGoesStale(t *testing.T) {
 		if got := l.At(3*time.Second, noon.Add(3*time.Second)); got.JSON == "" || got.Stale() != stale {
 			t.Errorf("it has %+v", got)
 		}
+	}
+}
+
+func TestAValueFromAnEarlierPacketSetsTheAge(t *testing.T) {
+	var l Log
+	l.KLV(noon, 0, packet("0d045595b66d"))
+	l.KLV(noon.Add(time.Second), time.Second, packet("05020000"))
+	if got := l.At(1040*ms, noon.Add(1040*ms)); got != (media.Telemetry{JSON: `{"latitude":60.176823,"heading_deg":0}`, Age: 1040 * ms}) {
+		t.Errorf("it has %+v", got)
 	}
 }
 

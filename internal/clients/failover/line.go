@@ -79,9 +79,6 @@ func (l *Line) RTT() time.Duration {
 	return cmp.Or(l.rtt, min(l.Terms.RoundTrip, media.Deadline), firstRTT)
 }
 
-// Measured reports whether a Ping has been answered, so that RTT is no guess.
-func (l *Line) Measured() bool { return l.answered != 0 }
-
 // Late returns how far past its expected answer the oldest open Ping is.
 func (l *Line) Late(now units.Instant) time.Duration {
 	if l.waiting == 0 {
