@@ -107,16 +107,16 @@ func TestPicturesAreStillReadAfterFLVHasSentAnotherHeader(t *testing.T) {
 	for _, tc := range []struct {
 		rule, settings string
 		unchecked      bool
-		want           int
+		least, most    int
 	}{
-		{"the same header", "", false, all},
-		{"another, which its keyframes repeat", "-s 160x120 -coder 0 -x264-params repeat-headers=1", false, all},
-		{"another", "-s 160x120 -coder 0", false, 30 - leastSteps},
-		{"another, unchecked", "-s 160x120 -coder 0", true, all},
+		{"the same header", "", false, all, all},
+		{"another, which its keyframes repeat", "-s 160x120 -coder 0 -x264-params repeat-headers=1", false, all, all},
+		{"another", "-s 160x120 -coder 0", false, 29 - leastSteps, 30 - leastSteps}, // with ffmpeg 9, one from before the change is withheld too
+		{"another, unchecked", "-s 160x120 -coder 0", true, all, all},
 	} {
 		second := testkit.Must(os.ReadFile(encodeTo(t, "second.flv", shortH264+" -output_ts_offset 1 "+tc.settings)))
-		if got := shown(t, slices.Concat(first, second[fileHeader:]), tc.unchecked); len(got) != tc.want {
-			t.Errorf("%s: %d pictures pass for whole, want %d", tc.rule, len(got), tc.want)
+		if got := shown(t, slices.Concat(first, second[fileHeader:]), tc.unchecked); len(got) < tc.least || len(got) > tc.most {
+			t.Errorf("%s: %d pictures pass for whole, want %d", tc.rule, len(got), tc.most)
 		}
 	}
 }
