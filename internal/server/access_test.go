@@ -110,6 +110,7 @@ func TestASessionFollowsWHIPAndWHEP(t *testing.T) {
 			{"an offer is answered", created, 201, "Content-Type", "application/sdp"},
 			{"where a page can read its Location", created, 201, "Access-Control-Expose-Headers", "Location"},
 			{"any page may ask", call("OPTIONS", endpoint, "", ""), 200, "Access-Control-Allow-Headers", "Authorization"},
+			{"even by OPTIONS", call("OPTIONS", endpoint, "", ""), 200, "Access-Control-Allow-Methods", "OPTIONS"},
 			{"and read a refusal", call("POST", endpoint, "", ""), 401, "Access-Control-Allow-Origin", "*"},
 			{"HEAD says what the endpoint is", call("HEAD", endpoint, "", ""), 200, "Content-Type", "application/sdp"},
 			{"PUT is not for it", call("PUT", endpoint, bearer, ""), 405, "Allow", "POST"},
