@@ -59,3 +59,6 @@ The answer had twelve viewings. Its six gaps were the times that a relay had bee
 A recorder that shares no code with the history cut a viewer's link to 60 kbps, and the next 33 s were put down to "starting, or still measuring the link".
 A feed says that whenever it waits for a keyframe. Changing what it says would change what viewers do, so only the operator's sample was mended: after a session's first 3 s, such a stop has a cause that is not known.
 The viewer's own words for it are as they were.
+
+In another run that viewer had no frame for 38 s, and 31 of them were on record as a reduced picture. Behind a short queue each new keyframe starts the stream again, so nearly every sample finds it on a layer.
+A sample now also says whether the stream broke off in the last 1.5 s, or its queue is past the deadline. In `sim`, on twelve such links, 43 samples of a dark viewer had claimed a picture: one did with the first rule, and none with both.

@@ -89,6 +89,8 @@ type ViewerState struct {
 	Forgone media.Layer `json:"-"`
 	// Delayed says that the viewer has chosen a delayed picture.
 	Delayed bool `json:"delayed,omitempty"`
+	// Broken, from ViewersAt, says that a layer is being sent, and its frames are late or missing.
+	Broken bool `json:"-"`
 }
 
 // Load returns the relay's load. It is cheap.
@@ -181,12 +183,15 @@ func (w *watcher) viewerState() ViewerState {
 	if status.Why == control.Best && status.Layer != media.NoLayer {
 		wanted = status.Layer
 	}
-	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted, w.feed.Grace > 0}
+	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted, w.feed.Grace > 0, false}
 }
 
 // A feed says Starting whenever it waits for a keyframe that it can send, as it also does on a link that is too thin
 // for any. After longestStart that is no explanation, and operators are told that the cause is not known.
 const longestStart = 3 * time.Second
+
+// explainBreaks are the reasons that say more than why there is no higher layer.
+var explainBreaks = []control.Why{control.TooSlow, control.NoLease, control.LateSource}
 
 // ViewersAt is Viewers for operators, but only this loop's, in no order. It needs no Control.
 // A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
@@ -201,6 +206,8 @@ func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
 			if v.Layer != media.NoLayer && w.outlet.silent(now) {
 				v.Layer, v.Why = media.NoLayer, control.NoCamera
 			} else if v.Layer == media.NoLayer && v.Why == control.Starting && now.Sub(w.openedAt) > longestStart {
+				v.Why = control.Undelivered
+			} else if v.Broken = v.Layer != media.NoLayer && w.feed.Broken(now); v.Broken && !slices.Contains(explainBreaks, v.Why) {
 				v.Why = control.Undelivered
 			}
 			viewers = append(viewers, v)

@@ -89,7 +89,7 @@ func (s *Server) recordHistory(at time.Time, viewers []relay.ViewerState) {
 	samples := make([]history.Sample, 0, len(viewers))
 	for _, v := range viewers {
 		if viewer, open := s.sessions.viewer(v); open {
-			samples = append(samples, history.Sample{Viewer: viewer, Status: v.Status, Delayed: v.Delayed})
+			samples = append(samples, history.Sample{Viewer: viewer, Status: v.Status, Delayed: v.Delayed, Broken: v.Broken})
 		}
 	}
 	s.history.Record(at, samples)

@@ -52,6 +52,13 @@ func (f *Feed) why() control.Why {
 	return control.Starting
 }
 
+// Broken reports whether the picture has lately broken off, or waits too long in a queue.
+// A viewer that has none asks for a keyframe about once a second.
+func (f *Feed) Broken(now units.Instant) bool {
+	const lately = 1500 * time.Millisecond
+	return f.view.Broken != 0 && now.Sub(f.view.Broken) < lately || f.Gauge.Queue > f.deadline()
+}
+
 // Measuring reports whether the feed has yet to find its layer.
 func (f *Feed) Measuring() bool { return f.reason() == control.Starting }
 

@@ -88,12 +88,21 @@ func copyAll(to, from *Store, of Selection) *Store {
 	return to
 }
 
+func TestALayerWhoseFramesDoNotArriveIsNoReducedPicture(t *testing.T) {
+	slow := Sample{Viewer: ada, Status: control.Status{Why: control.TooSlow}}
+	s := play(roomy("a"), 0, 5, slow)
+	slow.Broken = true
+	if got := story(search(Query{Interval: between(0, 9)}, nil, play(s, 6, 9, slow))); got != "Ada: 0-5 reduced@a 5-9 undelivered@a" {
+		t.Error(got)
+	}
+}
+
 func TestAnAnswerSaysWhatWasRecordedAndNoMore(t *testing.T) {
 	other := func(change func(*Viewer)) Sample {
 		v := ada
 		v.Session = 2
 		change(&v)
-		return Sample{v, best, false}
+		return Sample{v, best, false, false}
 	}
 	nameless := ada
 	nameless.Viewing = ""
@@ -102,26 +111,26 @@ func TestAnAnswerSaysWhatWasRecordedAndNoMore(t *testing.T) {
 		stores []*Store
 		want   string
 	}{
-		{"a viewer who has left is kept", []*Store{play(play(play(roomy("a"), 0, 5, Sample{ada, best, false}), 6, 9, Sample{ada, thin, false}), 10, 20), play(roomy("b"), 0, 20)},
+		{"a viewer who has left is kept", []*Store{play(play(play(roomy("a"), 0, 5, Sample{ada, best, false, false}), 6, 9, Sample{ada, thin, false, false}), 10, 20), play(roomy("b"), 0, 20)},
 			"Ada: 0-5 good@a 5-9 reduced@a"},
 		{"a dead relay's record comes from a copy, and the failover is not known", []*Store{
-			copyAll(play(play(roomy("b"), 0, 9), 10, 20, Sample{ada, best, false}), play(roomy("a"), 0, 8, Sample{ada, thin, false}), Selection{Relay: "a"})},
+			copyAll(play(play(roomy("b"), 0, 9), 10, 20, Sample{ada, best, false, false}), play(roomy("a"), 0, 8, Sample{ada, thin, false, false}), Selection{Relay: "a"})},
 			"Ada: 0-8 reduced@a 8-10 unknown 10-20 good@b lacks a 8-20"},
 		{"with no copy, all of that relay is lacking", []*Store{play(roomy("b"), 0, 20)}, "lacks a 0-20"},
 		{"a relay that was left does not speak for the viewer", []*Store{
-			play(play(roomy("a"), 0, 8, Sample{ada, best, false}), 9, 20, Sample{ada, unheard, false}), play(play(roomy("b"), 0, 8), 9, 20, Sample{ada, best, false})},
+			play(play(roomy("a"), 0, 8, Sample{ada, best, false, false}), 9, 20, Sample{ada, unheard, false, false}), play(play(roomy("b"), 0, 8), 9, 20, Sample{ada, best, false, false})},
 			"Ada: 0-8 good@a 8-9 stopped@a 9-20 good@b"},
-		{"a relay that was paused knows nothing of that time", []*Store{play(play(roomy("a"), 0, 5, Sample{ada, best, false}), 15, 20, Sample{ada, best, false}), play(roomy("b"), 0, 20)},
+		{"a relay that was paused knows nothing of that time", []*Store{play(play(roomy("a"), 0, 5, Sample{ada, best, false, false}), 15, 20, Sample{ada, best, false, false}), play(roomy("b"), 0, 20)},
 			"Ada: 0-5 good@a 5-15 unknown 15-20 good@a lacks a 5-15"},
 		{"a relay that comes back empty takes its record back", []*Store{
-			copyAll(play(roomy("a"), 10, 20), copyAll(roomy("b"), play(roomy("a"), 0, 8, Sample{ada, thin, false}), Selection{Relay: "a"}), Selection{"a", at(10).UnixMilli()})},
+			copyAll(play(roomy("a"), 10, 20), copyAll(roomy("b"), play(roomy("a"), 0, 8, Sample{ada, thin, false, false}), Selection{Relay: "a"}), Selection{"a", at(10).UnixMilli()})},
 			"Ada: 0-8 reduced@a lacks a 8-10 lacks b 0-20"},
-		{"nobody joins another name's viewing", []*Store{play(roomy("a"), 0, 20, Sample{ada, thin, false}), play(play(roomy("b"), 0, 0), 1, 20, other(func(v *Viewer) { v.Name = "Adam" }))},
+		{"nobody joins another name's viewing", []*Store{play(roomy("a"), 0, 20, Sample{ada, thin, false, false}), play(play(roomy("b"), 0, 0), 1, 20, other(func(v *Viewer) { v.Name = "Adam" }))},
 			"Adam: 1-20 good@b Ada: 0-20 reduced@a"},
-		{"sessions are not joined on a guess", []*Store{play(play(roomy("a"), 0, 9, Sample{nameless, best, false}), 10, 20, other(func(v *Viewer) { v.Viewing = "" })), play(roomy("b"), 0, 20)},
+		{"sessions are not joined on a guess", []*Store{play(play(roomy("a"), 0, 9, Sample{nameless, best, false, false}), 10, 20, other(func(v *Viewer) { v.Viewing = "" })), play(roomy("b"), 0, 20)},
 			"Ada: 10-20 good@a Ada: 0-9 good@a"},
 		{"other names are left out", []*Store{play(roomy("a"), 0, 20, other(func(v *Viewer) { v.Name = "Bo" })), play(roomy("b"), 0, 20)}, ""},
-		{"so are other times", []*Store{play(roomy("a"), -50, 50, Sample{ada, best, false}), play(roomy("b"), 0, 20)}, "Ada: 0-20 good@a"},
+		{"so are other times", []*Store{play(roomy("a"), -50, 50, Sample{ada, best, false, false}), play(roomy("b"), 0, 20)}, "Ada: 0-20 good@a"},
 	} {
 		if got := story(search(Query{Interval: between(0, 20), Name: "aDa"}, []session.Address{"a", "b"}, tc.stores...)); got != tc.want {
 			t.Errorf("%s:\n got %s\nwant %s", tc.rule, got, tc.want)
@@ -139,7 +148,7 @@ func TestEverySecondOfALongViewingHasTheReasonThatWasSampled(t *testing.T) {
 	}
 	a, b, cursor := roomy("a"), roomy("b"), Cursor{}
 	for second := range length + 1 {
-		if a.Record(at(second), []Sample{{ada, statusAt(second), false}}); second%2 == 0 {
+		if a.Record(at(second), []Sample{{ada, statusAt(second), false, false}}); second%2 == 0 {
 			batch := a.Changes(cursor, Selection{Relay: "a"})
 			if cursor = batch.Next; len(batch.Parts) > 2 {
 				t.Fatalf("%d parts are copied for one viewer", len(batch.Parts))
@@ -163,7 +172,7 @@ func TestEverySecondOfALongViewingHasTheReasonThatWasSampled(t *testing.T) {
 func crowd(size, second int) []Sample {
 	samples := make([]Sample, size)
 	for i := range samples {
-		samples[i] = Sample{Viewer{session.ID(i), fmt.Sprintf("v%025d", i), fmt.Sprint("inspector-", i), fmt.Sprintf("T%025d", i), fmt.Sprint("turbine-", i/6), netip.MustParseAddr("203.0.113.7")}, best, false}
+		samples[i] = Sample{Viewer{session.ID(i), fmt.Sprintf("v%025d", i), fmt.Sprint("inspector-", i), fmt.Sprintf("T%025d", i), fmt.Sprint("turbine-", i/6), netip.MustParseAddr("203.0.113.7")}, best, false, false}
 		if i%10 == 0 && (second+i)/5%2 == 0 {
 			samples[i].Status = thin
 		}
@@ -255,7 +264,7 @@ func TestNoNameIsAFormulaInASpreadsheet(t *testing.T) {
 		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", " \t=1": " \t'=1", "a;=1": "a;'=1", "a;\"=1": "a;\"'=1", "a\n=1": "a\n'=1", "＝1": "'＝1",
 	} {
 		var out bytes.Buffer
-		answer := search(Query{Interval: between(0, 9)}, []session.Address{"b"}, play(roomy("a"), 0, 9, Sample{Viewer{Viewing: "v1", Name: name, Camera: "drone", Address: netip.IPv6Loopback()}, thin, true}))
+		answer := search(Query{Interval: between(0, 9)}, []session.Address{"b"}, play(roomy("a"), 0, 9, Sample{Viewer{Viewing: "v1", Name: name, Camera: "drone", Address: netip.IPv6Loopback()}, thin, true, false}))
 		answer.WriteCSV(&out)
 		rows := testkit.Must(csv.NewReader(&out).ReadAll())
 		if wanted := []string{want, "drone", "2027-01-15 08:00:00", "2027-01-15 08:00:09", "9", "0", "9", "0", "0", "0", "9", control.Link.String(), "a", "::1", "", "v1", ""}; !slices.Equal(rows[1], wanted) {

@@ -31,6 +31,7 @@ type Span struct {
 	Layer    media.Layer   `json:"layer"`
 	Why      control.Why   `json:"why"`
 	Delayed  bool          `json:"delayed,omitempty"`
+	Broken   bool          `json:"broken,omitempty"`
 	RTTMs    float32       `json:"rtt_ms"`
 	Loss     float32       `json:"loss"`
 	Capacity units.Bitrate `json:"capacity"`         // zero if it was not measured
@@ -38,7 +39,7 @@ type Span struct {
 }
 
 func spanOf(during Interval, s Sample) Span {
-	span := Span{Interval: during, Layer: s.Layer, Why: s.Why, Delayed: s.Delayed, RTTMs: s.RTTMs, Loss: s.Loss, Capacity: s.Capacity}
+	span := Span{Interval: during, Layer: s.Layer, Why: s.Why, Delayed: s.Delayed, Broken: s.Broken, RTTMs: s.RTTMs, Loss: s.Loss, Capacity: s.Capacity}
 	if reason := s.Reason(); reason != s.Why.String() {
 		span.Detail = reason
 	}
@@ -62,7 +63,7 @@ func (s Span) reason() string {
 
 // absorb extends s over the Span that follows it, if that tells the same story.
 func (s *Span) absorb(next Span) bool {
-	if s.Layer != next.Layer || s.Why != next.Why || s.Delayed != next.Delayed || beforeFigures(s.Detail) != beforeFigures(next.Detail) || !s.good() && s.length() >= longestPoorSpan {
+	if s.Layer != next.Layer || s.Why != next.Why || s.Delayed != next.Delayed || s.Broken != next.Broken || beforeFigures(s.Detail) != beforeFigures(next.Detail) || !s.good() && s.length() >= longestPoorSpan {
 		return false
 	}
 	s.To, s.Detail, s.RTTMs, s.Loss = next.To, next.Detail, max(s.RTTMs, next.RTTMs), max(s.Loss, next.Loss)

@@ -56,6 +56,7 @@ type Sample struct {
 	Viewer
 	control.Status
 	Delayed bool // the viewer has chosen a delayed picture
+	Broken  bool // frames were late or missing, whatever the Why
 }
 
 // Record takes the state of all the relay's viewers, as standing for the time since the last call.

@@ -30,7 +30,7 @@ func (s Span) picture() Picture {
 	switch {
 	case s.Layer == media.NoLayer:
 		return Stopped
-	case s.Why == control.Undelivered:
+	case s.Why == control.Undelivered, s.Broken:
 		return Undelivered
 	case s.good():
 		return Good
