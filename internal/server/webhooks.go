@@ -24,8 +24,8 @@ import (
 const (
 	// judgeAfter gives a relay that has just started the time to find the others, and so their ledgers.
 	judgeAfter = 5 * time.Second
-	// An event waits until the others have copied it, or they could not follow it up if its sender died.
-	copiedAfter = 1500 * time.Millisecond
+	// An event waits until the others have copied it, or they could not follow it up if its sender died. That is two of their turns, since one may be late.
+	copiedAfter = 2500 * time.Millisecond
 	// deputyAfter is when the second relay sends an event too, in case only the first cannot reach the receiver.
 	deputyAfter = 30 * time.Second
 )
