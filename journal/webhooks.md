@@ -24,7 +24,7 @@ These were rejected on paper:
 | when the camera's own relay first saw that state | a cut heals: the "up" that must correct "unknown" has the first one's id |
 
 What holds is the last of those together with the id of the camera's previous event. Neither depends on who judges.
-An event waits 1.5 s before it is sent, so that the others have copied it. Otherwise a sender that died with its camera could leave an "up" that nobody follows.
+An event waits 2.5 s before it is sent, so that the others have copied it even if one of their turns is late. Otherwise a sender that died with its camera could leave an "up" that nobody follows.
 
 Lateness is smoothed by the camera's own relay, and not by the judge, for the same reason. A camera that has just arrived has no state for three samples, or a late one that failed over would be "up" for a moment.
 
