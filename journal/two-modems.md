@@ -50,7 +50,8 @@ Cells are no picture % · kbps, on `scenarios/cellular/two-modems-*.yaml`. Each 
   that path fills until the longer one is as quick, and the ledger took the rise for the limit of both. Once that was mended the pairs were worth 0.2 points.
 - **A longer path looked stalled once the shorter had died**, because its reports had come back by the shorter. Lateness now goes by the receiver's clock, and not by a round trip.
 - **A dead path looked healthy again** when an old report came back by the longer one, and what had just been rescued was sent into it. It now stays stalled until one of its own packets arrives.
-  More patience for the longer path was tried first, and did not help.
+- **That the longer path needs no more patience.** When the shorter dies, reports pause for the difference. Allowing for that did not mend the bug above, and was dropped.
+  But with paths of 15 and 110 ms, 7 of 72 viewers then froze for 460 ms at the death, and with it none did. It is back.
 - **A standby sent into the dead modem**, having no reports yet, and a failover took 3.9 s. It now goes by which paths answer its Pings. Breaks of `failover` on 40 seeds of two very rough paths fell from 250 to 73.
   Most of those that were looked at afterwards are short freezes from a path's death a second before the relay's fault.
 

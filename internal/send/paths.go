@@ -44,11 +44,14 @@ type paths struct {
 	forecastAt            units.Instant
 	forced                session.Path // takes the next packet, unless it is noPath
 
-	reported units.Instant
-	spacing  time.Duration // between reports
-	newest   units.Instant // the last arrival that the Ledger was told of, less the way there
-	back     time.Duration // the way back, less the clocks' offset
-	inOrder  wire.Report   // reused
+	shortest    time.Duration // of the paths' delays
+	reported    units.Instant
+	spacing     time.Duration // between reports
+	newest      units.Instant // the last arrival that the Ledger was told of, less the way there
+	back        time.Duration // the way back, less the clocks' offset
+	widestQueue time.Duration // of the last packet on the widest path
+	varies      bool          // the rate of some path does
+	inOrder     wire.Report   // reused
 }
 
 // trip is one packet's way over one path.
@@ -63,6 +66,7 @@ type trip struct {
 	on      session.Path
 	fate    fate
 	passed  bool // it has arrived, or a later one on its path has
+	lesser  bool // another path was wider
 	// abandoned says that nobody waits for it: it has gone again on another path, or holds nothing.
 	abandoned bool
 }
@@ -98,18 +102,25 @@ func (p *paths) carry(head, body []byte, s *Stream, sent path.Sent) {
 	r := &p.routes[on]
 	r.flight.Push(p.trips.Head())
 	r.free, r.lastSent = max(r.free, now).Add(r.rate().TimeFor(units.Bytes(sent.Size))), now
-	p.trips.Push(trip{sent: now, due: r.free, floor: p.floor(r), stream: s, seq: sent.Seq, size: sent.Size, on: on, abandoned: s == nil && on == p.forced})
+	t := trip{sent: now, due: r.free, stream: s, seq: sent.Seq, size: sent.Size, on: on, abandoned: s == nil && on == p.forced}
+	if widest := p.widest(); widest != nil {
+		t.floor, t.lesser = widest.delay, widest != r
+	}
+	p.trips.Push(t)
 	p.forced = noPath
 	p.shell.SendOn(on, head, body)
 }
 
-// floor returns the delay that the Ledger is not to take for a queue, of a packet on r. A longer path is only
-// distance. And a short, thin path fills until a wider one is as quick, which is no sign that the two are full.
-func (p *paths) floor(r *route) time.Duration {
-	if widest := p.widest(); widest != nil {
-		return widest.delay
+// queue returns the queue that the Ledger is to see in a packet's delay. A longer path is only distance, and a
+// short, thin one fills until the widest is as quick. The paths are full only once the widest has a queue.
+func (p *paths) queue(t *trip) time.Duration {
+	queue := max(0, t.arrived-time.Duration(t.sent)-cmp.Or(t.floor, p.routes[t.on].delay))
+	if !t.lesser {
+		p.widestQueue = queue
+	} else if !p.varies { // a probe would take one late packet for the limit of them all
+		return min(queue, p.widestQueue)
 	}
-	return r.delay
+	return queue
 }
 
 // forget lets go of the oldest packet.
@@ -128,12 +139,13 @@ func (p *paths) forecast(now units.Instant) {
 	}
 	p.forecastAt = now
 	p.open, p.metered, p.silent = p.shell.Open()
-	late := max(0, now.Sub(p.reported)-p.spacing)
 	for i := range p.routes {
-		if r := &p.routes[i]; p.reported == 0 {
+		r, late := &p.routes[i], now.Sub(p.reported)-p.spacing
+		if p.reported == 0 {
 			r.silent, late = now.Add(-r.gauge.Lag), 0
 		}
-		p.routes[i].forecast(&p.trips, late)
+		// If the shortest path has died, the next report comes that much later by a longer one.
+		r.forecast(&p.trips, max(0, late-max(0, r.delay-p.shortest)))
 	}
 }
 
@@ -219,8 +231,8 @@ func (p *paths) read(now, arrived units.Instant, report *wire.Report) bool {
 	var known *route
 	for i := range p.routes {
 		r := &p.routes[i]
-		if r.learn(now, arrived, &p.trips); r.measured {
-			known = r
+		if r.learn(now, arrived, &p.trips); r.measured && (known == nil || r.delay < known.delay) {
+			known, p.shortest = r, r.delay
 		}
 	}
 	for i := range p.routes {
@@ -247,8 +259,7 @@ func (p *paths) settle(ledger *path.Ledger, samples []path.Sample) []path.Sample
 			run.Base, run.Arrivals = uint16(p.told), run.Arrivals[:0]
 			samples, _ = ledger.Settle(samples, run)
 		case t.fate == received:
-			queue := max(0, t.arrived-time.Duration(t.sent)-cmp.Or(t.floor, p.routes[t.on].delay))
-			p.newest = max(p.newest, min(t.sent.Add(queue), p.reported))
+			p.newest = max(p.newest, min(t.sent.Add(p.queue(t)), p.reported))
 			run.Arrivals = append(run.Arrivals, wire.Arrival{Received: true, At: time.Duration(p.newest)})
 		default:
 			run.Arrivals = append(run.Arrivals, wire.Arrival{})
@@ -293,6 +304,7 @@ func (l *Link) Settle(now, arrived units.Instant, samples []path.Sample, report 
 		return samples, false
 	}
 	l.Gauge.Sum = p.sum(now)
+	p.varies = l.Gauge.Sum.Mean != 0
 	if r := p.widest(); r != nil { // the gauge would take minutes to give up a dead path's round trip
 		l.Gauge.RTT = max(l.Gauge.RTT, min(r.delay+p.back, time.Second))
 	}

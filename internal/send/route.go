@@ -73,7 +73,6 @@ func (r *route) learn(now, arrived units.Instant, trips *ring.Ring[trip]) {
 	r.samples = r.samples[:0]
 	for ; r.flight.Tail() < end; r.flight.Pop() {
 		t := trips.At(*r.flight.Oldest())
-		r.overdue = 0
 		// One that was given up went missing in an outage, which says nothing of the time after it.
 		if t.passed = true; t.fate == received || t.fate == missing && !t.abandoned {
 			r.samples = append(r.samples, path.Sample{Sent: path.Sent{At: t.sent, Size: t.size}, Lost: t.fate == missing, Arrived: t.arrived})
@@ -82,6 +81,11 @@ func (r *route) learn(now, arrived units.Instant, trips *ring.Ring[trip]) {
 	if len(r.samples) == 0 {
 		r.measured = r.measured && now.Sub(r.gauge.Reported) < delayLasts
 		return
+	}
+	// An old report that comes back by a longer path may tell of its last packets before it died.
+	// So it stays stalled until it has got past those that went again.
+	if n := r.flight.Oldest(); n == nil || !trips.At(*n).abandoned || trips.At(*n).stream == nil {
+		r.overdue = 0
 	}
 	r.gauge.Rebase(arrived, r.samples)
 	r.gauge.Take(now, arrived, r.samples)
@@ -102,7 +106,6 @@ func (r *route) forecast(trips *ring.Ring[trip], late time.Duration) {
 		t := trips.At(*r.flight.At(i))
 		r.free = max(r.free, t.sent).Add(rate.TimeFor(units.Bytes(t.size)))
 		if i == r.flight.Tail() && r.free < silent {
-			// An old report that comes back by a longer path shows less, and is no sign of life.
 			r.free, r.overdue = silent, max(r.overdue, silent.Sub(r.free))
 		}
 		t.due = r.free
