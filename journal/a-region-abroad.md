@@ -46,6 +46,12 @@ Naming a region would outlast any change of relays, but would have put that name
 
 A viewer that says it is at home is believed. The old guess, by its round trip, would have sent a van abroad again, and it would have come home again.
 
+## Changing cameras meanwhile
+
+With the vans mended, `world-small` showed a change of cameras that took 10 s. A viewer begins with the relays that it was given, to stay in its region, and all fifteen were dark.
+One that is abroad now begins where it is, since it will be brought home. One that is not yet abroad dials a learnt relay every other time, once two dials hang.
+Among thirty who change every 6 s, on two seeds, 22 changes took over 2 s, and now none does.
+
 ## A thin link
 
 The same move takes viewers round a link between two relays that has no room for their layer, if they already stand by on their camera's relay. That needs no zones. `thin-backbone` now holds on 220 seeds.

@@ -108,3 +108,20 @@ faults: [{at: 10s, do: kill, zone: us, for: 15s}]`, func(p placed) {
 		p.camerasAreIn("us", 38)
 	})
 }
+
+// They were given only their own region's relays, and to try each of those takes ten seconds.
+func TestViewersChangeCamerasWhileTheirRegionIsDark(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 2, `
+duration: 30s
+zones: [{name: eu/a, relays: 7}, {name: eu/b, relays: 7}, {name: us/a}, {name: us/b}]
+distances: [{between: [eu, us], delay: 40ms}]
+links: {line: {capacity: 5Mbps, delay: 20ms}}
+cameras: [{name: cam, in: eu, count: 4, path: [line], layers: [60kbps]}]
+viewers: [{name: v, in: eu, count: 12, path: [line], watch: {cameras: cam}, hop_every: 6s}]
+faults: [{at: 14s, do: isolate, zone: eu}]`, func(p placed) {
+		if p.kept(check.Decodable, check.Fresh, check.OneFeed); p.FirstFrame.Max > 3000 {
+			p.Errorf("a first picture took %v ms", p.FirstFrame.Max)
+		}
+	})
+}

@@ -241,6 +241,7 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	if best == nil {
 		return next
 	}
+	best = cmp.Or(d.wayOut(now), best)
 	request := d.request
 	request.Insist = !d.joining || d.turnedAway || len(d.pending) > 0
 	if !d.joining {

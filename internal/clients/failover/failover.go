@@ -89,8 +89,8 @@ func (ls *Lines) Retarget(camera string) {
 	ls.closeSpares(nil)
 	ls.dialer.retarget(camera)
 	ls.stale = ls.Active != nil
-	// A relay that was only learnt of may be in another region, and those that were given may all have failed.
-	if d := &ls.dialer; ls.scattered && ls.stale && !(d.order[0].given && d.wasGiven(ls.Active.Relay)) {
+	// A relay that was only learnt of may be in another region, and those that were given may all have failed. Abroad, they have.
+	if d := &ls.dialer; ls.stale && (ls.Abroad(ls.Active) || ls.scattered && !(d.order[0].given && d.wasGiven(ls.Active.Relay))) {
 		d.prefer([]session.Address{ls.Active.Relay})
 	}
 }

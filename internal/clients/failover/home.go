@@ -2,8 +2,11 @@ package failover
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -40,4 +43,21 @@ func (h *home) told() session.Address {
 		return ""
 	}
 	return h.relay
+}
+
+// wayOut returns a relay that the viewer has only learnt of, for every other dial of a change of cameras once two hang, or else nil.
+// Those that it was given come first, to keep it in its region. If that has failed, to try them all would take many seconds.
+func (d *dialer) wayOut(now units.Instant) (best *candidate) {
+	if n := len(d.pending); !d.regional || n < 2 || !d.pending[n-1].to.given {
+		return nil
+	}
+	if !d.joining && slices.ContainsFunc(d.order[:min(len(d.order), control.RouteLength)], func(c *candidate) bool { return !c.given }) {
+		return nil // a Route has come since, and names one
+	}
+	for _, c := range d.order {
+		if !c.given && now >= c.notBefore && (best == nil || c.dialled < best.dialled) {
+			best = c
+		}
+	}
+	return best
 }
