@@ -74,7 +74,8 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	log, done := openLog(c.LogFormat, c.LogLevel)
 	defer done()
 	c.Log = log
-	prefetch.HugePages(min(c.Capacity, 1<<15) * viewerHeap)
+	hugePages := prefetch.HugePages(min(c.Capacity, 1<<15) * viewerHeap)
+	go hugePages.Keep(ctx)
 	if os.Getenv("GOGC") == "" {
 		go headroom.Govern(ctx)
 	}

@@ -1,8 +1,16 @@
 package prefetch
 
 import (
+	"bytes"
+	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"strings"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,14 +19,57 @@ import (
 // by. A program that touches thousands of sessions in turn otherwise spends a fifth
 // of its time looking pages up. Go never asks by itself, but the advice outlives
 // the allocation that it was given for. No memory is taken until it is used.
-func HugePages(bytes int) {
+func HugePages(bytes int) (advised Region) {
 	// In pieces, because Go clears all of an allocation if any of it was used before.
 	const piece = 16 << 20
 	pieces := make([][]byte, bytes/piece)
 	for i := range pieces {
 		pieces[i] = make([]byte, piece)
 		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // if refused, the program is only slower
+		for at := uintptr(unsafe.Pointer(&pieces[i][0])) &^ (hugePage - 1); len(advised) < (i+1)*piece/hugePage; at += hugePage {
+			advised = append(advised, at)
+		}
 	}
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
+	for range min(len(advised), piece/hugePage) { // where the heap began
+		advised = append(advised, slices.Min(advised)-hugePage)
+	}
+	return advised
+}
+
+const hugePage = 2 << 20
+
+// Keep puts the region's huge pages together again, until ctx ends.
+//
+// Go splits one whenever it gives a part back, as it does all over the heap once a crowd has joined.
+// The kernel would take many minutes to mend them.
+func (r Region) Keep(ctx context.Context) {
+	if mode, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); err != nil || strings.Contains(string(mode), "[never]") {
+		return
+	}
+	released, before := []metrics.Sample{{Name: "/memory/classes/heap/released:bytes"}}, uint64(0)
+	for tick := time.Tick(3 * time.Second); ctx.Err() == nil; <-tick {
+		if metrics.Read(released); released[0].Value.Uint64() != before {
+			before = released[0].Value.Uint64()
+			r.mend()
+		}
+	}
+}
+
+// mend leaves out those that are mostly empty, which would take more memory than they save time.
+func (r Region) mend() {
+	const restFor = 20 // times as long as each took, since whoever touches it meanwhile waits
+	resident := make([]byte, hugePage/os.Getpagesize())
+	for _, at := range r {
+		_, _, errno := unix.RawSyscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&resident[0])))
+		if errno != 0 || 2*bytes.Count(resident, []byte{0}) > len(resident) {
+			continue
+		}
+		began := time.Now()
+		unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE) // refused before Linux 6.1
+		if took := time.Since(began); took > 200*time.Microsecond {      // or it was whole
+			time.Sleep(min(restFor*took, time.Second))
+		}
+	}
 }

@@ -2,5 +2,10 @@
 
 package prefetch
 
+import "context"
+
 // HugePages does nothing but on Linux.
-func HugePages(int) {}
+func HugePages(int) Region { return nil }
+
+// Keep has nothing to do here.
+func (Region) Keep(context.Context) {}

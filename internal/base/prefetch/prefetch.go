@@ -8,6 +8,9 @@ package prefetch
 
 import "unsafe"
 
+// Region is the addresses of the huge pages that HugePages has asked for.
+type Region []uintptr
+
 // Of fetches the value that p points to, if any.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
