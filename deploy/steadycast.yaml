@@ -27,11 +27,11 @@ udp: ":8189"
 # two seconds, and removing a key ends the sessions that it let in.
 # It may also be a JWKS: a file, or an issuer's https:// URL.
 keys: /etc/steadycast/steadycast.pub
-# Where this relay keeps revocations. `steadycast token revoke` needs it on every relay.
-# steadycast.service sets it.
-#state-dir: /var/lib/steadycast
 # In place of keys: let anybody watch, publish and operate.
 #open: true
+# Where this relay keeps revocations, the history of viewings, and webhooks that wait.
+# `steadycast token revoke` needs it on every relay. steadycast.service sets it.
+#state-dir: /var/lib/steadycast
 
 # Serve HTTPS. Without it, tokens are taken only from this machine, as from a proxy here that adds it.
 #tls-cert: /etc/steadycast/fullchain.pem
@@ -70,7 +70,7 @@ capacity: 600
 ### Edge
 
 # For the two relays of an office or a vessel, which only dial out: see docs/edges.md.
-# Their secret and peers are their own, and never the cluster's.
+# Their secret and peers are their own, and never the cluster's. They need a state-dir.
 #upstream: [https://relay-1.example.com, https://relay-2.example.com]
 #edge-token: /etc/steadycast/edge.token
 

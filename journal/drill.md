@@ -162,8 +162,8 @@ The three late frames are [most likely the harness's own](frame-age.md).
 Six more plans, with 52 to 160 viewers each, were run by an outside harness at `213c20d`, `769ff8a` and `3f579e4`. Of 4.2 million frames each time, none was late, undecodable
 or doubled, and no restart was unsafe. The first found [ghosts at a named site](named-sites.md#ghosts). They also found these:
 
-- **One failover took 5.43 s**, in the last round, with NATS down, one relay paused and another full. The other two accepted the viewer again and again, and sent it nothing. [It had asked for a promise where it needed a seat](warm-standby.md#a-promise-refused-where-there-was-a-seat), which is mended.
-- Also in the last round, a named site was over 85% for 4.9 s after two pauses that overlapped, and one viewer then sat on the base layer for 12 s.
+- **One failover took 5.43 s**, in the last of those runs, with NATS down, one relay paused and another full. The other two accepted the viewer again and again, and sent it nothing. [It had asked for a promise where it needed a seat](warm-standby.md#a-promise-refused-where-there-was-a-seat), which is mended.
+- Also in the last, a named site was over 85% for 4.9 s after two pauses that overlapped, and one viewer then sat on the base layer for 12 s.
   [A guess made while NATS was down had never been withdrawn](named-sites.md#allowed-and-not-counted), which is mended. In one more run of that plan, at `4c8ce28`, nobody at the site changed layer after the first 30 s.
 - When the whole machine stalled for 50 to 150 ms, links and viewers included, some viewers froze and some were demoted, for up to 41 s. The record cannot clear the relay of that.
 - A viewer who changed address during a drain's handover froze for 0.29 s. [That is mended](new-address.md#during-a-drain) up to 30 ms one way, and rarer beyond.

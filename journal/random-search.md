@@ -1,7 +1,7 @@
 # What the random search found
 
 `steadycast search --seeds 1-30` broke a promise in 28 scenarios on its first run, when the scenarios written by hand nearly held.
-Those all use the default camera, and links that do not change their kind. About half of the findings were random loss on a long path, which parity now meets.
+Those all use the default camera, and links that do not change their kind. About half of the breaks were random loss on a long path, which parity now meets.
 
 **The search was wrong first.** It shortened a failing run to just past the violation. `right_layer` and `base_flows` limit a *share* of time,
 so one freeze in a 5 s run broke them, and the small scenario no longer showed the large one's fault. Those two now keep their length.
