@@ -24,7 +24,7 @@ type Network struct {
 	// only in a network that you trust. See journal/proved-connections.md.
 	PlainHTTP bool
 	// Paths, if there are any, are used side by side in place of the system's route. With two modems, a van's time
-	// without a picture fell from 4.6% to 0.4%. There are none by default, since only the program knows which
+	// without a picture fell from 4.6% to 0.67%. There are none by default, since only the program knows which
 	// interfaces may carry video. An HTTP of the program's own keeps to its own route. See journal/two-modems.md.
 	Paths []Path
 	// ClockOffset and ClockDriftPPM make the client's clock wrong, and fast or

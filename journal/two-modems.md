@@ -49,7 +49,10 @@ Cells are no picture % · kbps, on `scenarios/cellular/two-modems-*.yaml`. Each 
 - **That packet pairs mean nothing on two paths.** With them a camera stayed on its base layer beside a short, thin path, so they were turned off. The cause was elsewhere:
   that path fills until the longer one is as quick, and the ledger took the rise for the limit of both. Once that was mended the pairs were worth 0.2 points.
 - **A longer path looked stalled once the shorter had died**, because its reports had come back by the shorter. Lateness now goes by the receiver's clock, and not by a round trip.
-- **A dead path looked healthy again** when an old report came back by the longer one, and what had just been rescued was sent into it. It now stays stalled until one of its own packets arrives.
+- **A dead path looked healthy again** when an old report came back by the longer one, and what had just been rescued was sent into it. Keeping it stalled until any of its packets arrived passed the test by luck, since that report told of its last ones.
+  It now stays stalled until it has got past those that went again.
+- **One late packet on a thin path ended a probe of both**, since the ledger sees all behind it as late too. On steady links such a packet now shows no more queue than the widest path has.
+  With 500 kbps beside 8 Mbps, 2 of 120 viewers broke `right_layer`, and then none. Padding fell from 3.8% to 1.8%.
 - **That the longer path needs no more patience.** When the shorter dies, reports pause for the difference. Allowing for that did not mend the bug above, and was dropped.
   But with paths of 15 and 110 ms, 7 of 72 viewers then froze for 460 ms at the death, and with it none did. It is back.
 - **A standby sent into the dead modem**, having no reports yet, and a failover took 3.9 s. It now goes by which paths answer its Pings. Breaks of `failover` on 40 seeds of two very rough paths fell from 250 to 73.
@@ -61,10 +64,11 @@ Cells are no picture % · kbps, on `scenarios/cellular/two-modems-*.yaml`. Each 
 
 | Seeds | Drone | Van |
 |---|---|---|
-| 401 to 403, never tuned on | 1.58 · 2,170 | 0.54 · 2,857 |
-| 404 to 406, likewise | 1.70 · 2,311 | 0.80 · 2,771 |
-| 201 to 203, on which the fourth form gave the drone 2.20 | 1.95 · 2,160 | 0.38 · 2,838 |
+| 801 to 803, run only on the last form | 1.71 · 2,259 | 0.57 · 2,820 |
+| 401 to 403, never tuned on | 1.51 · 2,144 | 0.54 · 2,848 |
+| 404 to 406, likewise | 1.67 · 2,338 | 0.81 · 2,772 |
+| 201 to 203, on which the fourth form gave the drone 2.20 | 1.90 · 2,207 | 0.38 · 2,823 |
 
-So the van misses 0.6% on some. On 404 to 406 the base layer alone has no picture for 0.48%. Beside its video the drone sends 1.9% again, 1.3% of padding, 1.4% of parity and 0.9% of control messages. On its first modem alone those come to 8.0%, most of it parity.
+So the van misses 0.6% on some. On 404 to 406 the base layer alone has no picture for 0.48%. Beside its video the drone sends 1.9% again, 1.3% of padding, 1.6% of parity and 0.9% of control messages. On its first modem alone those come to 8.0%, most of it parity.
 
 The traces fail independently, and real carriers share dead spots, so expect less. No real modem was tried.
