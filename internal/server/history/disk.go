@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
 // fileName has the format's version in it, so that no version overwrites another's.
@@ -54,26 +56,28 @@ func (f *File) Save(now time.Time) (err error) {
 		}
 	}()
 	if f.saved != (Cursor{}) && f.appended < f.store.limit && now.Sub(f.rewritten) < 24*time.Hour {
-		return f.write(f.path, os.O_APPEND)
+		return f.append()
 	}
 	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
 		return err
 	}
 	f.saved = Cursor{}
-	if err := f.write(f.path+".new", os.O_CREATE|os.O_TRUNC); err != nil {
-		os.Remove(f.path + ".new") // the disk may be full
+	if err := durable.Replace(f.path, f.write); err != nil {
 		return err
 	}
 	f.rewritten, f.appended = now, 0
-	return os.Rename(f.path+".new", f.path)
+	return nil
 }
 
-func (f *File) write(path string, flags int) error {
-	out, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+func (f *File) append() error {
+	out, err := os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	defer out.Close()
+	return errors.Join(f.write(out), out.Sync(), out.Close())
+}
+
+func (f *File) write(out io.Writer) error {
 	lines := bufio.NewWriter(out)
 	for more := true; more; {
 		b := f.store.Changes(f.saved, Selection{})
@@ -85,5 +89,5 @@ func (f *File) write(path string, flags int) error {
 		n, _ := lines.Write(append(line, '\n')) // Flush reports it
 		f.appended += int64(n)
 	}
-	return errors.Join(lines.Flush(), out.Sync())
+	return lines.Flush()
 }

@@ -9,15 +9,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/gofrs/flock"
-
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
 const (
@@ -47,7 +47,7 @@ func Open(path string) (*Dir, denylist.State, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, denylist.State{}, err
 	}
-	syncDir(filepath.Join(path, "..")) // which need not be readable, if somebody else made this one
+	durable.SyncDir(filepath.Join(path, "..")) // which need not be readable, if somebody else made this one
 	if locked, err := d.lock.TryLock(); !locked {
 		return nil, denylist.State{}, cmp.Or(err, fmt.Errorf("another relay is using %s; give each a directory of its own", path))
 	}
@@ -82,30 +82,9 @@ func (d *Dir) read() (denylist.State, error) {
 
 // Save returns nil once a state would survive a loss of power. Calls must not overlap.
 func (d *Dir) Save(state denylist.State) error {
-	text, _ := json.Marshal(stored{version, state.List.Digest(), state}) // strings and numbers cannot fail
-	name := filepath.Join(d.path, File)
-	next, err := os.OpenFile(name+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = next.Write(append(text, '\n'))
-	if err = cmp.Or(err, next.Sync(), next.Close()); err != nil {
-		os.Remove(next.Name())
-		return err
-	}
-	return cmp.Or(os.Rename(next.Name(), name), syncDir(d.path))
-}
-
-func syncDir(path string) error {
-	if runtime.GOOS == "windows" { // where a directory cannot be flushed
-		return nil
-	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return durable.Replace(filepath.Join(d.path, File), func(w io.Writer) error {
+		return json.NewEncoder(w).Encode(stored{version, state.List.Digest(), state})
+	})
 }
 
 // TakeStartFile reports whether an operator has made StartFile, and removes it: their word is good once.

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
 // fileName has the format's version in it, so that no version overwrites another's.
@@ -46,13 +49,8 @@ func (f *File) Save() error {
 	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
 		return err
 	}
-	next, err := os.OpenFile(f.path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	if err = cmp.Or(json.NewEncoder(next).Encode(events), next.Sync(), next.Close()); err != nil {
-		os.Remove(next.Name())
-	} else if err = os.Rename(next.Name(), f.path); err == nil {
+	err := durable.Replace(f.path, func(w io.Writer) error { return json.NewEncoder(w).Encode(events) })
+	if err == nil {
 		f.saved = b.Next
 	}
 	return err
