@@ -30,6 +30,8 @@ type door struct {
 	revoked    atomic.Pointer[revocation.List]
 	// behind says that the relay has yet to learn what was revoked while it was away.
 	behind atomic.Bool
+	// stateful says that the relay has a state directory.
+	stateful bool
 }
 
 // The scopes of the credentials that relays show each other.
@@ -39,7 +41,7 @@ func pullScope(camera string) string { return "pull/" + camera }
 
 func (s *Server) openDoor() (err error) {
 	s.door = &door{secret: s.config.secrets(), plainHTTP: s.config.plainHTTP(), checking: make(chan struct{}, max(1, transport.Cores()/4))}
-	if s.config.Open {
+	if s.door.stateful = s.config.StateDir != ""; s.config.Open {
 		return nil
 	}
 	s.door.keys, err = s.watchKeys()

@@ -78,11 +78,18 @@ func (e *edgeSite) awaitList(complete bool, names ...string) {
 	})
 }
 
+// shore starts a cluster of one relay that takes edges.
+func (f *firm) shore() relay {
+	r := f.start(server.Config{StateDir: f.TempDir()})
+	eventually(f.T, "ready", func() bool { return call("GET", r.url+"/readyz", "", "").StatusCode == http.StatusOK })
+	return r
+}
+
 func proved(frame client.Frame) bool { return !frame.Captured.IsZero() }
 
 func TestVideoCrossesAnEdgeBothWaysAndOutlivesEitherOfItsRelays(t *testing.T) {
 	f := newFirm(t)
-	shore := f.lone()
+	shore := f.shore()
 	f.publish(shore, "mast", footage.Pipeline())
 	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"mast"}, Publish: []string{"deck"}}, shore.url, 2)
 	deck := ship.publish("deck")
@@ -107,7 +114,7 @@ func TestVideoCrossesAnEdgeBothWaysAndOutlivesEitherOfItsRelays(t *testing.T) {
 
 func TestAnEdgeDeniesACameraOnlyOnTheClustersWordAndServesItsOwnWithout(t *testing.T) {
 	f := newFirm(t)
-	shore, clip := f.lone(), footage.Pipeline()
+	shore, clip := f.shore(), footage.Pipeline()
 	f.publish(shore, "mast-1", clip)
 	f.publish(shore, "secret", clip)
 	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"mast-*"}}, shore.url, 1)
@@ -134,7 +141,7 @@ func TestAnEdgeDeniesACameraOnlyOnTheClustersWordAndServesItsOwnWithout(t *testi
 
 func TestAnEdgesTokenOpensOnlyWhatAnEdgeNeeds(t *testing.T) {
 	f := newFirm(t)
-	shore := f.lone()
+	shore := f.shore()
 	grant := token.Grant{Edge: "ship", Watch: []string{"mast", "none*"}, Publish: []string{"deck"}}
 	ship := f.edge(grant, shore.url, 1)
 	edge, anyone := f.token(grant), f.token(token.Everything)
@@ -173,7 +180,7 @@ func TestAnEdgesTokenOpensOnlyWhatAnEdgeNeeds(t *testing.T) {
 
 func TestAnEdgeTakesUpANewTokenWithoutARestart(t *testing.T) {
 	f := newFirm(t)
-	shore := f.lone()
+	shore := f.shore()
 	ship := f.edge(token.Grant{Edge: "ship", Publish: []string{"other"}}, shore.url, 1)
 	ship.publish("deck")
 	eventually(t, "a refusal", func() bool { return strings.Contains(f.log.String(), "--publish deck") })
@@ -239,7 +246,7 @@ func TestTheClusterDeniesNoCameraThatASilentEdgeMayHave(t *testing.T) {
 
 func TestAnEdgeForwardsAStockEncoder(t *testing.T) {
 	f := newFirm(t)
-	shore := f.lone()
+	shore := f.shore()
 	ship := f.edge(token.Grant{Edge: "ship", Publish: []string{"drone"}}, shore.url, 1)
 	bareEncoder{offer: "ffmpeg", path: "/whip/drone", payloadType: 106, layers: []int{0}, token: ship.crew()}.publish(ship.firm, ship.relays[0])
 	v := f.watch(shore, "drone", client.WatchConfig{})
@@ -270,5 +277,15 @@ func TestASilentEdgeIsKnownAfterTheWholeClusterRestarts(t *testing.T) {
 	eventually(t, "ready", func() bool { return call("GET", shore.url+"/readyz", "", "").StatusCode == http.StatusOK })
 	if got := call("POST", shore.url+"/whep/deck-1", f.token(watching("*")), offer("player")); got.StatusCode != 503 || !strings.Contains(got.body, "the edge ship") {
 		t.Errorf("%s %s", got.Status, got.body)
+	}
+}
+
+// After a restart it would deny that a silent edge's cameras exist.
+func TestARelayWithNoStateDirectoryTakesNoEdge(t *testing.T) {
+	f := newFirm(t)
+	shore, edge := f.lone(), f.token(token.Grant{Edge: "ship", Publish: []string{"deck"}})
+	answer := call("POST", shore.url+"/whip/deck?steered=1&edge=ship", edge, "")
+	if answer.StatusCode != http.StatusServiceUnavailable || !strings.Contains(answer.body, "--state-dir") {
+		t.Errorf("%s: %s", answer.Status, answer.body)
 	}
 }

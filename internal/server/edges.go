@@ -46,6 +46,9 @@ func (d *door) checkEdge(r *http.Request, name string) (token.Pass, *problem) {
 	if no == nil && pass.Edge != name {
 		no = refuse(http.StatusForbidden, "this token is not that edge's; ask for one made with --edge %s", name)
 	}
+	if no == nil && d.keys != nil && !d.stateful {
+		no = refuse(http.StatusServiceUnavailable, "this relay could neither revoke an edge nor remember it after a restart; give each of the cluster's relays --state-dir")
+	}
 	return pass, no
 }
 
