@@ -364,6 +364,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 - [A relay takes more viewers than its cores carry](bug-55-more-viewers-than-cores.md)
 - [Loops behind one port](loops-behind-one-port.md)
+- [A ramp on a full relay](a-ramp-on-a-full-relay.md)
 - [Several loops in one relay](several-loops.md)
 - [Splitting the endpoint](splitting-the-endpoint.md)
 - [Storms of joins](storms-of-joins.md)
@@ -372,6 +373,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [What a WebSocket costs a relay](what-a-websocket-costs.md)
 - [What broke on a crowded relay](a-crowded-relay.md)
 - [What each send costs, and what would make it cheaper](each-send.md)
+- [Wakes, small sends and huge pages](wakes-sends-and-pages.md)
 - [What forwarding costs](forwarding-cost.md)
 
 ## Saving video
