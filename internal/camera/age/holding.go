@@ -42,7 +42,9 @@ func (h *Holding) Picture(pts time.Duration, packets int) int {
 				waited++
 			}
 		}
-		h.lately = append(h.lately[max(0, len(h.lately)-kept+1):], min(waited, deepest))
+		if waited < deepest { // no decoder waits for so many, so they were queued
+			h.lately = append(h.lately[max(0, len(h.lately)-kept+1):], waited)
+		}
 	}
 	return h.Pass(pts)
 }

@@ -39,6 +39,16 @@ func TestWhatADecoderHoldsBeyondItsBFramesIsCounted(t *testing.T) {
 	}
 }
 
+func TestPacketsThatQueueWhileADecoderStartsAreNotPicturesHeld(t *testing.T) {
+	var h Holding
+	for n := range time.Duration(60) {
+		h.Packet(n*frame, n*frame)
+	}
+	if got := h.Picture(0, h.Packets()); got != 0 {
+		t.Errorf("got %d", got)
+	}
+}
+
 func TestTimestampsThatGoBackAreNotPicturesHeld(t *testing.T) {
 	var h Holding
 	for n := range time.Duration(1000) {
