@@ -7,13 +7,25 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
 
+// captures gives what cameras made to a second Sink too.
+type captures struct {
+	record.Sink
+	also record.Sink
+}
+
+func (c captures) Capture(e record.Capture) {
+	c.Sink.Capture(e)
+	c.also.Capture(e)
+}
+
 func TestViewersOutliveAZoneThatIsKilledPausedOrCutOff(t *testing.T) {
 	s := testkit.Must(scenario.Load("testdata/zone-lost.yaml", scenario.Options{}))
-	checker := check.New(s)
-	seen := &witness{Sink: checker}
+	checker, cameras := check.New(s), check.New(s)
+	seen := &witness{Sink: captures{checker, cameras}}
 	timing, err := Run(t.Context(), s, seen, Options{Command: asRelay, Logs: t.ArtifactDir(), Progress: t.Output()})
 	if err != nil {
 		t.Fatal(err)
@@ -36,12 +48,16 @@ func TestViewersOutliveAZoneThatIsKilledPausedOrCutOff(t *testing.T) {
 			t.Errorf("the %s of %s hit nobody", f.Do, f.Zone)
 		}
 	}
-	// A slow machine may cost time, but never a right answer.
+	// A slow machine may cost time, but never a right answer. KeyframeBudget counts both keyframes,
+	// which are judged on any machine, and the very freezes of bystanders that Failover does.
+	if made := cameras.Finish().Promises[check.KeyframeBudget.String()]; made.Checked == 0 || made.Broke() {
+		t.Errorf("keyframes: %+v", made)
+	}
 	for _, p := range []check.Promise{check.Decodable, check.OneFeed, check.SafeRestart, check.KeyframeBudget, check.Fresh, check.Failover} {
 		t.Run(p.String(), func(t *testing.T) {
 			switch tally := result.Promises[p.String()]; {
 			case tally.Checked > 0 && tally.Violations == 0:
-			case (p == check.Fresh || p == check.Failover) && timing.packets.Within(1) > worstLateness:
+			case (p == check.Fresh || p == check.Failover || p == check.KeyframeBudget) && timing.packets.Within(1) > worstLateness:
 				testkit.Unjudged(t, fmt.Sprintf("%+v, but %v", tally, timing))
 			default:
 				t.Errorf("%+v", tally)
