@@ -27,6 +27,9 @@ var elsewhere = map[string]string{
 	"cellular/van-lte-more.yaml":  "its traces are not in the repository",
 	"cellular/van-lte-noisy.yaml": "its traces are not in the repository",
 	"cellular/drone-lte.yaml":     "its traces are not in the repository",
+
+	"cellular/two-modems-drone.yaml": "its traces are not in the repository",
+	"cellular/two-modems-van.yaml":   "its traces are not in the repository",
 }
 
 // inPart lists the groups to run of a scenario whose others need a trace.
