@@ -143,8 +143,8 @@ func TestTelemetryIsThatOfTheFrameBesideIt(t *testing.T) {
 	must(t, exec.Command(filepath.Join(binaries, "steadycast"), "recording", "still", "mast", "--in", dir, "--at", at, "--save", name).Run())
 	picture, _ := os.ReadFile(name)
 	beside, _ := os.ReadFile(name + ".telemetry.json")
-	var places []place
-	if json.Unmarshal(beside, &places) != nil || len(places) != 1 || places[0].Values.Mission != numberOf(t, picture) {
+	var saved struct{ Telemetry []place }
+	if json.Unmarshal(beside, &saved) != nil || len(saved.Telemetry) != 1 || saved.Telemetry[0].Values.Mission != numberOf(t, picture) {
 		t.Errorf("frame %d was saved with %s", numberOf(t, picture), beside)
 	}
 	select {

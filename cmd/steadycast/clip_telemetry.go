@@ -32,13 +32,18 @@ func readingAt(readings []archive.Reading, at time.Duration) []archive.Reading {
 	return nil
 }
 
+type readingsFile struct {
+	Version   int               `json:"version"`
+	Telemetry []archive.Reading `json:"telemetry"`
+}
+
 // saveReadings puts a file's telemetry, if it has any, in another beside it.
 func saveReadings(beside string, readings []archive.Reading) error {
 	if len(readings) == 0 {
 		return nil
 	}
 	name := beside + ".telemetry.json"
-	text, err := json.MarshalIndent(readings, "", " ")
+	text, err := json.MarshalIndent(readingsFile{Version: 1, Telemetry: readings}, "", " ")
 	if err == nil {
 		err = saveNew(name, bytes.NewReader(text), fmt.Sprintf("%x", sha256.Sum256(text)))
 	}
