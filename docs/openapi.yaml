@@ -674,6 +674,7 @@ components:
         unexplained: {type: integer, format: int64}
         uplink: {type: integer, format: int64}
         overloaded: {type: boolean}
+        waited: {type: boolean}
         stale: {type: boolean}
     Uplink:
       type: object

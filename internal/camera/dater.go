@@ -96,7 +96,7 @@ func (d *dater) date(p *picture) (ok bool) {
 	d.meter.Reporting, d.meter.Large = heard.Reporting, p.large
 	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
-		Declared: d.Source.Delay, Decoding: d.decoding(*p),
+		Declared: d.Source.Delay, Decoding: d.decoding(*p), Waited: 2*p.held > d.held(*p),
 	})
 	d.blame(*p)
 	if followed && d.meter.OnTime() {

@@ -88,6 +88,7 @@ func ParseSource(body []byte) (*media.SourceDelay, error) {
 		tinyjson.Int("declared", &d.Declared),
 		tinyjson.Int("decoding", &d.Decoding),
 		tinyjson.Bool("overloaded", &d.Overloaded),
+		tinyjson.Bool("waited", &d.Waited),
 		tinyjson.Int("unexplained", &d.Unexplained),
 		tinyjson.Int("uplink", &d.Uplink),
 		tinyjson.Bool("stale", &d.Stale),

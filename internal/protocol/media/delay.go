@@ -30,6 +30,8 @@ type SourceDelay struct {
 
 	// Overloaded says that most of Backlog grew while the publisher's own decoder had no time to spare.
 	Overloaded bool `json:"overloaded,omitempty"`
+	// Waited says that most of Reordering is known only as a wait in that decoder, which a slow one causes too.
+	Waited bool `json:"waited,omitempty"`
 
 	// Unexplained and Uplink come after all that, and are no part of the Total. The sender sets them, in a delay that was explained
 	// to it: how much older the last frame was when it was written, and the round trip to the relay with its queue.
@@ -50,11 +52,16 @@ func (d SourceDelay) parts() [9]delayPart {
 	if d.Overloaded {
 		backlog = delayPart{d.Backlog, "steadycast camera decodes too slowly, and is up to %v behind", "send smaller pictures or fewer, or give steadycast camera a faster core"}
 	}
+	reordering := delayPart{d.Reordering, "the source's frame threads, B-frames or lookahead cost %v", "turn off B-frames and lookahead in the source's encoder, as with -tune zerolatency -bf 0, and give x265 frame-threads=1"}
+	if d.Waited {
+		reordering.cause = "pictures wait %v in the decoder, either for the source's B-frames or for want of CPU"
+		reordering.remedy += ", or give steadycast camera a faster core"
+	}
 	return [...]delayPart{
 		backlog,
 		{d.RoundTrip, "the source's link has a round trip of up to %v", "run steadycast camera nearer the source"},
 		{d.Latency, "RIST or SRT holds pictures back for %v", "lower SRT's latency at both ends, as in ?latency=40000, or RIST's, as in ?buffer=100"},
-		{d.Reordering, "the source's frame threads, B-frames or lookahead cost %v", "turn off B-frames and lookahead in the source's encoder, as with -tune zerolatency -bf 0, and give x265 frame-threads=1"},
+		reordering,
 		{d.Reported, "by its own clock the source sends pictures %v late", "put the source in its low-latency mode, and with --source-clock check that its clock is right"},
 		{d.Declared, "--source-delay says that pictures come %v old", "shorten the way from the lens, then lower --source-delay"},
 		{d.Decoding, "receiving and decoding a picture takes %v", "raise the source's frame rate, or send RTMP"},

@@ -25,6 +25,13 @@ func TestTheLargestPartOfASourcesDelayIsBlamed(t *testing.T) {
 	}
 }
 
+func TestAWaitInTheDecoderIsNotPutDownToTheSourceAlone(t *testing.T) {
+	cause, remedy := SourceDelay{Reordering: time.Second, Waited: true}.Explain()
+	if !strings.Contains(cause, "B-frames or for want of CPU") || !strings.Contains(remedy, "-bf 0") || !strings.Contains(remedy, "faster core") {
+		t.Errorf("%s; %s", cause, remedy)
+	}
+}
+
 func TestADelayThatCouldOverflowIsImplausible(t *testing.T) {
 	for _, delay := range []SourceDelay{{Backlog: -1}, {Declared: math.MaxInt64}} {
 		if delay.Plausible() {
