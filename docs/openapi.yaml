@@ -713,7 +713,6 @@ components:
       type: object
       required: [relay, session, name, camera, remote, layer, why, capacity, target, trend_ms, threshold_ms, queue_ms, rtt_ms, loss, reason, stopped_s, undelivered_s, mean_layer, shortfall, changes]
       properties:
-        delayed: {type: boolean, description: The viewer has chosen a delayed picture.}
         relay: {type: string}
         session: {type: integer, format: int64}
         name: {type: string}
