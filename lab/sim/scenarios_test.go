@@ -77,7 +77,14 @@ func mustHold(t *testing.T, name, variant string, misses map[miss]int64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, complaint := range complaints(name, verdict.Promises, misses) {
+	var all []string
+	if verdict.Delayed != nil {
+		all = complaints(name, verdict.Delayed.Promises, nil)
+	}
+	if verdict.Delayed == nil || verdict.Delayed.Viewers < len(s.Viewers) || len(verdict.Figures.Broken()) > 0 {
+		all = append(all, complaints(name, verdict.Promises, misses)...)
+	}
+	for _, complaint := range all {
 		t.Error(complaint)
 	}
 }
