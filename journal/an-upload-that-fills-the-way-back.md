@@ -91,3 +91,7 @@ So it now allows for reports that keep coming later (`feed/silence.go`). And a f
 
 The fifth would stretch at every lost Ping, and at a cut of the way back, so failovers would be slower. The last is kept, for UDP only.
 [On a WebSocket](an-early-stretch-for-websockets.diff) at 115 ms it made 33 failovers of 100 around a short upload take over 3 s, for 9. On UDP none of 200 did, before or after.
+
+**What that broke.** A relay that is slow to read its Pings gives the same first sign: a step of 76 ms, where uploads gave 75 to 130. A far viewer then stretched its lease, and if that relay died, failed over in 2.1 s.
+It showed as a changed 8th schedule of random faults. The relay knows how long it held a Ping, so a bit in the Pong now says so, and that schedule runs as it did.
+The freeze that the changed run met is not mended: a chance loss, on a link that only just fits its layer, while reports are 210 ms late.

@@ -126,6 +126,28 @@ func TestAnUploadThatHasEndedDoesNotSlowAFailover(t *testing.T) {
 	}
 }
 
+func TestASlowRelayDoesNotSlowAFarViewersFailover(t *testing.T) {
+	t.Parallel()
+	const killed = 11 * time.Second
+	for seed := uint64(1); seed <= 5; seed++ {
+		s := newStory(t, seed, fmt.Sprintf(`
+duration: 20s
+relays: 3
+links:
+  far: {capacity: 2Mbps, delay: 55ms}
+cameras: [{name: cam}]
+viewers: [{name: v, path: [far], watch: {cameras: cam}, join: {at: 1s, over: 0s}}]
+faults:
+  - {at: 10s, for: 5s, do: slow_feedback, lag: 76ms, relay: busiest}
+  - {at: %v, do: kill, relay: busiest}`, killed))
+		s.film(0)
+		s.until(killed + 4*time.Second)
+		if gap := s.longestGap(0, killed-time.Second); gap < 200*time.Millisecond || gap > 1500*time.Millisecond {
+			t.Errorf("seed %d: the picture stopped for %v", seed, gap)
+		}
+	}
+}
+
 // The Ping that stretches the lease must leave at the first sign of the queue there.
 func TestAnUploadThatFillsADeepQueueFreezesNobodyFurtherAway(t *testing.T) {
 	t.Parallel()

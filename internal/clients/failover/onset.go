@@ -16,11 +16,14 @@ const (
 // onset is when a queue formed on a way back that had been empty.
 type onset struct{ began, last units.Instant }
 
-func (o *onset) observe(now units.Instant, queue time.Duration) {
+// observe takes how long a Ping waited. If the relay held it, that is no upload, and a long lease would only slow the failover from it.
+func (o *onset) observe(now units.Instant, queue time.Duration, held bool) {
 	if queue < emptyQueue && o.last != 0 {
 		return
 	}
-	if o.last != 0 && now.Sub(o.last) > emptyFor {
+	if held {
+		o.began = 0
+	} else if o.last != 0 && now.Sub(o.last) > emptyFor {
 		o.began = now
 	}
 	o.last = now

@@ -50,7 +50,7 @@ func (ls *Lines) gauge(now units.Instant, l *Line, before units.Instant, pong co
 		limit /= 2
 	}
 	l.Trip, l.queue, l.surges = now.Sub(sent), queue, before != 0 && queue-l.queue >= min(sent.Sub(before), longQueue)/2
-	switch l.onset.observe(now, queue); {
+	switch l.onset.observe(now, queue, pong.Held); {
 	case queue < limit:
 		l.queued = 0
 	case l.queued == 0:

@@ -13,23 +13,28 @@ func (p *Pong) Describe(now units.Instant, camera *media.Camera) {
 	p.Timeline, p.Basis, p.Contested = camera.Timeline, camera.Basis, camera.Rival(now).Sending
 }
 
+// HeldAfter is the least wait in a relay that a viewer could take for a queue on its own way.
+const HeldAfter = 15 * time.Millisecond
+
 // The bits of a Pong's hasClock. All are zero if it has none, since older readers only compare the byte with that.
 const (
 	clockBit = 1 << iota
 	captureBit
 	playbackBit
 	contestedBit
+	heldBit
 )
 
 func (p Pong) clockFlags() byte {
 	if !p.HasClock {
 		return 0
 	}
-	return clockBit | captureBit*flag(p.Basis == media.FromCapture) | playbackBit*flag(p.Basis == media.FromPlayback) | contestedBit*flag(p.Contested)
+	return clockBit | captureBit*flag(p.Basis == media.FromCapture) | playbackBit*flag(p.Basis == media.FromPlayback) |
+		contestedBit*flag(p.Contested) | heldBit*flag(p.Held)
 }
 
 func (p *Pong) setClockFlags(flags byte) {
-	p.HasClock, p.Contested = flags != 0, flags&contestedBit != 0
+	p.HasClock, p.Contested, p.Held = flags != 0, flags&contestedBit != 0, flags&heldBit != 0
 	switch flags & (captureBit | playbackBit) {
 	case captureBit:
 		p.Basis = media.FromCapture

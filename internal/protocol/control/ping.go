@@ -76,6 +76,7 @@ type Pong struct {
 	Layer     media.Layer // being sent to a viewer
 	Why       Why
 	CutOff    bool // on a standby: the relay can reach no other
+	Held      bool // with HasClock: the Ping waited in the relay for HeldAfter or more
 	Bond      Bond // what the relay pledges
 	// WayBack is how long the Ping surely took to come, by the operator's word: see
 	// package wayback. It is true only for a client that stamps its Pings and its

@@ -56,6 +56,7 @@ func (f *Feed) announce(now units.Instant) { f.sendPong(now, now, control.Ping{}
 func (f *Feed) sendPong(now, arrived units.Instant, ping control.Ping) {
 	pong := f.pong(now, ping)
 	if ping.Sent != 0 {
+		pong.Held = now.Sub(arrived) >= control.HeldAfter
 		if f.tellClock(arrived, ping, &pong); f.Camera.Clock.Known() {
 			pong.WayBack = f.creditWayBack(now, arrived, ping)
 		}
