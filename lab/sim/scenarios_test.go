@@ -39,6 +39,7 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
+	t.Parallel()
 	misses := knownMisses(t)
 	err := fs.WalkDir(os.DirFS(root), ".", func(name string, _ fs.DirEntry, err error) error {
 		if name == "zones" { // together they take an hour, so zones_test.go runs two of them, and small ones like the rest
@@ -70,7 +71,7 @@ func mustHold(t *testing.T, name, variant string, misses map[miss]int64) {
 		t.Fatal(err)
 	}
 	sim.Prepare(s, 1)
-	if err := sim.Run(t.Context(), s, judge, sim.Options{}); err != nil {
+	if err := sim.Run(t.Context(), s, judge, sim.Options{Workers: 1}); err != nil { // on shared cores, more would only wait for each other
 		t.Fatal(err)
 	}
 	verdict, err := judge.Finish()
