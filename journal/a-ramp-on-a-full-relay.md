@@ -70,6 +70,7 @@ Each is one run, and all but the last two were on a busy host.
 
 ## What is left
 
+- On a busy host, none of six later runs on eight cores gave Go clients 99% of the top layer's frames. We did not run those with the old margin, so its loss may have a part in that.
 - A viewer costs more on eight busy cores than on one: 376 to 401 a core, for about 480. The kernel's share is the same, so we suspect the memory or shared cores, and no lock.
 - Between ramps the longest turns are 4 to 8 ms. A collection makes one of 20 to 30 ms about every 5 s, and a ramp one of up to 70. After each, Pion's DTLS allocates a pool of 2 KiB anew for every session.
 - Admission counts a viewer on the base layer as if nearly all its cost were yet to come, so a relay stops at 5.9 to 6.3 of the 6.4 cores that it may use.

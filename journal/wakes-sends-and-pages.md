@@ -28,7 +28,7 @@ Go gives free pages back, which splits the huge page that they are in, and the k
 With none at all a relay carried 4 to 15% fewer again, in three pairs.
 
 Go has no switch for that. So every 3 s, if what Go has given back has changed, the relay asks the kernel to collapse each huge page that is at least half in use.
-Doing so from an eighth gained no more. Memory for each viewer rose by under 5 KiB. We found this only because `12c7ac3` seemed a fifth faster in turns; side by side it was not (672 for 665).
+Doing so from an eighth gained no more. Memory for each viewer rose by under 5 KiB. We found this only because `12c7ac3` seemed a fifth faster in turns; in one pair side by side it was not (672 for 665), and we have not settled that.
 
 ## An idle standby
 
