@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/connlimit"
+	"github.com/steadycast/steadycast/internal/transport/tcp"
 	"github.com/steadycast/steadycast/internal/transport/throttle"
 )
 
@@ -21,6 +22,7 @@ const (
 	// requestLimit is how long a request may take to arrive: enough for an offer
 	// on a link that barely carries the base layer.
 	requestLimit = 10 * time.Second
+	answerLimit  = 3 * requestLimit
 	// headerLimit leaves room to read a token that is well over token.MaxSize, and so to say what is wrong with it.
 	headerLimit = 32 << 10
 	// connectionLimit bounds the memory that connections take. One network gets an
@@ -107,6 +109,12 @@ func (c *crowd) network(remote string) *network {
 func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	if state == http.StateActive || state == http.StateIdle {
 		endHandshake(conn)
+		// An answer that the kernel has taken has as long to be delivered as one has to be written.
+		var patience time.Duration
+		if state == http.StateIdle {
+			patience = answerLimit
+		}
+		tcp.GiveUpAfter(conn, patience)
 		return
 	}
 	c.mu.Lock()

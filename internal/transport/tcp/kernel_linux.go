@@ -133,6 +133,10 @@ func limitRetransmission(conn net.Conn, lease time.Duration) {
 	info := infoOf(conn)
 	// Not the RTO as it has backed off: the lease of a subflow that has gone silent is renewed by the others.
 	timeout := UserTimeout(lease, time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Rto>>info.Backoff)*time.Microsecond)
+	setUserTimeout(conn, timeout)
+}
+
+func setUserTimeout(conn net.Conn, timeout time.Duration) {
 	withSocket(conn, func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
