@@ -48,11 +48,16 @@ const seeRecording = keepSaved + `;
 func (f flight) shown(b tab) int {
 	b.t.Helper()
 	b.await(`settled() && $('#when').textContent !== globalThis.last`)
-	seen := eval[heldFrame](b, `globalThis.last = $('#when').textContent; watched()`)
-	n := int(readCard(b.t, seen.PNG).Stamp)
+	return f.captioned(b.t, eval[heldFrame](b, `globalThis.last = $('#when').textContent; watched()`))
+}
+
+// captioned returns the number of a frame, which must have its own time.
+func (f flight) captioned(t *testing.T, seen heldFrame) int {
+	t.Helper()
+	n := int(readCard(t, seen.PNG).Stamp)
 	said, err := time.Parse("Captured 2006-01-02 15:04:05.000 UTC", seen.When)
 	if err != nil || said.Sub(f.at(n)).Abs() > 3*time.Millisecond {
-		b.t.Fatalf("frame %d, of %v, is captioned %q", n, f.at(n).UTC(), seen.When)
+		t.Fatalf("frame %d, of %v, is captioned %q", n, f.at(n).UTC(), seen.When)
 	}
 	return n
 }

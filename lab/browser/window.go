@@ -134,6 +134,13 @@ func (w *Window) Go(url string) error { return w.remote.send(w.tab.navigate(url)
 // Run runs a script in the page, and does not wait for it.
 func (w *Window) Run(script string) error { return w.remote.send(w.tab.evaluate(script)) }
 
+// Eval returns the value of an expression in the page, which must be a string, a number or a boolean.
+func (w *Window) Eval(ctx context.Context, expression string) (any, error) {
+	var got struct{ Result struct{ Value any } }
+	err := w.remote.call(ctx, w.tab.evaluate(expression), &got)
+	return got.Result.Value, err
+}
+
 // Load opens an address, and returns once it has loaded.
 func (w *Window) Load(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
@@ -141,11 +148,10 @@ func (w *Window) Load(ctx context.Context, url string) error {
 	if err := w.Go(url); err != nil {
 		return err
 	}
-	loaded := w.tab.evaluate(fmt.Sprintf("location.href.startsWith(%q) && document.readyState === 'complete'", url))
+	loaded := fmt.Sprintf("location.href.startsWith(%q) && document.readyState === 'complete'", url)
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		var got struct{ Result struct{ Value any } }
 		// A script fails if the page changes under it, which is what we are waiting for.
-		if w.remote.call(ctx, loaded, &got) == nil && got.Result.Value == true {
+		if got, _ := w.Eval(ctx, loaded); got == true {
 			return nil
 		}
 	}

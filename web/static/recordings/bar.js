@@ -107,9 +107,11 @@ export class Bar {
     this.#scrub.max = `${this.to - this.from - 1}`;
     marks.replaceChildren(...within.map((period) => this.#place(el('i', { className: period.kind }), period)), this.#clip);
     ticks.replaceChildren(...[utc(this.from, 0, 19), utc((this.from + this.to) / 2, 11, 19), utc(this.to, 0, 19)].map((text) => el('span', {}, text)));
+    const days = new Set([this, ...within].flatMap(({ from, to }) => [utc(from, 0, 10), utc(to, 0, 10)]));
+    const clock = (/** @type {number} */ time) => utc(time, days.size > 1 ? 5 : 11, 19);
     const items = within.toSorted((a, b) => a.from - b.from).slice(0, MOST_LISTED).map((period) => el('li', {},
       el('button', { 'data-key': `${period.kind} ${period.from}`, onclick: () => this.#goTo(Math.max(period.from, this.from)) },
-        el('i', { className: period.kind }), `${utc(period.from, 11, 19)} – ${utc(period.to, 11, 19)}`,
+        el('i', { className: period.kind }), `${clock(period.from)} – ${clock(period.to)}`,
         el('small', {}, period.kind === 'hole' ? `${titleOf(period)}. ${sentence(period.why)}` : titleOf(period)))));
     refill(periods, [...items, ...within.length > MOST_LISTED ? [el('li', {}, `And ${within.length - MOST_LISTED} more. Choose a shorter bar.`)] : []]);
   }

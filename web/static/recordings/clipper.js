@@ -2,11 +2,14 @@
 
 import { el } from '../page.js';
 import { saveFile } from '../player/still.js';
-import { clip } from './store.js';
-import { sentence, utc, write } from './words.js';
+import { lacking } from './periods.js';
+import { clip, list } from './store.js';
+import { sentence, titleOf, utc, write } from './words.js';
 
 // A relay takes at most two minutes to cut a clip, and as a rule under a thirtieth of its length.
 const patienceFor = (/** @type {number} */ length) => Math.min(130_000, 15_000 + length / 10);
+
+const MOST_LISTED = 20;
 
 const TIMED_BY = { capture: 'Times are of capture.', arrival: 'Times are of arrival: the camera’s own delay is not known.', recorded: 'Times are those at which a file was played.' };
 
@@ -51,14 +54,19 @@ export class Clipper {
     receipts.replaceChildren();
     this.#show();
     // A frame's time is known to a millisecond, and may be that much early.
-    let from = this.from + 1;
+    const marks = { from: Math.floor(this.from) + 1, to: Math.floor(this.to) + 1 };
+    let { from } = marks;
     try {
-      for (const to = this.to + 1; from <= to;) {
+      const periods = await list(this.#camera, marks.from, marks.to + 1); // first, so that it has nothing which the files lack
+      const files = [];
+      for (const { to } = marks; from <= to;) {
         const part = await clip({ camera: this.#camera, from, to, take }, { signal, onProgress, patience: patienceFor(to - from) });
         saveFile(part.file);
         receipts.append(...receipt(part));
+        files.push({ from: part.start, to: part.end });
         from = part.next;
       }
+      receipts.prepend(...account(lacking(periods, marks, files, take)));
     } catch (error) {
       const why = signal.aborted ? 'You stopped it.' : sentence(/** @type {Error} */ (error).message);
       receipts.append(el('p', { className: 'bad' }, `Nothing was saved from ${utc(from, 11, 19)} on. ${why}`));
@@ -75,12 +83,21 @@ export class Clipper {
   }
 }
 
+/** @param {import('./store.js').Period[]} holes All that there are between the marks. */
+function account(holes) {
+  const count = holes.length;
+  return [
+    el('p', { className: count ? 'bad' : 'good' }, count ? `It has ${count} ${count > 1 ? 'holes' : 'hole'}.` : 'It has no hole.'),
+    ...holes.slice(0, MOST_LISTED).map((hole) => el('p', {}, `${utc(hole.from, 11)} – ${utc(hole.to, 11)}: ${titleOf(hole)}. ${sentence(hole.why)}`)),
+    ...count > MOST_LISTED ? [el('p', {}, `And ${count - MOST_LISTED} more.`)] : [],
+  ];
+}
+
 /** @param {import('./store.js').Clip} clip */
-function receipt({ file, start, end, basis, holes, sha256, checked }) {
+function receipt({ file, start, end, basis, sha256, checked }) {
   const sum = new File([`${sha256}  ${file.name}\n`], `${file.name}.sha256`);
   return [
     el('p', {}, 'Saved ', el('b', {}, file.name), `, from ${utc(start)} to ${utc(end)} UTC. ${TIMED_BY[basis]}`),
-    el('p', { className: holes ? 'bad' : 'good' }, holes ? `It has ${holes} ${holes > 1 ? 'holes' : 'hole'}.` : 'It has no hole.'),
     el('p', {}, checked ? 'SHA-256, checked here: ' : 'SHA-256, which only a page on HTTPS can check: ', el('code', {}, sha256)),
     el('p', {}, el('button', { onclick: () => saveFile(sum) }, 'Save the checksum')),
   ];

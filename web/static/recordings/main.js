@@ -5,11 +5,13 @@ import { api, el, learnAllRelays, poll, settings, token } from '../page.js';
 import { VERBS } from '../player/review/captions.js';
 import { Magnifier } from '../player/review/magnifier.js';
 import { showTelemetry } from '../player/telemetry.js';
+import { address, bookmark, timeIn } from './address.js';
 import { Bar } from './bar.js';
 import { Clipper } from './clipper.js';
 import { Playback } from './playback.js';
+import { isBlank, rivalTakes } from './periods.js';
 import { telemetryAt } from './readings.js';
-import { newest } from './store.js';
+import { livingRelay, newest } from './store.js';
 import { sentence, titleOf, utc, write } from './words.js';
 
 const SKIP = 5000;
@@ -24,19 +26,16 @@ const camera = fields.camera.checkValidity() ? fields.camera.value : '';
 
 const bar = new Bar(camera, parts, (time) => void playback.goTo(time));
 /** @type {Playback} */
-const playback = new Playback(camera, parts.videos, (time) => bar.ask(time), render);
+const playback = new Playback(camera, parts.videos, bar, render);
 let picking = false; // a time, which must then be left as it is typed
+let leaving = false;
 const clipper = new Clipper(camera, parts);
 const magnifier = new Magnifier(parts, () => (playback.shown ? playback.shown.video.videoWidth / playback.shown.video.videoHeight : 16 / 9));
-
-/** @type {(name: string, time?: number, token?: string) => string} */
-const address = (name, time, token = '') => `#${new URLSearchParams(Object.entries({ camera: name, time: time ? new Date(time).toISOString() : '', token }).filter(([, value]) => value))}`;
 
 function render() {
   const { time, shown, loading, failure, playing } = playback;
   const periods = bar.at(time);
-  const spans = periods.filter(({ kind }) => kind === 'recorded');
-  const missing = periods.findLast(({ kind, cause }) => kind !== 'recorded' && cause !== 'loss');
+  const missing = periods.findLast(isBlank);
   const busy = !failure && !missing && loading !== undefined;
   let [headline, cause] = busy ? ['Loading', `${Math.round(100 * loading)}%`] : ['', ''];
   if (missing) [headline, cause] = [titleOf(missing), sentence(missing.why)];
@@ -46,7 +45,8 @@ function render() {
   showTelemetry(parts.telemetry, shown?.presented && !missing ? telemetryAt(shown.clip, shown.presented) : undefined);
   if (!picking) fields.time.valueAsNumber = 1000 * Math.floor(time / 1000);
   bar.point(time, clipper);
-  offerTakes([...new Set(spans.map(({ take }) => take ?? ''))]);
+  offerTakes([...new Set([{ from: time, to: time }, clipper].flatMap((interval) => rivalTakes(bar.periods, interval)))]);
+  if (time && !leaving) bookmark({ camera, time, take: playback.take, from: clipper.from, to: clipper.to });
 }
 
 /**
@@ -65,7 +65,21 @@ function caption({ presented, take, clip: { basis } }) {
 function offerTakes(takes) {
   parts.takes.hidden = takes.length < 2;
   if (parts.take.textContent !== takes.join('')) parts.take.replaceChildren(...takes.map((take) => el('option', {}, take)));
-  if (playback.shown?.take && playback.loading === undefined) fields.take.value = playback.shown.take;
+  const take = [playback.take, playback.shown?.take].find((one) => one && takes.includes(one));
+  if (take && playback.loading === undefined) fields.take.value = take;
+}
+
+/**
+ * Opens a page from a relay that answers, since the one that served this page may be dead.
+ * @param {string} page
+ * @param {import('./address.js').Place} place
+ */
+async function leaveFor(page, place) {
+  const url = new URL(page + address({ ...place, token }), await livingRelay().then((relay) => `${relay}/`, () => location.href));
+  if (url.origin + url.pathname !== location.origin + location.pathname) return location.assign(url);
+  leaving = true;
+  bookmark(place, { atOnce: true });
+  return location.reload();
 }
 
 async function goToNewest() {
@@ -86,11 +100,12 @@ function playOrPause() {
  */
 function press(key, { shiftKey = false, repeat = false } = {}) {
   const skip = (/** @type {number} */ by) => () => playback.goTo(Math.max(1, playback.time + by));
+  const step = (/** @type {-1 | 1} */ heading) => () => playback.step(heading, repeat);
   const zoom = (/** @type {number} */ factor) => () => magnifier.move(factor);
   const pan = (x = 0, y = 0) => () => magnifier.move(1, [x, y], [0, 0]);
   const action = playback.time && new Map(Object.entries({
     ' ': () => repeat || playOrPause(),
-    arrowleft: () => playback.step(-1), ',': () => playback.step(-1), arrowright: () => playback.step(1), '.': () => playback.step(1),
+    arrowleft: step(-1), ',': step(-1), arrowright: step(1), '.': step(1),
     j: skip(-SKIP), l: skip(SKIP), pageup: skip(-bar.length), pagedown: skip(bar.length),
     end: () => repeat || goToNewest().catch(({ message }) => write(parts, { remark: sentence(message) })),
     '+': zoom(Math.SQRT2), '=': zoom(Math.SQRT2), '-': zoom(Math.SQRT1_2), 0: zoom(0),
@@ -113,10 +128,14 @@ addEventListener('keydown', (event) => {
 addEventListener('click', ({ target, detail }) => {
   const button = /** @type {Element} */ (target).closest('button');
   if (detail) button?.blur(); // so that Space plays, and does not press it again
-  press(button?.dataset.key ?? '');
+  press(button?.dataset.key ?? '', { repeat: detail > 1 && button === parts.download }); // a double click must not stop what it began
 });
 
-fields.time.onfocus = () => { picking = true; };
+fields.time.onfocus = () => {
+  const untouched = picking ? undefined : fields.time.value;
+  picking = true;
+  fields.time.onblur = () => { picking &&= fields.time.value !== untouched; };
+};
 
 parts.pick.onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
@@ -126,9 +145,7 @@ parts.pick.onsubmit = (/** @type {Event} */ event) => {
     parts.frame.focus();
     playback.goTo(time);
   } else {
-    history.replaceState(history.state, '', address(fields.camera.value, time));
-    clearInterval(bookmarking);
-    location.reload();
+    leaveFor('recordings', { camera: fields.camera.value, time });
   }
 };
 
@@ -140,10 +157,15 @@ parts.length.onchange = () => {
 
 parts.take.onchange = () => Object.assign(playback, { take: fields.take.value }).goTo(playback.time);
 
-// The address brings the same frame back. Browsers limit how often it may change.
-const bookmarking = setInterval(() => playback.time && history.replaceState(history.state, '', location.pathname + address(camera, playback.time)), 1000);
-
-parts.live.setAttribute('href', `./${address(camera, 0, token)}`);
+parts.live.setAttribute('href', `./${address({ camera, token })}`);
+parts.live.onclick = (/** @type {MouseEvent} */ event) => {
+  if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  leaveFor('./', { camera });
+};
+playback.take = settings.get('take') ?? undefined;
+clipper.mark('from', timeIn('from'));
+clipper.mark('to', timeIn('to'));
 write(parts, { name: camera });
 learnAllRelays();
 fields.camera.onfocus = fields.camera.oninput = () => api(`/api/recordings?${new URLSearchParams({ find: fields.camera.value, limit: '100' })}`).then(
@@ -158,7 +180,7 @@ poll(10_000, async () => {
   }
   await api('/api/relays'); // which says what is wrong with a token
   if (!camera) return write(parts, { headline: 'Choose a camera', cause: 'One that is switched off still has its recordings.' });
-  const asked = Date.parse(settings.get('time')?.match(/^\d{4}-.*(Z|[+-]\d\d:\d\d)$/)?.[0] ?? '');
+  const asked = timeIn('time');
   if (settings.has('time') && !(asked > 0)) throw new Error('The link’s time is not one such as 2027-01-08T10:40:12Z. Choose a time.');
   return asked ? playback.goTo(asked) : goToNewest();
 });

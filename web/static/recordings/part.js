@@ -1,12 +1,17 @@
 // @ts-check
 
+import { frameTimes } from './frames.js';
+
 /** @import { Clip } from './store.js' */
 
-// A seek's frame may come a little after its event, and no other comes if it ends on the same one.
-const LOOKS = 20;
+// A seek's frame may come a little after its event, and a damaged one may never come.
+const LOOKS = 100;
 const FIRST_LOOKS = 500;
 const LOOK_EVERY = 10;
 const UNPLAYABLE = 'This browser cannot play this video. Download a clip, and open it in a player such as VLC.';
+
+// Firefox puts no time on a video's frames, and while it plays its clock may be a frame off. So there it is played by seeking, which is exact.
+let datesFrames = true;
 
 /** A few seconds of a recording. A video element presents frames before it tells of them, so it is hidden, and they are shown on a canvas. */
 export class Part {
@@ -14,7 +19,14 @@ export class Part {
   presented = NaN;
   canvas = document.createElement('canvas');
   video = Object.assign(document.createElement('video'), { muted: true, playsInline: true, preload: 'auto', disablePictureInPicture: true });
+  /** @type {number[]} The time of each frame, once it is ready. */
+  frames = [];
+  onEnded = () => {};
   #onChange;
+  /** @type {object | undefined} Stands for the playing that is under way. */
+  #playing;
+  /** @type {Promise<unknown>} */
+  #sought = Promise.resolve();
 
   /**
    * @param {Clip} clip
@@ -26,12 +38,15 @@ export class Part {
     this.clip = clip;
     this.take = take;
     this.#onChange = onChange;
-    const follow = () => video.requestVideoFrameCallback(() => {
-      this.#paint();
+    const follow = () => video.requestVideoFrameCallback((_, { mediaTime }) => {
+      if (datesFrames) this.#paint(1000 * mediaTime);
       follow();
     });
     follow();
-    this.ready = this.#until('loadeddata');
+    video.onended = () => datesFrames && this.onEnded();
+    this.ready = Promise.all([clip.file.arrayBuffer(), this.#until('loadeddata')]).then(([bytes]) => {
+      this.frames = frameTimes(bytes).map((time) => clip.start + time);
+    });
     video.src = URL.createObjectURL(clip.file);
   }
 
@@ -48,22 +63,56 @@ export class Part {
     return take === this.take && this.clip.start <= time && time < this.clip.end;
   }
 
+  /**
+   * Returns which frame shows at a time, which may have been cut to its millisecond.
+   * @param {number} time
+   */
+  indexAt(time) {
+    return Math.max(0, this.frames.findLastIndex((frame) => frame < time + 1));
+  }
+
+  async play() {
+    const playing = this.#playing = {};
+    if (datesFrames) return this.video.play();
+    this.video.pause();
+    const origin = this.time - performance.now();
+    while (await new Promise(requestAnimationFrame) && this.#playing === playing) {
+      const time = origin + performance.now();
+      if (time >= this.clip.end) return this.onEnded();
+      await this.seek(time);
+    }
+    return undefined;
+  }
+
+  pause() {
+    this.#playing = undefined;
+    this.video.pause();
+  }
+
   /** @param {number} time */
-  async seek(time) {
-    this.#paint();
-    const before = this.presented || this.clip.start;
-    this.video.currentTime = Math.max(0, time - this.clip.start + 0.5) / 1000; // inside the frame, however that is rounded
+  seek(time) {
+    const seek = () => this.#seek(time);
+    return this.#sought = this.#sought.then(seek, seek);
+  }
+
+  /** @param {number} time */
+  async #seek(time) {
+    const wanted = this.frames[this.indexAt(time)];
+    this.video.currentTime = (Math.max(wanted, time) - this.clip.start + 0.5) / 1000; // inside the frame, however that is rounded
     await this.#until('seeked');
     for (let looks = 0; looks < (this.presented ? LOOKS : FIRST_LOOKS); looks++) {
       this.#paint();
-      if (this.presented && (this.presented !== before || Math.abs(time - before) < 1)) return;
+      if (this.presented === wanted) return;
       await new Promise((resolve) => setTimeout(resolve, LOOK_EVERY));
     }
     if (!this.presented) throw new Error(UNPLAYABLE);
   }
 
-  /** The pixels and the time are of one VideoFrame, and change in one task. */
-  #paint() {
+  /**
+   * The pixels and the time are of one VideoFrame, and change in one task.
+   * @param {number} told How far into the clip the browser says that it has presented.
+   */
+  #paint(told = 0) {
     const { video, canvas } = this;
     let frame;
     try {
@@ -72,8 +121,11 @@ export class Part {
       return; // it has none yet, whatever its readyState says
     }
     const { displayWidth: width, displayHeight: height, timestamp } = frame;
-    const time = this.clip.start + timestamp / 1000;
-    if (time !== this.presented) {
+    const time = this.frames[this.indexAt(datesFrames ? this.clip.start + timestamp / 1000 : this.time - 1)];
+    if (datesFrames && timestamp < 1000 && !video.seeking && this.indexAt(Math.min(this.time, this.clip.start + told))) {
+      datesFrames = false;
+      if (this.#playing) this.play().catch(() => {}); // the element tells of its error
+    } else if (time && time !== this.presented && (time > this.frames[0] || !this.indexAt(this.time - 1) && !video.seeking)) { // an undated frame passes for the first
       if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
       canvas.getContext('2d', { alpha: false })?.drawImage(frame, 0, 0);
       this.presented = time;
@@ -83,6 +135,7 @@ export class Part {
   }
 
   close() {
+    this.pause();
     URL.revokeObjectURL(this.video.src);
     this.video.removeAttribute('src');
     this.video.load();

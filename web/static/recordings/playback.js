@@ -1,19 +1,16 @@
 // @ts-check
 
 import { Part } from './part.js';
-import { clip } from './store.js';
+import { ROUNDING, isBlank, nearestFrame, spansOf } from './periods.js';
+import { clip, nearest } from './store.js';
 
-/** @import { Period } from './store.js' */
+/** @import { Bar } from './bar.js' */
 
 // How much is fetched at once. A picture that stands needs little, so that scrubbing is quick on a thin link.
 const STANDING = 500;
 const PLAYING = 6000;
 const MOST_PARTS = 4;
-// Times are given to the millisecond, so the frame before another is sought this much earlier.
-const JUST_BEFORE = 3;
-// A browser does not say when the next frame is, so it is sought in steps that miss none at 60 a second.
-const STRIDE = 16;
-const MOST_STRIDES = 130;
+const MOST_STEPS = 100; // that wait for their turn
 
 /** Shows a camera's recording at any time, and plays it from there. */
 export class Playback {
@@ -30,7 +27,7 @@ export class Playback {
 
   #camera;
   #stage;
-  #periodsAt;
+  #bar;
   #onChange;
   /** @type {Part[]} */
   #parts = [];
@@ -44,46 +41,66 @@ export class Playback {
   /**
    * @param {string} camera
    * @param {HTMLElement} stage
-   * @param {(time: number) => Promise<Period[]>} periodsAt
+   * @param {Bar} bar
    * @param {() => void} onChange
    */
-  constructor(camera, stage, periodsAt, onChange) {
+  constructor(camera, stage, bar, onChange) {
     this.#camera = camera;
     this.#stage = stage;
-    this.#periodsAt = periodsAt;
+    this.#bar = bar;
     this.#onChange = onChange;
   }
 
   /** The time of the frame that is shown, if that is the one for `time`, and otherwise `time`. */
   get frameTime() {
-    return this.loading === undefined && this.shown?.presented || this.time;
+    return this.loading === undefined && !this.#inHole && this.shown?.presented || this.time;
+  }
+
+  get #inHole() {
+    return this.#bar.at(this.time).some(isBlank);
   }
 
   /** @param {number} time */
   goTo(time, playing = this.playing) {
     this.#wanted.abort();
     this.#wanted = new AbortController();
-    this.shown?.video.pause();
+    this.shown?.pause();
     Object.assign(this, { time, playing, loading: 0 });
     return this.#inTurn((signal) => this.#show(time, signal));
   }
 
   pause() {
-    return this.goTo(this.frameTime, false);
+    return this.goTo(this.frameTime + 1, false);
   }
 
-  /** @param {-1 | 1} heading */
-  async step(heading) {
-    if (this.#steps > 1) return; // a key that is held down must not run on after it is let go
+  /**
+   * @param {-1 | 1} heading
+   * @param {boolean} held Whether by a key that is held down, which must not run on after it is let go.
+   */
+  async step(heading, held) {
+    if (this.#steps > (held ? 1 : MOST_STEPS)) return;
     if (this.playing) this.pause();
     this.#steps++;
     await this.#inTurn(async (signal) => {
-      const from = this.frameTime;
-      if (heading < 0) return this.#show(from - JUST_BEFORE, signal);
-      for (let n = 1; n <= MOST_STRIDES && (this.shown || n === 1) && this.frameTime < from + JUST_BEFORE; n++) await this.#show(from + JUST_BEFORE + n * STRIDE, signal);
-      return undefined;
+      const time = await this.#beside(heading);
+      if (time !== undefined) await this.#show(time, signal);
     });
     this.#steps--;
+  }
+
+  /**
+   * Promises a time of the next or the previous frame that is recorded, if there is one.
+   * @param {-1 | 1} heading
+   */
+  async #beside(heading) {
+    const { shown, time } = this;
+    let from = time;
+    if (shown) {
+      const frame = shown.frames[shown.indexAt(time) + (heading < 0 && this.#inHole ? 0 : heading)];
+      if (frame) return frame + 1; // a frame's time may be that much early
+      from = heading > 0 ? Math.max(time, shown.clip.end) + 1 : Math.min(time, shown.clip.start) - ROUNDING;
+    }
+    return nearestFrame(this.#bar.at(from), from, heading) === from ? from : nearest(this.#camera, from, heading);
   }
 
   /** @param {(signal: AbortSignal) => Promise<void>} move */
@@ -113,7 +130,7 @@ export class Playback {
     this.playing &&= time < (part?.clip.end ?? 0); // a video that is played at its end starts again
     this.#put(part);
     if (!part || !this.playing) return;
-    part.video.play().catch(() => {}); // it has been paused again
+    part.play().catch(() => {}); // it has been paused again
     this.#ahead = this.#find(part.clip.end, signal).catch(() => {}); // it is tried again when it is due
   }
 
@@ -124,7 +141,7 @@ export class Playback {
    * @param {(share: number) => void} [onProgress]
    */
   async #find(time, signal, onProgress) {
-    const spans = (await this.#periodsAt(time)).filter(({ kind }) => kind === 'recorded');
+    const spans = spansOf(await this.#bar.ask(time));
     const span = spans.find(({ take }) => take === this.take) ?? spans.at(-1);
     if (!span) return undefined;
     const kept = this.#parts.findLast((part) => part.has(time, span.take));
@@ -132,7 +149,7 @@ export class Playback {
     const wanted = { camera: this.#camera, from: time, to: time + (this.playing ? PLAYING : STANDING), take: span.take };
     const part = new Part(await clip(wanted, { signal, onProgress }), span.take, () => this.#played(part));
     part.video.ontimeupdate = () => this.#played(part);
-    part.video.onended = () => this.#ended(part);
+    part.onEnded = () => this.#ended(part);
     part.video.addEventListener('error', () => part === this.shown && this.pause()); // which then says why
     this.#stage.append(part.video, part.canvas);
     if (this.#parts.push(part) > MOST_PARTS) this.#parts.splice(this.#parts[0] === this.shown ? 1 : 0, 1)[0].close();

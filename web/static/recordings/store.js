@@ -4,11 +4,12 @@
 import { knownRelays, passOver, token } from '../page.js';
 import { sha256 } from '../player/digest.js';
 import { fetchWithToken } from '../player/http.js';
+import { nearestFrame, spansOf } from './periods.js';
 import { readingsIn } from './readings.js';
 
 /**
  * @typedef {object} Period
- * @property {'recorded' | 'hole' | 'unknown'} kind
+ * @property {'recorded' | 'hole' | 'unknown' | 'omitted'} kind The last is of a clip, and is never listed.
  * @property {number} from
  * @property {number} to
  * @property {string} [why]
@@ -23,7 +24,6 @@ import { readingsIn } from './readings.js';
  * @property {number} end
  * @property {number} next Where a further part begins, or NaN.
  * @property {'capture' | 'arrival' | 'recorded'} basis
- * @property {number} holes
  * @property {import('./readings.js').Reading[]} readings
  * @property {string} sha256
  * @property {boolean} checked A page on plain HTTP has no way to.
@@ -33,6 +33,8 @@ import { readingsIn } from './readings.js';
 
 const PATIENCE = 10_000;
 const MOST_TRIED = 4;
+// A search looks ever further, since a long list is dear.
+const REACHES = [1, 24, 24 * 14, Infinity].map((hours) => hours * 3_600_000);
 
 /**
  * Promises a whole answer. Its rest is asked of the next relay if one fails, or brings nothing for `patience`.
@@ -65,7 +67,7 @@ async function get(path, { signal, patience = PATIENCE, onProgress }) {
         clearTimeout(timer);
         timer = setTimeout(() => silence.abort(), PATIENCE);
       }
-      return { headers: response.headers, body: new Blob(parts) };
+      return { relay, headers: response.headers, body: new Blob(parts) };
     } catch {
       signal?.throwIfAborted();
       passOver(relay);
@@ -75,6 +77,9 @@ async function get(path, { signal, patience = PATIENCE, onProgress }) {
   }
   throw refusal ?? new Error('No relay answers, so it is not known what is recorded.');
 }
+
+/** Promises the address of a relay that answers. */
+export const livingRelay = async () => (await get('/api/relays', { patience: 2000 })).relay;
 
 /** @type {(from: number, to: number) => string} */
 const between = (from, to) => `from=${new Date(from).toISOString()}${to < Infinity ? `&to=${new Date(to).toISOString()}` : ''}`;
@@ -99,13 +104,27 @@ export async function list(camera, from, to) {
 }
 
 /**
- * Promises the last span that is recorded, if any is. It looks ever further back, since a long list is dear.
+ * Promises the last span that is recorded, if any is.
  * @param {string} camera
  */
 export async function newest(camera) {
-  for (const hours of [1, 24, 24 * 14, Infinity]) {
-    const spans = (await list(camera, Math.max(0, Date.now() - hours * 3_600_000), Infinity)).filter(({ kind }) => kind === 'recorded');
+  for (const reach of REACHES) {
+    const spans = spansOf(await list(camera, Math.max(0, Date.now() - reach), Infinity));
     if (spans.length) return spans.reduce((a, b) => (b.to > a.to ? b : a));
+  }
+  return undefined;
+}
+
+/**
+ * Promises the nearest time that has a frame, from `time` on or back, if any has.
+ * @param {string} camera
+ * @param {number} time
+ * @param {-1 | 1} heading
+ */
+export async function nearest(camera, time, heading) {
+  for (const reach of REACHES) {
+    const found = nearestFrame(await (heading > 0 ? list(camera, time, time + reach) : list(camera, Math.max(0, time - reach), time)), time, heading);
+    if (found !== undefined) return found;
   }
   return undefined;
 }
@@ -123,5 +142,5 @@ export async function clip({ camera, from, to, take }, options) {
   const [start, end, next] = ['Start', 'End', 'Next'].map((name) => Date.parse(label(name)));
   const name = /filename="?([^"]+)/.exec(headers.get('Content-Disposition') ?? '')?.[1] ?? `${camera}.mp4`;
   const basis = /** @type {Clip['basis']} */ (label('Basis'));
-  return { file: new File([body], name, { type: 'video/mp4' }), start, end, next, basis, holes: Number(label('Holes')), sha256: label('Sha256'), checked: isSecureContext, readings: await readingsIn(body) };
+  return { file: new File([body], name, { type: 'video/mp4' }), start, end, next, basis, sha256: label('Sha256'), checked: isSecureContext, readings: await readingsIn(body) };
 }

@@ -1,6 +1,6 @@
 // @ts-check
 
-const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known' };
+const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known', omitted: 'Left out' };
 
 /** @param {import('./store.js').Period} period */
 export const titleOf = ({ kind, cause }) => (cause === 'loss' ? 'May be damaged' : KINDS[kind]);

@@ -1,0 +1,144 @@
+package web_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/lab/browser"
+)
+
+func (f flight) link(r relay, frame int) string {
+	return r.page("/recordings") + "&camera=mast&time=" + f.at(frame).Add(5*time.Millisecond).UTC().Format(time.RFC3339Nano)
+}
+
+func (f flight) want(b tab, after string, frame int) {
+	b.t.Helper()
+	if got := f.shown(b); got != frame {
+		b.t.Fatalf("after %s, frame %d is shown, want %d", after, got, frame)
+	}
+}
+
+// leave runs a script that ends the page, and returns once the next has loaded.
+func (b tab) leave(script string) {
+	b.t.Helper()
+	b.run(`globalThis.old = true; setTimeout(() => { %s })`, script)
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		// A script fails if the page changes under it.
+		if loaded, _ := browser.Eval[bool](b.Page, `!globalThis.old && document.readyState === 'complete'`); loaded {
+			return
+		}
+	}
+	b.t.Fatalf("%s led nowhere", script)
+}
+
+func TestStepsCrossAHoleAndNoneIsLost(t *testing.T) {
+	f := recordFlight(t)
+	t.Setenv("STEADYCAST_STORE", f.dir)
+	b := openAfter(t, seeRecording, f.link(startRelay(t), 298))
+	f.want(b, "opening the link", 298)
+	if fit := eval[string](b, `getComputedStyle($('.shown')).objectFit`); fit != "contain" {
+		t.Errorf("a picture of another shape is stretched: its fit is %q", fit)
+	}
+	for _, frame := range []int{299, 450, 451} {
+		b.press(kb.ArrowRight)
+		f.want(b, "a step on", frame)
+	}
+	for _, frame := range []int{450, 299, 298} {
+		b.press(kb.ArrowLeft)
+		f.want(b, "a step back", frame)
+	}
+	b.run(`for (let n = 0; n < 10; n++) $('[data-key=arrowright]').click()`)
+	for f.shown(b) != 458 { // it fails if the picture stops short of that
+	}
+}
+
+func TestAClipThatEndsInAHoleSaysSo(t *testing.T) {
+	f := recordFlight(t)
+	t.Setenv("STEADYCAST_STORE", f.dir)
+	b := openAfter(t, seeRecording, f.link(startRelay(t), 200))
+	f.shown(b)
+	b.press("il")
+	b.await(`$('#headline').textContent === 'Not recorded'`)
+	b.press("od")
+	b.await(`$('#receipts').textContent.includes('It has')`)
+	if receipt := eval[string](b, `$('#receipts').textContent`); !strings.Contains(receipt, "It has 1 hole.") || !strings.Contains(receipt, "Not recorded") {
+		t.Errorf("the receipt is %q", receipt)
+	}
+}
+
+func TestThePageOfRecordingsKeepsItsPlace(t *testing.T) {
+	f := recordFlight(t)
+	t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
+	t.Setenv("STEADYCAST_STORE", f.dir)
+	first, second := startPair(t)
+	valid := first.token(token.Everything, time.Hour)
+	b := openAfter(t, seeRecording, first.url+"/healthz")
+	b.await(fmt.Sprintf(`fetch('/api/relays?token=%s').then((r) => r.text()).then((all) => all.includes(%q))`, valid, second.url))
+	must(t, b.Do(chromedp.Navigate(f.link(first, 100))))
+	f.shown(b)
+	b.press("i.")
+	f.want(b, "a step", 101)
+	b.await(`Date.parse(new URLSearchParams(location.hash).get('time')) > Date.parse(new URLSearchParams(location.hash).get('from')) + 30`)
+	marked := eval[string](b, `$('#from').textContent`)
+
+	b.leave(`location.reload()`)
+	f.want(b, "a reload", 101)
+	b.press("l")
+	f.want(b, "5 s on", 251)
+	b.run(`globalThis.fetch = async () => Response.json({ error: 'the token has expired' }, { status: 401 })`)
+	b.await(`$('#notice input')`)
+	b.leave(fmt.Sprintf(`$('#notice input').value = %q; $('#notice button').click()`, valid))
+	f.want(b, "signing in again", 251)
+	if got := eval[string](b, `$('#from').textContent`); got != marked {
+		t.Errorf("the mark at %s is now %s", marked, got)
+	}
+
+	must(t, first.process.Kill())
+	b.leave(`$('#camera').value = 'other'; $('#go').click()`)
+	if at := eval[string](b, `location.origin + ' ' + document.querySelector('#name')?.textContent`); at != second.url+" other" {
+		t.Errorf("with its relay dead, choosing another camera leads to %s", at)
+	}
+}
+
+func TestFirefoxShowsEachRecordedFrameUnderItsOwnTime(t *testing.T) {
+	if err := browser.Installed("firefox"); err != nil {
+		t.Skip(err)
+	}
+	f := recordFlight(t)
+	t.Setenv("STEADYCAST_STORE", f.dir)
+	firefox, err := browser.Launch(t.Context(), browser.Options{Brand: "firefox"})
+	must(t, err)
+	defer firefox.Close()
+	must(t, firefox.Go(f.link(startRelay(t), 15)))
+	var seen heldFrame
+	next := func() int {
+		t.Helper()
+		for last, deadline := seen.When, time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			value, _ := firefox.Eval(t.Context(), `JSON.stringify({ when: document.querySelector('#when').textContent, png: document.querySelector('.shown').toDataURL().split(',')[1] })`)
+			if text, ok := value.(string); ok && json.Unmarshal([]byte(text), &seen) == nil && seen.When != last {
+				return f.captioned(t, seen)
+			}
+		}
+		t.Fatalf("the picture stays at %q", seen.When)
+		return 0
+	}
+	for want := 15; want <= 17; want++ {
+		if got := next(); got != want {
+			t.Fatalf("frame %d is shown, want %d", got, want)
+		}
+		must(t, firefox.Run(`document.querySelector('[data-key=arrowright]').click()`))
+	}
+	must(t, firefox.Run(`document.querySelector('#play').click()`))
+	for between := 0; between < 15; {
+		if n := next(); n%h264Period != 0 && n > 40 { // which is past the first part
+			between++
+		}
+	}
+}

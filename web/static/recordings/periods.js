@@ -1,0 +1,60 @@
+// @ts-check
+// What a list of periods says of a time.
+
+/** @import { Period } from './store.js' */
+/** @typedef {{from: number, to: number}} Interval */
+
+// Times are given to the millisecond, so two that are this close may be one.
+export const ROUNDING = 3;
+
+/** @type {(period: Period) => boolean} Whether it has no frames. */
+export const isBlank = ({ kind, cause }) => kind !== 'recorded' && cause !== 'loss';
+
+/** @type {(periods: Period[], take?: string) => Period[]} */
+export const spansOf = (periods, take) => periods.filter((period) => period.kind === 'recorded' && (!take || period.take === take));
+
+/** @type {(intervals: Interval[], cuts: Interval[]) => Interval[]} */
+const less = (intervals, cuts) => cuts.reduce((left, cut) => left.flatMap(({ from, to }) => [{ from, to: Math.min(to, cut.from) }, { from: Math.max(from, cut.to), to }])
+  .filter(({ from, to }) => from < to), intervals);
+
+/**
+ * Returns the nearest time that has a frame, from `time` on or back, if there is one.
+ * @param {Period[]} periods
+ * @param {number} time
+ * @param {-1 | 1} heading
+ */
+export function nearestFrame(periods, time, heading) {
+  const runs = less(spansOf(periods), periods.filter(isBlank));
+  if (runs.some(({ from, to }) => from <= time && time < to)) return time;
+  const ends = runs.map(({ from, to }) => (heading > 0 ? from : Math.max(from, to - ROUNDING)));
+  return ends.filter((end) => heading * (end - time) > 0).sort((a, b) => heading * (a - b)).at(0);
+}
+
+/**
+ * Returns the takes that claim one time with another, somewhere in an interval.
+ * @param {Period[]} periods
+ * @param {Interval} interval
+ */
+export function rivalTakes(periods, { from, to }) {
+  const spans = spansOf(periods);
+  const rivals = spans.filter((a) => spans.some((b) => a.take !== b.take && Math.max(a.from, b.from, from) < Math.min(a.to, b.to, to + 1)));
+  return rivals.map(({ take }) => take ?? '');
+}
+
+/**
+ * Returns each time between two marks, both included, of which some files have no sound video.
+ * @param {Period[]} periods
+ * @param {Interval} marks
+ * @param {Interval[]} files
+ * @param {string} [take] The only one that they were cut from.
+ * @returns {Period[]}
+ */
+export function lacking(periods, { from, to }, files, take) {
+  const holes = periods.filter((period) => period.kind !== 'recorded' && period.to > from && period.from <= to);
+  /** @type {[Interval[], string][]} */
+  const needs = [[spansOf(periods, take), 'only another take has this time'], [files, 'it is recorded, but could not be put in a clip']];
+  for (const [covered, why] of needs) {
+    for (const rest of less([{ from, to }], [...covered, ...holes])) if (rest.to - rest.from > ROUNDING) holes.push({ ...rest, kind: 'omitted', why });
+  }
+  return holes.map((hole) => ({ ...hole, from: Math.max(from, hole.from), to: Math.min(to, hole.to) })).sort((a, b) => a.from - b.from);
+}

@@ -1,0 +1,39 @@
+// Recordings: what the page makes of a list of periods.
+
+import assert from 'node:assert/strict';
+import test from 'node:test';
+
+import { lacking, nearestFrame, rivalTakes } from '../static/recordings/periods.js';
+
+const recorded = (from, to, take = 'a') => ({ kind: 'recorded', from, to, take });
+const hole = (from, to, cause = 'stall') => ({ kind: 'hole', from, to, cause });
+const flight = [recorded(0, 1000), hole(1000, 2000), recorded(2000, 5000), hole(2500, 2600, 'loss'), hole(3000, 3500), { kind: 'unknown', from: 5000, to: 9000 }];
+
+test('a clip accounts for all the time between its marks', () => {
+  const takes = [recorded(0, 2000), recorded(1000, 3000, 'b')];
+  for (const [rule, [from, to], files, want, periods = flight, take] of [
+    ['one that ends just before a hole has none', [100, 999], [[0, 1000]], []],
+    ['a hole between two files', [100, 2400], [[0, 1000], [2000, 2433]], ['hole 1000 2000']],
+    ['one that begins in a hole', [1500, 2400], [[2000, 2433]], ['hole 1500 2000']],
+    ['one that ends where nothing is known', [4000, 6000], [[3500, 5000]], ['unknown 5000 6000']],
+    ['damage counts', [2000, 4000], [[2000, 4033]], ['hole 2500 2600', 'hole 3000 3500']],
+    ['a file that begins late', [100, 900], [[500, 933]], ['omitted 100 500']],
+    ['time that only another take has', [500, 2500], [[0, 2000]], ['omitted 2000 2500'], takes, 'a'],
+  ]) {
+    const got = lacking(periods, { from, to }, files.map(([from, to]) => ({ from, to })), take);
+    assert.deepEqual(got.map((period) => `${period.kind} ${period.from} ${period.to}`), want, rule);
+  }
+});
+
+test('a step crosses a hole to the nearest frame, and stays in damage', () => {
+  for (const [time, heading, want] of [[1001, 1, 2000], [1997, -1, 997], [3100, 1, 3500], [2550, 1, 2550], [8000, -1, 4997], [5001, 1, undefined]]) {
+    assert.equal(nearestFrame(flight, time, heading), want, `from ${time}, by ${heading}`);
+  }
+});
+
+test('takes are offered where they claim one time, and not where one follows another', () => {
+  const periods = [recorded(0, 2000), recorded(1000, 3000, 'b'), recorded(3000, 4000, 'c')];
+  assert.deepEqual(rivalTakes(periods, { from: 500, to: 3500 }), ['a', 'b']);
+  assert.deepEqual(rivalTakes(periods, { from: 1000, to: 1000 }), ['a', 'b']);
+  assert.deepEqual(rivalTakes(periods, { from: 2500, to: 3500 }), []);
+});
