@@ -113,9 +113,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		defer stop()
 		ended <- source.Run(ctx, func(f client.Frame) {
 			history.Frame(f)
-			if live.Write(f); recorder != nil {
-				recorder.Frame(f)
-			}
+			live.Write(f)
 		})
 	}()
 	err = live.Run(ctx, log, func(p *client.Publisher) error { return c.Access.stopped(reportCamera(ctx, log, source, p)) })

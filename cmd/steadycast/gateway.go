@@ -123,7 +123,7 @@ func (c *serveGatewayCommand) publish(name string, source *camera.Camera) *camer
 	if recorder, err := c.recorders.Connect(name, live.Publisher); err != nil {
 		source.Log.Error("this camera is not recorded", "why", err)
 	} else {
-		source.Observers = append(source.Observers, recorder)
+		source.Recorder = recorder
 	}
 	return live
 }

@@ -55,7 +55,7 @@ func (f recordFlags) start(name string, source *camera.Camera, publisher func() 
 	if err != nil {
 		return nil, fmt.Errorf("--record: %w", err)
 	}
-	source.Observers = append(source.Observers, recorder)
+	source.Recorder, source.LayerRecorder = recorder, recorder
 	return recorder, nil
 }
 

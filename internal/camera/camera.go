@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,10 @@ type Config struct {
 	Options func(units.Bitrate) string
 	// Observers are shown the source's own video.
 	Observers []Observer
+	// Recorder, if set, is one that must miss nothing, so no video that may be queued is hung up on.
+	Recorder Observer
+	// LayerRecorder, if set, is given every frame of the layer that it wants, however late.
+	LayerRecorder LayerRecorder
 }
 
 // Camera is a source and its encoders.
@@ -112,14 +117,21 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	}
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	var swapped time.Time // when the source's file last was
-	source := c.Source
+	source, all := c.Source, c.Observers
+	source.line, source.keeping = &line{changeover: changeover{Observer: c.Recorder}}, c.Recorder != nil
+	if source.keeping {
+		all = append(slices.Clip(all), &source.line.changeover)
+	}
+	defer source.line.changeover.waiting.Wait()
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
-		source.observers = observers{c.Observers, source.observers.connection + 1, &c.Telemetry}
+		source.observers = observers{all, source.observers.connection + 1, &c.Telemetry}
 		decoder, err := source.open(ctx)
-		if err == nil {
+		worked := err == nil
+		if worked {
 			err = decoder.close(c.encode(ctx, decoder, dates, write))
 			source.threaded = decoder.mayThread.Load()
 		}
+		source.line.review(source, err, worked)
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))
 			stop()
@@ -187,6 +199,9 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		}
 		if dates.rateChanged(pace, p.stamp) || !layers.suits(source.width, source.height) {
 			return nil
+		}
+		if !dated {
+			p.captured = dates.guess(p)
 		}
 		layers.offer(p, source.width, source.height, live)
 	}

@@ -69,10 +69,14 @@ type dater struct {
 
 // connect starts on a new connection, whose first pictures have been read.
 func (d *dater) connect(source *decoder, interval time.Duration, first []picture) {
-	was := d.interval
+	was, same := d.interval, d.source != nil && d.source.tap == source.tap
 	d.source, d.interval, d.report = source, interval, tap.Report{}
 	d.last, d.onTime, d.measuring, d.wholeAt = picture{}, picture{}, false, first[0].arrived
-	d.reconnect(first[0].arrived)
+	if source.source.resumed && same {
+		d.recovery.Reconnect()
+	} else {
+		d.reconnect(first[0].arrived)
+	}
 	for i := range first {
 		d.date(&first[i])
 	}
@@ -116,6 +120,18 @@ func (d *dater) date(p *picture) (ok bool) {
 	}
 	d.newest = p.captured
 	return true
+}
+
+// guess returns the latest that the last picture can have been captured. That is good enough for a recording.
+func (d *dater) guess(p picture) time.Time { return p.arrived.Add(-d.meter.Least()) }
+
+// mayHangUp reports whether a new connection would neither hide a backlog, nor cost the recording what is queued.
+// Only a connection that we both dial and read can be replaced while it is still read.
+func (d *dater) mayHangUp() bool {
+	if d.Recorder != nil && d.Source.streamed() {
+		return d.meter.MayHangUp() && !d.Source.listens() && d.source.source.line != nil && d.source.source.codec != ""
+	}
+	return d.meter.MayHangUp()
 }
 
 // rateChanged takes the last picture's timestamp, and reports whether the source's frame rate needs other encoders.
@@ -175,8 +191,8 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 		d.said, d.saidOverloaded = verdict, delay.Overloaded
 		d.say(delay)
 	}
-	needsThreads := delay.Overloaded && d.Source.remote() && d.source.mayThread.Load() && !d.source.source.threaded
-	if (d.meter.MayHangUp() || needsThreads || !d.Source.streamed()) && d.recovery.HangUp(now, d.curable(delay), encoded) {
+	needsThreads := delay.Overloaded && d.Recorder == nil && d.Source.remote() && d.source.mayThread.Load() && !d.source.source.threaded
+	if (d.mayHangUp() || needsThreads || !d.Source.streamed()) && d.recovery.HangUp(now, d.curable(delay), encoded) {
 		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
 		return errLate
 	}

@@ -36,6 +36,7 @@ type picture struct {
 	busy       time.Duration // for so long had the decoder had no time to spare
 	waited     time.Duration // since the one before, if it is stamped by its arrival
 	interlaced bool
+	withheld   bool // from viewers, and encoded only to be recorded
 	telemetry  client.Telemetry
 }
 
@@ -321,7 +322,7 @@ func (d *decoder) next() (picture, error) {
 	if d.spared() {
 		d.watchdog.Stop()
 	} else {
-		d.watchdog.Reset(sourcePatience)
+		d.watchdog.Reset(d.source.patience())
 	}
 	if d.source.written(d.file) {
 		return picture{}, errGrowing

@@ -46,15 +46,21 @@ func (r *Resting) meetDemand(ctx context.Context, now time.Time) time.Duration {
 		ctx, d.rest = context.WithCancel(ctx)
 		d.decoding.Go(func() { r.keepDecoding(ctx) })
 	case d.rest != nil && now.Sub(d.wantedAt) > restAfter:
-		d.rest()
-		d.decoding.Wait()
-		d.rest, d.reserved = nil, 0
-		r.Reserve(0)
+		r.rest()
 	}
 	if len(wanted) == 0 || d.granted.Load() != 0 || d.deniedAt.IsZero() {
 		d.deniedAt = now
 	}
 	return max(now.Sub(d.deniedAt), time.Duration(r.behind.Load()))
+}
+
+// rest ends the decoder, and gives back its cores.
+func (r *Resting) rest() {
+	d := &r.demand
+	d.rest()
+	d.decoding.Wait()
+	d.rest, d.reserved = nil, 0
+	r.Reserve(0)
 }
 
 // grant reserves cores for as many of those layers as it can, from the lowest, and returns how many.

@@ -42,18 +42,38 @@ type encoder struct {
 	in             chan picture
 	keyframeWanted *atomic.Bool
 	out            func(client.Frame)
+	record         func(client.Frame) // if set, takes each frame too, and alone those of withheld pictures
+	inside         atomic.Int32       // pictures that it has taken, whose frames are yet to come
+}
+
+// capture is what goes round an encoder, from a picture to its frame.
+type capture struct {
+	at        time.Time
+	telemetry client.Telemetry
+	withheld  bool
 }
 
 // offer reports whether the encoder had room for a picture.
-func (e *encoder) offer(p picture) bool {
+func (e *encoder) offer(p picture) bool { return e.offerWithin(p, 0) }
+
+func (e *encoder) offerWithin(p picture, patience time.Duration) bool {
 	p.pixels.hold()
+	e.inside.Add(1)
 	select {
 	case e.in <- p:
 		return true
 	default:
-		p.pixels.release()
-		return false
 	}
+	if patience > 0 {
+		select {
+		case e.in <- p:
+			return true
+		case <-time.After(patience):
+		}
+	}
+	e.inside.Add(-1)
+	p.pixels.release()
+	return false
 }
 
 // drop lets go of a picture that still waits when the encoder has ended for good.
@@ -92,7 +112,8 @@ func (e *encoder) run(ctx context.Context) error {
 	if err := errors.Join(inErr, outErr, ffmpeg.Start()); err != nil {
 		return ffmpeg.close(err)
 	}
-	captures := make(chan client.Frame, inFlight)
+	captures := make(chan capture, inFlight)
+	defer func() { e.inside.Store(int32(len(e.in))) }()
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
 	feeding.Go(func() { e.feed(ffmpeg, stdin, captures) })
@@ -105,12 +126,21 @@ func (e *encoder) run(ctx context.Context) error {
 		ffmpeg.watchdog.Reset(encoderPatience)
 		select {
 		case of := <-captures:
-			frame.Captured, frame.Telemetry = of.Captured, of.Telemetry
+			e.deliver(frame, of)
 		default:
 			return ffmpeg.close(errors.New("it made a frame from no picture"))
 		}
+	}
+}
+
+func (e *encoder) deliver(frame client.Frame, of capture) {
+	if frame.Captured, frame.Telemetry = of.at, of.telemetry; !of.withheld {
 		e.out(frame)
 	}
+	if e.record != nil {
+		e.record(frame)
+	}
+	e.inside.Add(-1)
 }
 
 // halvings returns how often pictures are halved before ffmpeg, which scales them the rest of the way.
@@ -123,7 +153,7 @@ func (e *encoder) halvings() (n int) {
 }
 
 // feed writes pictures as IVF, until the encoder has gone.
-func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- client.Frame) {
+func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- capture) {
 	halvings := e.halvings()
 	header := ivfHeader("I420", e.width>>halvings, e.height>>halvings)
 	halved := make([]byte, min(halvings, 1)*e.width*e.height*3/8)
@@ -134,13 +164,15 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- client.Fr
 			return
 		}
 		select {
-		case captures <- client.Frame{Captured: p.captured, Telemetry: p.telemetry}:
+		case captures <- capture{p.captured, p.telemetry, p.withheld}:
 		case <-ffmpeg.life.Done():
 			p.pixels.release()
 			return
 		}
 		marked := stamp
-		if e.keyframeWanted.Swap(false) && stamp > 0 { // the first is a keyframe anyway, and sets the origin
+		if p.withheld {
+			e.keyframeWanted.Store(true) // no viewer has what the next would be built on
+		} else if e.keyframeWanted.Swap(false) && stamp > 0 { // the first is a keyframe anyway, and sets the origin
 			marked++
 		}
 		i420 := p.pixels.i420
@@ -157,7 +189,7 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- client.Fr
 
 // await returns the next picture, or false if the encoder has gone. One that owes
 // no frame is not hanging, however long a late source keeps it waiting.
-func (e *encoder) await(ffmpeg *child, owed chan<- client.Frame) (picture, bool) {
+func (e *encoder) await(ffmpeg *child, owed chan<- capture) (picture, bool) {
 	for {
 		select {
 		case p := <-e.in:

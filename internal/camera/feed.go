@@ -2,7 +2,6 @@ package camera
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -30,35 +29,23 @@ func ticks(stamp time.Duration) int64 { return int64(math.Round(stamp.Seconds() 
 
 var errNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s", errSilent, keyframesHelp)
 
-// decodeStream connects to a source, and starts ffmpeg once it is known what that must decode.
-func (s Source) decodeStream(ctx context.Context, config ingest.Config) (*decoder, error) {
-	stream, err := ingest.Open(ctx, config)
+// replayFrom makes s the source for a decoder that starts where a replay does, which it waits for.
+func (s *Source) replayFrom(ctx context.Context, r *replay, patience time.Duration, rate float64) error {
+	units := &replayReader{replay: r}
+	waiting, stop := context.WithTimeoutCause(ctx, patience, errNoStart)
+	defer stop()
+	first, err := units.read(waiting)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	watchdog := time.AfterFunc(connectPatience, func() { stream.Close(errNoStart) })
-	first, err := stream.Read()
-	watchdog.Stop()
-	var other ingest.OtherFormat
-	switch s.standIn = "pipe:0"; {
-	case err == nil:
-		s = s.fedWith(first, maxRate, func(context.Context) (ingest.Unit, error) { return stream.Read() })
-	case errors.As(err, &other):
-		s.feed = func(_ *decoder, ffmpeg io.Writer) error {
-			io.Copy(ffmpeg, other) // ffmpeg has the better account of why it ends
-			return nil
-		}
-	default:
-		stream.Close(err)
-		return nil, inWords(err)
+	*s = s.fedWith(first, rate, units.read)
+	if s.units = units; s.resumed {
+		// The pictures until now are only built on. To scale them and bring them here would take as long again as to decode them.
+		// They are counted too, since later ones have the same timestamps if those begin again.
+		newest := r.newest()
+		s.joins, s.before = true, fmt.Sprintf("select='not(between(t,%f,%f)*lte(n,%d))',", first.PTS.Seconds()-0.001, newest.DTS.Seconds()-0.001, newest.nth-units.nth)
 	}
-	d, err := s.decode(ctx, stream.Link, func(ffmpeg *child) {
-		context.AfterFunc(ffmpeg.life, func() { stream.Close(nil) })
-	})
-	if err != nil {
-		stream.Close(err)
-	}
-	return d, err
+	return nil
 }
 
 // fedWith returns the source for a decoder of units that come at about that rate. It asks next for those after the first.

@@ -32,7 +32,7 @@ type child struct {
 	*exec.Cmd
 	life      context.Context
 	kill      context.CancelCauseFunc
-	watchdog  *time.Timer
+	watchdog  *watchdog
 	lastWords tail
 	tie       func(life context.Context) (*syscall.SysProcAttr, error)
 }
@@ -40,7 +40,7 @@ type child struct {
 func newChild(ctx context.Context, patience time.Duration, args ...string) *child {
 	c := &child{}
 	c.life, c.kill = context.WithCancelCause(ctx)
-	c.watchdog = time.AfterFunc(patience, func() { c.kill(errSilent) })
+	c.watchdog = newWatchdog(patience, func() { c.kill(errSilent) })
 	c.Cmd = exec.CommandContext(c.life, "ffmpeg", append([]string{"-nostdin", "-loglevel", "error"}, args...)...)
 	c.Stderr, c.tie = &c.lastWords, endsWithUs
 	return c

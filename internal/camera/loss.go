@@ -122,7 +122,7 @@ func (d *dater) reviewLoss(p picture) error {
 	if why == partMissing && d.source.copies && d.source.headed.Load() && d.Source.remote() {
 		keyframeAt = time.Time{} // FLV may have replaced its header, which ffmpeg gives us only as it connects
 	}
-	if min(p.arrived.Sub(d.wholeAt), p.arrived.Sub(keyframeAt)) > connectPatience && d.meter.MayHangUp() {
+	if min(p.arrived.Sub(d.wholeAt), p.arrived.Sub(keyframeAt)) > connectPatience && d.mayHangUp() {
 		return errUnmended
 	}
 	return nil

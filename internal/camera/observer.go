@@ -3,6 +3,7 @@ package camera
 import (
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -15,6 +16,12 @@ type Observer interface {
 	Unit(SourceID, ingest.Unit)
 	// Picture is given each picture that is decoded once its connection has settled, in the order of showing, and before any encoder is.
 	Picture(Picture)
+}
+
+// LayerRecorder keeps a layer, of a source whose own video cannot be kept. Its methods must not wait.
+type LayerRecorder interface {
+	Wants(layer int) bool
+	Frame(client.Frame)
 }
 
 // SourceID ties a picture to the newest unit that has the same. Older ones may too, since timestamps can jump back.

@@ -25,6 +25,8 @@ const mostReplayBytes, mostReplayUnits = 16 << 20, 1200
 // replay keeps a stream's units from the last at which a decoder can start. It is also that decoder's queue:
 // one that falls behind by more than the deadline goes on from the newest keyframe, and the stream never waits for it.
 type replay struct {
+	waits time.Duration // a unit for its decoder, if longer than the deadline
+
 	mu      sync.Mutex
 	units   []datedUnit
 	bytes   int
@@ -32,6 +34,7 @@ type replay struct {
 	// The number of the unit to start at, and of the last keyframe.
 	start, key int
 	grown      chan struct{} // closed by the next unit, if a reader waits
+	failed     error         // why there will be none
 }
 
 // add takes the next unit. A gradual keyframe only begins a refresh, so the one before it is needed too.
@@ -47,13 +50,25 @@ func (r *replay) add(u datedUnit, gradual bool) {
 	}
 	for {
 		oldest := r.units[0]
-		needed := r.dropped+1 == r.start || u.Arrived.Sub(oldest.Arrived) <= media.Deadline
+		needed := r.dropped+1 == r.start || u.Arrived.Sub(oldest.Arrived) <= max(r.waits, media.Deadline)
 		if needed && r.bytes <= mostReplayBytes && len(r.units) <= mostReplayUnits {
 			break
 		}
 		r.units[0] = datedUnit{}
 		r.units, r.bytes, r.dropped = r.units[1:], r.bytes-len(oldest.Data), r.dropped+1
 	}
+	r.wake()
+}
+
+// end says why the stream has. A reader is told once it has had every unit.
+func (r *replay) end(why error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.failed = why
+	r.wake()
+}
+
+func (r *replay) wake() {
 	if r.grown != nil {
 		close(r.grown)
 		r.grown = nil
@@ -61,7 +76,7 @@ func (r *replay) add(u datedUnit, gradual bool) {
 }
 
 // after returns the unit that a reader should have after its nth. If there is none yet, it returns what to wait for.
-func (r *replay) after(nth int) (datedUnit, <-chan struct{}) {
+func (r *replay) after(nth int) (datedUnit, <-chan struct{}, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next := nth + 1
@@ -69,12 +84,27 @@ func (r *replay) after(nth int) (datedUnit, <-chan struct{}) {
 		next = r.start
 	}
 	if next > r.dropped && next <= r.dropped+len(r.units) {
-		return r.units[next-r.dropped-1], nil
+		return r.units[next-r.dropped-1], nil, nil
 	}
 	if r.grown == nil {
 		r.grown = make(chan struct{})
 	}
-	return datedUnit{}, r.grown
+	return datedUnit{}, r.grown, r.failed
+}
+
+// await is after for a reader that waits.
+func (r *replay) await(ctx context.Context, nth int) (datedUnit, error) {
+	for {
+		u, grown, err := r.after(nth)
+		if grown == nil || err != nil {
+			return u, err
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return u, context.Cause(ctx)
+		}
+	}
 }
 
 // newest returns the last unit, of which there must be one.
@@ -96,13 +126,9 @@ type replayReader struct {
 }
 
 func (r *replayReader) read(ctx context.Context) (ingest.Unit, error) {
-	u, grown := r.replay.after(r.nth)
-	for ; grown != nil; u, grown = r.replay.after(r.nth) {
-		select {
-		case <-grown:
-		case <-ctx.Done():
-			return ingest.Unit{}, context.Cause(ctx)
-		}
+	u, err := r.replay.await(ctx, r.nth)
+	if err != nil {
+		return ingest.Unit{}, err
 	}
 	if u.Lost = u.Lost && r.nth > 0; r.nth > 0 && u.nth != r.nth+1 {
 		u.Lost = true

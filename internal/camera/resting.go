@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,6 +73,9 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	defer hangUp()
 	defer ingest.Contain(&err)
 	r.write, r.Ladder = write, r.Ladder.orUsual()
+	if r.Recorder != nil {
+		r.Observers = append(slices.Clip(r.Observers), r.Recorder)
+	}
 	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, &r.Telemetry}
 	call.Telemetry = &r.Telemetry
 	if r.PassThrough { // which is chosen to save cores
@@ -92,7 +96,11 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 }
 
 func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
-	watchdog := time.AfterFunc(connectPatience, func() { stream.Close(errSilent) })
+	patience := calledPatience
+	if r.Recorder != nil {
+		patience = recordedPatience
+	}
+	watchdog := newWatchdog(connectPatience, func() { stream.Close(errSilent) })
 	defer watchdog.Stop()
 	r.link = &decoder{source: r.Source, tap: stream.Link}
 	r.link.source.Unchecked = true // its pictures are read to their ends only when they are decoded
@@ -103,11 +111,11 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	var pace frameRate
 	var seen shape
 	for {
-		u, err := stream.Read()
+		u, err := r.read(stream)
 		if err != nil {
 			return err
 		}
-		watchdog.Reset(calledPatience)
+		watchdog.Reset(patience)
 		p, err := r.heed(&v, &seen, u)
 		if err != nil {
 			return err
@@ -141,6 +149,20 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		}
 		throttle.WaitN(ctx, max(len(u.Data), mostBytesASecond/mostUnitsASecond)) // if ctx has ended, so has the stream
 	}
+}
+
+// read returns the next unit. A stream that is kept through a long silence gives back its cores meanwhile.
+func (r *Resting) read(stream *ingest.Stream) (ingest.Unit, error) {
+	if r.demand.rest != nil {
+		rested := make(chan struct{})
+		timer := time.AfterFunc(calledPatience, func() { r.rest(); close(rested) })
+		defer func() {
+			if !timer.Stop() {
+				<-rested
+			}
+		}()
+	}
+	return stream.Read()
 }
 
 // heed reads a unit's headers, and returns the picture that a decoder which took no time would give for it.

@@ -2,7 +2,6 @@ package camera
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -22,23 +21,17 @@ func (r *Resting) decode(ctx context.Context, source Source) (err error) {
 	defer ingest.Contain(&err)
 	defer r.strained.Store(false)
 	defer r.behind.Store(0)
-	units := &replayReader{replay: &r.replay}
-	waiting, stop := context.WithTimeoutCause(ctx, sourcePatience, errNoStart)
-	first, err := units.read(waiting)
-	if stop(); err != nil {
+	source.resumed = true
+	if err := source.replayFrom(ctx, &r.replay, sourcePatience, r.shape.Load().rate); err != nil {
 		return err
 	}
-	source = source.fedWith(first, r.shape.Load().rate, units.read)
-	source.ladder = r.encoded(*r.shape.Load())
-	source.joins, source.probe = true, append(source.probe, "-max_pixels", "10M")
-	// The pictures until now are only built on. To scale them and bring them here would take as long again as to decode them.
-	source.before = fmt.Sprintf("select='not(between(t,%f,%f))',", first.PTS.Seconds()-0.001, r.replay.newest().DTS.Seconds()-0.001)
+	source.ladder, source.probe = r.encoded(*r.shape.Load()), append(source.probe, "-max_pixels", "10M")
 	d, err := source.decode(ctx, r.link.tap, func(*child) {})
 	if err != nil {
 		return err
 	}
 	defer func() { err = d.close(err) }()
-	return r.show(ctx, d, units)
+	return r.show(ctx, d, source.units)
 }
 
 // encoded returns the layers that need an encoder.
@@ -56,6 +49,7 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 	layers := r.startLayers(ctx, ladder, d.width, d.height, made.rate, r.write)
 	defer func() { layers.close() }()
 	losses := dater{Config: r.Config, source: d, wholeAt: began}
+	losses.Recorder = nil // what it gives up on is only this decoder
 	var newest, tooOldAt time.Time
 	var flowing bool
 	var whole, passed int // the last unit that was undamaged, and that was sent as it is

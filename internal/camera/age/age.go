@@ -81,6 +81,9 @@ func (m *Meter) Date(arrived time.Time, stamp time.Duration, known media.SourceD
 	return taken, true
 }
 
+// Least returns the least that the last picture's age can have been as it came, even if it could not be dated.
+func (m *Meter) Least() time.Duration { return m.delay.Total() }
+
 // Sure reports whether pictures can be dated. Until then, Delay is only the least that it can be.
 func (m *Meter) Sure() bool { return m.Steady() && !m.awaitsReport() }
 

@@ -103,14 +103,19 @@ type peeked struct {
 func (p peeked) Read(b []byte) (int, error) { return p.rest.Read(b) }
 
 // SRTListener is a port for many SRT callers.
-type SRTListener struct{ srt.Listener }
+type SRTListener struct {
+	srt.Listener
+	events *srtEvents
+}
 
 // ListenSRT opens one. Its own wish for latency is small, so that each caller's decides.
 func ListenSRT(address string, refused func(net.Addr, string)) (SRTListener, error) {
 	config := srt.DefaultConfig()
 	config.ReceiverLatency, config.PeerLatency = 20*time.Millisecond, 20*time.Millisecond
-	listener, err := listenSRT(address, config, tap.Access{Refused: refused})
-	return SRTListener{listener}, err
+	events := newSRTEvents(tap.Access{Refused: refused})
+	config.Logger = events
+	listener, err := listenSRT(address, config)
+	return SRTListener{listener, events}, err
 }
 
 // Serve gives take each call, one at a time, until ctx ends or the port fails.
@@ -133,7 +138,7 @@ func (l SRTListener) Serve(ctx context.Context, take func(*Call)) error {
 			if err != nil {
 				return nil, err
 			}
-			return s.readSRT(conn), nil
+			return s.readSRT(conn, l.events), nil
 		}
 		take(call)
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/url"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
@@ -85,7 +86,8 @@ type Stream struct {
 	end    context.CancelCauseFunc
 	units  chan Unit
 	ended  chan struct{}
-	failed error // once it has
+	failed error                     // once it has
+	lastAt atomic.Pointer[time.Time] // when a unit came
 }
 
 // Open returns once the source has answered, or has called and been let in. The stream ends with ctx.
@@ -134,10 +136,21 @@ func (s *Stream) Read() (Unit, error) {
 // Close hangs up. Read then returns why, after the units that were waiting.
 func (s *Stream) Close(why error) { s.end(why) }
 
-func (s *Stream) closesWithIt(c io.Closer) { context.AfterFunc(s.life, func() { c.Close() }) }
+// OnClose calls f once the stream has been closed.
+func (s *Stream) OnClose(f func()) { context.AfterFunc(s.life, f) }
+
+func (s *Stream) closesWithIt(c io.Closer) { s.OnClose(func() { c.Close() }) }
+
+// silent reports whether the stream has stopped bringing units.
+func (s *Stream) silent() bool {
+	const after = 3 * time.Second
+	last := s.lastAt.Load()
+	return last != nil && time.Since(*last) > after
+}
 
 func (s *Stream) emit(u Unit) {
 	u.Arrived, u.Telemetry = time.Now(), s.config.Telemetry
+	s.lastAt.Store(new(u.Arrived))
 	if heard := s.Link.Heard(); s.config.Synchronised && !heard.Report.Arrived.IsZero() {
 		u.Captured = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
 	}

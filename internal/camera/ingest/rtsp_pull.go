@@ -62,6 +62,7 @@ func (s *Stream) pullRTSP(protocol gortsplib.Protocol) (func() error, error) {
 		DialContext: call.dial, DialTLSContext: call.dial, ListenPacket: listenRoomily, OnRequest: call.ask, OnResponse: call.answered,
 		OnTransportSwitch: func(error) {}, OnPacketsLost: func(uint64) {}, OnDecodeError: func(error) {}, // the numbering shows each loss
 	}
+	call.client = client
 	if err := client.Start(); err != nil {
 		return nil, err
 	}
@@ -136,6 +137,7 @@ func listenRoomily(network, address string) (net.PacketConn, error) {
 // rtspCall follows a client's requests and their answers.
 type rtspCall struct {
 	stream  *Stream
+	client  *gortsplib.Client
 	request *base.Request
 	asked   time.Time
 	moved   string
@@ -161,6 +163,8 @@ func (c *rtspCall) answered(r *base.Response) {
 	switch to, transport := r.Header["Location"], strings.Join(r.Header["Transport"], ""); {
 	case r.StatusCode/100 == 3 && len(to) > 0: // the library would follow for ever
 		c.moved, r.StatusCode = to[0], base.StatusGone
+	case request.Method == base.Play: // the reader decides what a silence means. The library reads this on the goroutine that calls us
+		c.client.ReadTimeout = time.Hour
 	// It also insists on what some cameras leave out.
 	case request.Method == base.Describe:
 		r.Header["Content-Type"], r.Body = base.HeaderValue{"application/sdp"}, withoutFaults(r.Body)

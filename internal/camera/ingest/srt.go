@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -72,7 +73,10 @@ func (s *Stream) openSRT() (func() error, error) {
 		return nil, err
 	}
 	var conn srt.Conn
+	events := newSRTEvents(tap.Access{})
+	config.Logger = events
 	if s.config.Listen {
+		events.access = s.config.Access
 		conn, err = s.awaitSRT(config)
 	} else {
 		conn, err = srt.DialWithContext(s.life, "srt", tap.Address(s.config.URL), config)
@@ -80,17 +84,21 @@ func (s *Stream) openSRT() (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.readSRT(conn), nil
+	return s.readSRT(conn, events), nil
 }
 
-func (s *Stream) readSRT(conn srt.Conn) func() error {
+func (s *Stream) readSRT(conn srt.Conn, events *srtEvents) func() error {
+	var turns atomic.Int64
+	events.drains.Store(conn.SocketId(), func() { drainSRT(s.life, conn, &turns) })
 	s.closesWithIt(conn)
 	s.Link.Note(func(h *tap.Heard) { h.Pending = true })
 	timing := new(srtTiming)
 	go timing.watch(s.life, conn, s.Link)
 	var last packet.Packet
 	next := func() (piece, error) {
+		turns.Add(1)
 		p, err := conn.ReadPacket()
+		turns.Add(1)
 		if err != nil {
 			return piece{}, err
 		}
@@ -105,14 +113,13 @@ func (s *Stream) readSRT(conn srt.Conn) func() error {
 	return func() error { return s.readPlain(next, true) }
 }
 
-func listenSRT(address string, config srt.Config, access tap.Access) (srt.Listener, error) {
-	config.Logger = srtRefusals{srt.NewLogger(nil), access}
+func listenSRT(address string, config srt.Config) (srt.Listener, error) {
 	config.ListenerControl = func(_, _ string, socket syscall.RawConn) error { return socket.Control(unshare) }
 	return srt.Listen("srt", address, config)
 }
 
 func (s *Stream) awaitSRT(config srt.Config) (srt.Conn, error) {
-	listener, err := listenSRT(tap.Address(s.config.URL), config, s.config.Access)
+	listener, err := listenSRT(tap.Address(s.config.URL), config)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +135,10 @@ func (s *Stream) awaitSRT(config srt.Config) (srt.Conn, error) {
 		} else if conn, err := call.Accept(); err == nil {
 			go func() { // which also repeats our answer, if the camera missed it
 				for other, err := listener.Accept2(); err == nil; other, err = listener.Accept2() {
-					other.Reject(srt.REJ_BACKLOG)
+					why, _ := judgeSRT(other, config)
+					if other.Reject(srt.REJ_BACKLOG); why == "" && s.silent() { // SRT keeps no queue, so nothing is lost
+						s.Close(errors.New("it fell silent, and another sender has called"))
+					}
 				}
 			}()
 			return conn, nil
@@ -149,16 +159,4 @@ func judgeSRT(call srt.ConnRequest, config srt.Config) (refusal string, code srt
 		return "its passphrase is not the source's", srt.REJ_BADSECRET
 	}
 	return "", 0
-}
-
-// srtRefusals tells of the callers that the library turns away by itself. It does not say who they are.
-type srtRefusals struct {
-	srt.Logger
-	access tap.Access
-}
-
-func (r srtRefusals) Print(topic string, _ uint32, _ int, message func() string) {
-	if topic == "handshake:recv:error" {
-		r.access.Refuse(nil, message()+"; SRT needs version 1.4.1 or later in live mode, with tlpktdrop and nakreport left on")
-	}
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net"
 	"net/url"
 	"slices"
@@ -114,6 +115,27 @@ func TestAnSRTOptionThatMakesNoSenseIsNamed(t *testing.T) {
 	for options, want := range map[string]string{"?latency=40ms": "latency=", "?passphrase=short": "10 to 80", "?pbkeylen=7": "16, 24, or 32"} {
 		if _, err := SRTConfig(options); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v", options, err)
+		}
+	}
+}
+
+func TestWhatSRTHoldsWhenItsSenderClosesIsRead(t *testing.T) {
+	const frames = 20
+	s, drone := srtPair(t, freeAddress(), "", "?latency=1500000")
+	var packets uint64
+	for datagram := range slices.Chunk(encoded(fmt.Sprint(x264, " -frames:v ", frames, " -omit_video_pes_length 0 -f mpegts")), 7*tsPacket) {
+		drone.Write(datagram)
+		packets++
+	}
+	eventually(t, "all is acknowledged", func() bool {
+		var stats srt.Statistics
+		drone.Stats(&stats)
+		return stats.Accumulated.PktSentUnique == packets && stats.Instantaneous.PktSendBuf == 0
+	})
+	drone.Close()
+	for n := range frames {
+		if u, err := s.Read(); err != nil || u.Lost {
+			t.Fatalf("after %d of %d units: %v", n, frames, err)
 		}
 	}
 }

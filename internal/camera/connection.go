@@ -1,0 +1,100 @@
+package camera
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+const (
+	// decoderQueue is how long a unit waits for the agent's decoder. One that is further behind goes on from the newest keyframe.
+	decoderQueue = 5 * time.Second
+	// recordedPatience is how long a silent connection is kept for what may be queued at its far end.
+	recordedPatience = 10 * time.Minute
+)
+
+// connection is one to a source that package ingest reads. It is read at the source's pace, whatever becomes of its decoders.
+type connection struct {
+	stream    *ingest.Stream
+	url       Source // where redirects have led
+	observers observers
+	other     io.Reader // in place of units, if ffmpeg must read its format
+	replay    replay
+	decoded   bool          // it has had a decoder
+	ended     chan struct{} // closed once all its units have been read
+}
+
+// call returns once the source has sent something that a decoder can start on.
+func (s Source) call(ctx context.Context, config ingest.Config) (*connection, error) {
+	stream, err := ingest.Open(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	watchdog := newWatchdog(connectPatience, func() { stream.Close(errNoStart) })
+	first, err := stream.Read()
+	watchdog.Stop()
+	c := &connection{stream: stream, observers: s.observers, replay: replay{waits: decoderQueue, start: 1}, ended: make(chan struct{})}
+	var other ingest.OtherFormat
+	switch {
+	case err == nil:
+		c.replay.add(datedUnit{Unit: first}, false)
+		go c.read(ctx)
+	case errors.As(err, &other):
+		c.other = other
+	default:
+		stream.Close(err)
+		return nil, inWords(err)
+	}
+	return c, nil
+}
+
+func (c *connection) read(ctx context.Context) {
+	watchdog := newWatchdog(recordedPatience, func() { c.stream.Close(errSilent) })
+	defer watchdog.Stop()
+	for throttle := rate.NewLimiter(2*mostUnitsASecond, mostReplayUnits); ; throttle.Wait(ctx) { // if ctx has ended, so has the stream
+		u, err := c.stream.Read()
+		if err != nil {
+			c.stream.Close(err)
+			close(c.ended)
+			c.replay.end(err)
+			return
+		}
+		watchdog.Reset(recordedPatience)
+		c.replay.add(datedUnit{Unit: u}, false)
+	}
+}
+
+func (c *connection) hangUp() { c.stream.Close(nil) }
+
+func (c *connection) over() bool {
+	select {
+	case <-c.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+// silence returns how long ago its last unit came.
+func (c *connection) silence() time.Duration { return time.Since(c.replay.newest().Arrived) }
+
+// decode starts ffmpeg on the connection's first unit, or if it has had another, on its last keyframe.
+func (c *connection) decode(ctx context.Context, s Source) (*decoder, error) {
+	s.observers, s.standIn, s.resumed, c.decoded = c.observers, "pipe:0", c.decoded, true
+	if c.other != nil {
+		s.feed = func(_ *decoder, ffmpeg io.Writer) error {
+			io.Copy(ffmpeg, c.other) // ffmpeg has the better account of why it ends
+			return nil
+		}
+	} else if err := s.replayFrom(ctx, &c.replay, connectPatience, maxRate); err != nil {
+		s.line.orHangUp(c)
+		return nil, c.url.discreet(inWords(err))
+	}
+	d, err := s.decode(ctx, c.stream.Link, func(ffmpeg *child) { context.AfterFunc(ffmpeg.life, func() { s.line.orHangUp(c) }) })
+	return d, c.url.discreet(err)
+}

@@ -1,0 +1,110 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+)
+
+// line keeps the agent's connection to a source from one decoder to the next, and decides when it takes another.
+// While the source is recorded, no connection is given up until another brings video.
+type line struct {
+	present    *connection
+	wanted     remedy
+	changeover changeover
+}
+
+// remedy is what the last decoder's end calls for.
+type remedy uint8
+
+const (
+	newDecoder    remedy = iota
+	eitherOne            // another connection, unless the present one goes on first
+	newConnection        // even if it does
+)
+
+// orHangUp ends a connection as its decoder ends, unless there is a line to keep it.
+func (l *line) orHangUp(c *connection) {
+	if l == nil || c.other != nil {
+		c.hangUp()
+	}
+}
+
+// review takes why a decoder has ended, and whether it had given any picture.
+func (l *line) review(s Source, why error, worked bool) {
+	c := l.present
+	if c == nil {
+		return
+	}
+	if c.other != nil || c.over() {
+		c.hangUp()
+		l.present = nil
+		return
+	}
+	silent := c.silence() > sourcePatience*2/3
+	unfit := !worked || why == errLate || why == errUnmended || why == errOtherCodec || why == errStandsStill
+	switch l.wanted = newDecoder; {
+	case !silent && !unfit:
+	case !s.keeping:
+		c.hangUp()
+		l.present = nil
+	case silent:
+		l.wanted = eitherOne
+	case !s.listens() && why != errOtherCodec && !l.changeover.underWay():
+		l.wanted = newConnection
+	}
+}
+
+// connect returns the connection for the next decoder.
+func (l *line) connect(ctx context.Context, s Source) (c *connection, err error) {
+	switch {
+	case l == nil:
+		return s.dial(ctx)
+	case l.present == nil || l.present.over():
+	case l.wanted == newDecoder, l.wanted == eitherOne && l.present.silence() < time.Second:
+		return l.present, nil
+	case s.listens() && !s.pushed(): // nothing queues for a port that takes datagrams, and the next sender may have another format
+		l.present.hangUp()
+		<-l.present.ended
+	default:
+		return l.seek(ctx, s)
+	}
+	l.present, err = s.dial(ctx)
+	return l.present, err
+}
+
+// seek tries for another connection, while the present one is still read.
+func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
+	old, last := l.present, l.present.replay.newest().nth
+	l.changeover.begin(old.hangUp)
+	life, giveUp := context.WithCancel(ctx)
+	waiting, stop := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	if l.wanted == eitherOne {
+		watching.Go(func() {
+			if _, err := old.replay.await(waiting, last); err == nil {
+				giveUp()
+			}
+		})
+	}
+	c, err := s.dial(life)
+	stop()
+	if watching.Wait(); err != nil || life.Err() != nil {
+		giveUp()
+		if l.changeover.cancel(s.observers.connection); old.over() || old.replay.newest().nth == last && l.wanted == eitherOne {
+			return nil, cmp.Or(err, life.Err())
+		}
+		return old, nil
+	}
+	c.stream.OnClose(giveUp)
+	// A pusher that has called again has left its old connection. A server that we called has not, and after an
+	// outage its TCP may wait as long again before it sends.
+	var patience time.Duration
+	if !s.pushed() {
+		patience = min(old.silence(), calledPatience)
+	}
+	l.changeover.await(ctx, old, patience)
+	l.present = c
+	return c, nil
+}

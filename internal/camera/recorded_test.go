@@ -1,0 +1,186 @@
+package camera
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// tally is a Recorder and a LayerRecorder that only takes notes.
+type tally struct {
+	mu     sync.Mutex
+	units  []SourceID
+	frames []client.Frame
+}
+
+func (k *tally) Unit(id SourceID, _ ingest.Unit) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.units = append(k.units, id)
+}
+
+func (*tally) Picture(Picture) {}
+func (*tally) Wants(int) bool  { return true }
+
+func (k *tally) Frame(f client.Frame) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.frames = append(k.frames, f)
+}
+
+func (k *tally) got() ([]SourceID, []client.Frame) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.units, k.frames
+}
+
+// pictureByPicture returns MPEG-TS of 30 pictures a second, cut before each.
+func pictureByPicture(t *testing.T, seconds int) (pictures [][]byte) {
+	stream := testkit.Must(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(fmt.Sprintf(
+		"-f lavfi -i testsrc2=s=160x96:r=30:d=%d -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 15 -omit_video_pes_length 0 -f mpegts -", seconds))...).Output())
+	pictures = [][]byte{nil}
+	for packet := range slices.Chunk(stream, tsLength) {
+		if string(packet[1:3]) == "\x41\x00" {
+			pictures = append(pictures, nil)
+		}
+		pictures[len(pictures)-1] = append(pictures[len(pictures)-1], packet...)
+	}
+	pictures[1] = append(pictures[0], pictures[1]...)
+	return pictures[1:]
+}
+
+// playWithFault writes pictures at their pace. It calls fault once the camera shows them, and ends when it has done so again.
+func playWithFault(t *testing.T, r *running, w io.Writer, pictures [][]byte, fault func()) (sent int) {
+	const enough = 10
+	began, shown := time.Now(), 0
+	for n, picture := range pictures {
+		time.Sleep(time.Until(began.Add(time.Duration(n) * time.Second / 30)))
+		if _, err := w.Write(picture); err != nil {
+			t.Fatalf("the source was hung up on: %v", err)
+		}
+		if got := len(r.got()[0]); shown == 0 && got >= enough {
+			fault()
+			shown = len(r.got()[0])
+		} else if shown > 0 && got >= shown+enough {
+			return n + 1
+		}
+	}
+	t.Fatal("the live picture did not come")
+	return 0
+}
+
+func TestNeitherAStallNorTheDecodersEndCostsARecordingAnyUnit(t *testing.T) {
+	pictures := pictureByPicture(t, 40)
+	for n, tc := range []struct {
+		name   string
+		signal syscall.Signal
+	}{{"the link stalls", 0}, {"the decoder is killed", syscall.SIGKILL}, {"the decoder hangs", syscall.SIGSTOP}} {
+		t.Run(tc.name, func(t *testing.T) {
+			t.Parallel()
+			address, kept := freeAddress(), new(tally)
+			r := prepare(t, Source{Name: "tcp://" + address + "?listen"}, client.H264)
+			r.Ladder = Ladder{{lines: 901 + n, bitrate: leastBitrate}} // by which its decoder is known
+			r.Recorder, r.Source.ladder, r.Wanted = kept, r.Ladder, func(layer int) bool { return layer == 0 }
+			r.start(func(client.Frame) {})
+			var link net.Conn
+			eventually(t, "it listens", func() bool { link, _ = net.Dial("tcp", address); return link != nil })
+			defer link.Close()
+			sent := playWithFault(t, r, link, pictures, func() {
+				if tc.signal == 0 {
+					time.Sleep(sourcePatience + time.Second)
+					return
+				}
+				pid := testkit.Must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fmt.Sprintf(",%d.*autoscale", 901+n)).Output())
+				syscall.Kill(testkit.Must(strconv.Atoi(strings.TrimSpace(string(pid)))), tc.signal)
+			})
+			eventually(t, "every unit is recorded", func() bool { units, _ := kept.got(); return len(units) == sent })
+		})
+	}
+}
+
+func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
+	t.Parallel()
+	pipe, kept, pictures := filepath.Join(t.TempDir(), "pipe"), new(tally), pictureByPicture(t, 40)
+	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
+	r := prepare(t, Source{Name: pipe}, client.H264)
+	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
+	r.start(func(client.Frame) {})
+	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
+	defer writer.Close()
+	playWithFault(t, r, writer, pictures, func() { time.Sleep(2 * time.Second) })
+	_, recorded := kept.got()
+	for n := 1; n < len(recorded); n++ {
+		if step := recorded[n].Captured.Sub(recorded[n-1].Captured); step > time.Second {
+			t.Errorf("the recording lacks %v", step)
+		}
+	}
+	sent, resumed := r.got()[0], false
+	for n := 1; n < len(sent); n++ {
+		resumed = resumed || sent[n].Captured.Sub(sent[n-1].Captured) > time.Second && sent[n].Keyframe
+	}
+	if decode(t, sent); !resumed {
+		t.Error("viewers were sent the late pictures, or no keyframe after them")
+	}
+}
+
+func TestALateConnectionIsRecordedUpToWhereItsSuccessorBegins(t *testing.T) {
+	const behind = 60
+	kept, start, hungUp := new(tally), time.Now(), false
+	h := changeover{Observer: kept}
+	bring := func(connection, n, at int) {
+		h.Unit(SourceID{connection, int64(n)}, ingest.Unit{Key: n%30 == 0, DTS: time.Duration(n+1000*connection) * frameTime, Arrived: start.Add(time.Duration(at) * frameTime)})
+	}
+	for at := range 600 {
+		if at < 100 {
+			bring(1, at, at)
+		} else if at >= 100+behind {
+			bring(1, at-behind, at)
+		}
+		if at == 300 {
+			h.begin(func() { hungUp = true })
+		}
+		if at >= 300 {
+			bring(2, at, at)
+		}
+	}
+	units, _ := kept.got()
+	for n, id := range units {
+		if id != (SourceID{1 + n/300, int64(n)}) {
+			t.Fatalf("unit %d is %+v", n, id)
+		}
+	}
+	if len(units) != 600 || !hungUp {
+		t.Errorf("%d are recorded, and the old connection was hung up on: %v", len(units), hungUp)
+	}
+}
+
+func TestAPauseOfOursIsNotTakenForASilence(t *testing.T) {
+	t.Parallel()
+	const patience = 300 * time.Millisecond
+	expired := make(chan time.Time, 2)
+	w := newWatchdog(time.Hour, func() { expired <- time.Now() })
+	began := time.Now()
+	w.Reset(patience)
+	w.mu.Lock() // which keeps it from running, as a pause does
+	paused := time.Now()
+	time.Sleep(2 * patience)
+	woke := time.Now()
+	w.mu.Unlock()
+	if awake := paused.Sub(began) + max(0, (<-expired).Sub(woke)); awake < patience*8/10 {
+		t.Errorf("it expired after %v in which we ran", awake)
+	}
+}
