@@ -1,0 +1,28 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// systemd gives a state directory to the user of whichever unit started last.
+func TestNoTwoUnitsShareAStateDirectory(t *testing.T) {
+	owners := map[string]string{}
+	for _, unit := range testkit.Must(filepath.Glob("../../deploy/*.service")) {
+		for line := range strings.Lines(string(testkit.Must(os.ReadFile(unit)))) {
+			if dir, ok := strings.CutPrefix(line, "StateDirectory="); ok {
+				if owners[dir] != "" {
+					t.Errorf("%s and %s both have %s", owners[dir], unit, dir)
+				}
+				owners[dir] = unit
+			}
+		}
+	}
+	if len(owners) < 3 {
+		t.Errorf("the relay, the camera and the gateway have %v", owners)
+	}
+}
