@@ -43,7 +43,7 @@ func TestTheFirstLayoutIsStillRead(t *testing.T) {
 }
 
 func FuzzAnyChangeToAPieceIsFound(f *testing.F) {
-	p, data, _ := sample.Unfinished(name)
+	p, data, _ := sample.unfinished(name, OpenKey)
 	for at := range 40 {
 		f.Add(uint(at*len(data)/40), []byte{1})
 	}

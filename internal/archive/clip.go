@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/abema/go-mp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/pmp4"
 	"golang.org/x/sync/errgroup"
 )
@@ -46,7 +45,7 @@ type Clip struct {
 
 // Cut reads the pieces, checks them, and makes the clip.
 func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
-	codec, frames, err := p.read(ctx, s)
+	track, frames, err := p.read(ctx, s)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +79,7 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 		about["telemetry"] = readings
 	}
 	note, _ := json.Marshal(about)
-	header, err := clipHeader(codec, frames, end, clip.Start.Time)
+	header, err := clipHeader(track, frames, end, clip.Start.Time)
 	if err != nil {
 		return nil, err
 	}
@@ -99,9 +98,9 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 }
 
 // read returns the pieces' frames, timed from the start of the first.
-func (p *Plan) read(ctx context.Context, s Store) (codecs.Codec, []Frame, error) {
+func (p *Plan) read(ctx context.Context, s Store) (Track, []Frame, error) {
 	const atOnce = 4
-	each, kinds := make([][]Frame, len(p.pieces)), make([]codecs.Codec, len(p.pieces))
+	each, kinds := make([][]Frame, len(p.pieces)), make([]Track, len(p.pieces))
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(atOnce)
 	for i, piece := range p.pieces {
@@ -114,7 +113,7 @@ func (p *Plan) read(ctx context.Context, s Store) (codecs.Codec, []Frame, error)
 		})
 	}
 	if err := reading.Wait(); err != nil {
-		return nil, nil, err
+		return Track{}, nil, err
 	}
 	var shift time.Duration
 	for i := 1; i < len(each); i++ {
@@ -162,7 +161,7 @@ func trim(frames []Frame, from, to, allEnd time.Duration) (kept []Frame, shown, 
 }
 
 // clipHeader returns all of a file that comes before its frames' bytes.
-func clipHeader(codec codecs.Codec, frames []Frame, end time.Duration, start time.Time) ([]byte, error) {
+func clipHeader(video Track, frames []Frame, end time.Duration, start time.Time) ([]byte, error) {
 	times := decodingTimes(frames, toTicks(frames[0].At))
 	times = append(times, max(times[len(times)-1]+1, toTicks(end)))
 	var delay int64 // so that no frame is shown before it is decoded
@@ -170,7 +169,7 @@ func clipHeader(codec codecs.Codec, frames []Frame, end time.Duration, start tim
 		delay = max(delay, times[i]-toTicks(f.At))
 	}
 	times[len(frames)] += delay // which the library takes from the length that it states
-	track := &pmp4.Track{ID: 1, TimeScale: timescale, TimeOffset: int32(-delay), Codec: codec}
+	track := &pmp4.Track{ID: 1, TimeScale: timescale, TimeOffset: int32(-delay), Codec: video.codec}
 	for i, f := range frames {
 		track.Samples = append(track.Samples, &pmp4.Sample{
 			Duration: uint32(times[i+1] - times[i]), PTSOffset: int32(toTicks(f.At) - times[i] + delay), IsNonSyncSample: !f.Key,
@@ -186,7 +185,7 @@ func clipHeader(codec codecs.Codec, frames []Frame, end time.Duration, start tim
 	kind := mp4.BoxTypeMvhd()
 	_, movie, _ := bytes.Cut(header.Bytes(), kind[:])
 	binary.BigEndian.PutUint32(movie[4:], uint32(start.Unix()+since1904))
-	return header.Bytes(), nil
+	return video.withEntry(header.Bytes())
 }
 
 // chunks reads as one file, with no copy made of them.

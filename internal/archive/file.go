@@ -12,7 +12,6 @@ import (
 	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -63,10 +62,9 @@ type Encoder struct {
 }
 
 // NewEncoder fails if the codec's parameters cannot be read.
-func NewEncoder(codec codecs.Codec) (*Encoder, error) {
-	var header seekablebuffer.Buffer
-	err := fmp4.Init{Tracks: []*fmp4.InitTrack{{ID: 1, TimeScale: timescale, Codec: codec}}}.Marshal(&header)
-	return &Encoder{header: header.Bytes()}, err
+func NewEncoder(t Track) (*Encoder, error) {
+	header, err := t.header()
+	return &Encoder{header: header}, err
 }
 
 // Fragment returns what to append to the file for some more frames, in the order of decoding. p describes the piece with them.
@@ -133,11 +131,23 @@ func (p Piece) corrupt() error {
 	return fmt.Errorf("%w: the one from %s to %s", ErrCorrupt, Time{p.Start}, Time{p.End()})
 }
 
-func decode(p Piece, data []byte) (codec codecs.Codec, frames []Frame, err error) {
-	var header fmp4.Init
+func decode(p Piece, data []byte) (Track, []Frame, error) {
+	if err := Verify(p, data); err != nil {
+		return Track{}, nil, err
+	}
+	track, err := readTrack(data)
+	frames := readFrames(data)
+	if err != nil || len(frames) == 0 {
+		return Track{}, nil, p.corrupt()
+	}
+	return track, frames, nil
+}
+
+// readFrames returns those of some fragments, or none if they are malformed.
+func readFrames(data []byte) []Frame {
 	var parts fmp4.Parts
-	if Verify(p, data) != nil || header.Unmarshal(bytes.NewReader(data)) != nil || parts.Unmarshal(data) != nil {
-		return nil, nil, p.corrupt()
+	if parts.Unmarshal(data) != nil {
+		return nil
 	}
 	fragments := make([][]Frame, len(parts))
 	for i, part := range parts {
@@ -150,8 +160,5 @@ func decode(p Piece, data []byte) (codec codecs.Codec, frames []Frame, err error
 		}
 	}
 	readTelemetry(data, fragments)
-	if frames = slices.Concat(fragments...); len(frames) == 0 || len(header.Tracks) != 1 {
-		return nil, nil, p.corrupt()
-	}
-	return header.Tracks[0].Codec, frames, nil
+	return slices.Concat(fragments...)
 }

@@ -105,7 +105,8 @@ const MostPreparing = 2 * time.Minute
 
 func (r Relay) get(ctx context.Context, path string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	silence := time.AfterFunc(MostPreparing+Patience, func() { cancel(fmt.Errorf("%s has stopped answering", r.URL)) })
+	end := func() { cancel(fmt.Errorf("%s has stopped answering", r.URL)) }
+	defer time.AfterFunc(MostPreparing+Patience, end).Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.URL+Path+path, nil)
 	if err != nil {
 		return nil, err
@@ -117,7 +118,7 @@ func (r Relay) get(ctx context.Context, path string) (*http.Response, error) {
 	if err != nil {
 		return nil, fmt.Errorf("what is recorded is not known, since the relay cannot be asked: %w", err)
 	}
-	if response.Body = (watchedBody{response.Body, silence}); response.StatusCode == http.StatusOK {
+	if response.Body = (watchedBody{response.Body, 2 * Patience, end}); response.StatusCode == http.StatusOK {
 		return response, nil
 	}
 	defer response.Body.Close()
@@ -126,16 +127,4 @@ func (r Relay) get(ctx context.Context, path string) (*http.Response, error) {
 		return nil, fmt.Errorf("what is recorded is not known, since %s answers %q; it may be of an older version", r.URL, response.Status)
 	}
 	return nil, no
-}
-
-// watchedBody times each read.
-type watchedBody struct {
-	io.ReadCloser
-	silence *time.Timer
-}
-
-func (b watchedBody) Read(into []byte) (int, error) {
-	b.silence.Reset(2 * Patience)
-	defer b.silence.Stop()
-	return b.ReadCloser.Read(into)
 }

@@ -101,16 +101,25 @@ func around(ctx context.Context, s Store, camera string, from, to time.Time) (pi
 	}
 	for p, err := range s.Pieces(ctx, camera, first) {
 		if err != nil {
-			return nil, next, fmt.Errorf("what is recorded is not known, since the store cannot be read: %w", err)
+			return nil, next, unreadable(err)
 		}
 		if pieces = append(pieces, p); !to.IsZero() && p.Start.After(to) {
 			break
 		}
 		if len(pieces) >= MaxListed && p.Start.After(from) {
-			return pieces, p.Start, nil
+			next = p.Start
+			break
 		}
 	}
-	return pieces, next, nil
+	earlier, err := withinGaps(ctx, s, camera, pieces, first)
+	if err != nil {
+		return nil, next, unreadable(err)
+	}
+	return withForks(withoutTwins(append(earlier, pieces...))), next, nil
+}
+
+func unreadable(err error) error {
+	return fmt.Errorf("what is recorded is not known, since the store cannot be read: %w", err)
 }
 
 func account(pieces []Piece, from, to time.Time) Listing {
@@ -126,14 +135,9 @@ func account(pieces []Piece, from, to time.Time) Listing {
 		span int
 	}
 	tails := map[string]tail{} // takes may overlap
-	for i, p := range pieces {
-		if p.Cause != None && (p.Gap > 0 || p.Cause != Clock) {
-			for _, when := range uncovered(p, pieces[:i]) {
-				hole(p.Cause, when)
-			}
-		}
-		for _, f := range p.Flaws {
-			hole(f.Cause, period(p.Start.Add(f.From), p.Start.Add(f.To)))
+	for _, p := range pieces {
+		for cause, when := range holesOf(p, pieces) {
+			hole(cause, when)
 		}
 		last, continues := tails[p.take()]
 		continues = continues && p.follows(last.Piece) && p.Format == last.Format
@@ -160,26 +164,6 @@ func account(pieces []Piece, from, to time.Time) Listing {
 		from = later(from, k.To.Time)
 	}
 	return l
-}
-
-// uncovered returns the parts of the gap before a piece that no other recorder has filled, as when a pilot has been at another gateway.
-func uncovered(p Piece, earlier []Piece) (parts []Period) {
-	from, to := p.Start.Add(-p.Gap), p.Start
-	for _, other := range slices.Backward(earlier) {
-		if from.Sub(other.Start) > MaxPieceLength {
-			break
-		}
-		if other.Recorder != p.Recorder && other.End().After(from) {
-			if other.End().Before(to) {
-				parts = append(parts, period(other.End(), to))
-			}
-			to = other.begins()
-		}
-	}
-	if to.After(from) || p.Gap == 0 {
-		parts = append(parts, period(from, later(from, to)))
-	}
-	return parts
 }
 
 func later(a, b time.Time) time.Time {

@@ -67,7 +67,7 @@ type Piece struct {
 	Length time.Duration
 	// Late is the longest after its stated time that a frame reached the agent.
 	Late time.Duration
-	// Recorder is random, and lasts as long as the agent's directory. Number counts its pieces.
+	// Recorder is random, for each run of an agent. Number counts the pieces of its directory.
 	Recorder string
 	Number   int
 	// Take is the number of the piece since which the source and the clock have run on unbroken.
@@ -81,6 +81,7 @@ type Piece struct {
 
 	Size int64
 	open bool // it is in the file that is being written
+	fork int  // which of several agents made it, if copies of one directory gave them the same take
 }
 
 // End returns when its last frame ends.
@@ -94,11 +95,23 @@ func (p Piece) begins() time.Time {
 	return p.Start
 }
 
-func (p Piece) take() string { return fmt.Sprintf("%s-%d", p.Recorder, p.Take) }
+func (p Piece) take() string {
+	if p.fork > 0 {
+		return fmt.Sprintf("%s-%d.%d", p.Recorder, p.Take, p.fork+1)
+	}
+	return fmt.Sprintf("%s-%d", p.Recorder, p.Take)
+}
 
 func (p Piece) follows(last Piece) bool {
-	return p.Recorder == last.Recorder && p.Take == last.Take && p.Number == last.Number+1
+	return p.Recorder == last.Recorder && p.Take == last.Take && p.fork == last.fork && p.Number == last.Number+1
 }
+
+// SameAs reports whether both describe one piece, perhaps at different moments of its writing.
+func (p Piece) SameAs(other Piece) bool {
+	return p.Recorder == other.Recorder && p.Number == other.Number
+}
+
+func byStart(a, b Piece) int { return a.Start.Compare(b.Start) }
 
 const (
 	// FileTime is the layout of a time in a file's name.

@@ -108,11 +108,15 @@ func checkHole(pieces []Piece, r Request) error {
 func checkOverlap(pieces []Piece) error {
 	var takes []string
 	var overlap bool
+	var longest Piece // of those so far, the one that ends last
 	for i, p := range pieces {
 		if !slices.Contains(takes, p.take()) {
 			takes = append(takes, p.take())
 		}
-		overlap = overlap || i > 0 && p.take() != pieces[i-1].take() && pieces[i-1].End().Sub(p.Start) > MaxOverlap
+		overlap = overlap || i > 0 && p.take() != longest.take() && longest.End().Sub(p.Start) > MaxOverlap
+		if i == 0 || p.End().After(longest.End()) {
+			longest = p
+		}
 	}
 	if !overlap {
 		return nil

@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"io/fs"
 	"iter"
 	"net"
 	"net/http"
@@ -33,9 +34,6 @@ type S3 struct {
 	host, region   string
 	bucket, prefix string
 }
-
-// Patience is how long a store may make no progress.
-const Patience = 15 * time.Second
 
 // The variables that have a store's secrets.
 const (
@@ -78,7 +76,7 @@ func OpenS3(address string) (*S3, error) {
 	return s, s.connect(nil)
 }
 
-// Through returns the same store, with connections of its own that wrap is given first.
+// Through returns the same store, with connections of its own that wrap is given first. What that returns must time its writes.
 func (s S3) Through(wrap func(*net.TCPConn) net.Conn) *S3 {
 	s.connect(wrap) // it has taken these settings before
 	return &s
@@ -88,17 +86,20 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 	dialer := net.Dialer{Timeout: Patience}
 	s.client, err = minio.NewCore(s.host, &minio.Options{
 		Creds: s.keys, Secure: s.secure, Region: s.region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
-		Transport: &http.Transport{
+		Transport: watchedTransport{&http.Transport{
 			Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: Patience, ResponseHeaderTimeout: Patience,
 			IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 16, DisableCompression: true,
 			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 				conn, err := dialer.DialContext(ctx, network, address)
-				if err != nil || wrap == nil {
-					return conn, err
+				if err != nil {
+					return nil, err
+				}
+				if wrap == nil {
+					return watchedConn{conn}, nil
 				}
 				return wrap(conn.(*net.TCPConn)), nil
 			},
-		},
+		}},
 	})
 	return err
 }
@@ -106,15 +107,33 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 func (s *S3) folder(camera string) string { return path.Join(s.prefix, camera, Version) + "/" }
 
 // failed has the credentials file read again after an error, since that may have new keys.
+// What the store lacks or forbids matches the error that a disk would give.
 func (s *S3) failed(err error) error {
 	if err != nil {
 		s.keys.Expire()
 	}
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusNotFound:
+		return kindOfError{err, fs.ErrNotExist}
+	case http.StatusForbidden:
+		return kindOfError{err, fs.ErrPermission}
+	}
 	return err
 }
 
+type kindOfError struct {
+	error
+	kind error
+}
+
+func (e kindOfError) Unwrap() []error { return []error{e.error, e.kind} }
+
 // Cameras implements Store.
-func (s *S3) Cameras(ctx context.Context) (names []string, err error) {
+func (s *S3) Cameras(ctx context.Context) ([]string, error) {
+	return retry(ctx, func() ([]string, error) { return s.cameras(ctx) })
+}
+
+func (s *S3) cameras(ctx context.Context) (names []string, err error) {
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(s.prefix+"/", "/")}) {
 		if object.Err != nil {
 			return nil, s.failed(object.Err)
@@ -134,19 +153,24 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 		const firstPage = 32
 		folder := s.folder(camera)
 		options := minio.ListObjectsOptions{Prefix: folder, StartAfter: folder + keyAt(from), Recursive: true, MaxKeys: firstPage, FetchOwner: new(false)}
+		var failures retries
 		for seen, more := 0, true; more; options.MaxKeys = 1000 {
 			more = false
 			for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 				if object.Err != nil {
+					if more = failures.again(ctx, object.Err); more {
+						break
+					}
 					yield(Piece{}, s.failed(object.Err))
 					return
 				}
+				options.StartAfter, failures = object.Key, retries{}
 				p, ok := ParseKey(strings.TrimPrefix(object.Key, folder))
 				if p.Size = object.Size; ok && !yield(p, nil) {
 					return
 				}
 				if seen++; seen == firstPage {
-					options.StartAfter, more = object.Key, true
+					more = true
 					break
 				}
 			}
@@ -165,10 +189,23 @@ func (s *S3) Open(ctx context.Context, camera string, p Piece) (io.ReadCloser, e
 
 // Put returns nil once the store has confirmed a piece, which it checks against the sums that go with it.
 func (s *S3) Put(ctx context.Context, camera string, p Piece, data []byte) error {
+	return s.put(ctx, s.folder(camera)+p.Key(), data, minio.PutObjectOptions{})
+}
+
+// PutIfAbsent is Put, but fails rather than replace a copy that the store has.
+func (s *S3) PutIfAbsent(ctx context.Context, camera string, p Piece, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	return s.put(ctx, s.folder(camera)+p.Key(), data, options)
+}
+
+func (s *S3) put(ctx context.Context, key string, data []byte, options minio.PutObjectOptions) error {
 	weak, strong := md5.Sum(data), sha256.Sum256(data)
-	stored, err := s.client.PutObject(ctx, s.bucket, s.folder(camera)+p.Key(), bytes.NewReader(data), int64(len(data)),
-		base64.StdEncoding.EncodeToString(weak[:]), hex.EncodeToString(strong[:]),
-		minio.PutObjectOptions{ContentType: "video/mp4", DisableContentSha256: true}) // for the sum of the whole, and not of each chunk
+	options.ContentType, options.DisableContentSha256 = "video/mp4", true // for the sum of the whole, and not of each chunk
+	stored, err := retry(ctx, func() (minio.UploadInfo, error) {
+		return s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)),
+			base64.StdEncoding.EncodeToString(weak[:]), hex.EncodeToString(strong[:]), options)
+	})
 	if err == nil && stored.ETag == "" {
 		return errors.New("what answered was no S3 store")
 	}
@@ -177,7 +214,9 @@ func (s *S3) Put(ctx context.Context, camera string, p Piece, data []byte) error
 
 // Size returns that of the store's copy of a piece, or -1 if it has none now.
 func (s *S3) Size(ctx context.Context, camera string, p Piece) (int64, error) {
-	object, err := s.client.StatObject(ctx, s.bucket, s.folder(camera)+p.Key(), minio.StatObjectOptions{})
+	object, err := retry(ctx, func() (minio.ObjectInfo, error) {
+		return s.client.StatObject(ctx, s.bucket, s.folder(camera)+p.Key(), minio.StatObjectOptions{})
+	})
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
 		return -1, nil
 	}

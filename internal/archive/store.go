@@ -11,6 +11,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -41,14 +42,16 @@ func Read(ctx context.Context, s Store, camera string, p Piece) ([]byte, error) 
 	if p.Size > MaxPieceBytes {
 		return nil, p.corrupt()
 	}
-	file, err := s.Open(ctx, camera, p)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data := make([]byte, p.Size)
-	_, err = io.ReadFull(file, data)
-	return data, err
+	return retry(ctx, func() ([]byte, error) {
+		file, err := s.Open(ctx, camera, p)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data := make([]byte, p.Size)
+		_, err = io.ReadFull(file, data)
+		return data, err
+	})
 }
 
 // Dir is a directory that agents record into. It may be read while they do, and as a crash has left it.
@@ -56,6 +59,13 @@ type Dir string
 
 // OpenKey is the file that a piece is written to, until it is finished and takes its own key.
 const OpenKey = "open.mp4"
+
+const closingPrefix = "closing-"
+
+// ClosingKey is where a piece is while its end is synced, so that the next need not wait for that.
+func (p Piece) ClosingKey() string {
+	return fmt.Sprintf("%s%s-%d.mp4", closingPrefix, p.Recorder, p.Number)
+}
 
 // Path returns where a camera's file is.
 func (d Dir) Path(camera, key string) string {
@@ -80,19 +90,16 @@ func (d Dir) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 			yield(Piece{}, err)
 			return
 		}
-		// This is read first, so that a piece which is finished meanwhile is seen twice rather than never.
-		open, _, err := d.Unfinished(camera)
+		// These are read first, so that a piece which is finished meanwhile is seen twice rather than never.
+		open, err := d.unfinishedPieces(camera)
 		if err != nil {
 			yield(Piece{}, err)
 			return
 		}
-		due := open.Size > 0 && !open.Start.Before(from)
+		open = slices.DeleteFunc(open, func(p Piece) bool { return p.Start.Before(from) })
 		for p, err := range d.finished(ctx, camera, from) {
-			if open.Size > 0 && p.Recorder == open.Recorder && p.Number == open.Number {
-				continue
-			}
-			if due && p.Start.After(open.Start) {
-				if due = false; !yield(open, nil) {
+			for ; len(open) > 0 && p.Start.After(open[0].Start); open = open[1:] {
+				if !yield(open[0], nil) {
 					return
 				}
 			}
@@ -100,15 +107,46 @@ func (d Dir) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 				return
 			}
 		}
-		if due {
-			yield(open, nil)
+		for _, p := range open {
+			if !yield(p, nil) {
+				return
+			}
 		}
 	}
 }
 
-// Unfinished returns what is whole of the piece that is being written, and its bytes. There may be none.
-func (d Dir) Unfinished(camera string) (Piece, []byte, error) {
-	data, err := os.ReadFile(d.Path(camera, OpenKey))
+// UnfinishedKeys yields the files that may hold a piece which has no key of its own yet, in the order that one passes through them.
+func (d Dir) UnfinishedKeys(camera string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if !yield(OpenKey) {
+			return
+		}
+		closing, _ := fs.Glob(os.DirFS(d.Path(camera, "")), closingPrefix+"*.mp4") // only a pattern can be at fault
+		for _, key := range closing {
+			if !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+func (d Dir) unfinishedPieces(camera string) (pieces []Piece, err error) {
+	for key := range d.UnfinishedKeys(camera) {
+		p, _, err := d.unfinished(camera, key)
+		if err != nil {
+			return nil, err
+		}
+		if p.Size > 0 {
+			pieces = append(pieces, p)
+		}
+	}
+	slices.SortFunc(pieces, byStart)
+	return pieces, nil
+}
+
+// unfinished returns what is whole of such a file, and its bytes. There may be none.
+func (d Dir) unfinished(camera, key string) (Piece, []byte, error) {
+	data, err := os.ReadFile(d.Path(camera, key))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -151,11 +189,13 @@ func (d Dir) Open(ctx context.Context, camera string, p Piece) (io.ReadCloser, e
 	if !p.open {
 		return os.Open(d.Path(camera, p.Key()))
 	}
-	if now, data, _ := d.Unfinished(camera); now.Size > 0 && now.Number == p.Number {
-		return io.NopCloser(bytes.NewReader(data)), nil
+	for key := range d.UnfinishedKeys(camera) {
+		if now, data, _ := d.unfinished(camera, key); now.SameAs(p) && now.Size >= p.Size {
+			return io.NopCloser(bytes.NewReader(data)), nil
+		}
 	}
 	for now, err := range d.finished(ctx, camera, p.Start.Add(-MaxPieceLength)) {
-		if err == nil && now.Recorder == p.Recorder && now.Number == p.Number {
+		if err == nil && now.SameAs(p) && now.Size >= p.Size {
 			return d.Open(ctx, camera, now)
 		}
 	}

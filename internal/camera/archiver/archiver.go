@@ -28,11 +28,13 @@ type Config struct {
 	Codec  client.Codec // the layers'
 	Layers int          // how many there are
 	Store  *archive.S3  // nil for none
-	// Keep, if set, is the age at which a piece is deleted from Dir, whether or not a store has it.
+	// Keep, if set, is the age at which a piece is deleted from Dir. With a Store, it also waits until that has it.
 	Keep time.Duration
 	// Publisher, if set, returns the one that an upload must give way to, or nil.
 	Publisher func() *client.Publisher
 	Log       *slog.Logger
+
+	fleet *Fleet // that it is one of, if any
 }
 
 const (
@@ -67,7 +69,9 @@ type Archiver struct {
 	dropping   bool
 	dropped    int
 	connection int
-	ownAt      time.Time // when the source last gave video that MP4 can hold
+	ownAt      time.Time // when the source last gave video of its own
+	unkept     int       // frames that came, and that no file could be made of
+	unencoded  int       // pictures that came with no such video, and no layer to keep instead
 }
 
 // Start fails if the directory is another agent's or can never be written. It waits for no store, nor long for a disk.
@@ -108,7 +112,7 @@ func start(c Config, inAll *atomic.Int64) (*Archiver, error) {
 func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !fitsMP4(u.Codec) || id.Connection < a.connection {
+	if id.Connection < a.connection {
 		return
 	}
 	next := unit{Unit: u, basis: string(a.Basis)}
@@ -123,8 +127,11 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 }
 
 // Picture implements camera.Observer.
-func (a *Archiver) Picture(camera.Picture) {
-	if a.Codec != client.H264 && a.lacksUnits() {
+func (a *Archiver) Picture(p camera.Picture) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.Codec != client.H264 && p.ID.Connection > a.connection && time.Since(a.ownAt) > idle {
+		a.unencoded++
 		a.complain.Do(func() { a.Log.Error("nothing is being recorded", "because", ErrNeedsH264) })
 	}
 }
@@ -183,13 +190,24 @@ func (a *Archiver) enqueue(u unit) {
 
 // run writes what is queued, until Close.
 func (a *Archiver) run(ctx context.Context) {
-	c := cutter{cause: archive.Restart}
-	if !a.persist(ctx, a.disk.claim) || !a.persist(ctx, func() (err error) { c.last, err = a.disk.recover(); return err }) {
+	c := cutter{cause: archive.Restart, roaming: a.fleet != nil}
+	if !a.persist(ctx, a.disk.claim) {
 		return
 	}
-	go a.disk.expire(ctx)
-	if a.uploader != nil {
-		go a.uploader.run(ctx)
+	tending := sync.OnceFunc(func() { // even if recovery fails, since that may need the room which these make
+		go a.disk.tend(ctx)
+		if a.uploader != nil {
+			go a.uploader.run(ctx)
+		}
+	})
+	if !a.persist(ctx, func() (err error) {
+		defer tending()
+		if err = a.disk.claim(); err == nil {
+			c.last, err = a.disk.recover()
+		}
+		return err
+	}) {
+		return
 	}
 	for tick, closing := time.Tick(flushEvery), false; !closing; {
 		select {
@@ -208,12 +226,14 @@ func (a *Archiver) run(ctx context.Context) {
 		if closing {
 			c.finish()
 		}
-		for _, w := range c.flush(now) {
-			if !a.persist(ctx, func() error { return a.disk.append(w) }) || w.last && !a.persist(ctx, func() error { return a.disk.finish(w.piece) }) {
-				return
-			}
+		if a.disk.take(c.flush(now)); !a.persist(ctx, a.disk.save) || closing && !a.persist(ctx, a.disk.save) { // the second syncs the last name
+			return
 		}
 		a.mu.Lock()
+		if lost := c.unkept.count(closing); lost > a.unkept {
+			a.unkept = lost
+			a.complain.Do(func() { a.Log.Error("frames are not being recorded", "because", errUnkept, "frames", lost) })
+		}
 		a.queued -= size
 		a.inAll.Add(-int64(size))
 		a.mu.Unlock()
@@ -263,8 +283,13 @@ func (a *Archiver) Close() error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.dropped > 0 {
-		return fmt.Errorf("the recording lacks %d frames, since the disk was full or too slow; steadycast recording list says when", a.dropped)
+	lacks := func(frames int, why error) error {
+		if frames == 0 {
+			return nil
+		}
+		return fmt.Errorf("the recording lacks %d frames, since %w", frames, why)
 	}
-	return nil
+	return errors.Join(lacks(a.dropped, errDisk), lacks(a.unkept, errUnkept), lacks(a.unencoded, ErrNeedsH264))
 }
+
+var errDisk = errors.New("the disk was full or too slow; steadycast recording list says when")

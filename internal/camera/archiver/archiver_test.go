@@ -127,7 +127,7 @@ func TestAFleetKeepsEachCamerasNewestConnection(t *testing.T) {
 			time.Sleep(frame)
 		}
 		r.check(fleet.Close())
-		r.wantListed(4*second, "h264 0-1, h264 2-4, source 1-2")
+		r.wantListed(4*second, "h264 0-1, h264 2-4, unknown 1-2")
 	})
 }
 
@@ -160,12 +160,22 @@ func TestAFleetsMemoryIsBoundedWhileItsDiskIsFull(t *testing.T) {
 	})
 }
 
-func TestAFleetSaysOfAnUnwatchedCameraThatItsCodecCannotBeKept(t *testing.T) {
+func TestWhatCannotBeKeptIsInTheLogAndFailsTheRun(t *testing.T) {
 	t.Parallel()
-	var log strings.Builder
-	fleet := testkit.Must(StartFleet(Config{Dir: t.TempDir(), Log: slog.New(slog.NewTextHandler(&log, nil))}))
-	testkit.Must(fleet.Connect(name, nil)).Unit(camera.SourceID{}, ingest.Unit{Codec: ingest.Sorenson})
-	if fleet.Close(); !strings.Contains(log.String(), "nothing is being recorded") {
-		t.Errorf("its log has %q", &log)
+	for what, u := range map[string]ingest.Unit{
+		"an empty unit":              {Codec: ingest.Sorenson},
+		"a keyframe with no header":  {Codec: ingest.H265, Key: true, Data: []byte(startCode + "\x26\x01\xaf")},
+		"a source with no keyframes": plain().units[1],
+	} {
+		var log strings.Builder
+		fleet := testkit.Must(StartFleet(Config{Dir: t.TempDir(), Log: slog.New(slog.NewTextHandler(&log, nil))}))
+		testkit.Must(fleet.Connect(name, nil)).Unit(camera.SourceID{}, u)
+		if err := fleet.Close(); err == nil || !strings.Contains(log.String(), "not being recorded") {
+			t.Errorf("%s: it ends with %v, and its log has %q", what, err, &log)
+		}
+	}
+	a := testkit.Must(Start(Config{Dir: t.TempDir(), Camera: name, Codec: client.VP8, Log: slog.New(slog.DiscardHandler)}))
+	if a.Picture(camera.Picture{ID: camera.SourceID{Connection: 1}}); a.Close() == nil {
+		t.Error("a source with no video of its own, and no layer to keep, ends well")
 	}
 }

@@ -2,7 +2,7 @@ package archiver
 
 import (
 	"bytes"
-	"image/jpeg"
+	"encoding/binary"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
@@ -11,12 +11,11 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 const startCode = "\x00\x00\x01"
-
-func fitsMP4(codec ingest.Codec) bool { return codec != ingest.VP8 && codec != ingest.Sorenson }
 
 func nalUnits(data []byte) (units [][]byte) {
 	for unit := range bytes.SplitSeq(data, []byte(startCode)) {
@@ -27,13 +26,35 @@ func nalUnits(data []byte) (units [][]byte) {
 	return units
 }
 
-func obuType(unit []byte) av1.OBUType { return av1.OBUType(unit[0] >> 3 & 0xf) }
+// obu is one of AV1's units (§5.3).
+type obu struct {
+	kind           av1.OBUType
+	whole, payload []byte // the first has its size
+}
 
-func obus(data []byte) (units av1.Bitstream) {
-	if units.Unmarshal(data) != nil {
-		return nil
+// obus leaves out temporal delimiters, as MP4 does. It returns none if any is malformed.
+func obus(data []byte) (units []obu) {
+	const extended, sized = 0b100, 0b10
+	for len(data) > 0 {
+		head := 1 + int(data[0]&extended)/extended
+		if len(data) < head {
+			return nil
+		}
+		if data[0]&sized == 0 { // it is the last
+			data = slices.Concat(binary.AppendUvarint(slices.Clone(data[:head]), uint64(len(data)-head)), data[head:])
+			data[0] |= sized
+		}
+		size, n := binary.Uvarint(data[head:])
+		if n <= 0 || size > uint64(len(data)-head-n) {
+			return nil
+		}
+		end := head + n + int(size)
+		if kind := av1.OBUType(data[0] >> 3 & 0xf); kind != av1.OBUTypeTemporalDelimiter {
+			units = append(units, obu{kind, data[:end], data[head+n : end]})
+		}
+		data = data[end:]
 	}
-	return slices.DeleteFunc(units, func(unit []byte) bool { return obuType(unit) == av1.OBUTypeTemporalDelimiter })
+	return units
 }
 
 // sample returns a unit as MP4 frames it, or nothing if it is malformed. Parameter sets stay in, since a header has room for only one of each.
@@ -42,7 +63,9 @@ func sample(u ingest.Unit) (data []byte) {
 	case ingest.H264, ingest.H265:
 		data, _ = h264.AVCC(nalUnits(u.Data)).Marshal()
 	case ingest.AV1:
-		data, _ = obus(u.Data).Marshal()
+		for _, unit := range obus(u.Data) {
+			data = append(data, unit.whole...)
+		}
 	default:
 		data = u.Data
 	}
@@ -51,8 +74,13 @@ func sample(u ingest.Unit) (data []byte) {
 
 // parameters are what a file's header says of its video. The size is zero if it is not known.
 type parameters struct {
-	codec         codecs.Codec
+	track         archive.Track
 	width, height int
+}
+
+func newParameters(codec codecs.Codec, width, height int) (parameters, bool) {
+	track, ok := archive.NewTrack(codec)
+	return parameters{track, width, height}, ok
 }
 
 // parametersOf returns false unless a file can begin with that unit.
@@ -64,38 +92,52 @@ func parametersOf(u ingest.Unit) (parameters, bool) {
 	case ingest.H264:
 		sets := byType(u.Data, func(head byte) h264.NALUType { return h264.NALUType(head & 0x1f) })
 		c, sps := &codecs.H264{SPS: sets[h264.NALUTypeSPS], PPS: sets[h264.NALUTypePPS]}, h264.SPS{}
-		if sps.Unmarshal(c.SPS) == nil && c.PPS != nil {
-			return parameters{c, sps.Width(), sps.Height()}, true
+		if c.PPS == nil {
+			break
 		}
+		if sps.Unmarshal(c.SPS) != nil {
+			return rawH264(c.SPS, c.PPS, sps)
+		}
+		return newParameters(c, sps.Width(), sps.Height())
 	case ingest.H265:
 		sets := byType(u.Data, func(head byte) h265.NALUType { return h265.NALUType(head >> 1 & 0x3f) })
 		c, sps := &codecs.H265{VPS: sets[h265.NALUType_VPS_NUT], SPS: sets[h265.NALUType_SPS_NUT], PPS: sets[h265.NALUType_PPS_NUT]}, h265.SPS{}
-		if sps.Unmarshal(c.SPS) == nil && c.VPS != nil && c.PPS != nil {
-			return parameters{c, sps.Width(), sps.Height()}, true
+		if c.VPS == nil || c.PPS == nil {
+			break
 		}
+		if sps.Unmarshal(c.SPS) != nil {
+			return rawH265(c.VPS, c.SPS, c.PPS)
+		}
+		return newParameters(c, sps.Width(), sps.Height())
 	case ingest.AV1:
 		for _, unit := range obus(u.Data) {
-			if h := new(av1.SequenceHeader); obuType(unit) == av1.OBUTypeSequenceHeader && h.Unmarshal(unit) == nil {
-				return parameters{&codecs.AV1{SequenceHeader: unit}, h.Width(), h.Height()}, true
+			if unit.kind != av1.OBUTypeSequenceHeader {
+				continue
 			}
+			h, bare := av1.SequenceHeader{}, append([]byte{byte(unit.kind) << 3}, unit.payload...)
+			if h.Unmarshal(bare) != nil {
+				return rawAV1(unit)
+			}
+			return newParameters(&codecs.AV1{SequenceHeader: bare}, h.Width(), h.Height())
 		}
 	case ingest.VP9:
 		if h := new(vp9.Header); h.Unmarshal(u.Data) == nil && h.ColorConfig != nil {
-			return parameters{&codecs.VP9{
+			return newParameters(&codecs.VP9{
 				Width: h.Width(), Height: h.Height(), Profile: h.Profile,
 				BitDepth: h.ColorConfig.BitDepth, ChromaSubsampling: h.ChromaSubsampling(), ColorRange: h.ColorConfig.ColorRange,
-			}, h.Width(), h.Height()}, true
+			}, h.Width(), h.Height())
 		}
+	case ingest.VP8:
+		return rawVP8(u.Data)
+	case ingest.Sorenson:
+		return rawSorenson(u.Data)
 	case ingest.MJPEG:
-		if c, err := jpeg.DecodeConfig(bytes.NewReader(u.Data)); err == nil && c.Width > 0 {
-			return parameters{&codecs.MJPEG{Width: c.Width, Height: c.Height}, c.Width, c.Height}, true
-		}
+		width, height := jpegSize(u.Data)
+		return newParameters(&codecs.MJPEG{Width: width, Height: height}, width, height)
 	case ingest.MPEG2:
-		config := before(u.Data, "\x00", "\xb8")
-		return parameters{codec: &codecs.MPEG1Video{Config: config}}, len(config) > 0
+		return newParameters(&codecs.MPEG1Video{Config: before(u.Data, "\x00", "\xb8")}, 0, 0)
 	case ingest.MPEG4:
-		config := before(u.Data, "\xb6", "\xb3")
-		return parameters{codec: &codecs.MPEG4Video{Config: config}}, len(config) > 0
+		return newParameters(&codecs.MPEG4Video{Config: before(u.Data, "\xb6", "\xb3")}, 0, 0)
 	}
 	return parameters{}, false
 }

@@ -57,6 +57,9 @@ type cutter struct {
 	closed *draft        // the one before, if what comes next follows on from it
 	cause  archive.Cause // of the hole since then, if it does not
 	lost   bool          // a unit could not be read
+	// roaming says that between its connections the source may be at another recorder, so that time is not called a hole.
+	roaming bool
+	unkept  unkept
 
 	rebase time.Duration // added to timestamps, for their jumps
 	newest time.Duration // the largest so far
@@ -77,6 +80,7 @@ func (c *cutter) add(u unit) {
 	header, key := parametersOf(u.Unit)
 	d := cmp.Or(c.open, c.closed)
 	if u.Lost, c.lost = u.Lost || c.lost, len(data) == 0; c.lost || d == nil && !key {
+		c.unkept.add(u, c.lost || u.Key)
 		return
 	}
 	if d == nil {
@@ -91,9 +95,11 @@ func (c *cutter) add(u unit) {
 		c.finish()
 	}
 	if c.open == nil && !c.begin(u, header, key) {
+		c.unkept.add(u, true)
 		return
 	}
 	d = c.open
+	c.unkept.resume()
 	if d.damaged || u.Lost && !key {
 		d.damage(u.PTS - d.first)
 	}
@@ -149,7 +155,7 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 		Recorder: c.last.Recorder, Number: c.last.Number + 1, Take: c.last.Number + 1, Cause: cmp.Or(c.cause, archive.None), Keyless: !key,
 	}
 	d.fixed = u.Captured.Round(0)
-	if c.last.Start.IsZero() {
+	if c.last.Start.IsZero() || c.roaming && before == nil && (d.Cause == archive.Source || d.Cause == archive.Restart) {
 		d.Cause = archive.None
 	}
 	if before != nil {
@@ -169,7 +175,7 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 		}
 	}
 	var err error
-	if d.encoder, err = archive.NewEncoder(d.codec); err != nil {
+	if d.encoder, err = archive.NewEncoder(d.track); err != nil {
 		c.closed, c.cause = nil, cmp.Or(c.cause, archive.Loss)
 		return false
 	}
@@ -185,7 +191,7 @@ func (c *cutter) date() {
 	}
 	d.Start = d.Start.Truncate(ms).UTC()
 	d.Late = max(0, d.epoch.Add(d.first+d.slowest).Sub(d.Start)).Truncate(ms)
-	if !c.last.Start.IsZero() {
+	if before != nil || d.Cause != archive.None {
 		d.Gap = max(0, d.Start.Sub(c.last.End()))
 	}
 	if before == nil {

@@ -25,6 +25,9 @@ func TestEveryPictureOfEachCodecIsKeptWithItsTime(t *testing.T) {
 		{"leading pictures", ingest.H265, "-c:v libx265 -preset ultrafast -x265-params log-level=0:keyint=27:bframes=3 -f mpegts"},
 		{"VP9", ingest.VP9, "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 25 -f ivf"},
 		{"AV1", ingest.AV1, "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 25 -f ivf"},
+		{"AV1 with a decoder model", ingest.AV1, "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 25 -aom-params timing-info=model -f ivf"},
+		{"VP8", ingest.VP8, "-c:v libvpx -deadline realtime -cpu-used 8 -g 25 -f ivf"},
+		{"Sorenson", ingest.Sorenson, "-c:v flv -g 25 -f flv"},
 		{"JPEG", ingest.MJPEG, "-c:v mjpeg -f nut"},
 		{"MPEG-2", ingest.MPEG2, "-c:v mpeg2video -bf 2 -f mpegts"},
 		{"MPEG-4", ingest.MPEG4, "-c:v mpeg4 -f mpegts"},
@@ -48,7 +51,7 @@ func TestEveryPictureOfEachCodecIsKeptWithItsTime(t *testing.T) {
 					t.Fatalf("picture %d is at %v, want %v", i, at, want)
 				}
 			}
-			_, pieces := r.split()
+			_, pieces := r.lists()
 			for _, p := range pieces { // but for B-frames that are built on the piece before
 				got, _ := play(r.path(p.Key()))
 				if first := int(p.Start.Sub(l.From.Time) / frame); len(pieces) != 2 || !slices.Equal(got, v.pictures[first:][:p.Length/frame]) {
@@ -232,7 +235,7 @@ func TestASourceWithOneKeyframeIsKeptWhole(t *testing.T) {
 	r.stop()
 	r.wantListed(130*second, "h264 0-130")
 	r.wantClip(between(129*second, 130*second), v.pictures)
-	if _, pieces := r.split(); len(pieces) != 3 {
+	if _, pieces := r.lists(); len(pieces) != 3 {
 		t.Errorf("it is in %d pieces", len(pieces))
 	}
 }
@@ -281,5 +284,5 @@ func TestWhatAnotherRecorderHasIsNoHole(t *testing.T) {
 	other.send(plain().units, nil)
 	other.stop()
 	r.check(os.CopyFS(r.path(""), os.DirFS(other.path(""))))
-	r.wantListed(41*second, "h264 0-1, h264 2-32, h264 40-41, source 1-2, source 32-40")
+	r.wantListed(41*second, "h264 0-1, h264 2-32, h264 40-41, unknown 1-2, unknown 32-40")
 }

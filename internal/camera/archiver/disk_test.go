@@ -2,14 +2,15 @@ package archiver
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -49,14 +50,17 @@ func (p *platter) restore(from, to string) {
 func TestALossOfPowerAtAnyMomentCostsUnderASecond(t *testing.T) {
 	t.Parallel()
 	root, p := t.TempDir(), &platter{names: map[string][]fs.FileInfo{}}
-	r := &rig{TB: t, epoch: dusk, onFlush: func() {}, cutter: cutter{last: archive.Piece{Recorder: "a"}}, disk: newDisk(Config{Dir: filepath.Join(root, "new"), Camera: name})}
+	r := &rig{TB: t, epoch: dusk, onFlush: func() {}, cutter: cutter{last: archive.Piece{Recorder: "a"}}, disk: newDisk(Config{Dir: filepath.Join(root, "new"), Camera: name, Log: slog.New(slog.DiscardHandler)})}
+	var turn sync.Mutex
 	r.sync = func(f *os.File) error {
+		turn.Lock()
+		defer turn.Unlock()
 		if r.now > second {
 			after := t.TempDir()
 			p.restore(root, after)
 			l := testkit.Must(archive.List(t.Context(), archive.Dir(filepath.Join(after, "new")), name, dusk, dusk.Add(r.now-second), dusk))
 			if len(l.Holes)+len(l.Unknown) > 0 {
-				t.Fatalf("a loss of power at %v leaves %+v", r.now, l)
+				return fmt.Errorf("a loss of power at %v leaves %+v", r.now, l)
 			}
 		}
 		return p.sync(f)
@@ -93,7 +97,7 @@ func TestADamagedPieceIsNeverServed(t *testing.T) {
 	r := newRig(t)
 	r.send(plain().units, nil)
 	r.stop()
-	_, pieces := r.split()
+	_, pieces := r.lists()
 	data := testkit.Must(os.ReadFile(r.path(pieces[1].Key())))
 	data[len(data)/2] ^= 1
 	os.WriteFile(r.path(pieces[1].Key()), data, 0)
@@ -123,47 +127,5 @@ func TestADirectoryHasOneAgentForEachCamera(t *testing.T) {
 	c.Dir = filepath.Join(c.Dir, name, "lock")
 	if _, err := Start(c); err == nil || !strings.Contains(err.Error(), "not a directory") {
 		t.Errorf("a file as the directory gets %v", err)
-	}
-}
-
-func TestRetentionDeletesOnlyWhatIsTrulyThatOld(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	r.epoch = time.Unix(0, 0) // as on a machine with no battery
-	r.send(plain().units[:25], nil)
-	r.pass(2 * time.Hour)
-	r.send(plain().units, func(i int, _ *unit) bool {
-		if i == 240 {
-			r.epoch = time.Now().Add(-r.now - time.Minute)
-		}
-		return true
-	})
-	r.stop()
-	r.start(r.Dir)
-	r.Keep = time.Hour
-	go r.expire(t.Context())
-	eventually(t, "the oldest is deleted", func() bool { p, _ := r.oldest(); return p.Number > 1 })
-	time.Sleep(100 * ms)
-	if left := testkit.Must(filepath.Glob(r.path("*/*/*"))); len(left) != 3 {
-		t.Errorf("it leaves %v", left)
-	}
-}
-
-func TestRetentionDoesNotAgeAPieceByAClockThatWasNeverSet(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	r.epoch = time.Unix(0, 0)
-	r.send(plain().units[:25], nil)
-	r.stop()
-	r.start(r.Dir) // with the clock set
-	if p, _ := r.oldest(); time.Since(p.made) > time.Hour {
-		t.Errorf("what has just been recorded is taken to be %v old", time.Since(p.made))
-	}
-	r.epoch = time.Now().Add(-48 * time.Hour)
-	r.send(plain().units[:25], nil)
-	r.stop()
-	r.start(r.Dir)
-	if p, _ := r.oldest(); time.Since(p.made).Round(time.Hour) != 48*time.Hour {
-		t.Errorf("what came before a piece of two days ago is taken to be %v old", time.Since(p.made))
 	}
 }

@@ -22,3 +22,5 @@ func syncFile(f *os.File) error {
 	}
 	return nil
 }
+
+func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/windows"
@@ -20,4 +21,8 @@ func syncFile(f *os.File) error {
 		return err
 	}
 	return f.Sync()
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)
 }

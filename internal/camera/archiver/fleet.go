@@ -32,6 +32,7 @@ type member struct {
 // StartFleet takes a Config with no Camera or Publisher, and takes up the cameras that its directory has.
 func StartFleet(c Config) (*Fleet, error) {
 	f := &Fleet{config: c, members: map[string]*member{}}
+	f.config.fleet = f
 	if err := newDisk(c).makeDir(c.Dir); isPermanent(err) {
 		return nil, err
 	} else if err != nil { // each camera keeps trying
@@ -89,11 +90,7 @@ type connection struct {
 }
 
 func (c connection) Unit(id camera.SourceID, u ingest.Unit) {
-	if id.Connection = c.number; !fitsMP4(u.Codec) {
-		c.complain.Do(func() {
-			c.Log.Error("nothing is being recorded", "because", "MP4 cannot hold this codec; send H.264 or H.265", "codec", u.Codec)
-		})
-	}
+	id.Connection = c.number
 	c.Archiver.Unit(id, u)
 }
 

@@ -1,8 +1,13 @@
 package archiver
 
 import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
@@ -11,71 +16,126 @@ import (
 // kept is a finished piece on the disk.
 type kept struct {
 	archive.Piece
-	made time.Time // by the clock that is never set, so that no step of the other expires it
-	rank int       // in the order of making
+	made     time.Time // by the clock that is never set, so that no step of the other expires it
+	modified time.Time // by the wall clock, as it was then
+
+	// The rest is the uploader's.
+	failures int
+	retryAt  time.Time
+	suspect  bool // the store's copy is not to be judged by its size
 }
 
-// inventory is those, oldest first. The store is sent them in that order, and they are deleted in it.
+// inventory is those, oldest first. A slice that it has given out is never changed.
 type inventory struct {
+	outdated atomic.Bool // the folder may have pieces that it lacks
+	stocked  atomic.Bool // it has been filled
+
 	mu     sync.Mutex
 	pieces []*kept
-	first  int // the rank of the oldest
-	unsent int // that of the first which the store is not known to have
+	unsent []*kept // those that the store is not known to have
 }
 
-// earliest is before any recording was made. A clock that says less has not been set since its machine was switched on.
-var earliest = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
+// reviewEvery is how often so many pieces are compared with the folder's list, and with the store's.
+func reviewEvery(pieces int) time.Duration { return max(time.Minute, time.Duration(pieces)*50*ms) }
 
-// load takes the pieces that earlier runs have made, in order.
-func (v *inventory) load(pieces []archive.Piece, now time.Time) {
-	made := append(make([]time.Time, len(pieces)), now)
-	var steps time.Duration
-	for i, p := range slices.Backward(pieces) {
-		made[i] = made[i+1] // which is all that is known of one with no true date
-		if end := p.End().Add(steps); end.After(earliest) {
-			made[i] = now.Add(min(0, end.Sub(now)))
+// piecesIn passes over what cannot be read.
+func (d *disk) piecesIn(folder fs.FS) (pieces []*kept) {
+	_ = fs.WalkDir(folder, ".", func(key string, entry fs.DirEntry, err error) error { // which returns none
+		if p, ok := archive.ParseKey(key); ok && err == nil {
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil {
+				p.Size = info.Size()
+				pieces = append(pieces, &kept{Piece: p, modified: info.ModTime()})
+			}
 		}
-		if p.Cause == archive.Clock {
-			steps += p.Gap
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			d.saidUnreadable.Do(func() {
+				d.Log.Error("some of the recording cannot be read, so it is neither uploaded nor deleted", "why", err)
+			})
+		}
+		return nil
+	})
+	return pieces
+}
+
+// takeStock adds the pieces that earlier runs have made, or that have been copied in.
+func (d *disk) takeStock() {
+	d.stocked.Store(false)
+	d.outdated.Store(false)
+	found := d.piecesIn(os.DirFS(d.path("")))
+	slices.SortStableFunc(found, func(a, b *kept) int { return cmp.Compare(a.Number, b.Number) })
+	d.readAges().date(found, time.Now(), d.Keep)
+	d.add(found...)
+	d.stocked.Store(true)
+}
+
+func oldestFirst(a, b *kept) int {
+	return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Recorder, b.Recorder), cmp.Compare(a.Length, b.Length), cmp.Compare(a.Size, b.Size))
+}
+
+// with returns a list that has some more pieces, and those of them that are new to it.
+func with(list []*kept, more ...*kept) (all, added []*kept) {
+	for _, p := range more {
+		if _, has := slices.BinarySearchFunc(list, p, oldestFirst); !has {
+			added = append(added, p)
 		}
 	}
-	for i, p := range pieces {
-		v.add(p, made[i])
+	if all = append(list, added...); !slices.IsSortedFunc(all[max(0, len(list)-1):], oldestFirst) {
+		all = slices.SortedFunc(slices.Values(all), oldestFirst)
+	}
+	return all, added
+}
+
+func less(list []*kept, p *kept) []*kept {
+	switch i, has := slices.BinarySearchFunc(list, p, oldestFirst); {
+	case !has:
+		return list
+	case i == 0:
+		return list[1:]
+	default:
+		return slices.Concat(list[:i], list[i+1:])
 	}
 }
 
-func (v *inventory) add(p archive.Piece, made time.Time) {
+func (v *inventory) add(pieces ...*kept) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.pieces = append(v.pieces, &kept{p, made, v.first + len(v.pieces)})
+	v.pieces, pieces = with(v.pieces, pieces...)
+	v.unsent, _ = with(v.unsent, pieces...)
 }
 
 func (v *inventory) forget(p *kept) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if p.rank == v.first {
-		v.pieces, v.first, v.unsent = v.pieces[1:], v.first+1, max(v.unsent, v.first+1)
+	v.pieces, v.unsent = less(v.pieces, p), less(v.unsent, p)
+}
+
+// lists returns all the pieces, and those of them that the store is not known to have.
+func (v *inventory) lists() (all, unsent []*kept) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.pieces, v.unsent
+}
+
+func (v *inventory) isSent(p *kept) bool {
+	_, unsent := v.lists()
+	_, waits := slices.BinarySearchFunc(unsent, p, oldestFirst)
+	return !waits
+}
+
+func (v *inventory) setSent(p *kept, sent bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if sent {
+		v.unsent = less(v.unsent, p)
+	} else {
+		v.unsent, _ = with(v.unsent, p)
 	}
 }
 
-// split returns those that the store has confirmed, and the rest.
-func (v *inventory) split() (sent, unsent []*kept) {
+// sortOut decides anew of every piece whether the store has it.
+func (v *inventory) sortOut(stored func(*kept) bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.pieces[:v.unsent-v.first], v.pieces[v.unsent-v.first:]
-}
-
-func (v *inventory) oldest() (p *kept, sent bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if len(v.pieces) == 0 {
-		return nil, false
-	}
-	return v.pieces[0], v.unsent > v.first
-}
-
-func (v *inventory) sendFrom(rank int) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.unsent = max(rank, v.first)
+	v.unsent = slices.DeleteFunc(slices.Clone(v.pieces), stored)
 }

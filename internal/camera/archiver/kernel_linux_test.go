@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -65,8 +66,8 @@ func TestAFullDiskIsClearedOnlyOfWhatTheStoreHas(t *testing.T) {
 	}
 	eventually(t, "the disk is full", func() bool { free, _ := space(dir); return free == 0 && a.uploader.failing.Load() })
 	time.Sleep(second)
-	if oldest, _ := a.disk.oldest(); oldest.Number != 1 {
-		t.Errorf("with the store away, the oldest piece is number %d", oldest.Number)
+	if all, _ := a.disk.lists(); all[0].Number != 1 {
+		t.Errorf("with the store away, the oldest piece is number %d", all[0].Number)
 	}
 	s3.Restart()
 	eventually(t, "all is written", func() bool { a.mu.Lock(); defer a.mu.Unlock(); return a.queued == 0 })
@@ -157,7 +158,8 @@ func TestABacklogIsUploadedInTheRoomThatTheLivePictureLeaves(t *testing.T) {
 	}
 	time.Sleep(*lasts / 2)
 	during, stored := take(), int64(0)
-	sent, _ := a.disk.split()
+	all, _ := a.disk.lists()
+	sent := slices.DeleteFunc(slices.Clone(all), func(p *kept) bool { return !a.disk.isSent(p) })
 	for _, p := range sent {
 		stored += p.Size
 	}
@@ -171,4 +173,22 @@ func TestABacklogIsUploadedInTheRoomThatTheLivePictureLeaves(t *testing.T) {
 		testkit.Unjudged(t, "the host held this process up")
 	}
 	t.Errorf("want %d frames of layer %d with no freeze, and a piece stored", frames, *layer)
+}
+
+func TestADiskThatAnotherProgramFillsIsStillWritten(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	r, dir := newRig(t), t.TempDir()
+	kernel(t, "mount -t tmpfs -o size=64m tmpfs "+dir)
+	defer kernel(t, "umount -l "+dir)
+	r.start(dir)
+	r.send(plain().units, func(i int, _ *unit) bool {
+		if i == 100 && !isFull(os.WriteFile(dir+"/filler", make([]byte, 64<<20), 0o600)) {
+			t.Fatal("the disk has not filled")
+		}
+		return true
+	})
+	r.close()
+	r.wantClip(between(0, 29*second), plain().pictures[:726])
 }

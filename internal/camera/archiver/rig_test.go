@@ -138,11 +138,8 @@ func (r *rig) pass(until time.Duration) {
 }
 
 func (r *rig) write() {
-	for _, w := range r.flush(r.flushed) {
-		if r.check(r.append(w)); w.last {
-			r.check(r.disk.finish(w.piece))
-		}
-	}
+	r.take(r.flush(r.flushed))
+	r.check(r.save())
 }
 
 func (r *rig) stop() {

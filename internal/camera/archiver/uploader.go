@@ -1,15 +1,12 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
-	"os"
 	"slices"
-	"sort"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,50 +14,51 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 )
 
-// uploader sends finished pieces to the store, oldest first. It keeps no record of that: the store is asked.
+// bucket is what an uploader needs of an [archive.S3].
+type bucket interface {
+	archive.Store
+	Size(ctx context.Context, camera string, p archive.Piece) (int64, error)
+	Put(ctx context.Context, camera string, p archive.Piece, data []byte) error
+	PutIfAbsent(ctx context.Context, camera string, p archive.Piece, data []byte) error
+}
+
+// uploader sends finished pieces to the store, oldest first, and deletes those that may go. It keeps no record of that: the store is asked.
 type uploader struct {
 	*disk
-	store   *archive.S3
-	pacer   *pacer
+	store   bucket
 	failing atomic.Bool
+
+	began, compared, probed, expired time.Time
+	old                              []*kept // expired, and yet to be deleted
+	saidUnlisted                     rate.Sometimes
 }
 
 func newUploader(d *disk) *uploader {
 	p := &pacer{publisher: d.Publisher, began: time.Now()}
-	return &uploader{disk: d, pacer: p, store: d.Store.Through(p.wrap)}
+	return &uploader{disk: d, store: d.Store.Through(p.wrap)}
 }
 
 func (u *uploader) run(ctx context.Context) {
 	const often, seldom = 100 * time.Millisecond, 5 * time.Second
 	complain, report := &rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
-	var compared time.Time
+	u.began = time.Now()
 	for wait := time.Duration(0); sleep(ctx, wait); {
-		var err error
-		// Each upload vouches for those before it, so it must not follow a loss at the store unnoticed.
-		if _, unsent := u.split(); len(unsent) > 0 || time.Since(compared) > time.Minute {
-			if err = u.compare(ctx, compared.IsZero()); err == nil {
-				compared = time.Now()
-			}
-		}
-		if err == nil {
-			err = errors.Join(u.makeRoom(ctx), u.sendNext(ctx))
-		}
-		length := u.backlog()
+		busy, err := u.step(ctx)
 		failed := u.failing.Swap(err != nil)
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
 			wait = min(max(often, 2*wait), seldom)
 			complain.Do(func() {
-				u.Log.Warn("the store has not taken the recording, which waits on the disk", "waiting", length, "why", err)
+				u.Log.Warn("the store has not taken the recording, which waits on the disk", "waiting", u.backlog(), "why", err)
 			})
-		case failed:
+		case failed && (busy || u.backlog() == 0):
 			wait, complain = 0, &rate.Sometimes{Interval: time.Minute}
-			u.Log.Info("the store is taking the recording again", "waiting", length)
-		case length > 0:
-			if wait = 0; length > time.Minute {
+			u.Log.Info("the store is taking the recording again", "waiting", u.backlog())
+		case busy:
+			if wait = 0; u.backlog() > time.Minute {
 				report.Do(func() {
-					u.Log.Info("uploading the recording in the uplink's spare room", "waiting", length)
+					u.Log.Info("uploading the recording in the uplink's spare room", "waiting", u.backlog())
 				})
 			}
 		default:
@@ -69,145 +67,133 @@ func (u *uploader) run(ctx context.Context) {
 	}
 }
 
+// step deletes a piece and sends one, if any is due. It returns false if none was.
+func (u *uploader) step(ctx context.Context) (busy bool, err error) {
+	if err := u.review(ctx); err != nil {
+		return false, err
+	}
+	if p := u.spare(); p != nil {
+		busy, err = true, p.tried(u.release(ctx, p))
+	}
+	if p := u.next(); p != nil {
+		_, failed := u.send(ctx, p)
+		busy, err = true, cmp.Or(p.tried(failed), err)
+	}
+	return busy, err
+}
+
+// tried puts off a piece that keeps failing, so that it holds up no other.
+func (p *kept) tried(err error) error {
+	const tries, rest = 3, 30 * time.Second
+	if p.failures++; err == nil {
+		p.failures = 0
+	} else if p.failures >= tries {
+		p.retryAt = time.Now().Add(rest * time.Duration(min(p.failures-tries+1, 20)))
+	}
+	return err
+}
+
+func (p *kept) due() bool { return p.retryAt.IsZero() || time.Now().After(p.retryAt) }
+
+// next returns the piece to send, or nil.
+func (u *uploader) next() *kept {
+	_, unsent := u.lists()
+	if i := slices.IndexFunc(unsent, (*kept).due); i >= 0 {
+		return unsent[i]
+	}
+	return nil
+}
+
+// spare returns a piece that has been sent, and is too old or in the way, or nil.
+func (u *uploader) spare() (p *kept) {
+	mayGo := func(p *kept) bool { return p.due() && u.isSent(p) }
+	if len(u.old) == 0 && time.Since(u.expired) > u.expireEvery() {
+		u.old, u.expired = u.expiring(u.began), time.Now()
+	}
+	for len(u.old) > 0 {
+		if p, u.old = u.old[0], u.old[1:]; mayGo(p) {
+			return p
+		}
+	}
+	if all, unsent := u.lists(); len(all) > len(unsent) && u.short() {
+		if i := slices.IndexFunc(all, mayGo); i >= 0 {
+			return all[i]
+		}
+	}
+	return nil
+}
+
 func (u *uploader) backlog() (length time.Duration) {
-	_, unsent := u.split()
+	_, unsent := u.lists()
 	for _, p := range unsent {
 		length += p.Length
 	}
 	return length
 }
 
-// compare goes on from the newest piece that the store has, be that further on than we knew, as at first, or
-// further back, as when it has come back with an old disk. It looks back in steps that double.
-func (u *uploader) compare(ctx context.Context, first bool) (err error) {
-	pieces, unsent := u.split()
-	if first {
-		pieces = slices.Concat(pieces, unsent)
+// review finds what the store lacks. It reads the whole list now and then, and at once if the oldest or the newest piece that was sent has gone.
+// While the store is away it fails, so that no piece is blamed for that.
+func (u *uploader) review(ctx context.Context) error {
+	all, _ := u.lists()
+	if len(all) == 0 {
+		return nil
 	}
-	lacks := func(i int) bool {
-		var has bool
-		if err == nil {
-			has, err = u.stored(ctx, pieces[i])
-		}
-		return !has
+	if u.compared.IsZero() || time.Since(u.compared) > reviewEvery(len(all)) {
+		return u.compare(ctx, all)
 	}
-	had, lacked := len(pieces)-1, len(pieces)
-	for step := 1; had >= 0 && lacks(had); step *= 2 {
-		had, lacked = max(-1, had-step), had
+	if u.next() == nil && !u.failing.Load() && time.Since(u.probed) < time.Minute {
+		return nil
 	}
-	lacked = had + 1 + sort.Search(lacked-had-1, func(i int) bool { return lacks(had + 1 + i) })
-	if err == nil && len(pieces) > 0 {
-		u.sendFrom(pieces[0].rank + lacked)
-	}
-	return err
-}
-
-// stored reports whether the store has a piece now. If its copy has another size, that counts only if ours is the damaged one.
-func (u *uploader) stored(ctx context.Context, p *kept) (bool, error) {
-	size, err := u.store.Size(ctx, u.Camera, p.Piece)
-	if err != nil || size < 0 {
-		return false, err
-	}
-	if size == p.Size {
-		return true, nil
-	}
-	data, err := archive.Read(ctx, archive.Dir(u.Dir), u.Camera, p.Piece)
-	return err == nil && archive.Verify(p.Piece, data) != nil, nil // one that cannot be read is for send to report
-}
-
-// sendNext uploads the oldest piece that is waiting, and passes over any that is not there to send.
-func (u *uploader) sendNext(ctx context.Context) error {
-	_, unsent := u.split()
-	for _, p := range unsent {
-		err := u.send(ctx, p)
-		if err != nil && !errors.Is(err, errUnreadable) {
-			return err
-		}
-		if u.sendFrom(p.rank + 1); err == nil {
+	ends := []*kept{all[0]}
+	for _, p := range slices.Backward(all[1:]) {
+		if u.isSent(p) {
+			ends = append(ends, p)
 			break
 		}
 	}
+	for _, p := range ends {
+		size, err := u.store.Size(ctx, u.Camera, p.Piece)
+		if err != nil && !errors.Is(err, fs.ErrPermission) || size < 0 && u.isSent(p) {
+			return u.compare(ctx, all)
+		}
+	}
+	u.probed = time.Now()
 	return nil
 }
 
-var errUnreadable = errors.New("a piece of the recording cannot be read from the disk, so the store lacks it")
-
-func (u *uploader) send(ctx context.Context, p *kept) error {
-	data, err := archive.Read(ctx, archive.Dir(u.Dir), u.Camera, p.Piece)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
-		u.Log.Warn(errUnreadable.Error(), "from", archive.Time{Time: p.Start}, "why", err)
-		return errUnreadable
-	} else if err != nil {
-		return err
-	}
-	if err := archive.Verify(p.Piece, data); err != nil { // most of it may still play
-		u.Log.Error("uploading it as it is", "though", err)
-	}
-	return u.store.Put(ctx, u.Camera, p.Piece, data)
-}
-
-// makeRoom deletes the oldest pieces while the disk is short of room, each just after the store has said that it has it.
-func (u *uploader) makeRoom(ctx context.Context) error {
-	for p, sent := u.oldest(); sent && u.short(); p, sent = u.oldest() {
-		has, err := u.stored(ctx, p)
-		if err == nil && !has {
-			err = u.send(ctx, p)
-		}
-		if errors.Is(err, errUnreadable) {
-			u.forget(p)
-			continue
-		}
-		if err == nil {
-			err = u.remove(p)
-		}
-		if err != nil {
+// compare takes a piece for sent if the store lists it with its size. That is never enough to delete it.
+func (u *uploader) compare(ctx context.Context, all []*kept) error {
+	listed := map[*kept]bool{}
+	for p, err := range u.store.Pieces(ctx, u.Camera, all[0].Start) {
+		if errors.Is(err, fs.ErrPermission) {
+			u.saidUnlisted.Do(func() {
+				u.Log.Warn("the store refuses to list the recording, so what it loses is noticed late; allow its keys ListBucket", "why", err)
+			})
+			u.compared, u.probed = time.Now(), time.Now()
+			return nil
+		} else if err != nil {
 			return err
 		}
+		if p.Start.After(all[len(all)-1].Start) {
+			break
+		}
+		if i, has := slices.BinarySearchFunc(all, &kept{Piece: p}, oldestFirst); has && all[i].Key() == p.Key() {
+			listed[all[i]] = !all[i].suspect
+		}
 	}
+	u.sortOut(func(p *kept) bool { return listed[p] })
+	u.compared, u.probed = time.Now(), time.Now()
 	return nil
 }
 
 // drain waits a while for the store to have everything, unless it is failing.
 func (u *uploader) drain(patience time.Duration) {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if length := u.backlog(); length == 0 {
+		if known, length := !u.outdated.Load() && u.stocked.Load(), u.backlog(); known && length == 0 {
 			return
 		} else if u.failing.Load() || time.Since(began) > patience {
 			u.Log.Warn("the store lacks the end of the recording, which is sent when the agent next runs, or by steadycast recording upload", "waiting", length)
 			return
 		}
 	}
-}
-
-// Upload sends the store every piece of a camera's that it lacks, for a directory whose agent has stopped. It returns how many that was.
-func Upload(ctx context.Context, c Config) (sent int, err error) {
-	u := &uploader{disk: newDisk(c), store: c.Store}
-	defer u.close()
-	if _, err := os.Stat(u.path("")); err != nil {
-		return 0, err
-	}
-	if err := u.claim(); errors.Is(err, errTaken) {
-		return 0, errors.New("an agent is recording that camera there; stop it first, or give it --store")
-	} else if err != nil {
-		return 0, err
-	}
-	if _, err := u.recover(); err != nil {
-		return 0, err
-	}
-	var skipped error
-	_, pieces := u.split()
-	for _, p := range pieces {
-		has, err := u.stored(ctx, p)
-		if err == nil && !has {
-			if err = u.send(ctx, p); err == nil {
-				sent++
-			}
-		}
-		if errors.Is(err, errUnreadable) {
-			skipped = err
-		} else if err != nil {
-			return sent, err
-		}
-	}
-	return sent, skipped
 }

@@ -85,7 +85,7 @@ func TestAPieceThatTheDiskHasDamagedNeverReplacesTheStoresCopy(t *testing.T) {
 	r.stop()
 	r.Store = testkit.Must(archive.OpenS3(server.URL))
 	testkit.Must(Upload(t.Context(), r.Config))
-	_, pieces := r.split()
+	_, pieces := r.lists()
 	r.check(os.Truncate(r.path(pieces[2].Key()), pieces[2].Size/2))
 	r.check(os.Truncate(archive.Dir(server.Dir).Path(name, pieces[0].Key()), pieces[0].Size/2)) // which a sound one must replace
 	r.check(testkit.Must(Start(r.Config)).Close())

@@ -1,0 +1,113 @@
+package archive
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+)
+
+// What a piece's name says is missing is only its own recorder's word. Another may have that
+// time, and so may the same one, if its clock was wrong or its directory is an old copy.
+
+func (p Piece) gap() Period { return period(p.Start.Add(-p.Gap), p.Start) }
+
+func (p Piece) timeOf(f Flaw) Period { return period(p.Start.Add(f.From), p.Start.Add(f.To)) }
+
+// disputes reports whether a piece lies within a gap, by more than neighbours may overlap.
+func (p Piece) disputes(gap Period) bool {
+	return p.End().Sub(gap.From.Time) > MaxOverlap && p.Start.Before(gap.To.Time)
+}
+
+// holesOf yields the holes that a piece tells of, less what any of all, which are in order of time, has frames of.
+// Damage is always told, since it is true of that take whatever another has.
+func holesOf(p Piece, all []Piece) iter.Seq2[Cause, Period] {
+	return func(yield func(Cause, Period) bool) {
+		var told []Hole
+		if gap := p.gap(); p.Cause != None && (p.Gap > 0 || p.Cause != Clock) {
+			// Whoever has recorded some of the time between two takes may have more of it, so none of that is known to be a hole.
+			if p.Number != p.Take || !slices.ContainsFunc(near(all, gap), func(other Piece) bool { return other.disputes(gap) }) {
+				told = append(told, Hole{Period: gap, Cause: p.Cause})
+			}
+		}
+		for _, f := range p.Flaws {
+			told = append(told, Hole{Period: p.timeOf(f), Cause: f.Cause})
+		}
+		for _, h := range told {
+			parts := []Period{h.Period}
+			for _, other := range near(all, h.Period) {
+				if h.Cause != Loss && other.take() != p.take() {
+					parts = without(parts, other.filmed()...)
+				}
+			}
+			for _, part := range parts {
+				if !yield(h.Cause, part) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// near returns those of some pieces, which are in order of time, that may touch a period.
+func near(pieces []Piece, when Period) []Piece {
+	first, _ := slices.BinarySearchFunc(pieces, Piece{Start: when.From.Add(-MaxPieceLength)}, byStart)
+	end, _ := slices.BinarySearchFunc(pieces, Piece{Start: when.To.Time}, byStart)
+	return pieces[first:max(first, end)]
+}
+
+// filmed returns the times of which a piece has frames.
+func (p Piece) filmed() []Period {
+	parts := []Period{period(p.begins(), p.End())}
+	for _, f := range p.Flaws {
+		if f.Cause != Loss {
+			parts = without(parts, p.timeOf(f))
+		}
+	}
+	return parts
+}
+
+func without(parts []Period, cuts ...Period) []Period {
+	for _, cut := range cuts {
+		var left []Period
+		for _, part := range parts {
+			if !cut.To.After(part.From.Time) || !cut.From.Before(part.To.Time) {
+				left = append(left, part)
+				continue
+			}
+			if cut.From.After(part.From.Time) {
+				left = append(left, Period{part.From, cut.From})
+			}
+			if cut.To.Before(part.To.Time) {
+				left = append(left, Period{cut.To, part.To})
+			}
+		}
+		parts = left
+	}
+	return parts
+}
+
+// withinGaps takes the pieces from a time on. For each gap between takes that reaches back
+// beyond that, it returns an earlier piece which disputes it, if there is one. So a narrow list agrees with a wide one.
+func withinGaps(ctx context.Context, s Store, camera string, pieces []Piece, since time.Time) (earlier []Piece, err error) {
+	for _, p := range pieces {
+		gap := p.gap()
+		if p.Cause == None || p.Number != p.Take || !gap.From.Before(since) || slices.ContainsFunc(earlier, func(e Piece) bool { return e.disputes(gap) }) {
+			continue
+		}
+		for other, err := range s.Pieces(ctx, camera, gap.From.Add(-MaxPieceLength)) {
+			if err != nil {
+				return nil, err
+			}
+			if !other.Start.Before(since) {
+				break
+			}
+			if other.disputes(gap) {
+				earlier = append(earlier, other)
+				break
+			}
+		}
+	}
+	slices.SortFunc(earlier, byStart)
+	return earlier, nil
+}

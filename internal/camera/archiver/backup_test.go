@@ -1,0 +1,103 @@
+package archiver
+
+import (
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// merge copies one directory over another, as cp does.
+func (r *rig) merge(from, to string) {
+	r.check(fs.WalkDir(os.DirFS(from), name, func(file string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		} else if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(to, file), 0o700)
+		}
+		return os.WriteFile(filepath.Join(to, file), testkit.Must(os.ReadFile(filepath.Join(from, file))), 0o600)
+	}))
+}
+
+func TestABackupThatWasMadeWhileRecordingChangesNoClip(t *testing.T) {
+	t.Parallel()
+	for _, at := range []int{20, 420} {
+		r, backup := newRig(t), t.TempDir()
+		r.send(plain().units, func(i int, u *unit) bool {
+			if i < 40 { // so the first piece is dated anew
+				u.arrived += time.Duration(40-i) * 10 * ms
+			}
+			if i == at {
+				r.merge(r.Dir, backup)
+			}
+			return true
+		})
+		r.stop()
+		want, _, err := cut(t, r.store(), between(0, 29*second))
+		r.check(err)
+		r.merge(backup, r.Dir)
+		for _, state := range []string{"copied in", "recovered"} {
+			if got, _, err := cut(t, r.store(), between(0, 29*second)); got != want {
+				t.Errorf("once that of frame %d is %s, the clip is %+v with %v, want %+v", at, state, got, err, want)
+			}
+			r.start(r.Dir)
+			r.close()
+		}
+	}
+}
+
+func TestAgentsThatRunFromCopiesOfADirectoryHaveATakeEach(t *testing.T) {
+	t.Parallel()
+	for _, sameRecorder := range []bool{false, true} { // which pieces in a bucket may have
+		r, spare := newRig(t), newRig(t)
+		r.send(plain().units[:25], nil)
+		r.stop()
+		spare.close()
+		r.merge(r.Dir, spare.Dir)
+		r.start(r.Dir)
+		if spare.start(spare.Dir); sameRecorder {
+			spare.last.Recorder = r.last.Recorder[:8]
+			r.last.Recorder = spare.last.Recorder
+		}
+		r.pass(10 * second)
+		spare.pass(13 * second)
+		r.flight()
+		spare.flight()
+		r.merge(spare.Dir, r.Dir)
+		all := between(10*second, time.Minute)
+		takes := wantRefusal(t, r.store(), all, http.StatusConflict).Takes
+		for i, began := range []time.Duration{10 * second, 13 * second} {
+			all.Take = takes[i]
+			if times := r.wantClip(all, plain().pictures); times[749] != began+749*frame {
+				t.Errorf("take %s ends at %v", all.Take, times[749])
+			}
+		}
+	}
+}
+
+func TestAnOldDiskListsNoHoleOverWhatWasRecordedSince(t *testing.T) {
+	t.Parallel()
+	r, old := newRig(t), t.TempDir()
+	store := r.Dir
+	for i, dir := range []string{store, store, old} {
+		r.close()
+		r.start(dir)
+		r.pass([]time.Duration{0, 10 * second, 200 * second}[i])
+		r.send(plain().units[:100], nil)
+		if r.stop(); i == 0 {
+			r.merge(store, old)
+		}
+	}
+	r.merge(store, old)
+	r.wantListed(204*second, "h264 0-4, h264 10-14, h264 200-204, restart 4-10, unknown 14-200")
+	r.wantClip(between(11*second, 204*second), slices.Concat(plain().pictures[25:100], plain().pictures[:100]))
+	if narrow := told(t, r.store(), 190*second, 204*second); narrow != "h264 200-204, unknown 190-200" {
+		t.Errorf("a narrow list has %s", narrow)
+	}
+	wantRefusal(t, r.store(), between(190*second, 191*second), http.StatusServiceUnavailable)
+}

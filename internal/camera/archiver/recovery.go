@@ -1,0 +1,100 @@
+package archiver
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+// recover finishes what a crash has left, and returns the piece that this run goes on from.
+// That has a new Recorder, since a copy of the directory may go on from the same one.
+func (d *disk) recover() (archive.Piece, error) {
+	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
+		if err := d.withReserve(func() error { return d.rescue(key) }); err != nil {
+			return archive.Piece{}, err
+		}
+	}
+	last, _ := d.newest("")
+	last.Recorder = archive.NewRecorder()
+	return last, nil
+}
+
+// newest returns the last piece under a folder, of those that can be listed.
+func (d *disk) newest(folder string) (archive.Piece, bool) {
+	entries, _ := os.ReadDir(d.path(folder)) // taking stock reports it
+	for _, entry := range slices.Backward(entries) {
+		find := archive.ParseKey
+		if entry.IsDir() {
+			find = d.newest
+		}
+		if p, ok := find(path.Join(folder, entry.Name())); ok {
+			return p, true
+		}
+	}
+	return archive.Piece{}, false
+}
+
+// rescue makes a piece of what is whole in an unfinished file. If that is not all of it, the file is first set aside as it is.
+func (d *disk) rescue(key string) error {
+	file := d.path(key)
+	data, err := os.ReadFile(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil && len(data) == 0 {
+		return os.Remove(file)
+	}
+	defer d.outdated.Store(true)
+	whole := archive.Salvage(data)
+	if err == nil && whole.Size == int64(len(data)) {
+		if err := d.move(file, d.path(whole.Key())); !errors.Is(err, fs.ErrPermission) { // another user's can still be copied
+			return err
+		}
+	}
+	for p, data := range archive.Remains(data) {
+		if err := d.writeWhole(d.path(p.Key()), data); err != nil {
+			return err
+		}
+	}
+	aside := filepath.Join(d.Dir, d.Camera, "damaged", fmt.Sprintf("%s_%08x.mp4", time.Now().UTC().Format(archive.FileTime), rand.Uint32()))
+	if err := d.makeDir(filepath.Dir(aside)); err != nil {
+		return err
+	}
+	if err := os.Rename(file, aside); err != nil {
+		return err
+	}
+	d.Log.Warn("an unfinished piece was torn or damaged; what is sound of it is in the recording, and all of it is set aside", "in", aside)
+	return d.syncDir(filepath.Dir(aside))
+}
+
+// emptyStandIn fetches what was recorded under a mount point while its disk was away, which the disk now hides.
+func (d *disk) emptyStandIn() {
+	if d.standIn == nil {
+		return
+	}
+	defer func() { d.standIn.Close(); d.standIn = nil }()
+	hidden, _ := d.standIn.Stat(".")
+	if there, _ := os.Stat(d.path("")); os.SameFile(hidden, there) {
+		return
+	}
+	for _, p := range d.piecesIn(d.standIn.FS()) {
+		data, err := d.standIn.ReadFile(p.Key())
+		if err == nil {
+			err = d.writeWhole(d.path(p.Key()), data)
+		}
+		if err == nil {
+			err = d.standIn.Remove(p.Key())
+		}
+		if err != nil {
+			d.Log.Error("some of what was recorded while the disk was away is still beneath its mount point", "why", err)
+			return
+		}
+	}
+}

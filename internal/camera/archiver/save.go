@@ -1,0 +1,159 @@
+package archiver
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+// unsaved is a piece that is not yet on the disk under its own key. All its bytes are
+// kept until then, since the disk may fail a sync, or go and come back without them.
+type unsaved struct {
+	write
+	key     string      // where it is, if it has been begun
+	file    fs.FileInfo // what was there
+	written int
+}
+
+// take adds to what the next save is to write.
+func (d *disk) take(writes []write) {
+	for _, w := range writes {
+		if n := len(d.unsaved); n > 0 && !d.unsaved[n-1].last {
+			u := d.unsaved[n-1]
+			u.write = write{w.piece, append(u.data, w.data...), w.last}
+		} else {
+			d.unsaved = append(d.unsaved, &unsaved{write: w, key: archive.OpenKey})
+		}
+	}
+}
+
+// save puts all that was taken on the disk. However many files and folders that touches, frames wait for only one sync.
+func (d *disk) save() error { return d.withReserve(d.trySave) }
+
+func (d *disk) trySave() error {
+	if len(d.unsynced) == 0 && !slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.last || u.written < len(u.data) }) {
+		if d.standIn != nil {
+			return d.claim()
+		}
+		return nil
+	}
+	if err := d.claim(); err != nil {
+		return err
+	}
+	var failed error
+	ready := d.unsaved
+	for i, u := range d.unsaved {
+		if failed = d.put(u); failed != nil { // those before it are still finished, so that they can make room
+			ready = ready[:i]
+			break
+		}
+	}
+	if err := d.syncAll(ready); err != nil {
+		for _, u := range ready { // a sync that has failed once may then succeed without the bytes
+			u.written = 0
+		}
+		return err
+	}
+	for _, u := range ready {
+		if !u.last {
+			break
+		}
+		to := d.path(u.piece.Key())
+		if err := os.Rename(d.path(u.key), to); err != nil {
+			return err
+		}
+		d.add(&kept{Piece: u.piece, made: time.Now(), modified: time.Now().Round(0)})
+		d.unsaved[0] = nil
+		d.unsaved, d.unsynced = d.unsaved[1:], append(d.unsynced, filepath.Dir(to))
+	}
+	if failed == nil {
+		d.growReserve()
+	}
+	return failed
+}
+
+// put writes what a piece's file lacks. If that is its end, it makes way for the next.
+func (d *disk) put(u *unsaved) error {
+	if there, err := os.Stat(d.path(u.key)); err != nil || !os.SameFile(there, u.file) || there.Size() != u.file.Size() {
+		if err := d.makeWay(u); err != nil {
+			return err
+		}
+		u.written = 0
+		d.changed(d.path(""))
+	}
+	file, err := os.OpenFile(d.path(u.key), os.O_WRONLY|os.O_CREATE, 0o640)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(u.data[u.written:], int64(u.written))
+	if err == nil && u.written == 0 {
+		err = file.Truncate(int64(len(u.data)))
+	}
+	u.file, _ = file.Stat() // without it, the next write begins anew
+	if err = cmp.Or(err, file.Close()); err != nil {
+		return err
+	}
+	if u.written = len(u.data); !u.last {
+		return nil
+	}
+	hour := filepath.Dir(d.path(u.piece.Key()))
+	if _, err := os.Stat(hour); err != nil {
+		if err := os.MkdirAll(hour, 0o750); err != nil {
+			return err
+		}
+		d.changed(filepath.Dir(hour))
+	}
+	if err := os.Rename(d.path(u.key), d.path(u.piece.ClosingKey())); err != nil {
+		return err
+	}
+	u.key = u.piece.ClosingKey()
+	d.changed(d.path(""))
+	return nil
+}
+
+// makeWay rescues what is where a piece is to be written, unless that is the piece itself.
+func (d *disk) makeWay(u *unsaved) error {
+	there, err := os.ReadFile(d.path(u.key))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (bytes.HasPrefix(u.data, there) || archive.Salvage(there).SameAs(u.piece)) {
+		return nil
+	}
+	return d.rescue(u.key)
+}
+
+func (d *disk) changed(dir string) {
+	if !slices.Contains(d.unsynced, dir) {
+		d.unsynced = append(d.unsynced, dir)
+	}
+}
+
+// syncAll syncs some pieces and the folders that have changed, side by side.
+func (d *disk) syncAll(pieces []*unsaved) error {
+	const atOnce = 16
+	var syncs errgroup.Group
+	syncs.SetLimit(atOnce)
+	for _, u := range pieces {
+		syncs.Go(func() error { return d.syncPath(d.path(u.key), os.O_WRONLY) })
+	}
+	for _, dir := range d.unsynced {
+		syncs.Go(func() error {
+			if err := d.syncDir(dir); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
+	}
+	err := syncs.Wait()
+	if err == nil {
+		d.unsynced = nil
+	}
+	return err
+}
