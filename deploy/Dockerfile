@@ -21,6 +21,7 @@ COPY --from=build /steadycast /
 # A new volume that is mounted here takes this owner.
 COPY --from=build --chown=65534 /state /state
 USER 65534
+ENV XDG_STATE_HOME=/state
 EXPOSE 8080 8189 8189/udp
 ENTRYPOINT ["/steadycast"]
 CMD ["relay"]

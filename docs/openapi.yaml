@@ -551,8 +551,11 @@ components:
         why: {type: string}
     Cluster:
       type: object
-      required: [relays, cameras, uplinks, worst, total]
+      required: [complete, knows_all, relays, cameras, uplinks, worst, total]
       properties:
+        complete: {type: boolean, description: "False if it may lack some, as the next fields say."}
+        knows_all: {type: boolean, description: False if the relay that was asked may not know of all the others.}
+        unreached: {type: array, items: {type: string}, description: "The relays that did not answer, and may be running."}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
         zones: {type: array, items: {$ref: "#/components/schemas/Zone"}}
         edges: {type: array, items: {$ref: "#/components/schemas/EdgeRelay"}}
@@ -618,7 +621,7 @@ components:
       required: [name, relay, viewers, capacity, pulled, cameras, forwarded, shedding, rate, heard_ms]
       properties:
         name: {type: string, description: The edge's.}
-        relay: {type: string}
+        relay: {type: string, description: "Empty, and the figures zero, if no relay that answered has the edge's last report."}
         viewers: {type: integer}
         capacity: {type: integer}
         pulled: {type: integer, description: Cameras that it takes from the cluster.}
@@ -704,8 +707,12 @@ components:
         parity: {type: number}
     ViewerList:
       type: object
-      required: [viewers, total]
+      required: [complete, knows_all, viewers, total]
       properties:
+        complete: {type: boolean, description: "False if it may lack some, as the next fields say."}
+        knows_all: {type: boolean, description: False if the relay that was asked may not know of all the others.}
+        unreached: {type: array, items: {type: string}, description: "The relays that did not answer, and may be running."}
+        edges: {type: array, items: {type: string}, description: "The edges that may have viewers, whom only their own relays list."}
         viewers: {type: array, items: {$ref: "#/components/schemas/Viewer"}}
         total: {type: integer}
         next: {type: string}

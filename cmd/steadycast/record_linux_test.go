@@ -41,6 +41,7 @@ func (s site) command(line string, a ...any) *exec.Cmd {
 	}
 	c := exec.CommandContext(s.Context(), args[0], args[1:]...)
 	c.Dir, c.Env, c.Stderr = s.dir, append(os.Environ(), s.env...), s.Output()
+	c.Env = append(c.Env, "XDG_STATE_HOME="+filepath.Join(s.dir, "state-home"))
 	return c
 }
 

@@ -83,6 +83,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if cache, err := os.UserCacheDir(); err == nil {
 		c.CacheDir = filepath.Join(cache, "steadycast")
 	}
+	c.StateHome = userStateDir
 	relay, err := server.Start(c.Config)
 	if errors.Is(err, server.ErrConfig) {
 		return badInput(c.File.Locate(err))

@@ -137,6 +137,7 @@ func (n *Node) Answered(now units.Instant, a Answer) {
 		n.identify(p, a)
 	case a.Topic == AboutMembers && a.OK:
 		n.Merge(now, a.asked, a.Records)
+		n.forgetful = n.forgetful && slices.ContainsFunc(a.Records, func(r Record) bool { return r.Forgetful })
 	case a.Topic == AboutCameras && a.OK:
 		n.takeStatement(now, p, a.asked, a.Statement)
 	case a.Topic == AboutCameras:

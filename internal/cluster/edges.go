@@ -20,86 +20,123 @@ const (
 	maxEdges = 1024
 )
 
-// edgeWord is an edge in an announcement.
-type edgeWord struct {
+// EdgeWord is what is known of an edge, in an announcement or on a disk.
+type EdgeWord struct {
 	Pass token.Pass `json:"pass"`
 	// It was last heard AgoMs ago, and by then had been for ForMs without a break.
 	AgoMs int64 `json:"ago_ms,omitempty"`
 	ForMs int64 `json:"for_ms,omitempty"`
+	// Partial says that it might then have had a camera which it was not forwarding.
+	Partial bool `json:"partial,omitempty"`
 }
 
 type edge struct {
-	pass           token.Pass
-	since, heardAt units.Instant
-	untold         bool
+	pass                   token.Pass
+	since, heardAt, passAt units.Instant
+	partial, untold        bool
+	lapsed                 bool // its token, so it can forward nothing
 }
 
-func (e *edge) word(now units.Instant) edgeWord {
-	return edgeWord{e.pass, now.Sub(e.heardAt).Milliseconds(), e.heardAt.Sub(e.since).Milliseconds()}
+func (e *edge) word(now units.Instant) EdgeWord {
+	return EdgeWord{e.pass, now.Sub(e.heardAt).Milliseconds(), e.heardAt.Sub(e.since).Milliseconds(), e.partial}
 }
 
 func (n *Node) edgeSilence() time.Duration { return EdgeEvery + n.Beat() + edgeLate }
 
-// HeardEdge says that the edge with that token has reported to this relay.
-func (n *Node) HeardEdge(now units.Instant, pass token.Pass) {
+// HeardEdge says that the edge with that token has reported to this relay. partial is as in EdgeWord.
+func (n *Node) HeardEdge(now units.Instant, pass token.Pass, partial bool) {
 	pass.Watch = nil
-	if e := n.learnOfEdge(now, edgeWord{Pass: pass}); e != nil {
+	if e := n.learnOfEdge(now, EdgeWord{Pass: pass, Partial: partial}); e != nil {
 		e.untold = true
 	}
 }
 
-// learnOfEdge returns nil if the word is no news.
-func (n *Node) learnOfEdge(now units.Instant, w edgeWord) *edge {
-	e, at := n.edges[w.Pass.Edge], now.Add(-time.Duration(w.AgoMs)*time.Millisecond)
-	switch since := at.Add(-time.Duration(w.ForMs) * time.Millisecond); {
-	case e == nil && (len(w.Pass.Publish) == 0 || len(n.edges) >= maxEdges), e != nil && at <= e.heardAt:
-		return nil
-	case e == nil || at.Sub(e.heardAt) > n.edgeSilence():
-		e = &edge{since: since}
+// learnOfEdge returns nil if there is no space for it.
+func (n *Node) learnOfEdge(now units.Instant, w EdgeWord) *edge {
+	e, at := n.edges[w.Pass.Edge], now.Add(-time.Duration(min(w.AgoMs, oldestRecord.Milliseconds()))*time.Millisecond)
+	since := at.Add(-time.Duration(w.ForMs) * time.Millisecond)
+	if e == nil {
+		if len(n.edges) >= maxEdges {
+			if maps.DeleteFunc(n.edges, func(_ string, e *edge) bool { return e.lapsed }); len(n.edges) >= maxEdges {
+				return nil
+			}
+		}
+		e = &edge{pass: w.Pass, since: since, heardAt: at, passAt: at, partial: w.Partial}
 		n.edges[w.Pass.Edge] = e
-	default:
-		e.since = min(e.since, since)
 	}
-	e.pass, e.heardAt = w.Pass, at
+	// An age from a disk is only as good as the clock. So the token that was issued later holds, unless the edge is heard to have gone back to another.
+	wentBack := now.Sub(at) < n.edgeSilence() && at.Sub(e.passAt) > n.edgeSilence()
+	if issued := w.Pass.Issued.Compare(e.pass.Issued); issued > 0 || wentBack || (issued == 0 || e.lapsed) && at > e.passAt {
+		e.pass, e.passAt, e.lapsed = w.Pass, at, false
+	}
+	if at > e.heardAt {
+		if at.Sub(e.heardAt) > n.edgeSilence() {
+			e.since = since
+		}
+		e.since, e.heardAt, e.partial = min(e.since, since), at, w.Partial
+	}
 	return e
 }
 
 // edgeWords returns those for a beat, or with all, for a peer that may know of none.
-func (n *Node) edgeWords(now units.Instant, all bool) (words []edgeWord) {
+func (n *Node) edgeWords(now units.Instant, all bool) (words []EdgeWord) {
 	for _, e := range n.edges {
-		if all || e.untold {
+		if all && !e.lapsed || e.untold {
 			words, e.untold = append(words, e.word(now)), e.untold && all
 		}
 	}
 	return words
 }
 
-// SilentEdges returns the tokens of those that are not heard, or whose cameras have yet to follow them back, by name.
-func (n *Node) SilentEdges(now units.Instant) (silent []token.Pass) {
+func (n *Node) edgePasses(wanted func(*edge) bool) (passes []token.Pass) {
 	for _, name := range slices.Sorted(maps.Keys(n.edges)) {
-		if e := n.edges[name]; now.Sub(e.heardAt) > n.edgeSilence() || now.Sub(e.since) < ExpectedFor {
-			silent = append(silent, e.pass)
+		if e := n.edges[name]; !e.lapsed && wanted(e) {
+			passes = append(passes, e.pass)
 		}
 	}
-	return silent
+	return passes
 }
 
-// ForgetEdges forgets those whose tokens have expired or been revoked. They can forward nothing.
-func (n *Node) ForgetEdges(lapsed func(token.Pass) bool) {
-	maps.DeleteFunc(n.edges, func(_ string, e *edge) bool { return lapsed(e.pass) })
+// SilentEdges returns the tokens of those that may have a camera which the cluster has not, by name:
+// they are not heard, or say so, or their cameras have yet to follow them back.
+func (n *Node) SilentEdges(now units.Instant) []token.Pass {
+	return n.edgePasses(func(e *edge) bool {
+		return len(e.pass.Publish) > 0 && (e.partial || now.Sub(e.heardAt) > n.edgeSilence() || now.Sub(e.since) < ExpectedFor)
+	})
 }
 
-// Edges returns the tokens of all that are known, by name.
-func (n *Node) Edges() (all []token.Pass) {
-	for _, name := range slices.Sorted(maps.Keys(n.edges)) {
-		all = append(all, n.edges[name].pass)
+// ReviewEdges sets aside those whose tokens do not hold. They are kept, since a key may come back, or a clock be put right.
+func (n *Node) ReviewEdges(lapsed func(token.Pass) bool) {
+	for _, e := range n.edges {
+		e.lapsed = lapsed(e.pass)
 	}
-	return all
 }
 
-// RecallEdges takes those that the last process knew. They are silent until they are heard.
+// Edges returns the tokens of all that are known and hold, by name.
+func (n *Node) Edges() []token.Pass { return n.edgePasses(func(*edge) bool { return true }) }
+
+// KnownEdges returns the last word of the same.
+func (n *Node) KnownEdges(now units.Instant) []EdgeWord { return n.edgeWords(now, true) }
+
+// EdgeWords returns what to save of them all.
+func (n *Node) EdgeWords(now units.Instant) (words []EdgeWord) {
+	for _, e := range n.edges {
+		words = append(words, e.word(now))
+	}
+	return words
+}
+
+// RecallEdgeWords takes what the last process saved. They are silent until they are heard.
+func (n *Node) RecallEdgeWords(now units.Instant, words []EdgeWord) {
+	for _, w := range words {
+		w.AgoMs = max(w.AgoMs, 2*n.edgeSilence().Milliseconds())
+		n.learnOfEdge(now, w)
+	}
+}
+
+// RecallEdges takes tokens that were saved with no date. Any other word of them is later.
 func (n *Node) RecallEdges(now units.Instant, all []token.Pass) {
 	for _, pass := range all {
-		n.learnOfEdge(now, edgeWord{Pass: pass, AgoMs: time.Hour.Milliseconds()})
+		n.learnOfEdge(now, EdgeWord{Pass: pass, AgoMs: oldestRecord.Milliseconds()})
 	}
 }

@@ -29,6 +29,8 @@ type Record struct {
 	Address  session.Address `json:"address"`
 	Standing Standing        `json:"standing"`
 	AgeMs    int64           `json:"age_ms"` // an age, so that no two clocks need agree
+	// Forgetful, in a relay's record of itself, says that there may be silent members which it does not know of.
+	Forgetful bool `json:"forgetful,omitempty"`
 }
 
 const (
@@ -99,15 +101,18 @@ func (ps *Peers) Removed() []session.Address {
 }
 
 // KnowsAllMembers reports whether Standings leaves none out.
-func (ps *Peers) KnowsAllMembers() bool { return !ps.joining && !ps.overflowed }
+func (ps *Peers) KnowsAllMembers() bool { return !ps.joining && !ps.overflowed && !ps.forgetful }
 
-// Records returns what to tell a peer, with this relay's own standing. A relay
+// SetForgetful says whether this relay may have lost what its last process knew of the members. It is so until a peer that is not has named them.
+func (ps *Peers) SetForgetful(forgetful bool) { ps.forgetful = forgetful }
+
+// Records returns what to tell a peer, with this relay's own standing first. A relay
 // that was only named is left out, since the name may mean something else there.
 func (n *Node) Records(now units.Instant) []Record {
-	records := []Record{{Address: n.self, Standing: standingOf(n.config.Load())}}
+	records := []Record{{Address: n.self, Standing: standingOf(n.config.Load()), Forgetful: n.forgetful}}
 	for _, p := range n.all {
 		if p.standingAt != onlyNamed {
-			records = append(records, Record{p.Address, p.standing, now.Sub(p.standingAt).Milliseconds() + 1})
+			records = append(records, Record{Address: p.Address, Standing: p.standing, AgeMs: now.Sub(p.standingAt).Milliseconds() + 1})
 		}
 	}
 	return records
@@ -171,7 +176,9 @@ func (n *Node) gossip(now units.Instant) {
 		return
 	}
 	if len(n.list) == 0 {
-		n.joining = n.joining && len(n.all) == 0 && now < n.blindUntil
+		n.joining = n.joining && now < n.blindUntil && !slices.ContainsFunc(n.all, func(p *peer) bool {
+			return p.standing == Member || p.standingAt >= n.started // that the rest had left by its last start does not show that none has come
+		})
 		return
 	}
 	n.gossipAt = now.Add(gossipEvery)

@@ -54,7 +54,7 @@ type announcement struct {
 	Claims []Claim `json:"claims,omitempty"`
 	Roster bool    `json:"roster,omitempty"`
 	// Edges are those that have reported since the last beat or, to one peer, all.
-	Edges []edgeWord `json:"edges,omitempty"`
+	Edges []EdgeWord `json:"edges,omitempty"`
 	// Call asks everyone to send their roster to the caller's inbox.
 	Call bool `json:"call,omitempty"`
 	// News says that this is no beat, and counts against the fleet's budget.
@@ -220,6 +220,10 @@ func (n *Node) say(subject string, a announcement) {
 	if a.Load = n.config.Load(); a.Roster {
 		a.Claims = n.roster()
 	}
-	message, _ := json.Marshal(a) // its types cannot fail
+	message, err := json.Marshal(a)
+	if err != nil { // only the dates in an edge's token can fail
+		a.Edges = nil
+		message, _ = json.Marshal(a)
+	}
 	n.config.Bus.Publish(subject, message)
 }

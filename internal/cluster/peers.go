@@ -64,6 +64,7 @@ type Peers struct {
 	anyStranger bool
 	overflowed  bool // a member has found no space
 	joining     bool // no peer has named the members yet
+	forgetful   bool
 	version     uint64
 	started     units.Instant
 	lastHeard   units.Instant

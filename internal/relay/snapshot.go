@@ -56,6 +56,9 @@ type Snapshot struct {
 	Standings map[session.Address]cluster.Standing `json:"-"` // of the other relays, past and present
 	Down      []session.Address                    `json:"-"` // those that said goodbye, and refuse connections
 	KnowsAll  bool                                 `json:"-"` // Standings leaves none out
+	Edges     []cluster.EdgeWord                   `json:"-"` // those whose tokens hold
+	// Unforwarded, on an edge, are the cameras that publish to this relay and do not reach the cluster.
+	Unforwarded []string `json:"-"`
 }
 
 // Unfit is a publisher whose video cannot be shown, and which cannot be told so.
@@ -76,6 +79,11 @@ type CameraState struct {
 	Delay media.SourceDelay `json:"delay"`
 	Run   uint32            `json:"run"` // as its frames have it
 	media.Description
+}
+
+// Live reports whether any of its layers is.
+func (c CameraState) Live() bool {
+	return slices.ContainsFunc(c.Ladder[:], func(r media.Rung) bool { return r.Live })
 }
 
 // ViewerState is one viewer that a relay sends video to.
@@ -111,7 +119,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.isolated(now),
 		Skew: r.beat.Offset(), Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
-		Down: r.cluster.Down(), Standings: r.cluster.Standings(), KnowsAll: r.cluster.KnowsAllMembers(),
+		Down: r.cluster.Down(), Standings: r.cluster.Standings(), KnowsAll: r.cluster.KnowsAllMembers(), Edges: r.cluster.KnownEdges(now),
 	}
 	for _, l := range r.loops {
 		s.Lag = max(s.Lag, l.lag.recent(now))
@@ -128,6 +136,9 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		}
 		if !c.claimed && len(c.upstreams) == 0 {
 			continue
+		}
+		if r.isEdge() && r.Publishes(c.name) && (c.uplink == nil || now.Sub(c.uplink.heardAt()) > standbySilence) {
+			s.Unforwarded = append(s.Unforwarded, c.name)
 		}
 		state := CameraState{Name: c.name, Ladder: c.video.Ladder(now), Pulls: len(c.downstreams), Delay: c.video.Delay(now)}
 		state.Run, state.Description = c.video.Timeline, c.video.Description(now)

@@ -108,6 +108,8 @@ type Config struct {
 
 	// CacheDir is where the order of two stock encoders outlives the process. Empty means nowhere.
 	CacheDir string `kong:"-"`
+	// StateHome returns the user's state directory, in which a relay with no StateDir keeps all but revocations. With nil it keeps nothing.
+	StateHome func() (string, error) `kong:"-"`
 
 	Log *slog.Logger `kong:"-"` // nil discards
 	Lab Lab          `kong:"-"`

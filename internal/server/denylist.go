@@ -286,5 +286,5 @@ func (d *denials) keepSaved() {
 
 func (m metrics) denials(d *denials) {
 	m.gauge("revocations", "Tokens, names and stream keys that the relay knows to be revoked.", float64(d.door.revoked.Load().Len()))
-	m.gauge("state_unsaved", "1 if the state directory cannot be written. Revocations are then only in memory.", truth(d.unsaved.Load()))
+	m.gauge("state_unsaved", "1 if the state directory cannot be written. What is new is then only in memory.", truth(d.unsaved.Load() || d.state.unsaved()))
 }

@@ -123,13 +123,14 @@ func (s *Server) hearEdge(w http.ResponseWriter, r *http.Request) *problem {
 		return refuse(http.StatusBadRequest, "load must be an edge's figures, as JSON of at most %d bytes", longestEdgeReport)
 	}
 	s.edges.hear(time.Now(), e)
-	s.endpoint.Post(func(now units.Instant) { s.relay.Cluster().HeardEdge(now, pass) })
+	partial := r.URL.Query().Get("partial") == "true"
+	s.endpoint.Post(func(now units.Instant) { s.relay.Cluster().HeardEdge(now, pass, partial) })
 	reply(w, http.StatusOK, struct{}{})
 	return nil
 }
 
-func (s *Server) forgetLapsedEdges(units.Instant) {
-	s.relay.Cluster().ForgetEdges(func(pass token.Pass) bool { return s.door.keys != nil && s.door.lapsed(pass, time.Now()) != nil })
+func (s *Server) reviewEdges(units.Instant) {
+	s.relay.Cluster().ReviewEdges(func(pass token.Pass) bool { return s.door.keys != nil && s.door.lapsed(pass, time.Now()) != nil })
 }
 
 func (s *Server) knowsEdges(ctx context.Context) bool {

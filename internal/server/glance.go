@@ -66,7 +66,7 @@ func (s *Server) health(needsReady bool) handler {
 			reply(w, catchingUp.status, catchingUp.Problem)
 		case needsReady && s.door.shut():
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay has no keys, and admits nobody"})
-		case needsReady && !ready:
+		case needsReady && (!ready || !s.takenBack.Load()):
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is starting or draining"})
 		default:
 			reply(w, http.StatusOK, struct{}{})

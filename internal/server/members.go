@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -61,6 +62,9 @@ func (s *Server) removeRelay(ctx context.Context, parameters url.Values) (any, *
 	if s.isAlive(ctx, address) {
 		return nil, refuse(http.StatusConflict, "%s is still heard from; to retire it, send it SIGTERM", address)
 	}
+	if peer := s.whoHears(ctx, address); peer != "" {
+		return nil, refuse(http.StatusConflict, "%s is still heard from, by %s; to retire it, send it SIGTERM", address, peer)
+	}
 	if _, no := s.removeHere(ctx, url.Values{"relay": {string(address)}}); no != nil {
 		return nil, no
 	}
@@ -91,10 +95,38 @@ func (s *Server) isAlive(ctx context.Context, address session.Address) bool {
 		s.askPeer(ctx, address, "/peer/report", url.Values{"limit": {"0"}}, &report) == nil && report.Relay.Address == address
 }
 
+const hearsPath = "/peer/hears"
+
+// whoHears returns a peer that hears a relay, or "".
+func (s *Server) whoHears(ctx context.Context, address session.Address) session.Address {
+	peers := slices.DeleteFunc(s.knownAddresses(), func(peer session.Address) bool { return peer == address })
+	eachAtOnce(peers, func(i int, peer session.Address) {
+		var hears bool
+		if s.askPeer(ctx, peer, hearsPath, url.Values{"relay": {string(address)}}, &hears) != nil || !hears {
+			peers[i] = ""
+		}
+	})
+	return cmp.Or(peers...)
+}
+
+func (s *Server) ownHearing(_ context.Context, parameters url.Values) (any, *problem) {
+	return lists(s.sample.Load().snapshot.Peers, session.Address(parameters.Get("relay"))), nil
+}
+
 func (s *Server) removeHere(ctx context.Context, parameters url.Values) (any, *problem) {
 	address := session.Address(parameters.Get("relay"))
+	standing, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) cluster.Standing {
+		r.Cluster().Merge(now, now, []cluster.Record{{Address: address, Standing: cluster.Removed}})
+		return r.Cluster().Standing(address)
+	})
+	if err != nil {
+		return nil, stuck
+	} else if standing != cluster.Removed {
+		return nil, refuse(http.StatusConflict, "%s is still heard from; to retire it, send it SIGTERM", address)
+	}
 	s.log.Info("an operator has removed a relay", "relay", address)
-	return struct{}{}, s.mergeRecords(ctx, transport.Now(), cluster.Record{Address: address, Standing: cluster.Removed})
+	s.saveMembers(ctx)
+	return struct{}{}, nil
 }
 
 func (s *Server) removeForPeer(w http.ResponseWriter, r *http.Request) *problem {

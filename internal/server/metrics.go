@@ -151,7 +151,7 @@ func (m metrics) videos(sources []relay.CameraState) {
 		byBasis[basis.String()] = 0
 	}
 	for _, s := range sources {
-		if s.Upstream == "" && s.Ladder[media.Base].Live {
+		if s.Upstream == "" && s.Live() {
 			byBasis[s.Basis.String()]++
 			contested += truth(s.Contested)
 		}

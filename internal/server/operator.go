@@ -104,11 +104,7 @@ func (s *Server) cluster(ctx context.Context, parameters url.Values) (any, *prob
 func (s *Server) viewers(ctx context.Context, parameters url.Values) (any, *problem) {
 	parameters.Set("only", "viewers")
 	all := s.gather(ctx, parameters)
-	answer := map[string]any{"viewers": all.Worst, "total": all.Total}
-	if all.Next != "" {
-		answer["next"] = all.Next
-	}
-	return answer, nil
+	return all.ViewerList(upstreamSilence.Milliseconds()), nil
 }
 
 // gather asks every relay, or a page of them, over HTTP and only now: what operators want costs
@@ -141,7 +137,10 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	}
 	if all.Next = next; len(peers) < len(fleet) {
 		all.PartOf(fleet)
+	} else {
+		all.AddEdges(own.snapshot.Edges)
 	}
+	all.Cover(own.snapshot.KnowsAll)
 	return all
 }
 
@@ -182,9 +181,10 @@ func pageOf(fleet []relay.Load, parameters url.Values) (page []relay.Load, next 
 
 // knownPeers returns the relays that are heard, and those whose silence an
 // operator will want to see: members, and retired ones.
-func (s *Server) knownPeers() []relay.Load {
-	latest := s.sample.Load()
-	peers, standings := slices.Clone(latest.snapshot.Peers), latest.snapshot.Standings
+func (s *Server) knownPeers() []relay.Load { return s.peersIn(&s.sample.Load().snapshot) }
+
+func (s *Server) peersIn(snapshot *relay.Snapshot) []relay.Load {
+	peers, standings := slices.Clone(snapshot.Peers), snapshot.Standings
 	silent := slices.Clone(s.namedPeers)
 	for address, standing := range standings {
 		if standing != cluster.Removed {
@@ -199,8 +199,8 @@ func (s *Server) knownPeers() []relay.Load {
 		if !listed[address] && standings[address] != cluster.Removed {
 			listed[address] = true
 			peer := relay.Load{Address: address}
-			if i := slices.IndexFunc(latest.snapshot.Unheard, func(l relay.Load) bool { return l.Address == address }); i >= 0 {
-				peer.Zone = latest.snapshot.Unheard[i].Zone
+			if i := slices.IndexFunc(snapshot.Unheard, func(l relay.Load) bool { return l.Address == address }); i >= 0 {
+				peer.Zone = snapshot.Unheard[i].Zone
 			}
 			peers = append(peers, peer)
 		}

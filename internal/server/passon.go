@@ -44,7 +44,7 @@ func (s *Server) ownerOf(key string) (owner session.Address, anothers bool) {
 			return peer, true
 		}
 	}
-	return "", err != nil || len(peers) == 0 || time.Since(s.began) < youngFor
+	return "", err != nil || !s.sample.Load().snapshot.KnowsAll || time.Since(s.began) < youngFor
 }
 
 func (s *Server) mayBeAnothers(key string) bool {

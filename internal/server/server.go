@@ -72,6 +72,11 @@ type Server struct {
 	searching  chan struct{} // held while an answer is made of the history
 	webhooks   *webhooks     // nil if it sends none
 
+	state              state
+	historyBegan       time.Time
+	historyCursors     cursors
+	takenBack, leaving atomic.Bool // see handon.go
+
 	life       context.Context
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
@@ -134,6 +139,7 @@ func (s *Server) open() (err error) {
 	if err := s.openDenials(); err != nil {
 		return err
 	}
+	s.openState()
 	guarded := whip.TrustSecret(s.config.Secret, s.config.plainHTTP(), s.config.secrets()[1:]...).Guard(s.config.Lab.HTTP)
 	s.peers = whip.NewDialer(guarded, func(r session.Request) string {
 		return s.config.Secret.Credential(pullScope(r.Camera), time.Now())
@@ -148,6 +154,7 @@ func (s *Server) open() (err error) {
 		return err
 	}
 	s.denials.recallMembers()
+	s.openMembers()
 	s.recallMementos()
 	s.openHistory()
 	s.takeSample()
@@ -159,6 +166,7 @@ func (s *Server) open() (err error) {
 	if err := cmp.Or(s.servePublic(public), s.serveAdmin()); err != nil {
 		return err
 	}
+	s.goroutines.Go(s.takeBack)
 	s.goroutines.Go(s.keepHouse)
 	s.goroutines.Go(s.keepPulling)
 	s.goroutines.Go(s.denials.keep)
@@ -202,7 +210,7 @@ func (s *Server) keepHouse() {
 			s.crowd.sweep(now)
 			s.endpoint.Post(s.setWallClock)
 			s.endpoint.Post(s.heedDoor)
-			s.endpoint.Post(s.forgetLapsedEdges)
+			s.endpoint.Post(s.reviewEdges)
 			s.takeSample()
 		case <-s.life.Done():
 			return
@@ -238,6 +246,7 @@ func (s *Server) drain() {
 		}
 	}
 	s.log.Info("drained", "took", time.Since(began).Round(time.Millisecond))
+	s.handOn()
 	if s.config.RemoveOnStop {
 		s.log.Info("removed from the cluster", "untold", s.tellOfRemoval(s.life, s.addrs.URL))
 	}

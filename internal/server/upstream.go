@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -27,6 +29,10 @@ const (
 	upstreamSilence = 10 * time.Second
 	// listPatience is how long a list of the edge's own cameras waits for the cluster's.
 	listPatience = 1500 * time.Millisecond
+	// It does so unless that was asked for within listGoodFor.
+	listGoodFor = upstreamEvery
+
+	forwardingPath = "/peer/forwarding"
 )
 
 // upstream is the cluster, as a relay of an edge knows it.
@@ -125,7 +131,7 @@ func (u *upstream) start() {
 func (u *upstream) keep() {
 	for shown := u.token.current(); ; {
 		load, _ := json.Marshal(overview.EdgeLoadOf(u.sample.Load().snapshot))
-		no := u.get(u.life, upstreamPatience, edgeReportPath, url.Values{"load": {string(load)}}, &struct{}{})
+		no := u.get(u.life, upstreamPatience, edgeReportPath, url.Values{"load": {string(load)}, "partial": {strconv.FormatBool(!u.forwardsAll())}}, &struct{}{})
 		if u.life.Err() != nil {
 			return
 		}
@@ -138,6 +144,27 @@ func (u *upstream) keep() {
 		case <-u.life.Done():
 		}
 	}
+}
+
+// forwardsAll reports whether each of the edge's relays says that the cluster gets all its cameras.
+func (u *upstream) forwardsAll() bool {
+	snapshot := u.sample.Load().snapshot
+	var doubt atomic.Bool
+	eachAtOnce(u.knownAddresses(), func(_ int, peer session.Address) {
+		var all bool
+		if !slices.Contains(snapshot.Down, peer) && (u.askPeer(u.life, peer, forwardingPath, nil, &all) != nil || !all) {
+			doubt.Store(true)
+		}
+	})
+	return snapshot.KnowsAll && !doubt.Load() && u.forwardsOwn()
+}
+
+func (u *upstream) forwardsOwn() bool {
+	return !slices.ContainsFunc(u.sample.Load().snapshot.Unforwarded, u.token.current().Grant.MayPublish)
+}
+
+func (s *Server) ownForwarding(context.Context, url.Values) (any, *problem) {
+	return s.upstream != nil && s.upstream.forwardsOwn(), nil
 }
 
 func (u *upstream) note(no *session.Refusal) {
@@ -178,7 +205,7 @@ func (u *upstream) addTo(c relay.Catalogue) relay.Catalogue {
 	return c
 }
 
-// listed returns what the cluster has lately listed. If that is nothing, it also returns what is closed at the next answer.
+// listed returns what the cluster has lately listed. If that is not good enough, it also returns what is closed at the next answer.
 func (u *upstream) listed() (cameras cluster.Upstream, listing <-chan struct{}) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -191,7 +218,10 @@ func (u *upstream) listed() (cameras cluster.Upstream, listing <-chan struct{}) 
 		return cameras, u.listing
 	}
 	cameras = u.cameras
-	cameras.Age += age
+	if cameras.Age += age; age > listGoodFor {
+		cameras.Complete = cameras.Complete && age <= listGoodFor+listPatience
+		return cameras, u.listing
+	}
 	return cameras, nil
 }
 

@@ -35,6 +35,7 @@ func (s *Server) routeHistory(handle func(string, handler)) {
 	handle("GET /peer/history", s.forPeers(s.ownHistory))
 	handle("GET /peer/history/held", s.forPeers(s.ownHoldings))
 	handle("GET /peer/history/changes", s.forPeers(s.ownHistoryChanges))
+	handle("GET "+takeHistoryPath, s.taker(s.takeHistory))
 }
 
 func (s *Server) viewings(ctx context.Context, parameters url.Values) (any, *problem) {
@@ -106,7 +107,7 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	removed := slices.DeleteFunc(records, func(r cluster.Record) bool {
 		return r.Standing != cluster.Removed || time.Now().UnixMilli()-r.AgeMs < q.From
 	})
-	holdings, got, edges := s.askForHoldings(ctx)
+	holdings, fragments, got, edges := s.askForHoldings(ctx)
 	select {
 	case s.searching <- struct{}{}:
 		defer func() { <-s.searching }()
@@ -120,7 +121,7 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 		fetching errgroup.Group
 	)
 	fetching.SetLimit(4)
-	for _, f := range history.Plan(holdings, q.Interval) {
+	for _, f := range history.Plan(holdings, fragments, q.Interval) {
 		fetching.Go(func() error {
 			found, answered := s.fetchHistory(ctx, f, q)
 			mu.Lock()
@@ -164,40 +165,62 @@ func (s *Server) historyCaveats(spokenOf history.Holdings, removed []cluster.Rec
 	return caveats
 }
 
-// held is a relay's Holdings, under the name that it gives itself.
+// held is what a relay has of the history, under the name that it gives itself.
 type held struct {
-	Relay    session.Address  `json:"relay"`
-	Holdings history.Holdings `json:"holdings"`
-	Edges    bool             `json:"edges,omitempty"` // some edge has lately reported to it
+	Relay     session.Address  `json:"relay"`
+	Zone      string           `json:"zone,omitempty"`
+	Holdings  history.Holdings `json:"holdings"`
+	Fragments history.Holdings `json:"fragments,omitempty"`
+	Edges     bool             `json:"edges,omitempty"` // it knows of some
+	Leaving   bool             `json:"leaving,omitempty"`
 }
 
-// askForHoldings returns those of each relay that answers, empty ones that name every member, and whether there are edges.
-func (s *Server) askForHoldings(ctx context.Context) (byHolder map[session.Address]history.Holdings, members history.Holdings, edges bool) {
-	edges = len(s.sample.Load().edges) > 0
-	byHolder, members = map[session.Address]history.Holdings{s.addrs.URL: s.history.Holdings()}, history.Holdings{s.addrs.URL: nil}
+// askWhatIsHeld returns the answers of some peers, by their own names, and those that gave none.
+func (s *Server) askWhatIsHeld(ctx context.Context, peers []session.Address) (answers map[session.Address]held, silent []session.Address) {
+	answers = map[session.Address]held{}
 	var mu sync.Mutex
-	eachAtOnce(s.knownAddresses(), func(_ int, peer session.Address) {
+	eachAtOnce(peers, func(_ int, peer session.Address) {
 		answer := held{Relay: peer}
 		no := s.askPeer(ctx, peer, "/peer/history/held", nil, &answer)
 		mu.Lock()
 		defer mu.Unlock()
-		if members[answer.Relay] = nil; no == nil {
-			byHolder[answer.Relay], edges = answer.Holdings, edges || answer.Edges
+		if no != nil {
+			silent = append(silent, peer)
+		} else if answer.Relay != s.addrs.URL {
+			answers[answer.Relay] = answer
 		}
 	})
-	return byHolder, members, edges
+	return answers, silent
 }
 
-func (s *Server) knownAddresses() (addresses []session.Address) {
-	for _, peer := range s.knownPeers() {
+// askForHoldings returns those of each relay that answers and its Fragments, empty ones that name every member, and whether there are edges.
+func (s *Server) askForHoldings(ctx context.Context) (holdings, fragments map[session.Address]history.Holdings, members history.Holdings, edges bool) {
+	answers, silent := s.askWhatIsHeld(ctx, s.knownAddresses())
+	answers[s.addrs.URL] = s.ownHeld()
+	holdings, fragments, members = map[session.Address]history.Holdings{}, map[session.Address]history.Holdings{}, history.Holdings{}
+	for relay, h := range answers {
+		holdings[relay], fragments[relay], members[relay], edges = h.Holdings, h.Fragments, nil, edges || h.Edges
+	}
+	for _, relay := range silent {
+		members[relay] = nil
+	}
+	return holdings, fragments, members, edges
+}
+
+func (s *Server) knownAddresses() []session.Address { return addressesOf(s.knownPeers()) }
+
+func addressesOf(peers []relay.Load) (addresses []session.Address) {
+	for _, peer := range peers {
 		addresses = append(addresses, peer.Address)
 	}
 	return addresses
 }
 
-func (s *Server) ownHoldings(context.Context, url.Values) (any, *problem) {
-	return held{s.addrs.URL, s.history.Holdings(), len(s.sample.Load().edges) > 0}, nil
+func (s *Server) ownHeld() held {
+	return held{s.addrs.URL, s.config.Zone, s.history.Holdings(), s.history.Fragments(), len(s.sample.Load().edges)+len(s.sample.Load().snapshot.Edges) > 0, s.leaving.Load()}
 }
+
+func (s *Server) ownHoldings(context.Context, url.Values) (any, *problem) { return s.ownHeld(), nil }
 
 func (s *Server) fetchHistory(ctx context.Context, f history.Fetch, q history.Query) (found history.Found, answered bool) {
 	if q.Interval = f.Interval; f.Holder == s.addrs.URL {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -31,13 +32,18 @@ type demo struct {
 // that it started. executable is the steadycast binary, to run relays from.
 // ready is called once there is something to see.
 func Run(interrupt context.Context, executable string, listener net.Listener, ready func()) error {
+	stateHome, err := os.MkdirTemp("", "steadycast-demo-") // or a later demo's relays would miss this one's
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(stateHome)
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancelCause(interrupt)
 	defer stop(nil)
 	start := func(part func(context.Context) error) { running.Go(func() { stop(part(ctx)) }) }
 
-	relays, err := newCluster(executable, relayCount)
+	relays, err := newCluster(executable, stateHome, relayCount)
 	if err != nil {
 		return err
 	}

@@ -38,12 +38,13 @@ type relay struct {
 	executable string
 	args       []string
 	secret     token.Secret
+	stateHome  string
 	faults     chan condition // unbuffered: only a running relay takes one
 	condition  atomic.Value
 }
 
 // newCluster returns relays that know of each other, and are not yet running.
-func newCluster(executable string, count int) ([]*relay, error) {
+func newCluster(executable, stateHome string, count int) ([]*relay, error) {
 	addresses, err := freeAddresses(2 * count)
 	if err != nil {
 		return nil, err
@@ -55,7 +56,7 @@ func newCluster(executable string, count int) ([]*relay, error) {
 	secret := token.NewSecret()
 	var relays []*relay
 	for i, listen := range listens {
-		r := &relay{url: "http://" + listen, executable: executable, secret: secret, faults: make(chan condition), args: []string{
+		r := &relay{url: "http://" + listen, executable: executable, secret: secret, stateHome: stateHome, faults: make(chan condition), args: []string{
 			"relay", "--open", "--log-level=error", "--udp=127.0.0.1:0",
 			"--listen=" + listen, "--peers=" + others(listens, i, "http://"),
 			"--bus-listen=" + buses[i], "--bus-routes=" + others(buses, i, ""),
@@ -98,7 +99,7 @@ func (r *relay) run(ctx context.Context) error {
 // ended by itself.
 func (r *relay) live(ctx context.Context) error {
 	process := exec.CommandContext(ctx, r.executable, r.args...)
-	process.Env = append(os.Environ(), "STEADYCAST_SECRET="+string(r.secret)) // out of sight of ps
+	process.Env = append(os.Environ(), "XDG_STATE_HOME="+r.stateHome, "STEADYCAST_SECRET="+string(r.secret)) // out of sight of ps
 	process.Stderr, process.SysProcAttr = os.Stderr, cluster.DieWithParent()
 	runtime.LockOSThread() // or another goroutine might take this thread, and end it
 	defer runtime.UnlockOSThread()

@@ -48,6 +48,7 @@ func (g Grant) MayWatchSomeOf(other Grant) bool {
 type EdgeCredential struct {
 	Text, Edge string
 	Expires    time.Time
+	Grant      Grant
 }
 
 // ParseEdgeCredential checks neither the signature nor the date. The cluster does, and an edge must serve its own cameras regardless.
@@ -60,7 +61,7 @@ func ParseEdgeCredential(text string) (EdgeCredential, error) {
 	if c.Edge == "" || c.ExpiresAt == nil {
 		return EdgeCredential{}, errors.New("this is no edge's token; make one with: steadycast token --edge NAME")
 	}
-	return EdgeCredential{text, c.Edge, c.ExpiresAt.Time}, CheckEdge(c.Edge)
+	return EdgeCredential{text, c.Edge, c.ExpiresAt.Time, c.Grant}, CheckEdge(c.Edge)
 }
 
 func (g Grant) validateEdge() error {

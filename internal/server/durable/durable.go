@@ -1,4 +1,5 @@
-// Package durable writes files that must survive a loss of power.
+// Package durable has the rules that all of a relay's saved state follows: a file survives a loss of power, damage costs
+// only the records that it touches, a disk that hangs holds up nothing else, and nothing is forgotten on one reading of the clock.
 package durable
 
 import (

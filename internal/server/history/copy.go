@@ -1,8 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"math"
-	"time"
+	"slices"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -67,7 +68,7 @@ func (s *Store) Changes(since Cursor, of Selection) Batch {
 }
 
 // Apply takes another Store's changes.
-func (s *Store) Apply(now time.Time, b Batch) {
+func (s *Store) Apply(b Batch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range b.Parts {
@@ -78,7 +79,7 @@ func (s *Store) Apply(now time.Time, b Batch) {
 	for relay, times := range b.Held {
 		s.hold(relay, times...)
 	}
-	s.trim(max(now.UnixMilli(), s.sweptAt))
+	s.trim(false)
 }
 
 // Member is a relay that is up.
@@ -104,4 +105,16 @@ func Keepers(members []Member, of int) (keepers []session.Address) {
 		keepers = append(keepers, after(2).Address)
 	}
 	return keepers
+}
+
+// Holders returns the members that are to have a relay's record: itself if it is one of them, and its Keepers whether it is or not.
+func Holders(members []Member, relay session.Address) []session.Address {
+	at, up := slices.BinarySearchFunc(members, relay, func(m Member, a session.Address) int { return cmp.Compare(m.Address, a) })
+	if up {
+		return append(Keepers(members, at), relay)
+	} else if len(members) == 0 {
+		return nil
+	}
+	// Its own zone may not be known. With that of its first keeper, the second is in another.
+	return Keepers(slices.Insert(slices.Clone(members), at, Member{relay, members[at%len(members)].Zone}), at)
 }

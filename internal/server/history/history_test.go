@@ -45,14 +45,15 @@ func play(s *Store, from, to int, samples ...Sample) *Store {
 // search does as a relay does, given the Stores of those that answer.
 func search(q Query, members []session.Address, stores ...*Store) Answer {
 	holdings, byHolder, got := map[session.Address]Holdings{}, map[session.Address]*Store{}, Holdings{}
+	fragments := map[session.Address]Holdings{}
 	for _, s := range stores {
-		holdings[s.self], byHolder[s.self] = s.Holdings(), s
+		holdings[s.self], fragments[s.self], byHolder[s.self] = s.Holdings(), s.Fragments(), s
 	}
 	for _, m := range members {
 		got[m] = nil
 	}
 	var parts []Part
-	for _, f := range Plan(holdings, q.Interval) {
+	for _, f := range Plan(holdings, fragments, q.Interval) {
 		found := byHolder[f.Holder].Find(f.Of, Query{f.Interval, q.Name, q.Camera}, math.MaxInt)
 		parts = append(parts, found.Parts...)
 		got.Add(f.Of, found.Held)
@@ -83,7 +84,7 @@ func story(a Answer) string {
 func copyAll(to, from *Store, of Selection) *Store {
 	for b := (Batch{More: true}); b.More; {
 		b = from.Changes(b.Next, of)
-		to.Apply(at(0), b)
+		to.Apply(b)
 	}
 	return to
 }
@@ -153,7 +154,7 @@ func TestEverySecondOfALongViewingHasTheReasonThatWasSampled(t *testing.T) {
 			if cursor = batch.Next; len(batch.Parts) > 2 {
 				t.Fatalf("%d parts are copied for one viewer", len(batch.Parts))
 			}
-			b.Apply(at(second), batch)
+			b.Apply(batch)
 		}
 	}
 	v := search(Query{Interval: between(0, length)}, nil, b).Viewings[0]
@@ -183,15 +184,15 @@ func crowd(size, second int) []Sample {
 func TestAFullStoreDropsTheOldestAndSaysSo(t *testing.T) {
 	const limit = 64 << 10
 	s, directory := NewStore("a", 1, limit), t.TempDir()
-	file := testkit.Must(OpenFile(at(0), directory, s))
+	file := NewFile(directory, s)
 	for second := range 6001 {
 		if s.Record(at(second), crowd(20, second)); s.size > limit {
 			t.Fatalf("it has %d bytes", s.size)
 		}
 		if second%200 == 0 {
-			if err := file.Save(at(second)); err != nil {
+			if err := file.save(at(second)); err != nil {
 				t.Fatal(err)
-			} else if size := testkit.Must(os.Stat(file.path)).Size(); size > 3*limit {
+			} else if size := testkit.Must(os.Stat(file.file.Path)).Size(); size > 3*limit {
 				t.Fatalf("its file has %d bytes", size)
 			}
 		}
@@ -202,7 +203,9 @@ func TestAFullStoreDropsTheOldestAndSaysSo(t *testing.T) {
 	}
 	rest := Interval{gaps[0].To, at(6000).UnixMilli()}
 	restarted := NewStore("a", 2, limit)
-	testkit.Must(OpenFile(at(6001), directory, restarted))
+	if err := NewFile(directory, restarted).Load(); err != nil {
+		t.Fatal(err)
+	}
 	for _, s := range []*Store{s, restarted} {
 		rest.From = max(rest.From, s.Holdings()["a"][0].From)
 		viewings := search(Query{Interval: rest}, nil, s).Viewings
@@ -213,7 +216,8 @@ func TestAFullStoreDropsTheOldestAndSaysSo(t *testing.T) {
 	if found := s.Find("a", Query{Interval: rest}, 10); !found.TooMany || len(found.Held) > 0 {
 		t.Errorf("past its limit, a search gives %+v", found)
 	}
-	if s.Record(at(6001).Add(KeptFor), nil); s.size != 0 || len(s.Holdings()) != 0 {
+	const later = 6001 + int(KeptFor/time.Second)
+	if play(s, later-3600, later); s.size != 0 || !reflect.DeepEqual(s.Holdings(), Holdings{"a": {between(later-3600, later)}}) {
 		t.Errorf("after a month it has %d bytes, and holds %v", s.size, s.Holdings())
 	}
 }
@@ -221,22 +225,26 @@ func TestAFullStoreDropsTheOldestAndSaysSo(t *testing.T) {
 func TestACopyClaimsNothingUntilItHasCaughtUp(t *testing.T) {
 	a, b := play(roomy("a"), 0, 1, crowd(batchWeight/3, 0)...), roomy("b")
 	first := a.Changes(Cursor{}, Selection{Relay: "a"})
-	if b.Apply(at(1), first); !first.More || len(b.Holdings()) > 0 {
+	if b.Apply(first); !first.More || len(b.Holdings()) > 0 {
 		t.Fatalf("more = %v, and it holds %v", first.More, b.Holdings())
 	}
-	if b.Apply(at(1), a.Changes(first.Next, Selection{Relay: "a"})); len(b.byKey) != len(a.byKey) || !reflect.DeepEqual(b.Holdings(), a.Holdings()) {
+	if b.Apply(a.Changes(first.Next, Selection{Relay: "a"})); len(b.byKey) != len(a.byKey) || !reflect.DeepEqual(b.Holdings(), a.Holdings()) {
 		t.Errorf("it has %d of %d parts, and holds %v", len(b.byKey), len(a.byKey), b.Holdings())
 	}
 }
 
 func TestAFileOfVersion1OpensWholeOrAsFarAsItGoes(t *testing.T) {
 	sample := testkit.Must(os.ReadFile("testdata/viewings-1.jsonl"))
-	for cut, want := range map[int]string{0: "ada: 0-12 good@https://a 12-20 stopped@https://a", 30: "ada: 0-10 good@https://a lacks https://a 10-20"} {
+	for cut, want := range map[int]string{
+		0:   "ada: 0-12 good@https://a 12-20 stopped@https://a",
+		30:  "ada: 0-12 good@https://a 12-20 stopped@https://a lacks https://a 10-20",
+		100: "ada: 0-10 good@https://a lacks https://a 10-20",
+	} {
 		s, directory := roomy("https://a"), t.TempDir()
 		os.WriteFile(filepath.Join(directory, "viewings-1.jsonl"), sample[:len(sample)-cut], 0o600)
-		_, err := OpenFile(at(60), directory, s)
+		err := NewFile(directory, s).Load()
 		answer := search(Query{Interval: between(0, 20)}, nil, s)
-		if got := story(answer); got != want || (err != nil) != (cut > 0) {
+		if got := story(answer); got != want || err != nil {
 			t.Fatalf("less %d bytes: %s, %v", cut, got, err)
 		}
 		if v := answer.Viewings[0]; cut == 0 && (v.ID != "v1" || v.Tokens[0] != "T1" || v.Addresses[0].String() != "203.0.113.7" || v.Reason != "withheld" ||
@@ -301,7 +309,7 @@ func BenchmarkASecond(b *testing.B) {
 			cursor := Cursor{s.run, s.serial}
 			record()
 			json.Unmarshal(testkit.Must(json.Marshal(s.Changes(cursor, Selection{Relay: "a"}))), &batch)
-			keeper.Apply(at(second), batch)
+			keeper.Apply(batch)
 		}},
 		{"find a name", func() { s.Find("a", Query{Interval: between(0, second), Name: "inspector-4990"}, math.MaxInt) }},
 		{"collect garbage", runtime.GC},

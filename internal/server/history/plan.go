@@ -14,24 +14,27 @@ type Fetch struct {
 }
 
 // Plan returns whom to ask about a time, given what each relay that answers holds. A copy is asked for only where it fills a hole.
-func Plan(holdings map[session.Address]Holdings, during Interval) (plan []Fetch) {
+// Where none does, each holder is asked for its Fragments.
+func Plan(holdings, fragments map[session.Address]Holdings, during Interval) (plan []Fetch) {
 	planned := Holdings{}
-	ask := func(holder, of session.Address) {
-		var fills Times
-		for _, hole := range planned[of].holes(during) {
-			fills = append(fills, holdings[holder][of].within(hole)...)
+	ask := func(holder, of session.Address, has Times) (fills Times) {
+		if fills = has.within(during).less(planned[of]); len(fills) > 0 {
+			plan = append(plan, Fetch{holder, of, Interval{fills[0].From, fills[len(fills)-1].To}})
 		}
-		if len(fills) > 0 {
-			plan, planned[of] = append(plan, Fetch{holder, of, Interval{fills[0].From, fills[len(fills)-1].To}}), planned[of].union(fills...)
-		}
+		return fills
 	}
 	holders := slices.Sorted(maps.Keys(holdings))
 	for _, holder := range holders {
-		ask(holder, holder)
+		planned.Add(holder, ask(holder, holder, holdings[holder][holder]))
 	}
 	for _, holder := range holders {
 		for _, of := range slices.Sorted(maps.Keys(holdings[holder])) {
-			ask(holder, of)
+			planned.Add(of, ask(holder, of, holdings[holder][of]))
+		}
+	}
+	for _, holder := range holders {
+		for _, of := range slices.Sorted(maps.Keys(fragments[holder])) {
+			ask(holder, of, fragments[holder][of])
 		}
 	}
 	return plan

@@ -11,13 +11,14 @@ import (
 
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
 const (
-	// KeptFor is the longest that anything is kept. What is older goes within the hour.
+	// KeptFor is the longest that anything is kept. What is older goes within an hour of running.
 	KeptFor = 30 * 24 * time.Hour
-	// mostIntervals bounds what is remembered of one relay's restarts and pauses.
-	mostIntervals = 256
+	// mostIntervals bounds what is remembered of one relay's restarts and pauses. Parts from before those are Fragments.
+	mostIntervals = 4096
 )
 
 // Store is a relay's own Parts and its copies of others', within a size. Any goroutine may use it, but no video loop does.
@@ -31,11 +32,13 @@ type Store struct {
 	byKey     map[partKey]*list.Element
 	open      map[session.ID]*list.Element // those that were in the last sample
 	held      Holdings
+	parts     map[session.Address]int // how many of each relay
 	size      int64
 	serial    uint64
 	sampledAt int64
 	horizon   int64 // what ended by then has been dropped
 	sweptAt   int64
+	clock     durable.Clock
 }
 
 type entry struct {
@@ -48,7 +51,7 @@ type Holdings map[session.Address]Times
 
 // NewStore returns a Store of at most so many bytes. run is to differ each time that a relay starts.
 func NewStore(self session.Address, run uint64, limit int64) *Store {
-	return &Store{self: self, run: run, limit: limit, byKey: map[partKey]*list.Element{}, open: map[session.ID]*list.Element{}, held: Holdings{}}
+	return &Store{self: self, run: run, limit: limit, byKey: map[partKey]*list.Element{}, open: map[session.ID]*list.Element{}, held: Holdings{}, parts: map[session.Address]int{}}
 }
 
 // Sample is one viewer's state.
@@ -81,7 +84,7 @@ func (s *Store) Record(now time.Time, samples []Sample) {
 		}
 		s.open[sample.Session] = s.put(Part{s.self, sample.Viewer, []Span{span}})
 	}
-	s.trim(step.To)
+	s.trim(s.expire(now))
 	maps.DeleteFunc(s.open, func(_ session.ID, element *list.Element) bool {
 		e := element.Value.(*entry)
 		return e.during().To != step.To || e.serial == 0
@@ -94,6 +97,7 @@ func (s *Store) put(p Part) *list.Element {
 	if element == nil {
 		element = s.changes.PushBack(&entry{Part: p})
 		s.byKey[p.key()] = element
+		s.parts[p.Relay]++
 		s.changed(element, 0)
 	} else if e := element.Value.(*entry); p.during().To > e.during().To {
 		before := e.size()
@@ -120,9 +124,19 @@ func (s *Store) hold(relay session.Address, more ...Interval) {
 	}
 }
 
-// trim drops what is too old, and the oldest tenth if the Store is full.
-func (s *Store) trim(now int64) {
-	if s.size <= s.limit && now >= s.sweptAt && now-s.sweptAt < time.Hour.Milliseconds() {
+// expire moves the horizon each hour, and reports whether it has.
+func (s *Store) expire(wall time.Time) (moved bool) {
+	believed := s.clock.Read(wall)
+	now := believed.UnixMilli()
+	if moved = !believed.IsZero() && (now < s.sweptAt || now-s.sweptAt >= time.Hour.Milliseconds()); moved {
+		s.sweptAt, s.horizon = now, max(min(s.horizon, now), now-KeptFor.Milliseconds())
+	}
+	return moved
+}
+
+// trim drops what is behind a horizon that has moved, and the oldest tenth if the Store is full.
+func (s *Store) trim(moved bool) {
+	if s.size <= s.limit && !moved {
 		return
 	}
 	type aged struct {
@@ -134,13 +148,15 @@ func (s *Store) trim(now int64) {
 		all = append(all, aged{element.Value.(*entry).during().To, element})
 	}
 	slices.SortFunc(all, func(a, b aged) int { return cmp.Compare(a.to, b.to) })
-	s.sweptAt, s.horizon = now, max(min(s.horizon, now), now-KeptFor.Milliseconds())
 	for _, old := range all {
 		if old.to > s.horizon && s.size <= s.limit/10*9 {
 			break
 		}
 		e := s.changes.Remove(old.element).(*entry)
 		delete(s.byKey, e.key())
+		if s.parts[e.Relay]--; s.parts[e.Relay] == 0 {
+			delete(s.parts, e.Relay)
+		}
 		e.serial, s.size, s.horizon = 0, s.size-e.size(), max(s.horizon, old.to)
 	}
 	for relay := range s.held {
@@ -153,6 +169,33 @@ func (s *Store) Holdings() Holdings {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return maps.Clone(s.held)
+}
+
+// Fragments returns the times beyond its Holdings of which the Store has some Parts, as after damage to its file.
+func (s *Store) Fragments() Holdings {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fragments := Holdings{}
+	for element := s.changes.Front(); element != nil; element = element.Next() {
+		e := element.Value.(*entry)
+		during := e.during()
+		if during.From = max(during.From, s.horizon+1); during.length() > 0 && !s.held[e.Relay].covers(during) {
+			fragments[e.Relay] = append(fragments[e.Relay], during)
+		}
+	}
+	for relay, times := range fragments {
+		fragments[relay] = times.union()
+	}
+	return fragments
+}
+
+// Relays returns those of which the Store has any record.
+func (s *Store) Relays() []session.Address {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := slices.AppendSeq(slices.Collect(maps.Keys(s.held)), maps.Keys(s.parts))
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // Query picks the viewings of a time whose name and camera contain its own, in either case.

@@ -51,3 +51,20 @@ func (t Times) holes(of Interval) (holes Times) {
 	}
 	return holes
 }
+
+func (t Times) covers(i Interval) bool {
+	at, _ := slices.BinarySearchFunc(t, i.To, func(held Interval, to int64) int { return cmp.Compare(held.To, to) })
+	return at < len(t) && t[at].From <= i.From
+}
+
+func (t Times) less(other Times) (rest Times) {
+	if len(other) == 0 {
+		return t
+	}
+	for _, i := range t {
+		if !other.covers(i) {
+			rest = append(rest, other.holes(i)...)
+		}
+	}
+	return rest
+}

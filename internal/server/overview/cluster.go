@@ -58,6 +58,7 @@ type Camera struct {
 
 // Cluster is the operator's view.
 type Cluster struct {
+	Coverage
 	Relays  []Relay  `json:"relays"`          // by address
 	Zones   []Zone   `json:"zones,omitempty"` // by name
 	Cameras []Camera `json:"cameras"`         // by name
@@ -109,7 +110,7 @@ func (c Camera) with(on session.Address, source relay.CameraState) Camera {
 	switch {
 	case source.Upstream != "":
 		c.Copies = append(c.Copies, on)
-	case source.Ladder[media.Base].Live || source.Delay.Late(): // a relay where only standbys wait has none of these
+	case source.Live() || source.Delay.Late(): // a relay where only standbys wait has none of these
 		c.Relay, c.Ladder, c.Delay = on, source.Ladder, source.Delay
 		c.Run, c.Description = source.Run, source.Description
 		c.AgeMs, c.Late = max(source.Age, source.Delay.Total()).Milliseconds(), source.Delay.Late() || source.Age > media.Deadline

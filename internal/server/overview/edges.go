@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 )
@@ -57,4 +58,13 @@ func latestEdges(reports []Report) (edges []Edge) {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Relay, b.Relay), cmp.Compare(a.HeardMs, b.HeardMs))
 	})
 	return slices.CompactFunc(edges, func(a, b Edge) bool { return a.Name == b.Name && a.Relay == b.Relay })
+}
+
+// AddEdges adds those that the cluster knows of, and of which no relay that answered has a report. They have no Relay or figures.
+func (c *Cluster) AddEdges(known []cluster.EdgeWord) {
+	for _, w := range known {
+		if at, found := slices.BinarySearchFunc(c.Edges, w.Pass.Edge, func(e Edge, name string) int { return cmp.Compare(e.Name, name) }); !found {
+			c.Edges = slices.Insert(c.Edges, at, Edge{Name: w.Pass.Edge, HeardMs: w.AgoMs, Expires: w.Pass.Expires})
+		}
+	}
 }

@@ -15,3 +15,9 @@ func TestACameraWhosePicturesComeTooOldIsLate(t *testing.T) {
 		t.Errorf("got %+v", c)
 	}
 }
+
+func TestACameraWhoseBaseLayerHasStoppedIsStillOnItsRelay(t *testing.T) {
+	if c := (Camera{}).with("relay", relay.CameraState{Ladder: media.Ladder{1: {Live: true}}}); c.Relay == "" {
+		t.Error("it is on none")
+	}
+}

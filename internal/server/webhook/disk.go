@@ -1,12 +1,6 @@
 package webhook
 
 import (
-	"cmp"
-	"encoding/json"
-	"errors"
-	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/steadycast/steadycast/internal/server/durable"
@@ -15,25 +9,26 @@ import (
 // fileName has the format's version in it, so that no version overwrites another's.
 const fileName = "events-1.json"
 
-// File is a Ledger's copy on a disk: a JSON list of its Events.
+// File is a Ledger's durable.Copy: a JSON list of its Events.
 type File struct {
 	ledger *Ledger
-	path   string
+	file   durable.File
 	saved  Cursor
 }
 
-// OpenFile loads what a directory has into a Ledger. If that is damaged, it returns an error as well as a File.
-func OpenFile(directory string, l *Ledger) (*File, error) {
-	f := &File{ledger: l, path: filepath.Join(directory, fileName)}
-	text, err := os.ReadFile(f.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return f, nil
+// NewFile returns the one in a directory.
+func NewFile(directory string, l *Ledger) *File {
+	return &File{ledger: l, file: durable.File{Path: filepath.Join(directory, fileName)}}
+}
+
+// Load enters each Event that is whole in the Ledger, as Recalled.
+func (f *File) Load() error {
+	events, err := durable.ReadList[Event](&f.file, "id")
+	for i := range events {
+		events[i].Recalled = f.ledger.run
 	}
-	var events []Event
-	if err = cmp.Or(err, json.Unmarshal(text, &events)); err == nil {
-		l.Merge(events...)
-	}
-	return f, err
+	f.ledger.Merge(events...)
+	return err
 }
 
 // Save replaces the file, if the Ledger has changed.
@@ -41,15 +36,12 @@ func (f *File) Save() error {
 	if f.ledger.Changes(f.saved).Next == f.saved {
 		return nil
 	}
-	events, b := []Event{}, Batch{More: true}
+	events, b := durable.Records[Event]{}, Batch{More: true}
 	for b.More {
 		b = f.ledger.Changes(b.Next)
 		events = append(events, b.Events...)
 	}
-	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
-		return err
-	}
-	err := durable.Replace(f.path, func(w io.Writer) error { return json.NewEncoder(w).Encode(events) })
+	err := durable.WriteList(&f.file, events)
 	if err == nil {
 		f.saved = b.Next
 	}

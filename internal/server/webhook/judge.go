@@ -61,7 +61,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 	for camera, all := range sighted {
 		// Two relays have it while it moves, and nothing has changed if either says so, or cannot yet say.
 		was := last[camera]
-		if slices.ContainsFunc(all, func(s Sighting) bool { return s.State == "" || s.State == was.Type && s.Edge == was.Data.Edge }) {
+		if slices.ContainsFunc(all, func(s Sighting) bool { return s.State == "" || was.tells(s.State) && s.Edge == was.Data.Edge }) {
 			continue
 		}
 		s := slices.MaxFunc(all, func(a, b Sighting) int { return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Relay, b.Relay)) })
@@ -72,7 +72,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 		events = append(events, was.then(now, s.State, s.Since, data))
 	}
 	for camera, e := range last {
-		if sighted[camera] != nil || e.Type == Down {
+		if sighted[camera] != nil || e.tells(Down) {
 			continue
 		}
 		a, doubt := before[camera], r.Doubt
@@ -85,7 +85,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 		switch missing := a.any.extend(now); {
 		case doubt == "" && a.proved.extend(now):
 			events = append(events, e.then(now, Down, 0, Data{Camera: camera, Reason: "no relay has a picture from it"}))
-		case doubt != "" && missing && e.Type != Unknown:
+		case doubt != "" && missing && e.Type != Down && !e.tells(Unknown):
 			events = append(events, e.then(now, Unknown, 0, Data{Camera: camera, Edge: e.Data.Edge, Reason: "no relay that answers has a picture from it, but " + doubt}))
 		}
 		j.absences[camera] = a
@@ -93,9 +93,19 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 	return events
 }
 
+// tells reports whether a camera's last Event is sure to leave the receiver with that state.
+func (e Event) tells(t Type) bool { return e.Type == t && e.Recalled == 0 }
+
 // then returns the Event that follows e, which may be zero. Nothing of the relay that judges is in its ID.
 func (e Event) then(now time.Time, t Type, since int64, data Data) Event {
 	data.Previous = e.Type
-	digest := sha256.Sum256(fmt.Appendln(nil, e.ID, data.Camera, t, data.Relay, since))
-	return Event{ID: fmt.Sprintf("evt_%.16x", digest[:]), Type: t, At: max(now.UnixMilli(), e.At+1), Data: data}
+	evidence := fmt.Appendln(nil, e.ID, data.Camera, t, data.Relay, since)
+	if e.Recalled != 0 {
+		evidence = fmt.Appendln(evidence, e.Recalled)
+	}
+	next := Event{ID: fmt.Sprintf("evt_%.16x", sha256.Sum256(evidence)), Type: t, At: max(now.UnixMilli(), e.At+1, e.Latest+1), Data: data}
+	if t == e.Type {
+		next.First = cmp.Or(e.First, e.At)
+	}
+	return next
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,8 +23,10 @@ import (
 const (
 	// patience and leastSecret are the least that Standard Webhooks recommends.
 	patience, leastSecret = 15 * time.Second, 24
-	// atOnce bounds the requests under way.
-	atOnce = 16
+	// atOnce bounds the requests under way. One that has taken slowAfter holds up no other, so with those there are at most 480.
+	atOnce, slowAfter = 16, 500 * time.Millisecond
+	// HTTP/2 keeps a connection on which a request has timed out, so one that is silent for pingAfter is pinged, and has as long to answer.
+	pingAfter = 5 * time.Second
 	// The wait after a failure doubles from firstWait to longestWait.
 	firstWait, longestWait = time.Second, time.Minute
 )
@@ -46,7 +49,11 @@ func NewSender(target, secret string) (*Sender, error) {
 	}
 	signer, err := standardwebhooks.NewWebhookRaw(key)
 	return &Sender{target, signer, http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: atOnce, IdleConnTimeout: time.Minute}, Timeout: patience,
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: atOnce, IdleConnTimeout: time.Minute,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter},
+		},
+		Timeout:       patience,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, err
 }
@@ -87,10 +94,9 @@ func (s *Sender) post(ctx context.Context, e Event) error {
 
 // attempts is how an Event has fared at this relay.
 type attempts struct {
-	since    time.Time // when it became its camera's first
-	underWay bool
-	wait     time.Duration
-	nextAt   time.Time
+	since  time.Time // when it became its camera's first
+	wait   time.Duration
+	nextAt time.Time
 }
 
 // Run delivers the pending Events that are this relay's to send, each camera's in order, until ctx ends. It reports the outcome of each attempt.
@@ -103,7 +109,8 @@ func (s *Sender) Run(ctx context.Context, l *Ledger, ours func(waited time.Durat
 	defer s.client.CloseIdleConnections()
 	defer posting.Wait()
 	var due []Event
-	tried, outcomes, underWay := map[string]attempts{}, make(chan outcome, atOnce), 0
+	tried, underWay := map[string]attempts{}, map[string]time.Time{}
+	outcomes := make(chan outcome)
 	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; {
 		select {
 		case now := <-tick:
@@ -111,23 +118,44 @@ func (s *Sender) Run(ctx context.Context, l *Ledger, ours func(waited time.Durat
 			due, tried = nil, map[string]attempts{}
 			for _, e := range l.Pending() {
 				a := cmp.Or(before[e.ID], attempts{since: now})
-				if tried[e.ID] = a; !a.underWay && now.After(a.nextAt) && ours(now.Sub(a.since)) {
+				if tried[e.ID] = a; underWay[e.ID].IsZero() && now.After(a.nextAt) && ours(now.Sub(a.since)) {
 					due = append(due, e)
 				}
 			}
+			// Those that have failed least go first.
+			slices.SortStableFunc(due, func(a, b Event) int {
+				x, y := tried[a.ID], tried[b.ID]
+				return cmp.Or(cmp.Compare(x.wait, y.wait), x.nextAt.Compare(y.nextAt))
+			})
 		case o := <-outcomes:
 			wait := min(max(2*tried[o.ID].wait, firstWait), longestWait)
-			tried[o.ID], underWay = attempts{since: tried[o.ID].since, wait: wait, nextAt: time.Now().Add(wait)}, underWay-1
+			tried[o.ID] = attempts{since: tried[o.ID].since, wait: wait, nextAt: time.Now().Add(wait)}
+			delete(underWay, o.ID)
 			if report(o.err); o.err == nil {
 				o.Done = time.Now().UnixMilli()
 				l.Merge(o.Event)
 			}
 		case <-ctx.Done():
 		}
-		for ; len(due) > 0 && underWay < atOnce; due, underWay = due[1:], underWay+1 {
+		for room := atOnce - recent(underWay); len(due) > 0 && room > 0; due, room = due[1:], room-1 {
 			e := due[0]
-			tried[e.ID] = attempts{since: tried[e.ID].since, underWay: true, wait: tried[e.ID].wait}
-			posting.Go(func() { outcomes <- outcome{e, s.post(ctx, e)} })
+			underWay[e.ID] = time.Now()
+			posting.Go(func() {
+				select {
+				case outcomes <- outcome{e, s.post(ctx, e)}:
+				case <-ctx.Done():
+				}
+			})
 		}
 	}
+}
+
+// recent counts the requests that are not yet slow, given when each began.
+func recent(underWay map[string]time.Time) (n int) {
+	for _, began := range underWay {
+		if time.Since(began) < slowAfter {
+			n++
+		}
+	}
+	return n
 }

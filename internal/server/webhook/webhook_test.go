@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -134,24 +135,22 @@ func TestALedgerIsBoundedAndCopiedInBatches(t *testing.T) {
 	if !maps.Equal(follower.events, l.events) {
 		t.Errorf("a copy has %d events", len(follower.events))
 	}
-	if n := l.Prune(at(60).Add(GiveUpAfter)); n != MostEvents || len(l.Pending()) > 0 {
+	if n := l.prune(at(60).Add(GiveUpAfter)); n != MostEvents || len(l.Pending()) > 0 {
 		t.Errorf("after a day it gave up %d", n)
 	}
-	if l.Prune(at(61).Add(GiveUpAfter + keepAbsent)); len(l.events)+len(l.changed)+len(l.last) > 0 {
+	if l.prune(at(61).Add(GiveUpAfter + keepAbsent)); len(l.events)+len(l.changed)+len(l.last) > 0 {
 		t.Errorf("after a week it has %d events", len(l.events))
 	}
 }
 
 func TestAFileOfVersion1OpensWhole(t *testing.T) {
 	l, again, directory := NewLedger(1), NewLedger(2), t.TempDir()
-	testkit.Must(OpenFile("testdata", l))
-	if err := testkit.Must(OpenFile(directory, l)).Save(); err != nil {
+	if err := cmp.Or(NewFile("testdata", l).Load(), NewFile(directory, l).Save(), NewFile(directory, again).Load()); err != nil {
 		t.Fatal(err)
 	}
-	testkit.Must(OpenFile(directory, again))
 	if want := map[string]Event{
-		"evt_1": {"evt_1", Up, at(0).UnixMilli(), Data{Camera: "drone", Relay: "https://a", Publisher: "main"}, at(0).UnixMilli() + 100},
-		"evt_2": {"evt_2", Down, at(60).UnixMilli(), Data{Camera: "drone", Reason: "no relay has a picture from it", Previous: Up}, 0},
+		"evt_1": {"evt_1", Up, at(0).UnixMilli(), Data{Camera: "drone", Relay: "https://a", Publisher: "main"}, at(0).UnixMilli() + 100, 0, again.run, 0},
+		"evt_2": {"evt_2", Down, at(60).UnixMilli(), Data{Camera: "drone", Reason: "no relay has a picture from it", Previous: Up}, 0, 0, again.run, 0},
 	}; !maps.Equal(again.events, want) {
 		t.Errorf("it has %v", again.events)
 	}

@@ -1,0 +1,97 @@
+package server_test
+
+import (
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/server/overview"
+	"github.com/steadycast/steadycast/lab/footage"
+)
+
+func TestTheListOfViewersNamesARelayThatItLacks(t *testing.T) {
+	f := newFirm(t)
+	relays := f.cluster()
+	list := func() overview.ViewerList {
+		return get[overview.ViewerList](relays[0].url+"/api/viewers", f.token(token.Everything))
+	}
+	eventually(t, "it is complete", func() bool { return list().Complete })
+	relays[2].Close()
+	if got := list(); got.Complete || !slices.Contains(got.Unreached, session.Address(relays[2].url)) {
+		t.Errorf("it is %+v", got)
+	}
+}
+
+func TestARelayThatHasNotFoundItsClusterDoesNotSpeakForIt(t *testing.T) {
+	f := newFirm(t)
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	lost, owner := f.start(server.Config{NATS: []string{silent.Addr().String()}}), f.lone()
+	f.publish(owner, "drone", footage.Pipeline())
+	var location string
+	eventually(t, "a session", func() bool {
+		location = call("POST", owner.url+"/whep/drone", f.token(watching("*")), offer("player")).Header.Get("Location")
+		return location != ""
+	})
+	for end := time.Now().Add(6 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) { // for 5 s any relay doubts
+		if got := call("DELETE", lost.url+location, f.token(watching("*")), ""); got.StatusCode != http.StatusServiceUnavailable {
+			t.Fatalf("another's session gets %s", got.Status)
+		}
+	}
+	if view := f.overview(lost); view.Complete || view.KnowsAll || !f.overview(owner).Complete {
+		t.Errorf("its view is %+v", view)
+	}
+}
+
+func TestARelayThatAnotherHearsIsNotRemoved(t *testing.T) {
+	f := newFirm(t)
+	hub := f.start(beside(server.Config{}))
+	far := f.start(beside(server.Config{}, hub))
+	f.awaitCluster()
+	// It has no NATS, cannot dial the far one, and cannot be dialled.
+	view := new(blinkers)
+	view.hide(far)
+	near := f.start(server.Config{Peers: []string{hub.url}, URL: "http://" + settledAddress(t), Lab: server.Lab{HTTP: view}})
+	var got response
+	eventually(t, "it has been told of the far one", func() bool {
+		got = call("DELETE", "http://"+near.Addrs().HTTP+"/api/relay?relay="+far.url, f.token(token.Everything), "")
+		return got.StatusCode != http.StatusNotFound
+	})
+	if got.StatusCode != http.StatusConflict {
+		t.Errorf("the removal gets %s %s", got.Status, got.body)
+	}
+}
+
+func TestACameraThatAnEdgeCannotForwardIsNotDenied(t *testing.T) {
+	f := newFirm(t)
+	shore := f.whenReady(f.start(server.Config{StateDir: t.TempDir(), Advertise: []string{settledAddress(t)}})) // no video gets there
+	ship := f.edge(token.Grant{Edge: "ship", Publish: []string{"crane"}}, shore.url, 1)
+	ship.publish("private")
+	ship.awaitList(true, "private")
+	eventually(t, "with nothing to forward, the cluster is sure", func() bool { return f.isSure(shore) })
+	ship.publish("crane")
+	eventually(t, "the cluster says that it does not know", func() bool {
+		return !get[struct{ Complete bool }](shore.url+"/api/cameras", f.token(watching("*"))).Complete && f.playerGets(shore, "crane") == http.StatusServiceUnavailable
+	})
+}
+
+func TestAnEdgesCompleteListIsNoOlderThanTheClusters(t *testing.T) {
+	f := newFirm(t)
+	shore := f.shore()
+	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"*"}}, shore.url, 1)
+	ship.awaitList(true)
+	f.publish(shore, "mast", footage.Pipeline())
+	time.Sleep(6 * time.Second) // in which nobody asks
+	if list := get[struct {
+		Cameras  []struct{}
+		Complete bool
+	}](ship.relays[0].url+"/api/cameras", ship.crew()); list.Complete && len(list.Cameras) == 0 {
+		t.Error("a complete list lacks a camera that has been live for 6 s")
+	}
+}

@@ -1,0 +1,96 @@
+// Package memberfile keeps what a relay knows of its cluster's members and edges, so that this outlives a restart of them all.
+package memberfile
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/server/durable"
+	"github.com/steadycast/steadycast/internal/server/overview"
+)
+
+const (
+	// fileName has the format's version in it, so that no version overwrites another's.
+	fileName = "members-1.json"
+	// Word that only repeats what is saved is saved again once it is later by refreshAfter.
+	refreshAfter = time.Minute
+)
+
+// Known is what a relay knows at one time, from which all its ages count back.
+type Known struct {
+	At      time.Time
+	Relays  []cluster.Record
+	Edges   []cluster.EdgeWord
+	Reports []overview.Edge
+}
+
+// entry is one of those. The file is a JSON list of them.
+type entry struct {
+	Saved  int64             `json:"saved"` // Unix milliseconds
+	Relay  *cluster.Record   `json:"relay,omitempty"`
+	Edge   *cluster.EdgeWord `json:"edge,omitempty"`
+	Report *overview.Edge    `json:"report,omitempty"`
+}
+
+// File is the durable.Copy.
+type File struct {
+	file    durable.File
+	recall  func(k Known, whole bool)
+	current func() *Known
+	saved   map[string]int64 // when each fact last held
+}
+
+// New returns the one in a directory. It is loaded into recall, and saved from current, unless that gives nil.
+func New(directory string, recall func(k Known, whole bool), current func() *Known) *File {
+	return &File{file: durable.File{Path: filepath.Join(directory, fileName)}, recall: recall, current: current}
+}
+
+// Load recalls each entry that is whole, older by the time since it was saved.
+func (f *File) Load() error {
+	entries, err := durable.ReadList[entry](&f.file, "saved")
+	k := Known{At: time.Now()}
+	for _, e := range entries {
+		switch since := max(0, k.At.UnixMilli()-e.Saved); {
+		case e.Relay != nil:
+			e.Relay.AgeMs += since
+			k.Relays = append(k.Relays, *e.Relay)
+		case e.Edge != nil:
+			e.Edge.AgoMs += since
+			k.Edges = append(k.Edges, *e.Edge)
+		case e.Report != nil:
+			e.Report.HeardMs += since
+			k.Reports = append(k.Reports, *e.Report)
+		}
+	}
+	f.recall(k, err == nil)
+	return err
+}
+
+// Save replaces the file, if there is news.
+func (f *File) Save() error {
+	k := f.current()
+	if k == nil {
+		return nil
+	}
+	at, entries, facts := k.At.UnixMilli(), durable.Records[entry]{}, map[string]int64{}
+	for _, r := range k.Relays {
+		entries, facts[fmt.Sprintln("relay", r.Address, r.Standing)] = append(entries, entry{Saved: at, Relay: &r}), at-r.AgeMs
+	}
+	for _, e := range k.Edges {
+		entries, facts[fmt.Sprintln("edge", e.Pass)] = append(entries, entry{Saved: at, Edge: &e}), at-e.AgoMs
+	}
+	for _, r := range k.Reports {
+		entries, facts[fmt.Sprintln("report", r.Name, r.Relay)] = append(entries, entry{Saved: at, Report: &r}), at-r.HeardMs
+	}
+	if f.saved != nil && maps.EqualFunc(facts, f.saved, func(a, b int64) bool { return max(a-b, b-a) < refreshAfter.Milliseconds() }) {
+		return nil
+	}
+	err := durable.WriteList(&f.file, entries)
+	if err == nil {
+		f.saved = facts
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/server/memberfile"
+)
+
+// openMembers tells the relay of the members and edges that the last process knew, before anybody is served.
+func (s *Server) openMembers() {
+	// --peers names relays that know the rest. With only NATS, nothing but the disk tells of a member that is silent.
+	forgetful := (s.state.lost || s.state.dir != "") && len(s.namedPeers) == 0 && s.config.clustered()
+	_ = s.endpoint.Do(s.life, func(units.Instant) { s.relay.Cluster().SetForgetful(forgetful) }) // it fails only as the relay stops
+	if s.state.dir == "" {
+		return
+	}
+	file := memberfile.New(filepath.Join(s.state.dir, "members"), s.recallMembers, s.noteMembers)
+	s.state.members = s.keepOnDisk("members", file, 500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(s.life, diskPatience)
+	defer cancel()
+	s.state.members.AwaitLoad(ctx)
+}
+
+func (s *Server) recallMembers(known memberfile.Known, whole bool) {
+	for _, e := range known.Reports {
+		s.edges.hear(known.At.Add(-time.Duration(e.HeardMs)*time.Millisecond), e)
+	}
+	_ = s.endpoint.Do(s.life, func(now units.Instant) {
+		node := s.relay.Cluster()
+		if node.RecallEdgeWords(now, known.Edges); s.config.clustered() {
+			node.Merge(now, now, known.Relays)
+		}
+		if whole {
+			node.SetForgetful(false)
+		}
+	})
+}
+
+// noteMembers returns what the relay knows or, once its loops have stopped, what it last knew. That may be nil.
+func (s *Server) noteMembers() *memberfile.Known {
+	known, err := ask(s.life, s, func(r *relay.Relay, now units.Instant) *memberfile.Known {
+		return &memberfile.Known{At: time.Now(), Relays: r.Cluster().Records(now)[1:], Edges: r.Cluster().EdgeWords(now)}
+	})
+	if err == nil {
+		known.Reports = s.edges.list(known.At)
+		s.state.known.Store(known)
+	}
+	return s.state.known.Load()
+}
+
+// saveMembers returns once an operator's word is on the disk, or that has failed, which raises the alert.
+func (s *Server) saveMembers(ctx context.Context) {
+	if s.state.members != nil {
+		ctx, cancel := context.WithTimeout(ctx, peerPatience/2)
+		defer cancel()
+		_ = s.state.members.Flush(ctx)
+	}
+}

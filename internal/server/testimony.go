@@ -1,0 +1,183 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/server/overview"
+	"github.com/steadycast/steadycast/internal/server/webhook"
+)
+
+const (
+	testimonyPath, takeEventsPath = "/peer/sightings", "/peer/sightings/take"
+	// A judge that cannot ask a relay has so many others ask it.
+	goBetweens = 2
+)
+
+// testimony is what a relay tells another for the sake of webhooks. One that sends none still has Sightings.
+type testimony struct {
+	Sightings []webhook.Sighting `json:"sightings,omitempty"`
+	Judges    bool               `json:"judges"`
+	// Unheard are the relays that were missing from its last Round, or from that of the relay which it follows.
+	Unheard []session.Address `json:"unheard,omitempty"`
+	webhook.Batch
+}
+
+// hear merges a peer's ledger into this relay's, and returns what else it said. It asks through another relay, or through that peer itself.
+func (s *Server) hear(ctx context.Context, peer, through session.Address, sightings bool) (t testimony, answered bool) {
+	w := s.webhooks
+	for t.More = true; t.More; {
+		w.mu.Lock()
+		cursor := w.cursors[peer]
+		w.mu.Unlock()
+		parameters := url.Values{"sightings": {strconv.FormatBool(sightings)}, "run": {strconv.FormatUint(cursor.Run, 10)}, "serial": {strconv.FormatUint(cursor.Serial, 10)}}
+		if through != peer {
+			parameters.Set("of", string(peer))
+		}
+		t = testimony{}
+		if s.askPeerWithin(ctx, 2*peerPatience, through, testimonyPath, parameters, &t) != nil {
+			return t, false
+		}
+		w.ledger.Merge(t.Events...)
+		w.mu.Lock()
+		w.cursors[peer] = t.Next
+		w.mu.Unlock()
+	}
+	return t, true
+}
+
+// ways returns through whom to ask a peer in this Round. Were a judge blind to a relay that the others hear,
+// that relay would judge too, and each of the two would keep undoing the other's events.
+func (w *webhooks) ways(peer session.Address) []session.Address {
+	ways := []session.Address{peer}
+	if slices.Contains(w.silent, peer) {
+		for i := range min(goBetweens, len(w.answering)) {
+			ways = append(ways, w.answering[i*(len(w.answering)-1)]) // the first and the last, which are least likely to share a cut
+		}
+	}
+	return ways
+}
+
+// askForSightings asks every member. As for a 404, one that said goodbye and refuses connections is accounted for.
+func (s *Server) askForSightings() webhook.Round {
+	w, round, snapshot := s.webhooks, webhook.Round{Began: time.Now()}, s.sample.Load().snapshot
+	var mu sync.Mutex
+	var answering []session.Address
+	peers, heard := s.knownAddresses(), map[session.Address]bool{}
+	eachAtOnce(peers, func(_ int, peer session.Address) {
+		eachAtOnce(w.ways(peer), func(_ int, through session.Address) {
+			t, answered := s.hear(s.life, peer, through, true)
+			mu.Lock()
+			defer mu.Unlock()
+			if answered && through == peer {
+				answering = append(answering, peer)
+			}
+			if answered && !heard[peer] {
+				round.Sightings, heard[peer] = append(round.Sightings, t.Sightings...), true
+			}
+		})
+	})
+	silent := slices.DeleteFunc(peers, func(peer session.Address) bool { return heard[peer] || slices.Contains(snapshot.Down, peer) })
+	slices.Sort(answering)
+	w.silent, w.answering = slices.Clone(silent), answering
+	w.setUnheard(w.silent)
+	own, fresh := s.sightings()
+	if round.Sightings = append(round.Sightings, own...); !fresh {
+		silent = append(silent, s.addrs.URL)
+	}
+	switch {
+	case len(silent) == 1:
+		round.Doubt = fmt.Sprintf("%s does not answer", silent[0])
+	case len(silent) > 1:
+		round.Doubt = fmt.Sprintf("%d relays do not answer", len(silent))
+	case !snapshot.KnowsAll:
+		round.Doubt = fmt.Sprintf("%s may not know all the others", s.addrs.URL)
+	}
+	return round
+}
+
+// sightings returns this relay's, unless its loops have stopped giving samples.
+func (s *Server) sightings() (_ []webhook.Sighting, fresh bool) {
+	latest := s.sample.Load()
+	if time.Since(latest.at) > time.Second+loopPatience {
+		return nil, false
+	}
+	return slices.Collect(maps.Values(latest.sightings)), true
+}
+
+func (sm *sample) cameras() []overview.Camera {
+	return overview.Merge([]overview.Report{{Relay: overview.Relay{Load: sm.snapshot.Load}, Sources: sm.snapshot.Sources}}, 0).Cameras
+}
+
+// forwarders returns the edge that publishes each camera here, or "" if only the camera itself does.
+func (ss *sessions) forwarders() map[string]string {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	edges := map[string]string{}
+	for _, r := range ss.byID {
+		if r.request.Role == session.Publish {
+			edges[r.request.Camera] = max(edges[r.request.Camera], r.request.Edge)
+		}
+	}
+	return edges
+}
+
+func (s *Server) ownTestimony(ctx context.Context, parameters url.Values) (any, *problem) {
+	var t testimony
+	if of := session.Address(parameters.Get("of")); of != "" {
+		if parameters.Del("of"); !lists(s.knownPeers(), of) || s.askPeer(ctx, of, testimonyPath, parameters, &t) != nil {
+			return nil, refuse(http.StatusServiceUnavailable, "that relay does not answer this one either")
+		}
+		return t, nil
+	}
+	if own, fresh := s.sightings(); !fresh {
+		return nil, stuck
+	} else if parameters.Get("sightings") == "true" {
+		t.Sightings = own
+	}
+	if w := s.webhooks; w != nil {
+		t.Judges, t.Batch = w.role.Load() == judge, w.ledger.Changes(webhook.Cursor{Run: unsigned(parameters, "run"), Serial: unsigned(parameters, "serial")})
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		t.Unheard = w.unheard
+	}
+	return t, nil
+}
+
+func (s *Server) takeBackEvents(ctx context.Context, peers []session.Address) {
+	eachAtOnce(peers, func(_ int, peer session.Address) { s.takeEvents(ctx, peer, nil) })
+}
+
+func (s *Server) takeEvents(ctx context.Context, from session.Address, _ url.Values) (taken bool) {
+	if s.webhooks != nil {
+		_, taken = s.hear(ctx, from, from, false)
+	}
+	return taken
+}
+
+// handOnEvents asks every peer to copy the ledger, and returns once two have, or all that will.
+func (s *Server) handOnEvents(ctx context.Context, peers []session.Address) {
+	if s.webhooks == nil {
+		return
+	}
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	var copies atomic.Int32
+	eachAtOnce(peers, func(_ int, peer session.Address) {
+		if s.askToTake(ctx, peer, takeEventsPath, url.Values{}) && copies.Add(1) == 2 {
+			enough()
+		}
+	})
+	if waiting := len(s.webhooks.ledger.Pending()); waiting > 0 && copies.Load() == 0 {
+		s.log.Warn("no other relay has taken the webhooks that are waiting; they are sent if this one starts again with its state", "cameras", waiting)
+	}
+}
