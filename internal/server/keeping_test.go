@@ -198,7 +198,7 @@ func TestRelaysThatCanWriteNowhereRaiseTheAlertAndDoNotClaimToKnowTheMembers(t *
 		c.BusRoutes = append(c.BusRoutes, f.start(c).Addrs().Bus)
 	}
 	f.awaitCluster()
-	if r := f.relays[0]; !f.isUnsure(r) || r.metric("steadycast_state_unsaved") != 1 {
+	if r := f.relays[0]; !f.isUnsure(r) || r.metric("state_unsaved") != 1 {
 		t.Error("it is sure, or raises no alert")
 	}
 	c.Listen, c.StateHome = settledAddress(t), stateHome(t.TempDir())
@@ -210,5 +210,5 @@ func TestAHistoryThatCannotBeSavedRaisesTheAlert(t *testing.T) {
 	f, dir := newFirm(t), t.TempDir()
 	f.write(filepath.Join(dir, "history"))
 	r := f.start(server.Config{StateDir: dir, Admin: "127.0.0.1:0"})
-	eventually(t, "the alert", func() bool { return r.metric("steadycast_state_unsaved") == 1 })
+	eventually(t, "the alert", func() bool { return r.metric("state_unsaved") == 1 })
 }
