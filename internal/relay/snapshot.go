@@ -190,7 +190,7 @@ func (r *Relay) Viewers() []ViewerState {
 }
 
 func (w *watcher) viewerState() ViewerState {
-	status, wanted := w.status(), w.feed.Cap()
+	status, wanted := w.feed.AsMeasured(w.status()), w.feed.Cap()
 	if status.Why == control.Best && status.Layer != media.NoLayer {
 		wanted = status.Layer
 	}

@@ -49,6 +49,7 @@ func (d *demo) handler() http.Handler {
 	})
 	mux.HandleFunc("GET /static/{version}/player/aliases.js", d.serveAliases)
 	mux.HandleFunc("GET /api/", d.askRelay)
+	mux.HandleFunc("DELETE /api/relay", d.askRelay)
 
 	mux.Handle("GET /page/", http.FileServerFS(page))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/demo.html") })

@@ -48,11 +48,9 @@ async function remove({ address }) {
 }
 
 function health(relay) {
-  if (relay.retired) return tinted('faint', '● Retired');
-  if (relay.error) {
-    const button = el('button', { 'data-key': relay.address, 'aria-label': `Remove ${host(relay.address)}`, onclick: () => remove(relay) }, 'Remove');
-    return el('span', {}, el('span', { className: 'bad', title: relay.error }, '● No answer '), button);
-  }
+  const button = el('button', { 'data-key': relay.address, 'aria-label': `Remove ${host(relay.address)}`, onclick: () => remove(relay) }, 'Remove');
+  if (relay.retired) return el('span', {}, tinted('faint', '● Retired '), button);
+  if (relay.error) return el('span', {}, el('span', { className: 'bad', title: relay.error }, '● No answer '), button);
   if (relay.draining) return tinted('fair', '● Draining');
   if (relay.isolated) return tinted('fair', '● Hears no peer');
   return relay.ready ? tinted('good', '● Ready') : tinted('fair', '● Not ready');
@@ -165,7 +163,9 @@ const nameOf = (viewer) => viewer.name || viewer.remote;
 function showViewers({ viewers, total }) {
   const isChosen = (v) => v.relay === chosen?.relay && v.session === chosen?.session;
   const choose = async (viewer) => {
-    chosen = viewer;
+    chosen = { ...viewer, history: [] };
+    byId('why').replaceChildren();
+    drawPlots([], 0);
     showViewers({ viewers, total });
     await showChosen();
     byId('viewer').scrollIntoView({ block: 'nearest', behavior: 'smooth' });
@@ -189,14 +189,25 @@ async function showChosen() {
   if (!chosen) return;
   byId('viewer').hidden = false;
   byId('who').textContent = `${nameOf(chosen)} watching ${chosen.camera}: the last two minutes`;
+  const asked = chosen;
+  let why;
   try {
-    const viewer = await api(`/api/viewer?${new URLSearchParams({ relay: chosen.relay, session: chosen.session })}`);
-    byId('why').replaceChildren(layerName(viewer.layer), `: ${viewer.reason}.`);
-    drawPlots(viewer.history ?? [], viewer.history?.at(-1)?.at);
-  } catch (error) {
-    byId('why').textContent = error.message;
+    const viewer = await api(`/api/viewer?${new URLSearchParams({ relay: asked.relay, session: asked.session })}`);
+    Object.assign(asked, { history: viewer.history ?? [], heard: performance.now() });
+    why = [layerName(viewer.layer), `: ${viewer.reason}.`];
+  } catch ({ status, message }) {
+    const words = { 404: 'This session has ended.', 503: `Its relay, ${host(asked.relay)}, does not answer.` }[status];
+    why = [tinted('bad', words ? `${words} If the viewer has moved to another relay, choose them again in the list.` : message)];
   }
+  if (asked !== chosen) return;
+  byId('why').replaceChildren(...why);
+  drawPlots(asked.history, asked.history.at(-1)?.at + performance.now() - asked.heard);
 }
+
+byId('unchoose').onclick = () => {
+  chosen = undefined;
+  byId('viewer').hidden = true;
+};
 
 /** Nothing on the page is known to hold any longer. */
 function showStale(error) {
@@ -222,7 +233,7 @@ function showPages({ fleet, relays, next }) {
 
 async function refresh() {
   const page = { relays: MAX_RELAYS, after: afters.at(-1) };
-  const [name, camera] = [byId('name').value, byId('camera').value];
+  const [name, camera] = [byId('name').value.trim(), byId('camera').value.trim()];
   const filter = new URLSearchParams({ name, camera, limit: 50, ...(!name && !camera && page) });
   const [cluster, viewers] = await Promise.all([
     api(`/api/cluster?${new URLSearchParams({ ...page, cameras: MAX_ROWS, limit: 0 })}`), api(`/api/viewers?${filter}`), showChosen(),

@@ -106,7 +106,7 @@ export async function api(path, relay = relays[0], method = 'GET') {
     passOver(relay);
     throw new Error(`No answer from ${relay}. Still trying.`);
   }
-  if (response.status >= 500) passOver(relay);
+  if (response.status >= 500 && !path.startsWith('/api/viewer?')) passOver(relay); // that failure is of the viewer's relay
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   plainHTTP ||= Boolean(body.plain_http);
   return body;

@@ -98,7 +98,7 @@ func (vs Viewers) One(id session.ID) (Viewer, bool) {
 	return v, ok
 }
 
-// Filter picks the viewers whose camera and name contain its own, in either case.
+// Filter picks the viewers whose camera and name contain its own, in either case. One with no name goes by its address.
 type Filter struct {
 	Camera, Name string
 	Limit        int
@@ -127,7 +127,7 @@ func (vs Viewers) Count(f Filter) (n int) {
 }
 
 func (f Filter) matches(v Viewer) bool {
-	return contains(v.Camera, f.Camera) && contains(v.Name, f.Name)
+	return contains(v.Camera, f.Camera) && contains(cmp.Or(v.Name, v.Remote.String()), f.Name)
 }
 
 func contains(text, part string) bool {
