@@ -37,7 +37,7 @@ func TestAnInspectorChoosesADelayedPictureAndItIsNeverCalledLive(t *testing.T) {
 	}
 
 	b.press("d")
-	b.await(`!players()[0].delay && !players()[0].state.shown && part('offer').checkVisibility() && !/delayed/.test(location.hash)`)
+	b.await(`!players()[0].delay && players()[0].state.shown && !players()[0].state.moving && part('offer').checkVisibility() && !/delayed/.test(location.hash)`)
 }
 
 func TestWithoutTheOperatorsLeaveAPictureStaysLive(t *testing.T) {

@@ -4,7 +4,7 @@ import { captions } from './telemetry.js';
 const WORDS = { capture: ['', ''], arrival: ['captured some time before ', 'before_'], recorded: ['a recording, played at ', 'played_'] };
 
 /** Returns a frame as a PNG file, with its camera and what is known of its time in the name and in a strip below. */
-export async function still(camera, { image, basis = 'arrival', delayed = false, publisher, earliest, drawn = Date.now(), remark = '', ...frame }) {
+export async function still(camera, { image, basis = 'arrival', delayed = false, publisher, earliest, drawn = Date.now(), remark = '', suffix = '', ...frame }) {
   const time = new Date(basis === 'arrival' ? drawn : earliest).toISOString(); // "before" needs the latest that it can have been
   const [words, prefix] = WORDS[basis];
   const late = delayed ? `   DELAYED ${((drawn - earliest) / 1000).toFixed(1)} s` : '';
@@ -21,7 +21,7 @@ export async function still(camera, { image, basis = 'arrival', delayed = false,
   pen.fillText(`${camera}   ${words}${time}${late}${publisher ? `   from ${publisher}` : ''}${remark && `   ${remark}`}`, strip / 2, height + strip / 2, width - strip);
   lines.forEach((line, i) => pen.fillText(line, strip / 2, height + strip * (i + 1.5), width - strip));
   const png = await new Promise((resolve) => canvas.toBlob(resolve));
-  return new File([png], `${camera}_${prefix}${time.replaceAll(':', '')}${delayed ? '_delayed' : ''}.png`, { type: 'image/png' });
+  return new File([png], `${camera}_${prefix}${time.replaceAll(':', '')}${delayed ? '_delayed' : ''}${suffix}.png`, { type: 'image/png' });
 }
 
 function wrap(pen, texts, width) {

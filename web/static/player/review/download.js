@@ -8,6 +8,7 @@ import { fetchWithToken } from '../http.js';
  * @typedef {object} Line How the player is connected at this moment.
  * @property {string} [session] Its address. There is none between two relays.
  * @property {string} token
+ * @property {string[]} [relays] Whom to ask in turn, once it has stopped watching the camera.
  *
  * @typedef {object} Description The header Steadycast-Still: see docs/stills.md.
  * @property {{values: object, age_ms: number}} [telemetry]
@@ -25,7 +26,7 @@ import { fetchWithToken } from '../http.js';
  * @typedef {object} Order
  * @property {string} camera
  * @property {{run: number, timestamp?: number, height: number}} frame
- * @property {() => Line} line Throws if the player has stopped.
+ * @property {() => Line} line Throws if there is no use in going on.
  * @property {boolean} [best]
  * @property {AbortSignal} [signal]
  * @property {(loaded: number, total: number) => void} [onProgress]
@@ -56,16 +57,17 @@ export class Download {
   async finish() {
     const { line, signal } = this.#order;
     let trouble = 'no relay answers';
-    while (!this.#stalled()) {
+    for (let tries = 0; !this.#stalled();) {
       signal?.throwIfAborted();
-      const { session, token } = line();
+      const { session, token, relays } = line();
+      const relay = session?.split('/session/')[0] ?? relays?.[tries++ % relays.length];
       try {
-        if (session) return await this.#ask(session, token);
+        if (relay) return await this.#ask(relay, session, token);
       } catch (error) {
         if (error instanceof Refusal && ![429, 503].includes(Number(error.cause))) throw error;
         if (error instanceof Refusal) trouble = error.message;
       }
-      await new Promise((resolve) => setTimeout(resolve, line().session === session && session && !signal?.aborted ? RETRY_AFTER : LOOK_EVERY));
+      await new Promise((resolve) => setTimeout(resolve, line().session === session && relay && !signal?.aborted ? RETRY_AFTER : LOOK_EVERY));
     }
     throw new Error(trouble);
   }
@@ -75,12 +77,13 @@ export class Download {
   }
 
   /**
-   * @param {string} session
+   * @param {string} relay
+   * @param {string | undefined} session
    * @param {string} token
    */
-  async #ask(session, token) {
+  async #ask(relay, session, token) {
     const { camera, frame: { run, timestamp, height }, line, best, signal, onProgress } = this.#order;
-    const [relay, key] = session.split('/session/');
+    const beside = session ? `&session=${session.split('/session/')[1]}` : '';
     const asking = new AbortController();
     const watch = setInterval(() => { // a relay that is paused or cut off closes no connection
       try {
@@ -90,7 +93,7 @@ export class Download {
       }
     }, LOOK_EVERY);
     try {
-      const url = `${relay}/api/still/${camera}?run=${run}&timestamp=${timestamp}&session=${key}${best ? '&quality=best' : ''}`;
+      const url = `${relay}/api/still/${camera}?run=${run}&timestamp=${timestamp}${beside}${best ? '&quality=best' : ''}`;
       const headers = this.#loaded ? { Range: `bytes=${this.#loaded}-`, 'If-Range': `"${this.#description?.sha256}"` } : {};
       const response = await fetchWithToken(url, token, { headers, signal: asking.signal, cache: 'no-store' });
       if (!response.ok || !response.body) throw new Refusal((await response.json()).error, { cause: response.status });

@@ -43,7 +43,7 @@ export class Review {
   /**
    * @param {ShadowRoot} root
    * @param {() => Promise<Past>} source
-   * @param {() => import('./download.js').Line} line
+   * @param {(camera: string) => () => import('./download.js').Line} line
    * @param {() => void} onChange Is called in the task that changes which frame is held, if any.
    */
   constructor(root, source, line, onChange) {
@@ -103,6 +103,7 @@ export class Review {
     const hold = this.#hold;
     this.#hold = this.#holding = undefined;
     if (!hold) return;
+    this.stills.follow();
     clearInterval(hold.timer);
     hold.cursor.close();
     this.#canvas.width = this.#canvas.height = 0;
@@ -191,6 +192,7 @@ export class Review {
     const pen = this.#canvas.getContext('2d', { alpha: false });
     if (picture instanceof ImageData) pen?.putImageData(picture, 0, 0);
     else pen?.drawImage(picture, 0, 0);
+    this.stills.follow(this.held);
     this.#caption();
     this.#onChange();
   }

@@ -53,6 +53,12 @@ const apart = ({ offset = 0 }) => `${Math.abs(offset / 1000).toFixed(2)} s ${off
  */
 const fileOf = (camera, shot) => still(camera, { ...shot, remark: shot.offset ? `nearest keyframe, ${apart(shot)} the frame chosen` : '' });
 
+/**
+ * Names a frame, on whichever layer.
+ * @param {Pick<Frame, 'run' | 'timestamp'>} frame
+ */
+const nameOf = ({ run, timestamp }) => `${run} ${timestamp}`;
+
 /** One player's stills: it fetches them in turn, and says how that goes. */
 export class Stills {
   #parts;
@@ -64,10 +70,16 @@ export class Stills {
   #stop = new AbortController();
   /** @type {number | undefined} */
   #timer;
+  /** @type {Set<string>} The frames whose files are on their way. */
+  #saving = new Set();
+  /** @type {{frame: string, sharp: Shot} | undefined} The last that came, while others wait their turn. */
+  #last;
+  #held = '';
+  #claimed = ''; // the frame that is said to be shown
 
   /**
    * @param {Record<string, HTMLElement>} parts
-   * @param {() => Line} line
+   * @param {(camera: string) => () => Line} line
    * @param {(shot: Shot) => void} onSharp Is given each that is of the very frame.
    */
   constructor(parts, line, onSharp) {
@@ -82,6 +94,15 @@ export class Stills {
   }
 
   /**
+   * Takes the frame that is held, if any. What was said of another's sharpness goes.
+   * @param {Pick<Frame, 'run' | 'timestamp'>} [held]
+   */
+  follow(held) {
+    this.#held = held ? nameOf(held) : '';
+    if (this.#claimed && this.#claimed !== this.#held) this.#say('');
+  }
+
+  /**
    * Fetches a sharp shot in its turn, and says nothing.
    * @param {string} camera
    * @param {Shot} shot
@@ -91,8 +112,15 @@ export class Stills {
     if (shot.of && !options.best) return shot;
     if (this.#waiting >= MOST_WAITING) throw new Error(`${MOST_WAITING} are on their way already`);
     this.#waiting++;
-    const sharp = this.#turn.then(() => (onStart(), sharpen(shot, { ...options, camera, line: this.#line })));
-    this.#turn = sharp.catch(() => {}).finally(() => this.#waiting--);
+    const [frame, line] = [nameOf(shot), this.#line(camera)];
+    const sharp = this.#turn.then(async () => {
+      onStart();
+      if (options.best || this.#last?.frame !== frame) this.#last = { frame, sharp: await sharpen(shot, { ...options, camera, line }) };
+      return this.#last.sharp;
+    });
+    this.#turn = sharp.catch(() => {}).finally(() => {
+      if (!--this.#waiting) this.#last = undefined;
+    });
     return sharp;
   }
 
@@ -115,6 +143,9 @@ export class Stills {
    * @param {boolean} save
    */
   async take(camera, shot, save) {
+    const frame = nameOf(shot);
+    if (save && this.#saving.has(frame)) return;
+    if (save) this.#saving.add(frame);
     const fetching = (/** @type {number | undefined} */ share) => {
       const more = this.#waiting > 1 ? ` (${this.#waiting - 1} more to come)` : '';
       this.#say(`${share === undefined ? 'Asking the camera for' : 'Fetching'} a sharp still${more}`, true, share);
@@ -126,11 +157,19 @@ export class Stills {
       failure = `No sharp still: ${/** @type {Error} */ (error).message}.`;
     }
     if (sharp.of && !sharp.offset) this.#onSharp(sharp);
-    if (save || sharp.offset) saveFile(await fileOf(camera, sharp));
+    if (save) this.#saving.delete(frame);
+    if (save && failure) saveFile(await still(camera, { ...shot, suffix: '_as_shown' })); // its player may be gone, and the message with it
+    else if (save || sharp.offset) saveFile(await fileOf(camera, sharp));
     const size = `${sharp.image.width}×${sharp.image.height}`;
+    const merit = sharp.of === 'source' ? 'the camera’s own size' : 'the sharpest that is kept of this frame';
     if (failure) this.#say(save ? `${failure} Saved as shown, ${size}.` : failure);
     else if (sharp.offset) this.#say(`This camera keeps no stills. Saved its nearest keyframe, ${size}, which is ${apart(sharp)} the frame you chose.`);
-    else this.#say(`${save ? 'Saved' : 'Shown'} at ${size}${sharp.of === 'source' ? ', the camera’s own size' : ', the sharpest that is kept of this frame'}.`);
+    else if (save) this.#say(`Saved at ${size}, ${merit}.`);
+    else if (frame !== this.#held) this.#say('The sharp still is of the frame that you left, not of this one.');
+    else {
+      this.#say(`Shown at ${size}, ${merit}.`);
+      this.#claimed = frame;
+    }
   }
 
   /**
@@ -139,6 +178,7 @@ export class Stills {
    */
   #say(text, busy = false, share = undefined) {
     const { sharpening, fetched, outcome } = this.#parts;
+    this.#claimed = '';
     if (outcome.textContent !== text) outcome.textContent = text;
     sharpening.hidden = !text;
     sharpening.toggleAttribute('data-busy', busy);
