@@ -126,7 +126,7 @@ function renderWall() {
     player.classList.toggle('focused', name === focused);
     player.toggleAttribute('thumbnail', name !== focused);
     if (maxLayer) player.maxLayer = maxLayer;
-    if (name !== focused && ++others > thrift.allowed) player.setAttribute('paused', 'To leave room for the main picture.');
+    if (name !== focused && ++others > thrift.allowed) player.setAttribute('paused', `To leave room for the main picture.${maxLayer === '0' ? ' Choose Auto to look for more.' : ''}`);
     else player.removeAttribute('paused');
   }
 }

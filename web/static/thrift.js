@@ -31,8 +31,9 @@ export class Thrift {
     if (seenEnough) this.#samples.shift();
 
     // A step up is the relay's proof of room for several base layers. Where
-    // there is no step up to take, trying is the only way to know.
-    const roomy = moving ? unchecked || layer > 0 || [Why.BEST, Why.CAPPED, Why.CAMERA_LINK].includes(why) : gone;
+    // there is no step up to take, trying is the only way to know. A limit on the
+    // quality hides that step, and whoever set it has no wish for such trials.
+    const roomy = moving ? unchecked || layer > 0 || [Why.BEST, Why.CAMERA_LINK].includes(why) : gone;
     this.#roomySince = roomy ? (this.#roomySince ?? now) : undefined;
 
     const playing = Math.min(this.allowed, others);

@@ -18,6 +18,8 @@ for (const [rule, steps, want] of [
   ['half are paused when the focused picture struggles', [[ROOMY, 10], [STOPPED, 3]], 2],
   ['and in the end all', [[STOPPED, 16]], 0],
   ['they stay paused while there is only just room', [[STOPPED, 16], [ON_BASE, 300]], 0],
+  ['a limit on the quality is no sign of room', [[STOPPED, 16], [{ ...ON_BASE, why: Why.CAPPED }, 300]], 0],
+  ['unless the picture is above the base layer', [[STOPPED, 16], [{ ...ROOMY, why: Why.CAPPED }, 6]], 4],
   ['they come back when there is more', [[STOPPED, 16], [ROOMY, 6]], 4],
   ['or when a plain picture moves, which tells nothing of the room', [[{ ...PLAIN, moving: false }, 16], [PLAIN, 6]], 4],
   ['or when the camera of a plain player has left the list', [[{ ...PLAIN, moving: false }, 6], [{ ...PLAIN, moving: false, unlisted: true }, 6]], 4],
