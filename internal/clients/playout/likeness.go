@@ -18,6 +18,9 @@ const maxShape = 256
 type likeness struct {
 	rank   uint8 // that the newest keyframe's packets gave; zero if none did
 	ranked bool  // some keyframe's have
+	// The packet of a keyframe that parity last began with, and its rank.
+	covered     uint16
+	coveredRank uint8
 
 	announced units.Instant // when a Pong last came unasked
 	// The last keyframe that was not in doubt.
@@ -25,11 +28,28 @@ type likeness struct {
 	shape []byte
 }
 
-// hear takes the rank in a packet of a keyframe. One that parity has rebuilt has none.
+// hear takes the rank in a packet of a keyframe. One that parity has rebuilt may have none.
 func (l *likeness) hear(first bool, rank uint8) {
 	if first || rank != 0 {
 		l.rank, l.ranked = rank, l.ranked || rank != 0
 	}
+}
+
+// rebuilt returns the rank of a packet that parity has rebuilt, or zero.
+func (l *likeness) rebuilt(seq uint16) uint8 {
+	if seq != l.covered {
+		return 0
+	}
+	return l.coveredRank
+}
+
+// layerOr returns the layer of the newest keyframe, and so of the frames that follow it, or a guess if it gave none.
+// Pongs are only that: they overtake video that is held up, and are overtaken.
+func (l *likeness) layerOr(guess media.Layer) media.Layer {
+	if l.rank == 0 || l.rank > media.MaxLayers {
+		return guess
+	}
+	return media.Layer(l.rank - 1)
 }
 
 // doubts takes a whole keyframe, and reports whether it may be of another layer than it is labelled with.

@@ -93,3 +93,27 @@ func TestAKeyframesRankIsTakenFromAnyOfItsOwnPacketsAndNoOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrameHasItsKeyframesLayerWheneverThePongsCome(t *testing.T) {
+	// Frame 3 is the first on layer 1.
+	announce := func(r *relay) { r.give(control.Pong{Layer: 1}.Append(nil)) }
+	for when, script := range map[string]func(r *relay){
+		"ahead of the old layer's last frames": func(r *relay) { r.play(0, 0); announce(r); r.play(1, 4) },
+		"ahead of its keyframe":                func(r *relay) { announce(r); r.play(0, 4) },
+		"after the new keyframe":               func(r *relay) { r.play(0, 3); announce(r); r.play(4, 4) },
+		"never, and parity rebuilds all of that": func(r *relay) {
+			r.play(0, 3, 9, 10, 11)
+			for range 3 {
+				r.sendParity(9, 11)
+			}
+			r.play(4, 4)
+		},
+	} {
+		r := watching(0, 3)
+		r.ranks = map[int]uint8{0: 1, 3: 2}
+		script(r)
+		if r.seen(); !slices.Equal(r.layers, []media.Layer{0, 0, 0, 1, 1}) {
+			t.Errorf("the Pong comes %s: layers %v", when, r.layers)
+		}
+	}
+}

@@ -32,7 +32,7 @@ type Config struct {
 	// ReportsPerSecond is the rate of transport-wide feedback. Zero means 20.
 	ReportsPerSecond int
 	// Deliver is given each frame that passes the gate, from Receive or either
-	// Advance. Its Data is valid until it returns, and its Layer is as Pongs told.
+	// Advance. Its Data is valid until it returns.
 	//
 	// A real process can stall at any point, after which now is no longer true.
 	// So there Deliver has the last word: it reads the clock again, and returns
@@ -56,7 +56,7 @@ type Session struct {
 	// following is set from the start of a keyframe until a frame is missed.
 	following bool
 	frame     []byte
-	// layer is that of the frame being assembled. The Pongs have named told since toldAt.
+	// layer is that of the frame being assembled, unless its keyframe gave a rank. The Pongs have named told since toldAt.
 	layer, told media.Layer
 	toldAt      units.Instant
 	// running says that the newest Pong, which was sent at newest, named a layer.
@@ -132,10 +132,13 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) {
 	if p.HasTransportSeq {
 		s.feedback.arrivals.Record(p.TransportSeq, arrived)
 	}
-	rebuilt := func(video parity.Packet) { s.add(arrived, video, true, 0) }
+	rebuilt := func(video parity.Packet) { s.add(arrived, video, true, s.likeness.rebuilt(video.Seq)) }
 	c, repair, ok := codec.Identify(s.Terms.Formats, p.PayloadType)
 	switch {
 	case !ok && slices.ContainsFunc(s.Terms.Formats[:], func(f session.Format) bool { return f.Parity == p.PayloadType }):
+		if first, ok := parity.First(p.Payload); ok && p.Rank != 0 {
+			s.likeness.covered, s.likeness.coveredRank = first, p.Rank
+		}
 		s.parity.Parity(p.Payload, rebuilt)
 		return
 	case !ok || repair && !p.Unrepair():
@@ -222,6 +225,7 @@ func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) 
 	if frame.Keyframe && !s.unnamed {
 		s.unnamed = s.likeness.doubts(frame)
 	}
+	frame.Layer = s.likeness.layerOr(frame.Layer)
 	if s.frame, admitted = s.Gate.take(now, waiting{deliver: s.Deliver, Frame: frame}); !admitted {
 		s.miss()
 	}

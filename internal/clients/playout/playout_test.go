@@ -33,6 +33,7 @@ type relay struct {
 	now, due     units.Instant
 	origin       media.Timestamp
 	keyframes    []int
+	ranks        map[int]uint8 // by frame
 	transportSeq uint16
 	encoder      parity.Encoder
 
@@ -120,14 +121,14 @@ func (r *relay) sendParity(first, last int) {
 	for n := first; n <= last; n++ {
 		r.encoder.Add(r.packet(n))
 	}
-	r.give(append(wire.Header{PayloadType: 98, SSRC: 2}.Append(nil, session.Extensions{}), r.encoder.Payload()...))
+	r.give(append(wire.Header{PayloadType: 98, SSRC: 2, Rank: r.ranks[first/3]}.Append(nil, terms.Extensions), r.encoder.Payload()...))
 }
 
 func (r *relay) send(repair bool, packets ...int) {
 	for _, n := range packets {
 		p := r.packet(n)
 		r.transportSeq++
-		h := wire.Header{PayloadType: 96, SSRC: 1, Seq: p.Seq, Marker: p.Marker, Timestamp: p.Timestamp, TransportSeq: r.transportSeq}
+		h := wire.Header{PayloadType: 96, SSRC: 1, Seq: p.Seq, Marker: p.Marker, Timestamp: p.Timestamp, TransportSeq: r.transportSeq, Rank: r.ranks[n/3]}
 		head := h.Append(nil, terms.Extensions)
 		if repair {
 			h.PayloadType, h.SSRC = 97, 2

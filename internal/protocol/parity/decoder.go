@@ -192,3 +192,11 @@ func (d *Decoder) blank() *equation {
 	d.spare, *e = d.spare[:len(d.spare)-1], equation{}
 	return e
 }
+
+// First returns the sequence number of the first packet that a parity payload covers.
+func First(payload []byte) (seq uint16, ok bool) {
+	if len(payload) < Overhead {
+		return 0, false
+	}
+	return binary.BigEndian.Uint16(payload), true
+}

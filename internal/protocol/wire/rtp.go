@@ -47,6 +47,7 @@ type Header struct {
 	TransportSeq uint16
 	// Rank, unless it is zero, is one more than the layer of the keyframe that this packet is of. It takes
 	// the byte of padding that follows TransportSeq in the one-byte form, and is left out if there is none.
+	// Parity has that of the first packet that it covers.
 	Rank uint8
 }
 
