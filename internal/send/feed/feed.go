@@ -194,9 +194,7 @@ func (f *Feed) Advance(now units.Instant) units.Instant {
 	}
 	f.chooseCarrier()
 	f.watchConnection(now)
-	if f.timeline.follow(now, f.Camera) {
-		f.stream, f.repairs.Offset = f.stream.anew(), f.timeline.offset
-	}
+	f.followTimeline(now)
 	if now >= f.decision.Next || f.decision.Layer == media.NoLayer {
 		f.decide(now)
 	}

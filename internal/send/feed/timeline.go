@@ -42,3 +42,10 @@ func (t *timeline) follow(now units.Instant, camera *media.Camera) (replaced boo
 func (f *Feed) mistakable() bool {
 	return f.timeline.confusedAt != 0 && f.lease.echoed <= f.timeline.confusedAt
 }
+
+// followTimeline starts the stream again if the camera has a new timeline.
+func (f *Feed) followTimeline(now units.Instant) {
+	if f.timeline.follow(now, f.Camera) {
+		f.stream, f.repairs.Offset = f.stream.anew(), f.timeline.offset
+	}
+}
