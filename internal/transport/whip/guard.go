@@ -27,6 +27,9 @@ type guard struct {
 	transport *http.Transport
 	proving   http.RoundTripper
 
+	// transfers, if set, carries those of [Dialer.Transfer].
+	transfers http.RoundTripper
+
 	// Otherwise next keeps its dials to itself, and these are the connections on which it has lately carried a good answer.
 	mu     sync.Mutex
 	proved map[provedConn]time.Time
@@ -42,8 +45,11 @@ func (t *Trust) Guard(next http.RoundTripper) http.RoundTripper {
 	g := &guard{Trust: t, next: next, proved: map[provedConn]time.Time{}}
 	switch next := next.(type) {
 	case nil:
-		g.transport = t.ordinary()
-		g.next, g.proving = tether(t.ordinary()), tether(g.provingCopy())
+		if !t.ofRelay {
+			return t.guardOrdinary(0)
+		}
+		g = t.guardOrdinary(peerConnections)
+		g.transfers = t.guardOrdinary(0) // they last minutes, and whoever begins them bounds their number
 	case *http.Transport:
 		g.transport = next
 		g.proving = g.provingCopy()
@@ -53,6 +59,9 @@ func (t *Trust) Guard(next http.RoundTripper) http.RoundTripper {
 
 // RoundTrip implements http.RoundTripper.
 func (g *guard) RoundTrip(r *http.Request) (*http.Response, error) {
+	if g.transfers != nil && r.Context().Value(transferring{}) == true {
+		return g.transfers.RoundTrip(r)
+	}
 	if r.URL.Scheme == "https" || r.Header.Get("Authorization") == "" {
 		return g.next.RoundTrip(r)
 	}
@@ -79,7 +88,7 @@ func (g *guard) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // CloseIdleConnections is what an http.Client calls for its own of that name.
 func (g *guard) CloseIdleConnections() {
-	for _, each := range []http.RoundTripper{g.next, g.proving} {
+	for _, each := range []http.RoundTripper{g.next, g.proving, g.transfers} {
 		if closer, ok := each.(interface{ CloseIdleConnections() }); ok {
 			closer.CloseIdleConnections()
 		}

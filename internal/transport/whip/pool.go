@@ -9,14 +9,18 @@ const peerConnections = 16
 // Over has the ordinary network open its connections by connect. Call it before Guard.
 func (t *Trust) Over(connect Connect) { t.connect = connect }
 
-// ordinary returns the ordinary network, as a client or a relay uses it.
-func (t *Trust) ordinary() *http.Transport {
+// guardOrdinary guards the ordinary network, with at most so many connections to each host, unless that is zero.
+func (t *Trust) guardOrdinary(most int) *guard {
+	g := &guard{Trust: t, transport: t.ordinary(most)}
+	g.next, g.proving = tether(t.ordinary(most)), tether(g.provingCopy())
+	return g
+}
+
+func (t *Trust) ordinary(most int) *http.Transport {
 	network := ordinary()
 	if t.connect != nil {
 		network.DialContext = Eagerly(t.connect)
 	}
-	if t.ofRelay {
-		network.MaxConnsPerHost, network.MaxIdleConnsPerHost = peerConnections, peerConnections
-	}
+	network.MaxConnsPerHost, network.MaxIdleConnsPerHost = most, most
 	return network
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -31,7 +32,7 @@ func newSlowPeer(t *testing.T) *slowPeer {
 	}}
 	p.StartTLS()
 	t.Cleanup(p.Close)
-	network := TrustSecret(token.NewSecret(), false).ordinary()
+	network := TrustSecret(token.NewSecret(), false).ordinary(peerConnections)
 	network.TLSClientConfig = p.Client().Transport.(*http.Transport).TLSClientConfig
 	p.network = tether(network)
 	return p
@@ -80,5 +81,26 @@ func TestRequestsThatGiveUpOnABusyPeerCostItNoFurtherHandshakes(t *testing.T) {
 	close(p.turns)
 	if answered, n := p.ask(t.Context(), 200), p.handshakes.Load(); answered != 200 || n > peerConnections {
 		t.Errorf("%d of 200 were answered, for %d TLS handshakes", answered, n)
+	}
+}
+
+func TestTransfersTakeNoneOfTheConnectionsToAPeer(t *testing.T) {
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Write([]byte("{}")); r.URL.Path == "/slow" {
+			w.(http.Flusher).Flush()
+			<-r.Context().Done()
+		}
+	}))
+	t.Cleanup(peer.Close)
+	d := NewDialer(TrustSecret(token.NewSecret(), false).Guard(nil), nil)
+	for range 2 * peerConnections {
+		response, err := d.Transfer(t.Context(), http.MethodGet, peer.URL+"/slow", "", http.Header{}, nil, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if no := d.Get(t.Context(), session.Address(peer.URL), "/", "", &struct{}{}); no != nil {
+			t.Fatal(no.Detail)
+		}
 	}
 }

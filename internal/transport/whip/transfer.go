@@ -8,9 +8,12 @@ import (
 	"net/http"
 )
 
+// transferring marks the context of a Transfer, which must not take the connections that offers and renewals wait for.
+type transferring struct{}
+
 // Transfer makes a request whose body, or whose answer's, may take minutes. Only ctx ends it.
 func (d *Dialer) Transfer(ctx context.Context, method, target, token string, header http.Header, body io.Reader, size int) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, target, body)
+	request, err := http.NewRequestWithContext(context.WithValue(ctx, transferring{}, true), method, target, body)
 	if err != nil {
 		return nil, err
 	}
