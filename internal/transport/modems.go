@@ -125,6 +125,9 @@ func (d *dialler) tendModems(p *peer, now units.Instant) units.Instant {
 			continue
 		}
 		silence := s.Silence(now, on)
+		if s.up(now, on) {
+			m.Heard()
+		}
 		if silence > checkInterval || plug.socket == nil {
 			d.findModem(p, on)
 		}

@@ -13,9 +13,10 @@ import (
 // headStart is how long a connection is tried without a metered modem, and by the system's resolver alone.
 const headStart = 300 * time.Millisecond
 
-// Dial opens a TCP connection by whichever modem is answered first.
+// Dial opens a TCP connection by whichever modem is answered first. Those that are likelier to reach a relay have a head start.
 func (s Set) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	type result struct {
+		by   *Modem
 		conn net.Conn
 		err  error
 	}
@@ -23,7 +24,7 @@ func (s Set) Dial(ctx context.Context, network, address string) (net.Conn, error
 	defer decided()
 	results, tries := make(chan result), 0
 	try := func(m *Modem, wait time.Duration, ownResolver bool) {
-		var r result
+		r := result{by: m}
 		select {
 		case <-time.After(wait):
 			if r.conn, r.err = m.dial(ctx, network, address, ownResolver); r.err != nil {
@@ -41,11 +42,8 @@ func (s Set) Dial(ctx context.Context, network, address string) (net.Conn, error
 		}
 	}
 	host, _, _ := net.SplitHostPort(address)
-	for _, m := range s {
-		var wait time.Duration
-		if m.Metered {
-			wait = headStart
-		}
+	for i, wait := range s.waits(time.Now()) {
+		m := s[i]
 		go try(m, wait, false)
 		if tries++; net.ParseIP(host) == nil { // the system may be asking for the name by a modem that is dead
 			go try(m, wait+headStart, true)
@@ -57,6 +55,7 @@ func (s Set) Dial(ctx context.Context, network, address string) (net.Conn, error
 		select {
 		case r := <-results:
 			if r.err == nil {
+				r.by.won(time.Now())
 				return r.conn, nil
 			}
 			failures = append(failures, r.err.Error()) // even a refusal may be the modem's own

@@ -20,9 +20,10 @@ type Modem struct {
 	Name    string // an interface's, or one of its addresses
 	Metered bool   // it is for when the others fail
 
-	mu    sync.Mutex
-	at    Place // of its newest UDP socket
-	conns []*net.TCPConn
+	mu     sync.Mutex
+	at     Place // of its newest UDP socket
+	conns  []*net.TCPConn
+	record record
 }
 
 // Set is a client's modems, in the order of their [session.Path].
