@@ -46,7 +46,7 @@ func open(relays []string, camera, first string, network Network, carrier Carrie
 	if err != nil {
 		return nil, err
 	}
-	c.dialer = newBearer(guarded, first)
+	c.dialer = newBearer(guarded, c.modems, first)
 	ways := carrier.ways(c.dialer)
 	ways.Modems = c.modems
 	if c.endpoint, err = transport.Listen(ways); err != nil {

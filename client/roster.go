@@ -44,7 +44,7 @@ func (c *connection) callRoll(machine rostered) time.Duration {
 		return rosterAfter
 	}
 	var list struct{ Relays []string }
-	token, _ := c.dialer.both()
+	token := c.dialer.token()
 	if c.dialer.Get(c.life, informant, "/api/relays", token, &list) != nil {
 		return rosterAgain
 	}

@@ -135,10 +135,10 @@ func (s *stills) hear(now units.Instant, id session.ID, heard still.Ask) still.R
 	}
 	a := &ask{Ask: heard, session: id, heard: now, reason: still.Making}
 	s.asks[heard.Ticket] = a
-	go func() {
+	s.shell.asking.Go(func() {
 		reason := s.answer(a)
 		s.shell.do(func(units.Instant) { a.reason = reason })
-	}()
+	})
 	return still.Making
 }
 
@@ -154,8 +154,8 @@ func (s *stills) answer(a *ask) still.Reason {
 		return still.Gone
 	case err != nil:
 		return still.Failed
-	default:
-		s.upload(ctx, a, made)
+	case s.upload(ctx, a, made) == http.StatusRequestEntityTooLarge:
+		return still.TooLarge
 	}
 	return still.Busy // on which it asks afresh
 }
@@ -235,19 +235,22 @@ func (s *stills) describe(frame still.Frame, picture Still) (madeStill, error) {
 	return madeStill{d, picture.JPEG}, err
 }
 
-// upload sends a still in what the video leaves of the uplink. If that fails, it is for the relay to ask again.
-func (s *stills) upload(ctx context.Context, a *ask, made madeStill) {
+// upload sends a still in what the video leaves of the uplink, and returns the status of the answer, or zero.
+func (s *stills) upload(ctx context.Context, a *ask, made madeStill) int {
 	var relay session.Address
 	if s.shell.do(func(now units.Instant) { relay, _, a.sending = s.Spare(now, a.session) }) != nil || relay == "" {
-		return
+		return 0
 	}
 	rest := made.data[a.Start(made.Description):]
 	body := whip.Paced(bytes.NewReader(rest), func(ready int) (int, error) { return s.awaitRoom(ctx, a, ready) })
-	token, _ := s.shell.dialer.both()
+	token := s.shell.dialer.token()
 	target := string(relay) + still.Path + s.camera + "?ticket=" + url.QueryEscape(a.Ticket)
-	if response, err := s.shell.dialer.Transfer(ctx, http.MethodPut, target, token, http.Header{still.Header: {made.String()}}, body, len(rest)); err == nil {
-		response.Body.Close()
+	response, err := s.shell.dialer.Transfer(ctx, http.MethodPut, target, token, http.Header{still.Header: {made.String()}}, body, len(rest))
+	if err != nil {
+		return 0
 	}
+	response.Body.Close()
+	return response.StatusCode
 }
 
 func (s *stills) awaitRoom(ctx context.Context, a *ask, ready int) (int, error) {

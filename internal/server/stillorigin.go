@@ -26,6 +26,8 @@ type upload struct {
 var stillRefusals = map[still.Reason]*problem{
 	still.Busy: refuse(http.StatusServiceUnavailable, "the camera is busy with other stills, or could not send this one; try again"),
 	still.Gone: refuse(http.StatusGone, "that frame is not kept: a camera keeps only those that it has sent in the last minute"),
+
+	still.TooLarge: refuse(http.StatusBadGateway, "a proxy in front of the relays refused the camera's still as too large (413); let it pass bodies of 16 MB, as nginx does with client_max_body_size 16m"),
 }
 
 func (s *stills) serveStillToPeer(w http.ResponseWriter, r *http.Request) *problem {

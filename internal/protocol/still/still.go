@@ -78,6 +78,8 @@ const (
 	Declined Reason = "declined" // it makes none
 	Gone     Reason = "gone"     // that frame is not kept
 	Failed   Reason = "failed"   // it could not be decoded, or not proved to be that frame
+
+	TooLarge Reason = "too_large" // its upload was answered with 413
 )
 
 // Source is what a still was made of.
