@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"bytes"
+
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
@@ -32,6 +34,10 @@ type Framer struct {
 	whole bool
 	ended media.Timestamp
 
+	// Some senders set the marker after every slice. Once one has, a marked piece is held until the next packet shows whether it was the last.
+	marksSlices bool
+	marked      Piece // it has no payload if there is none
+
 	preamble       [][]byte
 	sps, pps       []byte
 	hasSPS, hasPPS bool // in this access unit
@@ -50,10 +56,12 @@ const (
 )
 
 // Break says that packets are missing here.
-func (f *Framer) Break() { f.state, f.whole = adrift, false }
+func (f *Framer) Break() { f.state, f.whole, f.marked = adrift, false, Piece{} }
 
 // Resume says that the next payload starts the frame after the one stamped t.
-func (f *Framer) Resume(t media.Timestamp) { f.state, f.whole, f.ended = between, true, t }
+func (f *Framer) Resume(t media.Timestamp) {
+	f.state, f.whole, f.ended, f.marked = between, true, t, Piece{}
+}
 
 // Push takes the next payload, which it may alter, and returns the pieces that
 // are now ready. They are valid until the next Push.
@@ -64,19 +72,33 @@ func (f *Framer) Push(c media.Codec, t media.Timestamp, marker bool, payload []b
 	if len(payload) == 0 {
 		return nil
 	}
+	if f.marked.Payload != nil {
+		f.release(t)
+	}
 	if c == media.H264 {
 		f.pushH264(t, payload)
 	} else {
 		f.pushVP8(t, payload)
 	}
 	f.current.Timestamp = t
-	if marker && f.state != opening {
+	if last := len(f.pieces) - 1; marker && f.marksSlices && f.state == inside {
+		f.marked, f.pieces = f.pieces[last], f.pieces[:last]
+		f.marked.Payload = bytes.Clone(f.marked.Payload)
+	} else if marker && f.state != opening {
 		if f.state == inside {
 			f.pieces[len(f.pieces)-1].Last = true
 		}
 		f.state, f.whole, f.ended = between, f.state == inside, t
 	}
 	return f.pieces
+}
+
+// release lets the marked piece go, given the next packet's timestamp.
+func (f *Framer) release(next media.Timestamp) {
+	if f.marked.Last = next != f.marked.Timestamp; f.marked.Last {
+		f.state, f.whole, f.ended = between, true, f.marked.Timestamp
+	}
+	f.pieces, f.marked = append(f.pieces, f.marked), Piece{}
 }
 
 func (f *Framer) pushVP8(t media.Timestamp, payload []byte) {
@@ -99,6 +121,7 @@ func (f *Framer) pushH264(t media.Timestamp, payload []byte) {
 	if c.pps != nil {
 		f.pps = append(f.pps[:0], c.pps...)
 	}
+	f.marksSlices = f.marksSlices || f.state == between && t == f.ended && c.slice && !c.top
 	boundary := f.state == between || f.state != adrift && t != f.current.Timestamp
 	if boundary || f.state <= skipping && (c.sps != nil || c.delimiter) {
 		f.state, f.preamble, f.hasSPS, f.hasPPS = opening, f.preamble[:0], false, false
