@@ -37,6 +37,7 @@ type timebase struct {
 	seen    int
 	arrived units.Instant
 	ticks   int64
+	quick   bool // some two have been less than slowFrames apart
 
 	// The offsets of sender reports, as the clock counts those of frames: the least lately, and the last.
 	byReports     units.Least
@@ -65,6 +66,7 @@ func (b *timebase) sawFrame(arrived units.Instant, t media.Timestamp) {
 	} else if before := b.newest().timestamp; t == before {
 		return
 	} else { // a stream may pause for longer than its timestamps take to wrap
+		b.quick = b.quick || t.Sub(before).Abs() < slowFrames
 		passed := int64(arrived.Sub(b.arrived) / 100_000 * 9)
 		b.ticks += passed + int64(int32(t-before-media.Timestamp(passed)))
 	}

@@ -15,6 +15,8 @@ const (
 	rttMemory  = 5 * time.Second
 	// leastTrip is the least that is counted before a sender has repeated anything.
 	leastTrip = 50 * time.Millisecond
+	// ffmpeg reads one packet for each frame that it sends. If those are always this far apart, an echo times that and not the link.
+	slowFrames = 220 * time.Millisecond
 )
 
 // trip bounds the time that a foreign publisher's quickest packet took to get here.
@@ -46,6 +48,9 @@ func (t *trip) hear(arrived units.Instant, st *stream, seq uint16, standing time
 		return false
 	}
 	rtt := arrived.Sub(t.awaited[i].asked)
+	if b := &st.stranger.timebase; b.seen > 1 && !b.quick {
+		rtt = min(rtt, max(t.handshake, leastTrip))
+	}
 	t.awaited = slices.Delete(t.awaited, 0, i+1)
 	// A browser also repeats packets unasked, as padding. So it takes two in a row to show a short way.
 	if !t.lately.Known() {
