@@ -109,6 +109,7 @@ type SRTListener struct {
 }
 
 // ListenSRT opens one. Its own wish for latency is small, so that each caller's decides.
+// One that has none, as ffmpeg comes, gets SRT's usual 120 ms, or no lost packet could be repeated in time.
 func ListenSRT(address string, refused func(net.Addr, string)) (SRTListener, error) {
 	config := srt.DefaultConfig()
 	config.ReceiverLatency, config.PeerLatency = 20*time.Millisecond, 20*time.Millisecond
@@ -134,6 +135,9 @@ func (l SRTListener) Serve(ctx context.Context, take func(*Call)) error {
 			request.Reject(map[bool]srt.RejectionReason{true: srt.REJ_BACKLOG, false: srt.REJ_PEER}[full])
 		}
 		call.answer = func(s *Stream) (func() error, error) {
+			if !namesLatency(request) {
+				request.SetReceiverLatency(srt.DefaultConfig().ReceiverLatency)
+			}
 			conn, err := request.Accept()
 			if err != nil {
 				return nil, err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"reflect"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -102,7 +103,9 @@ func (s *Stream) readSRT(conn srt.Conn, events *srtEvents) func() error {
 		if err != nil {
 			return piece{}, err
 		}
+		timing.due(uint32(p.Header().PktTsbpdTime) - p.Header().Timestamp)
 		timing.delivered(time.Now(), p.Header().Timestamp)
+		timing.note(s.Link)
 		lost := last != nil && !last.Header().PacketSequenceNumber.Inc().Equals(p.Header().PacketSequenceNumber)
 		if last != nil {
 			last.Decommission()
@@ -159,4 +162,17 @@ func judgeSRT(call srt.ConnRequest, config srt.Config) (refusal string, code srt
 		return "its passphrase is not the source's", srt.REJ_BADSECRET
 	}
 	return "", 0
+}
+
+// namesLatency reports whether a caller's handshake has a wish for the latency of what it sends. The library has no method for that.
+// Version 4 says so only later.
+func namesLatency(call srt.ConnRequest) bool {
+	field := reflect.ValueOf(call)
+	for _, name := range []string{"handshake", "SRTHS", "SendTSBPDDelay"} {
+		if field = reflect.Indirect(field); field.Kind() != reflect.Struct {
+			return false
+		}
+		field = field.FieldByName(name)
+	}
+	return field.IsValid() && !field.IsZero()
 }

@@ -139,3 +139,54 @@ func TestWhatSRTHoldsWhenItsSenderClosesIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestSRTsRoundTripIsNotReadLowWhileItsAverageRises(t *testing.T) {
+	for _, truth := range []time.Duration{10 * ms, 260 * ms, 720 * ms} {
+		var r srtRoundTrip
+		average := srtGuess
+		for n := range 60 {
+			if average += (truth - average) / 8; n%3 == 1 { // two samples may come between two looks
+				continue
+			}
+			if r.take(average); r.least < truth-ms {
+				t.Fatalf("%v is read as %v after %d samples", truth, r.least, n+1)
+			}
+		}
+		if r.least > truth+ms {
+			t.Errorf("%v is read as %v", truth, r.least)
+		}
+	}
+}
+
+func TestOnlyTrueDriftMovesSRTsClockUncounted(t *testing.T) {
+	const latency, moved = 200 * ms, -150 * ms
+	for drift, want := range map[time.Duration]time.Duration{0: moved, moved: 0} {
+		var timing srtTiming
+		for n := range time.Duration(600) {
+			sent, early, correction := n*100*ms, time.Duration(0), time.Duration(0)
+			if sent > 40*time.Second {
+				early, correction = drift, moved
+			}
+			at := time.Unix(1, 0).Add(sent)
+			timing.arrived(at.Add(early), uint64(n+1))
+			timing.due(uint32((latency + correction).Microseconds()))
+			timing.delivered(at.Add(latency+correction), uint32(sent.Microseconds()))
+		}
+		if got := timing.shift(); got != want {
+			t.Errorf("with a drift of %v, the latency has changed by %v", drift, got)
+		}
+	}
+}
+
+func TestASharedSRTPortHasTheUsualLatencyUnlessItsCallerNamesOne(t *testing.T) {
+	listener, streams := testkit.Must(ListenSRT("127.0.0.1:0", nil)), make(chan *Stream, 1)
+	go listener.Serve(t.Context(), func(c *Call) { streams <- testkit.Must(c.Answer(t.Context(), nil)) })
+	for options, want := range map[string]time.Duration{"?peerlatency=0": 120 * ms, "?latency=40000": 40 * ms} {
+		callSRT(t, listener.Addr().String(), options)
+		s := <-streams
+		eventually(t, "the latency is known", func() bool { return s.Link.Heard().Latency > 0 })
+		if got := s.Link.Heard().Latency; got != want {
+			t.Errorf("%s: got %v", options, got)
+		}
+	}
+}
