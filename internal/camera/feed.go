@@ -131,6 +131,7 @@ func (v *vetting) vet(d *decoder, u ingest.Unit) {
 		v.reordering, v.order = age.Reordering{}, decodingOrder{}
 	}
 	if u.NoDTS {
+		v.order.forgetBefore(u.PTS, int(d.bFrames.Load()))
 		u.DTS = v.order.next(u.PTS, d.outOfOrder.Load() || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
 	}
 	v.predicted = v.predicted || !u.Key
@@ -179,6 +180,13 @@ func (d *decoder) drainDamaged() {
 type decodingOrder struct {
 	lately []time.Duration // in order
 	depth  int             // the most pictures that have overtaken one
+}
+
+// forgetBefore starts anew if a timestamp has gone further back than so many B-frames explain, where their number is known.
+func (o *decodingOrder) forgetBefore(pts time.Duration, bFrames int) {
+	if at, _ := slices.BinarySearch(o.lately, pts+1); bFrames > 0 && len(o.lately)-at > bFrames+1 {
+		o.lately = nil
+	}
 }
 
 // next takes a picture's timestamp. Unless its stream is known to have B-frames, one that goes back is only wrong.

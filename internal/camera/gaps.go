@@ -15,11 +15,19 @@ func (g *gaps) room(step time.Duration) (pictures int) {
 		return 0
 	}
 	if len(g.steps) == kept {
-		usual := slices.Sorted(slices.Values(g.steps))[kept/2]
+		usual := g.usual()
 		pictures, g.steps = max(0, int((step+usual/4)/usual)-1), g.steps[1:]
 	}
 	g.steps = append(g.steps, step)
 	return pictures
+}
+
+// usual returns the median of the last steps, or 0 before the first.
+func (g *gaps) usual() time.Duration {
+	if len(g.steps) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(g.steps))[(len(g.steps)-1)/2]
 }
 
 // shows returns the most pictures in a row whose loss the numbers in such a slice would always show.

@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"github.com/steadycast/steadycast/internal/camera/intact/avc"
 )
 
 // opening is what a stream's first packet says of the source's encoder.
@@ -28,7 +30,7 @@ func readOpening(packet []byte) opening {
 		return o
 	}
 	var vui h264.SPS_VUI
-	if sps := new(h264.SPS); sps.Unmarshal([]byte(o.sps)) == nil && sps.VUI != nil {
+	if sps := avc.ParseSPS([]byte(o.sps)); sps != nil && sps.VUI != nil {
 		vui = *sps.VUI
 	}
 	var depth int
@@ -71,6 +73,13 @@ func (o opening) after(last opening) opening {
 // replaces reports whether a later keyframe of the same connection may be from another encoder.
 func (o opening) replaces(last opening) bool {
 	return o != last && (o.said || o.sps != "" && o.sps != last.sps)
+}
+
+// sameEncoder reports whether two sequence parameter sets agree in what no encoder changes as it runs, or cannot be compared.
+func sameEncoder(one, other string) bool {
+	a, b := avc.ParseSPS([]byte(one)), avc.ParseSPS([]byte(other))
+	return a == nil || b == nil ||
+		a.ProfileIdc == b.ProfileIdc && a.PicOrderCntType == b.PicOrderCntType && a.Log2MaxFrameNumMinus4 == b.Log2MaxFrameNumMinus4 && a.MaxNumRefFrames == b.MaxNumRefFrames
 }
 
 // findSPS returns H.264's sequence parameter set, from an avcC record or from between start codes.

@@ -159,7 +159,7 @@ func (d *decoder) heedKeyframe(codec string, start []byte) {
 		d.named.Store(true)
 	}
 	if last := d.opening.Load(); last == nil || o.replaces(*last) {
-		if last != nil && !o.said {
+		if last != nil && !o.said && sameEncoder(o.sps, last.sps) {
 			o.amends = cmp.Or(last.amends, last)
 		}
 		d.opening.Store(&o)
@@ -168,22 +168,20 @@ func (d *decoder) heedKeyframe(codec string, start []byte) {
 
 // follower tells a decoder what its packets' sequence shows.
 type follower struct {
-	codec      string
-	headers    headers
-	sequence   sequence
-	references references
+	codec   string
+	headers headers
+	missing
 	parts      parts
 	keyed      bool // some picture has been a keyframe
 	refreshing int  // pictures, until the last refresh is complete
-	dts, step  int64
+	dts        int64
 }
 
 func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
-	// Some cameras leave numbers out all the time, and lose nothing. The muxer steps by one while timestamps are behind where they were.
-	gap := dts-f.dts > f.step*3/2 || dts-f.dts <= 1
 	defer d.packets.Add(1)
 	d.codec.Store(f.codec)
-	f.dts, f.step = dts, dts-f.dts
+	step := time.Duration(dts - f.dts) // in any unit
+	f.dts = dts
 	if f.codec == "h264" {
 		f.followRefresh(d, start, key)
 	}
@@ -201,17 +199,15 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 		f.sequence = sequence{}
 	}
 	if !ok {
-		f.sequence, f.references = sequence{longest: f.sequence.longest}, references{}
+		f.unread()
 		return
 	}
 	d.shows.Store(int32(s.shows(f.codec)))
-	gap = gap || d.untimed.Load() && !s.sparse
-	if skips := f.sequence.skips(s, key); f.references.lacks(s, key, gap) || skips && gap {
+	if f.before(f.codec, s, key, step, d.untimed.Load()) {
 		d.mu.Lock()
 		d.damage.LostBefore(int(d.packets.Load()) + 1)
 		d.doubt = picturesMissing
 		d.mu.Unlock()
-		f.sequence.newest = slice{}
 	}
 	f.reordered(d, f.sequence.reorders(s))
 }

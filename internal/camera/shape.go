@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/intact/avc"
 )
 
 // shape is what is known of a stream before it is decoded.
@@ -23,7 +23,7 @@ const fullHD, mostPixels = 1920 * 1080, 4096 * 2304
 // shapeOf reads the parameter sets with which a unit begins.
 func shapeOf(u ingest.Unit) shape {
 	for unit := range nalUnits(u.Data[:min(len(u.Data), 4096)], false) {
-		if sps := new(h264.SPS); u.Codec == ingest.H264 && sps.Unmarshal(unit) == nil {
+		if sps := avc.ParseSPS(unit); u.Codec == ingest.H264 && sps != nil {
 			const highProfile = 100
 			return shape{width: sps.Width(), height: sps.Height(), plain: sps.ProfileIdc <= highProfile && sps.FrameMbsOnlyFlag}
 		}

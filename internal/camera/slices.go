@@ -8,12 +8,15 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"github.com/steadycast/steadycast/internal/camera/intact/avc"
 )
 
 // slice is what the header of a picture's first slice says of its place in the stream.
 type slice struct {
 	idr, reference bool
 	headless       bool // the picture's true first slice is missing
+	field          bool // it is half a picture, and the other half has its number
 	sparse         bool // its stream may leave numbers out
 	// H.264's frame_num, which counts reference pictures, and the order in which it is shown. Each wraps at
 	// its period, which is 0 if the stream has no such number.
@@ -71,9 +74,7 @@ func (h *headers) learn(codec string, unit []byte) {
 	switch {
 	case len(unit) == 0:
 	case codec == "h264" && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS:
-		if h.avc = new(h264.SPS); h.avc.Unmarshal(unit) != nil {
-			h.avc = nil
-		}
+		h.avc = avc.ParseSPS(unit)
 	case codec == "hevc" && h265.NALUType(unit[0]>>1) == h265.NALUType_SPS_NUT:
 		if h.hevc = new(h265.SPS); h.hevc.Unmarshal(unit) != nil {
 			h.hevc = nil
@@ -146,8 +147,8 @@ func readAVC(unit []byte, sps *h264.SPS) (slice, bool) {
 	f.golomb() // its type
 	f.golomb() // its PPS
 	s.number, s.numbers, s.sparse = f.fixed(sps.Log2MaxFrameNumMinus4+4), 16<<sps.Log2MaxFrameNumMinus4, sps.GapsInFrameNumValueAllowedFlag
-	if !sps.FrameMbsOnlyFlag && f.fixed(1) == 1 { // a field, and which
-		f.fixed(1)
+	if s.field = !sps.FrameMbsOnlyFlag && f.fixed(1) == 1; s.field {
+		f.fixed(1) // which
 	}
 	if s.idr {
 		f.golomb()

@@ -23,6 +23,7 @@ type Reordering struct {
 	packets int
 	held    []heldPicture
 	frames  int
+	dts     time.Duration // the last
 }
 
 type heldPicture struct {
@@ -32,7 +33,10 @@ type heldPicture struct {
 
 // Observe takes the next packet's timestamps, and returns the delay in frames.
 func (r *Reordering) Observe(dts, pts time.Duration) int {
-	r.packets++
+	if dts < r.dts-rounding { // those that are held would seem to wait until the timestamps were back
+		r.held = nil
+	}
+	r.packets, r.dts = r.packets+1, dts
 	r.held = slices.DeleteFunc(append(r.held, heldPicture{pts, r.packets}), func(p heldPicture) bool {
 		waited := r.packets - p.packet
 		if p.pts <= dts+rounding {

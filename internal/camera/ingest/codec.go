@@ -9,6 +9,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
+
+	"github.com/steadycast/steadycast/internal/camera/intact/avc"
 )
 
 // Codec is ffmpeg's name for one.
@@ -125,7 +127,7 @@ func (t *track) readNALUnits(data []byte) (c content) {
 		if t.codec == H264 {
 			switch kind := h264.NALUType(unit[0] & 0x1f); kind {
 			case h264.NALUTypeSPS, h264.NALUTypePPS:
-				if sps := new(h264.SPS); sps.Unmarshal(unit) == nil {
+				if sps := avc.ParseSPS(unit); sps != nil {
 					t.references = sps.MaxNumRefFrames
 				}
 				set = byte(kind)

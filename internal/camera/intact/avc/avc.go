@@ -84,8 +84,8 @@ func (r *Reader) readSPS(unit []byte) {
 	const longestSide = 1055 // in macroblocks, at the highest level
 	r.Reset(unit[1:])
 	r.Skip(24)
-	id, s := r.UE(31), new(h264.SPS)
-	if s.Unmarshal(unit) != nil || s.SeparateColourPlaneFlag || s.ChromaFormatIdc > 3 || max(s.BitDepthLumaMinus8, s.BitDepthChromaMinus8) > 6 ||
+	id, s := r.UE(31), ParseSPS(unit)
+	if s == nil || s.SeparateColourPlaneFlag || s.ChromaFormatIdc > 3 || max(s.BitDepthLumaMinus8, s.BitDepthChromaMinus8) > 6 ||
 		max(s.Log2MaxFrameNumMinus4, s.Log2MaxPicOrderCntLsbMinus4) > 12 || max(s.PicWidthInMbsMinus1, s.PicHeightInMapUnitsMinus1) >= longestSide {
 		s = nil
 	}

@@ -1,0 +1,100 @@
+package camera
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// numberedSlice returns the header of the nth picture since an IDR picture, of a stream with no B-frames.
+func numberedSlice(codec string, n int) slice {
+	if codec == "h264" {
+		return slice{idr: n == 0, reference: true, number: n % 16, numbers: 16}
+	}
+	s := slice{idr: n == 0, order: n % 256, orders: 256, names: true}
+	if n > 0 {
+		s.named = []reference{{(n - 1) % 256, true}}
+	}
+	return s
+}
+
+// lossesFound returns the pictures before which one was, of those that are not lost.
+func lossesFound(codec string, interval, pictures int, stamp func(n int) time.Duration, lost func(n int) bool) (found []int) {
+	var m missing
+	var gaps gaps
+	last := -frameTime
+	for n := range pictures {
+		if at := stamp(n); !lost(n) {
+			s := numberedSlice(codec, n%interval)
+			tooLong := gaps.room(at-last) > s.shows(codec) && !s.idr // for any numbers to rule out a loss
+			if m.before(codec, s, s.idr, at-last, false) || tooLong {
+				found = append(found, n)
+			}
+			last = at
+		}
+	}
+	return found
+}
+
+func TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone(t *testing.T) {
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 45))
+		codec, interval := []string{"h264", "hevc"}[seed%2], 8+random.IntN(120)
+		length := 1 + random.IntN([]int{2, 16, 2 * interval}[random.IntN(3)])
+		if seed%10 == 1 {
+			length = interval
+		}
+		from, jitter := 3*interval-random.IntN(min(length+2, interval)), 1+time.Duration(random.IntN(3))*10*time.Millisecond
+		found := lossesFound(codec, interval, 6*interval,
+			func(n int) time.Duration {
+				return time.Duration(n)*frameTime + time.Duration(random.Int64N(int64(jitter)))
+			},
+			func(n int) bool { return from <= n && n < from+length })
+		mended := (from + length + interval - 1) / interval * interval
+		found = slices.DeleteFunc(found, func(n int) bool { return from+length < n && n < mended }) // which are withheld anyway
+		var want []int
+		if (from+length)%interval != 0 {
+			want = []int{from + length}
+		}
+		if !slices.Equal(found, want) {
+			t.Fatalf("seed %d: %s with a keyframe every %d loses %d from %d, and losses are found before %v", seed, codec, interval, length, from, found)
+		}
+	}
+}
+
+func TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNone(t *testing.T) {
+	for _, codec := range []string{"h264", "hevc"} {
+		for skipped := 1; skipped < 55; skipped++ {
+			stamp := func(n int) time.Duration { return time.Duration(n+max(0, n-skipped)/60) * frameTime }
+			if found := lossesFound(codec, 60, 400, stamp, func(int) bool { return false }); found != nil {
+				t.Errorf("%s with a pause before picture %d of each interval: losses are found before %v", codec, skipped, found)
+			}
+		}
+	}
+}
+
+func TestACameraThatAlwaysSkipsNumbersIsSoonBelieved(t *testing.T) {
+	var m missing
+	for n := range 90 {
+		if m.before("h264", numberedSlice("h264", n%30*2), n%30 == 0, frameTime, false) && n > 5 {
+			t.Fatalf("picture %d is taken to follow a loss", n)
+		}
+	}
+}
+
+// Its numbers and its timestamps are those of an encoder that has skipped a picture.
+func TestTheLossOfAKeyframeThatCameOutOfTurnIsFound(t *testing.T) {
+	if testkit.KnownBug(t, `passes for whole`) {
+		return
+	}
+	var m missing
+	for n := range 2*60 + 17 {
+		m.before("h264", numberedSlice("h264", n%60), n%60 == 0, frameTime, false)
+	}
+	if !m.before("h264", numberedSlice("h264", 1), false, 2*frameTime, false) {
+		t.Error("the picture after it passes for whole")
+	}
+}
