@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -94,10 +95,10 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	if err := c.Access.check(); err != nil {
 		return badInput(err)
 	}
-	live := &camera.Publication{Start: c.Access.publishing(log, client.PublishConfig{
+	live := c.publication(log, source, client.PublishConfig{
 		Camera: c.Name, Basis: source.Source.Basis(), Codec: codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
 		Unwatched: c.Encoding.unwatched(client.SendBase), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
-	})}
+	})
 	recorder, err := c.Keep.start(c.Name, source, live.Publisher)
 	if err != nil {
 		return badInput(err)
@@ -122,6 +123,24 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		err = errors.Join(err, recorder.Close())
 	}
 	return err
+}
+
+// publication returns one that stops claiming to know the time of capture, if the source's clock proves wrong.
+func (c *cameraCommand) publication(log *slog.Logger, source *camera.Camera, config client.PublishConfig) *camera.Publication {
+	var disproved atomic.Bool
+	live := &camera.Publication{Start: func(ctx context.Context) (*client.Publisher, error) {
+		if disproved.Load() {
+			config.Basis = client.Arrival
+		}
+		return c.Access.publishing(log, config)(ctx)
+	}}
+	if config.Basis == client.Capture {
+		source.WrongClock = func() {
+			disproved.Store(true)
+			live.Restart()
+		}
+	}
+	return live
 }
 
 // withoutSource returns a complaint about the command line, unless it quotes what may be

@@ -3,6 +3,7 @@ package camera
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,6 +67,18 @@ func (d *dater) blame(p picture) {
 	if p.waited > 0 && p.busy >= media.Deadline { // no timestamp shows how long it stood before the decoder
 		d.unseen = p.busy
 	}
+}
+
+// countQueue adds a picture's stay in our decoder, as far as its date leaves that out. No timestamp shows a queue that stands from the first.
+func (d *dater) countQueue(p *picture) {
+	if p.unit.Arrived.IsZero() {
+		return
+	}
+	delay := d.meter.Delay()
+	before := media.SourceDelay{RoundTrip: delay.RoundTrip, Latency: delay.Latency, Declared: delay.Declared}
+	left := max(0, p.arrived.Sub(p.unit.Arrived)+before.Total()-d.meter.Least())
+	d.queued = [3]time.Duration{left, d.queued[0], d.queued[1]}
+	p.captured, d.unseen = p.captured.Add(-left), d.unseen+slices.Min(d.queued[:])
 }
 
 // delay returns what the age of recent pictures is made of.

@@ -38,6 +38,8 @@ type Config struct {
 	// Explain, if set, is told what the source's delay is made of: every second
 	// while pictures come, and at once when they become too old to send.
 	Explain func(media.SourceDelay)
+	// WrongClock, if set, is called once a Synchronised source has shown that it is not, before any picture is dated by that.
+	WrongClock func()
 	// Options, if set, replaces our settings of the encoder with ffmpeg's options
 	// for a layer of that rate. The lab records other people's settings with it.
 	Options func(units.Bitrate) string
@@ -86,10 +88,12 @@ func New(c Config) (*Camera, error) {
 	c.Ladder = c.Ladder.orUsual()
 	c.Source.ladder = c.Ladder
 	c.Source.refused = logRefusals(c.Log)
+	camera := &Camera{Config: c, patience: pulledPatience}
 	if c.Source.pushed() {
-		return &Camera{Config: c, patience: pushedPatience}, nil
+		camera.patience = pushedPatience
 	}
-	return &Camera{Config: c, patience: pulledPatience}, nil
+	camera.Telemetry.Paused = processStalls().waited
+	return camera, nil
 }
 
 // RequestKeyframe makes a layer's next frame a keyframe. It never waits.
@@ -108,7 +112,7 @@ func (c *Camera) count(f func(*Stats)) {
 }
 
 // Run gives write each frame until ctx ends, from one goroutine for each layer.
-// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded.
+// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded or ErrHung.
 func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -124,7 +128,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	}
 	defer source.line.changeover.waiting.Wait()
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
-		source.observers = observers{all, source.observers.connection + 1, &c.Telemetry}
+		source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection()}
 		decoder, err := source.open(ctx)
 		worked := err == nil
 		if worked {
@@ -134,6 +138,10 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 		source.line.review(source, err, worked)
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))
+			stop()
+		}
+		if err == ErrHung {
+			failure = err
 			stop()
 		}
 		if errors.Is(err, errGrowing) && time.Since(swapped) > finishedAfter && c.Source.swapped(decoder.file) {
@@ -185,7 +193,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 			return err
 		}
 		dated, late := dates.date(&p), c.tooOld(dates.delay().Total())
-		c.locate(&p, dated)
+		source.locate(&p, dated)
 		source.observe(p, dated, late)
 		live := dated && !late && !p.damaged
 		if err := dates.review(p.arrived, time.Duration(c.baseAge.Load())); err != nil {

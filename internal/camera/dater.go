@@ -60,7 +60,9 @@ type dater struct {
 
 	// The last picture's backlog, the part that our decoder caused, and what it may have added that no timestamp shows.
 	backlog, own, unseen time.Duration
+	queued               [3]time.Duration // see countQueue
 
+	clockIsWrong   bool
 	said           verdict
 	saidOverloaded bool
 	sureAt         time.Time
@@ -103,6 +105,7 @@ func (d *dater) date(p *picture) (ok bool) {
 		Declared: d.Source.Delay, Decoding: d.decoding(*p), Waited: 2*p.held > d.held(*p),
 	})
 	d.blame(*p)
+	d.countQueue(p)
 	if followed && d.meter.OnTime() {
 		d.onTime = d.last
 	}
@@ -160,6 +163,13 @@ func (d *dater) heed(r tap.Report, picture media.Timestamp) {
 	left := r.Arrived
 	if slow := r.Arrived.Sub(r.Wall); d.Source.Synchronised {
 		left = left.Add(-max(0, slow))
+		if r.FromTheFuture() && !d.clockIsWrong {
+			d.Log.Warn("the source's clock is ahead of ours, so it proves no age, and the picture is not called LIVE",
+				"by", -slow.Round(time.Millisecond), "try", "keep both clocks by NTP, and start the agent again")
+			if d.clockIsWrong = true; d.WrongClock != nil {
+				d.WrongClock()
+			}
+		}
 	} else if slow > media.Deadline && slow < time.Minute && d.report == (tap.Report{}) {
 		d.Log.Warn("the source's clock is slow, or its pictures are older than they seem; if its clock is right, give --source-clock", "by", slow.Round(time.Millisecond))
 	}

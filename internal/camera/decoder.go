@@ -27,6 +27,7 @@ type picture struct {
 	pixels   *pixels
 	stamp    time.Duration // on the source's clock
 	arrived  time.Time
+	unit     datedUnit     // if package ingest read it
 	stalled  time.Duration // for so long had we not run by then, on this connection
 	captured time.Time
 	damaged  bool // by a loss on the source's link
@@ -179,6 +180,8 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	go d.watchBusyness()
 	if d.fifo != nil {
 		go d.watchPipe()
+	} else if s.standardInput() {
+		go d.watchInput(unreadInput, calledPatience)
 	}
 	return d, nil
 }
@@ -344,6 +347,9 @@ func (d *decoder) next() (picture, error) {
 	}
 	if p.interlaced {
 		deinterlace(p.pixels.i420, d.width, d.height)
+	}
+	if d.source.units != nil {
+		p.unit = d.source.units.unitOf(p.stamp)
 	}
 	d.awaitTold(p.stamp)
 	p.damaged, p.large = d.judge(p.stamp), int(d.large.Load())

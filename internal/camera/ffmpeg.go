@@ -60,7 +60,7 @@ func (c *child) close(err error) error {
 	c.kill(err)
 	c.Wait()
 	switch words := c.lastWords.String(); {
-	case context.Cause(c.life) == errSilent, context.Cause(c.life) == errOtherCodec, context.Cause(c.life) == errUnreadable:
+	case context.Cause(c.life) == errSilent, context.Cause(c.life) == errOtherCodec, context.Cause(c.life) == errUnreadable, context.Cause(c.life) == ErrHung:
 		return context.Cause(c.life)
 	case errors.Is(err, errLate), errors.Is(err, errGrowing), errors.Is(err, errRecount), errors.Is(err, errUnmended):
 		return err

@@ -47,6 +47,22 @@ func (d *decoder) watchPipe() {
 	}
 }
 
+// ErrHung says that standard input's decoder has stopped. No other could read on without the stream's header.
+var ErrHung = errors.New("the decoder has hung, and another would need the stream's header; start the agent and its source again")
+
+// watchInput stands in for the watchdog of standard input. A decoder has hung if it neither gives a picture nor reads what waits.
+func (d *decoder) watchInput(unread func() int, patience time.Duration) {
+	for idle, turns, waiting := 0, int64(0), 0; d.pause(patience / watchdogSteps); {
+		now, waits := d.turns.Load(), unread()
+		if idle++; now != turns || now%2 == 0 || waits == 0 || waits < waiting || !d.spared() {
+			idle = 0
+		}
+		if turns, waiting = now, waits; idle == watchdogSteps {
+			d.kill(ErrHung)
+		}
+	}
+}
+
 // outwaitSilence holds ffmpeg still until something is written. It would swallow the
 // header of an encoder that has been started again, which is for the next ffmpeg.
 func (d *decoder) outwaitSilence() {

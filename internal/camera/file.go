@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -69,20 +70,18 @@ func (s Source) awaitFinished(ctx context.Context) {
 }
 
 // livePlaylist reports whether the source's file is a list of segments that is yet to end (RFC 8216 §4.3.3.4),
-// or names one, as a master playlist or one of ffmpeg's own lists may.
+// or names one or a pipe, as a master playlist or one of ffmpeg's own lists may.
 func (s Source) livePlaylist() bool {
 	const mostFiles = 10_000
 	names, seen := []string{s.Name}, map[string]bool{s.Name: true}
 	for i := 0; i < len(names); i++ {
 		list := readList(names[i])
-		if strings.Contains(list, "#EXTINF") {
-			if !strings.Contains(list, "#EXT-X-ENDLIST") {
-				return true
-			}
-			continue
+		if info, err := os.Stat(names[i]); err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket|fs.ModeDevice) != 0 ||
+			strings.Contains(list, "#EXTINF") && !strings.Contains(list, "#EXT-X-ENDLIST") {
+			return true
 		}
 		for line := range strings.Lines(list) {
-			name := strings.Trim(strings.TrimPrefix(strings.TrimSpace(line), "file "), " '")
+			name := listedName(strings.TrimSpace(line))
 			if name = strings.TrimPrefix(name, "file:"); !filepath.IsAbs(name) {
 				name = filepath.Join(filepath.Dir(names[i]), name)
 			}
@@ -92,6 +91,19 @@ func (s Source) livePlaylist() bool {
 		}
 	}
 	return false
+}
+
+var (
+	fileDirective = regexp.MustCompile(`^file\s+`)
+	quoting       = regexp.MustCompile(`'([^']*)'|\\(.)`)
+)
+
+// listedName returns the file that a line of a list names. Only ffmpeg's own lists have quotes.
+func listedName(line string) string {
+	if name := fileDirective.ReplaceAllString(line, ""); name != line {
+		return quoting.ReplaceAllString(name, "$1$2")
+	}
+	return line
 }
 
 // readList returns a file's text if it is a list of others, and otherwise nothing.

@@ -30,10 +30,11 @@ type History struct {
 	wanted int
 	loop   fileLoop
 
-	mu       sync.Mutex
-	units    reel
-	layers   [media.MaxLayers]reel
-	pictures []keptPicture // in order of capture
+	mu          sync.Mutex
+	units       reel
+	layers      [media.MaxLayers]reel
+	pictures    []keptPicture // in order of capture
+	undecodedAt time.Time     // when the first unit came after the last of those
 }
 
 // keptPicture ties a time of capture to the source's frame.
@@ -68,6 +69,9 @@ func (h *History) Wants(layer int) bool { return layer == h.wanted }
 func (h *History) Unit(id SourceID, u ingest.Unit) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.undecodedAt.IsZero() {
+		h.undecodedAt = u.Arrived
+	}
 	span := still.Kept
 	if n := len(h.pictures); n == 0 || u.Arrived.Sub(h.pictures[n-1].captured) > still.Kept {
 		span = undecodedSpan
@@ -95,7 +99,12 @@ func (h *History) Picture(p Picture) {
 	for len(h.pictures) >= mostKept || len(h.pictures) > 0 && p.Captured.Sub(h.pictures[0].captured) > still.Kept {
 		h.pictures = h.pictures[1:]
 	}
-	h.pictures = append(h.pictures, kept)
+	h.pictures, h.undecodedAt = append(h.pictures, kept), time.Time{}
+}
+
+// outdated reports whether the source has gone on beyond its last picture, as it does while it rests. The lock is held.
+func (h *History) outdated() bool {
+	return !h.undecodedAt.IsZero() && h.units.frames[len(h.units.frames)-1].at.Sub(h.undecodedAt) > media.Deadline
 }
 
 // Frame takes one that a layer's encoder has made, and keeps its Data.

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -61,11 +62,15 @@ func (o observers) unit(u ingest.Unit) {
 	}
 }
 
-// locate gives a picture that has been dated its telemetry.
-func (c *Camera) locate(p *picture, dated bool) {
+// locate gives a picture its telemetry, if it has been dated.
+func (d *decoder) locate(p *picture, dated bool) {
+	log, arrived := d.source.observers.telemetry, p.unit.Arrived
+	if d.source.units == nil {
+		log.Video(p.arrived, p.stamp)
+	}
 	if dated {
-		c.Telemetry.Date(p.stamp, p.captured)
-		p.telemetry = c.Telemetry.At(p.stamp, p.arrived)
+		log.Date(p.stamp, p.captured)
+		p.telemetry = log.At(p.stamp, cmp.Or(arrived, p.arrived))
 	}
 }
 

@@ -22,16 +22,34 @@ type Publication struct {
 	// Persistent says that the camera must go on without a publisher, as when its recording would end with it.
 	Persistent bool
 
-	present atomic.Pointer[client.Publisher]
+	present  atomic.Pointer[client.Publisher]
+	outdated atomic.Bool
 }
 
 // Publisher returns nil while there is none.
-func (p *Publication) Publisher() *client.Publisher { return p.present.Load() }
+func (p *Publication) Publisher() *client.Publisher {
+	publisher := p.present.Load()
+	if p.outdated.Load() {
+		return nil
+	}
+	return publisher
+}
+
+// Restart has Start make another publisher. The present one is given nothing more.
+func (p *Publication) Restart() {
+	p.outdated.Store(true)
+	if publisher := p.present.Swap(nil); publisher != nil {
+		go publisher.Close()
+	}
+}
 
 // Run gives follow a publisher, and returns that one's error, or nil once it is time to stop. A Persistent one tries another after an error.
 func (p *Publication) Run(ctx context.Context, log *slog.Logger, follow func(*client.Publisher) error) error {
 	for complain := (&rate.Sometimes{Interval: time.Minute}); ; {
 		err := p.runOnce(ctx, follow)
+		if p.outdated.Swap(false) && ctx.Err() == nil {
+			continue
+		}
 		if err == nil || !p.Persistent {
 			return err
 		}
@@ -56,6 +74,9 @@ func (p *Publication) runOnce(ctx context.Context, follow func(*client.Publisher
 	defer publisher.Close()
 	p.present.Store(publisher)
 	defer p.present.Store(nil)
+	if p.outdated.Load() {
+		return nil
+	}
 	return follow(publisher)
 }
 

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ type Resting struct {
 	Reserve func(cores float64) bool
 	// PassThrough makes the source's own H.264 the top layer, where players can take it.
 	PassThrough bool
+	// Past, if set, is shared with the camera's other calls.
+	Past *Past
 
 	write  func(client.Frame)
 	link   *decoder // with no ffmpeg: what the units' headers show
@@ -38,6 +41,12 @@ type Resting struct {
 	behind   atomic.Int64
 
 	demand demand
+}
+
+// Past is what a camera's calls have shown of its lateness, which a redial does not cure. The zero Past is ready to use.
+type Past struct {
+	mu    sync.Mutex // held for a whole call
+	dates dater
 }
 
 const (
@@ -104,7 +113,12 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	defer watchdog.Stop()
 	r.link = &decoder{source: r.Source, tap: stream.Link}
 	r.link.source.Unchecked = true // its pictures are read to their ends only when they are decoded
-	dates := &dater{Config: r.Config, recovery: age.Recovery{Patience: pushedPatience}}
+	past := cmp.Or(r.Past, new(Past))
+	past.mu.Lock()
+	defer past.mu.Unlock()
+	dates := &past.dates
+	dates.Config, dates.recovery.Patience = r.Config, pushedPatience
+	defer func() { dates.Config, dates.source = Config{}, nil }() // which would keep all of this call in memory
 	throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit)
 	var v vetting
 	var settling settling

@@ -17,7 +17,7 @@ func (s *settling) add(p picture) (settled bool, err error) {
 	if n := len(s.first); n > 0 && p.stamp > s.first[n-1].stamp {
 		s.steps = append(s.steps, p.stamp-s.first[n-1].stamp)
 	}
-	p.pixels = nil
+	p.pixels, p.unit.Data = nil, nil
 	s.first = append(s.first, p)
 	return len(s.steps) >= leastSteps && (p.arrived.Sub(s.first[0].arrived) >= leastTime || len(s.first) == mostSettling), nil
 }

@@ -19,9 +19,10 @@ const (
 
 // stalls adds up the time for which this process has not run.
 type stalls struct {
-	mu   sync.Mutex
-	ran  time.Time // last
-	lost time.Duration
+	mu           sync.Mutex
+	ran          time.Time // last
+	lost         time.Duration
+	began, ended time.Time // the longest stall of the last moment
 }
 
 func (s *stalls) watch(life context.Context) {
@@ -35,12 +36,25 @@ func (s *stalls) until(now time.Time) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if late := now.Sub(s.ran) - pulse; !s.ran.IsZero() && late > backlog.Noise {
-		s.lost += late
+		if s.lost += late; now.Sub(s.ended) > catchingUp+late || late > s.ended.Sub(s.began) {
+			s.began, s.ended = s.ran, now
+		}
 	}
 	if now.After(s.ran) {
 		s.ran = now
 	}
 	return s.lost
+}
+
+// waited returns how long something that is read now may have waited for this process to run.
+func (s *stalls) waited(now time.Time) time.Duration {
+	s.until(now)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Sub(s.ended) > min(catchingUp, s.ended.Sub(s.began)) {
+		return 0
+	}
+	return max(0, now.Sub(s.began))
 }
 
 // onlyStalled reports whether a picture was on time a moment before p, but for our own stalls.

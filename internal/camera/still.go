@@ -68,7 +68,7 @@ func (h *History) Still(ctx context.Context, request client.StillRequest) (clien
 func (h *History) find(captured time.Time) (keptPicture, []recipe) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if n := len(h.pictures); captured.IsZero() && n > 0 && time.Since(h.pictures[n-1].captured) < still.Kept {
+	if n := len(h.pictures); captured.IsZero() && n > 0 && !h.outdated() && time.Since(h.pictures[n-1].captured) < still.Kept {
 		newest := h.pictures[n-1]
 		captured = newest.captured
 		for _, layer := range h.layers {

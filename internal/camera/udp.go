@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -70,4 +71,13 @@ func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, 
 		err = fmt.Errorf("the source needs a port, as in %s://:1234", a.scheme)
 	}
 	return b, "?" + strings.Join(left, "&"), err
+}
+
+// isOurs reports whether a host is one address of this machine. What is sent to another is another camera's.
+func isOurs(ctx context.Context, host string) bool {
+	named, _ := net.DefaultResolver.LookupIP(ctx, "ip", host)
+	own, _ := net.InterfaceAddrs()
+	return slices.ContainsFunc(named, func(ip net.IP) bool {
+		return ip.IsLoopback() || slices.ContainsFunc(own, func(a net.Addr) bool { n, ok := a.(*net.IPNet); return ok && n.IP.Equal(ip) })
+	})
 }

@@ -64,7 +64,7 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 			layers.close()
 			layers, made = r.startLayers(ctx, ladder, d.width, d.height, s.rate, r.write), s
 		}
-		u := units.unitOf(p.stamp)
+		u := p.unit
 		if !p.damaged {
 			whole = u.nth
 		}
@@ -89,7 +89,7 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 		}
 		flowing = flowing || dated && took < caughtUp || p.arrived.Sub(tooOldAt) > catchingUp
 		live := flowing && dated && !u.late && !tooOld && !p.damaged
-		r.locate(&p, dated)
+		d.locate(&p, dated)
 		d.observe(p, dated, u.late || tooOld || !flowing)
 		layers.offer(p, d.width, d.height, live)
 		// Each frame is built on the last, so after one that is left out none is sent until a keyframe.

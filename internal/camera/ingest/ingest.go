@@ -150,8 +150,9 @@ func (s *Stream) silent() bool {
 
 func (s *Stream) emit(u Unit) {
 	u.Arrived, u.Telemetry = time.Now(), s.config.Telemetry
+	u.Telemetry.Video(u.Arrived, u.PTS)
 	s.lastAt.Store(new(u.Arrived))
-	if heard := s.Link.Heard(); s.config.Synchronised && !heard.Report.Arrived.IsZero() {
+	if heard := s.Link.Heard(); s.config.Synchronised && !heard.Report.Arrived.IsZero() && !heard.Report.FromTheFuture() {
 		u.Captured = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
 	}
 	if s.config.Observe != nil {

@@ -161,7 +161,7 @@ func FuzzWhatASourceSays(f *testing.F) {
 			for n, piece := range pieces {
 				v.take(&rtp.Packet{Header: rtp.Header{PayloadType: v.kind, SequenceNumber: uint16(n), Marker: piece[0]&1 == 0}, Payload: piece[1:]}, true)
 			}
-			v.takeBytes(said, true)
+			v.takeBytes(said, nil)
 		}
 	})
 }

@@ -3,6 +3,9 @@ package ingest
 import (
 	"bytes"
 	"context"
+	"errors"
+	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/asticode/go-astits"
@@ -12,6 +15,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 	"github.com/pion/rtp"
 
+	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
@@ -44,7 +48,7 @@ func (d *demuxer) takeKLV(pid uint16, begins bool, p []byte) {
 	switch {
 	case !followed:
 		return
-	case begins && bytes.Contains(p, smpteKey):
+	case begins && (bytes.Contains(p, smpteKey) || len(d.unfinished[pid]) > 0):
 		packets = nil
 	case begins, len(packets) == 0, len(packets) > mostKLV: // sound may be of the same type
 		d.klv.packets[pid] = nil
@@ -55,11 +59,27 @@ func (d *demuxer) takeKLV(pid uint16, begins bool, p []byte) {
 	if err != nil || parsed.PES == nil { // as it is until the last of it has come
 		return
 	}
-	stamp, header := d.unit.PTS, parsed.PES.Header // with no time of its own, it is of the picture that it follows
-	if clock := d.clock; header.OptionalHeader != nil && header.OptionalHeader.PTS != nil {
-		stamp = fromTicks(clock.unwrap(header.OptionalHeader.PTS.Base, 33))
+	klv, header := d.joinKLV(pid, withoutCells(parsed.PES.Data)), parsed.PES.Header.OptionalHeader
+	if clock := d.clock; header != nil && header.PTS != nil {
+		d.klv.log.KLV(time.Now(), fromTicks(clock.unwrap(header.PTS.Base, 33)), klv)
+	} else {
+		d.klv.log.KLVAfter(time.Now(), d.unit.PTS, klv)
 	}
-	d.klv.log.KLV(time.Now(), stamp, withoutCells(parsed.PES.Data))
+}
+
+// joinKLV returns the packets that some bytes complete, since a packet may go on in the next PES (ISO/IEC 13818-1 §2.12.4).
+func (d *demuxer) joinKLV(pid uint16, data []byte) []byte {
+	if !bytes.HasPrefix(data, smpteKey) {
+		data = append(d.unfinished[pid], data...)
+	}
+	whole := telemetry.Whole(data)
+	if delete(d.unfinished, pid); whole < len(data) && len(data)-whole <= mostKLV && len(d.unfinished) < len(d.klv.packets) {
+		if d.unfinished == nil {
+			d.unfinished = map[uint16][]byte{}
+		}
+		d.unfinished[pid] = data[whole:]
+	}
+	return data[:whole]
 }
 
 // withoutCells unwraps synchronous KLV. ffmpeg copies that without its cells, so the first key tells whether there are any.
@@ -70,7 +90,9 @@ func withoutCells(data []byte) (klv []byte) {
 	for {
 		var cell substructs.MetadataAUCell
 		n, err := cell.Unmarshal(data)
-		if err != nil {
+		if err != nil && klv == nil {
+			return data
+		} else if err != nil {
 			return klv
 		}
 		klv, data = append(klv, cell.AUCellData...), data[n:]
@@ -81,29 +103,53 @@ func withoutCells(data []byte) (klv []byte) {
 type rtpKLV struct {
 	media    *description.Media // nil if it has none
 	kind     uint8
+	rate     time.Duration // of its clock, in ticks a second
+	report   tap.Report
 	decoder  rtpklv.Decoder
 	gathered int
 }
 
-func klvOf(session *description.Session) (k rtpKLV) {
+// klvRate finds what the library leaves unread.
+var klvRate = regexp.MustCompile(`(?i)smpte336m/([1-9]\d{0,8})`)
+
+func klvOf(session *description.Session, sdp []byte) rtpKLV {
 	var f *format.KLV
-	if k.media = session.FindFormat(&f); k.media != nil {
+	k := rtpKLV{media: session.FindFormat(&f), rate: videoClock}
+	if k.media != nil {
 		k.kind = f.PayloadType()
+	}
+	if found := klvRate.FindSubmatch(sdp); found != nil {
+		rate, _ := strconv.Atoi(string(found[1]))
+		k.rate = time.Duration(rate)
 	}
 	return k
 }
 
-// takeKLV takes a packet that is not the video's. Its clock is another, so it is taken to be of the picture that it follows.
+// takeKLV takes a packet of that stream. Only the two streams' reports tie its clock to the video's.
 func (v *rtpVideo) takeKLV(p *rtp.Packet) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	k := &v.klv
-	if k.media == nil || p.PayloadType != k.kind {
+	if p.PayloadType != k.kind {
 		return
 	}
 	if k.gathered += len(p.Payload); k.gathered > mostKLV {
 		k.decoder, k.gathered = rtpklv.Decoder{}, len(p.Payload)
 	}
-	if klv, err := k.decoder.Decode(p); err == nil {
-		k.gathered = 0
-		v.ts.klv.log.KLV(time.Now(), v.ts.unit.PTS, klv)
+	if bytes.HasPrefix(p.Payload, smpteKey) && k.gathered == len(p.Payload) { // the library would drop it if another stream had the last number
+		k.decoder = rtpklv.Decoder{}
+	}
+	klv, err := k.decoder.Decode(p)
+	if errors.Is(err, rtpklv.ErrMorePacketsNeeded) {
+		return
+	}
+	k.gathered = 0
+	switch video, last := v.stream.Link.Heard(), v.ts.unit.PTS; {
+	case err != nil:
+	case k.report.Arrived.IsZero() || video.Report.Arrived.IsZero():
+		v.ts.klv.log.KLVAfter(time.Now(), last, klv)
+	default:
+		wall := k.report.Wall.Add(time.Duration(int32(p.Timestamp-uint32(k.report.RTP))) * time.Second / k.rate)
+		v.ts.klv.log.KLV(time.Now(), last+video.Report.RTP.Sub(video.Origin.Add(last))+wall.Sub(video.Report.Wall), klv)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpklv"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
@@ -56,7 +58,7 @@ func TestKLVInAStreamOfItsOwnGoesWithThePictureBeforeIt(t *testing.T) {
 	for n := range 50 {
 		push.video.ts.unit.PTS = time.Duration(n) * interval
 		for _, p := range testkit.Must(encoder.Encode(testcard.NumberedKLV(n))) {
-			push.video.take(p, false)
+			push.video.takeFrom(push.video.klv.media, p)
 		}
 		wantMission(t, s.config.Telemetry, time.Duration(n)*interval, n, 0)
 	}
@@ -75,4 +77,42 @@ func FuzzKLVInMPEGTS(f *testing.F) {
 			t.Errorf("it keeps %d bytes", kept)
 		}
 	})
+}
+
+func TestKLVInRTSPGoesByItsOwnTimestampsBesideSoundOfItsPayloadType(t *testing.T) {
+	s := bench(t)
+	s.config.Telemetry = new(telemetry.Log)
+	push := rtspPush{stream: s}
+	testkit.Must(0, push.announce([]byte("v=0\r\no=- 0 0 IN IP4 127.0.0.1\r\ns=x\r\nt=0 0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\n"+
+		"m=audio 0 RTP/AVP 96\r\na=rtpmap:96 opus/48000/2\r\nm=application 0 RTP/AVP 96\r\na=rtpmap:96 SMPTE336M/1000\r\n")))
+	v, encoder := push.video, rtpklv.Encoder{PayloadType: 96, PayloadMaxSize: 100}
+	testkit.Must(0, encoder.Init())
+	v.report(v.media, &rtcp.SenderReport{NTPTime: 1 << 63})
+	v.report(v.klv.media, &rtcp.SenderReport{NTPTime: 1 << 63, RTPTime: 7000})
+	for n := range 10 { // all before the first picture has been encoded
+		for _, p := range testkit.Must(encoder.Encode(testcard.NumberedKLV(n))) {
+			p.Timestamp = uint32(7000 + n*int(interval.Milliseconds()))
+			v.takeFrom(push.session.Medias[1], &rtp.Packet{Header: rtp.Header{PayloadType: 96}, Payload: []byte("sound")})
+			v.takeFrom(v.klv.media, p)
+		}
+	}
+	for n := range 10 {
+		wantMission(t, s.config.Telemetry, time.Duration(n)*interval, n, 0)
+	}
+}
+
+func TestKLVMayGoOnInTheNextPES(t *testing.T) {
+	for _, synchronous := range []bool{true, false} {
+		var sent bytes.Buffer
+		video, klv := &mpegts.Track{Codec: &codecs.H264{}}, &mpegts.Track{Codec: &codecs.KLV{Synchronous: synchronous}}
+		w := &mpegts.Writer{W: &sent, Tracks: []*mpegts.Track{video, klv}}
+		testkit.Must(0, w.Initialize())
+		testkit.Must(0, w.WriteH264(video, 0, 0, [][]byte{{0x65, 0x88}}))
+		for part := range slices.Chunk(testcard.NumberedKLV(7), 60) {
+			testkit.Must(0, w.WriteKLV(klv, 0, part))
+		}
+		d := demuxer{assembler: assembler{emit: func(Unit) {}}, klv: tsKLV{log: new(telemetry.Log)}}
+		testkit.Must(0, d.write(sent.Bytes()))
+		wantMission(t, d.klv.log, 0, 7, 0)
+	}
 }

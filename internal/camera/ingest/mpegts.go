@@ -27,10 +27,11 @@ var streamTypes = map[astits.StreamType]Codec{
 // demuxer finds the first video in MPEG-TS, however its bytes are cut up.
 type demuxer struct {
 	assembler
-	klv    tsKLV
-	rest   []byte         // of a packet that is yet to be completed
-	counts [1 << 13]uint8 // the next of each PID, with a high bit once it is known
-	last   [tsPacket]byte // of the video
+	klv        tsKLV
+	unfinished map[uint16][]byte // KLV packets, by PID
+	rest       []byte            // of a packet that is yet to be completed
+	counts     [1 << 13]uint8    // the next of each PID, with a high bit once it is known
+	last       [tsPacket]byte    // of the video
 
 	tables          map[uint16][]byte // the packets of each, by PID
 	program, video  uint16            // the PIDs of the chosen table, and of its video

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/pion/rtp"
 
@@ -39,7 +40,7 @@ func passed(t *testing.T, packets []numbered) (numbers []uint16, losses int) {
 	}
 	for _, p := range packets {
 		packet := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{0x80, p.kind}, p.number), p.stamp)
-		v.takeBytes(append(packet, 0, 0, 0, 1), p.kind != sound) // which has a channel of its own
+		v.takeBytes(append(packet, 0, 0, 0, 1), map[bool]*description.Media{true: {}}[p.kind == sound]) // which has a channel of its own
 	}
 	return numbers, losses + len(v.numbers.held) // the last may still wait for the one before it
 }

@@ -9,10 +9,10 @@ import (
 	"slices"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/pion/rtp"
 
+	"github.com/steadycast/steadycast/internal/camera/intact/avc"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -157,7 +157,7 @@ func (s *Stream) readRTP(next pieces, kind uint8) error {
 		if err != nil {
 			return err
 		}
-		video.takeBytes(bytes.Clone(p.data), true)
+		video.takeBytes(bytes.Clone(p.data), nil)
 	}
 }
 
@@ -171,7 +171,7 @@ func formatOf(datagram []byte) format.Format {
 		return &dynamicTS{kind: p.PayloadType}
 	}
 	for f, isSPS := range map[format.Format]func([]byte) bool{
-		&format.H264{PayloadTyp: p.PayloadType}: func(unit []byte) bool { return new(h264.SPS).Unmarshal(unit) == nil },
+		&format.H264{PayloadTyp: p.PayloadType}: func(unit []byte) bool { return avc.ParseSPS(unit) != nil },
 		&format.H265{PayloadTyp: p.PayloadType}: func(unit []byte) bool { return new(h265.SPS).Unmarshal(unit) == nil },
 	} {
 		trial, _ := payloadOf(f)

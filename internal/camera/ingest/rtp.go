@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/bluenviron/gortsplib/v5/pkg/ntp"
 	"github.com/pion/rtcp"
@@ -16,7 +17,8 @@ import (
 // rtpVideo makes units of a video's RTP packets. Each stream of a session may call it from a goroutine of its own.
 type rtpVideo struct {
 	stream    *Stream
-	kind      uint8 // its payload type
+	media     *description.Media // nil if it has no SDP
+	kind      uint8              // its payload type
 	reporting bool
 
 	mu      sync.Mutex
@@ -47,28 +49,41 @@ func (v *rtpVideo) take(p *rtp.Packet, ofVideo bool) {
 		v.numbers.take(p)
 	} else {
 		v.numbers.account(p.SequenceNumber)
+	}
+}
+
+// takeFrom is take for a packet of any of a session's streams.
+func (v *rtpVideo) takeFrom(m *description.Media, p *rtp.Packet) {
+	if v.take(p, m == v.media); m != nil && m == v.klv.media {
 		v.takeKLV(p)
 	}
 }
 
-// takeBytes is take for what may also be a report on the same channel (RFC 5761 §4).
-func (v *rtpVideo) takeBytes(packet []byte, ofVideo bool) {
+// takeBytes is takeFrom for what may also be a report on the same channel (RFC 5761 §4).
+func (v *rtpVideo) takeBytes(packet []byte, m *description.Media) {
 	if isRTCP(packet) {
-		if report := new(rtcp.SenderReport); ofVideo && v.reporting && report.Unmarshal(packet) == nil { // it comes first in a compound packet
-			v.report(report)
+		if report := new(rtcp.SenderReport); v.reporting && report.Unmarshal(packet) == nil { // it comes first in a compound packet
+			v.report(m, report)
 		}
 	} else if p := new(rtp.Packet); p.Unmarshal(packet) == nil && p.Version == 2 {
-		v.take(p, ofVideo)
+		v.takeFrom(m, p)
 	}
 }
 
 func isRTCP(packet []byte) bool { return len(packet) > 1 && packet[1] >= 192 && packet[1] <= 223 }
 
-func (v *rtpVideo) report(packet rtcp.Packet) {
-	if r, ok := packet.(*rtcp.SenderReport); ok {
-		v.stream.Link.Note(func(h *tap.Heard) {
-			h.Report = tap.Report{Arrived: time.Now(), RTP: media.Timestamp(r.RTPTime), Wall: ntp.Decode(r.NTPTime)}
-		})
+func (v *rtpVideo) report(m *description.Media, packet rtcp.Packet) {
+	r, ok := packet.(*rtcp.SenderReport)
+	if !ok {
+		return
+	}
+	switch report := (tap.Report{Arrived: time.Now(), RTP: media.Timestamp(r.RTPTime), Wall: ntp.Decode(r.NTPTime)}); m {
+	case v.media:
+		v.stream.Link.Note(func(h *tap.Heard) { h.Report = report })
+	case v.klv.media:
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.klv.report = report
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *Stream) pullRTSP(protocol gortsplib.Protocol) (func() error, error) {
 }
 
 func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
-	session, _, err := client.Describe(u)
+	session, described, err := client.Describe(u)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
 		avc.PacketizationMode = 1
 	}
 	video, overTCP := s.newRTPVideo(f, reorderedOverTCP), *client.Protocol == gortsplib.ProtocolTCP
-	video.reporting, video.klv = true, klvOf(session)
+	video.reporting, video.media, video.klv = true, chosen, klvOf(session, described.Body)
 	for _, m := range session.Medias {
 		if overTCP { // a server may number all its packets as one, so all are asked for
 			hearUnnamed(m)
@@ -111,8 +111,8 @@ func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
 			return err
 		}
 	}
-	client.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) { video.take(p, m == chosen) })
-	client.OnPacketRTCP(chosen, video.report)
+	client.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) { video.takeFrom(m, p) })
+	client.OnPacketRTCPAny(video.report)
 	return nil
 }
 
@@ -145,7 +145,11 @@ type rtspCall struct {
 }
 
 func (c *rtspCall) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	return c.stream.Link.Dial(ctx, c.stream.config.URL)
+	socket, err := c.stream.Link.Dial(ctx, c.stream.config.URL)
+	if err != nil {
+		return nil, err
+	}
+	return withCRLF(socket), nil
 }
 
 func (c *rtspCall) ask(r *base.Request) { c.request, c.asked = r, time.Now() }

@@ -41,9 +41,9 @@ type rtspPush struct {
 	session  description.Session
 	chosen   *description.Media
 	video    *rtpVideo
-	setUp    int          // streams
-	channels map[int]bool // whether each is the video's
-	direct   atomic.Bool  // datagrams come from the caller's own address
+	setUp    int // streams
+	channels map[int]*description.Media
+	direct   atomic.Bool // datagrams come from the caller's own address
 }
 
 func (s *Stream) awaitRTSP() (func() error, error) {
@@ -57,8 +57,8 @@ func (s *Stream) awaitRTSP() (func() error, error) {
 
 // admitRTSP reads a caller's requests up to the first that names the source's path.
 func (s *Stream) admitRTSP(socket net.Conn) (p *rtspPush, err error) {
-	rationed := &io.LimitedReader{R: socket, N: mostUnadmitted}
-	p = &rtspPush{stream: s, socket: socket, Conn: conn.NewConn(bufio.NewReader(rationed), socket), channels: map[int]bool{}}
+	rationed := &io.LimitedReader{R: withCRLF(socket), N: mostUnadmitted}
+	p = &rtspPush{stream: s, socket: socket, Conn: conn.NewConn(bufio.NewReader(rationed), socket), channels: map[int]*description.Media{}}
 	for err == nil {
 		switch p.first, err = p.ReadRequest(); {
 		case err != nil:
@@ -87,8 +87,8 @@ func (p *rtspPush) serve() (err error) {
 				return err
 			}
 		case *base.InterleavedFrame:
-			if ofVideo, setUp := p.channels[m.Channel]; setUp {
-				p.video.takeBytes(bytes.Clone(m.Payload), ofVideo)
+			if of, setUp := p.channels[m.Channel]; setUp {
+				p.video.takeBytes(bytes.Clone(m.Payload), of)
 			}
 		}
 	}
@@ -134,7 +134,7 @@ func (p *rtspPush) announce(sdp []byte) (err error) {
 		return err
 	}
 	p.chosen, p.video = chosen, p.stream.newRTPVideo(f, reorderedOverTCP)
-	p.video.reporting, p.video.klv = true, klvOf(&p.session)
+	p.video.reporting, p.video.media, p.video.klv = true, chosen, klvOf(&p.session, sdp)
 	return nil
 }
 
@@ -144,22 +144,19 @@ func (p *rtspPush) setup(r *base.Request, answer base.Header) base.StatusCode {
 	if p.video == nil || r.URL == nil || p.setUp == mostStreams || offers.Unmarshal(r.Header["Transport"]) != nil || len(offers) == 0 {
 		return base.StatusBadRequest
 	}
-	ofVideo := p.setUp == slices.Index(p.session.Medias, p.chosen)
-	if control := p.chosen.Control; control != "" {
-		ofVideo = strings.HasSuffix(r.URL.String(), control)
-	}
+	of := p.mediaAt(r.URL.String())
 	chosen := offers[max(0, slices.IndexFunc(offers, func(t headers.Transport) bool { return t.Protocol == headers.TransportProtocolTCP }))]
 	switch {
 	case chosen.Protocol == headers.TransportProtocolTCP:
 		chosen.InterleavedIDs = cmp.Or(chosen.InterleavedIDs, &[2]int{2 * p.setUp, 2*p.setUp + 1})
 		for _, channel := range chosen.InterleavedIDs {
-			p.channels[channel] = ofVideo
+			p.channels[channel] = of
 		}
 	case p.stream.config.OnlyTCP:
 		p.stream.config.Refuse(p.socket.RemoteAddr(), "video over UDP carries no key; have it use TCP, if it does not by itself, or give --open")
 		return base.StatusUnsupportedTransport
 	default:
-		if chosen.ServerPorts = p.listenUDP(ofVideo); chosen.ServerPorts == nil {
+		if chosen.ServerPorts = p.listenUDP(of); chosen.ServerPorts == nil {
 			return base.StatusUnsupportedTransport
 		}
 	}
@@ -168,8 +165,18 @@ func (p *rtspPush) setup(r *base.Request, answer base.Header) base.StatusCode {
 	return base.StatusOK
 }
 
+// mediaAt returns the stream that is being set up at a URL, or nil. One with no control of its own is known by its turn.
+func (p *rtspPush) mediaAt(url string) *description.Media {
+	for _, m := range []*description.Media{p.chosen, p.video.klv.media} {
+		if m != nil && (m.Control == "" && p.setUp == slices.Index(p.session.Medias, m) || m.Control != "" && strings.HasSuffix(url, m.Control)) {
+			return m
+		}
+	}
+	return nil
+}
+
 // listenUDP takes a port for RTP and the next for RTCP, or returns nil.
-func (p *rtspPush) listenUDP(ofVideo bool) *[2]int {
+func (p *rtspPush) listenUDP(of *description.Media) *[2]int {
 	for port := firstUDPPort; port < lastUDPPort; port += 2 {
 		packets, err := listenRoomily("udp", fmt.Sprint(":", port))
 		if err != nil {
@@ -185,7 +192,7 @@ func (p *rtspPush) listenUDP(ofVideo bool) *[2]int {
 		p.video.mu.Unlock()
 		for _, socket := range []net.PacketConn{packets, reports} {
 			p.stream.closesWithIt(socket)
-			go p.readUDP(socket, ofVideo)
+			go p.readUDP(socket, of)
 		}
 		return &[2]int{port, port + 1}
 	}
@@ -193,7 +200,7 @@ func (p *rtspPush) listenUDP(ofVideo bool) *[2]int {
 }
 
 // readUDP hears any host until the caller's has been heard, since a proxy or a NAT may give a source two addresses.
-func (p *rtspPush) readUDP(socket net.PacketConn, ofVideo bool) {
+func (p *rtspPush) readUDP(socket net.PacketConn, of *description.Media) {
 	for buffer := make([]byte, maxDatagram); ; {
 		n, from, err := socket.ReadFrom(buffer)
 		if err != nil {
@@ -204,6 +211,6 @@ func (p *rtspPush) readUDP(socket net.PacketConn, ofVideo bool) {
 		} else if p.direct.Load() {
 			continue
 		}
-		p.video.takeBytes(bytes.Clone(buffer[:n]), ofVideo)
+		p.video.takeBytes(bytes.Clone(buffer[:n]), of)
 	}
 }

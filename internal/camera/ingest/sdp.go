@@ -3,7 +3,9 @@ package ingest
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
@@ -21,10 +23,27 @@ func parseSDP(sdp []byte) (session description.Session, err error) {
 	return session, err
 }
 
-// withoutFaults leaves out the other streams for which the library would refuse a whole description, and so its video.
+var parameterSets = regexp.MustCompile(`sprop-(parameter-sets|vps|sps|pps)=[^;\s]*`)
+
+// withPadding mends the Base64 of such a parameter.
+func withPadding(parameter []byte) []byte {
+	name, value, _ := strings.Cut(string(parameter), "=")
+	sets := strings.Split(strings.ReplaceAll(value, "=", ""), ",")
+	for n, set := range sets {
+		sets[n] += strings.Repeat("=", -len(set)&3)
+	}
+	return []byte(name + "=" + strings.Join(sets, ","))
+}
+
+// withoutFaults leaves out the parameter sets and the other streams for which the library would refuse a whole description, and so its video.
 func withoutFaults(sdp []byte) []byte {
 	next := []byte("\nm=")
-	sections := bytes.Split(sdp, next)
+	sections := bytes.Split(parameterSets.ReplaceAllFunc(sdp, withPadding), next)
+	for n, section := range sections[1:] {
+		if _, err := parseSDP(slices.Concat(sections[0], next, section, next[:1])); err != nil { // its keyframes may have their own
+			sections[1+n] = parameterSets.ReplaceAll(section, []byte("unread=1"))
+		}
+	}
 	kept := slices.DeleteFunc(slices.Clone(sections[1:]), func(section []byte) bool {
 		_, err := parseSDP(slices.Concat(sections[0], next, section, next[:1]))
 		return err != nil && !bytes.HasPrefix(section, []byte("video"))

@@ -47,6 +47,12 @@ type Report struct {
 	Wall    time.Time
 }
 
+// FromTheFuture reports whether it came so long before it was sent that the source's wall clock cannot agree with ours.
+func (r Report) FromTheFuture() bool {
+	const byNTP = 100 * time.Millisecond // the most that two clocks differ
+	return r.Wall.Sub(r.Arrived) > byNTP
+}
+
 // Tap is one connection to a source.
 type Tap struct {
 	// Inner is the URL to give ffmpeg in place of the source's, if ffmpeg speaks its protocol.

@@ -3,8 +3,8 @@
 package telemetry
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,60 +14,103 @@ import (
 const (
 	// mostReadings of each kind outlast the longest delay at 100 a second.
 	mostReadings = 3200
-	// KLV is taken to be on its video's clock if their arrivals bear that out to within sameClock. It may come up to trailing after its picture.
+	// KLV is taken to be on its video's clock if the quickest of each bear that out to within sameClock. It may come up to trailing after its picture.
 	sameClock, trailing = 5 * time.Second, 500 * time.Millisecond
 )
 
 // Log is a camera's recent readings. The zero Log is ready to use, and a nil one has none. It is safe for concurrent use.
 type Log struct {
+	// Paused, if set, says how long what is read at that time may have waited for this process to run.
+	Paused func(now time.Time) time.Duration
+
+	camera *Log // which has what is posted, if this is a connection's
+
 	mu          sync.Mutex
 	datalink    datalink
+	last        reading   // of KLV, even if it said nothing new
+	measured    time.Time // the same, on a clock that goes by its timestamps
 	klv, posted []reading
-	// origin is the capture of a picture that is stamped zero, going by the last that was dated.
-	origin time.Time
+	timelines   timelines
 }
 
 type reading struct {
 	json    string
 	arrived time.Time
-	stamp   time.Duration // of KLV
-	carried time.Duration // by how much the oldest value is from an earlier packet
+	carried time.Duration // by how much its oldest value may be older
+
+	// Of KLV: its timestamp, and when the quickest with such timestamps would have come if it was stamped zero.
+	stamp     time.Duration
+	quickest  time.Time
+	unstamped bool // its stamp is only that of the picture before it
 }
 
 func keep(readings []reading, r reading) []reading {
 	return append(readings[max(0, len(readings)+1-mostReadings):], r)
 }
 
+// Connection returns the Log for a new connection to the source. It has what is posted to l, and timestamps and KLV of its own.
+func (l *Log) Connection() *Log { return &Log{camera: l} }
+
 // KLV takes what has come with that timestamp. It ignores all but whole packets of MISB ST 0601.
 func (l *Log) KLV(now time.Time, stamp time.Duration, klv []byte) {
+	l.take(reading{arrived: now, stamp: stamp}, klv)
+}
+
+// KLVAfter takes what has no timestamp on the video's clock, and came after the picture with that one.
+func (l *Log) KLVAfter(now time.Time, stamp time.Duration, klv []byte) {
+	l.take(reading{arrived: now, stamp: stamp, unstamped: true}, klv)
+}
+
+func (l *Log) take(r reading, klv []byte) {
 	if l == nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.datalink.take(now, klv) {
-		return
+	r.quickest = r.arrived.Add(-r.stamp)
+	switch step := r.stamp - l.last.stamp; {
+	case l.last.arrived.IsZero():
+		l.measured = r.arrived
+	case step > 0: // a stall's packets come all at once
+		l.measured = l.measured.Add(step)
+	default:
+		l.measured = l.measured.Add(r.arrived.Sub(l.last.arrived))
 	}
-	// An encoder may go on repeating what it last heard. If that has a time, it shows that nothing has been measured since.
-	r := reading{arrived: now, stamp: stamp}
-	r.json, r.carried = l.datalink.json(now)
-	if n := len(l.klv); n == 0 || l.klv[n-1].json != r.json || !strings.Contains(r.json, `"time":`) {
+	if r.stamp > l.last.stamp-reordered {
+		r.quickest = earlier(r.quickest, l.last.quickest)
+	}
+	if l.last = r; l.datalink.take(l.measured, klv) {
+		r.json, r.carried = l.datalink.json(l.measured)
 		l.klv = keep(l.klv, r)
 	}
 }
 
 // post takes a compact object, which holds from now on.
 func (l *Log) post(now time.Time, json string) {
+	r := reading{json: json, arrived: now}
+	if l.Paused != nil {
+		r.carried = l.Paused(now)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.posted = keep(l.posted, reading{json: json, arrived: now})
+	l.posted = keep(l.posted, r)
 }
 
-// Date says when a picture was captured, by which it is matched with what is posted.
+// Video takes each picture as it arrives.
+func (l *Log) Video(now time.Time, stamp time.Duration) {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.timelines.follow(now, stamp)
+}
+
+// Date says when a recent picture was captured, by which it is matched with what has no timestamp.
 func (l *Log) Date(stamp time.Duration, captured time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.origin = captured.Add(-stamp)
+	l.timelines.date(stamp, captured)
 }
 
 // At returns the newest readings that are no later than the picture with that timestamp, which arrived then.
@@ -75,9 +118,8 @@ func (l *Log) At(stamp time.Duration, arrived time.Time) media.Telemetry {
 	if l == nil {
 		return media.Telemetry{}
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	klv, posted := l.klvAt(stamp, arrived), l.postedAt(stamp, arrived)
+	klv, captured := l.klvAt(stamp, arrived)
+	posted := cmp.Or(l.camera, l).postedAt(captured)
 	switch { // the two have one age, so neither may make the other stale
 	case posted.JSON == "" || posted.Stale() && klv.JSON != "" && !klv.Stale():
 		return klv
@@ -94,24 +136,27 @@ func (r reading) aged(age time.Duration) media.Telemetry {
 	return media.Telemetry{JSON: r.json, Age: max(age, 0) + r.carried}
 }
 
-func (l *Log) klvAt(stamp time.Duration, arrived time.Time) media.Telemetry {
+func (l *Log) klvAt(stamp time.Duration, arrived time.Time) (_ media.Telemetry, captured time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t := l.timelines.at(arrived)
+	captured, quickest := t.captured(stamp, arrived), earlier(arrived.Add(-stamp), t.quickest)
 	for _, r := range slices.Backward(l.klv) {
 		age, since := stamp-r.stamp, arrived.Sub(r.arrived)
-		if (age - since).Abs() > sameClock { // it has a clock of its own, or the video's has jumped
-			age = since
+		oneClock := t.covers(r.arrived) && min((age-since).Abs(), quickest.Sub(r.quickest).Abs()) <= sameClock
+		if !oneClock || r.unstamped && r.arrived.After(captured) {
+			age = captured.Sub(r.arrived)
 		}
 		if age > -time.Millisecond && since > -trailing {
-			return r.aged(age)
+			return r.aged(age), captured
 		}
 	}
-	return media.Telemetry{}
+	return media.Telemetry{}, captured
 }
 
-func (l *Log) postedAt(stamp time.Duration, arrived time.Time) media.Telemetry {
-	captured := l.origin.Add(stamp)
-	if late := arrived.Sub(captured); late < 0 || late > media.LongestDelay {
-		captured = arrived
-	}
+func (l *Log) postedAt(captured time.Time) media.Telemetry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, r := range slices.Backward(l.posted) {
 		if !r.arrived.After(captured) {
 			return r.aged(captured.Sub(r.arrived))

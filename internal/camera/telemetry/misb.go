@@ -116,6 +116,18 @@ func cutValue(data []byte) (value, rest []byte, ok bool) {
 	return data[:length], data[length:], true
 }
 
+// Whole returns how many bytes of some KLV are whole packets.
+func Whole(klv []byte) (n int) {
+	for len(klv)-n > len(datalinkKey) {
+		_, rest, ok := cutValue(klv[n+len(datalinkKey):])
+		if !ok {
+			break
+		}
+		n = len(klv) - len(rest)
+	}
+	return n
+}
+
 // cutTag splits off a tag, in BER-OID.
 func cutTag(data []byte) (tag uint64, rest []byte) {
 	const more = 0x80
@@ -142,34 +154,43 @@ func checks(packet []byte) bool {
 type datalink [len(items)]struct {
 	value any
 	told  time.Time
+	of    any // the time in the packet that told it, if that had one
 }
 
 const repeatedWithin = 1250 * time.Millisecond
 
-// take reads some KLV, and returns false unless that has a whole packet with its checksum right.
+// take reads some KLV, and returns false unless that has news, in a whole packet with its checksum right.
 func (d *datalink) take(now time.Time, klv []byte) (found bool) {
 	for len(klv) > len(datalinkKey) {
 		set, rest, ok := cutValue(klv[len(datalinkKey):])
 		if ok && bytes.HasPrefix(klv, []byte(datalinkKey)) && checks(klv[:len(klv)-len(rest)]) {
-			d.takeSet(now, set)
-			found = true
+			found = d.takeSet(now, set) || found
 		}
 		klv = rest
 	}
 	return found
 }
 
-func (d *datalink) takeSet(now time.Time, set []byte) {
+// takeSet passes over one whose values have all come before with its time, since an encoder may go on repeating what it last heard.
+func (d *datalink) takeSet(now time.Time, set []byte) (news bool) {
+	const timeTag = 2
+	values := map[uint64][]byte{}
 	for len(set) > 0 {
 		tag, rest := cutTag(set)
-		value, rest, _ := cutValue(rest)
-		for i, item := range items {
-			if item.tag == tag {
-				d[i].value, d[i].told = item.read(value), now
-			}
-		}
-		set = rest
+		values[tag], set, _ = cutValue(rest)
 	}
+	of := microseconds(values[timeTag])
+	next := *d
+	for i, item := range items {
+		if value, ok := values[item.tag]; ok {
+			next[i].value, next[i].told, next[i].of = item.read(value), now, of
+			news = news || of == nil || of != d[i].of || next[i].value != d[i].value
+		}
+	}
+	if news {
+		*d = next
+	}
+	return news
 }
 
 // json returns the values that are known, and how long ago the oldest of them was told.

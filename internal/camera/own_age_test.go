@@ -1,0 +1,104 @@
+package camera
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+func quietDater(source Source) *dater {
+	return &dater{Config: Config{Source: source, Log: slog.New(slog.DiscardHandler)}}
+}
+
+func TestAQueueThatStandsInTheDecoderFromTheFirstIsCounted(t *testing.T) {
+	const queue = 1500 * time.Millisecond
+	d, start := quietDater(Source{}), time.Now()
+	d.connect(&decoder{tap: new(tap.Tap)}, frameTime, []picture{{arrived: start.Add(queue)}})
+	for at := frameTime; at < 3*time.Second; at += frameTime {
+		p := picture{stamp: at, arrived: start.Add(at + queue)}
+		if p.unit.Arrived = start.Add(at); d.date(&p) && p.captured.After(p.unit.Arrived) {
+			t.Fatalf("a picture is dated %v after it reached us", p.captured.Sub(p.unit.Arrived))
+		}
+	}
+	if delay := d.delay(); !delay.Late() || !delay.Overloaded {
+		t.Errorf("its delay is %+v", delay)
+	}
+}
+
+func TestAReportFromTheFutureDisprovesTheSourcesClock(t *testing.T) {
+	for ahead, want := range map[time.Duration]int{20 * time.Millisecond: 0, time.Second: 1, time.Hour: 1} {
+		d, now, told := quietDater(Source{Synchronised: true}), time.Now(), 0
+		d.WrongClock = func() { told++ }
+		for range 2 {
+			d.heed(tap.Report{Arrived: now, Wall: now.Add(ahead)}, 0)
+		}
+		if told != want {
+			t.Errorf("%v ahead: it was called wrong %d times", ahead, told)
+		}
+	}
+}
+
+// x264 names its lookahead only in its first packet, which a second call does not bring.
+func TestAPilotWhoWasLateIsStillLateWhenItCallsAgain(t *testing.T) {
+	t.Parallel()
+	file, past := encodeTo(t, "flight.flv", "-s 160x96 -c:v libx264 -threads 1 -bf 0 -g 30"), new(Past)
+	for _, filter := range []string{"null", "filter_units=remove_types=6"} {
+		t.Run(filter, func(t *testing.T) {
+			var told atomic.Pointer[media.SourceDelay]
+			c := answer(t, "rtmp", func(c *called) { c.Past, c.Explain = past, func(delay media.SourceDelay) { told.Store(&delay) } })
+			background(t, func(ctx context.Context) {
+				exec.CommandContext(ctx, "ffmpeg", strings.Fields("-re -stream_loop -1 -i "+file+" -c copy -bsf:v "+filter+" -flush_packets 1 -f flv rtmp://"+c.address+"/live/key")...).Run()
+			})
+			eventually(t, "its age is known", func() bool { return told.Load() != nil })
+			if told.Load().Reordering < media.Deadline {
+				t.Errorf("its delay is %+v", told.Load())
+			}
+		})
+	}
+}
+
+func TestAnotherEncoderIsNotChargedTheLastOnesLookahead(t *testing.T) {
+	d, source := quietDater(Source{}), new(decoder)
+	d.source = source
+	for _, options := range []string{"-preset medium", "-tune zerolatency -profile:v main -bsf:v filter_units=remove_types=6"} {
+		source.heedKeyframe("h264", testkit.Must(os.ReadFile(encodeTo(t, "flight.h264", "-s 160x96 -frames:v 1 -c:v libx264 -threads 1 -bf 0 "+options))))
+		if d.heedOpening(time.Now()); (d.encoder.held > 0) != (options == "-preset medium") {
+			t.Errorf("%s is charged %d pictures", options, d.encoder.held)
+		}
+	}
+}
+
+func TestThereIsNoNewestStillOnceTheSourceHasGoneOnUndecoded(t *testing.T) {
+	h, start := NewHistory(Config{Source: Source{Name: CalledSource}}), time.Now().Add(-10*time.Second)
+	h.Picture(Picture{Captured: start})
+	for at := frameTime; at < 2*time.Second; at += frameTime {
+		h.Unit(SourceID{1, ticks(at)}, ingest.Unit{Key: true, Arrived: start.Add(at)})
+		if newest, _ := h.find(time.Time{}); at < media.Deadline && newest.captured.IsZero() || at > time.Second && !newest.captured.IsZero() {
+			t.Fatalf("%v on, the newest is of %v", at, newest.captured)
+		}
+	}
+	if named, _ := h.find(start); named.captured.IsZero() {
+		t.Error("it cannot be had by its time either")
+	}
+}
+
+func TestOnlyWhatIsReadJustAfterAStallMayHaveWaitedThroughIt(t *testing.T) {
+	var s stalls
+	woke := time.Now()
+	s.until(woke.Add(-3 * time.Second))
+	for at := time.Duration(0); at < time.Second; at += pulse {
+		if got := s.waited(woke.Add(at)); at <= catchingUp && got != 3*time.Second+at || at > catchingUp && got != 0 {
+			t.Fatalf("%v after it, got %v", at, got)
+		}
+	}
+}

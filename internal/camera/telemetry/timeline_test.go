@@ -1,0 +1,83 @@
+package telemetry
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/lab/testcard"
+)
+
+func TestWhatIsPostedIsNotMatchedByAnEarlierConnectionsTimestamps(t *testing.T) {
+	for _, reconnects := range []bool{true, false} {
+		var camera Log
+		for at := time.Duration(0); at <= 22*time.Second; at += time.Second {
+			camera.post(noon.Add(at), fmt.Sprintf(`{"at":%v}`, at.Seconds()))
+		}
+		first := camera.Connection()
+		first.Video(noon.Add(20*time.Second), 20*time.Second)
+		first.Date(20*time.Second, noon.Add(19*time.Second))
+		next := first
+		if reconnects {
+			next = camera.Connection()
+		}
+		next.Video(noon.Add(22*time.Second), 0)
+		before, after := first.At(20*time.Second, noon.Add(20*time.Second)), next.At(0, noon.Add(22*time.Second))
+		if before.JSON != `{"at":19}` || after.JSON != `{"at":22}` {
+			t.Errorf("with a new connection %v: it has %+v, and then %+v", reconnects, before, after)
+		}
+	}
+}
+
+func TestVideoThatFallsFarBehindKeepsItsOwnKLV(t *testing.T) {
+	var l Log
+	for n := range time.Duration(30) {
+		l.KLV(noon.Add(n*time.Second), n*time.Second, testcard.NumberedKLV(int(n)))
+	}
+	for n := range time.Duration(15) {
+		stamp, arrived := n*time.Second, noon.Add(2*n*time.Second)
+		l.Video(arrived, stamp)
+		if got := l.At(stamp, arrived); !strings.HasSuffix(got.JSON, fmt.Sprintf(`"%d"}`, n)) || got.Age != 0 {
+			t.Fatalf("%v behind, it has %+v", stamp, got)
+		}
+	}
+}
+
+func TestAValueThatIsLeftOutAgesThoughAStallsPacketsComeAtOnce(t *testing.T) {
+	var l Log
+	l.KLV(noon, 0, packet("0d045595b66d"))
+	l.KLV(noon, 2*time.Second, packet("05020000"))
+	if got := l.At(2*time.Second, noon); got.JSON != `{"heading_deg":0}` {
+		t.Errorf("it has %+v", got)
+	}
+}
+
+func TestARepeatedPacketRenewsNoValue(t *testing.T) {
+	var l Log
+	for at := time.Duration(0); at < 10*time.Second; at += 100 * ms {
+		l.KLV(noon.Add(at), at, packet(everyItem))
+	}
+	l.KLV(noon.Add(10*time.Second), 10*time.Second, packet("05020000"))
+	if got := l.At(10*time.Second, noon.Add(10*time.Second)); got.JSON != `{"heading_deg":0}` {
+		t.Errorf("it has %+v", got)
+	}
+}
+
+func TestAPostThatWaitedThroughAPauseIsAsOldAsThat(t *testing.T) {
+	l := Log{Paused: func(time.Time) time.Duration { return 3 * time.Second }}
+	l.post(noon, `{"a":1}`)
+	if got, during := l.At(0, noon), l.At(0, noon.Add(-time.Second)); !got.Stale() || during.JSON != "" {
+		t.Errorf("it has %+v, and during the pause %+v", got, during)
+	}
+}
+
+func TestKLVWithNoTimestampGoesWithNoPictureThatWasCapturedBeforeItCame(t *testing.T) {
+	var l Log
+	l.KLVAfter(noon.Add(-300*ms), -300*ms, packet("05020000"))
+	l.KLVAfter(noon, 0, packet("05028000"))
+	l.Date(0, noon.Add(-200*ms))
+	if got := l.At(0, noon); got.JSON != `{"heading_deg":0}` {
+		t.Errorf("it has %+v", got)
+	}
+}
