@@ -56,8 +56,9 @@ type Gateway struct {
 	counters    counters
 	logRation   *rate.Limiter // for refusals, which strangers can cause
 
-	mu     sync.Mutex
-	pilots map[string]*pilot // by camera
+	mu      sync.Mutex
+	pilots  map[string]*pilot // by camera
+	redials map[string]*redial
 }
 
 // Start opens a gateway's ports.
@@ -69,7 +70,7 @@ func Start(c Config) (*Gateway, error) {
 	if err := errors.Join(c.check(), g.readFiles()); err != nil {
 		return nil, err
 	}
-	g.pilots = map[string]*pilot{}
+	g.pilots, g.redials = map[string]*pilot{}, map[string]*redial{}
 	g.life, g.end = context.WithCancelCause(context.Background())
 	g.followRevocations()
 	if err := errors.Join(g.serveRTMP(), g.serveSRT(), g.serveAdmin()); err != nil {
@@ -213,13 +214,16 @@ func (g *Gateway) refused(why error, who ...any) {
 func (g *Gateway) seat(call *ingest.Call, k key) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	now := time.Now()
 	if old := g.pilots[k.camera]; old != nil {
 		old.hangUp(errReplaced)
-	} else if err := g.room().forPilot(call.Protocol); err != nil {
+		old.redial.leave(now, old.cores)
+	} else if err := g.room().forPilot(call.Protocol); err != nil && g.redials[k.camera].kept(now) == 0 {
 		return err
 	}
 	p := g.newPilot(call, k)
-	g.pilots[k.camera] = p
+	p.redial = g.redialOf(now, k.camera)
+	p.camera.Past, g.pilots[k.camera] = &p.redial.past, p
 	g.counters.connections.Inc()
 	g.running.Go(func() {
 		p.run()
@@ -227,6 +231,7 @@ func (g *Gateway) seat(call *ingest.Call, k key) error {
 		defer g.mu.Unlock()
 		if g.pilots[k.camera] == p {
 			delete(g.pilots, k.camera)
+			p.redial.leave(time.Now(), p.cores)
 		}
 	})
 	return nil

@@ -27,6 +27,7 @@ type pilot struct {
 	key     key
 	log     *slog.Logger
 	camera  camera.Resting
+	redial  *redial
 	life    context.Context
 	hangUp  context.CancelCauseFunc
 	cores   float64     // for its decoder and encoders, under the gateway's lock
@@ -94,7 +95,9 @@ func (p *pilot) reserve(cores float64) bool {
 	g := p.gateway
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if cores > p.cores && g.room().forDecoder(p.cores, cores) != nil {
+	now, room := time.Now(), g.room()
+	room.resting += g.keptFrom(now, p)
+	if cores > max(p.cores, p.redial.kept(now)) && room.forDecoder(p.cores, cores) != nil {
 		g.counters.denied.Inc()
 		return false
 	}

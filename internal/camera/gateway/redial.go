@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"maps"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera"
+)
+
+const (
+	// After a call, its camera's lateness is rememberedFor, and the cores that it had are keptFor its next.
+	rememberedFor, keptFor = time.Minute, 10 * time.Second
+)
+
+// redial is what a camera keeps from one call to the next. It is under the gateway's lock.
+type redial struct {
+	past    camera.Past
+	leftAt  time.Time
+	cores   float64
+	coresAt time.Time
+}
+
+// leave takes the cores that a call had as it ended.
+func (r *redial) leave(now time.Time, cores float64) {
+	if r.leftAt = now; cores > 0 {
+		r.cores, r.coresAt = max(cores, r.kept(now)), now
+	}
+}
+
+// kept returns the cores that no other camera may take.
+func (r *redial) kept(now time.Time) float64 {
+	if r == nil || now.Sub(r.coresAt) > keptFor {
+		return 0
+	}
+	return r.cores
+}
+
+// redialOf returns a camera's, and forgets those of others that have long gone. The lock is held.
+func (g *Gateway) redialOf(now time.Time, name string) *redial {
+	maps.DeleteFunc(g.redials, func(name string, r *redial) bool { return g.pilots[name] == nil && now.Sub(r.leftAt) > rememberedFor })
+	if g.redials[name] == nil {
+		g.redials[name] = new(redial)
+	}
+	return g.redials[name]
+}
+
+// keptFrom returns the cores that are kept for other cameras than p's, beyond what they use. The lock is held.
+func (g *Gateway) keptFrom(now time.Time, p *pilot) (cores float64) {
+	for name, r := range g.redials {
+		unused := r.kept(now)
+		if other := g.pilots[name]; other != nil {
+			unused -= other.cores
+		}
+		if r != p.redial {
+			cores += max(0, unused)
+		}
+	}
+	return cores
+}
