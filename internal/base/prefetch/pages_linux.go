@@ -1,8 +1,8 @@
 package prefetch
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -60,10 +60,15 @@ func (r Region) Keep(ctx context.Context) {
 // mend leaves out those that are mostly empty, which would take more memory than they save time.
 func (r Region) mend() {
 	const restFor = 20 // times as long as each took, since whoever touches it meanwhile waits
-	resident := make([]byte, hugePage/os.Getpagesize())
+	// mincore would say the same, but systemd's @system-service kills a process that calls it.
+	pagemap, err := os.Open("/proc/self/pagemap")
+	if err != nil {
+		return
+	}
+	defer pagemap.Close()
+	entries := make([]byte, hugePage/os.Getpagesize()*pagemapEntry)
 	for _, at := range r {
-		_, _, errno := unix.RawSyscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&resident[0])))
-		if errno != 0 || 2*bytes.Count(resident, []byte{0}) > len(resident) {
+		if _, err := pagemap.ReadAt(entries, int64(at)/int64(os.Getpagesize())*pagemapEntry); err != nil || !mostlyPresent(entries) {
 			continue
 		}
 		began := time.Now()
@@ -72,4 +77,17 @@ func (r Region) mend() {
 			time.Sleep(min(restFor*took, time.Second))
 		}
 	}
+}
+
+// An entry of proc_pid_pagemap(5) has so many bytes, and this bit if its page is in memory.
+const pagemapEntry, pagePresent = 8, 1 << 63
+
+func mostlyPresent(entries []byte) bool {
+	present := 0
+	for entry := range slices.Chunk(entries, pagemapEntry) {
+		if binary.NativeEndian.Uint64(entry)&pagePresent != 0 {
+			present++
+		}
+	}
+	return 2*present >= len(entries)/pagemapEntry
 }
