@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -45,7 +46,9 @@ func (s *Server) openDoor() (err error) {
 		return nil
 	}
 	s.door.keys, err = s.watchKeys()
-	if err != nil {
+	if errors.Is(err, token.ErrPassedOver) && !errors.Is(err, token.ErrTooManyKeys) && len(s.door.keys.current()) > 0 {
+		s.log.Warn("loaded in part", "error", err)
+	} else if err != nil {
 		return mistake("--keys: %w", err)
 	}
 	if len(s.door.keys.current()) == 0 {
@@ -90,9 +93,7 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	if no != nil {
 		return token.Pass{}, no
 	}
-	d.checking <- struct{}{}
-	pass, err := d.keys.current().CheckAt(d.edge, text, time.Now())
-	<-d.checking
+	pass, err := d.verify(text)
 	if err == nil && d.revoked.Load().Revokes(pass) {
 		err = token.ErrRevoked
 	}
@@ -100,6 +101,12 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 		return pass, refuse(http.StatusUnauthorized, "%v", err)
 	}
 	return pass, nil
+}
+
+func (d *door) verify(text string) (token.Pass, error) {
+	d.checking <- struct{}{}
+	defer func() { <-d.checking }()
+	return d.keys.current().CheckAt(d.edge, text, time.Now())
 }
 
 // checkPeer lets in only the cluster's own relays, even if this one runs open.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -110,6 +111,9 @@ func (w *watched[T]) reload(now time.Time, log *slog.Logger) {
 	}
 	err := w.adopt()
 	switch {
+	case errors.Is(err, token.ErrPassedOver):
+		w.complained = now
+		log.Warn("reloaded in part", "error", err)
 	case err != nil:
 		w.complained = now
 		log.Error("keeping what was loaded before", "error", err)
@@ -128,6 +132,9 @@ func (w *watched[T]) adopt() error {
 		return w.seen.err
 	}
 	value, err := w.parse(w.seen.contents)
+	if errors.Is(err, token.ErrPassedOver) {
+		w.value.Store(&value)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", strings.Join(w.paths, ", "), err)
 	}

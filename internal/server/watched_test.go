@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 func TestAChangedFileCountsOnceItHasSettled(t *testing.T) {
@@ -36,6 +37,20 @@ func TestAChangedFileCountsOnceItHasSettled(t *testing.T) {
 		}
 		if got := w.current(); got != tc.want {
 			t.Errorf("%s: the value is %q, want %q", tc.rule, got, tc.want)
+		}
+	}
+}
+
+func TestAKeySetThatParsesWithdrawsWhateverItLacks(t *testing.T) {
+	for _, left := range []string{`{"kty": "RSA", "use": "enc"}`, `{"kty": "RSA"}`} {
+		s := &Server{config: Config{Keys: filepath.Join(t.TempDir(), "keys")}}
+		os.WriteFile(s.config.Keys, token.NewSigner().PublicPEM(), 0o600)
+		w := testkit.Must(s.watchKeys())
+		os.WriteFile(s.config.Keys, []byte(`{"keys": [`+left+`]}`), 0o600)
+		w.reload(time.Now(), slog.New(slog.DiscardHandler))
+		w.reload(time.Now().Add(time.Second), slog.New(slog.DiscardHandler))
+		if len(w.current()) > 0 || !w.broken() {
+			t.Errorf("with only %s, %d keys are trusted; broken: %v", left, len(w.current()), w.broken())
 		}
 	}
 }

@@ -55,13 +55,13 @@ type EdgeCredential struct {
 func ParseEdgeCredential(text string) (EdgeCredential, error) {
 	var c claims
 	text = strings.TrimSpace(text)
-	if _, _, err := jwt.NewParser().ParseUnverified(text, &c); err != nil {
+	if _, _, err := jwt.NewParser().ParseUnverified(text, &exactly{&c}); err != nil {
 		return EdgeCredential{}, ErrMalformed
 	}
 	if c.Edge == "" || c.ExpiresAt == nil {
 		return EdgeCredential{}, errors.New("this is no edge's token; make one with: steadycast token --edge NAME")
 	}
-	return EdgeCredential{text, c.Edge, c.ExpiresAt.Time, c.Grant}, CheckEdge(c.Edge)
+	return EdgeCredential{text, c.Edge, describe(text, c.RegisteredClaims).Expires, c.Grant}, CheckEdge(c.Edge)
 }
 
 func (g Grant) validateEdge() error {

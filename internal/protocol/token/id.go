@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -12,13 +13,18 @@ import (
 // MaxID is the longest ID of a token, in bytes.
 const MaxID = 256
 
+// lastDate is the latest that a Pass has, since JSON has no year after 9999, in any zone. A later exp, as one in milliseconds
+// is, stands for this. A later iat says nothing of when the token was made.
+var lastDate = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // ErrRevoked is why a token is refused once an operator has revoked it, or its name.
 var ErrRevoked = errors.New("the token has been revoked; ask for a new one")
 
 // Inspect returns what a token says of itself, without checking its signature. The Pass allows nothing.
 func Inspect(text string) (Pass, error) {
 	var c jwt.RegisteredClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(text, &c); err != nil {
+	text = strings.Join(strings.Fields(text), "") // mail wraps it into lines
+	if _, _, err := jwt.NewParser().ParseUnverified(text, &exactly{&c}); err != nil {
 		return Pass{}, ErrMalformed
 	}
 	return describe(text, c), nil
@@ -31,11 +37,14 @@ func describe(text string, c jwt.RegisteredClaims) Pass {
 	if c.ID == "" || len(c.ID) > MaxID {
 		pass.ID = fmt.Sprintf("%.16x", sha256.Sum256([]byte(text[:strings.LastIndexByte(text, '.')])))
 	}
-	if c.IssuedAt != nil {
+	if c.IssuedAt != nil && c.IssuedAt.Unix() >= 0 && c.IssuedAt.Unix() <= lastDate.Unix() {
 		pass.Issued = c.IssuedAt.Time
 	}
 	if c.ExpiresAt != nil {
 		pass.Expires = c.ExpiresAt.Time
+	}
+	if pass.Expires.Unix() > lastDate.Unix() {
+		pass.Expires = lastDate
 	}
 	return pass
 }

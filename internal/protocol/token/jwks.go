@@ -1,19 +1,25 @@
 package token
 
 import (
-	"crypto/ecdsa"
-	"crypto/ed25519"
-	"crypto/rsa"
+	"crypto"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/go-jose/go-jose/v4"
+	josejson "github.com/go-jose/go-jose/v4/json"
 )
 
 // maxJWKS bounds the keys of a set, since a token that none has signed is checked against each.
 const maxJWKS = 64
+
+var (
+	// ErrPassedOver is for a JWKS that is whole, and so withdraws every key that it lacks, though some of its own cannot be used.
+	ErrPassedOver = errors.New("some of the JWKS cannot be used")
+	// ErrTooManyKeys is one reason for that.
+	ErrTooManyKeys = fmt.Errorf("a relay takes %d keys for signatures at most", maxJWKS)
+)
 
 // algorithms has the one that is taken for each type of key and curve.
 var algorithms = map[[2]string]string{{"OKP", "Ed25519"}: "EdDSA", {"EC", "P-256"}: "ES256", {"RSA", ""}: "RS256"}
@@ -31,34 +37,54 @@ func parseJWKS(text []byte) (keys Keys, err error) {
 		return nil, fmt.Errorf("this is an issuer's discovery document; give its jwks_uri, %.200q", set.URI)
 	case set.Keys == nil:
 		return nil, errors.New(`this JSON is no JWKS, which has the form {"keys": [...]}`)
-	case len(set.Keys) > maxJWKS:
-		return nil, fmt.Errorf("the JWKS has %d keys, and a relay takes %d at most", len(set.Keys), maxJWKS)
 	}
+	var why error
 	for i, raw := range set.Keys {
-		var about struct {
-			Kty, Crv, Use, Alg string
-			Ops                []string `json:"key_ops"`
-		}
-		if err := json.Unmarshal(raw, &about); err != nil {
-			return nil, fmt.Errorf("key %d of the JWKS: %w", i+1, err)
-		}
-		algorithm := algorithms[[2]string{about.Kty, about.Crv}]
-		if algorithm == "" || about.Alg != "" && about.Alg != algorithm || about.Use != "" && about.Use != "sig" || about.Ops != nil && !slices.Contains(about.Ops, "verify") {
-			continue
-		}
-		var jwk jose.JSONWebKey
-		if err := jwk.UnmarshalJSON(raw); err != nil {
-			return nil, fmt.Errorf("key %d of the JWKS: %w", i+1, err)
-		}
-		switch jwk.Key.(type) {
-		case ed25519.PublicKey, *ecdsa.PublicKey, *rsa.PublicKey:
-			keys = append(keys, key{keyID(jwk.Key), jwk.Key})
-		default:
-			return nil, fmt.Errorf("key %d of the JWKS is private; a relay wants only public keys", i+1)
+		if public, err := parseJWK(raw); err != nil {
+			why = fmt.Errorf("key %d: %w", i+1, err)
+		} else if public != nil {
+			keys = append(keys, key{keyID(public), public})
 		}
 	}
-	if len(keys) == 0 && len(set.Keys) > 0 {
-		return nil, errors.New("the JWKS has no key for signatures by EdDSA, ES256 or RS256")
+	switch {
+	case len(keys) > maxJWKS:
+		keys, why = keys[:maxJWKS], ErrTooManyKeys
+	case why == nil && len(keys) == 0 && len(set.Keys) > 0:
+		why = errors.New("it has no key for signatures by EdDSA, ES256 or RS256")
+	case why == nil:
+		return keys, nil
 	}
-	return keys, nil
+	return keys, fmt.Errorf("%w: %w", ErrPassedOver, why)
+}
+
+// parseJWK returns nil for a key that is for another use or algorithm.
+func parseJWK(raw []byte) (crypto.PublicKey, error) {
+	// The library would refuse a key for a fault in a member that is not needed, such as x5t.
+	var k struct {
+		Kty string   `json:"kty"`
+		Crv string   `json:"crv,omitempty"`
+		Use string   `json:"use,omitempty"`
+		Alg string   `json:"alg,omitempty"`
+		Ops []string `json:"key_ops,omitempty"`
+		X   string   `json:"x,omitempty"`
+		Y   string   `json:"y,omitempty"`
+		N   string   `json:"n,omitempty"`
+		E   string   `json:"e,omitempty"`
+		D   string   `json:"d,omitempty"`
+	}
+	if err := josejson.Unmarshal(raw, &k); err != nil {
+		return nil, err
+	}
+	switch algorithm := algorithms[[2]string{k.Kty, k.Crv}]; {
+	case algorithm == "", k.Alg != "" && k.Alg != algorithm, k.Use != "" && k.Use != "sig", k.Ops != nil && !slices.Contains(k.Ops, "verify"):
+		return nil, nil
+	case k.D != "":
+		return nil, errors.New("it is private; a relay wants only public keys")
+	}
+	var jwk jose.JSONWebKey
+	needed, err := json.Marshal(k)
+	if err == nil {
+		err = jwk.UnmarshalJSON(needed)
+	}
+	return jwk.Key, err
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	josejson "github.com/go-jose/go-jose/v4/json"
 	"github.com/golang-jwt/jwt/v5"
 )
 
@@ -24,6 +25,7 @@ type key struct {
 
 // ParseKeys reads public keys, as PEM or a JWKS: Ed25519, or for a firm's own issuer also
 // ECDSA P-256 or RSA. A Blank text gives no keys, which accept no token.
+// With ErrPassedOver it returns the keys that can be used.
 func ParseKeys(text []byte) (Keys, error) {
 	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
 		return parseJWKS(text)
@@ -118,8 +120,13 @@ func (ks Keys) CheckAt(edge, text string, now time.Time) (Pass, error) {
 	return Pass{}, ErrUntrusted
 }
 
+// exactly reads claims by their exact names (RFC 7519 §7.3). encoding/json would let "Operate" override "operate".
+type exactly struct{ jwt.Claims }
+
+func (e *exactly) UnmarshalJSON(text []byte) error { return josejson.Unmarshal(text, e.Claims) }
+
 func parse(text string, into jwt.Claims, key any, now time.Time, audience string, methods ...string) error {
-	_, err := jwt.ParseWithClaims(text, into, func(*jwt.Token) (any, error) { return key, nil },
+	_, err := jwt.ParseWithClaims(text, &exactly{into}, func(*jwt.Token) (any, error) { return key, nil },
 		jwt.WithValidMethods(methods), jwt.WithAudience(audience), jwt.WithExpirationRequired(),
 		jwt.WithTimeFunc(func() time.Time { return now }))
 	switch {
