@@ -66,7 +66,7 @@ func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("1: %w", err)
 	}
-	values := map[*kong.Flag]any{}
+	values, named := map[*kong.Flag]any{}, anchors{}
 	for _, document := range file.Docs {
 		if document.Body == nil {
 			continue
@@ -81,7 +81,10 @@ func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
 			if i < 0 {
 				return nil, fmt.Errorf("%d: there is no setting %q; did you mean %s?", key.Position.Line, key.Value, nearest(key.Value, flags))
 			}
-			if values[flags[i]], err = valueFor(flags[i], entry.Value); err != nil {
+			if _, twice := values[flags[i]]; twice {
+				return nil, fmt.Errorf("%d: %s: this is set twice", key.Position.Line, key.Value)
+			}
+			if values[flags[i]], err = named.valueFor(flags[i], entry.Value); err != nil {
 				return nil, fmt.Errorf("%d: %s: %w", key.Position.Line, key.Value, err)
 			}
 		}
@@ -91,7 +94,11 @@ func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
 
 // valueFor returns a node as it would be written on the command line, having
 // tried it on the flag's own parser while the line is still known.
-func valueFor(flag *kong.Flag, node ast.Node) (any, error) {
+func (a anchors) valueFor(flag *kong.Flag, node ast.Node) (any, error) {
+	node, err := a.resolve(node)
+	if err != nil {
+		return nil, err
+	}
 	items := []ast.Node{node}
 	if list, ok := node.(*ast.SequenceNode); ok && flag.IsSlice() {
 		items = list.Values
@@ -101,10 +108,11 @@ func valueFor(flag *kong.Flag, node ast.Node) (any, error) {
 	}
 	var words []string
 	for _, item := range items {
-		if _, ok := item.(ast.ScalarNode); !ok {
-			return nil, errors.New("this takes plain values; put quotes round one that has brackets or a colon and a space in it")
+		word, err := a.text(item)
+		if err != nil {
+			return nil, err
 		}
-		words = append(words, item.GetToken().Value)
+		words = append(words, word)
 	}
 	value := words[0]
 	if flag.IsSlice() {

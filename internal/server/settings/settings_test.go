@@ -110,3 +110,16 @@ func TestAValueThatIsNoListKeepsItsCommas(t *testing.T) {
 		t.Errorf("got %q, %v", got.TLSCert, err)
 	}
 }
+
+func TestAValueIsReadAsYAMLHasIt(t *testing.T) {
+	for _, value := range []string{">-\n  a\n  b", "|-\n  a b", "&x a b", "!!str a b", "&x !!str >-\n  a b", "a\n  b", "*y"} {
+		if got, err := load(t, "listen: &y a b\ntls-cert: "+value+"\npeers: [*y, c]\n"); err != nil || got.TLSCert != "a b" || got.Peers[0] != "a b" {
+			t.Errorf("%q: got %+v, %v", value, got, err)
+		}
+	}
+	for _, value := range []string{">\n  a\n", "|\n  a\n  b\n", "*nowhere", "!env HOME", "!!binary YQ==", "a\n---\ntls-cert: b"} {
+		if got, err := load(t, "tls-cert: "+value); err == nil || !strings.Contains(err.Error(), ": tls-cert: ") {
+			t.Errorf("%q: got %q, %v", value, got.TLSCert, err)
+		}
+	}
+}
