@@ -60,9 +60,9 @@ func TestTheProgramsRunUnderTheirUnitsSystemCallFilters(t *testing.T) {
 	}
 	relay, door := unusedAddress(), unusedAddress()
 	s := site{t, t.TempDir(), []string{"STEADYCAST_RELAY=http://" + relay, "STEADYCAST_GATEWAY_SECRET=ABCDEFGHIJKLMNOPQRSTUVWXYZ", "GORACE=atexit_sleep_ms=0"}}
-	s.run(0, "ffmpeg -v error -f lavfi -i testsrc2=s=320x180:d=2 -c:v libx264 -g 15 -bf 0 flight.mp4")
+	s.run(0, "ffmpeg -v error -f lavfi -i testsrc2=s=320x180:d=2 -c:v libx264 -g 15 -tune zerolatency flight.mp4")
 	programs := []*exec.Cmd{
-		s.under("steadycast-camera@.service").start("steadycast camera test --name drone-1 --layers 180p:300kbps --record camera"),
+		s.under("steadycast-camera@.service").start("steadycast camera test --codec h264 --name drone-1 --layers 180p:300kbps --record camera"),
 		s.under("steadycast-gateway.service").start("steadycast gateway --rtmp %s --srt 127.0.0.1:0 --layers 180p:300kbps --record gateway", door),
 		s.under("steadycast.service").start("steadycast relay --open --listen %s --udp 127.0.0.1:0 --state-dir state", relay),
 	}
