@@ -15,6 +15,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} hears no other relay."}
 
+      - alert: MemberSilent
+        expr: steadycast_silent_members > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not hear some relay, so its answers are incomplete. Mend the network, or start or remove that relay."}
+
       - alert: BusDown
         expr: steadycast_bus_connected == 0
         for: 2m

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -101,6 +102,9 @@ func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
 				unreached = append(unreached, p)
 			}
 		}
+	}
+	if len(n.vanished) > 0 {
+		c.rosters = append(c.rosters, roster{n.self, byExpectation, Statement{Here: slices.Collect(maps.Keys(n.vanished))}.kept(now).here})
 	}
 	if doubt {
 		c.rosters = append(c.rosters, roster{n.self, byExpectation, mine.expected}, roster{n.self, byIdleness, mine.idle})

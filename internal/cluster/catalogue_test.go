@@ -103,3 +103,21 @@ func TestARosterThatMayHaveWaitedOutAPauseMakesNoListComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestACameraBetweenTwoClaimsIsStillListed(t *testing.T) {
+	w := newWorld("a", "b")
+	w.members[0].Claim(w.now, Claim{Camera: "drone"})
+	w.run(2 * ExpectedFor)
+	w.members[0].Disclaim("drone")
+	for _, step := range []struct {
+		after time.Duration
+		want  int
+	}{{0, 1}, {3 * time.Second, 1}, {ExpectedFor, 0}} {
+		w.run(step.after)
+		for _, m := range w.members {
+			if page, _ := m.Catalogue(w.now, Statement{}).Page("", 9, func(string) bool { return true }); len(page) != step.want {
+				t.Errorf("after %v more, %s lists %v", step.after, m.self, page)
+			}
+		}
+	}
+}

@@ -41,9 +41,12 @@ type Location struct {
 // Directory is where each camera is, and whether that can be known.
 type Directory struct {
 	Peers
-	own        map[string]Claim
-	locations  map[string]Location // claimed by peers
-	sightings  map[string]sighting
+	own       map[string]Claim
+	locations map[string]Location // claimed by peers
+	sightings map[string]sighting
+	// vanished has the cameras whose claims were withdrawn while they were sending, and until when lists expect each.
+	// It may be failing over, or giving way to a spare, and word of the next claim comes later.
+	vanished   map[string]units.Instant
 	orphanedAt units.Instant // when a relay that is starting or leaving last withdrew a camera's only claim
 	draining   bool
 	// Moved, if set, is called when a peer claims a camera that was elsewhere.
@@ -77,7 +80,8 @@ func (n *Node) Repeat(camera string) {
 
 // Disclaim says that a camera no longer publishes to this relay.
 func (n *Node) Disclaim(camera string) {
-	if _, ok := n.own[camera]; ok {
+	if claim, ok := n.own[camera]; ok {
+		n.vanish(n.nextBeat.Add(-n.Beat()), claim)
 		delete(n.own, camera)
 		n.beats = 0
 	}
@@ -122,6 +126,12 @@ func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 	}
 }
 
+func (d *Directory) vanish(at units.Instant, claim Claim) {
+	if !claim.Dry && len(d.vanished) < maxCameras {
+		d.vanished[claim.Camera] = at.Add(max(ExpectedFor, d.patience()))
+	}
+}
+
 // Unsettled reports whether a camera may be between two claims, since some relay has just started or is leaving.
 func (d *Directory) Unsettled(now units.Instant) bool {
 	return d.draining || now.Sub(max(d.orphanedAt, d.started)) < ExpectedFor
@@ -160,6 +170,7 @@ func (d *Directory) unlocate(now units.Instant, camera string, from *peer) {
 	if d.locations[camera].Relay != from.Address {
 		return
 	}
+	d.vanish(now, d.locations[camera].Claim)
 	delete(d.locations, camera)
 	d.weighOthers(now, camera, from)
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -161,6 +162,7 @@ func (ps *Peers) patience() time.Duration { return time.Duration(missedBeats * f
 
 // expire is the work of each beat.
 func (d *Directory) expire(now units.Instant) {
+	maps.DeleteFunc(d.vanished, func(_ string, until units.Instant) bool { return now >= until })
 	patience := d.patience()
 	for _, p := range d.list {
 		p.promised /= 2

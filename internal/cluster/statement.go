@@ -146,6 +146,11 @@ func (d *Directory) denial(now units.Instant, camera string, denies func(*peer) 
 	return &session.Refusal{Reason: session.NotKnown, Detail: fmt.Sprintf("it is not known whether %q is live, since %s; check the name, or try again", camera, why)}
 }
 
+// HearsAll reports whether every member's beats are telling of its cameras, unless it is Down.
+func (d *Directory) HearsAll(now units.Instant) bool {
+	return d.KnowsAllMembers() && !slices.ContainsFunc(d.all, func(p *peer) bool { return d.counts(now, p) && !d.inSync(now, p) && !p.said.down })
+}
+
 // counts reports whether a peer may have cameras of its own.
 func (d *Directory) counts(now units.Instant, p *peer) bool {
 	return p.standing != Removed && d.state(now, p) != Alias

@@ -27,3 +27,12 @@ func (c Catalogue) With(u Upstream, on session.Address) Catalogue {
 	c.Partial, c.Age = c.Partial || !u.Complete, max(c.Age, u.Age)
 	return c
 }
+
+// Video returns a camera's, if it is listed.
+func (u Upstream) Video(camera string) (_ media.Description, listed bool) {
+	at, listed := u.claims.search(camera)
+	if !listed {
+		return media.Description{}, false
+	}
+	return u.claims[at].Video, true
+}

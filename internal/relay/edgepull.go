@@ -16,24 +16,26 @@ import (
 const hedgeAfter, slowestHedge = 300 * time.Millisecond, time.Second
 
 type edgePull struct {
-	hedges  int // dials since a relay of the cluster last answered
-	hedgeAt units.Instant
+	hedges        int // dials since a relay of the cluster last answered
+	hedgeAt       units.Instant
+	namesakeUntil units.Instant // see edgerival.go
 }
 
-// inEdge reports whether the camera publishes to one of the edge's relays. Any of that name in the cluster is then ignored.
+// inEdge reports whether the camera publishes to one of the edge's relays, and the cluster has none of that name with a higher rank.
 func (c *camera) inEdge(now units.Instant) bool {
 	location, located := c.r.cluster.Locate(c.name)
-	return c.local(now) || located && !location.Dry && c.r.cluster.Current(now, location.Relay) ||
-		slices.ContainsFunc(c.sources, func(s *source) bool { return now.Sub(s.heard) < standbySilence })
+	_, connected := c.ownRank(now)
+	return (c.local(now) || located && !location.Dry && c.r.cluster.Current(now, location.Relay) || connected) && !c.outranked(now)
 }
 
 // reviewEdgePull is reviewHead for an edge.
 func (c *camera) reviewEdgePull(now units.Instant) {
-	if c.inEdge(now) {
+	watches := c.watchesNamesake(now)
+	if c.inEdge(now) && !watches {
 		c.leaveCluster(now)
 		return
 	}
-	if !c.needed(now) && c.audience == 0 {
+	if !c.needed(now) && c.audience == 0 && !watches {
 		return
 	}
 	best := cmp.Or(c.direct(now), c.bestFromCluster(now))
@@ -44,7 +46,11 @@ func (c *camera) reviewEdgePull(now units.Instant) {
 		}
 		return
 	}
-	c.hedges, best.keptAt, c.video.Haul = 0, now, best.ingest.RoundTrip()
+	if c.hedges, best.keptAt = 0, now; c.inEdge(now) {
+		c.keepReady(now, best.supply.Nearer)
+		return
+	}
+	c.video.Haul = best.ingest.RoundTrip()
 	if c.keepReady(now, best.supply.Nearer); c.needed(now) {
 		c.keepReady(now, best.supply.Heir)
 		c.followHead(now, best.supply.Head)

@@ -54,6 +54,9 @@ func (d *downstream) tellEdge(now units.Instant, supply *control.Supply) {
 		r.close(now, d.id)
 		return
 	}
+	if delay := c.video.Delay(now); !supply.Flowing && delay.Late() {
+		supply.Late = &delay
+	}
 	supply.Head = c.headOf(now, d.edge.name)
 	if r.far(supply.Heir) && !supply.Origin {
 		supply.Heir = ""

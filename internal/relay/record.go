@@ -24,6 +24,7 @@ type record struct {
 	contenders observations      // are sending, to any relay
 	rumoured   observations      // may be, by the Bus's word; sentAt is when that was first heard
 	encoders   observations      // are stock ones, to be known again if they redial
+	shown      observations      // have had the name here
 	announced  control.Publisher // the last to have had the name
 }
 

@@ -55,10 +55,11 @@ type Snapshot struct {
 
 	Standings map[session.Address]cluster.Standing `json:"-"` // of the other relays, past and present
 	Down      []session.Address                    `json:"-"` // those that said goodbye, and refuse connections
+	Aliases   []session.Address                    `json:"-"` // those that are only other names for some relay
 	KnowsAll  bool                                 `json:"-"` // Standings leaves none out
 	Edges     []cluster.EdgeWord                   `json:"-"` // those whose tokens hold
-	// Unforwarded, on an edge, are the cameras that publish to this relay and do not reach the cluster.
-	Unforwarded []string `json:"-"`
+	// Unforwarded, on an edge, are the cameras that publish to this relay and do not reach the cluster, with their publishers' ages.
+	Unforwarded map[string]time.Duration `json:"-"`
 }
 
 // Unfit is a publisher whose video cannot be shown, and which cannot be told so.
@@ -119,7 +120,8 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.isolated(now),
 		Skew: r.beat.Offset(), Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
-		Down: r.cluster.Down(), Standings: r.cluster.Standings(), KnowsAll: r.cluster.KnowsAllMembers(), Edges: r.cluster.KnownEdges(now),
+		Down: r.cluster.Down(), Standings: r.cluster.Standings(), KnowsAll: r.cluster.KnowsAllMembers(),
+		Aliases: r.cluster.Aliases(now), Edges: r.cluster.KnownEdges(now), Unforwarded: map[string]time.Duration{},
 	}
 	for _, l := range r.loops {
 		s.Lag = max(s.Lag, l.lag.recent(now))
@@ -137,8 +139,8 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		if !c.claimed && len(c.upstreams) == 0 {
 			continue
 		}
-		if r.isEdge() && r.Publishes(c.name) && (c.uplink == nil || now.Sub(c.uplink.heardAt()) > standbySilence) {
-			s.Unforwarded = append(s.Unforwarded, c.name)
+		if p := c.publisher(); p != nil && r.isEdge() && r.Publishes(c.name) && (c.uplink == nil || now.Sub(c.uplink.answeredAt) > standbySilence) {
+			s.Unforwarded[c.name] = now.Sub(p.began)
 		}
 		state := CameraState{Name: c.name, Ladder: c.video.Ladder(now), Pulls: len(c.downstreams), Delay: c.video.Delay(now)}
 		state.Run, state.Description = c.video.Timeline, c.video.Description(now)
@@ -220,11 +222,19 @@ func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
 				v.Why = control.Undelivered
 			} else if v.Broken = v.Layer != media.NoLayer && w.feed.Broken(now); v.Broken && !slices.Contains(explainBreaks, v.Why) {
 				v.Why = control.Undelivered
+			} else if v.Layer != media.NoLayer && v.Why == control.Best && w.outlet.hasAbove(now, v.Layer) {
+				v.Why = control.Starting
 			}
 			viewers = append(viewers, v)
 		}
 	}
 	return viewers
+}
+
+// hasAbove reports whether the camera offers a higher layer. A feed does not count one that has yet to have a rate, as after a rest.
+func (o *outlet) hasAbove(now units.Instant, layer media.Layer) bool {
+	ladder := o.video.Ladder(now)
+	return slices.ContainsFunc(ladder[layer+1:], func(r media.Rung) bool { return r.Live })
 }
 
 // silent reports whether the camera has stopped, whatever its last Ladder said.

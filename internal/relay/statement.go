@@ -26,13 +26,19 @@ func (r *Relay) Statement(now units.Instant) cluster.Statement {
 			if video := c.video.Description(now); video != (media.Description{}) {
 				t.Videos[name] = video
 			}
-		case slices.ContainsFunc(c.sources, expected):
+		case slices.ContainsFunc(c.sources, expected), c.hasSpare(now):
 			t.Expected = append(t.Expected, name)
 		case s != nil && alive(s) && !c.claimed:
 			t.Idle = append(t.Idle, name)
 		}
 	}
 	return t
+}
+
+// hasSpare reports whether a publisher is sending here that will have the name if its rival has gone.
+func (c *camera) hasSpare(now units.Instant) bool {
+	s := c.sending(now)
+	return s != nil && (s.barred || !c.claimed) && !c.outranked(now)
 }
 
 // forsaken reports whether all that is left of a camera here is the session of a publisher that has long been silent.

@@ -66,7 +66,7 @@ func (r *Relay) PursueStill(now units.Instant, call *StillCall) StillNews {
 		return StillNews{}
 	}
 	if call.Ask.Run != 0 && call.Ask.Run != c.video.Timeline {
-		return StillNews{Replaced: true}
+		return StillNews{Replaced: c.replaced(now, s, call.Ask.Run)}
 	}
 	call.began = cmp.Or(call.began, now)
 	c.stills.refusals = slices.DeleteFunc(c.stills.refusals, func(refusal still.Refusal) bool {
@@ -88,6 +88,12 @@ func (r *Relay) PursueStill(now units.Instant, call *StillCall) StillNews {
 		r.send(s.id, control.KindStill, call.Ask)
 	}
 	return StillNews{}
+}
+
+// replaced reports whether a run is known to have given way to the publisher here. Or else it may be the later one, on another relay.
+func (c *camera) replaced(now units.Instant, s *source, run uint32) bool {
+	followed := slices.ContainsFunc(c.shown, func(e observation) bool { return uint32(e.run) == run && e.began < s.began && e.rank <= s.rank })
+	return now.Sub(s.heard) < dryAfter && (followed || c.r.cluster.HearsAll(now))
 }
 
 func (c *camera) hearOfStill(body []byte) {

@@ -33,20 +33,21 @@ const (
 // Each session is a downstream, and so is woken, asked for its demand and given turns on the link as a pull is.
 type uplink struct {
 	agenda.Task
-	camera    *camera
-	publisher *publisher.Publisher
-	run       control.Run
-	began     units.Instant // the camera's publisher
-	madeAt    units.Instant
-	awaiting  bool          // the camera is being handed over to this relay
-	epoch     control.Epoch // the camera's here; Standby until it is released
-	noWorseAt units.Instant // when it last reached the cluster as well as the camera's standby does
-	now       units.Instant // of the call to the publisher that is under way
+	camera     *camera
+	publisher  *publisher.Publisher
+	run        control.Run
+	began      units.Instant // the camera's publisher
+	madeAt     units.Instant
+	awaiting   bool          // the camera is being handed over to this relay
+	epoch      control.Epoch // the camera's here; Standby until it is released
+	noWorseAt  units.Instant // when it last reached the cluster as well as the camera's standby does
+	answeredAt units.Instant // when the cluster last showed that it hears this end
+	now        units.Instant // of the call to the publisher that is under way
 }
 
 // reviewUplink keeps one for the run that has the camera's name here, or that stands by here.
 func (c *camera) reviewUplink(now units.Instant) {
-	if !c.r.isEdge() {
+	if !c.r.isEdge() || c.reviewStandIn(now) {
 		return
 	}
 	s, run := c.forwardable(now)
@@ -58,14 +59,19 @@ func (c *camera) reviewUplink(now units.Instant) {
 		return
 	}
 	if c.uplink == nil {
-		c.uplink = newUplink(now, s, run)
+		c.uplink = c.newUplink(now, run, s.began, s.ingest.Codec())
 	}
 	if u := c.uplink; sending && !u.released() && control.Run(c.video.Timeline) == run {
-		u.epoch = s.epoch
-		u.publisher.Release(now, min(s.epoch-1, control.Farewell/epochsEach-1)*epochsEach)
-		u.wake(now)
+		u.release(now, s.epoch)
 	}
 	c.uplink.reviewReach(now, s)
+}
+
+// release has it start, given the camera's epoch here.
+func (u *uplink) release(now units.Instant, epoch control.Epoch) {
+	u.epoch = epoch
+	u.publisher.Release(now, min(epoch-1, control.Farewell/epochsEach-1)*epochsEach)
+	u.wake(now)
 }
 
 // heardAt returns when the cluster was last heard on any of its sessions, or zero.
@@ -122,11 +128,11 @@ func (c *camera) forwardable(now units.Instant) (*source, control.Run) {
 	return nil, 0
 }
 
-func newUplink(now units.Instant, s *source, run control.Run) *uplink {
-	c, r := s.camera, s.camera.r
-	u := &uplink{camera: c, run: run, began: s.began, madeAt: now, noWorseAt: now.Add(dialTimeout)}
+func (c *camera) newUplink(now units.Instant, run control.Run, began units.Instant, codec media.Codec) *uplink {
+	r := c.r
+	u := &uplink{camera: c, run: run, began: began, madeAt: now, noWorseAt: now.Add(dialTimeout)}
 	u.publisher = publisher.Forward(publisher.Forwarding{
-		Camera: c.name, Codec: s.ingest.Codec(), Run: uint32(run), Video: &c.video,
+		Camera: c.name, Codec: codec, Run: uint32(run), Video: &c.video,
 		Relays: r.config.Edge.Upstream, Lateness: r.config.Lateness, Rand: r.config.Rand,
 	}, u)
 	u.Run = u.advance
@@ -193,6 +199,9 @@ func (u *uplink) receive(now, arrived units.Instant, id session.ID, datagram []b
 	u.publisher.Receive(now, arrived, id, datagram)
 	switch kind, body, _ := control.Parse(datagram); kind {
 	case control.KindPong, control.KindRoute:
+		if kind == control.KindPong {
+			u.answeredAt = now
+		}
 		if !u.resting() {
 			u.wake(now)
 		}

@@ -17,15 +17,20 @@ import (
 
 func TestTheListOfViewersNamesARelayThatItLacks(t *testing.T) {
 	f := newFirm(t)
-	relays := f.cluster()
+	for range 3 {
+		f.start(beside(server.Config{Admin: "127.0.0.1:0"}, f.relays...))
+	}
+	f.awaitCluster()
+	relays := f.relays
 	list := func() overview.ViewerList {
 		return get[overview.ViewerList](relays[0].url+"/api/viewers", f.token(token.Everything))
 	}
-	eventually(t, "it is complete", func() bool { return list().Complete })
+	eventually(t, "it is complete", func() bool { return list().Complete && relays[0].metric("silent_members") == 0 })
 	relays[2].Close()
 	if got := list(); got.Complete || !slices.Contains(got.Unreached, session.Address(relays[2].url)) {
 		t.Errorf("it is %+v", got)
 	}
+	eventually(t, "the alert", func() bool { return relays[0].metric("silent_members") == 1 })
 }
 
 func TestARelayThatHasNotFoundItsClusterDoesNotSpeakForIt(t *testing.T) {

@@ -131,6 +131,10 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 			reports[lacking[i]] = report
 		}
 	}
+	// One that has answered by another name has a place of its own, perhaps on another page.
+	reports = slices.DeleteFunc(reports, func(r overview.Report) bool {
+		return len(peers) < len(fleet) && !lists(peers, r.Relay.Address) && lists(fleet, r.Relay.Address)
+	})
 	all := overview.Merge(reports, filter.Limit)
 	if limited {
 		all.KeepCameras(cameras)
@@ -192,8 +196,8 @@ func (s *Server) peersIn(snapshot *relay.Snapshot) []relay.Load {
 		}
 	}
 	listed := map[session.Address]bool{s.addrs.URL: true}
-	for _, peer := range peers {
-		listed[peer.Address] = true
+	for _, address := range append(addressesOf(peers), snapshot.Aliases...) {
+		listed[address] = true
 	}
 	for _, address := range silent {
 		if !listed[address] && standings[address] != cluster.Removed {

@@ -49,7 +49,7 @@ func (s *Server) takeSample() {
 		next.busy = max(next.busy, min(1, worked.Seconds()/next.at.Sub(last.at).Seconds()))
 	}
 	next.unfit = s.tellOfUnfit(last.unfit, next.snapshot.Unfit)
-	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.name)
+	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.names)
 	next.sightings = last.sightings.Next(next.at, next.cameras(), s.sessions.forwarders())
 	s.sample.Store(next)
 	s.recordHistory(next.at, viewers)

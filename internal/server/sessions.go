@@ -123,14 +123,14 @@ func (ss *sessions) take(key string) (resource, bool) {
 	return *r, true
 }
 
-// name returns whom a session's token was made for.
-func (ss *sessions) name(id session.ID) string {
+// names returns whom a session's token was made for, and its client's name for all its sessions.
+func (ss *sessions) names(id session.ID) (name, viewing string) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if r := ss.byID[id]; r != nil {
-		return r.pass.Subject
+		return r.pass.Subject, r.viewing
 	}
-	return ""
+	return "", ""
 }
 
 // renew gives a session another pass, and moves it to that holder's count. It

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -31,8 +30,6 @@ const (
 	listPatience = 1500 * time.Millisecond
 	// It does so unless that was asked for within listGoodFor.
 	listGoodFor = upstreamEvery
-
-	forwardingPath = "/peer/forwarding"
 )
 
 // upstream is the cluster, as a relay of an edge knows it.
@@ -131,11 +128,16 @@ func (u *upstream) start() {
 func (u *upstream) keep() {
 	for shown := u.token.current(); ; {
 		load, _ := json.Marshal(overview.EdgeLoadOf(u.sample.Load().snapshot))
-		no := u.get(u.life, upstreamPatience, edgeReportPath, url.Values{"load": {string(load)}, "partial": {strconv.FormatBool(!u.forwardsAll())}}, &struct{}{})
+		stranded, allAnswered := u.askWhatIsUnforwarded()
+		partial := !allAnswered || len(stranded)+len(u.unforwarded()) > 0
+		no := u.get(u.life, upstreamPatience, edgeReportPath, url.Values{"load": {string(load)}, "partial": {strconv.FormatBool(partial)}}, &struct{}{})
 		if u.life.Err() != nil {
 			return
 		}
-		u.note(no)
+		if u.note(no); no == nil {
+			u.standIn(stranded)
+		}
+		u.tellOfNamesakes()
 		if latest := u.token.current(); no == nil && latest.Text != shown.Text && u.dialer.Renew(u.life) == nil {
 			shown = latest
 		}
@@ -144,27 +146,6 @@ func (u *upstream) keep() {
 		case <-u.life.Done():
 		}
 	}
-}
-
-// forwardsAll reports whether each of the edge's relays says that the cluster gets all its cameras.
-func (u *upstream) forwardsAll() bool {
-	snapshot := u.sample.Load().snapshot
-	var doubt atomic.Bool
-	eachAtOnce(u.knownAddresses(), func(_ int, peer session.Address) {
-		var all bool
-		if !slices.Contains(snapshot.Down, peer) && (u.askPeer(u.life, peer, forwardingPath, nil, &all) != nil || !all) {
-			doubt.Store(true)
-		}
-	})
-	return snapshot.KnowsAll && !doubt.Load() && u.forwardsOwn()
-}
-
-func (u *upstream) forwardsOwn() bool {
-	return !slices.ContainsFunc(u.sample.Load().snapshot.Unforwarded, u.token.current().Grant.MayPublish)
-}
-
-func (s *Server) ownForwarding(context.Context, url.Values) (any, *problem) {
-	return s.upstream != nil && s.upstream.forwardsOwn(), nil
 }
 
 func (u *upstream) note(no *session.Refusal) {

@@ -97,6 +97,10 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	if no != nil {
 		return answer, no
 	}
+	camera := strings.ToLower(q.Camera)
+	if q.Name != "" { // that person's other cameras show where each viewing ends
+		q.Camera = ""
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*requestLimit)
 	defer cancel()
 	records, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record { return r.Cluster().Records(now) })
@@ -141,10 +145,13 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	if fetching.Wait(); no != nil {
 		return answer, no
 	}
-	answer.Interval, answer.Viewings = q.Interval, history.Viewings(parts, q.Interval)
+	answer.Interval = q.Interval
 	answer.Gaps = got.Gaps(q.Interval, func(relay session.Address) bool { return holdings[relay] != nil })
 	answer.Caveats = append(s.historyCaveats(got, removed, edges), answer.Caveats...)
 	answer.Complete = len(answer.Gaps)+len(answer.Caveats) == 0
+	answer.Viewings = slices.DeleteFunc(history.Viewings(parts, q.Interval, answer.Doubted()), func(v history.Viewing) bool {
+		return !strings.Contains(strings.ToLower(v.Camera), camera)
+	})
 	return answer, nil
 }
 
@@ -157,7 +164,7 @@ func (s *Server) historyCaveats(spokenOf history.Holdings, removed []cluster.Rec
 		}
 	}
 	if edges {
-		caveats = append(caveats, "viewings on an edge are left out; ask one of its own relays")
+		caveats = append(caveats, history.EdgesLeftOut)
 	}
 	if !s.sample.Load().snapshot.KnowsAll {
 		caveats = append(caveats, "the relay that was asked may not know all the others")

@@ -48,6 +48,8 @@ type Supply struct {
 	Head session.Address `json:"head,omitempty"`
 	// Nearer is a better relay to pull from. Only an edge is told, since it does not hear where cameras are.
 	Nearer session.Address `json:"nearer,omitempty"`
+	// Late is why nothing flows, if the camera is withheld as late. Only an edge is told, whose viewers cannot come to its relay.
+	Late *media.SourceDelay `json:"late,omitempty"`
 	// Contender answers that of a Need.
 	Contender Contender `json:"contender,omitzero"`
 	// Publishers is left out if there is only one, with no name or rank.

@@ -10,29 +10,58 @@ import (
 	"time"
 )
 
-// File is one that is read once, and then replaced. If it could not be read whole, it is moved aside instead of being overwritten.
+// File is one that is read, and then replaced. If it is damaged, it is moved aside instead. If it could not be opened, it is left alone.
 type File struct {
-	Path    string
-	damaged bool
+	Path     string
+	unopened error
+	damaged  bool
+	known    fs.FileInfo // as it was last read or written; nil if there was none
+}
+
+// Unread reports whether the file may have what this process has not seen, or lack what it wrote, as when a backup has been put back.
+func (f *File) Unread() bool {
+	now, _ := os.Stat(f.Path)
+	if f.unopened != nil || now == nil || f.known == nil {
+		return f.unopened != nil || now != nil || f.known != nil
+	}
+	return now.Size() != f.known.Size() || !now.ModTime().Equal(f.known.ModTime())
+}
+
+func (f *File) note() { f.known, _ = os.Stat(f.Path) }
+
+// Append adds to the file.
+func (f *File) Append(write func(io.Writer) error) error {
+	out, err := os.OpenFile(f.Path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer f.note()
+	return errors.Join(write(out), out.Sync(), out.Close())
 }
 
 // Read gives the file, if there is one, to read, which is to take what it can and return an error if that is not all.
 func (f *File) Read(read func(io.Reader) error) error {
+	f.note()
 	in, err := os.Open(f.Path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if f.unopened = nil; errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err == nil {
-		defer in.Close()
-		err = read(in)
+	} else if f.unopened = err; err != nil {
+		return err
 	}
+	defer in.Close()
+	err = read(in)
 	if f.damaged = err != nil; f.damaged {
-		return fmt.Errorf("%s: %w", f.Path, err)
+		return fmt.Errorf("%s is damaged, and will be kept beside its successor: %w", f.Path, err)
 	}
 	return nil
 }
 
 // Replace is as the function, and makes the file's folder.
 func (f *File) Replace(write func(io.Writer) error) error {
+	if f.unopened != nil {
+		return f.unopened
+	}
+	defer f.note()
 	if err := os.MkdirAll(filepath.Dir(f.Path), 0o700); err != nil {
 		return err
 	}

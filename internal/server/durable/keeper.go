@@ -19,6 +19,8 @@ type Copy interface {
 	Load() error
 	// Save writes what has changed.
 	Save() error
+	// Unread is as for a File. Load is then called again.
+	Unread() bool
 }
 
 // Keeper loads a Copy, and then keeps it saved. Nothing can interrupt a call to a disk that hangs,
@@ -39,12 +41,16 @@ type saveRequest struct {
 func Keep(c Copy, interval time.Duration, log *slog.Logger) *Keeper {
 	k := &Keeper{loaded: make(chan struct{}), requests: make(chan saveRequest)}
 	go func() {
-		if err := k.watch(c.Load); err != nil {
-			log.Error("a saved file is damaged; carrying on with what is whole, and keeping the file beside its successor", "error", err)
+		told := false
+		load := func() {
+			if err := k.watch(c.Load); err != nil && !told {
+				log.Error("carrying on with as much of a saved file as could be read", "error", err)
+			}
 		}
-		k.failing.Store(false)
+		load()
+		k.failing.Store(c.Unread())
 		close(k.loaded)
-		for tick, told := time.Tick(interval), false; ; {
+		for tick := time.Tick(interval); ; {
 			request := saveRequest{done: make(chan error, 1)}
 			select {
 			case <-tick:
@@ -53,7 +59,12 @@ func Keep(c Copy, interval time.Duration, log *slog.Logger) *Keeper {
 			if k.stopped.Load() { // Stop gave up waiting, so the file may be another process's
 				return
 			}
-			err := k.watch(c.Save)
+			err := k.watch(func() error {
+				if c.Unread() {
+					load()
+				}
+				return c.Save()
+			})
 			if err != nil && !told {
 				log.Error("cannot save; a restart would lose what is only in memory", "error", err)
 			}

@@ -3,11 +3,9 @@ package history
 import (
 	"bufio"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -38,7 +36,10 @@ func NewFile(directory string, s *Store) *File {
 }
 
 // Load gives the Store each Part that is whole, and the Holdings that no damaged one can belong to.
-func (f *File) Load() error { return f.file.Read(f.read) }
+func (f *File) Load() error {
+	f.saved = Cursor{}
+	return f.file.Read(f.read)
+}
 
 func (f *File) read(in io.Reader) (damage error) {
 	// What a damaged line had is within the next Held. A Part that goes on beyond that is written again, whole.
@@ -76,7 +77,7 @@ func (f *File) save(now time.Time) (err error) {
 		}
 	}()
 	if f.saved != (Cursor{}) && f.appended < f.store.limit && now.Sub(f.rewritten) < 24*time.Hour {
-		return f.append()
+		return f.file.Append(f.write)
 	}
 	f.saved = Cursor{}
 	if err := f.file.Replace(f.write); err != nil {
@@ -84,14 +85,6 @@ func (f *File) save(now time.Time) (err error) {
 	}
 	f.rewritten, f.appended = now, 0
 	return nil
-}
-
-func (f *File) append() error {
-	out, err := os.OpenFile(f.file.Path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.write(out), out.Sync(), out.Close())
 }
 
 func (f *File) write(out io.Writer) error {
@@ -108,3 +101,6 @@ func (f *File) write(out io.Writer) error {
 	}
 	return lines.Flush()
 }
+
+// Unread is as in durable.Copy.
+func (f *File) Unread() bool { return f.file.Unread() }

@@ -58,7 +58,9 @@ func search(q Query, members []session.Address, stores ...*Store) Answer {
 		parts = append(parts, found.Parts...)
 		got.Add(f.Of, found.Held)
 	}
-	return Answer{Viewings: Viewings(parts, q.Interval), Gaps: got.Gaps(q.Interval, func(r session.Address) bool { return byHolder[r] != nil })}
+	a := Answer{Gaps: got.Gaps(q.Interval, func(r session.Address) bool { return byHolder[r] != nil })}
+	a.Viewings = Viewings(parts, q.Interval, a.Doubted())
+	return a
 }
 
 func (i Interval) inSeconds() string {

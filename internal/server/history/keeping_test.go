@@ -2,6 +2,8 @@ package history
 
 import (
 	"bytes"
+	"cmp"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,7 +11,9 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
 func named(name string, id session.ID) Sample {
@@ -99,5 +103,41 @@ func TestARelayThatIsGoneStillHasKeepers(t *testing.T) {
 		if got := spaced(Holders(members, relay)); got != want {
 			t.Errorf("%s is held by %q, want %q", relay, got, want)
 		}
+	}
+}
+
+func TestAViewingHasOnlyTimeThatWasWatched(t *testing.T) {
+	on := func(camera string, id session.ID, status control.Status) Sample {
+		return Sample{Viewer: Viewer{Session: id, Viewing: "v1", Name: "ada", Camera: camera}, Status: status}
+	}
+	hopped := func() *Store {
+		return play(play(play(roomy("a"), 0, 5, on("drone", 1, best)), 6, 14, on("mast", 2, best)), 15, 20, on("drone", 3, best))
+	}
+	for _, tc := range []struct {
+		rule, camera string
+		store        *Store
+		want         string
+	}{
+		{"a hop back is another viewing", "", hopped(), "ada: 15-20 good@a ada: 6-14 good@a ada: 0-5 good@a"},
+		{"also in a search for one camera", "drone", hopped(), "ada: 15-20 good@a ada: 0-5 good@a"},
+		{"a viewer's outage is no lost record", "", play(play(play(play(roomy("a"), 0, 5, on("drone", 1, best)), 6, 7, on("drone", 1, unheard)), 8, 14), 15, 20, on("drone", 2, best)),
+			"ada: 0-5 good@a 5-7 stopped@a 7-15 stopped 15-20 good@a"},
+		{"a relay may wake with a viewer who has left", "", play(play(play(roomy("a"), 0, 5, on("drone", 1, best)), 15, 15, on("drone", 1, best)), 16, 20),
+			"ada: 0-5 good@a lacks a 5-15"},
+	} {
+		if got := story(search(Query{Interval: between(0, 20), Camera: tc.camera}, nil, tc.store)); got != tc.want {
+			t.Errorf("%s:\n got %s\nwant %s", tc.rule, got, tc.want)
+		}
+	}
+}
+
+func TestAFileThatIsReplacedUnderItsRelayIsWrittenAnew(t *testing.T) {
+	s, again, directory := play(roomy("a"), 0, 5, named("ada", 1)), roomy("a"), t.TempDir()
+	k := durable.Keep(NewFile(directory, s), time.Hour, slog.New(slog.DiscardHandler))
+	if err := cmp.Or(k.Flush(t.Context()), os.Truncate(filepath.Join(directory, fileName), 0), k.Stop(t.Context()), NewFile(directory, again).Load()); err != nil {
+		t.Fatal(err)
+	}
+	if got := story(search(Query{Interval: between(0, 5)}, nil, again)); got != "ada: 0-5 good@a" {
+		t.Errorf("after a restart the answer is %q", got)
 	}
 }

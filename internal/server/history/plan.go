@@ -75,3 +75,17 @@ type Answer struct {
 	Gaps     []Gap    `json:"gaps"`
 	Caveats  []string `json:"caveats"` // what else it may lack
 }
+
+// EdgesLeftOut is the one caveat that takes nothing from the viewings that an Answer has, since no player moves between an edge and its cluster.
+const EdgesLeftOut = "viewings on an edge are left out; ask one of its own relays"
+
+// Doubted returns the times for which the Answer's viewings may lack something.
+func (a Answer) Doubted() (times Times) {
+	if slices.ContainsFunc(a.Caveats, func(caveat string) bool { return caveat != EdgesLeftOut }) {
+		return Times{a.Interval}
+	}
+	for _, g := range a.Gaps {
+		times = append(times, g.Interval)
+	}
+	return times.union()
+}

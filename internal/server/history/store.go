@@ -19,6 +19,8 @@ const (
 	KeptFor = 30 * 24 * time.Hour
 	// mostIntervals bounds what is remembered of one relay's restarts and pauses. Parts from before those are Fragments.
 	mostIntervals = 4096
+	// wakingStep is the milliseconds in which a relay that was paused finds out who has left.
+	wakingStep = 500
 )
 
 // Store is a relay's own Parts and its copies of others', within a size. Any goroutine may use it, but no video loop does.
@@ -27,10 +29,12 @@ type Store struct {
 	run   uint64
 	limit int64
 
-	mu        sync.Mutex
-	changes   list.List // of *entry, the last changed last
-	byKey     map[partKey]*list.Element
-	open      map[session.ID]*list.Element // those that were in the last sample
+	mu      sync.Mutex
+	changes list.List // of *entry, the last changed last
+	byKey   map[partKey]*list.Element
+	open    map[session.ID]*list.Element // those that were in the last sample
+	// unsure is set for one sample after a pause, to the viewers that the relay woke with. They may have left long ago.
+	unsure    map[session.ID]bool
 	held      Holdings
 	parts     map[session.Address]int // how many of each relay
 	size      int64
@@ -67,15 +71,25 @@ func (s *Store) Record(now time.Time, samples []Sample) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	step := Interval{s.sampledAt, now.UnixMilli()}
-	if s.sampledAt = step.To; step.length() < 0 || step.length() > longestStep {
-		clear(s.open)
-	} else {
+	if s.unsure != nil && step.length() >= 0 && step.length() < wakingStep {
+		return
+	}
+	unsure := s.unsure
+	if s.sampledAt, s.unsure = step.To, nil; step.length() >= 0 && step.length() <= longestStep {
 		s.hold(s.self, step)
+	} else if clear(s.open); step.From != 0 {
+		s.unsure = map[session.ID]bool{}
+		for _, sample := range samples {
+			s.unsure[sample.Session] = true
+		}
+		samples = nil
 	}
 	for _, sample := range samples {
 		span, element := spanOf(step, sample), s.open[sample.Session]
 		if element == nil {
-			span.From = step.To
+			if !unsure[sample.Session] {
+				span.From = step.To
+			}
 		} else if e := element.Value.(*entry); e.Viewer == sample.Viewer {
 			if before := e.size(); e.extend(span) {
 				s.changed(element, before)

@@ -43,7 +43,7 @@ type Period struct {
 	Interval
 	Picture Picture `json:"picture"`
 	Reason  string  `json:"reason"`
-	*Sent           // nil if the Picture is Unknown
+	*Sent           // nil if no relay has a record of it
 }
 
 // Sent is what a relay recorded of a Period. The link's figures are its worst in that time.
@@ -79,15 +79,18 @@ type placed struct {
 }
 
 // Viewings joins Parts into Viewings, the latest to begin first. Sessions are joined only on their client's word, and within one token's name.
-func Viewings(parts []Part, during Interval) []Viewing {
+// doubted is the times for which some Parts may be lacking.
+func Viewings(parts []Part, during Interval, doubted Times) []Viewing {
 	type key struct{ id, name, camera string }
-	spans := map[key][]placed{}
+	spans, ofPlayer := map[key][]placed{}, map[key]Times{}
 	for i := range parts {
 		p := &parts[i]
 		k := key{p.Viewing, p.Name, p.Camera}
 		if k.id == "" {
 			k.id = fmt.Sprintf("%s#%d", p.Relay, p.Session)
 		}
+		player := key{id: k.id, name: k.name}
+		ofPlayer[player] = append(ofPlayer[player], p.during())
 		for _, s := range p.Spans {
 			if inside := s.within(during); inside.length() > 0 || inside == s.Interval {
 				s.Interval = inside
@@ -97,18 +100,23 @@ func Viewings(parts []Part, during Interval) []Viewing {
 	}
 	all := make([]Viewing, 0, len(spans))
 	for k, spans := range spans {
-		v := Viewing{ID: k.id, Name: k.name, Camera: k.camera, Tokens: []string{}, Ms: map[Picture]int64{Good: 0, Reduced: 0, Undelivered: 0, Stopped: 0, Unknown: 0}}
-		v.lay(spans)
-		v.summarise()
-		all = append(all, v)
+		around := surroundings{ofPlayer[key{id: k.id, name: k.name}], doubted}
+		for i, visit := range around.visits(spans) {
+			v := Viewing{ID: k.id, Name: k.name, Camera: k.camera, Tokens: []string{}, Ms: map[Picture]int64{Good: 0, Reduced: 0, Undelivered: 0, Stopped: 0, Unknown: 0}}
+			if i > 0 {
+				v.ID = fmt.Sprintf("%s@%d", k.id, visit[0].From)
+			}
+			v.lay(visit, around)
+			v.summarise()
+			all = append(all, v)
+		}
 	}
 	slices.SortFunc(all, func(a, b Viewing) int { return cmp.Or(cmp.Compare(b.From, a.From), cmp.Compare(a.ID, b.ID)) })
 	return all
 }
 
-// lay makes Periods that adjoin, of Spans that may overlap or leave holes.
-func (v *Viewing) lay(spans []placed) {
-	slices.SortFunc(spans, func(a, b placed) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+// lay makes Periods that adjoin, of sorted Spans that may overlap or leave holes.
+func (v *Viewing) lay(spans []placed, around surroundings) {
 	var edges []int64
 	began := map[partKey]int64{} // each session
 	sessionOf := func(s placed) partKey { return partKey{relay: s.part.Relay, session: s.part.Session} }
@@ -136,7 +144,7 @@ func (v *Viewing) lay(spans []placed) {
 		case i > 0 && now == last:
 			v.Periods[len(v.Periods)-1].To = to
 		case now.part == nil:
-			v.Periods = append(v.Periods, Period{during, Unknown, noRecord, nil})
+			v.Periods = append(v.Periods, around.unrecorded(during, last.Span))
 		default:
 			v.visit(now.part)
 			v.Periods = append(v.Periods, Period{during, now.picture(), now.reason(), &Sent{now.part.Relay, now.Layer, now.Why, now.Capacity, now.RTTMs, now.Loss, now.Delayed}})

@@ -50,6 +50,7 @@ func New(directory string, recall func(k Known, whole bool), current func() *Kno
 
 // Load recalls each entry that is whole, older by the time since it was saved.
 func (f *File) Load() error {
+	f.saved = nil
 	entries, err := durable.ReadList[entry](&f.file, "saved")
 	k := Known{At: time.Now()}
 	for _, e := range entries {
@@ -94,3 +95,6 @@ func (f *File) Save() error {
 	}
 	return err
 }
+
+// Unread is as in durable.Copy.
+func (f *File) Unread() bool { return f.file.Unread() }

@@ -4,6 +4,7 @@ package overview
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -19,6 +20,9 @@ import (
 
 // remembered is how many samples are kept of a viewer: at one a second, two minutes.
 const remembered = 120
+
+// mostUnheard bounds the players that are remembered while they are silent.
+const mostUnheard = 10_000
 
 // Sample is a relay's view of a viewer's link at one time.
 type Sample struct {
@@ -45,7 +49,8 @@ type Viewer struct {
 	Changes     int      `json:"changes"`   // of layer
 	History     []Sample `json:"history,omitempty"`
 
-	site *site.Site
+	site   *site.Site
+	player player
 }
 
 // worse orders viewers, the worst off first.
@@ -55,16 +60,55 @@ func worse(a, b Viewer) int {
 }
 
 // Viewers is one relay's viewers. The zero value has none.
-type Viewers struct{ bySession map[session.ID]Viewer }
+type Viewers struct {
+	bySession map[session.ID]Viewer
+	// unheard is the History of the players that fell silent, and may be back.
+	unheard map[player][]Sample
+}
+
+// player is the sessions of one client on one camera or, if it gives them no name, one session.
+type player struct {
+	name, viewing, camera string
+	session               session.ID
+}
+
+// resumed returns the History of a player that has been unheard until now, with a Sample for each second of that.
+func resumed(history []Sample, at time.Time) []Sample {
+	history = slices.Clone(history)
+	for n := len(history); n > 0 && at.UnixMilli()-history[n-1].At > 1500; n++ {
+		history = append(history, history[n-1])
+		history[n].At += 1000
+	}
+	return history
+}
 
 // Next returns vs with one more sample of each viewer, less those who have
 // left. vs is unchanged and may be read meanwhile, but Next is called on it only once.
-func (vs Viewers) Next(at time.Time, self session.Address, states []relay.ViewerState, name func(session.ID) string) Viewers {
-	next := Viewers{make(map[session.ID]Viewer, len(states))}
+// names gives a session's token's name, and its client's own for all its sessions.
+func (vs Viewers) Next(at time.Time, self session.Address, states []relay.ViewerState, names func(session.ID) (name, viewing string)) Viewers {
+	next := Viewers{make(map[session.ID]Viewer, len(states)), map[player][]Sample{}}
+	maps.Copy(next.unheard, vs.unheard)
+	for _, v := range vs.bySession {
+		if v.Why == control.NoLease && len(next.unheard) < mostUnheard {
+			next.unheard[v.player] = v.History
+		}
+	}
+	maps.DeleteFunc(next.unheard, func(_ player, history []Sample) bool {
+		return at.UnixMilli()-history[len(history)-1].At > remembered*1000
+	})
 	for _, s := range states {
-		history := append(vs.bySession[s.Session].History, Sample{at.UnixMilli(), s.Status, media.MaxLayers - 1 - s.Forgone})
+		p := player{camera: s.Camera}
+		if p.name, p.viewing = names(s.Session); p.viewing == "" {
+			p.session = s.Session
+		}
+		history := vs.bySession[s.Session].History
+		if history == nil {
+			history = resumed(next.unheard[p], at)
+		}
+		delete(next.unheard, p)
+		history = append(history, Sample{at.UnixMilli(), s.Status, media.MaxLayers - 1 - s.Forgone})
 		v := Viewer{
-			Relay: self, Session: s.Session, Name: name(s.Session), Camera: s.Camera, Remote: s.Remote, site: s.Site,
+			Relay: self, Session: s.Session, Name: p.name, Camera: s.Camera, Remote: s.Remote, site: s.Site, player: p,
 			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
 		}
 		v.summarise()

@@ -24,7 +24,7 @@ func lived(on session.Address, stories ...string) (vs Viewers) {
 			layer := max(media.Layer(story[second])-'0', media.NoLayer)
 			states = append(states, relay.ViewerState{Session: session.ID(i + 1), Remote: office, Status: control.Status{Layer: layer}})
 		}
-		vs = vs.Next(time.Unix(int64(second), 0), on, states, func(session.ID) string { return "Ada Lovelace" })
+		vs = vs.Next(time.Unix(int64(second), 0), on, states, func(session.ID) (string, string) { return "Ada Lovelace", "" })
 	}
 	return vs
 }
@@ -44,7 +44,7 @@ func TestASmallPictureThatWasAskedForIsNotWorstOff(t *testing.T) {
 		{Session: 1, Status: control.Status{Layer: 0, Why: control.Capped}, Forgone: 2},
 		{Session: 2, Status: control.Status{Layer: 1, Why: control.Link}},
 		{Session: 3, Status: control.Status{Layer: 0, Why: control.Link}},
-	}, func(session.ID) string { return "" })
+	}, func(session.ID) (string, string) { return "", "" })
 	filter := Filter{Limit: 2}
 	all := Merge([]Report{{Worst: vs.Worst(filter), Total: vs.Count(filter)}}, filter.Limit)
 	if len(all.Worst) != 2 || all.Worst[0].Session != 3 || all.Worst[1].Session != 2 || all.Total != 3 {
@@ -56,7 +56,7 @@ func TestAViewerWhoseFramesDoNotArriveIsWorstOff(t *testing.T) {
 	worst := Viewers{}.Next(time.Unix(0, 0), "a", []relay.ViewerState{
 		{Session: 1, Status: control.Status{Layer: 0, Why: control.Link}},
 		{Session: 2, Status: control.Status{Layer: 0, Why: control.Undelivered}, Forgone: 2},
-	}, func(session.ID) string { return "" }).Worst(Filter{Limit: 1})[0]
+	}, func(session.ID) (string, string) { return "", "" }).Worst(Filter{Limit: 1})[0]
 	if worst.Session != 2 || worst.Undelivered != 1 {
 		t.Errorf("got %+v", worst)
 	}

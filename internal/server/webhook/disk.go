@@ -23,6 +23,7 @@ func NewFile(directory string, l *Ledger) *File {
 
 // Load enters each Event that is whole in the Ledger, as Recalled.
 func (f *File) Load() error {
+	f.saved = Cursor{}
 	events, err := durable.ReadList[Event](&f.file, "id")
 	for i := range events {
 		events[i].Recalled = f.ledger.run
@@ -47,3 +48,6 @@ func (f *File) Save() error {
 	}
 	return err
 }
+
+// Unread is as in durable.Copy.
+func (f *File) Unread() bool { return f.file.Unread() }

@@ -1,0 +1,152 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/send/feed"
+)
+
+func TestACameraIsNotDeniedWhileItsSpareWaitsToStepIn(t *testing.T) {
+	b := newBench(10)
+	main, spare := b.ranked(b.steered('m', 0), 1), b.steered('s', 0)
+	b.shown(3*time.Second, main, spare)
+	b.Closed(b.now, main.id, session.Refusal{})
+	for step := range 30 {
+		b.shown(100*ms, spare)
+		if said := b.Statement(b.now); len(said.Here)+len(said.Expected) == 0 {
+			t.Fatalf("at step %d the relay states %+v", step, said)
+		}
+	}
+}
+
+func TestARunIsNotCalledEndedWhileItMayBeLiveOnAnotherRelay(t *testing.T) {
+	b := newBench(10)
+	first := b.steered('f', 0)
+	b.shown(3*time.Second, first)
+	b.Closed(b.now, first.id, session.Refusal{})
+	b.shown(3*time.Second, b.steered('s', 0)) // by when its peers are silent
+	replaced := func(run uint32) bool {
+		call := &StillCall{Camera: "cam"}
+		call.Ask.Run = run
+		return b.PursueStill(b.now, call).Replaced
+	}
+	if !replaced('f') || replaced('x') {
+		t.Errorf("the run that it saw replaced is called so: %v; and one that it never saw: %v", replaced('f'), replaced('x'))
+	}
+	if b.run(2 * time.Second); replaced('f') {
+		t.Error("it speaks for a publisher that has fallen silent")
+	}
+}
+
+// content is a policy that has measured its link, and knows of no layer with a higher rate.
+type content struct{ *bwe.Policy }
+
+func (c content) Decide(now units.Instant, v *bwe.View) bwe.Decision {
+	d := c.Policy.Decide(now, v)
+	d.Why = control.Best
+	return d
+}
+
+func TestABaseLayerIsNotTheBestWhileAHigherOneWakes(t *testing.T) {
+	b := newBench(10)
+	b.config.Policy = func(r *rand.Rand) feed.Policy { return content{bwe.NewPolicy(r)} }
+	camera := b.steered('c', 0)
+	b.shown(time.Second, camera)
+	viewer, _ := b.offer(insister)
+	for range 50 {
+		b.ping(viewer, 1, b.now)
+		b.shown(100*ms, camera)
+	}
+	if v := b.ViewersAt(b.now)[0]; v.Why != control.Best {
+		t.Fatalf("the only layer is %v", v.Why)
+	}
+	b.cameras["cam"].video.Tracks[1].Adopt(b.now, media.Rung{Live: true, Resting: true})
+	if v := b.ViewersAt(b.now)[0]; v.Why == control.Best {
+		t.Error("the base layer is still the best")
+	}
+}
+
+// edgeBench returns a relay that takes itself for an edge's.
+func edgeBench() *bench {
+	b := newBench(10)
+	b.config.Edge = Edge{Name: "ship", Upstream: []session.Address{"shore"}}
+	return b
+}
+
+// supplyAll answers each of the camera's pulls from a relay.
+func (b *bench) supplyAll(from session.Address, supply control.Supply) {
+	for _, u := range slices.Clone(b.cameras["cam"].upstreams) {
+		if u.relay != from {
+			continue
+		} else if u.ingest == nil {
+			b.Opened(b.now, u.id, session.Terms{})
+		}
+		b.Receive(b.now, b.now, u.id, control.AppendJSON(nil, control.KindSupply, supply))
+	}
+}
+
+func TestAnEdgeShowsItsOwnCameraUnlessTheClustersOutranksIt(t *testing.T) {
+	for rank, want := range []string{"e", "e", ""} {
+		b := edgeBench()
+		own := b.ranked(b.steered('e', 0), 1)
+		b.shown(time.Second, own)
+		b.NamesakeUpstream(b.now, "cam")
+		for step := range 200 {
+			b.supplyAll("shore", control.Supply{Flowing: true, Origin: true, Publishers: &control.Publishers{Holder: control.Publisher{Name: "main", Run: 7, Rank: uint32(rank)}}})
+			if got := b.shown(100*ms, own); step > 5 && (got != want || b.cameras["cam"].inEdge(b.now) != (want != "")) {
+				t.Fatalf("beside rank %d, at step %d, %q was shown", rank, step, got)
+			}
+		}
+		if want != "" && b.named() != "e+main" {
+			t.Errorf("beside rank %d it names %q", rank, b.named())
+		}
+		if got := b.shown(3*time.Second, own); got != "e" {
+			t.Errorf("with the link down, %q was shown", got)
+		}
+	}
+}
+
+func TestAnEdgeKnowsThatACameraOfTheClusterIsLate(t *testing.T) {
+	late := media.SourceDelay{Backlog: time.Second, Stale: true}
+	shore := newBench(10)
+	shore.shown(time.Second, shore.steered('c', 0))
+	pull, _ := shore.offer(session.Request{Role: session.Pull, Camera: "cam", Steered: true, Edge: "ship"})
+	shore.cameras["cam"].video.AdoptDelay(shore.now, late)
+	var supply control.Supply
+	shore.parties[pull].(*downstream).tellEdge(shore.now, &supply)
+
+	ship := edgeBench()
+	ship.camera(ship.now, "cam").seek(ship.now)
+	ship.run(100 * ms)
+	if ship.supplyAll("shore", supply); ship.cameras["cam"].video.Delay(ship.now) != late {
+		t.Errorf("it was told %+v", supply)
+	}
+}
+
+func TestAnEdgesRelayForwardsAStockEncoderThatItsPeerCannot(t *testing.T) {
+	b := edgeBench()
+	forwards := func(d time.Duration) bool {
+		for range d / (100 * ms) {
+			b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1, Stock: true})
+			if b.run(100 * ms); b.cameras["cam"] != nil {
+				b.cameras["cam"].video.Timeline = 7
+				b.supplyAll(next, control.Supply{Flowing: true, Origin: true})
+			}
+		}
+		c := b.cameras["cam"]
+		return c != nil && c.uplink != nil && c.uplink.released()
+	}
+	forwards(time.Second)
+	if b.StandIn(b.now, "cam", time.Minute); !forwards(time.Second) || forwards(standInFor) {
+		t.Error("it should forward the camera, and only while it is asked to")
+	}
+}

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// With each report, an edge's relay finds out how the edge's cameras stand with the cluster.
+
+const unforwardedPath = "/peer/unforwarded"
+
+// unforwarded is as in a relay.Snapshot, less the cameras that the edge may not publish.
+func (u *upstream) unforwarded() map[string]time.Duration {
+	if u == nil {
+		return nil
+	}
+	cameras := maps.Clone(u.sample.Load().snapshot.Unforwarded)
+	maps.DeleteFunc(cameras, func(name string, _ time.Duration) bool { return !u.token.current().Grant.MayPublish(name) })
+	return cameras
+}
+
+func (s *Server) ownUnforwarded(context.Context, url.Values) (any, *problem) {
+	return s.upstream.unforwarded(), nil
+}
+
+// askWhatIsUnforwarded returns those of the edge's other relays.
+func (u *upstream) askWhatIsUnforwarded() (cameras map[string]time.Duration, allAnswered bool) {
+	snapshot := u.sample.Load().snapshot
+	cameras, allAnswered = map[string]time.Duration{}, snapshot.KnowsAll
+	var mu sync.Mutex
+	eachAtOnce(u.knownAddresses(), func(_ int, peer session.Address) {
+		var theirs map[string]time.Duration
+		answered := slices.Contains(snapshot.Down, peer) || u.askPeer(u.life, peer, unforwardedPath, nil, &theirs) == nil
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(cameras, theirs)
+		allAnswered = allAnswered && answered
+	})
+	return cameras, allAnswered
+}
+
+// standIn has this relay forward those, once their own has had the time to.
+func (u *upstream) standIn(cameras map[string]time.Duration) {
+	for name, age := range cameras {
+		if age > upstreamPatience {
+			u.endpoint.Post(func(now units.Instant) { u.relay.StandIn(now, name, age) })
+		}
+	}
+}
+
+// tellOfNamesakes finds the edge's cameras for whose names the cluster has other publishers.
+func (u *upstream) tellOfNamesakes() {
+	grant := u.token.current().Grant
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(u.sessions.forwarders())), func(name string) bool { return !grant.MayPull(name) })
+	if len(names) == 0 {
+		return
+	}
+	cameras, _ := u.listed()
+	for _, name := range names {
+		// One that the edge forwards is listed for that alone.
+		if video, listed := cameras.Video(name); listed && (video.Contested || !grant.MayPublish(name)) {
+			u.endpoint.Post(func(now units.Instant) { u.relay.NamesakeUpstream(now, name) })
+		}
+	}
+}
