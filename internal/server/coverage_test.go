@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,4 +100,25 @@ func TestAnEdgesCompleteListIsNoOlderThanTheClusters(t *testing.T) {
 	}](ship.relays[0].url+"/api/cameras", ship.crew()); list.Complete && len(list.Cameras) == 0 {
 		t.Error("a complete list lacks a camera that has been live for 6 s")
 	}
+}
+
+func TestPagesHaveARelayOnceThoughItHasTwoNames(t *testing.T) {
+	f := newFirm(t)
+	named := f.start(beside(server.Config{}))
+	c := beside(server.Config{}, named)
+	c.Peers = []string{strings.Replace(named.url, "127.0.0.1", "localhost", 1)}
+	asked := f.start(c)
+	eventually(t, "a walk of the pages has each relay once", func() bool {
+		var walked []string
+		for after, more := "", true; more; {
+			page := get[overview.Cluster](asked.url+"/api/cluster?relays=1&after="+after, f.token(token.Everything))
+			for _, r := range page.Relays {
+				walked = append(walked, string(r.Address))
+			}
+			if after, more = string(page.Next), page.Next != ""; page.Fleet == nil || page.Fleet.Ready < 2 {
+				return false
+			}
+		}
+		return slices.Equal(walked, []string{min(named.url, asked.url), max(named.url, asked.url)})
+	})
 }
