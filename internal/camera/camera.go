@@ -162,6 +162,7 @@ var ErrEnded = errors.New("the program that wrote to the source has closed it")
 
 // encode feeds one connection to the source into encoders made for it.
 func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, write func(client.Frame)) error {
+	source.early.wanted = c.LayerRecorder != nil && source.copies
 	first, rate, err := source.settle(dates.uneven)
 	if err != nil {
 		return err
@@ -170,6 +171,7 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 		return errOtherCodec
 	}
 	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
+	source.early.date(first, dates.guess(first[len(first)-1]), source.source.observers.telemetry)
 	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
 	if buffer := source.tap.Heard().Latency; source.tap.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
 		c.Log.Warn("RIST holds pictures back, which counts toward their age as SRT's latency does", "by", buffer, "try", "?buffer=100 in the source's URL")
@@ -187,6 +189,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 	layers := c.startLayers(ctx, c.Ladder, source.width, source.height, pace.rate, write)
 	defer layers.close()
 	c.baseAge.Store(0)
+	source.early.offer(layers)
 	for {
 		p, err := source.next()
 		if err != nil {

@@ -81,6 +81,7 @@ type decoder struct {
 	unmarked      atomic.Bool           // see ingest.Unit
 	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
 	feeding       atomic.Bool           // a unit waits for room in its pipe
+	early         early
 	counter       counter
 	busyness      busyness
 	stalls        stalls
@@ -362,6 +363,7 @@ func (d *decoder) next() (picture, error) {
 	}
 	p.held = max(p.held, d.source.frameThreads-1)
 	d.counter.restamp(&p)
+	d.early.add(p, d.width, d.height)
 	return p, nil
 }
 

@@ -2,7 +2,10 @@ package camera
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
@@ -99,6 +102,28 @@ func TestOnlyWhatIsReadJustAfterAStallMayHaveWaitedThroughIt(t *testing.T) {
 	for at := time.Duration(0); at < time.Second; at += pulse {
 		if got := s.waited(woke.Add(at)); at <= catchingUp && got != 3*time.Second+at || at > catchingUp && got != 0 {
 			t.Fatalf("%v after it, got %v", at, got)
+		}
+	}
+}
+
+func TestJPEGWithNoLengthIsChargedItsWaitForTheNext(t *testing.T) {
+	jpeg := testkit.Must(os.ReadFile(encodeTo(t, "picture.jpg", "-s 160x96 -frames:v 1")))
+	for _, length := range []string{"", fmt.Sprintf("Content-Length: %d\r\n", len(jpeg))} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "multipart/x-mixed-replace; boundary=frame")
+			for range 100 {
+				fmt.Fprintf(w, "--frame\r\nContent-Type: image/jpeg\r\n%s\r\n%s\r\n", length, jpeg)
+			}
+		}))
+		defer server.Close()
+		d := quietDater(Source{Name: server.URL + "/video.mjpg"})
+		d.source = testkit.Must(d.Source.open(t.Context()))
+		defer d.source.close(nil)
+		for range leastSteps {
+			testkit.Must(d.source.next())
+		}
+		if got := d.decoding(picture{waited: time.Second}); (got > time.Second) != (length == "") {
+			t.Errorf("with %q, it is charged %v", length, got)
 		}
 	}
 }

@@ -42,7 +42,9 @@ func (d *decoder) watchPackets(packets io.Reader) {
 				if !d.untimed.Load() && (ticks != ticksPerSecond || needsHeader(codec)) {
 					d.headed.Store(true)
 				}
-				d.uncounted.Store(d.lossy && (d.untimed.Load() || codec == "hevc" && d.headed.Load()))
+				if d.lossy && (d.untimed.Load() || codec == "hevc" && d.headed.Load() || hidesSplices(codec)) {
+					d.uncounted.Store(true)
+				}
 			}
 			continue
 		}

@@ -10,3 +10,11 @@ import "slices"
 func (s Source) lossy() bool {
 	return !s.Lossless && s.remote() && slices.Contains([]string{"udp", "udplite", "srt", "rist"}, parseAddress(s.Name).scheme)
 }
+
+// hidesSplices reports whether a codec's decoder takes any bytes, if there are enough. After a lost datagram, a container makes up a frame with the next one's.
+func hidesSplices(codec string) bool {
+	return slices.Contains(neverInDatagrams, codec) || slices.Contains(uncompressed, codec)
+}
+
+// readsNUT is how ffmpeg's log names that container. Its timestamps build on one another, so a loss need leave no gap in them.
+const readsNUT = "Input #0, nut,"

@@ -121,7 +121,8 @@ func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 	r.start(func(client.Frame) {})
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
 	defer writer.Close()
-	playWithFault(t, r, writer, pictures, func() { time.Sleep(2 * time.Second) })
+	written := playWithFault(t, r, writer, pictures, func() { time.Sleep(2 * time.Second) })
+	eventually(t, "the first pictures are recorded too", func() bool { _, frames := kept.got(); return len(frames) > written-leastSteps })
 	_, recorded := kept.got()
 	for n := 1; n < len(recorded); n++ {
 		if step := recorded[n].Captured.Sub(recorded[n-1].Captured); step > time.Second {

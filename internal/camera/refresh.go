@@ -46,6 +46,21 @@ func readRefresh(keyframe []byte) (r refresh, gradual bool) {
 	return r, r.pictures > 0
 }
 
+// wholeAtOnce reports whether a keyframe is an IDR or an intra picture, and no mere start of a refresh.
+func wholeAtOnce(keyframe []byte) bool {
+	r, gradual := readRefresh(keyframe)
+	return !gradual || r.exact && r.pictures == 0
+}
+
+// isIDR reports whether a player can start at a unit of H.264.
+func isIDR(u ingest.Unit) bool {
+	if !u.Key || u.Codec != ingest.H264 {
+		return false
+	}
+	_, gradual := readRefresh(u.Data)
+	return !gradual
+}
+
 // followRefresh takes the start of each packet of H.264. It disowns a keyframe that is inexact, or that
 // comes before the last one's refresh is complete, so that any two which are left have a whole refresh between them.
 func (f *follower) followRefresh(d *decoder, start []byte, key bool) {

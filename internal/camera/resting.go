@@ -40,6 +40,9 @@ type Resting struct {
 	strained atomic.Bool
 	behind   atomic.Int64
 
+	idrAt     time.Time // when the last came
+	seldomIDR bool
+
 	demand demand
 }
 
@@ -191,8 +194,14 @@ func (r *Resting) heed(v *vetting, seen *shape, u ingest.Unit) (picture, error) 
 	r.link.damage = age.Damage{} // each decoder follows that for itself
 	if u.Key {
 		*seen = shapeOf(u)
+		if isIDR(u) {
+			r.idrAt = u.Arrived
+		} else if !wholeAtOnce(u.Data) || u.Arrived.Sub(r.idrAt) > keyframeEvery { // a new viewer would wait too long
+			r.seldomIDR = true
+		}
+		seen.plain = seen.plain && !r.seldomIDR
 	}
-	seen.plain = seen.plain && r.link.reordered() == 0 && !r.link.gradual.Load()
+	seen.plain = seen.plain && r.link.reordered() == 0
 	if seen.width*seen.height > mostPixels {
 		return picture{}, errTooLarge
 	}

@@ -101,3 +101,37 @@ func TestOnlyTheReplayedPicturesAreSkipped(t *testing.T) {
 		t.Errorf("%d pictures came out, want the newest of the replay and the %d after it", shown, replayed)
 	}
 }
+
+func TestAContainerInWhichALostDatagramWouldNotShowIsWithheld(t *testing.T) {
+	for _, tc := range []struct {
+		name, codec string
+		withheld    bool
+	}{{"flight.nut", "libx264", true}, {"flight.mkv", "ffv1", true}, {"flight.avi", "rawvideo", true}, {"flight.flv", "libx264", false}} {
+		file := testkit.Must(os.ReadFile(encodeTo(t, tc.name, "-s 160x96 -c:v "+tc.codec)))
+		source := Source{Name: "udp://127.0.0.1:1", standIn: "pipe:0", feed: func(_ *decoder, ffmpeg io.Writer) error {
+			ffmpeg.Write(file)
+			return nil
+		}}
+		d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*child) {}))
+		for range leastSteps {
+			testkit.Must(d.next())
+		}
+		if d.close(nil); d.uncounted.Load() != tc.withheld {
+			t.Errorf("%+v: it is the other way", tc)
+		}
+	}
+}
+
+func TestAnIntraPictureBetweenIDRPicturesDoesNotEndPassingThrough(t *testing.T) {
+	r, idr := &Resting{link: &decoder{source: Source{Unchecked: true}}}, stillUnit(t)
+	intra := idr
+	intra.Data = bytes.Replace(idr.Data, []byte(startCode+"\x65"), []byte(startCode+"\x61"), 1)
+	var v vetting
+	var seen shape
+	for n, u := range []ingest.Unit{idr, intra, idr, intra, intra, intra} {
+		u.Arrived = time.Unix(4*int64(n), 0)
+		if testkit.Must(r.heed(&v, &seen, u)); seen.plain != (n < 5) || isIDR(u) != (n == 0 || n == 2) {
+			t.Errorf("picture %d: it is passed through: %v, as a keyframe: %v", n, seen.plain, isIDR(u))
+		}
+	}
+}

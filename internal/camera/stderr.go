@@ -43,6 +43,9 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 		if strings.Contains(line, " drawbox=") { // the filter that finds the size logs it too
 			continue
 		}
+		if d.lossy && strings.Contains(line, readsNUT) {
+			d.uncounted.Store(true)
+		}
 		if io.WriteString(warnings, line); d.complains(line) {
 			io.WriteString(stamps, complaint)
 		} else if strings.Contains(line, flagging) {

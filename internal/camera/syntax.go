@@ -14,7 +14,9 @@ func readWhole(codec string) bool { return codec == "h264" || codec == "hevc" ||
 
 // toldByDecoder are the other codecs in which a lost part shows. ffmpeg counts the blocks of the first few, and the bytes of the rest.
 // In VP8 or VP9 it decodes whatever is left, and says nothing.
-var toldByDecoder = strings.Fields("mpeg1video mpeg2video mpeg4 h263 flv1 rawvideo wrapped_avframe v210 ppm pgm pam bmp png")
+var toldByDecoder = append(strings.Fields("mpeg1video mpeg2video mpeg4 h263 flv1 png"), uncompressed...)
+
+var uncompressed = strings.Fields("rawvideo wrapped_avframe v210 ppm pgm pam bmp")
 
 // neverInDatagrams are codecs that neither RTP nor MPEG-TS brings to ffmpeg, so no hop on their way loses a part.
 var neverInDatagrams = strings.Fields("ffv1 huffyuv ffvhuff utvideo magicyuv prores dnxhd cfhd qtrle tiff targa dpx qoi gif r210 v308 v410")

@@ -145,7 +145,7 @@ func (s Source) redials() bool {
 }
 
 // decoding returns how long ffmpeg kept a picture. In a bare stream it sees one end when the next begins. Multipart
-// MJPEG as a rule says where, so that wait is counted only as a margin, which must not darken a slow camera.
+// MJPEG may say where, and that wait is then counted only as a margin, which must not darken a slow camera.
 func (d *dater) decoding(p picture) time.Duration {
 	const margin = 100 * time.Millisecond
 	if d.source.unmarked.Load() {
@@ -155,7 +155,7 @@ func (d *dater) decoding(p picture) time.Duration {
 		return d.source.source.decoding(d.interval)
 	}
 	wait := cmp.Or(p.waited, d.source.counter.interval, d.interval)
-	if d.source.multipart.Load() {
+	if d.source.multipart.Load() && !d.source.tap.Heard().Unsized {
 		wait = min(wait, margin)
 	}
 	return d.source.source.decoding(0) + wait

@@ -93,8 +93,8 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 		d.observe(p, dated, u.late || tooOld || !flowing)
 		layers.offer(p, d.width, d.height, live)
 		// Each frame is built on the last, so after one that is left out none is sent until a keyframe.
-		if top := len(ladder); top < len(r.Ladder) && live && r.wants(top) && (u.Key || passed > 0 && u.nth == passed+1) {
-			f := client.Frame{Layer: top, Keyframe: u.Key, Data: u.Data, Captured: p.captured, Telemetry: p.telemetry}
+		if top, idr := len(ladder), isIDR(u.Unit); top < len(r.Ladder) && live && r.wants(top) && (idr || passed > 0 && u.nth == passed+1) {
+			f := client.Frame{Layer: top, Keyframe: idr, Data: u.Data, Captured: p.captured, Telemetry: p.telemetry}
 			passed = u.nth
 			r.made(f)
 			r.write(f)

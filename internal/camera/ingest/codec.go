@@ -117,7 +117,8 @@ func readMPEG(data []byte, picture, sequence, group string) (c content, header [
 }
 
 func (t *track) readNALUnits(data []byte) (c content) {
-	var kinds uint64 // of parameter set, a bit for each
+	var predicted bool // some slice of H.264 is
+	var kinds uint64   // of parameter set, a bit for each
 	for unit := range bytes.SplitSeq(data, []byte(startCode)) {
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) < 2 {
 			continue
@@ -135,7 +136,7 @@ func (t *track) readNALUnits(data []byte) (c content) {
 				c.key = c.key || !c.picture && RecoveryPoint(unit) != nil
 			case h264.NALUTypeIDR, h264.NALUTypeNonIDR:
 				slice = unit[1:]
-				c.key = c.key || !c.picture && (kind == h264.NALUTypeIDR || t.references <= 1 && isIntra(slice))
+				c.key, predicted = c.key || !c.picture && kind == h264.NALUTypeIDR, predicted || !isIntra(slice)
 			}
 		} else {
 			switch kind := h265.NALUType(unit[0] >> 1 & 0x3f); {
@@ -152,16 +153,18 @@ func (t *track) readNALUnits(data []byte) (c content) {
 			c.sets, kinds = append(c.sets, annexB(unit)), kinds|1<<set
 		}
 	}
+	c.key = c.key || t.codec == H264 && c.head && !predicted && t.references <= 1
 	c.complete = kinds == 0b11<<h264.NALUTypeSPS || kinds == 0b111<<h265.NALUType_VPS_NUT
 	return c
 }
 
-// isIntra reads the type of a picture's first slice (H.264 §7.3.3).
+// isIntra reads a slice's type (H.264 §7.3.3).
 func isIntra(slice []byte) bool {
 	const intra = 2
-	at := 1 // past the number of its first macroblock
+	var at int
+	_, noFirst := bits.ReadGolombUnsigned(slice, &at) // macroblock
 	kind, err := bits.ReadGolombUnsigned(slice, &at)
-	return slice[0]&0x80 != 0 && err == nil && kind%5 == intra
+	return noFirst == nil && err == nil && kind%5 == intra
 }
 
 // RecoveryPoint returns the payload of that message, if a unit of H.264's SEI has one (H.264 §7.3.2.3.1).

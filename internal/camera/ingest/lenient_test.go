@@ -32,3 +32,12 @@ func TestRTSPsLinesMayEndInABareNewline(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAPictureIsIntraOnlyIfAllItsSlicesAre(t *testing.T) {
+	const top, intra, predicted = "\x61\xb8", "\x61\x4e", "\x61\x58"
+	for second, want := range map[string]bool{intra: true, predicted: false} {
+		if got := (&track{codec: H264}).read([]byte(startCode + top + startCode + second)).key; got != want {
+			t.Errorf("with %q, it is a keyframe: %v", second, got)
+		}
+	}
+}

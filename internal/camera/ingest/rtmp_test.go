@@ -2,10 +2,14 @@ package ingest
 
 import (
 	"bytes"
+	"net"
+	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 const hevcRecord = "\x01\x01\x60\x00\x00\x00\x90\x00\x00\x00\x00\x00\x1e\xf0\x00\xfc\xfd\xf8\xf8\x00\x00\x0f\x03" +
@@ -60,6 +64,25 @@ func TestAnRTMPURLIsCutAsOtherPlayersDo(t *testing.T) {
 	} {
 		if app, stream := splitRTMP(rest); [2]string{app, stream} != want {
 			t.Errorf("%s: got %q and %q", rest, app, stream)
+		}
+	}
+}
+
+func TestAnRTMPHandshakeThatWasHeldUpIsNotTheRoundTripForGood(t *testing.T) {
+	const heldUp = 2 * time.Second
+	url := "rtmp://" + freeAddress()
+	opened := listening(t, url)
+	eventually(t, "it listens", func() bool {
+		c, err := net.Dial("tcp", strings.TrimPrefix(url, "rtmp://"))
+		return err == nil && c.Close() == nil
+	})
+	sender := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=s=160x96:r=50 "+x264+" -f flv "+url)...)
+	testkit.Must(0, sender.Start())
+	t.Cleanup(func() { sender.Wait() })
+	s := opened()
+	for s.Link.Note(func(h *tap.Heard) { h.RoundTrip = heldUp }); s.Link.Heard().RoundTrip == heldUp; {
+		if _, err := s.Read(); err != nil {
+			t.Fatalf("it was not timed again: %v", err)
 		}
 	}
 }

@@ -134,7 +134,7 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 			}
 		}
 	}()
-	io.Copy(ffmpeg, timed)
+	io.Copy(ffmpeg, &partsWatch{Reader: timed, tap: w.Tap})
 }
 
 func basic(user *url.Userinfo) string {

@@ -94,5 +94,5 @@ func (w *web) tunnel(call context.Context, ffmpeg, source net.Conn, r request, n
 	near := tls.Server(ffmpeg, w.authority.as(host))
 	defer near.Close()
 	go func() { defer source.Close(); io.Copy(far, near) }()
-	io.Copy(near, far)
+	io.Copy(near, &partsWatch{Reader: far, tap: w.Tap})
 }

@@ -29,6 +29,8 @@ type Heard struct {
 	Origin media.Timestamp
 	// Reporting says that the video comes by RTSP, which can bring reports.
 	Reporting bool
+	// Unsized says that multipart JPEG gives no lengths, so that ffmpeg sees a picture end only when the next begins.
+	Unsized bool
 	// Failed is why the last call that ffmpeg made through its proxy did, which it is not told.
 	Failed error
 	// Report is the newest sender report for the video, if there has been one.
