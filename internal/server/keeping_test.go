@@ -136,6 +136,11 @@ func TestAFirstRelayThatCannotAskTheOthersStopsNoEvent(t *testing.T) {
 			eventually(t, "it is up", last(webhook.Up))
 			camera.Close()
 			eventually(t, "it is down", last(webhook.Down))
+			for end := time.Now().Add(2 * time.Second); from == 2 && time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+				if said := get[struct{ Unheard []string }](relays[0].url+"/peer/sightings", f.secret.Credential("report", time.Now())); len(said.Unheard) > 0 {
+					t.Fatalf("the first does not ask %v through the second", said.Unheard)
+				}
+			}
 		})
 	}
 }

@@ -59,7 +59,7 @@ func (s *Server) hear(ctx context.Context, peer, through session.Address, sighti
 // that relay would judge too, and each of the two would keep undoing the other's events.
 func (w *webhooks) ways(peer session.Address) []session.Address {
 	ways := []session.Address{peer}
-	if slices.Contains(w.silent, peer) {
+	if slices.Contains(w.unanswering, peer) {
 		for i := range min(goBetweens, len(w.answering)) {
 			ways = append(ways, w.answering[i*(len(w.answering)-1)]) // the first and the last, which are least likely to share a cut
 		}
@@ -86,10 +86,12 @@ func (s *Server) askForSightings() webhook.Round {
 			}
 		})
 	})
-	silent := slices.DeleteFunc(peers, func(peer session.Address) bool { return heard[peer] || slices.Contains(snapshot.Down, peer) })
 	slices.Sort(answering)
-	w.silent, w.answering = slices.Clone(silent), answering
-	w.setUnheard(w.silent)
+	w.answering, w.unanswering = answering, slices.DeleteFunc(peers, func(peer session.Address) bool {
+		return slices.Contains(answering, peer) || slices.Contains(snapshot.Down, peer)
+	})
+	silent := slices.DeleteFunc(slices.Clone(w.unanswering), func(peer session.Address) bool { return heard[peer] })
+	w.setUnheard(slices.Clone(silent))
 	own, fresh := s.sightings()
 	if round.Sightings = append(round.Sightings, own...); !fresh {
 		silent = append(silent, s.addrs.URL)
