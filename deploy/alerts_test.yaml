@@ -29,6 +29,13 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RelayDown"}', value: 2}]}
 
+  - name: the cluster is split in two
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_silent_members{instance="a"}', values: 2x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="MemberSilent"}', value: 1}]}
+
   - name: NATS is away
     interval: 1m
     input_series:
