@@ -31,6 +31,7 @@ type stream struct {
 	buffer reorder.Buffer
 	parity parity.Decoder
 	framer codec.Framer
+	sets   parameterSets
 	splice splice
 	broken bool // something was dropped that the track needed
 
@@ -121,9 +122,12 @@ func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parit
 		s.Counts.Repaired++
 	case reorder.Duplicate:
 		s.Counts.Duplicate++
+		return
 	case reorder.Jumped:
 		s.Counts.Overflow++
+		st.sets.pass(&st.framer, len(st.sets))
 	}
+	st.sets.note(packet)
 }
 
 // find returns a packet's stream. A simulcast offer names its streams only by
@@ -170,6 +174,7 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 		if p == nil {
 			return st.buffer.GivesUp(!st.splice.joined)
 		}
+		st.sets.passTo(&st.framer, p.Seq)
 		if gap {
 			st.framer.Break()
 			st.splice.joined, st.broken = false, true
@@ -251,6 +256,9 @@ func (s *Session) expire(now units.Instant, st *stream) units.Instant {
 		}
 		if now < p.Expires {
 			return p.Expires
+		}
+		if st.sets.passTo(&st.framer, p.Seq); p.Codec == media.H264 {
+			st.framer.Discard(p.Payload)
 		}
 		st.buffer.Pop(now)
 		st.framer.Break()
