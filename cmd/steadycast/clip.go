@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
 type clipCommand struct {
@@ -78,22 +80,46 @@ func (s shelf) tellOfHoles(ctx context.Context, r archive.Request) error {
 	})
 }
 
-// saveNew writes a file that did not exist, and leaves none unless its bytes have that checksum.
-func saveNew(name string, body io.Reader, checksum string) error {
+// checkFree refuses a name that is taken.
+func checkFree(name string) error {
+	if _, err := os.Lstat(name); err == nil {
+		return badInput(fmt.Errorf("%s: file exists; choose another name with --save", name))
+	}
+	return nil
+}
+
+func createNew(name string) (*os.File, error) {
 	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
-		return badInput(fmt.Errorf("%w; choose another name with --save", err))
+		return nil, badInput(fmt.Errorf("%w; choose another name with --save", err))
 	}
+	return file, nil
+}
+
+// saveNew writes a file that did not exist, and has no other's telemetry beside it. It gets its name only once its bytes have that checksum.
+func saveNew(name string, body io.Reader, checksum string) error {
+	if err := cmp.Or(checkFree(name), checkFree(name+telemetrySuffix)); err != nil {
+		return err
+	}
+	file, err := createNew(name + "." + rand.Text()[:6] + ".part")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
 	sum := sha256.New()
 	_, err = io.Copy(io.MultiWriter(file, sum), body)
 	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil && hex.EncodeToString(sum.Sum(nil)) != checksum {
 		err = errors.New("what arrived does not have the checksum that came with it")
 	}
 	if err != nil {
-		os.Remove(name)
 		return fmt.Errorf("%s is not saved: %w", name, err)
 	}
-	return nil
+	// The name is taken first, since a rename would replace a file that has come meanwhile. A memory card has no links.
+	place, err := createNew(name)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(place.Close(), os.Rename(file.Name(), name), durable.SyncDir(filepath.Dir(name)))
 }
 
 type frameCommand struct {

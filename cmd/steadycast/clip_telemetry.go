@@ -12,6 +12,8 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 )
 
+const telemetrySuffix = ".telemetry.json"
+
 func readingsIn(clip string) []archive.Reading {
 	file, err := os.Open(clip)
 	if err != nil {
@@ -42,7 +44,7 @@ func saveReadings(beside string, readings []archive.Reading) error {
 	if len(readings) == 0 {
 		return nil
 	}
-	name := beside + ".telemetry.json"
+	name := beside + telemetrySuffix
 	text, err := json.MarshalIndent(readingsFile{Version: 1, Telemetry: readings}, "", " ")
 	if err == nil {
 		err = saveNew(name, bytes.NewReader(text), fmt.Sprintf("%x", sha256.Sum256(text)))
