@@ -419,3 +419,81 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Virtual time](virtual-time.md)
 - [What the random search found](random-search.md)
 - [Where the promises left room](reading-the-promises.md)
+
+## Losses, holes and wrong answers that independent tests found
+
+- ["Nobody is publishing", while the spare was](a-spare-was-denied.md)
+- [404 for a camera that an edge could not forward](a-camera-that-an-edge-could-not-forward.md)
+- [410 for a frame of the live run](a-live-frame-was-called-gone.md)
+- [A Ping at a takeover let time go back](a-ping-at-a-takeover.md)
+- [A `udp://` camera showed another camera's pictures](udp-took-every-address.md)
+- [A camera's last event stayed false](a-last-event-that-stayed-false.md)
+- [A clip's receipt hid its holes](a-receipt-that-hid-holes.md)
+- [A clock that was an hour ahead proved LIVE](live-by-a-clock-from-the-future.md)
+- [A cluster that was split in two raised no alert](a-split-raised-no-alert.md)
+- [A complete list lacked a camera that was failing over](a-list-lacked-a-moving-camera.md)
+- [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
+- [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
+- [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
+- [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
+- [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
+- [A gateway's newest still was 44 s old](a-newest-still-that-was-old.md)
+- [A history was complete after its file had been replaced](a-file-replaced-under-its-relay.md)
+- [A list that named a pipe was played as a recording](a-list-that-named-a-pipe.md)
+- [A lost keyframe, or a loss among uneven timestamps, passed unseen](a-lost-keyframe-passed-unseen.md)
+- [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
+- [A publisher's Still ran after Close](still-ran-after-close.md)
+- [A quarter of a WHIP encoder's picture was delivered as whole](a-marker-after-every-slice.md)
+- [A queue that stood in the decoder from the first was not counted](a-queue-in-the-decoder.md)
+- [A relay that had not found its cluster spoke for it](a-cluster-of-one.md)
+- [A relay whose disk hung never ended](a-stop-that-waited-for-its-disk.md)
+- [A removal that a peer ignored, and a full disk with no alert](a-removal-that-a-peer-ignored.md)
+- [A repeated packet, or a post that had waited, passed for a new position](old-telemetry-passed-for-new.md)
+- [A restart forgot who was removed or retired](a-restart-forgot-who-had-left.md)
+- [A slow WHIP encoder stayed dark](a-slow-whip-encoder-was-dark.md)
+- [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
+- [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
+- [A viewing had time that was not watched](time-that-was-not-watched.md)
+- [A waiting encoder's parameter sets were dropped with its pictures](parameter-sets-that-were-dropped.md)
+- [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
+- [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
+- [An edge showed its own camera in place of a higher rank](an-edge-hid-a-higher-rank.md)
+- [An edge's complete list was 11 s old](an-edges-list-was-old.md)
+- [An old disk, or an empty key file, made all forget an edge](a-silent-edge-was-forgotten.md)
+- [Cameras that ffmpeg plays were dark](cameras-that-ffmpeg-plays.md)
+- [Choosing a delayed picture erased the last 30 s](a-delay-erased-the-past.md)
+- [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
+- [Four healthy sources stayed dark](healthy-sources-that-stayed-dark.md)
+- [Frames had the wrong layer's number around a change](frames-with-a-wrong-layer.md)
+- [History was lost to replacements, and to many restarts](history-was-not-copied-again.md)
+- [KLV in RTSP led its picture](klv-in-rtsp-led-its-picture.md)
+- [KLV was lost beside sound, or if it was split](klv-beside-sound-or-split.md)
+- [Late frames of a pipe were not recorded](late-frames-of-a-pipe.md)
+- [Late video got another moment's KLV](late-video-got-another-moments-klv.md)
+- [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
+- [NUT over UDP was shown garbled](nut-in-datagrams.md)
+- [On a full gateway, a pilot who called again lost the picture](a-redial-lost-its-cores.md)
+- [One flipped bit, or one wrong clock, erased the history](one-bit-erased-the-history.md)
+- [One hold-up in RTMP's handshake was the round trip for good](an-rtmp-handshake-that-was-held-up.md)
+- [Pages listed a relay twice](pages-listed-a-relay-twice.md)
+- [Passing through stopped and started at each intra picture](pass-through-flapped.md)
+- [Recordings did not play in Firefox, stuck at holes, and lost their place](recordings-in-firefox.md)
+- [Renew forgot a good token](renew-forgot-a-good-token.md)
+- [Restarts lost the events that were waiting](restarts-lost-waiting-events.md)
+- [SRT by the guide's URL repaired nothing](srt-repaired-nothing.md)
+- [SRT lost the end of a flight](srt-lost-the-end-of-a-flight.md)
+- [SRT's round trip was read too early](srts-round-trip-was-read-early.md)
+- [Sixteen stills cut a relay off from its peer](stills-took-a-peers-connections.md)
+- [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
+- [The history called a base layer good](a-base-layer-called-good.md)
+- [The list of viewers hid a silent relay's](viewers-of-a-silent-relay.md)
+- [The live decoder decided what was recorded](the-decoder-decided-what-was-recorded.md)
+- [The operator's page had a sixth of the round trip, and plots that stood still](an-operator-was-told-a-short-round-trip.md)
+- [The operator's page left a healthy relay, and the tutorial's pages died with theirs](the-operators-page-left-a-healthy-relay.md)
+- [The page called a small picture sharp](sharp-was-said-of-another-frame.md)
+- [The page of recordings showed another shape, frame or take](a-recording-in-another-shape.md)
+- [The shipped unit killed the relay as it started](bug-unit-kills-the-relay.md)
+- [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
+- [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
+- [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
+- [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
