@@ -58,7 +58,7 @@ func crossingOf(camera string, offered media.Ladder, sent media.LayerSet, watche
 	x := crossing{camera: camera}
 	for l, rung := range slices.Backward(offered[:]) {
 		switch layer := media.Layer(l); {
-		case rung.Withheld && watched:
+		case rung.Withheld && !rung.Earlier && watched:
 			x.Fewest = l
 		case rung.Live && sent.Has(layer):
 			x.Rate, x.Layers = x.Rate+rung.Rate, x.Layers.With(layer)

@@ -15,6 +15,8 @@ type Rung struct {
 	Resting bool `json:"resting,omitempty"`
 	// Withheld says of one that is not live that a link between two relays has no room for it.
 	Withheld bool `json:"withheld,omitempty"`
+	// Earlier says of a withheld one, across an edge's link, that it is an earlier link that has none.
+	Earlier bool `json:"earlier,omitempty"`
 	// Rate is the mean payload rate while the scene moves, and zero until measured.
 	// A still scene leaves some of it Unused, but may take it all with the next frame.
 	Rate     units.Bitrate `json:"rate"`

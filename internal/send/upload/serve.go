@@ -67,6 +67,7 @@ func (s *Sender) serve(now units.Instant) units.Instant {
 	video := needsOf(only(ladder, s.wanted))[sending].mean
 	for i := range s.lanes {
 		l, rung := &s.lanes[i], &ladder[i]
+		rung.Earlier = rung.Withheld && s.pull.link != nil
 		if rung.Live && i >= carried {
 			rung.Live, rung.Resting, rung.Withheld = false, false, true
 		}

@@ -257,7 +257,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	changed = changed || s.told.Late != (s.overtime.grace > 0)
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]
-		changed = changed || rung.Live != told.Live || rung.Resting != told.Resting || rung.Withheld != told.Withheld || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
+		changed = changed || rung.Live != told.Live || rung.Resting != told.Resting || rung.Withheld != told.Withheld || rung.Earlier != told.Earlier || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
 	}
 	if changed {
 		s.tellAt, s.tellWait = now, 0
