@@ -1,0 +1,75 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/scenario"
+	"github.com/steadycast/steadycast/lab/sweep"
+)
+
+// onThreeSeeds runs a scenario of testdata/crowds-and-edges, and requires a least share of good picture, and then the promises.
+func onThreeSeeds(t *testing.T, name string, leastGood float64, promises ...check.Promise) {
+	var results [3]*check.Result
+	for i := range results {
+		s := load("testdata/crowds-and-edges/"+name+".yaml", scenario.Options{Seed: new(uint64(i + 1))})
+		if results[i] = testkit.Must(sweep.Judge(t.Context(), s, nil)); results[i].GoodPicture.Mean < leastGood {
+			t.Fatalf("with seed %d the picture is good for only %.0f%% of the time", i+1, 100*results[i].GoodPicture.Mean)
+		}
+	}
+	for i, result := range results {
+		for _, promise := range promises {
+			heldOnSeed(t, uint64(i+1), result, promise)
+		}
+	}
+}
+
+func wholeScenarios(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	t.Parallel()
+}
+
+func TestASlowViewerInAnOfficeKeepsToItsOwnLayer(t *testing.T) {
+	wholeScenarios(t)
+	onThreeSeeds(t, "slow-member", 0.95, check.Steady)
+	onThreeSeeds(t, "thin-link-inside-a-crowd", 0.95, check.Steady, check.RightLayer)
+}
+
+func TestOneThinCameraTakesNoLayerFromAnEdge(t *testing.T) {
+	wholeScenarios(t)
+	onThreeSeeds(t, "one-thin-camera-caps-an-edge", 0.95, check.RightLayer)
+}
+
+func TestAFarViewerDoesNotKeepTryingALayerThatIsLate(t *testing.T) {
+	wholeScenarios(t)
+	onThreeSeeds(t, "far-retry", 0.4, check.BaseFlows)
+}
+
+// A picture that is worse than leastGood is not the failure that is expected.
+func TestCrowdsAndEdgesKeepTheirPromisesWithNoFault(t *testing.T) {
+	wholeScenarios(t)
+	for name, bug := range map[string]struct {
+		promise   check.Promise
+		leastGood float64
+	}{
+		"edge-forwards-to-a-thin-member": {check.BaseFlows, 0.3},
+		"edge-pulls-the-long-way":        {check.BaseFlows, 0.2},
+		"far-retry":                      {check.RightLayer, 0.4},
+		"new-address":                    {check.BaseFlows, 0.95},
+		"policer-no-address":             {check.BaseFlows, 0.8},
+		"pulls-from-several-relays-flap": {check.Steady, 0.7},
+		"thin-office":                    {check.BaseFlows, 0.85},
+		"unwatched-cameras-fill-an-edge": {check.BaseFlows, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if testkit.KnownBug(t, bug.promise.String()+" broke on seed") {
+				return
+			}
+			onThreeSeeds(t, name, bug.leastGood, bug.promise)
+		})
+	}
+}
