@@ -7,3 +7,5 @@
 **Fix.** Such a source is stated as expected, so offers get 503. Lists are mended as for [a camera that fails over](a-list-lacked-a-moving-camera.md).
 
 **Tests.** `TestACameraIsNotDeniedWhileItsSpareWaitsToStepIn`.
+
+A lone relay also denied a still without looking at its Statement. It asks as a cluster's relay does. That has no test of its own.

@@ -37,6 +37,9 @@ func (r *Relay) learn(now, then units.Instant, camera string, kept []report) {
 	oldest := units.Never
 	for _, k := range kept {
 		e := k.observation(then)
+		if c := r.cameras[camera]; c != nil {
+			c.secondGuess(now, e)
+		}
 		if e.retold = true; e.encoder.First != 0 && now.Sub(e.at) < rememberFor && r.record(now, camera).encoders.merge(e) {
 			oldest = min(oldest, e.at)
 		}

@@ -56,8 +56,9 @@ type stockSource struct {
 	owing    bool   // as far as other relays were last told
 	accounts uint32 // how often they have been
 
-	namesake namesake
-	twin     control.Run // the first run of an encoder that it has proved not to be
+	namesake    namesake
+	guessedFrom units.Instant // if it was known only by its looks, the time of the word that this rested on
+	twin        control.Run   // the first run of an encoder that it has proved not to be
 
 	offeredAt units.Instant
 	toldAt    units.Instant // when other relays were last told of it
@@ -184,6 +185,9 @@ func (s *source) recall(now units.Instant, clock media.Timestamp) {
 	if !best.encoder.Left && !best.encoder.Dropped && best.relay != r.config.Address && (best.holds() || surest != byBoth) {
 		s.namesake = namesake{run: best.run, relay: best.relay, since: now}
 	}
+	if surest == byLooks {
+		s.guessedFrom = best.at
+	}
 	s.camera.contenders.forget(best.contender) // or it could yield to its own old session
 	if s.displaced = best.encoder.Displaced; s.displaced {
 		s.bar(now)
@@ -244,4 +248,10 @@ func (e observation) holds() bool { return e.yieldsTo == 0 && !e.encoder.Left }
 // stillSends reports whether its old session has had video too lately for it to have dialled from somewhere else.
 func (e observation) stillSends(now units.Instant) bool {
 	return !e.encoder.Left && !e.encoder.Dropped && now.Sub(e.sentAt) < 3*hearsayEvery
+}
+
+// mistakenFor reports whether a session has been given the place of an encoder that had left by itself, though it has a new clock.
+func (e observation) mistakenFor(now units.Instant, old observation) bool {
+	goesOn := slices.ContainsFunc(e.encoder.Clocks, func(clock media.Timestamp) bool { return old.goesOn(now, clock) })
+	return e.id() == old.id() && e.run != old.run && old.encoder.Left && !goesOn
 }

@@ -119,6 +119,9 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 	switch c := r.cameras[word.Camera]; {
 	case word.Encoder.First != 0:
 		rec, o := r.record(now, word.Camera), word.observation(now)
+		if slices.ContainsFunc(rec.encoders, func(e observation) bool { return o.mistakenFor(now, e) }) {
+			r.remind(now, word.Camera) // its relay cannot have heard that it left, and this word is about to replace that
+		}
 		if rec.encoders.merge(o); !o.encoder.Displaced && (c == nil || c.sending(now) == nil) {
 			rec.announced = o.identity() // if its relay dies, the next to have the name may come to this one
 		}

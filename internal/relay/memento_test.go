@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -91,9 +90,6 @@ func TestTheAnswerToAMementosQuestionNeedsNoSession(t *testing.T) {
 }
 
 func TestAnEncoderThatIsStartedBeforeItsRelayHearsTheBusIsNew(t *testing.T) {
-	if testkit.KnownBug(t, `it stayed displaced`) {
-		return
-	}
 	p := newPair()
 	p.staleMemento(1)
 	p.busDown = true

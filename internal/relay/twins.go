@@ -38,10 +38,24 @@ func (c *camera) hearByPull(now, arrived units.Instant, relay session.Address, w
 			if before(arrived, word.SilentMs).Sub(n.since) <= overlap {
 				return // or it could yield to its own old session
 			}
-			s.began, s.yieldsTo, s.displaced = s.offeredAt, 0, false // it is new after all
-			s.renumber(now)
-			s.first, s.twin, s.namesake, s.toldAt = s.run, s.first, namesake{}, 0
+			s.provesNew(now)
 		}
 	}
 	c.hearOf(now, arrived, relay, word)
+}
+
+// provesNew takes back the place of the encoder that a source was taken for.
+func (s *source) provesNew(now units.Instant) {
+	s.began, s.yieldsTo, s.displaced = s.offeredAt, 0, false
+	s.renumber(now)
+	s.first, s.twin, s.namesake, s.toldAt, s.guessedFrom = s.run, s.first, namesake{}, 0, 0
+}
+
+// secondGuess takes late word of an encoder. If that had left by itself, a source that only looks like it has been started since.
+func (c *camera) secondGuess(now units.Instant, e observation) {
+	for _, s := range c.sources {
+		if e.encoder.Left && e.encoder.First == s.first && s.guessedFrom != 0 && e.at > s.guessedFrom && e.at < s.offeredAt {
+			s.provesNew(now)
+		}
+	}
 }

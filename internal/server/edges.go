@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -131,11 +130,6 @@ func (s *Server) hearEdge(w http.ResponseWriter, r *http.Request) *problem {
 
 func (s *Server) reviewEdges(units.Instant) {
 	s.relay.Cluster().ReviewEdges(func(pass token.Pass) bool { return s.door.keys != nil && s.door.lapsed(pass, time.Now()) != nil })
-}
-
-func (s *Server) knowsEdges(ctx context.Context) bool {
-	known, err := ask(ctx, s, func(r *relay.Relay, _ units.Instant) []token.Pass { return r.Cluster().Edges() })
-	return err != nil || len(known) > 0
 }
 
 // seenBy marks a Catalogue as partial, if an edge that is silent may have a camera for that token.

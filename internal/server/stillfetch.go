@@ -107,9 +107,6 @@ func (s *stills) tryStill(ctx context.Context, q stillQuery, end time.Time) (bod
 
 // denyStill says that there is no such camera, if that can be known.
 func (s *stills) denyStill(ctx context.Context, camera string) *problem {
-	if !s.config.clustered() && s.upstream == nil && !s.knowsEdges(ctx) {
-		return refuse(http.StatusNotFound, "no camera called %s is publishing", camera)
-	}
 	if refusal := s.confirmMissing(ctx, camera); refusal != nil {
 		return refuse(whip.Status(refusal.Reason, false), "%s", refusal.Detail)
 	}
