@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,7 +29,7 @@ type clipCommand struct {
 	Take  string        `help:"Which of several recordings that claim the time. Without it, each gets a file."`
 	Save  string        `placeholder:"FILE" help:"Without it, the file is named for the camera and its UTC time."`
 
-	files int
+	saved []string
 }
 
 func (c *clipCommand) Run(ctx context.Context) error {
@@ -48,13 +49,13 @@ func (c *clipCommand) saveParts(ctx context.Context, r archive.Request) error {
 		var next time.Time
 		err := c.Shelf.clip(ctx, r, func(label archive.Label, body io.Reader) error {
 			name := cmp.Or(c.Save, label.FileName(r.Camera))
-			if kind := filepath.Ext(name); c.Save != "" && c.files > 0 {
-				name = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(name, kind), c.files+1, kind)
+			if kind := filepath.Ext(name); slices.Contains(c.saved, name) {
+				name = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(name, kind), len(c.saved)+1, kind)
 			}
 			if err := saveNew(name, body, label.SHA256); err != nil {
 				return err
 			}
-			c.files, next = c.files+1, label.Next.Time
+			c.saved, next = append(c.saved, name), label.Next.Time
 			fmt.Fprintf(os.Stderr, "%s is from %s to %s, timed by %s.\n", name, label.Start, label.End, timedBy(label.Basis))
 			fmt.Printf("%s  %s\n", label.SHA256, name)
 			return saveReadings(name, readingsIn(name))
@@ -145,7 +146,11 @@ func (c *frameCommand) Run(ctx context.Context) error {
 	}
 	const rounding = 1500 * time.Microsecond
 	pick := fmt.Sprintf("select=gte(t\\,%f)", (label.Frame.Sub(label.Start.Time) - rounding).Seconds())
-	ffmpeg := exec.CommandContext(ctx, "ffmpeg", "-v", "error", "-i", clip, "-vf", pick, "-fps_mode", "passthrough", "-frames:v", "1", "-c:v", "png", "-f", "image2pipe", "-")
+	doubtful := "-showall"
+	if label.Holes == 0 { // ffmpeg 5 doubts the last picture of a short clip with an open GOP
+		doubtful = "+showall"
+	}
+	ffmpeg := exec.CommandContext(ctx, "ffmpeg", "-v", "error", "-flags2", doubtful, "-i", clip, "-vf", pick, "-fps_mode", "passthrough", "-frames:v", "1", "-c:v", "png", "-f", "image2pipe", "-")
 	ffmpeg.Stderr = os.Stderr
 	picture, err := ffmpeg.Output()
 	if err != nil || len(picture) == 0 {

@@ -8,8 +8,10 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -25,16 +27,16 @@ type Label struct {
 	// Frame is the time of the one that shows at the time asked for, or else of the first after it.
 	Frame Time
 	Basis string
-	// Holes counts the times within it that are missing, damaged or not known.
+	// Holes counts the times that are missing, damaged or not known, in it or in what was asked for until Next.
 	Holes  int
 	SHA256 string
 	// Next is where the next part begins, if there is one.
 	Next Time
 }
 
-// FileName returns what to call a camera's clip.
+// FileName returns what to call a camera's clip. Clips that differ have different names.
 func (l Label) FileName(camera string) string {
-	return camera + "_" + l.Start.UTC().Format(FileTime) + ".mp4"
+	return fmt.Sprintf("%s_%s_%.8s.mp4", camera, l.Start.UTC().Format(FileTime), url.PathEscape(l.SHA256))
 }
 
 // Clip is an ordinary MP4 file. The same frames always make the same bytes.
@@ -58,17 +60,25 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 			from = h.To.Time
 		}
 	}
-	frames, shown, end := trim(frames, from.Sub(origin)+rounding, min(p.To.Sub(origin), 24*time.Hour)+rounding, last.End().Sub(origin))
-	if len(frames) == 0 {
+	since, until := from.Sub(origin)+rounding, min(p.To.Sub(origin), 24*time.Hour)+rounding
+	first, whole := entry(last.Codec, frames, since, until)
+	unrefreshed := !whole && first >= 0 && frames[first].At <= since
+	if unrefreshed && p.reachBack() {
+		return p.Cut(ctx, s)
+	}
+	if first < 0 {
 		return nil, &Refusal{Status: http.StatusConflict, Why: "that time is recorded, but the keyframe that it needs is missing or too far back; ask for a later time too"}
 	}
+	frames, shown, end := trim(frames[first:], since, until, last.End().Sub(origin))
 	at := func(d time.Duration) Time { return Time{origin.Add(d).Truncate(time.Millisecond)} }
 	clip := &Clip{Label: Label{Start: at(frames[0].At), End: at(end), Frame: at(shown), Basis: last.Basis, Next: Time{p.next}}}
+	if clip.Holes = p.holes(clip.Start.Time, from); unrefreshed {
+		clip.Holes = max(clip.Holes, 1)
+	}
 	within := account(p.pieces, clip.Start.Time, clip.End.Add(-time.Millisecond))
 	for _, holes := range [][]Hole{within.Holes, within.Unknown} {
 		for i := range holes {
 			holes[i].Why = "" // new words must not change a checksum
-			clip.Holes++
 		}
 	}
 	about := map[string]any{
@@ -97,7 +107,24 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 	return clip, nil
 }
 
-// read returns the pieces' frames, timed from the start of the first.
+// holes counts those of a clip that starts at a time. What is recorded before that, but has no keyframe to be shown from, is one more.
+func (p *Plan) holes(start, recorded time.Time) int {
+	from, to := p.From, p.To
+	if start.Before(from) {
+		from = start
+	}
+	if !p.next.IsZero() {
+		to = later(from, p.next.Add(-time.Millisecond))
+	}
+	l := account(p.near, from, to)
+	count := len(l.Holes) + len(l.Unknown)
+	if start.Sub(recorded) > MaxOverlap {
+		count++
+	}
+	return count
+}
+
+// read returns the pieces' frames, timed from the start of the first. It ends the plan before one that cannot follow the rest in a file.
 func (p *Plan) read(ctx context.Context, s Store) (Track, []Frame, error) {
 	const atOnce = 4
 	each, kinds := make([][]Frame, len(p.pieces)), make([]Track, len(p.pieces))
@@ -117,6 +144,18 @@ func (p *Plan) read(ctx context.Context, s Store) (Track, []Frame, error) {
 	}
 	var shift time.Duration
 	for i := 1; i < len(each); i++ {
+		if piece, last := p.pieces[i], p.pieces[i-1]; !piece.continues(last) {
+			if !resetsDecoder(piece.Codec, each[i][0]) {
+				p.pieces, each = p.pieces[:i], each[:i]
+				if p.next = later(piece.Start, last.End()); p.next.After(p.To) {
+					p.next = time.Time{}
+				} else if !p.Part {
+					return Track{}, nil, p.needsParts("the source began again at a picture that cannot follow another stream's")
+				}
+				break
+			}
+			each[i] = slices.DeleteFunc(each[i], func(f Frame) bool { return f.At < 0 }) // they are built on what is missing
+		}
 		start := p.pieces[i].Start.Sub(p.pieces[0].Start)
 		if !p.pieces[i].Keyless { // one that was dated a little early must still come after the last
 			shift = max(0, slices.MaxFunc(each[i-1], byTime).At+time.Millisecond-slices.MinFunc(each[i], byTime).At-start)
@@ -130,20 +169,11 @@ func (p *Plan) read(ctx context.Context, s Store) (Track, []Frame, error) {
 
 func byTime(a, b Frame) int { return cmp.Compare(a.At, b.At) }
 
-// trim keeps what it takes to show each frame from one time to another. It returns
+// trim takes frames from a keyframe on, and keeps what it takes to show each from one time to another. It returns
 // the time of the first of those too, and when the last ends, given when all do.
 func trim(frames []Frame, from, to, allEnd time.Duration) (kept []Frame, shown, end time.Duration) {
-	first := -1
-	for i, f := range frames {
-		if f.Key && (first < 0 && f.At <= to || f.At <= from) {
-			first = i
-		}
-	}
-	if first < 0 {
-		return nil, 0, 0
-	}
-	start := frames[first].At
-	frames = slices.DeleteFunc(frames[first:], func(f Frame) bool { return f.At < start }) // they are built on what came before
+	start := frames[0].At
+	frames = slices.DeleteFunc(frames, func(f Frame) bool { return f.At < start }) // they are built on what came before
 	shown = start
 	count, latest := 1, start
 	for i, f := range frames {

@@ -41,6 +41,7 @@ type Plan struct {
 	Bytes int64
 
 	pieces []Piece
+	near   []Piece // all that tell of its time
 	next   time.Time
 }
 
@@ -49,10 +50,12 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 	if r.From.IsZero() || r.To.IsZero() || r.To.Before(r.From) {
 		return nil, &Refusal{Status: http.StatusBadRequest, Why: "a clip needs a time to go from, and one to go to that is no earlier"}
 	}
+	r.From, r.To = r.From.Truncate(time.Millisecond), r.To.Truncate(time.Millisecond) // as a relay is asked
 	near, next, err := around(ctx, s, r.Camera, r.From, r.To)
 	if err != nil {
 		return nil, err
 	}
+	all := slices.Clone(near)
 	near = slices.DeleteFunc(near, func(p Piece) bool { return r.Take != "" && p.take() != r.Take })
 	wanted := slices.DeleteFunc(slices.Clone(near), func(p Piece) bool { return !period(p.begins(), p.End()).touches(r.From, r.To) })
 	if err := checkOverlap(wanted); err != nil {
@@ -62,12 +65,12 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 		if err := checkHole(wanted, r); err != nil {
 			return nil, err
 		}
-	} else if err := checkHole(near, r); err != nil {
+	} else if err := checkHole(all, r); err != nil {
 		return nil, err
 	} else {
 		return nil, &Refusal{Status: http.StatusServiceUnavailable, Why: notKnown}
 	}
-	plan := &Plan{Request: r, next: next}
+	plan := &Plan{Request: r, near: near, next: next}
 	if plan.pieces, err = leadIn(ctx, s, r, near, wanted[0]); err != nil {
 		return nil, err
 	}
@@ -89,10 +92,14 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 		plan.pieces, plan.Bytes = append(plan.pieces, p), plan.Bytes+p.Size
 	}
 	if !plan.next.IsZero() && !r.Part {
-		return nil, &Refusal{Status: http.StatusConflict, Next: Time{plan.next},
-			Why: fmt.Sprintf("%s, so a second file must begin at %s; ask for less, or for the first part with part=1", why, Time{plan.next})}
+		return nil, plan.needsParts(why)
 	}
 	return plan, nil
+}
+
+func (p *Plan) needsParts(why string) error {
+	return &Refusal{Status: http.StatusConflict, Next: Time{p.next},
+		Why: fmt.Sprintf("%s, so a second file must begin at %s; ask for less, or for the first part with part=1", why, Time{p.next})}
 }
 
 // checkHole refuses a request that lies wholly where there are known to be no frames.
@@ -141,4 +148,14 @@ func leadIn(ctx context.Context, s Store, r Request, near []Piece, first Piece) 
 		lead = slices.Insert(lead, 0, first)
 	}
 	return lead, nil
+}
+
+// reachBack adds the piece before the first, in which a refresh may begin. It returns false if there is none.
+func (p *Plan) reachBack() bool {
+	i := slices.IndexFunc(p.near, p.pieces[0].follows)
+	if i < 0 || p.near[i].Format != p.pieces[0].Format || p.Bytes > MaxClipBytes {
+		return false
+	}
+	p.pieces, p.Bytes = slices.Insert(p.pieces, 0, p.near[i]), p.Bytes+p.near[i].Size
+	return true
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -76,7 +77,7 @@ func (d Dir) Path(camera, key string) string {
 func (d Dir) Cameras(context.Context) (names []string, err error) {
 	entries, err := os.ReadDir(string(d))
 	for _, entry := range entries {
-		if _, err := os.Stat(d.Path(entry.Name(), "")); err == nil {
+		if _, err := os.Stat(d.Path(entry.Name(), "")); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) { // one that cannot be read says so when it is asked for
 			names = append(names, entry.Name())
 		}
 	}
@@ -157,29 +158,10 @@ func (d Dir) unfinished(camera, key string) (Piece, []byte, error) {
 
 func (d Dir) finished(ctx context.Context, camera string, from time.Time) iter.Seq2[Piece, error] {
 	return func(yield func(Piece, error) bool) {
-		first := keyAt(from)
-		err := fs.WalkDir(os.DirFS(d.Path(camera, "")), ".", func(key string, entry fs.DirEntry, err error) error {
-			if err == nil && key != "." && key < first && !strings.HasPrefix(first, key) {
-				if entry.IsDir() {
-					return fs.SkipDir
-				}
-				return nil
+		for file, err := range Walk(os.DirFS(d.Path(camera, "")), from) {
+			if err = cmp.Or(err, ctx.Err()); !yield(file.Piece, err) || err != nil {
+				return
 			}
-			if p, ok := ParseKey(key); ok && err == nil {
-				var info fs.FileInfo
-				if info, err = entry.Info(); err == nil {
-					if p.Size = info.Size(); !yield(p, nil) {
-						return fs.SkipAll
-					}
-				}
-			}
-			if errors.Is(err, fs.ErrNotExist) { // never made, or just deleted
-				err = nil
-			}
-			return cmp.Or(err, ctx.Err())
-		})
-		if err != nil {
-			yield(Piece{}, err)
 		}
 	}
 }

@@ -39,6 +39,8 @@ type Picture struct {
 	Telemetry media.Telemetry
 	// Damaged says that a loss may have garbled it, and Late that it is too old to send. No frame is made of either.
 	Damaged, Late bool
+	// Malformed says that it is Damaged by what its own bits show, or those of one that it is built on.
+	Malformed bool
 	// I420 is the picture at the top layer's size, as ffmpeg's Filter made it. It lasts only for the call.
 	Filter        string
 	I420          []byte
@@ -78,6 +80,7 @@ func (d *decoder) locate(p *picture, dated bool) {
 func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers
 	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, Filter: fit(d.source.ladder.top()), I420: p.pixels.i420, Width: d.width, Height: d.height}
+	shown.Malformed = p.damaged && (d.doubts(partMissing) || d.doubts(decodingFailed))
 	if shown.Interlaced = p.interlaced; dated {
 		shown.Captured, shown.Telemetry = p.captured, p.telemetry
 	}

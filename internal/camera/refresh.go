@@ -4,6 +4,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/sei"
 )
 
 // ffmpeg flags as a keyframe any picture of H.264 at which a decoder may start. Unless that is an IDR picture, it only
@@ -28,7 +29,7 @@ func readRefresh(keyframe []byte) (r refresh, gradual bool) {
 		}
 		switch h264.NALUType(unit[0] & 0x1f) {
 		case h264.NALUTypeSEI:
-			if point := ingest.RecoveryPoint(unit); point != nil {
+			if point := sei.RecoveryPoint(unit); point != nil {
 				f := fields{data: point}
 				r.pictures = f.golomb()
 				r.exact = f.fixed(1) == 1

@@ -29,7 +29,7 @@ func TestAnyRelayServesARecordingToWhoeverMayWatchItsCamera(t *testing.T) {
 	clip := call("GET", a+first, ada, "")
 	for header, want := range map[string]string{
 		"Steadycast-Start": "2027-01-08T23:59:46.000Z", "Steadycast-Frame": "2027-01-08T23:59:46.480Z", "Steadycast-Holes": "1", "Steadycast-Basis": "arrival",
-		"Steadycast-Sha256": fmt.Sprintf("%x", sha256.Sum256([]byte(clip.body))), "Content-Disposition": "attachment; filename=drone-1_20270108T235946.000Z.mp4",
+		"Steadycast-Sha256": fmt.Sprintf("%x", sha256.Sum256([]byte(clip.body))), "Content-Disposition": fmt.Sprintf("attachment; filename=drone-1_20270108T235946.000Z_%.4x.mp4", sha256.Sum256([]byte(clip.body))),
 	} {
 		if got := clip.Header.Get(header); got != want {
 			t.Errorf("%s is %q, want %q", header, got, want)

@@ -66,6 +66,7 @@ type Archiver struct {
 	queue      []unit
 	queued     int // bytes, with those being written
 	limit      int
+	malformed  bool // the last picture was
 	dropping   bool
 	dropped    int
 	connection int
@@ -93,19 +94,24 @@ func start(c Config, inAll *atomic.Int64) (*Archiver, error) {
 		defer close(a.written)
 		defer a.disk.close()
 		err := a.disk.claim()
-		if claimed <- err; !isPermanent(err) || time.Since(a.began) > time.Second {
+		if claimed <- err; !a.refuses(err) || time.Since(a.began) > time.Second {
 			a.run(ctx)
 		}
 	}()
 	select {
 	case err := <-claimed:
-		if isPermanent(err) {
+		if a.refuses(err) {
 			stop()
 			return nil, err
 		}
 	case <-time.After(time.Second):
 	}
 	return a, nil
+}
+
+// refuses reports whether a start fails for an error. A fleet's directory was checked as it began, so there a camera's video waits for the disk.
+func (a *Archiver) refuses(err error) bool {
+	return errors.Is(err, errTaken) || a.fleet == nil && isPermanent(err)
 }
 
 // Unit implements camera.Observer.
@@ -130,6 +136,10 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 func (a *Archiver) Picture(p camera.Picture) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if p.Malformed && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
+		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true})
+	}
+	a.malformed = p.Malformed
 	if a.Codec != client.H264 && p.ID.Connection > a.connection && time.Since(a.ownAt) > idle {
 		a.unencoded++
 		a.complain.Do(func() { a.Log.Error("nothing is being recorded", "because", ErrNeedsH264) })
@@ -152,7 +162,7 @@ func (a *Archiver) Frame(f client.Frame) {
 	if a.Wants(f.Layer) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), Key: f.Keyframe, Arrived: f.Captured}
+		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), NoDTS: true, Key: f.Keyframe, Arrived: f.Captured}
 		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true, telemetry: f.Telemetry})
 	}
 }
@@ -276,7 +286,12 @@ func (a *Archiver) Close() error {
 	select {
 	case <-a.written:
 	case <-time.After(closePatience):
-		return errors.New("the end of the recording is lost, since the disk is full or has stalled")
+		a.mu.Lock()
+		waiting := a.queued
+		a.mu.Unlock()
+		if waiting > 0 {
+			return errors.New("the end of the recording is lost, since the disk is full or has stalled")
+		}
 	}
 	if a.uploader != nil {
 		a.uploader.drain(closePatience)

@@ -109,7 +109,7 @@ func Upload(ctx context.Context, c Config) (sent int, err error) {
 	}
 	if err := u.claim(); errors.Is(err, errTaken) {
 		return 0, errors.New("an agent is recording that camera there; stop it first, or give it --store")
-	} else if err != nil {
+	} else if err != nil && !isPermanent(err) { // a disk that can only be read has no agent
 		return 0, err
 	}
 	return u.sendAll(ctx)
@@ -118,7 +118,9 @@ func Upload(ctx context.Context, c Config) (sent int, err error) {
 // sendAll goes on past a piece that fails, but not past several in a row that the store does.
 func (u *uploader) sendAll(ctx context.Context) (sent int, failed error) {
 	const mostInARow = 3
-	_, failed = u.recover()
+	if _, err := u.recover(); err != nil || len(u.stranded) > 0 {
+		sent, failed = u.sendUnfinished(ctx)
+	}
 	for _, err := range archive.Dir(u.Dir).Pieces(ctx, u.Camera, time.Time{}) { // taking stock passes over a folder that cannot be read
 		failed = cmp.Or(failed, err)
 	}
@@ -136,6 +138,22 @@ func (u *uploader) sendAll(ctx context.Context) (sent int, failed error) {
 			inARow = 0
 		} else if inARow == mostInARow {
 			break
+		}
+	}
+	return sent, failed
+}
+
+// sendUnfinished sends what a crash has left on a disk where it cannot be finished.
+func (u *uploader) sendUnfinished(ctx context.Context) (sent int, failed error) {
+	for key := range archive.Dir(u.Dir).UnfinishedKeys(u.Camera) {
+		file, err := os.ReadFile(u.path(key))
+		if !errors.Is(err, fs.ErrNotExist) {
+			failed = cmp.Or(failed, err)
+		}
+		for p, ours := range archive.Remains(file) {
+			if theirs, err := u.fetch(ctx, p); err != nil || !bytes.Equal(ours, theirs) {
+				sent, failed = sent+1, cmp.Or(failed, u.store.Put(ctx, u.Camera, p, ours))
+			}
 		}
 	}
 	return sent, failed

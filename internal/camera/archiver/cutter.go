@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -18,9 +19,6 @@ const (
 	idle = 4 * time.Second
 	// A source's clock may be so slow or so fast, and be taken to drift, as it is for a live picture.
 	slowClock, fastClock = 0.0012, 0.0025
-	// A connection's first frames may be old ones, so its time is settled only after so long.
-	// Later it is moved at once only if frames come that much before it.
-	settling = 2 * time.Second
 )
 
 // unit is a picture, with all that is needed to date it.
@@ -32,6 +30,7 @@ type unit struct {
 	reencoded bool
 	after     archive.Cause // if it does not follow on from the last
 	telemetry media.Telemetry
+	verdict   bool // it is no picture, but says that an earlier one with its PTS is malformed
 }
 
 // locate looks up its telemetry, once.
@@ -61,16 +60,23 @@ type cutter struct {
 	roaming bool
 	unkept  unkept
 
-	rebase time.Duration // added to timestamps, for their jumps
-	newest time.Duration // the largest so far
-	offset time.Duration
+	continuity camera.Continuity
 
-	connected, arrived time.Duration // the first arrival, and the last
-	out                []write
+	rebase    time.Duration // added to timestamps, for their jumps
+	newest    time.Duration // the largest so far
+	overtaken time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
+	offset    time.Duration
+
+	arrived time.Duration // the last
+	out     []write
 }
 
 // add takes the next unit in the order of decoding.
 func (c *cutter) add(u unit) {
+	if u.verdict {
+		c.condemn(u.PTS)
+		return
+	}
 	if d := cmp.Or(c.open, c.closed); u.after != "" || d != nil && (d.Codec != string(u.Codec) || d.Reencoded != u.reencoded) {
 		c.finish()
 		c.closed, c.cause = nil, cmp.Or(c.cause, u.after, archive.Source)
@@ -84,9 +90,15 @@ func (c *cutter) add(u unit) {
 		return
 	}
 	if d == nil {
-		c.rebase, c.newest, c.offset, c.connected, u.Lost = 0, u.PTS, u.arrived-u.PTS, u.arrived, false
-	} else {
-		u.PTS = c.steady(u, d.step)
+		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
+		c.continuity, c.overtaken = camera.Continuity{}, u.PTS
+	}
+	garbled := !u.reencoded && c.continuity.Garbled(u.Unit)
+	if d != nil {
+		ahead := u.sentAhead(d.step)
+		if u.PTS = c.steady(u, d.step, ahead); ahead > 0 {
+			u.arrived = max(u.arrived, u.PTS+c.offset)
+		}
 	}
 	if u.Lost && c.open != nil {
 		c.open.damage(c.newest - c.open.first + c.open.step)
@@ -100,34 +112,50 @@ func (c *cutter) add(u unit) {
 	}
 	d = c.open
 	c.unkept.resume()
-	if d.damaged || u.Lost && !key {
+	if garbled {
 		d.damage(u.PTS - d.first)
+	} else if d.damaged && d.mended == 0 {
+		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
 	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
 	d.quickest, d.slowest = min(d.quickest, u.arrived-u.PTS), max(d.slowest, u.arrived-u.PTS)
-	if c.closed == nil && u.arrived-c.connected < settling {
+	// A connection's first frames may be old ones, and so may all those of a link with a queue. Yet no frame was taken after it came.
+	if d.settling = d.settling || c.closed == nil || c.offset-d.quickest > archive.MaxOverlap; d.settling {
 		c.offset = d.quickest
 	}
-	c.newest, c.arrived = max(c.newest, u.PTS), u.arrived
+	if c.arrived = u.arrived; u.PTS > c.newest {
+		c.overtaken, c.newest = c.newest, u.PTS
+	}
 }
 
-func (d *draft) damage(from time.Duration) {
-	if !d.damaged || from < d.sound {
-		d.damaged, d.sound = true, from
+// condemn takes the timestamp of a picture that the live decoder has found to be malformed.
+func (c *cutter) condemn(stamp time.Duration) {
+	if d := c.open; d != nil && stamp+c.rebase >= d.first-ms && stamp+c.rebase <= c.newest+ms {
+		d.damage(stamp + c.rebase - d.first)
+		c.continuity.Break()
 	}
 }
 
 // steady returns a unit's timestamp on a line that does not jump. After a jump, its arrival says how much time has passed.
-func (c *cutter) steady(u unit, step time.Duration) time.Duration {
+func (c *cutter) steady(u unit, step, ahead time.Duration) time.Duration {
 	const mostReordered, slack = 17, time.Second
 	stamp := u.PTS + c.rebase
-	back := stamp <= c.newest && u.Key || c.newest-stamp > min(max(slack, mostReordered*step), pieceLength)
-	forward := stamp-c.newest > max(slack, mostReordered*step) && stamp+c.offset-u.arrived > slack
+	back := stamp <= c.newest && u.Key || c.newest-stamp > pieceLength ||
+		stamp <= c.overtaken && c.newest-stamp > max(slack, mostReordered*step)
+	forward := stamp-c.newest > max(slack, mostReordered*step) && stamp-ahead+c.offset-u.arrived > slack
 	if back || forward {
 		stamp = max(c.newest+step, u.arrived-c.offset)
 		c.rebase = stamp - u.PTS
 	}
 	return stamp
+}
+
+// sentAhead returns how long before it is shown a unit is decoded, if that spans a pause. A sender that goes by those times sends it before the pause.
+func (u unit) sentAhead(step time.Duration) time.Duration {
+	if ahead := u.PTS - u.DTS; !u.NoDTS && ahead > max(archive.MaxOverlap, 8*step) && ahead < pieceLength {
+		return ahead
+	}
+	return 0
 }
 
 func (u unit) datedBy() string {
@@ -142,7 +170,7 @@ func (d *draft) endsBefore(u unit, header parameters, key, newest bool) bool {
 	if !key {
 		return length >= mostLength || d.bytes >= mostBytes && newest || d.bytes >= mostBytes+ingest.MaxUnit
 	}
-	return length >= pieceLength-d.step/2 || d.bytes >= pieceBytes || d.Keyless || d.damaged || len(d.Flaws) > 0 ||
+	return length >= pieceLength-d.step/2 || d.bytes >= pieceBytes || d.Keyless || d.damaged || len(d.Flaws) > 0 && d.knowsStep() ||
 		!reflect.DeepEqual(header, d.parameters) || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
 }
 
@@ -160,9 +188,8 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 	}
 	if before != nil {
 		d.Take, d.step = before.Take, before.step
-		if elapsed := float64(u.PTS - before.first); c.offset-before.quickest > settling {
-			c.offset = before.quickest
-		} else {
+		// A piece that came in a burst says nothing of the source's clock.
+		if elapsed := float64(u.PTS - before.first); before.quickest < c.offset || float64(before.slowest-before.quickest) < elapsed/2 {
 			c.offset += min(max(before.quickest-c.offset, -time.Duration(fastClock*elapsed)), time.Duration(slowClock*elapsed))
 		}
 		if u.Lost {
@@ -199,6 +226,9 @@ func (c *cutter) date() {
 	}
 	if since := d.first + d.written[0] - before.first - before.written[len(before.written)-1]; d.Cause == archive.Source && !isHole(since, d.step) {
 		d.Cause = archive.None // B-frames have filled it
+	}
+	if d.Cause == archive.None && d.written[0] < 0 && before.damaged && before.mended == 0 {
+		d.Cause = archive.Loss // those are built on the damage
 	}
 	if d.Start.Sub(before.Start.Add(d.first-before.first)).Abs() > archive.MaxOverlap {
 		if d.Take = d.Number; d.Cause == archive.None {

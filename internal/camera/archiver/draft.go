@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,7 +35,18 @@ type draft struct {
 	quickest, slowest time.Duration // of its frames' arrivals, less their timestamps
 	damaged           bool
 	sound             time.Duration // until when it is not
+	mended            time.Duration // from when a refresh has made it whole again, or 0
+	settling          bool          // its start still follows its quickest frame
 }
+
+func (d *draft) damage(from time.Duration) {
+	if d.mended = 0; !d.damaged || from < d.sound {
+		d.damaged, d.sound = true, from
+	}
+}
+
+// knowsStep reports whether its step is its own frames', and no guess.
+func (d *draft) knowsStep() bool { return len(d.written) > 2 }
 
 // settled returns how many pending frames no later one can be shown before: all but the last that overtook the rest, and its B-frames.
 func (d *draft) settled() (n int) {
@@ -57,17 +69,18 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 	for i := 1; i < len(d.written); i++ {
 		steps = append(steps, d.written[i]-d.written[i-1])
 	}
-	if len(steps) > 1 {
+	if d.knowsStep() {
 		d.step = min(max(ms, slices.Sorted(slices.Values(steps))[(len(steps)-1)/2]), longestStep)
 	}
 	d.Length, d.Flaws = (d.written[len(d.written)-1] + d.step).Round(ms), nil
 	for i, step := range steps {
-		if isHole(step, d.step) && d.written[i] >= 0 && (!d.damaged || d.written[i+1] <= d.sound) {
+		if isHole(step, d.step) && d.written[i] >= 0 && (!d.damaged || d.written[i+1] <= d.sound || d.mended > 0 && d.written[i] >= d.mended) {
 			d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Source, From: (d.written[i] + d.step).Truncate(ms), To: d.written[i+1].Truncate(ms)})
 		}
 	}
 	if d.damaged && d.sound < d.Length {
-		d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Loss, From: max(0, d.sound).Truncate(ms), To: d.Length})
+		d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Loss, From: max(0, d.sound).Truncate(ms), To: min(cmp.Or(d.mended.Round(ms), d.Length), d.Length)})
+		slices.SortStableFunc(d.Flaws, func(a, b archive.Flaw) int { return cmp.Compare(a.From, b.From) })
 	}
 	if len(d.Flaws) > archive.MaxFlaws { // the rest become one, of the kind that may have frames
 		last := &d.Flaws[archive.MaxFlaws-1]

@@ -3,6 +3,7 @@ package archiver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -18,9 +19,11 @@ import (
 type Fleet struct {
 	config Config
 	queued atomic.Int64
+	pacer  *pacer // for all, since they share one uplink
 
 	mu      sync.Mutex
 	members map[string]*member
+	refused error // why a connection was last not recorded
 }
 
 type member struct {
@@ -32,7 +35,7 @@ type member struct {
 // StartFleet takes a Config with no Camera or Publisher, and takes up the cameras that its directory has.
 func StartFleet(c Config) (*Fleet, error) {
 	f := &Fleet{config: c, members: map[string]*member{}}
-	f.config.fleet = f
+	f.config.fleet, f.pacer = f, newPacer(f.room)
 	if err := newDisk(c).makeDir(c.Dir); isPermanent(err) {
 		return nil, err
 	} else if err != nil { // each camera keeps trying
@@ -57,17 +60,26 @@ func (f *Fleet) member(name string) *member {
 	defer f.mu.Unlock()
 	if f.members[name] == nil {
 		m, c := &member{}, f.config
-		c.Camera, c.Log, c.Publisher = name, c.Log.With("camera", name), func() *client.Publisher {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			if m.publisher == nil {
-				return nil
-			}
-			return m.publisher()
-		}
+		c.Camera, c.Log = name, c.Log.With("camera", name)
 		m.archiver, f.members[name] = sync.OnceValues(func() (*Archiver, error) { return start(c, &f.queued) }), m
 	}
 	return f.members[name]
+}
+
+// room returns what all the live pictures leave of the uplink.
+func (f *Fleet) room() (room client.Room) {
+	var publishers []func() *client.Publisher
+	f.mu.Lock()
+	for _, m := range f.members {
+		if m.publisher != nil {
+			publishers = append(publishers, m.publisher)
+		}
+	}
+	f.mu.Unlock()
+	for _, publisher := range publishers {
+		room = leftByBoth(room, roomOf(publisher))
+	}
+	return room
 }
 
 // Connect returns the observer for a camera's new connection, which takes the place of any before once it brings video.
@@ -78,6 +90,7 @@ func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (camera
 	defer f.mu.Unlock()
 	if err != nil {
 		delete(f.members, name) // so that the next connection tries again
+		f.refused = fmt.Errorf("%s was not recorded: %w", name, err)
 		return nil, err
 	}
 	m.publisher, m.connections = publisher, m.connections+1
@@ -94,12 +107,16 @@ func (c connection) Unit(id camera.SourceID, u ingest.Unit) {
 	c.Archiver.Unit(id, u)
 }
 
-// Picture has nothing to say: no layer is recorded in a fleet, whose cameras may rest.
-func (connection) Picture(camera.Picture) {}
+// Picture passes on only what is known of the source's own video. No layer is recorded in a fleet, whose cameras may rest.
+func (c connection) Picture(p camera.Picture) {
+	p.ID.Connection = c.number
+	c.Archiver.Picture(p)
+}
 
 // Close closes every camera's Archiver at once.
 func (f *Fleet) Close() (all error) {
 	f.mu.Lock()
+	all = f.refused
 	closed := make(chan error, len(f.members))
 	for _, m := range f.members {
 		go func() {

@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"cmp"
-	"errors"
 	"io/fs"
 	"os"
 	"slices"
@@ -40,21 +39,15 @@ func reviewEvery(pieces int) time.Duration { return max(time.Minute, time.Durati
 
 // piecesIn passes over what cannot be read.
 func (d *disk) piecesIn(folder fs.FS) (pieces []*kept) {
-	_ = fs.WalkDir(folder, ".", func(key string, entry fs.DirEntry, err error) error { // which returns none
-		if p, ok := archive.ParseKey(key); ok && err == nil {
-			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
-				p.Size = info.Size()
-				pieces = append(pieces, &kept{Piece: p, modified: info.ModTime()})
-			}
+	for file, err := range archive.Walk(folder, time.Time{}) {
+		if err == nil {
+			pieces = append(pieces, &kept{Piece: file.Piece, modified: file.Modified})
+			continue
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			d.saidUnreadable.Do(func() {
-				d.Log.Error("some of the recording cannot be read, so it is neither uploaded nor deleted", "why", err)
-			})
-		}
-		return nil
-	})
+		d.saidUnreadable.Do(func() {
+			d.Log.Error("some of the recording cannot be read, so it is neither uploaded nor deleted", "why", err)
+		})
+	}
 	return pieces
 }
 

@@ -56,12 +56,35 @@ func (s *share) observe(now units.Instant, room client.Room) {
 
 // pacer spreads out what is written to the store's connections, as a share allows.
 type pacer struct {
-	publisher func() *client.Publisher
-	began     time.Time
+	room  func() client.Room
+	began time.Time
 
 	mu    sync.Mutex
 	share share
 	asked units.Instant // when the publisher last was
+}
+
+func newPacer(room func() client.Room) *pacer { return &pacer{room: room, began: time.Now()} }
+
+func roomOf(publisher func() *client.Publisher) client.Room {
+	if publisher != nil {
+		if p := publisher(); p != nil {
+			return p.Room()
+		}
+	}
+	return client.Room{}
+}
+
+// leftByBoth returns the room of an uplink on which two pictures report.
+func leftByBoth(a, b client.Room) client.Room {
+	if !a.Measured {
+		return b
+	} else if !b.Measured {
+		return a
+	}
+	a.Sure, a.Most, a.Unused = min(a.Sure, b.Sure), min(a.Most, b.Most), min(a.Unused, b.Unused)
+	a.Congested, a.Needed, a.Queued, a.Shed = a.Congested || b.Congested, a.Needed || b.Needed, a.Queued || b.Queued, a.Shed || b.Shed
+	return a
 }
 
 // await returns how many of some bytes may go, once any may.
@@ -72,14 +95,8 @@ func (p *pacer) await(ready int) int {
 	for {
 		now := units.Instant(time.Second + time.Since(p.began))
 		if now.Sub(p.asked) >= askEvery {
-			var room client.Room
-			if p.publisher != nil {
-				if publisher := p.publisher(); publisher != nil {
-					room = publisher.Room()
-				}
-			}
 			p.asked = now
-			p.share.observe(now, room)
+			p.share.observe(now, p.room())
 		}
 		n, wait := p.share.pacer.Take(now, p.share.room.Room, units.Bytes(ready))
 		if n > 0 {

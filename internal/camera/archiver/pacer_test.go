@@ -41,3 +41,13 @@ func TestAnUploadsShareOfTheUplink(t *testing.T) {
 		}
 	}
 }
+
+func TestAFleetsUploadsGiveWayToEveryCamerasPicture(t *testing.T) {
+	calm := client.Room{Measured: true, Room: scavenge.Room{Most: 2 * units.Mbps}}
+	hurt := client.Room{Measured: true, Room: scavenge.Room{Most: units.Mbps, Congested: true}}
+	for _, rooms := range [][3]client.Room{{{}, calm, calm}, {calm, {}, calm}, {calm, hurt, hurt}, {hurt, calm, hurt}} {
+		if got := leftByBoth(rooms[0], rooms[1]); got != rooms[2] {
+			t.Errorf("%+v and %+v leave %+v", rooms[0], rooms[1], got)
+		}
+	}
+}

@@ -17,14 +17,43 @@ import (
 // recover finishes what a crash has left, and returns the piece that this run goes on from.
 // That has a new Recorder, since a copy of the directory may go on from the same one.
 func (d *disk) recover() (archive.Piece, error) {
-	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
-		if err := d.withReserve(func() error { return d.rescue(key) }); err != nil {
-			return archive.Piece{}, err
-		}
+	if err := d.withReserve(func() error { return d.strand(archive.OpenKey) }); err != nil {
+		return archive.Piece{}, err
 	}
+	d.stranded = slices.Collect(archive.Dir(d.Dir).UnfinishedKeys(d.Camera))
+	d.rescueStranded()
 	last, _ := d.newest("")
 	last.Recorder = archive.NewRecorder()
 	return last, nil
+}
+
+// strand moves an unfinished file out of the way, to where it is still read.
+func (d *disk) strand(key string) error {
+	aside := archive.Piece{Recorder: archive.NewRecorder()}.ClosingKey()
+	if err := os.Rename(d.path(key), d.path(aside)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.stranded, d.rescueAt = append(d.stranded, aside), time.Time{}
+	return nil
+}
+
+// rescueStranded tries again each minute, so that no new video waits for an old piece.
+func (d *disk) rescueStranded() {
+	if time.Now().Before(d.rescueAt) {
+		return
+	}
+	d.rescueAt = time.Now().Add(time.Minute)
+	var failed error
+	d.stranded = slices.DeleteFunc(d.stranded, func(key string) bool {
+		if failed == nil {
+			failed = d.withReserve(func() error { return d.rescue(key) })
+		}
+		return failed == nil
+	})
+	if failed != nil {
+		d.stranded = append(d.stranded[1:], d.stranded[0]) // so that it holds up no other
+		d.Log.Error("some pieces of the recording cannot be put in their folders, so they are not uploaded yet", "pieces", len(d.stranded), "why", failed)
+	}
 }
 
 // newest returns the last piece under a folder, of those that can be listed.
@@ -54,9 +83,13 @@ func (d *disk) rescue(key string) error {
 	defer d.outdated.Store(true)
 	whole := archive.Salvage(data)
 	if err == nil && whole.Size == int64(len(data)) {
-		if err := d.move(file, d.path(whole.Key())); !errors.Is(err, fs.ErrPermission) { // another user's can still be copied
+		if d.move(file, d.path(whole.Key())) == nil {
+			return nil
+		}
+		if err := d.writeWhole(d.path(whole.Key()), data); err != nil { // it may be another user's, or its folder on another disk
 			return err
 		}
+		return os.Remove(file)
 	}
 	for p, data := range archive.Remains(data) {
 		if err := d.writeWhole(d.path(p.Key()), data); err != nil {

@@ -101,3 +101,43 @@ func TestAKillOnASlowDiskCostsUnderASecondAndOneSync(t *testing.T) {
 		r.check(a.Close())
 	})
 }
+
+func TestAnHoursFolderThatCannotBeMadeHoldsUpNoVideo(t *testing.T) {
+	t.Parallel()
+	r, m := newRig(t), newMemory()
+	r.check(os.WriteFile(r.path("2027-01-08"), nil, 0o600))
+	r.flight()
+	r.wantClip(between(0, 30*second), plain().pictures)
+	if sent, err := r.uploaderTo(m).sendAll(t.Context()); sent != 3 || err != nil { // as from a disk that can only be read
+		t.Errorf("it sends %d pieces with %v", sent, err)
+	}
+	r.check(os.Remove(r.path("2027-01-08")))
+	if r.start(r.Dir); len(r.piecesIn(os.DirFS(r.path("")))) != 3 {
+		t.Error("they are not put in their folders once that can be")
+	}
+}
+
+func TestPiecesBehindLinksAreReadAndSent(t *testing.T) {
+	t.Parallel()
+	r, m := newRig(t), newMemory()
+	pieces, _ := r.flight()
+	for _, key := range []string{"2027-01-08", pieces[2].Key()} {
+		moved := filepath.Join(t.TempDir(), "moved")
+		r.check(os.Rename(r.path(key), moved))
+		r.check(os.Symlink(moved, r.path(key)))
+	}
+	r.start(r.Dir)
+	r.wantClip(between(0, 30*second), plain().pictures)
+	if sent, err := r.uploaderTo(m).sendAll(t.Context()); sent != 3 || err != nil {
+		t.Errorf("it sends %d pieces with %v", sent, err)
+	}
+}
+
+func TestACameraThatCannotBeReadIsStillNamed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.check(os.Symlink("drone-2", filepath.Join(r.Dir, "drone-2"))) // which not even root can read
+	if names, err := r.store().Cameras(t.Context()); len(names) != 2 {
+		t.Errorf("it names %v with %v", names, err)
+	}
+}

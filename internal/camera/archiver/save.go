@@ -68,14 +68,21 @@ func (d *disk) trySave() error {
 			break
 		}
 		to := d.path(u.piece.Key())
-		if err := os.Rename(d.path(u.key), to); err != nil {
+		switch err := os.Rename(d.path(u.key), to); {
+		case err == nil:
+			d.add(&kept{Piece: u.piece, made: time.Now(), modified: time.Now().Round(0)})
+			d.changed(filepath.Dir(to))
+		case isFull(err) || !d.isIntact(u):
 			return err
+		default: // only its folder is at fault
+			if d.stranded = append(d.stranded, u.key); len(d.stranded) == 1 {
+				d.rescueAt = time.Time{}
+			}
 		}
-		d.add(&kept{Piece: u.piece, made: time.Now(), modified: time.Now().Round(0)})
-		d.unsaved[0] = nil
-		d.unsaved, d.unsynced = d.unsaved[1:], append(d.unsynced, filepath.Dir(to))
+		d.unsaved[0], d.unsaved = nil, d.unsaved[1:]
 	}
 	if failed == nil {
+		d.rescueStranded()
 		d.growReserve()
 	}
 	return failed
@@ -83,7 +90,7 @@ func (d *disk) trySave() error {
 
 // put writes what a piece's file lacks. If that is its end, it makes way for the next.
 func (d *disk) put(u *unsaved) error {
-	if there, err := os.Stat(d.path(u.key)); err != nil || !os.SameFile(there, u.file) || there.Size() != u.file.Size() {
+	if !d.isIntact(u) {
 		if err := d.makeWay(u); err != nil {
 			return err
 		}
@@ -107,7 +114,7 @@ func (d *disk) put(u *unsaved) error {
 	}
 	hour := filepath.Dir(d.path(u.piece.Key()))
 	if _, err := os.Stat(hour); err != nil {
-		if err := os.MkdirAll(hour, 0o750); err != nil {
+		if err := os.MkdirAll(hour, 0o750); isFull(err) { // for any other fault, the piece is stranded
 			return err
 		}
 		d.changed(filepath.Dir(hour))
@@ -120,13 +127,19 @@ func (d *disk) put(u *unsaved) error {
 	return nil
 }
 
-// makeWay rescues what is where a piece is to be written, unless that is the piece itself.
+// isIntact reports whether a piece's file is as it was left.
+func (d *disk) isIntact(u *unsaved) bool {
+	there, err := os.Stat(d.path(u.key))
+	return err == nil && os.SameFile(there, u.file) && there.Size() == u.file.Size()
+}
+
+// makeWay moves what is where a piece is to be written, unless that is the piece itself.
 func (d *disk) makeWay(u *unsaved) error {
 	there, err := os.ReadFile(d.path(u.key))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && (bytes.HasPrefix(u.data, there) || archive.Salvage(there).SameAs(u.piece)) {
 		return nil
 	}
-	return d.rescue(u.key)
+	return d.strand(u.key)
 }
 
 func (d *disk) changed(dir string) {
@@ -145,7 +158,7 @@ func (d *disk) syncAll(pieces []*unsaved) error {
 	}
 	for _, dir := range d.unsynced {
 		syncs.Go(func() error {
-			if err := d.syncDir(dir); !errors.Is(err, fs.ErrNotExist) {
+			if err := d.syncDir(dir); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 				return err
 			}
 			return nil

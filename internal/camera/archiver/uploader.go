@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/archive"
 )
 
@@ -34,7 +35,10 @@ type uploader struct {
 }
 
 func newUploader(d *disk) *uploader {
-	p := &pacer{publisher: d.Publisher, began: time.Now()}
+	p := newPacer(func() client.Room { return roomOf(d.Publisher) })
+	if d.fleet != nil {
+		p = d.fleet.pacer
+	}
 	return &uploader{disk: d, store: d.Store.Through(p.wrap)}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
 
 	"github.com/steadycast/steadycast/internal/camera/intact/avc"
+	"github.com/steadycast/steadycast/internal/protocol/sei"
 )
 
 // Codec is ffmpeg's name for one.
@@ -133,7 +134,7 @@ func (t *track) readNALUnits(data []byte) (c content) {
 				}
 				set = byte(kind)
 			case h264.NALUTypeSEI:
-				c.key = c.key || !c.picture && RecoveryPoint(unit) != nil
+				c.key = c.key || !c.picture && sei.RecoveryPoint(unit) != nil
 			case h264.NALUTypeIDR, h264.NALUTypeNonIDR:
 				slice = unit[1:]
 				c.key, predicted = c.key || !c.picture && kind == h264.NALUTypeIDR, predicted || !isIntra(slice)
@@ -165,29 +166,6 @@ func isIntra(slice []byte) bool {
 	_, noFirst := bits.ReadGolombUnsigned(slice, &at) // macroblock
 	kind, err := bits.ReadGolombUnsigned(slice, &at)
 	return noFirst == nil && err == nil && kind%5 == intra
-}
-
-// RecoveryPoint returns the payload of that message, if a unit of H.264's SEI has one (H.264 §7.3.2.3.1).
-func RecoveryPoint(sei []byte) []byte {
-	const kind = 6
-	messages := h264.EmulationPreventionRemove(sei[1:])
-	number := func() (n int) {
-		for more := true; more && len(messages) > 0; messages = messages[1:] {
-			n, more = n+int(messages[0]), messages[0] == 0xff
-		}
-		return n
-	}
-	for len(messages) > 1 {
-		is, size := number(), number()
-		if size > len(messages) {
-			break
-		}
-		if is == kind {
-			return messages[:size]
-		}
-		messages = messages[size:]
-	}
-	return nil
 }
 
 // annexB joins NAL units by start codes.

@@ -80,13 +80,26 @@ func (f *Files) Next() (string, error) {
 // Close ends the file. One that got no video is removed, so that it does not stand in the way of another try.
 func (f *Files) Close() error {
 	own, _ := f.file.Stat()
-	var err error
-	if f.made { // or a recording that was reported as saved might not outlive a loss of power
-		err = f.file.Sync()
-	}
-	err = cmp.Or(err, f.file.Close())
+	err := cmp.Or(Sync(f.file), f.file.Close())
 	if named, _ := os.Lstat(f.file.Name()); f.made && !f.used && os.SameFile(own, named) && named.Size() == 0 {
 		os.Remove(f.file.Name())
+	}
+	return err
+}
+
+// Sync makes a file and its name outlast a loss of power. A pipe or a terminal needs nothing.
+func Sync(file interface {
+	Name() string
+	Stat() (fs.FileInfo, error)
+	Sync() error
+}) error {
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	err := file.Sync()
+	if dir, unread := os.Open(filepath.Dir(file.Name())); unread == nil {
+		_ = dir.Sync() // not every system syncs a directory
+		dir.Close()
 	}
 	return err
 }

@@ -1,0 +1,77 @@
+package camera
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// Continuity tells from one connection's headers and timestamps which of its pictures may be garbled, by the live picture's rules.
+// It needs no decoder, so it does for a camera that nobody watches.
+type Continuity struct {
+	headers headers
+	missing missing
+	order   decodingOrder
+	gaps    gaps
+	shows   int // how many lost pictures their numbers would
+	bFrames int
+	dts     time.Duration
+	begun   bool
+
+	broken  bool
+	mending int // pictures, until a refresh is complete
+}
+
+// Break says that the last unit is damaged.
+func (c *Continuity) Break() { c.broken, c.mending = true, 0 }
+
+// Garbled takes the next unit in the order of decoding, and reports whether it may be.
+func (c *Continuity) Garbled(u ingest.Unit) bool {
+	if lost := c.lostBefore(u); lost || u.Lost || !c.begun {
+		c.Break()
+	}
+	c.begun = true
+	if c.mending > 0 {
+		c.mending--
+		c.broken = c.mending > 0
+	}
+	if !u.Key {
+		return c.broken
+	}
+	var r refresh
+	var gradual bool
+	if u.Codec == ingest.H264 {
+		r, gradual = readRefresh(u.Data)
+	}
+	if !gradual || r.exact && r.pictures == 0 {
+		c.broken, c.mending = false, 0
+	} else if c.broken && r.exact && c.mending == 0 {
+		c.mending = r.pictures
+	}
+	return c.broken
+}
+
+func (c *Continuity) lostBefore(u ingest.Unit) bool {
+	if u.PTS < c.dts-time.Second { // it may be another encoder
+		c.order = decodingOrder{}
+	}
+	if u.NoDTS {
+		c.order.forgetBefore(u.PTS, reorderedBy(c.bFrames, c.headers.depth()))
+		u.DTS = c.order.next(u.PTS, c.bFrames > 0 || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
+	}
+	codec, step := string(u.Codec), u.DTS-c.dts
+	if c.dts = u.DTS; !c.begun {
+		step = 0
+	}
+	gap := c.gaps.room(step) > c.shows
+	s, ok := c.headers.read(codec, u.Data, u.Key)
+	if !ok {
+		if c.missing.unread(); u.Codec == ingest.MPEG4 && isBVOP(u.Data) {
+			c.bFrames = 1
+		}
+		return gap && !u.Key
+	}
+	lost := c.missing.before(codec, s, u.Key, step, false)
+	c.shows, c.bFrames = s.shows(codec), c.missing.sequence.reorders(s)
+	return lost || gap && !u.Key
+}
