@@ -9,3 +9,5 @@
 **Tests.** `TestARelayThatHasNotFoundItsClusterDoesNotSpeakForIt`, `TestWhoWasRetiredRemovedOrSilentOutlivesARestartOfAll`, `TestRelaysThatCanWriteNowhereRaiseTheAlertAndDoNotClaimToKnowTheMembers`.
 
 **Cost, and what is left.** If no relay has `--peers` or anywhere to write, answers are never complete.
+
+`/api/viewer` had the same fault: it said that no such relay was known, of one that it had yet to find or had heard only in the last second. `TestTheOperatorsPageKeepsItsRelayWhileAViewersIsSilent` failed on that.

@@ -150,3 +150,24 @@ func TestAnEdgesRelayForwardsAStockEncoderThatItsPeerCannot(t *testing.T) {
 		t.Error("it should forward the camera, and only while it is asked to")
 	}
 }
+
+func TestASpareStepsInWhileTheMainIsTooLateToSend(t *testing.T) {
+	for rank := range uint32(2) {
+		b := newBench(10)
+		spare := b.steered('s', 0)
+		b.shown(2*time.Second, spare)
+		main := b.ranked(b.steered('m', 0), rank)
+		b.shown(2*time.Second, spare, main)
+		for step := range 100 {
+			main.serial++
+			ladder := control.Ladder{Serial: main.serial, Epoch: 1, Timeline: main.timeline, Source: media.SourceDelay{Backlog: time.Second, Stale: true}}
+			b.Receive(b.now, b.now, main.id, control.AppendJSON(nil, control.KindLadder, ladder))
+			if got := b.shown(100*ms, spare); step > 20 && got != "s" {
+				t.Fatalf("rank %d, step %d: %q was shown", rank, step, got)
+			}
+		}
+		if b.shown(500*ms, spare, main); b.shown(time.Second, spare, main) != "m" {
+			t.Errorf("rank %d: the main is on time again, and is not shown", rank)
+		}
+	}
+}

@@ -23,6 +23,8 @@ const goneAfter = 1500 * time.Millisecond
 // laterThan reports whether a has the better right to the name.
 func (a contender) laterThan(b contender) bool {
 	switch aYields, bYields := a.yieldsTo == b.run, b.yieldsTo == a.run; {
+	case a.withheld != b.withheld:
+		return b.withheld
 	case a.rank != b.rank:
 		return a.rank > b.rank
 	case aYields != bYields:
@@ -147,7 +149,7 @@ func (c *camera) reviewRivals(now units.Instant) {
 			continue
 		}
 		s.bar(now)
-		if s.sentAt > goneBy && (!s.displaced || s.yieldsTo != latest.run) {
+		if s.sentAt > goneBy && !s.withheld && (!s.displaced || s.yieldsTo != latest.run) {
 			s.displaced, s.yieldsTo = true, latest.run
 			s.tellTitle()
 		}

@@ -240,7 +240,10 @@ func (s *Server) viewer(ctx context.Context, parameters url.Values) (any, *probl
 	if on == s.addrs.URL {
 		return s.ownViewer(ctx, parameters)
 	}
-	if !lists(s.knownPeers(), on) { // or the cluster's credential would go wherever an operator said
+	if !s.isPeer(on) { // or the cluster's credential would go wherever an operator said
+		if !s.sample.Load().snapshot.KnowsAll {
+			return nil, refuse(http.StatusServiceUnavailable, "this relay does not know that one, and may not know all the others; try again")
+		}
 		return nil, refuse(http.StatusNotFound, "no such relay is known; give relay= an address from /api/cluster")
 	}
 	var viewer overview.Viewer

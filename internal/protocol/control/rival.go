@@ -28,6 +28,8 @@ type Contender struct {
 	Name string `json:"name,omitempty"`
 	Rank uint32 `json:"rank,omitempty"`
 	Seal string `json:"seal,omitempty"`
+	// Withheld says that it is there, but has long been too late to send video.
+	Withheld bool `json:"withheld,omitempty"`
 }
 
 // Publisher is one run of a publisher, with the name ("sub") and the rank in its token.
