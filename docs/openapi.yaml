@@ -658,6 +658,7 @@ components:
         live: {type: boolean, description: The layer can be had.}
         resting: {type: boolean, description: Nobody wants it.}
         withheld: {type: boolean, description: A link between relays has no room for it.}
+        earlier: {type: boolean, description: That link comes before the edge's link that it has just crossed.}
         rate: {type: integer, format: int64}
         unused: {type: integer, format: int64, description: "Of that rate, while the scene is still."}
         doubt: {type: number, description: "The rate's standard error, as a share of it."}
