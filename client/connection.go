@@ -81,7 +81,12 @@ func (c *connection) do(f func(now units.Instant)) error {
 // if the old is ever denied. Renew may be called again with the same token, since
 // its key may not have reached every relay yet, and should be after any other error.
 func (c *connection) Renew(ctx context.Context, token string) error {
-	if refusal := c.dialer.renew(ctx, token); refusal != nil {
+	before := c.dialer.token()
+	refusal := c.dialer.renew(ctx, token)
+	if c.dialer.token() != before {
+		c.endpoint.ReplaceSubflows()
+	}
+	if refusal != nil {
 		return errorOf(refusal)
 	}
 	return nil

@@ -37,6 +37,8 @@ type subflows struct {
 	wanted   int
 	dialling bool
 	turn     session.Subflow
+	renewals int
+	outdated session.SubflowSet // opened before the last of those
 }
 
 // connections yields a session's TCP connections: none, or its first and its subflows.
@@ -73,7 +75,7 @@ func (s *subflows) heardSince(then units.Instant) (set session.SubflowSet) {
 
 func (s *subflows) drop(l *tcp.Link) {
 	if f := slices.Index(s.links[:], l); f >= 0 {
-		s.links[f], s.open = nil, s.open&^(1<<f)
+		s.links[f], s.open, s.outdated = nil, s.open&^(1<<f), s.outdated&^(1<<f)
 		l.Close()
 	}
 }
@@ -185,18 +187,41 @@ func (e *engine) KeepSubflows(id session.ID, count int) {
 	}
 }
 
+// ReplaceSubflows has a dialler replace all that it has, since each ends with the token that opened it. They go
+// one at a time, so that the others carry the video and repair what was in it. Any goroutine may call it.
+func (e *engine) ReplaceSubflows() {
+	e.inbox.put(func(units.Instant) {
+		for _, p := range e.peers {
+			if s := p.subflows; s != nil && s.dial != nil {
+				s.renewals, s.outdated = s.renewals+1, s.open
+				e.tendSubflows(p)
+			}
+		}
+	})
+}
+
 // tendSubflows closes those that are not wanted, or dials the next that is.
 func (e *engine) tendSubflows(p *peer) {
 	s := p.subflows
-	if s.trim(s.wanted); p.state != open || s.dialling || s.open.Len() >= min(s.wanted, session.MaxSubflows) {
+	if s.trim(s.wanted); p.state != open || s.dialling {
 		return
 	}
+	if s.open.Len() >= min(s.wanted, session.MaxSubflows) {
+		if s.outdated == 0 {
+			return
+		}
+		s.drop(s.links[s.outdated.After(0)])
+	}
 	s.dialling = true
+	renewals := s.renewals
 	e.background.Go(func() {
 		socket, err := s.dial(p.ctx)
 		queued := e.inbox.put(func(units.Instant) {
 			if s.dialling = false; err == nil {
-				e.addSubflow(p, socket)
+				before := s.open
+				if e.addSubflow(p, socket); s.renewals != renewals {
+					s.outdated |= s.open &^ before
+				}
 				e.tendSubflows(p)
 			}
 		})

@@ -63,3 +63,14 @@ test('a silent subflow gets no reports, and is replaced when the relay asks', (t
   open(2);
   assert.deepEqual(sockets.map(({ closed }) => closed), [true, false, false]);
 });
+
+test('after a renewal each is replaced, one at a time', (t) => {
+  const { subflows, sockets, open } = session(t);
+  open(3);
+  subflows.replace();
+  for (const replaced of [1, 2, 3]) {
+    assert.equal(sockets.filter(({ closed }) => closed).length, replaced);
+    sockets.at(-1).greet();
+  }
+  assert.deepEqual(sockets.map(({ closed }) => closed), [true, true, true, false, false, false]);
+});

@@ -18,6 +18,8 @@ export class Subflows {
   #dialling;
   /** @type {WeakMap<WebSocket, number>} */
   #heard = new WeakMap();
+  /** @type {WeakSet<WebSocket>} */
+  #outdated = new WeakSet();
   #wanted = 0;
   #dial;
   #receive;
@@ -42,6 +44,13 @@ export class Subflows {
     this.#tend();
   }
 
+  /** Replaces each, since it ends with the token that opened it. They go one at a time, so that the others carry the video. */
+  replace() {
+    this.#outdated = new WeakSet(this.#open);
+    if (this.#dialling) this.#outdated.add(this.#dialling);
+    this.#tend();
+  }
+
   /** @param {WebSocket} socket */
   #silence(socket) {
     return performance.now() - (this.#heard.get(socket) ?? 0);
@@ -50,6 +59,8 @@ export class Subflows {
   #tend() {
     const count = this.#wanted;
     for (const socket of this.#open.slice(count)) this.#drop(socket);
+    const outdated = this.#open.find((socket) => this.#outdated.has(socket));
+    if (outdated && (this.#open.length >= count || !this.#dialling && inAll >= MOST_IN_ALL)) this.#drop(outdated);
     if (this.#open.length >= count) {
       if (this.#dialling) this.#drop(this.#dialling);
     } else if (!this.#dialling && inAll < MOST_IN_ALL) {
