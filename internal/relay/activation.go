@@ -61,6 +61,9 @@ func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 	case err != nil:
 		w.r.counts.BadMessages++
 	case ping.Epoch == control.Farewell:
+		if w.feed != nil {
+			w.feed.Farewell()
+		}
 		w.retire(now)
 		w.answer(now, ping.Sent)
 	case now.Sub(arrived) > stalePing:

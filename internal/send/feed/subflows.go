@@ -221,3 +221,11 @@ func (s *subflows) ask(now units.Instant, wanted bool) {
 		s.f.sendControl(control.AppendJSON(s.f.head[:0], control.KindSubflows, control.Subflows{Count: count}))
 	}
 }
+
+// Farewell takes back the video that subflows still hold. The answer to a farewell lets the next relay
+// begin, and on the first connection it would overtake what they have to send again.
+func (f *Feed) Farewell() {
+	if shell, ok := f.TCP.(session.SubflowSender); ok && f.Terms.WebSocket {
+		shell.ResetSubflows(f.Session)
+	}
+}
