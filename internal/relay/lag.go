@@ -17,6 +17,8 @@ const (
 	// for more than behindShare of about the last lagMemory.
 	lagMemory   = 2 * time.Second
 	behindShare = 0.4
+	// Past swampedShare, few frames leave in time.
+	swampedShare = 0.6
 	// When a chorus of viewers all fall silent at once, for hushGaps times the
 	// usual gap, their reports are waiting somewhere that the relay cannot see.
 	// After longestHush they are not waiting, but lost.
@@ -150,6 +152,8 @@ func (l *lag) decayed(now units.Instant) time.Duration {
 }
 
 func (l *lag) behind() bool { return l.decayed(l.now).Seconds() > behindShare*lagMemory.Seconds() }
+
+func (l *lag) swamped() bool { return l.decayed(l.now).Seconds() > swampedShare*lagMemory.Seconds() }
 
 // recent returns the length of the newest span, unless it is long past.
 func (l *lag) recent(now units.Instant) time.Duration {

@@ -9,7 +9,7 @@ import (
 
 // Admission cannot help a relay whose host takes CPU away from the viewers that it has. All their pictures
 // would stop, so a loop that stays saturated lowers some to the middle layer, then to the base, and at last
-// sends them to their standbys. It gives the layers back far more slowly.
+// sends them to their standbys, or just away. It gives the layers back far more slowly.
 const (
 	// A loop is saturated over one share of its time or of the cores, if it is behind too, and at ease under the other.
 	saturated, atEase = 0.88, 0.78
@@ -19,6 +19,10 @@ const (
 	shedRate, restoreRate = 0.25, 0.05
 	// handOnRate is the share of its viewers that it sends away in a second, once they have had no more than the base for handOnAfter.
 	handOnRate, handOnAfter = 0.1, 3 * time.Second
+	// After dropAfter, a loop that is swamped sends them away though they have nowhere to go.
+	dropAfter = 4 * time.Second
+	// A loop's share leaves out its wait for a core before each turn. So one that is swamped sheds from this share on.
+	involved = 0.5
 
 	deepest = media.MaxLayers - 1
 )
@@ -34,10 +38,10 @@ type overload struct {
 // shed acts on the share of its loop or of the cores that the relay has used in the last second.
 func (r *Relay) shed(now units.Instant, elapsed time.Duration, share float64) {
 	o, seconds := &r.strain.overload, min(elapsed, time.Second).Seconds()
-	if share < saturated || !r.lag.behind() || now.Sub(r.lag.stalledAt) > lagMemory/4 {
+	if share < saturated && (share < involved || !r.lag.swamped()) || !r.lag.behind() || now.Sub(r.lag.stalledAt) > lagMemory/4 {
 		o.calmAt, o.shedAt = now, now
 	}
-	if share > atEase {
+	if share > atEase || o.calmAt != now {
 		o.pressedAt = now
 	}
 	before := o.depth
@@ -49,7 +53,9 @@ func (r *Relay) shed(now units.Instant, elapsed time.Duration, share float64) {
 		o.depth, o.shedAt = min(o.depth+shedRate*seconds, deepest), now
 	case now.Sub(o.shedAt) >= handOnAfter:
 		o.owed = min(o.owed, 1) + handOnRate*seconds*float64(r.feeds)
-		r.handOn(now)
+		if r.handOn(now); now.Sub(o.shedAt) >= dropAfter && r.lag.swamped() {
+			r.dropViewers()
+		}
 	}
 	if before == 0 && o.depth == 0 {
 		return
@@ -75,6 +81,19 @@ func (r *Relay) handOn(now units.Instant) {
 			if o.owed >= 1 && w.r == r && w.steered && w.partner != r.config.Address && r.open(now, w.partner, true) {
 				o.owed--
 				r.cluster.Promise(w.partner)
+				r.condemn(w.id)
+			}
+		}
+	}
+}
+
+// dropViewers closes as many sessions as are still owed. It goes camera by camera, since one that nobody watches costs less too.
+func (r *Relay) dropViewers() {
+	o := &r.strain.overload
+	for _, c := range r.camerasByName() {
+		for _, w := range c.watchers {
+			if o.owed >= 1 && w.r == r {
+				o.owed--
 				r.condemn(w.id)
 			}
 		}

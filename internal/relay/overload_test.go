@@ -23,7 +23,7 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 		{"nor does a moment's overload", 1.2, 3 * time.Second, 100, [2]int{100, 100}, [2]int{100, 100}, [2]int{100, 100}},
 		{"one that lasts lowers layers, and sends nobody away", 1.2, 20 * time.Second, 100, [2]int{0, 50}, [2]int{100, 100}, [2]int{100, 100}},
 		{"if the base is too much, some go to their standbys", 2.6, 25 * time.Second, 100, [2]int{0, 0}, [2]int{50, 76}, [2]int{50, 76}},
-		{"unless those have no room", 2.6, 20 * time.Second, 0, [2]int{0, 0}, [2]int{100, 100}, [2]int{100, 100}},
+		{"if those have no room, as many are dropped, so that the rest have a picture", 2.6, 25 * time.Second, 0, [2]int{0, 0}, [2]int{50, 76}, [2]int{50, 76}},
 	} {
 		b := newBench(1000)
 		for range viewers {
@@ -56,8 +56,25 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 		if work(3*time.Second, 0.5); onTop < viewers && b.room() > 0 {
 			t.Errorf("%s: it has room for newcomers while its viewers are lowered", tc.rule)
 		}
+		if id, _ := b.offer(insister); len(c.watchers) < viewers && id != 0 {
+			t.Errorf("%s: it takes back those whom it has just sent away", tc.rule)
+		}
 		if later := work(time.Minute, 0.5); later < tc.later[0] || later > tc.later[1] || b.room() <= 0 {
 			t.Errorf("%s: a minute after it, %d are on the top layer, and there is room for %d", tc.rule, later, b.room())
+		}
+	}
+}
+
+func TestALoopThatWaitsForItsCoreShedsUnlessItIsAllButIdle(t *testing.T) {
+	for share, sheds := range map[float64]bool{0.7: true, 0.1: false} {
+		b := newBench(1000)
+		for range 100 {
+			b.run(100 * ms)
+			b.Delayed(b.now.Add(-80*ms), b.now)
+			b.Worked(b.now, session.Work{Loop: share})
+		}
+		if b.lowered() > 0 != sheds {
+			t.Errorf("at work for %v of the time, it has taken %v layers", share, b.lowered())
 		}
 	}
 }

@@ -123,7 +123,8 @@ func (r *Relay) spare(l limit) int {
 	if cores := r.config.Cores; cores > 0 {
 		viewers = min(viewers, (l.cores*float64(cores)-used)/viewerCores)
 	}
-	if l == roomy && r.lowered() > 0 { // those who are here come first
+	// Those who are here come first. While any is held to the base, those who were sent away must not come straight back.
+	if depth := r.lowered(); l == roomy && depth > 0 || depth > deepest-1 {
 		viewers = min(viewers, 0)
 	}
 	return int(viewers)
