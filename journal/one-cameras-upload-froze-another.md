@@ -6,8 +6,8 @@
 
 **Cause.** Each upload gave way only to its own camera's picture, and with none it went at 20 Mbps.
 
-**Fix.** A gateway has one pacer, which takes the least room that any of its pictures reports.
+**Fix.** While any of a gateway's pictures is live, its uploads have one pacer, which takes the least room that any of its pictures reports.
 
-**Tests.** `TestAFleetsUploadsGiveWayToEveryCamerasPicture` holds that rule. No test runs two cameras over a real queue.
+**Tests.** `TestAFleetsUploadsGiveWayToEveryCamerasPicture` and `TestAFleetsUploadsShareOnePaceOnlyWhileAPictureIsLive` hold those rules. No test runs two cameras over a real queue.
 
-**Cost.** A gateway's uploads share 20 Mbps where no picture is live, however many cameras it has.
+**Cost.** A busy gateway's uploads take minutes to grow past 20 Mbps in all, each time that a picture begins. The first fix shared the pacer always, which held an unwatched gateway to 20 Mbps for good.

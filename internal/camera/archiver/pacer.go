@@ -58,6 +58,8 @@ func (s *share) observe(now units.Instant, room client.Room) {
 type pacer struct {
 	room  func() client.Room
 	began time.Time
+	// shared, if set, takes its place while any picture is live. Otherwise each of a fleet goes at its own full speed.
+	shared *pacer
 
 	mu    sync.Mutex
 	share share
@@ -87,17 +89,32 @@ func leftByBoth(a, b client.Room) client.Room {
 	return a
 }
 
+// look brings the share up to date, under the lock.
+func (p *pacer) look() (now units.Instant) {
+	const askEvery = 10 * time.Millisecond
+	if now = units.Instant(time.Second + time.Since(p.began)); now.Sub(p.asked) >= askEvery {
+		p.asked = now
+		p.share.observe(now, p.room())
+	}
+	return now
+}
+
+func (p *pacer) seesPicture() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.look()
+	return p.share.room.Measured
+}
+
 // await returns how many of some bytes may go, once any may.
 func (p *pacer) await(ready int) int {
-	const askEvery = 10 * time.Millisecond
+	if p.shared != nil && p.shared.seesPicture() {
+		return p.shared.await(ready)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
-		now := units.Instant(time.Second + time.Since(p.began))
-		if now.Sub(p.asked) >= askEvery {
-			p.asked = now
-			p.share.observe(now, p.room())
-		}
+		now := p.look()
 		n, wait := p.share.pacer.Take(now, p.share.room.Room, units.Bytes(ready))
 		if n > 0 {
 			return int(n)

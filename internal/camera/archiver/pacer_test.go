@@ -1,7 +1,9 @@
 package archiver
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -49,5 +51,26 @@ func TestAFleetsUploadsGiveWayToEveryCamerasPicture(t *testing.T) {
 		if got := leftByBoth(rooms[0], rooms[1]); got != rooms[2] {
 			t.Errorf("%+v and %+v leave %+v", rooms[0], rooms[1], got)
 		}
+	}
+}
+
+func TestAFleetsUploadsShareOnePaceOnlyWhileAPictureIsLive(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			shared := newPacer(func() client.Room { return client.Room{Measured: live, Room: scavenge.Room{Most: 2 * units.Mbps}} })
+			var uploads sync.WaitGroup
+			for range map[bool]int{false: 8, true: 1}[live] {
+				p := newPacer(func() client.Room { return client.Room{} })
+				p.shared = shared
+				uploads.Go(func() {
+					for left := 10 << 20; left > 0; {
+						left -= p.await(min(left, 32<<10))
+					}
+				})
+			}
+			if uploads.Wait(); time.Since(shared.began) > 20*second != live {
+				t.Errorf("with another's picture live: %v, 10 MiB each take %v", live, time.Since(shared.began))
+			}
+		})
 	}
 }

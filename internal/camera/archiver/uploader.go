@@ -37,7 +37,7 @@ type uploader struct {
 func newUploader(d *disk) *uploader {
 	p := newPacer(func() client.Room { return roomOf(d.Publisher) })
 	if d.fleet != nil {
-		p = d.fleet.pacer
+		p.shared = d.fleet.pacer
 	}
 	return &uploader{disk: d, store: d.Store.Through(p.wrap)}
 }
