@@ -1,8 +1,10 @@
 package camera
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -11,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -183,5 +186,45 @@ func TestAPauseOfOursIsNotTakenForASilence(t *testing.T) {
 	w.mu.Unlock()
 	if awake := paused.Sub(began) + max(0, (<-expired).Sub(woke)); awake < patience*8/10 {
 		t.Errorf("it expired after %v in which we ran", awake)
+	}
+}
+
+func TestWhatAStalledServerHadQueuedIsRecordedThoughAnotherCallHasTakenOver(t *testing.T) {
+	t.Parallel()
+	pictures, kept, server := pictureByPicture(t, 60), new(tally), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	r := prepare(t, Source{Name: "tcp://" + server.Addr().String()}, client.H264)
+	r.Ladder, r.Recorder = ladder[:1], kept
+	r.start(func(client.Frame) {})
+	began := time.Now()
+	var second atomic.Int64 // the last picture that it has sent
+	serve := func(before func(n int) (stalled bool)) (from int) {
+		link := testkit.Must(server.Accept())
+		from = int(time.Since(began)/frameTime+15) / 15 * 15
+		background(t, func(ctx context.Context) {
+			defer link.Close()
+			for n := from; n < len(pictures) && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				if time.Since(began) > time.Duration(n)*frameTime && !before(n) {
+					link.Write(pictures[n])
+					n++
+				}
+			}
+		})
+		return from
+	}
+	var goesOnAt atomic.Int64
+	goesOnAt.Store(math.MaxInt64)
+	serve(func(int) bool { return len(r.got()[0]) > 0 && second.Load() < goesOnAt.Load() })
+	from := serve(func(n int) bool { second.Store(int64(n)); return false })
+	goesOnAt.Store(int64(from + 30))
+	var units []SourceID
+	eventually(t, "the second call is recorded", func() bool {
+		units, _ = kept.got()
+		return units[len(units)-1].Connection > 1
+	})
+	for n := 1; n < len(units); n++ {
+		if step := units[n].Ticks - units[n-1].Ticks; step > ticksPerSecond/30 {
+			t.Errorf("%d pictures are missing", step*30/ticksPerSecond-1)
+		}
 	}
 }
