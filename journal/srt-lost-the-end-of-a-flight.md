@@ -8,4 +8,4 @@
 
 **Tests.** `TestWhatSRTHoldsWhenItsSenderClosesIsRead`, which also fails if the library stops logging there.
 
-**Cost, and what is left.** The agent's port is taken for one latency longer after a flight.
+**Cost, and what is left.** The first version kept the agent's port busy during that wait, so a flight that began at once was refused, and a gateway cut the wait short at a redial. The port stays open between calls (`ingest/srt_port.go`), and the wait outlasts a redial, or a stop, by up to 5 s: `TestAnSRTFlightMayBeginWhileTheLastOnesEndIsHeld`.

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -122,6 +123,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	var swapped time.Time // when the source's file last was
 	source, all := c.Source, c.Observers
+	source.port = ingest.NewPort(ctx)
 	source.line, source.keeping = &line{changeover: changeover{Observer: c.Recorder}}, c.Recorder != nil
 	if source.keeping {
 		all = append(slices.Clip(all), &source.line.changeover)

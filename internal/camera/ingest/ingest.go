@@ -46,6 +46,8 @@ type Config struct {
 	tap.Access
 	// Listen waits for the source to call.
 	Listen bool
+	// Port, if set, keeps an SRT source's port open from one stream to the next.
+	Port *Port
 	// Binding is where udp:// and rtp:// listen.
 	Binding tap.Binding
 	// Synchronised says that the source's wall clock agrees with ours.
@@ -81,13 +83,14 @@ type Stream struct {
 	// Link has what is known of the delay before a unit Arrived.
 	Link *tap.Tap
 
-	config Config
-	life   context.Context
-	end    context.CancelCauseFunc
-	units  chan Unit
-	ended  chan struct{}
-	failed error                     // once it has
-	lastAt atomic.Pointer[time.Time] // when a unit came
+	config   Config
+	life     context.Context
+	end      context.CancelCauseFunc
+	units    chan Unit
+	ended    chan struct{}
+	failed   error                     // once it has
+	lastAt   atomic.Pointer[time.Time] // when a unit came
+	draining atomic.Bool               // its sender has gone, and SRT still holds some of its video
 }
 
 // Open returns once the source has answered, or has called and been let in. The stream ends with ctx.

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"cmp"
-	"context"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -73,15 +72,12 @@ func (s *Stream) openSRT() (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	var conn srt.Conn
+	if s.config.Listen {
+		return cmp.Or(s.config.Port, NewPort(s.life)).await(s, config)
+	}
 	events := newSRTEvents(tap.Access{})
 	config.Logger = events
-	if s.config.Listen {
-		events.access = s.config.Access
-		conn, err = s.awaitSRT(config)
-	} else {
-		conn, err = srt.DialWithContext(s.life, "srt", tap.Address(s.config.URL), config)
-	}
+	conn, err := srt.DialWithContext(s.life, "srt", tap.Address(s.config.URL), config)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +86,10 @@ func (s *Stream) openSRT() (func() error, error) {
 
 func (s *Stream) readSRT(conn srt.Conn, events *srtEvents) func() error {
 	var turns atomic.Int64
-	events.drains.Store(conn.SocketId(), func() { drainSRT(s.life, conn, &turns) })
+	events.drains.Store(conn.SocketId(), func() {
+		s.draining.Store(true)
+		drainSRT(s.life, conn, &turns)
+	})
 	s.closesWithIt(conn)
 	s.Link.Note(func(h *tap.Heard) { h.Pending = true })
 	timing := new(srtTiming)
@@ -119,34 +118,6 @@ func (s *Stream) readSRT(conn srt.Conn, events *srtEvents) func() error {
 func listenSRT(address string, config srt.Config) (srt.Listener, error) {
 	config.ListenerControl = func(_, _ string, socket syscall.RawConn) error { return socket.Control(unshare) }
 	return srt.Listen("srt", address, config)
-}
-
-func (s *Stream) awaitSRT(config srt.Config) (srt.Conn, error) {
-	listener, err := listenSRT(tap.Address(s.config.URL), config)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(s.life, listener.Close)
-	for {
-		call, err := listener.Accept2()
-		if err != nil {
-			return nil, err
-		}
-		if why, code := judgeSRT(call, config); why != "" {
-			s.config.Refuse(call.RemoteAddr(), why)
-			call.Reject(code)
-		} else if conn, err := call.Accept(); err == nil {
-			go func() { // which also repeats our answer, if the camera missed it
-				for other, err := listener.Accept2(); err == nil; other, err = listener.Accept2() {
-					why, _ := judgeSRT(other, config)
-					if other.Reject(srt.REJ_BACKLOG); why == "" && s.silent() { // SRT keeps no queue, so nothing is lost
-						s.Close(errors.New("it fell silent, and another sender has called"))
-					}
-				}
-			}()
-			return conn, nil
-		}
-	}
 }
 
 func judgeSRT(call srt.ConnRequest, config srt.Config) (refusal string, code srt.RejectionReason) {

@@ -41,7 +41,11 @@ func (e *srtEvents) Print(topic string, socket uint32, _ int, message func() str
 func drainSRT(life context.Context, conn srt.Conn, turns *atomic.Int64) {
 	const look, slack = 20 * time.Millisecond, 5 * time.Second
 	var stats srt.Statistics
-	for began, emptyAt := time.Now(), int64(-1); life.Err() == nil; time.Sleep(look) {
+	if life.Err() != nil { // it is we who hang up
+		return
+	}
+	// A newer call may take its place meanwhile, which need not cost it its end.
+	for began, emptyAt := time.Now(), int64(-1); life.Err() == nil || time.Since(began) < slack; time.Sleep(look) {
 		conn.Stats(&stats)
 		now := turns.Load()
 		if now == emptyAt || time.Since(began) > time.Duration(stats.Instantaneous.MsRecvTsbPdDelay)*time.Millisecond+slack {

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,11 +120,12 @@ func TestAnSRTOptionThatMakesNoSenseIsNamed(t *testing.T) {
 	}
 }
 
-func TestWhatSRTHoldsWhenItsSenderClosesIsRead(t *testing.T) {
-	const frames = 20
-	s, drone := srtPair(t, freeAddress(), "", "?latency=1500000")
+const flightFrames = 20
+
+// flyAndClose hangs up as soon as a short flight has arrived.
+func flyAndClose(t *testing.T, drone srt.Conn) {
 	var packets uint64
-	for datagram := range slices.Chunk(encoded(fmt.Sprint(x264, " -frames:v ", frames, " -omit_video_pes_length 0 -f mpegts")), 7*tsPacket) {
+	for datagram := range slices.Chunk(encoded(fmt.Sprint(x264, " -frames:v ", flightFrames, " -omit_video_pes_length 0 -f mpegts")), 7*tsPacket) {
 		drone.Write(datagram)
 		packets++
 	}
@@ -133,11 +135,36 @@ func TestWhatSRTHoldsWhenItsSenderClosesIsRead(t *testing.T) {
 		return stats.Accumulated.PktSentUnique == packets && stats.Instantaneous.PktSendBuf == 0
 	})
 	drone.Close()
-	for n := range frames {
+}
+
+func wantFlight(t *testing.T, s *Stream) {
+	for n := range flightFrames {
 		if u, err := s.Read(); err != nil || u.Lost {
-			t.Fatalf("after %d of %d units: %v", n, frames, err)
+			t.Fatalf("after %d of %d units: %v", n, flightFrames, err)
 		}
 	}
+}
+
+func TestWhatSRTHoldsWhenItsSenderClosesIsRead(t *testing.T) {
+	s, drone := srtPair(t, freeAddress(), "", "?latency=1500000")
+	flyAndClose(t, drone)
+	wantFlight(t, s)
+}
+
+func TestAnSRTFlightMayBeginWhileTheLastOnesEndIsHeld(t *testing.T) {
+	var observed atomic.Int32
+	config := Config{URL: url.URL{Scheme: "srt", Host: freeAddress()}, Listen: true, Port: NewPort(t.Context()), Observe: func(Unit) { observed.Add(1) }}
+	opened := make(chan *Stream)
+	go func() { opened <- testkit.Must(Open(t.Context(), config)) }()
+	flyAndClose(t, callSRT(t, config.URL.Host, "?latency=1500000"))
+	first := <-opened
+	eventually(t, "its end is heard", first.draining.Load)
+	first.Close(nil) // as a gateway does when its pilot calls again
+	drone := testkit.Must(srt.Dial("srt", config.URL.Host, srt.DefaultConfig()))
+	second := testkit.Must(Open(t.Context(), config))
+	flyAndClose(t, drone)
+	wantFlight(t, second)
+	eventually(t, "both are whole", func() bool { return observed.Load() == 2*flightFrames })
 }
 
 func TestSRTsRoundTripIsNotReadLowWhileItsAverageRises(t *testing.T) {

@@ -1,0 +1,96 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	srt "github.com/datarhei/gosrt"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// Port is where one source pushes SRT. It stays open between calls, so that a flight can begin while the last one's end is still being read.
+type Port struct {
+	life  context.Context
+	calls chan srt.Conn // that has been let in
+
+	mu      sync.Mutex
+	events  *srtEvents      // nil until it is open
+	open    context.Context // ends as its listener does
+	present *Stream
+	waiting bool // a call has been let in, and has no stream yet
+}
+
+// NewPort returns one that is opened by its first stream, and closed when ctx ends.
+func NewPort(ctx context.Context) *Port { return &Port{life: ctx, calls: make(chan srt.Conn, 1)} }
+
+// await gives a stream the next caller.
+func (p *Port) await(s *Stream, config srt.Config) (read func() error, err error) {
+	open, err := p.listen(s.config, config)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case conn := <-p.calls:
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.present, p.waiting = s, false
+		return s.readSRT(conn, p.events), nil
+	case <-open.Done():
+		return nil, context.Cause(open)
+	case <-s.life.Done():
+		return nil, context.Cause(s.life)
+	}
+}
+
+func (p *Port) listen(c Config, config srt.Config) (context.Context, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.events != nil && p.open.Err() == nil {
+		return p.open, nil
+	}
+	events := newSRTEvents(c.Access)
+	config.Logger = events
+	listener, err := listenSRT(tap.Address(c.URL), config)
+	if err != nil {
+		return nil, err
+	}
+	open, end := context.WithCancelCause(p.life)
+	context.AfterFunc(open, listener.Close)
+	go func() {
+		call, err := listener.Accept2() // which also repeats our answer, if the camera missed it
+		for ; err == nil; call, err = listener.Accept2() {
+			if why, code := judgeSRT(call, config); why != "" {
+				c.Refuse(call.RemoteAddr(), why)
+				call.Reject(code)
+			} else {
+				p.admit(call)
+			}
+		}
+		end(err)
+	}()
+	p.events, p.open = events, open
+	return open, nil
+}
+
+// admit lets a caller in, unless another is sending.
+func (p *Port) admit(call srt.ConnRequest) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last := p.present
+	connected := last != nil && last.life.Err() == nil && !last.draining.Load()
+	if p.waiting || connected && !last.silent() {
+		call.Reject(srt.REJ_BACKLOG)
+		return
+	}
+	conn, err := call.Accept()
+	if err != nil {
+		return
+	}
+	if connected { // SRT keeps no queue, so nothing is lost
+		last.Close(errors.New("it fell silent, and another sender has called"))
+	}
+	p.waiting = true
+	p.calls <- conn
+}
