@@ -45,6 +45,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot write its state directory, so it has revocations only in memory."}
 
+      - alert: AwaitingRevocations
+        expr: steadycast_revocations_awaited > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} admits nobody until it has learnt what is revoked. Its log says whom it waits for."}
+
       - alert: NoKeys
         expr: steadycast_keys == 0
         for: 1m

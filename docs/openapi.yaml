@@ -304,6 +304,8 @@ paths:
       summary: Revoke one token, name or stream key
       description: It is 501 on a relay with no --state-dir, and 507 if the list is full.
       tags: [operators]
+      parameters:
+        - {name: valid_at, in: query, description: "The edges where the token is valid, and an empty one for the cluster. Without it, every edge must confirm.", schema: {type: array, items: {type: string}}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
@@ -313,12 +315,29 @@ paths:
         5XX: {$ref: "#/components/responses/Unavailable"}
     get:
       operationId: listRevocations
-      summary: Every revocation, or for a gateway's token those of its stream keys
+      summary: Every revocation, or for a gateway's token those of stream keys
       tags: [operators]
       parameters:
         - {name: have, in: query, description: The digest of the list that you have., schema: {type: string}}
+        - {name: brief, in: query, description: Leave the list out., schema: {type: boolean}}
+        - {name: kind, in: query, description: "Only these. A publisher's token is shown them even once it has expired.", schema: {type: string, enum: [stream_key]}}
       responses:
         "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/RevocationList"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+
+  /api/revocations/check:
+    get:
+      operationId: checkRevocation
+      summary: Whether a revocation is confirmed by now
+      description: It revokes nothing more. It is 404 if this relay has no such revocation.
+      tags: [operators]
+      parameters:
+        - {name: kind, in: query, required: true, schema: {type: string, enum: [token, name, stream_key]}}
+        - {name: id, in: query, required: true, description: As in the receipt's entry., schema: {type: string}}
+        - {name: valid_at, in: query, description: As for revoking., schema: {type: array, items: {type: string}}}
+      responses:
+        "200": {description: A new receipt., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
         4XX: {$ref: "#/components/responses/Refused"}
         5XX: {$ref: "#/components/responses/Unavailable"}
 
@@ -837,13 +856,14 @@ components:
         expires: {type: integer, format: int64, description: "When what it names expires, if that is known."}
     Receipt:
       type: object
-      required: [entry, confirmed, saved, unsaved, unreached, knows_all]
+      required: [entry, confirmed, saved, unsaved, unreached, knows_all, sessions]
       properties:
         entry: {$ref: "#/components/schemas/Revocation"}
-        confirmed: {type: boolean, description: Every relay has it on disk.}
+        confirmed: {type: boolean, description: "Every relay has it on disk, and every edge where it matters."}
+        sessions: {type: integer, description: "How many it ends, on the relays that answered."}
         saved: {type: array, items: {type: string}}
         unsaved: {type: array, items: {$ref: "#/components/schemas/Failure"}, description: "These enforce it, but only from memory."}
-        unreached: {type: array, items: {$ref: "#/components/schemas/Failure"}, description: These learn of it later.}
+        unreached: {type: array, items: {$ref: "#/components/schemas/Failure"}, description: "These learn of it later. An edge is named as edge:NAME."}
         knows_all: {type: boolean}
     Failure:
       type: object

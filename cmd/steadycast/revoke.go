@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/textfile"
-	"github.com/steadycast/steadycast/internal/camera/gateway"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/streamkey"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
@@ -23,6 +24,7 @@ import (
 type operatorAccess struct {
 	Access access `embed:""`
 	Key    string `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"With no --token, an operator's is made with this signing key (default: ${default})."`
+	At     string `placeholder:"EDGE" help:"--relay is of this edge, so make that token good only there."`
 }
 
 type revokeCommand struct {
@@ -31,8 +33,10 @@ type revokeCommand struct {
 	Name      string `help:"Every token that has been made with this --name. Those made later work."`
 	ID        string `name:"id" help:"The token that has this ID in the relays' logs, which is its jti; or the stream key that has it."`
 	StreamKey string `placeholder:"KEY" help:"A stream key, or its ID."`
+	Check     bool   `help:"Revoke nothing more, and say whether every relay has saved the earlier revocation of this."`
 
 	Operator operatorAccess `embed:""`
+	validAt  token.Places   // known only of a whole token
 }
 
 func (revokeCommand) Help() string {
@@ -42,7 +46,8 @@ func (revokeCommand) Help() string {
     steadycast token revoke eyJhbGciOi...
     steadycast token revoke drone-1-1a7k3m9qx
 
-The relays need --state-dir. The exit status is 0 once every relay has saved the revocation, and 3 if it is in force but some have not.`
+The relays need --state-dir. The exit status is 0 once every relay has saved the revocation, and 3 if it is in force but some have not.
+Then add --check to ask again: revoking a name again would also end the tokens made for it since.`
 }
 
 // entry returns what is to be revoked.
@@ -59,13 +64,14 @@ func (c *revokeCommand) entry() (e revocation.Entry, err error) {
 			return e, err
 		}
 	}
-	if id, expires, err := gateway.IdentifyKey(string(text)); err == nil {
-		return revocation.Entry{Kind: revocation.StreamKey, ID: id, Expires: expires.Unix()}, nil
+	if key, err := streamkey.Parse(string(text)); err == nil {
+		return revocation.Entry{Kind: revocation.StreamKey, ID: key.ID, Expires: key.Expires.Unix()}, nil
 	}
 	if c.ID != "" {
 		return revocation.Entry{Kind: revocation.Token, ID: strings.TrimSpace(c.ID)}, nil
 	}
 	if pass, err := token.Inspect(strings.TrimSpace(string(text))); err == nil {
+		c.validAt = token.PlacesOf(string(text))
 		return revocation.Entry{Kind: revocation.Token, ID: pass.ID, Expires: max(0, pass.Expires.Unix())}, nil
 	}
 	return e, errors.New("that is neither a whole token nor a stream key; for a name give --name, and for a token's ID --id")
@@ -76,18 +82,43 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if err = cmp.Or(err, e.Validate()); err != nil {
 		return badInput(err)
 	}
+	if c.ID != "" && e.Kind == revocation.StreamKey { // a jti can have the same form
+		asToken := c.revoke(ctx, revocation.Entry{Kind: revocation.Token, ID: strings.TrimSpace(c.ID)})
+		if !errors.Is(asToken, errOpenRelay) {
+			return cmp.Or(c.revoke(ctx, e), asToken)
+		}
+	}
+	return c.revoke(ctx, e)
+}
+
+var errOpenRelay = errors.New("no token can be revoked there")
+
+func (c *revokeCommand) revoke(ctx context.Context, e revocation.Entry) error {
 	e.At = time.Now().Unix() // tokens are dated by the signer's clock, which is more likely this one than a relay's
-	var receipt revocation.Receipt
-	if _, err := c.Operator.call(ctx, http.MethodPost, e, &receipt); err != nil {
+	method, path, parameters, body := http.MethodPost, revocation.Path, url.Values{"valid_at": c.validAt}, any(e)
+	if c.Check {
+		method, path, body = http.MethodGet, revocation.CheckPath, nil
+		parameters.Set("kind", string(e.Kind))
+		parameters.Set("id", e.ID)
+	}
+	receipt := revocation.Receipt{Sessions: -1} // unless the relay counts them
+	if _, err := c.Operator.call(ctx, method, path+"?"+parameters.Encode(), body, &receipt); err != nil {
 		return err
 	}
 	if receipt.Entry.ID != e.ID {
 		return whip.ErrNoRelay
 	}
-	if e.Kind == revocation.Name { // so that a token which is made next has a later date
+	if e.Kind == revocation.Name && !c.Check { // so that a token which is made next has a later date
 		time.Sleep(min(time.Until(time.Unix(receipt.Entry.At+1, 0)), 2*time.Second))
 	}
 	fmt.Printf("Revoked %s %q. Saved on %d of %d relays.\n", kindOf(e), e.ID, len(receipt.Saved), len(receipt.Saved)+len(receipt.Unsaved)+len(receipt.Unreached))
+	switch {
+	case c.Check || e.Kind == revocation.StreamKey:
+	case receipt.Sessions > 0:
+		fmt.Printf("Sessions ended: %d.\n", receipt.Sessions)
+	case receipt.Sessions == 0 && c.Name+c.ID != "":
+		fmt.Println("It had no session on those relays. If it should have, check how it is spelt.")
+	}
 	for _, f := range receipt.Unsaved {
 		fmt.Printf("%s enforces it, but has not saved it: %s\n", f.Relay, f.Why)
 	}
@@ -98,7 +129,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		fmt.Println("The relay that was asked has yet to learn of all the others. They will learn of it once they meet.")
 	}
 	if !receipt.Confirmed {
-		return exitError{3, errors.New("not every relay has confirmed it; run this again to see whether they have")}
+		return exitError{3, errors.New("not every relay has confirmed it; run this again with --check to see whether they have")}
 	}
 	return nil
 }
@@ -111,7 +142,7 @@ type revokedCommand struct {
 
 func (c *revokedCommand) Run(ctx context.Context) error {
 	var listing revocation.Listing
-	relay, err := c.Operator.call(ctx, http.MethodGet, nil, &listing)
+	relay, err := c.Operator.call(ctx, http.MethodGet, revocation.Path, nil, &listing)
 	if err != nil || listing.Revoked == nil {
 		return cmp.Or(err, whip.ErrNoRelay)
 	}
@@ -125,7 +156,7 @@ func (c *revokedCommand) Run(ctx context.Context) error {
 }
 
 // call asks one relay after another about revocations, until one answers or finds fault with the request. It returns the one that answered.
-func (o operatorAccess) call(ctx context.Context, method string, body, into any) (session.Address, error) {
+func (o operatorAccess) call(ctx context.Context, method, path string, body, into any) (session.Address, error) {
 	if err := o.Access.check(); err != nil {
 		return "", badInput(err)
 	}
@@ -135,12 +166,21 @@ func (o operatorAccess) call(ctx context.Context, method string, body, into any)
 	var failures []error
 	for _, relay := range relays {
 		limited, cancel := context.WithTimeout(ctx, 8*time.Second)
-		status, err := dialer.Call(limited, method, string(relay)+revocation.Path, bearer, body, into)
+		status, err := dialer.Call(limited, http.MethodGet, string(relay)+revocation.Path+"?brief=true", "", nil, &struct{}{})
+		if status == http.StatusUnauthorized && strings.Contains(err.Error(), token.ThisIsTheEdge) && slices.Contains(token.PlacesOf(bearer), "") {
+			cancel()
+			return "", badInput(fmt.Errorf("%s is of an edge, which must not see a token for the cluster; give --at with the edge's name", relay))
+		}
+		if status != 0 && status != http.StatusServiceUnavailable {
+			status, err = dialer.CallUntilSilent(ctx, 20*time.Second, method, string(relay)+path, bearer, body, into)
+		}
 		switch cancel(); {
 		case err == nil:
 			return relay, nil
 		case status == http.StatusUnauthorized && noToken != nil:
 			return "", badInput(fmt.Errorf("the relay asks for an operator's token; give it as --token, or the signing key as --key (%w)", noToken))
+		case status == http.StatusConflict:
+			return "", badInput(fmt.Errorf("%s: %w: %w", relay, errOpenRelay, err))
 		case (status/100 == 4 && status != http.StatusTooManyRequests || status == http.StatusNotImplemented) && !errors.Is(err, whip.ErrNoRelay):
 			return "", badInput(fmt.Errorf("%s: %w", relay, err))
 		}
@@ -157,7 +197,7 @@ func (o operatorAccess) token() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return signer.Sign("", token.Grant{Operate: true}, time.Now().Add(10*time.Minute))
+	return signer.Sign("", token.Grant{Operate: true, At: o.At}, time.Now().Add(10*time.Minute))
 }
 
 // dialer returns one that sends the token only to the cluster's relays, and those to begin with. check must have passed.

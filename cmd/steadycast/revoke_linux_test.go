@@ -101,7 +101,9 @@ func TestAConfirmedRevocationOutlivesKillsPausesAndOldOrEmptyDisks(t *testing.T)
 	await(ada, http.StatusOK, 0, 1)
 	start(2)
 	await(eve, http.StatusUnauthorized, 0, 1, 2)
-	if said := s.run(0, "steadycast token revoked"); !strings.Contains(said, `"eve"`) {
+	until(t, "the check confirms", func() bool { return s.command("steadycast token revoke --check %s", bob).Run() == nil })
+	until(t, "an ID of either kind is revoked", func() bool { return s.command("steadycast token revoke --id order-100004711").Run() == nil })
+	if said := s.run(0, "steadycast token revoked"); !strings.Contains(said, `"eve"`) || strings.Count(said, "order-100004711") != 2 {
 		t.Errorf("the list: %s", said)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net/url"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -49,10 +50,11 @@ func (k revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 	}
 	bearer, complain := "", rate.Sometimes{Interval: time.Minute}
 	whip.Follower{
-		Dialer: dialer, Relays: relays,
-		Take: func(list *revocation.List) {
+		Dialer: dialer, Relays: relays, Known: k.saved,
+		Parameters: func() url.Values { return url.Values{"kind": {string(revocation.StreamKey)}} },
+		Take: func(list *revocation.List, _ string) {
 			take(list)
-			latest.Store(list.Merge(k.saved))
+			latest.Store(list)
 		},
 		Token: func() string {
 			text, _ := k.access.token() // a file that is being rewritten is empty for a moment

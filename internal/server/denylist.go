@@ -44,7 +44,14 @@ type denials struct {
 	mu              sync.Mutex
 	replica         *denylist.Replica
 	upstreamUnheard bool
+	upstreamDiffers bool // the cluster has answered, and its list is on its way
 	opened          time.Time
+	// On an edge, the digests of the cluster's last list that is all in the replica, and all on disk.
+	followed, followedOnDisk string
+
+	edges edgeLists
+
+	fetching chan struct{} // holds one while a list is on its way, since several would share a link
 
 	disk    chan struct{}  // holds one while a save is under way
 	saved   denylist.State // belongs to that save
@@ -53,7 +60,7 @@ type denials struct {
 
 // openDenials reads the state directory, before anybody is served.
 func (s *Server) openDenials() (err error) {
-	d := &denials{Server: s, opened: time.Now(), disk: make(chan struct{}, 1), saved: denylist.State{List: revocation.Of()}}
+	d := &denials{Server: s, opened: time.Now(), fetching: make(chan struct{}, 1), disk: make(chan struct{}, 1), saved: denylist.State{List: revocation.Of()}}
 	if s.config.StateDir != "" {
 		if d.dir, d.saved, err = statedir.Open(s.config.StateDir); err != nil {
 			return fmt.Errorf("--state-dir: %w", err)
@@ -83,9 +90,12 @@ func (d *denials) with(f func(*denylist.Replica)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f(d.replica)
+	if list := d.replica.State().List; list != d.door.revoked.Load() {
+		d.replica.Merge(d.door.postdated.missedBy(list))
+	}
 	d.door.revoked.Store(d.replica.State().List)
 	// An edge that starts while its link is down goes on from what it, or its peer, last heard.
-	offline := d.replica.State().Followed && time.Since(d.opened) >= denylist.Grace
+	offline := d.replica.State().Followed && !d.upstreamDiffers && time.Since(d.opened) >= denylist.Listen
 	d.door.behind.Store(d.dir != nil && !d.replica.CaughtUp() || d.upstreamUnheard && !offline)
 }
 
@@ -114,7 +124,7 @@ func (d *denials) keep() {
 			behind = false
 			d.endpoint.Post(d.heedDoor)
 			d.log.Info("caught up with revocations", "count", d.door.revoked.Load().Len())
-		case time.Since(d.began) < denylist.Grace+time.Second:
+		case time.Since(d.began) < denylist.Listen+time.Second:
 			pause = 50 * time.Millisecond
 		default:
 			explain.Do(func() { d.log.Error("admitting nobody", "why", d.whyBehind()) })
@@ -135,7 +145,7 @@ func (d *denials) caughtUp() (yes bool) {
 func (d *denials) whyBehind() string {
 	var awaited []session.Address
 	d.with(func(r *denylist.Replica) { awaited = r.Awaited() })
-	return fmt.Sprintf("the state directory is empty, and no relay has answered that knows what is revoked (silent: %v); "+
+	return fmt.Sprintf("this relay's list may be old, and no relay has answered that knows what is revoked (silent: %v); "+
 		"start the others, or to go on without their revocations, create the file %s", awaited, filepath.Join(d.config.StateDir, statedir.StartFile))
 }
 
@@ -157,27 +167,18 @@ func (d *denials) recallMembers() {
 func (d *denials) members(ctx context.Context) (denylist.Members, error) {
 	return ask(ctx, d.Server, func(r *relay.Relay, now units.Instant) (m denylist.Members) {
 		standings := r.Cluster().Standings()
-		// A NATS on which nobody speaks does not show that there is nobody else.
-		m.Complete = !d.config.clustered() || r.Cluster().KnowsAllMembers() && len(standings)+len(d.namedPeers) > 0
+		m.Complete = !d.config.clustered() || r.Cluster().KnowsAllMembers()
 		maps.DeleteFunc(standings, func(_ session.Address, s cluster.Standing) bool { return s == cluster.Removed })
 		m.All, m.Edges = slices.Sorted(maps.Keys(standings)), r.Cluster().Edges()
 		for _, record := range r.Cluster().Records(now) {
 			if standings[record.Address] != "" {
 				m.Heard = append(m.Heard, record.Address)
 			}
+			if standings[record.Address] == cluster.Retired {
+				m.Retired = append(m.Retired, record.Address)
+			}
 		}
 		return m
-	})
-}
-
-// awaitUpstream keeps the door shut until adopt is called.
-func (d *denials) awaitUpstream() { d.with(func(*denylist.Replica) { d.upstreamUnheard = true }) }
-
-// adopt takes the list of a cluster that this relay follows and does not belong to. nil says that it has not changed.
-func (d *denials) adopt(list *revocation.List) {
-	d.with(func(r *denylist.Replica) {
-		r.Follow(list)
-		d.upstreamUnheard = false
 	})
 }
 
@@ -188,6 +189,9 @@ func (d *denials) compare(peer session.Address) {
 	answer, err := d.tell(d.life, peer, m)
 	if errors.Is(err, errTooOld) { // it has no revocations, and can take none
 		answer, err = denylist.Message{Digest: m.Digest, Outdated: true}, nil
+	}
+	if err == nil && answer.Digest != m.Digest {
+		answer, err = d.fetch(peer)
 	}
 	var lacks bool
 	d.with(func(r *denylist.Replica) {
@@ -202,12 +206,18 @@ func (d *denials) compare(peer session.Address) {
 	}
 }
 
+func (d *denials) fetch(peer session.Address) (denylist.Message, error) {
+	d.fetching <- struct{}{}
+	defer func() { <-d.fetching }()
+	var m denylist.Message
+	d.with(func(r *denylist.Replica) { m = r.Fetch() })
+	return d.tell(d.life, peer, m)
+}
+
 var errTooOld = errors.New("it runs a release that cannot revoke; upgrade it")
 
 func (d *denials) tell(ctx context.Context, peer session.Address, m denylist.Message) (answer denylist.Message, err error) {
-	ctx, cancel := context.WithTimeout(ctx, denyPatience)
-	defer cancel()
-	status, err := d.peers.Call(ctx, http.MethodPost, string(peer)+peerDenyPath, d.config.Secret.Credential(denyScope, time.Now()), m, &answer)
+	status, err := d.peers.CallUntilSilent(ctx, denyPatience, http.MethodPost, string(peer)+peerDenyPath, d.config.Secret.Credential(denyScope, time.Now()), m, &answer)
 	switch {
 	case status == http.StatusMethodNotAllowed && d.askPeer(ctx, peer, "/peer/report", url.Values{"limit": {"0"}}, &struct{}{}) == nil:
 		return answer, errTooOld
@@ -226,18 +236,20 @@ func (d *denials) answerPeer(w http.ResponseWriter, r *http.Request) *problem {
 	if _, no := d.door.checkPeer(r, denyScope); no != nil {
 		return no
 	}
-	var m, answer denylist.Message
+	allowForAList(w)
+	var m denylist.Message
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, revocation.MaxJSON)).Decode(&m); err != nil {
 		return refuse(http.StatusBadRequest, "the revocations cannot be read: %v", err)
 	}
-	d.with(func(r *denylist.Replica) { answer = r.Asked(m) })
-	if m.List != nil {
-		if err := d.save(); err != nil {
-			answer.Unsaved = err.Error()
-		}
-	}
-	reply(w, http.StatusOK, answer)
+	reply(w, http.StatusOK, d.answer(r.Context(), m))
 	return nil
+}
+
+// allowForAList gives a request the time that a full list takes on a thin link.
+func allowForAList(w http.ResponseWriter) {
+	c, deadline := http.NewResponseController(w), time.Now().Add(30*time.Minute)
+	c.SetReadDeadline(deadline)
+	c.SetWriteDeadline(deadline)
 }
 
 // save returns nil once all that the replica had when it was called is on disk.
@@ -260,11 +272,15 @@ func (d *denials) save() error {
 
 func (d *denials) write() (err error) {
 	var state denylist.State
-	d.with(func(r *denylist.Replica) { state = r.State() })
+	var followed string
+	d.with(func(r *denylist.Replica) { state, followed = r.State(), d.followed })
 	if !state.Equal(d.saved) {
 		if err = d.dir.Save(state); err == nil {
 			d.saved = state
 		}
+	}
+	if err == nil {
+		d.with(func(*denylist.Replica) { d.followedOnDisk = followed })
 	}
 	return err
 }
@@ -287,4 +303,5 @@ func (d *denials) keepSaved() {
 func (m metrics) denials(d *denials) {
 	m.gauge("revocations", "Tokens, names and stream keys that the relay knows to be revoked.", float64(d.door.revoked.Load().Len()))
 	m.gauge("state_unsaved", "1 if the state directory cannot be written. What is new is then only in memory.", truth(d.unsaved.Load() || d.state.unsaved()))
+	m.gauge("revocations_awaited", "1 while the relay admits nobody, since it has yet to learn what is revoked.", truth(d.door.behind.Load()))
 }

@@ -29,6 +29,7 @@ type door struct {
 	// othersOpen says that some other relay is ready, and so has keys.
 	othersOpen atomic.Bool
 	revoked    atomic.Pointer[revocation.List]
+	postdated  postdated
 	// behind says that the relay has yet to learn what was revoked while it was away.
 	behind atomic.Bool
 	// stateful says that the relay has a state directory.
@@ -93,7 +94,11 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	if no != nil {
 		return token.Pass{}, no
 	}
-	pass, err := d.verify(text)
+	pass, err := d.verify(text, time.Now())
+	if err == token.ErrMissing && d.edge != "" {
+		err = fmt.Errorf("%w; %s%s", err, token.ThisIsTheEdge, d.edge)
+	}
+	d.postdated.note(time.Now(), pass)
 	if err == nil && d.revoked.Load().Revokes(pass) {
 		err = token.ErrRevoked
 	}
@@ -103,10 +108,17 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	return pass, nil
 }
 
-func (d *door) verify(text string) (token.Pass, error) {
+func (d *door) verify(text string, now time.Time) (token.Pass, error) {
 	d.checking <- struct{}{}
 	defer func() { <-d.checking }()
-	return d.keys.current().CheckAt(d.edge, text, time.Now())
+	return d.keys.current().CheckAt(d.edge, text, now)
+}
+
+// onceGood returns the Pass of a request's token, if nothing but its expiry is wrong with it.
+func (d *door) onceGood(r *http.Request) (token.Pass, bool) {
+	said, _ := token.Inspect(bearer(r))
+	pass, err := d.verify(bearer(r), said.Expires.Add(-time.Second))
+	return pass, err == nil && pass.Expires.Before(time.Now()) && !d.revoked.Load().Revokes(pass)
 }
 
 // checkPeer lets in only the cluster's own relays, even if this one runs open.

@@ -204,6 +204,7 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	})
 	e.until("entries", "GET", r.url+"/api/revocations", all, "")
 	e.until(`"confirmed":true`, "POST", r.url+"/api/revocations", all, `{"kind": "name", "id": "bo"}`, "Content-Type", "application/json")
+	e.until(`"confirmed":true`, "GET", r.url+"/api/revocations/check?kind=name&id=bo", all, "")
 
 	const clip = "/api/recordings/drone-1/clip?from=2027-01-08T23:59:46.5Z&to=2027-01-10T00:00:00Z"
 	for path, text := range map[string]string{

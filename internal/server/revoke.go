@@ -1,18 +1,19 @@
 package server
 
 import (
-	"context"
+	"encoding/base64"
 	"encoding/json"
+	"math"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
 
-	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/streamkey"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // mostAhead is how far past this relay's clock a revocation may be dated. The signer's clock may be ahead of it.
@@ -20,12 +21,12 @@ const mostAhead = 24 * time.Hour
 
 func (d *denials) route(mux *router) {
 	mux.Handle("POST "+revocation.Path, d.api(d.revoke))
+	mux.Handle("GET "+revocation.CheckPath, d.api(d.check))
 	mux.Handle("GET "+revocation.Path, gzhttp.GzipHandler(d.api(d.list)))
 	mux.Handle("POST "+peerDenyPath, gzhttp.GzipHandler(d.api(d.answerPeer)))
 }
 
-// revoke takes an operator's revocation, and tells every member.
-func (d *denials) revoke(w http.ResponseWriter, r *http.Request) *problem {
+func (d *denials) admitOperator(r *http.Request) *problem {
 	switch pass, no := d.door.check(r); {
 	case no != nil:
 		return no
@@ -34,28 +35,42 @@ func (d *denials) revoke(w http.ResponseWriter, r *http.Request) *problem {
 	case d.dir == nil:
 		return refuse(http.StatusNotImplemented, "this relay has nowhere to keep a revocation; start every relay with --state-dir DIRECTORY")
 	}
+	return nil
+}
+
+// revoke takes an operator's revocation, and tells every member.
+func (d *denials) revoke(w http.ResponseWriter, r *http.Request) *problem {
+	if no := d.admitOperator(r); no != nil {
+		return no
+	}
 	e, no := d.readEntry(w, r)
 	if no != nil {
 		return no
 	}
-	members, err := d.members(r.Context())
-	if err != nil {
-		return stuck
-	}
-	var m denylist.Message
-	d.with(func(r *denylist.Replica) {
-		err = r.Add(time.Now(), e)
-		m = r.Summary()
-	})
+	// The list is merged once the sessions have been counted.
+	list, err := d.door.revoked.Load().Add(time.Now(), e)
 	if err != nil {
 		return refuse(http.StatusInsufficientStorage, "%v", err)
 	}
-	m.List, m.Brief = revocation.Of(e), true
-	receipt := d.spread(d.life, m, members.All) // whether or not the operator waits
-	receipt.Entry, receipt.KnowsAll = e, members.Complete
-	receipt.Confirmed = members.Complete && len(receipt.Unsaved)+len(receipt.Unreached) == 0
-	d.log.Info("revoked", "kind", e.Kind, "id", e.ID, "from", r.RemoteAddr, "confirmed", receipt.Confirmed)
+	allowForAList(w)
+	receipt := d.confirm(e, list.Only(e.Includes), r.URL.Query()["valid_at"], true)
+	d.log.Info("revoked", "kind", e.Kind, "id", e.ID, "from", r.RemoteAddr, "sessions", receipt.Sessions, "confirmed", receipt.Confirmed)
 	reply(w, http.StatusOK, receipt)
+	return nil
+}
+
+// check spreads a revocation as it stands, and so revokes no token that was made since.
+func (d *denials) check(w http.ResponseWriter, r *http.Request) *problem {
+	if no := d.admitOperator(r); no != nil {
+		return no
+	}
+	list, asked := d.door.revoked.Load(), r.URL.Query()
+	e, ok := list.Find(revocation.Kind(asked.Get("kind")), asked.Get("id"))
+	if !ok {
+		return refuse(http.StatusNotFound, "this relay has no revocation of that kind and id; ask the one that took it, or revoke it here")
+	}
+	allowForAList(w)
+	reply(w, http.StatusOK, d.confirm(e, list.Only(e.Includes), asked["valid_at"], false))
 	return nil
 }
 
@@ -76,42 +91,33 @@ func (d *denials) readEntry(w http.ResponseWriter, r *http.Request) (e revocatio
 	case d.config.Open && e.Kind != revocation.StreamKey:
 		return e, refuse(http.StatusConflict, "this relay runs --open, and asks nobody for a token; give it --keys")
 	}
+	if e.Kind == revocation.StreamKey {
+		key, err := streamkey.Parse(e.ID)
+		if err != nil {
+			return e, refuse(http.StatusBadRequest, "that is neither a stream key nor the ID of one")
+		}
+		e.ID, e.Expires = key.ID, key.Expires.Unix()
+	}
 	e.At = max(e.At, now.Unix())
 	return e, nil
 }
 
-// spread has this relay and every other member save a revocation, all at once.
-func (d *denials) spread(ctx context.Context, m denylist.Message, members []session.Address) revocation.Receipt {
-	relays := append([]session.Address{d.addrs.URL}, members...)
-	answers, errs := make([]denylist.Message, len(relays)), make([]error, len(relays))
-	eachAtOnce(relays, func(i int, relay session.Address) {
-		if answers[i].Relay = relay; i > 0 {
-			answers[i], errs[i] = d.tell(ctx, relay, m)
-		} else if err := d.save(); err != nil {
-			answers[i].Unsaved = err.Error()
-		}
-	})
-	receipt := revocation.Receipt{Saved: []session.Address{}, Unsaved: []revocation.Failure{}, Unreached: []revocation.Failure{}}
-	for i, answer := range answers {
-		switch {
-		case errs[i] != nil:
-			receipt.Unreached = append(receipt.Unreached, revocation.Failure{Relay: relays[i], Why: errs[i].Error()})
-		case answer.Unsaved != "":
-			receipt.Unsaved = append(receipt.Unsaved, revocation.Failure{Relay: relays[i], Why: answer.Unsaved})
-		case !slices.Contains(receipt.Saved, answer.Relay): // --peers may have two names for one
-			receipt.Saved = append(receipt.Saved, answer.Relay)
+// list shows an operator or an edge every revocation, and a gateway those of stream keys. A gateway goes on
+// recording once its token has expired, and for cameras that it may not publish, so neither hides a key from it.
+func (d *denials) list(w http.ResponseWriter, r *http.Request) *problem {
+	asked := r.URL.Query()
+	onlyKeys := asked.Get("kind") == string(revocation.StreamKey)
+	pass, no := d.door.check(r)
+	if no != nil && no.status == http.StatusUnauthorized && onlyKeys {
+		if expired, ok := d.door.onceGood(r); ok && len(expired.Publish) > 0 {
+			pass, no = token.Pass{Grant: token.Grant{Publish: expired.Publish}}, nil
 		}
 	}
-	return receipt
-}
-
-// list shows an operator every revocation, and a gateway those of the stream keys whose cameras it may publish.
-func (d *denials) list(w http.ResponseWriter, r *http.Request) *problem {
-	pass, no := d.door.check(r)
 	if no != nil {
 		return no
 	}
-	if !pass.Operate && pass.Edge == "" && len(pass.Publish) == 0 {
+	seesAll := pass.Operate || pass.Edge != ""
+	if !seesAll && len(pass.Publish) == 0 {
 		return notOperator
 	}
 	relays, err := d.roll.take(d.Server)
@@ -121,16 +127,18 @@ func (d *denials) list(w http.ResponseWriter, r *http.Request) *problem {
 	if d.config.nameless() {
 		relays = []session.Address{calledAs(r)}
 	}
-	all := d.door.revoked.Load()
-	listing := revocation.Listing{Digest: all.Digest(), Relays: relays}
-	switch {
-	case r.URL.Query().Get("have") == listing.Digest:
-	case pass.Operate, pass.Edge != "":
-		listing.Revoked = all
-	default:
-		listing.Revoked = all.Only(func(e revocation.Entry) bool {
-			return e.Kind == revocation.StreamKey && pass.MayPublish(e.ID[:max(0, strings.LastIndexByte(e.ID, '-'))])
-		})
+	list := d.door.revoked.Load()
+	if pass.Edge != "" {
+		d.edges.hear(time.Now(), pass, asked, list)
+	}
+	listing := revocation.Listing{Digest: list.Digest(), Relays: relays}
+	if asked.Get("have") != listing.Digest && asked.Get("brief") != "true" {
+		if onlyKeys || !seesAll {
+			list = list.Only(func(e revocation.Entry) bool { return e.Kind == revocation.StreamKey })
+		}
+		sketch, _ := base64.RawURLEncoding.DecodeString(asked.Get("sketch")) // with a bad one it is sent all
+		listing.Revoked = list.Beyond(sketch, math.MaxInt)
+		allowForAList(w)
 	}
 	reply(w, http.StatusOK, listing)
 	return nil

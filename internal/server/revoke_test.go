@@ -1,7 +1,10 @@
 package server_test
 
 import (
+	"crypto/ed25519"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"net/http"
 	"os"
@@ -9,6 +12,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -149,7 +155,7 @@ func TestARelayThatCannotSaveEnforcesButDoesNotConfirm(t *testing.T) {
 	})
 }
 
-func TestOnlyAnOperatorRevokesAndAGatewaySeesOnlyItsKeys(t *testing.T) {
+func TestOnlyAnOperatorRevokesAndAGatewaySeesOnlyStreamKeys(t *testing.T) {
 	f := newFirm(t)
 	r, operator := f.start(server.Config{StateDir: t.TempDir()}), f.token(token.Grant{Operate: true})
 	gateway := f.token(token.Grant{Publish: []string{"drone-*"}, Watch: []string{"*"}})
@@ -169,18 +175,70 @@ func TestOnlyAnOperatorRevokesAndAGatewaySeesOnlyItsKeys(t *testing.T) {
 		{r.url + "/api", operator, `{"kind": "name", "id": "ada", "at": 99999999999}`, 400, "clock"},
 		{r.url + "/api", operator, ada, 200, `"confirmed":true`},
 		{r.url + "/api", operator, `{"kind": "stream_key", "id": "drone-1-10stzw8es"}`, 200, ""},
+		{r.url + "/api", operator, `{"kind": "stream_key", "id": "drone-1-10STZW8ES2f8hd0tw4zrb"}`, 200, `"drone-1-10stzw8es"`},
+		{r.url + "/api", operator, `{"kind": "stream_key", "id": "drone-1"}`, 400, "neither"},
 		{r.url + "/api", operator, `{"kind": "stream_key", "id": "crane-10stzw8es"}`, 200, ""},
 	} {
 		if answer := call("POST", tc.url+"/revocations", tc.bearer, tc.body); answer.StatusCode != tc.status || !strings.Contains(answer.body, tc.says) {
 			t.Errorf("%s: %s %s", tc.body, answer.Status, answer.body)
 		}
 	}
-	for bearer, want := range map[string]int{operator: 3, gateway: 1} {
+	for bearer, want := range map[string]int{operator: 3, gateway: 2} {
 		if got := get[revocation.Listing](r.url+revocation.Path, bearer).Revoked; got.Len() != want {
 			t.Errorf("got %v, want %d", got.Entries(), want)
 		}
 	}
+	expired := testkit.Must(f.signer.Sign("gateway", token.Grant{Publish: []string{"x"}, Operate: true}, time.Now().Add(-time.Hour)))
+	if got := get[revocation.Listing](r.url+revocation.Path+"?kind=stream_key", expired).Revoked; got == nil || got.Len() != 2 {
+		t.Errorf("a gateway whose token has expired is shown %v", got)
+	}
 	if status := call("GET", r.url+revocation.Path, f.token(watching("*")), "").StatusCode; status != http.StatusForbidden {
 		t.Errorf("a viewer gets %d", status)
+	}
+}
+
+func TestARevocationIsConfirmedOnlyOnceTheEdgesWhereItMattersHaveIt(t *testing.T) {
+	f := newFirm(t)
+	shore := f.start(server.Config{StateDir: t.TempDir()})
+	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"*"}}, shore.url, 2)
+	check := func(bearer, where string) bool {
+		return get[revocation.Receipt](shore.url+revocation.CheckPath+"?kind=token&id="+testkit.Must(token.Inspect(bearer)).ID+where, f.token(token.Everything)).Confirmed
+	}
+	first, second := ship.crew(), ship.crew()
+	f.revoke(shore, first)
+	eventually(t, "a linked edge confirms", func() bool { return check(first, "") })
+	if !refusesAsRevoked(ship.relays[0], first) || !refusesAsRevoked(ship.relays[1], first) {
+		t.Error("it was confirmed before the edge had it")
+	}
+	if answer := call("POST", ship.relays[0].url+revocation.Path, ship.token(token.Grant{Operate: true, At: "ship"}), `{"kind": "name", "id": "ada"}`); !strings.Contains(answer.body, `"confirmed":false`) {
+		t.Errorf("an edge speaks for the cluster: %s", answer.body)
+	}
+	ship.relays[1].Close()
+	if receipt := f.revoke(shore, second); receipt.Confirmed || len(receipt.Unreached) != 1 || receipt.Unreached[0].Relay != "edge:ship" {
+		t.Errorf("with one of the edge's relays silent: %+v", receipt)
+	}
+	eventually(t, "what is valid only in the cluster needs no edge", func() bool { return check(second, "&valid_at=") })
+}
+
+func TestANamesRevocationEndsItsTokensInUseThoughTheirIssuerIsAhead(t *testing.T) {
+	f := newFirm(t)
+	public, private, _ := ed25519.GenerateKey(nil)
+	f.write(f.keys, f.signer.PublicPEM(), pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: testkit.Must(x509.MarshalPKIXPublicKey(public))}))
+	r, operator := f.start(server.Config{StateDir: t.TempDir()}), f.token(token.Everything)
+	issue := func(id string) string {
+		return testkit.Must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
+			"aud": "steadycast", "sub": "ada", "jti": id, "watch": []string{"*"}, "iat": time.Now().Unix() + 600, "exp": time.Now().Unix() + 3600,
+		}).SignedString(private))
+	}
+	old, next := issue("old"), issue("next")
+	f.publish(r, "drone", footage.Pipeline())
+	f.watch(r, "drone", client.WatchConfig{Token: old}).awaitVideo()
+	var receipt revocation.Receipt
+	json.Unmarshal([]byte(call("POST", r.url+revocation.Path, operator, `{"kind": "name", "id": "ada"}`).body), &receipt)
+	if receipt.Sessions == 0 || !refusesAsRevoked(r, old) || refusesAsRevoked(r, next) {
+		t.Fatalf("got %+v", receipt)
+	}
+	if again := get[revocation.Receipt](r.url+revocation.CheckPath+"?kind=name&id=ada", operator); again.Entry != receipt.Entry || refusesAsRevoked(r, next) {
+		t.Errorf("the check has revoked more: %+v", again)
 	}
 }

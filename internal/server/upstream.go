@@ -116,12 +116,7 @@ func (u *upstream) start() {
 	if u.goroutines.Go(u.keep); u.config.Open {
 		return
 	}
-	u.denials.awaitUpstream()
-	follower := whip.Follower{
-		Dialer: u.dialer, Relays: u.Upstream, Token: func() string { return u.token.current().Text },
-		Take: u.denials.adopt, Failed: func(session.Address, error) {}, // keep logs that
-	}
-	u.goroutines.Go(func() { follower.Run(u.life) })
+	u.denials.follow(u)
 }
 
 // keep reports to the cluster for the relay's life, and shows its sessions each new token.

@@ -69,7 +69,7 @@ func TestANewKeyLastsAsLongAsWasAsked(t *testing.T) {
 }
 
 func TestGuessingIsSlowAndHoldsUpNoOtherPilot(t *testing.T) {
-	d, now := door{secrets: []token.Secret{secret}}, epoch
+	d, now := door{secrets: []token.Secret{secret}}, time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
 	neighbour, _, _ := NewKey(secret, "drone-2", time.Hour)
 	judged := 0
 	for range 10_000 {
@@ -90,8 +90,8 @@ func TestGuessingIsSlowAndHoldsUpNoOtherPilot(t *testing.T) {
 }
 
 func TestARevokedKeyIsRefusedAndItsCamerasNextIsNot(t *testing.T) {
-	if id, _, err := IdentifyKey("drone-1"); err == nil {
-		t.Errorf("a camera's name passed for the key %q", id)
+	if k, err := parseKey("drone-1"); err == nil {
+		t.Errorf("a camera's name passed for the key %q", k.id)
 	}
 	d := door{secrets: []token.Secret{secret}}
 	id, _, _ := IdentifyKey(sample + "\r\n")
@@ -100,5 +100,14 @@ func TestARevokedKeyIsRefusedAndItsCamerasNextIsNot(t *testing.T) {
 	_, old := d.admit(epoch, callFrom("192.0.2.1", sample))
 	if _, err := d.admit(epoch, callFrom("192.0.2.1", next)); old != errRevoked || err != nil {
 		t.Errorf("the old key: %v; the next: %v", old, err)
+	}
+}
+
+func TestAKeyThatIsPastedTwiceIsNotLoggedWhole(t *testing.T) {
+	text, id, _ := NewKey(secret, "drone-1", time.Hour)
+	once, _ := parseKey(text)
+	twice, _ := parseKey(text + text)
+	if once.unproved() != id || strings.Contains(twice.unproved(), once.mac) {
+		t.Errorf("logged as %s, and twice as %s", once.unproved(), twice.unproved())
 	}
 }

@@ -197,7 +197,7 @@ func (g *Gateway) take(call *ingest.Call) {
 		err = g.seat(call, k)
 	}
 	if err != nil {
-		g.refused(err, "from", call.From, "by", call.Protocol, "key", k.id)
+		g.refused(err, "from", call.From, "by", call.Protocol, "key", k.unproved())
 		call.Refuse(reasons[err] == "full")
 	}
 }

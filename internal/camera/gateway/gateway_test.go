@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -75,7 +76,8 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 		Revocations: func(ctx context.Context, take func(*revocation.List)) {
 			dialer := whip.NewDialer(nil, nil)
 			defer dialer.Close()
-			whip.Follower{Dialer: dialer, Relays: []session.Address{r.first}, Token: func() string { return "" }, Take: take, Failed: func(session.Address, error) {}}.Run(ctx)
+			whip.Follower{Dialer: dialer, Relays: []session.Address{r.first}, Token: func() string { return "" }, Parameters: func() url.Values { return url.Values{} },
+				Take: func(l *revocation.List, _ string) { take(l) }, Failed: func(session.Address, error) {}}.Run(ctx)
 		},
 		Publish: func(name string, c *camera.Camera) *camera.Publication {
 			bitrates := c.Ladder.Bitrates()

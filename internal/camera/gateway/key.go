@@ -1,41 +1,18 @@
 package gateway
 
 import (
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base32"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
+	"regexp"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/streamkey"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
-// A stream key is a camera's name, a hyphen, and 21 letters and digits, as in drone-1-1a7k3m9qx2f8hd0tw4zrb:
-//
-//	1             the format's version
-//	a7k3m9qx      40 bits: the hour at which it expires, from the start of 2025 (20), and a random serial (20)
-//	2f8hd0tw4zrb  the first 60 bits of HMAC-SHA256 of all before them, under the gateways' secret
-//
-// All but the last part is the key's ID, which is no secret. Logs name a key by it, and so does whoever revokes one.
-const (
-	keyVersion            = "1"
-	idLetters, macLetters = 9, 12
-	hourBits              = 20
-	longestLife           = 10 * 366 * 24 * time.Hour
-)
+const longestLife = 10 * 366 * 24 * time.Hour
 
-var (
-	epoch = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
-	// Crockford's alphabet, which leaves out the letters that are taken for digits.
-	letters = base32.NewEncoding("0123456789abcdefghjkmnpqrstvwxyz").WithPadding(base32.NoPadding)
-	misread = strings.NewReplacer("o", "0", "i", "1", "l", "1")
-
-	errNoKey = errors.New("its stream key has not the form of one")
-)
+var errNoKey = streamkey.ErrMalformed
 
 // key is what a stream key says, whether or not it is genuine.
 type key struct {
@@ -52,11 +29,7 @@ func NewKey(secret token.Secret, camera string, life time.Duration) (text, id st
 	if life <= 0 || life > longestLife {
 		return "", "", fmt.Errorf("a stream key lasts from an hour to ten years, not %v", life)
 	}
-	fields := make([]byte, 5)
-	rand.Read(fields)
-	hour := uint32(time.Now().Add(life).Sub(epoch)/time.Hour) + 1
-	binary.BigEndian.PutUint32(fields, hour<<(32-hourBits)|binary.BigEndian.Uint32(fields)>>hourBits)
-	k := key{id: camera + "-" + keyVersion + letters.EncodeToString(fields)}
+	k := key{id: streamkey.NewID(camera, time.Now().Add(life))}
 	return k.signed(secret), k.id, nil
 }
 
@@ -67,31 +40,17 @@ func checkSecret(secret token.Secret) error {
 	return nil
 }
 
-// IdentifyKey returns the ID of a key, or of an ID as somebody may have typed it, and when that key expires.
-func IdentifyKey(text string) (id string, expires time.Time, err error) {
-	k, err := parseKey(text)
-	return k.id, k.expires, err
-}
-
 // parseKey reads a key or its ID, as somebody may have typed it.
 func parseKey(text string) (key, error) {
-	text = strings.TrimSpace(text)
-	hyphen := max(0, strings.LastIndex(text, "-"))
-	camera, rest := text[:hyphen], misread.Replace(strings.ToLower(strings.TrimPrefix(text[hyphen:], "-")))
-	if token.CheckCamera(camera) != nil || len(rest) != idLetters && len(rest) != idLetters+macLetters || !strings.HasPrefix(rest, keyVersion) {
-		return key{}, errNoKey
-	}
-	fields, err := letters.DecodeString(rest[len(keyVersion):idLetters])
-	if err != nil || len(fields) != 5 {
-		return key{}, errNoKey
-	}
-	hour := binary.BigEndian.Uint32(fields) >> (32 - hourBits)
-	return key{camera, camera + "-" + rest[:idLetters], epoch.Add(time.Duration(hour) * time.Hour), rest[idLetters:]}, nil
+	k, err := streamkey.Parse(text)
+	return key{k.Camera, k.ID, k.Expires, k.MAC}, err
 }
 
 // signed returns the whole key that has this one's ID.
-func (k key) signed(secret token.Secret) string {
-	mac := hmac.New(sha256.New, []byte(secret))
-	mac.Write([]byte("steadycast stream key " + k.id))
-	return k.id + letters.EncodeToString(mac.Sum(nil))[:macLetters]
-}
+func (k key) signed(secret token.Secret) string { return streamkey.Sign(secret, k.id) }
+
+// withinName matches a whole key that has become part of a name, as when one is pasted twice.
+var withinName = regexp.MustCompile(`(-[[:alnum:]]{9})[[:alnum:]]{8,}`)
+
+// unproved returns what may be logged of a key that is not genuine.
+func (k key) unproved() string { return withinName.ReplaceAllString(k.id, "$1...") }

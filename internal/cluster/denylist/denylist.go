@@ -5,6 +5,7 @@ package denylist
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	retryEvery, retryAtStart = time.Second, 200 * time.Millisecond
 	// Of those that do agree, one is asked this often. It may have lost its memory, or be unable to call.
 	spotCheckEvery = 500 * time.Millisecond
-	// Grace is how long a relay with a saved list waits for silent peers, which may be starting too.
-	Grace = 5 * time.Second
+	// Listen is how long a relay that knows of no other member waits to be found by one, and an edge for its link.
+	Listen = 5 * time.Second
+	// A relay that asks for itself is sent about so many entries at a time, since all its peers may be sending them.
+	pushedAtOnce = 128
 	// mostAtOnce bounds the exchanges under way.
 	mostAtOnce = 64
 )
@@ -32,12 +35,19 @@ type Message struct {
 	List   *revocation.List `json:"list,omitempty"` // all or part of it
 	// Brief asks for an answer without a List.
 	Brief bool `json:"brief,omitempty"`
+	// Sketch is of the sender's whole list, so that it is sent only what differs.
+	Sketch revocation.Sketch `json:"sketch,omitempty"`
+	// Starting says that the sender is fetching its peers' lists one at a time, and so wants none sent.
+	Starting bool `json:"starting,omitempty"`
 	// CaughtUp says that the sender keeps state, and has asked its peers since it started.
 	CaughtUp bool `json:"caught_up,omitempty"`
 	// Followed is as in State.
 	Followed bool `json:"followed,omitempty"`
 	// Unsaved, in an answer, is why the List that it answers is not on disk.
 	Unsaved string `json:"unsaved,omitempty"`
+	// About is the operator's revocation, which List holds. It asks for a View.
+	About *revocation.Entry `json:"about,omitempty"`
+	View  *View             `json:"view,omitempty"`
 	// Outdated stands in for the answer of a release that keeps no revocations, and cannot say who the members are.
 	Outdated bool `json:"-"`
 }
@@ -67,6 +77,8 @@ type Replica struct {
 	state     State
 	began     units.Instant
 	caughtUp  bool
+	asks      bool // Advance has been called, as it never is on a relay that keeps no state
+	following bool // an edge has had the cluster's list since the start
 	knowsAll  bool // of the members
 	peers     map[session.Address]*peer
 	spotCheck units.Instant
@@ -79,7 +91,9 @@ type peer struct {
 	merged   bool // all that it had at some time since the start is in the list
 	caughtUp bool // and it had caught up by then
 	outdated bool
-	digest   string // as it last answered
+	retired  bool            // it said goodbye
+	name     session.Address // by which it answers, since --peers may have another
+	digest   string          // as it last answered
 }
 
 // New returns the Replica of a relay that has just started.
@@ -98,13 +112,14 @@ func (r *Replica) Start() { r.caughtUp, r.state.Founded = true, true }
 
 // Follow takes the list of the cluster, on one of its edges.
 func (r *Replica) Follow(list *revocation.List) {
-	r.state.List, r.state.Followed = r.state.List.Merge(list), true
+	r.state.List, r.state.Followed, r.following = r.state.List.Merge(list), true, true
 }
 
 // Members are the other relays of a cluster, in order.
 type Members struct {
 	All      []session.Address
 	Heard    []session.Address // those that are known by more than a setting
+	Retired  []session.Address // those that said goodbye
 	Complete bool              // no more are expected to be found
 	Edges    []token.Pass
 }
@@ -116,21 +131,16 @@ func (r *Replica) SetMembers(m Members) {
 	r.knowsAll, r.state.Members, r.peers = m.Complete, m.Heard, make(map[session.Address]*peer, len(m.All))
 	for _, address := range m.All {
 		r.peers[address] = cmp.Or(known[address], &peer{next: r.began})
+		r.peers[address].retired = slices.Contains(m.Retired, address)
 	}
 }
 
-// Add takes an operator's revocation.
-func (r *Replica) Add(wall time.Time, e revocation.Entry) error {
-	list, err := r.state.List.Add(wall, e)
-	if err == nil {
-		r.state.List = list
-	}
-	return err
-}
+// Merge takes revocations that this relay has made.
+func (r *Replica) Merge(list *revocation.List) { r.state.List = r.state.List.Merge(list) }
 
 // Advance returns the peers to send a Summary to now. Answered or Failed must follow for each.
 func (r *Replica) Advance(now units.Instant) (due []session.Address) {
-	if !r.caughtUp && r.heardEnough(now) {
+	if r.asks = true; !r.caughtUp && r.heardEnough(now) {
 		r.Start()
 	}
 	room := mostAtOnce
@@ -151,7 +161,7 @@ func (r *Replica) Advance(now units.Instant) (due []session.Address) {
 		if agrees {
 			r.spotCheck = now.Add(spotCheckEvery)
 		}
-		if p.asking, p.next = true, now.Add(retryEvery); !r.caughtUp && now.Sub(r.began) < Grace {
+		if p.asking, p.next = true, now.Add(retryEvery); !r.caughtUp && now.Sub(r.began) < Listen {
 			p.next = now.Add(retryAtStart)
 		}
 		due = append(due, address)
@@ -159,16 +169,39 @@ func (r *Replica) Advance(now units.Instant) (due []session.Address) {
 	return due
 }
 
-// heardEnough is the rule for admitting clients after a start.
+// heardEnough is the rule for admitting clients after a start. A relay cannot tell an old disk from a current one,
+// so its own list counts only as one member's.
 func (r *Replica) heardEnough(now units.Instant) bool {
-	allMerged, someCaughtUp, allOutdated := true, false, len(r.peers) > 0
-	for _, p := range r.peers {
-		if !p.tried {
+	answered, silent := map[session.Address]bool{r.self: true}, 0
+	someCaughtUp, allOutdated, allSaidGoodbye := r.following, true, true
+	for address, p := range r.peers {
+		switch {
+		case !p.tried:
 			return false
+		case p.name == r.self:
+			continue
+		case p.merged:
+			answered[cmp.Or(p.name, address)] = true
+		default:
+			silent, allSaidGoodbye = silent+1, allSaidGoodbye && p.retired
 		}
-		allMerged, someCaughtUp, allOutdated = allMerged && p.merged, someCaughtUp || p.caughtUp, allOutdated && p.outdated
+		someCaughtUp, allOutdated = someCaughtUp || p.caughtUp, allOutdated && p.outdated
 	}
-	return someCaughtUp || allMerged && r.knowsAll || allOutdated || r.state.Founded && now.Sub(r.began) >= Grace
+	if alone := len(answered)+silent == 1; alone {
+		return r.following || r.state.Founded && now.Sub(r.began) >= Listen
+	}
+	return someCaughtUp || allOutdated || r.knowsAll && allSaidGoodbye && len(answered) > silent
+}
+
+// Others returns the other members, by their own names where those are known.
+func (r *Replica) Others() (others []session.Address) {
+	for address, p := range r.peers {
+		if p.name != r.self {
+			others = append(others, cmp.Or(p.name, address))
+		}
+	}
+	slices.Sort(others)
+	return slices.Compact(others)
 }
 
 // Awaited returns the peers that have not answered since the start.
@@ -178,7 +211,14 @@ func (r *Replica) Awaited() []session.Address {
 
 // Summary returns the Message that begins an exchange.
 func (r *Replica) Summary() Message {
-	return Message{Relay: r.self, Digest: r.state.List.Digest(), CaughtUp: r.caughtUp, Followed: r.state.Followed}
+	return Message{Relay: r.self, Digest: r.state.List.Digest(), Brief: true, Starting: r.asks && !r.caughtUp, CaughtUp: r.caughtUp, Followed: r.state.Followed}
+}
+
+// Fetch returns the Message that follows a Summary, if that was answered with another digest.
+func (r *Replica) Fetch() Message {
+	m := r.Summary()
+	m.Brief, m.Sketch = false, r.state.List.Sketch()
+	return m
 }
 
 // Asked takes a peer's Message, and returns the answer.
@@ -186,21 +226,28 @@ func (r *Replica) Asked(m Message) Message {
 	r.state.List = r.state.List.Merge(m.List)
 	answer := r.Summary()
 	if m.Digest != answer.Digest && !m.Brief {
-		answer.List = r.state.List
+		answer.List, answer.Sketch = r.state.List.Beyond(m.Sketch, math.MaxInt), r.state.List.Sketch()
 	}
 	return answer
 }
 
-// Answered takes the answer to a Summary. If the peer lacks something, it returns a Message to send it, whose answer is not needed.
+// Answered takes the answer to a Fetch, or to a Summary that needed none.
+// If the peer lacks something, it returns a Message to send it, whose answer is not needed.
 func (r *Replica) Answered(from session.Address, m Message) (rest Message, lacks bool) {
 	r.state.List, r.state.Followed = r.state.List.Merge(m.List), r.state.Followed || m.Followed
 	if p := r.peers[from]; p != nil {
 		p.asking, p.tried, p.merged, p.digest = false, true, true, m.Digest
-		p.caughtUp, p.outdated = p.caughtUp || m.CaughtUp, m.Outdated
+		p.caughtUp, p.outdated, p.name = p.caughtUp || m.CaughtUp, m.Outdated, m.Relay
 	}
-	rest = r.Summary()
-	rest.List, rest.Brief = r.state.List, true
-	return rest, m.Digest != rest.Digest
+	if rest = r.Summary(); m.Digest == rest.Digest || m.List == nil || m.Starting {
+		return rest, false
+	}
+	enough := math.MaxInt
+	if m.CaughtUp {
+		enough = pushedAtOnce
+	}
+	rest.List = r.state.List.Beyond(m.Sketch, enough)
+	return rest, true
 }
 
 // Failed takes the lack of an answer.

@@ -1,6 +1,7 @@
 package denylist
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,8 @@ type world struct {
 	names      []session.Address
 	up         map[session.Address]*Replica
 	cut        func(from, to session.Address) bool
+	retired    []session.Address
+	carried    int // entries
 	incomplete bool
 	exchanges  int
 }
@@ -43,7 +46,7 @@ func (w *world) run(d time.Duration, each func()) {
 			if r == nil {
 				continue
 			}
-			r.SetMembers(Members{All: slices.Delete(slices.Clone(w.names), i, i+1), Complete: !w.incomplete})
+			r.SetMembers(Members{All: slices.Delete(slices.Clone(w.names), i, i+1), Retired: w.retired, Complete: !w.incomplete})
 			due := r.Advance(w.now)
 			if each != nil {
 				each()
@@ -51,10 +54,73 @@ func (w *world) run(d time.Duration, each func()) {
 			for _, to := range due {
 				if w.exchanges++; w.up[to] == nil || w.cut(name, to) {
 					r.Failed(to)
-				} else if rest, lacks := r.Answered(to, w.up[to].Asked(r.Summary())); lacks {
-					w.up[to].Asked(rest)
+				} else {
+					w.exchange(r, to)
 				}
 			}
+		}
+	}
+}
+
+func (w *world) exchange(r *Replica, to session.Address) {
+	answer := w.up[to].Asked(r.Summary())
+	if answer.Digest != r.Summary().Digest {
+		answer = w.up[to].Asked(r.Fetch())
+		w.carried += answer.List.Len()
+	}
+	if rest, lacks := r.Answered(to, answer); lacks {
+		w.carried += rest.List.Len()
+		w.up[to].Asked(rest)
+	}
+}
+
+func TestOneThatSaidGoodbyeIsNotAwaitedIfMostAreThere(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	w.retired = w.names
+	w.start("a", old)
+	if w.run(time.Minute, nil); w.up["a"].CaughtUp() {
+		t.Error("one of three has started")
+	}
+	w.start("b", current)
+	if w.run(2*time.Second, nil); !w.up["a"].CaughtUp() || !w.up["a"].State().List.RevokesStreamKey("k") {
+		t.Error("two of three wait")
+	}
+}
+
+func TestARelayThatKnowsOfNoOtherStartsOnlyIfItHasBefore(t *testing.T) {
+	for _, disk := range []State{empty, old} {
+		r := New(0, "a", disk)
+		r.SetMembers(Members{All: []session.Address{"alias"}, Complete: true})
+		r.Answered("alias", r.Summary())
+		if r.Advance(units.Instant(Listen)); r.CaughtUp() != disk.Founded {
+			t.Errorf("founded: %v, and caught up: %v", disk.Founded, r.CaughtUp())
+		}
+	}
+}
+
+func TestAnEdgesRelayMayHaveTheListFromTheCluster(t *testing.T) {
+	w := newWorld("a", "b")
+	w.start("a", old)
+	w.up["a"].Follow(current.List)
+	if w.run(time.Second, nil); !w.up["a"].CaughtUp() {
+		t.Error("it waits for its pair")
+	}
+}
+
+func TestALongListCrossesOnceAndThenOnlyWhereItDiffers(t *testing.T) {
+	var entries []revocation.Entry
+	for i := range 2000 {
+		entries = append(entries, key(fmt.Sprint(i)))
+	}
+	for kept, most := range map[int]int{0: 2000, 1999: 100} {
+		w := newWorld("a", "b", "c", "d")
+		for _, name := range w.names {
+			w.start(name, State{List: revocation.Of(entries...)})
+		}
+		w.run(time.Second, nil)
+		w.start("a", State{List: revocation.Of(entries[:kept]...)})
+		if w.run(3*time.Second, nil); w.up["a"].State().List.Len() != 2000 || w.carried > most {
+			t.Errorf("with %d kept, %d entries were sent", kept, w.carried)
 		}
 	}
 }
@@ -73,10 +139,11 @@ func TestWhenARelayThatHasStartedAdmitsClients(t *testing.T) {
 		{"nor while it may have more members", []State{empty, empty, empty}, true, never, false},
 		{"an empty relay that nobody answers waits", []State{empty}, false, never, false},
 		{"having been told of one revocation does not make it less empty", []State{{List: current.List}}, false, never, true},
-		{"it starts once one that has a list has done waiting", []State{empty, current}, false, Grace, true},
+		{"nor is a list enough that may itself be old", []State{empty, old}, false, never, false},
 		{"an old relay asks every peer, and not only the first", []State{old, old, current}, false, 0, true},
 		{"so does an empty one", []State{empty, old, current}, false, 0, true},
-		{"an old one that nobody answers gives them time to start", []State{old}, false, Grace, false},
+		{"an old one that nobody answers waits", []State{old}, false, never, false},
+		{"and so do two, while a third may know more", []State{old, old}, false, never, false},
 	} {
 		w := newWorld("a", "b", "c")
 		for i, disk := range tc.disks {
@@ -129,7 +196,7 @@ func TestOneWorkingLinkInEitherDirectionIsEnough(t *testing.T) {
 			return from == far && !(outward && to == bridge) || to == far && !(!outward && from == bridge)
 		}
 		w.run(2*time.Second, nil)
-		w.up[w.names[0]].Add(time.Time{}, key("k"))
+		w.up[w.names[0]].Merge(revocation.Of(key("k")))
 		within := map[bool]time.Duration{false: 3 * time.Second, true: 60 * spotCheckEvery}[outward]
 		if w.run(within, nil); !w.up[far].State().List.RevokesStreamKey("k") {
 			t.Errorf("outward = %v: not known within %v", outward, within)
@@ -154,7 +221,7 @@ func TestNoRevocationIsLostOrMissedAtAStart(t *testing.T) {
 		for step := range 40 {
 			switch name := w.names[1+random.IntN(4)]; random.IntN(4) {
 			case 0:
-				w.up[keeper].Add(time.Time{}, key(fmt.Sprint(step)))
+				w.up[keeper].Merge(revocation.Of(key(fmt.Sprint(step))))
 			case 1:
 				apart[name] = !apart[name]
 			case 2:
@@ -163,7 +230,7 @@ func TestNoRevocationIsLostOrMissedAtAStart(t *testing.T) {
 				}
 			case 3:
 				w.start(name, disks[random.IntN(len(disks))])
-				w.run(2*Grace, func() {
+				w.run(2*Listen, func() {
 					if r := w.up[name]; r.CaughtUp() && !apart[name] && r.State().List.Len() < w.up[keeper].State().List.Len() {
 						t.Fatalf("seed %d: %s admits clients, and lacks what it could have asked for", seed, name)
 					}
@@ -178,5 +245,17 @@ func TestNoRevocationIsLostOrMissedAtAStart(t *testing.T) {
 				t.Fatalf("seed %d: %s has not caught up 2 s after the cuts healed", seed, name)
 			}
 		}
+	}
+}
+
+func TestAMemberThatOnlyAPeerKnowsOfMustConfirmToo(t *testing.T) {
+	p := NewPoll("a")
+	p.Note("a", Message{Relay: "a", View: &View{Members: []session.Address{"b"}, KnowsAll: true}}, nil)
+	p.Note("b", Message{Relay: "b", View: &View{Members: []session.Address{"a", "new"}}}, nil)
+	for _, relay := range p.Unasked() {
+		p.Note(relay, Message{}, errors.New("silent"))
+	}
+	if r := p.Receipt(nil); r.Confirmed || len(r.Unreached) != 1 || r.Unreached[0].Relay != "new" {
+		t.Errorf("got %+v", r)
 	}
 }

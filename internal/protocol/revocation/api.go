@@ -5,16 +5,21 @@ import "github.com/steadycast/steadycast/internal/protocol/session"
 // Path is where a relay takes an Entry by POST, and gives a Listing.
 const Path = "/api/revocations"
 
+// CheckPath is where a relay gives a new Receipt for an Entry that it has.
+const CheckPath = Path + "/check"
+
 // Receipt answers an operator's revocation, which is in force on the relay that was asked whatever else it says.
 type Receipt struct {
 	Entry Entry `json:"entry"`
-	// Confirmed says that every relay of the cluster has it on disk.
+	// Confirmed says that every relay of the cluster has it on disk, and every edge where it matters.
 	Confirmed bool              `json:"confirmed"`
 	Saved     []session.Address `json:"saved"`
 	Unsaved   []Failure         `json:"unsaved"`   // these enforce it, but only from memory
 	Unreached []Failure         `json:"unreached"` // these learn of it later
 	// KnowsAll is false if the relay that was asked has yet to learn who belongs to its cluster.
 	KnowsAll bool `json:"knows_all"`
+	// Sessions is how many it ends, on the relays that answered. Those at edges and gateways are not counted.
+	Sessions int `json:"sessions"`
 }
 
 // Failure is a relay that has not saved a revocation.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -58,6 +59,21 @@ func (e Entry) Validate() error {
 	return nil
 }
 
+// Misses reports whether e revokes a token's name, but is dated before the token.
+func (e Entry) Misses(pass token.Pass) bool {
+	return e.Kind == Name && pass.ID != "" && pass.Subject == e.ID && pass.Issued.Unix() > e.At
+}
+
+// Of returns the Entry that revokes one of a name's tokens along with it. It has the same date.
+func (e Entry) Of(pass token.Pass) Entry {
+	return Entry{Kind: Token, ID: pass.ID, At: e.At, Expires: pass.Expires.Unix()}
+}
+
+// Includes reports whether other is of the same thing as e, or may have been made by its Of.
+func (e Entry) Includes(other Entry) bool {
+	return other.Kind == e.Kind && other.ID == e.ID || e.Kind == Name && other.Kind == Token && other.At == e.At
+}
+
 type target struct {
 	kind Kind
 	id   string
@@ -65,10 +81,11 @@ type target struct {
 
 // List is a set of entries, which never changes once it is made.
 type List struct {
-	entries map[target]Entry
-	horizon int64 // entries that expired before this have been dropped
-	encoded []byte
-	digest  string
+	entries    map[target]Entry
+	streamKeys map[string]bool // in lower case
+	horizon    int64           // entries that expired before this have been dropped
+	encoded    []byte
+	digest     string
 }
 
 type encoding struct {
@@ -80,7 +97,7 @@ type encoding struct {
 func Of(entries ...Entry) *List { return build(0, entries) }
 
 func build(horizon int64, entries []Entry) *List {
-	l := &List{entries: make(map[target]Entry, len(entries)), horizon: horizon}
+	l := &List{entries: make(map[target]Entry, len(entries)), streamKeys: map[string]bool{}, horizon: horizon}
 	for _, e := range entries {
 		if e.Expires != 0 && e.Expires < horizon {
 			continue
@@ -91,6 +108,9 @@ func build(horizon int64, entries []Entry) *List {
 			}
 		}
 		l.entries[target{e.Kind, e.ID}] = e
+		if e.Kind == StreamKey {
+			l.streamKeys[strings.ToLower(e.ID)] = true
+		}
 	}
 	l.encoded, _ = json.Marshal(encoding{horizon, l.Entries()}) // strings and numbers cannot fail
 	l.digest = fmt.Sprintf("%.16x", sha256.Sum256(l.encoded))
@@ -112,9 +132,30 @@ func (l *List) Len() int { return len(l.entries) }
 // Digest is the same for two lists only if they are.
 func (l *List) Digest() string { return l.digest }
 
+// Covers reports whether merging other would add nothing.
+func (l *List) Covers(other *List) bool {
+	if other.digest == l.digest {
+		return true
+	}
+	for t, e := range other.entries {
+		own, ok := l.entries[t]
+		dropped, outlasts := e.Expires != 0 && e.Expires < l.horizon, own.Expires == 0 || e.Expires != 0 && own.Expires >= e.Expires
+		if !dropped && !(ok && own.At >= e.At && outlasts) {
+			return false
+		}
+	}
+	return l.horizon >= other.horizon
+}
+
+// Find returns the entry for an ID of a kind.
+func (l *List) Find(kind Kind, id string) (Entry, bool) {
+	e, ok := l.entries[target{kind, id}]
+	return e, ok
+}
+
 // Merge returns a List that revokes whatever l or other does. other may be nil.
 func (l *List) Merge(other *List) *List {
-	if other == nil || other.digest == l.digest {
+	if other == nil || l.Covers(other) {
 		return l
 	}
 	return build(max(l.horizon, other.horizon), slices.AppendSeq(slices.Collect(maps.Values(l.entries)), maps.Values(other.entries)))
@@ -153,10 +194,9 @@ func (l *List) Revokes(pass token.Pass) bool {
 	return pass.ID != "" && (byID || byName && pass.Issued.Unix() <= name.At) // relays' credentials have no ID
 }
 
-// RevokesStreamKey reports whether the key with an ID is revoked.
+// RevokesStreamKey reports whether the key with an ID is revoked, in whatever case its camera was typed.
 func (l *List) RevokesStreamKey(id string) bool {
-	_, revoked := l.entries[target{StreamKey, id}]
-	return revoked
+	return l.streamKeys[strings.ToLower(id)]
 }
 
 // MarshalJSON implements json.Marshaler.

@@ -89,3 +89,22 @@ func misplaced(audiences []string, edge string) error {
 	}
 	return ErrClaims
 }
+
+// ThisIsTheEdge begins what an edge says of itself when it refuses a token, or the lack of one.
+const ThisIsTheEdge = "this is the edge "
+
+// Places are where a token is valid: at the edges with these names, and for "" in the cluster. nil is anywhere.
+type Places []string
+
+// PlacesOf reads them from a token, without checking its signature.
+func PlacesOf(text string) (places Places) {
+	_, c, _ := unverified(text)
+	for _, a := range c.Audience {
+		if edge, ok := strings.CutPrefix(a, edgeAudience); ok {
+			places = append(places, edge)
+		} else if a == audience {
+			places = append(places, "")
+		}
+	}
+	return places
+}

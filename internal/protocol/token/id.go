@@ -22,12 +22,17 @@ var ErrRevoked = errors.New("the token has been revoked; ask for a new one")
 
 // Inspect returns what a token says of itself, without checking its signature. The Pass allows nothing.
 func Inspect(text string) (Pass, error) {
-	var c jwt.RegisteredClaims
-	text = strings.Join(strings.Fields(text), "") // mail wraps it into lines
-	if _, _, err := jwt.NewParser().ParseUnverified(text, &exactly{&c}); err != nil {
+	text, c, err := unverified(text)
+	if err != nil {
 		return Pass{}, ErrMalformed
 	}
 	return describe(text, c), nil
+}
+
+func unverified(pasted string) (text string, c jwt.RegisteredClaims, err error) {
+	text = strings.Join(strings.Fields(pasted), "") // mail wraps it into lines
+	_, _, err = jwt.NewParser().ParseUnverified(text, &exactly{&c})
+	return text, c, err
 }
 
 // describe takes a token that has parsed. One from a firm's own issuer may have no jti, and then goes by a hash of what

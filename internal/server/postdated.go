@@ -1,0 +1,75 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+)
+
+const mostPostdated = 1 << 16
+
+// postdated is the newest tokens that were shown before their own iat, as they are when an issuer's clock is ahead.
+// A name's revocation goes by that date, and so would miss them.
+type postdated struct {
+	mu   sync.Mutex
+	seen []sighted // the oldest first
+	ids  map[string]bool
+}
+
+type sighted struct {
+	pass token.Pass
+	at   time.Time
+}
+
+func (p *postdated) note(now time.Time, pass token.Pass) {
+	if pass.Subject == "" || !pass.Issued.After(now) {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.ids[pass.ID]:
+		return
+	case p.ids == nil:
+		p.ids = map[string]bool{}
+	case len(p.seen) == mostPostdated:
+		delete(p.ids, p.seen[0].pass.ID)
+		p.seen = p.seen[1:]
+	}
+	pass.Grant = token.Grant{}
+	p.seen, p.ids[pass.ID] = append(p.seen, sighted{pass, now}), true
+}
+
+func (p *postdated) passes() (all []token.Pass) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.seen {
+		all = append(all, s.pass)
+	}
+	return all
+}
+
+// missedBy revokes those that were seen before their names' revocations. It is for a relay that learns of one at second hand.
+func (p *postdated) missedBy(list *revocation.List) *revocation.List {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var missed []revocation.Entry
+	for _, s := range p.seen {
+		if e, ok := list.Find(revocation.Name, s.pass.Subject); ok && s.at.Unix() <= e.At && e.Misses(s.pass) {
+			missed = append(missed, e.Of(s.pass))
+		}
+	}
+	return revocation.Of(missed...)
+}
+
+// passes returns those of the open sessions.
+func (ss *sessions) passes() (all []token.Pass) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	for _, r := range ss.byID {
+		all = append(all, r.pass)
+	}
+	return all
+}
