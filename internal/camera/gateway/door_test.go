@@ -94,7 +94,8 @@ func TestARevokedKeyIsRefusedAndItsCamerasNextIsNot(t *testing.T) {
 		t.Errorf("a camera's name passed for the key %q", k.id)
 	}
 	d := door{secrets: []token.Secret{secret}}
-	id, _, _ := IdentifyKey(sample + "\r\n")
+	typed, _ := parseKey(sample + "\r\n")
+	id := typed.id
 	d.revoked.Store(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: id}))
 	next, _, _ := NewKey(secret, "drone-1", time.Hour)
 	_, old := d.admit(epoch, callFrom("192.0.2.1", sample))

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
@@ -77,7 +79,7 @@ func Start(c Config) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
-	g.running.Go(g.watchFiles)
+	go g.watchFiles() // nothing can interrupt a mount that hangs, so Close does not wait for it
 	return g, nil
 }
 
@@ -165,15 +167,18 @@ func (g *Gateway) serveSRT() error {
 }
 
 // readFiles keeps what it had of one that is bad.
-func (g *Gateway) readFiles() (err error) {
-	if c := g.config; c.TLSCert != "" && c.TLSKey != "" {
-		if pair, bad := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey); bad != nil {
-			err = fmt.Errorf("--tls-cert and --tls-key: %w", bad)
-		} else {
-			g.certificate.Store(&pair)
-		}
+func (g *Gateway) readFiles() error {
+	if g.config.TLSCert == "" || g.config.TLSKey == "" {
+		return nil
 	}
-	return err
+	chain, chainErr := textfile.Read(g.config.TLSCert)
+	key, keyErr := textfile.Read(g.config.TLSKey)
+	pair, err := textfile.KeyPair(chain, key)
+	if err = cmp.Or(chainErr, keyErr, err); err != nil {
+		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	}
+	g.certificate.Store(pair)
+	return nil
 }
 
 func (g *Gateway) watchFiles() {

@@ -1,4 +1,4 @@
-package server
+package textfile
 
 import (
 	"bytes"
@@ -7,10 +7,10 @@ import (
 	"errors"
 )
 
-// parseCertificate reads a chain and its key. Go passes over a damaged block in
+// KeyPair parses a chain and its key. Go passes over a damaged block in
 // silence, and a chain without its second certificate locks every client out.
-func parseCertificate(files [][]byte) (*tls.Certificate, error) {
-	chain, begin := files[0], []byte("-----BEGIN")
+func KeyPair(chain, key []byte) (*tls.Certificate, error) {
+	begin := []byte("-----BEGIN")
 	whole, rest := 0, chain
 	for block, after := pem.Decode(rest); block != nil; block, after = pem.Decode(rest) {
 		whole, rest = whole+1, after
@@ -20,6 +20,6 @@ func parseCertificate(files [][]byte) (*tls.Certificate, error) {
 	if bytes.Count(chain, begin) != whole || cutInBegin || bytes.IndexByte(chain, 0) >= 0 {
 		return nil, errors.New("a certificate of the chain is cut off or damaged; write the file again")
 	}
-	pair, err := tls.X509KeyPair(chain, files[1])
+	pair, err := tls.X509KeyPair(chain, key)
 	return &pair, err
 }

@@ -1,4 +1,4 @@
-package server
+package textfile
 
 import (
 	"crypto/x509"
@@ -19,11 +19,11 @@ func TestAChainThatIsCutOffIsNotTakenForAShorterOne(t *testing.T) {
 	chain := slices.Concat(one, one)
 
 	for kept := len(one) + 1; kept < len(chain)-1; kept++ { // the last byte is a newline
-		if _, err := parseCertificate([][]byte{chain[:kept], key}); err == nil {
+		if _, err := KeyPair(chain[:kept], key); err == nil {
 			t.Fatalf("%d bytes of %d were taken", kept, len(chain))
 		}
 	}
-	if _, err := parseCertificate([][]byte{slices.Concat(one, make([]byte, len(one))), key}); err == nil {
+	if _, err := KeyPair(slices.Concat(one, make([]byte, len(one))), key); err == nil {
 		t.Error("a chain that ends in zeros was taken")
 	}
 	for rule, file := range map[string][]byte{
@@ -32,7 +32,7 @@ func TestAChainThatIsCutOffIsNotTakenForAShorterOne(t *testing.T) {
 		"with its key":         slices.Concat(key, chain),
 		"among remarks":        slices.Concat([]byte("subject=relay\n"), one, []byte("---\n"), one, []byte("---\n")),
 	} {
-		if got, err := parseCertificate([][]byte{file, key}); err != nil || len(got.Certificate) != 2 {
+		if got, err := KeyPair(file, key); err != nil || len(got.Certificate) != 2 {
 			t.Errorf("a whole chain %s: %v", rule, err)
 		}
 	}
