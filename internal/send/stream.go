@@ -19,6 +19,7 @@ type Packet struct {
 	padding         uint16        // the size of padding that took a sequence number
 	Age             uint16        // of its frame when it was first sent, in milliseconds
 	Layer           media.Layer   // NoLayer for padding
+	payloadType     uint8         // of padding, since the camera's codec may change
 	Tries           uint8
 	Parity          uint8 // how many parity packets came next, of those not known to be lost
 	queued, Arrived bool
