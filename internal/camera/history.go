@@ -19,7 +19,7 @@ const (
 	// mostKept is in frames, of which a source that rushes may bring any number.
 	mostKept = 20_000
 	// undecodedSpan is kept of a source that nobody can have seen, such as a gateway's while it is not watched.
-	undecodedSpan = time.Second
+	undecodedSpan, undecodedKeeps = time.Second, 16 << 20
 )
 
 // History keeps a camera's last minute, still encoded, and makes sharp stills of it. It is an Observer, and is given each Frame too.
@@ -72,11 +72,11 @@ func (h *History) Unit(id SourceID, u ingest.Unit) {
 	if h.undecodedAt.IsZero() {
 		h.undecodedAt = u.Arrived
 	}
-	span := still.Kept
+	span, most := still.Kept, sourceKeeps
 	if n := len(h.pictures); n == 0 || u.Arrived.Sub(h.pictures[n-1].captured) > still.Kept {
-		span = undecodedSpan
+		span, most = undecodedSpan, undecodedKeeps
 	}
-	h.units.add(coded{id: id, codec: u.Codec, key: u.Key, at: u.Arrived, data: u.Data}, span, sourceKeeps)
+	h.units.add(coded{id: id, codec: u.Codec, key: u.Key, at: u.Arrived, data: u.Data}, span, most)
 }
 
 // Picture implements Observer.

@@ -142,6 +142,7 @@ func (l SRTListener) Serve(ctx context.Context, take func(*Call)) error {
 			if err != nil {
 				return nil, err
 			}
+			go s.limitRate(bytesReceived(conn))
 			return s.readSRT(conn, l.events), nil
 		}
 		take(call)
