@@ -198,6 +198,7 @@ func (s *stills) serveStillToEdge(w http.ResponseWriter, r *http.Request) *probl
 	defer release()
 	ctx, cancel := s.stillContext(w, r)
 	defer cancel()
+	defer s.abortIfRevoked(r, pass)()
 	body, no := s.tryStill(ctx, q, time.Now().Add(stillPatience))
 	if no == nil {
 		body.writeHeader(w)

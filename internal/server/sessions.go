@@ -16,6 +16,8 @@ type resource struct {
 	key     string // the secret in its URL
 	request session.Request
 	pass    token.Pass
+	// opener is the pass that a publisher began with, if it has since shown one of another name or rank. It keeps the first's.
+	opener  token.Pass
 	holder  string // whose count of sessions it is in
 	viewing string // a viewer's own name for all its sessions
 	began   time.Time
@@ -148,6 +150,9 @@ func (ss *sessions) renew(key string, pass token.Pass, holder string) bool {
 		}
 		ss.uncount(r.holder)
 	}
+	if r.request.Role == session.Publish && r.opener.ID == "" && (pass.Subject != r.pass.Subject || pass.Rank != r.pass.Rank) {
+		r.opener = r.pass
+	}
 	r.pass, r.holder = pass, holder
 	return true
 }
@@ -171,12 +176,29 @@ func (ss *sessions) sweep(now time.Time, hasLapsed func(token.Pass) bool) (lapse
 	return lapsed, gone
 }
 
+// openedBy returns the sessions with an opener that matches.
+func (ss *sessions) openedBy(matches func(token.Pass) bool) (found []resource) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	for _, r := range ss.byID {
+		if r.opener.ID != "" && matches(r.opener) {
+			found = append(found, *r)
+		}
+	}
+	return found
+}
+
 // expire ends the sessions whose tokens have lapsed.
 func (s *Server) expire(now time.Time) {
 	s.expireSubflows(now)
 	lapsed, gone := s.sessions.sweep(now, func(pass token.Pass) bool { return s.door.lapsed(pass, now) != nil })
 	for _, r := range gone {
 		s.log.Info("session ended", r.attrs("lasted", now.Sub(r.began).Round(time.Second))...)
+	}
+	for _, r := range s.sessions.openedBy(s.door.revoked.Load().Revokes) {
+		const why = "the token that gave it its name and rank has been revoked"
+		s.log.Info("ending a session", r.attrs("why", why)...)
+		s.end(r, session.Refusal{Reason: session.Ended, Detail: why}) // it may dial again, as who it is now
 	}
 	for _, r := range lapsed {
 		if err := s.door.lapsed(r.pass, now); err != nil {

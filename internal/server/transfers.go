@@ -8,17 +8,23 @@ import (
 	"github.com/steadycast/steadycast/internal/transport/tcp"
 )
 
-// abortIfRevoked resets a request's connection if its token is revoked before done is called. Refusing the next write
-// would not do: toward a slow reader that is minutes away, and the kernel holds megabytes.
+// longestDrain is how long an answer that is all in the kernel may make no progress.
+const longestDrain = 2 * time.Minute
+
+// abortIfRevoked resets a request's connection if its token is revoked, or otherwise lapses, before its answer has left. Refusing the
+// next write would not do: toward a slow reader that is minutes away, and the kernel holds megabytes. So done waits for those too.
 func (s *Server) abortIfRevoked(r *http.Request, pass token.Pass) (done func()) {
 	conn, ended := connOf(r), make(chan struct{})
+	if conn == nil {
+		return func() {}
+	}
 	go func() {
-		for tick := time.Tick(500 * time.Millisecond); conn != nil; {
+		for tick := time.Tick(500 * time.Millisecond); ; {
 			select {
 			case <-ended:
 				return
-			case <-tick:
-				if s.door.revoked.Load().Revokes(pass) {
+			case now := <-tick:
+				if s.door.revoked.Load().Revokes(pass) || s.door.lapsed(pass, now) != nil {
 					tcp.Abort(conn)
 					return
 				}
@@ -26,7 +32,15 @@ func (s *Server) abortIfRevoked(r *http.Request, pass token.Pass) (done func()) 
 		}
 	}()
 	return func() {
-		if close(ended); conn != nil && s.door.revoked.Load().Revokes(pass) {
+		defer close(ended)
+		left, movedAt := tcp.Unsent(conn), time.Now()
+		for left > 0 && r.Context().Err() == nil && time.Since(movedAt) < longestDrain {
+			time.Sleep(10 * time.Millisecond)
+			if now := tcp.Unsent(conn); now != left {
+				left, movedAt = now, time.Now()
+			}
+		}
+		if s.door.revoked.Load().Revokes(pass) || time.Since(movedAt) >= longestDrain {
 			tcp.Abort(conn)
 		}
 	}
