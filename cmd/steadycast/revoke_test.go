@@ -1,9 +1,17 @@
 package main
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 func TestAnIDRevokesWhatItIsTheIDOf(t *testing.T) {
@@ -15,5 +23,21 @@ func TestAnIDRevokesWhatItIsTheIDOf(t *testing.T) {
 		if e, err := (&revokeCommand{ID: id}).entry(); err != nil || e.Kind != want || e.ID != id {
 			t.Errorf("--id %s revokes %+v, with the error %v; want a %s", id, e, err, want)
 		}
+	}
+}
+
+func TestNoTokenForTheClusterIsSentToAnEdge(t *testing.T) {
+	edge := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "" {
+			t.Error("it was sent a token")
+		}
+		w.WriteHeader(http.StatusUnauthorized)
+		json.NewEncoder(w).Encode(whip.Problem{Error: token.ThisIsTheEdge + "ship"})
+	}))
+	defer edge.Close()
+	bearer := testkit.Must(token.NewSigner().Sign("", token.Everything, time.Now().Add(time.Hour)))
+	c := revokeCommand{Name: "ada", Operator: operatorAccess{Access: access{Relay: []string{edge.URL}, Token: bearer, PlainHTTP: true}}}
+	if err := c.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--at") {
+		t.Errorf("got %v", err)
 	}
 }

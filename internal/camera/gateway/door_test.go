@@ -69,7 +69,7 @@ func TestANewKeyLastsAsLongAsWasAsked(t *testing.T) {
 }
 
 func TestGuessingIsSlowAndHoldsUpNoOtherPilot(t *testing.T) {
-	d, now := door{secrets: []token.Secret{secret}}, time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
+	d, now := door{secrets: []token.Secret{secret}}, epoch
 	neighbour, _, _ := NewKey(secret, "drone-2", time.Hour)
 	judged := 0
 	for range 10_000 {
@@ -112,3 +112,9 @@ func TestAKeyThatIsPastedTwiceIsNotLoggedWhole(t *testing.T) {
 		t.Errorf("logged as %s, and twice as %s", once.unproved(), twice.unproved())
 	}
 }
+
+// epoch is before any key expires.
+var epoch = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// macLetters end a key, and are its secret part.
+const macLetters = 12
