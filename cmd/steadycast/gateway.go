@@ -110,7 +110,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	return g.Wait(ctx)
 }
 
-func (c *serveGatewayCommand) publish(name string, source *camera.Camera) *camera.Publication {
+func (c *serveGatewayCommand) publish(name, keyID string, source *camera.Camera) *camera.Publication {
 	history := camera.NewHistory(source.Config)
 	source.Observers = append(source.Observers, history)
 	live := &camera.Publication{Persistent: true, Start: c.Access.publishing(source.Log, client.PublishConfig{
@@ -120,7 +120,7 @@ func (c *serveGatewayCommand) publish(name string, source *camera.Camera) *camer
 	if c.recorders == nil {
 		return live
 	}
-	if recorder, err := c.recorders.Connect(name, live.Publisher); err != nil {
+	if recorder, err := c.recorders.ConnectByKey(name, keyID, live.Publisher); err != nil {
 		source.Log.Error("this camera is not recorded", "why", err)
 	} else {
 		source.Recorder = recorder

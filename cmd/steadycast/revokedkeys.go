@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -21,14 +22,15 @@ import (
 // revokedKeys is how a gateway learns which stream keys are revoked. One that records does so
 // even when it has started with no relay to ask, so it keeps them beside its recordings.
 type revokedKeys struct {
-	access access
-	log    *slog.Logger
-	dir    *statedir.Dir    // or nil
-	saved  *revocation.List // at the start
+	access    access
+	log       *slog.Logger
+	recorders *archiver.Fleet  // or nil
+	dir       *statedir.Dir    // or nil
+	saved     *revocation.List // at the start
 }
 
 func (c *serveGatewayCommand) openRevokedKeys(log *slog.Logger) revokedKeys {
-	k := revokedKeys{access: c.Access, log: log, saved: revocation.Of()}
+	k := revokedKeys{access: c.Access, log: log, recorders: c.recorders, saved: revocation.Of()}
 	if c.Keep.Record == "" {
 		return k
 	}
@@ -54,6 +56,9 @@ func (k revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 		Parameters: func() url.Values { return url.Values{"kind": {string(revocation.StreamKey)}} },
 		Take: func(list *revocation.List, _ string) {
 			take(list)
+			if k.recorders != nil {
+				k.recorders.Heard(list)
+			}
 			latest.Store(list)
 		},
 		Token: func() string {

@@ -164,9 +164,10 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 					yield(Piece{}, s.failed(object.Err))
 					return
 				}
+				aside := options.StartAfter == asideMark(object.Key)
 				options.StartAfter, failures = object.Key, retries{}
 				p, ok := ParseKey(strings.TrimPrefix(object.Key, folder))
-				if p.Size = object.Size; ok && !yield(p, nil) {
+				if p.Size = object.Size; ok && !aside && !yield(p, nil) {
 					return
 				}
 				if seen++; seen == firstPage {
@@ -179,6 +180,14 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 			yield(Piece{}, ctx.Err())
 		}
 	}
+}
+
+// asideMark names the object that takes a piece out of the recording. It is listed just before that piece.
+func asideMark(key string) string { return strings.TrimSuffix(key, ".mp4") + ".aside" }
+
+// SetAside has Pieces pass over one, whether or not the store has it yet. It deletes nothing.
+func (s *S3) SetAside(ctx context.Context, camera string, p Piece) error {
+	return s.put(ctx, s.folder(camera)+asideMark(p.Key()), []byte("It came by a revoked key.\n"), minio.PutObjectOptions{})
 }
 
 // Open implements Store.

@@ -53,6 +53,7 @@ const (
 // Archiver records one camera. It is a camera.Observer.
 type Archiver struct {
 	Config
+	vetting
 	began    time.Time
 	disk     *disk
 	uploader *uploader // nil without a store
@@ -70,9 +71,10 @@ type Archiver struct {
 	dropping   bool
 	dropped    int
 	connection int
-	ownAt      time.Time // when the source last gave video of its own
-	unkept     int       // frames that came, and that no file could be made of
-	unencoded  int       // pictures that came with no such video, and no layer to keep instead
+	keys       map[int]string // the IDs of the connections' stream keys
+	ownAt      time.Time      // when the source last gave video of its own
+	unkept     int            // frames that came, and that no file could be made of
+	unencoded  int            // pictures that came with no such video, and no layer to keep instead
 }
 
 // Start fails if the directory is another agent's or can never be written. It waits for no store, nor long for a disk.
@@ -121,7 +123,7 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 	if id.Connection < a.connection {
 		return
 	}
-	next := unit{Unit: u, basis: string(a.Basis)}
+	next := unit{Unit: u, basis: string(a.Basis), streamKey: a.keys[id.Connection]}
 	if a.Basis == client.Capture { // until its first report
 		next.basis = string(client.Arrival)
 	}
@@ -219,6 +221,7 @@ func (a *Archiver) run(ctx context.Context) {
 	}) {
 		return
 	}
+	a.recallKeys(ctx)
 	for tick, closing := time.Tick(flushEvery), false; !closing; {
 		select {
 		case <-tick:
@@ -230,10 +233,13 @@ func (a *Archiver) run(ctx context.Context) {
 		a.queue = nil
 		a.mu.Unlock()
 		for i, u := range units {
+			if !a.noteKey(ctx, &c, u.streamKey) {
+				return
+			}
 			c.add(u)
 			units[i] = unit{}
 		}
-		if closing {
+		if a.vet(&c); closing {
 			c.finish()
 		}
 		if a.disk.take(c.flush(now)); !a.persist(ctx, a.disk.save) || closing && !a.persist(ctx, a.disk.save) { // the second syncs the last name

@@ -28,6 +28,7 @@ type unit struct {
 	epoch     time.Time     // what the wall clock now says that the zero of that was
 	basis     string        // unless it says when it was Captured
 	reencoded bool
+	streamKey string        // its ID, at a gateway
 	after     archive.Cause // if it does not follow on from the last
 	telemetry media.Telemetry
 	verdict   bool // it is no picture, but says that an earlier one with its PTS is malformed

@@ -19,6 +19,7 @@ import (
 type Fleet struct {
 	config Config
 	queued atomic.Int64
+	heard  atomic.Pointer[heardList]
 	pacer  *pacer // for all, since they share one uplink
 
 	mu      sync.Mutex

@@ -39,7 +39,7 @@ type Config struct {
 	// Until then pilots are recorded, since that cannot be done later, but not published.
 	Revocations func(ctx context.Context, take func(*revocation.List))
 	// Publish says how a camera is to reach the relays, and may add to its settings.
-	Publish func(name string, c *camera.Camera) *camera.Publication
+	Publish func(name, keyID string, c *camera.Camera) *camera.Publication
 }
 
 // Gateway is one that is listening.

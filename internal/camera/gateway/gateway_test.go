@@ -79,7 +79,7 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 			whip.Follower{Dialer: dialer, Relays: []session.Address{r.first}, Token: func() string { return "" }, Parameters: func() url.Values { return url.Values{} },
 				Take: func(l *revocation.List, _ string) { take(l) }, Failed: func(session.Address, error) {}}.Run(ctx)
 		},
-		Publish: func(name string, c *camera.Camera) *camera.Publication {
+		Publish: func(name, _ string, c *camera.Camera) *camera.Publication {
 			bitrates := c.Ladder.Bitrates()
 			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) {
 				token, _ := r.token.Load().(string)

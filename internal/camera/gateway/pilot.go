@@ -50,7 +50,7 @@ func (p *pilot) run() {
 }
 
 func (p *pilot) publish() {
-	live := p.gateway.config.Publish(p.key.camera, &p.camera.Camera)
+	live := p.gateway.config.Publish(p.key.camera, p.key.id, &p.camera.Camera)
 	p.camera.Wanted, p.camera.Explain, p.camera.Alive, p.camera.Deadline = live.Wanted, live.Explain, live.Alive, live.Deadline
 	var beside sync.WaitGroup
 	defer beside.Wait()

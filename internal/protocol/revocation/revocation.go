@@ -82,8 +82,8 @@ type target struct {
 // List is a set of entries, which never changes once it is made.
 type List struct {
 	entries    map[target]Entry
-	streamKeys map[string]bool // in lower case
-	horizon    int64           // entries that expired before this have been dropped
+	streamKeys map[string]string // their IDs, by the same in lower case
+	horizon    int64             // entries that expired before this have been dropped
 	encoded    []byte
 	digest     string
 }
@@ -97,7 +97,7 @@ type encoding struct {
 func Of(entries ...Entry) *List { return build(0, entries) }
 
 func build(horizon int64, entries []Entry) *List {
-	l := &List{entries: make(map[target]Entry, len(entries)), streamKeys: map[string]bool{}, horizon: horizon}
+	l := &List{entries: make(map[target]Entry, len(entries)), streamKeys: map[string]string{}, horizon: horizon}
 	for _, e := range entries {
 		if e.Expires != 0 && e.Expires < horizon {
 			continue
@@ -109,7 +109,7 @@ func build(horizon int64, entries []Entry) *List {
 		}
 		l.entries[target{e.Kind, e.ID}] = e
 		if e.Kind == StreamKey {
-			l.streamKeys[strings.ToLower(e.ID)] = true
+			l.streamKeys[strings.ToLower(e.ID)] = e.ID
 		}
 	}
 	l.encoded, _ = json.Marshal(encoding{horizon, l.Entries()}) // strings and numbers cannot fail
@@ -150,6 +150,9 @@ func (l *List) Covers(other *List) bool {
 // Find returns the entry for an ID of a kind.
 func (l *List) Find(kind Kind, id string) (Entry, bool) {
 	e, ok := l.entries[target{kind, id}]
+	if !ok && kind == StreamKey {
+		e, ok = l.entries[target{kind, l.streamKeys[strings.ToLower(id)]}]
+	}
 	return e, ok
 }
 
@@ -196,7 +199,8 @@ func (l *List) Revokes(pass token.Pass) bool {
 
 // RevokesStreamKey reports whether the key with an ID is revoked, in whatever case its camera was typed.
 func (l *List) RevokesStreamKey(id string) bool {
-	return l.streamKeys[strings.ToLower(id)]
+	_, revoked := l.Find(StreamKey, id)
+	return revoked
 }
 
 // MarshalJSON implements json.Marshaler.

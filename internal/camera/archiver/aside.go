@@ -1,0 +1,165 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+)
+
+// A gateway that cannot ask a relay records whoever has a genuine key. So each key's pieces have a Recorder of their own, and a
+// note on the disk says whose they are. If the key proves to have been revoked, those made since then leave the recording.
+
+// In a camera's directory, beside its recording.
+const notesFolder, asideFolder = "keys", "revoked"
+
+// heardList is a relay's word on which keys are revoked.
+type heardList struct {
+	*revocation.List
+	at time.Time
+}
+
+// keyNote is the key that a Recorder's pieces came by.
+type keyNote struct {
+	id     string
+	goodAt time.Time // when it was last heard not to be revoked
+	usedAt time.Time
+}
+
+// vetting is an Archiver's notes. But for moved, it belongs to run.
+type vetting struct {
+	notes map[string]*keyNote // by Recorder
+	moved atomic.Bool         // the store may not know of all that is set aside
+}
+
+// Heard takes the revocations, each time that a relay confirms them.
+func (f *Fleet) Heard(list *revocation.List) { f.heard.Store(&heardList{list, time.Now()}) }
+
+// ConnectByKey is Connect for a pilot whose stream key has that ID.
+func (f *Fleet) ConnectByKey(name, id string, publisher func() *client.Publisher) (camera.Observer, error) {
+	observer, err := f.Connect(name, publisher)
+	if c, ok := observer.(connection); ok {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.keys == nil {
+			c.keys = map[int]string{}
+		}
+		const mostWaiting = 64 // connections that have brought no video yet
+		maps.DeleteFunc(c.keys, func(n int, _ string) bool { return n != c.connection && n < c.number-mostWaiting })
+		c.keys[c.number] = id
+	}
+	return observer, err
+}
+
+func (a *Archiver) beside(folder, name string) string {
+	return filepath.Join(a.Dir, a.Camera, folder, filepath.FromSlash(name))
+}
+
+// recallKeys reads the notes of earlier runs.
+func (a *Archiver) recallKeys(ctx context.Context) {
+	a.notes = map[string]*keyNote{}
+	files, _ := os.ReadDir(a.beside(notesFolder, "")) // there may be none
+	for _, file := range files {
+		if id, err := os.ReadFile(a.beside(notesFolder, file.Name())); err == nil {
+			a.notes[file.Name()] = &keyNote{id: string(id), usedAt: time.Now()}
+		}
+	}
+	if a.moved.Store(true); a.Store != nil && a.fleet != nil {
+		go a.keepStoreTold(ctx)
+	}
+}
+
+// noteKey gives the cutter a new Recorder, unless its own is that key's. It returns false if ctx has ended.
+func (a *Archiver) noteKey(ctx context.Context, c *cutter, id string) bool {
+	if note := a.notes[c.last.Recorder]; id == "" || note != nil && note.id == id {
+		return true
+	}
+	c.finish()
+	c.closed, c.last.Recorder = nil, archive.NewRecorder()
+	a.notes[c.last.Recorder] = &keyNote{id: id, usedAt: time.Now()}
+	return a.persist(ctx, func() error {
+		return a.disk.withReserve(func() error { return a.disk.writeWhole(a.beside(notesFolder, c.last.Recorder), []byte(id)) })
+	})
+}
+
+// vet sets aside what came by keys that were revoked, and drops the notes that are settled.
+func (a *Archiver) vet(c *cutter) {
+	if a.fleet == nil || a.fleet.heard.Load() == nil || !a.disk.stocked.Load() {
+		return
+	}
+	heard := a.fleet.heard.Load()
+	for recorder, note := range a.notes {
+		e, revoked := heard.Find(revocation.StreamKey, note.id)
+		if recorder == c.last.Recorder {
+			if note.usedAt = time.Now(); revoked {
+				c.finish()
+			}
+		}
+		if !revoked {
+			note.goodAt = heard.at
+		} else if err := a.setAside(recorder, time.Unix(e.At, 0), note.goodAt); err != nil {
+			a.complain.Do(func() { a.Log.Error("a revoked key's video cannot be set aside", "key", note.id, "why", err) })
+			continue
+		}
+		const settled = time.Minute // in which its last piece is finished
+		if heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() {
+			os.Remove(a.beside(notesFolder, recorder)) // if it stays, the next run judges it again
+			delete(a.notes, recorder)
+		}
+	}
+}
+
+// setAside moves a Recorder's pieces that began once its key was revoked. Should the two clocks differ,
+// it still leaves those that began while the key was known to be good.
+func (a *Archiver) setAside(recorder string, revokedAt, goodAt time.Time) error {
+	all, _ := a.disk.lists()
+	for _, p := range all {
+		if p.Recorder != recorder || p.Start.Before(revokedAt) || p.Start.Before(goodAt) {
+			continue
+		}
+		to := a.beside(asideFolder, p.Key())
+		if err := a.disk.move(a.disk.path(p.Key()), to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		a.disk.forget(p)
+		a.moved.Store(true)
+		a.Log.Warn("video that came by a revoked key is set aside", "in", to)
+	}
+	return nil
+}
+
+func (a *Archiver) keepStoreTold(ctx context.Context) {
+	for wait := time.Second; sleep(ctx, wait); {
+		if !a.moved.Swap(false) {
+			wait = time.Second
+		} else if err := a.tellStore(ctx); err != nil && ctx.Err() == nil {
+			a.Log.Warn("the store may still list a revoked key's video", "why", err)
+			a.moved.Store(true)
+			wait = min(2*wait, time.Minute)
+		}
+	}
+}
+
+// tellStore leaves an empty file beside each piece that the store has been told of.
+func (a *Archiver) tellStore(ctx context.Context) error {
+	return fs.WalkDir(os.DirFS(a.beside(asideFolder, "")), ".", func(key string, _ fs.DirEntry, _ error) error {
+		p, isPiece := archive.ParseKey(key)
+		told := a.beside(asideFolder, key+".told")
+		if _, err := os.Stat(told); !isPiece || err == nil {
+			return nil
+		}
+		if err := a.Store.SetAside(ctx, a.Camera, p); err != nil {
+			return err
+		}
+		return os.WriteFile(told, nil, 0o640)
+	})
+}

@@ -1,0 +1,64 @@
+package archiver
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/archive/s3test"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+)
+
+func TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	for _, restarts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			a, r := startAtDusk(t)
+			a.Close()
+			fleet := testkit.Must(StartFleet(r.Config))
+			for i, key := range []string{"stolen", "stolen", "good", "stolen"} {
+				time.Sleep(time.Until(dusk.Add(time.Duration(i) * 10 * second)))
+				pilot := testkit.Must(fleet.ConnectByKey(name, key, nil))
+				for _, u := range v.units[:25] {
+					u.Arrived = time.Now()
+					pilot.Unit(camera.SourceID{Connection: 1}, u)
+					time.Sleep(frame)
+				}
+			}
+			if restarts {
+				r.check(fleet.Close())
+				fleet = testkit.Must(StartFleet(r.Config))
+			}
+			fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: dusk.Unix() + 5}))
+			time.Sleep(2 * second)
+			r.check(fleet.Close())
+			var starts []time.Duration
+			for p := range r.store().Pieces(t.Context(), name, time.Time{}) {
+				starts = append(starts, p.Start.Sub(dusk).Round(second))
+			}
+			if len(starts) != 2 || starts[0] != 0 || starts[1] != 20*second {
+				t.Errorf("with a restart %v, the pieces begin at %v", restarts, starts)
+			}
+		})
+	}
+}
+
+func TestAPieceThatIsSetAsideLeavesTheStoresListToo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.Store = testkit.Must(archive.OpenS3(s3test.Start(t).URL))
+	pieces, sound := r.flight()
+	for _, p := range pieces {
+		r.check(r.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
+	}
+	a := &Archiver{Config: r.Config, disk: r.disk}
+	r.check(a.setAside(pieces[1].Recorder, pieces[1].Start, time.Time{}))
+	r.check(a.tellStore(t.Context()))
+	if stored, kept := told(t, r.Store, 0, time.Hour), told(t, r.store(), 0, time.Hour); stored != kept {
+		t.Errorf("the store lists %s, and the disk %s", stored, kept)
+	}
+}
