@@ -106,7 +106,7 @@ func (c *keygenCommand) Run() error {
 	}
 	signer := token.NewSigner()
 	_, err = file.Write(signer.PrivatePEM())
-	if err := errors.Join(err, file.Close(), os.WriteFile(public, signer.PublicPEM(), 0o644)); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close(), os.WriteFile(public, signer.PublicPEM(), 0o644)); err != nil {
 		return err
 	}
 	fmt.Printf("%s signs tokens: keep it to yourself.\n%s checks them: steadycast relay --keys %[2]s\n", private, public)

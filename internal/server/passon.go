@@ -59,6 +59,9 @@ func (s *Server) passOn(w http.ResponseWriter, r *http.Request) *problem {
 	if !anothers || r.URL.Query().Has("passed") {
 		return noSession
 	}
+	if _, no := s.door.read(r); no != nil && r.Method == http.MethodPatch { // the owner cannot see how the token came
+		return no
+	}
 	unreached := refuse(http.StatusServiceUnavailable, "this session is on another relay, which cannot be asked just now; try again")
 	if owner == "" { // a 404 would be taken for the session's end
 		return unreached

@@ -74,3 +74,18 @@ func TestARelayTakesNoTokenThatCrossedANetworkUnencrypted(t *testing.T) {
 		}
 	}
 }
+
+func TestARenewalThatCameUnencryptedIsNotPassedOn(t *testing.T) {
+	keys := filepath.Join(t.TempDir(), "keys.pub")
+	os.WriteFile(keys, token.NewSigner().PublicPEM(), 0o600)
+	silent := httptest.NewServer(http.NotFoundHandler())
+	defer silent.Close()
+	s := testkit.Must(Start(Config{Keys: keys, Secret: token.NewSecret(), Peers: []string{silent.URL}}))
+	defer s.Close()
+	request := testkit.Must(http.NewRequest(http.MethodPatch, string(s.addrs.URL)+"/session/"+s.marked("random", s.namedPeers[0]), nil))
+	request.Header = http.Header{"Authorization": {"Bearer T"}, "X-Forwarded-For": {"192.0.2.7"}, "X-Forwarded-Proto": {"http"}}
+	response := testkit.Must(http.DefaultClient.Do(request))
+	if response.Body.Close(); response.StatusCode != http.StatusForbidden {
+		t.Errorf("got %s", response.Status)
+	}
+}

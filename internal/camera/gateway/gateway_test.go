@@ -280,7 +280,7 @@ func TestAPilotStaysWhileTheGatewaysTokenIsRefused(t *testing.T) {
 func TestAPilotWithNoPublisherIsCutOffAndCanBeRevoked(t *testing.T) {
 	r := newRig(t)
 	g := r.gateway(func(c *Config) {
-		c.Publish = func(string, *camera.Camera) *camera.Publication {
+		c.Publish = func(string, string, *camera.Camera) *camera.Publication {
 			return &camera.Publication{Persistent: true, Start: func(context.Context) (*client.Publisher, error) { return nil, client.ErrRefused }}
 		}
 	})
@@ -298,8 +298,8 @@ func TestAGatewayPublishesNoPilotBeforeItKnowsWhatIsRevoked(t *testing.T) {
 	defer heal()
 	g := r.gateway(func(c *Config) {
 		follow, publish := c.Revocations, c.Publish
-		c.Publish = func(name string, source *camera.Camera) *camera.Publication {
-			live := publish(name, source)
+		c.Publish = func(name, keyID string, source *camera.Camera) *camera.Publication {
+			live := publish(name, keyID, source)
 			if name == "revoked" {
 				live.Start = func(context.Context) (*client.Publisher, error) {
 					t.Error("a revoked pilot was published")
