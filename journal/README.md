@@ -422,49 +422,84 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 ## Losses, holes and wrong answers that independent tests found
 
+- ["Confirmed" left out an edge, or a new member](bug-confirmed-without-all.md)
 - ["Nobody is publishing", while the spare was](a-spare-was-denied.md)
 - [404 for a camera that an edge could not forward](a-camera-that-an-edge-could-not-forward.md)
 - [410 for a frame of the live run](a-live-frame-was-called-gone.md)
 - [A Ping at a takeover let time go back](a-ping-at-a-takeover.md)
 - [A `udp://` camera showed another camera's pictures](udp-took-every-address.md)
+- [A backup spoilt clips](a-backup-spoilt-clips.md)
 - [A camera's last event stayed false](a-last-event-that-stayed-false.md)
+- [A clip began, or went on, where no decoder could](a-clip-began-where-no-decoder-could.md)
+- [A clip did not answer for the time asked for](a-clip-did-not-answer-for-its-time.md)
 - [A clip's receipt hid its holes](a-receipt-that-hid-holes.md)
 - [A clock that was an hour ahead proved LIVE](live-by-a-clock-from-the-future.md)
 - [A cluster that was split in two raised no alert](a-split-raised-no-alert.md)
 - [A complete list lacked a camera that was failing over](a-list-lacked-a-moving-camera.md)
+- [A confirmed revocation had revoked nothing](bug-the-wrong-thing-was-revoked.md)
 - [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
+- [A date in milliseconds ended every relay](bug-a-date-in-milliseconds.md)
 - [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
+- [A disk that returned was not written](a-disk-that-returned-was-not-written.md)
+- [A download outlived its token](bug-a-download-outlived-its-token.md)
+- [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
 - [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
 - [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
+- [A gateway read its TLS files by a rule of its own](bug-a-gateways-tls-files.md)
 - [A gateway's newest still was 44 s old](a-newest-still-that-was-old.md)
 - [A history was complete after its file had been replaced](a-file-replaced-under-its-relay.md)
+- [A hole was listed over recorded video](a-hole-over-recorded-video.md)
+- [A key that had left the JWKS stayed trusted](bug-a-withdrawn-key-stayed.md)
+- [A key that was pasted twice was logged whole](bug-a-key-pasted-twice.md)
+- [A kill on a full or slow disk cost many seconds](a-kill-on-a-full-or-slow-disk.md)
 - [A list that named a pipe was played as a recording](a-list-that-named-a-pipe.md)
+- [A long list never crossed a thin link](bug-a-long-list-on-a-thin-link.md)
+- [A lossy WebSocket froze when a token that had been renewed expired](a-renewal-froze-a-websocket.md)
 - [A lost keyframe, or a loss among uneven timestamps, passed unseen](a-lost-keyframe-passed-unseen.md)
+- [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
 - [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
+- [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
+- [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A publisher's Still ran after Close](still-ran-after-close.md)
 - [A quarter of a WHIP encoder's picture was delivered as whole](a-marker-after-every-slice.md)
 - [A queue that stood in the decoder from the first was not counted](a-queue-in-the-decoder.md)
 - [A relay that had not found its cluster spoke for it](a-cluster-of-one.md)
+- [A relay that was short of CPU went dark for all, and shed nobody](a-starved-relay-shed-nobody.md)
 - [A relay whose disk hung never ended](a-stop-that-waited-for-its-disk.md)
 - [A removal that a peer ignored, and a full disk with no alert](a-removal-that-a-peer-ignored.md)
+- [A renewal by plain HTTP was passed on](bug-a-plain-renewal-was-passed-on.md)
 - [A repeated packet, or a post that had waited, passed for a new position](old-telemetry-passed-for-new.md)
 - [A restart forgot who was removed or retired](a-restart-forgot-who-had-left.md)
+- [A restarted stock encoder stayed displaced](a-restarted-encoder-stayed-displaced.md)
+- [A revoked key wrote into its camera's recording](bug-a-revoked-key-was-recorded.md)
+- [A revoked name and rank kept a camera](bug-a-revoked-name-kept-its-camera.md)
 - [A slow WHIP encoder stayed dark](a-slow-whip-encoder-was-dark.md)
+- [A slow camera was all holes](a-slow-camera-was-all-holes.md)
+- [A slow viewer in an office changed layer every 10 to 20 s](a-slow-viewer-in-an-office.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
+- [A store that stalled or stumbled stopped everything](a-store-that-stalls-or-stumbles.md)
 - [A viewing had time that was not watched](time-that-was-not-watched.md)
 - [A waiting encoder's parameter sets were dropped with its pictures](parameter-sets-that-were-dropped.md)
+- [A wrong clock expired new video](a-wrong-clock-expired-new-video.md)
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
 - [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
 - [An edge showed its own camera in place of a higher rank](an-edge-hid-a-higher-rank.md)
 - [An edge's complete list was 11 s old](an-edges-list-was-old.md)
 - [An old disk, or an empty key file, made all forget an edge](a-silent-edge-was-forgotten.md)
+- [An old or empty disk undid a revocation](bug-an-old-disk-undid-a-revocation.md)
+- [An upload passed over pieces](upload-passed-over-pieces.md)
 - [Cameras that ffmpeg plays were dark](cameras-that-ffmpeg-plays.md)
 - [Choosing a delayed picture erased the last 30 s](a-delay-erased-the-past.md)
+- [Claims matched in any case](bug-claims-in-any-case.md)
+- [Containing a camera's panic could end the relay](bug-containment-that-could-kill.md)
 - [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
+- [Folded or anchored YAML was misread](bug-yaml-was-misread.md)
 - [Four healthy sources stayed dark](healthy-sources-that-stayed-dark.md)
 - [Frames had the wrong layer's number around a change](frames-with-a-wrong-layer.md)
+- [Frames were dated after they came](frames-were-dated-after-they-came.md)
+- [Garbled pictures were listed as sound](garbled-pictures-were-listed-as-sound.md)
 - [History was lost to replacements, and to many restarts](history-was-not-copied-again.md)
 - [KLV in RTSP led its picture](klv-in-rtsp-led-its-picture.md)
 - [KLV was lost beside sound, or if it was split](klv-beside-sound-or-split.md)
@@ -473,19 +508,31 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
 - [On a full gateway, a pilot who called again lost the picture](a-redial-lost-its-cores.md)
+- [One camera's upload froze another's picture](one-cameras-upload-froze-another.md)
 - [One flipped bit, or one wrong clock, erased the history](one-bit-erased-the-history.md)
 - [One hold-up in RTMP's handshake was the round trip for good](an-rtmp-handshake-that-was-held-up.md)
+- [One nested command ended a gateway](bug-a-nested-rtmp-command.md)
+- [One piece vouched for all before it](one-piece-vouched-for-all.md)
+- [One pilot could take a gateway's memory, or its SRT port](bug-one-pilot-took-a-gateway.md)
+- [One thin camera took the top layer from a whole edge](one-thin-camera-capped-an-edge.md)
 - [Pages listed a relay twice](pages-listed-a-relay-twice.md)
 - [Passing through stopped and started at each intra picture](pass-through-flapped.md)
+- [RTMP ended at a high chunk stream, or after 4 h 40 min](bug-rtmp-chunks.md)
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recordings-in-firefox.md)
+- [Recovery cut off sound video](recovery-cut-off-sound-video.md)
 - [Renew forgot a good token](renew-forgot-a-good-token.md)
+- [Repeated padding used an SRTP nonce twice](bug-a-nonce-used-twice.md)
 - [Restarts lost the events that were waiting](restarts-lost-waiting-events.md)
+- [Revoking a name again ended its new token](bug-revoking-again.md)
+- [Revoking at an edge sent it an operator's token for the cluster](bug-an-edge-was-sent-the-clusters-token.md)
 - [SRT by the guide's URL repaired nothing](srt-repaired-nothing.md)
 - [SRT lost the end of a flight](srt-lost-the-end-of-a-flight.md)
 - [SRT's round trip was read too early](srts-round-trip-was-read-early.md)
+- [Saved output was not synced](saved-output-was-not-synced.md)
 - [Sixteen stills cut a relay off from its peer](stills-took-a-peers-connections.md)
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
 - [The history called a base layer good](a-base-layer-called-good.md)
+- [The last good copy was deleted or overwritten](the-last-good-copy-was-deleted.md)
 - [The list of viewers hid a silent relay's](viewers-of-a-silent-relay.md)
 - [The live decoder decided what was recorded](the-decoder-decided-what-was-recorded.md)
 - [The operator's page had a sixth of the round trip, and plots that stood still](an-operator-was-told-a-short-round-trip.md)
@@ -495,5 +542,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The shipped unit killed the relay as it started](bug-unit-kills-the-relay.md)
 - [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
 - [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
+- [Two relays sent video to a lossy WebSocket at a hop](two-feeds-at-a-hop.md)
+- [Two units shared a directory](two-units-shared-a-directory.md)
+- [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
