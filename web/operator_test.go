@@ -1,9 +1,9 @@
 package web_test
 
 import (
+	"net"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
@@ -36,7 +36,7 @@ func TestTheOperatorsPageKeepsItsRelayWhileAViewersIsSilent(t *testing.T) {
 	first, second := startPair(t)
 	b := open(t, first.page("/cluster"))
 	b.run(`import(new URL('page.js', document.querySelector('script[src$="cluster.js"]').src)).then((module) => { globalThis.page = module; })`)
-	b.await(`page.knownRelays().length === 2`)
+	b.await(`page.knownRelays().length === 2 && figures.textContent.includes('2 of 2')`)
 	must(t, second.process.Kill())
 	b.run(`page.api('/api/viewer?session=1&relay=%s').catch(({ status }) => { globalThis.refusal = status; })`, second.url)
 	if status, next := eval[int](b, `refusal`), eval[string](b, `page.knownRelays()[0]`); status != 503 || next != first.url {
@@ -45,11 +45,16 @@ func TestTheOperatorsPageKeepsItsRelayWhileAViewersIsSilent(t *testing.T) {
 }
 
 func TestARetiredRelayCanBeRemovedOnThePage(t *testing.T) {
-	first, second := startPair(t)
+	t.Setenv("STEADYCAST_SECRET", string(token.NewSecret()))
+	port, err := net.Listen("tcp", "127.0.0.1:0") // one on a port of the kernel's choosing would remove itself
+	must(t, err)
+	must(t, port.Close())
+	address := port.Addr().String()
+	first, bus := startRelayWith(t, token.NewSigner(), "--bus-listen=127.0.0.1:0", "--peers=http://"+address)
+	second, _ := startRelayWith(t, first.signer, "--bus-listen=127.0.0.1:0", "--bus-routes="+bus, "--listen="+address, "--url=http://"+address)
 	b := openAfter(t, `globalThis.confirm = () => true; globalThis.alert = () => {};`, first.page("/cluster"))
 	b.await(`figures.textContent.includes('2 of 2')`)
 	must(t, second.process.Signal(syscall.SIGTERM))
-	b.run(`setInterval(() => fetch('/api/cameras?token=%s'), 500)`, first.token(token.Everything, time.Hour)) // by which it is found to be down
 	b.await(`relays.textContent.includes('Retired') && relays.querySelector('button')`)
 	b.await(`(relays.querySelector('button')?.click(), relays.querySelectorAll('tr').length === 2)`)
 }
