@@ -151,7 +151,7 @@ func TestTwoModemsCarryThePictureThroughEachOnesDeathAndARelays(t *testing.T) {
 		defer a.Close()
 	}
 
-	// A busy host can cause a failover at any time, so the times are only logged. The simulator judges them.
+	// A busy host can cause a failover at any time, so a gap may be as long as one. The simulator judges more finely.
 	unbroken := 0
 	step := func(what string, do func(), want ...client.PathState) {
 		t.Helper()
@@ -168,7 +168,11 @@ func TestTwoModemsCarryThePictureThroughEachOnesDeathAndARelays(t *testing.T) {
 				return a.Stats().Frames > frames+45 && relays[a.Stats().Standby] != nil && relays[camera.Stats().Standby] != nil
 			})
 		}
-		t.Logf("%s: the longest gaps were %v and, metered, %v, with %d failovers", what, both.takeLongestGap(), thrifty.takeLongestGap(), failovers()-before)
+		gap, metered := both.takeLongestGap(), thrifty.takeLongestGap()
+		t.Logf("%s: the longest gaps were %v and, metered, %v, with %d failovers", what, gap, metered, failovers()-before)
+		if max(gap, metered) > 3*time.Second {
+			t.Errorf("%s, and the picture stopped for over 3 s", what)
+		}
 		if strings.Contains(what, "dies") && failovers() == before {
 			unbroken++
 		}

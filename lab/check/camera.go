@@ -26,7 +26,7 @@ type camera struct {
 	ladder ladder
 	paths  []path
 	uplink uplinkTerms
-	// delay is the longest deadline of the delayed viewers who ever watch it. Relays may pass it on for that long.
+	// delay is the longest deadline of the delayed viewers who ever watch it. Relays may pass it on for that long, toward them.
 	delay time.Duration
 
 	mu        sync.RWMutex
@@ -36,11 +36,12 @@ type camera struct {
 	keyframes [maxLayers][]time.Duration // the last keyframeBudget
 	tallies   tallies
 
-	wireMu sync.Mutex
-	hops   []hop
-	losses map[int]Times // as a viewer's, by the Drop's To
-	stale  staleWrites
-	bytes  Bytes
+	wireMu   sync.Mutex
+	hops     []hop
+	lateHops []hop         // of frames that only a delayed viewer may be sent
+	losses   map[int]Times // as a viewer's, by the Drop's To
+	stale    staleWrites
+	bytes    Bytes
 }
 
 // capture is one instant, as each layer encoded it.
@@ -141,22 +142,33 @@ func (c *camera) carry(e record.Carry, betweenRegions bool) {
 	if e.Kind == record.Padding {
 		return
 	}
-	i := len(c.hops) - 1
-	for i >= 0 && (c.hops[i].from != e.From || c.hops[i].to != e.To) {
+	previous := extend(&c.hops, e)
+	if e.From == record.NoRelay {
+		return
+	}
+	captured := c.find(e.Stamp).at
+	c.stale.sent(e.At, previous, captured, max(deadline, c.delay), e.From, e.To)
+	if age := e.At - captured; deadline <= age && age < c.delay && e.At-previous <= silence { // or it may be a write on waking
+		extend(&c.lateHops, e)
+	}
+}
+
+// extend adds a packet to the hop that it belongs to, and returns when the one before it went the same way.
+func extend(hops *[]hop, e record.Carry) (previous time.Duration) {
+	i := len(*hops) - 1
+	for i >= 0 && ((*hops)[i].from != e.From || (*hops)[i].to != e.To) {
 		i--
 	}
-	previous := -forever
+	previous = -forever
 	if i >= 0 {
-		previous = c.hops[i].last
+		previous = (*hops)[i].last
 	}
 	if e.At-previous > silence {
-		c.hops = append(c.hops, hop{e.From, e.To, e.At, e.At})
+		*hops = append(*hops, hop{e.From, e.To, e.At, e.At})
 	} else {
-		c.hops[i].last = e.At
+		(*hops)[i].last = e.At
 	}
-	if e.From != record.NoRelay {
-		c.stale.sent(e.At, previous, c.find(e.Stamp).at, max(deadline, c.delay), e.From, e.To)
-	}
+	return previous
 }
 
 // sortHops puts hops that were recorded on different threads into one order.

@@ -191,6 +191,7 @@ func (c *Checker) Finish() *Result {
 		var found findings
 		cam.stale.judge(&found, &cam.tallies[Fresh], faults)
 		cam.tallies.enter(&found)
+		cam.judgeLateHops(c.viewers, faults)
 		for _, t := range cam.tallies {
 			for i := range t.Examples {
 				t.Examples[i].Camera = cam.Name

@@ -10,7 +10,7 @@ import (
 // outside the promises and every figure, and owed only these.
 type Delayed struct {
 	Viewers int `json:"viewers"`
-	// Promises has decodable, and fresh by each viewer's own deadline.
+	// Promises has decodable, one_feed, safe_restart, and fresh by each viewer's own deadline.
 	Promises map[string]Tally `json:"promises"`
 	// LeastMoving is the share of its time in which the worst viewer's picture moved, as [AllTime] counts it.
 	LeastMoving float64 `json:"least_moving"`
@@ -37,10 +37,44 @@ func (v *viewer) oldest() time.Duration { return cmp.Or(v.Deadline, deadline) }
 func delayedOf(viewers []*viewer) (d *Delayed) {
 	for _, v := range viewers {
 		if v.delayed() {
-			d = d.Add(&Delayed{1, map[string]Tally{Decodable.String(): v.tallies[Decodable], Fresh.String(): v.tallies[Fresh]}, 1 - v.allTime().figures().NoPicture})
+			owed := map[string]Tally{}
+			for _, p := range []Promise{Decodable, Fresh, OneFeed, SafeRestart} {
+				owed[p.String()] = v.tallies[p]
+			}
+			d = d.Add(&Delayed{1, owed, 1 - v.allTime().figures().NoPicture})
 		}
 	}
 	return d
+}
+
+// judgeLateHops holds that relays pass on a frame that is too old to be live only toward a delayed viewer.
+// Each spell of such frames is looked at once a second. While viewers fail over or are handed on, the record does not show which way they are trying.
+func (c *camera) judgeLateHops(viewers []*viewer, faults *faults) {
+	for _, h := range c.lateHops {
+		for at := h.first; at <= h.last; at += time.Second {
+			seeking := slices.ContainsFunc(faults.joined, func(f Fault) bool { return f.From <= at && at <= f.From+failoverLimit })
+			if !slices.ContainsFunc(viewers, func(v *viewer) bool {
+				return v.delayed() && v.watchesAround(c, at) && (seeking || v.isFedThrough(h.to, c, at))
+			}) {
+				c.tallies[Fresh].fail(at, "relay %d sent a late frame to relay %d, by which no delayed viewer was watching", h.from, h.to)
+				break
+			}
+		}
+	}
+}
+
+// around reports whether t is in a span, or within a failover's time of it.
+func around(t time.Duration, s Span) bool {
+	return s.From-failoverLimit <= t && t <= s.To+failoverLimit
+}
+
+func (v *viewer) watchesAround(c *camera, t time.Duration) bool {
+	return slices.ContainsFunc(v.watches, func(w watch) bool { return w.camera == c && around(t, w.Span) })
+}
+
+// isFedThrough reports whether, around t, a camera's video passed through relay on its way to the viewer.
+func (v *viewer) isFedThrough(relay int, c *camera, t time.Duration) bool {
+	return slices.ContainsFunc(v.wire.stints, func(s stint) bool { return around(t, Span{s.first, s.last}) && c.feeds(relay, s.relay, t) })
 }
 
 // Broken returns the promises that did not hold, for a live picture or a delayed one.

@@ -151,6 +151,29 @@ func TestADelayedPictureIsCheckedApart(t *testing.T) {
 	}
 }
 
+func TestADelayedViewerExcusesOnlyLateFramesOnItsOwnWay(t *testing.T) {
+	delayed := world("in: eu", "in: eu, deadline: 1500ms", "", "", 0)
+	lateTo := func(relay int) script {
+		return script{scenario: delayed, homes: plan{0: 0}, relays: plan{0: 1}, damage: func(e *events) {
+			for _, at := range []time.Duration{21 * s, 21*s + 10*ms} {
+				e.carries = append(e.carries, record.Carry{At: at, From: 0, To: relay, Stamp: stamp(20 * s)})
+			}
+		}}
+	}
+	holdRules(t, []rule{{"to its relay", lateTo(1), ""}, {"to another", lateTo(2), "fresh"}})
+}
+
+func TestADelayedViewerIsOwedOneFeed(t *testing.T) {
+	r := script{scenario: world("in: eu", "in: eu, deadline: 1500ms", "", "", 0), damage: func(e *events) {
+		for at := 20 * s; at < 21*s; at += 100 * ms {
+			e.send(at, 1, record.Padding, 0)
+		}
+	}}.judge(t)
+	if !r.Delayed.Promises["one_feed"].Broke() || r.Held() {
+		t.Errorf("two relays sent at once, and the verdict is %+v", r.Delayed)
+	}
+}
+
 func TestBytesBetweenRegions(t *testing.T) {
 	for _, tc := range []struct{ home, relay, uplink, backbone, video int }{{0, 2, 0, 0, 1}, {0, 3, 0, 1, 0}, {4, 3, 1, 1, 0}} {
 		b := script{scenario: abroad(""), homes: plan{0: tc.home}, relays: plan{0: tc.relay}}.judge(t).Bytes

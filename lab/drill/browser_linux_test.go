@@ -113,7 +113,7 @@ func TestABrowserJoinsHopsAndOutlivesACutBehindItsLink(t *testing.T) {
 			tally := result.Groups["browser"].Promises[p.String()]
 			switch {
 			case tally.Checked > 0 && !tally.Broke():
-			case excused[p]:
+			case excused[p] && tally.Checked > 0:
 				testkit.Unjudged(t, fmt.Sprintf("%+v, but %v", tally, timing))
 			default:
 				t.Errorf("%+v", tally)

@@ -111,7 +111,7 @@ func TestViewersOutliveAKillAPauseAndACut(t *testing.T) {
 			tally := result.Promises[p.String()]
 			switch {
 			case tally.Checked > 0 && tally.Violations == 0:
-			case (p == check.Fresh || p == check.Failover) && timing.packets.Within(1) > worstLateness:
+			case (p == check.Fresh || p == check.Failover) && timing.excuses(tally, seen):
 				testkit.Unjudged(t, fmt.Sprintf("%+v, but %v", tally, timing))
 			default:
 				t.Errorf("%+v", tally)

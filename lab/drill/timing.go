@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/link"
 )
 
@@ -29,6 +31,7 @@ const (
 // Timing is how well the machine kept up with a run.
 type Timing struct {
 	packets  link.Timing
+	stalls   []check.Span
 	browsers *strain // the worst of any; nil if there were none
 }
 
@@ -50,6 +53,10 @@ func (s *strain) bearable() bool {
 
 func (d *drill) timing() Timing {
 	t := Timing{packets: d.network.Timing()}
+	start := transport.Now().Add(-d.now())
+	for _, s := range d.network.Stalls() {
+		t.stalls = append(t.stalls, check.Span{From: s.From.Sub(start), To: s.To.Sub(start)})
+	}
 	for _, i := range d.inspectors {
 		a, b := cmp.Or(t.browsers, &i.strain), i.strain
 		t.browsers = &strain{max(a.usualWait, b.usualWait), max(a.worstWait, b.worstWait), max(a.blind, b.blind)}

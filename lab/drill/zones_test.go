@@ -57,7 +57,7 @@ func TestViewersOutliveAZoneThatIsKilledPausedOrCutOff(t *testing.T) {
 		t.Run(p.String(), func(t *testing.T) {
 			switch tally := result.Promises[p.String()]; {
 			case tally.Checked > 0 && tally.Violations == 0:
-			case (p == check.Fresh || p == check.Failover || p == check.KeyframeBudget) && timing.packets.Within(1) > worstLateness:
+			case (p == check.Fresh || p == check.Failover || p == check.KeyframeBudget) && timing.excuses(tally, seen):
 				testkit.Unjudged(t, fmt.Sprintf("%+v, but %v", tally, timing))
 			default:
 				t.Errorf("%+v", tally)

@@ -159,8 +159,7 @@ func (p *packet) happen(at units.Instant) {
 		return
 	}
 	p.arrive(p.data)
-	timing := &p.way.network.timing
-	timing[max(0, min(int(transport.Now().Sub(at)/time.Millisecond), len(timing)-1))].Add(1)
+	p.way.network.note(at, transport.Now())
 	packets.Put(p)
 }
 

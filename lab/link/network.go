@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,9 @@ type Network struct {
 	paths   atomic.Uint32
 	flows   atomic.Uint32
 	timing  [len(Timing{})]atomic.Int64
+
+	stalling sync.Mutex
+	stalls   []Stall
 }
 
 // NewNetwork starts a network, which Close ends.
@@ -68,6 +72,31 @@ func (n *Network) Timing() (t Timing) {
 		t[i] = n.timing[i].Load()
 	}
 	return t
+}
+
+// Stall is a time in which the machine held packets up for longer than Timing can tell.
+type Stall struct{ From, To units.Instant }
+
+// note counts a packet by how late it was written.
+func (n *Network) note(due, written units.Instant) {
+	late := max(0, int(written.Sub(due)/time.Millisecond))
+	if n.timing[min(late, len(n.timing)-1)].Add(1); late < len(n.timing)-1 {
+		return
+	}
+	n.stalling.Lock()
+	defer n.stalling.Unlock()
+	if last := len(n.stalls) - 1; last >= 0 && due <= n.stalls[last].To {
+		n.stalls[last] = Stall{min(due, n.stalls[last].From), max(written, n.stalls[last].To)}
+	} else {
+		n.stalls = append(n.stalls, Stall{due, written})
+	}
+}
+
+// Stalls returns those so far.
+func (n *Network) Stalls() []Stall {
+	n.stalling.Lock()
+	defer n.stalling.Unlock()
+	return slices.Clone(n.stalls)
 }
 
 // Within returns a lateness that the given share of packets stayed under.

@@ -62,7 +62,7 @@ func runDelayed(t *testing.T, file string, seed uint64, change func(*scenario.Vi
 	}
 	r := checker.Finish()
 	for _, p := range r.Broken() {
-		if p == check.Fresh || p == check.Decodable || p == check.KeyframeBudget && r.Delayed != nil {
+		if p == check.Fresh || p == check.Decodable || p == check.OneFeed || p == check.SafeRestart || p == check.KeyframeBudget && r.Delayed != nil {
 			t.Errorf("%v: live %+v, delayed %+v", p, r.Promises[p.String()], r.Delayed)
 		}
 	}
@@ -115,7 +115,7 @@ func TestADelayedPictureOutlivesItsRelays(t *testing.T) {
 		for i, v := range s.Viewers {
 			limit := 3 * time.Second
 			if strings.Contains(v.Name, "ship") || v.Group == "aboard" {
-				limit += 5 * 600 * time.Millisecond // round trips: to notice, to start, for the clock, the layer and its keyframe
+				limit = 5 * time.Second // as docs/delayed.md says, for a viewer who is 600 ms away
 			}
 			for _, stop := range seen.all[i] {
 				if v.Deadline != 0 && stop.To > 15*time.Second && stop.Length() > limit {

@@ -89,6 +89,15 @@ func seedsOf(t *testing.T, list string) (seeds []uint64) {
 	return seeds
 }
 
+// missedIn plays a spell in which a viewer is known to be slow to come back. That excuses no wrong picture.
+func missedIn(t *testing.T, seed uint64) []outcome {
+	missed, wrong := newSpell(search.Spell(seed).String()).play()
+	if len(wrong) > 0 {
+		t.Fatalf("a wrong picture on seed %d: %v", seed, wrong)
+	}
+	return missed
+}
+
 // journal/recovery.md says what is wrong in each of these.
 func TestNobodyStaysStuckAfterABadSpell(t *testing.T) {
 	if testing.Short() {
@@ -99,7 +108,7 @@ func TestNobodyStaysStuckAfterABadSpell(t *testing.T) {
 		return
 	}
 	for _, seed := range seedsOf(t, "917,1530,2160,82,3150,92,921,1405,2629,4499,477,4636,1710,185,10242,10319,11590,11987,11597,20572,21072,21207,21299,21322,21563,21751,23328,23989") {
-		missed, _ := newSpell(search.Spell(seed).String()).play()
+		missed := missedIn(t, seed)
 		if i := slices.IndexFunc(missed, func(o outcome) bool { return o.stuck }); i >= 0 {
 			t.Fatalf("spell %d: %v", seed, missed[i])
 		}
@@ -115,7 +124,7 @@ func TestEveryBadSpellIsOverInTime(t *testing.T) {
 		return
 	}
 	for _, seed := range seedsOf(t, "2218,1078,968,1709,166,3997,4561,236,114,1114,52,1168") {
-		if missed, _ := newSpell(search.Spell(seed).String()).play(); len(missed) > 0 {
+		if missed := missedIn(t, seed); len(missed) > 0 {
 			t.Fatalf("spell %d: %v", seed, missed)
 		}
 	}
@@ -131,11 +140,27 @@ func TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether(t *testing.T
 	if missed, wrong := newSpell(text).play(); len(missed)+len(wrong) > 0 {
 		t.Error(missed, wrong)
 	}
-	// One draw would not show that the bug had come back. The spell's other viewer is on a wide link that loses packets.
+	// One draw would not show that the bug had come back. The next test is of the spell's other viewer.
 	for draw := uint64(1); draw <= 40; draw++ {
 		missed, wrong := redrawnSpell(text, draw).play()
-		if len(wrong) > 0 || slices.ContainsFunc(missed, func(o outcome) bool { return o.viewer == "viewa-0" }) {
+		if len(wrong) > 0 || slices.ContainsFunc(missed, func(o outcome) bool { return o.viewer == "viewa-0" || o.stuck }) {
 			t.Errorf("draw %d: %v %v", draw, missed, wrong)
+		}
+	}
+}
+
+// That viewer's link is wide, and loses packets.
+func TestAViewerOnALossyLinkKeepsItsPictureWhenKeyframesComeTogether(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a spell takes seconds under the race detector")
+	}
+	t.Parallel()
+	if testkit.KnownBug(t, `draw \d+: \[viewb-0 was back after [^\]]*\] \[\]`) {
+		return
+	}
+	for draw := range uint64(201) {
+		if missed, wrong := redrawnSpell(search.Spell(31700).String(), draw).play(); len(missed)+len(wrong) > 0 {
+			t.Fatalf("draw %d: %v %v", draw, missed, wrong)
 		}
 	}
 }

@@ -113,6 +113,7 @@ func TestAZoneIsLostWithHalfOfAllSeatsTaken(t *testing.T) {
 	}
 }
 
+// The region is back at 24 s, and the cameras move only after 15 s of calm. That leaves them 16 s.
 func TestCamerasLeaveTheirRegionOnlyWhileItIsDown(t *testing.T) {
 	t.Parallel()
 	place(t, `
@@ -174,7 +175,7 @@ func TestEitherEndOfAMoveMayFail(t *testing.T) {
 			t.Run(fmt.Sprint(fault, " at ", at), func(t *testing.T) {
 				t.Parallel()
 				place(t, fmt.Sprintf(`
-duration: 31s
+duration: 33s
 relay_capacity: 24
 zones: [{name: eu/a}, {name: eu/b}, {name: eu/new, from: 5s}]
 cameras: [{name: cam, count: 6, path: [line], layers: [60kbps]}]
