@@ -6,8 +6,13 @@
 
 **Fix.** `missing.go` believes every skipped or repeated number, until a stream has skipped three with no gap in its timestamps. At a gap, numbers that follow on prove nothing if the picture's number is small enough to come after a keyframe in that gap, and one could have been due.
 
-Doubting every gap would darken each encoder that skips pictures, as most do under load. So where keyframes have come at a regular interval, by count or by time, only a gap at the end of one is doubted.
+Doubting every gap would darken each encoder that skips pictures, as most do under load. At first only a gap at the end of a regular interval was doubted, which missed one loss in sixteen of a keyframe that came out of turn.
+Now any gap is, unless the stream has within 300 pictures left one as long that proved harmless: by its numbers, or by the next keyframe's coming on its count.
 
-**Tests.** `TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone` (3,000 seeds), `TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNone` and `TestACameraThatAlwaysSkipsNumbersIsSoonBelieved`.
+**Tests.** `TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone` (3,000 seeds), `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound`, `TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirstPause` and `TestACameraThatAlwaysSkipsNumbersIsSoonBelieved`.
 
-**Cost, and what is left.** A camera that always skips numbers is dark for up to three keyframe intervals at first. With irregular keyframes, about one skipped picture in sixteen costs the rest of its interval. The loss of the first keyframe that comes out of turn is still missed one time in sixteen: `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound`.
+**Cost, and what is left.** A camera that always skips numbers is dark for up to three keyframe intervals at first. With irregular keyframes, about one skipped picture in sixteen costs the rest of its interval. With regular ones, so does one in sixteen of an encoder's first pauses.
+
+If an encoder skips pictures as a habit, the loss of its first keyframe out of turn is still missed one time in sixteen: `TestTheLossOfAKeyframeOutOfTurnIsFoundThoughItsEncoderSkipsPictures`.
+With one reference and no order count, as x264's `veryfast` and `zerolatency` have, the first picture after a keyframe and the one after `frame_num` wraps have the same header, and the gap is the same.
+So only withholding both would do. By arithmetic that costs a healthy source which skips one picture in five 9% of its pictures at `-g 30`, and a quarter at `-g 60`, all the time.

@@ -38,7 +38,7 @@ func (m *missing) before(codec string, s slice, key bool, step time.Duration, co
 		m.unexplained, m.skipped = m.unexplained+1, true
 		m.habit = m.unexplained >= habitual
 	}
-	if lost = m.keys.hidden(codec, s, key, step, usual, sure) || lost; lost {
+	if lost = m.keys.hidden(codec, s, key, lost, step, usual, sure) || lost; lost {
 		m.sequence.newest, m.keys.begun = slice{}, false
 	}
 	return lost
@@ -69,6 +69,11 @@ type keyIntervals struct {
 	begun             bool    // with a keyframe, and nothing has been lost since
 	since             stretch // the last keyframe, with it
 	shortest, longest stretch
+
+	// An encoder that skips pictures leaves gaps too. This is the longest step of late that is known to have held no keyframe.
+	pause    time.Duration
+	pauseAge int           // in pictures
+	doubted  time.Duration // a step in this interval that is yet to prove one
 }
 
 // stretch is a part of a stream. Some encoders space their keyframes by count, and some by time.
@@ -77,18 +82,21 @@ type stretch struct {
 	lasts    time.Duration
 }
 
-// hidden takes the next picture, after a step that surely has room for so many others.
-func (k *keyIntervals) hidden(codec string, s slice, key bool, step, usual time.Duration, sure int) bool {
+// hidden takes the next picture, after a step that surely has room for so many others. Its numbers may have shown a loss already.
+func (k *keyIntervals) hidden(codec string, s slice, key, lost bool, step, usual time.Duration, sure int) bool {
 	// Encoders often skip the picture after a keyframe, and put no other keyframe so near. One that has sent none for long has no interval.
 	const nearest, farthest = 5, 600
 	k.since.lasts += max(step, 0)
 	was := k.since
+	if k.pauseAge++; key && was.pictures == k.shortest.pictures { // none was missing after all
+		k.paused(k.doubted)
+	}
 	if k.since.pictures++; key {
 		if k.begun && sure == 0 {
 			k.shortest = stretch{min(cmp.Or(k.shortest.pictures, was.pictures), was.pictures), min(cmp.Or(k.shortest.lasts, was.lasts), was.lasts)}
 			k.longest.lasts = max(k.longest.lasts, was.lasts)
 		}
-		k.begun, k.since = true, stretch{pictures: 1}
+		k.begun, k.since, k.doubted = true, stretch{pictures: 1}, 0
 		return false
 	}
 	if usual <= 0 {
@@ -102,9 +110,31 @@ func (k *keyIntervals) hidden(codec string, s slice, key bool, step, usual time.
 		return 0 < s.number && s.number <= room
 	}
 	room := int((step+usual*7/10)/usual) - 1 // since uneven timestamps can narrow a gap
+	if !follows(room) {
+		if !lost {
+			k.paused(step)
+		}
+		return false
+	}
+	k.doubted = max(k.doubted, step)
 	if k.shortest.pictures > 0 && (was.pictures+room > k.shortest.pictures || was.lasts > k.shortest.lasts+usual/2) {
-		return follows(room)
+		return true
+	}
+	// Any encoder may send one out of turn. Until an interval has shown how uneven the timestamps are, only a sure gap counts.
+	if was.pictures+room > nearest && step > max(k.pause+usual/4, usual*3/2) && (sure > 0 || k.shortest.pictures > 0) {
+		return true
 	}
 	irregular := k.shortest.pictures == 0 && was.pictures < farthest || k.longest.lasts > k.shortest.lasts*3/2
 	return irregular && was.pictures+sure > nearest && follows(sure)
+}
+
+// paused takes a step that held no keyframe. The longest is kept until none like it has come for a while.
+func (k *keyIntervals) paused(step time.Duration) {
+	const kept = 300
+	if k.pauseAge > kept {
+		k.pause = 0
+	}
+	if step >= k.pause*7/8 {
+		k.pause, k.pauseAge = max(k.pause, step), 0
+	}
 }

@@ -65,11 +65,16 @@ func TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone(t *testing.T)
 	}
 }
 
-func TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNone(t *testing.T) {
+// Its first pause may cost the rest of an interval, if the numbers wrap just there: a lost keyframe looks the same.
+func TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirstPause(t *testing.T) {
 	for _, codec := range []string{"h264", "hevc"} {
 		for skipped := 1; skipped < 55; skipped++ {
 			stamp := func(n int) time.Duration { return time.Duration(n+max(0, n-skipped)/60) * frameTime }
-			if found := lossesFound(codec, 60, 400, stamp, func(int) bool { return false }); found != nil {
+			var want []int
+			if codec == "h264" && skipped > 1 && skipped%16 == 1 {
+				want = []int{60 + skipped}
+			}
+			if found := lossesFound(codec, 60, 1200, stamp, func(int) bool { return false }); !slices.Equal(found, want) {
 				t.Errorf("%s with a pause before picture %d of each interval: losses are found before %v", codec, skipped, found)
 			}
 		}
@@ -85,16 +90,43 @@ func TestACameraThatAlwaysSkipsNumbersIsSoonBelieved(t *testing.T) {
 	}
 }
 
-// Its numbers and its timestamps are those of an encoder that has skipped a picture.
+// keyframeOutOfTurnIsFound loses one, and so many pictures after it, so far into the fourth interval of 60.
+func keyframeOutOfTurnIsFound(codec string, into, after int, stamp func(n int) time.Duration) bool {
+	var m missing
+	key := 3*60 + into
+	for n := range key {
+		m.before(codec, numberedSlice(codec, n%60), n%60 == 0, stamp(n)-stamp(n-1), false)
+	}
+	return m.before(codec, numberedSlice(codec, after+1), false, stamp(key+after+1)-stamp(key-1), false)
+}
+
 func TestTheLossOfAKeyframeThatCameOutOfTurnIsFound(t *testing.T) {
-	if testkit.KnownBug(t, `passes for whole`) {
+	for _, codec := range []string{"h264", "hevc"} {
+		for into := 5; into < 60; into++ {
+			for _, after := range []int{0, 1, 11} {
+				uneven := func(n int) time.Duration {
+					return time.Duration(n)*frameTime + time.Duration(rand.New(rand.NewPCG(uint64(n), uint64(after))).IntN(10))*time.Millisecond
+				}
+				if !keyframeOutOfTurnIsFound(codec, into, after, uneven) {
+					t.Errorf("%s loses a keyframe at picture %d, and %d more: the next passes for whole", codec, into, after)
+				}
+			}
+		}
+	}
+}
+
+// Where the numbers wrap, they and the timestamps are just those of one more skipped picture.
+func TestTheLossOfAKeyframeOutOfTurnIsFoundThoughItsEncoderSkipsPictures(t *testing.T) {
+	if testkit.KnownBug(t, `passes for whole at \[17 33 49\]\n`) {
 		return
 	}
-	var m missing
-	for n := range 2*60 + 17 {
-		m.before("h264", numberedSlice("h264", n%60), n%60 == 0, frameTime, false)
+	var missed []int
+	for into := 5; into < 59; into++ {
+		if !keyframeOutOfTurnIsFound("h264", into, 0, func(n int) time.Duration { return time.Duration(n+(n+56)/60) * frameTime }) {
+			missed = append(missed, into)
+		}
 	}
-	if !m.before("h264", numberedSlice("h264", 1), false, 2*frameTime, false) {
-		t.Error("the picture after it passes for whole")
+	if missed != nil {
+		t.Errorf("the picture after it passes for whole at %v", missed)
 	}
 }
