@@ -10,5 +10,4 @@
 
 **Test.** `TestParameterSetsThatCameWhileAnEncoderWaitedAreUsed`.
 
-**Still open.** If the new sets are lost on the way, the old ones are used: `TestAKeyframeIsNotGivenParameterSetsWhoseSuccessorsWereLost`.
-Forgetting the sets at each loss would darken such an encoder for good at its first. A slice's header does not tell the size. What is left to try is reading the first keyframe after a loss to its last macroblock.
+New sets that are lost on the way are [another bug](parameter-sets-that-were-lost.md).

@@ -8,7 +8,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/avc"
+	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
 
 // opening is what a stream's first packet says of the source's encoder.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
-	"github.com/steadycast/steadycast/internal/camera/intact/avc"
+	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
 
 // shape is what is known of a stream before it is decoded.

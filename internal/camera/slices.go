@@ -9,7 +9,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/avc"
+	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
 
 // slice is what the header of a picture's first slice says of its place in the stream.

@@ -10,7 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/avc"
+	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 	"github.com/steadycast/steadycast/internal/protocol/sei"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/pion/rtp"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/avc"
 	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
 
 // UDP, TCP and SRT do not say what they carry, so that is told from their first bytes.

@@ -7,10 +7,10 @@ package intact
 import (
 	"errors"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/avc"
-	"github.com/steadycast/steadycast/internal/camera/intact/entropy"
 	"github.com/steadycast/steadycast/internal/camera/intact/hevc"
 	"github.com/steadycast/steadycast/internal/camera/intact/mjpeg"
+	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
+	"github.com/steadycast/steadycast/internal/protocol/codec/entropy"
 )
 
 // Verdict is what a picture's bits show.

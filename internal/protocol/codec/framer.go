@@ -41,6 +41,7 @@ type Framer struct {
 	preamble       [][]byte
 	sps, pps       []byte
 	hasSPS, hasPPS bool // in this access unit
+	oldSPS, oldPPS bool // packets have gone missing since it came
 	pieces         []Piece
 	first          [1]Piece // where they start out, since most packets make one
 }
@@ -56,7 +57,10 @@ const (
 )
 
 // Break says that packets are missing here.
-func (f *Framer) Break() { f.state, f.whole, f.marked = adrift, false, Piece{} }
+func (f *Framer) Break() {
+	f.state, f.whole, f.marked = adrift, false, Piece{}
+	f.oldSPS, f.oldPPS = len(f.sps) > 0, len(f.pps) > 0
+}
 
 // Resume says that the next payload starts the frame after the one stamped t.
 func (f *Framer) Resume(t media.Timestamp) {
@@ -116,10 +120,10 @@ func (f *Framer) pushVP8(t media.Timestamp, payload []byte) {
 func (f *Framer) pushH264(t media.Timestamp, payload []byte) {
 	c := inspectH264(payload)
 	if c.sps != nil {
-		f.sps = append(f.sps[:0], c.sps...)
+		f.sps, f.oldSPS = append(f.sps[:0], c.sps...), false
 	}
 	if c.pps != nil {
-		f.pps = append(f.pps[:0], c.pps...)
+		f.pps, f.oldPPS = append(f.pps[:0], c.pps...), false
 	}
 	f.marksSlices = f.marksSlices || f.state == between && t == f.ended && c.slice && !c.top
 	boundary := f.state == between || f.state != adrift && t != f.current.Timestamp

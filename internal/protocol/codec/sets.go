@@ -16,3 +16,9 @@ func (f *Framer) Discard(payload []byte) {
 	f.Push(media.H264, f.current.Timestamp, false, payload)
 	f.Break()
 }
+
+// LentOldSets reports whether the keyframe that has just begun was given an SPS or a PPS from before a Break.
+func (f *Framer) LentOldSets() bool { return f.oldSPS || f.oldPPS }
+
+// TrustSets says that those have proved to be the stream's still.
+func (f *Framer) TrustSets() { f.oldSPS, f.oldPPS = false, false }

@@ -144,7 +144,7 @@ func (s *Session) restamp(now, arrived units.Instant, st *stream, p *codec.Piece
 		x.withheld = hidden > usualEncoding || age > media.Deadline && age-hidden <= media.Deadline ||
 			x.timebase.last.Sub(f.read(arrived)) > time.Millisecond
 	}
-	if p.Timestamp = x.timebase.last; p.Keyframe {
+	if p.Timestamp = x.timebase.last; p.Keyframe && p.Last {
 		x.wanted = 0
 	}
 	x.meter.Add(now, p.Timestamp, units.Bytes(len(p.Payload)), p.Keyframe)

@@ -32,6 +32,7 @@ type stream struct {
 	parity parity.Decoder
 	framer codec.Framer
 	sets   parameterSets
+	lent   lentSets
 	splice splice
 	broken bool // something was dropped that the track needed
 
@@ -203,7 +204,12 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 func (s *Session) frame(now units.Instant, st *stream, p *reorder.Packet, payload []byte, marker bool) {
 	if len(payload) <= maxPayload {
 		for _, piece := range st.framer.Push(p.Codec, p.Timestamp, marker, payload) {
-			s.write(now, p.Arrived, st, piece)
+			if p.Codec != media.H264 || st.lent.admits(now, &st.framer, piece) {
+				s.write(now, p.Arrived, st, piece)
+			} else {
+				s.Counts.Undecodable++
+				st.splice.joined, st.broken = false, true
+			}
 		}
 		return
 	}

@@ -15,7 +15,7 @@ var (
 	tooLarge = fmt.Sprintf("its packets carry over %d bytes of video, which fit no ordinary link; set its MTU to 1200", maxStockPayload)
 	// Packets that are larger than a relay reads are never seen here, and a keyframe is then lost with them.
 	noKeyframes = fmt.Sprintf("no usable keyframe has come from it for %v, though one is needed; turn off intra-refresh, "+
-		"set its keyframe interval to 1 s and its MTU to 1200, and keep its keyframes under %d bytes", keyframePatience, media.MaxFrameSize)
+		"send an SPS and PPS with each keyframe, set its keyframe interval to 1 s and its MTU to 1200, and keep its keyframes under %d bytes", keyframePatience, media.MaxFrameSize)
 )
 
 // Unfit returns what a stock encoder must do otherwise for its video to be shown, if anything.

@@ -1,6 +1,6 @@
 package hevc
 
-import "github.com/steadycast/steadycast/internal/camera/intact/entropy"
+import "github.com/steadycast/steadycast/internal/protocol/codec/entropy"
 
 // Where each syntax element's contexts begin.
 const (

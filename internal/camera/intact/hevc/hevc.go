@@ -7,7 +7,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/entropy"
+	"github.com/steadycast/steadycast/internal/protocol/codec/entropy"
 )
 
 type cabac = entropy.CABAC

@@ -3,7 +3,7 @@ package hevc
 import (
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/entropy"
+	"github.com/steadycast/steadycast/internal/protocol/codec/entropy"
 )
 
 // mediacommon reads only the start of a PPS, and refuses an SPS with long-term pictures or sub-layers, which cameras use.

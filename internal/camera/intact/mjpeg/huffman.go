@@ -3,7 +3,7 @@ package mjpeg
 import (
 	"encoding/binary"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/entropy"
+	"github.com/steadycast/steadycast/internal/protocol/codec/entropy"
 )
 
 // table decodes a Huffman code (annex C). Words are compared as 16 bits, with whatever follows them.

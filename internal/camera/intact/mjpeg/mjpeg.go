@@ -11,7 +11,7 @@ import (
 	"image/jpeg"
 	"slices"
 
-	"github.com/steadycast/steadycast/internal/camera/intact/entropy"
+	"github.com/steadycast/steadycast/internal/protocol/codec/entropy"
 )
 
 // Markers, from table B.1.

@@ -1,6 +1,6 @@
 package avc
 
-import "github.com/steadycast/steadycast/internal/camera/intact/entropy"
+import "github.com/steadycast/steadycast/internal/protocol/codec/entropy"
 
 // contexts are those of one colour plane, by ctxIdx. In 4:4:4 the standard numbers those of Cb and Cr apart, and they begin as luma's do.
 // The last four are its 1012 to 1015, which begin as those of a smaller block do.

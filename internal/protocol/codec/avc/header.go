@@ -1,6 +1,6 @@
 package avc
 
-import "github.com/steadycast/steadycast/internal/camera/intact/entropy"
+import "github.com/steadycast/steadycast/internal/protocol/codec/entropy"
 
 // Values of slice_type, modulo 5.
 const (
