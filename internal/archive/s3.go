@@ -52,7 +52,7 @@ func OpenS3(address string) (*S3, error) {
 	s.bucket, s.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
 	// plain-http spares a store its certificate; there is no measured gain. It is off because whoever has the address
 	// then gets the video, and can confirm it falsely. Turn it on in a network that you trust. See journal/a-whole-recording.md.
-	region, plain := cmp.Or(options.Get("region"), os.Getenv("AWS_REGION")), options.Get("plain-http") == "true"
+	region, plain := cmp.Or(options.Get("region"), s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION")), options.Get("plain-http") == "true"
 	options.Del("region")
 	options.Del("plain-http")
 	switch {
@@ -101,6 +101,9 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 			},
 		}},
 	})
+	if err == nil { // or the library calls another of AWS's hosts than the URL has
+		s.client.SetS3EnableDualstack(strings.Contains(s.host, ".dualstack."))
+	}
 	return err
 }
 
