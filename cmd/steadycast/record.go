@@ -18,8 +18,8 @@ import (
 // only the operator has a disk and a store. Give them wherever video is evidence. See journal/a-whole-recording.md.
 type recordFlags struct {
 	Record     string        `placeholder:"DIR" help:"Keep the source's own video there, late frames too, in MP4 pieces."`
-	Store      string        `placeholder:"URL" help:"Upload the pieces to https://HOST/BUCKET in the uplink's spare room, with $$AWS_ACCESS_KEY_ID and $$AWS_SECRET_ACCESS_KEY. Those that it has confirmed are deleted from DIR when its disk is short of room."`
-	RecordKeep time.Duration `placeholder:"TIME" help:"Delete pieces from DIR at this age, such as 720h, even if no store has them."`
+	Store      string        `placeholder:"URL" help:"Upload the pieces to https://HOST/BUCKET in the uplink's spare room, with $$AWS_ACCESS_KEY_ID and $$AWS_SECRET_ACCESS_KEY. Those that it has given back are deleted from DIR when its disk is short of room."`
+	RecordKeep time.Duration `placeholder:"TIME" help:"Delete pieces from DIR at this age, such as 720h. With --store, each waits until it has been read back from there."`
 }
 
 func (f recordFlags) config(log *slog.Logger) (c archiver.Config, err error) {

@@ -19,6 +19,7 @@ type layers struct {
 	thin          thinning
 	enlarged      buffers
 	recorded      time.Time     // the capture of the last picture that was
+	recordedAt    time.Time     // when that was
 	waited        time.Duration // lately, for the recorded layer's encoder
 	life          context.Context
 	stop          context.CancelFunc
@@ -101,6 +102,10 @@ func (l *layers) offer(p picture, width, height int, live bool) {
 // It waits for only three quarters of the video's own time, so that even a slow encoder lets the source catch up.
 func (l *layers) record(e *encoder, p picture) bool {
 	began := time.Now()
+	if began.Sub(l.recordedAt) > sourcePatience { // the recorder may have finished its file
+		e.keyframeWanted.Store(true)
+	}
+	l.recordedAt = began
 	taken := e.offerWithin(p, longestWait-l.waited)
 	l.recorded, l.waited = p.captured, max(0, l.waited+time.Since(began)-l.thin.interval*3/4)
 	return taken

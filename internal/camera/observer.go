@@ -41,6 +41,8 @@ type Picture struct {
 	Damaged, Late bool
 	// Malformed says that it is Damaged by what its own bits show, or those of one that it is built on.
 	Malformed bool
+	// Bare says that its connection gives no units.
+	Bare bool
 	// I420 is the picture at the top layer's size, as ffmpeg's Filter made it. It lasts only for the call.
 	Filter        string
 	I420          []byte
@@ -81,6 +83,7 @@ func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers
 	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, Filter: fit(d.source.ladder.top()), I420: p.pixels.i420, Width: d.width, Height: d.height}
 	shown.Malformed = p.damaged && (d.doubts(partMissing) || d.doubts(decodingFailed))
+	shown.Bare = d.source.units == nil
 	if shown.Interlaced = p.interlaced; dated {
 		shown.Captured, shown.Telemetry = p.captured, p.telemetry
 	}

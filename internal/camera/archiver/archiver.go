@@ -72,7 +72,7 @@ type Archiver struct {
 	dropped    int
 	connection int
 	keys       map[int]string // the IDs of the connections' stream keys
-	ownAt      time.Time      // when the source last gave video of its own
+	own        bool           // the source gives video of its own
 	unkept     int            // frames that came, and that no file could be made of
 	unencoded  int            // pictures that came with no such video, and no layer to keep instead
 }
@@ -130,7 +130,7 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 	if id.Connection != a.connection {
 		next.after = archive.Source
 	}
-	a.connection, a.ownAt = id.Connection, u.Arrived
+	a.connection, a.own = id.Connection, true
 	a.enqueue(next)
 }
 
@@ -142,7 +142,10 @@ func (a *Archiver) Picture(p camera.Picture) {
 		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true})
 	}
 	a.malformed = p.Malformed
-	if a.Codec != client.H264 && p.ID.Connection > a.connection && time.Since(a.ownAt) > idle {
+	if !p.Bare || p.ID.Connection < a.connection {
+		return
+	}
+	if a.own = false; a.Codec != client.H264 {
 		a.unencoded++
 		a.complain.Do(func() { a.Log.Error("nothing is being recorded", "because", ErrNeedsH264) })
 	}
@@ -151,7 +154,7 @@ func (a *Archiver) Picture(p camera.Picture) {
 func (a *Archiver) lacksUnits() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return time.Since(a.ownAt) > idle
+	return !a.own
 }
 
 // Wants reports whether a layer is recorded: the top one is, if the source has no video of its own that can be.
@@ -164,7 +167,8 @@ func (a *Archiver) Frame(f client.Frame) {
 	if a.Wants(f.Layer) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), NoDTS: true, Key: f.Keyframe, Arrived: f.Captured}
+		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), NoDTS: true, Key: f.Keyframe, Arrived: time.Now()}
+		u.Held = u.Arrived.Sub(f.Captured)
 		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true, telemetry: f.Telemetry})
 	}
 }
@@ -192,7 +196,7 @@ func (a *Archiver) enqueue(u unit) {
 		u.epoch = now.Round(0).Add(-now.Sub(a.began))
 		now = now.Round(0)
 	}
-	u.arrived = u.Arrived.Sub(a.began)
+	u.arrived = u.Arrived.Sub(a.began) - u.Held
 	a.queue, a.queued = append(a.queue, u), a.queued+size
 	a.inAll.Add(int64(size))
 	if n := len(a.queue) - locateAfter; n >= 0 {

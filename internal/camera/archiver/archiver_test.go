@@ -175,7 +175,7 @@ func TestWhatCannotBeKeptIsInTheLogAndFailsTheRun(t *testing.T) {
 		}
 	}
 	a := testkit.Must(Start(Config{Dir: t.TempDir(), Camera: name, Codec: client.VP8, Log: slog.New(slog.DiscardHandler)}))
-	if a.Picture(camera.Picture{ID: camera.SourceID{Connection: 1}}); a.Close() == nil {
+	if a.Picture(camera.Picture{ID: camera.SourceID{Connection: 1}, Bare: true}); a.Close() == nil {
 		t.Error("a source with no video of its own, and no layer to keep, ends well")
 	}
 }

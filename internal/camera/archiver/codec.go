@@ -2,8 +2,6 @@ package archiver
 
 import (
 	"bytes"
-	"encoding/binary"
-	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -26,45 +24,14 @@ func nalUnits(data []byte) (units [][]byte) {
 	return units
 }
 
-// obu is one of AV1's units (§5.3).
-type obu struct {
-	kind           av1.OBUType
-	whole, payload []byte // the first has its size
-}
-
-// obus leaves out temporal delimiters, as MP4 does. It returns none if any is malformed.
-func obus(data []byte) (units []obu) {
-	const extended, sized = 0b100, 0b10
-	for len(data) > 0 {
-		head := 1 + int(data[0]&extended)/extended
-		if len(data) < head {
-			return nil
-		}
-		if data[0]&sized == 0 { // it is the last
-			data = slices.Concat(binary.AppendUvarint(slices.Clone(data[:head]), uint64(len(data)-head)), data[head:])
-			data[0] |= sized
-		}
-		size, n := binary.Uvarint(data[head:])
-		if n <= 0 || size > uint64(len(data)-head-n) {
-			return nil
-		}
-		end := head + n + int(size)
-		if kind := av1.OBUType(data[0] >> 3 & 0xf); kind != av1.OBUTypeTemporalDelimiter {
-			units = append(units, obu{kind, data[:end], data[head+n : end]})
-		}
-		data = data[end:]
-	}
-	return units
-}
-
 // sample returns a unit as MP4 frames it, or nothing if it is malformed. Parameter sets stay in, since a header has room for only one of each.
 func sample(u ingest.Unit) (data []byte) {
 	switch u.Codec {
 	case ingest.H264, ingest.H265:
 		data, _ = h264.AVCC(nalUnits(u.Data)).Marshal()
 	case ingest.AV1:
-		for _, unit := range obus(u.Data) {
-			data = append(data, unit.whole...)
+		for _, unit := range ingest.OBUs(u.Data) {
+			data = append(data, unit.Whole...)
 		}
 	default:
 		data = u.Data
@@ -110,11 +77,11 @@ func parametersOf(u ingest.Unit) (parameters, bool) {
 		}
 		return newParameters(c, sps.Width(), sps.Height())
 	case ingest.AV1:
-		for _, unit := range obus(u.Data) {
-			if unit.kind != av1.OBUTypeSequenceHeader {
+		for _, unit := range ingest.OBUs(u.Data) {
+			if unit.Kind != av1.OBUTypeSequenceHeader {
 				continue
 			}
-			h, bare := av1.SequenceHeader{}, append([]byte{byte(unit.kind) << 3}, unit.payload...)
+			h, bare := av1.SequenceHeader{}, append([]byte{byte(unit.Kind) << 3}, unit.Payload...)
 			if h.Unmarshal(bare) != nil {
 				return rawAV1(unit)
 			}

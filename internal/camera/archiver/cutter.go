@@ -17,6 +17,8 @@ const (
 	pieceBytes, mostBytes   = 16 << 20, 64 << 20
 	// idle is how long a source may be silent before its piece is finished, and so can be uploaded.
 	idle = 4 * time.Second
+	// longestStall takes its place while the connection lasts, since what comes next may be built on that piece's frames.
+	longestStall = mostLength - pieceLength - idle
 	// A source's clock may be so slow or so fast, and be taken to drift, as it is for a live picture.
 	slowClock, fastClock = 0.0012, 0.0025
 )
@@ -24,7 +26,7 @@ const (
 // unit is a picture, with all that is needed to date it.
 type unit struct {
 	ingest.Unit
-	arrived   time.Duration // by a clock that is never set
+	arrived   time.Duration // by a clock that is never set, and before it was Held
 	epoch     time.Time     // what the wall clock now says that the zero of that was
 	basis     string        // unless it says when it was Captured
 	reencoded bool
@@ -68,7 +70,8 @@ type cutter struct {
 	overtaken time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
 	offset    time.Duration
 
-	arrived time.Duration // the last
+	arrived time.Duration   // when the last was handed to us
+	ended   <-chan struct{} // its connection's
 	out     []write
 }
 
@@ -124,7 +127,8 @@ func (c *cutter) add(u unit) {
 	if d.settling = d.settling || c.closed == nil || c.offset-d.quickest > archive.MaxOverlap; d.settling {
 		c.offset = d.quickest
 	}
-	if c.arrived = u.arrived; u.PTS > c.newest {
+	d.predicted = d.predicted || !key
+	if c.arrived, c.ended = u.arrived+u.Held, u.Ended; u.PTS > c.newest {
 		c.overtaken, c.newest = c.newest, u.PTS
 	}
 }
@@ -255,11 +259,23 @@ func (c *cutter) finish() {
 	}
 }
 
+// patience returns how long the open piece waits for another frame.
+func (c *cutter) patience() time.Duration {
+	select {
+	case <-c.ended:
+	default:
+		if c.ended != nil && (c.open.predicted || c.closed != nil && c.closed.predicted) {
+			return longestStall
+		}
+	}
+	return idle
+}
+
 // flush returns what is to be written. A frame is left for the next flush if B-frames may follow it, but only once.
 func (c *cutter) flush(now time.Duration) (out []write) {
 	switch d := c.open; {
 	case d == nil:
-	case now-c.arrived > idle:
+	case now-c.arrived > c.patience():
 		c.finish()
 	case d.settled() < d.waited:
 		c.emit(len(d.pending), false)

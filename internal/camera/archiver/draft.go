@@ -33,6 +33,7 @@ type draft struct {
 	step    time.Duration // the usual one between frames
 
 	quickest, slowest time.Duration // of its frames' arrivals, less their timestamps
+	predicted         bool          // some of its frames are no keyframes
 	damaged           bool
 	sound             time.Duration // until when it is not
 	mended            time.Duration // from when a refresh has made it whole again, or 0

@@ -8,6 +8,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // These read only as much of a codec's header as MP4 repeats, for streams whose headers the library refuses or does not know.
@@ -96,8 +97,8 @@ func rawH265(vps, sps, pps []byte) (parameters, bool) {
 }
 
 // rawAV1 follows AV1 §5.5, and §2.3 of its binding to ISO media files.
-func rawAV1(header obu) (parameters, bool) {
-	f := fields{data: header.payload}
+func rawAV1(header ingest.OBU) (parameters, bool) {
+	f := fields{data: header.Payload}
 	profile, _, reduced := f.fixed(3), f.flag(), f.flag()
 	var level, tier int
 	if reduced {
@@ -118,7 +119,7 @@ func rawAV1(header obu) (parameters, bool) {
 		f.skipIf(orderHints, 3)
 	}
 	f.fixed(3)
-	config := append([]byte{0x81, byte(profile<<5 | level), byte(tier<<7 | f.colour(profile)), 0}, header.whole...)
+	config := append([]byte{0x81, byte(profile<<5 | level), byte(tier<<7 | f.colour(profile)), 0}, header.Whole...)
 	return rawParameters("av01", width, height, "av1C", config), !f.short
 }
 

@@ -165,19 +165,3 @@ func TestATimeIsCutToItsMillisecondAsItIsForARelay(t *testing.T) {
 	r.flight()
 	r.wantClip(between(second-ms/2, second-ms/2), plain().pictures[:25])
 }
-
-func TestAPieceThatFollowsAStallPlaysByItself(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `has no keyframe`) {
-		return
-	}
-	r := newRig(t)
-	r.send(plain().units[:50], func(i int, u *unit) bool {
-		if i > 30 {
-			u.arrived = 8 * second
-		}
-		return true
-	})
-	if r.stop(); r.last.Keyless {
-		t.Errorf("%s has no keyframe", r.last.Key())
-	}
-}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
@@ -93,8 +92,7 @@ func (t *track) read(data []byte) content {
 		c.key = len(header) > 0 && header[0]>>6 == 0
 		return c
 	case AV1:
-		var units av1.Bitstream
-		whole.key = units.Unmarshal(data) == nil && av1.IsRandomAccess2(units)
+		whole.key = isAV1Keyframe(data)
 	case VP8:
 		whole.key = whole.picture && data[0]&1 == 0 // RFC 6386 §9.1
 	case VP9:

@@ -33,6 +33,10 @@ type Unit struct {
 	// Arrived is when it was known to be complete. In a stream whose pictures end Unmarked, that is only as the next begins.
 	Arrived  time.Time
 	Unmarked bool
+	// Held is how long it had then waited at our end of the link, which is SRT's latency.
+	Held time.Duration
+	// Ended is closed once its connection has.
+	Ended <-chan struct{}
 	// Captured is when the source's reports say that it was taken. It is zero unless that clock is Synchronised.
 	Captured time.Time
 	// Telemetry is the Config's. What goes with this picture may come a moment after it.
@@ -153,6 +157,7 @@ func (s *Stream) silent() bool {
 
 func (s *Stream) emit(u Unit) {
 	u.Arrived, u.Telemetry = time.Now(), s.config.Telemetry
+	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
 	s.lastAt.Store(new(u.Arrived))
 	if heard := s.Link.Heard(); s.config.Synchronised && !heard.Report.Arrived.IsZero() && !heard.Report.FromTheFuture() {

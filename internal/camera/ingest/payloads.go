@@ -11,7 +11,6 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpmjpeg"
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpvp8"
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpvp9"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
 	"github.com/pion/rtp"
 )
 
@@ -37,10 +36,7 @@ func payloadOf(f format.Format) (payload, error) {
 		d, err := f.CreateDecoder()
 		return payload{AV1, nil, patiently(func(p *rtp.Packet) ([]byte, error) {
 			units, err := d.Decode(p)
-			if err != nil {
-				return nil, err
-			}
-			return av1.Bitstream(units).Marshal()
+			return joinOBUs(units), err
 		}, rtpav1.ErrMorePacketsNeeded)}, err
 	case *format.VP8:
 		d, err := f.CreateDecoder()

@@ -217,3 +217,14 @@ func TestASharedSRTPortHasTheUsualLatencyUnlessItsCallerNamesOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAUnitSaysHowLongSRTHeldItAndWhenItsConnectionEnds(t *testing.T) {
+	s, drone := srtPair(t, freeAddress(), "", "?latency=500000")
+	flyAndClose(t, drone)
+	u := testkit.Must(s.Read())
+	if u.Held != 500*ms {
+		t.Errorf("it was held for %v", u.Held)
+	}
+	s.Close(nil)
+	<-u.Ended
+}
