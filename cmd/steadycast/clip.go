@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera/recording"
 	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
@@ -29,7 +30,14 @@ type clipCommand struct {
 	Take  string        `help:"Which of several recordings that claim the time. Without it, each gets a file."`
 	Save  string        `placeholder:"FILE" help:"Without it, the file is named for the camera and its UTC time."`
 
-	saved []string
+	saved  []string
+	passed []passedOver
+}
+
+// passedOver is a time that was asked for, before a file's first frame.
+type passedOver struct {
+	archive.Period
+	take string
 }
 
 func (c *clipCommand) Run(ctx context.Context) error {
@@ -37,10 +45,27 @@ func (c *clipCommand) Run(ctx context.Context) error {
 	if r.To.Before(r.From) {
 		return badInput(errors.New("the clip would end before it begins"))
 	}
-	if err := c.saveParts(ctx, r); err != nil {
-		return err
+	failed := c.saveParts(ctx, r)
+	if len(c.saved) == 0 {
+		return failed
 	}
-	return c.Shelf.tellOfHoles(ctx, r)
+	err := c.Shelf.list(ctx, r.From, r.To, func(l archive.Listing) error {
+		failed = errors.Join(failed, c.unsaved(l))
+		return printHoles(l)
+	})
+	return cmp.Or(failed, err)
+}
+
+// unsaved fails if a list has video where the files have none.
+func (c *clipCommand) unsaved(l archive.Listing) (err error) {
+	for _, p := range c.passed {
+		for _, when := range l.Sound(p.Period, p.take) {
+			if when.To.Sub(when.From.Time) > archive.MaxOverlap {
+				err = errors.Join(err, fmt.Errorf("the time from %s to %s is recorded, but is in no file: the keyframe that it needs is missing or too far back", when.From, when.To))
+			}
+		}
+	}
+	return err
 }
 
 // saveParts makes as many files as it takes.
@@ -56,9 +81,12 @@ func (c *clipCommand) saveParts(ctx context.Context, r archive.Request) error {
 				return err
 			}
 			c.saved, next = append(c.saved, name), label.Next.Time
+			c.passed = append(c.passed, passedOver{archive.Period{From: archive.Time{Time: r.From}, To: label.Start}, r.Take})
 			fmt.Fprintf(os.Stderr, "%s is from %s to %s, timed by %s.\n", name, label.Start, label.End, timedBy(label.Basis))
-			fmt.Printf("%s  %s\n", label.SHA256, name)
-			return saveReadings(name, readingsIn(name))
+			if err := errors.Join(printChecksum(label.SHA256, name), saveReadings(name, readingsIn(name))); err != nil {
+				return exitError{1, err} // which no other relay can mend
+			}
+			return nil
 		})
 		if no, ok := errors.AsType[*archive.Refusal](err); ok && r.Take == "" && len(no.Takes) > 0 {
 			var each []error
@@ -74,11 +102,22 @@ func (c *clipCommand) saveParts(ctx context.Context, r archive.Request) error {
 	return nil
 }
 
-func (s shelf) tellOfHoles(ctx context.Context, r archive.Request) error {
-	return s.list(ctx, r.From, r.To, func(l archive.Listing) error {
-		l.Spans = nil
-		return printListing(os.Stderr, l)
-	})
+func printHoles(l archive.Listing) error {
+	l.Spans = nil
+	return printListing(os.Stderr, l)
+}
+
+// printChecksum writes a line as sha256sum does. If that goes to a file, it is as safe as the one that it is of.
+func printChecksum(sum, name string) error {
+	mark := ""
+	if strings.ContainsAny(name, "\\\n") {
+		mark, name = `\`, strings.NewReplacer(`\`, `\\`, "\n", `\n`).Replace(name)
+	}
+	_, err := fmt.Printf("%s%s  %s\n", mark, sum, name)
+	if err = cmp.Or(err, recording.Sync(os.Stdout)); err != nil {
+		return fmt.Errorf("%s is saved, but its checksum, %s, is not: %w", name, sum, err)
+	}
+	return nil
 }
 
 // checkFree refuses a name that is taken.
@@ -162,9 +201,6 @@ func (c *frameCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "%s is of %s, timed by %s.\n", name, label.Frame, timedBy(label.Basis))
-	fmt.Printf("%s  %s\n", sum, name)
-	if err := saveReadings(name, readingAt(readingsIn(clip), label.Frame.Sub(label.Start.Time))); err != nil {
-		return err
-	}
-	return c.Shelf.tellOfHoles(ctx, r)
+	return errors.Join(printChecksum(sum, name), saveReadings(name, readingAt(readingsIn(clip), label.Frame.Sub(label.Start.Time))),
+		c.Shelf.list(ctx, r.From, r.To, printHoles))
 }

@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"slices"
 	"time"
@@ -67,7 +66,7 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 		return p.Cut(ctx, s)
 	}
 	if first < 0 {
-		return nil, &Refusal{Status: http.StatusConflict, Why: "that time is recorded, but the keyframe that it needs is missing or too far back; ask for a later time too"}
+		return nil, errNoKeyframe
 	}
 	frames, shown, end := trim(frames[first:], since, until, last.End().Sub(origin))
 	at := func(d time.Duration) Time { return Time{origin.Add(d).Truncate(time.Millisecond)} }
@@ -118,7 +117,7 @@ func (p *Plan) holes(start, recorded time.Time) int {
 	}
 	l := account(p.near, from, to)
 	count := len(l.Holes) + len(l.Unknown)
-	if start.Sub(recorded) > MaxOverlap {
+	if p.unshown || start.Sub(recorded) > MaxOverlap {
 		count++
 	}
 	return count
@@ -150,7 +149,7 @@ func (p *Plan) read(ctx context.Context, s Store) (Track, []Frame, error) {
 				if p.next = later(piece.Start, last.End()); p.next.After(p.To) {
 					p.next = time.Time{}
 				} else if !p.Part {
-					return Track{}, nil, p.needsParts("the source began again at a picture that cannot follow another stream's")
+					return Track{}, nil, p.needsParts("the video goes on at a picture that cannot follow those before it")
 				}
 				break
 			}

@@ -63,6 +63,23 @@ type Listing struct {
 	Next Time `json:"next,omitzero"`
 }
 
+// Sound returns the parts of a period that a take has, or any if that is empty, and that lie in no hole.
+func (l Listing) Sound(within Period, take string) (parts []Period) {
+	for _, s := range l.Spans {
+		from, to := later(s.From.Time, within.From.Time), s.To.Time
+		if to.After(within.To.Time) {
+			to = within.To.Time
+		}
+		if from.Before(to) && (take == "" || s.Take == take) {
+			parts = append(parts, period(from, to))
+		}
+	}
+	for _, h := range l.Holes {
+		parts = without(parts, h.Period)
+	}
+	return parts
+}
+
 // MaxListed is the most pieces that are looked at for one answer: 55 hours of the usual ones.
 const MaxListed = 20_000
 

@@ -40,10 +40,13 @@ type Plan struct {
 	Request
 	Bytes int64
 
-	pieces []Piece
-	near   []Piece // all that tell of its time
-	next   time.Time
+	pieces  []Piece
+	near    []Piece // all that tell of its time
+	next    time.Time
+	unshown bool // pieces before those are left out, for want of a keyframe
 }
+
+var errNoKeyframe = &Refusal{Status: http.StatusConflict, Why: "that time is recorded, but the keyframe that it needs is missing or too far back; ask for a later time too"}
 
 // PlanClip reads only the store's list. Its error is a *Refusal unless that cannot be read.
 func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
@@ -73,6 +76,13 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 	plan := &Plan{Request: r, near: near, next: next}
 	if plan.pieces, err = leadIn(ctx, s, r, near, wanted[0]); err != nil {
 		return nil, err
+	}
+	if plan.unshown = append(plan.pieces, wanted[0])[0].Keyless; plan.unshown {
+		keyed := slices.IndexFunc(wanted, func(p Piece) bool { return !p.Keyless })
+		if keyed < 0 {
+			return nil, errNoKeyframe
+		}
+		plan.pieces, wanted = nil, wanted[keyed:]
 	}
 	for _, p := range plan.pieces {
 		plan.Bytes += p.Size
