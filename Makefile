@@ -101,10 +101,11 @@ test-survey:
 survey-limits:
 	$(GATE) --tighten
 
-# Static binaries in dist/, each packed with the licence, the guides and deploy/. That one's files are
+# Static binaries in dist/, each packed with the licence, the guides, all that they link to, and deploy/. That one's files are
 # named, since whoever has tried compose.yaml has a signing key beside them.
 DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast-gateway.service steadycast.service steadycast.yaml)
 GUIDES := README.md CHANGELOG.md $(wildcard docs/*.md docs/*.yaml docs/img/*)
+LINKED = $(filter-out LICENSE $(GUIDES) deploy deploy/%,$(shell scripts/linked-files $(filter %.md,$(GUIDES))))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 release:
 	go test ./web/module/build
@@ -112,7 +113,7 @@ release:
 	for platform in $(PLATFORMS); do \
 		case $$platform in windows-*) exe=.exe;; *) exe=;; esac; \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -ldflags=-s -o dist/steadycast$$exe ./cmd/steadycast && \
-		tar -czf dist/steadycast-$$platform.tar.gz LICENSE $(GUIDES) $(DEPLOY) -C dist steadycast$$exe || exit; \
+		tar -czf dist/steadycast-$$platform.tar.gz LICENSE $(GUIDES) $(LINKED) $(DEPLOY) -C dist steadycast$$exe || exit; \
 	done
 	cd dist && rm -f steadycast steadycast.exe && shasum -a 256 *.tar.gz > SHA256SUMS
 
