@@ -520,6 +520,7 @@ components:
             values: {type: object, additionalProperties: true, description: "Numbers, strings and booleans."}
             age_ms: {type: integer, description: How long before the frame they were measured.}
             stale: {type: boolean}
+            by_arrival: {type: boolean, description: Some were matched with the frame only by when they came.}
         offset_ms: {type: integer, description: "How much later it is, if not."}
         time: {type: string, format: date-time}
         basis: {$ref: "#/components/schemas/Basis"}

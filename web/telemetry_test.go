@@ -103,7 +103,7 @@ func TestTelemetryIsThatOfTheFrameBesideIt(t *testing.T) {
 			}
 		}
 	}()
-	b.await(fmt.Sprintf(`movingHeight() && players()[0].state.relay === %q && /distance\s+38.6 m/.test($('#telemetry').innerText) && $('#telemetry').innerText.includes(%q) && !$('#telemetry b')`, second.url, joint))
+	b.await(fmt.Sprintf(`movingHeight() && players()[0].state.relay === %q && /distance\s+38.6 m/.test($('#telemetry').innerText) && $('#telemetry').innerText.includes(%q) && !$('#telemetry b') && /matched\s+only by arrival/.test($('#telemetry').innerText)`, second.url, joint))
 
 	b.run(`framesLater(10)`)
 	var held heldFrame
@@ -120,7 +120,7 @@ func TestTelemetryIsThatOfTheFrameBesideIt(t *testing.T) {
 	if p := eval[place](b, `players()[0].sharpStill().then((still) => (globalThis.still = still).telemetry)`); p.Values.Mission != n {
 		t.Errorf("the sharp still of frame %d has %+v", n, p)
 	}
-	b.await(fmt.Sprintf(`createImageBitmap(still.file).then(({ height }) => height >= 360 + 2 * 16 && still.telemetry.values.joint === %q)`, joint))
+	b.await(fmt.Sprintf(`createImageBitmap(still.file).then(({ height }) => height >= 360 + 2 * 16 && still.telemetry.byArrival && still.telemetry.values.joint === %q)`, joint))
 
 	frames := make(chan client.Telemetry, 1)
 	viewer, err := client.Watch(client.WatchConfig{Relays: []string{second.url}, Camera: "mast", Token: second.token(token.Everything, time.Hour), OnFrame: func(f client.Frame) {
@@ -149,7 +149,7 @@ func TestTelemetryIsThatOfTheFrameBesideIt(t *testing.T) {
 	}
 	select {
 	case got := <-frames:
-		if !strings.Contains(got.JSON, joint) || !strings.Contains(got.JSON, `"latitude":60.176823`) {
+		if !strings.Contains(got.JSON, joint) || !strings.Contains(got.JSON, `"latitude":60.176823`) || !got.ByArrival {
 			t.Errorf("a Go viewer was given %+v", got)
 		}
 	case <-time.After(patience):

@@ -18,8 +18,9 @@ const telemetryPrefix = "steadycast telemetry 1 "
 
 type storedTelemetry struct {
 	// Values is left out if it is the last frame's, and is null if there are none.
-	Values json.RawMessage `json:"values,omitempty"`
-	AgeMs  int64           `json:"age_ms,omitempty"`
+	Values    json.RawMessage `json:"values,omitempty"`
+	AgeMs     int64           `json:"age_ms,omitempty"`
+	ByArrival bool            `json:"by_arrival,omitempty"`
 }
 
 func valuesOf(t media.Telemetry) json.RawMessage {
@@ -36,6 +37,7 @@ func telemetryBox(frames []Frame) []byte {
 	}
 	stored := make([]storedTelemetry, len(frames))
 	for i, f := range frames {
+		stored[i].ByArrival = f.Telemetry.ByArrival
 		if stored[i].AgeMs = f.Telemetry.Age.Milliseconds(); i == 0 || f.Telemetry.JSON != frames[i-1].Telemetry.JSON {
 			stored[i].Values = valuesOf(f.Telemetry)
 		}
@@ -64,7 +66,7 @@ func readTelemetry(data []byte, fragments [][]Frame) {
 				values = string(s.Values)
 			}
 			if values != "null" {
-				frames[i].Telemetry = media.Telemetry{JSON: values, Age: time.Duration(s.AgeMs) * time.Millisecond}
+				frames[i].Telemetry = media.Telemetry{JSON: values, Age: time.Duration(s.AgeMs) * time.Millisecond, ByArrival: s.ByArrival}
 			}
 		}
 	}
@@ -72,10 +74,11 @@ func readTelemetry(data []byte, fragments [][]Frame) {
 
 // Reading is the telemetry of a clip's frames, from one on until the next Reading's.
 type Reading struct {
-	FromMs   int64           `json:"from_ms"` // that frame's time in the file
-	Measured Time            `json:"measured,omitzero"`
-	Stale    bool            `json:"stale"`
-	Values   json.RawMessage `json:"values"`
+	FromMs    int64           `json:"from_ms"` // that frame's time in the file
+	Measured  Time            `json:"measured,omitzero"`
+	Stale     bool            `json:"stale"`
+	ByArrival bool            `json:"by_arrival,omitempty"`
+	Values    json.RawMessage `json:"values"`
 }
 
 // readingsOf returns those of a clip whose first frame is of that time.
@@ -85,10 +88,10 @@ func readingsOf(frames []Frame, start time.Time) (readings []Reading) {
 	var lastMeasured time.Duration
 	for _, f := range slices.SortedStableFunc(slices.Values(frames), byTime) {
 		t, at := f.Telemetry, f.At-frames[0].At
-		if t.JSON == last.JSON && (t.JSON == "" || t.Stale() == last.Stale() && (at-t.Age-lastMeasured).Abs() < rounding) {
+		if t.JSON == last.JSON && (t.JSON == "" || t.Stale() == last.Stale() && t.ByArrival == last.ByArrival && (at-t.Age-lastMeasured).Abs() < rounding) {
 			continue
 		}
-		r := Reading{FromMs: at.Milliseconds(), Stale: t.Stale(), Values: valuesOf(t)}
+		r := Reading{FromMs: at.Milliseconds(), Stale: t.Stale(), ByArrival: t.ByArrival, Values: valuesOf(t)}
 		if last, lastMeasured = t, at-t.Age; t.JSON != "" {
 			r.Measured = Time{start.Add(lastMeasured)}
 		}

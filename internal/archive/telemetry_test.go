@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/abema/go-mp4"
+
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // located has telemetry in its first format, in three fragments. It must never be made anew.
@@ -20,5 +23,14 @@ func TestTheFirstFormatOfTelemetryIsStillRead(t *testing.T) {
 		`{"from_ms":880,"stale":false,"values":null}]`
 	if got := string(testkit.Must(json.Marshal(Readings(clip)))); got != want || clip.SHA256 != "ac90e200c840854f371a8e6c6f33932f4c465954c932309fd844ba5a54e7b53a" {
 		t.Errorf("its clip has the checksum %s, and the readings %s", clip.SHA256, got)
+	}
+}
+
+func TestAMatchByArrivalIsKeptAndSaidInAClip(t *testing.T) {
+	frames := []Frame{{Telemetry: media.Telemetry{JSON: `{"a":1}`}}, {At: time.Millisecond, Telemetry: media.Telemetry{JSON: `{"a":1}`, ByArrival: true}}}
+	read := []Frame{{}, {At: time.Millisecond}}
+	readTelemetry(append(box(mp4.BoxTypeMoof(), nil), telemetryBox(frames)...), [][]Frame{read})
+	if got := readingsOf(read, dusk); len(got) != 2 || got[0].ByArrival || !got[1].ByArrival {
+		t.Errorf("its readings are %+v", got)
 	}
 }

@@ -9,6 +9,8 @@ export interface Telemetry {
   age: number;
   /** They are too old to describe the frame. */
   stale: boolean;
+  /** Some were matched with the frame only by when they came, so they lead it by any delay of the camera's that is not known. */
+  byArrival: boolean;
 }
 
 /** A frame that has just been drawn. */

@@ -14,3 +14,7 @@ test('a still says how old its telemetry is, and its text stays as it came', () 
 test('what is no flat object is no telemetry', () => {
   for (const json of ['', '{', '[1]', 'null', '"x"', '{"a":null}', '{"a":{"toString":1}}']) assert.equal(parseTelemetry(json, 0), undefined);
 });
+
+test('a still says when its telemetry was matched only by arrival', () => {
+  assert.deepEqual(captions(parseTelemetry('{"distance_m":38.6}', 0, true)), ['distance 38.6 m', 'matched only by arrival']);
+});

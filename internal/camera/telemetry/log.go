@@ -126,14 +126,14 @@ func (l *Log) At(stamp time.Duration, arrived time.Time) media.Telemetry {
 	case klv.JSON == "" || klv.Stale() && !posted.Stale():
 		return posted
 	}
-	return media.Telemetry{JSON: klv.JSON[:len(klv.JSON)-1] + "," + posted.JSON[1:], Age: max(klv.Age, posted.Age)}
+	return media.Telemetry{JSON: klv.JSON[:len(klv.JSON)-1] + "," + posted.JSON[1:], Age: max(klv.Age, posted.Age), ByArrival: true}
 }
 
-func (r reading) aged(age time.Duration) media.Telemetry {
+func (r reading) aged(age time.Duration, byArrival bool) media.Telemetry {
 	if r.json == "{}" {
 		return media.Telemetry{}
 	}
-	return media.Telemetry{JSON: r.json, Age: max(age, 0) + r.carried}
+	return media.Telemetry{JSON: r.json, Age: max(age, 0) + r.carried, ByArrival: byArrival}
 }
 
 func (l *Log) klvAt(stamp time.Duration, arrived time.Time) (_ media.Telemetry, captured time.Time) {
@@ -148,7 +148,7 @@ func (l *Log) klvAt(stamp time.Duration, arrived time.Time) (_ media.Telemetry, 
 			age = captured.Sub(r.arrived)
 		}
 		if age > -time.Millisecond && since > -trailing {
-			return r.aged(age), captured
+			return r.aged(age, !oneClock || r.unstamped), captured
 		}
 	}
 	return media.Telemetry{}, captured
@@ -159,7 +159,7 @@ func (l *Log) postedAt(captured time.Time) media.Telemetry {
 	defer l.mu.Unlock()
 	for _, r := range slices.Backward(l.posted) {
 		if !r.arrived.After(captured) {
-			return r.aged(captured.Sub(r.arrived))
+			return r.aged(captured.Sub(r.arrived), true)
 		}
 	}
 	return media.Telemetry{}

@@ -84,7 +84,8 @@ func TestAPictureGetsTheNewestReadingThatIsNoLater(t *testing.T) {
 		{"only the one that is not stale", 7000 * ms, 6000 * ms, 1000 * ms, reel},
 		{"by arrival, if the video is on another clock", time.Hour, 3500 * ms, 480 * ms, south},
 	} {
-		if got := l.At(tc.stamp, noon.Add(tc.arrived)); got != (media.Telemetry{JSON: tc.want, Age: tc.age}) {
+		byArrival := strings.Contains(tc.want, "distance_m") || tc.stamp == time.Hour
+		if got := l.At(tc.stamp, noon.Add(tc.arrived)); got != (media.Telemetry{JSON: tc.want, Age: tc.age, ByArrival: byArrival}) {
 			t.Errorf("%s: got %+v", tc.rule, got)
 		}
 	}

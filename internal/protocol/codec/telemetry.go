@@ -22,6 +22,8 @@ const (
 	vp8Lead = "\x00\x00\x00\x00" + telemetryID
 	// seiLead is a start code, the NAL unit's header, and the message's type (H.264 §7.3.2.3.1).
 	seiLead, seiEnd = "\x00\x00\x00\x01\x06\x05", 0x80
+	// byArrival comes before the age, where a viewer that does not know it reads the same number.
+	byArrival = '0'
 
 	// Changes may take one byte in bytesEach of a layer, and leastRate bytes a second in any case.
 	bytesEach, leastRate = 40, 400
@@ -55,11 +57,16 @@ func (w *TelemetryWriter) Embed(f media.Frame) []byte {
 	w.credit = min(w.credit+earned, 0)
 	w.told.advance(&f)
 	f.Telemetry.Age = min(f.Telemetry.Age, longestAge)
-	if f.Telemetry.JSON == w.told.JSON && (f.Telemetry.Age-w.told.Age).Abs() < sameReading || w.credit < 0 && !f.Keyframe {
+	same := f.Telemetry.JSON == w.told.JSON && f.Telemetry.ByArrival == w.told.ByArrival && (f.Telemetry.Age-w.told.Age).Abs() < sameReading
+	if same || w.credit < 0 && !f.Keyframe {
 		return f.Data
 	}
 	w.told.Telemetry = f.Telemetry
-	text := append(strconv.AppendInt(nil, f.Telemetry.Age.Milliseconds(), 10), " "+f.Telemetry.JSON...)
+	var text []byte
+	if f.Telemetry.ByArrival {
+		text = append(text, byArrival)
+	}
+	text = append(strconv.AppendInt(text, f.Telemetry.Age.Milliseconds(), 10), " "+f.Telemetry.JSON...)
 	if !f.Keyframe {
 		w.credit -= float64(len(vp8Lead) + len(text))
 	}
@@ -117,5 +124,5 @@ func parseTelemetry(text string) media.Telemetry {
 	if err != nil || values == "" {
 		return media.Telemetry{}
 	}
-	return media.Telemetry{JSON: values, Age: time.Duration(ms) * time.Millisecond}
+	return media.Telemetry{JSON: values, Age: time.Duration(ms) * time.Millisecond, ByArrival: len(age) > 1 && age[0] == byArrival}
 }

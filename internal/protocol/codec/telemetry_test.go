@@ -45,6 +45,18 @@ func TestTelemetryOfAnyLengthComesWithItsFrame(t *testing.T) {
 	}
 }
 
+func TestAMatchByArrivalIsSaidAsSoonAsItChanges(t *testing.T) {
+	var w TelemetryWriter
+	var r TelemetryReader
+	for n := range 8 {
+		f := picture(media.H264, n, 17_500)
+		f.Telemetry = media.Telemetry{JSON: "{}", Age: time.Duration(n) * 40 * time.Millisecond, ByArrival: n%3 == 0}
+		if got, _ := carry(t, &w, &r, f); got.Telemetry != f.Telemetry {
+			t.Errorf("%+v came as %+v", f.Telemetry, got.Telemetry)
+		}
+	}
+}
+
 func TestAThinLayerCarriesFewerReadingsEachWithItsTrueAge(t *testing.T) {
 	const frames, lastReading, interval = 400, 250, 40 * time.Millisecond
 	for c := range media.Codec(media.Codecs) {

@@ -15,6 +15,9 @@ type Telemetry struct {
 	JSON string
 	// Age is how long before the picture those were measured.
 	Age time.Duration
+	// ByArrival says that some had no timestamp on the video's clock, and were matched with the picture only by when they came.
+	// They lead it by any delay of the source's that is not known.
+	ByArrival bool
 }
 
 // Stale reports whether the values are too old to describe the picture.

@@ -12,9 +12,10 @@ import (
 
 // Telemetry is a frame's media.Telemetry.
 type Telemetry struct {
-	Values json.RawMessage `json:"values"`
-	AgeMs  int64           `json:"age_ms"`
-	Stale  bool            `json:"stale"`
+	Values    json.RawMessage `json:"values"`
+	AgeMs     int64           `json:"age_ms"`
+	Stale     bool            `json:"stale"`
+	ByArrival bool            `json:"by_arrival,omitempty"`
 }
 
 // TelemetryOf returns nil if there is none, or it is malformed.
@@ -23,7 +24,7 @@ func TelemetryOf(t media.Telemetry) *Telemetry {
 	if err != nil {
 		return nil
 	}
-	return &Telemetry{json.RawMessage(object), t.Age.Milliseconds(), t.Stale()}
+	return &Telemetry{json.RawMessage(object), t.Age.Milliseconds(), t.Stale(), t.ByArrival}
 }
 
 // inASCII escapes what a header cannot carry in some JSON.

@@ -6,6 +6,7 @@
  * @property {Record<string, number | string | boolean>} values
  * @property {number} age How many milliseconds before the frame they were measured.
  * @property {boolean} stale
+ * @property {boolean} byArrival Some were matched with the frame only by when they came.
  */
 
 const LASTS = 2500; // media.TelemetryLasts
@@ -15,12 +16,13 @@ const UNITS = new Map([['m', ' m'], ['mm', ' mm'], ['ft', ' ft'], ['deg', '°'],
  * Returns a frame's telemetry, or nothing if it has none that can be read.
  * @param {string} json
  * @param {number} age
+ * @param {boolean} [byArrival]
  * @returns {Telemetry | undefined}
  */
-export function parseTelemetry(json, age) {
+export function parseTelemetry(json, age, byArrival = false) {
   try {
     const values = json.startsWith('{') && JSON.parse(json);
-    return values && Object.values(values).every((value) => typeof value !== 'object') ? { values, age, stale: age > LASTS } : undefined;
+    return values && Object.values(values).every((value) => typeof value !== 'object') ? { values, age, stale: age > LASTS, byArrival } : undefined;
   } catch {
     return undefined;
   }
@@ -30,11 +32,11 @@ export function parseTelemetry(json, age) {
  * Returns each value's label and text. A name's last word may be its unit.
  * @param {Telemetry} telemetry
  */
-const rows = ({ values }) => Object.entries(values).map(([name, value]) => {
+const rows = ({ values, byArrival }) => Object.entries(values).map(([name, value]) => {
   const words = name.split('_');
   const unit = words.length > 1 && typeof value === 'number' && UNITS.get(words[words.length - 1]) || '';
   return [(unit ? words.slice(0, -1) : words).join(' '), `${value}${unit}`];
-});
+}).concat(byArrival ? [['matched', 'only by arrival']] : []);
 
 /** @param {Telemetry} telemetry */
 const staleness = ({ stale, age }) => (stale ? `STALE: measured ${age < 120_000 ? `${Math.floor(age / 1000)} s` : `over ${Math.floor(age / 60_000)} min`} before this frame` : '');

@@ -4,7 +4,7 @@
 /** @import { Clip } from './store.js' */
 /** @import { Telemetry } from '../player/telemetry.js' */
 
-/** @typedef {{from_ms: number, measured: string, stale: boolean, values: Telemetry['values'] | null}} Reading */
+/** @typedef {{from_ms: number, measured: string, stale: boolean, by_arrival?: boolean, values: Telemetry['values'] | null}} Reading */
 
 const HEADER = 8;
 
@@ -29,5 +29,5 @@ export async function readingsIn(file) {
  */
 export function telemetryAt({ readings, start }, time) {
   const reading = readings.findLast(({ from_ms: from }) => start + from <= time + 0.5);
-  return reading?.values ? { values: reading.values, age: time - Date.parse(reading.measured), stale: reading.stale } : undefined;
+  return reading?.values ? { values: reading.values, age: time - Date.parse(reading.measured), stale: reading.stale, byArrival: Boolean(reading.by_arrival) } : undefined;
 }

@@ -11,7 +11,7 @@ import { fetchWithToken } from '../http.js';
  * @property {string[]} [relays] Whom to ask in turn, once it has stopped watching the camera.
  *
  * @typedef {object} Description The header Steadycast-Still: see docs/stills.md.
- * @property {{values: object, age_ms: number}} [telemetry]
+ * @property {{values: object, age_ms: number, by_arrival?: boolean}} [telemetry]
  * @property {number} run
  * @property {number} timestamp
  * @property {boolean} exact

@@ -27,7 +27,7 @@ async function sharpen(shot, order) {
   if (run !== shot.run) throw new Error('it is of another stream');
   const image = await (type === 'video/h264' ? decodeKeyframe(got.bytes) : createImageBitmap(new Blob([got.bytes], { type })));
   const offset = (timestamp - shot.timestamp | 0) / 90;
-  const telemetry = told ? parseTelemetry(JSON.stringify(told.values), told.age_ms) : offset ? undefined : shot.telemetry;
+  const telemetry = told ? parseTelemetry(JSON.stringify(told.values), told.age_ms, told.by_arrival) : offset ? undefined : shot.telemetry;
   return { ...shot, image, of, offset, telemetry, timestamp, earliest: shot.earliest + offset, drawn: shot.drawn + offset };
 }
 
