@@ -43,6 +43,26 @@ func someFrames() (frames []media.Frame) {
 	return frames
 }
 
+func TestAFrameWithALargeSEIIsFramedWhole(t *testing.T) {
+	var framer Framer
+	framer.Resume(0)
+	for n, size := range []int{40_000, 10, 1_000_000, 10} {
+		frame := media.Frame{Codec: media.H264, Timestamp: media.Timestamp(3000 + 3000*n), Data: annexB(sei+filler(size), slice)}
+		var got []byte
+		new(Splitter).Split(frame, func(p media.Packet) {
+			for _, piece := range framer.Push(media.H264, p.Timestamp, p.Last, p.Payload) {
+				got, _ = Join(got, media.H264, piece.Payload)
+			}
+		})
+		if !bytes.Equal(got, frame.Data) {
+			t.Errorf("of %d bytes, %d came out", len(frame.Data), len(got))
+		}
+	}
+	if room := cap(framer.preamble) + cap(framer.pieces); room > 3*usualPreamble {
+		t.Errorf("room for %d packets is kept", room)
+	}
+}
+
 func TestFramesComeBackExactly(t *testing.T) {
 	var splitter Splitter
 	for _, frame := range someFrames() {

@@ -7,8 +7,9 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
-// maxPreamble bounds the H.264 packets held while waiting for a first slice.
-const maxPreamble = 32
+// maxPreamble bounds the H.264 packets held while waiting for a first slice, which an SEI may fill as far as a frame.
+// Room for no more than usualPreamble is kept from one frame to the next.
+const maxPreamble, usualPreamble = media.MaxFrameSize / wire.MaxPayload, 32
 
 // Piece is a packet with its place in the stream. Captured is not filled in.
 type Piece struct {
@@ -70,7 +71,7 @@ func (f *Framer) Resume(t media.Timestamp) {
 // Push takes the next payload, which it may alter, and returns the pieces that
 // are now ready. They are valid until the next Push.
 func (f *Framer) Push(c media.Codec, t media.Timestamp, marker bool, payload []byte) []Piece {
-	if f.pieces = f.pieces[:0]; f.pieces == nil {
+	if f.pieces = f.pieces[:0]; f.pieces == nil || cap(f.pieces) > 2*usualPreamble {
 		f.pieces = f.first[:0]
 	}
 	if len(payload) == 0 {
@@ -129,6 +130,9 @@ func (f *Framer) pushH264(t media.Timestamp, payload []byte) {
 	boundary := f.state == between || f.state != adrift && t != f.current.Timestamp
 	if boundary || f.state <= skipping && (c.sps != nil || c.delimiter) {
 		f.state, f.preamble, f.hasSPS, f.hasPPS = opening, f.preamble[:0], false, false
+		if cap(f.preamble) > usualPreamble {
+			f.preamble = nil
+		}
 	}
 	f.hasSPS, f.hasPPS = f.hasSPS || c.sps != nil, f.hasPPS || c.pps != nil
 
