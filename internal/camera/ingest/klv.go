@@ -22,6 +22,9 @@ import (
 // mostKLV is the most bytes that are gathered for one unit.
 const mostKLV = 8 << 10
 
+// sensorSilence is how long a stream of KLV must be silent before another is read in its place.
+const sensorSilence = time.Minute
+
 // smpteKey begins every key.
 var smpteKey = []byte("\x06\x0e\x2b\x34")
 
@@ -60,11 +63,29 @@ func (d *demuxer) takeKLV(pid uint16, begins bool, p []byte) {
 		return
 	}
 	klv, header := d.joinKLV(pid, withoutCells(parsed.PES.Data)), parsed.PES.Header.OptionalHeader
+	if !d.sensor.is(time.Now(), pid, klv) {
+		return
+	}
 	if clock := d.clock; header != nil && header.PTS != nil {
 		d.klv.log.KLV(time.Now(), fromTicks(clock.unwrap(header.PTS.Base, 33)), klv)
 	} else {
 		d.klv.log.KLVAfter(time.Now(), d.unit.PTS, klv)
 	}
+}
+
+// sensor picks one of a programme's streams of KLV, since each may be of another camera on the same platform.
+// As with the video, that is the first, for as long as it speaks.
+type sensor struct {
+	pid   uint16
+	heard time.Time
+}
+
+func (s *sensor) is(now time.Time, pid uint16, klv []byte) bool {
+	if !telemetry.HasDatalink(klv) || pid > s.pid && now.Sub(s.heard) < sensorSilence {
+		return false
+	}
+	s.pid, s.heard = pid, now
+	return true
 }
 
 // joinKLV returns the packets that some bytes complete, since a packet may go on in the next PES (ISO/IEC 13818-1 §2.12.4).

@@ -47,6 +47,22 @@ func TestKLVInMPEGTSIsKnownAtOnceAndALossCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestASecondSensorsKLVIsNotTakenForTheFirsts(t *testing.T) {
+	var sent bytes.Buffer
+	video, first, second := &mpegts.Track{Codec: &codecs.H264{}}, &mpegts.Track{Codec: &codecs.KLV{Synchronous: true}}, &mpegts.Track{Codec: &codecs.KLV{Synchronous: true}}
+	w := &mpegts.Writer{W: &sent, Tracks: []*mpegts.Track{video, first, second}}
+	testkit.Must(0, w.Initialize())
+	d := demuxer{assembler: assembler{emit: func(Unit) {}}, klv: tsKLV{log: new(telemetry.Log)}}
+	for n := range 5 {
+		ticks := int64(n * 3600)
+		testkit.Must(0, w.WriteH264(video, ticks, ticks, [][]byte{{0x65, 0x88}}))
+		testkit.Must(0, w.WriteKLV(first, ticks, testcard.NumberedKLV(n)))
+		testkit.Must(0, w.WriteKLV(second, ticks, testcard.NumberedKLV(50+n)))
+		d.write(sent.Next(sent.Len()))
+		wantMission(t, d.klv.log, fromTicks(ticks), n, 0)
+	}
+}
+
 func TestKLVInAStreamOfItsOwnGoesWithThePictureBeforeIt(t *testing.T) {
 	s := bench(t)
 	s.config.Telemetry = new(telemetry.Log)

@@ -128,6 +128,9 @@ func Whole(klv []byte) (n int) {
 	return n
 }
 
+// HasDatalink reports whether some KLV has a packet of ST 0601, whole or not.
+func HasDatalink(klv []byte) bool { return bytes.Contains(klv, []byte(datalinkKey)) }
+
 // cutTag splits off a tag, in BER-OID.
 func cutTag(data []byte) (tag uint64, rest []byte) {
 	const more = 0x80
