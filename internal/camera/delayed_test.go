@@ -30,8 +30,7 @@ func TestALateSourceReachesOnlyThoseWhoChoseADelayedPicture(t *testing.T) {
 			}}))
 			defer delayed.Close()
 			eventually(t, "the delayed picture moves", func() bool { return frames.Load() >= 45 })
-			// On a busy host the encoders slow the decoder, and that is named first.
-			if i.awaitBlame(tc.remedy, "a faster core"); len(i.frames()) > 0 {
+			if i.awaitBlame(tc.remedy); len(i.frames()) > 0 {
 				t.Errorf("the live viewer was given %d frames", len(i.frames()))
 			}
 			if delay := delayed.Stats().Delay; delay != 3*time.Second {

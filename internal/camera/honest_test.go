@@ -85,18 +85,15 @@ func (i *inspection) awaitPicture() {
 }
 
 // awaitBlame waits until the viewer and the operator are both told what would help.
-func (i *inspection) awaitBlame(remedy string, others ...string) {
+func (i *inspection) awaitBlame(remedy string) {
 	i.Helper()
-	helps := func(told string) bool {
-		return slices.ContainsFunc(append(others, remedy), func(words string) bool { return strings.Contains(told, words) })
-	}
-	eventually(i, "the viewer is told to "+remedy, func() bool { return helps(i.viewer.Stats().Why) })
+	eventually(i, "the viewer is told to "+remedy, func() bool { return strings.Contains(i.viewer.Stats().Why, remedy) })
 	eventually(i, "the operator is told to "+remedy, func() bool {
 		answer := testkit.Must(http.Get(i.relay + "/api/cluster"))
 		defer answer.Body.Close()
 		var cluster overview.Cluster
 		json.NewDecoder(answer.Body).Decode(&cluster)
-		return slices.ContainsFunc(cluster.Cameras, func(c overview.Camera) bool { return c.Late && helps(c.Remedy) })
+		return slices.ContainsFunc(cluster.Cameras, func(c overview.Camera) bool { return c.Late && strings.Contains(c.Remedy, remedy) })
 	})
 }
 

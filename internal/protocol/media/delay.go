@@ -84,17 +84,26 @@ func (d SourceDelay) Late() bool { return d.Stale || PastLive(d.Total()) }
 // WorthMending reports whether the source and its uplink take so much of the time that distant viewers will feel it.
 func (d SourceDelay) WorthMending() bool { return d.Total()+d.Unexplained+d.Uplink >= Deadline/3 }
 
-// Explain names the largest part, and what would shorten it. Both are empty if the parts are too short to be anything's cause.
+// Explain names the largest part, and what would shorten it. It goes on to the next largest while the rest would be late by themselves.
+// Both are empty if the parts are too short to be anything's cause.
 func (d SourceDelay) Explain() (cause, remedy string) {
-	parts := d.parts()
-	largest := slices.MaxFunc(parts[:], func(a, b delayPart) int { return cmp.Compare(a.length, b.length) })
-	if d.Overloaded { // pictures that wait for the decoder swell other parts too
-		largest = parts[0]
-	}
 	if !d.WorthMending() {
 		return "", ""
 	}
-	return strings.Replace(largest.cause, "%v", largest.length.Round(time.Millisecond).String(), 1), largest.remedy
+	parts, rest := d.parts(), d.Total()+d.Unexplained+d.Uplink
+	ranked := parts[:]
+	if d.Overloaded { // it comes first, since pictures that wait for the decoder swell other parts too
+		ranked = parts[1:]
+	}
+	slices.SortStableFunc(ranked, func(a, b delayPart) int { return cmp.Compare(b.length, a.length) })
+	var causes, remedies []string
+	for _, p := range parts {
+		causes, remedies = append(causes, strings.Replace(p.cause, "%v", p.length.Round(time.Millisecond).String(), 1)), append(remedies, p.remedy)
+		if rest -= p.length; !PastLive(rest) {
+			break
+		}
+	}
+	return strings.Join(causes, ", and "), strings.Join(remedies, "; and ")
 }
 
 // Plausible reports whether d is safe to add up. It may have come from anybody.

@@ -1,7 +1,9 @@
 package media
 
 import (
+	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +23,21 @@ func TestTheLargestPartOfASourcesDelayIsBlamed(t *testing.T) {
 	} {
 		if cause, got := delay.Explain(); !strings.Contains(got, remedy) || !strings.Contains(cause, "1s") || delay.Total() != much+little {
 			t.Errorf("%+v adds up to %v: %s; %s", delay, delay.Total(), cause, got)
+		}
+	}
+}
+
+func TestEachPartThatMustBeMendedForALivePictureIsNamed(t *testing.T) {
+	const ms = time.Millisecond
+	for want, delay := range map[string]SourceDelay{
+		"[core --source-delay]":     {Backlog: 80 * ms, Overloaded: true, Declared: time.Second},
+		"[core]":                    {Backlog: 300 * ms, Overloaded: true, Latency: 320 * ms},
+		"[--source-delay ?latency]": {Declared: time.Second, Latency: 500 * ms, RoundTrip: 20 * ms},
+		"[?latency nearer]":         {Latency: 300 * ms, RoundTrip: 250 * ms, Declared: 200 * ms},
+	} {
+		_, remedy := delay.Explain()
+		if got := fmt.Sprint(regexp.MustCompile(`core|--source-delay|\?latency|nearer`).FindAllString(remedy, -1)); got != want {
+			t.Errorf("%+v: %s", delay, remedy)
 		}
 	}
 }
