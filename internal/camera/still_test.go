@@ -16,12 +16,18 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/recording"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
 
-// numbered starts a camera on a source of 1408x264 whose frames carry their numbers. It is pushed to a URL, or else is a file with that ending.
+// numbered starts a camera on a source of 1408x264 whose frames carry their numbers, with only its base layer wanted.
 func numbered(t *testing.T, to, options string) (*running, *History) {
-	args := strings.Fields("-v error -f lavfi -i testsrc2=size=1408x264:rate=15000/1001," + testcard.Numbering() + " -pix_fmt yuv420p " + options)
+	return numberedAt(t, "size=1408x264:rate=15000/1001", 1, to, options)
+}
+
+// numberedAt starts one of that shape with so many layers wanted. It is pushed to a URL, or else is a file with that ending.
+func numberedAt(t *testing.T, shape string, layers int, to, options string) (*running, *History) {
+	args := strings.Fields("-v error -f lavfi -i testsrc2=" + shape + "," + testcard.Numbering() + " -pix_fmt yuv420p " + options)
 	source := Source{Name: filepath.Join(t.TempDir(), "flight"+to)}
 	if strings.Contains(to, "://") {
 		free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
@@ -41,7 +47,7 @@ func numbered(t *testing.T, to, options string) (*running, *History) {
 	r := prepare(t, source, client.VP8)
 	history := NewHistory(r.Config)
 	r.Observers = []Observer{history}
-	r.Wanted = func(layer int) bool { return layer == 0 }
+	r.Wanted = func(layer int) bool { return layer < layers }
 	r.start(history.Frame)
 	return r, history
 }
@@ -79,20 +85,33 @@ func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, history := numbered(t, source[0], source[1])
-			r.await(12)
-			frames := r.got()[0]
-			numbers := numbersOf(frames)
-			for i := 8; i < 12; i++ {
-				got, err := history.Still(t.Context(), client.StillRequest{Captured: frames[i].Captured})
-				if err != nil {
-					t.Fatal(err)
-				}
-				picture := testkit.Must(jpeg.Decode(bytes.NewReader(got.JPEG)))
-				if testcard.Number(picture) != numbers[i] || numbers[i] == numbers[i-1] || picture.Bounds().Dx() != 1408 || got.OfLayer {
-					t.Errorf("the still of frame %d shows %d, at %v", numbers[i], testcard.Number(picture), picture.Bounds().Size())
-				}
-			}
+			wantOwnStills(t, r, history)
 		})
+	}
+	t.Run("while all layers are encoded", func(t *testing.T) {
+		r, history := numberedAt(t, "size=1408x792:rate=10000/1001", media.MaxLayers, pushedRTMP, quickH264+"-f flv")
+		wantOwnStills(t, r, history)
+		for layer, frames := range r.got() {
+			if len(frames) == 0 {
+				t.Errorf("layer %d was not encoded", layer)
+			}
+		}
+	})
+}
+
+func wantOwnStills(t *testing.T, r *running, history *History) {
+	r.await(12)
+	frames := r.got()[0]
+	numbers := numbersOf(frames)
+	for i := 8; i < 12; i++ {
+		got, err := history.Still(t.Context(), client.StillRequest{Captured: frames[i].Captured})
+		if err != nil {
+			t.Fatal(err)
+		}
+		picture := testkit.Must(jpeg.Decode(bytes.NewReader(got.JPEG)))
+		if testcard.Number(picture) != numbers[i] || numbers[i] == numbers[i-1] || picture.Bounds().Dx() != 1408 || got.OfLayer {
+			t.Errorf("the still of frame %d shows %d, at %v", numbers[i], testcard.Number(picture), picture.Bounds().Size())
+		}
 	}
 }
 
