@@ -84,7 +84,7 @@ func TestAnUnprovedPictureThatTakesOverWhileThePageIsBusyIsNotLive(t *testing.T)
 	}
 }
 
-func TestASlowSourceIsLiveBetweenItsFramesIfItsAgeIsProvedAndOtherwiseStreaming(t *testing.T) {
+func TestASlowSourceMovesBetweenItsFramesUnderTheBadgeOfItsBasis(t *testing.T) {
 	const fps = 3
 	for badge, publish := range map[string]func(*testing.T, relay){
 		"STREAMING": func(t *testing.T, r relay) {
@@ -111,7 +111,9 @@ func TestASlowSourceIsLiveBetweenItsFramesIfItsAgeIsProvedAndOtherwiseStreaming(
 			r := startRelay(t)
 			publish(t, r)
 			b := open(t, r.page("/")+"&max-layer=0")
-			b.await(fmt.Sprintf(`players().length && part('badge').textContent === %q && players()[0].state.timely`, badge))
+			// At this rate a few milliseconds of age decide whether it is only NEAR LIVE.
+			b.await(fmt.Sprintf(`players().length && part('badge').textContent.replace('NEAR ', '') === %q && players()[0].state.moving`, badge))
+			b.run(`framesLater(4)`) // which show its rate
 			b.run(`startRecord()`)
 			b.await(`record.frames > 15`)
 			// A busy machine may really stop the picture.

@@ -211,7 +211,7 @@ func TestTheWorkerMarksASlowCamerasPictureAsSoonAsItsComputerWakes(t *testing.T)
 		}
 	}()
 	b := open(t, r.page("/")+"&camera=mast")
-	b.await(`liveHeight()`)
+	b.await(`movingHeight()`)
 	b.await(`markedOnWaking()`)
 }
 

@@ -31,7 +31,7 @@ func TestOnlyConsecutiveFramesShowThatACameraIsSlow(t *testing.T) {
 		o.keyframe(0, age)
 		tc.frames(o)
 		moving, oldestLive := o.motion.until.Sub(o.now), o.badge.until.Sub(o.now)+age
-		if moving > longestGap != tc.allowed || oldestLive > media.Deadline != tc.allowed {
+		if moving > longestGap != tc.allowed || oldestLive > media.Deadline {
 			t.Errorf("%s: it moves for %v, and is live until it is %v old", tc.rule, moving, oldestLive)
 		}
 	}
@@ -43,8 +43,20 @@ func TestASlowCameraDoesNotStopForOneFrameThatComesEarly(t *testing.T) {
 	o.stops = 0
 	o.show(1, 50*ms, 100*ms)
 	o.show(1, 280*ms, 100*ms)
-	if o.show(10, 330*ms, 100*ms); o.stops > 0 || !o.live() {
-		t.Errorf("it stopped %d times, and is live: %v", o.stops, o.live())
+	if o.show(10, 330*ms, 100*ms); o.stops > 0 || o.oldestLive > media.Deadline {
+		t.Errorf("it stopped %d times, and was live until it was %v old", o.stops, o.oldestLive)
+	}
+}
+
+func TestASlowCameraIsLiveOnlyIfEachFrameKeepsTheDeadlineUntilTheNext(t *testing.T) {
+	for interval := 110 * ms; interval <= time.Second; interval += 10 * ms {
+		for age := 20 * ms; age < 350*ms; age += 30 * ms {
+			o := newOnlooker()
+			o.show(60, interval, age)
+			if fits := age+interval+jitter+toMark <= media.Deadline; o.oldestLive > media.Deadline || o.live() != fits {
+				t.Fatalf("with frames %v old and %v apart, it is live: %v, and was until one was %v old", age, interval, o.live(), o.oldestLive)
+			}
+		}
 	}
 }
 

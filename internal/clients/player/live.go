@@ -91,9 +91,6 @@ func (b *badge) draw(now, captured units.Instant, c *cadence, resumed bool, movi
 		b.lapse(now)
 	}
 	b.freshUntil = captured.Add(media.Deadline - toMark)
-	if c.slow() { // its frame is the newest that there is, until it takes the next
-		b.freshUntil = b.freshUntil.Add(c.shown)
-	}
 	earned := now.Sub(b.lapsedAt) >= b.hold && b.freshUntil.Sub(now) >= c.steady+jitter
 	if now <= b.until || earned && now <= movingUntil {
 		b.until = min(b.freshUntil, movingUntil)

@@ -58,7 +58,7 @@ func TestHowLongAPictureMovesAndIsLiveIfNoFrameFollows(t *testing.T) {
 		{"an older one, in time for that to be seen before it is late", 30 * ms, 150 * ms, 210 * ms, 210 * ms},
 		{"a far one ceases to be live before it has stopped", 30 * ms, 250 * ms, 200 * ms, 110 * ms},
 		{"one that would be late between its frames moves, and is never live", 30 * ms, 350 * ms, 200 * ms, 0},
-		{"a slow camera's is live until its next frame would be late", 330 * ms, 270 * ms, 495 * ms, 420 * ms},
+		{"nor is a slow camera's, which moves until its next frame is overdue", 330 * ms, 270 * ms, 495 * ms, 0},
 	} {
 		o := newOnlooker()
 		if o.show(3, tc.interval, tc.age); tc.interval > longestGap {

@@ -46,13 +46,13 @@ func TestSkipsDoNotPassForASlowerRate(t *testing.T) {
 	}
 }
 
-func TestACameraThatSlowsDownIsSoonLiveAgain(t *testing.T) {
+func TestACameraThatSlowsDownSoonMovesAgainAndIsLiveIfItsRateAllows(t *testing.T) {
 	for _, interval := range []time.Duration{150 * ms, 330 * ms, time.Second} {
 		o := newOnlooker()
 		o.show(100, 33*ms, 80*ms)
 		o.show(4, interval, 80*ms)
 		o.stops = 0
-		if o.show(3+int(leastHold/interval), interval, 80*ms); o.stops > 0 || o.now.Add(interval) > o.badge.until {
+		if o.show(3+int(leastHold/interval), interval, 80*ms); o.stops > 0 || o.now.Add(interval) <= o.badge.until != (interval < 200*ms) {
 			t.Errorf("%v after its sixth interval of %v it has stopped %d times more, and is live for %v", leastHold, interval, o.stops, o.badge.until.Sub(o.now))
 		}
 	}
