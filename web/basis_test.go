@@ -113,7 +113,7 @@ func TestASlowSourceMovesBetweenItsFramesUnderTheBadgeOfItsBasis(t *testing.T) {
 			b := open(t, r.page("/")+"&max-layer=0")
 			// At this rate a few milliseconds of age decide whether it is only NEAR LIVE.
 			b.await(fmt.Sprintf(`players().length && part('badge').textContent.replace('NEAR ', '') === %q && players()[0].state.moving`, badge))
-			b.run(`framesLater(4)`) // which show its rate
+			b.run(`(async () => { for (let n = 0; n < 4; n++) await new Promise((drawn) => players()[0].addEventListener('frame', drawn, { once: true })); })()`) // which show its rate
 			b.run(`startRecord()`)
 			b.await(`record.frames > 15`)
 			// A busy machine may really stop the picture.
