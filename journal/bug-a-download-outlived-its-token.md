@@ -6,7 +6,7 @@ Found by an independent test of access.
 
 **Cause.** Only revocation was watched for, and only until the kernel had the last byte.
 
-**Fix.** Any lapse resets the connection, until the kernel has sent all. An edge's stills are watched too.
+**Fix.** Any lapse resets the connection, until the kernel has sent all. An expiry first lets the answer begin: a reset with no status failed `TestAStillEndsWithItsToken`. An edge's stills are watched too.
 
 **Tests.** `TestADownloadThatIsAllInTheKernelEndsWithItsToken`.
 

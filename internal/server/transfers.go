@@ -18,13 +18,15 @@ func (s *Server) abortIfRevoked(r *http.Request, pass token.Pass) (done func()) 
 	if conn == nil {
 		return func() {}
 	}
+	before := tcp.Written(conn)
 	go func() {
 		for tick := time.Tick(500 * time.Millisecond); ; {
 			select {
 			case <-ended:
 				return
 			case now := <-tick:
-				if s.door.revoked.Load().Revokes(pass) || s.door.lapsed(pass, now) != nil {
+				begun := tcp.Written(conn) > before // until then the client is left to get a status
+				if s.door.revoked.Load().Revokes(pass) || begun && s.door.lapsed(pass, now) != nil {
 					tcp.Abort(conn)
 					return
 				}

@@ -102,5 +102,8 @@ func Abort(conn net.Conn) {
 // Abandon closes a connection beneath its TLS, whose goodbye could wait for the far end.
 func Abandon(conn net.Conn) { beneathTLS(conn).Close() }
 
+// Written returns how many bytes the kernel has been given, of a connection that Counted accepted.
+func Written(conn net.Conn) int64 { return beneathTLS(conn).written.Load() }
+
 // Unsent returns how many bytes the kernel has yet to send, or 0 if it cannot say.
 func Unsent(conn net.Conn) int64 { return unsent(beneathTLS(conn).Conn) }
