@@ -12,7 +12,7 @@ and no viewer behind a firewall could join. The HTTP port had a limit for each a
 | Drop from whoever holds most | Fair among networks, and compared from /16 or /32 downward, so a prefix counts once. But against five networks or more, the office is the one that holds most. |
 | That, and places apart for addresses whose offer was just accepted | **Chosen.** A viewer always shows its token before it connects, so nobody without one competes with it. |
 
-The first two were rejected on paper. `internal/transport/connlimit` is the third, and serves the HTTP port too. A place is now given back at the claim, and not up to 300 ms later.
+The first two were rejected on paper. `internal/base/connlimit` is the third, and serves the HTTP port too. A place is now given back at the claim, and not up to 300 ms later.
 A stranger may also send only 32 datagrams: before, one connection could fill the loop's inbox, which all TCP viewers share.
 
 With 3,000 idle connections to each of two relays, from 64 networks and reopened as they were closed, 400 Go viewers on one address joined at once over TCP.

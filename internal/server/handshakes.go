@@ -110,7 +110,7 @@ func (c *crowd) queue(r *http.Request) bool {
 		rank, throttled.rank = throttled.rank, rank
 	}
 	if rank.IsZero() {
-		rank = c.network(r.RemoteAddr).nextRank()
+		rank = c.sender(r).nextRank()
 	}
 	c.mu.Unlock()
 	return c.handshakes.Pass(r.Context(), rank, offerWork)

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/steadycast/steadycast/internal/base/connlimit"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/transport/connlimit"
 	"github.com/steadycast/steadycast/internal/transport/tcp"
 	"github.com/steadycast/steadycast/internal/transport/throttle"
 )
@@ -95,7 +95,7 @@ func (c *crowd) network(remote string) *network {
 			limit: addressLimit, spacing: handshakeSpacing,
 			budget: rate.NewLimiter(requestRate, requestBurst), downloads: rate.NewLimiter(downloadRate, downloadBurst),
 		}
-		// A proxy on this machine speaks for everybody, and must do its own limiting.
+		// A proxy on this machine speaks for everybody. What it sends for a client that it names is charged to that one.
 		if isProxy(ip) {
 			c.networks[prefix] = &network{limit: connectionLimit, budget: rate.NewLimiter(rate.Inf, 0), downloads: rate.NewLimiter(rate.Inf, 0)}
 		}
@@ -140,14 +140,29 @@ func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	}
 }
 
+// sender returns the network that a request is charged to: the one that a proxy on this machine names, if it does.
+func (c *crowd) sender(r *http.Request) *network {
+	if client := forwardedFor(r); client.IsValid() {
+		return c.network(client.String())
+	}
+	return c.network(r.RemoteAddr)
+}
+
 // pace makes requests wait for their network's budget. To refuse one would cost as
-// much as to serve it, and bring the next at once.
+// much as to serve it, and bring the next at once. But through a proxy, nothing else bounds how many wait.
 func (c *crowd) pace(next http.Handler) http.Handler {
+	const longestWait = 2 * addressLimit * time.Second / requestRate
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c.mu.Lock()
-		turn := c.network(r.RemoteAddr).budget.Reserve()
-		c.mu.Unlock()
-		time.Sleep(turn.Delay()) // at most addressLimit / requestRate
+		turn := c.sender(r).budget.Reserve()
+		wait := turn.Delay()
+		if wait > longestWait {
+			turn.Cancel()
+		}
+		if c.mu.Unlock(); wait > longestWait {
+			panic(http.ErrAbortHandler)
+		}
+		time.Sleep(wait)
 		if !c.queue(r) {
 			panic(http.ErrAbortHandler)
 		}
@@ -159,7 +174,7 @@ func (c *crowd) pace(next http.Handler) http.Handler {
 func (c *crowd) paceDownloads(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c.mu.Lock()
-		downloads := c.network(r.RemoteAddr).downloads
+		downloads := c.sender(r).downloads
 		c.mu.Unlock()
 		next.ServeHTTP(pacedWriter{w, downloads}, r)
 	})

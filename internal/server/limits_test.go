@@ -98,6 +98,40 @@ func TestOneSiteCannotTakeAllTheTime(t *testing.T) {
 	})
 }
 
+func TestOneSiteCannotTakeAllTheTimeThroughALocalProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		paced := newCrowd().pace(http.NotFoundHandler())
+		// flood makes requests all at once, and returns how long they took and how many were dropped.
+		flood := func(peer, names string, requests int) (time.Duration, int64) {
+			var asking sync.WaitGroup
+			var dropped atomic.Int64
+			began := time.Now()
+			for range requests {
+				asking.Go(func() {
+					defer func() {
+						if recover() != nil {
+							dropped.Add(1)
+						}
+					}()
+					paced.ServeHTTP(httptest.NewRecorder(), &http.Request{RemoteAddr: peer + ":1", Header: http.Header{"X-Forwarded-For": {names}}})
+				})
+				synctest.Wait()
+			}
+			asking.Wait()
+			return time.Since(began).Round(time.Second), dropped.Load()
+		}
+		if took, dropped := flood("127.0.0.1", "203.0.113.7", requestBurst+2*addressLimit+100); took != 8*time.Second || dropped < 99 || dropped > 101 {
+			t.Errorf("a flood took %v, and %d of it were dropped", took, dropped)
+		}
+		if took, dropped := flood("127.0.0.1", "203.0.113.7, 203.0.113.8", requestRate); took != 0 || dropped != 0 {
+			t.Errorf("a neighbour waited for %v, and lost %d", took, dropped)
+		}
+		if took, _ := flood("198.51.100.1", "203.0.113.7", requestRate); took != 0 {
+			t.Error("a stranger's word was taken for who it is")
+		}
+	})
+}
+
 func TestOneSiteCannotTakeAllTheTraffic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, megabyte := newCrowd(), make([]byte, 1<<20)

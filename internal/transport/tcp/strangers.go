@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/connlimit"
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/transport/connlimit"
 	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
