@@ -3,9 +3,11 @@ package server
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -37,7 +39,18 @@ func (s *Server) seal() func(string) string {
 	if s.config.Secret == "" {
 		return nil
 	}
-	return func(text string) string { return strings.Join(s.config.secrets().Marks(text), " ") }
+	return func(text string) string { return sealAt(time.Now(), s.config.secrets(), text) }
+}
+
+// sealAt has marks for this period and the next, and two seals agree if they have a mark in common. So
+// relays' clocks may differ by a period, and a publisher cannot repeat a rival's seal for more than two.
+func sealAt(now time.Time, secrets token.Secrets, text string) string {
+	const period = 5 * time.Minute
+	var marks []string
+	for _, at := range []time.Time{now, now.Add(period)} {
+		marks = append(marks, secrets.Marks(fmt.Sprint(at.Truncate(period).Unix(), " ", text))...)
+	}
+	return strings.Join(marks, " ")
 }
 
 func (s *Server) logPublisherChange(camera string, from, to control.Publisher) {
