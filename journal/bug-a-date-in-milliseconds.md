@@ -6,6 +6,6 @@ Found by an independent test of access.
 
 **Cause.** A beat carries the edge's pass. JSON refuses a year after 9999, the error was dropped, and the mesh sliced the empty message.
 
-**Fix.** `token.describe` holds `exp` to the start of 9999. An `iat` out of range counts as missing, so that its name's revocation covers it.
+**Fix.** `token.describe` holds `exp` to the start of 9999. An `iat` out of range counts as missing, so that its name's revocation covers it. The mesh drops a message that could not be encoded.
 
-**Tests.** `TestAPassCanBeEncodedWhateverItsDates`.
+**Tests.** `TestAPassCanBeEncodedWhateverItsDates`, `TestAMessageThatCouldNotBeEncodedEndsNoRelay`.

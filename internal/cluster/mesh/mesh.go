@@ -106,8 +106,11 @@ func (m *Mesh) tellAll(change recordKind, subject string) {
 	}
 }
 
-// Publish implements session.Bus.
+// Publish implements session.Bus. A message that could not be encoded is empty, and is lost as any may be.
 func (m *Mesh) Publish(subject string, message []byte) {
+	if len(message) == 0 {
+		return
+	}
 	m.last.number++
 	stamped := m.last.put(message)
 	m.config.Broker.Publish(subject, stamped)

@@ -42,6 +42,15 @@ func TestMessagesOfAnySizeComeOnceAndInOrderOverABadPath(t *testing.T) {
 	}
 }
 
+func TestAMessageThatCouldNotBeEncodedEndsNoRelay(t *testing.T) {
+	w := newWorld(1)
+	a, b := pair(w)
+	a.Publish("all", nil)
+	a.say("all", "next")
+	w.run(time.Second)
+	b.mustHave(t, "next")
+}
+
 func TestTheFirstCopyOfAMessageIsTakenWhicheverWayItComes(t *testing.T) {
 	for _, brokerDelay := range []time.Duration{ms, 5 * ms, time.Minute} {
 		w := newWorld(1)
