@@ -30,7 +30,7 @@ type WatchConfig struct {
 	// It keeps a picture moving from a satellite link or a slow radio, where a live one has none. It is off because the picture
 	// is then always nearly that old. Turn it on where live cannot be had. See journal/a-delayed-picture.md.
 	Delay time.Duration
-	// ReportsPerSecond is how often the relay is told what has arrived. Zero means 20.
+	// ReportsPerSecond is how often the relay is told what has arrived, from 1 to 1000. Zero means 20.
 	ReportsPerSecond int
 	Carrier          Carrier
 	Network          Network
@@ -47,6 +47,9 @@ type Viewer struct {
 	last    *lastWord
 }
 
+// mostReports is half of what a relay reads of a session each second.
+const mostReports = 1000
+
 // Watch starts watching, and returns without waiting for a relay or the camera.
 func Watch(c WatchConfig) (*Viewer, error) {
 	if c.OnFrame == nil {
@@ -54,6 +57,9 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	}
 	if err := media.CheckDelay(c.Delay); err != nil {
 		return nil, fmt.Errorf("WatchConfig.Delay: %w", err)
+	}
+	if c.ReportsPerSecond < 0 || c.ReportsPerSecond > mostReports {
+		return nil, fmt.Errorf("WatchConfig.ReportsPerSecond is %d; give from 1 to %d, or 0 for the usual", c.ReportsPerSecond, mostReports)
 	}
 	conn, err := open(c.Relays, c.Camera, c.Token, c.Network, c.Carrier)
 	if err != nil {

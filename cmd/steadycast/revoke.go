@@ -155,8 +155,26 @@ func (c *revokedCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// call asks one relay after another about revocations, until one answers or finds fault with the request. It returns the one that answered.
+// call is callEach. A token that the shell has exported may be a camera's, so if that is refused, the signing key is tried.
 func (o operatorAccess) call(ctx context.Context, method, path string, body, into any) (session.Address, error) {
+	relay, err := o.callEach(ctx, method, path, body, into)
+	exported := o.Access.Token == os.Getenv("STEADYCAST_TOKEN") && o.Access.TokenFile == os.Getenv("STEADYCAST_TOKEN_FILE")
+	if _, refused := errors.AsType[wrongToken](err); refused && exported && o.Access.Token+o.Access.TokenFile != "" {
+		if _, noKey := readSigner(o.Key); noKey == nil {
+			o.Access.Token, o.Access.TokenFile = "", ""
+			return o.callEach(ctx, method, path, body, into)
+		}
+	}
+	return relay, err
+}
+
+// wrongToken is an error that another token could mend.
+type wrongToken struct{ error }
+
+func (e wrongToken) Unwrap() error { return e.error }
+
+// callEach asks one relay after another about revocations, until one answers or finds fault with the request. It returns the one that answered.
+func (o operatorAccess) callEach(ctx context.Context, method, path string, body, into any) (session.Address, error) {
 	if err := o.Access.check(); err != nil {
 		return "", badInput(err)
 	}
@@ -169,7 +187,7 @@ func (o operatorAccess) call(ctx context.Context, method, path string, body, int
 		status, err := dialer.Call(limited, http.MethodGet, string(relay)+revocation.Path+"?brief=true", "", nil, &struct{}{})
 		if status == http.StatusUnauthorized && strings.Contains(err.Error(), token.ThisIsTheEdge) && slices.Contains(token.PlacesOf(bearer), "") {
 			cancel()
-			return "", badInput(fmt.Errorf("%s is of an edge, which must not see a token for the cluster; give --at with the edge's name", relay))
+			return "", wrongToken{badInput(fmt.Errorf("%s is of an edge, which must not see a token for the cluster; give --at with the edge's name", relay))}
 		}
 		if status != 0 && status != http.StatusServiceUnavailable {
 			status, err = dialer.CallUntilSilent(ctx, 20*time.Second, method, string(relay)+path, bearer, body, into)
@@ -179,6 +197,8 @@ func (o operatorAccess) call(ctx context.Context, method, path string, body, int
 			return relay, nil
 		case status == http.StatusUnauthorized && noToken != nil:
 			return "", badInput(fmt.Errorf("the relay asks for an operator's token; give it as --token, or the signing key as --key (%w)", noToken))
+		case (status == http.StatusUnauthorized || status == http.StatusForbidden) && !errors.Is(err, whip.ErrNoRelay):
+			return "", wrongToken{badInput(fmt.Errorf("%s: %w", relay, err))}
 		case status == http.StatusConflict:
 			return "", badInput(fmt.Errorf("%s: %w: %w", relay, errOpenRelay, err))
 		case (status/100 == 4 && status != http.StatusTooManyRequests || status == http.StatusNotImplemented) && !errors.Is(err, whip.ErrNoRelay):

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -39,5 +42,34 @@ func TestNoTokenForTheClusterIsSentToAnEdge(t *testing.T) {
 	c := revokeCommand{Name: "ada", Operator: operatorAccess{Access: access{Relay: []string{edge.URL}, Token: bearer, PlainHTTP: true}}}
 	if err := c.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--at") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestACamerasTokenInTheShellDoesNotHideTheSigningKey(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "firm")
+	if err := (&keygenCommand{Name: name}).Run(); err != nil {
+		t.Fatal(err)
+	}
+	relay := testkit.Must(server.Start(server.Config{Keys: name + ".pub", StateDir: t.TempDir()}))
+	defer relay.Close()
+	cameras := testkit.Must(testkit.Must(readSigner(name+".key")).Sign("", token.Grant{Publish: []string{"drone"}}, time.Now().Add(time.Hour)))
+	c := revokeCommand{ID: "T", Operator: operatorAccess{Key: name + ".key", Access: access{Relay: []string{string(relay.Addrs().URL)}, Token: cameras}}}
+	if err := c.Run(t.Context()); err == nil {
+		t.Error("--token was passed over")
+	}
+	t.Setenv("STEADYCAST_TOKEN", cameras)
+	if err := c.Run(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAKeyIsMadeWithItsPublicHalfOrNotAtAll(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "firm")
+	os.WriteFile(name+".pub", []byte("in use"), 0o600)
+	if err := (&keygenCommand{Name: name}).Run(); err == nil || !strings.Contains(err.Error(), "firm.pub exists") {
+		t.Errorf("got %v", err)
+	}
+	if left := testkit.Must(os.ReadDir(filepath.Dir(name))); len(left) != 1 || string(testkit.Must(os.ReadFile(name+".pub"))) != "in use" {
+		t.Errorf("it left %v", left)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
 type tokenCommand struct {
@@ -95,21 +97,34 @@ type keygenCommand struct {
 
 func (c *keygenCommand) Run() error {
 	private, public := c.Name+".key", c.Name+".pub"
-	if _, err := os.Lstat(public); err == nil {
-		return badInput(fmt.Errorf("%s exists, and tokens may depend on it; name another, as in: steadycast token keygen next", public))
+	signer := token.NewSigner()
+	err := writeNew(private, signer.PrivatePEM(), 0o600)
+	if err == nil {
+		if err = writeNew(public, signer.PublicPEM(), 0o644); err != nil {
+			os.Remove(private) // it has signed nothing, and would be in the way of another try
+		}
 	}
-	file, err := os.OpenFile(private, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return badInput(fmt.Errorf("%s exists, and tokens may depend on it; name another, as in: steadycast token keygen next", private))
+	if taken, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(err, fs.ErrExist) {
+		return badInput(fmt.Errorf("%s exists, and tokens may depend on it; name another, as in: steadycast token keygen next", taken.Path))
 	} else if err != nil {
 		return err
 	}
-	signer := token.NewSigner()
-	_, err = file.Write(signer.PrivatePEM())
-	if err := errors.Join(err, file.Sync(), file.Close(), os.WriteFile(public, signer.PublicPEM(), 0o644)); err != nil {
+	fmt.Printf("%s signs tokens: keep it to yourself.\n%s checks them: steadycast relay --keys %[2]s\n", private, public)
+	return nil
+}
+
+// writeNew writes a new file whole and to the disk, or leaves none.
+func writeNew(name string, text []byte, mode fs.FileMode) error {
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
 		return err
 	}
-	fmt.Printf("%s signs tokens: keep it to yourself.\n%s checks them: steadycast relay --keys %[2]s\n", private, public)
+	_, err = file.Write(text)
+	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		os.Remove(name)
+		return err
+	}
+	_ = durable.SyncDir(filepath.Dir(name)) // which need not be readable
 	return nil
 }
 

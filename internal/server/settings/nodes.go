@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/token"
 )
 
 // anchors has the values that a file has named so far.
@@ -31,6 +32,9 @@ func (a anchors) resolve(node ast.Node) (ast.Node, error) {
 		if !slices.Contains([]string{"!!str", "!!int", "!!float", "!!bool", "!!seq"}, n.Start.Value) {
 			return nil, fmt.Errorf("the tag %s is not known; put quotes round a value that begins with it", n.Start.Value)
 		}
+		if n.Value != nil && n.Value.Type() == ast.NullType {
+			return nil, fmt.Errorf("the tag %s has no value; put quotes round a text such as null", n.Start.Value)
+		}
 		return a.resolve(n.Value)
 	}
 	return node, nil
@@ -46,8 +50,13 @@ func (a anchors) text(node ast.Node) (string, error) {
 		return "", errors.New("this takes plain values; put quotes round one that has brackets or a colon and a space in it")
 	}
 	block, ok := node.(*ast.LiteralNode)
-	if !ok {
-		return node.GetToken().Value, nil
+	switch written := node.GetToken(); {
+	case node.Type() == ast.NullType:
+		return "", errors.New("one of its items is empty")
+	case written.Type == token.StringType && strings.Contains(strings.TrimSpace(written.Origin), "\t"): // which the parser drops
+		return "", errors.New("this has a tab in it; take that out, or put quotes round the value")
+	case !ok:
+		return written.Value, nil
 	}
 	if strings.Contains(block.Value.Value, "\n") {
 		return "", errors.New("this block has a line break in it or at its end; begin it with >- to leave those out")

@@ -100,7 +100,8 @@ func (a anchors) valueFor(flag *kong.Flag, node ast.Node) (any, error) {
 		return nil, err
 	}
 	items := []ast.Node{node}
-	if list, ok := node.(*ast.SequenceNode); ok && flag.IsSlice() {
+	list, isList := node.(*ast.SequenceNode)
+	if isList = isList && flag.IsSlice(); isList {
 		items = list.Values
 	}
 	if len(items) == 0 || node.Type() == ast.NullType {
@@ -116,6 +117,12 @@ func (a anchors) valueFor(flag *kong.Flag, node ast.Node) (any, error) {
 	}
 	value := words[0]
 	if flag.IsSlice() {
+		if !isList { // commas part its items, as in a flag or a variable
+			words = kong.SplitEscaped(value, flag.Tag.Sep)
+			for i := range words {
+				words[i] = strings.TrimSpace(words[i])
+			}
+		}
 		value = kong.JoinEscaped(words, flag.Tag.Sep)
 	}
 	scanner := kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: value})

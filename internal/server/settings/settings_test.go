@@ -65,6 +65,7 @@ var mistakes = map[string]string{
 	"listen: [a, b]":               `relay.yaml:1: listen: this takes plain values`,
 	"open: true\nopen: false":      `relay.yaml:2: mapping key "open" already defined`,
 	"open: true\npeers: [a, b":     `relay.yaml:2:`,
+	"peers:\n  - a\n  -\n  - b":    `relay.yaml:1: peers: one of its items is empty`,
 	"just some words":              `relay.yaml:1: this is not a setting`,
 	"config: and-another.yaml":     `relay.yaml:1: there is no setting "config"`,
 	"peers:\n  - name: relay-2":    `relay.yaml:1: peers: this takes plain values`,
@@ -111,13 +112,19 @@ func TestAValueThatIsNoListKeepsItsCommas(t *testing.T) {
 	}
 }
 
+func TestAListOnOneLineIsReadAsItsFlagIs(t *testing.T) {
+	if got, err := load(t, "peers: a:1,b:2, c:3"); err != nil || !reflect.DeepEqual(got.Peers, []string{"a:1", "b:2", "c:3"}) {
+		t.Errorf("got %q, %v", got.Peers, err)
+	}
+}
+
 func TestAValueIsReadAsYAMLHasIt(t *testing.T) {
 	for _, value := range []string{">-\n  a\n  b", "|-\n  a b", "&x a b", "!!str a b", "&x !!str >-\n  a b", "a\n  b", "*y"} {
 		if got, err := load(t, "listen: &y a b\ntls-cert: "+value+"\npeers: [*y, c]\n"); err != nil || got.TLSCert != "a b" || got.Peers[0] != "a b" {
 			t.Errorf("%q: got %+v, %v", value, got, err)
 		}
 	}
-	for _, value := range []string{">\n  a\n", "|\n  a\n  b\n", "*nowhere", "!env HOME", "!!binary YQ==", "a\n---\ntls-cert: b"} {
+	for _, value := range []string{">\n  a\n", "|\n  a\n  b\n", "*nowhere", "!env HOME", "!!binary YQ==", "!!str null", "a\tb", "a\n---\ntls-cert: b"} {
 		if got, err := load(t, "tls-cert: "+value); err == nil || !strings.Contains(err.Error(), ": tls-cert: ") {
 			t.Errorf("%q: got %q, %v", value, got.TLSCert, err)
 		}
