@@ -878,6 +878,7 @@ components:
       properties:
         digest: {type: string}
         revoked: {$ref: "#/components/schemas/Revoked", description: Left out if `have` is the digest.}
+        partial: {type: boolean, description: "The relay is out of touch with some member, which may know of more."}
         relays: {type: array, items: {type: string}}
     Revoked:
       type: object

@@ -54,10 +54,10 @@ func (k revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 	whip.Follower{
 		Dialer: dialer, Relays: relays, Known: k.saved,
 		Parameters: func() url.Values { return url.Values{"kind": {string(revocation.StreamKey)}} },
-		Take: func(list *revocation.List, _ string) {
+		Take: func(list *revocation.List, said revocation.Listing) {
 			take(list)
 			if k.recorders != nil {
-				k.recorders.Heard(list)
+				k.recorders.Heard(list, !said.Partial)
 			}
 			latest.Store(list)
 		},
@@ -74,16 +74,12 @@ func (k revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 
 func (k revokedKeys) keepSaved(ctx context.Context, latest *atomic.Pointer[revocation.List]) {
 	defer k.dir.Close()
-	written, complain := k.saved, rate.Sometimes{Interval: time.Minute}
+	kept, complain := k.saved, rate.Sometimes{Interval: time.Minute}
 	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; <-tick {
-		list := latest.Load()
-		if list == nil || list.Digest() == written.Digest() {
-			continue
-		}
-		if err := k.dir.Save(denylist.State{List: list}); err != nil {
+		kept = kept.Merge(latest.Load())
+		found, err := k.dir.Keep(denylist.State{List: kept})
+		if kept = kept.Merge(found); err != nil {
 			complain.Do(func() { k.log.Error("revoked stream keys cannot be saved", "why", err) })
-		} else {
-			written = list
 		}
 	}
 }

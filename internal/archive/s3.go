@@ -185,12 +185,9 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 	}
 }
 
-// asideMark names the object that takes a piece out of the recording. It is listed just before that piece.
-func asideMark(key string) string { return strings.TrimSuffix(key, ".mp4") + ".aside" }
-
 // SetAside has Pieces pass over one, whether or not the store has it yet. It deletes nothing.
 func (s *S3) SetAside(ctx context.Context, camera string, p Piece) error {
-	return s.put(ctx, s.folder(camera)+asideMark(p.Key()), []byte("It came by a revoked key.\n"), minio.PutObjectOptions{})
+	return s.put(ctx, s.folder(camera)+p.AsideKey(), []byte(AsideText), minio.PutObjectOptions{})
 }
 
 // Open implements Store.

@@ -137,7 +137,7 @@ func (d Dir) unfinishedPieces(camera string) (pieces []Piece, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if p.Size > 0 {
+		if p.Size > 0 && !d.IsAside(camera, p) {
 			pieces = append(pieces, p)
 		}
 	}

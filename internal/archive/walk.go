@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"iter"
 	"path"
+	"slices"
 	"strings"
 	"time"
 )
@@ -26,6 +27,7 @@ func walk(root fs.FS, dir, first string, yield func(File, error) bool) bool {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !yield(File{}, err) { // it may never have been made, or just been deleted
 		return false
 	}
+	marked := markedAmong(dir, entries)
 	for _, entry := range entries {
 		key := path.Join(dir, entry.Name())
 		if key < first && !strings.HasPrefix(first, key) {
@@ -37,6 +39,7 @@ func walk(root fs.FS, dir, first string, yield func(File, error) bool) bool {
 		case errors.Is(err, fs.ErrNotExist) && entry.Type() != fs.ModeSymlink:
 		case err != nil:
 			more = yield(File{}, fmt.Errorf("a file, or what a link leads to, cannot be read: %w", err))
+		case isPiece && slices.ContainsFunc(marked, p.SameAs):
 		case isPiece:
 			p.Size = info.Size()
 			more = yield(File{p, info.ModTime()}, nil)

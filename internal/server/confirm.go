@@ -31,6 +31,9 @@ func (d *denials) confirm(e revocation.Entry, list *revocation.List, where token
 	}
 	beyond := poll.LaggingEdges(where)
 	if d.upstream != nil {
+		ctx, cancel := context.WithTimeout(d.life, upstreamPatience)
+		defer cancel()
+		_ = d.deposit(ctx) // an edge must be able to revoke with no link, and keepDeposited goes on
 		if beyond = nil; !slices.Equal(where, token.Places{d.upstream.Name}) {
 			beyond = []revocation.Failure{{Relay: d.upstream.Upstream[0], Why: "an edge tells nobody else of a revocation; revoke at the cluster too"}}
 		}
@@ -90,7 +93,10 @@ func (d *denials) view(ctx context.Context, e revocation.Entry, list *revocation
 			v.Sessions++
 		}
 	}
-	for _, pass := range append(passes, d.door.postdated.passes()...) {
+	for _, s := range d.door.postdated.sightings() {
+		passes = append(passes, s.pass)
+	}
+	for _, pass := range passes {
 		if e.Misses(pass) {
 			v.Escaping = append(v.Escaping, e.Of(pass))
 		}

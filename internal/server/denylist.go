@@ -46,21 +46,25 @@ type denials struct {
 	upstreamUnheard bool
 	upstreamDiffers bool // the cluster has answered, and its list is on its way
 	opened          time.Time
+	upstreamWholeAt time.Time // when the cluster last gave an edge a list that lacked nothing
 	// On an edge, the digests of the cluster's last list that is all in the replica, and all on disk.
 	followed, followedOnDisk string
 
-	edges edgeLists
+	edges     edgeLists
+	deposits  *rate.Limiter // in the cluster
+	deposited atomic.Value  // on an edge, the digest of its own revocations as the cluster last took them
 
 	fetching chan struct{} // holds one while a list is on its way, since several would share a link
 
 	disk    chan struct{}  // holds one while a save is under way
-	saved   denylist.State // belongs to that save
+	saved   denylist.State // at the start
 	unsaved atomic.Bool
 }
 
 // openDenials reads the state directory, before anybody is served.
 func (s *Server) openDenials() (err error) {
 	d := &denials{Server: s, opened: time.Now(), fetching: make(chan struct{}, 1), disk: make(chan struct{}, 1), saved: denylist.State{List: revocation.Of()}}
+	d.deposits = rate.NewLimiter(depositRate, depositBurst)
 	if s.config.StateDir != "" {
 		if d.dir, d.saved, err = statedir.Open(s.config.StateDir); err != nil {
 			return fmt.Errorf("--state-dir: %w", err)
@@ -142,6 +146,13 @@ func (d *denials) caughtUp() (yes bool) {
 	return yes
 }
 
+// mayLack reports whether something may have been revoked where this relay cannot hear of it.
+func (d *denials) mayLack() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.replica.InTouch() || d.upstream != nil && !d.config.Open && time.Since(d.upstreamWholeAt) > denyPatience
+}
+
 func (d *denials) whyBehind() string {
 	var awaited []session.Address
 	d.with(func(r *denylist.Replica) { awaited = r.Awaited() })
@@ -168,6 +179,7 @@ func (d *denials) members(ctx context.Context) (denylist.Members, error) {
 	return ask(ctx, d.Server, func(r *relay.Relay, now units.Instant) (m denylist.Members) {
 		standings := r.Cluster().Standings()
 		m.Complete = !d.config.clustered() || r.Cluster().KnowsAllMembers()
+		m.Expected = len(standings) == 0 && len(d.config.BusRoutes)+len(d.config.NATS) > 0
 		maps.DeleteFunc(standings, func(_ session.Address, s cluster.Standing) bool { return s == cluster.Removed })
 		m.All, m.Edges = slices.Sorted(maps.Keys(standings)), r.Cluster().Edges()
 		for _, record := range r.Cluster().Records(now) {
@@ -270,18 +282,16 @@ func (d *denials) save() error {
 	}
 }
 
-func (d *denials) write() (err error) {
+func (d *denials) write() error {
 	var state denylist.State
 	var followed string
 	d.with(func(r *denylist.Replica) { state, followed = r.State(), d.followed })
-	if !state.Equal(d.saved) {
-		if err = d.dir.Save(state); err == nil {
-			d.saved = state
+	found, err := d.dir.Keep(state)
+	d.with(func(r *denylist.Replica) {
+		if r.Merge(found); err == nil {
+			d.followedOnDisk = followed
 		}
-	}
-	if err == nil {
-		d.with(func(*denylist.Replica) { d.followedOnDisk = followed })
-	}
+	})
 	return err
 }
 

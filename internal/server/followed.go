@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/url"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
@@ -16,15 +17,18 @@ func (d *denials) follow(u *upstream) {
 		Dialer: u.dialer, Relays: u.Upstream, Token: func() string { return u.token.current().Text },
 		Known: d.door.revoked.Load(), Parameters: d.progress,
 		Fetching: func(yes bool) { d.with(func(*denylist.Replica) { d.upstreamDiffers = yes }) },
-		Take: func(list *revocation.List, digest string) {
+		Take: func(list *revocation.List, said revocation.Listing) {
 			d.with(func(r *denylist.Replica) {
-				r.Follow(list)
-				d.upstreamUnheard, d.followed = false, digest
+				r.Follow(list.Merge(list.KeptFor(u.Name)))
+				if d.upstreamUnheard, d.followed = false, said.Digest; !said.Partial {
+					d.upstreamWholeAt = time.Now()
+				}
 			})
 		},
 		Failed: func(session.Address, error) {}, // upstream.keep logs that
 	}
 	d.goroutines.Go(func() { follower.Run(d.life) })
+	d.goroutines.Go(d.keepDeposited)
 }
 
 // progress is what edgeLists.hear reads.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -42,13 +43,10 @@ func (p *postdated) note(now time.Time, pass token.Pass) {
 	p.seen, p.ids[pass.ID] = append(p.seen, sighted{pass, now}), true
 }
 
-func (p *postdated) passes() (all []token.Pass) {
+func (p *postdated) sightings() []sighted {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, s := range p.seen {
-		all = append(all, s.pass)
-	}
-	return all
+	return slices.Clone(p.seen)
 }
 
 // missedBy revokes those that were seen before their names' revocations. It is for a relay that learns of one at second hand.

@@ -23,6 +23,7 @@ func (d *denials) route(mux *router) {
 	mux.Handle("POST "+revocation.Path, d.api(d.revoke))
 	mux.Handle("GET "+revocation.CheckPath, d.api(d.check))
 	mux.Handle("GET "+revocation.Path, gzhttp.GzipHandler(d.api(d.list)))
+	mux.Handle("POST "+edgeDepositPath, d.api(d.takeDeposit))
 	mux.Handle("POST "+peerDenyPath, gzhttp.GzipHandler(d.api(d.answerPeer)))
 }
 
@@ -53,7 +54,10 @@ func (d *denials) revoke(w http.ResponseWriter, r *http.Request) *problem {
 		return refuse(http.StatusInsufficientStorage, "%v", err)
 	}
 	allowForAList(w)
-	receipt := d.confirm(e, list.Only(e.Includes), r.URL.Query()["valid_at"], true)
+	if list = list.Only(e.Includes); d.upstream != nil {
+		list = list.Merge(revocation.Of(e.KeptFor(d.upstream.Name)))
+	}
+	receipt := d.confirm(e, list, r.URL.Query()["valid_at"], true)
 	d.log.Info("revoked", "kind", e.Kind, "id", e.ID, "from", r.RemoteAddr, "sessions", receipt.Sessions, "confirmed", receipt.Confirmed)
 	reply(w, http.StatusOK, receipt)
 	return nil
@@ -99,6 +103,9 @@ func (d *denials) readEntry(w http.ResponseWriter, r *http.Request) (e revocatio
 		e.ID, e.Expires = key.ID, key.Expires.Unix()
 	}
 	e.At = max(e.At, now.Unix())
+	if first, again := d.door.revoked.Load().Find(e.Kind, e.ID); again && e.Kind != revocation.Name {
+		e.At = first.At // by which a gateway judges what it has recorded
+	}
 	return e, nil
 }
 
@@ -131,10 +138,12 @@ func (d *denials) list(w http.ResponseWriter, r *http.Request) *problem {
 	if pass.Edge != "" {
 		d.edges.hear(time.Now(), pass, asked, list)
 	}
-	listing := revocation.Listing{Digest: list.Digest(), Relays: relays}
+	listing := revocation.Listing{Digest: list.Digest(), Relays: relays, Partial: d.mayLack()}
 	if asked.Get("have") != listing.Digest && asked.Get("brief") != "true" {
 		if onlyKeys || !seesAll {
 			list = list.Only(func(e revocation.Entry) bool { return e.Kind == revocation.StreamKey })
+		} else {
+			list = list.Only(func(e revocation.Entry) bool { edge, _ := e.Edge(); return edge == "" || edge == pass.Edge })
 		}
 		sketch, _ := base64.RawURLEncoding.DecodeString(asked.Get("sketch")) // with a bad one it is sent all
 		listing.Revoked = list.Beyond(sketch, math.MaxInt)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -155,6 +156,18 @@ func TestARelayThatCannotSaveEnforcesButDoesNotConfirm(t *testing.T) {
 	})
 }
 
+func TestAKeyThatIsRevokedAgainKeepsItsDate(t *testing.T) {
+	f := newFirm(t)
+	r, operator := f.start(server.Config{StateDir: t.TempDir()}), f.token(token.Grant{Operate: true})
+	for _, ahead := range []time.Duration{0, time.Hour} {
+		again := revocation.Entry{Kind: revocation.StreamKey, ID: "drone-1-10stzw8es", At: time.Now().Add(ahead).Unix()}
+		call("POST", r.url+revocation.Path, operator, string(testkit.Must(json.Marshal(again))))
+	}
+	if got := get[revocation.Listing](r.url+revocation.Path, operator).Revoked.Entries(); len(got) != 1 || got[0].At > time.Now().Unix() {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestOnlyAnOperatorRevokesAndAGatewaySeesOnlyStreamKeys(t *testing.T) {
 	f := newFirm(t)
 	r, operator := f.start(server.Config{StateDir: t.TempDir()}), f.token(token.Grant{Operate: true})
@@ -220,16 +233,69 @@ func TestARevocationIsConfirmedOnlyOnceTheEdgesWhereItMattersHaveIt(t *testing.T
 	eventually(t, "what is valid only in the cluster needs no edge", func() bool { return check(second, "&valid_at=") })
 }
 
-func TestANamesRevocationEndsItsTokensInUseThoughTheirIssuerIsAhead(t *testing.T) {
-	f := newFirm(t)
+// issuerAhead returns what makes Ada a token with some ID, by a clock that is ten minutes ahead.
+func (f *firm) issuerAhead() func(id string) string {
 	public, private, _ := ed25519.GenerateKey(nil)
 	f.write(f.keys, f.signer.PublicPEM(), pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: testkit.Must(x509.MarshalPKIXPublicKey(public))}))
-	r, operator := f.start(server.Config{StateDir: t.TempDir()}), f.token(token.Everything)
-	issue := func(id string) string {
+	return func(id string) string {
 		return testkit.Must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
 			"aud": "steadycast", "sub": "ada", "jti": id, "watch": []string{"*"}, "iat": time.Now().Unix() + 600, "exp": time.Now().Unix() + 3600,
 		}).SignedString(private))
 	}
+}
+
+func TestNoRestartLetsAPostdatedTokenEscapeItsName(t *testing.T) {
+	f := newFirm(t)
+	ada, config := f.issuerAhead()("old"), server.Config{StateDir: t.TempDir()}
+	r := f.start(config)
+	call("GET", r.url+"/api/relays", ada, "")
+	r.Close()
+	r = f.start(config)
+	eventually(t, "ready", func() bool { return call("GET", r.url+"/readyz", "", "").StatusCode == http.StatusOK })
+	if call("POST", r.url+revocation.Path, f.token(token.Everything), `{"kind": "name", "id": "ada"}`); !refusesAsRevoked(r, ada) {
+		t.Error("it is still admitted")
+	}
+}
+
+func TestWhatWasRevokedAtAnEdgeOutlivesItsDisksAndTouchesNobodyElse(t *testing.T) {
+	f := newFirm(t)
+	shore, grant := f.shore(), token.Grant{Edge: "ship", Watch: []string{"*"}}
+	ship := f.edge(grant, shore.url, 1)
+	aboard := testkit.Must(f.signer.Sign("ada", token.Grant{Watch: []string{"*"}, At: "ship"}, time.Now().Add(time.Hour)))
+	ashore := testkit.Must(f.signer.Sign("ada", watching("*"), time.Now().Add(time.Hour)))
+	call("POST", ship.relays[0].url+revocation.Path, ship.token(token.Grant{Operate: true, At: "ship"}), `{"kind": "name", "id": "ada"}`)
+	eventually(t, "the cluster has a copy", func() bool {
+		return get[revocation.Listing](shore.url+revocation.Path, f.token(grant)).Revoked.Len() == 1
+	})
+	ship.relays[0].Close()
+	if !refusesAsRevoked(f.edge(grant, shore.url, 1).relays[0], aboard) {
+		t.Error("an empty relay of the edge admits her")
+	}
+	if refusesAsRevoked(shore, ashore) || get[revocation.Listing](shore.url+revocation.Path, f.token(token.Everything)).Revoked.Len() > 0 {
+		t.Error("an edge has revoked in the cluster")
+	}
+	many := make([]revocation.Entry, 500)
+	for i := range many {
+		many[i] = revocation.Entry{Kind: revocation.Token, ID: strconv.Itoa(i)}
+	}
+	for _, tc := range []struct {
+		bearer, body string
+		status       int
+	}{
+		{ashore, `[]`, http.StatusForbidden},
+		{f.token(grant), `[{"kind": "other/name", "id": "ada"}]`, http.StatusBadRequest},
+		{f.token(grant), string(testkit.Must(json.Marshal(many))), http.StatusInsufficientStorage},
+	} {
+		if answer := call("POST", shore.url+"/edge/revocations?edge=ship", tc.bearer, tc.body); answer.StatusCode != tc.status {
+			t.Errorf("%.50s: %s", tc.body, answer.Status)
+		}
+	}
+}
+
+func TestANamesRevocationEndsItsTokensInUseThoughTheirIssuerIsAhead(t *testing.T) {
+	f := newFirm(t)
+	issue := f.issuerAhead()
+	r, operator := f.start(server.Config{StateDir: t.TempDir()}), f.token(token.Everything)
 	old, next := issue("old"), issue("next")
 	f.publish(r, "drone", footage.Pipeline())
 	f.watch(r, "drone", client.WatchConfig{Token: old}).awaitVideo()

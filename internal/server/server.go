@@ -140,6 +140,7 @@ func (s *Server) open() (err error) {
 		return err
 	}
 	s.openState()
+	s.denials.keepPostdated()
 	guarded := whip.TrustSecret(s.config.Secret, s.config.plainHTTP(), s.config.secrets()[1:]...).Guard(s.config.Lab.HTTP)
 	s.peers = whip.NewDialer(guarded, func(r session.Request) string {
 		return s.config.Secret.Credential(pullScope(r.Camera), time.Now())

@@ -25,7 +25,7 @@ const notesFolder, asideFolder = "keys", "revoked"
 // heardList is a relay's word on which keys are revoked.
 type heardList struct {
 	*revocation.List
-	at time.Time
+	at time.Time // when one that could lack nothing was last heard
 }
 
 // keyNote is the key that a Recorder's pieces came by.
@@ -41,8 +41,16 @@ type vetting struct {
 	moved atomic.Bool         // the store may not know of all that is set aside
 }
 
-// Heard takes the revocations, each time that a relay confirms them.
-func (f *Fleet) Heard(list *revocation.List) { f.heard.Store(&heardList{list, time.Now()}) }
+// Heard takes the revocations, each time that a relay confirms them. Only a whole list shows that a key is still good. Calls must not overlap.
+func (f *Fleet) Heard(list *revocation.List, whole bool) {
+	heard := heardList{List: list}
+	if whole {
+		heard.at = time.Now()
+	} else if last := f.heard.Load(); last != nil {
+		heard.at = last.at
+	}
+	f.heard.Store(&heard)
+}
 
 // ConnectByKey is Connect for a pilot whose stream key has that ID.
 func (f *Fleet) ConnectByKey(name, id string, publisher func() *client.Publisher) (camera.Observer, error) {
@@ -125,6 +133,10 @@ func (a *Archiver) setAside(recorder string, revokedAt, goodAt time.Time) error 
 	for _, p := range all {
 		if p.Recorder != recorder || p.Start.Before(revokedAt) || p.Start.Before(goodAt) {
 			continue
+		}
+		// The mark keeps it out of the recording, should a backup bring it back.
+		if err := a.disk.withReserve(func() error { return a.disk.writeWhole(a.disk.path(p.AsideKey()), []byte(archive.AsideText)) }); err != nil {
+			return err
 		}
 		to := a.beside(asideFolder, p.Key())
 		if err := a.disk.move(a.disk.path(p.Key()), to); err != nil && !errors.Is(err, fs.ErrNotExist) {

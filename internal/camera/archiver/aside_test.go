@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +24,7 @@ func TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside(t *testing.T) {
 			for i, key := range []string{"stolen", "stolen", "good", "stolen"} {
 				time.Sleep(time.Until(dusk.Add(time.Duration(i) * 10 * second)))
 				pilot := testkit.Must(fleet.ConnectByKey(name, key, nil))
+				fleet.Heard(revocation.Of(), i == 0) // the relay is then cut off from the others
 				for _, u := range v.units[:25] {
 					u.Arrived = time.Now()
 					pilot.Unit(camera.SourceID{Connection: 1}, u)
@@ -33,7 +35,7 @@ func TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside(t *testing.T) {
 				r.check(fleet.Close())
 				fleet = testkit.Must(StartFleet(r.Config))
 			}
-			fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: dusk.Unix() + 5}))
+			fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: dusk.Unix() + 5}), true)
 			time.Sleep(2 * second)
 			r.check(fleet.Close())
 			var starts []time.Duration
@@ -60,5 +62,30 @@ func TestAPieceThatIsSetAsideLeavesTheStoresListToo(t *testing.T) {
 	r.check(a.tellStore(t.Context()))
 	if stored, kept := told(t, r.Store, 0, time.Hour), told(t, r.store(), 0, time.Hour); stored != kept {
 		t.Errorf("the store lists %s, and the disk %s", stored, kept)
+	}
+}
+
+func TestNoBackupBringsBackAPieceThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	pieces, sound := r.flight()
+	a := &Archiver{Config: r.Config, disk: r.disk}
+	r.check(a.setAside(pieces[1].Recorder, pieces[1].Start, time.Time{}))
+	want := told(t, r.store(), 0, time.Hour)
+	bucket := testkit.Must(archive.OpenS3(s3test.Start(t).URL))
+	for _, p := range pieces { // from a backup that was made before
+		r.check(os.WriteFile(r.path(p.Key()), sound[p.Key()], 0o640))
+		r.check(bucket.Put(t.Context(), name, p.Piece, sound[p.Key()]))
+	}
+	last := sound[pieces[2].Key()]
+	r.check(os.WriteFile(r.path(archive.OpenKey), last[:len(last)-1], 0o640)) // as it was while it was open
+	if kept := told(t, r.store(), 0, time.Hour); kept != want {
+		t.Errorf("before recovery the disk lists %s; want %s", kept, want)
+	}
+	r.disk.close()
+	r.Store = bucket
+	testkit.Must(Upload(t.Context(), r.Config))
+	if kept, stored := told(t, r.store(), 0, time.Hour), told(t, bucket, 0, time.Hour); kept != want || stored != want {
+		t.Errorf("the disk lists %s and the store %s; want %s", kept, stored, want)
 	}
 }

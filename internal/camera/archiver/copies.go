@@ -112,7 +112,14 @@ func Upload(ctx context.Context, c Config) (sent int, err error) {
 	} else if err != nil && !isPermanent(err) { // a disk that can only be read has no agent
 		return 0, err
 	}
-	return u.sendAll(ctx)
+	var unmarked error
+	for p := range archive.Marked(os.DirFS(u.path(""))) {
+		if unmarked = c.Store.SetAside(ctx, c.Camera, p); unmarked != nil {
+			break
+		}
+	}
+	sent, err = u.sendAll(ctx)
+	return sent, cmp.Or(err, unmarked)
 }
 
 // sendAll goes on past a piece that fails, but not past several in a row that the store does.
@@ -151,6 +158,9 @@ func (u *uploader) sendUnfinished(ctx context.Context) (sent int, failed error) 
 			failed = cmp.Or(failed, err)
 		}
 		for p, ours := range archive.Remains(file) {
+			if archive.Dir(u.Dir).IsAside(u.Camera, p) {
+				continue
+			}
 			if theirs, err := u.fetch(ctx, p); err != nil || !bytes.Equal(ours, theirs) {
 				sent, failed = sent+1, cmp.Or(failed, u.store.Put(ctx, u.Camera, p, ours))
 			}

@@ -77,7 +77,7 @@ func (r *rig) gateway(set func(*Config)) *Gateway {
 			dialer := whip.NewDialer(nil, nil)
 			defer dialer.Close()
 			whip.Follower{Dialer: dialer, Relays: []session.Address{r.first}, Token: func() string { return "" }, Parameters: func() url.Values { return url.Values{} },
-				Take: func(l *revocation.List, _ string) { take(l) }, Failed: func(session.Address, error) {}}.Run(ctx)
+				Take: func(l *revocation.List, _ revocation.Listing) { take(l) }, Failed: func(session.Address, error) {}}.Run(ctx)
 		},
 		Publish: func(name, _ string, c *camera.Camera) *camera.Publication {
 			bitrates := c.Ladder.Bitrates()

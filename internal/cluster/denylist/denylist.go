@@ -80,6 +80,7 @@ type Replica struct {
 	asks      bool // Advance has been called, as it never is on a relay that keeps no state
 	following bool // an edge has had the cluster's list since the start
 	knowsAll  bool // of the members
+	expected  bool // as in Members
 	peers     map[session.Address]*peer
 	spotCheck units.Instant
 }
@@ -121,13 +122,14 @@ type Members struct {
 	Heard    []session.Address // those that are known by more than a setting
 	Retired  []session.Address // those that said goodbye
 	Complete bool              // no more are expected to be found
+	Expected bool              // the settings lead to some, though none has ever been known
 	Edges    []token.Pass
 }
 
 // SetMembers takes them whenever they may have changed.
 func (r *Replica) SetMembers(m Members) {
 	known := r.peers
-	r.state.Edges = m.Edges
+	r.state.Edges, r.expected = m.Edges, m.Expected
 	r.knowsAll, r.state.Members, r.peers = m.Complete, m.Heard, make(map[session.Address]*peer, len(m.All))
 	for _, address := range m.All {
 		r.peers[address] = cmp.Or(known[address], &peer{next: r.began})
@@ -188,7 +190,7 @@ func (r *Replica) heardEnough(now units.Instant) bool {
 		someCaughtUp, allOutdated = someCaughtUp || p.caughtUp, allOutdated && p.outdated
 	}
 	if alone := len(answered)+silent == 1; alone {
-		return r.following || r.state.Founded && now.Sub(r.began) >= Listen
+		return r.following || r.state.Founded && (r.knowsAll || !r.expected) && now.Sub(r.began) >= Listen
 	}
 	return someCaughtUp || allOutdated || r.knowsAll && allSaidGoodbye && len(answered) > silent
 }
@@ -202,6 +204,16 @@ func (r *Replica) Others() (others []session.Address) {
 	}
 	slices.Sort(others)
 	return slices.Compact(others)
+}
+
+// InTouch reports whether every peer answered when it was last asked, but for those that said goodbye.
+func (r *Replica) InTouch() bool {
+	for _, p := range r.peers {
+		if r.asks && p.digest == "" && !p.retired {
+			return false
+		}
+	}
+	return true
 }
 
 // Awaited returns the peers that have not answered since the start.

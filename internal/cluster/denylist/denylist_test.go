@@ -98,6 +98,32 @@ func TestARelayThatKnowsOfNoOtherStartsOnlyIfItHasBefore(t *testing.T) {
 	}
 }
 
+func TestADiskFromBeforeThereWerePeersIsNotEnoughWhileTheBusLeadsToSome(t *testing.T) {
+	for _, busAnswers := range []bool{false, true} {
+		r := New(0, "a", old)
+		r.SetMembers(Members{Expected: true, Complete: busAnswers})
+		if r.Advance(units.Instant(time.Hour)); r.CaughtUp() != busAnswers {
+			t.Errorf("the bus answers: %v, and caught up: %v", busAnswers, r.CaughtUp())
+		}
+	}
+}
+
+func TestARelayKnowsWhenItMayLackARevocation(t *testing.T) {
+	w := fleet(3)
+	r := w.up[w.names[0]]
+	if !r.InTouch() {
+		t.Error("it doubts, with all there")
+	}
+	w.up[w.names[2]] = nil
+	if w.run(3*time.Second, nil); r.InTouch() {
+		t.Error("it is sure, with one silent")
+	}
+	w.retired = w.names[2:]
+	if w.run(time.Second, nil); !r.InTouch() {
+		t.Error("it doubts, though that one said goodbye")
+	}
+}
+
 func TestAnEdgesRelayMayHaveTheListFromTheCluster(t *testing.T) {
 	w := newWorld("a", "b")
 	w.start("a", old)

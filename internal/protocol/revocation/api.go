@@ -33,4 +33,6 @@ type Listing struct {
 	Digest  string            `json:"digest"`            // of the whole
 	Revoked *List             `json:"revoked,omitempty"` // left out if the request's have= is that digest
 	Relays  []session.Address `json:"relays"`            // who else can be asked
+	// Partial says that the relay is out of touch with some member, which may know of more.
+	Partial bool `json:"partial,omitempty"`
 }

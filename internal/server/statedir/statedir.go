@@ -7,10 +7,8 @@ package statedir
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -39,11 +37,13 @@ type stored struct {
 type Dir struct {
 	path string
 	lock *flock.Flock
+	file durable.File
+	has  *denylist.State // what the file holds; nil if it is damaged
 }
 
 // Open makes a directory if need be, locks it, and returns the state that it holds.
 func Open(path string) (*Dir, denylist.State, error) {
-	d := &Dir{path, flock.New(filepath.Join(path, "lock"))}
+	d := &Dir{path: path, lock: flock.New(filepath.Join(path, "lock")), file: durable.File{Path: filepath.Join(path, File)}}
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, denylist.State{}, err
 	}
@@ -63,28 +63,50 @@ func Open(path string) (*Dir, denylist.State, error) {
 func (d *Dir) Close() { d.lock.Close() }
 
 func (d *Dir) read() (denylist.State, error) {
-	name := filepath.Join(d.path, File)
-	text, err := os.ReadFile(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return denylist.State{List: revocation.Of()}, nil
-	} else if err != nil {
-		return denylist.State{}, err
+	s, mistake := stored{State: denylist.State{List: revocation.Of()}}, error(nil)
+	d.has = nil
+	err := d.file.Read(func(in io.Reader) error {
+		text, err := io.ReadAll(in)
+		s = stored{}
+		switch malformed := json.Unmarshal(text, &s); {
+		case err != nil:
+			mistake = err
+		case s.Version > version:
+			mistake = fmt.Errorf("%s has format %d, and this relay reads up to %d; run a later release", d.file.Path, s.Version, version)
+		case malformed != nil || s.List == nil || s.List.Digest() != s.Digest:
+			mistake = fmt.Errorf("%s is damaged; replace it with another relay's or a backup, or move it away, and this relay will ask its peers", d.file.Path)
+		}
+		return mistake
+	})
+	if err != nil {
+		return denylist.State{}, cmp.Or(mistake, err)
 	}
-	var s stored
-	switch err := json.Unmarshal(text, &s); {
-	case s.Version > version:
-		return s.State, fmt.Errorf("%s has format %d, and this relay reads up to %d; run a later release", name, s.Version, version)
-	case err != nil || s.List == nil || s.List.Digest() != s.Digest:
-		return s.State, fmt.Errorf("%s is damaged; replace it with another relay's or a backup, or move it away, and this relay will ask its peers", name)
-	}
+	d.has = &s.State
 	return s.State, nil
 }
 
 // Save returns nil once a state would survive a loss of power. Calls must not overlap.
 func (d *Dir) Save(state denylist.State) error {
-	return durable.Replace(filepath.Join(d.path, File), func(w io.Writer) error {
+	err := d.file.Replace(func(w io.Writer) error {
 		return json.NewEncoder(w).Encode(stored{version, state.List.Digest(), state})
 	})
+	if d.has = nil; err == nil {
+		d.has = &state
+	}
+	return err
+}
+
+// Keep is Save, unless the file has that state already. A file that somebody has put in its place, as from a backup, is
+// merged with the state, or kept aside if it is damaged. Keep then returns its list, for the caller to take even after an error.
+func (d *Dir) Keep(state denylist.State) (found *revocation.List, err error) {
+	if d.file.Unread() {
+		there, _ := d.read() // Save fails if it could not be opened
+		found, state.List = there.List, state.List.Merge(there.List)
+	}
+	if d.has != nil && state.Equal(*d.has) {
+		return found, nil
+	}
+	return found, d.Save(state)
 }
 
 // TakeStartFile reports whether an operator has made StartFile, and removes it: their word is good once.

@@ -2,10 +2,12 @@ package statedir
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
@@ -85,5 +87,42 @@ func TestTwoRelaysCannotShareADirectory(t *testing.T) {
 	defer d.Close()
 	if _, err := load(path); err == nil || !strings.Contains(err.Error(), "another relay") {
 		t.Errorf("the second: %v", err)
+	}
+}
+
+func TestAFileThatIsReplacedOrDeletedMeanwhileLosesNothing(t *testing.T) {
+	ada, bob := revocation.Entry{Kind: revocation.Name, ID: "ada"}, revocation.Entry{Kind: revocation.Name, ID: "bob", At: 1}
+	keep := func(dir string, e revocation.Entry, meanwhile func(file string) error) (found *revocation.List) {
+		d, _, err := Open(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer d.Close()
+		state := denylist.State{List: revocation.Of(e)}
+		testkit.Must(d.Keep(state))
+		if err := meanwhile(filepath.Join(dir, File)); err != nil {
+			t.Fatal(err)
+		}
+		return testkit.Must(d.Keep(state))
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	keep(t.TempDir(), bob, func(file string) error { return os.Rename(file, backup) })
+	for rule, tc := range map[string]struct {
+		meanwhile func(string) error
+		has       *revocation.List
+	}{
+		"deleted": {os.Remove, revocation.Of(ada)},
+		"damaged": {func(file string) error { return os.WriteFile(file, []byte("{"), 0o600) }, revocation.Of(ada)},
+		"restored": {func(file string) error {
+			return errors.Join(os.Chtimes(backup, time.Unix(1, 0), time.Unix(1, 0)), os.Rename(backup, file))
+		}, revocation.Of(ada, bob)},
+	} {
+		dir := t.TempDir()
+		found := keep(dir, ada, tc.meanwhile)
+		d, state, err := Open(dir)
+		if err != nil || state.List.Digest() != tc.has.Digest() || revocation.Of(ada).Merge(found).Digest() != tc.has.Digest() {
+			t.Fatalf("%s: it has %v, %v", rule, state.List, err)
+		}
+		d.Close()
 	}
 }

@@ -23,8 +23,8 @@ type Follower struct {
 	Parameters func() url.Values
 	// Known, which may be nil, need not be sent again.
 	Known *revocation.List
-	// Take is given all that is known, and the digest of a relay's list that this covers, whenever a relay confirms that.
-	Take func(all *revocation.List, digest string)
+	// Take is given all that is known, and a relay's answer, whenever that shows that this covers the relay's list.
+	Take func(all *revocation.List, said revocation.Listing)
 	// Fetching, if set, is told when a relay is known to have another list, and when that has come or it has fallen silent.
 	Fetching func(bool)
 	// Failed is told why a relay did not answer.
@@ -113,9 +113,9 @@ func (s *following) answered(ctx context.Context, a listed) {
 		if s.Known = s.Known.Merge(a.Revoked); a.token == s.token {
 			s.have = a.Digest
 		}
-		s.Take(s.Known, a.Digest)
+		s.Take(s.Known, a.Listing)
 	case a.Digest == s.have:
-		s.Take(s.Known, a.Digest)
+		s.Take(s.Known, a.Listing)
 	case s.source == "":
 		s.setSource(a.from)
 		s.ask(ctx, a.from, s.Known.Sketch())
