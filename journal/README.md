@@ -430,8 +430,11 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A `udp://` camera showed another camera's pictures](udp-took-every-address.md)
 - [A backup spoilt clips](a-backup-spoilt-clips.md)
 - [A camera's last event stayed false](a-last-event-that-stayed-false.md)
+- [A changeover passed for a source with no video of its own](a-changeover-passed-for-a-source-with-no-video.md)
+- [A checksum was not written, and nobody was told](a-checksum-that-was-not-written.md)
 - [A clip began, or went on, where no decoder could](a-clip-began-where-no-decoder-could.md)
 - [A clip did not answer for the time asked for](a-clip-did-not-answer-for-its-time.md)
+- [A clip passed over recorded time in silence](a-clip-passed-over-recorded-time.md)
 - [A clip's receipt hid its holes](a-receipt-that-hid-holes.md)
 - [A clock that was an hour ahead proved LIVE](live-by-a-clock-from-the-future.md)
 - [A cluster that was split in two raised no alert](a-split-raised-no-alert.md)
@@ -440,11 +443,13 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
 - [A date in milliseconds ended every relay](bug-a-date-in-milliseconds.md)
 - [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
+- [A disk from a relay's time alone was trusted](bug-a-lone-disk-in-a-cluster.md)
 - [A disk that returned was not written](a-disk-that-returned-was-not-written.md)
 - [A download outlived its token](bug-a-download-outlived-its-token.md)
 - [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
 - [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
+- [A frame with a large SEI vanished](a-large-sei-lost-its-frame.md)
 - [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
 - [A gateway read its TLS files by a rule of its own](bug-a-gateways-tls-files.md)
 - [A gateway's newest still was 44 s old](a-newest-still-that-was-old.md)
@@ -452,6 +457,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A hole was listed over recorded video](a-hole-over-recorded-video.md)
 - [A key that had left the JWKS stayed trusted](bug-a-withdrawn-key-stayed.md)
 - [A key that was pasted twice was logged whole](bug-a-key-pasted-twice.md)
+- [A keyframe was given parameter sets whose successors were lost](parameter-sets-that-were-lost.md)
 - [A kill on a full or slow disk cost many seconds](a-kill-on-a-full-or-slow-disk.md)
 - [A list that named a pipe was played as a recording](a-list-that-named-a-pipe.md)
 - [A long list never crossed a thin link](bug-a-long-list-on-a-thin-link.md)
@@ -459,11 +465,14 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A lost keyframe, or a loss among uneven timestamps, passed unseen](a-lost-keyframe-passed-unseen.md)
 - [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
 - [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
+- [A piece that followed a stall did not play by itself](a-piece-after-a-stall-did-not-play.md)
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
+- [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
 - [A publisher's Still ran after Close](still-ran-after-close.md)
 - [A quarter of a WHIP encoder's picture was delivered as whole](a-marker-after-every-slice.md)
 - [A queue that stood in the decoder from the first was not counted](a-queue-in-the-decoder.md)
+- [A rank's seal never expired](bug-a-seal-never-expired.md)
 - [A relay that had not found its cluster spoke for it](a-cluster-of-one.md)
 - [A relay that was short of CPU went dark for all, and shed nobody](a-starved-relay-shed-nobody.md)
 - [A relay whose disk hung never ended](a-stop-that-waited-for-its-disk.md)
@@ -471,19 +480,26 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A renewal by plain HTTP was passed on](bug-a-plain-renewal-was-passed-on.md)
 - [A repeated packet, or a post that had waited, passed for a new position](old-telemetry-passed-for-new.md)
 - [A restart forgot who was removed or retired](a-restart-forgot-who-had-left.md)
+- [A restart let a postdated token escape its name](bug-a-restart-let-a-postdated-token-escape.md)
 - [A restarted stock encoder stayed displaced](a-restarted-encoder-stayed-displaced.md)
+- [A restore under a running relay undid revocations](bug-a-restore-undid-revocations.md)
 - [A revoked key wrote into its camera's recording](bug-a-revoked-key-was-recorded.md)
+- [A revoked key's video stayed, or came back](bug-revoked-video-stayed.md)
 - [A revoked name and rank kept a camera](bug-a-revoked-name-kept-its-camera.md)
 - [A slow WHIP encoder stayed dark](a-slow-whip-encoder-was-dark.md)
+- [A slow camera was LIVE past the deadline](a-slow-camera-was-live-past-the-deadline.md)
 - [A slow camera was all holes](a-slow-camera-was-all-holes.md)
 - [A slow viewer in an office changed layer every 10 to 20 s](a-slow-viewer-in-an-office.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
 - [A store that stalled or stumbled stopped everything](a-store-that-stalls-or-stumbles.md)
+- [A store was called at another host than its URL had](a-store-was-called-at-another-host.md)
 - [A viewing had time that was not watched](time-that-was-not-watched.md)
 - [A waiting encoder's parameter sets were dropped with its pictures](parameter-sets-that-were-dropped.md)
 - [A wrong clock expired new video](a-wrong-clock-expired-new-video.md)
+- [AV1's keyframes were judged by their sequence header](av1-keyframes-were-judged-by-their-header.md)
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
+- [An edge forgot what was revoked there](bug-an-edge-forgot-its-own-revocation.md)
 - [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
 - [An edge showed its own camera in place of a higher rank](an-edge-hid-a-higher-rank.md)
 - [An edge's complete list was 11 s old](an-edges-list-was-old.md)
@@ -508,6 +524,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
 - [On a full gateway, a pilot who called again lost the picture](a-redial-lost-its-cores.md)
+- [One address had no limit behind a local proxy](bug-a-flood-through-a-proxy.md)
 - [One camera's upload froze another's picture](one-cameras-upload-froze-another.md)
 - [One flipped bit, or one wrong clock, erased the history](one-bit-erased-the-history.md)
 - [One hold-up in RTMP's handshake was the round trip for good](an-rtmp-handshake-that-was-held-up.md)
@@ -515,6 +532,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [One piece vouched for all before it](one-piece-vouched-for-all.md)
 - [One pilot could take a gateway's memory, or its SRT port](bug-one-pilot-took-a-gateway.md)
 - [One thin camera took the top layer from a whole edge](one-thin-camera-capped-an-edge.md)
+- [Overload hid the cause that no faster core would mend](overload-hid-the-true-cause.md)
 - [Pages listed a relay twice](pages-listed-a-relay-twice.md)
 - [Passing through stopped and started at each intra picture](pass-through-flapped.md)
 - [RTMP ended at a high chunk stream, or after 4 h 40 min](bug-rtmp-chunks.md)
@@ -527,10 +545,12 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Revoking at an edge sent it an operator's token for the cluster](bug-an-edge-was-sent-the-clusters-token.md)
 - [SRT by the guide's URL repaired nothing](srt-repaired-nothing.md)
 - [SRT lost the end of a flight](srt-lost-the-end-of-a-flight.md)
+- [SRT's recordings were dated late by its latency](srt-recordings-were-dated-late.md)
 - [SRT's round trip was read too early](srts-round-trip-was-read-early.md)
 - [Saved output was not synced](saved-output-was-not-synced.md)
 - [Sixteen stills cut a relay off from its peer](stills-took-a-peers-connections.md)
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
+- [Small faults of settings and commands](bug-small-faults-of-access.md)
 - [The history called a base layer good](a-base-layer-called-good.md)
 - [The last good copy was deleted or overwritten](the-last-good-copy-was-deleted.md)
 - [The list of viewers hid a silent relay's](viewers-of-a-silent-relay.md)
@@ -543,6 +563,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
 - [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
 - [Two relays sent video to a lossy WebSocket at a hop](two-feeds-at-a-hop.md)
+- [Two sensors' KLV was merged](two-sensors-klv-was-merged.md)
 - [Two units shared a directory](two-units-shared-a-directory.md)
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
