@@ -10,4 +10,4 @@ Two other designs were weighed, and not built. Recording the old connection for 
 
 **Tests.** `TestNeitherAStallNorTheDecodersEndCostsARecordingAnyUnit`, `TestAPauseOfOursIsNotTakenForASilence` and `TestALateConnectionIsRecordedUpToWhereItsSuccessorBegins`.
 
-**Cost, and what is left.** A recorded pusher, pipe or HTTP source with a backlog has no live picture until it catches up. In a changeover up to 64 MiB waits in memory, for up to 10 s if the old connection stays silent, and `kill -9` then loses it. Where ffmpeg reads the source, a silence of over 20 s still ends the connection.
+**Cost, and what is left.** A recorded pusher, pipe or HTTP source with a backlog has no live picture until it catches up. The changeover first held the new connection's units in memory, [which did not last](an-outage-cost-what-was-queued.md). Where ffmpeg reads the source, a silence of over 20 s still ends the connection.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,5 +60,21 @@ func TestAClipNamesWhatIsRecordedButInNoFile(t *testing.T) {
 	if c.Run(); c.ProcessState.ExitCode() != 1 || !strings.Contains(said.String(), "43.451Z to 2027-01-09T01:38:43.952Z is recorded, but is in no file") ||
 		!strings.Contains(said.String(), "not known") || len(s.pictures("rest.mp4")) == 0 {
 		t.Errorf("%v, and it said:\n%s", c.ProcessState, &said)
+	}
+}
+
+func TestAListSaysWhyItHasNothing(t *testing.T) {
+	if ranCommand() {
+		return
+	}
+	s, proxy := withSample(t), httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer proxy.Close()
+	for flags, want := range map[string]string{"drone-l --in rec": "check its name", "drone-1 --relay " + proxy.URL: "may be down"} {
+		var said strings.Builder
+		c := s.command("steadycast recording list %s", flags)
+		c.Stderr = &said
+		if c.Run(); c.ProcessState.ExitCode() != 1 || !strings.Contains(said.String(), want) {
+			t.Errorf("%s: %v, and it said:\n%s", flags, c.ProcessState, &said)
+		}
 	}
 }

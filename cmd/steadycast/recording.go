@@ -134,6 +134,9 @@ func (c *listCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			return json.NewEncoder(os.Stdout).Encode(l)
 		}
+		if c.From.at.IsZero() && len(l.Spans) == 0 {
+			return fmt.Errorf("there is no recording of %s there until %s; check its name, or wait for its upload", l.Camera, l.To)
+		}
 		return printListing(os.Stdout, l)
 	})
 }

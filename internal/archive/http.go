@@ -124,7 +124,11 @@ func (r Relay) get(ctx context.Context, path string) (*http.Response, error) {
 	defer response.Body.Close()
 	no := &Refusal{Status: response.StatusCode}
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(no) != nil || no.Why == "" {
-		return nil, fmt.Errorf("what is recorded is not known, since %s answers %q; it may be of an older version", r.URL, response.Status)
+		hint := "it may be of an older version"
+		if response.StatusCode >= http.StatusInternalServerError {
+			hint = "that is a proxy's answer, so the relay behind it may be down"
+		}
+		return nil, fmt.Errorf("what is recorded is not known, since %s answers %q; %s", r.URL, response.Status, hint)
 	}
 	return nil, no
 }

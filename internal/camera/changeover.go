@@ -11,24 +11,37 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/backlog"
 )
 
-// mostHeld bounds the bytes of a new connection that wait for the old one to finish.
-const mostHeld = 64 << 20
+// mostReplaced bounds a camera's connections that are read only for what they may have queued.
+const mostReplaced = 2
 
-// changeover gives a Recorder one connection's units at a time. While a late or silent connection is being replaced,
-// the new one's wait until the old one has brought all that was filmed before them.
+// retransmitsWithin returns how soon a sender that has not been heard for so long tries again. TCP doubles its wait, up to two minutes.
+func retransmitsWithin(silence time.Duration) time.Duration {
+	return min(silence, 2*time.Minute) + time.Second
+}
+
+// filming follows when one connection's units would have come but for a backlog.
+type filming struct {
+	clock       backlog.Clock
+	began, last time.Time // when its first unit came, and its last
+}
+
+func (f *filming) of(u ingest.Unit) time.Time {
+	if f.last = u.Arrived; f.began.IsZero() {
+		f.began = u.Arrived
+	}
+	return u.Arrived.Add(-u.Held - f.clock.Observe(u.Arrived.Sub(f.began), u.DTS))
+}
+
+// changeover gives a Recorder the newest connection's units, and those of one that it has replaced until that has brought all that was filmed before them.
 type changeover struct {
 	Observer // the recorder
 	waiting  sync.WaitGroup
 
-	mu     sync.Mutex
-	spent  int // the last connection that was sought and given up
-	active int // the one that is recorded
-	clock  backlog.Clock
-	began  time.Time // of that clock
-
-	hangUp func() // on that one, while it is being replaced
-	held   []heldUnit
-	bytes  int
+	mu      sync.Mutex
+	calls   []*recordedCall // oldest first
+	spent   int             // the last connection that was sought and given up
+	seeking bool
+	held    []heldUnit // of the one that is sought, for the moment until it is taken or given up
 }
 
 type heldUnit struct {
@@ -36,82 +49,98 @@ type heldUnit struct {
 	ingest.Unit
 }
 
+type recordedCall struct {
+	number int
+	filming
+	hangUp    func()       // once it has been replaced
+	successor *ingest.Unit // the first keyframe of a later one
+}
+
 // Unit implements Observer.
 func (h *changeover) Unit(id SourceID, u ingest.Unit) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch {
-	case id.Connection < h.active || id.Connection > h.active && id.Connection <= h.spent:
-	case id.Connection > h.active && h.hangUp != nil:
-		if h.held, h.bytes = append(h.held, heldUnit{id, u}), h.bytes+len(u.Data); h.bytes > mostHeld || len(h.held) > mostKept {
-			h.finish()
+	h.pass(id, u)
+}
+
+func (h *changeover) pass(id SourceID, u ingest.Unit) {
+	at := slices.IndexFunc(h.calls, func(c *recordedCall) bool { return c.number == id.Connection })
+	if at < 0 {
+		if n := len(h.calls); id.Connection <= h.spent || n > 0 && id.Connection < h.calls[n-1].number {
+			return
 		}
-	case h.caughtUp(u, h.filmed(id, u)):
-		h.finish()
-	default:
-		h.Observer.Unit(id, u)
+		if h.seeking {
+			h.held = append(h.held, heldUnit{id, u})
+			return
+		}
+		h.calls = slices.DeleteFunc(h.calls, func(c *recordedCall) bool { return c.hangUp == nil }) // it has ended
+		at, h.calls = len(h.calls), append(h.calls, &recordedCall{number: id.Connection})
 	}
+	c := h.calls[at]
+	if filmed, next := c.of(u), c.successor; next != nil && (!filmed.Before(next.Arrived.Add(-next.Held)) || u.DTS == next.DTS && bytes.Equal(u.Data, next.Data)) {
+		h.end(c)
+		return
+	}
+	for _, old := range h.calls[:at] {
+		if u.Key && old.successor == nil {
+			old.successor = new(u)
+		}
+	}
+	h.Observer.Unit(id, u)
 }
 
-// filmed takes the next unit to be recorded, and returns when it would have come but for a backlog.
-func (h *changeover) filmed(id SourceID, u ingest.Unit) time.Time {
-	if id.Connection != h.active {
-		h.active, h.clock, h.began = id.Connection, backlog.Clock{}, u.Arrived
-	}
-	return u.Arrived.Add(-h.clock.Observe(u.Arrived.Sub(h.began), u.DTS))
-}
-
-// caughtUp reports whether the new connection has a keyframe that is no later than a unit of the old one.
-func (h *changeover) caughtUp(u ingest.Unit, filmed time.Time) bool {
-	at := slices.IndexFunc(h.held, func(u heldUnit) bool { return u.Key })
-	return at >= 0 && (!filmed.Before(h.held[at].Arrived) || u.DTS == h.held[at].DTS && bytes.Equal(u.Data, h.held[at].Data))
-}
-
-// finish hangs up on the old connection, and records the new one. The lock is held.
-func (h *changeover) finish() {
-	if h.hangUp != nil {
-		h.hangUp()
-	}
-	for _, u := range h.held {
-		h.filmed(u.id, u.Unit)
-		h.Observer.Unit(u.id, u.Unit)
-	}
-	h.hangUp, h.held, h.bytes = nil, nil, 0
+// end hangs up on one that was replaced. The lock is held.
+func (h *changeover) end(c *recordedCall) {
+	c.hangUp()
+	h.calls, h.spent = slices.DeleteFunc(h.calls, func(other *recordedCall) bool { return other == c }), max(h.spent, c.number)
 }
 
 // begin says that another connection is sought in place of the newest.
-func (h *changeover) begin(hangUp func()) {
+func (h *changeover) begin() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.finish()
-	h.hangUp = hangUp
+	h.seeking = true
 }
 
 // cancel says that the old connection stays, and that the one with this number is given up.
 func (h *changeover) cancel(connection int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.hangUp, h.held, h.bytes, h.spent = nil, nil, 0, connection
+	h.seeking, h.held, h.spent = false, nil, connection
 }
 
+// commit takes the connection that was sought in place of the newest, which it returns.
+func (h *changeover) commit(hangUp func()) *recordedCall {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	old := h.calls[len(h.calls)-1]
+	if old.hangUp = hangUp; len(h.calls) > mostReplaced {
+		h.end(h.calls[0])
+	}
+	held := h.held
+	h.seeking, h.held = false, nil
+	for _, u := range held {
+		h.pass(u.id, u.Unit)
+	}
+	return old
+}
+
+// underWay reports whether a connection that was replaced is still bringing its backlog.
 func (h *changeover) underWay() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.hangUp != nil
+	return slices.ContainsFunc(h.calls, func(c *recordedCall) bool { return c.hangUp != nil && time.Since(c.last) < sourcePatience })
 }
 
-// await finishes the changeover once the old connection has ended, or is silent after so long. It does not wait for that.
-func (h *changeover) await(ctx context.Context, old *connection, patience time.Duration) {
+// replace commits. It hangs up on the old connection if that is silent when its sender should have been heard, but does not wait for that.
+func (h *changeover) replace(ctx context.Context, old *connection) {
+	call, end := h.commit(old.hangUp), time.Now().Add(retransmitsWithin(old.silence()))
 	h.waiting.Go(func() {
-		for end, tick := time.Now().Add(patience), time.Tick(pulse); ctx.Err() == nil && !old.over(); <-tick {
-			if !time.Now().Before(end) && old.silence() > sourcePatience {
-				break
-			}
+		for tick := time.Tick(pulse); ctx.Err() == nil && !old.over() && (time.Now().Before(end) || old.silence() < calledPatience); {
+			<-tick
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.active == old.observers.connection {
-			h.finish()
-		}
+		h.end(call)
 	})
 }

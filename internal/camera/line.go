@@ -77,7 +77,7 @@ func (l *line) connect(ctx context.Context, s Source) (c *connection, err error)
 // seek tries for another connection, while the present one is still read.
 func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 	old, last := l.present, l.present.replay.newest().nth
-	l.changeover.begin(old.hangUp)
+	l.changeover.begin()
 	life, giveUp := context.WithCancel(ctx)
 	waiting, stop := context.WithCancel(ctx)
 	var watching sync.WaitGroup
@@ -98,13 +98,7 @@ func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 		return old, nil
 	}
 	c.stream.OnClose(giveUp)
-	// A pusher that has called again has left its old connection. A server that we called has not, and after an
-	// outage its TCP may wait as long again before it sends.
-	var patience time.Duration
-	if !s.pushed() {
-		patience = min(old.silence(), calledPatience)
-	}
-	l.changeover.await(ctx, old, patience)
+	l.changeover.replace(ctx, old)
 	l.present = c
 	return c, nil
 }

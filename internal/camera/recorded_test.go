@@ -51,6 +51,11 @@ func (k *tally) got() ([]SourceID, []client.Frame) {
 	return k.units, k.frames
 }
 
+func (k *tally) byConnection() []SourceID {
+	units, _ := k.got()
+	return slices.SortedStableFunc(slices.Values(units), func(a, b SourceID) int { return a.Connection - b.Connection })
+}
+
 // pictureByPicture returns MPEG-TS of 30 pictures a second, cut before each.
 func pictureByPicture(t *testing.T, seconds int) (pictures [][]byte) {
 	stream := testkit.Must(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(fmt.Sprintf(
@@ -155,13 +160,15 @@ func TestALateConnectionIsRecordedUpToWhereItsSuccessorBegins(t *testing.T) {
 			bring(1, at-behind, at)
 		}
 		if at == 300 {
-			h.begin(func() { hungUp = true })
+			h.begin()
+			bring(2, at, at)
+			h.commit(func() { hungUp = true })
 		}
-		if at >= 300 {
+		if at > 300 {
 			bring(2, at, at)
 		}
 	}
-	units, _ := kept.got()
+	units := kept.byConnection()
 	for n, id := range units {
 		if id != (SourceID{1 + n/300, int64(n)}) {
 			t.Fatalf("unit %d is %+v", n, id)
@@ -218,13 +225,24 @@ func TestWhatAStalledServerHadQueuedIsRecordedThoughAnotherCallHasTakenOver(t *t
 	from := serve(func(n int) bool { second.Store(int64(n)); return false })
 	goesOnAt.Store(int64(from + 30))
 	var units []SourceID
-	eventually(t, "the second call is recorded", func() bool {
-		units, _ = kept.got()
-		return units[len(units)-1].Connection > 1
+	eventually(t, "the first call has brought all before the second's", func() bool {
+		units = kept.byConnection()
+		next := slices.IndexFunc(units, func(id SourceID) bool { return id.Connection > 1 })
+		return next > 0 && units[next].Ticks-units[next-1].Ticks <= ticksPerSecond/30
 	})
 	for n := 1; n < len(units); n++ {
 		if step := units[n].Ticks - units[n-1].Ticks; step > ticksPerSecond/30 {
 			t.Errorf("%d pictures are missing", step*30/ticksPerSecond-1)
 		}
+	}
+}
+
+func TestAReplacedConnectionIsKeptUntilItsSenderHasTriedAgain(t *testing.T) {
+	// Linux tries after 200 ms, and then waits twice as long each time, up to two minutes.
+	for wait, tried := 200*time.Millisecond, time.Duration(0); tried < recordedPatience; wait = min(2*wait, 2*time.Minute) {
+		if got := retransmitsWithin(tried); got < wait {
+			t.Errorf("a link that heals %v into an outage is given %v, and its sender waits %v", tried, got, wait)
+		}
+		tried += wait
 	}
 }

@@ -31,11 +31,14 @@ type Resting struct {
 	PassThrough bool
 	// Past, if set, is shared with the camera's other calls.
 	Past *Past
+	// Afterlife, if set, ends a recorded call that has been replaced, and is being drained.
+	Afterlife context.Context
 
-	write  func(client.Frame)
-	link   *decoder // with no ffmpeg: what the units' headers show
-	replay replay
-	shape  atomic.Pointer[shape]
+	filming filming
+	write   func(client.Frame)
+	link    *decoder // with no ffmpeg: what the units' headers show
+	replay  replay
+	shape   atomic.Pointer[shape]
 	// Of the last picture: whether its decoder had no time to spare, and by how much that made it too late.
 	strained atomic.Bool
 	behind   atomic.Int64
@@ -50,6 +53,8 @@ type Resting struct {
 type Past struct {
 	mu    sync.Mutex // held for a whole call
 	dates dater
+
+	draining atomic.Int32 // calls that have been replaced
 }
 
 const (
@@ -97,9 +102,13 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 		}
 	}
 	r.demand.asked, r.Wanted = r.Wanted, r.demand.grants
-	stream, err := call.Answer(ctx, r.Source.observers.unit)
+	life, end := r.lifeOfCall(ctx)
+	defer end()
+	stream, err := call.Answer(life, r.Source.observers.unit)
 	if err == nil {
-		err = r.follow(ctx, stream)
+		if err = r.follow(ctx, stream); ctx.Err() != nil && r.Recorder != nil {
+			r.drain(life, stream)
+		}
 	}
 	if errors.As(err, new(ingest.OtherFormat)) {
 		return errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
@@ -128,11 +137,13 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	var pace frameRate
 	var seen shape
 	for {
-		u, err := r.read(stream)
+		u, err := r.read(ctx, stream)
 		if err != nil {
 			return err
 		}
-		watchdog.Reset(patience)
+		if watchdog.Reset(patience); r.Recorder != nil {
+			r.filming.of(u)
+		}
 		p, err := r.heed(&v, &seen, u)
 		if err != nil {
 			return err
@@ -164,12 +175,15 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 			r.demand.aliveAt = p.arrived
 			r.Alive()
 		}
-		throttle.WaitN(ctx, max(len(u.Data), mostBytesASecond/mostUnitsASecond)) // if ctx has ended, so has the stream
+		throttle.WaitN(ctx, costOf(u)) // if ctx has ended, so does the next read
 	}
 }
 
+// costOf returns the bytes that a unit counts for.
+func costOf(u ingest.Unit) int { return max(len(u.Data), mostBytesASecond/mostUnitsASecond) }
+
 // read returns the next unit. A stream that is kept through a long silence gives back its cores meanwhile.
-func (r *Resting) read(stream *ingest.Stream) (ingest.Unit, error) {
+func (r *Resting) read(ctx context.Context, stream *ingest.Stream) (ingest.Unit, error) {
 	if r.demand.rest != nil {
 		rested := make(chan struct{})
 		timer := time.AfterFunc(calledPatience, func() { r.rest(); close(rested) })
@@ -179,7 +193,7 @@ func (r *Resting) read(stream *ingest.Stream) (ingest.Unit, error) {
 			}
 		}()
 	}
-	return stream.Read()
+	return stream.ReadUntil(ctx)
 }
 
 // heed reads a unit's headers, and returns the picture that a decoder which took no time would give for it.

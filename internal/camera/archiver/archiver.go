@@ -70,11 +70,12 @@ type Archiver struct {
 	malformed  bool // the last picture was
 	dropping   bool
 	dropped    int
-	connection int
-	keys       map[int]string // the IDs of the connections' stream keys
-	own        bool           // the source gives video of its own
-	unkept     int            // frames that came, and that no file could be made of
-	unencoded  int            // pictures that came with no such video, and no layer to keep instead
+	connection int             // the newest
+	ended      <-chan struct{} // that one's
+	keys       map[int]string  // the IDs of the connections' stream keys
+	own        bool            // the source gives video of its own
+	unkept     int             // frames that came, and that no file could be made of
+	unencoded  int             // pictures that came with no such video, and no layer to keep instead
 }
 
 // Start fails if the directory is another agent's or can never be written. It waits for no store, nor long for a disk.
@@ -120,17 +121,19 @@ func (a *Archiver) refuses(err error) bool {
 func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if id.Connection < a.connection {
+	if id.Connection < a.connection && !isOpen(u.Ended) {
 		return
 	}
-	next := unit{Unit: u, basis: string(a.Basis), streamKey: a.keys[id.Connection]}
+	next := unit{Unit: u, basis: string(a.Basis), streamKey: a.keys[id.Connection], connection: id.Connection}
 	if a.Basis == client.Capture { // until its first report
 		next.basis = string(client.Arrival)
 	}
-	if id.Connection != a.connection {
-		next.after = archive.Source
+	if id.Connection > a.connection {
+		next.after, next.beside = archive.Source, isOpen(a.ended)
 	}
-	a.connection, a.own = id.Connection, true
+	if id.Connection >= a.connection {
+		a.connection, a.ended, a.own = id.Connection, u.Ended, true
+	}
 	a.enqueue(next)
 }
 
@@ -139,7 +142,7 @@ func (a *Archiver) Picture(p camera.Picture) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if p.Malformed && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
-		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true})
+		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true, connection: a.connection})
 	}
 	a.malformed = p.Malformed
 	if !p.Bare || p.ID.Connection < a.connection {
@@ -169,7 +172,7 @@ func (a *Archiver) Frame(f client.Frame) {
 		defer a.mu.Unlock()
 		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), NoDTS: true, Key: f.Keyframe, Arrived: time.Now()}
 		u.Held = u.Arrived.Sub(f.Captured)
-		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true, telemetry: f.Telemetry})
+		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true, telemetry: f.Telemetry, connection: a.connection})
 	}
 }
 
@@ -206,7 +209,7 @@ func (a *Archiver) enqueue(u unit) {
 
 // run writes what is queued, until Close.
 func (a *Archiver) run(ctx context.Context) {
-	c := cutter{cause: archive.Restart, roaming: a.fleet != nil}
+	cutters := lanes{all: []*lane{{cutter: cutter{cause: archive.Restart, roaming: a.fleet != nil}}}}
 	if !a.persist(ctx, a.disk.claim) {
 		return
 	}
@@ -219,7 +222,7 @@ func (a *Archiver) run(ctx context.Context) {
 	if !a.persist(ctx, func() (err error) {
 		defer tending()
 		if err = a.disk.claim(); err == nil {
-			c.last, err = a.disk.recover()
+			cutters.newest().last, err = a.disk.recover()
 		}
 		return err
 	}) {
@@ -232,25 +235,25 @@ func (a *Archiver) run(ctx context.Context) {
 		case <-a.closing:
 			closing = true
 		}
+		cutters.noteEnds()
 		a.mu.Lock()
 		units, size, now := a.queue, a.queued, time.Since(a.began)
 		a.queue = nil
 		a.mu.Unlock()
 		for i, u := range units {
-			if !a.noteKey(ctx, &c, u.streamKey) {
+			c := cutters.of(u)
+			if !a.noteKey(ctx, c, u.streamKey) {
 				return
 			}
 			c.add(u)
 			units[i] = unit{}
 		}
-		if a.vet(&c); closing {
-			c.finish()
-		}
-		if a.disk.take(c.flush(now)); !a.persist(ctx, a.disk.save) || closing && !a.persist(ctx, a.disk.save) { // the second syncs the last name
+		a.vet(&cutters)
+		if a.disk.take(cutters.flush(now, closing)); !a.persist(ctx, a.disk.save) || closing && !a.persist(ctx, a.disk.save) { // the second syncs the last name
 			return
 		}
 		a.mu.Lock()
-		if lost := c.unkept.count(closing); lost > a.unkept {
+		if lost := cutters.lost(closing); lost > a.unkept {
 			a.unkept = lost
 			a.complain.Do(func() { a.Log.Error("frames are not being recorded", "because", errUnkept, "frames", lost) })
 		}
@@ -314,7 +317,11 @@ func (a *Archiver) Close() error {
 		}
 		return fmt.Errorf("the recording lacks %d frames, since %w", frames, why)
 	}
-	return errors.Join(lacks(a.dropped, errDisk), lacks(a.unkept, errUnkept), lacks(a.unencoded, ErrNeedsH264))
+	var hidden error
+	if a.disk.hidden.Load() > 0 {
+		hidden = errHidden
+	}
+	return errors.Join(hidden, lacks(a.dropped, errDisk), lacks(a.unkept, errUnkept), lacks(a.unencoded, ErrNeedsH264))
 }
 
 var errDisk = errors.New("the disk was full or too slow; steadycast recording list says when")

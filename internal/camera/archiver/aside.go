@@ -100,14 +100,17 @@ func (a *Archiver) noteKey(ctx context.Context, c *cutter, id string) bool {
 }
 
 // vet sets aside what came by keys that were revoked, and drops the notes that are settled.
-func (a *Archiver) vet(c *cutter) {
+func (a *Archiver) vet(cutters *lanes) {
 	if a.fleet == nil || a.fleet.heard.Load() == nil || !a.disk.stocked.Load() {
 		return
 	}
 	heard := a.fleet.heard.Load()
 	for recorder, note := range a.notes {
 		e, revoked := heard.Find(revocation.StreamKey, note.id)
-		if recorder == c.last.Recorder {
+		for _, c := range cutters.all {
+			if recorder != c.last.Recorder {
+				continue
+			}
 			if note.usedAt = time.Now(); revoked {
 				c.finish()
 			}

@@ -26,14 +26,16 @@ const (
 // unit is a picture, with all that is needed to date it.
 type unit struct {
 	ingest.Unit
-	arrived   time.Duration // by a clock that is never set, and before it was Held
-	epoch     time.Time     // what the wall clock now says that the zero of that was
-	basis     string        // unless it says when it was Captured
-	reencoded bool
-	streamKey string        // its ID, at a gateway
-	after     archive.Cause // if it does not follow on from the last
-	telemetry media.Telemetry
-	verdict   bool // it is no picture, but says that an earlier one with its PTS is malformed
+	arrived    time.Duration // by a clock that is never set, and before it was Held
+	epoch      time.Time     // what the wall clock now says that the zero of that was
+	basis      string        // unless it says when it was Captured
+	reencoded  bool
+	streamKey  string        // its ID, at a gateway
+	after      archive.Cause // if it does not follow on from the last
+	telemetry  media.Telemetry
+	connection int
+	beside     bool // it is its connection's first, and the one before has not ended
+	verdict    bool // it is no picture, but says that an earlier one with its PTS is malformed
 }
 
 // locate looks up its telemetry, once.
@@ -82,9 +84,9 @@ func (c *cutter) add(u unit) {
 		return
 	}
 	if d := cmp.Or(c.open, c.closed); u.after != "" || d != nil && (d.Codec != string(u.Codec) || d.Reencoded != u.reencoded) {
-		c.finish()
-		c.closed, c.cause = nil, cmp.Or(c.cause, u.after, archive.Source)
+		c.interrupt(cmp.Or(u.after, archive.Source))
 	}
+	c.ended = u.Ended
 	u.locate()
 	data := sample(u.Unit)
 	header, key := parametersOf(u.Unit)
@@ -128,9 +130,24 @@ func (c *cutter) add(u unit) {
 		c.offset = d.quickest
 	}
 	d.predicted = d.predicted || !key
-	if c.arrived, c.ended = u.arrived+u.Held, u.Ended; u.PTS > c.newest {
+	if c.arrived = u.arrived + u.Held; u.PTS > c.newest {
 		c.overtaken, c.newest = c.newest, u.PTS
 	}
+}
+
+// interrupt says that the next unit does not follow on from the last.
+func (c *cutter) interrupt(why archive.Cause) {
+	c.finish()
+	c.closed, c.cause = nil, cmp.Or(c.cause, why)
+}
+
+// soFar returns the last piece, with every frame that has come.
+func (c *cutter) soFar() archive.Piece {
+	if c.open == nil {
+		return c.last
+	}
+	c.emit(len(c.open.pending), false)
+	return c.open.Piece
 }
 
 // condemn takes the timestamp of a picture that the live decoder has found to be malformed.
@@ -261,12 +278,8 @@ func (c *cutter) finish() {
 
 // patience returns how long the open piece waits for another frame.
 func (c *cutter) patience() time.Duration {
-	select {
-	case <-c.ended:
-	default:
-		if c.ended != nil && (c.open.predicted || c.closed != nil && c.closed.predicted) {
-			return longestStall
-		}
+	if isOpen(c.ended) && (c.open.predicted || c.closed != nil && c.closed.predicted) {
+		return longestStall
 	}
 	return idle
 }

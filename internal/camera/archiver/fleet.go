@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/archive"
@@ -37,23 +38,51 @@ type member struct {
 func StartFleet(c Config) (*Fleet, error) {
 	f := &Fleet{config: c, members: map[string]*member{}}
 	f.config.fleet, f.pacer = f, newPacer(f.room)
-	if err := newDisk(c).makeDir(c.Dir); isPermanent(err) {
-		return nil, err
-	} else if err != nil { // each camera keeps trying
-		return f, nil
+	return f, f.await(f.takeUp)
+}
+
+// await does not wait long for a step, since a stalled disk must cost no live picture. If that fails later, so does Close.
+func (f *Fleet) await(step func() error) error {
+	const patience = 5 * time.Second
+	done := make(chan error, 1)
+	go func() { done <- step() }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(patience):
 	}
-	if probe, err := os.MkdirTemp(c.Dir, "."); isPermanent(err) {
-		return nil, err
+	f.config.Log.Error("the recording's disk does not answer; video will wait in memory, and the live picture goes on")
+	go func() {
+		if err := <-done; err != nil {
+			f.config.Log.Error("some cameras' recordings are neither uploaded nor deleted", "why", err)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.refused = err
+		}
+	}()
+	return nil
+}
+
+// takeUp checks the directory, and starts an Archiver for each camera that it has.
+func (f *Fleet) takeUp() error {
+	dir := f.config.Dir
+	if err := newDisk(f.config).makeDir(dir); isPermanent(err) {
+		return err
+	} else if err != nil { // each camera keeps trying
+		return nil
+	}
+	if probe, err := os.MkdirTemp(dir, "."); isPermanent(err) {
+		return err
 	} else if err == nil {
 		os.Remove(probe)
 	}
-	names, err := archive.Dir(c.Dir).Cameras(context.Background())
+	names, err := archive.Dir(dir).Cameras(context.Background())
 	for _, name := range names {
 		if err == nil && token.CheckCamera(name) == nil {
 			_, err = f.member(name).archiver()
 		}
 	}
-	return f, err
+	return err
 }
 
 func (f *Fleet) member(name string) *member {

@@ -106,28 +106,3 @@ func (d *disk) rescue(key string) error {
 	d.Log.Warn("an unfinished piece was torn or damaged; what is sound of it is in the recording, and all of it is set aside", "in", aside)
 	return d.syncDir(filepath.Dir(aside))
 }
-
-// emptyStandIn fetches what was recorded under a mount point while its disk was away, which the disk now hides.
-func (d *disk) emptyStandIn() {
-	if d.standIn == nil {
-		return
-	}
-	defer func() { d.standIn.Close(); d.standIn = nil }()
-	hidden, _ := d.standIn.Stat(".")
-	if there, _ := os.Stat(d.path("")); os.SameFile(hidden, there) {
-		return
-	}
-	for _, p := range d.piecesIn(d.standIn.FS()) {
-		data, err := d.standIn.ReadFile(p.Key())
-		if err == nil {
-			err = d.writeWhole(d.path(p.Key()), data)
-		}
-		if err == nil {
-			err = d.standIn.Remove(p.Key())
-		}
-		if err != nil {
-			d.Log.Error("some of what was recorded while the disk was away is still beneath its mount point", "why", err)
-			return
-		}
-	}
-}

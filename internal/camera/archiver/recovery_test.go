@@ -36,26 +36,24 @@ func TestRecoveryKeepsWhatFollowsABadBit(t *testing.T) {
 
 func TestADiskThatGoesAndReturnsHasEveryFrame(t *testing.T) {
 	t.Parallel()
-	for _, back := range []int{125, 600} {
-		r, elsewhere := newRig(t), t.TempDir()
-		r.send(plain().units, func(i int, _ *unit) bool {
-			switch i {
-			case 100: // which leaves its mount point empty
-				r.check(os.Rename(r.Dir, filepath.Join(elsewhere, "disk")))
-				r.check(os.Mkdir(r.Dir, 0o700))
-			case back:
-				r.check(os.Rename(r.Dir, filepath.Join(elsewhere, "hidden")))
-				r.check(os.Rename(filepath.Join(elsewhere, "disk"), r.Dir))
-			}
-			return true
-		})
-		if err := newDisk(r.Config).claim(); err != errTaken {
-			t.Errorf("a second agent then gets %v", err)
+	r, elsewhere := newRig(t), t.TempDir()
+	r.send(plain().units, func(i int, _ *unit) bool {
+		switch i {
+		case 100: // which leaves its mount point empty
+			r.check(os.Rename(r.Dir, filepath.Join(elsewhere, "disk")))
+			r.check(os.Mkdir(r.Dir, 0o700))
+		case 125:
+			r.check(os.Rename(r.Dir, filepath.Join(elsewhere, "hidden")))
+			r.check(os.Rename(filepath.Join(elsewhere, "disk"), r.Dir))
 		}
-		r.stop()
-		r.wantListed(30*second, "h264 0-30")
-		r.wantClip(between(0, 30*second), plain().pictures)
+		return true
+	})
+	if err := newDisk(r.Config).claim(); err != errTaken {
+		t.Errorf("a second agent then gets %v", err)
 	}
+	r.stop()
+	r.wantListed(30*second, "h264 0-30")
+	r.wantClip(between(0, 30*second), plain().pictures)
 }
 
 // forbidding is a folder of which one part cannot be read.

@@ -27,12 +27,15 @@ type unsaved struct {
 // take adds to what the next save is to write.
 func (d *disk) take(writes []write) {
 	for _, w := range writes {
-		if n := len(d.unsaved); n > 0 && !d.unsaved[n-1].last {
-			u := d.unsaved[n-1]
-			u.write = write{w.piece, append(u.data, w.data...), w.last}
-		} else {
-			d.unsaved = append(d.unsaved, &unsaved{write: w, key: archive.OpenKey})
+		if i := slices.IndexFunc(d.unsaved, func(u *unsaved) bool { return !u.last && u.piece.SameAs(w.piece) }); i >= 0 {
+			d.unsaved[i].write = write{w.piece, append(d.unsaved[i].data, w.data...), w.last}
+			continue
 		}
+		key := archive.OpenKey
+		if slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return !u.last && u.key == key }) { // another connection's
+			key = w.piece.ClosingKey()
+		}
+		d.unsaved = append(d.unsaved, &unsaved{write: w, key: key})
 	}
 }
 
@@ -41,7 +44,7 @@ func (d *disk) save() error { return d.withReserve(d.trySave) }
 
 func (d *disk) trySave() error {
 	if len(d.unsynced) == 0 && !slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.last || u.written < len(u.data) }) {
-		if d.standIn != nil {
+		if !d.holdsLock() && d.place.mayBeCovered() {
 			return d.claim()
 		}
 		return nil
@@ -50,7 +53,7 @@ func (d *disk) trySave() error {
 		return err
 	}
 	var failed error
-	ready := d.unsaved
+	ready := slices.Clone(d.unsaved)
 	for i, u := range d.unsaved {
 		if failed = d.put(u); failed != nil { // those before it are still finished, so that they can make room
 			ready = ready[:i]
@@ -65,7 +68,7 @@ func (d *disk) trySave() error {
 	}
 	for _, u := range ready {
 		if !u.last {
-			break
+			continue
 		}
 		to := d.path(u.piece.Key())
 		switch err := os.Rename(d.path(u.key), to); {
@@ -79,7 +82,7 @@ func (d *disk) trySave() error {
 				d.rescueAt = time.Time{}
 			}
 		}
-		d.unsaved[0], d.unsaved = nil, d.unsaved[1:]
+		d.unsaved = slices.DeleteFunc(d.unsaved, func(other *unsaved) bool { return other == u })
 	}
 	if failed == nil {
 		d.rescueStranded()

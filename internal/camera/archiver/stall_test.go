@@ -1,6 +1,8 @@
 package archiver
 
 import (
+	"errors"
+	"log/slog"
 	"net/http"
 	"os"
 	"slices"
@@ -158,4 +160,18 @@ func TestAClipUsesNoPieceThatIsBuiltOnAMissingOne(t *testing.T) {
 	all.From = first.Next.Time
 	r.wantClip(all, other.pictures)
 	wantRefusal(t, r.store(), between(10500*ms, 10900*ms), http.StatusConflict)
+}
+
+func TestAFleetStartsThoughItsDiskHasStalled(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		fleet, began := testkit.Must(StartFleet(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})), time.Now()
+		if err := fleet.await(func() error { time.Sleep(time.Hour); return errTaken }); err != nil || time.Since(began) > 10*second {
+			t.Errorf("after %v it gets %v", time.Since(began), err)
+		}
+		time.Sleep(2 * time.Hour)
+		if err := fleet.Close(); !errors.Is(err, errTaken) {
+			t.Errorf("it ends with %v", err)
+		}
+	})
 }

@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	errReplaced  = errors.New("a newer connection has its camera")
-	errDisplaced = errors.New("a newer connection, at another gateway or publisher, has its camera")
+	errReplaced  = camera.ErrReplaced
+	errDisplaced = fmt.Errorf("%w, at another gateway or publisher", camera.ErrReplaced)
 )
 
 // pilot is one connection, and its camera.
@@ -38,7 +38,7 @@ func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 	p := &pilot{gateway: g, call: call, key: k, log: g.log.With("camera", k.camera)}
 	p.life, p.hangUp = context.WithCancelCause(g.life)
 	p.camera.Config, p.camera.Reserve, p.camera.PassThrough = g.config.Camera, p.reserve, g.config.PassThrough
-	p.camera.Log, p.camera.Source.Name = p.log, camera.CalledSource
+	p.camera.Log, p.camera.Source.Name, p.camera.Afterlife = p.log, camera.CalledSource, g.life
 	return p
 }
 

@@ -128,8 +128,13 @@ func Contain(err *error) {
 }
 
 // Read returns the next unit in the order of decoding. Its first error may be an OtherFormat.
-func (s *Stream) Read() (Unit, error) {
+func (s *Stream) Read() (Unit, error) { return s.ReadUntil(context.Background()) }
+
+// ReadUntil is Read, but gives up as ctx ends. The stream goes on.
+func (s *Stream) ReadUntil(ctx context.Context) (Unit, error) {
 	select {
+	case <-ctx.Done():
+		return Unit{}, context.Cause(ctx)
 	case u := <-s.units:
 		return u, nil
 	case <-s.ended:

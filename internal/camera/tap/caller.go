@@ -36,6 +36,9 @@ func Accept[T any](waiting context.Context, listener net.Listener, most int, adm
 		if err != nil {
 			return err
 		}
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			_ = tcp.SetKeepAliveConfig(keepAlive) // or it has the usual
+		}
 		if hangUps[n] != nil {
 			hangUps[n]()
 		}

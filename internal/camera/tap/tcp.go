@@ -19,10 +19,13 @@ func (t *Tap) TimeCaller(life context.Context, conn *net.TCPConn) {
 	}
 }
 
+// keepAlive lets a link be out for ten minutes. The usual nine probes would end it after 150 s, with what its source has queued.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 15 * time.Second, Count: 40}
+
 // connect returns how long TCP's handshake took too, without the time to look the name up or to try its other addresses.
 func connect(ctx context.Context, address string) (net.Conn, time.Duration, error) {
 	var began sync.Map // by address, since two may be tried at once
-	dialer, start := net.Dialer{Timeout: dialPatience}, time.Now()
+	dialer, start := net.Dialer{Timeout: dialPatience, KeepAliveConfig: keepAlive}, time.Now()
 	dialer.Control = func(_, to string, _ syscall.RawConn) error {
 		began.Store(to, time.Now())
 		return nil

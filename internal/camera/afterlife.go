@@ -1,0 +1,55 @@
+package camera
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// ErrReplaced ends a call whose camera has another. One that is recorded is then still read, for what it may have queued.
+var ErrReplaced = errors.New("a newer connection has its camera")
+
+// lifeOfCall returns the context of a call's stream, which ends with ctx unless it is to be drained.
+func (r *Resting) lifeOfCall(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.Recorder == nil || r.Afterlife == nil {
+		return context.WithCancel(ctx)
+	}
+	life, hangUp := context.WithCancelCause(r.Afterlife)
+	context.AfterFunc(ctx, func() {
+		if why := context.Cause(ctx); !errors.Is(why, ErrReplaced) {
+			hangUp(why)
+		}
+	})
+	return life, func() { hangUp(nil) }
+}
+
+// drain reads a call that is no longer shown, until it has brought all that was filmed before then, has stayed silent, or has ended.
+// Its observers are given the units as they come.
+func (r *Resting) drain(life context.Context, stream *ingest.Stream) {
+	if r.Past != nil {
+		defer r.Past.draining.Add(-1)
+		if r.Past.draining.Add(1) > mostReplaced {
+			return
+		}
+	}
+	// A call whose first units waited for us shows only after a while that they were late.
+	const settles = time.Second
+	replaced, silence := time.Now(), time.Duration(0)
+	if !r.filming.last.IsZero() {
+		silence = time.Since(r.filming.last)
+	}
+	watchdog := newWatchdog(max(calledPatience, retransmitsWithin(silence)), func() { stream.Close(errSilent) })
+	defer watchdog.Stop()
+	for throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit); time.Since(replaced) < recordedPatience; {
+		u, err := stream.Read()
+		if err != nil || r.filming.of(u).After(replaced) && u.Arrived.Sub(r.filming.began) > settles {
+			return
+		}
+		watchdog.Reset(calledPatience)
+		throttle.WaitN(life, costOf(u)) // if life has ended, so has the stream
+	}
+}

@@ -1,0 +1,59 @@
+package archiver
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera"
+)
+
+func TestAConnectionIsRecordedAtOnceBesideWhatTheLastHadQueued(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	const stalls, replaced = 60, 400 // frames
+	for _, tc := range []struct {
+		rule       string
+		goesOn, to int // when the old one does, and how far
+		want       string
+	}{
+		{"its queue comes", 500, replaced, "h264 0-16, h264 16-30"},
+		{"some of it comes", 500, 200, "h264 0-8, h264 16-30, unknown 8-16"},
+		{"it stays silent", 0, stalls, "h264 0-2.4, h264 16-30, source 2.4-16"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			a, r := startAtDusk(t)
+			ends, old := [...]chan struct{}{1: make(chan struct{}), 2: make(chan struct{})}, 0
+			bring := func(connection, n int) {
+				u := v.units[n]
+				u.Arrived, u.Ended = time.Now(), ends[connection]
+				a.Unit(camera.SourceID{Connection: connection}, u)
+			}
+			for now := range v.units {
+				for burst := 0; burst < 5 && old <= now && old < tc.to && (now < stalls || now >= tc.goesOn); burst++ {
+					bring(1, old)
+					old++
+				}
+				if now >= replaced {
+					bring(2, now)
+				}
+				if now == replaced+50 { // as a kill would leave it
+					if got := told(t, r.store(), 16*second, 17*second); !strings.HasPrefix(got, "h264 16-") || strings.Contains(got, "unknown") {
+						t.Errorf("%s: two seconds into the new one, the disk has %s", tc.rule, got)
+					}
+				}
+				if now == 700 {
+					close(ends[1])
+				}
+				time.Sleep(frame)
+			}
+			r.check(a.Close())
+			r.wantListed(30*second, tc.want)
+			r.wantClip(between(0, 30*second), append(v.pictures[:tc.to:tc.to], v.pictures[replaced:]...))
+			if all, _ := a.disk.lists(); len(a.disk.unsaved) > 0 || len(all) < 3 {
+				t.Errorf("%s: %d pieces are finished, and %d are not", tc.rule, len(all), len(a.disk.unsaved))
+			}
+		})
+	}
+}

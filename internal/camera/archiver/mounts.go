@@ -1,0 +1,99 @@
+package archiver
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+// While a disk is away, the recording goes to its mount point, which the disk hides when it comes. So each folder is kept open, to be emptied then.
+
+var errHidden = errors.New("some of what was recorded while the disk was away is still beneath its mount point; unmount the disk, and merge that with it")
+
+// place is a camera's folder, wherever its path leads by now.
+type place struct {
+	*os.Root
+	known string // by the system, when it was opened
+}
+
+// mounts follows a camera's folder from one disk to another.
+type mounts struct {
+	place    place
+	fetching sync.WaitGroup
+	hidden   atomic.Int32 // folders that have not been emptied
+}
+
+// mayBeCovered tells a folder that a disk has been mounted over from one whose own disk has gone, or that was moved.
+func (p place) mayBeCovered() bool {
+	return p.Root != nil && p.known != "" && p.known == pathOf(p.Root)
+}
+
+// pathOf returns where an open folder is now, or nothing if the system does not say. Only Linux does.
+func pathOf(folder *os.Root) string {
+	file, err := folder.Open(".")
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	return openPath(file)
+}
+
+// moveIn is called once the camera's folder has been claimed anew.
+func (d *disk) moveIn() {
+	old := d.place
+	d.place = place{}
+	if root, err := os.OpenRoot(filepath.Join(d.Dir, d.Camera)); err == nil { // without it, its pieces only stay where they are
+		d.place.Root, d.place.known = root, pathOf(root)
+	}
+	if !old.mayBeCovered() {
+		old.close()
+		return
+	}
+	d.hidden.Add(1)
+	d.fetching.Go(func() {
+		defer old.close()
+		if err := d.empty(old.Root); err != nil {
+			d.Log.Error(errHidden.Error(), "why", err)
+			return
+		}
+		d.hidden.Add(-1)
+	})
+}
+
+func (p place) close() {
+	if p.Root != nil {
+		p.Close()
+	}
+}
+
+// empty moves a folder's files to the camera's. It leaves any that this has, since the two may be one disk that is mounted twice.
+func (d *disk) empty(folder *os.Root) error {
+	defer d.outdated.Store(true)
+	return fs.WalkDir(folder.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil && name == "." { // it is a disk that has died
+			return nil
+		}
+		if unfinished := path.Dir(name) == archive.Version || path.Dir(name) == "."; err != nil || unfinished || !entry.Type().IsRegular() {
+			return err
+		}
+		to := filepath.Join(d.Dir, d.Camera, filepath.FromSlash(name))
+		if _, err := os.Lstat(to); err == nil {
+			return nil
+		}
+		data, err := folder.ReadFile(name)
+		if err == nil {
+			err = d.withReserve(func() error { return d.writeWhole(to, data) })
+		}
+		there, missing := os.Stat(to)
+		if here, _ := folder.Stat(name); err != nil || missing != nil || os.SameFile(here, there) { // the disk may have gone again
+			return errors.Join(err, missing)
+		}
+		return folder.Remove(name)
+	})
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package archiver
+
+import "os"
+
+func openPath(*os.File) string { return "" }

@@ -1,0 +1,61 @@
+package archiver
+
+import (
+	"os"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+func TestWhatIsRecordedBeneathAMountPointIsMovedOntoItsDisk(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	for what, changes := range map[string][]int{ // the frames at which it comes and goes
+		"away once":       {0, 100, 600},
+		"away twice":      {0, 50, 300, 400, 700},
+		"mounted late":    {600},
+		"after the last":  {0, 100, 750},
+		"mounted on top":  {0, -300},
+		"away at the end": {300, 600},
+	} {
+		r, disk, point, mounted := newRig(t), t.TempDir(), t.TempDir(), false
+		change := func(frame int) {
+			for _, at := range changes {
+				if at != frame && -at != frame {
+					continue
+				}
+				if r.fetching.Wait(); mounted && at > 0 {
+					kernel(t, "umount -l "+point)
+				} else {
+					kernel(t, "mount --bind "+disk+" "+point)
+				}
+				mounted = !mounted || at < 0
+			}
+		}
+		change(0)
+		r.start(point)
+		r.send(plain().units, func(i int, _ *unit) bool {
+			if i > 0 {
+				change(i)
+			}
+			return true
+		})
+		r.pass(r.now + 2*idle)
+		change(750)
+		r.stop()
+		kernel(t, "while umount -l "+point+"; do :; done")
+		onDisk, beneath := r.piecesIn(os.DirFS(disk+"/"+name+"/v1")), r.piecesIn(os.DirFS(r.path("")))
+		if !mounted {
+			if len(onDisk) != 2 || len(beneath) == 0 {
+				t.Errorf("%s: the disk has %d pieces, and its mount point %d", what, len(onDisk), len(beneath))
+			}
+			continue
+		}
+		if r.Dir = disk; len(beneath) > 0 || r.hidden.Load() > 0 {
+			t.Errorf("%s: %d pieces are left beneath", what, len(beneath))
+		}
+		r.wantListed(30*second, "h264 0-30")
+		r.wantClip(between(0, 30*second), plain().pictures)
+	}
+}
