@@ -6,8 +6,8 @@
 
 **Cause.** The old connection was given at most 10 s, because the new one's units waited in memory meanwhile. TCP's wait doubles up to two minutes. And the usual keepalive ends any connection after 150 s.
 
-**Fix.** Nothing waits now: the recorder has a cutter for each connection, and writes both. So the old one can be kept for as long as its sender may wait, a pusher's too. Keepalive allows ten minutes. A longer wait with the units held was rejected, since `kill -9` would have cost all of it, and 64 MiB is only a minute at 8 Mbps.
+**Fix.** Nothing waits now: the recorder has a cutter for each connection, and writes both. So the old one can be kept for as long as its sender may wait, a pusher's too. Keepalive allows ten minutes. The first try still lost one frame at the seam, since 0.1% of the outage had been put down to the clocks' drift. A longer wait with the units held was rejected, since `kill -9` would have cost all of it, and 64 MiB is only a minute at 8 Mbps.
 
-**Tests.** `TestAConnectionIsRecordedAtOnceBesideWhatTheLastHadQueued`, `TestAReplacedConnectionIsKeptUntilItsSenderHasTriedAgain`.
+**Tests.** `TestAConnectionIsRecordedAtOnceBesideWhatTheLastHadQueued`, `TestAReplacedConnectionIsKeptUntilItsSenderHasTriedAgain`, `TestAConnectionOutlastsAnOutageOfTenMinutes`.
 
 **Cost.** A camera may have three connections for up to two minutes. The time between two connections is listed as a hole until the old one's queue comes, and what that does not bring is then not known.

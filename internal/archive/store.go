@@ -58,14 +58,14 @@ func Read(ctx context.Context, s Store, camera string, p Piece) ([]byte, error) 
 // Dir is a directory that agents record into. It may be read while they do, and as a crash has left it.
 type Dir string
 
-// OpenKey is the file that a piece is written to, until it is finished and takes its own key.
+// OpenKey is a second name of the piece that is being written, on a disk that has links. The first version gave it no other.
 const OpenKey = "open.mp4"
 
-const closingPrefix = "closing-"
+const unfinishedPrefix = "open-"
 
-// ClosingKey is where a piece is while its end is synced, so that the next need not wait for that.
-func (p Piece) ClosingKey() string {
-	return fmt.Sprintf("%s%s-%d.mp4", closingPrefix, p.Recorder, p.Number)
+// UnfinishedKey is where a piece is written, until it takes its own key. No other has that name, so no merge of directories replaces it.
+func (p Piece) UnfinishedKey() string {
+	return fmt.Sprintf("%s%s-%d.mp4", unfinishedPrefix, p.Recorder, p.Number)
 }
 
 // Path returns where a camera's file is.
@@ -116,14 +116,14 @@ func (d Dir) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 	}
 }
 
-// UnfinishedKeys yields the files that may hold a piece which has no key of its own yet, in the order that one passes through them.
+// UnfinishedKeys yields the files that may hold a piece which has no key of its own yet.
 func (d Dir) UnfinishedKeys(camera string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		if !yield(OpenKey) {
 			return
 		}
-		closing, _ := fs.Glob(os.DirFS(d.Path(camera, "")), closingPrefix+"*.mp4") // only a pattern can be at fault
-		for _, key := range closing {
+		keys, _ := fs.Glob(os.DirFS(d.Path(camera, "")), unfinishedPrefix+"*.mp4") // only a pattern can be at fault
+		for _, key := range keys {
 			if !yield(key) {
 				return
 			}

@@ -37,11 +37,13 @@ func withoutTwins(pieces []Piece) []Piece {
 }
 
 func (p Piece) isStartOf(whole Piece) bool {
-	if p.Start.Equal(whole.Start) || len(p.Recorder) == uniqueDigits {
+	// A run's name may have been taken up by the first version, in a copy of its directory. So even that needs the time and the take to agree.
+	ofOneRun := len(p.Recorder) == uniqueDigits && p.Start.After(whole.Start) && !p.Start.After(whole.End()) && (p.Take == whole.Take || whole.Cause == Clock)
+	if p.Start.Equal(whole.Start) || ofOneRun {
 		return p.Length < whole.Length || p.Length == whole.Length && p.Size <= whole.Size
 	}
 	// The first of a take is dated earlier as quicker frames come.
-	return p.Number == p.Take && p.Start.After(whole.Start) && !p.End().After(whole.End()) && p.Size < whole.Size
+	return p.Number == p.Take && p.Take == whole.Take && p.Start.After(whole.Start) && !p.End().After(whole.End()) && p.Size < whole.Size
 }
 
 // withForks tells apart the takes of agents that ran from copies of one directory, where those have the same Recorder.

@@ -22,14 +22,19 @@ func retransmitsWithin(silence time.Duration) time.Duration {
 // filming follows when one connection's units would have come but for a backlog.
 type filming struct {
 	clock       backlog.Clock
-	began, last time.Time // when its first unit came, and its last
+	began, last time.Time     // when its first unit came, and its last
+	baseline    time.Duration // when it was last on time. The clock puts some of a long backlog down to drift
 }
 
 func (f *filming) of(u ingest.Unit) time.Time {
 	if f.last = u.Arrived; f.began.IsZero() {
 		f.began = u.Arrived
 	}
-	return u.Arrived.Add(-u.Held - f.clock.Observe(u.Arrived.Sub(f.began), u.DTS))
+	late := f.clock.Observe(u.Arrived.Sub(f.began), u.DTS)
+	if late <= backlog.Noise {
+		f.baseline = f.clock.Baseline()
+	}
+	return u.Arrived.Add(-u.Held - late - max(0, f.clock.Baseline()-f.baseline))
 }
 
 // changeover gives a Recorder the newest connection's units, and those of one that it has replaced until that has brought all that was filmed before them.

@@ -147,13 +147,19 @@ func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 }
 
 func TestALateConnectionIsRecordedUpToWhereItsSuccessorBegins(t *testing.T) {
-	const behind = 60
+	for _, behind := range []int{60, 3000} {
+		replaceLate(t, behind)
+	}
+}
+
+// replaceLate has one fall so many frames behind, and be replaced at frame 300.
+func replaceLate(t *testing.T, behind int) {
 	kept, start, hungUp := new(tally), time.Now(), false
 	h := changeover{Observer: kept}
 	bring := func(connection, n, at int) {
 		h.Unit(SourceID{connection, int64(n)}, ingest.Unit{Key: n%30 == 0, DTS: time.Duration(n+1000*connection) * frameTime, Arrived: start.Add(time.Duration(at) * frameTime)})
 	}
-	for at := range 600 {
+	for at := range 600 + behind {
 		if at < 100 {
 			bring(1, at, at)
 		} else if at >= 100+behind {
@@ -170,11 +176,11 @@ func TestALateConnectionIsRecordedUpToWhereItsSuccessorBegins(t *testing.T) {
 	}
 	units := kept.byConnection()
 	for n, id := range units {
-		if id != (SourceID{1 + n/300, int64(n)}) {
+		if id != (SourceID{1 + min(n/300, 1), int64(n)}) {
 			t.Fatalf("unit %d is %+v", n, id)
 		}
 	}
-	if len(units) != 600 || !hungUp {
+	if len(units) != 600+behind || !hungUp {
 		t.Errorf("%d are recorded, and the old connection was hung up on: %v", len(units), hungUp)
 	}
 }

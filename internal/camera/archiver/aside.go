@@ -37,8 +37,9 @@ type keyNote struct {
 
 // vetting is an Archiver's notes. But for moved, it belongs to run.
 type vetting struct {
-	notes map[string]*keyNote // by Recorder
-	moved atomic.Bool         // the store may not know of all that is set aside
+	notes  map[string]*keyNote // by Recorder
+	readAt time.Time
+	moved  atomic.Bool // the store may not know of all that is set aside
 }
 
 // Heard takes the revocations, each time that a relay confirms them. Only a whole list shows that a key is still good. Calls must not overlap.
@@ -75,14 +76,24 @@ func (a *Archiver) beside(folder, name string) string {
 // recallKeys reads the notes of earlier runs.
 func (a *Archiver) recallKeys(ctx context.Context) {
 	a.notes = map[string]*keyNote{}
-	files, _ := os.ReadDir(a.beside(notesFolder, "")) // there may be none
-	for _, file := range files {
-		if id, err := os.ReadFile(a.beside(notesFolder, file.Name())); err == nil {
-			a.notes[file.Name()] = &keyNote{id: string(id), usedAt: time.Now()}
-		}
-	}
+	a.readNotes()
 	if a.moved.Store(true); a.Store != nil && a.fleet != nil {
 		go a.keepStoreTold(ctx)
+	}
+}
+
+// readNotes adds those that it lacks, which a restored backup may have brought.
+func (a *Archiver) readNotes() {
+	a.readAt = time.Now()
+	files, _ := os.ReadDir(a.beside(notesFolder, "")) // there may be none
+	for _, file := range files {
+		if a.notes[file.Name()] != nil {
+			continue
+		}
+		if id, err := os.ReadFile(a.beside(notesFolder, file.Name())); err == nil {
+			a.notes[file.Name()] = &keyNote{id: string(id), usedAt: time.Now()}
+			a.disk.outdated.Store(true)
+		}
 	}
 }
 
@@ -104,6 +115,9 @@ func (a *Archiver) vet(cutters *lanes) {
 	if a.fleet == nil || a.fleet.heard.Load() == nil || !a.disk.stocked.Load() {
 		return
 	}
+	if time.Since(a.readAt) > time.Minute {
+		a.readNotes()
+	}
 	heard := a.fleet.heard.Load()
 	for recorder, note := range a.notes {
 		e, revoked := heard.Find(revocation.StreamKey, note.id)
@@ -121,7 +135,7 @@ func (a *Archiver) vet(cutters *lanes) {
 			a.complain.Do(func() { a.Log.Error("a revoked key's video cannot be set aside", "key", note.id, "why", err) })
 			continue
 		}
-		const settled = time.Minute // in which its last piece is finished
+		const settled = 3 * time.Minute // in which its last piece is finished, or is rescued from a backup
 		if heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() {
 			os.Remove(a.beside(notesFolder, recorder)) // if it stays, the next run judges it again
 			delete(a.notes, recorder)

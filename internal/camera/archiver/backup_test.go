@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
@@ -19,6 +21,9 @@ func (r *rig) merge(from, to string) {
 			return err
 		} else if entry.IsDir() {
 			return os.MkdirAll(filepath.Join(to, file), 0o700)
+		}
+		if filepath.Base(file) == archive.OpenKey { // whose other name it leaves alone
+			os.Remove(filepath.Join(to, file))
 		}
 		return os.WriteFile(filepath.Join(to, file), testkit.Must(os.ReadFile(filepath.Join(from, file))), 0o600)
 	}))
@@ -100,4 +105,70 @@ func TestAnOldDiskListsNoHoleOverWhatWasRecordedSince(t *testing.T) {
 		t.Errorf("a narrow list has %s", narrow)
 	}
 	wantRefusal(t, r.store(), between(190*second, 191*second), http.StatusServiceUnavailable)
+}
+
+func TestAPieceThatACrashLeftOpenOutlivesAnyMerge(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	synctest.Test(t, func(t *testing.T) {
+		r, backup := newRig(t), t.TempDir()
+		r.send(v.units[:200], nil)
+		r.close()
+		r.merge(r.Dir, backup)
+		r.start(t.TempDir())
+		r.pass(10 * second)
+		r.send(v.units[:100], nil)
+		r.merge(r.Dir, backup)
+		if got := told(t, archive.Dir(backup), 0, 7*second); got != "h264 0-7.96" {
+			t.Errorf("after the next backup, that has %s", got)
+		}
+		r.check(os.Remove(filepath.Join(backup, name, "lock")))
+		r.merge(backup, r.Dir)
+		for range 3 {
+			time.Sleep(time.Minute)
+			r.write()
+		}
+		r.takeStock()
+		if unsent, _ := r.lists(); len(unsent) == 0 || !unsent[0].Start.Equal(dusk) {
+			t.Errorf("once it is restored, %v can be uploaded", unsent)
+		}
+		r.stop()
+		r.wantClip(between(0, 14*second), slices.Concat(v.pictures[:199], v.pictures[:100]))
+	})
+}
+
+// The first version goes on with the recorder and the number of the last piece that it finds.
+func TestPiecesThatOnlyShareANumberAreNoTwins(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.flight()
+	recorder := r.last.Recorder
+	r.start(r.Dir)
+	r.last.Recorder, r.last.Number, r.last.Start = recorder, 1, time.Time{}
+	r.pass(40 * second)
+	r.send(plain().units[:375], nil)
+	r.stop()
+	r.wantClip(between(0, time.Minute), slices.Concat(plain().pictures, plain().pictures[:375]))
+}
+
+func TestARunningFleetTakesUpACameraThatIsRestored(t *testing.T) {
+	t.Parallel()
+	plain()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.flight()
+		c := r.Config
+		c.Dir = t.TempDir()
+		fleet := testkit.Must(StartFleet(c))
+		defer fleet.Close()
+		r.merge(r.Dir, c.Dir)
+		time.Sleep(2*time.Minute + second)
+		fleet.mu.Lock()
+		defer fleet.mu.Unlock()
+		if m := fleet.members[name]; m == nil {
+			t.Error("it is not taken up")
+		} else if all, _ := testkit.Must(m.archiver()).disk.lists(); len(all) != 3 {
+			t.Errorf("it has %d pieces", len(all))
+		}
+	})
 }

@@ -25,6 +25,8 @@ type Fleet struct {
 
 	mu      sync.Mutex
 	members map[string]*member
+	closed  bool
+	stop    context.CancelFunc
 	refused error // why a connection was last not recorded
 }
 
@@ -38,7 +40,13 @@ type member struct {
 func StartFleet(c Config) (*Fleet, error) {
 	f := &Fleet{config: c, members: map[string]*member{}}
 	f.config.fleet, f.pacer = f, newPacer(f.room)
-	return f, f.await(f.takeUp)
+	if err := f.await(f.takeUp); err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	f.stop = stop
+	go f.findRestored(ctx)
+	return f, nil
 }
 
 // await does not wait long for a step, since a stalled disk must cost no live picture. If that fails later, so does Close.
@@ -79,16 +87,51 @@ func (f *Fleet) takeUp() error {
 	names, err := archive.Dir(dir).Cameras(context.Background())
 	for _, name := range names {
 		if err == nil && token.CheckCamera(name) == nil {
-			_, err = f.member(name).archiver()
+			_, _, err = f.started(name)
 		}
 	}
 	return err
 }
 
+// findRestored takes up the cameras whose folders are copied in.
+func (f *Fleet) findRestored(ctx context.Context) {
+	for sleep(ctx, time.Minute) {
+		names, _ := archive.Dir(f.config.Dir).Cameras(ctx) // each camera tells of a disk that has failed
+		for _, name := range names {
+			if token.CheckCamera(name) != nil {
+				continue
+			}
+			if _, _, err := f.started(name); err != nil && err != errClosed {
+				f.config.Log.Error("a camera's recording is neither uploaded nor deleted", "camera", name, "why", err)
+			}
+		}
+	}
+}
+
+var errClosed = errors.New("the gateway is stopping")
+
+// started returns a camera's Archiver. If that cannot start, the next call tries again.
+func (f *Fleet) started(name string) (*member, *Archiver, error) {
+	m := f.member(name)
+	if m == nil {
+		return nil, nil, errClosed
+	}
+	a, err := m.archiver()
+	if err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.members[name] == m {
+			delete(f.members, name)
+		}
+	}
+	return m, a, err
+}
+
+// member returns nil for a new one, once the fleet is closed.
 func (f *Fleet) member(name string) *member {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.members[name] == nil {
+	if f.members[name] == nil && !f.closed {
 		m, c := &member{}, f.config
 		c.Camera, c.Log = name, c.Log.With("camera", name)
 		m.archiver, f.members[name] = sync.OnceValues(func() (*Archiver, error) { return start(c, &f.queued) }), m
@@ -114,12 +157,10 @@ func (f *Fleet) room() (room client.Room) {
 
 // Connect returns the observer for a camera's new connection, which takes the place of any before once it brings video.
 func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (camera.Observer, error) {
-	m := f.member(name)
-	a, err := m.archiver()
+	m, a, err := f.started(name)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err != nil {
-		delete(f.members, name) // so that the next connection tries again
 		f.refused = fmt.Errorf("%s was not recorded: %w", name, err)
 		return nil, err
 	}
@@ -145,8 +186,9 @@ func (c connection) Picture(p camera.Picture) {
 
 // Close closes every camera's Archiver at once.
 func (f *Fleet) Close() (all error) {
+	f.stop()
 	f.mu.Lock()
-	all = f.refused
+	all, f.closed = f.refused, true
 	closed := make(chan error, len(f.members))
 	for _, m := range f.members {
 		go func() {

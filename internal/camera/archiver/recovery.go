@@ -17,10 +17,17 @@ import (
 // recover finishes what a crash has left, and returns the piece that this run goes on from.
 // That has a new Recorder, since a copy of the directory may go on from the same one.
 func (d *disk) recover() (archive.Piece, error) {
+	open, _ := os.Stat(d.path(archive.OpenKey))
+	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
+		if file, _ := os.Stat(d.path(key)); key != archive.OpenKey && os.SameFile(file, open) {
+			_ = os.Remove(d.path(archive.OpenKey)) // or it is rescued twice
+		}
+	}
 	if err := d.withReserve(func() error { return d.strand(archive.OpenKey) }); err != nil {
 		return archive.Piece{}, err
 	}
 	d.stranded = slices.Collect(archive.Dir(d.Dir).UnfinishedKeys(d.Camera))
+	d.rescueAt = time.Time{}
 	d.rescueStranded()
 	last, _ := d.newest("")
 	last.Recorder = archive.NewRecorder()
@@ -29,18 +36,43 @@ func (d *disk) recover() (archive.Piece, error) {
 
 // strand moves an unfinished file out of the way, to where it is still read.
 func (d *disk) strand(key string) error {
-	aside := archive.Piece{Recorder: archive.NewRecorder()}.ClosingKey()
-	if err := os.Rename(d.path(key), d.path(aside)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	aside := archive.Piece{Recorder: archive.NewRecorder()}.UnfinishedKey()
+	if err := os.Rename(d.path(key), d.path(aside)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	d.stranded, d.rescueAt = append(d.stranded, aside), time.Time{}
 	return nil
 }
 
+// findStrays strands the unfinished files that a restored backup has brought, once they have stopped growing.
+func (d *disk) findStrays() {
+	sizes := map[string]int64{}
+	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
+		info, err := os.Stat(d.path(key))
+		if err != nil || key == archive.OpenKey && d.linked != nil || slices.Contains(d.stranded, key) ||
+			slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.key() == key }) {
+			continue
+		}
+		if size, seen := d.strays[key]; !seen || size != info.Size() {
+			sizes[key] = info.Size()
+		} else if key == archive.OpenKey { // which the next piece will want
+			_ = d.strand(key) // it is tried again
+		} else {
+			d.stranded = append(d.stranded, key)
+		}
+	}
+	d.strays = sizes
+}
+
 // rescueStranded tries again each minute, so that no new video waits for an old piece.
 func (d *disk) rescueStranded() {
 	if time.Now().Before(d.rescueAt) {
 		return
+	}
+	if !d.rescueAt.IsZero() && d.holdsLock() {
+		d.findStrays()
 	}
 	d.rescueAt = time.Now().Add(time.Minute)
 	var failed error
@@ -84,6 +116,7 @@ func (d *disk) rescue(key string) error {
 	whole := archive.Salvage(data)
 	if err == nil && whole.Size == int64(len(data)) {
 		if d.move(file, d.path(whole.Key())) == nil {
+			_ = os.Remove(file) // which stays if both were links to one file
 			return nil
 		}
 		if err := d.writeWhole(d.path(whole.Key()), data); err != nil { // it may be another user's, or its folder on another disk

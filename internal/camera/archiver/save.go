@@ -19,10 +19,11 @@ import (
 // kept until then, since the disk may fail a sync, or go and come back without them.
 type unsaved struct {
 	write
-	key     string      // where it is, if it has been begun
 	file    fs.FileInfo // what was there
 	written int
 }
+
+func (u *unsaved) key() string { return u.piece.UnfinishedKey() }
 
 // take adds to what the next save is to write.
 func (d *disk) take(writes []write) {
@@ -31,11 +32,7 @@ func (d *disk) take(writes []write) {
 			d.unsaved[i].write = write{w.piece, append(d.unsaved[i].data, w.data...), w.last}
 			continue
 		}
-		key := archive.OpenKey
-		if slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return !u.last && u.key == key }) { // another connection's
-			key = w.piece.ClosingKey()
-		}
-		d.unsaved = append(d.unsaved, &unsaved{write: w, key: key})
+		d.unsaved = append(d.unsaved, &unsaved{write: w})
 	}
 }
 
@@ -47,6 +44,7 @@ func (d *disk) trySave() error {
 		if !d.holdsLock() && d.place.mayBeCovered() {
 			return d.claim()
 		}
+		d.rescueStranded()
 		return nil
 	}
 	if err := d.claim(); err != nil {
@@ -71,14 +69,14 @@ func (d *disk) trySave() error {
 			continue
 		}
 		to := d.path(u.piece.Key())
-		switch err := os.Rename(d.path(u.key), to); {
+		switch err := os.Rename(d.path(u.key()), to); {
 		case err == nil:
 			d.add(&kept{Piece: u.piece, made: time.Now(), modified: time.Now().Round(0)})
 			d.changed(filepath.Dir(to))
 		case isFull(err) || !d.isIntact(u):
 			return err
 		default: // only its folder is at fault
-			if d.stranded = append(d.stranded, u.key); len(d.stranded) == 1 {
+			if d.stranded = append(d.stranded, u.key()); len(d.stranded) == 1 {
 				d.rescueAt = time.Time{}
 			}
 		}
@@ -91,16 +89,17 @@ func (d *disk) trySave() error {
 	return failed
 }
 
-// put writes what a piece's file lacks. If that is its end, it makes way for the next.
+// put writes what a piece's file lacks. If that is its end, it makes its folder.
 func (d *disk) put(u *unsaved) error {
 	if !d.isIntact(u) {
+		d.unlinkOpen(u)
 		if err := d.makeWay(u); err != nil {
 			return err
 		}
 		u.written = 0
 		d.changed(d.path(""))
 	}
-	file, err := os.OpenFile(d.path(u.key), os.O_WRONLY|os.O_CREATE, 0o640)
+	file, err := os.OpenFile(d.path(u.key()), os.O_WRONLY|os.O_CREATE, 0o640)
 	if err != nil {
 		return err
 	}
@@ -113,8 +112,10 @@ func (d *disk) put(u *unsaved) error {
 		return err
 	}
 	if u.written = len(u.data); !u.last {
+		d.linkOpen(u)
 		return nil
 	}
+	d.unlinkOpen(u)
 	hour := filepath.Dir(d.path(u.piece.Key()))
 	if _, err := os.Stat(hour); err != nil {
 		if err := os.MkdirAll(hour, 0o750); isFull(err) { // for any other fault, the piece is stranded
@@ -122,27 +123,48 @@ func (d *disk) put(u *unsaved) error {
 		}
 		d.changed(filepath.Dir(hour))
 	}
-	if err := os.Rename(d.path(u.key), d.path(u.piece.ClosingKey())); err != nil {
-		return err
-	}
-	u.key = u.piece.ClosingKey()
-	d.changed(d.path(""))
 	return nil
+}
+
+// linkOpen gives a piece its second name, unless another has that. Nothing depends on it.
+func (d *disk) linkOpen(u *unsaved) {
+	if d.linked == nil && d.strand(archive.OpenKey) == nil {
+		_ = os.Link(d.path(u.key()), d.path(archive.OpenKey))
+		d.linked = u
+		d.changed(d.path(""))
+	}
+}
+
+// unlinkOpen leaves a file that has been copied over that name.
+func (d *disk) unlinkOpen(u *unsaved) {
+	if d.linked != u {
+		return
+	}
+	d.linked = nil
+	if there, _ := os.Stat(d.path(archive.OpenKey)); os.SameFile(there, u.file) && d.isIntact(u) || d.holdsOnly(archive.OpenKey, u) {
+		_ = os.Remove(d.path(archive.OpenKey)) // if it stays, it is rescued as a twin
+		d.changed(d.path(""))
+	}
 }
 
 // isIntact reports whether a piece's file is as it was left.
 func (d *disk) isIntact(u *unsaved) bool {
-	there, err := os.Stat(d.path(u.key))
+	there, err := os.Stat(d.path(u.key()))
 	return err == nil && os.SameFile(there, u.file) && there.Size() == u.file.Size()
 }
 
 // makeWay moves what is where a piece is to be written, unless that is the piece itself.
 func (d *disk) makeWay(u *unsaved) error {
-	there, err := os.ReadFile(d.path(u.key))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (bytes.HasPrefix(u.data, there) || archive.Salvage(there).SameAs(u.piece)) {
+	if d.holdsOnly(u.key(), u) {
 		return nil
 	}
-	return d.strand(u.key)
+	return d.strand(u.key())
+}
+
+// holdsOnly reports whether a file has nothing but some of a piece, or is not there.
+func (d *disk) holdsOnly(key string, u *unsaved) bool {
+	there, err := os.ReadFile(d.path(key))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && (bytes.HasPrefix(u.data, there) || archive.Salvage(there).SameAs(u.piece))
 }
 
 func (d *disk) changed(dir string) {
@@ -157,7 +179,7 @@ func (d *disk) syncAll(pieces []*unsaved) error {
 	var syncs errgroup.Group
 	syncs.SetLimit(atOnce)
 	for _, u := range pieces {
-		syncs.Go(func() error { return d.syncPath(d.path(u.key), os.O_WRONLY) })
+		syncs.Go(func() error { return d.syncPath(d.path(u.key()), os.O_WRONLY) })
 	}
 	for _, dir := range d.unsynced {
 		syncs.Go(func() error {
