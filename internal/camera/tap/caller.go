@@ -3,10 +3,14 @@ package tap
 import (
 	"context"
 	"net"
+	"net/netip"
 	"net/url"
+	"sync"
+
+	"github.com/steadycast/steadycast/internal/base/connlimit"
 )
 
-// MaxSilent bounds the connections that have yet to be let in. The oldest makes way.
+// MaxSilent bounds the connections that have yet to be let in. The oldest of the network that holds most makes way.
 const MaxSilent = 64
 
 // AwaitCaller listens at u until admit lets somebody in, and hangs up on everyone else. It returns what admit made of that one.
@@ -28,10 +32,12 @@ func AwaitCaller[T any](ctx context.Context, u url.URL, admit func(net.Conn) (T,
 	}
 }
 
-// Accept hears out each connection, until the listener fails. It hangs up on one that is not let in before so many more have come.
+// Accept hears out each connection, until the listener fails. Of over so many at once, it hangs up on one
+// from the network that holds most, so that a stranger's flood ends only its own.
 func Accept[T any](waiting context.Context, listener net.Listener, most int, admit func(net.Conn) (T, error), spoke chan<- T) error {
-	hangUps := make([]context.CancelFunc, most)
-	for n := 0; ; n = (n + 1) % most {
+	var mu sync.Mutex
+	unheard := connlimit.New[*context.CancelFunc](most)
+	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return err
@@ -39,12 +45,20 @@ func Accept[T any](waiting context.Context, listener net.Listener, most int, adm
 		if tcp, ok := conn.(*net.TCPConn); ok {
 			_ = tcp.SetKeepAliveConfig(keepAlive) // or it has the usual
 		}
-		if hangUps[n] != nil {
-			hangUps[n]()
+		from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+		patience, hangUp := context.WithCancel(waiting)
+		mu.Lock()
+		if evicted, full := unheard.Add(&hangUp, from.Addr()); full {
+			(*evicted)()
 		}
-		var patience context.Context
-		patience, hangUps[n] = context.WithCancel(waiting)
-		go hearOut(patience, conn, admit, spoke)
+		mu.Unlock()
+		go func() {
+			defer hangUp()
+			hearOut(patience, conn, admit, spoke)
+			mu.Lock()
+			defer mu.Unlock()
+			unheard.Remove(&hangUp)
+		}()
 	}
 }
 
