@@ -14,6 +14,8 @@ const (
 	itemPrice    = 1   // of an arrival in a report, a packet named in a NACK, or a byte of a control message
 	messagePrice = 400 // of an RTCP packet, which wakes a feed or draws an answer
 	resendPrice  = 100 // of a packet that a pull's NACK or Want draws
+	// skipsAPacket sequence numbers that a camera passes over cost as much as a packet.
+	skipsAPacket = 16
 )
 
 var (
@@ -28,7 +30,10 @@ var (
 
 // intake is what a session that the relay admitted has lately cost it. The relay's own
 // dials need none: they are to its peers, which pass on only what their intakes allowed.
-type intake struct{ feedback, video budget.Account }
+type intake struct {
+	feedback, video budget.Account
+	skips           int64 // as packets, that have been charged for
+}
 
 // metered is a party with an intake.
 type metered interface {
@@ -44,6 +49,11 @@ func (in *intake) takes(arrived units.Instant, datagram []byte) bool {
 func (s *source) takes(arrived units.Instant, datagram []byte) bool {
 	if wire.IsRTCP(datagram) {
 		return s.intake.takes(arrived, datagram)
+	}
+	if s.ingest != nil {
+		skips := s.ingest.Skipped() / skipsAPacket
+		s.intake.video.Spend(arrived, videoLimit, max(0, skips-s.intake.skips))
+		s.intake.skips = skips
 	}
 	if !s.intake.video.Allows(arrived, videoLimit) {
 		return false

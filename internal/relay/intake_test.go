@@ -95,6 +95,23 @@ func TestACamerasPacketsAreBounded(t *testing.T) {
 	}
 }
 
+func TestACameraPaysForTheNumbersThatItSkips(t *testing.T) {
+	const seconds = 10
+	for _, tc := range []struct{ each, step, least, most int64 }{{5, 2, 5000, 5000}, {10, 2000, 50, 200}} { // half lost is no fault
+		b := newBench(10)
+		id, _ := b.offer(encoder)
+		for n := range seconds * 1000 * tc.each {
+			b.Receive(b.now, b.now, id, append(wire.Header{PayloadType: 96, SSRC: 1, Seq: uint16(b.counts.Ingest.Packets * tc.step)}.Append(nil, session.Extensions{}), 0x10, 0))
+			if n%tc.each == 0 {
+				b.run(ms)
+			}
+		}
+		if read := b.counts.Ingest.Packets / seconds; read < tc.least || read > tc.most {
+			t.Errorf("in steps of %d, %d packets were read a second", tc.step, read)
+		}
+	}
+}
+
 func TestAPullDrawsBoundedRepeats(t *testing.T) {
 	const held, seconds = 200, 10
 	want := func(serial uint32, layers media.LayerSet) []byte {

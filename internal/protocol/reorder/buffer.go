@@ -81,6 +81,8 @@ type Buffer struct {
 
 	// Lost counts the packets given up.
 	Lost int64
+	// Skipped counts the holes that were ever made. Each is work, though no packet came for it.
+	Skipped int64
 	// Grace is how much longer a hole is waited for, for the sake of a delayed picture.
 	Grace time.Duration
 }
@@ -103,7 +105,7 @@ func (b *Buffer) Add(p Packet) Outcome {
 	}
 	switch held := len(b.held()); {
 	case at >= held:
-		b.holes += at - held
+		b.holes, b.Skipped = b.holes+at-held, b.Skipped+int64(at-held)
 		for range at - held + 1 {
 			b.slots = append(b.slots, slot{noticed: p.Arrived})
 		}

@@ -100,6 +100,14 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 	return st
 }
 
+// Skipped returns how many sequence numbers the sender has passed over.
+func (s *Session) Skipped() (n int64) {
+	for i := range s.streams {
+		n += s.streams[i].buffer.Skipped
+	}
+	return n
+}
+
 // file puts a packet of video in its stream's buffer.
 func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parity.Packet, repair bool) {
 	if len(p.Payload) > maxStockPayload || len(p.Payload) > maxPayload && s.Steered {
