@@ -111,7 +111,8 @@ func (c *revokeCommand) revoke(ctx context.Context, e revocation.Entry) error {
 	if e.Kind == revocation.Name && !c.Check { // so that a token which is made next has a later date
 		time.Sleep(min(time.Until(time.Unix(receipt.Entry.At+1, 0)), 2*time.Second))
 	}
-	fmt.Printf("Revoked %s %q. Saved on %d of %d relays.\n", kindOf(e), e.ID, len(receipt.Saved), len(receipt.Saved)+len(receipt.Unsaved)+len(receipt.Unreached))
+	relays := slices.DeleteFunc(slices.Concat(receipt.Unsaved, receipt.Unreached), func(f revocation.Failure) bool { return strings.HasPrefix(string(f.Relay), revocation.EdgePrefix) })
+	fmt.Printf("Revoked %s %q. Saved on %d of %d relays.\n", kindOf(e), e.ID, len(receipt.Saved), len(receipt.Saved)+len(relays))
 	switch {
 	case c.Check || e.Kind == revocation.StreamKey:
 	case receipt.Sessions > 0:

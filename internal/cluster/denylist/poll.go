@@ -94,7 +94,7 @@ func (p *Poll) LaggingEdges(where token.Places) (lagging []revocation.Failure) {
 	}
 	for _, edge := range where {
 		if edge != "" && !allSaved(reports[edge]) {
-			lagging = append(lagging, revocation.Failure{Relay: session.Address("edge:" + edge), Why: "not all of its relays have said that they have saved it"})
+			lagging = append(lagging, revocation.Failure{Relay: session.Address(revocation.EdgePrefix + edge), Why: "not all of its relays have said that they have saved it"})
 		}
 	}
 	return lagging

@@ -22,6 +22,9 @@ type Receipt struct {
 	Sessions int `json:"sessions"`
 }
 
+// EdgePrefix begins the Relay of a Failure that stands for a whole edge.
+const EdgePrefix = "edge:"
+
 // Failure is a relay that has not saved a revocation.
 type Failure struct {
 	Relay session.Address `json:"relay"`
