@@ -9,6 +9,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/modem"
@@ -17,11 +18,12 @@ import (
 
 // connection is the shell that a Viewer and a Publisher have in common.
 type connection struct {
-	relays   []session.Address
-	clock    skew
-	dialer   *bearer
-	modems   modem.Set
-	endpoint *transport.Endpoint
+	publishes bool
+	relays    []session.Address
+	clock     skew
+	dialer    *bearer
+	modems    modem.Set
+	endpoint  *transport.Endpoint
 
 	life   context.Context
 	stop   context.CancelCauseFunc
@@ -60,11 +62,19 @@ func open(relays []string, camera, first string, network Network, carrier Carrie
 func (c *connection) start(machine rostered, refusal func() *session.Refusal) {
 	go func() {
 		c.asking.Go(func() { c.keepRoster(machine) })
-		c.stop(c.endpoint.Run(c.life, driven{machine, c, refusal}))
+		c.stop(c.guard(func() error { return c.endpoint.Run(c.life, driven{machine, c, refusal}) }))
 		c.asking.Wait()
 		c.dialer.Close()
 		close(c.done)
 	}()
+}
+
+// guard calls the loop. A gateway has many publishers, so a panic stops only its own. A viewer's loop runs OnFrame, whose panics are its caller's.
+func (c *connection) guard(loop func() error) error {
+	if c.publishes {
+		return contain.Call(loop)
+	}
+	return loop()
 }
 
 // do runs f on the loop, with the machine's own time.

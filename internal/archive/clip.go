@@ -17,6 +17,8 @@ import (
 	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/pmp4"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
 // Label is what is said of a clip beside its bytes.
@@ -130,7 +132,8 @@ func (p *Plan) read(ctx context.Context, s Store) (Track, []Frame, error) {
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(atOnce)
 	for i, piece := range p.pieces {
-		reading.Go(func() error {
+		reading.Go(func() (err error) {
+			defer contain.AsError(&err)
 			data, err := Read(ctx, s, p.Camera, piece)
 			if err == nil {
 				kinds[i], each[i], err = decode(piece, data)

@@ -21,6 +21,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
 // maxRate is the most frames a second that are kept: 60 becomes 30, and 50 becomes 25.
@@ -228,7 +229,7 @@ func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
 	var said time.Time
 	for wait := shortest; ; wait = min(2*wait, longest) {
 		began := time.Now()
-		err := run()
+		err := contain.Call(run)
 		if time.Since(began) > longest {
 			wait, said = shortest, time.Time{}
 		}

@@ -245,7 +245,9 @@ func (a *Archiver) run(ctx context.Context) {
 			if !a.noteKey(ctx, c, u.streamKey) {
 				return
 			}
-			c.add(u)
+			if err := c.survive(u, c.add); err != nil {
+				a.complain.Do(func() { a.Log.Error("a frame is not recorded", "why", err) })
+			}
 			units[i] = unit{}
 		}
 		a.vet(&cutters)

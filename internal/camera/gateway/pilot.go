@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
 var (
@@ -55,7 +56,7 @@ func (p *pilot) publish() {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { p.hangUp(p.attend(live)) })
-	beside.Go(func() { p.hangUp(p.goLive(live)) })
+	beside.Go(func() { p.hangUp(contain.Call(func() error { return p.goLive(live) })) })
 	p.hangUp(p.camera.Run(p.life, p.call, live.Write))
 }
 

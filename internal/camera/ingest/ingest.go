@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
 // Unit is one picture, as the source encoded it. One that is known to lack a part is left out.
@@ -121,11 +121,7 @@ func open(ctx context.Context, c Config, connect func(*Stream) (func() error, er
 }
 
 // Contain is deferred by code that parses what a source sends. It makes an error of a panic, which would end every other stream.
-func Contain(err *error) {
-	if value := recover(); value != nil {
-		*err = fmt.Errorf("its video met a bug, which should be reported: %v\n%s", value, debug.Stack())
-	}
-}
+var Contain = contain.AsError
 
 // Read returns the next unit in the order of decoding. Its first error may be an OtherFormat.
 func (s *Stream) Read() (Unit, error) { return s.ReadUntil(context.Background()) }

@@ -39,6 +39,19 @@ func (g Guard) catch(id session.ID) {
 	}
 }
 
+// AsError is deferred by code that handles one source's or one file's bytes, in a process that many share. It makes an error of a panic.
+func AsError(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("its video met a bug, which should be reported: %v\n%s", value, debug.Stack())
+	}
+}
+
+// Call is f with AsError.
+func Call(f func() error) (err error) {
+	defer AsError(&err)
+	return f()
+}
+
 // Never is deferred by code that a session may call, but which does the work of many, under
 // a lock. A panic there passes every Guard: a process that ends is failed over from, and one that hangs is not.
 func Never() {
