@@ -8,4 +8,4 @@
 
 **Tests.** `TestAQueueThatStandsInTheDecoderFromTheFirstIsCounted`.
 
-**Cost, and what is left.** Where ffmpeg reads the source itself there are no units, and only the count remains.
+**Cost, and what is left.** Where ffmpeg reads the source itself there are no units: see [a pipe](a-queue-before-a-pipes-decoder.md).

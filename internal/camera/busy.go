@@ -26,6 +26,7 @@ type busyness struct {
 	looks   int
 	waiting uint32    // a bit for each
 	since   time.Time // it has had none, or zero
+	idled   bool      // it has ever had some
 }
 
 func (b *busyness) look(now time.Time, waiting bool) {
@@ -35,7 +36,7 @@ func (b *busyness) look(now time.Time, waiting bool) {
 		b.waiting |= 1
 	}
 	if b.looks < leastLooks || 10*bits.OnesCount32(b.waiting) > b.looks {
-		b.since = time.Time{}
+		b.since, b.idled = time.Time{}, b.idled || b.looks >= leastLooks
 	} else if b.since.IsZero() {
 		b.since = now
 	}
@@ -51,9 +52,16 @@ func (b *busyness) until(now time.Time) time.Duration {
 	return now.Sub(b.since)
 }
 
+// neverIdled reports whether it has yet to be seen with any.
+func (b *busyness) neverIdled() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !b.idled
+}
+
 func (d *decoder) watchBusyness() {
 	for d.pause(lookEvery/2 + rand.N(lookEvery)) { // or the looks could keep time with the pictures
-		d.busyness.look(time.Now(), d.awaited.Load() && allAsleep(d.Process.Pid))
+		d.busyness.look(time.Now(), d.awaited.Load() && (d.heldStill.Load() || allAsleep(d.Process.Pid)))
 	}
 }
 
@@ -66,6 +74,9 @@ func (d *dater) blame(p picture) {
 	d.own, d.backlog, d.unseen = min(d.own, backlog), backlog, 0
 	if p.waited > 0 && p.busy >= media.Deadline { // no timestamp shows how long it stood before the decoder
 		d.unseen = p.busy
+	}
+	if d.meter.Steady() {
+		d.unseen = max(d.unseen, p.mayHaveQueued)
 	}
 }
 

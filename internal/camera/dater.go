@@ -118,7 +118,7 @@ func (d *dater) date(p *picture) (ok bool) {
 		// It is not just dropped: a clock that drifts makes each report say a little more.
 		p.captured = p.captured.Add(-max(0, d.meter.Delay().Total()-before))
 	}
-	if !ok || !followed || !p.captured.After(d.newest) {
+	if !ok || !followed || p.mayHaveQueued > 0 || !p.captured.After(d.newest) {
 		return false
 	}
 	d.newest = p.captured
@@ -131,6 +131,9 @@ func (d *dater) guess(p picture) time.Time { return p.arrived.Add(-d.meter.Least
 // mayHangUp reports whether a new connection would neither hide a backlog, nor cost the recording what is queued.
 // Only a connection that we both dial and read can be replaced while it is still read.
 func (d *dater) mayHangUp() bool {
+	if d.source != nil && d.source.spared() && d.source.busyness.neverIdled() { // the next decoder would lack its header
+		return false
+	}
 	if d.Recorder != nil && d.Source.streamed() {
 		return d.meter.MayHangUp() && !d.Source.listens() && d.source.source.line != nil && d.source.source.codec != ""
 	}

@@ -34,8 +34,11 @@ type picture struct {
 	held     int  // how many more went into the decoder first, beyond what B-frames need
 	large    int  // the decoder's count of such packets, as it came
 
-	busy       time.Duration // for so long had the decoder had no time to spare
-	waited     time.Duration // since the one before, if it is stamped by its arrival
+	busy   time.Duration // for so long had the decoder had no time to spare
+	waited time.Duration // since the one before, if it is stamped by its arrival
+	// Where ffmpeg reads the source, only its waiting for more shows that no queue stands before it. Until then this is its whole life.
+	mayHaveQueued time.Duration
+
 	interlaced bool
 	withheld   bool // from viewers, and encoded only to be recorded
 	telemetry  client.Telemetry
@@ -81,6 +84,8 @@ type decoder struct {
 	unmarked      atomic.Bool           // see ingest.Unit
 	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
 	feeding       atomic.Bool           // a unit waits for room in its pipe
+	heldStill     atomic.Bool           // by us, while its pipe is silent
+	began         time.Time
 	early         early
 	counter       counter
 	busyness      busyness
@@ -124,7 +129,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if copies {
 		args = append(args, strings.Fields(packetOutputs)...)
 	}
-	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: copies, lossy: s.lossy()}
+	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: copies, lossy: s.lossy(), began: time.Now()}
 	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.life, func() { again.Close() })
@@ -323,6 +328,9 @@ func (d *decoder) next() (picture, error) {
 	p.arrived, d.announced = time.Now(), nil
 	d.awaited.Store(false)
 	p.stalled, p.busy = d.stalls.until(p.arrived), d.busyness.until(p.arrived)
+	if d.copies && d.busyness.neverIdled() {
+		p.mayHaveQueued = p.arrived.Sub(d.began)
+	}
 	if d.spared() {
 		d.watchdog.Stop()
 	} else {

@@ -66,6 +66,8 @@ func (d *decoder) watchInput(unread func() int, patience time.Duration) {
 // outwaitSilence holds ffmpeg still until something is written. It would swallow the
 // header of an encoder that has been started again, which is for the next ffmpeg.
 func (d *decoder) outwaitSilence() {
+	d.heldStill.Store(true)
+	defer d.heldStill.Store(false)
 	d.Process.Signal(holdStill)
 	defer d.Process.Signal(goOn)
 	held, _ := d.fifo.Stat()

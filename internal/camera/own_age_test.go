@@ -38,6 +38,34 @@ func TestAQueueThatStandsInTheDecoderFromTheFirstIsCounted(t *testing.T) {
 	}
 }
 
+func TestNoPictureOfAPipeIsDatedUntilItsDecoderHasBeenSeenToWait(t *testing.T) {
+	const queue = 1500 * time.Millisecond
+	d, start := quietDater(Source{}), time.Now()
+	source := &decoder{tap: new(tap.Tap), source: Source{Name: "/dev/stdin"}}
+	source.headed.Store(true)
+	d.connect(source, frameTime, []picture{{arrived: start.Add(queue)}})
+	play := func(from, to time.Duration, waits func(n int) bool) (dated int) {
+		for n := int(from / frameTime); n < int(to/frameTime); n++ {
+			at := time.Duration(n+1) * frameTime
+			p := picture{stamp: at, arrived: start.Add(at + queue)}
+			if source.busyness.look(p.arrived, waits(n)); source.busyness.neverIdled() {
+				p.mayHaveQueued = p.arrived.Sub(start)
+			}
+			if d.date(&p) {
+				dated++
+			}
+		}
+		return dated
+	}
+	dated := play(0, 5*time.Second, func(n int) bool { return n%30 == 29 })
+	if delay := d.delay(); dated > 0 || !delay.Late() || !delay.Overloaded || d.mayHangUp() {
+		t.Errorf("while it has no time to spare, %d are dated, and its delay is %+v", dated, delay)
+	}
+	if dated = play(5*time.Second, 6*time.Second, func(int) bool { return true }); dated < 25 || d.delay().Late() {
+		t.Errorf("once it has, %d are dated, and its delay is %+v", dated, d.delay())
+	}
+}
+
 func TestAReportFromTheFutureDisprovesTheSourcesClock(t *testing.T) {
 	for ahead, want := range map[time.Duration]int{20 * time.Millisecond: 0, time.Second: 1, time.Hour: 1} {
 		d, now, told := quietDater(Source{Synchronised: true}), time.Now(), 0
