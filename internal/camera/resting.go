@@ -152,6 +152,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		if dates.source != nil {
 			if dates.date(&p) { // which is for a picture that is shown as it is decoded
 				dated.captured = p.captured.Add(min(u.PTS-p.stamp, dates.meter.Delay().Reordering))
+				u.Telemetry.Date(u.PTS, dated.captured)
 			}
 			dated.late = r.tooOld(dates.delay().Total())
 			dates.rateChanged(&pace, p.stamp)

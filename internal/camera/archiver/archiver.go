@@ -44,8 +44,8 @@ const (
 	mostQueued, unitOverhead = 256 << 20, 256
 	// mostQueuedInAll bounds a fleet, whose cameras share one disk, and would all lose their live pictures if memory ran out.
 	mostQueuedInAll = 1 << 30
-	// A unit's telemetry has come locateAfter units later, and may be forgotten by the time that a stalled disk goes on.
-	locateAfter = 16
+	// A unit's telemetry is known by locateAfter, and may be forgotten by the time that a stalled disk goes on.
+	locateAfter = 2 * time.Second
 	// closePatience is how long Close waits for the disk, and then for the store.
 	closePatience = 10 * time.Second
 )
@@ -66,6 +66,7 @@ type Archiver struct {
 	mu         sync.Mutex
 	queue      []unit
 	queued     int // bytes, with those being written
+	located    int // of the queue's units
 	limit      int
 	malformed  bool // the last picture was
 	dropping   bool
@@ -202,8 +203,8 @@ func (a *Archiver) enqueue(u unit) {
 	u.arrived = u.Arrived.Sub(a.began) - u.Held
 	a.queue, a.queued = append(a.queue, u), a.queued+size
 	a.inAll.Add(int64(size))
-	if n := len(a.queue) - locateAfter; n >= 0 {
-		a.queue[n].locate()
+	for ; u.arrived-a.queue[a.located].arrived > locateAfter; a.located++ {
+		a.queue[a.located].locate()
 	}
 }
 
@@ -232,13 +233,14 @@ func (a *Archiver) run(ctx context.Context) {
 	for tick, closing := time.Tick(flushEvery), false; !closing; {
 		select {
 		case <-tick:
+			a.awaitSettled()
 		case <-a.closing:
 			closing = true
 		}
 		cutters.noteEnds()
 		a.mu.Lock()
 		units, size, now := a.queue, a.queued, time.Since(a.began)
-		a.queue = nil
+		a.queue, a.located = nil, 0
 		a.mu.Unlock()
 		for i, u := range units {
 			c := cutters.of(u)
@@ -262,6 +264,19 @@ func (a *Archiver) run(ctx context.Context) {
 		a.queued -= size
 		a.inAll.Add(-int64(size))
 		a.mu.Unlock()
+	}
+}
+
+// awaitSettled gives a rush of pictures a moment to end, by when their telemetry can be found. The next flush is no later for it.
+func (a *Archiver) awaitSettled() {
+	const looks = 10
+	unsettled := func() bool {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return len(a.queue) > 0 && a.queue[len(a.queue)-1].Telemetry.Unsettled()
+	}
+	for n := 0; n < looks && unsettled(); n++ {
+		time.Sleep(flushEvery / 2 / looks)
 	}
 }
 

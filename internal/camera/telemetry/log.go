@@ -41,7 +41,8 @@ type reading struct {
 	// Of KLV: its timestamp, and when the quickest with such timestamps would have come if it was stamped zero.
 	stamp     time.Duration
 	quickest  time.Time
-	unstamped bool // its stamp is only that of the picture before it
+	unstamped bool          // its stamp is only that of the picture before it
+	after     time.Duration // the timestamp of that picture
 }
 
 func keep(readings []reading, r reading) []reading {
@@ -67,7 +68,7 @@ func (l *Log) take(r reading, klv []byte) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r.quickest = r.arrived.Add(-r.stamp)
+	r.quickest, r.after = r.arrived.Add(-r.stamp), l.timelines.at(r.arrived).last
 	switch step := r.stamp - l.last.stamp; {
 	case l.last.arrived.IsZero():
 		l.measured = r.arrived
@@ -108,9 +109,22 @@ func (l *Log) Video(now time.Time, stamp time.Duration) {
 
 // Date says when a recent picture was captured, by which it is matched with what has no timestamp.
 func (l *Log) Date(stamp time.Duration, captured time.Time) {
+	if l == nil {
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.timelines.date(stamp, captured)
+}
+
+// Unsettled reports whether its video has only just begun, or comes in a rush. At then matches nothing by its arrival.
+func (l *Log) Unsettled() bool {
+	if l == nil {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.timelines) > 0 && l.timelines[len(l.timelines)-1].unsettled()
 }
 
 // At returns the newest readings that are no later than the picture with that timestamp, which arrived then.
@@ -136,19 +150,30 @@ func (r reading) aged(age time.Duration, byArrival bool) media.Telemetry {
 	return media.Telemetry{JSON: r.json, Age: max(age, 0) + r.carried, ByArrival: byArrival}
 }
 
+// klvAt also returns when the picture was captured, or zero if that cannot be told yet: nothing is then matched by its arrival.
 func (l *Log) klvAt(stamp time.Duration, arrived time.Time) (_ media.Telemetry, captured time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t := l.timelines.at(arrived)
-	captured, quickest := t.captured(stamp, arrived), earlier(arrived.Add(-stamp), t.quickest)
+	if !t.unsettled() {
+		captured = t.captured(stamp, arrived)
+	}
+	quickest := earlier(arrived.Add(-stamp), t.quickest)
 	for _, r := range slices.Backward(l.klv) {
 		age, since := stamp-r.stamp, arrived.Sub(r.arrived)
 		oneClock := t.covers(r.arrived) && min((age-since).Abs(), quickest.Sub(r.quickest).Abs()) <= sameClock
-		if !oneClock || r.unstamped && r.arrived.After(captured) {
-			age = captured.Sub(r.arrived)
+		byArrival := !oneClock || r.unstamped
+		if byArrival && r.arrived.After(captured) {
+			continue
+		}
+		if !oneClock {
+			// If it came among far older pictures, it had waited with them.
+			if age = captured.Sub(r.arrived); !t.heard.IsZero() && t.covers(r.arrived) && stamp-r.after > age+leap {
+				age = stamp - r.after
+			}
 		}
 		if age > -time.Millisecond && since > -trailing {
-			return r.aged(age, !oneClock || r.unstamped), captured
+			return r.aged(age, byArrival), captured
 		}
 	}
 	return media.Telemetry{}, captured

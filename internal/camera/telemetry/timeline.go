@@ -11,6 +11,8 @@ const (
 	reordered = 300 * time.Millisecond
 	// leap is how far timestamps may run ahead of the time that passes, and be no jump.
 	leap = time.Second
+	// Pictures that gain a rush on their timestamps were waiting somewhere, and so may the next have been, until they have kept pace for so long.
+	rush, keptPace = 60 * time.Millisecond, 150 * time.Millisecond
 	// mostTimelines is more than a recorder is ever behind by.
 	mostTimelines = 64
 )
@@ -22,6 +24,8 @@ type timeline struct {
 	first, last  time.Duration
 	// Of a picture that is stamped zero: its arrival, going by the quickest, and its capture, by the last that was dated.
 	quickest, origin time.Time
+	// When it began or last gained a rush, what quickest then was, and when its newest picture came.
+	rushedAt, rushedTo, heard time.Time
 }
 
 type timelines []timeline
@@ -31,13 +35,15 @@ func (ts *timelines) follow(now time.Time, stamp time.Duration) {
 		*ts = timelines{{first: stamp, last: stamp}}
 	}
 	t, zero := &(*ts)[len(*ts)-1], now.Add(-stamp)
-	next := timeline{since: now, joined: now, first: stamp, last: stamp, quickest: zero}
+	next := timeline{since: now, joined: now, first: stamp, last: stamp, quickest: zero, rushedAt: now, rushedTo: zero, heard: now}
 	switch step := stamp - t.last; {
 	case step < -reordered:
 	case step > leap && t.quickest.Sub(zero) > leap:
 		next.joined = t.joined
 	default:
-		t.last, t.quickest = stamp, earlier(zero, t.quickest)
+		if t.last, t.quickest, t.heard = stamp, earlier(zero, t.quickest), now; t.rushedTo.IsZero() || t.rushedTo.Sub(zero) > rush {
+			t.rushedAt, t.rushedTo = now, zero
+		}
 		return
 	}
 	t.until = now
@@ -67,6 +73,11 @@ func (ts timelines) at(arrived time.Time) timeline {
 // covers reports whether a timestamp that came then can be compared with its own.
 func (t timeline) covers(arrived time.Time) bool {
 	return !arrived.Before(t.joined) && (t.until.IsZero() || arrived.Before(t.until))
+}
+
+// unsettled reports whether there is no telling yet when its pictures were captured.
+func (t timeline) unsettled() bool {
+	return t.origin.IsZero() && !t.heard.IsZero() && t.heard.Sub(t.rushedAt) < keptPace
 }
 
 // captured returns the best that is known of when a picture was.

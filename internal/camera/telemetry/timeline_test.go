@@ -23,9 +23,50 @@ func TestWhatIsPostedIsNotMatchedByAnEarlierConnectionsTimestamps(t *testing.T) 
 			next = camera.Connection()
 		}
 		next.Video(noon.Add(22*time.Second), 0)
+		next.Video(noon.Add(22200*ms), 200*ms)
 		before, after := first.At(20*time.Second, noon.Add(20*time.Second)), next.At(0, noon.Add(22*time.Second))
 		if before.JSON != `{"at":19}` || after.JSON != `{"at":22}` {
 			t.Errorf("with a new connection %v: it has %+v, and then %+v", reconnects, before, after)
+		}
+	}
+}
+
+// Its first 4 s were waiting at the source, and come so many times faster than they were taken.
+func TestAConnectionsFirstPicturesGetNothingThatWasPostedAfterThem(t *testing.T) {
+	const waited, interval = 4 * time.Second, 40 * ms
+	for _, speed := range []time.Duration{2, 4, 1000} {
+		var camera Log
+		for at := time.Duration(0); at < 12*time.Second; at += interval {
+			camera.post(noon.Add(at), fmt.Sprintf(`{"at":%d}`, at))
+		}
+		l, arrival := camera.Connection(), func(stamp time.Duration) time.Time { return noon.Add(max(stamp, waited+stamp/speed)) }
+		for stamp := time.Duration(0); stamp < 10*time.Second; stamp += interval {
+			l.Video(arrival(stamp), stamp)
+			if got := l.At(stamp, arrival(stamp)); got.JSON != "" && got.JSON != fmt.Sprintf(`{"at":%d}`, stamp) && stamp+2*interval < arrival(stamp).Sub(noon) {
+				t.Fatalf("at %d times its speed, the picture of %v has %+v as it comes", speed, stamp, got)
+			}
+		}
+		if got := l.At(0, arrival(0)); got.JSON != `{"at":0}` {
+			t.Errorf("at %d times its speed, the first picture has %+v in the end", speed, got)
+		}
+	}
+}
+
+func TestKLVThatWaitedThroughAStallIsNotNewForHavingJustCome(t *testing.T) {
+	for rule, take := range map[string]func(*Log, time.Time, time.Duration, []byte){
+		"with no timestamp": (*Log).KLVAfter,
+		"on another clock":  func(l *Log, now time.Time, stamp time.Duration, klv []byte) { l.KLV(now, stamp+time.Hour, klv) },
+	} {
+		var l Log
+		l.Video(noon, 0)
+		l.Date(0, noon)
+		arrival := func(n int) time.Time { return noon.Add(6*time.Second + time.Duration(n-2)*ms/2) }
+		for n := 1; n <= 6; n++ {
+			l.Video(arrival(n), time.Duration(n)*time.Second)
+			take(&l, arrival(n), time.Duration(n)*time.Second, testcard.NumberedKLV(n))
+		}
+		if got := l.At(6*time.Second, arrival(6)); !strings.HasSuffix(got.JSON, `"2"}`) || got.Age != 4*time.Second {
+			t.Errorf("%s: it has %+v", rule, got)
 		}
 	}
 }
