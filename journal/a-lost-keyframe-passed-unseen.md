@@ -8,6 +8,7 @@
 
 Doubting every gap would darken each encoder that skips pictures, as most do under load. At first only a gap at the end of a regular interval was doubted, which missed one loss in sixteen of a keyframe that came out of turn.
 Now any gap is, unless the stream has within 300 pictures left one as long that proved harmless: by its numbers, or by the next keyframe's coming on its count.
+A gap at the end of an interval is always doubted. That end goes by count or by time, as the stream has shown. Going by both cost a source that skipped one picture in seven 22 of 550 on the real programs.
 
 **Tests.** `TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone` (3,000 seeds), `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound`, `TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirstPause` and `TestACameraThatAlwaysSkipsNumbersIsSoonBelieved`.
 

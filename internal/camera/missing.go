@@ -94,7 +94,7 @@ func (k *keyIntervals) hidden(codec string, s slice, key, lost bool, step, usual
 	if k.since.pictures++; key {
 		if k.begun && sure == 0 {
 			k.shortest = stretch{min(cmp.Or(k.shortest.pictures, was.pictures), was.pictures), min(cmp.Or(k.shortest.lasts, was.lasts), was.lasts)}
-			k.longest.lasts = max(k.longest.lasts, was.lasts)
+			k.longest = stretch{max(k.longest.pictures, was.pictures), max(k.longest.lasts, was.lasts)}
 		}
 		k.begun, k.since, k.doubted = true, stretch{pictures: 1}, 0
 		return false
@@ -117,14 +117,17 @@ func (k *keyIntervals) hidden(codec string, s slice, key, lost bool, step, usual
 		return false
 	}
 	k.doubted = max(k.doubted, step)
-	if k.shortest.pictures > 0 && (was.pictures+room > k.shortest.pictures || was.lasts > k.shortest.lasts+usual/2) {
+	// Skipped pictures show which way an encoder spaces them.
+	evenCount, evenTime := k.longest.pictures == k.shortest.pictures, k.longest.lasts <= k.shortest.lasts+usual*3/4
+	byCount, byTime := evenCount && !evenTime, evenTime && !evenCount
+	if k.shortest.pictures > 0 && (!byTime && was.pictures+room > k.shortest.pictures || !byCount && was.lasts > k.shortest.lasts+usual/2) {
 		return true
 	}
 	// Any encoder may send one out of turn. Until an interval has shown how uneven the timestamps are, only a sure gap counts.
 	if was.pictures+room > nearest && step > max(k.pause+usual/4, usual*3/2) && (sure > 0 || k.shortest.pictures > 0) {
 		return true
 	}
-	irregular := k.shortest.pictures == 0 && was.pictures < farthest || k.longest.lasts > k.shortest.lasts*3/2
+	irregular := k.shortest.pictures == 0 && was.pictures < farthest || !byCount && k.longest.lasts > k.shortest.lasts*3/2
 	return irregular && was.pictures+sure > nearest && follows(sure)
 }
 

@@ -81,6 +81,24 @@ func TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirst
 	}
 }
 
+func TestAnEncoderThatSkipsPicturesAtRandomLosesNoneOnceItsIntervalIsKnown(t *testing.T) {
+	const interval, learnt = 60, 6 * 60
+	for seed := range uint64(50) {
+		random, at := rand.New(rand.NewPCG(seed, 47)), time.Duration(0)
+		stamp := func(int) time.Duration {
+			if at += frameTime; random.IntN(7) == 0 {
+				at += frameTime
+			}
+			return at
+		}
+		const lost = 20 * interval
+		found := lossesFound("h264", interval, lost+interval, stamp, func(n int) bool { return lost-11 <= n && n <= lost })
+		if found = slices.DeleteFunc(found, func(n int) bool { return n < learnt || n > lost+1 }); !slices.Equal(found, []int{lost + 1}) {
+			t.Errorf("seed %d: losses are found before %v", seed, found)
+		}
+	}
+}
+
 func TestACameraThatAlwaysSkipsNumbersIsSoonBelieved(t *testing.T) {
 	var m missing
 	for n := range 90 {
