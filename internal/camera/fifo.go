@@ -24,7 +24,7 @@ func (d *decoder) holdPipe() {
 
 // spared reports whether the source is to have no watchdog, since the next ffmpeg would have missed its header for good.
 func (d *decoder) spared() bool {
-	return (d.source.standardInput() || d.fifo != nil && mayPeek) && d.headed.Load()
+	return (d.source.standardInput() || d.fifo != nil && mayPeek) && (d.headed.Load() || d.setsOnce.Load())
 }
 
 var errUnreadable = errors.New("what is written to the pipe makes no picture")

@@ -28,12 +28,13 @@ const (
 func (d *decoder) watchPackets(packets io.Reader) {
 	var reordering age.Reordering
 	var ticks, seconds, n, dts, pts, last, own time.Duration
+	var nth, size int64
 	var lastRead time.Time
 	var start joining
 	var gaps gaps
 	var predicted bool // some picture has been built on another
 	for lines := bufio.NewScanner(packets); lines.Scan(); {
-		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d,", &n, &pts, &dts); err != nil || ticks <= 0 {
+		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &n, &pts, &dts, &size); err != nil || ticks <= 0 {
 			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				start.codec = codec
@@ -48,7 +49,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			}
 			continue
 		}
-		if start.midway(lines.Text()) {
+		if nth++; start.midway(lines.Text()) {
 			d.lose(0, joinedLate)
 		}
 		if !start.decodes(lines.Text()) || dts < lifted/2 { // the last packet has no next
@@ -62,6 +63,9 @@ func (d *decoder) watchPackets(packets io.Reader) {
 		}
 		d.heedPacket(lines.Text(), own)
 		key, _ := flagsOf(lines.Text())
+		if copied := d.keyframe.Load(); copied != nil && copied.nth == nth && later && d.untimed.Load() && (start.codec == "h264" || start.codec == "hevc") {
+			d.setsOnce.Store(size < copied.size) // its copy has been given the stream's first sets
+		}
 		if predicted = predicted || !key; later && gaps.room(dts-last) > int(d.shows.Load()) && predicted {
 			d.lose(0, unexplainedGap)
 		}
@@ -81,6 +85,7 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 	var whole bytes.Buffer
 	var follower follower
 	var join joining
+	var nth int64
 	for lines := bufio.NewScanner(lengths); lines.Scan(); {
 		var dts, other, size int64
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &dts, &other, &other, &size); err != nil {
@@ -92,7 +97,8 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		}
 		n, _ := io.ReadFull(packets, start[:min(size, int64(len(start)))])
 		key, _ := flagsOf(lines.Text())
-		if key {
+		if nth++; key {
+			d.keyframe.Store(&copiedPacket{nth, size})
 			d.heedKeyframe(follower.codec, start[:n])
 		}
 		if size > largestWhole && d.mayBeMPEGTS() {
@@ -117,6 +123,9 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		}
 	}
 }
+
+// copiedPacket is a packet's place in the stream, and the length of its copy.
+type copiedPacket struct{ nth, size int64 }
 
 // largestWhole is about the most of a packet that ffmpeg gathers from MPEG-TS before it hands that on. The picture before
 // a larger one is then known to have ended, a frame sooner than others are. The option that would raise it is refused by every other format.
