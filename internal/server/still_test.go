@@ -162,10 +162,6 @@ func TestAnotherFrameIsNeverPassedOffAsAStill(t *testing.T) {
 	f := newFirm(t)
 	r, pass := f.lone(), f.token(watching("drone"))
 	f.publish(r, "drone", footage.Pipeline())
-	// Until its uplink has proved itself, a publisher's best layer is a lower one.
-	v := f.watch(r, "drone", client.WatchConfig{})
-	v.await("the top layer", func(frame client.Frame) bool { return frame.Layer == 2 })
-	v.Close()
 	frame, path := f.frameOf(r)
 	got := call("GET", r.url+path, pass, "")
 	d, err := still.Parse(got.Header.Get(still.Header))

@@ -29,12 +29,13 @@ const (
 // each keyframe is an overuse: that is for shortage to say. Nor does it probe the layers that
 // it carries, since none is forbidden while it gets through.
 type governor struct {
-	estimator bwe.Estimator
-	estimate  capacity.Estimate // its latest
-	selector  selector.Selector
-	random    *rand.Rand
-	cluster   probe.Cluster
-	probed    units.Instant // when a cluster was last under way
+	estimator     bwe.Estimator
+	estimate      capacity.Estimate // its latest
+	selector      selector.Selector
+	random        *rand.Rand
+	cluster       probe.Cluster
+	probed        units.Instant // when a cluster was last under way
+	transferUntil units.Instant // see SpareOfLink
 	// probeOverflow says that any overflow is the work of a probe, and no sign of a shortage.
 	probeOverflow bool
 
@@ -47,6 +48,7 @@ type governor struct {
 
 	resting       media.LayerSet // as of the last report
 	reserveProved bool           // a probe has found room for a resting layer
+	reserveMissed units.Instant  // when one first found none
 	// flowed is the share of each layer's rate, with those below, that was sent when it last was the highest.
 	flowed [media.MaxLayers]float64
 

@@ -1,12 +1,18 @@
 package upload
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/capacity"
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 )
 
 // A resting layer cannot show a shortage. Yet it must not be offered if the uplink has no room for it,
 // or whoever wakes it would freeze the others. So the room is probed for, when there is cause.
+
+// missMemory is how long a probe that found no room counts toward shedding it.
+const missMemory = 20 * time.Second
 
 // rests reports whether the highest layer that is carried does.
 func (g *governor) rests(l *load) bool {
@@ -29,7 +35,21 @@ func (g *governor) doubtedReserve(f *flight, l *load) selector.Band {
 // lacksReserve reports whether the uplink has been found too narrow for a resting layer.
 func (g *governor) lacksReserve(now units.Instant, f *flight, l *load) bool {
 	need := g.reserve(l)
-	return g.rests(l) && !g.estimate.Elastic && g.estimate.High < need && (f.bottleneck.ceiling() < need || now.Sub(g.probed) < probeWake)
+	switch e := &g.estimate; {
+	case !g.rests(l) || e.Elastic || e.High >= need:
+		return false
+	case f.bottleneck.ceiling() < need:
+		return true
+	case now.Sub(g.probed) >= probeWake:
+		return false
+	case e.Limiter == capacity.Policer, e.Limiter == capacity.Shallow:
+		return true
+	}
+	// A busy host delays a probe just as a full link does. With no loss, and pairs that show room, another probe must agree.
+	if g.reserveMissed == 0 || now.Sub(g.reserveMissed) > missMemory {
+		g.reserveMissed = g.estimate.HighAt
+	}
+	return g.estimate.HighAt.Sub(g.reserveMissed) >= probeWake
 }
 
 // reserve returns the least that the uplink must have. A slow camera's rate is long in doubt, but its keyframe must cross in time.
