@@ -31,6 +31,7 @@ const (
 	AwaitsRetest // as AwaitsTest, once the test has failed and may never pass
 	Handover     // the next relay has fetched no more
 	Unproven     // a picture that has stopped starts again on a layer that has worked
+	Backlog      // the next layer is still catching up, for delayed viewers
 
 	reasons = iota
 )
@@ -40,7 +41,7 @@ const (
 	// Timing are those of a layer whose keyframes lack time, though the link may have room for its rate.
 	Timing = LateKeyframes | WaningCredit | AwaitsTest | FailedTrial | Drain | SlowUplink
 	// Brief ones hold back only what is sent. The Selector keeps its layer, and need not prove it again.
-	Brief = AwaitsRetest | Handover | Unproven
+	Brief = AwaitsRetest | Handover | Unproven | Backlog
 	// Lasting ones bind the Selector.
 	Lasting = ^Brief
 )

@@ -69,3 +69,14 @@ func (c *Camera) Late(now units.Instant) (age time.Duration) {
 	}
 	return age
 }
+
+// Behind returns the lowest layer above the base whose newest frame only delayed viewers can use, or NoLayer.
+func (c *Camera) Behind(now units.Instant) Layer {
+	const waitsFor = 2 * time.Second // while the layers below it catch up
+	for l := Base + 1; l < MaxLayers; l++ {
+		if a := &c.Tracks[l].arrivals; a.late != 0 && now.Sub(a.newest) < waitsFor {
+			return l
+		}
+	}
+	return NoLayer
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -35,4 +36,11 @@ func (f *Feed) backlog(now units.Instant) time.Duration {
 func (f *Feed) sourceIsLate() bool {
 	d := f.sourceDelay()
 	return d.Late() && (f.Grace == 0 || media.PastLive(d.Total()-f.Grace))
+}
+
+// limitBacklog keeps a live viewer off a layer that is still catching up, while a lower one has.
+func (f *Feed) limitBacklog(now units.Instant) {
+	if f.Grace == 0 && f.Camera.Grace() > 0 {
+		f.view.Ceilings.Withhold(selector.Backlog, f.Camera.Behind(now), now.Add(knockEvery))
+	}
 }

@@ -10,6 +10,9 @@ import (
 // graceLingers is how long a publisher goes on for delayed viewers who have gone. They may be following it to another relay.
 const graceLingers = 4 * time.Second
 
+// gainWithin is how soon a backlog must have shrunk, for the link to count as clearing it.
+const gainWithin = time.Second
+
 // overtime is the grace that a sender gives its video. Live and delayed viewers share each layer's one stream, in which
 // an old frame would hold up the new. So there is none unless frames come to the sender too old for live viewers anyway.
 type overtime struct {
@@ -19,6 +22,10 @@ type overtime struct {
 
 	heads [media.MaxLayers]media.Index // of the tracks, when last seen
 	peak  time.Duration                // the oldest that frames have come since it began
+
+	// A source that catches up may be faster than the link. That then has a backlog of its own to clear.
+	clearingUntil units.Instant
+	unsent        [media.MaxLayers]time.Duration // the oldest that each lane's next packet has been, since it last gained
 }
 
 // reviewOvertime looks at what has come since it was last called.
@@ -36,10 +43,12 @@ func (s *Sender) reviewOvertime(now units.Instant) {
 		if p := track.At(track.Head() - 1); p != nil && track.Head() != o.heads[i] {
 			s.noteAge(now, now.Sub(p.Captured))
 		}
-		o.heads[i] = track.Head()
+		if o.heads[i] = track.Head(); now < o.clearingUntil {
+			s.noteUnsent(now, i)
+		}
 	}
 	if o.grace = wanted; now >= o.until {
-		o.grace, o.peak = 0, 0
+		o.grace, o.peak, o.clearingUntil, o.unsent = 0, 0, 0, [media.MaxLayers]time.Duration{}
 	}
 }
 
@@ -50,8 +59,33 @@ func (s *Sender) noteAge(now units.Instant, age time.Duration) {
 	}
 	if o.until, o.peak = now.Add(media.Deadline), max(o.peak, age); age < o.peak-harmfulDelay {
 		o.peak = age
-		s.Stalled(now) // a source that catches up sends faster than its rate, and no layer is to be shed for that
+		s.gained(now)
 	}
+}
+
+// noteUnsent keeps the grace for what a lane has yet to send.
+func (s *Sender) noteUnsent(now units.Instant, layer int) {
+	o, p := &s.overtime, s.lanes[layer].peek(s.oldestUseful(now))
+	if p == nil || !s.clearing(now, p) {
+		o.unsent[layer] = 0
+		return
+	}
+	age := now.Sub(p.Captured)
+	if o.until, o.unsent[layer] = now.Add(media.Deadline), max(o.unsent[layer], age); age < o.unsent[layer]-harmfulDelay {
+		o.unsent[layer] = age
+		s.gained(now)
+	}
+}
+
+// gained says that a backlog has shrunk. That takes more than the layers' rate, and none is to be shed for it.
+func (s *Sender) gained(now units.Instant) {
+	s.overtime.clearingUntil = now.Add(gainWithin)
+	s.Stalled(now)
+}
+
+// clearing reports whether a packet is of a backlog, and of use only to delayed viewers.
+func (s *Sender) clearing(now units.Instant, p *media.Packet) bool {
+	return now < s.overtime.clearingUntil && media.PastLive(now.Sub(p.Captured)+s.flight.Gauge.RTT)
 }
 
 // want takes the grace that the active relay wants, and returns the one to go by.

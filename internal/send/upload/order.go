@@ -24,6 +24,8 @@ const (
 	// everyone in the modem's queue. Alone or adrift, the base stops as soon: a
 	// keyframe needs the time for itself, and can skip a backlog only here.
 	higherAllowance, baseAllowance = 110 * time.Millisecond, 200 * time.Millisecond
+	// A backlog would keep that queue full for seconds, and overflow a short one.
+	backlogAllowance = 40 * time.Millisecond
 )
 
 // choose returns the lane to send from, or nil, and notes which are held back by
@@ -42,11 +44,18 @@ func (s *Sender) choose(now units.Instant, ladder *media.Ladder) (chosen *lane) 
 		} else if l.layer == media.Base && !l.adrift && s.governor.carried() > 1 {
 			allowance = baseAllowance
 		}
-		switch p := l.peek(s.oldestUseful(now)); {
+		p := l.peek(s.oldestUseful(now))
+		behind := p != nil && s.clearing(now, p)
+		if behind && !g.others.stands(now) {
+			allowance = backlogAllowance
+		}
+		switch {
 		case wait > allowance:
 			s.held = s.held.With(l.layer)
 		case l.Repairs() > 0 || l.parity.due:
 			place = repair
+		case behind && i > 0: // live viewers have the lower layers back meanwhile
+			place = never - time.Duration(media.MaxLayers-i)
 		case p != nil:
 			if place = p.Captured.Sub(now); !hasty {
 				place += time.Duration(i) * headStart
