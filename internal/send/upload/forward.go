@@ -17,11 +17,13 @@ import (
 type forwarded struct {
 	camera   *media.Camera
 	lateness send.Lateness
+	// baseUntil is when its base layer may rest. Its viewers may be following it to another relay.
+	baseUntil units.Instant
 }
 
 // Forwarded returns the Source for video that a relay holds. Nothing is written to it.
 func Forwarded(camera *media.Camera, timeline uint32, lateness send.Lateness, random *rand.Rand) *Source {
-	s := &Source{camera: media.Camera{Timeline: timeline}, forwarded: &forwarded{camera, lateness}, governor: (&pull{random: random}).newGovernor()}
+	s := &Source{camera: media.Camera{Timeline: timeline}, forwarded: &forwarded{camera: camera, lateness: lateness}, governor: (&pull{random: random}).newGovernor()}
 	s.governor.selector.Resume(0, unproved-1, [media.MaxLayers]uint8{})
 	return s
 }
@@ -30,16 +32,35 @@ func forward(c Config, source *Source) *Sender {
 	c.Lateness = source.forwarded.lateness
 	s := Serve(c, source.forwarded.camera)
 	s.pull.forwards, s.governor = source, &source.governor
-	s.keepBase(&control.Want{})
+	s.wanted = s.wanted.With(media.Base) // until the far end has said
 	return s
 }
 
-// keepBase adds the base layer to what is wanted of a forwarded camera: by that, each end knows that the other is there.
-func (s *Sender) keepBase(want *control.Want) {
-	if s.pull.watched = want.Layers != 0; s.pull.forwards != nil {
+// keepBase adds the base layer to what is wanted of a forwarded camera, unless nobody has watched it for regroup.
+func (s *Sender) keepBase(now units.Instant, want *control.Want) {
+	if s.pull.watched = want.Layers != 0; s.pull.forwards != nil && (s.pull.watched || now < s.pull.forwards.forwarded.baseUntil) {
 		want.Layers = want.Layers.With(media.Base)
 		s.wanted = want.Layers
 	}
+}
+
+// restBase lets an unwatched camera leave the edge's link to those that are watched, and says so in its ladder.
+// Scraps of padding then tell each end that the other is there. It returns when the next is due.
+func (s *Sender) restBase(now units.Instant, ladder *media.Ladder) units.Instant {
+	f, base := s.pull.forwards.forwarded, &s.lanes[media.Base]
+	if s.pull.watched {
+		f.baseUntil = now.Add(regroup)
+	} else if s.want != 0 && now >= f.baseUntil {
+		s.wanted, base.on, base.asked = 0, false, false
+		ladder[media.Base].Resting = ladder[media.Base].Live
+	}
+	if s.pull.waking = !base.on || s.pull.waking && base.adrift; !s.pull.waking || !ladder[media.Base].Live {
+		return units.Never
+	}
+	if now >= s.flight.LastSent.Add(keepAliveEvery) {
+		s.sendPadding(now, 0)
+	}
+	return s.flight.LastSent.Add(keepAliveEvery)
 }
 
 // origin returns what outlives the session, or nil for a pull.

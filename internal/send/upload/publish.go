@@ -50,7 +50,7 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 	l.backlog = s.backlog(now)
 	sending := max(l.sent[s.governor.carried()].mean, 100*units.Kbps)
 	r, ok := f.read(now, packet, sending, ladder[media.Base].Interval)
-	if !ok {
+	if !ok || s.pull.waking { // scraps of padding measure nothing
 		return
 	}
 	s.flight.Pacer.Reported(f.samples)

@@ -27,6 +27,7 @@ type pull struct {
 	forwards        *Source             // nil unless the far end takes the session for a publisher's
 	link            *control.SharedLink // nil unless it is an edge's
 	shared, watched bool                // that has been short of room; the far end wants some layer
+	waking          bool                // a forwarded base layer rests, or has yet to have a keyframe since
 	// arrivalAge is how old each track's newest packet was when it came, and seen is where the track then ended.
 	arrivalAge [media.MaxLayers]time.Duration
 	seen       [media.MaxLayers]media.Index
@@ -80,7 +81,11 @@ func (s *Sender) serve(now units.Instant) units.Instant {
 			s.pull.seen[i], s.pull.arrivalAge[i] = head, now.Sub(l.track.At(head-1).Captured)
 		}
 	}
-	next := min(s.tell(now, ladder), s.sendDeferred(now))
+	next := units.Never
+	if s.pull.forwards != nil {
+		next = s.restBase(now, &ladder)
+	}
+	next = min(next, s.tell(now, ladder), s.sendDeferred(now))
 	s.planParity(now, &ladder, video)
 	if s.governed() && s.Layers() != 0 {
 		return min(next, s.sendPaced(now, &ladder, video))

@@ -209,7 +209,7 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 		}
 		s.want, s.wanted, s.onward = want.Serial, want.Layers, time.Duration(want.OnwardMs)*time.Millisecond
 		s.overtime.wanted = media.GraceFor(media.Deadline + time.Duration(want.GraceMs)*time.Millisecond)
-		if s.keepBase(&want); s.serving() {
+		if s.keepBase(now, &want); s.serving() {
 			s.follow(now, &want)
 		}
 	}
