@@ -18,6 +18,6 @@ Found by an independent test under stress.
 
 **The tests.** `TestALoopThatWaitsForItsCoreShedsUnlessItIsAllButIdle`, and `TestASaturatedLoopLowersLayersThenHandsViewersOn`, whose last case required that nobody be dropped.
 
-**The cost.** Those who are dropped are refused here until about 25 s after the loop is at ease, even if its CPU has all come back.
+**The cost.** Those who are dropped are refused here until about 25 s after the loop is at ease, unless it is [all but idle](an-idle-relay-refused-viewers.md).
 
 **What is left.** It is slow to act. Cameras and standbys are never shed. Redials can still fill the connections. The admission margin that was removed was not tried.

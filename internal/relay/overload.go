@@ -23,6 +23,8 @@ const (
 	dropAfter = 4 * time.Second
 	// A loop's share leaves out its wait for a core before each turn. So one that is swamped sheds from this share on.
 	involved = 0.5
+	// One that has kept up for idleAfter, at under this share, has its CPU back. It admits those who insist, and restores as fast as it sheds.
+	idle, idleAfter = 0.3, 500 * time.Millisecond
 
 	deepest = media.MaxLayers - 1
 )
@@ -33,6 +35,8 @@ type overload struct {
 	calmAt, pressedAt units.Instant // when it was last not saturated, and last not at ease
 	shedAt            units.Instant // when it last had more to shed, or no need to
 	owed              float64       // viewers to send away
+	busyAt            units.Instant // when it was last not idle
+	relieved          bool          // it has been idle for idleAfter
 }
 
 // shed acts on the share of its loop or of the cores that the relay has used in the last second.
@@ -44,8 +48,13 @@ func (r *Relay) shed(now units.Instant, elapsed time.Duration, share float64) {
 	if share > atEase || o.calmAt != now {
 		o.pressedAt = now
 	}
+	if share >= idle || r.lag.behind() {
+		o.busyAt = now
+	}
 	before := o.depth
-	switch {
+	switch o.relieved = now.Sub(o.busyAt) >= idleAfter; {
+	case o.relieved:
+		o.depth = max(o.depth-shedRate*seconds, 0)
 	case now.Sub(o.pressedAt) >= restoreAfter:
 		o.depth = max(o.depth-restoreRate*seconds, 0)
 	case now.Sub(o.calmAt) < shedAfter:

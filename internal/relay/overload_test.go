@@ -53,11 +53,14 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 		if stay := len(c.watchers); onTop < tc.onTop[0] || onTop > tc.onTop[1] || stay < tc.stay[0] || stay > tc.stay[1] {
 			t.Errorf("%s: %d stay, %d of them on the top layer", tc.rule, stay, onTop)
 		}
+		if len(c.watchers) < viewers {
+			work(3*time.Second, 1.6) // at ease, but far from idle
+			if id, _ := b.offer(insister); id != 0 {
+				t.Errorf("%s: it takes back those whom it has just sent away", tc.rule)
+			}
+		}
 		if work(3*time.Second, 0.5); onTop < viewers && b.room() > 0 {
 			t.Errorf("%s: it has room for newcomers while its viewers are lowered", tc.rule)
-		}
-		if id, _ := b.offer(insister); len(c.watchers) < viewers && id != 0 {
-			t.Errorf("%s: it takes back those whom it has just sent away", tc.rule)
 		}
 		if later := work(time.Minute, 0.5); later < tc.later[0] || later > tc.later[1] || b.room() <= 0 {
 			t.Errorf("%s: a minute after it, %d are on the top layer, and there is room for %d", tc.rule, later, b.room())
@@ -76,5 +79,30 @@ func TestALoopThatWaitsForItsCoreShedsUnlessItIsAllButIdle(t *testing.T) {
 		if b.lowered() > 0 != sheds {
 			t.Errorf("at work for %v of the time, it has taken %v layers", share, b.lowered())
 		}
+	}
+}
+
+func TestALoopThatHasItsCoreBackAdmitsAtOnce(t *testing.T) {
+	b := newBench(1000)
+	for range 150 {
+		b.run(100 * ms)
+		b.Delayed(b.now.Add(-80*ms), b.now)
+		b.Worked(b.now, session.Work{Loop: 0.9})
+	}
+	idle := func(d time.Duration) {
+		for range d / (100 * ms) {
+			b.run(100 * ms)
+			b.Worked(b.now, session.Work{Loop: 0.03})
+		}
+	}
+	if id, _ := b.offer(insister); id != 0 || b.lowered() != deepest {
+		t.Fatalf("it admits while swamped, with %v layers taken", b.lowered())
+	}
+	idle(2500 * ms)
+	if id, _ := b.offer(insister); id == 0 || b.spare(full) < 1000 {
+		t.Errorf("it has room for %d viewers, though it is idle", b.spare(full))
+	}
+	if idle(10 * time.Second); b.lowered() > 0 {
+		t.Errorf("it still takes %v layers", b.lowered())
 	}
 }

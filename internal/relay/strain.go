@@ -94,7 +94,9 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 			share = max(share, (used-s.means[0].Cores+work.Cores)/cores)
 		}
 	}
-	r.shed(now, elapsed, lately)
+	if r.shed(now, elapsed, lately); s.overload.relieved && s.overload.depth > 0 {
+		s.means[1] = s.means[0] // what it measured while it waited for its core says nothing of the load now
+	}
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
 	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0, share >= full.loop || r.loopsOnMost() && work.Cores >= noRest)
 }
@@ -124,8 +126,10 @@ func (r *Relay) spare(l limit) int {
 		viewers = min(viewers, (l.cores*float64(cores)-used)/viewerCores)
 	}
 	// Those who are here come first. While any is held to the base, those who were sent away must not come straight back.
-	if depth := r.lowered(); l == roomy && depth > 0 || depth > deepest-1 {
-		viewers = min(viewers, 0)
+	for _, loop := range r.loops {
+		if o := &loop.strain.overload; l == roomy && o.depth > 0 || o.depth > deepest-1 && !o.relieved {
+			viewers = min(viewers, 0)
+		}
 	}
 	return int(viewers)
 }
