@@ -4,7 +4,7 @@
 
 **Cause.** A late source counts as sending, so that viewers find it and are told why. That also kept it the name.
 
-**Fix.** One that has sent no video for 1.5 s is marked as withheld, in word between relays too, and ranks below any that is not. It does not yield for good, so it has the name again with its next picture.
+**Fix.** One that has sent no timely video for 1.5 s is marked as withheld, in word between relays too, and ranks below any that is not. It does not yield for good, so it has the name again with its next picture.
 
 **Test.** `TestASpareStepsInWhileTheMainIsTooLateToSend`.
 

@@ -28,7 +28,7 @@ type Contender struct {
 	Name string `json:"name,omitempty"`
 	Rank uint32 `json:"rank,omitempty"`
 	Seal string `json:"seal,omitempty"`
-	// Withheld says that it is there, but has long been too late to send video.
+	// Withheld says that it is there, but has long been too late for live viewers.
 	Withheld bool `json:"withheld,omitempty"`
 }
 
