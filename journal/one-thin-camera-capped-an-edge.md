@@ -8,6 +8,6 @@ Found by an independent study of edges in the simulator.
 
 **The fix.** A sender on an edge's link marks what was withheld before it as `Earlier`, and the edge does not count that. To clear `Withheld` would have done too, but viewers are told by it why their picture is small.
 
-**The test.** `TestOneThinCameraTakesNoLayerFromAnEdge`.
+**The test.** `TestOneThinCameraTakesNoLayerFromAnEdge`. On real processes the other camera's viewer had the middle layer before, and the top one after.
 
-**The cost.** One more optional field in a Ladder. An edge that pulls from an older relay keeps the bug. It was not run on real processes.
+**The cost.** One more optional field in a Ladder. An edge that pulls from an older relay keeps the bug.

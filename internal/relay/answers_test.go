@@ -115,6 +115,56 @@ func TestAnEdgeShowsItsOwnCameraUnlessTheClustersOutranksIt(t *testing.T) {
 	}
 }
 
+func TestAnEdgeShowsItsOwnCameraWhileTheClustersIsLateOrGone(t *testing.T) {
+	main := &control.Publishers{Holder: control.Publisher{Name: "main", Run: 7, Rank: 5}}
+	for name, trouble := range map[string]control.Supply{
+		"late": {Origin: true, Publishers: main, Late: &media.SourceDelay{Backlog: time.Second, Stale: true}},
+		"gone": {Publishers: main},
+	} {
+		b := edgeBench()
+		own := b.ranked(b.steered('e', 0), 0)
+		b.shown(time.Second, own)
+		b.NamesakeUpstream(b.now, "cam")
+		shownAfter := func(d time.Duration, supply control.Supply) (got string) {
+			for range d / (100 * ms) {
+				b.supplyAll("shore", supply)
+				got = b.shown(100*ms, own)
+			}
+			return got
+		}
+		healthy := control.Supply{Flowing: true, Origin: true, Publishers: main}
+		if got := shownAfter(2*time.Second, healthy); got != "" || b.named() != "main+e" {
+			t.Errorf("%s: at first %q was shown, and %q named", name, got, b.named())
+		}
+		if rivals := b.Catalogue(b.now).outranked; rivals["cam"] != "e" {
+			t.Errorf("%s: lists name the rivals %v", name, rivals)
+		}
+		if got := shownAfter(2*time.Second, trouble) + shownAfter(15*time.Second, trouble); got != "ee" {
+			t.Errorf("%s: %q was shown", name, got)
+		}
+		if got := shownAfter(time.Second, healthy); got != "" {
+			t.Errorf("%s: the cluster's is back, and %q was shown", name, got)
+		}
+	}
+}
+
+func TestAnEdgesCameraHasTheRankOfTheEdgesToken(t *testing.T) {
+	spare, own := control.Publisher{Name: "spare", Run: 7, Rank: 1}, control.Publisher{Name: "ship", Run: 'e', Rank: 3}
+	for _, inCluster := range []control.Publishers{{Holder: spare}, {Holder: own, Others: []control.Publisher{spare}}} {
+		b := edgeBench()
+		b.config.Edge.Rank = func(string) uint32 { return 3 }
+		camera := b.ranked(b.steered('e', 0), 0)
+		b.shown(time.Second, camera)
+		b.NamesakeUpstream(b.now, "cam")
+		for step := range 150 {
+			b.supplyAll("shore", control.Supply{Flowing: true, Origin: true, Publishers: &inCluster})
+			if got := b.shown(100*ms, camera); got != "e" || step > 5 && b.named() != "e+spare" {
+				t.Fatalf("beside %+v, at step %d, %q was shown and %q named", inCluster, step, got, b.named())
+			}
+		}
+	}
+}
+
 func TestAnEdgeKnowsThatACameraOfTheClusterIsLate(t *testing.T) {
 	late := media.SourceDelay{Backlog: time.Second, Stale: true}
 	shore := newBench(10)
@@ -168,6 +218,25 @@ func TestASpareStepsInWhileTheMainIsTooLateToSend(t *testing.T) {
 		}
 		if b.shown(500*ms, spare, main); b.shown(time.Second, spare, main) != "m" {
 			t.Errorf("rank %d: the main is on time again, and is not shown", rank)
+		}
+	}
+}
+
+func TestALateMainTakesTheNameNeitherByAMoveNorByVideoForDelayedViewers(t *testing.T) {
+	for _, delayed := range []bool{false, true} {
+		b := newBench(10)
+		spare := b.steered('s', 0)
+		b.shown(2*time.Second, spare)
+		main := b.ranked(b.steered('m', 0), 1)
+		for step := range 50 {
+			main.serial++
+			ladder := control.Ladder{Serial: main.serial, Epoch: 1, Timeline: main.timeline, Source: media.SourceDelay{Backlog: time.Second, Stale: true}}
+			if b.Receive(b.now, b.now, main.id, control.AppendJSON(nil, control.KindLadder, ladder)); delayed {
+				b.Receive(b.now, b.now, main.id, []byte{0x80, 96, 0, byte(step), 0, 0, 0, 0, 0, 0, 0, 1, 0})
+			}
+			if got := b.shown(100*ms, spare); got != "s" {
+				t.Fatalf("with delayed viewers %v, at step %d, %q was shown", delayed, step, got)
+			}
 		}
 	}
 }

@@ -14,6 +14,8 @@ type Edge struct {
 	Name string
 	// Upstream are some relays of the cluster, or a name for all. They name others.
 	Upstream []session.Address
+	// Rank, if set, returns the rank under which the cluster shows a camera of the edge's, or zero if that is not forwarded.
+	Rank func(camera string) uint32
 }
 
 func (r *Relay) isEdge() bool { return r.config.Edge.Name != "" }

@@ -78,7 +78,7 @@ func (r *Relay) crossings(now units.Instant) (ways [2][]crossing) {
 	for _, c := range r.camerasByName() {
 		for _, u := range c.upstreams {
 			if u.outside && u.flowing(now) && u.layers != 0 {
-				ways[inward] = append(ways[inward], crossingOf(c.name, u.ingest.Ladder().Rungs, u.layers, true))
+				ways[inward] = append(ways[inward], u.crossing())
 			}
 		}
 		for _, d := range c.downstreams {

@@ -9,7 +9,7 @@ import (
 )
 
 // A name may have a publisher on an edge, and another in the cluster. The edge's relays then keep a pull open, which
-// names the cluster's. That one is shown if its rank is higher. Between equals the edge's own is, which needs no link.
+// names the cluster's. That one is shown if its rank is higher, and its video is on time. Between equals the edge's own is, which needs no link.
 
 // namesakeFor is how long word of the cluster's publisher keeps that pull open.
 const namesakeFor = 10 * time.Second
@@ -36,18 +36,25 @@ func (u *upstream) namesake() (control.Publisher, bool) {
 	if !u.outside || u.publishers == nil {
 		return control.Publisher{}, false
 	}
-	holder := u.publishers.Holder
-	return holder, !slices.ContainsFunc(u.camera.sources, func(s *source) bool {
-		return s.run == holder.Run || s.ingest != nil && control.Run(s.ingest.Timeline()) == holder.Run
+	return u.publishers.Holder, !u.camera.isOwn(u.publishers.Holder)
+}
+
+func (c *camera) isOwn(p control.Publisher) bool {
+	return slices.ContainsFunc(c.sources, func(s *source) bool {
+		return s.run == p.Run || s.ingest != nil && control.Run(s.ingest.Timeline()) == p.Run
 	})
 }
 
 // outranked reports whether the cluster's publisher is to be shown in place of those that are connected here.
+// One that the cluster would show in its place is not, or it would never be forwarded.
 func (c *camera) outranked(now units.Instant) bool {
 	rank, connected := c.ownRank(now)
+	if connected && c.r.config.Edge.Rank != nil {
+		rank = max(rank, c.r.config.Edge.Rank(c.name))
+	}
 	return connected && slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
 		holder, other := u.namesake()
-		return other && holder.Rank > rank && now.Sub(u.heard) < goneAfter
+		return other && holder.Rank > rank && now.Sub(u.timelyAt) < goneAfter
 	})
 }
 
@@ -57,17 +64,43 @@ func (c *camera) watchesNamesake(now units.Instant) bool {
 	return connected && now < c.namesakeUntil
 }
 
-// weighNamesake enters the cluster's publisher among the name's, and reports whether its video may be used.
-func (u *upstream) weighNamesake(now, arrived units.Instant) (usable bool) {
+// weighNamesake enters the cluster's publishers among the name's, and reports whether the video of its holder may be used.
+// Those that are not to be shown are entered as withheld, so that they are named and displace nobody.
+func (u *upstream) weighNamesake(now, arrived units.Instant, flowing bool) (usable bool) {
 	c := u.camera
+	holder, other := u.namesake()
+	if other && flowing && !u.ingest.Ladder().Source.Late() {
+		u.timelyAt = arrived
+	}
 	outranked := c.outranked(now)
 	if !u.outside || !outranked && !c.watchesNamesake(now) {
 		return true
+	} else if u.publishers == nil {
+		return false
 	}
-	holder, other := u.namesake()
-	if other {
+	for _, p := range append([]control.Publisher{holder}, u.publishers.Others...) {
+		if c.isOwn(p) {
+			continue
+		}
+		word := control.Contender{Run: p.Run, Name: p.Name, Rank: p.Rank, AgeMs: oldest.Milliseconds(), Withheld: p != holder || !outranked}
+		if !word.Withheld {
+			word.SilentMs = arrived.Sub(u.timelyAt).Milliseconds()
+		}
 		c.namesakeUntil = now.Add(namesakeFor)
-		c.hearOf(now, arrived, "", control.Contender{Run: holder.Run, Name: holder.Name, Rank: holder.Rank, AgeMs: oldest.Milliseconds()})
+		c.hearOf(now, arrived, "", word)
 	}
 	return other && outranked
+}
+
+// outrankedCameras returns the names in the tokens of the publishers that are connected here in vain, by camera.
+func (r *Relay) outrankedCameras(now units.Instant) map[string]string {
+	names := map[string]string{}
+	for _, c := range r.cameras {
+		for _, s := range c.sources {
+			if now.Sub(s.heard) < standbySilence && c.outranked(now) {
+				names[c.name] = s.name
+			}
+		}
+	}
+	return names
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
@@ -32,7 +33,7 @@ func (e *fromEdge) believed(need control.Need) control.Need {
 	}
 	return control.Need{
 		From: session.Address(EdgePrefix + e.name), Viewers: min(max(need.Viewers, 0), 1),
-		Playing: need.Playing, Wanted: need.Wanted, Urgent: need.Urgent, Link: need.Link,
+		Playing: need.Playing, Wanted: need.Wanted, Urgent: need.Urgent, Link: need.Link, RTTMs: need.RTTMs,
 	}
 }
 
@@ -61,15 +62,16 @@ func (d *downstream) tellEdge(now units.Instant, supply *control.Supply) {
 	if r.far(supply.Heir) && !supply.Origin {
 		supply.Heir = ""
 	}
-	if nearest := c.nearestForEdge(now); nearest != r.config.Address {
+	if nearest := c.nearestForEdge(now, time.Duration(d.need.RTTMs)*time.Millisecond); nearest != r.config.Address {
 		supply.Nearer = nearest
 	}
 }
 
 // nearestForEdge returns the camera's relay, or if that is in another region, the first in this one.
-func (c *camera) nearestForEdge(now units.Instant) session.Address {
+// An edge whose round trip shows it to be of some other region would gain nothing by way of this one.
+func (c *camera) nearestForEdge(now units.Instant, rtt time.Duration) session.Address {
 	r, origin := c.r, c.origin(now)
-	if r.far(origin) {
+	if r.far(origin) && rtt <= r.distance(origin)/2 {
 		if near := r.fleet(now, c.order()).Near(r.config.Zone); len(near) > 0 {
 			return near[0].Address
 		}

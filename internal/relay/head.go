@@ -66,7 +66,9 @@ func (c *camera) reviewHead(now units.Instant) {
 		c.headSince = now
 	}
 	for _, u := range c.upstreams {
-		u.far = r.far(u.relay)
+		if u.far = r.far(u.relay); u.far && !u.outside && u.ingest != nil {
+			u.reviewLink(now)
+		}
 	}
 }
 

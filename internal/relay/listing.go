@@ -20,6 +20,8 @@ type Catalogue struct {
 	cluster.Catalogue
 	lister session.Address
 	fleet  placement.Fleet // the Relays, if they have zones
+	// outranked names an edge's publishers of which the cluster's list knows nothing, by camera.
+	outranked map[string]string
 }
 
 // Catalogue returns the cameras that the relay knows of. It knows more once cluster.Node.Refresh is done.
@@ -27,6 +29,9 @@ func (r *Relay) Catalogue(now units.Instant) Catalogue {
 	c := Catalogue{Catalogue: r.cluster.Catalogue(now, r.Statement(now)), lister: r.config.Address}
 	if r.zoned() {
 		c.fleet = r.fleet(now, c.Relays)
+	}
+	if r.isEdge() {
+		c.outranked = r.outrankedCameras(now)
 	}
 	return c
 }
@@ -37,6 +42,9 @@ func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) 
 	listings = make([]Listing, len(page))
 	route := c.router()
 	for i, at := range page {
+		if rival, ok := c.outranked[at.Camera]; ok {
+			at.Video.Contested, at.Video.Rival = true, rival
+		}
 		listings[i] = Listing{at.Camera, route(at), at.Video}
 	}
 	return listings, more

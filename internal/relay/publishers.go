@@ -20,6 +20,10 @@ func (c *camera) publishers(now units.Instant) (all control.Publishers) {
 	holder, found := c.contenders.latest(c.goneBy(now))
 	if s := c.sending(now); s == nil || s.barred {
 		if pulled, ok := c.pulledPublishers(now); ok {
+			// The cluster does not know of an edge's camera that it outranks.
+			if s != nil && c.outranked(now) && !slices.ContainsFunc(pulled.Others, c.isOwn) {
+				pulled.Others = append([]control.Publisher{s.identity()}, pulled.Others[:min(len(pulled.Others), maxOthers-1)]...)
+			}
 			return pulled
 		}
 		found = found && (s == nil || !s.is(holder)) // it waits while other relays are asked

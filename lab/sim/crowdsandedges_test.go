@@ -48,6 +48,22 @@ func TestAFarViewerDoesNotKeepTryingALayerThatIsLate(t *testing.T) {
 	onThreeSeeds(t, "far-retry", 0.4, check.BaseFlows)
 }
 
+func TestAnEdgesUnwatchedCamerasLeaveItsLinkToTheWatched(t *testing.T) {
+	wholeScenarios(t)
+	onThreeSeeds(t, "unwatched-cameras-fill-an-edge", 0.99, check.BaseFlows, check.RightLayer, check.Steady)
+}
+
+func TestAnEdgeTakesTheNearestWayToTheCluster(t *testing.T) {
+	wholeScenarios(t)
+	onThreeSeeds(t, "edge-pulls-the-long-way", 0.99, check.BaseFlows, check.RightLayer)
+	onThreeSeeds(t, "edge-forwards-to-a-thin-member", 0.99, check.BaseFlows, check.RightLayer)
+}
+
+func TestAThinMembersPullsFromSeveralRelaysClimbInTurn(t *testing.T) {
+	wholeScenarios(t)
+	onThreeSeeds(t, "pulls-from-several-relays-flap", 0.8, check.Steady)
+}
+
 // A picture that is worse than leastGood is not the failure that is expected.
 func TestCrowdsAndEdgesKeepTheirPromisesWithNoFault(t *testing.T) {
 	wholeScenarios(t)
@@ -55,14 +71,11 @@ func TestCrowdsAndEdgesKeepTheirPromisesWithNoFault(t *testing.T) {
 		promise   check.Promise
 		leastGood float64
 	}{
-		"edge-forwards-to-a-thin-member": {check.BaseFlows, 0.3},
-		"edge-pulls-the-long-way":        {check.BaseFlows, 0.2},
 		"far-retry":                      {check.RightLayer, 0.4},
 		"new-address":                    {check.BaseFlows, 0.95},
 		"policer-no-address":             {check.BaseFlows, 0.8},
-		"pulls-from-several-relays-flap": {check.Steady, 0.7},
+		"pulls-from-several-relays-flap": {check.RightLayer, 0.8},
 		"thin-office":                    {check.BaseFlows, 0.85},
-		"unwatched-cameras-fill-an-edge": {check.BaseFlows, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -85,6 +85,7 @@ type pending struct {
 // dialer chooses which relays to offer sessions to, and when.
 type dialer struct {
 	patient bool // the client may be so far away that every handshake outlasts standbyTimeout
+	contest bool // see Lines.Contest; it ends with the first answer
 
 	shell    session.Shell
 	random   *rand.Rand
@@ -197,7 +198,12 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	if d.stopped {
 		return units.Never
 	}
-	d.look(now)
+	if d.look(now); d.contest && d.began == 0 {
+		for _, c := range d.order[:min(len(d.order), maxDials-1)] {
+			d.dial(now, c.relay, d.request)
+		}
+		d.raced, d.racedFrom = 1, now
+	}
 	again := now.Add(slowestHedge) // to look
 	if d.raced > maxDials || now < d.jam.until {
 		again = now.Add(probeEvery)
@@ -374,6 +380,11 @@ func (d *dialer) opened(id session.ID, name session.Address) (relay session.Addr
 	}
 	d.refusal, d.denier, c.served, c.ledTo = nil, nil, true, name
 	returned, c.missing = c.missing, false
+	if d.contest {
+		d.prefer([]session.Address{c.relay})
+		d.cancel()
+		d.contest = false
+	}
 	return c.relay, returned
 }
 
@@ -403,7 +414,7 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 		if i := d.rank(why.Relay); i < len(d.order) && d.order[i].refusals > 0 {
 			why.Relay, c.notBefore = c.relay, 0 // the client knows better: that one has just failed
 		}
-		d.sentOn = true
+		d.sentOn, d.contest = true, false
 		d.follow(now, why.Relay)
 		return
 	case why.Reason == session.Denied:

@@ -80,6 +80,9 @@ func (ls *Lines) Scatter() {
 	}
 }
 
+// Contest has the first offer go to several of the relays at once, so that the nearest is taken, and with it its region.
+func (ls *Lines) Contest() { ls.dialer.contest = len(ls.dialer.order) > 1 }
+
 // StartOn has a viewer's offers say, while it joins, on which layer it expects to start.
 func (ls *Lines) StartOn(l media.Layer) { ls.dialer.starts = media.LayerSet(0).With(l) }
 

@@ -33,8 +33,10 @@ type forwarding struct {
 // Its owner reads from each session's Sender which layers and keyframes are needed, and advances that as the video grows.
 func Forward(f Forwarding, shell session.Shell) *Publisher {
 	request := session.Request{Role: session.Publish, Camera: f.Camera, Steered: true, Codec: f.Codec, Layers: media.MaxLayers, Run: f.Run}
+	lines := failover.New(request, f.Relays, shell, f.Rand)
+	lines.Contest()
 	return &Publisher{
-		shell: shell, lines: failover.New(request, f.Relays, shell, f.Rand),
+		shell: shell, lines: lines,
 		source: upload.Forwarded(f.Video, f.Run, f.Lateness, f.Rand), forwarding: forwarding{held: true},
 	}
 }

@@ -19,6 +19,8 @@ type Need struct {
 	Urgent media.LayerSet `json:"urgent,omitempty"`
 	// Link is given by an edge, whose pulls share one though they are from several relays.
 	Link *SharedLink `json:"link,omitempty"`
+	// RTTMs is the pull's round trip. An edge gives it, if it is too long for one within a region.
+	RTTMs int `json:"rtt_ms,omitempty"`
 	// Contender is the puller's own publisher, if it may have a rival. It asks for the other's.
 	Contender Contender `json:"contender,omitzero"`
 }

@@ -1,0 +1,17 @@
+# An edge never left a far or thin relay
+
+Found by an independent study of edges in the simulator.
+
+**How it showed.** Given relays of several regions, an edge pulled near cameras by way of a region 75 ms off, and its viewers were frozen 29% of the time. It forwarded cameras to a member with 1.1 Mbps out, and theirs were frozen 66%.
+
+**The causes.** It chose among them by a hash of the camera's name. A relay took any edge that dialled it to be of its own region, and named a nearer relay only there.
+
+**The fix.** The edge states a round trip of over 80 ms, and a relay that is further from the edge than half the way to the camera's region names the camera's own relay. Outward, a camera is offered to up to four relays at once, and the first to answer has it. The lab still gives an edge every relay.
+
+**What failed first.** The relay's own measure of the round trip needs video to flow, and so sent the edge on only after a second far handshake: first pictures took 2.3 s. With the edge's word they take 1.35 s. To move a camera once its viewers suffer would wait 15 s for calm, on a link too full to carry the move.
+
+**The test.** `TestAnEdgeTakesTheNearestWayToTheCluster`. It was not run on real processes, for want of a way to delay packets between namespaces.
+
+**The cost.** Up to three more offers for each forwarded camera, when it starts.
+
+**What is left.** Outward it goes by distance alone, so a thin member that is also the nearest still gets cameras. One name for all gives nothing to choose from.
