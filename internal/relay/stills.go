@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/still"
 	"github.com/steadycast/steadycast/internal/send/scavenge"
+	"github.com/steadycast/steadycast/internal/send/upload"
 )
 
 const (
@@ -110,4 +111,43 @@ func (r *Relay) ViewerRoom(now units.Instant, id session.ID) (scavenge.Room, boo
 		return scavenge.Room{}, false
 	}
 	return w.feed.Spare(now), true
+}
+
+// StillGate returns the relay of the cluster that an edge should ask for a still, or "" if any will do. Only one that sends it video can tell what the link has to spare.
+func (r *Relay) StillGate(now units.Instant, camera string) (gate session.Address) {
+	for _, c := range r.cameras {
+		if u := c.flowingFromCluster(now); u != nil && c.needed(now) && (gate == "" || c.name == camera) {
+			gate = u.relay
+		}
+	}
+	return gate
+}
+
+// StillLink names the link that a still crosses on its way to another relay: that relay's region, if it is not this one.
+func (r *Relay) StillLink(to session.Address) string {
+	if !r.zoned() || r.zoneOf(to) == "" || !r.far(to) {
+		return ""
+	}
+	return r.zoneOf(to).Region()
+}
+
+// LinkRoom returns what the way to a region has to spare, or to an edge that is named after EdgePrefix. It is false if no video is sent there.
+func (r *Relay) LinkRoom(now units.Instant, link string) (room scavenge.Room, carrying bool) {
+	var pulls []*upload.Sender
+	var sent, told units.Bitrate
+	for _, c := range r.cameras {
+		for _, d := range c.downstreams {
+			if d.sender == nil || d.sender.Layers() == 0 || string(d.need.From) != link && r.StillLink(d.need.From) != link {
+				continue
+			}
+			if pulls, sent = append(pulls, d.sender), sent+d.sender.State(now).Rate; d.need.Link != nil {
+				told = max(told, d.need.Link.Rate)
+			}
+		}
+	}
+	room = scavenge.Room{Sure: scavenge.Fastest, Most: scavenge.Fastest}
+	for _, s := range pulls {
+		room = room.Within(s.SpareOfLink(now, max(sent, told)))
+	}
+	return room, len(pulls) > 0
 }

@@ -199,12 +199,7 @@ func (s *stills) serveStillToEdge(w http.ResponseWriter, r *http.Request) *probl
 	ctx, cancel := s.stillContext(w, r)
 	defer cancel()
 	defer s.abortIfRevoked(r, pass)()
-	body, no := s.tryStill(ctx, q, time.Now().Add(stillPatience))
-	if no == nil {
-		body.writeHeader(w)
-		stream(w, body)
-	}
-	return no
+	return s.sendAcross(ctx, w, q.Holder, q, func(q stillQuery) (stillBody, *problem) { return s.tryStill(ctx, q, time.Now().Add(stillPatience)) })
 }
 
 func (m metrics) edges(edges []overview.Edge) {

@@ -33,6 +33,7 @@ type stills struct {
 	*Server
 	mu     sync.Mutex
 	counts map[string]int
+	links  map[string]*farLink
 
 	awaited sync.Map // a chan upload, by camera and ticket
 	rooms   rooms
@@ -62,7 +63,7 @@ func (s *stills) reserve(limits map[string]int) (release func(), ok bool) {
 }
 
 func routeStills(server *Server, handle func(string, handler)) {
-	s := &stills{Server: server, counts: map[string]int{}, rooms: rooms{bySession: map[session.ID]scavenge.Room{}}}
+	s := &stills{Server: server, counts: map[string]int{}, links: map[string]*farLink{}, rooms: rooms{bySession: map[session.ID]scavenge.Room{}}}
 	handle("GET "+still.Path+"{camera}", s.serveStill)
 	handle("PUT "+still.Path+"{camera}", s.takeStill)
 	handle("GET "+peerStillPath+"{camera}", s.serveStillToPeer)

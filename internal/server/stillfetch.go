@@ -28,8 +28,9 @@ const (
 
 // stillQuery is what one relay asks of the camera's.
 type stillQuery struct {
-	Camera string `json:"-"`
-	Holder string `json:"holder"`
+	Camera string          `json:"-"`
+	Holder string          `json:"holder"`
+	Via    session.Address `json:"via,omitempty"` // the relay that asks
 	still.Request
 }
 
@@ -114,10 +115,12 @@ func (s *stills) denyStill(ctx context.Context, camera string) *problem {
 }
 
 func (s *stills) peerStill(ctx context.Context, peer session.Address, q stillQuery) (stillBody, *problem) {
+	q.Via = s.addrs.URL
 	text, _ := json.Marshal(q)
 	dialer, target, credential := s.peers, string(peer)+peerStillPath+q.Camera+"?", s.config.Secret.Credential(pullScope(q.Camera), time.Now())
 	if peer == relay.Upstream {
-		dialer, target, credential = s.upstream.stillAt(q.Camera)
+		gate, _ := ask(ctx, s.Server, func(r *relay.Relay, now units.Instant) session.Address { return r.StillGate(now, q.Camera) })
+		dialer, target, credential = s.upstream.stillAt(gate, q.Camera)
 	}
 	response, err := dialer.Transfer(ctx, http.MethodGet, target+"query="+url.QueryEscape(string(text)), credential, http.Header{}, nil, 0)
 	if err != nil {

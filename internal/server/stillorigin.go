@@ -40,12 +40,8 @@ func (s *stills) serveStillToPeer(w http.ResponseWriter, r *http.Request) *probl
 	}
 	ctx, cancel := s.stillContext(w, r)
 	defer cancel()
-	body, no := s.ownStill(ctx, q)
-	if no == nil {
-		body.writeHeader(w)
-		stream(w, body)
-	}
-	return no
+	link, _ := ask(ctx, s.Server, func(r *relay.Relay, _ units.Instant) string { return r.StillLink(q.Via) })
+	return s.sendAcross(ctx, w, link, q, func(q stillQuery) (stillBody, *problem) { return s.ownStill(ctx, q) })
 }
 
 // ownStill gets a still of a camera that publishes here. It holds its place until ctx ends.

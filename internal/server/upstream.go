@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -71,7 +72,7 @@ func (s *Server) openUpstream() (err error) {
 	if err != nil {
 		return mistake("--edge-token: %w", err)
 	}
-	u.Name = u.token.current().Edge
+	u.Name, u.Rank = u.token.current().Edge, u.rank
 	guarded := whip.TrustGiven(u.Upstream, s.config.PlainHTTP).Guard(s.config.Lab.HTTP)
 	u.dialer = whip.NewDialer(guarded, func(session.Request) string { return u.token.current().Text })
 	s.upstream, s.door.edge = u, u.Name
@@ -85,6 +86,13 @@ func (u *upstream) edge() relay.Edge {
 		return relay.Edge{}
 	}
 	return u.Edge
+}
+
+func (u *upstream) rank(camera string) uint32 {
+	if grant := u.token.current().Grant; grant.MayPublish(camera) {
+		return grant.Rank
+	}
+	return 0
 }
 
 // relayToAsk returns the one that last answered, or else the next.
@@ -238,10 +246,10 @@ func (u *upstream) confirm(ctx context.Context, camera string, own *session.Refu
 	return own
 }
 
-// stillAt returns how to ask the cluster for a still.
-func (u *upstream) stillAt(camera string) (_ *whip.Dialer, target, credential string) {
+// stillAt returns how to ask the cluster for a still: at gate, if that is not empty.
+func (u *upstream) stillAt(gate session.Address, camera string) (_ *whip.Dialer, target, credential string) {
 	origin, _ := u.relayToAsk()
-	return u.dialer, string(origin) + edgeStillPath + camera + "?edge=" + u.Name + "&", u.token.current().Text
+	return u.dialer, string(cmp.Or(gate, origin)) + edgeStillPath + camera + "?edge=" + u.Name + "&", u.token.current().Text
 }
 
 func (m metrics) upstream(u *upstream) {

@@ -80,6 +80,16 @@ func (l Link) Room(now units.Instant) Room {
 	return r
 }
 
+// Within returns the room that two flows on one link both leave. With many, one is always busy, so only a queue makes it Needed.
+// One may have read the limit while the other was probing, so the higher reading holds.
+func (r Room) Within(o Room) Room {
+	queued, most := r.Queued || o.Queued, max(r.Most, o.Most)
+	if most == Fastest {
+		most = min(r.Most, o.Most)
+	}
+	return Room{Sure: min(r.Sure, o.Sure), Most: most, Congested: r.Congested || o.Congested, Needed: queued, Queued: queued}
+}
+
 // Likely returns the payload rate that a transfer can expect.
 func (r Room) Likely() units.Bitrate {
 	rate := (r.Sure + r.Most) / 2

@@ -19,6 +19,8 @@ const (
 	// Packet pairs can misread a link, so they rule a probe out for only so long,
 	// unless the estimate is within agreement of them.
 	ruledOutFor, agreement = 2 * time.Minute, 0.15
+	// Beside a transfer, probes are this far apart.
+	besideTransfer = 20 * time.Second
 )
 
 // rungsOf returns what the selector is to know of each number of layers. Its rates are
@@ -74,6 +76,8 @@ func (g *governor) reach(now units.Instant, f *flight) units.Bitrate {
 	case g.turn.waiting:
 		return 0
 	case g.besideTCP(): // padding would only overflow a queue that is full anyway
+		return 0
+	case now < g.transferUntil && now.Sub(g.probed) < besideTransfer && !g.estimator.Searching():
 		return 0
 	case g.estimator.Searching(), now.Sub(g.probed) > ruledOutFor && !g.confirms(rate):
 		return unbounded

@@ -19,3 +19,17 @@ func (s *Sender) Spare(now units.Instant) scavenge.Room {
 	l.Limit = min(l.Limit, g.policer.limit(now, l.Video))
 	return f.Leftover(now, l)
 }
+
+// SpareOfLink returns what the link of a pull has to spare, beside all the video that is known to cross it.
+// For as long as this is asked, the pull seldom probes: each probe fills the link, and would find only what the transfer leaves.
+func (s *Sender) SpareOfLink(now units.Instant, video units.Bitrate) scavenge.Room {
+	s.governor.transferUntil = now.Add(TurnEvery)
+	l := scavenge.Link{Video: video, Backlog: s.backlog(now)}
+	if e := &s.governor.estimate; s.governed() {
+		l.Proved, l.Limit = e.Likely, s.flight.bottleneck.rate()
+		if e.Limited { // a probe of one pull finds only what the others leave it
+			l.Limit = min(l.Limit, e.Likely+max(0, video-s.flight.Gauge.Received()))
+		}
+	}
+	return s.flight.Leftover(now, l)
+}

@@ -1,0 +1,17 @@
+# A still at an edge froze other cameras' viewers
+
+Found by an independent test of the clients.
+
+**How it showed.** On an edge's link of 1 Mbps, four stills of one camera froze the viewer of another six times, for 17.9 s in all.
+
+**The cause.** A still was paced on the camera's link and on the viewer's, and written at once on the links between relays.
+
+**The fix.** The edge asks the relay that it pulls from, whose reports show the link's queue. That relay sizes the still by the room, and paces all stills to one edge together. The camera's relay does the same toward another region. The same script then showed one freeze, of 0.29 s.
+
+**What failed first.** With pacing alone, 60 kB took 9 to 13 s, and `best` over a minute. The pulls probed for their withheld layer every second or two, each probe filled the link, and the still gave way to that queue. They now probe every 20 s beside a transfer: 3 to 6 s, and 30 s for 860 kB.
+
+**The tests.** `TestAStillIsPacedOnAnEdgesLinkWhileThatCarriesVideo` and `TestATransferBesideAPullFreezesNothingAndGetsMostOfTheRest`. The way between regions has the same code, and was not run on real processes.
+
+**The cost.** On a wide link a still starts from 100 kbps, which adds a second or two. During one, a withheld layer can come back 20 s later.
+
+**What is left.** A relay that sends no video that way has no measure of the link, and does not pace.
