@@ -44,3 +44,43 @@ func TestTwoChangesOfAddressInARowFreezeNobody(t *testing.T) {
 		}
 	}
 }
+
+// After a hop's first frame the viewer has none in hand, and the proof of a new address takes two round trips.
+func TestAChangeOfAddressJustAfterAHopFreezesNobody(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, `the change froze it`) {
+		return
+	}
+	const hop, freeze, worst = 10 * time.Second, 200 * time.Millisecond, 450 * time.Millisecond
+	run := func(seed uint64, rebinds ...scenario.Rebind) *story {
+		plan := testkit.Must(scenario.Parse("moves.yaml", []byte(`
+duration: 15s
+links: {mast: {capacity: 10Mbps, delay: 20ms}, van: {capacity: 10Mbps, delay: 50ms}}
+cameras: [{name: drone, count: 2, path: [mast]}]
+viewers: [{name: crew, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 1s}}]
+`), scenario.Options{Seed: &seed}))
+		v := &plan.Viewers[0]
+		v.Watches, v.Rebinds = append(v.Watches, scenario.Watch{At: hop, Camera: 1 - v.Watches[0].Camera}), rebinds
+		s := stage(plan)
+		s.film(0)
+		s.filmAs(1, 1)
+		s.until(hop + 3*time.Second)
+		return s
+	}
+	var longest time.Duration
+	for seed := uint64(1); seed <= 10; seed++ {
+		var first time.Duration
+		for _, f := range run(seed).shown[0] {
+			if first == 0 && f.at > hop+freeze {
+				first = f.at
+			}
+		}
+		moved := run(seed, scenario.Rebind{At: first + time.Millisecond, Address: netip.MustParseAddrPort("100.64.0.1:1024")})
+		longest = max(longest, moved.longestGap(0, first))
+	}
+	if longest > worst {
+		t.Fatalf("a gap of %v is worse than is known", longest)
+	} else if longest > freeze {
+		t.Fatalf("the change froze it for %v", longest)
+	}
+}

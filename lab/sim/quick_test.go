@@ -2,12 +2,7 @@ package sim_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
-	"time"
-
-	"github.com/steadycast/steadycast/lab/check"
-	"github.com/steadycast/steadycast/lab/scenario"
 )
 
 const roundTrips = `
@@ -65,30 +60,7 @@ faults:
   - {at: 30s, do: isolate, relay: busiest, from: viewers, for: 3s}
   - {at: 42s, do: drain, relay: busiest}
 `
-			_, r := runWithUplinks(t, text)
-			for promise, tally := range r.Promises {
-				left := slices.DeleteFunc(slices.Clone(tally.Examples), func(v check.Violation) bool {
-					return promise == check.BaseFlows.String() && v.Stricter && justBeforeARebind(parse(t, text), v)
-				})
-				if len(left) > 0 || tally.Violations+tally.Stricter > int64(len(tally.Examples)) {
-					t.Errorf("%s broke: %v", promise, tally.Examples)
-				}
-			}
+			keepPromises(t, text)
 		})
 	}
-}
-
-// justBeforeARebind reports whether the viewer's address changed before its next frame was due. After a hop's
-// first frame it has none in hand, and the proof of a new address takes two round trips, which here is a freeze.
-func justBeforeARebind(s *scenario.Scenario, v check.Violation) bool {
-	var frozenMs float64
-	if _, err := fmt.Sscanf(v.Saw, "froze for %fms", &frozenMs); err != nil || frozenMs > 350 {
-		return false
-	}
-	i := slices.IndexFunc(s.Viewers, func(viewer scenario.Viewer) bool { return viewer.Name == v.Viewer })
-	within := func(at time.Duration, from, until float64) bool {
-		return at.Seconds() >= v.At+from && at.Seconds() < v.At+until
-	}
-	return i >= 0 && slices.ContainsFunc(s.Viewers[i].Rebinds, func(r scenario.Rebind) bool { return within(r.At, 0, 0.034) }) &&
-		slices.ContainsFunc(s.Viewers[i].Watches, func(w scenario.Watch) bool { return within(w.At, -1, 0) })
 }
