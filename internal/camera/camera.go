@@ -138,6 +138,9 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			err = decoder.close(c.encode(ctx, decoder, dates, write))
 			source.threaded = decoder.mayThread.Load()
 		}
+		if errors.Is(err, errCrashed) && c.LayerRecorder != nil {
+			c.LayerRecorder.Lost(err)
+		}
 		source.line.review(source, err, worked)
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))

@@ -2,13 +2,13 @@ package camera
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/ingest"
-	"github.com/steadycast/steadycast/internal/protocol/backlog"
 )
 
 // mostReplaced bounds a camera's connections that are read only for what they may have queued.
@@ -19,34 +19,17 @@ func retransmitsWithin(silence time.Duration) time.Duration {
 	return min(silence, 2*time.Minute) + time.Second
 }
 
-// filming follows when one connection's units would have come but for a backlog.
-type filming struct {
-	clock       backlog.Clock
-	began, last time.Time     // when its first unit came, and its last
-	baseline    time.Duration // when it was last on time. The clock puts some of a long backlog down to drift
-}
-
-func (f *filming) of(u ingest.Unit) time.Time {
-	if f.last = u.Arrived; f.began.IsZero() {
-		f.began = u.Arrived
-	}
-	late := f.clock.Observe(u.Arrived.Sub(f.began), u.DTS)
-	if late <= backlog.Noise {
-		f.baseline = f.clock.Baseline()
-	}
-	return u.Arrived.Add(-u.Held - late - max(0, f.clock.Baseline()-f.baseline))
-}
-
 // changeover gives a Recorder the newest connection's units, and those of one that it has replaced until that has brought all that was filmed before them.
 type changeover struct {
 	Observer // the recorder
 	waiting  sync.WaitGroup
 
-	mu      sync.Mutex
-	calls   []*recordedCall // oldest first
-	spent   int             // the last connection that was sought and given up
-	seeking bool
-	held    []heldUnit // of the one that is sought, for the moment until it is taken or given up
+	mu       sync.Mutex
+	calls    []*recordedCall // oldest first
+	spent    int             // the last connection that was sought and given up
+	replaced *filming        // of the one whose successor is yet to bring a unit
+	seeking  bool
+	held     []heldUnit // of the one that is sought, for the moment until it is taken or given up
 }
 
 type heldUnit struct {
@@ -57,8 +40,10 @@ type heldUnit struct {
 type recordedCall struct {
 	number int
 	filming
-	hangUp    func()       // once it has been replaced
-	successor *ingest.Unit // the first keyframe of a later one
+	hangUp    func()        // once it has been replaced
+	before    *filming      // of the one that it replaced
+	successor *recordedCall // the first later one to bring a keyframe
+	keyframe  ingest.Unit   // its first
 }
 
 // Unit implements Observer.
@@ -79,19 +64,35 @@ func (h *changeover) pass(id SourceID, u ingest.Unit) {
 			return
 		}
 		h.calls = slices.DeleteFunc(h.calls, func(c *recordedCall) bool { return c.hangUp == nil }) // it has ended
-		at, h.calls = len(h.calls), append(h.calls, &recordedCall{number: id.Connection})
+		at, h.calls = len(h.calls), append(h.calls, &recordedCall{number: id.Connection, before: h.replaced})
+		h.replaced = nil
 	}
 	c := h.calls[at]
-	if filmed, next := c.of(u), c.successor; next != nil && (!filmed.Before(next.Arrived.Add(-next.Held)) || u.DTS == next.DTS && bytes.Equal(u.Data, next.Data)) {
+	if c.of(u); c.before != nil && u.Arrived.Sub(c.began) < calledPatience { // by when it has sent a report
+		if c.inherit(*c.before); c.owed > 0 {
+			u.Behind = c.late
+		}
+	}
+	if c.caughtUp(u) {
 		h.end(c)
 		return
 	}
-	for _, old := range h.calls[:at] {
-		if u.Key && old.successor == nil {
-			old.successor = new(u)
+	if u.Key && c.keyframe.Arrived.IsZero() {
+		c.keyframe = u
+		for _, old := range h.calls[:at] {
+			old.successor = cmp.Or(old.successor, c)
 		}
 	}
 	h.Observer.Unit(id, u)
+}
+
+// caughtUp takes its last unit, and reports whether its successor has a keyframe that is no later.
+func (c *recordedCall) caughtUp(u ingest.Unit) bool {
+	if c.successor == nil {
+		return false
+	}
+	key := c.successor.keyframe
+	return !c.filmed.Before(key.Arrived.Add(-key.Held-c.successor.owed)) || u.DTS == key.DTS && bytes.Equal(u.Data, key.Data)
 }
 
 // end hangs up on one that was replaced. The lock is held.
@@ -123,7 +124,7 @@ func (h *changeover) commit(hangUp func()) *recordedCall {
 		h.end(h.calls[0])
 	}
 	held := h.held
-	h.seeking, h.held = false, nil
+	h.seeking, h.held, h.replaced = false, nil, new(old.filming)
 	for _, u := range held {
 		h.pass(u.id, u.Unit)
 	}

@@ -25,6 +25,9 @@ type Continuity struct {
 // Break says that the last unit is damaged.
 func (c *Continuity) Break() { c.broken, c.mending = true, 0 }
 
+// Reorders reports whether the headers so far show or allow B-frames.
+func (c *Continuity) Reorders() bool { return c.bFrames > 0 || c.headers.depth() > 0 }
+
 // Garbled takes the next unit in the order of decoding, and reports whether it may be.
 func (c *Continuity) Garbled(u ingest.Unit) bool {
 	if lost := c.lostBefore(u); lost || u.Lost || !c.begun {

@@ -219,11 +219,14 @@ func (d *decoder) watchCopies() error {
 	return nil
 }
 
+var errCrashed = errors.New("its decoder was killed or has crashed, with the video that it had read")
+
 func (d *decoder) close(err error) error {
 	hungUp := d.hungUp.Load()
 	if !isEnd(err) {
 		hungUp = nil
 	}
+	crashed := d.source.keeping && d.source.units == nil && isEnd(err) && d.crashed()
 	d.kill(err)
 	for _, t := range d.tellings {
 		t.theirs.Close()
@@ -232,7 +235,9 @@ func (d *decoder) close(err error) error {
 		pipe.Close()
 	}
 	mute := d.mute != nil && <-d.mute // by when its last words have been read
-	err = d.child.close(err)
+	if err = d.child.close(err); crashed {
+		err = errCrashed
+	}
 	d.letGo(err)
 	switch words := d.lastWords.String(); {
 	case hungUp != nil:

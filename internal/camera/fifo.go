@@ -104,7 +104,7 @@ func (c *child) pause(d time.Duration) bool {
 func (d *decoder) letGo(err error) {
 	switch {
 	case d.fifo == nil:
-	case err == errSilent, err == errOtherCodec, d.source.hasty:
+	case err == errSilent, err == errOtherCodec, d.source.hasty, err == errCrashed && !d.headed.Load():
 		time.AfterFunc(handover, func() { d.fifo.Close() })
 	default:
 		d.fifo.Close()

@@ -23,6 +23,8 @@ type Observer interface {
 type LayerRecorder interface {
 	Wants(layer int) bool
 	Frame(client.Frame)
+	// Lost says that pictures which had come will not be given.
+	Lost(why error)
 }
 
 // SourceID ties a picture to the newest unit that has the same. Older ones may too, since timestamps can jump back.

@@ -28,6 +28,7 @@ type tally struct {
 	mu     sync.Mutex
 	units  []SourceID
 	frames []client.Frame
+	losses atomic.Int32
 }
 
 func (k *tally) Unit(id SourceID, _ ingest.Unit) {
@@ -35,6 +36,8 @@ func (k *tally) Unit(id SourceID, _ ingest.Unit) {
 	defer k.mu.Unlock()
 	k.units = append(k.units, id)
 }
+
+func (k *tally) Lost(error) { k.losses.Add(1) }
 
 func (*tally) Picture(Picture) {}
 func (*tally) Wants(int) bool  { return true }

@@ -106,7 +106,10 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	defer end()
 	stream, err := call.Answer(life, r.Source.observers.unit)
 	if err == nil {
-		if err = r.follow(ctx, stream); ctx.Err() != nil && r.Recorder != nil {
+		for err = r.follow(ctx, stream); err == errOtherCodec && r.Recorder != nil; err = r.follow(ctx, stream) {
+			r.startAnew()
+		}
+		if ctx.Err() != nil && r.Recorder != nil {
 			r.drain(life, stream)
 		}
 	}
@@ -114,6 +117,15 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 		return errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
 	}
 	return inWords(err)
+}
+
+// startAnew forgets the stream so far, in place of hanging up on one that is recorded.
+func (r *Resting) startAnew() {
+	if r.demand.rest != nil {
+		r.rest()
+	}
+	r.demand.granted.Store(0)
+	r.replay = replay{}
 }
 
 func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {

@@ -71,6 +71,8 @@ type Archiver struct {
 	malformed  bool // the last picture was
 	dropping   bool
 	dropped    int
+	layerLost  error
+	layerAfter archive.Cause   // for the layer's next frame
 	connection int             // the newest
 	ended      <-chan struct{} // that one's
 	keys       map[int]string  // the IDs of the connections' stream keys
@@ -173,8 +175,17 @@ func (a *Archiver) Frame(f client.Frame) {
 		defer a.mu.Unlock()
 		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), NoDTS: true, Key: f.Keyframe, Arrived: time.Now()}
 		u.Held = u.Arrived.Sub(f.Captured)
-		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true, telemetry: f.Telemetry, connection: a.connection})
+		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true, after: a.layerAfter, telemetry: f.Telemetry, connection: a.connection})
+		a.layerAfter = ""
 	}
+}
+
+// Lost implements camera.LayerRecorder.
+func (a *Archiver) Lost(why error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.Log.Error("the recording lacks some of the source's pictures", "because", why)
+	a.layerLost, a.layerAfter = fmt.Errorf("the recording lacks some pictures, since %w", why), archive.Restart
 }
 
 // ErrNeedsH264 says why a source cannot be recorded.
@@ -338,7 +349,7 @@ func (a *Archiver) Close() error {
 	if a.disk.hidden.Load() > 0 {
 		hidden = errHidden
 	}
-	return errors.Join(hidden, lacks(a.dropped, errDisk), lacks(a.unkept, errUnkept), lacks(a.unencoded, ErrNeedsH264))
+	return errors.Join(hidden, a.layerLost, lacks(a.dropped, errDisk), lacks(a.unkept, errUnkept), lacks(a.unencoded, ErrNeedsH264))
 }
 
 var errDisk = errors.New("the disk was full or too slow; steadycast recording list says when")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -147,8 +148,15 @@ func (a *Archiver) vet(cutters *lanes) {
 // it still leaves those that began while the key was known to be good.
 func (a *Archiver) setAside(recorder string, revokedAt, goodAt time.Time) error {
 	all, _ := a.disk.lists()
+	// The first version takes up the Recorder that it finds, for any key. No piece of ours at a gateway follows a restart.
+	taken := math.MaxInt
 	for _, p := range all {
-		if p.Recorder != recorder || p.Start.Before(revokedAt) || p.Start.Before(goodAt) {
+		if p.Recorder == recorder && p.Cause == archive.Restart {
+			taken = min(taken, p.Number)
+		}
+	}
+	for _, p := range all {
+		if p.Recorder != recorder || p.Number >= taken || p.Start.Before(revokedAt) || p.Start.Before(goodAt) {
 			continue
 		}
 		// The mark keeps it out of the recording, should a backup bring it back.

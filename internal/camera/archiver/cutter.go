@@ -71,6 +71,8 @@ type cutter struct {
 	newest    time.Duration // the largest so far
 	overtaken time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
 	offset    time.Duration
+	began     time.Duration // when the connection's first keyframe came
+	reordered bool          // it may have B-frames
 
 	arrived time.Duration   // when the last was handed to us
 	ended   <-chan struct{} // its connection's
@@ -98,16 +100,21 @@ func (c *cutter) add(u unit) {
 	if d == nil {
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
 		c.continuity, c.overtaken = camera.Continuity{}, u.PTS
+		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 	}
 	garbled := !u.reencoded && c.continuity.Garbled(u.Unit)
+	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
 	if d != nil {
 		ahead := u.sentAhead(d.step)
-		if u.PTS = c.steady(u, d.step, ahead); ahead > 0 {
+		if u.PTS = c.steady(u, d, ahead); ahead > 0 {
 			u.arrived = max(u.arrived, u.PTS+c.offset)
 		}
 	}
-	if u.Lost && c.open != nil {
-		c.open.damage(c.newest - c.open.first + c.open.step)
+	if d := c.open; d != nil && (u.Lost || garbled && !d.damaged) {
+		// A silence that is a hole by itself is listed as one with no frames.
+		if from := c.firstMissing(); u.Lost || from < c.newest-d.first || !isHole(u.PTS-c.newest, d.step) {
+			d.damage(from)
+		}
 	}
 	if c.open != nil && c.open.endsBefore(u, header, key, u.PTS > c.newest) {
 		c.finish()
@@ -124,7 +131,7 @@ func (c *cutter) add(u unit) {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
 	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
-	d.quickest, d.slowest = min(d.quickest, u.arrived-u.PTS), max(d.slowest, u.arrived-u.PTS)
+	d.quickest, d.slowest = min(d.quickest, u.arrived-u.Behind-u.PTS), max(d.slowest, u.arrived-u.PTS)
 	// A connection's first frames may be old ones, and so may all those of a link with a queue. Yet no frame was taken after it came.
 	if d.settling = d.settling || c.closed == nil || c.offset-d.quickest > archive.MaxOverlap; d.settling {
 		c.offset = d.quickest
@@ -156,28 +163,6 @@ func (c *cutter) condemn(stamp time.Duration) {
 		d.damage(stamp + c.rebase - d.first)
 		c.continuity.Break()
 	}
-}
-
-// steady returns a unit's timestamp on a line that does not jump. After a jump, its arrival says how much time has passed.
-func (c *cutter) steady(u unit, step, ahead time.Duration) time.Duration {
-	const mostReordered, slack = 17, time.Second
-	stamp := u.PTS + c.rebase
-	back := stamp <= c.newest && u.Key || c.newest-stamp > pieceLength ||
-		stamp <= c.overtaken && c.newest-stamp > max(slack, mostReordered*step)
-	forward := stamp-c.newest > max(slack, mostReordered*step) && stamp-ahead+c.offset-u.arrived > slack
-	if back || forward {
-		stamp = max(c.newest+step, u.arrived-c.offset)
-		c.rebase = stamp - u.PTS
-	}
-	return stamp
-}
-
-// sentAhead returns how long before it is shown a unit is decoded, if that spans a pause. A sender that goes by those times sends it before the pause.
-func (u unit) sentAhead(step time.Duration) time.Duration {
-	if ahead := u.PTS - u.DTS; !u.NoDTS && ahead > max(archive.MaxOverlap, 8*step) && ahead < pieceLength {
-		return ahead
-	}
-	return 0
 }
 
 func (u unit) datedBy() string {

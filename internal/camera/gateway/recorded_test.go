@@ -60,3 +60,17 @@ func TestARecordedCallThatIsOnTimeIsHungUpOnWhenItIsReplaced(t *testing.T) {
 	r.fly(g, "104", key)
 	eventually(t, "the first is hung up on", first)
 }
+
+func TestARecordedPilotMayChangeItsCodec(t *testing.T) {
+	r := newRig(t)
+	g, _ := r.recordingGateway()
+	key, _ := keyFor("drone")
+	config := srt.DefaultConfig()
+	config.StreamId, config.PeerLatency = key, 40*time.Millisecond
+	conn := testkit.Must(srt.Dial("srt", g.Addrs.SRT, config))
+	defer conn.Close()
+	shown := r.watch("drone")
+	eventually(t, "the first has been sent", r.ffmpeg(film("96")+"-t 3 -f mpegts -", conn))
+	r.ffmpeg("-re -f lavfi -i testsrc2=r=30:s=104x96 -c:v mpeg2video -flush_packets 1 -muxdelay 0 -output_ts_offset 3 -f mpegts -", conn)
+	shown(104)
+}

@@ -35,10 +35,14 @@ type Unit struct {
 	Unmarked bool
 	// Held is how long it had then waited at our end of the link, which is SRT's latency.
 	Held time.Duration
+	// Behind is how late it is known to have been, where its own connection does not show that. It is for a reader to set.
+	Behind time.Duration
 	// Ended is closed once its connection has.
 	Ended <-chan struct{}
 	// Captured is when the source's reports say that it was taken. It is zero unless that clock is Synchronised.
 	Captured time.Time
+	// Reported is the same by a clock that may be wrong.
+	Reported time.Time
 	// Telemetry is the Config's. What goes with this picture may come a moment after it.
 	Telemetry *telemetry.Log
 }
@@ -161,8 +165,11 @@ func (s *Stream) emit(u Unit) {
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
 	s.lastAt.Store(new(u.Arrived))
-	if heard := s.Link.Heard(); s.config.Synchronised && !heard.Report.Arrived.IsZero() && !heard.Report.FromTheFuture() {
-		u.Captured = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
+	if heard := s.Link.Heard(); !heard.Report.Arrived.IsZero() {
+		u.Reported = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
+		if s.config.Synchronised && !heard.Report.FromTheFuture() {
+			u.Captured = u.Reported
+		}
 	}
 	if s.config.Observe != nil {
 		s.config.Observe(u)

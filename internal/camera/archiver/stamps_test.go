@@ -1,0 +1,136 @@
+package archiver
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
+)
+
+func TestASmallStepInTheTimestampsMisdatesNoFrame(t *testing.T) {
+	t.Parallel()
+	for _, tc := range []struct {
+		by       time.Duration
+		keysOnly bool // which is a picture a second
+	}{{800 * ms, false}, {300 * ms, false}, {-500 * ms, false}, {-150 * ms, false}, {10 * second, true}, {-3 * second, true}} {
+		r := newRig(t)
+		var pictures []string
+		var want []time.Duration
+		r.send(plain().units[:500], func(i int, u *unit) bool {
+			if i > 310 {
+				u.PTS += tc.by
+			}
+			sent := u.Key || !tc.keysOnly
+			if sent {
+				pictures, want = append(pictures, plain().pictures[i]), append(want, u.arrived)
+			}
+			return sent
+		})
+		r.stop()
+		if got := r.wantClip(between(0, 20*second), pictures); !slices.Equal(got, want) {
+			t.Errorf("%+v: it lists %s, and the times are %v", tc, told(t, r.store(), 0, 20*second), got)
+		}
+	}
+}
+
+func TestEachLostFrameLiesInAHoleWhateverItsOrder(t *testing.T) {
+	t.Parallel()
+	v := encode(ingest.H264, "96x64", 3, "-c:v libx264 -g 25 -x264-params b-adapt=0:scenecut=0 -f mpegts")
+	for lost := 30; lost < 38; lost++ {
+		r := newRig(t)
+		r.send(v.units, func(i int, u *unit) bool { u.Lost = i == lost+1; return i != lost })
+		r.stop()
+		l := testkit.Must(archive.List(t.Context(), r.store(), name, time.Time{}, time.Time{}, dusk))
+		at := l.From.Add(v.units[lost].PTS - v.units[0].PTS)
+		if len(l.Holes) != 1 || l.Holes[0].From.After(at) || l.Holes[0].From.Before(at.Add(-3*frame)) {
+			t.Errorf("the frame of %v is lost, and it lists %v", at, l.Holes)
+		}
+	}
+}
+
+func TestAConnectionThatIsKnownToBeBehindIsDatedSo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.pass(3 * second)
+	r.send(plain().units, func(i int, u *unit) bool {
+		if i > 100 && i < 250 { // from its first report
+			u.Behind = 3 * second
+		}
+		return true
+	})
+	r.stop()
+	if span := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk.Add(time.Minute), dusk)).Spans; len(span) != 1 || !span[0].From.Equal(dusk) || span[0].LateMS != 3000 {
+		t.Errorf("it lists %+v", span)
+	}
+}
+
+func TestPicturesThatADeadDecoderHadReadFailTheRun(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a, _ := startAtDusk(t)
+		if a.Lost(errAway); a.Close() == nil {
+			t.Error("it ends well")
+		}
+	})
+}
+
+func TestWhatTheFirstVersionRecordedUnderAKeysNameIsNotSetAside(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		a.Close()
+		fleet := testkit.Must(StartFleet(r.Config))
+		u := v.units[0]
+		u.Arrived = time.Now()
+		testkit.Must(fleet.ConnectByKey(name, "retired", nil)).Unit(camera.SourceID{Connection: 1}, u)
+		r.check(fleet.Close())
+		r.start(r.Dir)
+		r.last, _ = r.disk.newest("") // as that version does
+		r.pass(10 * second)
+		r.flight()
+		fleet = testkit.Must(StartFleet(r.Config))
+		fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "retired", At: dusk.Unix() + 5}), true)
+		time.Sleep(3 * second)
+		r.check(fleet.Close())
+		r.wantClip(between(10*second, 40*second), v.pictures)
+	})
+}
+
+func TestAPictureThatLacksItsEndIsListedThoughNobodyWatches(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it lists h264 0-2\s+want`) {
+		return
+	}
+	r := newRig(t)
+	r.send(plain().units[:50], func(i int, u *unit) bool {
+		if i == 30 {
+			u.Data = u.Data[:len(u.Data)/2]
+		}
+		return true
+	})
+	r.stop()
+	r.wantListed(2*second, "h264 0-2, loss 1.2-2")
+}
+
+func TestASmallStepAmongBFramesMisdatesNoFrame(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `by [0-8]\d\dms`) {
+		return
+	}
+	v, r := encode(ingest.H264, "96x64", 5, "-c:v libx264 -g 25 -x264-params b-adapt=0:scenecut=0 -f mpegts"), newRig(t)
+	r.send(v.units, func(i int, u *unit) bool {
+		if i >= 75 {
+			u.PTS += 600 * ms
+		}
+		return true
+	})
+	r.stop()
+	if first := r.wantClip(between(-2*second, 6*second), v.pictures)[0]; first < -4*frame {
+		t.Errorf("the first frame is early by %v", -first)
+	}
+}

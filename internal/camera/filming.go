@@ -1,0 +1,48 @@
+package camera
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/backlog"
+)
+
+// filming follows when one connection's units would have come but for a backlog.
+type filming struct {
+	clock       backlog.Clock
+	began, last time.Time     // when its first unit came, and its last
+	baseline    time.Duration // when it was last on time. The clock puts some of a long backlog down to drift
+	late        time.Duration // the last unit
+	// When that was filmed, and its times by the source's two clocks.
+	filmed, reported time.Time
+	stamp            time.Duration
+	owed             time.Duration // the backlog that it began with, as far as is known
+}
+
+// of takes the next unit.
+func (f *filming) of(u ingest.Unit) time.Time {
+	if f.last = u.Arrived; f.began.IsZero() {
+		f.began = u.Arrived
+	}
+	late := f.clock.Observe(u.Arrived.Sub(f.began), u.DTS)
+	if late <= backlog.Noise {
+		f.baseline = f.clock.Baseline()
+	}
+	f.late = late + max(0, f.clock.Baseline()-f.baseline)
+	f.filmed, f.stamp, f.reported = u.Arrived.Add(-u.Held-f.late), u.DTS, u.Reported
+	return f.filmed
+}
+
+// inherit compares the last unit with that of a late connection to the same source. The
+// backlog may be upstream of both, which shows if their reports or their timestamps are of one clock.
+func (f *filming) inherit(old filming) {
+	const slack = time.Second
+	since := f.stamp - old.stamp
+	if !f.reported.IsZero() && !old.reported.IsZero() {
+		since = f.reported.Sub(old.reported)
+	}
+	if owed := f.filmed.Sub(old.filmed.Add(since)); f.owed == 0 && old.late > backlog.Noise && owed > old.late/2 && owed < old.late+slack {
+		f.clock.Owe(owed)
+		f.owed, f.late, f.baseline, f.filmed = owed, f.late+owed, f.baseline-owed, f.filmed.Add(-owed)
+	}
+}
