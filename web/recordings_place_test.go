@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/browser"
 )
@@ -116,7 +117,8 @@ func TestFirefoxShowsEachRecordedFrameUnderItsOwnTime(t *testing.T) {
 	firefox, err := browser.Launch(t.Context(), browser.Options{Brand: "firefox"})
 	must(t, err)
 	defer firefox.Close()
-	must(t, firefox.Go(f.link(startRelay(t), 15)))
+	r := startRelay(t)
+	must(t, firefox.Go(f.link(r, 15)))
 	var seen heldFrame
 	next := func() int {
 		t.Helper()
@@ -141,4 +143,25 @@ func TestFirefoxShowsEachRecordedFrameUnderItsOwnTime(t *testing.T) {
 			between++
 		}
 	}
+
+	must(t, firefox.Load(t.Context(), "about:blank"))
+	must(t, firefox.Go(f.link(r, 298)))
+	click := func(key string, times int) {
+		must(t, firefox.Run(fmt.Sprintf(`for (let n = 0; n < %d; n++) document.querySelector('[data-key=%s]').click()`, times, key)))
+	}
+	for next() != 298 { // each fails if the picture stops short
+	}
+	click("i", 1)
+	for click("arrowright", 10); next() != 458; {
+	}
+	for click("arrowleft", 9); next() != 299; {
+	}
+	for click("arrowright", 1); next() != 450; {
+	}
+	click("o", 1)
+	click("d", 1)
+	testkit.Poll{Every: 20 * time.Millisecond, Patience: patience}.Until(t, "the receipt has the hole", func() bool {
+		receipt, _ := firefox.Eval(t.Context(), `document.querySelector('#receipts').textContent`)
+		return strings.Contains(fmt.Sprint(receipt), "It has 1 hole.")
+	})
 }

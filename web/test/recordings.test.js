@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
-import { lacking, nearestFrame, rivalTakes } from '../static/recordings/periods.js';
+import { lacking, nearestFrame, rivalTakes, takesToSave } from '../static/recordings/periods.js';
 
 const recorded = (from, to, take = 'a') => ({ kind: 'recorded', from, to, take });
 const hole = (from, to, cause = 'stall') => ({ kind: 'hole', from, to, cause });
@@ -36,4 +36,11 @@ test('takes are offered where they claim one time, and not where one follows ano
   assert.deepEqual(rivalTakes(periods, { from: 500, to: 3500 }), ['a', 'b']);
   assert.deepEqual(rivalTakes(periods, { from: 1000, to: 1000 }), ['a', 'b']);
   assert.deepEqual(rivalTakes(periods, { from: 2500, to: 3500 }), []);
+});
+
+test('each take is saved where the marks span rivals and none was chosen', () => {
+  const periods = [['a', 0, 100], ['b', 200, 400], ['c', 300, 500]].map(([take, from, to]) => ({ kind: 'recorded', take, from, to }));
+  assert.deepEqual(takesToSave(periods, { from: 50, to: 450 }), ['a', 'b', 'c']);
+  assert.deepEqual(takesToSave(periods, { from: 50, to: 450 }, 'b'), ['b']);
+  assert.deepEqual(takesToSave(periods, { from: 50, to: 250 }), [undefined]);
 });

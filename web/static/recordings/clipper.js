@@ -2,7 +2,7 @@
 
 import { el } from '../page.js';
 import { saveFile } from '../player/still.js';
-import { lacking } from './periods.js';
+import { lacking, takesToSave } from './periods.js';
 import { clip, list } from './store.js';
 import { sentence, titleOf, utc, write } from './words.js';
 
@@ -59,12 +59,14 @@ export class Clipper {
     try {
       const periods = await list(this.#camera, marks.from, marks.to + 1); // first, so that it has nothing which the files lack
       const files = [];
-      for (const { to } = marks; from <= to;) {
-        const part = await clip({ camera: this.#camera, from, to, take }, { signal, onProgress, patience: patienceFor(to - from) });
-        saveFile(part.file);
-        receipts.append(...receipt(part));
-        files.push({ from: part.start, to: part.end });
-        from = part.next;
+      for (const each of takesToSave(periods, marks, take)) {
+        for ({ from } = marks; from <= marks.to;) {
+          const part = await clip({ camera: this.#camera, from, to: marks.to, take: each }, { signal, onProgress, patience: patienceFor(marks.to - from) });
+          saveFile(part.file);
+          receipts.append(...receipt(part));
+          files.push({ from: part.start, to: part.end });
+          from = part.next;
+        }
       }
       receipts.prepend(...account(lacking(periods, marks, files, take)));
     } catch (error) {

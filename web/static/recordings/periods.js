@@ -42,6 +42,17 @@ export function rivalTakes(periods, { from, to }) {
 }
 
 /**
+ * Returns the take that was chosen. If none was, since the rivals lie beyond the bar, it returns each, or else no name.
+ * @param {Period[]} periods
+ * @param {Interval} marks
+ * @param {string} [take]
+ */
+export function takesToSave(periods, marks, take) {
+  if (take || !rivalTakes(periods, marks).length) return [take];
+  return [...new Set(spansOf(periods).filter(({ from, to }) => to > marks.from && from <= marks.to).map((span) => span.take))];
+}
+
+/**
  * Returns each time between two marks, both included, of which some files have no sound video.
  * @param {Period[]} periods
  * @param {Interval} marks
