@@ -6,8 +6,8 @@
 
 **Cause.** Both units had `StateDirectory=steadycast`, with different users.
 
-**Fix.** The camera's is `steadycast-camera`.
+**Fix.** The camera's is `steadycast-camera`. An independent test of upgrades then found that the old place had become read-only, so the unit still allows it.
 
 **Tests.** `TestNoTwoUnitsShareAStateDirectory`.
 
-**Cost.** Whoever takes the new unit must move the recordings, and change `--record`.
+**Cost.** On a machine with both units, the recordings must be moved, and `--record` changed.

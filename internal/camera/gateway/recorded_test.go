@@ -71,6 +71,6 @@ func TestARecordedPilotMayChangeItsCodec(t *testing.T) {
 	defer conn.Close()
 	shown := r.watch("drone")
 	eventually(t, "the first has been sent", r.ffmpeg(film("96")+"-t 3 -f mpegts -", conn))
-	r.ffmpeg("-re -f lavfi -i testsrc2=r=30:s=104x96 -c:v mpeg2video -flush_packets 1 -muxdelay 0 -output_ts_offset 3 -f mpegts -", conn)
+	r.ffmpeg("-re -f lavfi -i testsrc2=r=30:s=104x96 -c:v mpeg2video -flush_packets 1 -muxdelay 0 -output_ts_offset 3600 -f mpegts -", conn)
 	shown(104)
 }
