@@ -114,7 +114,7 @@ func (c *Camera) count(f func(*Stats)) {
 }
 
 // Run gives write each frame until ctx ends, from one goroutine for each layer.
-// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded or ErrHung.
+// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded, ErrHung or ErrNewHeader.
 func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -146,7 +146,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))
 			stop()
 		}
-		if err == ErrHung {
+		if err == ErrHung || err == ErrNewHeader && c.Source.standardInput() {
 			failure = err
 			stop()
 		}

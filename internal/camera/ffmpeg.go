@@ -62,7 +62,7 @@ func (c *child) close(err error) error {
 	switch words := c.lastWords.String(); {
 	case context.Cause(c.life) == errSilent, context.Cause(c.life) == errOtherCodec, context.Cause(c.life) == errUnreadable, context.Cause(c.life) == ErrHung:
 		return context.Cause(c.life)
-	case errors.Is(err, errLate), errors.Is(err, errGrowing), errors.Is(err, errRecount), errors.Is(err, errUnmended):
+	case errors.Is(err, errLate), errors.Is(err, errGrowing), errors.Is(err, errRecount), errors.Is(err, errUnmended), errors.Is(err, ErrNewHeader):
 		return err
 	case words != "":
 		return errors.New("ffmpeg: " + words)

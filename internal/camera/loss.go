@@ -39,6 +39,9 @@ const (
 
 var errUnmended = errors.New("its pictures need a keyframe, and it sent none")
 
+// ErrNewHeader says that a pipe's keyframes do not fit its header. FLV may send another, which ffmpeg keeps to itself.
+var ErrNewHeader = errors.New("no keyframe fits the stream's header, as when its encoder's settings have changed; start its source again, or have it repeat them at each keyframe")
+
 // flagsOf reads a line of the framecrc muxer, which names a packet's flags unless it is just a keyframe.
 func flagsOf(line string) (key, corrupt bool) {
 	flags := 1
@@ -118,6 +121,12 @@ func (d *dater) reviewLoss(p picture) error {
 			remedy += "; a longer SRT latency, or RTMP or RTSP"
 		}
 		d.Log.Warn("the source's pictures are not known to be whole, so none is sent until its next keyframe", "because", why, "try", remedy)
+	}
+	if d.source.spared() { // another decoder would lack its header, so only the writer can start again
+		if why == partMissing && keyframeAt.Sub(d.wholeAt) > connectPatience && d.Recorder == nil {
+			return ErrNewHeader
+		}
+		return nil
 	}
 	if why == partMissing && d.source.copies && d.source.headed.Load() && d.Source.remote() {
 		keyframeAt = time.Time{} // FLV may have replaced its header, which ffmpeg gives us only as it connects

@@ -138,6 +138,18 @@ func TestTheLogSaysWhyPicturesAreWithheldAndNamesTheSetting(t *testing.T) {
 	}
 }
 
+func TestAPipeWithAHeaderIsGivenUpOnlyIfItsKeyframesMendNothing(t *testing.T) {
+	for keyframeAfter, want := range map[time.Duration]error{0: nil, time.Second: nil, connectPatience + time.Second: ErrNewHeader} {
+		d := quietDater(Source{Name: "/dev/stdin"})
+		d.wholeAt = time.Now()
+		d.source = &decoder{source: d.Source, copies: true, doubt: partMissing, keyframeAt: d.wholeAt.Add(keyframeAfter)}
+		d.source.headed.Store(true)
+		if err := d.reviewLoss(picture{damaged: true, arrived: d.wholeAt.Add(2 * connectPatience)}); err != want {
+			t.Errorf("with its last keyframe %v after the last whole picture: %v", keyframeAfter, err)
+		}
+	}
+}
+
 // ffmpeg's decoder of H.265 does not check that a slice ends where its bytes do.
 func TestAPictureOfH265ThatLostAPartBeforeItsContainerIsDamaged(t *testing.T) {
 	file := encodeTo(t, "flight.hevc", eagerEncoders["H.265"])
