@@ -428,8 +428,10 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [410 for a frame of the live run](a-live-frame-was-called-gone.md)
 - [A Ping at a takeover let time go back](a-ping-at-a-takeover.md)
 - [A `udp://` camera showed another camera's pictures](udp-took-every-address.md)
+- [A backup lost the last piece before a crash](a-backup-lost-the-last-piece.md)
 - [A backup spoilt clips](a-backup-spoilt-clips.md)
 - [A camera's last event stayed false](a-last-event-that-stayed-false.md)
+- [A camera's skipped numbers were free](bug-skipped-numbers-were-free.md)
 - [A changeover passed for a source with no video of its own](a-changeover-passed-for-a-source-with-no-video.md)
 - [A checksum was not written, and nobody was told](a-checksum-that-was-not-written.md)
 - [A clip began, or went on, where no decoder could](a-clip-began-where-no-decoder-could.md)
@@ -440,9 +442,12 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A cluster that was split in two raised no alert](a-split-raised-no-alert.md)
 - [A complete list lacked a camera that was failing over](a-list-lacked-a-moving-camera.md)
 - [A confirmed revocation had revoked nothing](bug-the-wrong-thing-was-revoked.md)
+- [A connection's first frames got telemetry from their future](a-connections-first-frames-got-later-telemetry.md)
+- [A crowd with room only for the base layer is frozen by its ramps: still open](a-thin-crowds-ramps.md)
 - [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
 - [A date in milliseconds ended every relay](bug-a-date-in-milliseconds.md)
 - [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
+- [A delayed picture lost a stalled pilot's backlog](a-backlog-was-dropped.md)
 - [A disk from a relay's time alone was trusted](bug-a-lone-disk-in-a-cluster.md)
 - [A disk that returned was not written](a-disk-that-returned-was-not-written.md)
 - [A download outlived its token](bug-a-download-outlived-its-token.md)
@@ -450,6 +455,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
 - [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
 - [A frame with a large SEI vanished](a-large-sei-lost-its-frame.md)
+- [A gateway did not find a restored camera](a-gateway-did-not-find-a-restored-camera.md)
+- [A gateway did not start while its disk was stalled](a-gateway-waited-for-its-disk.md)
 - [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
 - [A gateway read its TLS files by a rule of its own](bug-a-gateways-tls-files.md)
 - [A gateway's newest still was 44 s old](a-newest-still-that-was-old.md)
@@ -459,6 +466,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A key that was pasted twice was logged whole](bug-a-key-pasted-twice.md)
 - [A keyframe was given parameter sets whose successors were lost](parameter-sets-that-were-lost.md)
 - [A kill on a full or slow disk cost many seconds](a-kill-on-a-full-or-slow-disk.md)
+- [A late main took the name from its spare at each move, and for a delayed viewer](a-late-main-took-the-name-at-each-move.md)
+- [A list of nothing did not say so](a-list-of-nothing.md)
 - [A list that named a pipe was played as a recording](a-list-that-named-a-pipe.md)
 - [A long list never crossed a thin link](bug-a-long-list-on-a-thin-link.md)
 - [A lossy WebSocket froze when a token that had been renewed expired](a-renewal-froze-a-websocket.md)
@@ -466,13 +475,18 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
 - [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
 - [A piece that followed a stall did not play by itself](a-piece-after-a-stall-did-not-play.md)
+- [A pilot's new call dropped what the old one had delivered](a-pilots-new-call-dropped-the-old.md)
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
+- [A publisher on a busy host shed its top layer, on a link with room](a-busy-host-shed-a-resting-layer.md)
 - [A publisher's Still ran after Close](still-ran-after-close.md)
 - [A quarter of a WHIP encoder's picture was delivered as whole](a-marker-after-every-slice.md)
+- [A queue that stood before a pipe's decoder was not counted](a-queue-before-a-pipes-decoder.md)
 - [A queue that stood in the decoder from the first was not counted](a-queue-in-the-decoder.md)
 - [A rank's seal never expired](bug-a-seal-never-expired.md)
+- [A real outage cost what the camera had queued](an-outage-cost-what-was-queued.md)
+- [A relay that had its CPU back refused every viewer for 25 s](an-idle-relay-refused-viewers.md)
 - [A relay that had not found its cluster spoke for it](a-cluster-of-one.md)
 - [A relay that was short of CPU went dark for all, and shed nobody](a-starved-relay-shed-nobody.md)
 - [A relay whose disk hung never ended](a-stop-that-waited-for-its-disk.md)
@@ -486,32 +500,41 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A revoked key wrote into its camera's recording](bug-a-revoked-key-was-recorded.md)
 - [A revoked key's video stayed, or came back](bug-revoked-video-stayed.md)
 - [A revoked name and rank kept a camera](bug-a-revoked-name-kept-its-camera.md)
+- [A rollback hid pieces](a-rollback-hid-pieces.md)
 - [A slow WHIP encoder stayed dark](a-slow-whip-encoder-was-dark.md)
 - [A slow camera was LIVE past the deadline](a-slow-camera-was-live-past-the-deadline.md)
 - [A slow camera was all holes](a-slow-camera-was-all-holes.md)
 - [A slow viewer in an office changed layer every 10 to 20 s](a-slow-viewer-in-an-office.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
+- [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
 - [A store that stalled or stumbled stopped everything](a-store-that-stalls-or-stumbles.md)
 - [A store was called at another host than its URL had](a-store-was-called-at-another-host.md)
+- [A stranger's connections kept pilots out](bug-a-stranger-kept-pilots-out.md)
+- [A thin member's pulls from several relays flapped](a-thin-members-pulls-flapped.md)
 - [A viewing had time that was not watched](time-that-was-not-watched.md)
 - [A waiting encoder's parameter sets were dropped with its pictures](parameter-sets-that-were-dropped.md)
 - [A wrong clock expired new video](a-wrong-clock-expired-new-video.md)
 - [AV1's keyframes were judged by their sequence header](av1-keyframes-were-judged-by-their-header.md)
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
 - [An edge forgot what was revoked there](bug-an-edge-forgot-its-own-revocation.md)
+- [An edge misjudged the cluster's publisher of the same name](an-edge-misjudged-its-namesake.md)
+- [An edge never left a far or thin relay](an-edge-took-the-long-way.md)
 - [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
 - [An edge showed its own camera in place of a higher rank](an-edge-hid-a-higher-rank.md)
 - [An edge's complete list was 11 s old](an-edges-list-was-old.md)
 - [An old disk, or an empty key file, made all forget an edge](a-silent-edge-was-forgotten.md)
 - [An old or empty disk undid a revocation](bug-an-old-disk-undid-a-revocation.md)
 - [An upload passed over pieces](upload-passed-over-pieces.md)
+- [Bare H.264 in a pipe was dark for good after a silence](bare-h264-was-dark-after-a-silence.md)
 - [Cameras that ffmpeg plays were dark](cameras-that-ffmpeg-plays.md)
+- [Cameras that nobody watched filled an edge's link](unwatched-cameras-filled-an-edge.md)
 - [Choosing a delayed picture erased the last 30 s](a-delay-erased-the-past.md)
 - [Claims matched in any case](bug-claims-in-any-case.md)
 - [Containing a camera's panic could end the relay](bug-containment-that-could-kill.md)
 - [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
 - [Folded or anchored YAML was misread](bug-yaml-was-misread.md)
+- [Four goroutines had no containment](bug-goroutines-with-no-containment.md)
 - [Four healthy sources stayed dark](healthy-sources-that-stayed-dark.md)
 - [Frames had the wrong layer's number around a change](frames-with-a-wrong-layer.md)
 - [Frames were dated after they came](frames-were-dated-after-they-came.md)
@@ -521,6 +544,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [KLV was lost beside sound, or if it was split](klv-beside-sound-or-split.md)
 - [Late frames of a pipe were not recorded](late-frames-of-a-pipe.md)
 - [Late video got another moment's KLV](late-video-got-another-moments-klv.md)
+- [Leads of access that were tried and left](leads-of-access-that-were-left.md)
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
 - [On a full gateway, a pilot who called again lost the picture](a-redial-lost-its-cores.md)
@@ -535,6 +559,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Overload hid the cause that no faster core would mend](overload-hid-the-true-cause.md)
 - [Pages listed a relay twice](pages-listed-a-relay-twice.md)
 - [Passing through stopped and started at each intra picture](pass-through-flapped.md)
+- [Pieces stayed hidden beneath a mount point](pieces-stayed-beneath-a-mount-point.md)
 - [RTMP ended at a high chunk stream, or after 4 h 40 min](bug-rtmp-chunks.md)
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recordings-in-firefox.md)
 - [Recovery cut off sound video](recovery-cut-off-sound-video.md)
