@@ -195,7 +195,10 @@ func heldOnSeed(t *testing.T, seed uint64, result *check.Result, promise check.P
 			t.Fatalf("seed %d has a wrong picture, which the known bug does not excuse: %v", seed, tally.Examples)
 		}
 	}
-	if tally := result.Promises[promise.String()]; tally.Violations+tally.Stricter > 0 {
+	if tally := result.Promises[promise.String()]; tally.Broke() {
+		if times, most := tally.Violations+tally.Stricter, worstKnown[result.Scenario]; times > most {
+			t.Fatalf("seed %d of %s breaks %v %d times, where worstKnown allows %d: %v", seed, result.Scenario, promise, times, most, tally.Examples)
+		}
 		t.Fatalf("%v broke on seed %d: %v", promise, seed, tally.Examples)
 	}
 }
