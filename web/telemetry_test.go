@@ -92,6 +92,7 @@ func TestTelemetryIsThatOfTheFrameBesideIt(t *testing.T) {
 	b := openAfter(t, seeRecording, first.page("/")+"&camera=mast&max-layer=0")
 	must(t, b.Do(chromedp.EmulateViewport(390, 800, chromedp.EmulateMobile, chromedp.EmulateTouch)))
 	b.await(`movingHeight() && players()[0].state.standby && /latitude\s+60.176823\s/.test($('#telemetry').innerText)`)
+	b.run(`players()[0].zoom()`) // which waits for the controls: they come from the page's relay, just after the first picture
 	if eval[string](b, `players()[0].state.relay`) == second.url {
 		first, second = second, first
 	}
