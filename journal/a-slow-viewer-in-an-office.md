@@ -8,6 +8,8 @@ Found by two independent studies in the simulator, which bisected it to c18df565
 
 **The fix.** That rule is gone. To remember each member's own limit did worse in those studies.
 
-**The test.** `TestASlowViewerInAnOfficeKeepsToItsOwnLayer`.
+On two seeds of 60 it still flapped, since it had never left the crowd. A member that has lost two climbs in a row, each within 3 s, now pads for the layer that it would be given, and so meets its own limit.
+
+**The tests.** `TestASlowViewerInAnOfficeKeepsToItsOwnLayer` and `TestAMemberThatKeepsLosingALayerMeetsItsOwnLimit`.
 
 **The cost.** The reports of 197 pinned scenarios are unchanged. It was not run on real processes. A member can still keep a layer that takes 86 to 88% of its own link.

@@ -38,6 +38,15 @@ func TestASlowViewerInAnOfficeKeepsToItsOwnLayer(t *testing.T) {
 	onThreeSeeds(t, "thin-link-inside-a-crowd", 0.95, check.Steady, check.RightLayer)
 }
 
+// On these seeds the slow viewer stays in the crowd, with which it agrees for as long as it pads only for the base layer.
+func TestAMemberThatKeepsLosingALayerMeetsItsOwnLimit(t *testing.T) {
+	wholeScenarios(t)
+	for _, seed := range []uint64{880003, 880048} {
+		s := load("testdata/crowds-and-edges/slow-member.yaml", scenario.Options{Seed: &seed})
+		heldOnSeed(t, seed, testkit.Must(sweep.Judge(t.Context(), s, nil)), check.Steady)
+	}
+}
+
 func TestOneThinCameraTakesNoLayerFromAnEdge(t *testing.T) {
 	wholeScenarios(t)
 	onThreeSeeds(t, "one-thin-camera-caps-an-edge", 0.95, check.RightLayer)

@@ -226,8 +226,9 @@ func (m *Member) planned(share units.Bitrate) media.Layer {
 }
 
 // padsFor returns the layer that a ramp is to find room for. If GCC has just taken one away, the fair share may be out of date.
+// But one that keeps losing it must pad that far, or it would never meet a limit of its own, and be given the layer again.
 func (m *Member) padsFor(share units.Bitrate) media.Layer {
-	if m.demoted {
+	if m.demoted && m.changes.relapses < mostRelapses {
 		return m.layer
 	}
 	return max(m.layer, m.planned(share))

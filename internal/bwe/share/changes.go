@@ -11,14 +11,17 @@ const (
 	changeWindow, tooManyChanges = 5 * time.Minute, 3
 	// No link counts as steady sooner than so long after a join or a change. A layer that is lost before then has failed.
 	proving = 30 * time.Second
+	// A member that has lost so many climbs in a row, each at once, may have a narrower link of its own.
+	relapseWithin, mostRelapses = 3 * time.Second, 2
 )
 
 // changes is what a viewer remembers of its changes of layer. It does not go to the next relay, which owes it its layer at once.
 type changes struct {
-	at      [tooManyChanges]units.Instant // the newest first
-	began   units.Instant
-	climbed units.Instant
-	failed  units.Instant // when a climb of its own last did
+	at       [tooManyChanges]units.Instant // the newest first
+	began    units.Instant
+	climbed  units.Instant
+	failed   units.Instant // when a climb of its own last did
+	relapses int           // climbs in a row that were lost within relapseWithin
 }
 
 // many reports whether too many are within the window, and after some time.
@@ -48,6 +51,9 @@ func (m *Member) countChange(now units.Instant, in *Input) {
 	default:
 		if brief := c.climbed != 0 && now.Sub(c.climbed) < proving; brief && !m.allotted() || c.restless(now) {
 			c.failed = now
+		}
+		if c.relapses++; now.Sub(c.climbed) >= relapseWithin {
+			c.relapses = 0
 		}
 		m.restraint.fell(now)
 	}
