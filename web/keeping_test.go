@@ -68,3 +68,13 @@ func TestAChangeOfDelayKeepsThePastOfAPictureThatHasStopped(t *testing.T) {
 		t.Errorf("%d frames are kept", kept)
 	}
 }
+
+func TestALinkThatIsOpenedIsNotWrittenOverBeforeThePageReloads(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	r.publish("yard")
+	b := openAfter(t, "", r.page("/")+"&camera=mast")
+	b.await(`players()[0]?.camera === 'mast' && document.querySelector('[data-key=yard]')`)
+	b.run(`(location.hash = '#camera=yard', document.getElementById('even').click())`)
+	b.await(`players()[0]?.camera === 'yard'`)
+}

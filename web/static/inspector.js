@@ -1,7 +1,7 @@
 // The inspector's page: a list of cameras, and a wall of their pictures.
 
 import { pressesButton } from './player.js';
-import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token } from './page.js';
+import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token, writeHash } from './page.js';
 import { showTelemetry } from './player/telemetry.js';
 import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
@@ -75,7 +75,7 @@ function render() {
   const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['layout', even && 'grid'], ['max-layer', maxLayer], ...[...delayed].map((name) => ['delayed', name]), ['delay', delayed.size && delay]];
   const address = new URLSearchParams(choices.filter(([, value]) => value));
   byId('recordings').href = `${knownRelays()[0]}/recordings#${new URLSearchParams({ camera: focused ?? '', token })}`;
-  history.replaceState(history.state, '', `${location.pathname}#${address}`);
+  writeHash(`#${address}`);
 }
 
 function listItem(name, remark) {

@@ -55,6 +55,15 @@ export const token = tokenIn(takeToken().replace(/[\s\p{Cf}\p{Quotation_Mark}]/g
 // A browser loads nothing for a link that differs only after the #, such as one with a new token.
 addEventListener('hashchange', () => location.reload());
 
+let ownHash = location.hash;
+
+/** Puts a hash in the address, unless a link has been opened there. That is known at once, and `hashchange` comes later. */
+export function writeHash(hash) {
+  if (location.hash !== ownHash) return;
+  history.replaceState(history.state, '', location.pathname + hash);
+  ownHash = location.hash;
+}
+
 /** The relays to ask, starting with the one that served the page. Any can answer for all. */
 const relays = [new URL('.', location).href.replace(/\/$/, '')];
 

@@ -1,7 +1,7 @@
 // @ts-check
 // The page's address, which brings back the same frame, take and marks.
 
-import { settings } from '../page.js';
+import { settings, writeHash } from '../page.js';
 
 /** @typedef {{camera: string, time?: number, take?: string, from?: number, to?: number, token?: string}} Place */
 
@@ -32,7 +32,7 @@ export function bookmark(place, { atOnce = false } = {}) {
     if (value) settings.set(name, text(value));
     else settings.delete(name);
   }
-  history.replaceState(history.state, '', location.pathname + address(place));
+  writeHash(address(place));
   resting = true;
   setTimeout(() => {
     resting = false;

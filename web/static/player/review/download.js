@@ -3,6 +3,7 @@
 
 import { sha256 } from '../digest.js';
 import { fetchWithToken } from '../http.js';
+import { knock } from '../knock.js';
 
 /**
  * @typedef {object} Line How the player is connected at this moment.
@@ -36,6 +37,8 @@ import { fetchWithToken } from '../http.js';
 const PATIENCE = 35_000;
 const RETRY_AFTER = 500;
 const LOOK_EVERY = 100;
+// With no session to fail over, a relay that has sent nothing for so long is left unless it answers a knock in as long.
+const KNOCK_AFTER = 2000;
 
 class Refusal extends Error {}
 
@@ -84,7 +87,7 @@ export class Download {
   async #ask(relay, session, token) {
     const { camera, frame: { run, timestamp, height }, line, best, signal, onProgress } = this.#order;
     const beside = session ? `&session=${session.split('/session/')[1]}` : '';
-    const asking = new AbortController();
+    const [asking, alone] = [new AbortController(), line().relays?.length === 1];
     const watch = setInterval(() => { // a relay that is paused or cut off closes no connection
       try {
         if (signal?.aborted || this.#stalled() || line().session !== session) asking.abort();
@@ -92,6 +95,11 @@ export class Download {
         asking.abort();
       }
     }, LOOK_EVERY);
+    const knocking = setInterval(async () => {
+      const moved = this.#movedAt;
+      if (session || alone || performance.now() - moved < KNOCK_AFTER) return;
+      if (!await knock(relay, AbortSignal.timeout(KNOCK_AFTER)) && moved === this.#movedAt) asking.abort();
+    }, KNOCK_AFTER);
     try {
       const url = `${relay}/api/still/${camera}?run=${run}&timestamp=${timestamp}${beside}${best ? '&quality=best' : ''}`;
       const headers = this.#loaded ? { Range: `bytes=${this.#loaded}-`, 'If-Range': `"${this.#description?.sha256}"` } : {};
@@ -109,6 +117,7 @@ export class Download {
       return await this.#checked(description);
     } finally {
       clearInterval(watch);
+      clearInterval(knocking);
       asking.abort();
     }
   }

@@ -1,0 +1,31 @@
+// Fetching a sharp still once its player has turned to another camera.
+
+import assert from 'node:assert/strict';
+import { createHash } from 'node:crypto';
+import test from 'node:test';
+
+import { Download } from '../static/player/review/download.js';
+
+const body = 'a picture';
+const description = { of: 'source', height: 720, size: body.length, sha256: createHash('sha256').update(body).digest('hex') };
+const after = (ms, signal, answer) => new Promise((resolve, reject) => {
+  const timer = setTimeout(() => resolve(answer), ms);
+  signal.addEventListener('abort', () => {
+    clearTimeout(timer);
+    reject(signal.reason);
+  });
+});
+
+test('a paused relay is left for the next, and one that waits for a slow camera is not', async (t) => {
+  const asked = [];
+  t.mock.method(globalThis, 'fetch', (url, { signal }) => {
+    const { host, pathname } = new URL(url);
+    const still = pathname.startsWith('/api/still/');
+    if (still) asked.push(host);
+    if (host === 'paused') return after(60_000, signal);
+    return after(still ? 5000 : 0, signal, new Response(body, { headers: { 'Steadycast-Still': JSON.stringify(description) } }));
+  });
+  const fetchFrom = (...relays) => new Download({ camera: 'mast', frame: { run: 1, timestamp: 2, height: 180 }, line: () => ({ token: '', relays }) }).finish();
+  const stills = await Promise.all([fetchFrom('https://paused', 'https://next'), fetchFrom('https://slow', 'https://spare')]);
+  assert.deepEqual([stills.map(({ bytes }) => bytes.length), asked], [[body.length, body.length], ['paused', 'slow', 'next']]);
+});
