@@ -19,6 +19,7 @@ export class Thrift {
   #roomySince;
   #restored = -Infinity;
   #wait = LEAST_WAIT;
+  #thin = false;
 
   /** Takes the focused player's state, a few times a second, and how many others there are. */
   observe(now, { moving, unchecked, layer, why, refusal, silent, unlisted }, others) {
@@ -31,9 +32,12 @@ export class Thrift {
     if (seenEnough) this.#samples.shift();
 
     // A step up is the relay's proof of room for several base layers. Where
-    // there is no step up to take, trying is the only way to know. A limit on the
-    // quality hides that step, and whoever set it has no wish for such trials.
-    const roomy = moving ? unchecked || layer > 0 || [Why.BEST, Why.CAMERA_LINK].includes(why) : gone;
+    // there is no step up to take, trying is the only way to know.
+    const roomy = moving ? unchecked || layer > 0 || [Why.BEST, Why.CAMERA_LINK, Why.CAPPED].includes(why) : gone;
+    // A limit on the quality hides that step. So a link that has been seen to be thin, or has failed a trial, is then seldom tried.
+    if (moving && !layer && why === Why.LINK) this.#thin = true;
+    else if (layer > 0) this.#thin = false;
+    const wait = why === Why.CAPPED && !layer && (this.#thin || this.#wait > LEAST_WAIT) ? MOST_WAIT : this.#wait;
     this.#roomySince = roomy ? (this.#roomySince ?? now) : undefined;
 
     const playing = Math.min(this.allowed, others);
@@ -41,7 +45,7 @@ export class Thrift {
       if (this.allowed === Infinity) this.#wait = now - this.#restored < MOST_WAIT ? Math.min(2 * this.#wait, MOST_WAIT) : LEAST_WAIT;
       this.allowed = playing >> 1;
       this.#samples = [];
-    } else if (this.allowed < Infinity && now - this.#roomySince >= this.#wait) {
+    } else if (this.allowed < Infinity && now - this.#roomySince >= wait) {
       this.allowed = Infinity;
       this.#restored = now;
     }

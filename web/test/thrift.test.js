@@ -7,6 +7,7 @@ import { Thrift } from '../static/thrift.js';
 const STOPPED = { moving: false, why: Why.TOO_SLOW };
 const NO_CAMERA = { moving: false, why: Why.NO_CAMERA };
 const ON_BASE = { moving: true, layer: 0, why: Why.LINK };
+const LIMITED = { ...ON_BASE, why: Why.CAPPED };
 const PLAIN = { moving: true, unchecked: true };
 const ROOMY = { moving: true, layer: 1, why: Why.LINK };
 
@@ -18,8 +19,11 @@ for (const [rule, steps, want] of [
   ['half are paused when the focused picture struggles', [[ROOMY, 10], [STOPPED, 3]], 2],
   ['and in the end all', [[STOPPED, 16]], 0],
   ['they stay paused while there is only just room', [[STOPPED, 16], [ON_BASE, 300]], 0],
-  ['a limit on the quality is no sign of room', [[STOPPED, 16], [{ ...ON_BASE, why: Why.CAPPED }, 300]], 0],
-  ['unless the picture is above the base layer', [[STOPPED, 16], [{ ...ROOMY, why: Why.CAPPED }, 6]], 4],
+  ['a limit on the quality is no sign of room', [[STOPPED, 16], [ON_BASE, 10], [LIMITED, 150]], 0],
+  ['but it is tried in the end', [[STOPPED, 16], [ON_BASE, 10], [LIMITED, 170]], 4],
+  ['and soon, if the link was never seen to be thin', [[LIMITED, 10], [STOPPED, 3], [LIMITED, 8]], 4],
+  ['though not twice', [[STOPPED, 16], [LIMITED, 6], [STOPPED, 16], [LIMITED, 150]], 0],
+  ['a limited picture above the base layer has room', [[STOPPED, 16], [{ ...ROOMY, why: Why.CAPPED }, 6]], 4],
   ['they come back when there is more', [[STOPPED, 16], [ROOMY, 6]], 4],
   ['or when a plain picture moves, which tells nothing of the room', [[{ ...PLAIN, moving: false }, 16], [PLAIN, 6]], 4],
   ['or when the camera of a plain player has left the list', [[{ ...PLAIN, moving: false }, 6], [{ ...PLAIN, moving: false, unlisted: true }, 6]], 4],
