@@ -136,6 +136,9 @@ func TestAnEdgeShowsItsOwnCameraWhileTheClustersIsLateOrGone(t *testing.T) {
 		if got := shownAfter(2*time.Second, healthy); got != "" || b.named() != "main+e" {
 			t.Errorf("%s: at first %q was shown, and %q named", name, got, b.named())
 		}
+		if b.ShowsOwn(b.now, "cam") {
+			t.Errorf("%s: it takes the camera that the cluster lists for its own, and so would not ask again after a restart", name)
+		}
 		if rivals := b.Catalogue(b.now).outranked; rivals["cam"] != "e" {
 			t.Errorf("%s: lists name the rivals %v", name, rivals)
 		}

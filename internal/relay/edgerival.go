@@ -21,6 +21,12 @@ func (r *Relay) NamesakeUpstream(now units.Instant, name string) {
 	}
 }
 
+// ShowsOwn reports whether a publisher of the edge's has that name there. One that is outranked has not, and is not forwarded.
+func (r *Relay) ShowsOwn(now units.Instant, name string) bool {
+	_, located := r.cluster.Locate(name)
+	return located || r.cameras[name] != nil && r.cameras[name].local(now)
+}
+
 // ownRank returns the highest of the publishers that are connected here, if any is.
 func (c *camera) ownRank(now units.Instant) (rank uint32, connected bool) {
 	for _, s := range c.sources {

@@ -65,8 +65,12 @@ func (u *upstream) tellOfNamesakes() {
 	cameras, _ := u.listed()
 	for _, name := range names {
 		// One that the edge forwards is listed for that alone.
-		if video, listed := cameras.Video(name); listed && (video.Contested || !grant.MayPublish(name)) {
-			u.endpoint.Post(func(now units.Instant) { u.relay.NamesakeUpstream(now, name) })
+		if video, listed := cameras.Video(name); listed {
+			u.endpoint.Post(func(now units.Instant) {
+				if video.Contested || !grant.MayPublish(name) || !u.relay.ShowsOwn(now, name) {
+					u.relay.NamesakeUpstream(now, name)
+				}
+			})
 		}
 	}
 }
