@@ -136,8 +136,7 @@ func (n *Node) Answered(now units.Instant, a Answer) {
 	case a.Topic == AboutAddress:
 		n.identify(p, a)
 	case a.Topic == AboutMembers && a.OK:
-		n.Merge(now, a.asked, a.Records)
-		n.forgetful = n.forgetful && slices.ContainsFunc(a.Records, func(r Record) bool { return r.Forgetful })
+		n.takeRecords(now, a)
 	case a.Topic == AboutCameras && a.OK:
 		n.takeStatement(now, p, a.asked, a.Statement)
 	case a.Topic == AboutCameras:
@@ -173,7 +172,7 @@ func (n *Node) Poll(now units.Instant) {
 // lookEvery returns how often to look at what listens at a peer's address, or zero.
 func (n *Node) lookEvery(now units.Instant, p *peer) time.Duration {
 	switch {
-	case p.standing == Retired && n.overdue(now, p.heardAt): // a list rests on the proof that it is still down
+	case p.standing == Retired && n.overdue(now, p.heardAt), n.aliasOfOneDown(p): // a list rests on the proof that it is still down
 		return 500 * time.Millisecond
 	case p.standing == Removed || n.current(now, p):
 		return 0

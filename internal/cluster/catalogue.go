@@ -91,12 +91,14 @@ func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
 	}
 	c.rosters = append(c.rosters, roster{n.self, byOwnVideo, mine.here})
 
+	c.unaccounted = len(n.Awaited()) > 0
+
 	var unreached []*peer
 	doubt := n.Deaf(now) || n.Unsettled(now)
 	for _, p := range n.all {
 		if p.standing == Removed {
 			c.Removed++
-		} else if state := n.state(now, p); state != Alias {
+		} else if state := n.state(now, p); state != Alias && !n.onlyAName(p) {
 			doubt = doubt || state == Suspect || state == Unheard
 			if !n.enter(now, &c, p, state) {
 				unreached = append(unreached, p)

@@ -41,6 +41,7 @@ type Location struct {
 // Directory is where each camera is, and whether that can be known.
 type Directory struct {
 	Peers
+	awaiting
 	own       map[string]Claim
 	locations map[string]Location // claimed by peers
 	sightings map[string]sighting
@@ -134,7 +135,7 @@ func (d *Directory) vanish(at units.Instant, claim Claim) {
 
 // Unsettled reports whether a camera may be between two claims, since some relay has just started or is leaving.
 func (d *Directory) Unsettled(now units.Instant) bool {
-	return d.draining || now.Sub(max(d.orphanedAt, d.started)) < ExpectedFor
+	return d.draining || d.justStarted(now) || d.orphanedAt != 0 && now.Sub(d.orphanedAt) < ExpectedFor
 }
 
 // weigh makes a peer's claim the camera's location, unless another's is better.

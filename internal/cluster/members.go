@@ -31,6 +31,8 @@ type Record struct {
 	AgeMs    int64           `json:"age_ms"` // an age, so that no two clocks need agree
 	// Forgetful, in a relay's record of itself, says that there may be silent members which it does not know of.
 	Forgetful bool `json:"forgetful,omitempty"`
+	// JustStarted, likewise, says that cameras may have yet to reach it.
+	JustStarted bool `json:"just_started,omitempty"`
 }
 
 const (
@@ -65,6 +67,9 @@ func (ps *Peers) note(relay session.Address, standing Standing, at units.Instant
 	if p.standing, p.standingAt = standing, at; standing != Retired && p.said.down {
 		p.said = said{}
 	}
+	if at > p.aliasAt { // a relay has been heard by that name since
+		p.aliasOf = ""
+	}
 	return p
 }
 
@@ -90,7 +95,9 @@ func (ps *Peers) Standing(relay session.Address) Standing { return ps.find(relay
 func (ps *Peers) Standings() map[session.Address]Standing {
 	all := make(map[session.Address]Standing, len(ps.all))
 	for _, p := range ps.all {
-		all[p.Address] = p.standing
+		if !ps.onlyAName(p) {
+			all[p.Address] = p.standing
+		}
 	}
 	return all
 }
@@ -109,7 +116,7 @@ func (ps *Peers) SetForgetful(forgetful bool) { ps.forgetful = forgetful }
 // Records returns what to tell a peer, with this relay's own standing first. A relay
 // that was only named is left out, since the name may mean something else there.
 func (n *Node) Records(now units.Instant) []Record {
-	records := []Record{{Address: n.self, Standing: standingOf(n.config.Load()), Forgetful: n.forgetful}}
+	records := []Record{{Address: n.self, Standing: standingOf(n.config.Load()), Forgetful: n.forgetful, JustStarted: n.justStarted(now)}}
 	for _, p := range n.all {
 		if p.standingAt != onlyNamed {
 			records = append(records, Record{Address: p.Address, Standing: p.standing, AgeMs: now.Sub(p.standingAt).Milliseconds() + 1})
@@ -139,6 +146,19 @@ func (n *Node) Merge(now, asked units.Instant, records []Record) {
 			n.add(p)
 			p.gone, p.outdated, p.heardOn = true, true, n.busTime
 		}
+	}
+}
+
+// takeRecords takes a peer's answer about the members.
+func (n *Node) takeRecords(now units.Instant, a Answer) {
+	n.Merge(now, a.asked, a.Records)
+	n.forgetful = n.forgetful && slices.ContainsFunc(a.Records, func(r Record) bool { return r.Forgetful })
+	if len(a.Records) == 0 {
+		return
+	}
+	own := a.Records[0]
+	if n.calledItself(a.asked, a.to, own.Address); !own.JustStarted && own.Standing == Member {
+		n.heardSettledPeer()
 	}
 }
 

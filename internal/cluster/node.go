@@ -1,7 +1,7 @@
 // Package cluster is what one relay believes about the rest of its cluster. It does no I/O.
 //
-//	Peers      who belongs, and the one State of each    peers, members, state
-//	Directory  where each camera is, and if that's known  directory, statement, catalogue
+//	Peers      who belongs, and the one State of each    peers, members, state, aliases
+//	Directory  where each camera is, and if that's known  directory, statement, catalogue, awaited
 //	Node       what this relay says and asks              node, budget, ask
 //
 // Each relay repeats its own part on the Bus, and a wrong belief costs a redirect or a dial, never a frame.
@@ -188,6 +188,7 @@ func (n *Node) Advance(now units.Instant) units.Instant {
 			n.nextBeat = now.Add(recall)
 		}
 		n.expire(now)
+		n.reviewAwaited(now)
 		n.next.Edges = n.edgeWords(now, false)
 		n.speak()
 	case now >= n.nextAt && n.budget.allows(now):

@@ -23,6 +23,8 @@ type peer struct {
 	standingAt units.Instant
 	beats
 	contact  Contact
+	aliasOf  session.Address // the relay that answered at its address when asked at aliasAt, if that was another
+	aliasAt  units.Instant
 	listener Listener
 	said     said
 	failedAt units.Instant // when it was last asked for its cameras in vain

@@ -106,11 +106,6 @@ func (ps *Peers) Unheard(now units.Instant) []session.Address {
 	return addresses(ps.unheard, func(p *peer) bool { return ps.state(now, p) == Unheard })
 }
 
-// Aliases returns the addresses that are, in order.
-func (ps *Peers) Aliases(now units.Instant) []session.Address {
-	return addresses(ps.list, func(p *peer) bool { return p.contact.alias && p.contact.Answers(now) })
-}
-
 // WithoutStrangers returns the relays that clients may be sent to, and leaves its argument as it is.
 func (ps *Peers) WithoutStrangers(now units.Instant, relays []session.Address) []session.Address {
 	if !ps.anyStranger {

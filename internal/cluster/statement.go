@@ -35,6 +35,8 @@ type Statement struct {
 	Here     []string        `json:"here"`     // those that publish to it
 	Expected []string        `json:"expected"` // those that have just moved to it, or stand by on it
 	Idle     []string        `json:"idle"`     // those that have started on it and send no video, which their standbys cannot know
+	// Awaited are those that its last process knew of, and that may be dialling again.
+	Awaited []string `json:"awaited,omitempty"`
 
 	Videos map[string]media.Description `json:"videos,omitempty"` // of those that are Here, unless zero
 }
@@ -43,6 +45,7 @@ type Statement struct {
 type said struct {
 	at                   units.Instant // when it was asked for
 	here, expected, idle claims
+	awaited              claims
 	down                 bool // it stands for a refused connection
 }
 
@@ -54,15 +57,14 @@ func (s Statement) kept(at units.Instant) said {
 		}
 		return claims(nil).with(all)
 	}
-	return said{at: at, here: sorted(s.Here), expected: sorted(s.Expected), idle: sorted(s.Idle)}
+	return said{at: at, here: sorted(s.Here), expected: sorted(s.Expected), idle: sorted(s.Idle), awaited: sorted(s.Awaited)}
 }
 
 func (d *Directory) takeStatement(now units.Instant, p *peer, asked units.Instant, s Statement) {
 	if asked < p.said.at {
 		return
 	}
-	// An address may only be another for some relay: its old --url, or how --peers spells it. Until the true name is known, it is the only way there.
-	if s.Address != p.Address && (s.Address == d.self || d.Knows(s.Address)) {
+	if d.calledItself(asked, p, s.Address) {
 		p.contact.alias, s = p.contact.Answers(now), Statement{}
 	}
 	if p.said = s.kept(asked); p.gone { // or what it has denied would count again whenever it could not be asked
@@ -140,6 +142,8 @@ func (d *Directory) denial(now units.Instant, camera string, denies func(*peer) 
 		why = fmt.Sprintf("%d relays do not answer", len(silent))
 	case !d.KnowsAllMembers():
 		why = "this relay may not know all the others"
+	case d.awaits(camera) || slices.ContainsFunc(d.all, func(p *peer) bool { return now.Sub(p.said.at) < saidFor && p.said.awaited.has(camera) }):
+		why = "a relay has just restarted, and it may be dialling again"
 	default:
 		return &session.Refusal{Reason: session.NoCamera, Detail: fmt.Sprintf("nobody is publishing %q%s; check the name, or start the camera", camera, d.proviso())}
 	}
@@ -153,7 +157,7 @@ func (d *Directory) HearsAll(now units.Instant) bool {
 
 // counts reports whether a peer may have cameras of its own.
 func (d *Directory) counts(now units.Instant, p *peer) bool {
-	return p.standing != Removed && d.state(now, p) != Alias
+	return p.standing != Removed && d.state(now, p) != Alias && !d.onlyAName(p)
 }
 
 // proviso qualifies a denial that is not the relays' own: it rests on an operator's removal, or on a refused connection.

@@ -47,7 +47,9 @@ func (r *Relay) Peers() []session.Address {
 
 // Relays returns all that clients may be sent to, this one too.
 func (r *Relay) Relays(now units.Instant) []session.Address {
-	return append(r.butStrangers(now, r.Peers()), r.config.Address)
+	aliases := r.cluster.Aliases()
+	peers := slices.DeleteFunc(r.Peers(), func(peer session.Address) bool { return slices.Contains(aliases, peer) })
+	return append(r.butStrangers(now, peers), r.config.Address)
 }
 
 func (r *Relay) butStrangers(now units.Instant, relays []session.Address) []session.Address {

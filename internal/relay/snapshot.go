@@ -121,7 +121,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		Load: r.Load(), Isolated: r.isolated(now),
 		Skew: r.beat.Offset(), Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
 		Down: r.cluster.Down(), Standings: r.cluster.Standings(), KnowsAll: r.cluster.KnowsAllMembers(),
-		Aliases: r.cluster.Aliases(now), Edges: r.cluster.KnownEdges(now), Unforwarded: map[string]time.Duration{},
+		Aliases: r.cluster.Aliases(), Edges: r.cluster.KnownEdges(now), Unforwarded: map[string]time.Duration{},
 	}
 	for _, l := range r.loops {
 		s.Lag = max(s.Lag, l.lag.recent(now))

@@ -33,7 +33,9 @@ func (s *Server) recallMembers(known memberfile.Known, whole bool) {
 		node := s.relay.Cluster()
 		if node.RecallEdgeWords(now, known.Edges); s.config.clustered() {
 			node.Merge(now, now, known.Relays)
+			node.RecallTrueNames(now, known.TrueNames)
 		}
+		node.Await(now, known.Cameras)
 		if whole {
 			node.SetForgetful(false)
 		}
@@ -43,7 +45,8 @@ func (s *Server) recallMembers(known memberfile.Known, whole bool) {
 // noteMembers returns what the relay knows or, once its loops have stopped, what it last knew. That may be nil.
 func (s *Server) noteMembers() *memberfile.Known {
 	known, err := ask(s.life, s, func(r *relay.Relay, now units.Instant) *memberfile.Known {
-		return &memberfile.Known{At: time.Now(), Relays: r.Cluster().Records(now)[1:], Edges: r.Cluster().EdgeWords(now)}
+		node := r.Cluster()
+		return &memberfile.Known{At: time.Now(), Relays: node.Records(now)[1:], TrueNames: node.TrueNames(), Edges: node.EdgeWords(now), Cameras: node.Cameras()}
 	})
 	if err == nil {
 		known.Reports = s.edges.list(known.At)

@@ -1,4 +1,4 @@
-// Package memberfile keeps what a relay knows of its cluster's members and edges, so that this outlives a restart of them all.
+// Package memberfile keeps what a relay knows of its cluster's members, edges and cameras, so that this outlives a restart of them all.
 package memberfile
 
 import (
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/server/durable"
 	"github.com/steadycast/steadycast/internal/server/overview"
 )
@@ -25,6 +26,9 @@ type Known struct {
 	Relays  []cluster.Record
 	Edges   []cluster.EdgeWord
 	Reports []overview.Edge
+
+	TrueNames map[session.Address]session.Address // by alias
+	Cameras   map[string]bool                     // true for the relay's own
 }
 
 // entry is one of those. The file is a JSON list of them.
@@ -33,6 +37,18 @@ type entry struct {
 	Relay  *cluster.Record   `json:"relay,omitempty"`
 	Edge   *cluster.EdgeWord `json:"edge,omitempty"`
 	Report *overview.Edge    `json:"report,omitempty"`
+	Alias  *alias            `json:"alias,omitempty"`
+	Camera *camera           `json:"camera,omitempty"`
+}
+
+type alias struct {
+	Address session.Address `json:"address"`
+	Of      session.Address `json:"of"`
+}
+
+type camera struct {
+	Name string `json:"name"`
+	Own  bool   `json:"own,omitempty"`
 }
 
 // File is the durable.Copy.
@@ -52,7 +68,7 @@ func New(directory string, recall func(k Known, whole bool), current func() *Kno
 func (f *File) Load() error {
 	f.saved = nil
 	entries, err := durable.ReadList[entry](&f.file, "saved")
-	k := Known{At: time.Now()}
+	k := Known{At: time.Now(), TrueNames: map[session.Address]session.Address{}, Cameras: map[string]bool{}}
 	for _, e := range entries {
 		switch since := max(0, k.At.UnixMilli()-e.Saved); {
 		case e.Relay != nil:
@@ -64,6 +80,10 @@ func (f *File) Load() error {
 		case e.Report != nil:
 			e.Report.HeardMs += since
 			k.Reports = append(k.Reports, *e.Report)
+		case e.Alias != nil:
+			k.TrueNames[e.Alias.Address] = e.Alias.Of
+		case e.Camera != nil:
+			k.Cameras[e.Camera.Name] = e.Camera.Own
 		}
 	}
 	f.recall(k, err == nil)
@@ -85,6 +105,12 @@ func (f *File) Save() error {
 	}
 	for _, r := range k.Reports {
 		entries, facts[fmt.Sprintln("report", r.Name, r.Relay)] = append(entries, entry{Saved: at, Report: &r}), at-r.HeardMs
+	}
+	for address, of := range k.TrueNames {
+		entries, facts[fmt.Sprintln("alias", address, of)] = append(entries, entry{Saved: at, Alias: &alias{address, of}}), 0
+	}
+	for name, own := range k.Cameras {
+		entries, facts[fmt.Sprintln("camera", name, own)] = append(entries, entry{Saved: at, Camera: &camera{name, own}}), 0
 	}
 	if f.saved != nil && maps.EqualFunc(facts, f.saved, func(a, b int64) bool { return max(a-b, b-a) < refreshAfter.Milliseconds() }) {
 		return nil

@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// restart replaces a member with one that has what it saved.
+func (w *world) restart(m *member) *member {
+	m.dead = true
+	next := w.join(m.self)
+	next.Await(w.now, m.Cameras())
+	return next
+}
+
+func (m *member) denies(camera string) bool {
+	return m.DenyByBeats(m.world.now, camera).Reason == session.NoCamera
+}
+
+func (m *member) listsAll() bool { return m.Catalogue(m.world.now, Statement{}).Complete() }
+
+// twoWithCameras has a relay with a drone, and one with a mast.
+func twoWithCameras() (w *world, a, b *member) {
+	w = newWorld("a", "b")
+	a, b = w.members[0], w.members[1]
+	a.Claim(w.now, Claim{Camera: "drone"})
+	b.Claim(w.now, Claim{Camera: "mast"})
+	w.run(2 * ExpectedFor)
+	return w, a, b
+}
+
+func TestNoCameraIsDeniedWhileItMayBeDiallingRelaysThatHaveRestarted(t *testing.T) {
+	for _, unready := range []time.Duration{0, time.Minute} {
+		w, a, b := twoWithCameras()
+		a, b = w.restart(a), w.restart(b)
+		a.load.Ready, b.load.Ready = false, false
+		w.run(unready)
+		a.load.Ready, b.load.Ready = true, true
+		w.run(2 * time.Second)
+		if a.toldOfMembers("b", b); a.denies("drone") || a.denies("mast") || a.listsAll() || !a.denies("crane") {
+			t.Errorf("after %v unready, it awaits %v", unready, a.Awaited())
+		}
+		b.Claim(w.now, Claim{Camera: "drone"})
+		if w.run(ExpectedFor); !a.denies("mast") || !a.listsAll() {
+			t.Errorf("after %v unready, it still awaits %v", unready, a.Awaited())
+		}
+	}
+}
+
+func TestAListIsCompleteAsSoonAsTheAwaitedAreBack(t *testing.T) {
+	w, a, b := twoWithCameras()
+	a, b = w.restart(a), w.restart(b)
+	b.Claim(w.now, Claim{Camera: "drone"})
+	a.Claim(w.now, Claim{Camera: "mast"})
+	if w.run(time.Second); !a.listsAll() {
+		t.Errorf("it awaits %v", a.Awaited())
+	}
+}
+
+func TestARelayThatRestartsAloneAwaitsItsOwnCamerasAndSaysSo(t *testing.T) {
+	w, a, b := twoWithCameras()
+	a = w.restart(a)
+	b.Disclaim("mast")
+	w.run(2 * time.Second)
+	if a.toldOfMembers("b", b); !slices.Equal(a.Awaited(), []string{"drone"}) {
+		t.Errorf("it awaits %v", a.Awaited())
+	}
+	if b.told("a", Answer{OK: true, Statement: Statement{Address: "a", Awaited: a.Awaited()}}); b.denies("drone") {
+		t.Error("its peer denies the camera")
+	}
+}
