@@ -59,7 +59,11 @@ func (d *Directory) upToDate(now units.Instant, p *peer) bool {
 
 // inDoubt reports whether a peer's claims may leave out a camera: they are not up to date, or one may be between two claims.
 func (d *Directory) inDoubt(now units.Instant, p *peer) bool {
-	return !d.upToDate(now, p) || d.Unsettled(now)
+	return !d.upToDate(now, p) || d.betweenClaims(now)
+}
+
+func (d *Directory) betweenClaims(now units.Instant) bool {
+	return d.Unsettled(now) || d.missedAt != 0 && now.Sub(d.missedAt) < ExpectedFor
 }
 
 // Refresh asks the peers whose word a Catalogue would need, unless they have lately been asked.
@@ -94,7 +98,7 @@ func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
 	c.unaccounted = len(n.Awaited()) > 0
 
 	var unreached []*peer
-	doubt := n.Deaf(now) || n.Unsettled(now)
+	doubt := n.Deaf(now) || n.betweenClaims(now)
 	for _, p := range n.all {
 		if p.standing == Removed {
 			c.Removed++
@@ -137,6 +141,7 @@ func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State)
 	switch deaf := d.Deaf(now); {
 	case state >= Lost, stated && (deaf || state == Unheard || p.said.down):
 	case deaf && !p.contact.Answers(now) && now.Sub(p.heardAt) > LostAfter: // most peers have no session, so are never found to be Lost
+	case upToDate && p.outdated && p.Cameras == 0: // it is back, with none of them
 	case d.current(now, p) && !deaf:
 		add(byClaim, p.claims)
 	default:

@@ -121,3 +121,51 @@ func TestACameraBetweenTwoClaimsIsStillListed(t *testing.T) {
 		}
 	}
 }
+
+func TestACameraThatDiedLongAgoIsNotListedAgainWhenWordOfThatComes(t *testing.T) {
+	for rule, word := range map[string]func(w *world, home, other *member) (lister *member){
+		"a cut heals": func(w *world, home, other *member) *member {
+			w.busDown = true
+			home.Disclaim("drone")
+			w.run(time.Minute)
+			w.busDown = false
+			return other
+		},
+		"its relay is heard again": func(w *world, home, other *member) *member {
+			w.busDown = true // for the roster that says so
+			home.Disclaim("drone")
+			w.run(home.Beat())
+			w.busDown, home.dead = false, true
+			w.run(time.Minute)
+			home.dead = false
+			return other
+		},
+		"its dead relay is removed": func(w *world, home, other *member) *member {
+			home.dead = true
+			w.run(time.Minute)
+			other.remove(home.self)
+			return other
+		},
+		"its relay wakes": func(w *world, home, _ *member) *member {
+			home.dead = true
+			w.run(time.Minute)
+			home.dead = false
+			w.run(gather)
+			home.Disclaim("drone")
+			return home
+		},
+	} {
+		w := newWorld("a", "b", "c")
+		w.members[0].Claim(w.now, Claim{Camera: "drone"})
+		w.run(2 * ExpectedFor)
+		lister := word(w, w.members[0], w.members[1])
+		for range 2 * ExpectedFor / gather {
+			c := lister.Catalogue(w.now, Statement{})
+			if page, _ := c.Page("", 9, func(string) bool { return true }); c.Complete() && len(page) > 0 {
+				t.Errorf("when %s, a complete list has %v", rule, page)
+				break
+			}
+			w.run(gather)
+		}
+	}
+}

@@ -49,6 +49,7 @@ type Directory struct {
 	// It may be failing over, or giving way to a spare, and word of the next claim comes later.
 	vanished   map[string]units.Instant
 	orphanedAt units.Instant // when a relay that is starting or leaving last withdrew a camera's only claim
+	missedAt   units.Instant // when a claim was last withdrawn after a long silence
 	draining   bool
 	// Moved, if set, is called when a peer claims a camera that was elsewhere.
 	Moved func(now units.Instant, camera string)
@@ -82,7 +83,7 @@ func (n *Node) Repeat(camera string) {
 // Disclaim says that a camera no longer publishes to this relay.
 func (n *Node) Disclaim(camera string) {
 	if claim, ok := n.own[camera]; ok {
-		n.vanish(n.nextBeat.Add(-n.Beat()), claim)
+		n.vanish(n.nextBeat.Add(-n.Beat()), claim, !n.woke)
 		delete(n.own, camera)
 		n.beats = 0
 	}
@@ -100,13 +101,8 @@ func (d *Directory) roster() []Claim {
 
 func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 	before := p.claims
-	if (a.Roster || a.Cameras == 0) && now >= p.backlogUntil {
-		p.listedAt, p.longSilent = now, false
-	}
 	if a.Roster {
 		p.claims, p.rostered, p.lapsed = nil, true, false
-		// What comes first after a cut may have waited in a socket since it began.
-		p.outdated = p.outdated && now.Sub(p.backAt) < d.Beat()
 	}
 	taken := a.Claims[:0]
 	for _, claim := range a.Claims {
@@ -124,11 +120,21 @@ func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 				}
 			}
 		}
+		// What comes first after a cut may have waited in a socket since it began.
+		p.outdated = p.outdated && now.Sub(p.backAt) < d.Beat()
+	}
+	if (a.Roster || a.Cameras == 0) && now >= p.backlogUntil {
+		p.listedAt, p.longSilent = now, false
 	}
 }
 
-func (d *Directory) vanish(at units.Instant, claim Claim) {
-	if !claim.Dry && len(d.vanished) < maxCameras {
+// vanish notes that a claim has been withdrawn. Unless word of it was recent, its camera may have died long ago, so lists ask for it instead.
+func (d *Directory) vanish(at units.Instant, claim Claim, recent bool) {
+	switch {
+	case claim.Dry:
+	case !recent:
+		d.missedAt = at
+	case len(d.vanished) < maxCameras:
 		d.vanished[claim.Camera] = at.Add(max(ExpectedFor, d.patience()))
 	}
 }
@@ -171,7 +177,7 @@ func (d *Directory) unlocate(now units.Instant, camera string, from *peer) {
 	if d.locations[camera].Relay != from.Address {
 		return
 	}
-	d.vanish(now, d.locations[camera].Claim)
+	d.vanish(now, d.locations[camera].Claim, d.current(now, from) && !from.longSilent && !from.outdated)
 	delete(d.locations, camera)
 	d.weighOthers(now, camera, from)
 }

@@ -101,6 +101,7 @@ type Node struct {
 	caughtUp bool
 	beats    int
 	nextBeat units.Instant
+	woke     bool         // its last beat ended a long pause
 	next     announcement // what is waiting to be said
 	nextAt   units.Instant
 	repeatAt units.Instant
@@ -183,6 +184,7 @@ func (n *Node) Advance(now units.Instant) units.Instant {
 		n.next.Roster = n.next.Roster || n.beats%rosterEvery == 0
 		n.next.Call = n.next.Call || !n.caughtUp
 		n.beats++
+		n.woke = now.Sub(n.nextBeat) > n.patience()
 		n.nextBeat = now.Add(n.Beat())
 		if !n.caughtUp {
 			n.nextBeat = now.Add(recall)

@@ -2,25 +2,27 @@ package server_test
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
-	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/server/history"
 	"github.com/steadycast/steadycast/internal/server/webhook"
-	"github.com/steadycast/steadycast/lab/footage"
 )
 
-// mishaps are what a relay's disk may suffer while it is stopped. backup has it as it was at its first stop.
+// mishaps are what a relay's disk may suffer while it is stopped. backup has it as it was before the first fault.
 var mishaps = []struct {
 	name string
 	do   func(disk, backup string, luck *rand.Rand) error
@@ -41,84 +43,134 @@ var mishaps = []struct {
 	}},
 }
 
+// restart stops a machine, lets a mishap befall its disk, and starts it again.
+func (m *machine) restart(how syscall.Signal, mishap func(disk, backup string, luck *rand.Rand) error, luck *rand.Rand) {
+	m.stop(how)
+	if err := mishap(m.Disk, m.Disk+".backup", luck); err != nil {
+		m.firm.Fatal(err)
+	}
+	m.start()
+}
+
+// backUp copies a machine's disk while it runs.
+func (m *machine) backUp() {
+	eventually(m.firm.T, "a backup is made", func() bool { // it fails if a file is renamed meanwhile
+		return cmp.Or(os.RemoveAll(m.Disk+".backup"), os.CopyFS(m.Disk+".backup", os.DirFS(m.Disk))) == nil
+	})
+}
+
+// troubles are what one relay suffers while another restarts.
+var troubles = []struct {
+	name string
+	set  func(m *machine, on bool)
+}{
+	{"cut off", func(m *machine, on bool) { m.cut.Store(on) }},
+	{"paused", func(m *machine, on bool) {
+		m.signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[on])
+	}},
+}
+
+// keepAsking questions every machine until stop is called.
+func (tr *truth) keepAsking(machines []*machine, since time.Time) (stop func()) {
+	ctx, cancel := context.WithCancel(tr.Context())
+	var asking sync.WaitGroup
+	for _, m := range machines {
+		asking.Go(func() {
+			for tick := time.Tick(400 * time.Millisecond); ctx.Err() == nil; <-tick {
+				tr.question(m, since)
+			}
+		})
+	}
+	stop = func() { cancel(); asking.Wait() }
+	tr.Cleanup(stop)
+	return stop
+}
+
 // STEADYCAST_SALT gives another schedule.
-func TestEventsAndHistoryStayTrueThroughRestartsWithAnyDisk(t *testing.T) {
-	f, began := newFirm(t), time.Now()
+func TestAnswersAndEventsStayTrueThroughRestartsWithAnyDisk(t *testing.T) {
+	if servedAsMachine(t) {
+		return
+	}
+	f := alone(t)
 	seed, _ := strconv.ParseUint(os.Getenv("STEADYCAST_SALT"), 10, 64)
-	h, luck, disks := f.receiver(), rand.New(rand.NewPCG(seed, 48)), t.TempDir()
-	var relays [3]relay
-	var configs [len(relays)]server.Config
-	var views [len(relays)]blinkers
-	diskOf := func(i int) string { return filepath.Join(disks, fmt.Sprint(i)) }
-	othersThan := func(i int) []relay { return slices.Delete(slices.Clone(relays[:]), i, i+1) }
-	for i := range relays {
-		configs[i] = h.Config
-		c := &configs[i]
-		c.Listen, c.BusListen, c.StateHome, c.Lab.HTTP = settledAddress(t), settledAddress(t), stateHome(diskOf(i)), &views[i]
-		relays[i] = f.start(beside(*c, relays[:i]...))
+	h, luck, tr := f.receiver(), rand.New(rand.NewPCG(seed, 48)), &truth{firm: f, cameras: []string{"drone", "mast", "crane"}}
+	machines, began := f.machines(3, h), time.Now()
+	stopAsking := tr.keepAsking(machines, began)
+	for i, camera := range tr.cameras {
+		tr.toggle(camera, machines[i])
 	}
-	f.awaitCluster()
-	cameras := map[string]*client.Publisher{}
-	toggle := func(name string) {
-		if cameras[name] == nil {
-			cameras[name] = f.publish(relays[0], name, footage.Pipeline())
-			return
-		}
-		cameras[name].Close()
-		cameras[name] = nil
+	for _, camera := range tr.cameras {
+		h.await(t, camera, webhook.Up)
 	}
-	toggle("drone")
-	toggle("mast")
-	v := f.watch(relays[0], "drone", client.WatchConfig{})
-	h.await(t, "drone", webhook.Up)
-	h.await(t, "mast", webhook.Up)
-	v.awaitVideo()
-	ended := time.Now()
-	v.Close()
-	for _, r := range relays {
+	calm := time.Now()
+	for _, m := range machines {
+		m.backUp()
 		eventually(t, "each has a copy of all that time", func() bool {
-			held := get[struct{ Holdings history.Holdings }](r.url+"/peer/history/held", f.secret.Credential("report", time.Now())).Holdings
-			return !slices.ContainsFunc(relays[:], func(of relay) bool {
-				times := held[of.Addrs().URL]
-				return len(times) == 0 || times[len(times)-1].To < ended.UnixMilli()
+			var held struct{ Holdings history.Holdings }
+			m.ask("GET", "/peer/history/held", f.secret.Credential("report", time.Now()), "", &held)
+			return !slices.ContainsFunc(machines, func(of *machine) bool {
+				times := held.Holdings[session.Address(of.url)]
+				return len(times) == 0 || times[len(times)-1].To < calm.UnixMilli()
 			})
 		})
 	}
 
-	for round := range 2 * len(mishaps) {
-		i, mishap, how := luck.IntN(len(relays)), mishaps[round%len(mishaps)], []string{"closed", "drained"}[luck.IntN(2)]
-		t.Logf("relay %d is %s, and comes back with %s disk", i, how, mishap.name)
-		if luck.IntN(2) == 0 {
-			toggle([]string{"drone", "mast"}[luck.IntN(2)])
-		}
+	first := luck.IntN(len(troubles))
+	for round, at := range luck.Perm(len(mishaps)) {
+		order, trouble, lasts := luck.Perm(len(machines)), troubles[(first+round)%len(troubles)], time.Duration(4+luck.IntN(11))*time.Second
+		restarted, troubled, how := machines[order[0]], machines[order[1]], []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[luck.IntN(2)]
+		tr.toggle(tr.cameras[1+luck.IntN(2)], machines[order[2]]) // the first stays on
 		h.locked(func() bool { h.failing = luck.IntN(2) == 0; return true })
-		blind := &views[(i+1)%len(relays)]
-		blind.hide(relays[luck.IntN(len(relays))])
-		waysToStop[how](relays[i])
-		backup := diskOf(i) + ".backup"
-		if _, err := os.Stat(backup); err != nil && os.CopyFS(backup, os.DirFS(diskOf(i))) != nil || mishap.do(diskOf(i), backup, luck) != nil {
-			t.Fatal("the disk could not be prepared")
-		}
-		relays[i] = f.whenReady(f.start(beside(configs[i], othersThan(i)...)))
-		for _, r := range relays {
-			answer := get[history.Answer](fmt.Sprintf("%s/api/viewings?from=%d&to=%d", r.url, ended.Add(-2*time.Second).UnixMilli(), ended.UnixMilli()), f.token(token.Everything))
-			if answer.Complete && len(answer.Viewings) == 0 {
-				t.Fatalf("%s says that nobody watched", r.url)
-			}
-		}
-		blind.hide()
+		t.Logf("%s: %s is %s for %v, and %s is %v and comes back with %s disk", clock(time.Now()), troubled.url, trouble.name, lasts, restarted.url, how, mishaps[at].name)
+		trouble.set(troubled, true)
+		over := make(chan struct{})
+		time.AfterFunc(lasts, func() { trouble.set(troubled, false); close(over) })
+		time.Sleep(time.Duration(luck.Int64N(int64(lasts / 2))))
+		restarted.restart(how, mishaps[at].do, luck)
+		<-over
+		restarted.awaitReady()
+		eventually(t, "the picture is back", func() bool {
+			return tr.watched(tr.cameras[0], time.Now().Add(-2*time.Second), time.Now().Add(-steady), steady)
+		})
+	}
+	t.Logf("%s: all are killed, and come back with their own disks", clock(time.Now()))
+	for _, m := range machines {
+		m.stop(syscall.SIGKILL)
+	}
+	for _, m := range machines {
+		m.start()
+	}
+	if tr.flying("mast") != nil {
+		tr.toggle("mast", nil)
 	}
 
 	h.locked(func() bool { h.failing = false; return true })
-	eventually(t, "the viewing is on record", func() bool { return len(f.past(relays[0], began).Viewings) > 0 })
+	for _, m := range machines {
+		bearer := f.token(token.Everything)
+		eventually(t, m.url+" is sure again", func() bool {
+			var list struct{ Complete bool }
+			m.ask("GET", "/api/cameras", bearer, "", &list)
+			return list.Complete && m.ask("POST", "/whep/mast?insist=1", bearer, offer("player"), nil) == http.StatusNotFound
+		})
+		eventually(t, m.url+" has the viewings of before the first fault", func() bool {
+			var answer history.Answer
+			m.ask("GET", fmt.Sprintf("/api/viewings?name=tester&from=%d&to=%d", calm.Add(-time.Second).UnixMilli(), calm.UnixMilli()), bearer, "", &answer)
+			return answer.Complete && answer.Total == len(tr.cameras)
+		})
+	}
 	eventually(t, "the receiver has each camera's true state", func() bool {
 		return h.locked(func() bool {
-			for name, camera := range cameras {
-				if state := h.latest(name); camera == nil && state != webhook.Down || camera != nil && state != webhook.Up {
-					return false
-				}
-			}
-			return true
+			return !slices.ContainsFunc(tr.cameras, func(camera string) bool {
+				return h.latest(camera) != map[bool]webhook.Type{true: webhook.Up, false: webhook.Down}[tr.flying(camera) != nil]
+			})
 		})
 	})
+	stopAsking()
+	h.locked(func() bool {
+		for _, e := range h.events {
+			tr.noteEvent(e)
+		}
+		return true
+	})
+	tr.judge()
 }
