@@ -28,6 +28,8 @@ type Catalogue struct {
 	Removed int
 	// SilentEdges may have other cameras, which Complete does not allow for.
 	SilentEdges []token.Pass
+	// Edges are the last word of all, which Age does not allow for.
+	Edges []EdgeWord
 }
 
 // roster is some cameras of one relay.
@@ -85,7 +87,7 @@ func (n *Node) Refresh(now units.Instant) *Round {
 
 // Catalogue returns the cameras that are known. own is this relay's Statement.
 func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
-	c := Catalogue{Relays: []session.Address{n.self}, Partial: !n.KnowsAllMembers() || !n.caughtUp, SilentEdges: n.SilentEdges(now)}
+	c := Catalogue{Relays: []session.Address{n.self}, Partial: !n.KnowsAllMembers() || !n.caughtUp, SilentEdges: n.SilentEdges(now), Edges: n.KnownEdges(now)}
 	c.rosters = append(make([]roster, 0, len(n.list)+4), roster{n.self, byOldClaim, n.roster()})
 	mine := own.kept(now)
 	for i, claim := range mine.here {

@@ -17,7 +17,9 @@ const (
 	EdgeEvery = 2 * time.Second
 	// edgeLate is how much later than that and a beat its word may come.
 	edgeLate = time.Second
-	maxEdges = 1024
+	// edgeSample is how old what it reports may be.
+	edgeSample = time.Second
+	maxEdges   = 1024
 )
 
 // EdgeWord is what is known of an edge, in an announcement or on a disk.
@@ -103,6 +105,16 @@ func (n *Node) SilentEdges(now units.Instant) []token.Pass {
 	return n.edgePasses(func(e *edge) bool {
 		return len(e.pass.Publish) > 0 && (e.partial || now.Sub(e.heardAt) > n.edgeSilence() || now.Sub(e.since) < ExpectedFor)
 	})
+}
+
+// EdgeAge returns how long ago the edges that match had last told of all their cameras. One that has begun since may be beyond a lost link.
+func EdgeAge(edges []EdgeWord, match func(token.Pass) bool) (age time.Duration) {
+	for _, e := range edges {
+		if match(e.Pass) {
+			age = max(age, time.Duration(e.AgoMs)*time.Millisecond+edgeSample)
+		}
+	}
+	return age
 }
 
 // ReviewEdges sets aside those whose tokens do not hold. They are kept, since a key may come back, or a clock be put right.

@@ -2,11 +2,14 @@ package relay
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // The cluster does not trust an edge. Its pull may ask for layers and keyframes, as a viewer could.
@@ -97,7 +100,7 @@ func (c *camera) headOf(now units.Instant, edge string) session.Address {
 	return chosen.relay
 }
 
-// unlessBeyondAnEdge takes back the denial of a camera that a silent edge may have.
+// unlessBeyondAnEdge takes back the denial of a camera that a silent edge may have. One that is heard cannot be asked, so the denial says how old its word is.
 func (r *Relay) unlessBeyondAnEdge(now units.Instant, camera string, refusal *session.Refusal) *session.Refusal {
 	if refusal == nil || refusal.Reason != session.NoCamera {
 		return refusal
@@ -106,6 +109,9 @@ func (r *Relay) unlessBeyondAnEdge(now units.Instant, camera string, refusal *se
 		if edge.MayPublish(camera) {
 			return &session.Refusal{Reason: session.NotKnown, Detail: fmt.Sprintf("it is not known whether %q is live, since the edge %s has been out of touch; try again", camera, edge.Edge)}
 		}
+	}
+	if age := cluster.EdgeAge(r.cluster.KnownEdges(now), func(edge token.Pass) bool { return edge.MayPublish(camera) }); age > 0 {
+		refusal.Detail += fmt.Sprintf(". On an edge, it may have begun in the last %.0f s", math.Ceil(age.Seconds()))
 	}
 	return refusal
 }

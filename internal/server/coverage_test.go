@@ -87,6 +87,32 @@ func TestACameraThatAnEdgeCannotForwardIsNotDenied(t *testing.T) {
 	})
 }
 
+func TestTheClustersAnswersOwnUpToWhatAnEdgeHasYetToReport(t *testing.T) {
+	f := newFirm(t)
+	shore := f.shore()
+	ship := f.edge(token.Grant{Edge: "ship", Publish: []string{"crane"}}, shore.url, 1)
+	eventually(t, "the cluster knows the edge, and is sure", func() bool { return len(f.overview(shore).Edges) == 1 && f.isSure(shore) })
+	if list := get[overview.ViewerList](shore.url+"/api/viewers", f.token(token.Everything)); list.Complete || !slices.Equal(list.Edges, []string{"ship"}) {
+		t.Errorf("the viewers are %+v", list)
+	}
+	ship.relays[0].Close()
+	lost := time.Now()
+	eventually(t, "the cluster misses the edge", func() bool {
+		asked := time.Now()
+		list := get[struct {
+			Complete bool
+			AgeMs    int64 `json:"age_ms"`
+		}](shore.url+"/api/cameras", f.token(watching("crane")))
+		if list.Complete && list.AgeMs < asked.Sub(lost).Milliseconds() {
+			t.Fatalf("a list of %d ms is complete %v after the edge's last word", list.AgeMs, asked.Sub(lost))
+		}
+		if got := call("POST", shore.url+"/whep/crane", f.token(watching("*")), offer("player")); got.StatusCode == http.StatusNotFound && !strings.Contains(got.body, "On an edge") {
+			t.Fatalf("it is denied outright: %s", got.body)
+		}
+		return !list.Complete
+	})
+}
+
 func TestAnEdgesCompleteListIsNoOlderThanTheClusters(t *testing.T) {
 	f := newFirm(t)
 	shore := f.shore()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/still"
@@ -132,9 +133,14 @@ func (s *Server) reviewEdges(units.Instant) {
 	s.relay.Cluster().ReviewEdges(func(pass token.Pass) bool { return s.door.keys != nil && s.door.lapsed(pass, time.Now()) != nil })
 }
 
-// seenBy marks a Catalogue as partial, if an edge that is silent may have a camera for that token.
+// seenBy marks a Catalogue as partial, if an edge that is silent may have a camera for that token, and otherwise as no newer than its report.
 func seenBy(pass token.Pass, c relay.Catalogue) relay.Catalogue {
-	c.Partial = c.Partial || slices.ContainsFunc(c.SilentEdges, func(edge token.Pass) bool { return edge.Edge != pass.Edge && pass.MayWatchSomeOf(edge.Grant) })
+	mayHaveOne := func(edge token.Pass) bool { return edge.Edge != pass.Edge && pass.MayWatchSomeOf(edge.Grant) }
+	if slices.ContainsFunc(c.SilentEdges, mayHaveOne) {
+		c.Partial = true
+	} else {
+		c.Age = max(c.Age, cluster.EdgeAge(c.Edges, mayHaveOne))
+	}
 	return c
 }
 
@@ -155,7 +161,8 @@ func (s *Server) listForEdge(w http.ResponseWriter, r *http.Request) *problem {
 	if err != nil {
 		return stuck
 	}
-	listing := edgeListing{Cameras: map[string]media.Description{}, Complete: seenBy(pass, catalogue).Complete(), AgeMs: (catalogue.Age + s.catalogue.goodFor).Milliseconds()}
+	catalogue = seenBy(pass, catalogue)
+	listing := edgeListing{Cameras: map[string]media.Description{}, Complete: catalogue.Complete(), AgeMs: (catalogue.Age + s.catalogue.goodFor).Milliseconds()}
 	locations, _ := catalogue.Catalogue.Page("", math.MaxInt, pass.MayPull)
 	for _, at := range locations {
 		listing.Cameras[at.Camera] = at.Video

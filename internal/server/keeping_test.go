@@ -87,13 +87,25 @@ var settledHosts atomic.Int32
 func stateHome(dir string) func() (string, error) { return func() (string, error) { return dir, nil } }
 
 func TestWithNoStateDirEventsAndHistoryOutliveARestart(t *testing.T) {
-	f := newFirm(t)
-	h := f.receiver()
-	c := h.Config
-	c.Listen, c.StateHome = settledAddress(t), stateHome(t.TempDir())
-	check := f.leaveBehind(h, f.start(c))
-	waysToStop["drained"](f.relays[0])
-	check(f.start(c))
+	for _, next := range []string{"the same", "with a state directory", "with that folder as one"} {
+		t.Run(next, func(t *testing.T) {
+			f, home := newFirm(t), t.TempDir()
+			h := f.receiver()
+			c := h.Config
+			c.Listen, c.StateHome = settledAddress(t), stateHome(home)
+			check := f.leaveBehind(h, f.start(c))
+			waysToStop["drained"](f.relays[0])
+			folder := testkit.Must(filepath.Glob(filepath.Join(home, "*/*/*")))[0]
+			if next != "the same" {
+				c.StateDir = map[bool]string{true: t.TempDir(), false: folder}[next == "with a state directory"]
+				f.whenReady(f.start(c)).Close()
+				if _, err := os.Stat(filepath.Join(folder, "history")); (err == nil) != (c.StateDir == folder) {
+					t.Errorf("of the earlier history: %v", err)
+				}
+			}
+			check(f.start(c))
+		})
+	}
 }
 
 // blinkers is a relay's HTTP, which can be made to lose its requests to some relays.

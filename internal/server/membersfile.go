@@ -2,11 +2,11 @@ package server
 
 import (
 	"context"
-	"path/filepath"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/server/durable"
 	"github.com/steadycast/steadycast/internal/server/memberfile"
 )
 
@@ -18,8 +18,7 @@ func (s *Server) openMembers() {
 	if s.state.dir == "" {
 		return
 	}
-	file := memberfile.New(filepath.Join(s.state.dir, "members"), s.recallMembers, s.noteMembers)
-	s.state.members = s.keepOnDisk("members", file, 500*time.Millisecond)
+	s.state.members = s.keepOnDisk("members", func(dir string) durable.Copy { return memberfile.New(dir, s.recallMembers, s.noteMembers) }, 500*time.Millisecond)
 	ctx, cancel := context.WithTimeout(s.life, diskPatience)
 	defer cancel()
 	s.state.members.AwaitLoad(ctx)

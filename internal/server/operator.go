@@ -104,7 +104,7 @@ func (s *Server) cluster(ctx context.Context, parameters url.Values) (any, *prob
 func (s *Server) viewers(ctx context.Context, parameters url.Values) (any, *problem) {
 	parameters.Set("only", "viewers")
 	all := s.gather(ctx, parameters)
-	return all.ViewerList(upstreamSilence.Milliseconds()), nil
+	return all.ViewerList(), nil
 }
 
 // gather asks every relay, or a page of them, over HTTP and only now: what operators want costs

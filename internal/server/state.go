@@ -26,6 +26,7 @@ const lastSavePatience = 4 * time.Second
 // state is where a relay keeps its members, history and webhook events. Revocations need a --state-dir, and are kept by denials.
 type state struct {
 	dir     string // empty if it keeps none
+	former  string // the default one, if it has since been given a --state-dir
 	lost    bool   // it should, and cannot
 	lock    *flock.Flock
 	keepers []*durable.Keeper
@@ -37,12 +38,19 @@ type state struct {
 // openState follows openDenials, which locks a --state-dir.
 func (s *Server) openState() {
 	s.closers = append(s.closers, s.closeState)
-	if s.state.dir = s.config.StateDir; s.state.dir != "" || s.config.StateHome == nil || s.config.namedByChance() {
+	if s.state.dir = s.config.StateDir; s.config.StateHome == nil || s.config.namedByChance() {
 		return
 	}
 	home, err := s.config.StateHome()
+	usual := filepath.Join(home, "steadycast", "relays", url.QueryEscape(string(s.addrs.URL)))
+	if s.state.dir != "" {
+		if err == nil && s.state.lockDir(usual) == nil { // which fails if there is none
+			s.state.former = usual
+		}
+		return
+	}
 	if err == nil {
-		err = s.state.take(filepath.Join(home, "steadycast", "relays", url.QueryEscape(string(s.addrs.URL))))
+		err = s.state.take(usual)
 	}
 	if s.state.lost = err != nil; s.state.lost {
 		s.log.Error("a restart will lose this relay's members, history and waiting webhooks; give it a --state-dir", "error", err)
@@ -59,19 +67,39 @@ func (st *state) take(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
+	if err := st.lockDir(dir); err != nil {
+		return err
+	}
+	st.dir = dir
+	return nil
+}
+
+func (st *state) lockDir(dir string) error {
 	lock := flock.New(filepath.Join(dir, "lock"))
 	if locked, err := lock.TryLock(); !locked {
 		return cmp.Or(err, fmt.Errorf("another relay with the same --url is using %s", dir))
 	}
-	st.dir, st.lock = dir, lock
+	st.lock = lock
 	return nil
 }
 
-// keepOnDisk loads a file, and saves it at an interval and as the relay stops. It may be called only while the relay opens.
-func (s *Server) keepOnDisk(what string, file durable.Copy, interval time.Duration) *durable.Keeper {
-	k := durable.Keep(file, interval, s.log.With("of", what))
+// keepOnDisk loads the file in a folder, and saves it at an interval and as the relay stops. It may be called only while the relay opens.
+func (s *Server) keepOnDisk(folder string, fileIn func(directory string) durable.Copy, interval time.Duration) *durable.Keeper {
+	file := fileIn(filepath.Join(s.state.dir, folder))
+	if former := filepath.Join(s.state.former, folder); s.state.former != "" && areTwoFolders(former, filepath.Join(s.state.dir, folder)) {
+		s.log.Info("moving what was kept without a --state-dir into it", "from", former)
+		file = &durable.Moving{Copy: file, From: fileIn(former), Folder: former}
+	}
+	k := durable.Keep(file, interval, s.log.With("of", folder))
 	s.state.keepers = append(s.state.keepers, k)
 	return k
+}
+
+// areTwoFolders reports whether the first exists, and the second is not just another path to it.
+func areTwoFolders(first, second string) bool {
+	a, err := os.Stat(first)
+	b, _ := os.Stat(second)
+	return err == nil && !os.SameFile(a, b)
 }
 
 func (st *state) awaitLoads(ctx context.Context) {

@@ -29,11 +29,11 @@ type ViewerList struct {
 	Edges []string `json:"edges,omitempty"`
 }
 
-// ViewerList returns the view's viewers. An edge has none if it has said so within heardMs.
-func (c *Cluster) ViewerList(heardMs int64) ViewerList {
+// ViewerList returns the view's viewers. Any edge may have some: its reports are seconds old, and may not be of all its relays.
+func (c *Cluster) ViewerList() ViewerList {
 	list := ViewerList{Viewers: c.Worst, Total: c.Total, Next: c.Next, Coverage: c.Coverage}
 	for _, e := range c.Edges {
-		if n := len(list.Edges); (e.Viewers > 0 || e.HeardMs > heardMs || e.Relay == "") && (n == 0 || list.Edges[n-1] != e.Name) {
+		if n := len(list.Edges); n == 0 || list.Edges[n-1] != e.Name {
 			list.Edges, list.Complete = append(list.Edges, e.Name), false
 		}
 	}
