@@ -7,7 +7,7 @@ When a chosen viewer left, or its relay died, its plots went on showing video up
 
 **Cause.** Operators were given the figures that decisions go by: a least round trip that creeps up by 2 ms a second, and an estimate that only a probe raises. The plots took their last sample for the present.
 
-**Fix.** Operators get the least round trip of the last second or two, with its queues, and a capacity of no less than what arrives. Decisions keep their figures, so no packet moves.
+**Fix.** Operators, and a viewer that asks for its plots, get the least round trip of the last second or two, with its queues, and a capacity of no less than what arrives. Decisions keep their figures.
 The plots go on by the page's clock, and the panel says that the session has ended or that its relay is silent.
 
 **Tests.** `TestOperatorsAreToldTheRoundTripOfALongerRoute`, in which the old figure is 290 ms for 440; `TestNoCapacityIsToldThatIsLessThanWhatArrives`; `TestTheOperatorsPanelSaysThatItsViewerHasGone`.

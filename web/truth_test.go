@@ -22,18 +22,18 @@ func TestThePagesTellOfRelaysThatAreDeadRetiredOrOutOfReach(t *testing.T) {
 	}
 	states("Ready,Ready,Ready")
 	must(t, retired.process.Signal(syscall.SIGTERM))
-	states("Ready,Ready,Retired")
+	states("Ready,Ready,Retired Remove")
 	must(t, dead.process.Kill())
-	states("Hears no peer,No answer Remove,Retired")
+	states("Hears no peer,No answer Remove,Retired Remove")
 
 	inspector := open(t, home.page("/"))
 	inspector.await(`!incomplete.hidden && notice.textContent.includes('not known')`)
-	operator.run(`window.confirm = () => true; relays.querySelector('button').click()`)
-	states("Hears no peer,Retired")
+	operator.run(`window.confirm = () => true; [...relays.querySelectorAll('button')].find((b) => b.parentNode.textContent.includes('No answer')).click()`)
+	states("Hears no peer,Retired Remove")
 	inspector.await(`incomplete.hidden && notice.textContent.startsWith('No camera')`)
 
 	must(t, home.process.Kill())
-	states("Retired,Stale")
+	states("Retired Remove,Stale")
 	operator.await(`notice.textContent.includes('What is shown is from')`)
 }
 

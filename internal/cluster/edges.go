@@ -107,6 +107,13 @@ func (n *Node) SilentEdges(now units.Instant) []token.Pass {
 	})
 }
 
+// AwaitsEdge reports whether an edge that may publish a camera has not been heard since some time, and is not yet silent.
+func (n *Node) AwaitsEdge(now, since units.Instant, camera string) bool {
+	return len(n.edgePasses(func(e *edge) bool {
+		return e.heardAt < since && now.Sub(e.heardAt) <= n.edgeSilence() && e.pass.MayPublish(camera)
+	})) > 0
+}
+
 // EdgeAge returns how long ago the edges that match had last told of all their cameras. One that has begun since may be beyond a lost link.
 func EdgeAge(edges []EdgeWord, match func(token.Pass) bool) (age time.Duration) {
 	for _, e := range edges {

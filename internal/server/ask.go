@@ -12,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -74,6 +75,22 @@ func (s *Server) confirmMissing(ctx context.Context, camera string) (refusal *se
 		return &session.Refusal{Reason: session.Busy, Detail: stuck.Error}
 	}
 	return s.upstream.confirm(ctx, camera, refusal)
+}
+
+// confirmMissingAtLength is confirmMissing for a client that will not ask again. No edge can be asked, so it waits for their next reports.
+func (s *Server) confirmMissingAtLength(ctx context.Context, camera string) *session.Refusal {
+	asked := transport.Now()
+	awaitsEdge := func() bool {
+		awaits, _ := ask(ctx, s, func(r *relay.Relay, now units.Instant) bool { return r.Cluster().AwaitsEdge(now, asked, camera) })
+		return awaits
+	}
+	if refusal := s.confirmMissing(ctx, camera); refusal == nil || refusal.Reason != session.NoCamera || !awaitsEdge() {
+		return refusal
+	}
+	for awaitsEdge() {
+		time.Sleep(250 * time.Millisecond)
+	}
+	return s.confirmMissing(ctx, camera)
 }
 
 // discovery returns what NATS may be hiding from the loop.

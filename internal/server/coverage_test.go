@@ -95,8 +95,18 @@ func TestTheClustersAnswersOwnUpToWhatAnEdgeHasYetToReport(t *testing.T) {
 	if list := get[overview.ViewerList](shore.url+"/api/viewers", f.token(token.Everything)); list.Complete || !slices.Equal(list.Edges, []string{"ship"}) {
 		t.Errorf("the viewers are %+v", list)
 	}
+	eventually(t, "an edge that is heard denies a camera", func() bool {
+		got := call("POST", shore.url+"/whep/crane", f.token(watching("*")), offer("player"))
+		return got.StatusCode == http.StatusNotFound && strings.Contains(got.body, "On an edge")
+	})
 	ship.relays[0].Close()
-	lost := time.Now()
+	lost, player := time.Now(), make(chan int)
+	go func() { time.Sleep(200 * time.Millisecond); player <- f.playerGets(shore, "crane") }() // a report may have been on its way
+	defer func() {
+		if got := <-player; got != http.StatusServiceUnavailable {
+			t.Errorf("a camera that may just have begun there gets %d", got)
+		}
+	}()
 	eventually(t, "the cluster misses the edge", func() bool {
 		asked := time.Now()
 		list := get[struct {
@@ -105,9 +115,6 @@ func TestTheClustersAnswersOwnUpToWhatAnEdgeHasYetToReport(t *testing.T) {
 		}](shore.url+"/api/cameras", f.token(watching("crane")))
 		if list.Complete && list.AgeMs < asked.Sub(lost).Milliseconds() {
 			t.Fatalf("a list of %d ms is complete %v after the edge's last word", list.AgeMs, asked.Sub(lost))
-		}
-		if got := call("POST", shore.url+"/whep/crane", f.token(watching("*")), offer("player")); got.StatusCode == http.StatusNotFound && !strings.Contains(got.body, "On an edge") {
-			t.Fatalf("it is denied outright: %s", got.body)
 		}
 		return !list.Complete
 	})

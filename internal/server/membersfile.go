@@ -18,7 +18,7 @@ func (s *Server) openMembers() {
 	if s.state.dir == "" {
 		return
 	}
-	s.state.members = s.keepOnDisk("members", func(dir string) durable.Copy { return memberfile.New(dir, s.recallMembers, s.noteMembers) }, 500*time.Millisecond)
+	s.state.members = s.keepInFolder("members", func(dir string) durable.Copy { return memberfile.New(dir, s.recallMembers, s.noteMembers) }, 500*time.Millisecond)
 	ctx, cancel := context.WithTimeout(s.life, diskPatience)
 	defer cancel()
 	s.state.members.AwaitLoad(ctx)

@@ -52,8 +52,12 @@ func (s *Server) offer(role session.Role) handler {
 			return id, refusal
 		}
 		key, no := s.enrol(w, r, &accepted, admit)
-		if missing && (s.config.clustered() || s.upstream != nil) { // asking takes a while, and so holds no place of its token's
-			if refusal := s.confirmMissing(r.Context(), want.Camera); refusal != nil {
+		if missing && (s.config.clustered() || s.upstream != nil || len(s.sample.Load().snapshot.Edges) > 0) { // asking takes a while, and so holds no place of its token's
+			confirm := s.confirmMissingAtLength
+			if want.Steered {
+				confirm = s.confirmMissing
+			}
+			if refusal := confirm(r.Context(), want.Camera); refusal != nil {
 				return s.turnAway(w, r, want, *refusal)
 			}
 			key, no = s.enrol(w, r, &accepted, admit)

@@ -83,14 +83,19 @@ func (st *state) lockDir(dir string) error {
 	return nil
 }
 
-// keepOnDisk loads the file in a folder, and saves it at an interval and as the relay stops. It may be called only while the relay opens.
-func (s *Server) keepOnDisk(folder string, fileIn func(directory string) durable.Copy, interval time.Duration) *durable.Keeper {
+// keepInFolder is keepOnDisk for a file that is kept with or without a --state-dir.
+func (s *Server) keepInFolder(folder string, fileIn func(directory string) durable.Copy, interval time.Duration) *durable.Keeper {
 	file := fileIn(filepath.Join(s.state.dir, folder))
 	if former := filepath.Join(s.state.former, folder); s.state.former != "" && areTwoFolders(former, filepath.Join(s.state.dir, folder)) {
 		s.log.Info("moving what was kept without a --state-dir into it", "from", former)
 		file = &durable.Moving{Copy: file, From: fileIn(former), Folder: former}
 	}
-	k := durable.Keep(file, interval, s.log.With("of", folder))
+	return s.keepOnDisk(folder, file, interval)
+}
+
+// keepOnDisk loads a file, and saves it at an interval and as the relay stops. It may be called only while the relay opens.
+func (s *Server) keepOnDisk(what string, file durable.Copy, interval time.Duration) *durable.Keeper {
+	k := durable.Keep(file, interval, s.log.With("of", what))
 	s.state.keepers = append(s.state.keepers, k)
 	return k
 }

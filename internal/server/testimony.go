@@ -15,6 +15,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/server/overview"
 	"github.com/steadycast/steadycast/internal/server/webhook"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 const (
@@ -68,11 +69,15 @@ func (w *webhooks) ways(peer session.Address) []session.Address {
 }
 
 // askForSightings asks every member. As for a 404, one that said goodbye and refuses connections is accounted for.
-func (s *Server) askForSightings() webhook.Round {
+// ledgerLost is as in webhook.Absentees.
+func (s *Server) askForSightings() (_ webhook.Round, ledgerLost bool) {
 	w, round, snapshot := s.webhooks, webhook.Round{Began: time.Now()}, s.sample.Load().snapshot
 	var mu sync.Mutex
 	var answering []session.Address
-	peers, heard := s.knownAddresses(), map[session.Address]bool{}
+	peers, heard := s.knownAddresses(), webhook.Runs{}
+	var looking sync.WaitGroup
+	absent := w.runs(w.unanswering)
+	looking.Go(func() { s.dropRefusing(absent) })
 	eachAtOnce(peers, func(_ int, peer session.Address) {
 		eachAtOnce(w.ways(peer), func(_ int, through session.Address) {
 			t, answered := s.hear(s.life, peer, through, true)
@@ -81,16 +86,19 @@ func (s *Server) askForSightings() webhook.Round {
 			if answered && through == peer {
 				answering = append(answering, peer)
 			}
-			if answered && !heard[peer] {
-				round.Sightings, heard[peer] = append(round.Sightings, t.Sightings...), true
+			if _, already := heard[peer]; answered && !already {
+				round.Sightings, heard[peer] = append(round.Sightings, t.Sightings...), t.Next.Run
 			}
 		})
 	})
+	looking.Wait()
 	slices.Sort(answering)
 	w.answering, w.unanswering = answering, slices.DeleteFunc(peers, func(peer session.Address) bool {
 		return slices.Contains(answering, peer) || slices.Contains(snapshot.Down, peer)
 	})
-	silent := slices.DeleteFunc(slices.Clone(w.unanswering), func(peer session.Address) bool { return heard[peer] })
+	silent := slices.DeleteFunc(slices.Clone(w.unanswering), func(peer session.Address) bool { _, ok := heard[peer]; return ok })
+	maps.DeleteFunc(absent, func(peer session.Address, _ uint64) bool { return !slices.Contains(silent, peer) })
+	w.absentees, ledgerLost = w.absentees.Next(time.Now(), absent, heard)
 	w.setUnheard(slices.Clone(silent))
 	own, fresh := s.sightings()
 	if round.Sightings = append(round.Sightings, own...); !fresh {
@@ -104,7 +112,32 @@ func (s *Server) askForSightings() webhook.Round {
 	case !snapshot.KnowsAll:
 		round.Doubt = fmt.Sprintf("%s may not know all the others", s.addrs.URL)
 	}
-	return round
+	return round, ledgerLost
+}
+
+// runs returns those of some peers' ledgers, as they were last heard.
+func (w *webhooks) runs(peers []session.Address) webhook.Runs {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	runs := webhook.Runs{}
+	for _, peer := range peers {
+		runs[peer] = w.cursors[peer].Run
+	}
+	return runs
+}
+
+// dropRefusing deletes the peers at whose addresses nothing listens.
+func (s *Server) dropRefusing(peers webhook.Runs) {
+	ctx, cancel := context.WithTimeout(s.life, peerPatience)
+	defer cancel()
+	var mu sync.Mutex
+	eachAtOnce(slices.Collect(maps.Keys(peers)), func(_ int, peer session.Address) {
+		if s.peers.Identify(ctx, peer) == whip.Nobody {
+			mu.Lock()
+			defer mu.Unlock()
+			delete(peers, peer)
+		}
+	})
 }
 
 // sightings returns this relay's, unless its loops have stopped giving samples.

@@ -1,0 +1,49 @@
+package webhook
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// A relay that is cut off judges for itself, and may reach the receiver. What it said is corrected once its Ledger is merged.
+// If it stops first, nobody may ever know what that was, so every camera's state is said again.
+
+// judgesAloneAfter is less than the least time in which such a relay sends an Event.
+const judgesAloneAfter = 4 * time.Second
+
+// Runs has the run of some relays' Ledgers.
+type Runs map[session.Address]uint64
+
+// Absentees is the relays that a judge does not hear, and that may be running. The zero value has none.
+type Absentees map[session.Address]absentee
+
+type absentee struct {
+	run         uint64
+	since, till time.Time
+}
+
+// Next returns them after a Round, given the last run of each that is still so, and the present one of each that answered.
+// lost says that the Ledger of one may have ended unmerged.
+func (as Absentees) Next(now time.Time, absent, answered Runs) (next Absentees, lost bool) {
+	next = Absentees{}
+	for relay, run := range absent {
+		next[relay] = absentee{run, now, now}
+	}
+	for relay, a := range as {
+		if _, still := absent[relay]; still {
+			next[relay] = absentee{a.run, a.since, now}
+		} else if run, back := answered[relay]; a.till.Sub(a.since) >= judgesAloneAfter && (!back || run != a.run) {
+			lost = true
+		}
+	}
+	return next, lost
+}
+
+// Again returns an Event for each camera that says its last state again.
+func (l *Ledger) Again(now time.Time) (events []Event) {
+	for _, last := range l.Last() {
+		events = append(events, last.then(now, last.Type, now.UnixMilli(), last.Data))
+	}
+	return events
+}

@@ -1,0 +1,13 @@
+# A lost relay's last event stood for good
+
+**Found by** an independent test of the operator's tools. A relay was cut off, told the receiver `camera.unknown`, and was then stopped and removed, or given a new disk. The live camera stayed unknown.
+
+**Cause.** A correction needed that relay's ledger.
+
+**Fix.** The judge says every state again when a relay that had been silent for 4 s, without refusing connections, is removed, begins to refuse them, or answers as another process (`webhook/absentees.go`).
+
+To do so after every death would be simpler. It would also send an event for each camera at each crash, where a failover is to send none.
+
+**Tests.** `TestALedgerIsLostIfItsRelayEndsWhileItMayBeJudgingAlone`.
+
+**Cost, and what is left.** A machine that reboots costs an event for each camera. A cut by a firewall that refuses connections passes for a dead process, and a judge that restarts forgets who was silent.
