@@ -75,8 +75,12 @@ func (n *Node) Refresh(now units.Instant) *Round {
 	for _, p := range n.list {
 		state := n.state(now, p)
 		answers := state < Alias || state > Alias && (deaf || !p.gone) && !p.said.down // or each list would wait for one that is taken for dead
-		if answers && (widely || n.inDoubt(now, p)) && p.asking[AboutCameras].older(now, askEvery) {
+		due := answers && (widely || n.inDoubt(now, p)) && p.asking[AboutCameras].older(now, askEvery)
+		if due {
 			n.ask(now, p, AboutCameras, "", round)
+		}
+		if due || n.current(now, p) && p.asking[AboutMembers].older(now, askEvery) {
+			n.askWhoHasJoined(now, p, round)
 		}
 		if p.heardAt == 0 && p.asking[AboutAddress].settledAt == 0 { // it may be named, and be a Stranger
 			n.ask(now, p, AboutAddress, "", round)

@@ -149,6 +149,14 @@ func (n *Node) Merge(now, asked units.Instant, records []Record) {
 	}
 }
 
+// askWhoHasJoined asks a peer for the members, as part of a round, if some may have come while it was not heard.
+func (n *Node) askWhoHasJoined(now units.Instant, p *peer, round *Round) {
+	missed := p.namedAt < p.backlogUntil.Add(-n.Beat()) && now.Sub(p.backlogUntil) < ExpectedFor
+	if (missed || !n.current(now, p) && now.Sub(p.namedAt) > askEvery) && p.standing == Member {
+		n.ask(now, p, AboutMembers, "", round)
+	}
+}
+
 // takeRecords takes a peer's answer about the members.
 func (n *Node) takeRecords(now units.Instant, a Answer) {
 	n.Merge(now, a.asked, a.Records)
@@ -157,6 +165,7 @@ func (n *Node) takeRecords(now units.Instant, a Answer) {
 		return
 	}
 	own := a.Records[0]
+	a.to.namedAt = max(a.to.namedAt, a.asked)
 	if n.calledItself(a.asked, a.to, own.Address); !own.JustStarted && own.Standing == Member {
 		n.heardSettledPeer()
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -91,5 +92,24 @@ func TestMembersAreBoundedAndAnOverflowIsOwnedUpTo(t *testing.T) {
 	}
 	if hear(maxPeers); len(a.Standings()) != maxPeers || a.KnowsAllMembers() {
 		t.Errorf("it keeps %d, and claims to know all: %v", len(a.Standings()), a.KnowsAllMembers())
+	}
+}
+
+func TestARelayThatWasCutOffLearnsWhoHasJoinedBeforeItAnswers(t *testing.T) {
+	for how, round := range map[string]func(*Node, units.Instant) *Round{"an offer": (*Node).RollCall, "a list": (*Node).Refresh} {
+		w := newWorld("a", "b")
+		a, b := w.members[0], w.members[1]
+		a.dead = true
+		w.join("new")
+		w.run(8 * time.Second)
+		var asked []Question
+		a.config.Ask = func(q Question) { asked = append(asked, q) }
+		done := round(a.Node, w.now).Done()
+		for _, q := range asked {
+			a.Answered(w.now, Answer{Question: q, OK: true, Statement: Statement{Address: "b"}, Records: b.Records(w.now)})
+		}
+		if <-done; a.Standing("new") != Member {
+			t.Errorf("for %s, it knows only %v", how, a.Members())
+		}
 	}
 }

@@ -27,6 +27,7 @@ type peer struct {
 	aliasAt  units.Instant
 	listener Listener
 	said     said
+	namedAt  units.Instant // when it was last asked for the members, and named them
 	failedAt units.Instant // when it was last asked for its cameras in vain
 	asking   [topics]asking
 	trips    []time.Duration

@@ -94,6 +94,7 @@ func (n *Node) callRoll(now units.Instant) {
 	for _, p := range n.all {
 		if p.standing != Removed {
 			n.ask(now, p, AboutCameras, "", n.nextCall)
+			n.askWhoHasJoined(now, p, n.nextCall)
 		}
 	}
 	n.lastCall, n.nextCall = n.begin(now, n.nextCall, rollCallPatience), nil

@@ -1,10 +1,12 @@
 package server_test
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,6 +55,29 @@ func TestARelayThatHasNotFoundItsClusterDoesNotSpeakForIt(t *testing.T) {
 	if view := f.overview(lost); view.Complete || view.KnowsAll || !f.overview(owner).Complete {
 		t.Errorf("its view is %+v", view)
 	}
+}
+
+// deafToMembers is a relay's HTTP, on which no peer names the members.
+type deafToMembers struct{ atomic.Bool }
+
+func (d *deafToMembers) RoundTrip(request *http.Request) (*http.Response, error) {
+	if d.Load() && request.URL.Path == "/peer/members" {
+		return nil, errors.New("no answer")
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestARelayThatHasYetToLearnOfANewOneDoesNotSpeakForAll(t *testing.T) {
+	f, deaf := newFirm(t), new(deafToMembers)
+	hub := f.start(beside(server.Config{}))
+	behind := f.start(onlyByNATS(server.Config{Peers: []string{hub.url}, Lab: server.Lab{HTTP: deaf}}))
+	eventually(t, "it speaks for two", func() bool { view := f.overview(behind); return view.Complete && len(view.Relays) == 2 })
+	deaf.Store(true)
+	f.start(onlyByNATS(beside(server.Config{}, hub)))
+	eventually(t, "it says that it may not know all", func() bool {
+		view := f.overview(behind)
+		return len(view.Relays) == 2 && !view.KnowsAll && len(f.past(behind, time.Now().Add(-time.Minute)).Caveats) > 0
+	})
 }
 
 func TestARelayThatAnotherHearsIsNotRemoved(t *testing.T) {

@@ -82,6 +82,7 @@ func (s *Server) ownReport(_ context.Context, parameters url.Values) (any, *prob
 
 func (sm *sample) reportFor(parameters url.Values) overview.Report {
 	report := sm.report(filterOf(parameters))
+	report.Hears = sm.hears(parameters)
 	if parameters.Get("only") == "viewers" {
 		report.Sources, report.Uplinks, report.Links = nil, nil, nil
 	}
@@ -89,6 +90,17 @@ func (sm *sample) reportFor(parameters url.Values) overview.Report {
 		report.Trim(n)
 	}
 	return report
+}
+
+// hears counts this relay, the one that asks, and the others that this one hears. If the asker knows of fewer, it has been cut off or paused while one joined.
+func (sm *sample) hears(parameters url.Values) int {
+	relays := map[session.Address]bool{sm.snapshot.Address: true, cmp.Or(session.Address(parameters.Get("asker")), sm.snapshot.Address): true}
+	for _, peer := range sm.snapshot.Peers {
+		if !peer.Draining { // which the asker may know to have gone
+			relays[peer.Address] = true
+		}
+	}
+	return len(relays)
 }
 
 func count(parameters url.Values, key string) (n int, given bool) {
@@ -116,6 +128,7 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		return slices.Contains(own.snapshot.Down, peer.Address) && !slices.Contains(s.namedPeers, peer.Address)
 	})
 	peers, next := pageOf(fleet, parameters)
+	parameters.Set("asker", string(s.addrs.URL))
 	cameras, limited := count(parameters, "cameras")
 	if parameters.Del("most"); limited {
 		parameters.Set("most", strconv.Itoa(overview.Share(cameras, len(peers))))
@@ -144,7 +157,7 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	} else {
 		all.AddEdges(own.snapshot.Edges)
 	}
-	all.Cover(own.snapshot.KnowsAll)
+	all.Cover(own.snapshot.KnowsAll && !slices.ContainsFunc(reports, func(r overview.Report) bool { return r.Hears > len(fleet) }))
 	return all
 }
 

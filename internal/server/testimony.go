@@ -109,7 +109,7 @@ func (s *Server) askForSightings() (_ webhook.Round, ledgerLost bool) {
 		round.Doubt = fmt.Sprintf("%s does not answer", silent[0])
 	case len(silent) > 1:
 		round.Doubt = fmt.Sprintf("%d relays do not answer", len(silent))
-	case !snapshot.KnowsAll:
+	case !snapshot.KnowsAll || s.door.behind.Load(): // what its disk says of who has left may be old
 		round.Doubt = fmt.Sprintf("%s may not know all the others", s.addrs.URL)
 	}
 	return round, ledgerLost

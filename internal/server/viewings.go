@@ -111,7 +111,7 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	removed := slices.DeleteFunc(records, func(r cluster.Record) bool {
 		return r.Standing != cluster.Removed || time.Now().UnixMilli()-r.AgeMs < q.From
 	})
-	holdings, fragments, got, edges := s.askForHoldings(ctx)
+	holdings, fragments, got, edges, knowsAll := s.askForHoldings(ctx)
 	select {
 	case s.searching <- struct{}{}:
 		defer func() { <-s.searching }()
@@ -147,7 +147,7 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	}
 	answer.Interval = q.Interval
 	answer.Gaps = got.Gaps(q.Interval, func(relay session.Address) bool { return holdings[relay] != nil })
-	answer.Caveats = append(s.historyCaveats(got, removed, edges), answer.Caveats...)
+	answer.Caveats = append(s.historyCaveats(got, removed, edges, knowsAll), answer.Caveats...)
 	answer.Complete = len(answer.Gaps)+len(answer.Caveats) == 0
 	answer.Viewings = slices.DeleteFunc(history.Viewings(parts, q.Interval, answer.Doubted()), func(v history.Viewing) bool {
 		return !strings.Contains(strings.ToLower(v.Camera), camera)
@@ -156,7 +156,7 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 }
 
 // historyCaveats tells of the relays that an answer has no Gaps for, since they are not among those that it speaks of.
-func (s *Server) historyCaveats(spokenOf history.Holdings, removed []cluster.Record, edges bool) []string {
+func (s *Server) historyCaveats(spokenOf history.Holdings, removed []cluster.Record, edges, knowsAll bool) []string {
 	caveats := []string{}
 	for _, r := range removed {
 		if _, named := spokenOf[r.Address]; !named {
@@ -166,7 +166,7 @@ func (s *Server) historyCaveats(spokenOf history.Holdings, removed []cluster.Rec
 	if edges {
 		caveats = append(caveats, history.EdgesLeftOut)
 	}
-	if !s.sample.Load().snapshot.KnowsAll {
+	if !knowsAll {
 		caveats = append(caveats, "the relay that was asked may not know all the others")
 	}
 	return caveats
@@ -180,6 +180,7 @@ type held struct {
 	Fragments history.Holdings `json:"fragments,omitempty"`
 	Edges     bool             `json:"edges,omitempty"` // it knows of some
 	Leaving   bool             `json:"leaving,omitempty"`
+	Hears     int              `json:"hears,omitempty"` // as in an overview.Report
 }
 
 // askWhatIsHeld returns the answers of some peers, by their own names, and those that gave none.
@@ -188,7 +189,7 @@ func (s *Server) askWhatIsHeld(ctx context.Context, peers []session.Address) (an
 	var mu sync.Mutex
 	eachAtOnce(peers, func(_ int, peer session.Address) {
 		answer := held{Relay: peer}
-		no := s.askPeer(ctx, peer, "/peer/history/held", nil, &answer)
+		no := s.askPeer(ctx, peer, "/peer/history/held", url.Values{"asker": {string(s.addrs.URL)}}, &answer)
 		mu.Lock()
 		defer mu.Unlock()
 		if no != nil {
@@ -200,8 +201,8 @@ func (s *Server) askWhatIsHeld(ctx context.Context, peers []session.Address) (an
 	return answers, silent
 }
 
-// askForHoldings returns those of each relay that answers and its Fragments, empty ones that name every member, and whether there are edges.
-func (s *Server) askForHoldings(ctx context.Context) (holdings, fragments map[session.Address]history.Holdings, members history.Holdings, edges bool) {
+// askForHoldings returns those of each relay that answers and its Fragments, empty ones that name every member, and whether there are edges, and no other members.
+func (s *Server) askForHoldings(ctx context.Context) (holdings, fragments map[session.Address]history.Holdings, members history.Holdings, edges, knowsAll bool) {
 	answers, silent := s.askWhatIsHeld(ctx, s.knownAddresses())
 	answers[s.addrs.URL] = s.ownHeld()
 	holdings, fragments, members = map[session.Address]history.Holdings{}, map[session.Address]history.Holdings{}, history.Holdings{}
@@ -211,7 +212,11 @@ func (s *Server) askForHoldings(ctx context.Context) (holdings, fragments map[se
 	for _, relay := range silent {
 		members[relay] = nil
 	}
-	return holdings, fragments, members, edges
+	knowsAll = s.sample.Load().snapshot.KnowsAll
+	for _, h := range answers {
+		knowsAll = knowsAll && h.Hears <= len(members)
+	}
+	return holdings, fragments, members, edges, knowsAll
 }
 
 func (s *Server) knownAddresses() []session.Address { return addressesOf(s.knownPeers()) }
@@ -224,10 +229,14 @@ func addressesOf(peers []relay.Load) (addresses []session.Address) {
 }
 
 func (s *Server) ownHeld() held {
-	return held{s.addrs.URL, s.config.Zone, s.history.Holdings(), s.history.Fragments(), len(s.sample.Load().edges)+len(s.sample.Load().snapshot.Edges) > 0, s.leaving.Load()}
+	return held{s.addrs.URL, s.config.Zone, s.history.Holdings(), s.history.Fragments(), len(s.sample.Load().edges)+len(s.sample.Load().snapshot.Edges) > 0, s.leaving.Load(), 0}
 }
 
-func (s *Server) ownHoldings(context.Context, url.Values) (any, *problem) { return s.ownHeld(), nil }
+func (s *Server) ownHoldings(_ context.Context, parameters url.Values) (any, *problem) {
+	own := s.ownHeld()
+	own.Hears = s.sample.Load().hears(parameters)
+	return own, nil
+}
 
 func (s *Server) fetchHistory(ctx context.Context, f history.Fetch, q history.Query) (found history.Found, answered bool) {
 	if q.Interval = f.Interval; f.Holder == s.addrs.URL {

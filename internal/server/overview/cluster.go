@@ -27,6 +27,7 @@ type Relay struct {
 // Report is what one relay tells the one that an operator asked.
 type Report struct {
 	Relay   Relay               `json:"relay"`
+	Hears   int                 `json:"hears,omitempty"` // how many relays, with itself and the one that asked
 	Sources []relay.CameraState `json:"sources"`
 	Edges   []Edge              `json:"edges,omitempty"`
 	Links   []relay.Link        `json:"links,omitempty"`
