@@ -179,7 +179,8 @@ func (d *denials) members(ctx context.Context) (denylist.Members, error) {
 	return ask(ctx, d.Server, func(r *relay.Relay, now units.Instant) (m denylist.Members) {
 		standings := r.Cluster().Standings()
 		m.Complete = !d.config.clustered() || r.Cluster().KnowsAllMembers()
-		m.Expected = len(standings) == 0 && len(d.config.BusRoutes)+len(d.config.NATS) > 0
+		m.Expected = len(d.config.BusRoutes)+len(d.config.NATS) > 0
+		m.Removed = slices.DeleteFunc(slices.Clone(d.namedPeers), func(peer session.Address) bool { return standings[peer] != cluster.Removed })
 		maps.DeleteFunc(standings, func(_ session.Address, s cluster.Standing) bool { return s == cluster.Removed })
 		m.All, m.Edges = slices.Sorted(maps.Keys(standings)), r.Cluster().Edges()
 		for _, record := range r.Cluster().Records(now) {

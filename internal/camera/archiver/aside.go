@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,13 +36,16 @@ type keyNote struct {
 	id     string
 	goodAt time.Time // when it was last heard not to be revoked
 	usedAt time.Time
+	swept  bool // it has been put in unswept
 }
 
-// vetting is an Archiver's notes. But for moved, it belongs to run.
+// vetting is an Archiver's notes. But for moved and unswept, it belongs to run.
 type vetting struct {
 	notes  map[string]*keyNote // by Recorder
 	readAt time.Time
 	moved  atomic.Bool // the store may not know of all that is set aside
+	// unswept has the Recorders of revoked keys whose pieces have yet to be looked for in the store, and from when.
+	unswept sync.Map
 }
 
 // Heard takes the revocations, each time that a relay confirms them. Only a whole list shows that a key is still good. Calls must not overlap.
@@ -136,8 +141,14 @@ func (a *Archiver) vet(cutters *lanes) {
 			a.complain.Do(func() { a.Log.Error("a revoked key's video cannot be set aside", "key", note.id, "why", err) })
 			continue
 		}
+		if revoked && a.Store != nil && !note.swept { // some may have been deleted from the disk
+			note.swept = true
+			a.unswept.Store(recorder, slices.MaxFunc([]time.Time{time.Unix(e.At, 0), note.goodAt}, time.Time.Compare))
+			a.moved.Store(true)
+		}
+		_, sweeping := a.unswept.Load(recorder)
 		const settled = 3 * time.Minute // in which its last piece is finished, or is rescued from a backup
-		if heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() {
+		if heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() && !sweeping {
 			os.Remove(a.beside(notesFolder, recorder)) // if it stays, the next run judges it again
 			delete(a.notes, recorder)
 		}
@@ -172,31 +183,4 @@ func (a *Archiver) setAside(recorder string, revokedAt, goodAt time.Time) error 
 		a.Log.Warn("video that came by a revoked key is set aside", "in", to)
 	}
 	return nil
-}
-
-func (a *Archiver) keepStoreTold(ctx context.Context) {
-	for wait := time.Second; sleep(ctx, wait); {
-		if !a.moved.Swap(false) {
-			wait = time.Second
-		} else if err := a.tellStore(ctx); err != nil && ctx.Err() == nil {
-			a.Log.Warn("the store may still list a revoked key's video", "why", err)
-			a.moved.Store(true)
-			wait = min(2*wait, time.Minute)
-		}
-	}
-}
-
-// tellStore leaves an empty file beside each piece that the store has been told of.
-func (a *Archiver) tellStore(ctx context.Context) error {
-	return fs.WalkDir(os.DirFS(a.beside(asideFolder, "")), ".", func(key string, _ fs.DirEntry, _ error) error {
-		p, isPiece := archive.ParseKey(key)
-		told := a.beside(asideFolder, key+".told")
-		if _, err := os.Stat(told); !isPiece || err == nil {
-			return nil
-		}
-		if err := a.Store.SetAside(ctx, a.Camera, p); err != nil {
-			return err
-		}
-		return os.WriteFile(told, nil, 0o640)
-	})
 }

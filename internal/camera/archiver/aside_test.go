@@ -89,3 +89,24 @@ func TestNoBackupBringsBackAPieceThatWasSetAside(t *testing.T) {
 		t.Errorf("the disk lists %s and the store %s; want %s", kept, stored, want)
 	}
 }
+
+func TestWhatOnlyTheStoreHasIsSetAsideAndStaysSoIfTheStoreForgets(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	pieces, sound := r.flight()
+	for _, p := range pieces[1:] {
+		r.check(r.remove(p))
+	}
+	a := &Archiver{Config: r.Config, disk: r.disk}
+	a.unswept.Store(pieces[1].Recorder, pieces[1].Start)
+	for _, store := range []string{"the store", "one from before the marks"} {
+		a.Store = testkit.Must(archive.OpenS3(s3test.Start(t).URL))
+		for _, p := range pieces {
+			r.check(a.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
+		}
+		r.check(a.tellStore(t.Context()))
+		if stored, kept := told(t, a.Store, 0, time.Hour), told(t, r.store(), 0, time.Hour); stored != kept {
+			t.Errorf("%s lists %s, and the disk %s", store, stored, kept)
+		}
+	}
+}

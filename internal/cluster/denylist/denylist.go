@@ -121,8 +121,9 @@ type Members struct {
 	All      []session.Address
 	Heard    []session.Address // those that are known by more than a setting
 	Retired  []session.Address // those that said goodbye
+	Removed  []session.Address // those that the settings still name, and that are not in All
 	Complete bool              // no more are expected to be found
-	Expected bool              // the settings lead to some, though none has ever been known
+	Expected bool              // the settings lead to some, though none may be known
 	Edges    []token.Pass
 }
 
@@ -134,6 +135,12 @@ func (r *Replica) SetMembers(m Members) {
 	for _, address := range m.All {
 		r.peers[address] = cmp.Or(known[address], &peer{next: r.began})
 		r.peers[address].retired = slices.Contains(m.Retired, address)
+	}
+	for _, address := range m.Removed { // word of that may be as old as the list, so at a start it counts only as a goodbye
+		if !r.caughtUp {
+			r.peers[address] = cmp.Or(known[address], &peer{next: r.began})
+			r.peers[address].retired = true
+		}
 	}
 }
 

@@ -108,6 +108,18 @@ func TestADiskFromBeforeThereWerePeersIsNotEnoughWhileTheBusLeadsToSome(t *testi
 	}
 }
 
+func TestARemovalThatAnOldDiskMayHaveCountsOnlyAsAGoodbye(t *testing.T) {
+	for _, others := range [][]session.Address{nil, {"b"}} {
+		r := New(0, "a", old)
+		r.SetMembers(Members{All: others, Removed: []session.Address{"gone"}, Complete: true})
+		r.Failed("gone")
+		r.Answered("b", Message{Relay: "b", Digest: old.List.Digest()})
+		if r.Advance(units.Instant(time.Hour)); r.CaughtUp() != (others != nil) {
+			t.Errorf("beside %v, caught up: %v", others, r.CaughtUp())
+		}
+	}
+}
+
 func TestARelayKnowsWhenItMayLackARevocation(t *testing.T) {
 	w := fleet(3)
 	r := w.up[w.names[0]]

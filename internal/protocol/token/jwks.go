@@ -15,8 +15,8 @@ import (
 const maxJWKS = 64
 
 var (
-	// ErrPassedOver is for a JWKS that is whole, and so withdraws every key that it lacks, though some of its own cannot be used.
-	ErrPassedOver = errors.New("some of the JWKS cannot be used")
+	// ErrPassedOver is for a set of keys that is whole, and so withdraws every key that it lacks, though some of its own cannot be used.
+	ErrPassedOver = errors.New("some of the keys cannot be used")
 	// ErrTooManyKeys is one reason for that.
 	ErrTooManyKeys = fmt.Errorf("a relay takes %d keys for signatures at most", maxJWKS)
 )

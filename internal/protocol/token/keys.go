@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	josejson "github.com/go-jose/go-jose/v4/json"
@@ -31,20 +33,30 @@ func ParseKeys(text []byte) (Keys, error) {
 		return parseJWKS(text)
 	}
 	var keys Keys
+	var passedOver []error
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != "PUBLIC KEY" {
-			return nil, fmt.Errorf("found a %s; a relay wants only public keys, as in the .pub file from: steadycast token keygen", block.Type)
-		}
 		public, err := x509.ParsePKIXPublicKey(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("key %d: %w", len(keys)+1, err)
+		if block.Type != "PUBLIC KEY" {
+			err = fmt.Errorf("found a %s; a relay wants only public keys, as in the .pub file from: steadycast token keygen", block.Type)
+		} else if err != nil {
+			err = fmt.Errorf("key %d: %w", len(keys)+len(passedOver)+1, err)
 		}
-		keys = append(keys, key{keyID(public), public})
+		switch more, damage := asn1.Unmarshal(block.Bytes, &asn1.RawValue{}); {
+		case err == nil:
+			keys = append(keys, key{keyID(public), public})
+		case damage != nil || len(more) > 0 || strings.Contains(block.Type, "PRIVATE"):
+			return nil, err
+		default: // it is whole, but of a kind that cannot be used
+			passedOver = append(passedOver, err)
+		}
 	}
 	// pem.Decode passes over a damaged block in silence, which would withdraw its key.
 	// Zeros are what a crash leaves of a write.
-	if boundaries(text) != 2*len(keys) || bytes.IndexByte(text, 0) >= 0 {
+	if boundaries(text) != 2*(len(keys)+len(passedOver)) || bytes.IndexByte(text, 0) >= 0 {
 		return nil, fmt.Errorf("a key is cut off or damaged, beside %d that are whole; write the file again", len(keys))
+	}
+	if len(passedOver) > 0 {
+		return keys, fmt.Errorf("%w: %w", ErrPassedOver, passedOver[0])
 	}
 	if len(keys) == 0 && !Blank(text) {
 		return nil, errors.New("no PEM public key; make one with: steadycast token keygen")

@@ -1,0 +1,106 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+// keepStoreTold has the store's marks follow the disk's. The store may lose some, so that is checked each minute.
+func (a *Archiver) keepStoreTold(ctx context.Context) {
+	var toldAt time.Time
+	for wait := time.Second; sleep(ctx, wait); {
+		if !a.moved.Swap(false) && time.Since(toldAt) < time.Minute {
+			continue
+		}
+		if err := a.tellStore(ctx); err != nil && ctx.Err() == nil {
+			a.Log.Warn("the store may still list a revoked key's video", "why", err)
+			a.moved.Store(true)
+			wait = min(2*wait, time.Minute)
+		} else {
+			toldAt, wait = time.Now(), time.Second
+		}
+	}
+}
+
+func (a *Archiver) tellStore(ctx context.Context) error {
+	if err := a.markMoved(ctx); err != nil {
+		return err
+	}
+	var failed error
+	a.unswept.Range(func(recorder, from any) bool {
+		if err := a.markDeleted(ctx, recorder.(string), from.(time.Time)); err == nil || errors.Is(err, fs.ErrPermission) {
+			a.unswept.Delete(recorder)
+		} else {
+			failed = err
+		}
+		return failed == nil
+	})
+	if _, err := os.Stat(a.beside(asideFolder, "")); failed != nil || err != nil {
+		return failed
+	}
+	if err := a.markListed(ctx); !errors.Is(err, fs.ErrPermission) { // the uploader warns of keys that may not list
+		return err
+	}
+	return nil
+}
+
+// markMoved marks what was on the disk, which may yet be on its way to the store. It leaves an empty file beside each that is done.
+func (a *Archiver) markMoved(ctx context.Context) error {
+	return fs.WalkDir(os.DirFS(a.beside(asideFolder, "")), ".", func(key string, _ fs.DirEntry, _ error) error {
+		p, isPiece := archive.ParseKey(key)
+		told := a.beside(asideFolder, key+".told")
+		if _, err := os.Stat(told); !isPiece || err == nil {
+			return nil
+		}
+		if err := a.Store.SetAside(ctx, a.Camera, p); err != nil {
+			return err
+		}
+		return os.WriteFile(told, nil, 0o640)
+	})
+}
+
+// markDeleted marks on the disk what only the store still has of a Recorder's pieces.
+func (a *Archiver) markDeleted(ctx context.Context, recorder string, from time.Time) error {
+	for p, err := range a.Store.Pieces(ctx, a.Camera, from) {
+		if err == nil && p.Recorder == recorder {
+			mark := a.disk.path(p.AsideKey())
+			err = errors.Join(os.MkdirAll(a.beside(asideFolder, ""), 0o750), os.MkdirAll(filepath.Dir(mark), 0o750), os.WriteFile(mark, []byte(archive.AsideText), 0o640))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markListed marks in the store each piece that it lists, though the disk has a mark for it.
+func (a *Archiver) markListed(ctx context.Context) error {
+	var nextListed time.Time
+marks:
+	for marked := range archive.Marked(os.DirFS(a.disk.path(""))) {
+		if marked.Start.Before(nextListed) {
+			continue
+		}
+		for p, err := range a.Store.Pieces(ctx, a.Camera, marked.Start) {
+			if err == nil && p.SameAs(marked) {
+				err = a.Store.SetAside(ctx, a.Camera, p)
+			}
+			if err != nil {
+				return err
+			}
+			if nextListed = p.Start; p.Start.After(marked.Start) {
+				continue marks
+			}
+		}
+		if nextListed.Before(marked.Start) {
+			return nil // it lists nothing from here on
+		}
+	}
+	return nil
+}
