@@ -6,8 +6,8 @@ Found by independent tests of the operator's tools and of clients.
 
 **Cause.** Any relay's answer counted as proof that a key was still good. A second revocation moved the date. Only a bucket's own list heeded the marks.
 
-**Fix.** A relay says when it is out of touch with a member, and such an answer proves nothing. A token or key that is revoked again keeps its date. Marks are on the disk too, count for a copy of an unfinished piece, and go with `recording upload`.
+**Fix.** A relay says when it is out of touch with a member, and such an answer proves nothing. Of two dates for a key, the earlier holds. Marks are on the disk too, count for a copy of an unfinished piece, and go with `recording upload`.
 
-**Tests.** `TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside`, `TestARelayKnowsWhenItMayLackARevocation`, `TestAKeyThatIsRevokedAgainKeepsItsDate`, `TestNoBackupBringsBackAPieceThatWasSetAside`.
+**Tests.** `TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside`, `TestARelayKnowsWhenItMayLackARevocation`, `TestAKeyThatIsRevokedAgainKeepsItsDate`, `TestOfTwoDatesAKeyKeepsTheEarlierAndANameTheLater`, `TestNoBackupBringsBackAPieceThatWasSetAside`.
 
-**Cost.** While a member is silent, a gateway whose clock is ahead sets aside that much more of a revoked key's video. Two relays that each take the revocation, on either side of a cut, still merge to the later date: older relays merge so, and lists would never agree.
+**Cost.** While a member is silent, a gateway whose clock is ahead sets aside that much more of a revoked key's video. Older relays merge to the later date. So if a key is revoked a second time during an upgrade, old and new relays exchange lists each second until that is over.

@@ -103,9 +103,6 @@ func (d *denials) readEntry(w http.ResponseWriter, r *http.Request) (e revocatio
 		e.ID, e.Expires = key.ID, key.Expires.Unix()
 	}
 	e.At = max(e.At, now.Unix())
-	if first, again := d.door.revoked.Load().Find(e.Kind, e.ID); again && e.Kind != revocation.Name {
-		e.At = first.At // by which a gateway judges what it has recorded
-	}
 	return e, nil
 }
 

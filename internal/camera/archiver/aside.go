@@ -36,7 +36,7 @@ type keyNote struct {
 	id     string
 	goodAt time.Time // when it was last heard not to be revoked
 	usedAt time.Time
-	swept  bool // it has been put in unswept
+	swept  int64 // the date of the revocation for which it was put in unswept
 }
 
 // vetting is an Archiver's notes. But for moved and unswept, it belongs to run.
@@ -141,8 +141,8 @@ func (a *Archiver) vet(cutters *lanes) {
 			a.complain.Do(func() { a.Log.Error("a revoked key's video cannot be set aside", "key", note.id, "why", err) })
 			continue
 		}
-		if revoked && a.Store != nil && !note.swept { // some may have been deleted from the disk
-			note.swept = true
+		if revoked && a.Store != nil && note.swept != e.At { // some may have been deleted from the disk
+			note.swept = e.At
 			a.unswept.Store(recorder, slices.MaxFunc([]time.Time{time.Unix(e.At, 0), note.goodAt}, time.Time.Compare))
 			a.moved.Store(true)
 		}

@@ -35,7 +35,7 @@ func (a *Archiver) tellStore(ctx context.Context) error {
 	var failed error
 	a.unswept.Range(func(recorder, from any) bool {
 		if err := a.markDeleted(ctx, recorder.(string), from.(time.Time)); err == nil || errors.Is(err, fs.ErrPermission) {
-			a.unswept.Delete(recorder)
+			a.unswept.CompareAndDelete(recorder, from)
 		} else {
 			failed = err
 		}

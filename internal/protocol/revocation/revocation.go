@@ -74,6 +74,15 @@ func (e Entry) Includes(other Entry) bool {
 	return other.Kind == e.Kind && other.ID == e.ID || e.Kind == Name && other.Kind == Token && other.At == e.At
 }
 
+// widerAt returns the date that revokes more, of two for one thing. A name's ends the tokens that were made before it,
+// and a stream key's sets aside the video that came after.
+func (e Entry) widerAt(other Entry) int64 {
+	if e.Kind == StreamKey {
+		return min(e.At, other.At)
+	}
+	return max(e.At, other.At)
+}
+
 type target struct {
 	kind Kind
 	id   string
@@ -103,7 +112,7 @@ func build(horizon int64, entries []Entry) *List {
 			continue
 		}
 		if old, ok := l.entries[target{e.Kind, e.ID}]; ok {
-			if e.At = max(e.At, old.At); e.Expires != 0 && (old.Expires == 0 || old.Expires > e.Expires) {
+			if e.At = e.widerAt(old); e.Expires != 0 && (old.Expires == 0 || old.Expires > e.Expires) {
 				e.Expires = old.Expires
 			}
 		}
@@ -140,7 +149,7 @@ func (l *List) Covers(other *List) bool {
 	for t, e := range other.entries {
 		own, ok := l.entries[t]
 		dropped, outlasts := e.Expires != 0 && e.Expires < l.horizon, own.Expires == 0 || e.Expires != 0 && own.Expires >= e.Expires
-		if !dropped && !(ok && own.At >= e.At && outlasts) {
+		if !dropped && !(ok && own.At == own.widerAt(e) && outlasts) {
 			return false
 		}
 	}
