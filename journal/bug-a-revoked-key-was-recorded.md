@@ -10,4 +10,4 @@ Found by an independent test of access.
 
 **Tests.** `TestOnlyAnOperatorRevokesAndAGatewaySeesOnlyStreamKeys`, `TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside`, `TestAPieceThatIsSetAsideLeavesTheStoresListToo`.
 
-**Cost.** Publishers learn the camera names in revoked keys. The piece that was open at the revocation stays whole. An older relay still lists a marked piece.
+**Cost.** Publishers learn the camera names in revoked keys. An older relay still lists a marked piece.

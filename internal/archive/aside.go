@@ -6,7 +6,9 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sort"
 	"strings"
+	"time"
 )
 
 // A piece is no part of the recording if a mark is beside it, in a bucket or in a directory. So any copy of either agrees.
@@ -51,9 +53,23 @@ func markedAmong(hour string, entries []fs.DirEntry) (marked []Piece) {
 	return marked
 }
 
-// IsAside reports whether a piece has a mark. That counts for a copy too which was made before the piece was finished.
+// hiddenBy reports whether a mark is of p, as it is or as it was when it was shorter. After a rollback,
+// the first version may give a marked piece's number to another, which begins later or after a restart.
+func (p Piece) hiddenBy(marked Piece) bool {
+	const redated = 10 * time.Second
+	return p.SameAs(marked) && p.Length >= marked.Length && p.Start.Sub(marked.Start).Abs() < redated && (p.Cause == Restart) == (marked.Cause == Restart)
+}
+
+// Head returns the shortest start of a piece's file that is a piece of at least some length, or failing that all that is sound.
+func Head(data []byte, length time.Duration) (Piece, []byte) {
+	size := sort.Search(len(data), func(n int) bool { return Salvage(data[:n]).Length >= length })
+	head := Salvage(data[:size])
+	return head, data[:head.Size]
+}
+
+// IsAside reports whether a piece has a mark.
 func (d Dir) IsAside(camera string, p Piece) bool {
 	hour := path.Dir(p.Key())
 	entries, _ := os.ReadDir(d.Path(camera, hour)) // there may be none yet
-	return slices.ContainsFunc(markedAmong(hour, entries), p.SameAs)
+	return slices.ContainsFunc(markedAmong(hour, entries), p.hiddenBy)
 }

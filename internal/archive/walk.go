@@ -39,7 +39,7 @@ func walk(root fs.FS, dir, first string, yield func(File, error) bool) bool {
 		case errors.Is(err, fs.ErrNotExist) && entry.Type() != fs.ModeSymlink:
 		case err != nil:
 			more = yield(File{}, fmt.Errorf("a file, or what a link leads to, cannot be read: %w", err))
-		case isPiece && slices.ContainsFunc(marked, p.SameAs):
+		case isPiece && slices.ContainsFunc(marked, p.hiddenBy):
 		case isPiece:
 			p.Size = info.Size()
 			more = yield(File{p, info.ModTime()}, nil)

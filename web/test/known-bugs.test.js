@@ -2,10 +2,11 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
+import { fetchWithToken } from '../static/player/http.js';
 import { Thrift } from '../static/thrift.js';
 
 function knownBug(rule, symptom, body) {
-  test(`known bug: ${rule}`, () => assert.throws(body, symptom));
+  test(`known bug: ${rule}`, (t) => assert.rejects(async () => body(t), symptom));
 }
 
 // These states are all that the page passes on. A fix must pass on more, since a thin link gives the same until the list changes.
@@ -19,4 +20,22 @@ knownBug('a dead camera in focus pauses nothing on a plain wall', /small picture
     }
   }
   assert.equal(paused, 0, `the small pictures were paused for ${paused} ms`);
+});
+
+knownBug("a server that takes the port of a page's http:// relay is sent no token", /sent before any refusal/, async (t) => {
+  let [listening, sent] = [true, 0];
+  t.mock.method(globalThis, 'fetch', async (_, { headers }) => {
+    if (!listening) throw new TypeError('refused');
+    if (headers?.Authorization) sent++;
+    return { json: async () => ({}) };
+  });
+  const ask = () => fetchWithToken('http://localhost:8080/api/relays', 'token', {}).catch(() => {});
+  await ask();
+  const beforeRefusal = sent;
+  listening = false;
+  await ask();
+  listening = true;
+  await ask();
+  assert.equal(sent, beforeRefusal, 'it is sent even after the port has refused the page');
+  assert.equal(beforeRefusal, 0, 'the token was sent before any refusal');
 });

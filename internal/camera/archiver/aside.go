@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -39,13 +40,14 @@ type keyNote struct {
 	swept  int64 // the date of the revocation for which it was put in unswept
 }
 
-// vetting is an Archiver's notes. But for moved and unswept, it belongs to run.
+// vetting is an Archiver's notes. Only those belong to run.
 type vetting struct {
 	notes  map[string]*keyNote // by Recorder
 	readAt time.Time
 	moved  atomic.Bool // the store may not know of all that is set aside
 	// unswept has the Recorders of revoked keys whose pieces have yet to be looked for in the store, and from when.
 	unswept sync.Map
+	marking sync.Mutex // held while marks are written
 }
 
 // Heard takes the revocations, each time that a relay confirms them. Only a whole list shows that a key is still good. Calls must not overlap.
@@ -155,24 +157,23 @@ func (a *Archiver) vet(cutters *lanes) {
 	}
 }
 
-// setAside moves a Recorder's pieces that began once its key was revoked. Should the two clocks differ,
-// it still leaves those that began while the key was known to be good.
-func (a *Archiver) setAside(recorder string, revokedAt, goodAt time.Time) error {
+// setAside moves what a Recorder made once its key was revoked. Should the two clocks differ,
+// it still leaves what was made while the key was known to be good.
+func (a *Archiver) setAside(recorder string, revokedAt, goodAt time.Time) (failed error) {
+	from := slices.MaxFunc([]time.Time{revokedAt, goodAt}, time.Time.Compare)
 	all, _ := a.disk.lists()
-	// The first version takes up the Recorder that it finds, for any key. No piece of ours at a gateway follows a restart.
-	taken := math.MaxInt
+	taken := a.takenUp(recorder)
 	for _, p := range all {
-		if p.Recorder == recorder && p.Cause == archive.Restart {
-			taken = min(taken, p.Number)
-		}
-	}
-	for _, p := range all {
-		if p.Recorder != recorder || p.Number >= taken || p.Start.Before(revokedAt) || p.Start.Before(goodAt) {
+		if p.Recorder != recorder || p.Number >= taken {
 			continue
 		}
-		// The mark keeps it out of the recording, should a backup bring it back.
-		if err := a.disk.withReserve(func() error { return a.disk.writeWhole(a.disk.path(p.AsideKey()), []byte(archive.AsideText)) }); err != nil {
+		var marked bool
+		if err := a.disk.withReserve(func() (err error) {
+			marked, err = a.mark(p.Piece, from, func() ([]byte, error) { return os.ReadFile(a.disk.path(p.Key())) })
 			return err
+		}); !marked || err != nil {
+			failed = cmp.Or(failed, err) // one that cannot be read holds up no other
+			continue
 		}
 		to := a.beside(asideFolder, p.Key())
 		if err := a.disk.move(a.disk.path(p.Key()), to); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -182,5 +183,58 @@ func (a *Archiver) setAside(recorder string, revokedAt, goodAt time.Time) error 
 		a.moved.Store(true)
 		a.Log.Warn("video that came by a revoked key is set aside", "in", to)
 	}
-	return nil
+	return failed
+}
+
+// takenUp returns the number from which a Recorder's pieces on the disk may be of any key. The first version
+// takes up the Recorder that it finds, after a rollback. No piece of ours at a gateway follows a restart.
+func (a *Archiver) takenUp(recorder string) int {
+	all, _ := a.disk.lists()
+	taken := math.MaxInt
+	for _, p := range all {
+		if p.Recorder == recorder && p.Cause == archive.Restart {
+			taken = min(taken, p.Number)
+		}
+	}
+	return taken
+}
+
+// mark takes out of the recording what a piece has from some time on, and reports whether there was any.
+// What came before stays, as a shorter piece. The marks keep the rest out, should a backup bring it back.
+func (a *Archiver) mark(p archive.Piece, from time.Time, read func() ([]byte, error)) (bool, error) {
+	// A revocation is dated in whole seconds, and a gateway that hears of it at once takes about as long again to hang up.
+	const rounding, hangUp = time.Second, 2 * time.Second
+	var head archive.Piece
+	var data []byte
+	if p.Start.Before(from) {
+		if p.End().Sub(from) <= rounding+hangUp {
+			return false, nil
+		}
+		whole, err := read()
+		if errors.Is(err, fs.ErrNotExist) { // it has just been deleted, so the store has it
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		head, data = archive.Head(whole, from.Add(rounding).Sub(p.Start))
+		if head.Length >= p.Length || head.Length < from.Sub(p.Start) { // no good frame goes for the sake of that
+			return false, nil
+		}
+	}
+	a.marking.Lock()
+	defer a.marking.Unlock()
+	shortest := p
+	if shortest.Length = 0; len(data) > 0 {
+		if err := a.disk.writeWhole(a.disk.path(head.Key()), data); err != nil {
+			return false, err
+		}
+		a.disk.outdated.Store(true)
+		shortest.Length = head.Length + ms
+	}
+	for _, marked := range []archive.Piece{p, shortest} {
+		if err := a.disk.writeWhole(a.disk.path(marked.AsideKey()), []byte(archive.AsideText)); err != nil {
+			return false, err
+		}
+	}
+	return true, a.disk.makeDir(a.beside(asideFolder, ""))
 }

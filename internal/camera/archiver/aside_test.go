@@ -110,3 +110,32 @@ func TestWhatOnlyTheStoreHasIsSetAsideAndStaysSoIfTheStoreForgets(t *testing.T) 
 		}
 	}
 }
+
+func TestOfThePieceThatWasOpenAtARevocationOnlyWhatCameBeforeStays(t *testing.T) {
+	t.Parallel()
+	for _, deleted := range []bool{false, true} {
+		r := newRig(t)
+		pieces, sound := r.flight()
+		a := &Archiver{Config: r.Config, disk: r.disk}
+		a.Store = testkit.Must(archive.OpenS3(s3test.Start(t).URL))
+		for _, p := range pieces {
+			r.check(a.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
+		}
+		revoked := pieces[1].Start.Add(3 * second)
+		if deleted {
+			r.check(r.remove(pieces[1]))
+		}
+		r.check(a.setAside(pieces[1].Recorder, revoked, time.Time{}))
+		a.unswept.Store(pieces[1].Recorder, revoked)
+		r.check(a.tellStore(t.Context()))
+		r.disk.close()
+		testkit.Must(Upload(t.Context(), a.Config))
+		for _, store := range []archive.Store{r.store(), a.Store} {
+			l := testkit.Must(archive.List(t.Context(), store, name, time.Time{}, time.Time{}, dusk))
+			if len(l.Spans) != 1 || !l.From.Equal(pieces[0].Start) || l.To.Before(revoked) || l.To.Sub(revoked) > 2*second {
+				t.Errorf("deleted: %v, revoked at %v, and %T lists %+v", deleted, revoked, store, l)
+			}
+		}
+		r.wantClip(between(0, time.Minute), plain().pictures[:testkit.Must(archive.List(t.Context(), r.store(), name, time.Time{}, time.Time{}, dusk)).To.Sub(pieces[0].Start)/frame])
+	}
+}

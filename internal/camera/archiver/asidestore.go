@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
@@ -67,10 +66,13 @@ func (a *Archiver) markMoved(ctx context.Context) error {
 
 // markDeleted marks on the disk what only the store still has of a Recorder's pieces.
 func (a *Archiver) markDeleted(ctx context.Context, recorder string, from time.Time) error {
-	for p, err := range a.Store.Pieces(ctx, a.Camera, from) {
-		if err == nil && p.Recorder == recorder {
-			mark := a.disk.path(p.AsideKey())
-			err = errors.Join(os.MkdirAll(a.beside(asideFolder, ""), 0o750), os.MkdirAll(filepath.Dir(mark), 0o750), os.WriteFile(mark, []byte(archive.AsideText), 0o640))
+	taken := a.takenUp(recorder)
+	for p, err := range a.Store.Pieces(ctx, a.Camera, from.Add(-archive.MaxPieceLength)) {
+		if err == nil && p.Recorder == recorder && (p.Cause == archive.Restart || p.Number >= taken) {
+			break
+		}
+		if err == nil && p.Recorder == recorder && !archive.Dir(a.Dir).IsAside(a.Camera, p) {
+			_, err = a.mark(p, from, func() ([]byte, error) { return archive.Read(ctx, a.Store, a.Camera, p) })
 		}
 		if err != nil {
 			return err
@@ -88,7 +90,7 @@ marks:
 			continue
 		}
 		for p, err := range a.Store.Pieces(ctx, a.Camera, marked.Start) {
-			if err == nil && p.SameAs(marked) {
+			if err == nil && p.SameAs(marked) && archive.Dir(a.Dir).IsAside(a.Camera, p) {
 				err = a.Store.SetAside(ctx, a.Camera, p)
 			}
 			if err != nil {
