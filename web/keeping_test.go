@@ -78,3 +78,18 @@ func TestALinkThatIsOpenedIsNotWrittenOverBeforeThePageReloads(t *testing.T) {
 	b.run(`(location.hash = '#camera=yard', document.getElementById('even').click())`)
 	b.await(`players()[0]?.camera === 'yard'`)
 }
+
+func TestAPlayerFallsBackOnItsEarlierToken(t *testing.T) {
+	for name, prelude := range map[string]string{"by WebRTC": "", "by WebSocket": "delete globalThis.RTCPeerConnection"} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv("STEADYCAST_MAX_DELAY", "3s")
+			r := startRelay(t)
+			r.publish("mast")
+			b := openAfter(t, prelude, r.page("/")+"&camera=mast")
+			b.await(`movingHeight() && !part('delay').hidden`)
+			b.run(`players()[0].token += 'x'`)
+			b.press("d") // which joins again
+			b.await(`players()[0].state.delayed && players()[0].state.moving`)
+		})
+	}
+}

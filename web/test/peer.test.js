@@ -53,3 +53,15 @@ test('a new token is shown again until the connection is closed', async (t) => {
   }
   assert.deepEqual(methods, ['POST', 'PATCH', 'PATCH', 'PATCH', 'DELETE']);
 });
+
+test('an offer whose token is denied falls back on an earlier one, and then renews', async (t) => {
+  const shown = [];
+  t.mock.method(globalThis, 'fetch', async (url, { method, headers: { Authorization } }) => {
+    shown.push(`${method} ${Authorization.slice(7)}`);
+    if (method === 'POST' && Authorization !== 'Bearer good') return { ok: false, status: 401, json: async () => ({}) };
+    return { ok: true, status: 201, url, headers: new Headers({ Location: '/session/1' }), text: async () => '' };
+  });
+  new Peer().offer({ url: 'https://relay.example/whep/mast', token: 'early', earlier: ['bad', 'good', 'expired'], onEnd: () => assert.fail('it ended') });
+  await settled();
+  assert.deepEqual(shown, ['POST early', 'POST bad', 'POST good', 'PATCH early']);
+});

@@ -70,3 +70,10 @@ export async function renew(session, token, wanted) {
     await new Promise((resolve) => setTimeout(resolve, response ? 3000 : 1000));
   }
 }
+
+const MOST_TOKENS = 8;
+
+/** Returns the tokens to fall back on, newest first, once a player's is replaced. The next may be bad, or have come before its key. */
+export const earlierTokens = ({ token, earlier = [] }, next) => (next ? [token, ...earlier].filter((one) => one && one !== next).slice(0, MOST_TOKENS) : []);
+
+export const isDenial = (status) => status === 401 || status === 403;

@@ -1,6 +1,6 @@
 import aliases from './aliases.js';
 import { Doubt } from './doubt.js';
-import { fetchWithToken, isMisnamed, newViewing } from './http.js';
+import { earlierTokens, fetchWithToken, isMisnamed, newViewing } from './http.js';
 import { Motion } from './motion.js';
 import { Peer } from './peer.js';
 
@@ -74,7 +74,7 @@ export class PlainWatch {
   }
 
   renew(token) {
-    this.#options.token = token;
+    Object.assign(this.#options, { token, earlier: earlierTokens(this.#options, token) });
     for (const peer of this.#peers()) peer.renew(token);
   }
 
@@ -118,7 +118,7 @@ export class PlainWatch {
 
   // Only the first offer to be answered is connected, so there is never a second feed.
   #offer(again) {
-    const { relays, camera, token } = this.#options;
+    const { relays, camera, token, earlier } = this.#options;
     const [relay, peer] = [relays[this.#dials++ % relays.length], new Peer()];
     this.#offers.set(relay, peer);
     this.#hedgeAt = performance.now() + HEDGE;
@@ -127,6 +127,7 @@ export class PlainWatch {
     peer.offer({
       url: `${relay}/whep/${encodeURIComponent(camera)}`,
       token,
+      earlier,
       viewing: this.#viewing,
       onStep: (step) => {
         if (step === 'connected' && !this.#named) this.#askForRelays(relay); // the camera may begin after this relay is gone
