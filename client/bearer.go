@@ -11,7 +11,6 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
-	"github.com/steadycast/steadycast/internal/transport/modem"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -19,7 +18,6 @@ import (
 // its key reached a relay, or before its time began. So each is kept until a relay has taken a later one.
 type bearer struct {
 	*whip.Dialer
-	modems modem.Set
 
 	mu     sync.Mutex
 	tokens []given // oldest first, from the last that a relay has taken
@@ -33,8 +31,8 @@ type given struct {
 // mostTokens bounds those that wait for a relay's word, and so the tries of one offer.
 const mostTokens = 8
 
-func newBearer(network http.RoundTripper, modems modem.Set, token string) *bearer {
-	b := &bearer{modems: modems, tokens: []given{{text: token}}}
+func newBearer(network http.RoundTripper, token string) *bearer {
+	b := &bearer{tokens: []given{{text: token}}}
 	b.Dialer = whip.NewDialer(network, func(session.Request) string { return b.token() })
 	b.Viewing = rand.Text()
 	return b
@@ -136,12 +134,6 @@ func (b *bearer) Upgrade(ctx context.Context, relay session.Address, request ses
 
 // withAny dials with each token in turn, until one is not denied.
 func withAny[T any](ctx context.Context, b *bearer, dial func(context.Context) (T, *session.Refusal)) (answer T, no *session.Refusal) {
-	ctx, answered := b.modems.Trace(ctx)
-	defer func() {
-		if no == nil || no.Reason != session.Unreachable {
-			answered()
-		}
-	}()
 	tokens := b.inOrder()
 	var refusals []*session.Refusal
 	for i, token := range tokens {

@@ -23,7 +23,7 @@ func (good takesOnly) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestAGoodTokenThatNoRelayHasSeenOutlastsBadOnes(t *testing.T) {
 	for bad := range mostTokens - 1 {
-		b := newBearer(takesOnly("good"), nil, "expired")
+		b := newBearer(takesOnly("good"), "expired")
 		b.renew(t.Context(), "good")
 		for i := range bad {
 			b.renew(t.Context(), fmt.Sprint("bad", i))

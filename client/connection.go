@@ -48,7 +48,7 @@ func open(relays []string, camera, first string, network Network, carrier Carrie
 	if err != nil {
 		return nil, err
 	}
-	c.dialer = newBearer(guarded, c.modems, first)
+	c.dialer = newBearer(guarded, first)
 	ways := carrier.ways(c.dialer)
 	ways.Modems = c.modems
 	if c.endpoint, err = transport.Listen(ways); err != nil {

@@ -47,7 +47,7 @@ func (n Network) guarded(modems modem.Set, given ...session.Address) (http.Round
 	if len(modems) > 0 {
 		trust.Over(modems.Dial)
 	}
-	return trust.Guard(n.HTTP), modems.Check()
+	return modems.Witness(trust.Guard(n.HTTP), whip.IsRelays), modems.Check()
 }
 
 // skew turns true instants into a wrong clock's, and back.

@@ -1,8 +1,8 @@
 package modem
 
 import (
-	"context"
 	"net"
+	"net/http"
 	"net/http/httptrace"
 	"slices"
 	"sync/atomic"
@@ -17,6 +17,8 @@ const (
 	heardFor = 2 * time.Second
 	// A modem is in doubt if no relay has answered by it within answerWithin of its winning a race. It then waits so long.
 	answerWithin = time.Second
+	// It may only have dialled a relay that was paused. So beside metered ones it is given another chance after so long.
+	pardonAfter = 10 * time.Second
 )
 
 // record is how a modem has done.
@@ -47,22 +49,46 @@ func (m *Modem) won(now time.Time) {
 	}
 }
 
-// Trace returns a context for a request, and what to call if a relay has answered it.
-func (s Set) Trace(ctx context.Context) (traced context.Context, answered func()) {
+// Witness returns next, but that each answer which is a relay's speaks for the modem that brought it.
+func (s Set) Witness(next http.RoundTripper, isRelays func(*http.Response) bool) http.RoundTripper {
 	if len(s) == 0 {
-		return ctx, func() {}
+		return next
 	}
-	var from atomic.Value
-	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { from.Store(got.Conn.LocalAddr().String()) }}
-	return httptrace.WithClientTrace(ctx, trace), func() {
-		for _, m := range s {
-			m.mu.Lock()
-			if slices.ContainsFunc(m.conns, func(c *net.TCPConn) bool { return from.Load() == c.LocalAddr().String() }) {
-				m.record = record{heard: m.record.heard}
-			}
-			m.mu.Unlock()
+	return &witness{s, http.Client{Transport: next}, isRelays}
+}
+
+type witness struct {
+	modems   Set
+	next     http.Client
+	isRelays func(*http.Response) bool
+}
+
+// RoundTrip implements http.RoundTripper.
+func (w *witness) RoundTrip(r *http.Request) (*http.Response, error) {
+	var by atomic.Pointer[Modem]
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { by.Store(w.modems.owner(got.Conn)) }}
+	response, err := w.next.Transport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
+	if m := by.Load(); err == nil && m != nil && w.isRelays(response) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.record = record{heard: m.record.heard}
+	}
+	return response, err
+}
+
+// CloseIdleConnections is what an http.Client calls for its own of that name.
+func (w *witness) CloseIdleConnections() { w.next.CloseIdleConnections() }
+
+// owner returns the modem that a connection was dialled by, or nil.
+func (s Set) owner(conn net.Conn) *Modem {
+	for _, m := range s {
+		m.mu.Lock()
+		found := slices.ContainsFunc(m.conns, func(c *net.TCPConn) bool { return c.LocalAddr().String() == conn.LocalAddr().String() })
+		if m.mu.Unlock(); found {
+			return m
 		}
 	}
+	return nil
 }
 
 // waits returns how long each modem waits before it joins a race.
@@ -79,6 +105,10 @@ func (s Set) waits(now time.Time) []time.Duration {
 		}
 		if !r.up(now) && slices.ContainsFunc(records, func(other record) bool { return other.up(now) }) {
 			waits[i] += headStart
+		}
+		onlyFree := !slices.ContainsFunc(s, func(other *Modem) bool { return other.Metered == (other == s[i]) })
+		if onlyFree && now.Sub(r.lastWon) > pardonAfter {
+			continue
 		}
 		if r.inDoubt(now) && slices.ContainsFunc(records, func(other record) bool { return !other.inDoubt(now) || other.lastWon.Before(r.lastWon) }) {
 			waits[i] += answerWithin

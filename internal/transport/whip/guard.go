@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync"
 	"time"
 
@@ -236,4 +237,9 @@ func (g *guard) isProved(c provedConn) bool {
 	defer g.mu.Unlock()
 	_, ok := g.proved[c]
 	return ok
+}
+
+// IsRelays reports whether an answer is a relay's, and not a page of something on the way. It is no proof.
+func IsRelays(r *http.Response) bool {
+	return r.TLS != nil || r.StatusCode == http.StatusSwitchingProtocols || strings.Contains(r.Header.Get("Access-Control-Expose-Headers"), NameHeader)
 }
