@@ -8,6 +8,6 @@
 
 **Fix.** One walk follows links and reports errors. What cannot be finished on the disk is sent from memory.
 
-**Tests.** `TestPiecesBehindLinksAreReadAndSent`, `TestAnHoursFolderThatCannotBeMadeHoldsUpNoVideo`, `TestACameraThatCannotBeReadIsStillNamed`.
+**Tests.** `TestPiecesBehindLinksAreReadAndSent`, `TestAnHoursFolderThatCannotBeMadeHoldsUpNoVideo`, `TestACrashedAgentsDiskIsUploadedThoughItIsReadOnly`, `TestACameraThatCannotBeReadIsStillNamed`.
 
 **Cost.** A link that leads nowhere fails a list.

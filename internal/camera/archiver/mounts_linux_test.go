@@ -59,3 +59,21 @@ func TestWhatIsRecordedBeneathAMountPointIsMovedOntoItsDisk(t *testing.T) {
 		r.wantClip(between(0, 30*second), plain().pictures)
 	}
 }
+
+func TestACrashedAgentsDiskIsUploadedThoughItIsReadOnly(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	r, store := newRig(t), newMemory()
+	r.send(plain().units[:330], nil)
+	r.close()
+	kernel(t, "mount --bind "+r.Dir+" "+r.Dir+"; mount -o remount,bind,ro "+r.Dir)
+	defer kernel(t, "umount -l "+r.Dir)
+	u := &uploader{disk: newDisk(r.Config), store: store}
+	if sent, err := u.sendAll(t.Context()); sent != 2 || err != nil {
+		t.Errorf("it sends %d, with %v", sent, err)
+	}
+	if got, want := told(t, store, 0, 20*second), told(t, r.store(), 0, 20*second); got != want {
+		t.Errorf("the store has %s, and the disk %s", got, want)
+	}
+}
