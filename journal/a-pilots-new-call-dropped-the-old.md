@@ -10,4 +10,6 @@
 
 **Tests.** `TestWhatACallHadDeliveredIsRecordedThoughItsPilotCallsAgain`, `TestARecordedCallThatIsOnTimeIsHungUpOnWhenItIsReplaced`.
 
-**Cost.** Each camera may have two such calls, which have no decoder, and are not counted against `--cores`.
+**Cost.** Each camera may have four such calls, which have no decoder, and are not counted against `--cores`.
+
+**An independent test of the fix found three more faults.** A call with a queue from its start looked on time, and lost its end; it is now read for 3 s and a round trip more, so two senders that are both live have two takes for that long. An agent goes by timestamps or reports there, if the two connections share them. With too many old calls the newest was dropped; now it is the oldest of five. And a replaced call outlived its key's revocation (`TestAReplacedCallEndsWithItsKeyOrAsTheOldestOfTooMany`).

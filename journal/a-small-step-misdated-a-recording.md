@@ -8,6 +8,10 @@
 
 **Fix.** In a stream that has none, a frame that would have been taken after it came, or before the last, is a jump. The first two seconds are exempt, since a server may begin with an old keyframe.
 
-**Tests.** `TestASmallStepInTheTimestampsMisdatesNoFrame`.
+With B-frames one timestamp cannot tell a step from a pause, since a frame from after a pause is sent before it. So a frame that is out of place waits for eight more. If they keep to the new line, and no pause has begun, the first takes the first free place.
 
-**Cost.** With B-frames, such a step still misdates frames by its own size: it reaches their two timestamps at different frames, as a pause does, and no rule was found that tells the two apart. `TestASmallStepAmongBFramesMisdatesNoFrame` is expected to fail.
+**The first fix made things worse,** as an independent test of it found. A single odd timestamp was taken for a step, and its end was not, so the errors added up to 0.45 s and split the flight into takes. A jump is now undone if one of the next frames goes back to the old line. It also closed the gap of an encoder that leaves frames out to catch up. That looks just like a step; one of up to a second that ends at a keyframe is now taken for such a gap, and is listed as a hole.
+
+**Tests.** `TestASmallStepInTheTimestampsMisdatesNoFrame`, `TestASmallStepAmongBFramesMisdatesNoFrame`, `TestAPauseIsNoStepThoughAFrameFromAfterItIsSentBefore`, `TestAnOddTimestampMovesNoFrameForLong`, `TestFramesThatALateEncoderLeavesOutAreAHole`.
+
+**Cost.** A step that does fall on a keyframe dates the piece before it early, by up to a second, with a hole after it. A step back of under 200 ms stays in the times. With B-frames, a `kill -9` just after a step may cost 0.6 s more, and under 15 pictures a second the witnesses may come too slowly to be heard.

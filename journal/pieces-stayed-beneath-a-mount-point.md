@@ -11,3 +11,5 @@
 **Tests.** `TestWhatIsRecordedBeneathAMountPointIsMovedOntoItsDisk`, with real mounts.
 
 **Cost.** Only Linux has it. What an agent left there before it stopped cannot be reached once the disk is mounted.
+
+**An independent test of the fix** turned a link to a new disk. The old one passed for covered, and was emptied onto it until that was full. A folder now counts as covered only if its own path no longer leads to it, and nothing is moved to a disk that is short of room (`TestADiskThatALinkIsTurnedFromKeepsItsPieces`).

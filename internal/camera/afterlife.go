@@ -3,6 +3,8 @@ package camera
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,6 +14,30 @@ import (
 
 // ErrReplaced ends a call whose camera has another. One that is recorded is then still read, for what it may have queued.
 var ErrReplaced = errors.New("a newer connection has its camera")
+
+// mostDrained bounds a camera's calls that are read only for what they may have queued.
+const mostDrained = 4
+
+// drained is those, oldest first.
+type drained struct {
+	mu      sync.Mutex
+	streams []*ingest.Stream
+}
+
+// add hangs up on the oldest if there are too many. It returns what forgets the new one.
+func (d *drained) add(stream *ingest.Stream) (forget func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.streams = append(d.streams, stream); len(d.streams) > mostDrained {
+		d.streams[0].Close(ErrReplaced)
+		d.streams = slices.Delete(d.streams, 0, 1)
+	}
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.streams = slices.DeleteFunc(d.streams, func(other *ingest.Stream) bool { return other == stream })
+	}
+}
 
 // lifeOfCall returns the context of a call's stream, which ends with ctx unless it is to be drained.
 func (r *Resting) lifeOfCall(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -31,13 +57,8 @@ func (r *Resting) lifeOfCall(ctx context.Context) (context.Context, context.Canc
 // Its observers are given the units as they come.
 func (r *Resting) drain(life context.Context, stream *ingest.Stream) {
 	if r.Past != nil {
-		defer r.Past.draining.Add(-1)
-		if r.Past.draining.Add(1) > mostReplaced {
-			return
-		}
+		defer r.Past.drained.add(stream)()
 	}
-	// A call whose first units waited for us shows only after a while that they were late.
-	const settles = time.Second
 	replaced, silence := time.Now(), time.Duration(0)
 	if !r.filming.last.IsZero() {
 		silence = time.Since(r.filming.last)
@@ -46,7 +67,7 @@ func (r *Resting) drain(life context.Context, stream *ingest.Stream) {
 	defer watchdog.Stop()
 	for throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit); time.Since(replaced) < recordedPatience; {
 		u, err := stream.Read()
-		if err != nil || r.filming.of(u).After(replaced) && u.Arrived.Sub(r.filming.began) > settles {
+		if err != nil || r.filming.of(u).After(replaced.Add(unseenDelay+stream.Link.Heard().RoundTrip)) {
 			return
 		}
 		watchdog.Reset(calledPatience)

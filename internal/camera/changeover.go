@@ -11,7 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
-// mostReplaced bounds a camera's connections that are read only for what they may have queued.
+// mostReplaced bounds an agent's connections that are read only for what they may have queued.
 const mostReplaced = 2
 
 // retransmitsWithin returns how soon a sender that has not been heard for so long tries again. TCP doubles its wait, up to two minutes.
@@ -92,6 +92,13 @@ func (c *recordedCall) caughtUp(u ingest.Unit) bool {
 		return false
 	}
 	key := c.successor.keyframe
+	ahead := key.DTS - u.DTS // if the two connections have one clock
+	if !key.Reported.IsZero() && !u.Reported.IsZero() {
+		ahead = key.Reported.Sub(u.Reported)
+	}
+	if ahead > 5*time.Millisecond && ahead < unseenDelay {
+		return false
+	}
 	return !c.filmed.Before(key.Arrived.Add(-key.Held-c.successor.owed)) || u.DTS == key.DTS && bytes.Equal(u.Data, key.Data)
 }
 

@@ -17,6 +17,7 @@ type Continuity struct {
 	bFrames int
 	dts     time.Duration
 	begun   bool
+	unread  bool // the last picture's header
 
 	broken  bool
 	mending int // pictures, until a refresh is complete
@@ -25,8 +26,8 @@ type Continuity struct {
 // Break says that the last unit is damaged.
 func (c *Continuity) Break() { c.broken, c.mending = true, 0 }
 
-// Reorders reports whether the headers so far show or allow B-frames.
-func (c *Continuity) Reorders() bool { return c.bFrames > 0 || c.headers.depth() > 0 }
+// Reorders reports whether the headers so far show or allow B-frames, or cannot be read.
+func (c *Continuity) Reorders() bool { return c.unread || c.bFrames > 0 || c.headers.depth() > 0 }
 
 // Garbled takes the next unit in the order of decoding, and reports whether it may be.
 func (c *Continuity) Garbled(u ingest.Unit) bool {
@@ -68,7 +69,7 @@ func (c *Continuity) lostBefore(u ingest.Unit) bool {
 	}
 	gap := c.gaps.room(step) > c.shows
 	s, ok := c.headers.read(codec, u.Data, u.Key)
-	if !ok {
+	if c.unread = !ok && (u.Codec == ingest.H264 || u.Codec == ingest.H265); !ok {
 		if c.missing.unread(); u.Codec == ingest.MPEG4 && isBVOP(u.Data) {
 			c.bFrames = 1
 		}

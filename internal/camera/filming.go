@@ -7,6 +7,9 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/backlog"
 )
 
+// unseenDelay is allowed for a queue that a connection has had from its start, which its timestamps do not show.
+const unseenDelay = 3 * time.Second
+
 // filming follows when one connection's units would have come but for a backlog.
 type filming struct {
 	clock       backlog.Clock

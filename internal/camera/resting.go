@@ -31,6 +31,8 @@ type Resting struct {
 	PassThrough bool
 	// Past, if set, is shared with the camera's other calls.
 	Past *Past
+	// Proofreading, if set, lets a recorded camera's pictures be read to their ends while nobody watches.
+	Proofreading *Allowance
 	// Afterlife, if set, ends a recorded call that has been replaced, and is being drained.
 	Afterlife context.Context
 
@@ -54,7 +56,7 @@ type Past struct {
 	mu    sync.Mutex // held for a whole call
 	dates dater
 
-	draining atomic.Int32 // calls that have been replaced
+	drained drained
 }
 
 const (
@@ -148,6 +150,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	var settling settling
 	var pace frameRate
 	var seen shape
+	var proofs proofreader
 	for {
 		u, err := r.read(ctx, stream)
 		if err != nil {
@@ -188,6 +191,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 			r.demand.aliveAt = p.arrived
 			r.Alive()
 		}
+		r.proofread(&proofs, u)
 		throttle.WaitN(ctx, costOf(u)) // if ctx has ended, so does the next read
 	}
 }

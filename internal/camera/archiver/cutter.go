@@ -35,6 +35,7 @@ type unit struct {
 	telemetry  media.Telemetry
 	connection int
 	beside     bool // it is its connection's first, and the one before has not ended
+	unstepped  bool // it is from before a step in the timestamps
 	verdict    bool // it is no picture, but says that an earlier one with its PTS is malformed
 }
 
@@ -71,6 +72,11 @@ type cutter struct {
 	newest    time.Duration // the largest so far
 	overtaken time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
 	offset    time.Duration
+	oldRebase time.Duration // for the B-frames from before the last
+	onTrial   int           // for how many more units the last jump is
+	squeezing bool          // frames are put just after one that was stamped too far ahead
+	lastStamp time.Duration // as it came
+	doubted   []unit
 	began     time.Duration // when the connection's first keyframe came
 	reordered bool          // it may have B-frames
 
@@ -79,8 +85,8 @@ type cutter struct {
 	out     []write
 }
 
-// add takes the next unit in the order of decoding.
-func (c *cutter) add(u unit) {
+// admit dates a unit, and puts it in a piece.
+func (c *cutter) admit(u unit) {
 	if u.verdict {
 		c.condemn(u.PTS)
 		return
@@ -98,6 +104,7 @@ func (c *cutter) add(u unit) {
 		return
 	}
 	if d == nil {
+		c.onTrial, c.squeezing = 0, false
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
 		c.continuity, c.overtaken = camera.Continuity{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
@@ -150,7 +157,7 @@ func (c *cutter) interrupt(why archive.Cause) {
 
 // soFar returns the last piece, with every frame that has come.
 func (c *cutter) soFar() archive.Piece {
-	if c.open == nil {
+	if c.resolve(); c.open == nil {
 		return c.last
 	}
 	c.emit(len(c.open.pending), false)
@@ -255,7 +262,7 @@ func (c *cutter) emit(frames int, last bool) {
 
 // finish ends the open piece.
 func (c *cutter) finish() {
-	if c.open != nil {
+	if c.resolve(); c.open != nil {
 		c.emit(len(c.open.pending), true)
 		c.last, c.closed, c.open = c.open.Piece, c.open, nil
 	}
@@ -271,6 +278,9 @@ func (c *cutter) patience() time.Duration {
 
 // flush returns what is to be written. A frame is left for the next flush if B-frames may follow it, but only once.
 func (c *cutter) flush(now time.Duration) (out []write) {
+	if len(c.doubted) > 0 && now-c.doubted[0].arrived-c.doubted[0].Held > mostDoubt {
+		c.resolve()
+	}
 	switch d := c.open; {
 	case d == nil:
 	case now-c.arrived > c.patience():

@@ -243,6 +243,7 @@ func TestASourceWithOneKeyframeIsKeptWhole(t *testing.T) {
 // FuzzTimestamps takes each three bytes for what happens to a unit.
 func FuzzTimestamps(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x7f\x7f\x00\x7f\x7f\x00\x80\x01\x01\x10\xff\x02\xf0\x00\x04\x01\x01\x08"))
+	f.Add([]byte(strings.Repeat("\x07\x12\x10", 60) + "\x14\x12\x10" + strings.Repeat("\x07\x12\x10", 12) + "\xee\x12\x10" + strings.Repeat("\x07\x12\x10", 14)))
 	f.Fuzz(func(t *testing.T, script []byte) {
 		r, units := newRig(t), slices.Repeat(plain().units[25:29], min(len(script)/12, 50))
 		var stamp time.Duration
@@ -250,6 +251,7 @@ func FuzzTimestamps(f *testing.F) {
 			step, wait, flags := time.Duration(int8(script[3*i])), time.Duration(script[3*i+1]), script[3*i+2]
 			stamp += step * step * step * ms / 8
 			u.PTS, u.arrived, u.Lost = stamp, r.now+wait*wait*ms/8, flags&1 != 0
+			u.DTS, u.NoDTS = stamp-frame, flags&16 == 0 // as with B-frames
 			r.epoch = r.epoch.Add(time.Duration(flags&2)*second - time.Duration(flags&4)*second)
 			return true
 		})

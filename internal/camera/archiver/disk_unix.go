@@ -16,6 +16,12 @@ func space(dir string) (free, size uint64) {
 	return uint64(s.Bavail) * uint64(s.Bsize), s.Blocks * uint64(s.Bsize)
 }
 
+// fewInodes reports whether a disk has room for few more files, however small.
+func fewInodes(dir string) bool {
+	var s unix.Statfs_t
+	return unix.Statfs(dir, &s) == nil && s.Files > 0 && uint64(s.Ffree) < min(max(uint64(s.Files)/10, 8), 4096)
+}
+
 func syncFile(f *os.File) error {
 	if err := f.Sync(); !errors.Is(err, unix.EINVAL) && !errors.Is(err, errors.ErrUnsupported) { // as for a directory on some network disks
 		return err

@@ -15,6 +15,8 @@ func space(dir string) (free, size uint64) {
 	return free, size
 }
 
+func fewInodes(string) bool { return false }
+
 // syncFile leaves a directory to NTFS's journal, since one that is open for reading cannot be flushed.
 func syncFile(f *os.File) error {
 	if info, err := f.Stat(); err != nil || info.IsDir() {

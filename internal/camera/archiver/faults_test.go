@@ -31,12 +31,13 @@ type ordeal struct {
 	bucket   *memory
 	uploader *uploader
 	backup   string
+	fill     func(bool) // if set, fills the disk to its last byte, or makes room again
 
-	next                  int           // frame
-	waiting               []int         // in the source's link, while the agent is paused
-	owed                  map[int]bool  // frames that arrived, and have no excuse to be missing
-	paused, full, refused time.Duration // until when
-	began                 time.Duration
+	next                          int           // frame
+	waiting                       []int         // in the source's link, while the agent is paused
+	owed                          map[int]bool  // frames that arrived, and have no excuse to be missing
+	paused, full, refused, filled time.Duration // until when
+	began                         time.Duration
 }
 
 const tick = 100 * ms
@@ -83,7 +84,9 @@ func (o *ordeal) film() {
 		}
 	}
 	time.Sleep(tick)
-	o.now += tick
+	if o.now += tick; o.now == o.filled {
+		o.fill(false)
+	}
 }
 
 // twice returns the keys of the pieces that are sound both on the disk and in the store, so that either copy may be destroyed.
@@ -99,7 +102,11 @@ func (o *ordeal) strike() {
 	a, twice := time.Duration(1+o.luck.IntN(15))*2*second, o.twice()
 	calm := o.now >= max(o.full, o.paused, o.began)+second // a kill loses what waits in memory
 	switch fault := o.luck.IntN(12); {
-	case fault == 0 && calm:
+	case o.now < o.filled && (fault == 1 || fault == 5 || fault == 9): // which need room
+	case fault == 10 && o.fill != nil && calm && o.now >= o.filled+second: // by when it has made its reserve
+		o.filled = o.now + a
+		o.fill(true)
+	case fault == 0 && o.now >= max(o.full, o.began)+second:
 		o.kill()
 		o.restart(o.Dir)
 	case fault == 1 && calm: // it goes on with an old disk, and the other is uploaded by hand
@@ -150,16 +157,20 @@ func (o *ordeal) dated() map[int]time.Duration {
 
 func TestEachFrameThatArrivesIsInAClipAtItsTrueTimeWhateverFails(t *testing.T) {
 	t.Parallel()
-	for seed := range *seeds {
+	endure(t, 0, *seeds, nil)
+}
+
+func endure(t *testing.T, firstSeed, count uint64, fill func(bool)) {
+	for seed := firstSeed; seed < firstSeed+count; seed++ {
 		synctest.Test(t, func(t *testing.T) {
-			o := &ordeal{rig: &rig{TB: t}, luck: rand.New(rand.NewPCG(seed, 0)), bucket: newMemory(), backup: t.TempDir(), owed: map[int]bool{}}
+			o := &ordeal{rig: &rig{TB: t}, luck: rand.New(rand.NewPCG(seed, 0)), bucket: newMemory(), backup: t.TempDir(), owed: map[int]bool{}, fill: fill}
 			o.bucket.fault = func(string, archive.Piece) error {
 				if o.now < o.refused {
 					return errAway
 				}
 				return nil
 			}
-			for o.restart(t.TempDir()); o.now < 5*time.Minute || o.now <= max(o.full, o.paused, o.refused); o.film() {
+			for o.restart(t.TempDir()); o.now < 5*time.Minute || o.now <= max(o.full, o.paused, o.refused, o.filled); o.film() {
 				if o.now < 5*time.Minute && o.luck.IntN(40) == 0 {
 					o.strike()
 				}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
@@ -45,7 +46,7 @@ func withSubLayer(set []byte) (changed []byte) {
 
 func TestH265IsKeptThoughTheLibraryRefusesItsHeader(t *testing.T) {
 	t.Parallel()
-	v, r := encode(ingest.H265, "96x64", 2, "-c:v libx265 -preset ultrafast -tune zerolatency -x265-params log-level=0:keyint=25 -f mpegts"), newRig(t)
+	v, r := encode(ingest.H265, "96x64", 4, "-c:v libx265 -preset ultrafast -x265-params log-level=0:keyint=25:bframes=3:open-gop=0 -f mpegts"), newRig(t)
 	r.send(v.units, func(_ int, u *unit) bool {
 		units := nalUnits(u.Data)
 		u.Data = nil
@@ -58,7 +59,10 @@ func TestH265IsKeptThoughTheLibraryRefusesItsHeader(t *testing.T) {
 		return true
 	})
 	r.stop()
-	r.wantClip(between(0, 2*second), v.pictures)
+	times := r.wantClip(between(-second, 4*second), v.pictures)
+	if i := len(times) - 2; times[i]-times[0] != time.Duration(i)*frame || !slices.IsSorted(times) {
+		t.Errorf("its B-frames are at %v", times)
+	}
 	if r.last.Width != 96 || r.last.Height != 64 {
 		t.Errorf("it is listed as %+v", r.last.Format)
 	}

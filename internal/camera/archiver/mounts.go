@@ -29,9 +29,14 @@ type mounts struct {
 	hidden   atomic.Int32 // folders that have not been emptied
 }
 
-// mayBeCovered tells a folder that a disk has been mounted over from one whose own disk has gone, or that was moved.
+// mayBeCovered tells a folder that a disk has been mounted over from one whose own disk has gone, that was moved, or that a link has turned from.
 func (p place) mayBeCovered() bool {
-	return p.Root != nil && p.known != "" && p.known == pathOf(p.Root)
+	if p.Root == nil || p.known == "" || p.known != pathOf(p.Root) {
+		return false
+	}
+	here, _ := p.Stat(".")
+	there, _ := os.Stat(p.known)
+	return !os.SameFile(here, there)
 }
 
 // pathOf returns where an open folder is now, or nothing if the system does not say. Only Linux does.
@@ -86,9 +91,12 @@ func (d *disk) empty(folder *os.Root) error {
 		if _, err := os.Lstat(to); err == nil {
 			return nil
 		}
+		if d.short() {
+			return errors.New("the disk has no room for it beside new video")
+		}
 		data, err := folder.ReadFile(name)
 		if err == nil {
-			err = d.withReserve(func() error { return d.writeWhole(to, data) })
+			err = d.writeWhole(to, data)
 		}
 		there, missing := os.Stat(to)
 		if here, _ := folder.Stat(name); err != nil || missing != nil || os.SameFile(here, there) { // the disk may have gone again

@@ -77,3 +77,56 @@ func TestACrashedAgentsDiskIsUploadedThoughItIsReadOnly(t *testing.T) {
 		t.Errorf("the store has %s, and the disk %s", got, want)
 	}
 }
+
+// Its kills come while the disk is full, too.
+func TestEachFrameIsInAClipThoughARealDiskFillsAmongTheFaults(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	disk := t.TempDir()
+	kernel(t, "mount -t tmpfs -o size=128m tmpfs "+disk)
+	defer kernel(t, "umount -l "+disk)
+	os.Setenv("TMPDIR", disk) // the process is this test's alone
+	endure(t, 1000, *seeds/3, func(full bool) {
+		filler := testkit.Must(os.Create(disk + "/filler"))
+		defer filler.Close()
+		if free, _ := space(disk); full {
+			testkit.Must(0, allocate(filler, int64(free)))
+		}
+	})
+}
+
+func TestADiskThatRunsOutOfFilesIsClearedOfWhatTheStoreHas(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	r, dir, store := newRig(t), t.TempDir(), newMemory()
+	kernel(t, "mount -t tmpfs -o size=64m,nr_inodes=20 tmpfs "+dir)
+	defer kernel(t, "umount -l "+dir)
+	r.start(dir)
+	u := r.uploaderTo(store)
+	r.onFlush = func() { testkit.Must(u.step(t.Context())) }
+	r.send(looped(200), nil)
+	r.stop()
+	if len(store.objects) != 19 {
+		t.Errorf("the store has %d pieces", len(store.objects))
+	}
+}
+
+func TestADiskThatALinkIsTurnedFromKeepsItsPieces(t *testing.T) {
+	t.Parallel()
+	r, old, link := newRig(t), t.TempDir(), t.TempDir()+"/link"
+	r.check(os.Symlink(old, link))
+	r.start(link)
+	r.send(plain().units, func(i int, _ *unit) bool {
+		if i == 600 {
+			r.check(os.Remove(link))
+			r.check(os.Symlink(t.TempDir(), link))
+		}
+		return true
+	})
+	r.stop()
+	if left := r.piecesIn(os.DirFS(old + "/" + name + "/v1")); len(left) != 2 {
+		t.Errorf("it has %d", len(left))
+	}
+}

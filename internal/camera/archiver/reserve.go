@@ -20,7 +20,7 @@ func leastFree(size uint64) uint64 { return min(1<<30, size/10) }
 
 func (d *disk) short() bool {
 	free, size := space(d.path(""))
-	return free < leastFree(size)
+	return free < leastFree(size) || fewInodes(d.path(""))
 }
 
 // growReserve adds a little to it, unless that would leave the disk short. The recording goes on without one.

@@ -7,17 +7,28 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 )
 
+// jitter is how far a timestamp may be from its line without having left it.
+const jitter = 100 * ms
+
 // steady returns a unit's timestamp on a line that does not jump. After a jump, its arrival says how much time has passed.
 func (c *cutter) steady(u unit, d *draft, ahead time.Duration) time.Duration {
 	const mostReordered, slack = 17, time.Second
+	if u.unstepped {
+		return u.PTS + c.oldRebase
+	}
+	c.undoStep(u, d.step)
 	stamp, step := u.PTS+c.rebase, d.step
+	// The last may be the one that was out, and a little ahead.
+	overshot := !c.reordered && stamp <= c.newest && c.newest-stamp < slack && (c.squeezing && u.PTS > c.lastStamp || stamp > c.overtaken && c.newest-c.overtaken > step*3/2)
 	back := stamp <= c.newest && u.Key || c.newest-stamp > pieceLength ||
 		stamp <= c.overtaken && c.newest-stamp > max(slack, mostReordered*step)
 	forward := stamp-c.newest > max(slack, mostReordered*step) && stamp-ahead+c.offset-u.arrived > slack
-	switch {
+	switch c.squeezing, c.lastStamp = overshot, u.PTS; {
+	case c.squeezing:
+		return c.newest + ms
 	case back || forward:
 		stamp = max(c.newest+step, u.arrived-c.offset)
-	case !c.inOrder(u):
+	case c.reordered || !c.isSettled(u):
 		return stamp
 	case c.stepped(u, d, stamp):
 		if waited := u.arrived + u.Held - c.arrived; isHole(waited, step) {
@@ -27,25 +38,44 @@ func (c *cutter) steady(u unit, d *draft, ahead time.Duration) time.Duration {
 	default: // one that is only a little out must not be shown before the last
 		return max(stamp, c.newest+ms)
 	}
+	if c.onTrial == 0 {
+		c.oldRebase, c.onTrial = c.rebase, witnesses
+	}
 	c.rebase = stamp - u.PTS
 	return stamp
 }
 
-// inOrder reports whether the stream is known to have no B-frames, which would pass for small jumps.
-func (c *cutter) inOrder(u unit) bool {
+// undoStep goes back to the line from before a jump, if one of the next frames does. It was only an odd timestamp.
+func (c *cutter) undoStep(u unit, step time.Duration) {
+	if c.onTrial == 0 {
+		return
+	}
+	miss := func(rebase time.Duration) time.Duration { return (u.PTS + rebase - c.newest - step).Abs() }
+	if c.onTrial--; !c.reordered && miss(c.oldRebase) < min(miss(c.rebase), step+jitter) {
+		c.rebase, c.onTrial = c.oldRebase, 0
+	}
+}
+
+// isSettled reports whether a unit is late enough in its connection to show a small step.
+func (c *cutter) isSettled(u unit) bool {
 	const settles = 2 * time.Second // until when a server may send an old keyframe, and then go on from the present
-	return u.arrived-c.began > settles && !c.reordered
+	return u.arrived-c.began > settles
 }
 
 // stepped reports whether a timestamp has left its line by a small step, as when the source's clock is corrected.
 func (c *cutter) stepped(u unit, d *draft, stamp time.Duration) bool {
-	const jitter = 100 * ms
 	if stamp <= c.newest {
-		return u.arrived+u.Held-c.arrived+c.newest-stamp > jitter
+		return c.newest+d.step-stamp > 2*jitter
 	}
 	// It cannot have been taken after it came.
 	early := min(c.offset, d.quickest) - (u.arrived - stamp)
-	return early > archive.MaxOverlap && stamp-c.newest-d.step > archive.MaxOverlap && (d.knowsStep() || c.closed != nil)
+	return early > jitter && stamp-c.newest-d.step > jitter && (d.knowsStep() || c.closed != nil) && !c.maySkip(u, d)
+}
+
+// maySkip reports whether a late encoder may have left out the frames before a keyframe, to catch up. That
+// looks like a step, but a step seldom falls on a keyframe.
+func (c *cutter) maySkip(u unit, d *draft) bool {
+	return u.Key && d.predicted && u.PTS+c.rebase-c.newest <= time.Second
 }
 
 // sentAhead returns how long before it is shown a unit is decoded, if that spans a pause. A sender that goes by those times sends it before the pause.
@@ -57,9 +87,9 @@ func (u unit) sentAhead(step time.Duration) time.Duration {
 }
 
 // firstMissing returns the time in the open piece of the earliest frame that can be the next. That is a B-frame's, if the newest has left room for one.
-func (c *cutter) firstMissing() time.Duration {
+func (c *cutter) firstMissing(more ...time.Duration) time.Duration {
 	d := c.open
-	times, at := slices.Clone(d.written[max(0, len(d.written)-32):]), c.overtaken-d.first
+	times, at := slices.Concat(d.written[max(0, len(d.written)-32):], more), c.overtaken-d.first
 	for _, f := range d.pending {
 		times = append(times, f.At)
 	}
@@ -71,5 +101,5 @@ func (c *cutter) firstMissing() time.Duration {
 			at = max(at, next)
 		}
 	}
-	return c.newest - d.first + d.step
+	return max(at, c.newest-d.first) + d.step
 }

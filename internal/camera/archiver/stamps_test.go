@@ -18,7 +18,7 @@ func TestASmallStepInTheTimestampsMisdatesNoFrame(t *testing.T) {
 	for _, tc := range []struct {
 		by       time.Duration
 		keysOnly bool // which is a picture a second
-	}{{800 * ms, false}, {300 * ms, false}, {-500 * ms, false}, {-150 * ms, false}, {10 * second, true}, {-3 * second, true}} {
+	}{{800 * ms, false}, {300 * ms, false}, {-500 * ms, false}, {-250 * ms, false}, {10 * second, true}, {-3 * second, true}} {
 		r := newRig(t)
 		var pictures []string
 		var want []time.Duration
@@ -103,34 +103,91 @@ func TestWhatTheFirstVersionRecordedUnderAKeysNameIsNotSetAside(t *testing.T) {
 	})
 }
 
-func TestAPictureThatLacksItsEndIsListedThoughNobodyWatches(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it lists h264 0-2\s+want`) {
-		return
+func TestASmallStepAmongBFramesMisdatesNoFrame(t *testing.T) {
+	t.Parallel()
+	v := encode(ingest.H264, "96x64", 5, "-c:v libx264 -g 25 -x264-params b-adapt=0:scenecut=0 -f mpegts")
+	record := func(stepped func(i int, u *unit) time.Duration) []time.Duration {
+		r := newRig(t)
+		r.send(v.units, func(i int, u *unit) bool { u.PTS += stepped(i, u); return true })
+		r.stop()
+		return r.wantClip(between(-2*second, 6*second), v.pictures)
 	}
-	r := newRig(t)
-	r.send(plain().units[:50], func(i int, u *unit) bool {
-		if i == 30 {
-			u.Data = u.Data[:len(u.Data)/2]
+	want := record(func(int, *unit) time.Duration { return 0 })
+	for at := 73; at < 80; at++ {
+		for _, tc := range []struct {
+			by      time.Duration
+			encoder bool // its own clock has stepped, and not that of something after it
+		}{{600 * ms, true}, {5 * second, true}, {600 * ms, false}, {-500 * ms, false}} {
+			if at == 75 && tc.by == 600*ms { // at a keyframe, that passes for frames which were left out
+				continue
+			}
+			got := record(func(i int, u *unit) time.Duration {
+				if tc.encoder && u.PTS-v.units[0].PTS < time.Duration(at)*frame || !tc.encoder && i < at {
+					return 0
+				}
+				return tc.by
+			})
+			if !slices.EqualFunc(got, want, func(a, b time.Duration) bool { return (a - b).Abs() <= frame }) {
+				t.Errorf("%+v at frame %d: the times are %v", tc, at, got)
+			}
 		}
-		return true
-	})
-	r.stop()
-	r.wantListed(2*second, "h264 0-2, loss 1.2-2")
+	}
 }
 
-func TestASmallStepAmongBFramesMisdatesNoFrame(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `by [0-8]\d\dms`) {
-		return
-	}
-	v, r := encode(ingest.H264, "96x64", 5, "-c:v libx264 -g 25 -x264-params b-adapt=0:scenecut=0 -f mpegts"), newRig(t)
-	r.send(v.units, func(i int, u *unit) bool {
-		if i >= 75 {
-			u.PTS += 600 * ms
+func TestAPauseIsNoStepThoughAFrameFromAfterItIsSentBefore(t *testing.T) {
+	t.Parallel()
+	v := encode(ingest.H264, "96x64", 5, "-c:v libx264 -g 25 -x264-params b-adapt=0:scenecut=0 -f mpegts")
+	for at := 76; at < 80; at++ {
+		paused := func(d time.Duration) time.Duration {
+			if d >= time.Duration(at)*frame {
+				return d + 2*second
+			}
+			return d
 		}
-		return true
+		r := newRig(t)
+		r.send(v.units, func(i int, u *unit) bool {
+			u.PTS, u.DTS, u.NoDTS = paused(u.PTS-v.units[0].PTS), paused(time.Duration(i-2)*frame), false
+			u.arrived = u.DTS + 2*frame
+			return true
+		})
+		r.stop()
+		times := r.wantClip(between(-second, 8*second), v.pictures)
+		for i, got := range times {
+			if want := times[0] + paused(time.Duration(i)*frame); got != want || times[0] < -4*frame {
+				t.Fatalf("with a pause at frame %d, picture %d is at %v, want %v", at, i, got, want)
+			}
+		}
+	}
+}
+
+func TestAnOddTimestampMovesNoFrameForLong(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{-time.Hour, -150 * ms, -frame, 90 * ms, 200 * ms, 700 * ms, time.Hour} {
+		r := newRig(t)
+		r.send(plain().units, func(i int, u *unit) bool {
+			if i%60 == 59 {
+				u.PTS += by
+			}
+			return true
+		})
+		r.stop()
+		for i, at := range r.wantClip(between(0, 31*second), plain().pictures) {
+			if (at - time.Duration(i)*frame).Abs() > jitter {
+				t.Fatalf("with stamps out by %v, frame %d is at %v", by, i, at)
+			}
+		}
+	}
+}
+
+func TestFramesThatALateEncoderLeavesOutAreAHole(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units, func(i int, u *unit) bool {
+		if i < 155 {
+			u.arrived += 800 * ms
+		}
+		return i < 155 || i >= 175
 	})
 	r.stop()
-	if first := r.wantClip(between(-2*second, 6*second), v.pictures)[0]; first < -4*frame {
-		t.Errorf("the first frame is early by %v", -first)
-	}
+	r.wantListed(30*second, "h264 0-30, source 6.2-7")
 }

@@ -47,16 +47,17 @@ type Gateway struct {
 	// Addrs are where.
 	Addrs struct{ RTMP, SRT, Admin string }
 
-	config      Config
-	log         *slog.Logger
-	life        context.Context
-	end         context.CancelCauseFunc
-	running     sync.WaitGroup
-	door        door
-	caughtUp    chan struct{} // closed once a relay has said what is revoked
-	certificate atomic.Pointer[tls.Certificate]
-	counters    counters
-	logRation   *rate.Limiter // for refusals, which strangers can cause
+	config       Config
+	log          *slog.Logger
+	life         context.Context
+	end          context.CancelCauseFunc
+	running      sync.WaitGroup
+	door         door
+	caughtUp     chan struct{} // closed once a relay has said what is revoked
+	certificate  atomic.Pointer[tls.Certificate]
+	counters     counters
+	proofreading *camera.Allowance
+	logRation    *rate.Limiter // for refusals, which strangers can cause
 
 	mu      sync.Mutex
 	pilots  map[string]*pilot // by camera
@@ -67,7 +68,7 @@ type Gateway struct {
 func Start(c Config) (*Gateway, error) {
 	g := &Gateway{
 		config: c, log: c.Camera.Log, door: door{secrets: c.Secrets},
-		counters: newCounters(), logRation: rate.NewLimiter(5, 100),
+		counters: newCounters(), logRation: rate.NewLimiter(5, 100), proofreading: camera.NewAllowance(c.Cores * (1 - usable) / 2),
 	}
 	if err := errors.Join(c.check(), g.readFiles()); err != nil {
 		return nil, err

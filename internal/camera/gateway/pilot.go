@@ -39,7 +39,8 @@ func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 	p := &pilot{gateway: g, call: call, key: k, log: g.log.With("camera", k.camera)}
 	p.life, p.hangUp = context.WithCancelCause(g.life)
 	p.camera.Config, p.camera.Reserve, p.camera.PassThrough = g.config.Camera, p.reserve, g.config.PassThrough
-	p.camera.Log, p.camera.Source.Name, p.camera.Afterlife = p.log, camera.CalledSource, g.life
+	p.camera.Log, p.camera.Source.Name = p.log, camera.CalledSource
+	p.camera.Proofreading = g.proofreading
 	return p
 }
 
@@ -57,7 +58,25 @@ func (p *pilot) publish() {
 	defer beside.Wait()
 	beside.Go(func() { p.hangUp(p.attend(live)) })
 	beside.Go(func() { p.hangUp(contain.Call(func() error { return p.goLive(live) })) })
+	afterlife, end := context.WithCancel(p.gateway.life)
+	defer end()
+	p.camera.Afterlife = afterlife
+	beside.Go(func() { p.attendReplaced(afterlife); end() })
 	p.hangUp(p.camera.Run(p.life, p.call, live.Write))
+}
+
+// attendReplaced returns once the key of a call that is still being drained is no longer good.
+func (p *pilot) attendReplaced(afterlife context.Context) {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-tick:
+		case <-afterlife.Done():
+			return
+		}
+		if p.life.Err() != nil && p.gateway.door.stillGood(time.Now(), p.key) != nil {
+			return
+		}
+	}
 }
 
 // goLive publishes the camera, once the gateway knows that its key is not revoked.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"cmp"
 	"os/exec"
 	"slices"
 	"strings"
@@ -16,13 +18,21 @@ import (
 )
 
 // tally counts the units of one call.
-type tally struct{ atomic.Int32 }
+type tally struct {
+	atomic.Int32
+	malformed atomic.Int32
+}
 
 func (k *tally) Unit(camera.SourceID, ingest.Unit) { k.Add(1) }
-func (*tally) Picture(camera.Picture)              {}
 
-func (r *rig) recordingGateway() (*Gateway, *[3]tally) {
-	var calls [3]tally
+func (k *tally) Picture(p camera.Picture) {
+	if p.Malformed {
+		k.malformed.Add(1)
+	}
+}
+
+func (r *rig) recordingGateway() (*Gateway, *[6]tally) {
+	var calls [6]tally
 	var n atomic.Int32
 	return r.gateway(func(c *Config) {
 		publish := c.Publish
@@ -73,4 +83,66 @@ func TestARecordedPilotMayChangeItsCodec(t *testing.T) {
 	eventually(t, "the first has been sent", r.ffmpeg(film("96")+"-t 3 -f mpegts -", conn))
 	r.ffmpeg("-re -f lavfi -i testsrc2=r=30:s=104x96 -c:v mpeg2video -flush_packets 1 -muxdelay 0 -output_ts_offset 3600 -f mpegts -", conn)
 	shown(104)
+}
+
+// cutShort sends a second of video, of which one picture lacks its end, and returns whether the recorder is told.
+func cutShort(t *testing.T, allowance *camera.Allowance) bool {
+	r := newRig(t)
+	g, calls := r.recordingGateway()
+	g.mu.Lock()
+	g.proofreading = cmp.Or(allowance, g.proofreading)
+	g.mu.Unlock()
+	key, _ := keyFor("drone")
+	video := testkit.Must(exec.Command("ffmpeg", strings.Fields(film("96")[len("-re"):]+"-frames:v 30 -f h264 -")...).Output())
+	units := bytes.SplitAfter(video, []byte("\x00\x00\x00\x01"))
+	units[10] = slices.Concat(units[10][:len(units[10])/2], []byte("\x80\x00\x00\x00\x01"))
+	pilot := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-r 30 -i - -c copy -f flv rtmp://"+g.Addrs.RTMP+"/live/"+key)...)
+	pilot.Stdin = bytes.NewReader(slices.Concat(units...))
+	testkit.Must(0, pilot.Run())
+	r.awaitLog("a pilot has gone")
+	return calls[0].malformed.Load() > 0
+}
+
+func TestAPictureThatLacksItsEndIsListedThoughNobodyWatches(t *testing.T) {
+	if !cutShort(t, nil) {
+		t.Error("it passes for whole")
+	}
+}
+
+func TestAPictureThatLacksItsEndIsListedByAGatewayWithNoTimeToSpare(t *testing.T) {
+	if testkit.KnownBug(t, "passes for whole") {
+		return
+	}
+	if !cutShort(t, camera.NewAllowance(0)) {
+		t.Error("it passes for whole")
+	}
+}
+
+// callSRT makes a call that sends nothing.
+func (r *rig) callSRT(g *Gateway, key string) (ended func() bool) {
+	config := srt.DefaultConfig()
+	config.StreamId, config.PeerIdleTimeout = key, time.Hour
+	conn := testkit.Must(srt.Dial("srt", g.Addrs.SRT, config))
+	r.Cleanup(func() { conn.Close() })
+	var over atomic.Bool
+	go func() { conn.Read(make([]byte, 1)); over.Store(true) }()
+	return over.Load
+}
+
+func TestAReplacedCallEndsWithItsKeyOrAsTheOldestOfTooMany(t *testing.T) {
+	r := newRig(t)
+	g, _ := r.recordingGateway()
+	var ids []string
+	var ended []func() bool
+	for range 6 {
+		key, id := keyFor("drone")
+		ids, ended = append(ids, id), append(ended, r.callSRT(g, key))
+		r.awaitLog("key=" + id)
+	}
+	eventually(t, "one is hung up on", func() bool { return slices.ContainsFunc(ended, func(over func() bool) bool { return over() }) })
+	r.revoke(ids[4])
+	eventually(t, "the revoked one is", ended[4])
+	if ended[3]() {
+		t.Error("it was only by its silence, as for the one before")
+	}
 }

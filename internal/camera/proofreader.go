@@ -1,0 +1,54 @@
+package camera
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// Allowance is processor time that several cameras share.
+type Allowance struct{ micros *rate.Limiter }
+
+// NewAllowance returns one of so many cores.
+func NewAllowance(cores float64) *Allowance {
+	const second = 1e6
+	return &Allowance{rate.NewLimiter(rate.Limit(cores*second), int(cores*second))}
+}
+
+// spend runs a job, unless none is left.
+func (a *Allowance) spend(job func()) bool {
+	if a == nil || a.micros.Tokens() <= 0 {
+		return false
+	}
+	began := time.Now()
+	job()
+	a.micros.ReserveN(time.Now(), min(int(time.Since(began).Microseconds()), a.micros.Burst()))
+	return true
+}
+
+// proofreader reads a recorded camera's pictures to their ends while no decoder does. That can
+// take fifteen times what the camera otherwise needs, so it is done only within an allowance.
+type proofreader struct {
+	parts   parts
+	reading bool // since the last keyframe
+}
+
+// read reports whether a unit was read, and if so whether it lacks a part.
+func (p *proofreader) read(u ingest.Unit, a *Allowance) (read, broken bool) {
+	p.reading = (p.reading || u.Key) && readWhole(string(u.Codec)) && a.spend(func() {
+		defer ingest.Contain(new(error)) // which must not end a recording
+		broken = p.parts.broken(string(u.Codec), u.Data, u.Key) || p.parts.checker.Tainted()
+	})
+	return p.reading, broken
+}
+
+// proofread tells the recorder what a decoder would, if there is none.
+func (r *Resting) proofread(p *proofreader, u ingest.Unit) {
+	if r.Recorder == nil || r.Source.Unchecked || r.demand.rest != nil {
+		p.reading = false
+	} else if read, broken := p.read(u, r.Proofreading); read {
+		r.Recorder.Picture(Picture{ID: SourceID{r.Source.observers.connection, ticks(u.PTS)}, Damaged: broken, Malformed: broken})
+	}
+}
