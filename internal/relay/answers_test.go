@@ -47,6 +47,27 @@ func TestARunIsNotCalledEndedWhileItMayBeLiveOnAnotherRelay(t *testing.T) {
 	}
 }
 
+func TestARunIsNotCalledEndedWhileASpareStandsInForIt(t *testing.T) {
+	b := newBench(10)
+	main, spare := b.ranked(b.steered('m', 0), 5), b.steered('s', 0)
+	b.shown(3*time.Second, main, spare)
+	b.shown(3*time.Second, spare)
+	replaced := func() bool {
+		for _, peer := range b.Peers() {
+			b.hear(peer, 100)
+		}
+		call := &StillCall{Camera: "cam"}
+		call.Ask.Run = 'm'
+		return b.PursueStill(b.now, call).Replaced
+	}
+	if replaced() {
+		t.Error("one that is only silent is called ended")
+	}
+	if b.Closed(b.now, main.id, session.Refusal{}); !replaced() {
+		t.Error("one that has hung up is not")
+	}
+}
+
 // content is a policy that has measured its link, and knows of no layer with a higher rate.
 type content struct{ *bwe.Policy }
 
