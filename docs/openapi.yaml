@@ -577,6 +577,7 @@ components:
         knows_all: {type: boolean, description: False if the relay that was asked may not know of all the others.}
         unreached: {type: array, items: {type: string}, description: "The relays that did not answer, and may be running."}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        retired: {type: array, items: {type: string}, description: "The members that have shut down, are not in `relays`, and have yet to be removed. Only the first page has them."}
         zones: {type: array, items: {$ref: "#/components/schemas/Zone"}}
         edges: {type: array, items: {$ref: "#/components/schemas/EdgeRelay"}}
         cameras: {type: array, items: {$ref: "#/components/schemas/Camera"}}

@@ -49,7 +49,7 @@ its address is taken for it, and so is any encoder that stamps frames by the sam
 - *A twin with the same token, behind a cut that nothing crosses.* In one world the encoder has moved here because its relay was lost, and must keep its age. In the other it sends on, and this is its twin.
   Address, terms, token and clock are the same in both, and nothing comes from the other relay. `TestATwinThatBeginsBehindATotalCutIsNew` is expected to fail.
 
-**What is left to try.** Neither is impossible, and neither was tried.
+**What is left to try.** Neither is impossible. The first has had [one attempt](viewers-as-the-messengers-of-a-split.md).
 - A split that only viewers cross, as between two stock encoders, is treated as one that nothing crosses (`TestASplitThatOnlyViewersCrossShowsOnePublisher`, expected to fail). So is one in which the publisher
   is sent only to relays where the other has no session. Viewers could carry word too, and a standby's relay could pass it on.
   Nothing on the earlier's side knows of the later, so some viewer of every camera would have to keep a third session, to relays that seem dead, for as long as they do.

@@ -50,7 +50,7 @@ func TestARetiredRelayCanBeRemovedOnThePage(t *testing.T) {
 	must(t, err)
 	must(t, port.Close())
 	address := port.Addr().String()
-	first, bus := startRelayWith(t, token.NewSigner(), "--bus-listen=127.0.0.1:0", "--peers=http://"+address)
+	first, bus := startRelayWith(t, token.NewSigner(), "--bus-listen=127.0.0.1:0")
 	second, _ := startRelayWith(t, first.signer, "--bus-listen=127.0.0.1:0", "--bus-routes="+bus, "--listen="+address, "--url=http://"+address)
 	b := openAfter(t, `globalThis.confirm = () => true; globalThis.alert = () => {};`, first.page("/cluster"))
 	b.await(`figures.textContent.includes('2 of 2')`)

@@ -123,10 +123,9 @@ func (s *Server) viewers(ctx context.Context, parameters url.Values) (any, *prob
 // nothing while none is looking, and can be had while NATS is away.
 func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Cluster {
 	own, filter := s.sample.Load(), filterOf(parameters)
-	// One that is proved to be down costs nothing, and is shown only while --peers names it.
-	fleet := slices.DeleteFunc(append(s.knownPeers(), own.snapshot.Load), func(peer relay.Load) bool {
-		return slices.Contains(own.snapshot.Down, peer.Address) && !slices.Contains(s.namedPeers, peer.Address)
-	})
+	// One that is proved to be down costs nothing, and has a row only while --peers names it.
+	retired := slices.DeleteFunc(slices.Clone(own.snapshot.Down), func(peer session.Address) bool { return slices.Contains(s.namedPeers, peer) })
+	fleet := slices.DeleteFunc(append(s.knownPeers(), own.snapshot.Load), func(peer relay.Load) bool { return slices.Contains(retired, peer.Address) })
 	peers, next := pageOf(fleet, parameters)
 	parameters.Set("asker", string(s.addrs.URL))
 	cameras, limited := count(parameters, "cameras")
@@ -151,6 +150,9 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	all := overview.Merge(reports, filter.Limit)
 	if limited {
 		all.KeepCameras(cameras)
+	}
+	if parameters.Get("after") == "" {
+		all.Retired = retired
 	}
 	if all.Next = next; len(peers) < len(fleet) {
 		all.PartOf(fleet)

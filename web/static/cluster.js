@@ -239,6 +239,7 @@ async function refresh() {
     api(`/api/cluster?${new URLSearchParams({ ...page, cameras: MAX_ROWS, limit: 0 })}`), api(`/api/viewers?${filter}`), showChosen(),
   ]).catch(showStale);
   if (page.after !== afters.at(-1)) return;
+  cluster.relays.push(...(cluster.retired ?? []).map((address) => ({ address, retired: true, error: 'it has shut down' })));
   shown = { relays: cluster.relays, at: new Date() };
   document.body.classList.remove('stale');
   // Not those of the table, which has the name that a lone relay gives itself, and addresses that have passed to strangers.

@@ -67,6 +67,8 @@ type Cluster struct {
 	Worst   []Viewer `json:"worst"`
 	Total   int      `json:"total"`           // of the viewers that Worst was cut from
 	Edges   []Edge   `json:"edges,omitempty"` // by name
+	// Retired are the members that have shut down and are not among the Relays. Only the first page has them.
+	Retired []session.Address `json:"retired,omitempty"`
 	// Links are the busiest between relays.
 	Links []relay.Link `json:"links,omitempty"`
 	// Omitted is what has been cut from Cameras.
