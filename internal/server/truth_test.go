@@ -128,13 +128,13 @@ func (tr *truth) askForCameras(m *machine, bearer string) {
 	var list struct {
 		Cameras  []struct{ Name string }
 		Complete bool
-		AgeMs    time.Duration `json:"age_ms"`
+		AgeMs    int64 `json:"age_ms"`
 	}
 	asked := time.Now()
 	if m.ask("GET", "/api/cameras", bearer, "", &list) != http.StatusOK || !list.Complete {
 		return
 	}
-	oldest, answered := asked.Add(-list.AgeMs*time.Millisecond), time.Now()
+	oldest, answered := asked.Add(-time.Duration(list.AgeMs)*time.Millisecond), time.Now()
 	for _, camera := range tr.cameras {
 		tr.note("list", func() bool {
 			if slices.Contains(list.Cameras, struct{ Name string }{camera}) {
