@@ -4,11 +4,11 @@
 
 **Cause.** A keyframe starts the pictures' numbers anew, so after its loss they can follow on by chance. And a skipped number counted only if its step was half as long again as the one step before.
 
-**Fix.** `missing.go` believes every skipped or repeated number, until a stream has skipped three with no gap in its timestamps. At a gap, numbers that follow on prove nothing if the picture's number is small enough to come after a keyframe in that gap, and one could have been due.
+**Fix.** `missing.go` believes every skipped or repeated number, unless that is [the stream's habit](three-losses-switched-a-check-off.md). At a gap, numbers that follow on prove nothing if the picture's number is small enough to come after a keyframe in that gap, and one could have been due.
 
 Doubting every gap would darken each encoder that skips pictures, as most do under load. At first only a gap at the end of a regular interval was doubted, which missed one loss in sixteen of a keyframe that came out of turn.
 Now any gap is, unless the stream has within 300 pictures left one as long that proved harmless: by its numbers, or by the next keyframe's coming on its count.
-A gap at the end of an interval is always doubted. That end goes by count or by time, as the stream has shown. Going by both cost a source that skipped one picture in seven 22 of 550 on the real programs.
+A gap at the end of an interval is always doubted. Taking the shortest for that end cost a source that skipped one picture in seven 22 of 550 on the real programs.
 
 **Tests.** `TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone` (3,000 seeds), `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound`, `TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirstPause` and `TestACameraThatAlwaysSkipsNumbersIsSoonBelieved`.
 

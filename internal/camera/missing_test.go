@@ -99,6 +99,78 @@ func TestAnEncoderThatSkipsPicturesAtRandomLosesNoneOnceItsIntervalIsKnown(t *te
 	}
 }
 
+func TestLossesThatLeaveNoGapAreStillFoundAfterASpellOfThem(t *testing.T) {
+	for _, codec := range []string{"h264", "hevc"} {
+		for _, lost := range [][]int{{70, 100, 130, 340, 430, 520}, {70, 105, 131, 166, 190, 228, 251}} {
+			var count time.Duration
+			var want []int
+			isLost := func(n int) bool { return slices.Contains(lost, n) }
+			found := lossesFound(codec, 30, 600, func(n int) time.Duration {
+				if isLost(n - 1) {
+					want = append(want, n)
+				}
+				if !isLost(n) {
+					count += frameTime
+				}
+				return count
+			}, isLost)
+			if !slices.Equal(found, want) {
+				t.Errorf("%s loses %v, and losses are found before %v", codec, lost, found)
+			}
+		}
+	}
+}
+
+func TestACameraThatSkipsANumberAtOnePlaceInEachIntervalIsBelievedOnlyThere(t *testing.T) {
+	var m missing
+	for n := range 300 {
+		skipped := min(n%30/4, 1)
+		if n >= 290 {
+			skipped++
+		}
+		if lost := m.before("h264", numberedSlice("h264", n%30+skipped), n%30 == 0, frameTime, false); n > 90 && lost != (n == 290) {
+			t.Fatalf("picture %d follows a loss: %v", n, lost)
+		}
+	}
+}
+
+func TestAKeyframeOutOfTurnCostsUnevenTimestampsNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		var m missing
+		random, late := rand.New(rand.NewPCG(seed, 48)), time.Duration(0)
+		for n := range 1200 {
+			since, before := n%60, late
+			if n >= 69 {
+				since = (n - 69) % 60
+			}
+			late = time.Duration(random.IntN(17)) * time.Millisecond
+			if m.before("h264", numberedSlice("h264", since), since == 0, frameTime+late-before, false) {
+				t.Fatalf("seed %d: picture %d is taken to follow a loss", seed, n)
+			}
+		}
+	}
+}
+
+func TestALossJustBeforeAKeyframeThatIsNoIDRPictureIsFound(t *testing.T) {
+	for lost := range 6 {
+		var m missing
+		for n := range 60 - lost {
+			m.before("h264", numberedSlice("h264", n), n%30 == 0, frameTime, false)
+		}
+		if found := m.before("h264", numberedSlice("h264", 60), true, time.Duration(lost+1)*frameTime, false); found != (lost > 0) {
+			t.Errorf("with %d lost, a loss is found: %v", lost, found)
+		}
+	}
+	var m missing
+	for n := range 28 {
+		m.before("hevc", numberedSlice("hevc", n), n == 0, frameTime, false)
+	}
+	m.before("hevc", slice{order: 32, orders: 256, names: true, named: []reference{{28, false}}}, true, 2*frameTime, false)
+	if !m.before("hevc", slice{order: 30, orders: 256, names: true, named: []reference{{28, true}, {32, true}}}, false, frameTime, false) {
+		t.Error("a picture that leads a CRA picture, and is built on a lost one, passes for whole")
+	}
+}
+
 func TestACameraThatAlwaysSkipsNumbersIsSoonBelieved(t *testing.T) {
 	var m missing
 	for n := range 90 {

@@ -215,8 +215,12 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	}
 	d.shows.Store(int32(s.shows(f.codec)))
 	if f.before(f.codec, s, key, step, d.untimed.Load()) {
+		nth := int(d.packets.Load()) + 1
+		if key { // it may begin to mend what was lost before it
+			nth--
+		}
 		d.mu.Lock()
-		d.damage.LostBefore(int(d.packets.Load()) + 1)
+		d.damage.LostBefore(nth)
 		d.doubt = picturesMissing
 		d.mu.Unlock()
 	}

@@ -33,9 +33,9 @@ func (r *references) lacks(s slice, key, gap bool) (lacking bool) {
 	if *r = (references{}); !s.names {
 		return false
 	}
-	known := !key && s.orders == was.orders
+	known := !s.idr && s.orders == was.orders
 	if r.orders, r.held = s.orders, []int{s.order}; known {
-		lacking, r.doubt = gap && was.doubt > 0, max(was.doubt-1, 0)
+		lacking, r.doubt = gap && !key && was.doubt > 0, max(was.doubt-1, 0)
 	}
 	for _, named := range s.named {
 		unknown := known && !slices.Contains(was.held, named.order)

@@ -14,7 +14,7 @@ type sequence struct {
 
 // skips takes the next picture, and reports whether a reference picture is missing before it (H.264 §7.4.3).
 func (q *sequence) skips(s slice, key bool) bool {
-	known := !key && !s.idr && s.numbers > 0 && s.numbers == q.last.numbers && !(q.afterKey && s.number == 1)
+	known := !s.idr && s.numbers > 0 && s.numbers == q.last.numbers && !(q.afterKey && s.number == 1)
 	skipped := known && !(s.field && s.number == q.last.number) && s.number != (q.last.number+1)%s.numbers
 	if q.afterKey = key; s.reference {
 		q.last = s
