@@ -43,10 +43,12 @@ type Meter struct {
 	before    time.Duration     // what was counted before the last rise
 	taken     time.Time         // the last picture, before what was reported
 	newest    time.Time         // the last date given
+	way       way
 }
 
 // Reconnect says that the next picture comes over a new connection.
 func (m *Meter) Reconnect() {
+	m.way.reconnect(m.clock.carriesOn)
 	m.clock.reconnect()
 	m.connected, m.reported, m.answered, m.vouched = time.Time{}, false, false, recent{}
 	m.rising, m.falling, m.early, m.before = rising{}, falling{}, 0, 0
@@ -69,7 +71,8 @@ func (m *Meter) Date(arrived time.Time, stamp time.Duration, known media.SourceD
 	}
 	baseline := m.clock.Baseline()
 	known.Backlog = m.clock.observe(arrived.Add(-known.Latency), stamp, m.Large) // another connection may agree on another latency
-	if m.Synchronised && m.reported {                                            // what the clock puts down to drift is a guess, which only the next report can bear out
+	known.Backlog -= m.way.observe(known.RoundTrip, known.Backlog, m.clock.carriesOn, m.Steady())
+	if m.Synchronised && m.reported { // what the clock puts down to drift is a guess, which only the next report can bear out
 		known.Reported = max(m.proved, known.Reported+m.clock.Baseline()-baseline)
 	}
 	m.delay, taken = known, arrived.Add(-known.Total())
@@ -131,6 +134,6 @@ func (m *Meter) Report(taken time.Time) {
 // Delay returns what the age of recent pictures is made of.
 func (m *Meter) Delay() media.SourceDelay {
 	delay := m.delay
-	delay.Backlog = m.clock.standing()
+	delay.Backlog = max(0, m.clock.standing()-m.way.longer)
 	return delay
 }
