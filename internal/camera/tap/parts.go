@@ -22,7 +22,7 @@ func (p *partsWatch) Read(b []byte) (int, error) {
 	}
 	p.start = append(p.start, b[:n]...)
 	headers, _, found := bytes.Cut(p.start, []byte(jpeg))
-	if head, part, _ := strings.Cut(strings.ToLower(string(headers)), "\r\n\r\n"); found && strings.Contains(head, "multipart/") {
+	if head, part, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(string(headers), "\r", "")), "\n\n"); found && strings.Contains(head, "multipart/") {
 		p.tap.Note(func(h *Heard) { h.Unsized = !strings.Contains(part, "content-length") })
 	}
 	if found || len(p.start) > longest {
