@@ -104,6 +104,7 @@ func (d *dater) date(p *picture) (ok bool) {
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.decoding(*p), Waited: 2*p.held > d.held(*p),
 	})
+	d.source.source.observers.telemetry.Link(heard.RoundTrip + heard.Latency)
 	d.blame(*p)
 	d.countQueue(p)
 	if followed && d.meter.OnTime() {

@@ -17,6 +17,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
 // Resting is a camera that is decoded only while a layer is wanted, for one connection of a source that has called.
@@ -56,7 +57,8 @@ type Past struct {
 	mu    sync.Mutex // held for a whole call
 	dates dater
 
-	drained drained
+	drained   drained
+	telemetry telemetry.Log
 }
 
 const (
@@ -95,8 +97,8 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	if r.Recorder != nil {
 		r.Observers = append(slices.Clip(r.Observers), r.Recorder)
 	}
-	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, &r.Telemetry}
-	call.Telemetry = &r.Telemetry
+	call.Telemetry = cmp.Or(r.Past, new(Past)).telemetry.Connection()
+	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, call.Telemetry}
 	if r.PassThrough { // which is chosen to save cores
 		r.Options = func(bitrate units.Bitrate) string {
 			rate := r.shape.Load().rate

@@ -27,8 +27,12 @@ type Log struct {
 
 	mu          sync.Mutex
 	datalink    datalink
-	last        reading   // of KLV, even if it said nothing new
-	measured    time.Time // the same, on a clock that goes by its timestamps
+	last        reading       // of KLV, even if it said nothing new
+	measured    time.Time     // the same, on a clock that goes by its timestamps
+	highest     time.Duration // of those, since B-frames take them back
+	highestAt   time.Time     // on that clock
+	link        time.Duration // see Link
+	latest      *Log          // its last connection's
 	klv, posted []reading
 	timelines   timelines
 }
@@ -50,7 +54,31 @@ func keep(readings []reading, r reading) []reading {
 }
 
 // Connection returns the Log for a new connection to the source. It has what is posted to l, and timestamps and KLV of its own.
-func (l *Log) Connection() *Log { return &Log{camera: l} }
+// Of the last one's KLV it knows only enough to tell a repeat.
+func (l *Log) Connection() *Log {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	next := &Log{camera: l}
+	if last := l.latest; last != nil {
+		last.mu.Lock()
+		defer last.mu.Unlock()
+		for i, known := range last.datalink {
+			next.datalink[i].value, next.datalink[i].of = known.value, known.of
+		}
+	}
+	l.latest = next
+	return next
+}
+
+// Link says how much of its pictures' age is their link's, which their KLV has crossed with them.
+func (l *Log) Link(delay time.Duration) {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.link = delay
+}
 
 // KLV takes what has come with that timestamp. It ignores all but whole packets of MISB ST 0601.
 func (l *Log) KLV(now time.Time, stamp time.Duration, klv []byte) {
@@ -69,13 +97,17 @@ func (l *Log) take(r reading, klv []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r.quickest, r.after = r.arrived.Add(-r.stamp), l.timelines.at(r.arrived).last
-	switch step := r.stamp - l.last.stamp; {
+	step := r.stamp - l.highest
+	switch {
 	case l.last.arrived.IsZero():
 		l.measured = r.arrived
 	case step > 0: // a stall's packets come all at once
-		l.measured = l.measured.Add(step)
+		l.measured = l.measured.Add(max(0, l.highestAt.Add(step).Sub(l.measured)))
 	default:
 		l.measured = l.measured.Add(r.arrived.Sub(l.last.arrived))
+	}
+	if l.last.arrived.IsZero() || step > 0 || step < -reordered {
+		l.highest, l.highestAt = r.stamp, l.measured
 	}
 	if r.stamp > l.last.stamp-reordered {
 		r.quickest = earlier(r.quickest, l.last.quickest)
@@ -158,18 +190,21 @@ func (l *Log) klvAt(stamp time.Duration, arrived time.Time) (_ media.Telemetry, 
 	if !t.unsettled() {
 		captured = t.captured(stamp, arrived)
 	}
-	quickest := earlier(arrived.Add(-stamp), t.quickest)
+	quickest, due := earlier(arrived.Add(-stamp), t.quickest), captured // for KLV that was measured then to come
+	if !t.origin.IsZero() {
+		due = due.Add(l.link)
+	}
 	for _, r := range slices.Backward(l.klv) {
 		age, since := stamp-r.stamp, arrived.Sub(r.arrived)
 		oneClock := t.covers(r.arrived) && min((age-since).Abs(), quickest.Sub(r.quickest).Abs()) <= sameClock
 		byArrival := !oneClock || r.unstamped
-		if byArrival && r.arrived.After(captured) {
+		if byArrival && r.arrived.After(due) {
 			continue
 		}
 		if !oneClock {
-			// If it came among far older pictures, it had waited with them.
-			if age = captured.Sub(r.arrived); !t.heard.IsZero() && t.covers(r.arrived) && stamp-r.after > age+leap {
-				age = stamp - r.after
+			// It is no newer than the picture that it came after, with which it may have waited.
+			if age = due.Sub(r.arrived); !t.heard.IsZero() && t.covers(r.arrived) {
+				age = max(age, stamp-r.after)
 			}
 		}
 		if age > -time.Millisecond && since > -trailing {

@@ -52,11 +52,14 @@ func TestAConnectionsFirstPicturesGetNothingThatWasPostedAfterThem(t *testing.T)
 	}
 }
 
+// byArrival are the ways to give a Log KLV that it cannot match by its timestamp.
+var byArrival = map[string]func(*Log, time.Time, time.Duration, []byte){
+	"with no timestamp": (*Log).KLVAfter,
+	"on another clock":  func(l *Log, now time.Time, stamp time.Duration, klv []byte) { l.KLV(now, stamp+time.Hour, klv) },
+}
+
 func TestKLVThatWaitedThroughAStallIsNotNewForHavingJustCome(t *testing.T) {
-	for rule, take := range map[string]func(*Log, time.Time, time.Duration, []byte){
-		"with no timestamp": (*Log).KLVAfter,
-		"on another clock":  func(l *Log, now time.Time, stamp time.Duration, klv []byte) { l.KLV(now, stamp+time.Hour, klv) },
-	} {
+	for rule, take := range byArrival {
 		var l Log
 		l.Video(noon, 0)
 		l.Date(0, noon)
@@ -68,6 +71,49 @@ func TestKLVThatWaitedThroughAStallIsNotNewForHavingJustCome(t *testing.T) {
 		if got := l.At(6*time.Second, arrival(6)); !strings.HasSuffix(got.JSON, `"2"}`) || got.Age != 4*time.Second {
 			t.Errorf("%s: it has %+v", rule, got)
 		}
+	}
+}
+
+func TestKLVThatIsMatchedByArrivalHasCrossedTheSameLink(t *testing.T) {
+	const link, interval = 3 * time.Second, 100 * ms
+	for rule, take := range byArrival {
+		var l Log
+		l.Link(link)
+		for n := range 50 {
+			stamp := time.Duration(n) * interval
+			arrived := noon.Add(stamp + link)
+			l.Video(arrived, stamp)
+			take(&l, arrived, stamp, testcard.NumberedKLV(n))
+			l.Date(stamp, noon.Add(stamp-10*ms))
+			if got := l.At(stamp, arrived); n > 0 && (!strings.HasSuffix(got.JSON, fmt.Sprintf(`"%d"}`, n-1)) || got.Age != interval) {
+				t.Fatalf("%s: picture %d has %+v", rule, n, got)
+			}
+		}
+	}
+}
+
+func TestARepeatIsKnownOnALaterConnection(t *testing.T) {
+	var camera Log
+	camera.Connection().KLV(noon, 0, packet(everyItem))
+	camera.Connection() // which fails
+	l, later := camera.Connection(), noon.Add(time.Minute)
+	l.KLV(later, 0, packet(everyItem))
+	repeated := l.At(0, later)
+	l.KLV(later, ms, packet("05020000"))
+	if news := l.At(ms, later); repeated.JSON != "" || news.JSON != `{"heading_deg":0}` {
+		t.Errorf("it has %+v, and then %+v", repeated, news)
+	}
+}
+
+func TestBFramesDoNotAgeAValueFaster(t *testing.T) {
+	const interval = 40 * ms
+	var l Log
+	l.KLVAfter(noon, 0, packet("0d045595b66d"))
+	for n := range time.Duration(24) {
+		l.KLVAfter(noon.Add((n+1)*interval), (n/4*4+[]time.Duration{4, 2, 1, 3}[n%4])*interval, packet("05020000"))
+	}
+	if got := l.At(25*interval, noon.Add(25*interval)); !strings.Contains(got.JSON, "latitude") {
+		t.Errorf("a second later it has %+v", got)
 	}
 }
 
