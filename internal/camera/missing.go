@@ -26,7 +26,7 @@ func (m *missing) before(codec string, s slice, key bool, step time.Duration, co
 		believed = gap || believed && (codec == "hevc" || s.number != 0)
 	}
 	suspicious := m.references
-	skips := m.sequence.skips(s, key)
+	skips := m.sequence.skips(s, key) || key && m.references.keyLacks(s)
 	m.habit.note(key, !gap && (skips || suspicious.lacks(s, key, true)))
 	lost := m.references.lacks(s, key, believed) || skips && believed
 	if lost = m.keys.hidden(codec, s, key, lost, step, usual, sure) || lost; lost {

@@ -165,9 +165,11 @@ func TestALossJustBeforeAKeyframeThatIsNoIDRPictureIsFound(t *testing.T) {
 	for n := range 28 {
 		m.before("hevc", numberedSlice("hevc", n), n == 0, frameTime, false)
 	}
-	m.before("hevc", slice{order: 32, orders: 256, names: true, named: []reference{{28, false}}}, true, 2*frameTime, false)
-	if !m.before("hevc", slice{order: 30, orders: 256, names: true, named: []reference{{28, true}, {32, true}}}, false, frameTime, false) {
-		t.Error("a picture that leads a CRA picture, and is built on a lost one, passes for whole")
+	for needed, want := range map[int]bool{27: false, 28: true} {
+		next := m
+		if found := next.before("hevc", slice{order: 32, orders: 256, names: true, named: []reference{{needed, false}}}, true, 2*frameTime, false); found != want {
+			t.Errorf("before a CRA picture that names picture %d, a loss is found: %v", needed, found)
+		}
 	}
 }
 

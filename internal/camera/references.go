@@ -33,9 +33,9 @@ func (r *references) lacks(s slice, key, gap bool) (lacking bool) {
 	if *r = (references{}); !s.names {
 		return false
 	}
-	known := !s.idr && s.orders == was.orders
+	known := !key && s.orders == was.orders
 	if r.orders, r.held = s.orders, []int{s.order}; known {
-		lacking, r.doubt = gap && !key && was.doubt > 0, max(was.doubt-1, 0)
+		lacking, r.doubt = gap && was.doubt > 0, max(was.doubt-1, 0)
 	}
 	for _, named := range s.named {
 		unknown := known && !slices.Contains(was.held, named.order)
@@ -54,6 +54,11 @@ func (r *references) lacks(s slice, key, gap bool) (lacking bool) {
 		r.doubt = 0
 	}
 	return lacking
+}
+
+// keyLacks reports whether the next picture, a keyframe, names a missing one. Those that lead it may be built on that.
+func (r *references) keyLacks(s slice) bool {
+	return s.orders == r.orders && slices.ContainsFunc(s.named, func(named reference) bool { return !slices.Contains(r.held, named.order) })
 }
 
 // readReferences follows H.265 §7.3.6.1 and §7.3.7, from just after a picture's order.
