@@ -29,8 +29,12 @@ func (m *missing) before(codec string, s slice, key bool, step time.Duration, co
 	skips := m.sequence.skips(s, key) || key && m.references.keyLacks(s)
 	m.habit.note(key, !gap && (skips || suspicious.lacks(s, key, true)))
 	lost := m.references.lacks(s, key, believed) || skips && believed
-	if lost = m.keys.hidden(codec, s, key, lost, step, usual, sure) || lost; lost {
-		m.sequence.newest, m.keys.begun = slice{}, key
+	hidden := m.keys.hidden(codec, s, key, lost, step, usual, sure)
+	if lost { // a mere doubt does not keep an interval from being learnt, or each would be doubted
+		m.keys.begun = key
+	}
+	if lost = lost || hidden; lost {
+		m.sequence.newest = slice{}
 	}
 	return lost
 }

@@ -82,7 +82,7 @@ func TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirst
 }
 
 func TestAnEncoderThatSkipsPicturesAtRandomLosesNoneOnceItsIntervalIsKnown(t *testing.T) {
-	const interval, learnt = 60, 6 * 60
+	const interval, learnt = 60, 4 * 60
 	for seed := range uint64(50) {
 		random, at := rand.New(rand.NewPCG(seed, 47)), time.Duration(0)
 		stamp := func(int) time.Duration {
