@@ -10,4 +10,6 @@
 
 **Tests.** `TestAConnectionIsRecordedAtOnceBesideWhatTheLastHadQueued`, `TestAReplacedConnectionIsKeptUntilItsSenderHasTriedAgain`, `TestAConnectionOutlastsAnOutageOfTenMinutes`.
 
-**Cost.** A camera may have three connections for up to two minutes. The time between two connections is listed as a hole until the old one's queue comes, and what that does not bring is then not known.
+**Cost.** A camera may have three connections for up to two minutes. The time between two connections is not known, unless the old one ends during the new one's first piece.
+
+**An independent test of the fix found two more faults.** That time was first listed as a hole, so a relay answered 404 for video that it served seconds later. And the old connection was ended at its successor's keyframe, though only it can show the B-frames that lead an open GOP, or a refresh (`TestAReplacedConnectionBringsTheBFramesThatLeadItsSuccessorsKeyframe`).

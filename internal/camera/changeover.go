@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -40,10 +39,12 @@ type heldUnit struct {
 type recordedCall struct {
 	number int
 	filming
-	hangUp    func()        // once it has been replaced
-	before    *filming      // of the one that it replaced
-	successor *recordedCall // the first later one to bring a keyframe
-	keyframe  ingest.Unit   // its first
+	hangUp     func()        // once it has been replaced
+	before     *filming      // of the one that it replaced
+	successor  *recordedCall // the first later one to bring a keyframe
+	seam       *ingest.Unit  // its own copy of its successor's, once that has come
+	refreshing int           // pictures after that
+	keyframe   ingest.Unit   // its first
 }
 
 // Unit implements Observer.
@@ -73,7 +74,7 @@ func (h *changeover) pass(id SourceID, u ingest.Unit) {
 			u.Behind = c.late
 		}
 	}
-	if c.caughtUp(u) {
+	if c.isDone(u) {
 		h.end(c)
 		return
 	}
@@ -86,20 +87,43 @@ func (h *changeover) pass(id SourceID, u ingest.Unit) {
 	h.Observer.Unit(id, u)
 }
 
+// isDone takes its last unit, and reports whether its successor can show that and all after it.
+// From a keyframe that is no IDR picture, it cannot show the B-frames that lead that, nor the pictures of a refresh.
+func (c *recordedCall) isDone(u ingest.Unit) bool {
+	if c.seam != nil {
+		c.refreshing--
+		return c.refreshing <= 0 && u.PTS > c.seam.PTS || u.PTS < c.seam.PTS-time.Second
+	}
+	if !c.caughtUp(u) {
+		return false
+	}
+	if !u.Key || !slices.Contains([]ingest.Codec{ingest.H264, ingest.H265, ingest.MPEG2, ingest.MPEG4}, u.Codec) || u.Codec == ingest.H264 && isIDR(u) {
+		return true
+	}
+	if c.seam = new(u); u.Codec == ingest.H264 {
+		r, _ := readRefresh(u.Data)
+		c.refreshing = r.pictures
+	}
+	return false
+}
+
 // caughtUp takes its last unit, and reports whether its successor has a keyframe that is no later.
 func (c *recordedCall) caughtUp(u ingest.Unit) bool {
 	if c.successor == nil {
 		return false
 	}
+	const rounding = 5 * time.Millisecond
 	key := c.successor.keyframe
 	ahead := key.DTS - u.DTS // if the two connections have one clock
 	if !key.Reported.IsZero() && !u.Reported.IsZero() {
-		ahead = key.Reported.Sub(u.Reported)
+		if ahead = key.Reported.Sub(u.Reported); ahead <= rounding && ahead > -time.Second {
+			return true
+		}
 	}
-	if ahead > 5*time.Millisecond && ahead < unseenDelay {
+	if ahead > rounding && ahead < unseenDelay {
 		return false
 	}
-	return !c.filmed.Before(key.Arrived.Add(-key.Held-c.successor.owed)) || u.DTS == key.DTS && bytes.Equal(u.Data, key.Data)
+	return !c.filmed.Before(key.Arrived.Add(-key.Held-c.successor.owed)) || u.DTS == key.DTS && u.Key
 }
 
 // end hangs up on one that was replaced. The lock is held.

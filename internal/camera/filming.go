@@ -19,7 +19,9 @@ type filming struct {
 	// When that was filmed, and its times by the source's two clocks.
 	filmed, reported time.Time
 	stamp            time.Duration
-	owed             time.Duration // the backlog that it began with, as far as is known
+	// The least and the last time from a unit's report to its arrival.
+	leastLag, lag time.Duration
+	owed          time.Duration // the backlog that it began with, as far as is known
 }
 
 // of takes the next unit.
@@ -32,6 +34,11 @@ func (f *filming) of(u ingest.Unit) time.Time {
 		f.baseline = f.clock.Baseline()
 	}
 	f.late = late + max(0, f.clock.Baseline()-f.baseline)
+	if !u.Reported.IsZero() {
+		if f.lag = u.Arrived.Sub(u.Reported); f.reported.IsZero() || f.lag < f.leastLag {
+			f.leastLag = f.lag
+		}
+	}
 	f.filmed, f.stamp, f.reported = u.Arrived.Add(-u.Held-f.late), u.DTS, u.Reported
 	return f.filmed
 }
@@ -41,6 +48,9 @@ func (f *filming) of(u ingest.Unit) time.Time {
 func (f *filming) inherit(old filming) {
 	const slack = time.Second
 	since := f.stamp - old.stamp
+	if !old.reported.IsZero() && old.lag-old.leastLag+old.owed < old.late/2 { // it was not late: its timestamps stood still through a pause
+		return
+	}
 	if !f.reported.IsZero() && !old.reported.IsZero() {
 		since = f.reported.Sub(old.reported)
 	}

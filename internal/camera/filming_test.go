@@ -62,3 +62,39 @@ func TestABacklogThatIsUpstreamOutlivesAChangeover(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionThatItsReportsShowToBeOnTimeLeavesNoBacklog(t *testing.T) {
+	var old, next filming
+	start := time.Now()
+	unit := func(stamp, at int) ingest.Unit {
+		arrived := start.Add(time.Duration(at) * frameTime)
+		return ingest.Unit{DTS: time.Duration(stamp) * frameTime, Arrived: arrived, Reported: arrived.Add(-time.Hour)}
+	}
+	for n := range 300 {
+		old.of(unit(n, n+90*min(n/100, 1))) // it counts its frames, and films none for 3 s
+	}
+	next.of(unit(0, 390))
+	if next.inherit(old); next.owed != 0 {
+		t.Errorf("it owes %v", next.owed)
+	}
+}
+
+func TestAReplacedConnectionBringsTheBFramesThatLeadItsSuccessorsKeyframe(t *testing.T) {
+	kept, start := new(tally), time.Now()
+	h := changeover{Observer: kept}
+	shown := []int{0, 3, 1, 2, 6, 4, 5, 9, 7, 8}
+	bring := func(connection, n int) {
+		h.Unit(SourceID{connection, int64(shown[n])}, ingest.Unit{Codec: ingest.MPEG2, Key: shown[n]%6 == 0, Data: []byte{byte(n)},
+			PTS: time.Duration(shown[n]) * frameTime, DTS: time.Duration(n-1) * frameTime, Arrived: start.Add(time.Duration(n) * frameTime)})
+	}
+	bring(1, 0)
+	h.begin()
+	h.commit(func() {})
+	bring(2, 4)
+	for n := 1; n < len(shown); n++ {
+		bring(1, n)
+	}
+	if units := kept.byConnection(); len(units) != 8 || units[6] != (SourceID{1, 5}) {
+		t.Errorf("it records %v", units)
+	}
+}

@@ -132,7 +132,9 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 		next.basis = string(client.Arrival)
 	}
 	if id.Connection > a.connection {
-		next.after, next.beside = archive.Source, isOpen(a.ended)
+		if next.beside = isOpen(a.ended); !next.beside {
+			next.after = archive.Source
+		}
 	}
 	if id.Connection >= a.connection {
 		a.connection, a.ended, a.own = id.Connection, u.Ended, true

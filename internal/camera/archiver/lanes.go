@@ -12,6 +12,7 @@ import (
 type lane struct {
 	cutter
 	connection int
+	undecided  bool // it is not known yet whether the time before it is a hole
 	over       bool // no more of its units can be queued
 }
 
@@ -40,7 +41,7 @@ func (ls *lanes) of(u unit) *cutter {
 	case u.connection < last.connection: // whose first unit has been overtaken
 		l.last, ls.all = archive.Piece{Recorder: archive.NewRecorder(), Number: last.last.Number}, slices.Insert(ls.all, 0, l)
 	case u.beside:
-		l.last, l.cause, ls.all = last.soFar(), cmp.Or(last.cause, archive.Source), append(ls.all, l)
+		l.last, l.undecided, ls.all = last.soFar(), !l.roaming, append(ls.all, l)
 		l.last.Recorder = archive.NewRecorder()
 	default:
 		l, last.connection, last.over = last, u.connection, false
@@ -57,7 +58,7 @@ func (ls *lanes) noteEnds() {
 
 // flush returns what is to be written, and lets go of the lanes that are over.
 func (ls *lanes) flush(now time.Duration, closing bool) (out []write) {
-	newest := ls.newest()
+	newest, alone := ls.newest(), len(ls.all) == 2
 	ls.all = slices.DeleteFunc(ls.all, func(l *lane) bool {
 		gone := l.over && l != newest
 		if gone || closing {
@@ -65,10 +66,24 @@ func (ls *lanes) flush(now time.Duration, closing bool) (out []write) {
 		}
 		if out = append(out, l.flush(now)...); gone {
 			ls.unkept += l.unkept.count(false)
+			newest.follow(l, alone)
 		}
 		return gone
 	})
 	return out
+}
+
+// follow takes a lane that is over. If no other can fill the time since then, that is a hole, provided that its first piece can still say so.
+func (l *lane) follow(before *lane, alone bool) {
+	if d := l.open; l.undecided && alone && l.closed == nil && !before.last.Start.IsZero() && (d == nil || isHole(d.epoch.Add(d.first+l.offset).Sub(before.last.End()), d.step)) {
+		l.last.Start, l.last.Length = before.last.Start, before.last.Length
+		if d == nil {
+			l.cause = cmp.Or(l.cause, archive.Source)
+		} else {
+			d.Cause = archive.Source
+		}
+	}
+	l.undecided = false
 }
 
 // lost returns how many units are in no piece.

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -16,11 +17,13 @@ func TestAConnectionIsRecordedAtOnceBesideWhatTheLastHadQueued(t *testing.T) {
 	for _, tc := range []struct {
 		rule       string
 		goesOn, to int // when the old one does, and how far
+		ends       int
 		want       string
 	}{
-		{"its queue comes", 500, replaced, "h264 0-16, h264 16-30"},
-		{"some of it comes", 500, 200, "h264 0-8, h264 16-30, unknown 8-16"},
-		{"it stays silent", 0, stalls, "h264 0-2.4, h264 16-30, source 2.4-16"},
+		{"its queue comes", 500, replaced, 700, "h264 0-16, h264 16-30"},
+		{"some of it comes", 500, 200, 700, "h264 0-8, h264 16-30, unknown 8-16"},
+		{"it ends soon, with nothing more", 0, stalls, 500, "h264 0-2.4, h264 16-30, source 2.4-16"},
+		{"it does so too late to be told of", 0, stalls, 700, "h264 0-2.4, h264 16-30, unknown 2.4-16"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			a, r := startAtDusk(t)
@@ -43,7 +46,10 @@ func TestAConnectionIsRecordedAtOnceBesideWhatTheLastHadQueued(t *testing.T) {
 						t.Errorf("%s: two seconds into the new one, the disk has %s", tc.rule, got)
 					}
 				}
-				if now == 700 {
+				if now == replaced+60 {
+					wantRefusal(t, r.store(), between(10*second, 11*second), http.StatusServiceUnavailable)
+				}
+				if now == tc.ends {
 					close(ends[1])
 				}
 				time.Sleep(frame)

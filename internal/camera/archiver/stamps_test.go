@@ -191,3 +191,17 @@ func TestFramesThatALateEncoderLeavesOutAreAHole(t *testing.T) {
 	r.stop()
 	r.wantListed(30*second, "h264 0-30, source 6.2-7")
 }
+
+func TestAPauseThatOnlyTheReportsShowIsAHole(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units, func(i int, u *unit) bool {
+		if i >= 100 {
+			u.arrived += 3 * second
+		}
+		u.Reported = time.Unix(0, 0).Add(u.arrived)
+		return true
+	})
+	r.stop()
+	r.wantListed(33*second, "h264 0-33, source 4-7")
+}
