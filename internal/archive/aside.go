@@ -18,11 +18,11 @@ const AsideText = "It came by a revoked key.\n"
 
 const asideSuffix = ".aside"
 
-// asideMark returns the key of a piece's mark, which is listed just before it.
-func asideMark(key string) string { return strings.TrimSuffix(key, ".mp4") + asideSuffix }
+// redated is how much a piece's start may move while it is written.
+const redated = 10 * time.Second
 
-// AsideKey names the mark that takes a piece out of the recording.
-func (p Piece) AsideKey() string { return asideMark(p.Key()) }
+// AsideKey names the mark that takes a piece out of the recording. It is listed just before that piece.
+func (p Piece) AsideKey() string { return strings.TrimSuffix(p.Key(), ".mp4") + asideSuffix }
 
 // Marked yields the pieces that have a mark in a camera's folder, whether or not they are there themselves.
 func Marked(folder fs.FS) iter.Seq[Piece] {
@@ -56,7 +56,6 @@ func markedAmong(hour string, entries []fs.DirEntry) (marked []Piece) {
 // hiddenBy reports whether a mark is of p, as it is or as it was when it was shorter. After a rollback,
 // the first version may give a marked piece's number to another, which begins later or after a restart.
 func (p Piece) hiddenBy(marked Piece) bool {
-	const redated = 10 * time.Second
 	return p.SameAs(marked) && p.Length >= marked.Length && p.Start.Sub(marked.Start).Abs() < redated && (p.Cause == Restart) == (marked.Cause == Restart)
 }
 

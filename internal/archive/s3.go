@@ -157,6 +157,7 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 		folder := s.folder(camera)
 		options := minio.ListObjectsOptions{Prefix: folder, StartAfter: folder + keyAt(from), Recursive: true, MaxKeys: firstPage, FetchOwner: new(false)}
 		var failures retries
+		var marks []Piece // those that may be of pieces still to come
 		for seen, more := 0, true; more; options.MaxKeys = 1000 {
 			more = false
 			for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
@@ -167,10 +168,12 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 					yield(Piece{}, s.failed(object.Err))
 					return
 				}
-				aside := options.StartAfter == asideMark(object.Key)
 				options.StartAfter, failures = object.Key, retries{}
 				p, ok := ParseKey(strings.TrimPrefix(object.Key, folder))
-				if p.Size = object.Size; ok && !aside && !yield(p, nil) {
+				if marked, isMark := parseMark(strings.TrimPrefix(object.Key, folder)); isMark {
+					marks = append(slices.DeleteFunc(marks, func(m Piece) bool { return marked.Start.Sub(m.Start) >= redated }), marked)
+				}
+				if p.Size = object.Size; ok && !slices.ContainsFunc(marks, p.hiddenBy) && !yield(p, nil) {
 					return
 				}
 				if seen++; seen == firstPage {

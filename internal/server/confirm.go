@@ -22,7 +22,7 @@ func (d *denials) confirm(e revocation.Entry, list *revocation.List, where token
 	d.spread(poll, e, list)
 	sessions, escaping := poll.InUse()
 	if inUse && len(escaping) > 0 {
-		list = list.Merge(revocation.Of(escaping...))
+		list = list.Merge(d.withDeposits(revocation.Of(escaping...)))
 		d.spread(poll, e, list)
 	}
 	for d.upstream == nil && len(poll.LaggingEdges(where)) > 0 && time.Since(began) < edgePatience && d.life.Err() == nil {

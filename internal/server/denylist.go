@@ -95,7 +95,7 @@ func (d *denials) with(f func(*denylist.Replica)) {
 	defer d.mu.Unlock()
 	f(d.replica)
 	if list := d.replica.State().List; list != d.door.revoked.Load() {
-		d.replica.Merge(d.door.postdated.missedBy(list))
+		d.replica.Merge(d.withDeposits(d.door.postdated.missedBy(list)))
 	}
 	d.door.revoked.Store(d.replica.State().List)
 	// An edge that starts while its link is down goes on from what it, or its peer, last heard.

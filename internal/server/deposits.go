@@ -23,6 +23,20 @@ const (
 	depositRate, depositBurst = 2, 20
 )
 
+// withDeposits returns revocations that were made here. On an edge it adds what the cluster is to keep of them.
+func (d *denials) withDeposits(made *revocation.List) *revocation.List {
+	if d.upstream == nil {
+		return made
+	}
+	entries := made.Entries()
+	for i, e := range entries {
+		if edge, _ := e.Edge(); edge == "" {
+			entries[i] = e.KeptFor(d.upstream.Name)
+		}
+	}
+	return made.Merge(revocation.Of(entries...))
+}
+
 // takeDeposit is the cluster's end.
 func (d *denials) takeDeposit(w http.ResponseWriter, r *http.Request) *problem {
 	pass, no := d.door.checkEdge(r, r.URL.Query().Get("edge"))
@@ -34,7 +48,8 @@ func (d *denials) takeDeposit(w http.ResponseWriter, r *http.Request) *problem {
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<20)).Decode(&entries); err != nil {
 		return refuse(http.StatusBadRequest, "the revocations cannot be read: %v", err)
 	}
-	list, own := d.door.revoked.Load(), revocation.Of(entries...)
+	list, own := d.door.revoked.Load(), revocation.Of(entries...).Unexpired(time.Now())
+	entries = own.Entries()
 	for i, e := range entries {
 		if err := e.Validate(); err != nil {
 			return refuse(http.StatusBadRequest, "%v", err)
@@ -43,7 +58,7 @@ func (d *denials) takeDeposit(w http.ResponseWriter, r *http.Request) *problem {
 	}
 	switch deposit := revocation.Of(entries...); {
 	case list.Covers(deposit):
-	case list.KeptFor(pass.Edge).Merge(own).Len() > mostDeposited:
+	case list.KeptFor(pass.Edge).Unexpired(time.Now()).Merge(own).Len() > mostDeposited:
 		return refuse(http.StatusInsufficientStorage, "the cluster keeps %d revocations for an edge; revoke at the cluster instead", mostDeposited)
 	case !d.deposits.Allow():
 		return refuse(http.StatusTooManyRequests, "edges have sent too many revocations; try again in a moment")
@@ -55,16 +70,19 @@ func (d *denials) takeDeposit(w http.ResponseWriter, r *http.Request) *problem {
 }
 
 // deposit is the edge's end. It does nothing if the cluster has them all.
-func (d *denials) deposit(ctx context.Context) error {
+func (d *denials) deposit(ctx context.Context) (err error) {
 	u := d.upstream
-	own := d.door.revoked.Load().KeptFor(u.Name)
+	own := d.door.revoked.Load().KeptFor(u.Name).Unexpired(time.Now())
 	if own.Len() == 0 || d.deposited.Load() == own.Digest() {
 		return nil
 	}
-	relay, _ := u.relayToAsk()
-	_, err := u.dialer.CallUntilSilent(ctx, 3*upstreamPatience, http.MethodPost, string(relay)+edgeDepositPath+"?edge="+url.QueryEscape(u.Name), u.token.current().Text, own.Entries(), &struct{}{})
-	if err == nil {
-		d.deposited.Store(own.Digest())
+	_, turn := u.relayToAsk()
+	for i := range u.Upstream { // one may be too old to take it
+		target := string(u.Upstream[(turn+i)%len(u.Upstream)]) + edgeDepositPath + "?edge=" + url.QueryEscape(u.Name)
+		if _, err = u.dialer.CallUntilSilent(ctx, 3*upstreamPatience, http.MethodPost, target, u.token.current().Text, own.Entries(), &struct{}{}); err == nil {
+			d.deposited.Store(own.Digest())
+			break
+		}
 	}
 	return err
 }

@@ -39,7 +39,7 @@ func (f *postdatedFile) Load() (err error) {
 	for _, s := range f.saved {
 		door.postdated.note(time.Unix(s.Seen, 0), token.Pass{ID: s.ID, Subject: s.Name, Issued: time.Unix(s.Issued, 0), Expires: time.Unix(s.Expires, 0)})
 	}
-	f.denials.with(func(r *denylist.Replica) { r.Merge(door.postdated.missedBy(r.State().List)) })
+	f.denials.with(func(r *denylist.Replica) { r.Merge(f.denials.withDeposits(door.postdated.missedBy(r.State().List))) })
 	if err != nil {
 		f.saved = append(f.saved, sighting{}) // so that it is written again
 	}

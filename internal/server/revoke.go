@@ -54,10 +54,7 @@ func (d *denials) revoke(w http.ResponseWriter, r *http.Request) *problem {
 		return refuse(http.StatusInsufficientStorage, "%v", err)
 	}
 	allowForAList(w)
-	if list = list.Only(e.Includes); d.upstream != nil {
-		list = list.Merge(revocation.Of(e.KeptFor(d.upstream.Name)))
-	}
-	receipt := d.confirm(e, list, r.URL.Query()["valid_at"], true)
+	receipt := d.confirm(e, d.withDeposits(list.Only(e.Includes)), r.URL.Query()["valid_at"], true)
 	d.log.Info("revoked", "kind", e.Kind, "id", e.ID, "from", r.RemoteAddr, "sessions", receipt.Sessions, "confirmed", receipt.Confirmed)
 	reply(w, http.StatusOK, receipt)
 	return nil

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -234,19 +235,19 @@ func TestARevocationIsConfirmedOnlyOnceTheEdgesWhereItMattersHaveIt(t *testing.T
 }
 
 // issuerAhead returns what makes Ada a token with some ID, by a clock that is ten minutes ahead.
-func (f *firm) issuerAhead() func(id string) string {
+func (f *firm) issuerAhead(audience string) func(id string) string {
 	public, private, _ := ed25519.GenerateKey(nil)
 	f.write(f.keys, f.signer.PublicPEM(), pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: testkit.Must(x509.MarshalPKIXPublicKey(public))}))
 	return func(id string) string {
 		return testkit.Must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
-			"aud": "steadycast", "sub": "ada", "jti": id, "watch": []string{"*"}, "iat": time.Now().Unix() + 600, "exp": time.Now().Unix() + 3600,
+			"aud": audience, "sub": "ada", "jti": id, "watch": []string{"*"}, "iat": time.Now().Unix() + 600, "exp": time.Now().Unix() + 3600,
 		}).SignedString(private))
 	}
 }
 
 func TestNoRestartLetsAPostdatedTokenEscapeItsName(t *testing.T) {
 	f := newFirm(t)
-	ada, config := f.issuerAhead()("old"), server.Config{StateDir: t.TempDir()}
+	ada, config := f.issuerAhead("steadycast")("old"), server.Config{StateDir: t.TempDir()}
 	r := f.start(config)
 	call("GET", r.url+"/api/relays", ada, "")
 	r.Close()
@@ -255,6 +256,18 @@ func TestNoRestartLetsAPostdatedTokenEscapeItsName(t *testing.T) {
 	if call("POST", r.url+revocation.Path, f.token(token.Everything), `{"kind": "name", "id": "ada"}`); !refusesAsRevoked(r, ada) {
 		t.Error("it is still admitted")
 	}
+}
+
+func TestAPostdatedTokenThatOnlyAnEdgeHasSeenIsDepositedWithItsName(t *testing.T) {
+	f := newFirm(t)
+	ada, grant := f.issuerAhead("steadycast-edge:ship")("old"), token.Grant{Edge: "ship", Watch: []string{"*"}}
+	shore := f.shore()
+	call("GET", f.edge(grant, shore.url, 1).relays[0].url+"/api/relays", ada, "")
+	call("POST", shore.url+revocation.Path, f.token(token.Everything), `{"kind": "name", "id": "ada"}`)
+	eventually(t, "the cluster has a copy", func() bool {
+		_, has := get[revocation.Listing](shore.url+revocation.Path, f.token(grant)).Revoked.KeptFor("ship").Find(revocation.Token, "old")
+		return has
+	})
 }
 
 func TestWhatWasRevokedAtAnEdgeOutlivesItsDisksAndTouchesNobodyElse(t *testing.T) {
@@ -278,10 +291,15 @@ func TestWhatWasRevokedAtAnEdgeOutlivesItsDisksAndTouchesNobodyElse(t *testing.T
 	for i := range many {
 		many[i] = revocation.Entry{Kind: revocation.Token, ID: strconv.Itoa(i)}
 	}
+	expired := slices.Clone(many)
+	for i := range expired {
+		expired[i].Expires = 1
+	}
 	for _, tc := range []struct {
 		bearer, body string
 		status       int
 	}{
+		{f.token(grant), string(testkit.Must(json.Marshal(expired))), http.StatusOK},
 		{ashore, `[]`, http.StatusForbidden},
 		{f.token(grant), `[{"kind": "other/name", "id": "ada"}]`, http.StatusBadRequest},
 		{f.token(grant), string(testkit.Must(json.Marshal(many))), http.StatusInsufficientStorage},
@@ -294,7 +312,7 @@ func TestWhatWasRevokedAtAnEdgeOutlivesItsDisksAndTouchesNobodyElse(t *testing.T
 
 func TestANamesRevocationEndsItsTokensInUseThoughTheirIssuerIsAhead(t *testing.T) {
 	f := newFirm(t)
-	issue := f.issuerAhead()
+	issue := f.issuerAhead("steadycast")
 	r, operator := f.start(server.Config{StateDir: t.TempDir()}), f.token(token.Everything)
 	old, next := issue("old"), issue("next")
 	f.publish(r, "drone", footage.Pipeline())

@@ -59,7 +59,7 @@ func TestAPieceThatIsSetAsideLeavesTheStoresListToo(t *testing.T) {
 	}
 	a := &Archiver{Config: r.Config, disk: r.disk}
 	r.check(a.setAside(pieces[1].Recorder, pieces[1].Start, time.Time{}))
-	r.check(a.tellStore(t.Context()))
+	r.check(a.tellStore(t.Context(), true))
 	if stored, kept := told(t, r.Store, 0, time.Hour), told(t, r.store(), 0, time.Hour); stored != kept {
 		t.Errorf("the store lists %s, and the disk %s", stored, kept)
 	}
@@ -104,7 +104,7 @@ func TestWhatOnlyTheStoreHasIsSetAsideAndStaysSoIfTheStoreForgets(t *testing.T) 
 		for _, p := range pieces {
 			r.check(a.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
 		}
-		r.check(a.tellStore(t.Context()))
+		r.check(a.tellStore(t.Context(), true))
 		if stored, kept := told(t, a.Store, 0, time.Hour), told(t, r.store(), 0, time.Hour); stored != kept {
 			t.Errorf("%s lists %s, and the disk %s", store, stored, kept)
 		}
@@ -127,7 +127,7 @@ func TestOfThePieceThatWasOpenAtARevocationOnlyWhatCameBeforeStays(t *testing.T)
 		}
 		r.check(a.setAside(pieces[1].Recorder, revoked, time.Time{}))
 		a.unswept.Store(pieces[1].Recorder, revoked)
-		r.check(a.tellStore(t.Context()))
+		r.check(a.tellStore(t.Context(), true))
 		r.disk.close()
 		testkit.Must(Upload(t.Context(), a.Config))
 		for _, store := range []archive.Store{r.store(), a.Store} {
@@ -137,5 +137,28 @@ func TestOfThePieceThatWasOpenAtARevocationOnlyWhatCameBeforeStays(t *testing.T)
 			}
 		}
 		r.wantClip(between(0, time.Minute), plain().pictures[:testkit.Must(archive.List(t.Context(), r.store(), name, time.Time{}, time.Time{}, dusk)).To.Sub(pieces[0].Start)/frame])
+	}
+}
+
+func TestAStoreListsNoShorterCopyOfAPieceThatWasMarkedAndNeverMoved(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	pieces, sound := r.flight()
+	a := &Archiver{Config: r.Config, disk: r.disk}
+	a.Store = testkit.Must(archive.OpenS3(s3test.Start(t).URL))
+	testkit.Must(a.mark(pieces[1].Piece, pieces[1].Start, nil)) // and is killed
+	r.check(a.tellStore(t.Context(), true))
+	head, data := archive.Head(sound[pieces[1].Key()], 5*second)
+	r.check(a.Store.Put(t.Context(), name, head, data))
+	r.check(a.Store.Put(t.Context(), name, pieces[1].Piece, sound[pieces[1].Key()]))
+	later := pieces[1].Piece // as the first version numbers another flight's, after a rollback
+	later.Start = later.Start.Add(time.Minute)
+	r.check(a.Store.Put(t.Context(), name, later, data))
+	var starts []time.Time
+	for p := range a.Store.Pieces(t.Context(), name, time.Time{}) {
+		starts = append(starts, p.Start)
+	}
+	if len(starts) != 1 || !starts[0].Equal(later.Start) || archive.Dir(r.Dir).IsAside(name, later) {
+		t.Errorf("it lists pieces from %v", starts)
 	}
 }

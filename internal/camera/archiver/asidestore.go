@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -14,10 +15,11 @@ import (
 func (a *Archiver) keepStoreTold(ctx context.Context) {
 	var toldAt time.Time
 	for wait := time.Second; sleep(ctx, wait); {
-		if !a.moved.Swap(false) && time.Since(toldAt) < time.Minute {
+		news := a.moved.Swap(false)
+		if !news && time.Since(toldAt) < time.Minute {
 			continue
 		}
-		if err := a.tellStore(ctx); err != nil && ctx.Err() == nil {
+		if err := a.tellStore(ctx, news); err != nil && ctx.Err() == nil {
 			a.Log.Warn("the store may still list a revoked key's video", "why", err)
 			a.moved.Store(true)
 			wait = min(2*wait, time.Minute)
@@ -27,10 +29,8 @@ func (a *Archiver) keepStoreTold(ctx context.Context) {
 	}
 }
 
-func (a *Archiver) tellStore(ctx context.Context) error {
-	if err := a.markMoved(ctx); err != nil {
-		return err
-	}
+// tellStore searches a camera that has never had a mark only if there is news.
+func (a *Archiver) tellStore(ctx context.Context, news bool) error {
 	var failed error
 	a.unswept.Range(func(recorder, from any) bool {
 		if err := a.markDeleted(ctx, recorder.(string), from.(time.Time)); err == nil || errors.Is(err, fs.ErrPermission) {
@@ -40,8 +40,11 @@ func (a *Archiver) tellStore(ctx context.Context) error {
 		}
 		return failed == nil
 	})
-	if _, err := os.Stat(a.beside(asideFolder, "")); failed != nil || err != nil {
+	if _, err := os.Stat(a.beside(asideFolder, "")); err != nil && !news {
 		return failed
+	}
+	if err := cmp.Or(failed, a.sendMarks(ctx)); err != nil {
+		return err
 	}
 	if err := a.markListed(ctx); !errors.Is(err, fs.ErrPermission) { // the uploader warns of keys that may not list
 		return err
@@ -49,19 +52,21 @@ func (a *Archiver) tellStore(ctx context.Context) error {
 	return nil
 }
 
-// markMoved marks what was on the disk, which may yet be on its way to the store. It leaves an empty file beside each that is done.
-func (a *Archiver) markMoved(ctx context.Context) error {
-	return fs.WalkDir(os.DirFS(a.beside(asideFolder, "")), ".", func(key string, _ fs.DirEntry, _ error) error {
-		p, isPiece := archive.ParseKey(key)
-		told := a.beside(asideFolder, key+".told")
-		if _, err := os.Stat(told); !isPiece || err == nil {
-			return nil
+// sendMarks sends each of the disk's once, and leaves an empty file to say so. Its piece may yet be on its way to the store.
+func (a *Archiver) sendMarks(ctx context.Context) error {
+	for p := range archive.Marked(os.DirFS(a.disk.path(""))) {
+		told := a.beside(asideFolder, p.Key()+".told")
+		if _, err := os.Stat(told); err == nil {
+			continue
 		}
 		if err := a.Store.SetAside(ctx, a.Camera, p); err != nil {
 			return err
 		}
-		return os.WriteFile(told, nil, 0o640)
-	})
+		if err := a.disk.writeWhole(told, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // markDeleted marks on the disk what only the store still has of a Recorder's pieces.

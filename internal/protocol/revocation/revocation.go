@@ -188,6 +188,11 @@ func (l *List) Add(now time.Time, e Entry) (*List, error) {
 	return next, nil
 }
 
+// Unexpired returns the List of the entries that may still revoke something, by any clock that is near now.
+func (l *List) Unexpired(now time.Time) *List {
+	return l.Only(func(e Entry) bool { return e.Expires == 0 || e.Expires >= now.Add(-clockSlack).Unix() })
+}
+
 // Only returns the List of the entries that keep accepts.
 func (l *List) Only(keep func(Entry) bool) *List {
 	var kept []Entry
