@@ -46,8 +46,8 @@ func TestTheOperatorLearnsWhyAPictureWasBadOnARelayThatHasSinceDied(t *testing.T
 			t.Errorf("the page lacks %q: %s", want, text)
 		}
 	}
-	b.run(`$('csv').click()`)
-	b.await(fmt.Sprintf(`globalThis.saved?.includes("\n'%s,mast,")`, name))
+	b.run(`$('form').requestSubmit(); $('csv').click()`) // neither ends the other
+	b.await(fmt.Sprintf(`globalThis.saved?.includes("\n'%s,mast,") && $('viewing').textContent.includes('the minute from')`, name))
 	must(t, b.Do(chromedp.EmulateViewport(360, 740, chromedp.EmulateTouch)))
 	if width := eval[int](b, `document.documentElement.scrollWidth`); width > 360 {
 		t.Errorf("the page is %d pixels wide on a screen of 360", width)

@@ -15,17 +15,20 @@ const part = (id) => /** @type {HTMLElement} */ (document.getElementById(`past-$
 /** @param {string} id */
 const field = (id) => /** @type {HTMLInputElement} */ (part(id));
 
-let asking = new AbortController();
+/** @type {Map<string, AbortController>} */
+const asking = new Map();
 
 /**
- * Asks the relay that the page last heard from, and shows the answer or the failure. Only the last question is answered.
+ * Asks the relay that the page last heard from, and shows the answer or the failure. Only the last question for each path is answered.
  * @param {string} path
  * @param {Record<string, string>} query
  * @param {(response: Response) => Promise<void>} show
  */
 async function ask(path, query, show) {
-  asking.abort();
-  const { signal } = (asking = new AbortController());
+  const question = new AbortController();
+  const { signal } = question;
+  asking.get(path)?.abort();
+  asking.set(path, question);
   const [relay] = knownRelays();
   Object.assign(part('status'), { className: 'faint', textContent: 'Asking…' });
   let failure = '';
