@@ -6,8 +6,10 @@
 
 **Fix.** The judge says every state again when a relay that had been silent for 4 s, without refusing connections, is removed, begins to refuse them, or answers as another process (`webhook/absentees.go`).
 
+A first version repeated each last event at once. The seeded test then caught a judge that woke from a pause and said `camera.up` of a camera that had been off for 12 s. Each state is now judged anew.
+
 To do so after every death would be simpler. It would also send an event for each camera at each crash, where a failover is to send none.
 
-**Tests.** `TestALedgerIsLostIfItsRelayEndsWhileItMayBeJudgingAlone`.
+**Tests.** `TestALedgerIsLostIfItsRelayEndsWhileItMayBeJudgingAlone`, `TestAStateIsSaidAgainOnlyIfItStillHolds`.
 
 **Cost, and what is left.** A machine that reboots costs an event for each camera. A cut by a firewall that refuses connections passes for a dead process, and a judge that restarts forgets who was silent.

@@ -40,10 +40,23 @@ func (as Absentees) Next(now time.Time, absent, answered Runs) (next Absentees, 
 	return next, lost
 }
 
-// Again returns an Event for each camera that says its last state again.
-func (l *Ledger) Again(now time.Time) (events []Event) {
-	for _, last := range l.Last() {
-		events = append(events, last.then(now, last.Type, now.UnixMilli(), last.Data))
+// SayAgain has the Judge treat each camera's last Event as Recalled. So its state is said again, once Rounds have shown what that is now.
+func (j *Judge) SayAgain(now time.Time, last map[string]Event) {
+	j.doubted = map[string]Event{}
+	for camera, e := range last {
+		e.Recalled = uint64(now.UnixMilli())
+		j.doubted[camera] = e
 	}
-	return events
+}
+
+// recallDoubted marks those in last that no later Event has followed.
+func (j *Judge) recallDoubted(last map[string]Event) {
+	for camera, doubted := range j.doubted {
+		if e := last[camera]; e.ID == doubted.ID {
+			e.Recalled = doubted.Recalled
+			last[camera] = e
+		} else {
+			delete(j.doubted, camera)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -28,5 +29,23 @@ func TestALedgerIsLostIfItsRelayEndsWhileItMayBeJudgingAlone(t *testing.T) {
 		if as, lost = as.Next(began.Add(tc.silent+time.Second), nil, tc.then); lost != tc.want || len(as) > 0 {
 			t.Errorf("%s: lost = %v, and %v are absent", tc.rule, lost, as)
 		}
+	}
+}
+
+func TestAStateIsSaidAgainOnlyIfItStillHolds(t *testing.T) {
+	var j Judge
+	l, now := NewLedger(1), time.Unix(1e9, 0)
+	l.Merge(Event{ID: "a", Type: Up, At: 1, Data: Data{Camera: "live"}}, Event{ID: "b", Type: Up, At: 1, Data: Data{Camera: "dead"}})
+	j.SayAgain(now, l.Last())
+	var said []string
+	for range 20 {
+		now = now.Add(time.Second)
+		for _, e := range j.Consider(now, Round{Began: now, Sightings: []Sighting{{Camera: "live", State: Up}}}, l.Last()) {
+			l.Merge(e)
+			said = append(said, e.Data.Camera+" "+string(e.Type))
+		}
+	}
+	if !slices.Equal(said, []string{"live camera.up", "dead camera.down"}) {
+		t.Errorf("it said %v", said)
 	}
 }

@@ -28,6 +28,7 @@ type Round struct {
 type Judge struct {
 	absences map[string]absence
 	lastAt   time.Time
+	doubted  map[string]Event // see SayAgain
 }
 
 // absence is Rounds in a row without a camera: any, and those with no Doubt.
@@ -45,7 +46,7 @@ func (s *streak) extend(now time.Time) (long bool) {
 	return s.rounds >= absentRounds && now.Sub(s.began) >= absentFor
 }
 
-// Consider returns the Events that a Round gives rise to, given each camera's last.
+// Consider returns the Events that a Round gives rise to, given each camera's last, which it may change.
 func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events []Event) {
 	before := j.absences
 	if now.Sub(j.lastAt) > longestBreak {
@@ -54,6 +55,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 	if j.absences, j.lastAt = map[string]absence{}, now; now.Sub(r.Began) > longestBreak { // this relay was paused, and what it heard may no longer hold
 		return nil
 	}
+	j.recallDoubted(last)
 	sighted := map[string][]Sighting{}
 	for _, s := range r.Sightings {
 		sighted[s.Camera] = append(sighted[s.Camera], s)
