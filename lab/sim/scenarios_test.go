@@ -3,9 +3,12 @@ package sim_test
 import (
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -19,7 +22,7 @@ import (
 
 const root = "../../scenarios"
 
-// elsewhere lists the scenarios that a test cannot run, and why.
+// elsewhere lists the scenarios that only make test-long runs, and why.
 var elsewhere = map[string]string{
 	"harrowgate.yaml":             "the whole fleet takes a large machine to itself",
 	"field-vans.yaml":             "its traces are not in the repository",
@@ -42,7 +45,7 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	t.Parallel()
 	misses := knownMisses(t)
 	err := fs.WalkDir(os.DirFS(root), ".", func(name string, _ fs.DirEntry, err error) error {
-		if name == "zones" { // together they take an hour, so zones_test.go runs two of them, and small ones like the rest
+		if name == "zones" { // together they take an hour, so zones_test.go runs four of them, and small ones like the rest
 			return fs.SkipDir
 		}
 		if filepath.Ext(name) != ".yaml" {
@@ -54,7 +57,8 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 					t.Skip(why)
 				}
 				t.Parallel()
-				mustHold(t, name, variant, misses)
+				s := load(filepath.Join(root, name)+variant, scenario.Options{Only: inPart[name]})
+				mustHold(t, name, s, 1, misses) // on shared cores, more workers would only wait for each other
 			})
 		}
 		return err
@@ -64,14 +68,31 @@ func TestThePromisesHoldInTheScenarios(t *testing.T) {
 	}
 }
 
-func mustHold(t *testing.T, name, variant string, misses map[miss]int64) {
-	s := load(filepath.Join(root, name)+variant, scenario.Options{Only: inPart[name]})
+func TestThePromisesHoldInTheLongScenarios(t *testing.T) {
+	traces, wanted := os.LookupEnv("STEADYCAST_TRACES")
+	if !wanted {
+		t.Skip("make test-long runs these")
+	}
+	names := append(slices.Sorted(maps.Keys(elsewhere)), testkit.Must(fs.Glob(os.DirFS(root), "zones/*.yaml"))...)
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			s, err := scenario.Load(filepath.Join(root, name), scenario.Options{Traces: traces})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Parallel()
+			mustHold(t, name, s, runtime.GOMAXPROCS(0), knownMisses(t))
+		})
+	}
+}
+
+func mustHold(t *testing.T, name string, s *scenario.Scenario, workers int, misses map[miss]int64) {
 	judge, err := report.Begin(s, report.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	sim.Prepare(s, 1)
-	if err := sim.Run(t.Context(), s, judge, sim.Options{Workers: 1}); err != nil { // on shared cores, more would only wait for each other
+	if err := sim.Run(t.Context(), s, judge, sim.Options{Workers: workers}); err != nil {
 		t.Fatal(err)
 	}
 	verdict, err := judge.Finish()

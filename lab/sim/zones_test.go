@@ -255,6 +255,10 @@ func TestAThirdOfEighteenRelaysGoesDark(t *testing.T) {
 	}
 }
 
+func TestARegionIsLostAndComesBack(t *testing.T) { shipped(t, "region-dies.yaml") }
+
+func TestRegionsAreFarApartOnLossyLinks(t *testing.T) { shipped(t, "regions-lossy.yaml") }
+
 func TestLocalViewersOfThreeRegionsHaveTheTopLayer(t *testing.T) {
 	p := shipped(t, "regions.yaml")
 	for _, name := range []string{"local_eu", "local_us", "local_ap"} {
