@@ -145,6 +145,9 @@ func TestADelayedPictureIsCheckedApart(t *testing.T) {
 		if r.Held() != held || r.Delayed.Promises["fresh"].Broke() == held || r.Delayed.Viewers != 1 {
 			t.Errorf("a frame that was %v old: broke %v, and the delayed viewers' verdict is %+v", toViewer+late, r.Broken(), r.Delayed)
 		}
+		if when := r.Delayed.Promises["fresh"].When; !held && (len(when) != 1 || when[0].From < 40*s || when[0].To > 42*s) {
+			t.Errorf("the late frame is dated %v", when)
+		}
 		if r.Viewers != 0 || r.Latency.Count != 0 || len(r.Groups) != 0 {
 			t.Errorf("a delayed viewer counts toward the figures: %+v", r.Figures)
 		}

@@ -79,6 +79,8 @@ type Tally struct {
 	Violations int64       `json:"violations"`
 	Stricter   int64       `json:"stricter"`
 	Examples   []Violation `json:"examples"` // the earliest, Violations first
+	// When has the tenth of a second in which each of Violations is dated.
+	When Times `json:"-"`
 }
 
 // Broke reports whether the promise broke, under either reading.
@@ -94,8 +96,16 @@ const (
 
 func (t *Tally) fail(at time.Duration, format string, args ...any) {
 	t.Violations++
+	t.date(at)
 	if len(t.Examples) < examplesPerClient {
 		t.Examples = append(t.Examples, Violation{At: at.Seconds(), Saw: fmt.Sprintf(format, args...)})
+	}
+}
+
+func (t *Tally) date(at time.Duration) {
+	const grain = 100 * time.Millisecond
+	if !t.When.has(at) {
+		t.When = union(t.When, Times{{at.Truncate(grain), at.Truncate(grain) + grain}})
 	}
 }
 
@@ -104,6 +114,7 @@ func (t *Tally) add(other Tally) {
 	t.Violations += other.Violations
 	t.Stricter += other.Stricter
 	if len(other.Examples) > 0 {
+		t.When = union(t.When, other.When)
 		t.Examples = append(t.Examples, other.Examples...)
 		slices.SortStableFunc(t.Examples, Violation.compare)
 		t.Examples = t.Examples[:min(len(t.Examples), examplesKept)]

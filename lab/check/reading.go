@@ -36,6 +36,9 @@ func (ts *tallies) enter(found *findings) {
 		t, first, second := &ts[p], found[original][p].failed, found[stricter][p].failed
 		t.Checked += found[stricter][p].checked
 		t.Violations += int64(len(first))
+		for _, v := range first {
+			t.date(time.Duration(v.At * float64(time.Second)))
+		}
 		t.Examples = append(t.Examples, first[:min(len(first), examplesPerClient)]...)
 
 		surplus := max(0, len(second)-len(first))

@@ -27,9 +27,8 @@ func (t Timing) excuses(tally check.Tally, seen *witness) bool {
 		last[d.Viewer] = d.At
 	}
 	// A late failover is dated by its fault, and a freeze by its last frame.
-	return tally.Checked > 0 && !slices.ContainsFunc(tally.Examples, func(v check.Violation) bool {
-		at := time.Duration(v.At * float64(time.Second))
-		return !v.Stricter && stalledIn(at-aftermath, at+failover) == 0
+	return tally.Checked > 0 && !slices.ContainsFunc(tally.When, func(s check.Span) bool {
+		return stalledIn(s.From-aftermath, s.From+failover) == 0 || stalledIn(s.To-aftermath, s.To+failover) == 0
 	})
 }
 
@@ -47,7 +46,7 @@ func TestAStallExcusesOnlyWhatItCanHaveCaused(t *testing.T) {
 		{"a freeze that outlasts it and a failover", 1, 10 * s, 14 * s, false},
 		{"a promise that was never put to the test", 0, 10 * s, 11 * s, false},
 	} {
-		tally := check.Tally{Checked: tc.checked, Violations: 1, Examples: []check.Violation{{At: tc.from.Seconds()}}}
+		tally := check.Tally{Checked: tc.checked, Violations: 1, When: check.Times{{From: tc.from, To: tc.from + s/10}}}
 		if got := timing.excuses(tally, &witness{deliveries: []record.Delivery{{At: tc.from}, {At: tc.to}}}); got != tc.want {
 			t.Errorf("%s: excused = %v", tc.rule, got)
 		}
