@@ -126,8 +126,12 @@ func (r *Relay) ViewerRoom(now units.Instant, id session.ID) (scavenge.Room, boo
 // StillGate returns the relay of the cluster that an edge should ask for a still, or "" if any will do. Only one that sends it video can tell what the link has to spare.
 func (r *Relay) StillGate(now units.Instant, camera string) (gate session.Address) {
 	for _, c := range r.cameras {
-		if u := c.flowingFromCluster(now); u != nil && c.needed(now) && (gate == "" || c.name == camera) {
-			gate = u.relay
+		switch u := c.flowingFromCluster(now); {
+		case u == nil || !c.needed(now):
+		case c.name == camera:
+			return u.relay
+		default: // the same each time, since a change ends the transfer
+			gate = max(gate, u.relay)
 		}
 	}
 	return gate

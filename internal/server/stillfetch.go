@@ -74,28 +74,44 @@ func (s *stills) fetchStill(ctx context.Context, q stillQuery, begun bool) (stil
 	}
 }
 
-func (s *stills) stillOrigin(ctx context.Context, camera string) session.Address {
-	origin, _ := ask(ctx, s.Server, func(r *relay.Relay, now units.Instant) session.Address { return r.StillOrigin(now, camera) })
-	return origin
+// stillWay is whom to ask: the camera's relay, and if that is relay.Upstream, which of the cluster's.
+type stillWay struct{ origin, gate session.Address }
+
+// givesWayTo reports whether the relay that was asked is no longer the one to ask. An edge forgets where a camera is that nobody watches.
+func (w stillWay) givesWayTo(next stillWay) bool {
+	return next.origin != w.origin && next.origin != "" || w.origin == relay.Upstream && next.gate != w.gate
+}
+
+func (s *stills) stillWay(ctx context.Context, camera string) stillWay {
+	way, _ := ask(ctx, s.Server, func(r *relay.Relay, now units.Instant) (way stillWay) {
+		if way.origin = r.StillOrigin(now, camera); s.upstream != nil {
+			way.gate = r.StillGate(now, camera)
+		}
+		return way
+	})
+	if s.upstream != nil && way.gate == "" {
+		way.gate, _ = s.upstream.relayToAsk()
+	}
+	return way
 }
 
 func (s *stills) tryStill(ctx context.Context, q stillQuery, end time.Time) (body stillBody, no *problem) {
-	origin := s.stillOrigin(ctx, q.Camera)
-	if origin == "" {
+	way := s.stillWay(ctx, q.Camera)
+	if way.origin == "" {
 		return body, s.denyStill(ctx, q.Camera)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer time.AfterFunc(time.Until(end), cancel).Stop()
 	go func() { // a relay that is paused or cut off closes no connection
 		defer cancel()
-		for now := origin; ctx.Err() == nil && (now == origin || now == ""); now = s.stillOrigin(ctx, q.Camera) {
+		for now := way; ctx.Err() == nil && !way.givesWayTo(now); now = s.stillWay(ctx, q.Camera) {
 			time.Sleep(followEvery)
 		}
 	}()
-	if origin == s.addrs.URL {
+	if way.origin == s.addrs.URL {
 		body, no = s.ownStill(ctx, q)
 	} else {
-		body, no = s.peerStill(ctx, origin, q)
+		body, no = s.peerStill(ctx, way, q)
 	}
 	if no != nil && no.status == http.StatusMisdirectedRequest {
 		no = s.denyStill(ctx, q.Camera)
@@ -114,13 +130,13 @@ func (s *stills) denyStill(ctx context.Context, camera string) *problem {
 	return cameraUnreached
 }
 
-func (s *stills) peerStill(ctx context.Context, peer session.Address, q stillQuery) (stillBody, *problem) {
+func (s *stills) peerStill(ctx context.Context, way stillWay, q stillQuery) (stillBody, *problem) {
+	peer := way.origin
 	q.Via = s.addrs.URL
 	text, _ := json.Marshal(q)
 	dialer, target, credential := s.peers, string(peer)+peerStillPath+q.Camera+"?", s.config.Secret.Credential(pullScope(q.Camera), time.Now())
 	if peer == relay.Upstream {
-		gate, _ := ask(ctx, s.Server, func(r *relay.Relay, now units.Instant) session.Address { return r.StillGate(now, q.Camera) })
-		dialer, target, credential = s.upstream.stillAt(gate, q.Camera)
+		dialer, target, credential = s.upstream.stillAt(way.gate, q.Camera)
 	}
 	response, err := dialer.Transfer(ctx, http.MethodGet, target+"query="+url.QueryEscape(string(text)), credential, http.Header{}, nil, 0)
 	if err != nil {

@@ -2,11 +2,14 @@ package server_test
 
 import (
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server"
 )
 
 // A still is paced from 100 kbps upward on a link whose room is not known, so one that is in no hurry has been paced.
@@ -25,5 +28,32 @@ func TestAStillIsPacedOnAnEdgesLinkWhileThatCarriesVideo(t *testing.T) {
 	}
 	if took := time.Since(asked); took < time.Second {
 		t.Errorf("it crossed in %v", took)
+	}
+}
+
+// The edge has two names for the cluster. The first falls silent as it is asked for the still.
+func TestAStillAtAnEdgeLeavesARelayThatHasStoppedAnswering(t *testing.T) {
+	f := newFirm(t)
+	shore := f.shore()
+	f.photograph(shore, 1000)
+	_, path := f.frameOf(shore)
+	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"drone"}}, shore.url, 0)
+	var paused atomic.Bool
+	network := new(http.Transport)
+	defer network.CloseIdleConnections()
+	pausing := roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Hostname() == "127.0.0.1" && (strings.HasPrefix(r.URL.Path, "/edge/still/") || paused.Load()) {
+			paused.Store(true)
+			<-r.Context().Done()
+			return nil, r.Context().Err()
+		}
+		return network.RoundTrip(r)
+	})
+	aboard := ship.start(server.Config{
+		Upstream: []string{shore.url, strings.Replace(shore.url, "127.0.0.1", "localhost", 1)}, EdgeToken: ship.credential, StateDir: ship.disks, Lab: server.Lab{HTTP: pausing},
+	})
+	ship.awaitList(true, "drone")
+	if got := call("GET", aboard.url+path, ship.crew(), ""); got.StatusCode != http.StatusOK || !paused.Load() {
+		t.Errorf("%s %.100s; the first was asked: %v", got.Status, got.body, paused.Load())
 	}
 }

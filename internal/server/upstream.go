@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -246,10 +245,9 @@ func (u *upstream) confirm(ctx context.Context, camera string, own *session.Refu
 	return own
 }
 
-// stillAt returns how to ask the cluster for a still: at gate, if that is not empty.
+// stillAt returns how to ask one of the cluster's relays for a still.
 func (u *upstream) stillAt(gate session.Address, camera string) (_ *whip.Dialer, target, credential string) {
-	origin, _ := u.relayToAsk()
-	return u.dialer, string(cmp.Or(gate, origin)) + edgeStillPath + camera + "?edge=" + u.Name + "&", u.token.current().Text
+	return u.dialer, string(gate) + edgeStillPath + camera + "?edge=" + u.Name + "&", u.token.current().Text
 }
 
 func (m metrics) upstream(u *upstream) {
