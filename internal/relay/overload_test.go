@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -104,5 +105,31 @@ func TestALoopThatHasItsCoreBackAdmitsAtOnce(t *testing.T) {
 	}
 	if idle(10 * time.Second); b.lowered() > 0 {
 		t.Errorf("it still takes %v layers", b.lowered())
+	}
+}
+
+// Most of its viewers are dark for as long as it is swamped.
+func TestASwampedLoopSoonDropsViewers(t *testing.T) {
+	if testkit.KnownBug(t, "it kept all for") {
+		return
+	}
+	b := newBench(1000)
+	for range 20 {
+		id, _ := b.offer(insister)
+		b.ping(id, 1, b.now)
+	}
+	c, began := b.cameras["cam"], b.now
+	for len(c.watchers) == 20 {
+		for _, w := range c.watchers {
+			b.ping(w.id, 1, b.now)
+		}
+		b.run(100 * ms)
+		b.Delayed(b.now.Add(-80*ms), b.now)
+		if b.Worked(b.now, session.Work{Loop: 1}); b.now.Sub(began) > 20*time.Second {
+			t.Fatal("it drops nobody")
+		}
+	}
+	if took := b.now.Sub(began); took > 5*time.Second {
+		t.Errorf("it kept all for %v", took)
 	}
 }
