@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -39,14 +40,20 @@ func (s *Server) seal() func(string) string {
 	if s.config.Secret == "" {
 		return nil
 	}
-	return func(text string) string { return sealAt(time.Now(), s.config.secrets(), text) }
+	return func(text string) string {
+		return sealAt(time.Now(), s.config.secrets(), text, !s.relay.Cluster().AllHave(cluster.ExpiringSeals))
+	}
 }
 
 // sealAt has marks for this period and the next, and two seals agree if they have a mark in common. So
 // relays' clocks may differ by a period, and a publisher cannot repeat a rival's seal for more than two.
-func sealAt(now time.Time, secrets token.Secrets, text string) string {
+// During an upgrade it also has the mark with no time, which is all that an older relay makes or takes.
+func sealAt(now time.Time, secrets token.Secrets, text string, upgrading bool) string {
 	const period = 5 * time.Minute
 	var marks []string
+	if upgrading {
+		marks = secrets.Marks(text)
+	}
 	for _, at := range []time.Time{now, now.Add(period)} {
 		marks = append(marks, secrets.Marks(fmt.Sprint(at.Truncate(period).Unix(), " ", text))...)
 	}
