@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,8 +99,10 @@ func (a *Archiver) readNotes() {
 		if a.notes[file.Name()] != nil {
 			continue
 		}
-		if id, err := os.ReadFile(a.beside(notesFolder, file.Name())); err == nil {
-			a.notes[file.Name()] = &keyNote{id: string(id), usedAt: time.Now()}
+		if text, err := os.ReadFile(a.beside(notesFolder, file.Name())); err == nil {
+			id, rest, _ := strings.Cut(string(text), " ")
+			goodAt, _ := time.Parse(time.RFC3339Nano, rest) // only a revoked key's has it
+			a.notes[file.Name()] = &keyNote{id: id, goodAt: goodAt, usedAt: time.Now()}
 			a.disk.outdated.Store(true)
 		}
 	}
@@ -118,12 +121,15 @@ func (a *Archiver) noteKey(ctx context.Context, c *cutter, id string) bool {
 	})
 }
 
-// vet sets aside what came by keys that were revoked, and drops the notes that are settled.
+// vet sets aside what came by keys that were revoked, and drops the notes of good keys once they are settled.
+// A revoked key's is kept, and heeded each minute, since a restore may bring more of its pieces at any time.
 func (a *Archiver) vet(cutters *lanes) {
 	if a.fleet == nil || a.fleet.heard.Load() == nil || !a.disk.stocked.Load() {
 		return
 	}
-	if time.Since(a.readAt) > time.Minute {
+	const settled = 3 * time.Minute // in which its last piece is finished, or is rescued from a backup
+	review := time.Since(a.readAt) > time.Minute
+	if review {
 		a.readNotes()
 	}
 	heard := a.fleet.heard.Load()
@@ -139,18 +145,23 @@ func (a *Archiver) vet(cutters *lanes) {
 		}
 		if !revoked {
 			note.goodAt = heard.at
+		} else if note.swept == e.At && time.Since(note.usedAt) > settled && !review {
+			continue
 		} else if err := a.setAside(recorder, time.Unix(e.At, 0), note.goodAt); err != nil {
 			a.complain.Do(func() { a.Log.Error("a revoked key's video cannot be set aside", "key", note.id, "why", err) })
 			continue
 		}
-		if revoked && a.Store != nil && note.swept != e.At { // some may have been deleted from the disk
+		if revoked && note.swept != e.At { // some may have been deleted from the disk
+			// Each later run judges it again, and must spare the same.
+			text := note.id + " " + note.goodAt.UTC().Format(time.RFC3339Nano)
+			if a.disk.withReserve(func() error { return a.disk.writeWhole(a.beside(notesFolder, recorder), []byte(text)) }) != nil {
+				continue
+			}
 			note.swept = e.At
 			a.unswept.Store(recorder, slices.MaxFunc([]time.Time{time.Unix(e.At, 0), note.goodAt}, time.Time.Compare))
 			a.moved.Store(true)
 		}
-		_, sweeping := a.unswept.Load(recorder)
-		const settled = 3 * time.Minute // in which its last piece is finished, or is rescued from a backup
-		if heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() && !sweeping {
+		if !revoked && heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() {
 			os.Remove(a.beside(notesFolder, recorder)) // if it stays, the next run judges it again
 			delete(a.notes, recorder)
 		}

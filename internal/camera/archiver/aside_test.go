@@ -49,6 +49,60 @@ func TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside(t *testing.T) {
 	}
 }
 
+func TestWhatCameWhileAKeyWasKnownToBeGoodIsSparedAtEachRestart(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		a.Close()
+		fleet := testkit.Must(StartFleet(r.Config))
+		pilot := testkit.Must(fleet.ConnectByKey(name, "stolen", nil))
+		for _, u := range v.units[:50] {
+			u.Arrived = time.Now()
+			pilot.Unit(camera.SourceID{Connection: 1}, u)
+			time.Sleep(frame)
+			fleet.Heard(revocation.Of(), true)
+		}
+		for range 2 {
+			time.Sleep(2 * second)
+			fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: dusk.Unix() - 3600}), true) // our clock is an hour ahead
+			time.Sleep(2 * second)
+			r.check(fleet.Close())
+			fleet = testkit.Must(StartFleet(r.Config))
+		}
+		r.check(fleet.Close())
+		if l := testkit.Must(archive.List(t.Context(), r.store(), name, time.Time{}, time.Time{}, dusk)); len(l.Spans) != 1 {
+			t.Errorf("it lists %+v", l)
+		}
+	})
+}
+
+func TestARevokedKeysPiecesAreSetAsideHoweverLateARestoreBringsThem(t *testing.T) {
+	t.Parallel()
+	plain()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		pieces, sound := r.flight()
+		for _, p := range pieces {
+			r.check(os.Remove(r.path(p.Key())))
+		}
+		r.disk.close()
+		a := &Archiver{Config: r.Config}
+		r.check(r.writeWhole(a.beside(notesFolder, pieces[0].Recorder), []byte("stolen")))
+		fleet := testkit.Must(StartFleet(r.Config))
+		defer fleet.Close()
+		for range 10 {
+			fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: 1}), true)
+			time.Sleep(time.Minute)
+		}
+		r.check(r.writeWhole(r.path(pieces[1].Key()), sound[pieces[1].Key()]))
+		time.Sleep(5 * time.Minute)
+		for p := range r.store().Pieces(t.Context(), name, time.Time{}) {
+			t.Errorf("it lists %s", p.Key())
+		}
+	})
+}
+
 func TestAPieceThatIsSetAsideLeavesTheStoresListToo(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -71,6 +72,10 @@ func (a *Archiver) sendMarks(ctx context.Context) error {
 
 // markDeleted marks on the disk what only the store still has of a Recorder's pieces.
 func (a *Archiver) markDeleted(ctx context.Context, recorder string, from time.Time) error {
+	done := a.beside(asideFolder, fmt.Sprintf("%s-%d.swept", recorder, from.Unix())) // since the list from then on only grows
+	if _, err := os.Stat(done); err == nil {
+		return nil
+	}
 	taken := a.takenUp(recorder)
 	for p, err := range a.Store.Pieces(ctx, a.Camera, from.Add(-archive.MaxPieceLength)) {
 		if err == nil && p.Recorder == recorder && (p.Cause == archive.Restart || p.Number >= taken) {
@@ -83,7 +88,7 @@ func (a *Archiver) markDeleted(ctx context.Context, recorder string, from time.T
 			return err
 		}
 	}
-	return nil
+	return a.disk.writeWhole(done, nil)
 }
 
 // markListed marks in the store each piece that it lists, though the disk has a mark for it.
