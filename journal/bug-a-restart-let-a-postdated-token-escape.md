@@ -6,8 +6,8 @@ Found by an independent test of the operator's tools.
 
 **Cause.** Relays remembered such tokens only in memory.
 
-**Fix.** Those whose `iat` is still to come are kept in `postdated.json`. The rest need no keeping, since a revocation from then on is dated after them.
+**Fix.** They are kept in `postdated.json`. A second test lost that with its relay, so two peers are given each at once, and all at a drain. Each is kept until an hour after its `iat`: a revocation from then on is dated after it, and one from before has had that long to arrive. To refuse such tokens was rejected, since a portal with a wrong clock would have no viewers.
 
-**Tests.** `TestNoRestartLetsAPostdatedTokenEscapeItsName`.
+**Tests.** `TestNoRestartLetsAPostdatedTokenEscapeItsName`, `TestAPostdatedTokenIsRememberedThoughTheRelayThatSawItIsGone`.
 
-**Cost.** A kill loses the last second of sightings.
+**Cost.** A kill loses a sighting that no peer has been given yet.

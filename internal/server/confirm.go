@@ -66,6 +66,7 @@ func (d *denials) spread(poll *denylist.Poll, e revocation.Entry, list *revocati
 // answer takes a Message, and saves what it brings.
 func (d *denials) answer(ctx context.Context, m denylist.Message) (answer denylist.Message) {
 	var view *denylist.View
+	d.takeSightings(m.Sightings)
 	if m.About != nil && m.List != nil {
 		view = d.view(ctx, *m.About, m.List) // before its sessions end
 	}

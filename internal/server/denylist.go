@@ -109,6 +109,7 @@ func (d *denials) keep() {
 		return
 	}
 	go d.keepSaved() // nothing can interrupt a disk that hangs, so this may be left behind
+	d.goroutines.Go(d.keepSightingsCopied)
 	explain := rate.Sometimes{Interval: complainEvery}
 	for behind := true; ; {
 		var due []session.Address

@@ -60,6 +60,7 @@ func (s *Server) handOn() {
 	handing.Go(func() { _ = s.state.each(ctx, (*durable.Keeper).Flush) }) // closeState tries again, and tells
 	handing.Go(func() { s.handOnHistory(ctx, peers) })
 	handing.Go(func() { s.handOnEvents(ctx, peers) })
+	handing.Go(func() { s.denials.copySightings(ctx, s.door.postdated.sightings()) })
 	handing.Wait()
 }
 

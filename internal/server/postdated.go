@@ -17,6 +17,8 @@ type postdated struct {
 	mu   sync.Mutex
 	seen []sighted // the oldest first
 	ids  map[string]bool
+	// fresh has those that were shown here, until peers are told. It drops what does not fit.
+	fresh chan sighted
 }
 
 type sighted struct {
@@ -25,14 +27,24 @@ type sighted struct {
 }
 
 func (p *postdated) note(now time.Time, pass token.Pass) {
+	if p.add(now, pass) {
+		select {
+		case p.fresh <- sighted{pass, now}:
+		default:
+		}
+	}
+}
+
+// add reports whether a token is postdated, and was not known.
+func (p *postdated) add(now time.Time, pass token.Pass) bool {
 	if pass.Subject == "" || !pass.Issued.After(now) {
-		return
+		return false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
 	case p.ids[pass.ID]:
-		return
+		return false
 	case p.ids == nil:
 		p.ids = map[string]bool{}
 	case len(p.seen) == mostPostdated:
@@ -41,6 +53,7 @@ func (p *postdated) note(now time.Time, pass token.Pass) {
 	}
 	pass.Grant = token.Grant{}
 	p.seen, p.ids[pass.ID] = append(p.seen, sighted{pass, now}), true
+	return true
 }
 
 func (p *postdated) sightings() []sighted {

@@ -258,6 +258,22 @@ func TestNoRestartLetsAPostdatedTokenEscapeItsName(t *testing.T) {
 	}
 }
 
+func TestAPostdatedTokenIsRememberedThoughTheRelayThatSawItIsGone(t *testing.T) {
+	f := newFirm(t)
+	ada := f.issuerAhead("steadycast")("old")
+	disk := t.TempDir()
+	relays := f.stateful(server.Config{StateDir: disk}, server.Config{StateDir: t.TempDir()})
+	call("GET", relays[1].url+"/api/relays", ada, "")
+	eventually(t, "its peer has a copy", func() bool {
+		text, _ := os.ReadFile(filepath.Join(disk, "postdated.json"))
+		return strings.Contains(string(text), `"old"`)
+	})
+	relays[1].Close()
+	if call("POST", relays[0].url+revocation.Path, f.token(token.Everything), `{"kind": "name", "id": "ada"}`); !refusesAsRevoked(relays[0], ada) {
+		t.Error("it is still admitted")
+	}
+}
+
 func TestAPostdatedTokenThatOnlyAnEdgeHasSeenIsDepositedWithItsName(t *testing.T) {
 	f := newFirm(t)
 	ada, grant := f.issuerAhead("steadycast-edge:ship")("old"), token.Grant{Edge: "ship", Watch: []string{"*"}}

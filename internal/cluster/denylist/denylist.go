@@ -48,8 +48,19 @@ type Message struct {
 	// About is the operator's revocation, which List holds. It asks for a View.
 	About *revocation.Entry `json:"about,omitempty"`
 	View  *View             `json:"view,omitempty"`
+	// Sightings are for the receiver to keep.
+	Sightings []Sighting `json:"sightings,omitempty"`
 	// Outdated stands in for the answer of a release that keeps no revocations, and cannot say who the members are.
 	Outdated bool `json:"-"`
+}
+
+// Sighting is of a token that was shown before its own iat. Its times are in seconds since 1970.
+type Sighting struct {
+	Seen    int64  `json:"seen"`
+	ID      string `json:"id"`
+	Name    string `json:"name"`
+	Issued  int64  `json:"issued"`
+	Expires int64  `json:"expires"`
 }
 
 // State is what a relay keeps on disk.
@@ -221,6 +232,11 @@ func (r *Replica) InTouch() bool {
 		}
 	}
 	return true
+}
+
+// Silent returns the peers that did not answer when they were last asked.
+func (r *Replica) Silent() []session.Address {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(r.peers)), func(a session.Address) bool { return !r.peers[a].tried || r.peers[a].digest != "" })
 }
 
 // Awaited returns the peers that have not answered since the start.
