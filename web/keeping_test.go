@@ -3,6 +3,8 @@ package web_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 )
 
 // gateStills counts the requests for stills, and keeps each waiting between shut() and release().
@@ -91,5 +93,21 @@ func TestAPlayerFallsBackOnItsEarlierToken(t *testing.T) {
 			b.press("d") // which joins again
 			b.await(`players()[0].state.delayed && players()[0].state.moving`)
 		})
+	}
+}
+
+func TestATapOnAPlusShowsItsTickAtOnce(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	b := openAfter(t, "", r.page("/"))
+	must(t, b.Do(chromedp.EmulateViewport(900, 800, chromedp.EmulateMobile, chromedp.EmulateTouch)))
+	const plus = `document.querySelector('[data-key="Keep mast on the wall"]')`
+	b.await(plus)
+	b.run(`addEventListener('click', () => { globalThis.atTheTap = ` + plus + `.textContent; })`)
+	at := eval[[2]float64](b, `((box) => [box.x + box.width / 2, box.y + box.height / 2])(`+plus+`.getBoundingClientRect())`)
+	b.touch(at[1], [2]float64{at[0], at[0]})
+	b.await(`globalThis.atTheTap`)
+	if got := eval[string](b, `atTheTap`); got != "✓" {
+		t.Errorf("it shows %q", got)
 	}
 }

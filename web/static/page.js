@@ -16,10 +16,17 @@ export function el(tag, properties = {}, ...children) {
 
 export const byId = (id) => document.getElementById(id);
 
+// After a tap, a button is still `:active` while its click is handled.
+let clicking = false;
+addEventListener('click', () => {
+  clicking = true;
+  setTimeout(() => { clicking = false; });
+}, true);
+
 /** Replaces an element's children, and keeps the keyboard on the one with the same data-key. */
 export function refill(parent, children) {
   // Replacing a button between its press and release would lose the click.
-  if (parent.querySelector('button:active')) return;
+  if (!clicking && parent.querySelector('button:active')) return;
   const key = parent.contains(document.activeElement) && document.activeElement.dataset.key;
   parent.replaceChildren(...children);
   if (key) parent.querySelector(`[data-key="${CSS.escape(key)}"]`)?.focus({ preventScroll: true });
