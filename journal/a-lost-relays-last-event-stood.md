@@ -10,6 +10,6 @@ A first version repeated each last event at once. The seeded test then caught a 
 
 To do so after every death would be simpler. It would also send an event for each camera at each crash, where a failover is to send none.
 
-**Tests.** `TestALedgerIsLostIfItsRelayEndsWhileItMayBeJudgingAlone`, `TestAStateIsSaidAgainOnlyIfItStillHolds`.
+**Tests.** `TestALedgerIsLostIfItsRelayEndsWhileItMayBeJudgingAlone`, `TestAStateIsSaidAgainOnlyIfItStillHolds`, `TestWhatALostRelayToldTheReceiverIsCorrected`.
 
-**Cost, and what is left.** A machine that reboots costs an event for each camera. A cut by a firewall that refuses connections passes for a dead process, and a judge that restarts forgets who was silent.
+**Cost, and what is left.** A machine that reboots costs an event for each camera. A cut by a firewall that refuses connections passes for a dead process, and a judge that restarts forgets who was silent. `TestWhatARelayToldTheReceiverFromBehindARefusingFirewallIsCorrected` is expected to fail.

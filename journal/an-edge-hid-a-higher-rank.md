@@ -8,4 +8,4 @@
 
 **Tests.** `TestAnEdgeShowsItsOwnCameraUnlessTheClustersOutranksIt`.
 
-**Cost, and what is left.** If nobody on the edge was watching, its own camera can be shown for its first 4 s. Between equal ranks the edge's own is shown, as contested. The cluster does not hear of a rival that the edge may not publish.
+**Cost, and what is left.** The edge also looks as soon as a publisher dials (`TestAnEdgeLooksForAHigherRankAsSoonAsItsOwnCameraDials`). Before that, its own camera was shown for its first 3 s in two starts of three on real processes, and with it in none of six. A far link still leaves a few round trips. Between equal ranks the edge's own is shown, as contested, since a Supply does not say when its publisher began: `TestAnEdgeShowsTheLaterOfTwoEqualPublishers` is expected to fail. The cluster does not hear of a rival that the edge may not publish.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -142,6 +143,28 @@ func TestTheClustersAnswersOwnUpToWhatAnEdgeHasYetToReport(t *testing.T) {
 			t.Fatalf("a list of %d ms is complete %v after the edge's last word", list.AgeMs, asked.Sub(lost))
 		}
 		return !list.Complete
+	})
+}
+
+func TestAnEdgeLooksForAHigherRankAsSoonAsItsOwnCameraDials(t *testing.T) {
+	f := newFirm(t)
+	shore := f.shore()
+	main := testkit.Must(f.signer.Sign("main", token.Grant{Publish: []string{"mast"}, Rank: 5}, time.Now().Add(time.Hour)))
+	defer testkit.Must(footage.Pipeline().Camera(0).Publish(client.PublishConfig{Relays: []string{shore.url}, Camera: "mast", Token: main})).Close()
+	f.awaitListed(shore, "mast")
+	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"*"}}, shore.url, 0)
+	c := server.Config{Upstream: []string{shore.url}, EdgeToken: ship.credential, StateDir: t.TempDir()}
+	c.Lab.HTTP = roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path == "/edge/report" { // after each of which it would look anyway
+			<-t.Context().Done()
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	})
+	aboard := f.whenReady(ship.start(c))
+	ship.awaitList(true, "mast")
+	ship.publish("mast")
+	eventually(t, "the edge knows of both", func() bool {
+		return strings.Contains(call("GET", aboard.url+"/api/cameras", ship.crew(), "").body, `"contested":true`)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/relay"
 )
 
 // With each report, an edge's relay finds out how the edge's cameras stand with the cluster.
@@ -53,6 +54,26 @@ func (u *upstream) standIn(cameras map[string]time.Duration) {
 			u.endpoint.Post(func(now units.Instant) { u.relay.StandIn(now, name, age) })
 		}
 	}
+}
+
+// lookForNamesake is tellOfNamesakes for a publisher that has just dialled, whose video is about to be shown.
+func (u *upstream) lookForNamesake(ctx context.Context, name string) {
+	if u == nil || !u.token.current().Grant.MayPull(name) {
+		return
+	}
+	if shown, err := ask(ctx, u.Server, func(r *relay.Relay, now units.Instant) bool { return r.ShowsOwn(now, name) }); shown || err != nil {
+		return
+	}
+	cameras, listing := u.listed()
+	go func() {
+		if listing != nil {
+			<-listing
+			cameras, _ = u.listed()
+		}
+		if _, listed := cameras.Video(name); listed {
+			u.endpoint.Post(func(now units.Instant) { u.relay.NamesakeUpstream(now, name) })
+		}
+	}()
 }
 
 // tellOfNamesakes finds the edge's cameras for whose names the cluster has other publishers.

@@ -66,6 +66,9 @@ func (s *Server) offer(role session.Role) handler {
 			return no
 		}
 		s.endpoint.Expect(addressOf(r.RemoteAddr))
+		if role == session.Publish {
+			s.upstream.lookForNamesake(r.Context(), want.Camera)
+		}
 		if role == session.Publish && !want.Steered {
 			s.await(r.Context(), func(now units.Instant) *cluster.Round { return s.relay.AuditCamera(now, want.Camera) })
 		}
