@@ -3,9 +3,12 @@ package archiver
 import (
 	"context"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // runFor starts the agent again, and returns how many pieces are left after so long. It is for a test in a bubble.
@@ -66,4 +69,48 @@ func TestRetentionCountsTheNightsOfAnAgentThatRunsBriefly(t *testing.T) {
 			time.Sleep(day - 10*time.Minute)
 		}
 	})
+}
+
+func TestRetentionKeepsYoungPiecesBesideAnOldOne(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	for _, restarts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const keep = time.Hour
+			r := newRig(t)
+			r.Keep, r.epoch = keep, time.Unix(0, 0) // as on a machine with no battery
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			record := func(units []ingest.Unit, edit func(int, *unit) bool) {
+				r.send(units, edit)
+				r.pass(r.now + 2*idle)
+				all, _ := r.lists()
+				for _, p := range all { // the bubble's clock is not the disk's
+					r.check(os.Chtimes(r.path(p.Key()), p.modified, p.modified))
+				}
+			}
+			record(v.units[:25], nil)
+			go r.tend(ctx)
+			time.Sleep(40 * time.Minute)
+			record(v.units, func(i int, _ *unit) bool {
+				if i == 240 {
+					r.epoch = time.Now().Add(-r.now)
+				}
+				return true
+			})
+			time.Sleep(10 * time.Minute)
+			if restarts {
+				stop()
+				synctest.Wait()
+				r.stop()
+				r.runFor(15*time.Minute, keep)
+			} else {
+				time.Sleep(15 * time.Minute)
+			}
+			left := r.piecesIn(os.DirFS(r.path("")))
+			if len(left) != 3 || slices.ContainsFunc(left, func(p *kept) bool { return p.Number == 1 }) {
+				t.Errorf("with a restart %v, it leaves %d", restarts, len(left))
+			}
+		})
+	}
 }
