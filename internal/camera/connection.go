@@ -35,6 +35,11 @@ func (s Source) call(ctx context.Context, config ingest.Config) (*connection, er
 	if err != nil {
 		return nil, err
 	}
+	return s.take(ctx, stream)
+}
+
+// take is call for a stream that is open.
+func (s Source) take(ctx context.Context, stream *ingest.Stream) (*connection, error) {
 	watchdog := newWatchdog(connectPatience, func() { stream.Close(errNoStart) })
 	first, err := stream.Read()
 	watchdog.Stop()
@@ -43,7 +48,7 @@ func (s Source) call(ctx context.Context, config ingest.Config) (*connection, er
 	switch {
 	case err == nil:
 		c.replay.add(datedUnit{Unit: first}, false)
-		go c.read(ctx)
+		go c.read(ctx, s.remote())
 	case errors.As(err, &other):
 		c.other = other
 	default:
@@ -53,8 +58,12 @@ func (s Source) call(ctx context.Context, config ingest.Config) (*connection, er
 	return c, nil
 }
 
-func (c *connection) read(ctx context.Context) {
-	watchdog := newWatchdog(recordedPatience, func() { c.stream.Close(errSilent) })
+func (c *connection) read(ctx context.Context, remote bool) {
+	watchdog := newWatchdog(recordedPatience, func() {
+		if remote { // a pipe's writer cannot call again
+			c.stream.Close(errSilent)
+		}
+	})
 	defer watchdog.Stop()
 	for throttle := rate.NewLimiter(2*mostUnitsASecond, mostReplayUnits); ; throttle.Wait(ctx) { // if ctx has ended, so has the stream
 		u, err := c.stream.Read()

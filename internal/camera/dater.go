@@ -136,7 +136,7 @@ func (d *dater) mayHangUp() bool {
 		return false
 	}
 	if d.Recorder != nil && d.Source.streamed() {
-		return d.meter.MayHangUp() && !d.Source.listens() && d.source.source.line != nil && d.source.source.codec != ""
+		return d.meter.MayHangUp() && d.Source.remote() && !d.Source.listens() && d.source.source.line != nil && d.source.source.codec != ""
 	}
 	return d.meter.MayHangUp()
 }

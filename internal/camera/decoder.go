@@ -135,7 +135,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.life, func() { again.Close() })
-	} else if s.standardInput() {
+	} else if s.standardInput() && s.feed == nil {
 		d.Stdin = os.Stdin
 	}
 	if s.joins {
@@ -188,7 +188,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	go d.watchBusyness()
 	if d.fifo != nil {
 		go d.watchPipe()
-	} else if s.standardInput() {
+	} else if s.standardInput() && s.feed == nil {
 		go d.watchInput(unreadInput, calledPatience)
 	}
 	return d, nil

@@ -16,7 +16,7 @@ const handover = 10 * time.Second
 
 // holdPipe opens the source, if it is a named pipe, and never reads it.
 func (d *decoder) holdPipe() {
-	if !strings.HasPrefix(d.source.piped(), "file:") {
+	if !strings.HasPrefix(d.source.piped(), "file:") || d.source.feed != nil {
 		return
 	}
 	d.fifo, _ = os.OpenFile(d.source.Name, os.O_RDONLY|syscall.O_NONBLOCK, 0) // if that fails, ffmpeg will say why
@@ -24,7 +24,7 @@ func (d *decoder) holdPipe() {
 
 // spared reports whether the source is to have no watchdog, since the next ffmpeg would have missed its header for good.
 func (d *decoder) spared() bool {
-	return (d.source.standardInput() || d.fifo != nil && mayPeek) && (d.headed.Load() || d.setsOnce.Load())
+	return (d.source.standardInput() && d.source.feed == nil || d.fifo != nil && mayPeek) && (d.headed.Load() || d.setsOnce.Load())
 }
 
 var errUnreadable = errors.New("what is written to the pipe makes no picture")
@@ -72,7 +72,7 @@ func (d *decoder) outwaitSilence() {
 	defer d.Process.Signal(goOn)
 	held, _ := d.fifo.Stat()
 	for d.pause(20 * time.Millisecond) {
-		start, silent := peek(d.fifo)
+		start, silent := peekAt(d.fifo, 16)
 		if named, err := os.Stat(d.source.Name); beginsContainer(string(start)) || silent && err == nil && !os.SameFile(named, held) {
 			d.kill(errSilent)
 			d.Process.Kill() // before it runs again

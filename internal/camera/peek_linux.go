@@ -11,8 +11,8 @@ import (
 
 const mayPeek = true
 
-// peek returns a pipe's next bytes, and leaves them in it. It is silent if it has none, and still has a writer.
-func peek(pipe *os.File) (start []byte, silent bool) {
+// peekAt returns up to so many of a pipe's next bytes, and leaves them in it. It is silent if it has none, and still has a writer.
+func peekAt(pipe *os.File, most int) (start []byte, silent bool) {
 	var scratch [2]int
 	raw, err := pipe.SyscallConn()
 	if err != nil || unix.Pipe2(scratch[:], unix.O_CLOEXEC|unix.O_NONBLOCK) != nil {
@@ -20,7 +20,7 @@ func peek(pipe *os.File) (start []byte, silent bool) {
 	}
 	defer unix.Close(scratch[0])
 	defer unix.Close(scratch[1])
-	start = make([]byte, 16)
+	start = make([]byte, most)
 	raw.Control(func(fd uintptr) { _, err = unix.Tee(int(fd), scratch[1], len(start), unix.SPLICE_F_NONBLOCK) })
 	n, _ := unix.Read(scratch[0], start)
 	return start[:max(n, 0)], err == unix.EAGAIN || err == unix.EINTR

@@ -7,7 +7,7 @@ import "os"
 // Only Linux can look into a pipe, so elsewhere a named one keeps its watchdog.
 const mayPeek = false
 
-func peek(*os.File) (start []byte, silent bool) { return nil, false }
+func peekAt(*os.File, int) (start []byte, silent bool) { return nil, false }
 
 func asleep(int) bool { return false }
 

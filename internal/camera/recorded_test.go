@@ -60,9 +60,13 @@ func (k *tally) byConnection() []SourceID {
 }
 
 // pictureByPicture returns MPEG-TS of 30 pictures a second, cut before each.
-func pictureByPicture(t *testing.T, seconds int) (pictures [][]byte) {
+func pictureByPicture(t *testing.T, seconds int) [][]byte {
+	return picturesOf(t, seconds, "libx264 -preset ultrafast -tune zerolatency")
+}
+
+func picturesOf(t *testing.T, seconds int, encoder string) (pictures [][]byte) {
 	stream := testkit.Must(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(fmt.Sprintf(
-		"-f lavfi -i testsrc2=s=160x96:r=30:d=%d -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 15 -omit_video_pes_length 0 -f mpegts -", seconds))...).Output())
+		"-f lavfi -i testsrc2=s=160x96:r=30:d=%d -threads 1 -g 15 -c:v %s -omit_video_pes_length 0 -f mpegts -", seconds, encoder))...).Output())
 	pictures = [][]byte{nil}
 	for packet := range slices.Chunk(stream, tsLength) {
 		if string(packet[1:3]) == "\x41\x00" {
@@ -125,7 +129,7 @@ func TestNeitherAStallNorTheDecodersEndCostsARecordingAnyUnit(t *testing.T) {
 
 func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 	t.Parallel()
-	pipe, kept, pictures := filepath.Join(t.TempDir(), "pipe"), new(tally), pictureByPicture(t, 40)
+	pipe, kept, pictures := filepath.Join(t.TempDir(), "pipe"), new(tally), picturesOf(t, 40, "mpeg2video")
 	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
 	r := prepare(t, Source{Name: pipe}, client.H264)
 	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept

@@ -1,0 +1,30 @@
+package ingest
+
+import (
+	"context"
+	"io"
+)
+
+// OpenPipe reads MPEG-TS from a pipe, which it closes with the stream.
+func OpenPipe(ctx context.Context, c Config, pipe io.ReadCloser) (*Stream, error) {
+	return open(ctx, c, func(s *Stream) (func() error, error) {
+		s.closesWithIt(pipe)
+		buffer := make([]byte, maxDatagram)
+		next := pieces(func() (piece, error) {
+			n, err := pipe.Read(buffer)
+			return piece{data: buffer[:n]}, err
+		})
+		return func() error { return s.readPlain(next, false) }, nil
+	})
+}
+
+// CodecAt returns that of the video in MPEG-TS, from its first bytes. It reports whether more of them could say.
+func CodecAt(start []byte) (codec Codec, undecided bool) {
+	d := &demuxer{tables: map[uint16][]byte{}}
+	for ; len(start) >= tsPacket; start = start[tsPacket:] {
+		if start[0] != syncByte || d.packet(start[:tsPacket]) != nil || d.codec != "" {
+			return d.codec, false
+		}
+	}
+	return "", len(start) == 0 || start[0] == syncByte
+}
