@@ -446,9 +446,11 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A crowd with room only for the base layer is frozen by its ramps: still open](a-thin-crowds-ramps.md)
 - [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
 - [A date in milliseconds ended every relay](bug-a-date-in-milliseconds.md)
+- [A dead camera was listed again](a-dead-camera-was-listed-again.md)
 - [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
 - [A delayed picture lost a stalled pilot's backlog](a-backlog-was-dropped.md)
 - [A disk from a relay's time alone was trusted](bug-a-lone-disk-in-a-cluster.md)
+- [A disk ran out of files](a-disk-ran-out-of-files.md)
 - [A disk that returned was not written](a-disk-that-returned-was-not-written.md)
 - [A download outlived its token](bug-a-download-outlived-its-token.md)
 - [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
@@ -467,15 +469,20 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A keyframe was given parameter sets whose successors were lost](parameter-sets-that-were-lost.md)
 - [A kill on a full or slow disk cost many seconds](a-kill-on-a-full-or-slow-disk.md)
 - [A late main took the name from its spare at each move, and for a delayed viewer](a-late-main-took-the-name-at-each-move.md)
+- [A link that was opened while a recording played showed the old camera](a-link-was-written-over.md)
 - [A list of nothing did not say so](a-list-of-nothing.md)
 - [A list that named a pipe was played as a recording](a-list-that-named-a-pipe.md)
 - [A long list never crossed a thin link](bug-a-long-list-on-a-thin-link.md)
+- [A loss just before a keyframe that is no IDR picture was shown](a-loss-before-a-keyframe-that-is-no-idr.md)
 - [A lossy WebSocket froze when a token that had been renewed expired](a-renewal-froze-a-websocket.md)
 - [A lost keyframe, or a loss among uneven timestamps, passed unseen](a-lost-keyframe-passed-unseen.md)
+- [A lost relay's last event stood for good](a-lost-relays-last-event-stood.md)
 - [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
 - [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
 - [A piece that followed a stall did not play by itself](a-piece-after-a-stall-did-not-play.md)
+- [A pilot who called again over a longer link stayed dark](a-longer-link-was-counted-twice.md)
 - [A pilot's new call dropped what the old one had delivered](a-pilots-new-call-dropped-the-old.md)
+- [A pipe's dead decoder costs its recording](a-pipes-dead-decoder.md)
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
@@ -486,31 +493,42 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A queue that stood in the decoder from the first was not counted](a-queue-in-the-decoder.md)
 - [A rank's seal never expired](bug-a-seal-never-expired.md)
 - [A real outage cost what the camera had queued](an-outage-cost-what-was-queued.md)
+- [A recording gateway hung up at a change of codec](a-gateway-hung-up-at-a-change-of-codec.md)
 - [A relay that had its CPU back refused every viewer for 25 s](an-idle-relay-refused-viewers.md)
 - [A relay that had not found its cluster spoke for it](a-cluster-of-one.md)
+- [A relay that was back from a cut did not know of a new one](a-healed-relay-did-not-know-a-new-one.md)
 - [A relay that was short of CPU went dark for all, and shed nobody](a-starved-relay-shed-nobody.md)
 - [A relay whose disk hung never ended](a-stop-that-waited-for-its-disk.md)
+- [A relay with two names counted twice](a-relay-with-two-names-counted-twice.md)
 - [A removal that a peer ignored, and a full disk with no alert](a-removal-that-a-peer-ignored.md)
 - [A renewal by plain HTTP was passed on](bug-a-plain-renewal-was-passed-on.md)
+- [A repeated KLV packet was new again after a redial](repeated-klv-was-new-after-a-redial.md)
 - [A repeated packet, or a post that had waited, passed for a new position](old-telemetry-passed-for-new.md)
 - [A restart forgot who was removed or retired](a-restart-forgot-who-had-left.md)
 - [A restart let a postdated token escape its name](bug-a-restart-let-a-postdated-token-escape.md)
 - [A restarted stock encoder stayed displaced](a-restarted-encoder-stayed-displaced.md)
 - [A restore under a running relay undid revocations](bug-a-restore-undid-revocations.md)
 - [A revoked key wrote into its camera's recording](bug-a-revoked-key-was-recorded.md)
+- [A revoked key's video stayed in the store](bug-revoked-video-stayed-in-the-store.md)
 - [A revoked key's video stayed, or came back](bug-revoked-video-stayed.md)
 - [A revoked name and rank kept a camera](bug-a-revoked-name-kept-its-camera.md)
 - [A rollback hid pieces](a-rollback-hid-pieces.md)
+- [A rollback set good video aside](a-rollback-set-good-video-aside.md)
+- [A slow MJPEG camera with bare newlines was dark](slow-mjpeg-with-bare-newlines.md)
 - [A slow WHIP encoder stayed dark](a-slow-whip-encoder-was-dark.md)
 - [A slow camera was LIVE past the deadline](a-slow-camera-was-live-past-the-deadline.md)
 - [A slow camera was all holes](a-slow-camera-was-all-holes.md)
 - [A slow viewer in an office changed layer every 10 to 20 s](a-slow-viewer-in-an-office.md)
+- [A small step in the timestamps misdated a recording](a-small-step-misdated-a-recording.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
 - [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
+- [A still was lost to a paused relay, once its player had turned to another camera](a-still-waited-for-a-paused-relay.md)
 - [A store that stalled or stumbled stopped everything](a-store-that-stalls-or-stumbles.md)
 - [A store was called at another host than its URL had](a-store-was-called-at-another-host.md)
 - [A stranger's connections kept pilots out](bug-a-stranger-kept-pilots-out.md)
+- [A tap on + showed its tick only seconds later](a-tap-showed-no-tick.md)
+- [A test killed the page's relay before the controls had come](a-test-killed-the-pages-relay-too-soon.md)
 - [A thin member's pulls from several relays flapped](a-thin-members-pulls-flapped.md)
 - [A viewing had time that was not watched](time-that-was-not-watched.md)
 - [A waiting encoder's parameter sets were dropped with its pictures](parameter-sets-that-were-dropped.md)
@@ -523,39 +541,50 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
 - [An edge showed its own camera in place of a higher rank](an-edge-hid-a-higher-rank.md)
 - [An edge's complete list was 11 s old](an-edges-list-was-old.md)
+- [An export ended a search of the history](an-export-ended-a-search.md)
+- [An old disk's word of a removal was trusted](bug-an-old-removal-was-trusted.md)
 - [An old disk, or an empty key file, made all forget an edge](a-silent-edge-was-forgotten.md)
 - [An old or empty disk undid a revocation](bug-an-old-disk-undid-a-revocation.md)
+- [An unwatched gateway lists a cut-off picture as sound](an-unwatched-gateway-reads-no-bits.md)
 - [An upload passed over pieces](upload-passed-over-pieces.md)
 - [Bare H.264 in a pipe was dark for good after a silence](bare-h264-was-dark-after-a-silence.md)
 - [Cameras that ffmpeg plays were dark](cameras-that-ffmpeg-plays.md)
 - [Cameras that nobody watched filled an edge's link](unwatched-cameras-filled-an-edge.md)
+- [Cameras were denied after a restart of their relays](cameras-were-denied-after-a-restart.md)
 - [Choosing a delayed picture erased the last 30 s](a-delay-erased-the-past.md)
 - [Claims matched in any case](bug-claims-in-any-case.md)
 - [Containing a camera's panic could end the relay](bug-containment-that-could-kill.md)
 - [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
+- [FLV in a pipe was dark for good after new settings](flv-in-a-pipe-stayed-dark.md)
 - [Folded or anchored YAML was misread](bug-yaml-was-misread.md)
 - [Four goroutines had no containment](bug-goroutines-with-no-containment.md)
 - [Four healthy sources stayed dark](healthy-sources-that-stayed-dark.md)
 - [Frames had the wrong layer's number around a change](frames-with-a-wrong-layer.md)
 - [Frames were dated after they came](frames-were-dated-after-they-came.md)
 - [Garbled pictures were listed as sound](garbled-pictures-were-listed-as-sound.md)
+- [Giving a relay `--state-dir` lost its history and events](a-new-state-directory-lost-the-old.md)
 - [History was lost to replacements, and to many restarts](history-was-not-copied-again.md)
 - [KLV in RTSP led its picture](klv-in-rtsp-led-its-picture.md)
 - [KLV was lost beside sound, or if it was split](klv-beside-sound-or-split.md)
+- [KLV with no usable timestamp lagged by its link's delay](klv-lagged-by-its-links-delay.md)
 - [Late frames of a pipe were not recorded](late-frames-of-a-pipe.md)
 - [Late video got another moment's KLV](late-video-got-another-moments-klv.md)
 - [Leads of access that were tried and left](leads-of-access-that-were-left.md)
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
+- [Lost B-frames lay before their hole](lost-b-frames-lay-before-their-hole.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
 - [On a full gateway, a pilot who called again lost the picture](a-redial-lost-its-cores.md)
 - [One address had no limit behind a local proxy](bug-a-flood-through-a-proxy.md)
 - [One camera's upload froze another's picture](one-cameras-upload-froze-another.md)
+- [One early keyframe made a healthy source freeze again and again](one-early-keyframe-darkened-jitter.md)
 - [One flipped bit, or one wrong clock, erased the history](one-bit-erased-the-history.md)
 - [One hold-up in RTMP's handshake was the round trip for good](an-rtmp-handshake-that-was-held-up.md)
 - [One nested command ended a gateway](bug-a-nested-rtmp-command.md)
+- [One odd PEM block kept a removed key trusted](bug-an-odd-pem-block-kept-a-key.md)
 - [One piece vouched for all before it](one-piece-vouched-for-all.md)
 - [One pilot could take a gateway's memory, or its SRT port](bug-one-pilot-took-a-gateway.md)
 - [One thin camera took the top layer from a whole edge](one-thin-camera-capped-an-edge.md)
+- [Our own hang-up misdated late video](our-own-hang-up-misdated-late-video.md)
 - [Overload hid the cause that no faster core would mend](overload-hid-the-true-cause.md)
 - [Pages listed a relay twice](pages-listed-a-relay-twice.md)
 - [Passing through stopped and started at each intra picture](pass-through-flapped.md)
@@ -576,6 +605,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Sixteen stills cut a relay off from its peer](stills-took-a-peers-connections.md)
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
 - [Small faults of settings and commands](bug-small-faults-of-access.md)
+- [The browser's player forgot a good token for one that came too soon](the-page-forgot-a-good-token.md)
+- [The cluster spoke for an edge by its last report](the-cluster-trusted-an-edges-last-report.md)
 - [The history called a base layer good](a-base-layer-called-good.md)
 - [The last good copy was deleted or overwritten](the-last-good-copy-was-deleted.md)
 - [The list of viewers hid a silent relay's](viewers-of-a-silent-relay.md)
@@ -584,12 +615,16 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The operator's page left a healthy relay, and the tutorial's pages died with theirs](the-operators-page-left-a-healthy-relay.md)
 - [The page called a small picture sharp](sharp-was-said-of-another-frame.md)
 - [The page of recordings showed another shape, frame or take](a-recording-in-another-shape.md)
+- [The piece that was open at a revocation kept the rest of its video](bug-the-open-piece-kept-revoked-video.md)
 - [The shipped unit killed the relay as it started](bug-unit-kills-the-relay.md)
+- [Three losses switched the check for missing pictures off](three-losses-switched-a-check-off.md)
 - [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
 - [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
 - [Two relays sent video to a lossy WebSocket at a hop](two-feeds-at-a-hop.md)
 - [Two sensors' KLV was merged](two-sensors-klv-was-merged.md)
 - [Two units shared a directory](two-units-shared-a-directory.md)
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
+- [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
+- [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
