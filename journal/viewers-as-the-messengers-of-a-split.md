@@ -17,74 +17,4 @@
 
 **The other two cases** cannot be decided by what a relay sees: a twin with the same token behind a total cut, and a displaced encoder that redials with a new clock. To break ties by the tokens' names would help neither twin, and would end the rule that the later of two equals is shown.
 
-```diff
---- a/internal/clients/viewer/viewer.go
-+++ b/internal/clients/viewer/viewer.go
-@@ -3,6 +3,7 @@
- package viewer
- 
- import (
-+	"encoding/json"
- 	"math/rand/v2"
- 	"time"
- 
-@@ -215,6 +216,11 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
- 	if l != v.lines.Active {
- 		if kind == control.KindRollCall {
- 			v.lines.Send(l, kind, control.Query{})
-+		} else if kind == control.KindContender && v.lines.Active != nil {
-+			var word control.Contender
-+			if json.Unmarshal(body, &word) == nil {
-+				v.shell.Send(v.lines.Active.Session, control.AppendJSON(nil, kind, word), nil)
-+			}
- 		}
- 		return
- 	}
---- a/internal/relay/publishers.go
-+++ b/internal/relay/publishers.go
-@@ -100,7 +100,7 @@ func clipName(name string) string {
- 
- // sealed vouches for the name and rank in word that a publisher is to carry to another relay.
- func (c *camera) sealed(word control.Contender) control.Contender {
--	if word.Seal = ""; c.r.config.Seal != nil && (word.Name != "" || word.Rank != 0) {
-+	if word.Seal = ""; c.r.config.Seal != nil {
- 		word.Seal = c.r.config.Seal(fmt.Sprintf("publisher %s %d %d %s", c.name, word.Run, word.Rank, word.Name))
- 	}
- 	return word
---- a/internal/relay/route.go
-+++ b/internal/relay/route.go
-@@ -100,9 +100,14 @@ func (c *camera) reviewRoutes(now units.Instant) {
- 		relays = firstDistinct(routeLength, r.config.Address, r.butStrangers(now, first[:]))
- 	}
- 	yonder := c.yonder(now)
-+	viewers := relays
-+	if s := c.sending(now); s != nil && !r.reach.cutOff && r.sundered(now) {
-+		far := c.farSide(now, s)
-+		viewers = r.putFirst(far[:min(len(far), mostScouted)], relays)
-+	}
- 
- 	if c.viewerRoute.update(control.Route{
--		Relays: r.putFirst(yonder, relays), Dry: dry, Adrift: dry && (yonder != nil || c.adrift(now, origin, heir)),
-+		Relays: r.putFirst(yonder, viewers), Dry: dry, Adrift: dry && (yonder != nil || c.adrift(now, origin, heir)),
- 		Leaving: c.departing(), CutOff: r.reach.cutOff, Regional: r.regional(),
- 	}) && (dry || r.reach.cutOff) {
- 		c.warnViewers(now)
---- a/internal/relay/watcher.go
-+++ b/internal/relay/watcher.go
-@@ -147,8 +147,15 @@ func (w *watcher) receive(now, arrived units.Instant, datagram []byte) {
- 	case ok && w.steered && kind == control.KindPing:
- 		w.hearing.pinged(arrived)
- 		w.ping(now, arrived, body)
-+		if c, s := w.camera, w.camera.sending(now); s != nil && w.feed == nil && w.partner != "" && w.r.outOfReach(now, w.partner) {
-+			w.r.send(w.id, control.KindContender, c.sealed(s.describe(now)))
-+		}
- 	case ok && kind == control.KindRollCall:
- 		w.hearing.presentAt = arrived
-+	case ok && kind == control.KindContender:
-+		if word, ok := decode[control.Contender](w.r, body); ok && w.camera.hasSeal(word) {
-+			w.camera.hearOf(now, arrived, "", word)
-+		}
- 	case ok && kind == control.KindStanding:
- 		w.standing(now, body)
- 	case ok && kind == control.KindHandover:
-```
+[The diff](viewers-as-the-messengers-of-a-split.diff) is beside this entry.
