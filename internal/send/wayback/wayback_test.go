@@ -245,7 +245,7 @@ func TestNoAgeIsStatedThatWasNotProved(t *testing.T) {
 	for less := ms; less <= 80*ms; less += ms {
 		spec.Routes = append(spec.Routes, netem.Route{At: from + 2000*less, Delay: 100 * ms, ReverseDelay: 130*ms - less})
 	}
-	if s := newSession(1, spec).run(3 * time.Minute); s.stated > 0 {
+	if s := newSession(1, spec).run(3 * time.Minute); s.stated > 0 || s.judged > 10*ms {
 		t.Errorf("an age was stated %v too low, and judged %v too low", s.stated, s.judged)
 	}
 	healthy := newSession(1, link(20*mbps, 100*ms, 130*ms, deep))
