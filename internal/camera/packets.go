@@ -64,7 +64,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 		d.heedPacket(lines.Text(), own)
 		key, _ := flagsOf(lines.Text())
 		if copied := d.keyframe.Load(); copied != nil && copied.nth == nth && later && d.untimed.Load() && (start.codec == "h264" || start.codec == "hevc") {
-			d.setsOnce.Store(size < copied.size) // its copy has been given the stream's first sets
+			d.setsOnce.Store(size < copied.size && copied.spss == 1) // its copy has been given the stream's first sets, and has no others
 		}
 		if predicted = predicted || !key; later && gaps.room(dts-last) > int(d.shows.Load()) && predicted {
 			d.lose(0, unexplainedGap)
@@ -98,7 +98,7 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		n, _ := io.ReadFull(packets, start[:min(size, int64(len(start)))])
 		key, _ := flagsOf(lines.Text())
 		if nth++; key {
-			d.keyframe.Store(&copiedPacket{nth, size})
+			d.keyframe.Store(&copiedPacket{nth, size, countSPS(follower.codec, start[:n])})
 			d.heedKeyframe(follower.codec, start[:n])
 		}
 		if size > largestWhole && d.mayBeMPEGTS() {
@@ -124,8 +124,21 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 	}
 }
 
-// copiedPacket is a packet's place in the stream, and the length of its copy.
-type copiedPacket struct{ nth, size int64 }
+// copiedPacket is a packet's place in the stream, the length of its copy, and how many SPSs that has.
+type copiedPacket struct {
+	nth, size int64
+	spss      int
+}
+
+func countSPS(codec string, packet []byte) (n int) {
+	const avcSPS, hevcSPS = 7, 33
+	for unit := range nalUnits(packet, false) {
+		if len(unit) > 0 && (codec == "h264" && unit[0]&0x1f == avcSPS || codec == "hevc" && unit[0]>>1 == hevcSPS) {
+			n++
+		}
+	}
+	return n
+}
 
 // largestWhole is about the most of a packet that ffmpeg gathers from MPEG-TS before it hands that on. The picture before
 // a larger one is then known to have ended, a frame sooner than others are. The option that would raise it is refused by every other format.
