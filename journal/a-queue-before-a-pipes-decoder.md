@@ -12,4 +12,7 @@ But a decoder that waits for its input has no queue before it.
 
 **Test.** `TestNoPictureOfAPipeIsDatedUntilItsDecoderHasBeenSeenToWait`. On the real programs, none of those frames is shown now.
 
+**A fault of that fix,** found while recording pipes: MPEG-2 that was joined between keyframes was dark. There each picture waits to be told of its packet, and that wait for the source counted as work.
+It no longer does (`TestTheDecoderOfAPipeThatIsJoinedMidwayIsSeenToWait`).
+
 **Cost.** A source that takes over nine tenths of its decoder's time from the start is dark, though its queue may be short. Off Linux the decoder's state cannot be seen, and nothing has changed.

@@ -66,6 +66,22 @@ func TestNoPictureOfAPipeIsDatedUntilItsDecoderHasBeenSeenToWait(t *testing.T) {
 	}
 }
 
+func TestTheDecoderOfAPipeThatIsJoinedMidwayIsSeenToWait(t *testing.T) {
+	file := generated(t, "flight.ts", `testsrc2=s=160x96:r=30 -frames:v 300 -c:v mpeg2video -g 15 -bf 2 -bsf:v noise=amount=0:drop=lt(n\,5)`)
+	source, pipe := standingPipe(t)
+	player := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-re -i "+file+" -c copy -copyinkf -flush_packets 1 -f mpegts -")...)
+	player.Stdout = pipe
+	background(t, func(context.Context) { player.Run() })
+	d := testkit.Must(source.open(t.Context()))
+	defer d.close(nil)
+	for range 200 {
+		if testkit.Must(d.next()).mayHaveQueued == 0 {
+			return
+		}
+	}
+	t.Error("it is taken to have had no time to spare")
+}
+
 func TestAReportFromTheFutureDisprovesTheSourcesClock(t *testing.T) {
 	for ahead, want := range map[time.Duration]int{20 * time.Millisecond: 0, time.Second: 1, time.Hour: 1} {
 		d, now, told := quietDater(Source{Synchronised: true}), time.Now(), 0

@@ -57,6 +57,8 @@ func (d *decoder) awaitTold(stamp time.Duration) {
 	// From version 7, ffmpeg writes each pipe from a thread of its own, which may be behind.
 	const patience = 250 * time.Millisecond
 	d.decoded.Add(1)
+	d.awaited.Store(true) // in a stream that was joined midway, this may be where each picture waits for the source
+	defer d.awaited.Store(false)
 	for end := time.Now().Add(patience); d.copies && d.packetUntold(stamp); time.Sleep(time.Millisecond) {
 		if time.Now().After(end) {
 			d.distrust(unaccounted)
