@@ -10,4 +10,4 @@ Found by an audit of the tests, from a still of 360 lines that had failed CI.
 
 **The test.** `TestARestingLayerIsShedForALinkAndNotForABusyMoment`.
 
-**The cost.** Behind a shaper, a resting layer that does not fit is offered for 1.6 s longer after the first viewer comes. If that viewer takes it, it is shed as any layer that flows is.
+**The cost.** Behind a shaper, a resting layer that does not fit is offered for 1.6 s longer after the first viewer comes. If that viewer takes it, it is shed as any layer that flows is. On `survey cameras/shaped-uplink`, seeds 101-160, time frozen went from 0.00% to 0.04% and changes a minute from 0.33 to 0.50, with no promise broken. Of seeds 1-10, one now breaks `base_flows`. To send the second probe at once would shorten that, and was not tried.
