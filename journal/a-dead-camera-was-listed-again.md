@@ -6,4 +6,6 @@
 
 **Fix.** Only a claim that was recent has its camera expected. For any other, lists ask each relay what it has and expects.
 
-**Tests.** `TestACameraThatDiedLongAgoIsNotListedAgainWhenWordOfThatComes`, `TestAnswersAndEventsStayTrueThroughRestartsWithAnyDisk`.
+A run of random faults on real processes then showed it once more, just after a pause: a roster that had waited in a socket was believed beside its relay's fresh Statement. The Statement now decides.
+
+**Tests.** `TestARosterThatWaitedOutAPauseListsNoCameraThatItsRelayHasSinceDenied`, `TestACameraThatDiedLongAgoIsNotListedAgainWhenWordOfThatComes`, `TestAnswersAndEventsStayTrueThroughRestartsWithAnyDisk`.

@@ -148,6 +148,8 @@ func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State)
 	case state >= Lost, stated && (deaf || state == Unheard || p.said.down):
 	case deaf && !p.contact.Answers(now) && now.Sub(p.heardAt) > LostAfter: // most peers have no session, so are never found to be Lost
 	case upToDate && p.outdated && p.Cameras == 0: // it is back, with none of them
+	case stated && p.longSilent && d.current(now, p): // what has been heard since may have waited in a socket
+		add(byClaim, slices.DeleteFunc(slices.Clone(p.claims), func(claim Claim) bool { return !p.said.here.has(claim.Camera) }))
 	case d.current(now, p) && !deaf:
 		add(byClaim, p.claims)
 	default:

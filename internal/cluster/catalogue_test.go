@@ -169,3 +169,20 @@ func TestACameraThatDiedLongAgoIsNotListedAgainWhenWordOfThatComes(t *testing.T)
 		}
 	}
 }
+
+func TestARosterThatWaitedOutAPauseListsNoCameraThatItsRelayHasSinceDenied(t *testing.T) {
+	w := newWorld("a", "b")
+	a, b := w.members[0], w.members[1]
+	b.Claim(w.now, Claim{Camera: "drone"})
+	w.run(2 * ExpectedFor)
+	waited, _ := json.Marshal(announcement{Load: a.byAddress["b"].Load, Roster: true, Claims: b.roster()})
+	a.dead = true
+	b.Disclaim("drone")
+	w.run(20 * time.Second)
+	a.Heard(w.now, waited)
+	a.told("b", Answer{OK: true, Statement: Statement{Address: "b"}})
+	c := a.Catalogue(w.now, Statement{})
+	if page, _ := c.Page("", 9, func(string) bool { return true }); !c.Complete() || len(page) > 0 {
+		t.Errorf("it lists %v, and is complete: %v", page, c.Complete())
+	}
+}
