@@ -12,7 +12,7 @@ A gap at the end of an interval is always doubted. Taking the shortest for that 
 
 **Tests.** `TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone` (3,000 seeds), `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound`, `TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirstPause` and `TestACameraThatAlwaysSkipsNumbersIsSoonBelieved`.
 
-**Cost, and what is left.** A camera that always skips numbers is dark for up to three keyframe intervals at first. With irregular keyframes, about one skipped picture in sixteen costs the rest of its interval. With regular ones, so does one in sixteen of an encoder's first pauses.
+**Cost, and what is left.** A camera that always skips numbers is dark for up to three keyframe intervals at first. With irregular keyframes, about one skipped picture in sixteen costs the rest of its interval. With regular ones, so does one in sixteen of an encoder's first pauses, or k in sixteen if it is of k pictures. A recording lists that stretch as a loss, and does not take it back when the next keyframe comes on its count.
 
 If an encoder skips pictures as a habit, the loss of its first keyframe out of turn is still missed one time in sixteen: `TestTheLossOfAKeyframeOutOfTurnIsFoundThoughItsEncoderSkipsPictures`.
 With one reference and no order count, as x264's `veryfast` and `zerolatency` have, the first picture after a keyframe and the one after `frame_num` wraps have the same header, and the gap is the same.
