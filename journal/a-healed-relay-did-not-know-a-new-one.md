@@ -4,7 +4,7 @@
 
 **Cause.** All the members that it knew had answered. It learnt of others only by asking one peer every 2 s.
 
-**Fix.** A roll call or a list also asks for the members, of each peer that is not heard or is just back. Reports and holdings say how many relays their maker hears, and an operator's answer is incomplete if that is more than the asker knows. A judge that has not caught up after a start calls no camera down, since a removal on its disk may be old.
+**Fix.** A roll call or a list also asks for the members, of each peer that is not heard or is just back. Reports and holdings say how many relays their maker hears, and an operator's answer is incomplete if that is more than the asker knows of, less those that are down. A judge that has not caught up after a start calls no camera down, since a removal on its disk may be old.
 
 **Tests.** `TestARelayThatWasCutOffLearnsWhoHasJoinedBeforeItAnswers`, `TestARelayThatHasYetToLearnOfANewOneDoesNotSpeakForAll`.
 

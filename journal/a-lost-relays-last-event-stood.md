@@ -8,6 +8,8 @@
 
 A first version repeated each last event at once. The seeded test then caught a judge that woke from a pause and said `camera.up` of a camera that had been off for 12 s. Each state is now judged anew.
 
+A test of the fix found two gaps. A stand-in gave way to the first relay before it had said all, and a camera that was down was passed over while the lost relay stayed silent. A judge now goes on until it owes nothing, and such a camera is `unknown` (`TestACameraThatALostRelayMayHaveCalledUpIsOwedAnEvent`).
+
 To do so after every death would be simpler. It would also send an event for each camera at each crash, where a failover is to send none.
 
 **Tests.** `TestALedgerIsLostIfItsRelayEndsWhileItMayBeJudgingAlone`, `TestAStateIsSaidAgainOnlyIfItStillHolds`, `TestWhatALostRelayToldTheReceiverIsCorrected`.

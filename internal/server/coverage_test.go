@@ -71,13 +71,16 @@ func (d *deafToMembers) RoundTrip(request *http.Request) (*http.Response, error)
 func TestARelayThatHasYetToLearnOfANewOneDoesNotSpeakForAll(t *testing.T) {
 	f, deaf := newFirm(t), new(deafToMembers)
 	hub := f.start(beside(server.Config{}))
-	behind := f.start(onlyByNATS(server.Config{Peers: []string{hub.url}, Lab: server.Lab{HTTP: deaf}}))
-	eventually(t, "it speaks for two", func() bool { view := f.overview(behind); return view.Complete && len(view.Relays) == 2 })
+	retired := f.start(beside(server.Config{Listen: settledAddress(t)}, hub))
+	f.awaitCluster()
+	waysToStop["drained"](retired)
+	behind := f.start(onlyByNATS(server.Config{Peers: []string{hub.url, retired.url}, Lab: server.Lab{HTTP: deaf}}))
+	eventually(t, "it speaks for three", func() bool { view := f.overview(behind); return view.Complete && len(view.Relays) == 3 })
 	deaf.Store(true)
 	f.start(onlyByNATS(beside(server.Config{}, hub)))
 	eventually(t, "it says that it may not know all", func() bool {
 		view := f.overview(behind)
-		return len(view.Relays) == 2 && !view.KnowsAll && len(f.past(behind, time.Now().Add(-time.Minute)).Caveats) > 0
+		return len(view.Relays) == 3 && !view.KnowsAll && len(f.past(behind, time.Now().Add(-time.Minute)).Caveats) > 0
 	})
 }
 

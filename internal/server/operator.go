@@ -103,6 +103,11 @@ func (sm *sample) hears(parameters url.Values) int {
 	return len(relays)
 }
 
+// mayBeRunning counts those of some relays that are not proved to be down.
+func (sm *sample) mayBeRunning(relays []session.Address) int {
+	return len(slices.DeleteFunc(relays, func(address session.Address) bool { return slices.Contains(sm.snapshot.Down, address) }))
+}
+
 func count(parameters url.Values, key string) (n int, given bool) {
 	n, err := strconv.Atoi(parameters.Get(key))
 	return min(n, math.MaxInt32/2), err == nil && n >= 0
@@ -159,7 +164,8 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	} else {
 		all.AddEdges(own.snapshot.Edges)
 	}
-	all.Cover(own.snapshot.KnowsAll && !slices.ContainsFunc(reports, func(r overview.Report) bool { return r.Hears > len(fleet) }))
+	running := own.mayBeRunning(addressesOf(fleet))
+	all.Cover(own.snapshot.KnowsAll && !slices.ContainsFunc(reports, func(r overview.Report) bool { return r.Hears > running }))
 	return all
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -213,8 +214,9 @@ func (s *Server) askForHoldings(ctx context.Context) (holdings, fragments map[se
 		members[relay] = nil
 	}
 	knowsAll = s.sample.Load().snapshot.KnowsAll
+	running := s.sample.Load().mayBeRunning(slices.Collect(maps.Keys(members)))
 	for _, h := range answers {
-		knowsAll = knowsAll && h.Hears <= len(members)
+		knowsAll = knowsAll && h.Hears <= running
 	}
 	return holdings, fragments, members, edges, knowsAll
 }

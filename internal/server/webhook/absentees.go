@@ -49,6 +49,9 @@ func (j *Judge) SayAgain(now time.Time, last map[string]Event) {
 	}
 }
 
+// Owes reports whether some state has yet to be said again. No other Judge knows of that.
+func (j *Judge) Owes() bool { return len(j.doubted) > 0 }
+
 // recallDoubted marks those in last that no later Event has followed.
 func (j *Judge) recallDoubted(last map[string]Event) {
 	for camera, doubted := range j.doubted {

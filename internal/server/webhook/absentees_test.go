@@ -49,3 +49,19 @@ func TestAStateIsSaidAgainOnlyIfItStillHolds(t *testing.T) {
 		t.Errorf("it said %v", said)
 	}
 }
+
+func TestACameraThatALostRelayMayHaveCalledUpIsOwedAnEvent(t *testing.T) {
+	for doubt, want := range map[string]Type{"": Down, "it does not answer": Unknown} {
+		var j Judge
+		l, now := NewLedger(1), time.Unix(1e9, 0)
+		l.Merge(Event{ID: "a", Type: Down, At: 1, Data: Data{Camera: "drone"}})
+		j.SayAgain(now, l.Last())
+		for i := 0; i < 20 && j.Owes(); i++ {
+			now = now.Add(time.Second)
+			l.Merge(j.Consider(now, Round{Began: now, Doubt: doubt}, l.Last())...)
+		}
+		if last := l.Last()["drone"]; last.ID == "a" || last.Type != want || j.Owes() {
+			t.Errorf("with the doubt %q, the last event is %+v", doubt, last)
+		}
+	}
+}
