@@ -81,6 +81,21 @@ func TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirst
 	}
 }
 
+// Where the numbers wrap, they and the timestamps are just those of a lost keyframe that came out of turn.
+func TestAnEncodersFirstPauseIsNoLoss(t *testing.T) {
+	if testkit.KnownBug(t, `passes for a loss before \[137 153 169\]\n`) {
+		return
+	}
+	var found []int
+	for paused := 121; paused < 179; paused++ {
+		stamp := func(n int) time.Duration { return time.Duration(n+min(n/paused, 1)) * frameTime }
+		found = append(found, lossesFound("h264", 60, 240, stamp, func(int) bool { return false })...)
+	}
+	if found != nil {
+		t.Errorf("a pause of one picture passes for a loss before %v", found)
+	}
+}
+
 func TestAnEncoderThatSkipsPicturesAtRandomLosesNoneOnceItsIntervalIsKnown(t *testing.T) {
 	const interval, learnt = 60, 4 * 60
 	for seed := range uint64(50) {
