@@ -68,18 +68,17 @@ type cutter struct {
 
 	continuity camera.Continuity
 
-	rebase       time.Duration // added to timestamps, for their jumps
-	newest       time.Duration // the largest so far
-	overtaken    time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
-	offset       time.Duration
-	oldRebase    time.Duration // for the B-frames from before the last
-	onTrial      int           // for how many more units the last jump is
-	squeezing    bool          // frames are put just after one that was stamped too far ahead
-	lastStamp    time.Duration // as it came
-	reportedZero time.Time     // of the timestamps, by the source's wall clock
-	doubted      []unit
-	began        time.Duration // when the connection's first keyframe came
-	reordered    bool          // it may have B-frames
+	rebase    time.Duration // added to timestamps, for their jumps
+	newest    time.Duration // the largest so far
+	overtaken time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
+	offset    time.Duration
+	oldRebase time.Duration // for the B-frames from before the last
+	onTrial   int           // for how many more units the last jump is
+	squeezing bool          // frames are put just after one that was stamped too far ahead
+	lastStamp time.Duration // as it came
+	doubted   []unit
+	began     time.Duration // when the connection's first keyframe came
+	reordered bool          // it may have B-frames
 
 	arrived time.Duration   // when the last was handed to us
 	ended   <-chan struct{} // its connection's
@@ -105,14 +104,14 @@ func (c *cutter) admit(u unit) {
 		return
 	}
 	if d == nil {
-		c.onTrial, c.squeezing, c.reportedZero = 0, false, time.Time{}
+		c.onTrial, c.squeezing = 0, false
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
 		c.continuity, c.overtaken = camera.Continuity{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 	}
 	garbled := !u.reencoded && c.continuity.Garbled(u.Unit)
 	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
-	if c.heedReport(u); d != nil {
+	if d != nil {
 		ahead := u.sentAhead(d.step)
 		if u.PTS = c.steady(u, d, ahead); ahead > 0 {
 			u.arrived = max(u.arrived, u.PTS+c.offset)

@@ -56,18 +56,6 @@ func (c *cutter) undoStep(u unit, step time.Duration) {
 	}
 }
 
-// heedReport finds a pause through which the timestamps stood still. The unit looks late, but by the source's reports it is not.
-func (c *cutter) heedReport(u unit) {
-	if u.Reported.IsZero() {
-		return
-	}
-	zero := u.Reported.Add(-u.PTS)
-	if pause := zero.Sub(c.reportedZero); !c.reportedZero.IsZero() && pause > archive.MaxOverlap && (u.arrived-u.PTS-c.rebase-c.offset-pause).Abs() < archive.MaxOverlap {
-		c.rebase, c.onTrial = c.rebase+pause, 0
-	}
-	c.reportedZero = zero
-}
-
 // isSettled reports whether a unit is late enough in its connection to show a small step.
 func (c *cutter) isSettled(u unit) bool {
 	const settles = 2 * time.Second // until when a server may send an old keyframe, and then go on from the present
