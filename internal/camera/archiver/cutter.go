@@ -77,7 +77,7 @@ type cutter struct {
 	squeezing bool          // frames are put just after one that was stamped too far ahead
 	lastStamp time.Duration // as it came
 	doubted   []unit
-	began     time.Duration // when the connection's first keyframe came
+	began     time.Duration // when the connection's first keyframe came, or its queue last drained
 	reordered bool          // it may have B-frames
 
 	arrived time.Duration   // when the last was handed to us
@@ -138,6 +138,9 @@ func (c *cutter) admit(u unit) {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
 	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
+	if min(c.offset, d.quickest)-(u.arrived-u.PTS) > d.step/4 {
+		c.began = u.arrived // a queue is draining, in which a true pause comes as quickly as a step would
+	}
 	d.quickest, d.slowest = min(d.quickest, u.arrived-u.Behind-u.PTS), max(d.slowest, u.arrived-u.PTS)
 	// A connection's first frames may be old ones, and so may all those of a link with a queue. Yet no frame was taken after it came.
 	if d.settling = d.settling || c.closed == nil || c.offset-d.quickest > archive.MaxOverlap; d.settling {

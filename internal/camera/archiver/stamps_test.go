@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -221,4 +222,21 @@ func TestAPauseThatOnlyTheReportsShowIsAHole(t *testing.T) {
 	})
 	r.stop()
 	r.wantListed(33*second, "h264 0-33, source 4-7")
+}
+
+func TestAPauseWithinAQueueThatIsDrainingIsAHole(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units, func(i int, u *unit) bool {
+		if i > 160 {
+			u.PTS, u.arrived = u.PTS+600*ms, u.arrived+600*ms
+		}
+		u.arrived = max(u.arrived, 4*second+u.arrived/2)
+		return true
+	})
+	r.stop()
+	times := r.wantClip(between(0, 7500*ms), plain().pictures[:168])
+	if listed := told(t, r.store(), 0, 30*second); times[161]-times[160] != 640*ms || !strings.Contains(listed, "source") {
+		t.Errorf("it lasts %v, and it lists %s", times[161]-times[160], listed)
+	}
 }
