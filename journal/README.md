@@ -454,6 +454,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A disk that returned was not written](a-disk-that-returned-was-not-written.md)
 - [A download outlived its token](bug-a-download-outlived-its-token.md)
 - [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
+- [A far viewer's credit outlived a queue that crept](a-credit-outlived-a-creeping-queue.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
 - [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
 - [A frame with a large SEI vanished](a-large-sei-lost-its-frame.md)
@@ -568,6 +569,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [KLV was lost beside sound, or if it was split](klv-beside-sound-or-split.md)
 - [KLV with no usable timestamp lagged by its link's delay](klv-lagged-by-its-links-delay.md)
 - [Late frames of a pipe were not recorded](late-frames-of-a-pipe.md)
+- [Late pictures and dark sources that stay as they are](late-and-dark-cases-gone-through.md)
 - [Late video got another moment's KLV](late-video-got-another-moments-klv.md)
 - [Leads of access that were tried and left](leads-of-access-that-were-left.md)
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
@@ -626,5 +628,6 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
 - [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)
+- [While a peer is silent, ffmpeg by WHIP is dark for 10 to 12 s: still open](a-silent-peer-darkens-ffmpeg.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
