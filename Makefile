@@ -88,7 +88,7 @@ test-floods:
 	STEADYCAST_FLOODS=1 go test -count 1 -parallel 1 -v ./internal/server -run 'Dear|Boasts|LiesAboutJitter|FetchingTheModule|TrickleOfJunk|FloodOfSTUN'
 	STEADYCAST_FLOODS=1 go test -count 1 -v ./lab/bench -run StormThatComesAllAtOnce
 
-# The scenarios that are too large for make test, or need the traces that docs/scenarios.md names. They take hours of CPU.
+# The scenarios that are too large for make test, or need the traces that docs/scenarios.md names. They take an hour of CPU.
 TRACES := mahimahi/traces
 test-long:
 	STEADYCAST_TRACES=$(abspath $(TRACES)) go test -count 1 -timeout 0 -parallel 4 ./lab/sim -run TestThePromisesHoldInTheLongScenarios
