@@ -14,4 +14,4 @@ With B-frames one timestamp cannot tell a step from a pause, since a frame from 
 
 **Tests.** `TestASmallStepInTheTimestampsMisdatesNoFrame`, `TestASmallStepAmongBFramesMisdatesNoFrame`, `TestAPauseIsNoStepThoughAFrameFromAfterItIsSentBefore`, `TestAnOddTimestampMovesNoFrameForLong`, `TestFramesThatALateEncoderLeavesOutAreAHole`.
 
-**Cost.** A step that does fall on a keyframe dates the piece before it early, by up to a second, with a hole after it. A step back of under 200 ms stays in the times. With B-frames, a `kill -9` just after a step may cost 0.6 s more, and under 15 pictures a second the witnesses may come too slowly to be heard.
+**Cost.** A step that does fall on a keyframe dates the piece before it early, by up to a second, with a hole after it. A step back of under 100 ms and a frame stays in the times. With B-frames, a `kill -9` just after a step may cost 0.6 s more, and under 15 pictures a second the witnesses may come too slowly to be heard.

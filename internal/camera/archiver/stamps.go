@@ -65,7 +65,7 @@ func (c *cutter) isSettled(u unit) bool {
 // stepped reports whether a timestamp has left its line by a small step, as when the source's clock is corrected.
 func (c *cutter) stepped(u unit, d *draft, stamp time.Duration) bool {
 	if stamp <= c.newest {
-		return c.newest+d.step-stamp > 2*jitter
+		return c.newest-stamp > jitter || c.newest+d.step-stamp > 2*jitter
 	}
 	// It cannot have been taken after it came.
 	early := min(c.offset, d.quickest) - (u.arrived - stamp)

@@ -19,7 +19,7 @@ func TestASmallStepInTheTimestampsMisdatesNoFrame(t *testing.T) {
 	for _, tc := range []struct {
 		by       time.Duration
 		keysOnly bool // which is a picture a second
-	}{{800 * ms, false}, {300 * ms, false}, {-500 * ms, false}, {-250 * ms, false}, {10 * second, true}, {-3 * second, true}} {
+	}{{800 * ms, false}, {300 * ms, false}, {-500 * ms, false}, {-250 * ms, false}, {-150 * ms, false}, {10 * second, true}, {-3 * second, true}} {
 		r := newRig(t)
 		var pictures []string
 		var want []time.Duration
@@ -106,6 +106,18 @@ func TestWhatTheFirstVersionRecordedUnderAKeysNameIsNotSetAside(t *testing.T) {
 
 func TestASmallStepAmongBFramesMisdatesNoFrame(t *testing.T) {
 	t.Parallel()
+	stepAmongBFrames(t, false)
+}
+
+// It passes for frames that a late encoder has left out.
+func TestASmallStepOnAKeyframeMisdatesNoFrame(t *testing.T) {
+	if t.Parallel(); !testkit.KnownBug(t, `at frame 75: a frame is out by [0-7]\d\dms`) {
+		stepAmongBFrames(t, true)
+	}
+}
+
+// stepAmongBFrames tries either the small steps forward that fall on a keyframe, or all the others.
+func stepAmongBFrames(t *testing.T, onAKeyframe bool) {
 	v := encode(ingest.H264, "96x64", 5, "-c:v libx264 -g 25 -x264-params b-adapt=0:scenecut=0 -f mpegts")
 	record := func(stepped func(i int, u *unit) time.Duration) []time.Duration {
 		r := newRig(t)
@@ -119,7 +131,7 @@ func TestASmallStepAmongBFramesMisdatesNoFrame(t *testing.T) {
 			by      time.Duration
 			encoder bool // its own clock has stepped, and not that of something after it
 		}{{600 * ms, true}, {5 * second, true}, {600 * ms, false}, {-500 * ms, false}} {
-			if at == 75 && tc.by == 600*ms { // at a keyframe, that passes for frames which were left out
+			if onAKeyframe != (at == 75 && tc.by == 600*ms) {
 				continue
 			}
 			got := record(func(i int, u *unit) time.Duration {
@@ -128,8 +140,15 @@ func TestASmallStepAmongBFramesMisdatesNoFrame(t *testing.T) {
 				}
 				return tc.by
 			})
-			if !slices.EqualFunc(got, want, func(a, b time.Duration) bool { return (a - b).Abs() <= frame }) {
-				t.Errorf("%+v at frame %d: the times are %v", tc, at, got)
+			if len(got) != len(want) {
+				t.Fatalf("%+v at frame %d: the times are %v", tc, at, got)
+			}
+			var worst time.Duration
+			for i := range got {
+				worst = max(worst, (got[i] - want[i]).Abs())
+			}
+			if worst > frame {
+				t.Errorf("%+v at frame %d: a frame is out by %v", tc, at, worst)
 			}
 		}
 	}
