@@ -501,6 +501,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A relay that was short of CPU went dark for all, and shed nobody](a-starved-relay-shed-nobody.md)
 - [A relay whose disk hung never ended](a-stop-that-waited-for-its-disk.md)
 - [A relay with two names counted twice](a-relay-with-two-names-counted-twice.md)
+- [A removed relay's alias hid its replacement](a-removed-relays-alias-hid-its-replacement.md)
 - [A removal that a peer ignored, and a full disk with no alert](a-removal-that-a-peer-ignored.md)
 - [A renewal by plain HTTP was passed on](bug-a-plain-renewal-was-passed-on.md)
 - [A repeated KLV packet was new again after a redial](repeated-klv-was-new-after-a-redial.md)

@@ -17,18 +17,18 @@ func (ps *Peers) calledItself(asked units.Instant, p *peer, name session.Address
 	return p.aliasOf != ""
 }
 
-// onlyAName reports whether another member stands for a peer. A relay that is Down does so only
+// onlyAName reports whether another member stands for a peer. A relay that is Down or Removed does so only
 // while its alias is not silent, since that may have been given to a new relay beyond a cut.
 func (ps *Peers) onlyAName(p *peer) bool {
 	if p.aliasOf == "" || p.standing == Removed {
 		return false
 	}
-	return !ps.aliasOfOneDown(p) || p.listener == Nobody || p.listener == SomeRelay
+	return !ps.aliasOfOneEnded(p) || p.listener == Nobody || p.listener == SomeRelay
 }
 
-func (ps *Peers) aliasOfOneDown(p *peer) bool {
+func (ps *Peers) aliasOfOneEnded(p *peer) bool {
 	of := ps.byAddress[p.aliasOf]
-	return of != nil && of.said.down
+	return of != nil && (of.said.down || of.standing == Removed)
 }
 
 // Aliases returns the addresses that are only other names for some relay, in order.

@@ -172,7 +172,7 @@ func (n *Node) Poll(now units.Instant) {
 // lookEvery returns how often to look at what listens at a peer's address, or zero.
 func (n *Node) lookEvery(now units.Instant, p *peer) time.Duration {
 	switch {
-	case p.standing == Retired && n.overdue(now, p.heardAt), n.aliasOfOneDown(p): // a list rests on the proof that it is still down
+	case p.standing == Retired && n.overdue(now, p.heardAt), n.aliasOfOneEnded(p): // a list rests on the proof that it is still down
 		return 500 * time.Millisecond
 	case p.standing == Removed || n.current(now, p):
 		return 0
