@@ -41,6 +41,7 @@ type demuxer struct {
 	left            int // of its bytes, if it says
 	clock           unwrapper
 	dts, step       time.Duration
+	unstamped       bool // a picture or a field has begun with no timestamp
 	// A count has four bits, and misses one loss in sixteen. But a dropout skips other streams' too, and leaves a gap in
 	// the timestamps. These say for how many more pictures each of the two would confirm the other.
 	hinted, gapped int
@@ -256,6 +257,8 @@ func (d *demuxer) stamp(has byte, fields, start []byte) {
 		u.PTS = read(fields)
 		u.DTS = u.PTS
 	case bytes.HasPrefix(bytes.TrimPrefix(start, []byte{0}), []byte(startCode)) || bytes.HasPrefix(start, []byte(startCode)):
+		c := d.read(start)
+		d.unstamped = d.unstamped || c.head || !c.picture
 		return // more slices, or the second field
 	default:
 		d.goesOn()

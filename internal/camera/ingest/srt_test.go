@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"net"
@@ -124,6 +125,12 @@ const flightFrames = 20
 
 // flyAndClose hangs up as soon as a short flight has arrived.
 func flyAndClose(t *testing.T, drone srt.Conn) {
+	fly(t, drone)
+	drone.Close()
+}
+
+// fly returns once a short flight has been acknowledged.
+func fly(t *testing.T, drone srt.Conn) {
 	var packets uint64
 	for datagram := range slices.Chunk(encoded(fmt.Sprint(x264, " -frames:v ", flightFrames, " -omit_video_pes_length 0 -f mpegts")), 7*tsPacket) {
 		drone.Write(datagram)
@@ -134,7 +141,6 @@ func flyAndClose(t *testing.T, drone srt.Conn) {
 		drone.Stats(&stats)
 		return stats.Accumulated.PktSentUnique == packets && stats.Instantaneous.PktSendBuf == 0
 	})
-	drone.Close()
 }
 
 func wantFlight(t *testing.T, s *Stream) {
@@ -148,6 +154,21 @@ func wantFlight(t *testing.T, s *Stream) {
 func TestWhatSRTHoldsWhenItsSenderClosesIsRead(t *testing.T) {
 	s, drone := srtPair(t, freeAddress(), "", "?latency=1500000")
 	flyAndClose(t, drone)
+	wantFlight(t, s)
+}
+
+func TestWhatSRTHoldsWhenWeStopIsRead(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `after 0 of 20 units: context canceled`) {
+		return
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	address, opened := freeAddress(), make(chan *Stream)
+	go func() {
+		opened <- testkit.Must(Open(ctx, Config{URL: url.URL{Scheme: "srt", Host: address}, Listen: true}))
+	}()
+	fly(t, callSRT(t, address, "?latency=20000000")) // so long that all is still held, on any machine
+	s := <-opened
+	stop()
 	wantFlight(t, s)
 }
 
