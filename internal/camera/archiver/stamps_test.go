@@ -259,3 +259,42 @@ func TestAPauseWithinAQueueThatIsDrainingIsAHole(t *testing.T) {
 		t.Errorf("it lasts %v, and it lists %s", times[161]-times[160], listed)
 	}
 }
+
+// pausedAmongBFrames records 10 s with true timestamps, whose camera pauses twice. It is late by queue until 8 s.
+func pausedAmongBFrames(t *testing.T, queue time.Duration) (listed string) {
+	v, r := encode(ingest.H264, "96x64", 10, "-c:v libx264 -g 25 -bf 2 -x264-params b-adapt=0:scenecut=0 -f mpegts"), newRig(t)
+	paused := func(d time.Duration) time.Duration {
+		for _, after := range []time.Duration{78 * frame, 75 * frame} {
+			if d > after {
+				d += 400 * ms
+			}
+		}
+		return d
+	}
+	r.send(v.units, func(i int, u *unit) bool {
+		u.PTS, u.DTS, u.NoDTS = paused(u.PTS-v.units[0].PTS), paused(time.Duration(i-2)*frame), false
+		due := paused(time.Duration(i+2) * frame)
+		u.arrived = max(due, min(8*second, due+queue))
+		return true
+	})
+	r.stop()
+	return told(t, r.store(), 0, 10*second)
+}
+
+func TestPausesAmongBFramesWithinAQueueAreDatedRightly(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it lists h264 2-6.8, h264 4.8-10.8,`) {
+		return
+	}
+	if got, want := pausedAmongBFrames(t, 2*second), pausedAmongBFrames(t, 0); got != want {
+		t.Errorf("it lists %s\nand with no queue %s", got, want)
+	}
+}
+
+func TestPausesAmongBFramesAreNoLoss(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it lists h264 0-10.8, loss 3.04-4.8\n`) {
+		return
+	}
+	if listed := pausedAmongBFrames(t, 0); strings.Contains(listed, "loss") {
+		t.Errorf("it lists %s", listed)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
 
@@ -166,5 +167,30 @@ func TestKLVWithNoTimestampGoesWithNoPictureThatWasCapturedBeforeItCame(t *testi
 	l.Date(0, noon.Add(-200*ms))
 	if got := l.At(0, noon); got.JSON != `{"heading_deg":0}` {
 		t.Errorf("it has %+v", got)
+	}
+}
+
+func TestAStepBackThatPassesForBFramesGivesNoPictureALaterReading(t *testing.T) {
+	if testkit.KnownBug(t, `[1-5] pictures have a later reading, by up to 200ms`) {
+		return
+	}
+	const interval, pictures, stepAt, back = 40 * ms, 50, 25, 200 * ms
+	stamp := func(n time.Duration) time.Duration { return n*interval - min(n/stepAt, 1)*back }
+	var l Log
+	for n := range time.Duration(pictures) {
+		l.Video(noon.Add(n*interval), stamp(n))
+		l.KLV(noon.Add(n*interval), stamp(n), testcard.NumberedKLV(int(n)))
+	}
+	wrong, most := 0, time.Duration(0)
+	for n := range time.Duration(pictures) {
+		got := l.At(stamp(n), noon.Add(n*interval))
+		for later := n + 1; later < pictures; later++ {
+			if strings.HasSuffix(got.JSON, fmt.Sprintf(`"%d"}`, later)) {
+				wrong, most = wrong+1, max(most, (later-n)*interval)
+			}
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("%d pictures have a later reading, by up to %v", wrong, most)
 	}
 }
