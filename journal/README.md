@@ -484,6 +484,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A pilot who called again over a longer link stayed dark](a-longer-link-was-counted-twice.md)
 - [A pilot's new call dropped what the old one had delivered](a-pilots-new-call-dropped-the-old.md)
 - [A pipe's dead decoder costs its recording](a-pipes-dead-decoder.md)
+- [A pipe with sparse timestamps was garbled](a-pipe-with-sparse-timestamps.md)
+- [What SRT holds is lost when the recorder stops](what-srt-holds-at-a-stop.md)
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
