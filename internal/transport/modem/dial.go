@@ -15,6 +15,37 @@ const headStart = 300 * time.Millisecond
 
 // Dial opens a TCP connection by whichever modem is answered first. Those that are likelier to reach a relay have a head start.
 func (s Set) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	host, _, _ := net.SplitHostPort(address)
+	return race(ctx, s.attempts(time.Now(), net.ParseIP(host) == nil), func(ctx context.Context, a attempt) (net.Conn, error) {
+		return a.by.dial(ctx, network, address, a.ownResolver)
+	})
+}
+
+// attempt is one dial in a race.
+type attempt struct {
+	by          *Modem
+	wait        time.Duration
+	ownResolver bool
+}
+
+// attempts returns the dials of a race for a host, which is given by its name or its address.
+func (s Set) attempts(now time.Time, byName bool) (all []attempt) {
+	someMetered := slices.ContainsFunc(s, func(m *Modem) bool { return m.Metered })
+	for i, wait := range s.waits(now) {
+		m := s[i]
+		all = append(all, attempt{m, wait, false})
+		if someMetered && !m.Metered { // the kernel repeats a lost SYN only after a second, when a metered modem has won
+			all = append(all, attempt{m, wait + headStart/4, false}, attempt{m, wait + headStart/2, false})
+		}
+		if byName { // the system may be asking for the name by a modem that is dead
+			all = append(all, attempt{m, wait + headStart, true})
+		}
+	}
+	return all
+}
+
+// race returns the first connection that opens, and closes the rest.
+func race(ctx context.Context, attempts []attempt, dial func(context.Context, attempt) (net.Conn, error)) (net.Conn, error) {
 	type result struct {
 		by   *Modem
 		conn net.Conn
@@ -22,13 +53,13 @@ func (s Set) Dial(ctx context.Context, network, address string) (net.Conn, error
 	}
 	ctx, decided := context.WithCancel(ctx)
 	defer decided()
-	results, tries := make(chan result), 0
-	try := func(m *Modem, wait time.Duration, ownResolver bool) {
-		r := result{by: m}
+	results := make(chan result)
+	try := func(a attempt) {
+		r := result{by: a.by}
 		select {
-		case <-time.After(wait):
-			if r.conn, r.err = m.dial(ctx, network, address, ownResolver); r.err != nil {
-				r.err = fmt.Errorf("by %s: %w", m.Name, r.err)
+		case <-time.After(a.wait):
+			if r.conn, r.err = dial(ctx, a); r.err != nil {
+				r.err = fmt.Errorf("by %s: %w", a.by.Name, r.err)
 			}
 		case <-ctx.Done():
 			return
@@ -41,17 +72,11 @@ func (s Set) Dial(ctx context.Context, network, address string) (net.Conn, error
 			}
 		}
 	}
-	host, _, _ := net.SplitHostPort(address)
-	for i, wait := range s.waits(time.Now()) {
-		m := s[i]
-		go try(m, wait, false)
-		if tries++; net.ParseIP(host) == nil { // the system may be asking for the name by a modem that is dead
-			go try(m, wait+headStart, true)
-			tries++
-		}
+	for _, a := range attempts {
+		go try(a)
 	}
 	var failures []string
-	for ; tries > 0; tries-- {
+	for range attempts {
 		select {
 		case r := <-results:
 			if r.err == nil {
