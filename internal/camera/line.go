@@ -64,9 +64,10 @@ func (l *line) connect(ctx context.Context, s Source) (c *connection, err error)
 	case l.present == nil || l.present.over():
 	case l.wanted == newDecoder, l.wanted == eitherOne && l.present.silence() < time.Second:
 		return l.present, nil
-	case s.listens() && !s.pushed(): // nothing queues for a port that takes datagrams, and the next sender may have another format
-		l.present.hangUp()
-		<-l.present.ended
+	case s.listens() && !s.pushed(): // a port that takes datagrams ends its stream itself, if the next sender has another format
+		if _, err := l.present.replay.await(ctx, l.present.replay.newest().nth); err == nil {
+			return l.present, nil
+		}
 	default:
 		return l.seek(ctx, s)
 	}

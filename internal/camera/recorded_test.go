@@ -127,6 +127,39 @@ func TestNeitherAStallNorTheDecodersEndCostsARecordingAnyUnit(t *testing.T) {
 	}
 }
 
+// inDatagrams writes MPEG-TS as a sender over UDP does.
+type inDatagrams struct{ net.Conn }
+
+func (w inDatagrams) Write(stream []byte) (int, error) {
+	for datagram := range slices.Chunk(stream, 7*tsLength) {
+		if _, err := w.Conn.Write(datagram); err != nil {
+			return 0, err
+		}
+	}
+	return len(stream), nil
+}
+
+func TestASilenceOverUDPCostsARecordingNoUnit(t *testing.T) {
+	t.Parallel()
+	address, kept, pictures := freeAddress(), new(tally), pictureByPicture(t, 40)
+	r := prepare(t, Source{Name: "udp://" + address}, client.H264)
+	r.Ladder, r.Recorder = ladder[:1], kept
+	r.start(func(client.Frame) {})
+	link := testkit.Must(net.Dial("udp", address))
+	defer link.Close()
+	eventually(t, "it listens", func() bool {
+		link.Write(nil)
+		link.SetReadDeadline(time.Now().Add(time.Second))
+		_, err := link.Read(make([]byte, 1))
+		return os.IsTimeout(err) // and not refused
+	})
+	sent := playWithFault(t, r, inDatagrams{link}, pictures, func() { time.Sleep(sourcePatience + time.Second) })
+	eventually(t, "every unit is recorded", func() bool { units, _ := kept.got(); return len(units) == sent })
+	if units, _ := kept.got(); units[0].Connection != units[sent-1].Connection {
+		t.Error("what follows the silence passes for a new connection, which is recorded only from its first keyframe")
+	}
+}
+
 func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 	t.Parallel()
 	pipe, kept, pictures := filepath.Join(t.TempDir(), "pipe"), new(tally), picturesOf(t, 40, "mpeg2video")

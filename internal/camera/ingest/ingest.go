@@ -3,6 +3,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ type Config struct {
 	tap.Access
 	// Listen waits for the source to call.
 	Listen bool
-	// Port, if set, keeps an SRT source's port open from one stream to the next.
+	// Port, if set, keeps an SRT or UDP source's port open from one stream to the next.
 	Port *Port
 	// Binding is where udp:// and rtp:// listen.
 	Binding tap.Binding
@@ -92,6 +93,8 @@ type Stream struct {
 	Link *tap.Tap
 
 	config   Config
+	udp      *udpPort  // nil on any other link
+	arrived  time.Time // there, of the last datagram that was read
 	life     context.Context
 	end      context.CancelCauseFunc
 	units    chan Unit
@@ -161,7 +164,7 @@ func (s *Stream) silent() bool {
 }
 
 func (s *Stream) emit(u Unit) {
-	u.Arrived, u.Telemetry = time.Now(), s.config.Telemetry
+	u.Arrived, u.Telemetry = cmp.Or(s.arrived, time.Now()), s.config.Telemetry
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
 	s.lastAt.Store(new(u.Arrived))

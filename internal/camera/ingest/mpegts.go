@@ -17,6 +17,8 @@ const (
 	tsPacket, syncByte = 188, 0x47
 	// hintLasts is for how many pictures a gap in the timestamps is a loss, once another stream has had one.
 	hintLasts = 8
+	// packetsOfProof is how many in a row show that a stream is MPEG-TS.
+	packetsOfProof = 5
 )
 
 var streamTypes = map[astits.StreamType]Codec{
@@ -49,9 +51,8 @@ type demuxer struct {
 
 // isMPEGTS reports whether some bytes have more packets in a row than any other format has by chance.
 func isMPEGTS(data []byte) bool {
-	const enough = 5
-	for at := range len(data) - (enough-1)*tsPacket {
-		if aligned(data[at:], enough) {
+	for at := range len(data) - (packetsOfProof-1)*tsPacket {
+		if aligned(data[at:], packetsOfProof) {
 			return true
 		}
 	}

@@ -3,10 +3,10 @@ package ingest
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"io"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
@@ -18,12 +18,22 @@ import (
 
 // UDP, TCP and SRT do not say what they carry, so that is told from their first bytes.
 
-const maxDatagram = 1 << 16
+const (
+	maxDatagram = 1 << 16
+	// sniffedBytes is how much it takes to tell that a stream is neither MPEG-TS nor RTP.
+	sniffedBytes = 4 << 10
+	// beforeSPS is how many packets of a picture may come before its sequence parameter set, such as a VPS and SEI.
+	beforeSPS = 8
+)
+
+// staticFormats are the payload types of video that need no SDP (RFC 3551 §6).
+var staticFormats = map[uint8]format.Format{26: &format.MJPEG{}, 32: &format.MPEG1Video{}, 33: &format.MPEGTS{}}
 
 // piece is a datagram, or what one read of a connection gave.
 type piece struct {
-	data []byte
-	lost bool // something before it
+	data    []byte
+	lost    bool      // something before it
+	arrived time.Time // at a UDP port
 }
 
 // pieces returns a link's next, which lasts until it is called again.
@@ -38,30 +48,6 @@ func (next pieces) after(read []piece) pieces {
 		p, read = read[0], read[1:]
 		return p, nil
 	}
-}
-
-func (s *Stream) openUDP() (read func() error, err error) {
-	const waiting = 256
-	datagrams := make(chan []byte, waiting)
-	if s.Link, err = tap.OpenUDP(s.config.Binding, func(datagram []byte) {
-		select {
-		case datagrams <- bytes.Clone(datagram):
-		case <-s.life.Done():
-		}
-	}); err != nil {
-		return nil, err
-	}
-	go s.Link.Carry(s.life)
-	next := pieces(func() (piece, error) {
-		select {
-		case datagram := <-datagrams:
-			return piece{data: datagram}, nil
-		case <-s.life.Done():
-			return piece{}, context.Cause(s.life)
-		}
-	})
-	first, err := next()
-	return func() error { return s.readPlain(next.after([]piece{first}), true) }, err
 }
 
 func (s *Stream) openTCP() (read func() error, err error) {
@@ -92,20 +78,21 @@ func (s *Stream) openTCP() (read func() error, err error) {
 }
 
 func (s *Stream) readPlain(next pieces, datagrams bool) error {
-	const mostBytes, mostPieces = 4 << 10, 256
+	const mostPieces = 256
 	var read []piece
 	var start []byte
-	for len(start) < mostBytes && len(read) < mostPieces {
+	for len(start) < sniffedBytes && len(read) < mostPieces {
 		p, err := next()
 		if err != nil {
 			return err
 		}
-		read, start = append(read, piece{bytes.Clone(p.data), p.lost}), append(start, p.data...)
+		read, start = append(read, piece{data: bytes.Clone(p.data), lost: p.lost}), append(start, p.data...)
 		kind, run := endsInRTP(read)
 		switch {
 		case datagrams && run >= 3:
 			return s.readRTP(next.after(read), kind)
 		case (!datagrams || run == 0) && isMPEGTS(start):
+			s.expect(nil)
 			return s.readMPEGTS(next.after(read))
 		case datagrams && run > 0 && len(read) < 8: // it may yet prove to be RTP, however large its packets
 			start = start[:len(start)-len(p.data)]
@@ -142,16 +129,16 @@ func (s *Stream) readMPEGTS(next pieces) error {
 
 // readRTP reads what has no SDP. A dynamic payload type is known by its first sequence parameter set.
 func (s *Stream) readRTP(next pieces, kind uint8) error {
-	const kept = 8 // a VPS and SEI may come before it
-	f := map[uint8]format.Format{26: &format.MJPEG{}, 32: &format.MPEG1Video{}, 33: &format.MPEGTS{}}[kind]
+	f := staticFormats[kind]
 	var read []piece
 	for f == nil {
 		p, err := next()
 		if err != nil {
 			return err
 		}
-		read, f = append(read[max(0, len(read)-kept):], piece{data: bytes.Clone(p.data)}), formatOf(p.data)
+		read, f = append(read[max(0, len(read)-beforeSPS):], piece{data: bytes.Clone(p.data)}), formatOf(p.data)
 	}
+	s.expect(f)
 	for video, next := s.newRTPVideo(f, reorderedOverUDP), next.after(read); ; {
 		p, err := next()
 		if err != nil {

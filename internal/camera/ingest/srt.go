@@ -110,7 +110,7 @@ func (s *Stream) readSRT(conn srt.Conn, events *srtEvents) func() error {
 			last.Decommission()
 		}
 		last = p
-		return piece{p.Data(), lost}, nil
+		return piece{data: p.Data(), lost: lost}, nil
 	}
 	return func() error { return s.readPlain(next, true) }
 }

@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	srt "github.com/datarhei/gosrt"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
-// Port is where one source pushes SRT. It stays open between calls, so that a flight can begin while the last one's end is still being read.
+// Port is where one source pushes SRT or UDP. It stays open between calls, so that a flight can begin while the last one's end is still being read.
 type Port struct {
 	life  context.Context
-	calls chan srt.Conn // that has been let in
+	calls chan srt.Conn           // that has been let in
+	left  atomic.Pointer[udpPort] // by a stream whose sender was succeeded
 
 	mu      sync.Mutex
 	events  *srtEvents      // nil until it is open
