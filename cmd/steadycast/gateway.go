@@ -107,7 +107,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	}
 	defer g.Close()
 	log.Info("waiting for pilots", "rtmp", g.Addrs.RTMP, "srt", g.Addrs.SRT, "admin", g.Addrs.Admin, "cores", cores, "decoder", cmp.Or(source.Hardware, "software"))
-	return g.Wait(ctx)
+	return errors.Join(g.Wait(ctx), g.Finish())
 }
 
 func (c *serveGatewayCommand) publish(name, keyID string, source *camera.Camera) *camera.Publication {

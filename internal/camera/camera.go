@@ -4,6 +4,7 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,7 +115,8 @@ func (c *Camera) count(f func(*Stats)) {
 }
 
 // Run gives write each frame until ctx ends, from one goroutine for each layer.
-// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded, ErrHung or ErrNewHeader.
+// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded, ErrHung, ErrNewHeader or ingest.ErrUnread.
+// With a Recorder, it first reads what has reached this machine.
 func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -124,18 +126,21 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	var swapped time.Time // when the source's file last was
 	source, all := c.Source, c.Observers
-	source.port = ingest.NewPort(ctx)
+	intake := new(Intake)
+	life, finish := intake.outlive(ctx)
+	source.port = ingest.NewPort(life)
 	source.line, source.keeping = &line{changeover: changeover{Observer: c.Recorder}}, c.Recorder != nil
 	if source.keeping {
-		all = append(slices.Clip(all), &source.line.changeover)
+		all, source.intake = append(slices.Clip(all), &source.line.changeover), intake
 	}
 	defer source.line.changeover.waiting.Wait()
+	defer func() { failure = cmp.Or(failure, finish()) }()
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection()}
-		decoder, err := source.open(ctx)
+		decoder, err := source.open(life)
 		worked := err == nil
 		if worked {
-			err = decoder.close(c.encode(ctx, decoder, dates, write))
+			err = decoder.close(c.encode(life, decoder, dates, write))
 			source.threaded = decoder.mayThread.Load()
 		}
 		if errors.Is(err, errCrashed) && c.LayerRecorder != nil {

@@ -40,6 +40,7 @@ func (s Source) call(ctx context.Context, config ingest.Config) (*connection, er
 
 // take is call for a stream that is open.
 func (s Source) take(ctx context.Context, stream *ingest.Stream) (*connection, error) {
+	stream.OnClose(s.intake.hold(stream.Finish))
 	watchdog := newWatchdog(connectPatience, func() { stream.Close(errNoStart) })
 	first, err := stream.Read()
 	watchdog.Stop()

@@ -186,6 +186,9 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		return nil, d.close(err)
 	}
 	go d.watchBusyness()
+	if copies || s.device() && s.codec == "" {
+		context.AfterFunc(d.life, s.intake.hold(d.finish))
+	}
 	if d.fifo != nil {
 		go d.watchPipe()
 	} else if s.standardInput() && s.feed == nil {

@@ -36,6 +36,8 @@ type Resting struct {
 	Proofreading *Allowance
 	// Afterlife, if set, ends a recorded call that has been replaced, and is being drained.
 	Afterlife context.Context
+	// Intake, if set, is given a recorded call.
+	Intake *Intake
 
 	filming filming
 	write   func(client.Frame)
@@ -110,6 +112,9 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	defer end()
 	stream, err := call.Answer(life, r.Source.observers.unit)
 	if err == nil {
+		if r.Recorder != nil {
+			defer r.Intake.hold(stream.Finish)()
+		}
 		for err = r.follow(ctx, stream); err == errOtherCodec && r.Recorder != nil; err = r.follow(ctx, stream) {
 			r.startAnew()
 		}

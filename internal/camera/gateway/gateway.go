@@ -51,6 +51,9 @@ type Gateway struct {
 	log          *slog.Logger
 	life         context.Context
 	end          context.CancelCauseFunc
+	open         context.Context // to new calls
+	shut         context.CancelFunc
+	intake       camera.Intake
 	running      sync.WaitGroup
 	door         door
 	caughtUp     chan struct{} // closed once a relay has said what is revoked
@@ -75,6 +78,7 @@ func Start(c Config) (*Gateway, error) {
 	}
 	g.pilots, g.redials = map[string]*pilot{}, map[string]*redial{}
 	g.life, g.end = context.WithCancelCause(context.Background())
+	g.open, g.shut = context.WithCancel(g.life)
 	g.followRevocations()
 	if err := errors.Join(g.serveRTMP(), g.serveSRT(), g.serveAdmin()); err != nil {
 		g.Close()
@@ -121,6 +125,12 @@ func (c Config) check() error {
 
 var errClosed = errors.New("the gateway is stopping")
 
+// Finish takes no more calls, and returns once the recorders have all that has reached this machine.
+func (g *Gateway) Finish() error {
+	g.shut()
+	return g.intake.Finish()
+}
+
 // Close hangs up on every pilot.
 func (g *Gateway) Close() {
 	g.end(errClosed)
@@ -150,7 +160,7 @@ func (g *Gateway) serveRTMP() error {
 		secure = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate.Load(), nil }}
 	}
 	g.Addrs.RTMP = listener.Addr().String()
-	g.running.Go(func() { ingest.ServeRTMP(g.life, listener, secure, g.malformed, g.take) })
+	g.running.Go(func() { ingest.ServeRTMP(g.open, listener, secure, g.malformed, g.take) })
 	return nil
 }
 
@@ -198,6 +208,10 @@ func (g *Gateway) watchFiles() {
 
 // take answers or refuses a call, and does not wait.
 func (g *Gateway) take(call *ingest.Call) {
+	if g.open.Err() != nil {
+		call.Refuse(true)
+		return
+	}
 	k, err := g.door.admit(time.Now(), call)
 	if err == nil {
 		err = g.seat(call, k)

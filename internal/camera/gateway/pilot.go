@@ -40,7 +40,7 @@ func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 	p.life, p.hangUp = context.WithCancelCause(g.life)
 	p.camera.Config, p.camera.Reserve, p.camera.PassThrough = g.config.Camera, p.reserve, g.config.PassThrough
 	p.camera.Log, p.camera.Source.Name = p.log, camera.CalledSource
-	p.camera.Proofreading = g.proofreading
+	p.camera.Proofreading, p.camera.Intake = g.proofreading, &g.intake
 	return p
 }
 

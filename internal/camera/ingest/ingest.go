@@ -102,6 +102,10 @@ type Stream struct {
 	failed   error                     // once it has
 	lastAt   atomic.Pointer[time.Time] // when a unit came
 	draining atomic.Bool               // its sender has gone, and SRT still holds some of its video
+
+	lastDTS   atomic.Int64
+	finishing atomic.Bool
+	hangUp    func() // if set, tells the sender so, and returns once what the link holds has been read
 }
 
 // Open returns once the source has answered, or has called and been let in. The stream ends with ctx.
@@ -168,6 +172,7 @@ func (s *Stream) emit(u Unit) {
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
 	s.lastAt.Store(new(u.Arrived))
+	s.lastDTS.Store(int64(u.DTS))
 	if heard := s.Link.Heard(); !heard.Report.Arrived.IsZero() {
 		u.Reported = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
 		if s.config.Synchronised && !heard.Report.FromTheFuture() {

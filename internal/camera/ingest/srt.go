@@ -91,6 +91,7 @@ func (s *Stream) readSRT(conn srt.Conn, events *srtEvents) func() error {
 		drainSRT(s.life, conn, &turns)
 	})
 	s.closesWithIt(conn)
+	s.hangUp = func() { conn.Close() }
 	s.Link.Note(func(h *tap.Heard) { h.Pending = true })
 	timing := new(srtTiming)
 	go timing.watch(s.life, conn, s.Link)

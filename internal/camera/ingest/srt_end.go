@@ -12,7 +12,7 @@ import (
 )
 
 // The library throws away what it holds when a connection ends, which is the last of a flight, as long as its latency.
-// It has no option for that. But it first tells its logger, and goes on handing packets on until that returns.
+// It has no option for that. But once it has told its peer it tells its logger, and goes on handing packets on until that returns.
 
 // srtEvents takes what the library logs of one port's connections.
 type srtEvents struct {
@@ -31,6 +31,9 @@ func (e *srtEvents) Print(topic string, socket uint32, _ int, message func() str
 	case "handshake:recv:error":
 		e.access.Refuse(nil, message()+"; SRT needs version 1.4.1 or later in live mode, with tlpktdrop and nakreport left on")
 	case "connection:close":
+		if message() != "stopping all routines and channels" {
+			return
+		}
 		if drain, ok := e.drains.LoadAndDelete(socket); ok {
 			drain.(func())()
 		}

@@ -82,7 +82,7 @@ func (p *Port) admit(call srt.ConnRequest) {
 	defer p.mu.Unlock()
 	last := p.present
 	connected := last != nil && last.life.Err() == nil && !last.draining.Load()
-	if p.waiting || connected && !last.silent() {
+	if p.waiting || connected && !last.silent() || last != nil && last.finishing.Load() {
 		call.Reject(srt.REJ_BACKLOG)
 		return
 	}

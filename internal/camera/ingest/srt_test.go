@@ -158,17 +158,19 @@ func TestWhatSRTHoldsWhenItsSenderClosesIsRead(t *testing.T) {
 }
 
 func TestWhatSRTHoldsWhenWeStopIsRead(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `after 0 of 20 units: context canceled`) {
-		return
-	}
+	t.Parallel()
 	ctx, stop := context.WithCancel(t.Context())
 	address, opened := freeAddress(), make(chan *Stream)
 	go func() {
 		opened <- testkit.Must(Open(ctx, Config{URL: url.URL{Scheme: "srt", Host: address}, Listen: true}))
 	}()
-	fly(t, callSRT(t, address, "?latency=20000000")) // so long that all is still held, on any machine
+	drone := callSRT(t, address, "?latency=20000000") // so long that all is still held, on any machine
+	fly(t, drone)
 	s := <-opened
-	stop()
+	go func() { testkit.Must(0, s.Finish()); stop() }()
+	if _, err := drone.Read(make([]byte, 1)); err == nil || s.lastAt.Load() != nil {
+		t.Error("the sender was not told at once, so it sent more to be lost")
+	}
 	wantFlight(t, s)
 }
 

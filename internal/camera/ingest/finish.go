@@ -1,0 +1,36 @@
+package ingest
+
+import (
+	"errors"
+	"time"
+)
+
+// FinishPatience is how long a backlog may take to be read at a stop.
+const FinishPatience = 10 * time.Second
+
+// ErrUnread says that it took longer.
+var ErrUnread = errors.New("the recording lacks its end, since a source's backlog was still being read 10 s after the stop")
+
+// Finish returns once all that has reached this machine has been observed. The stream must still be read meanwhile, and be closed after it.
+func (s *Stream) Finish() error {
+	if s.finishing.Store(true); s.hangUp != nil {
+		s.hangUp()
+	}
+	// A queue is read faster than it was filmed. The time is counted in steps, so that a pause of ours does not pass for a silence.
+	const steps, step = 20, 10 * time.Millisecond
+	for range FinishPatience / (steps * step) {
+		from, waits := s.lastDTS.Load(), false
+		for range steps {
+			select {
+			case <-s.ended:
+				return nil
+			case <-time.After(step):
+				waits = waits || len(s.units) == queued
+			}
+		}
+		if !waits && time.Duration(s.lastDTS.Load()-from).Abs() <= 2*steps*step {
+			return nil
+		}
+	}
+	return ErrUnread
+}

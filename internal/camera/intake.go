@@ -1,0 +1,71 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// Intake is the streams and decoders that may hold video which a recorder is yet to be given. The zero Intake is ready to use.
+type Intake struct {
+	holders sync.Map // each key is a *func() error
+}
+
+// hold adds one, for as long as it lives. Its finish returns once it has given up what it holds now.
+func (in *Intake) hold(finish func() error) (letGo func()) {
+	if in == nil {
+		return func() {}
+	}
+	in.holders.Store(&finish, nil)
+	return func() { in.holders.Delete(&finish) }
+}
+
+// Finish comes before a stop. It returns once the recorders have all that has reached this machine.
+func (in *Intake) Finish() (err error) {
+	results, waiting := make(chan error), 0
+	for finish := range in.holders.Range {
+		waiting++
+		go func() { results <- (*finish.(*func() error))() }()
+	}
+	for range waiting {
+		err = cmp.Or(err, <-results)
+	}
+	return err
+}
+
+// outlive returns a context that ends once ctx has, and the intake has then finished. Its end function returns how that went.
+func (in *Intake) outlive(ctx context.Context) (life context.Context, end func() error) {
+	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	finish := sync.OnceValue(func() error {
+		defer cancel()
+		return in.Finish()
+	})
+	context.AfterFunc(ctx, func() { _ = finish() })
+	return life, finish
+}
+
+// finish is for a decoder that reads its source itself. Once it has waited for more, no queue stands before it.
+// The link, ffmpeg and the encoder may then still hold some pictures, which those that follow push out.
+func (d *decoder) finish() error {
+	const look, parsed, silence = 2 * time.Millisecond, 3, time.Second
+	for idle, waited := 0, time.Duration(0); idle < 2 && d.pause(look); waited += look {
+		if idle++; !d.awaited.Load() || !d.heldStill.Load() && !allAsleep(d.Process.Pid) {
+			idle = 0
+		}
+		if waited > ingest.FinishPatience {
+			return ingest.ErrUnread
+		}
+	}
+	d.pause(d.tap.Heard().Latency)
+	for range parsed + d.reordered() + inFlight + 1 {
+		for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last; waited += look {
+			if waited > silence || !d.pause(look) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
