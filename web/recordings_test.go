@@ -13,7 +13,9 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -28,11 +30,12 @@ func (f flight) at(frame int) time.Time { return f.start.Add(time.Duration(frame
 func recordFlight(t *testing.T) flight {
 	f := flight{t.TempDir(), time.Now().Add(-time.Hour)}
 	frames := h264Cards(t, 0)[:900]
-	recorder, err := archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Codec: client.H264, Layers: 1, Log: slog.New(slog.DiscardHandler)})
+	recorder, err := archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Codec: client.H264, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	for n, data := range frames {
 		if n < 300 || n >= 450 {
-			recorder.Frame(client.Frame{Keyframe: n%h264Period == 0, Captured: f.at(n), Data: data})
+			now := time.Now()
+			recorder.Frame(camera.Reencoded{Unit: ingest.Unit{Codec: ingest.H264, Data: data, Key: n%h264Period == 0, PTS: f.at(n).Sub(f.start), NoDTS: true, Arrived: now, Held: now.Sub(f.at(n))}})
 		}
 	}
 	must(t, recorder.Close())

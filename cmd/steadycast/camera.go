@@ -104,9 +104,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	live.Persistent, source.Explain, source.Deadline = recorder != nil, live.Explain, live.Deadline
-	source.Wanted = func(layer int) bool {
-		return live.Wanted(layer) || history.Wants(layer) || recorder != nil && recorder.Wants(layer)
-	}
+	source.Wanted = func(layer int) bool { return live.Wanted(layer) || history.Wants(layer) }
 
 	ctx, stop := context.WithCancel(ctx)
 	ended := make(chan error, 1)

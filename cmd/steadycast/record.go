@@ -50,7 +50,7 @@ func (f recordFlags) start(name string, source *camera.Camera, publisher func() 
 	if !source.Source.HasUnits() && source.Codec != client.H264 {
 		return nil, fmt.Errorf("--record: %w", archiver.ErrNeedsH264)
 	}
-	c.Camera, c.Basis, c.Codec, c.Layers, c.Publisher = name, source.Source.Basis(), source.Codec, len(source.Ladder), publisher
+	c.Camera, c.Basis, c.Codec, c.Publisher = name, source.Source.Basis(), source.Codec, publisher
 	recorder, err := archiver.Start(c)
 	if err != nil {
 		return nil, fmt.Errorf("--record: %w", err)

@@ -50,7 +50,7 @@ type Config struct {
 	Observers []Observer
 	// Recorder, if set, is one that must miss nothing, so no video that may be queued is hung up on.
 	Recorder Observer
-	// LayerRecorder, if set, is given every frame of the layer that it wants, however late.
+	// LayerRecorder, if set, is given every picture of a source that has no units, encoded again. The Codec must be H.264.
 	LayerRecorder LayerRecorder
 }
 
@@ -173,7 +173,8 @@ var ErrEnded = errors.New("the program that wrote to the source has closed it")
 
 // encode feeds one connection to the source into encoders made for it.
 func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, write func(client.Frame)) error {
-	source.early.wanted = c.LayerRecorder != nil && source.copies
+	source.reencoder = c.startReencoder(source)
+	defer source.reencoder.close()
 	first, rate, err := source.settle(dates.uneven)
 	if err != nil {
 		return err
@@ -182,7 +183,8 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 		return errOtherCodec
 	}
 	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
-	source.early.date(first, dates.guess(first[len(first)-1]), source.source.observers.telemetry)
+	last := first[len(first)-1]
+	source.reencoder.dateFirst(source, first, rate, dates.heldHere(last), dates.guess(last))
 	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
 	if buffer := source.tap.Heard().Latency; source.tap.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
 		c.Log.Warn("RIST holds pictures back, which counts toward their age as SRT's latency does", "by", buffer, "try", "?buffer=100 in the source's URL")
@@ -200,7 +202,6 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 	layers := c.startLayers(ctx, c.Ladder, source.width, source.height, pace.rate, write)
 	defer layers.close()
 	c.baseAge.Store(0)
-	source.early.offer(layers)
 	for {
 		p, err := source.next()
 		if err != nil {
@@ -209,6 +210,10 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		dated, late := dates.date(&p), c.tooOld(dates.delay().Total())
 		source.locate(&p, dated)
 		source.observe(p, dated, late)
+		if r := source.reencoder; r != nil {
+			r.rate.Store(new(pace.rate))
+			r.add(source, p, dates.heldHere(p))
+		}
 		live := dated && !late && !p.damaged
 		if err := dates.review(p.arrived, time.Duration(c.baseAge.Load())); err != nil {
 			return err
@@ -221,9 +226,6 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		}
 		if dates.rateChanged(pace, p.stamp) || !layers.suits(source.width, source.height) {
 			return nil
-		}
-		if !dated {
-			p.captured = dates.guess(p)
 		}
 		layers.offer(p, source.width, source.height, live)
 	}

@@ -81,14 +81,7 @@ func (c *connection) read(ctx context.Context, remote bool) {
 
 func (c *connection) hangUp() { c.stream.Close(nil) }
 
-func (c *connection) over() bool {
-	select {
-	case <-c.ended:
-		return true
-	default:
-		return false
-	}
-}
+func (c *connection) over() bool { return isClosed(c.ended) }
 
 // silence returns how long ago its last unit came.
 func (c *connection) silence() time.Duration { return time.Since(c.replay.newest().Arrived) }

@@ -129,6 +129,15 @@ func (d *dater) date(p *picture) (ok bool) {
 // guess returns the latest that the last picture can have been captured. That is good enough for a recording.
 func (d *dater) guess(p picture) time.Time { return p.arrived.Add(-d.meter.Least()) }
 
+// heldHere returns how long even the quickest picture has waited at our end, in the link and in ffmpeg.
+func (d *dater) heldHere(p picture) time.Duration {
+	held := d.source.tap.Heard().Latency + time.Duration(d.source.reordered()+p.held)*d.interval
+	if d.source.untimed.Load() { // a reencoder goes by when each of those began
+		return held
+	}
+	return held + d.source.source.decoding(d.interval)
+}
+
 // mayHangUp reports whether a new connection would neither hide a backlog, nor cost the recording what is queued.
 // Only a connection that we both dial and read can be replaced while it is still read.
 func (d *dater) mayHangUp() bool {

@@ -88,7 +88,7 @@ type decoder struct {
 	feeding       atomic.Bool                  // a unit waits for room in its pipe
 	heldStill     atomic.Bool                  // by us, while its pipe is silent
 	began         time.Time
-	early         early
+	reencoder     *reencoder
 	counter       counter
 	busyness      busyness
 	stalls        stalls
@@ -373,15 +373,15 @@ func (d *decoder) next() (picture, error) {
 	d.awaitTold(p.stamp)
 	p.damaged, p.large = d.judge(p.stamp), int(d.large.Load())
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	if d.queued(p) {
 		p.held = d.holding.Pass(p.stamp)
 	} else {
 		p.held = d.holding.Picture(p.stamp, packets)
 	}
+	d.mu.Unlock()
 	p.held = max(p.held, d.source.frameThreads-1)
 	d.counter.restamp(&p)
-	d.early.add(p, d.width, d.height)
+	d.reencoder.addFirst(d, p)
 	return p, nil
 }
 

@@ -42,38 +42,24 @@ type encoder struct {
 	in             chan picture
 	keyframeWanted *atomic.Bool
 	out            func(client.Frame)
-	record         func(client.Frame) // if set, takes each frame too, and alone those of withheld pictures
-	inside         atomic.Int32       // pictures that it has taken, whose frames are yet to come
 }
 
 // capture is what goes round an encoder, from a picture to its frame.
 type capture struct {
 	at        time.Time
 	telemetry client.Telemetry
-	withheld  bool
 }
 
 // offer reports whether the encoder had room for a picture.
-func (e *encoder) offer(p picture) bool { return e.offerWithin(p, 0) }
-
-func (e *encoder) offerWithin(p picture, patience time.Duration) bool {
+func (e *encoder) offer(p picture) bool {
 	p.pixels.hold()
-	e.inside.Add(1)
 	select {
 	case e.in <- p:
 		return true
 	default:
+		p.pixels.release()
+		return false
 	}
-	if patience > 0 {
-		select {
-		case e.in <- p:
-			return true
-		case <-time.After(patience):
-		}
-	}
-	e.inside.Add(-1)
-	p.pixels.release()
-	return false
 }
 
 // drop lets go of a picture that still waits when the encoder has ended for good.
@@ -113,7 +99,6 @@ func (e *encoder) run(ctx context.Context) error {
 		return ffmpeg.close(err)
 	}
 	captures := make(chan capture, inFlight)
-	defer func() { e.inside.Store(int32(len(e.in))) }()
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
 	feeding.Go(func() { e.feed(ffmpeg, stdin, captures) })
@@ -126,22 +111,16 @@ func (e *encoder) run(ctx context.Context) error {
 		ffmpeg.watchdog.Reset(encoderPatience)
 		select {
 		case of := <-captures:
-			e.deliver(frame, of)
+			frame.Captured, frame.Telemetry = of.at, of.telemetry
+			e.out(frame)
 		default:
 			return ffmpeg.close(errors.New("it made a frame from no picture"))
 		}
 	}
 }
 
-func (e *encoder) deliver(frame client.Frame, of capture) {
-	if frame.Captured, frame.Telemetry = of.at, of.telemetry; !of.withheld {
-		e.out(frame)
-	}
-	if e.record != nil {
-		e.record(frame)
-	}
-	e.inside.Add(-1)
-}
+// step returns the ticks from one picture to the next, which are even.
+func (e *encoder) step() uint64 { return 2 * uint64(math.Round(ticksPerSecond/e.rate/2)) }
 
 // halvings returns how often pictures are halved before ffmpeg, which scales them the rest of the way.
 func (e *encoder) halvings() (n int) {
@@ -157,22 +136,19 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- capture) 
 	halvings := e.halvings()
 	header := ivfHeader("I420", e.width>>halvings, e.height>>halvings)
 	halved := make([]byte, min(halvings, 1)*e.width*e.height*3/8)
-	step := 2 * uint64(math.Round(ticksPerSecond/e.rate/2))
-	for stamp := uint64(0); ; stamp += step {
+	for stamp := uint64(0); ; stamp += e.step() {
 		p, ok := e.await(ffmpeg, captures)
 		if !ok {
 			return
 		}
 		select {
-		case captures <- capture{p.captured, p.telemetry, p.withheld}:
+		case captures <- capture{p.captured, p.telemetry}:
 		case <-ffmpeg.life.Done():
 			p.pixels.release()
 			return
 		}
 		marked := stamp
-		if p.withheld {
-			e.keyframeWanted.Store(true) // no viewer has what the next would be built on
-		} else if e.keyframeWanted.Swap(false) && stamp > 0 { // the first is a keyframe anyway, and sets the origin
+		if e.keyframeWanted.Swap(false) && stamp > 0 { // the first is a keyframe anyway, and sets the origin
 			marked++
 		}
 		i420 := p.pixels.i420

@@ -48,7 +48,7 @@ func (in *Intake) outlive(ctx context.Context) (life context.Context, end func()
 }
 
 // finish is for a decoder that reads its source itself. Once it has waited for more, no queue stands before it.
-// The link, ffmpeg and the encoder may then still hold some pictures, which those that follow push out.
+// The link and ffmpeg may then still hold some pictures, which those that follow push out.
 func (d *decoder) finish() error {
 	const look, parsed, silence = 2 * time.Millisecond, 3, time.Second
 	for idle, waited := 0, time.Duration(0); idle < 2 && d.pause(look); waited += look {
@@ -60,7 +60,7 @@ func (d *decoder) finish() error {
 		}
 	}
 	d.pause(d.tap.Heard().Latency)
-	for range parsed + d.reordered() + inFlight + 1 {
+	for range parsed + d.reordered() {
 		for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last; waited += look {
 			if waited > silence || !d.pause(look) {
 				return nil

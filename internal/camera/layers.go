@@ -18,10 +18,6 @@ type layers struct {
 	encoders      []*encoder
 	thin          thinning
 	enlarged      buffers
-	recorded      time.Time     // the capture of the last picture that was
-	recordedAt    time.Time     // when that was
-	waited        time.Duration // lately, for the recorded layer's encoder
-	life          context.Context
 	stop          context.CancelFunc
 	running       sync.WaitGroup
 }
@@ -32,7 +28,6 @@ func (c *Camera) startLayers(ctx context.Context, ladder Ladder, width, height i
 	rate /= keepEvery
 	l := &layers{camera: c, width: width, height: height, thin: thinning{every: int(keepEvery), interval: time.Duration(float64(time.Second) / rate)}}
 	ctx, l.stop = context.WithCancel(ctx)
-	l.life = ctx
 	for n, layer := range ladder {
 		e := &encoder{
 			codec: c.Codec, options: c.Options, Layer: layer, width: width, height: height, rate: rate,
@@ -43,27 +38,13 @@ func (c *Camera) startLayers(ctx context.Context, ladder Ladder, width, height i
 				write(f)
 			},
 		}
-		if c.LayerRecorder != nil {
-			e.record = func(f client.Frame) {
-				f.Layer = n
-				c.LayerRecorder.Frame(f)
-			}
-		}
 		l.encoders = append(l.encoders, e)
 		l.running.Go(func() { keepRunning(ctx, c.Log.With("encoder", n), func() error { return e.run(ctx) }) })
 	}
 	return l
 }
 
-// longestWait is the most that the recorded layer's encoder may hold up the rest at a time.
-const longestWait = time.Second
-
 func (l *layers) close() {
-	for n, e := range l.encoders {
-		for end := time.Now().Add(longestWait); l.camera.records(n) && l.life.Err() == nil && e.inside.Load() > 0 && time.Now().Before(end); {
-			time.Sleep(time.Millisecond)
-		}
-	}
 	l.stop()
 	l.running.Wait()
 	for _, e := range l.encoders {
@@ -71,48 +52,26 @@ func (l *layers) close() {
 	}
 }
 
-// offer gives a picture of a size that suits them to the encoders that are wanted, if it is live. The recorded layer takes late ones too.
+// offer gives a picture of a size that suits them to the encoders that are wanted, if it is live.
 func (l *layers) offer(p picture, width, height int, live bool) {
 	if !l.thin.keeps(p.stamp) {
 		return
 	}
 	age := time.Since(p.captured)
 	live = live && (age <= media.Deadline || !l.camera.tooOld(age))
-	kept := l.camera.records(len(l.encoders)-1) && !p.damaged && p.captured.After(l.recorded)
-	if p.withheld = !live; (live || kept) && (width != l.width || height != l.height) {
+	if live && (width != l.width || height != l.height) {
 		large := l.enlarged.free(l.width * l.height * 3 / 2)
 		enlarge(large.i420, l.width, l.height, p.pixels.i420, width, height)
 		p.pixels = large
 	}
 	for n, e := range l.encoders {
 		switch {
-		case kept && n == len(l.encoders)-1:
-			if !l.record(e, p) || !live {
-				l.camera.count(func(s *Stats) { s.Skipped++ })
-			}
 		case !l.camera.wants(n):
 			e.keyframeWanted.Store(true) // nobody has what its next frame would be built on
 		case !live || !e.offer(p):
 			l.camera.count(func(s *Stats) { s.Skipped++ })
 		}
 	}
-}
-
-// record waits for the recorded layer's encoder, since a backlog comes faster than that works.
-// It waits for only three quarters of the video's own time, so that even a slow encoder lets the source catch up.
-func (l *layers) record(e *encoder, p picture) bool {
-	began := time.Now()
-	if began.Sub(l.recordedAt) > sourcePatience { // the recorder may have finished its file
-		e.keyframeWanted.Store(true)
-	}
-	l.recordedAt = began
-	taken := e.offerWithin(p, longestWait-l.waited)
-	l.recorded, l.waited = p.captured, max(0, l.waited+time.Since(began)-l.thin.interval*3/4)
-	return taken
-}
-
-func (c *Camera) records(layer int) bool {
-	return c.LayerRecorder != nil && c.LayerRecorder.Wants(layer)
 }
 
 func (c *Camera) wants(layer int) bool { return c.Wanted == nil || c.Wanted(layer) }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -19,10 +18,9 @@ type Observer interface {
 	Picture(Picture)
 }
 
-// LayerRecorder keeps a layer, of a source whose own video cannot be kept. Its methods must not wait.
+// LayerRecorder keeps a source whose own video cannot be kept, at the top layer's size. Its methods must not wait.
 type LayerRecorder interface {
-	Wants(layer int) bool
-	Frame(client.Frame)
+	Frame(Reencoded)
 	// Lost says that pictures which had come will not be given.
 	Lost(why error)
 }

@@ -13,7 +13,7 @@ func (p *pixels) release() { p.holders.Add(-1) }
 
 // buffers uses the room for pictures again. Fresh memory for each one costs page
 // faults, for which all of a process's threads can queue on one lock, and a reader
-// that waits there makes its source late. An encoder holds at most two, which bounds them.
+// that waits there makes its source late. An encoder holds at most two, and a reencoder its queue, which bounds them.
 type buffers []*pixels
 
 // free returns one that nobody holds. All are of one size.

@@ -27,7 +27,7 @@ import (
 type tally struct {
 	mu     sync.Mutex
 	units  []SourceID
-	frames []client.Frame
+	frames []Reencoded
 	losses atomic.Int32
 }
 
@@ -40,15 +40,14 @@ func (k *tally) Unit(id SourceID, _ ingest.Unit) {
 func (k *tally) Lost(error) { k.losses.Add(1) }
 
 func (*tally) Picture(Picture) {}
-func (*tally) Wants(int) bool  { return true }
 
-func (k *tally) Frame(f client.Frame) {
+func (k *tally) Frame(f Reencoded) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.frames = append(k.frames, f)
 }
 
-func (k *tally) got() ([]SourceID, []client.Frame) {
+func (k *tally) got() ([]SourceID, []Reencoded) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.units, k.frames
@@ -173,7 +172,7 @@ func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 	eventually(t, "the first pictures are recorded too", func() bool { _, frames := kept.got(); return len(frames) > written-leastSteps })
 	_, recorded := kept.got()
 	for n := 1; n < len(recorded); n++ {
-		if step := recorded[n].Captured.Sub(recorded[n-1].Captured); step > time.Second {
+		if step := recorded[n].PTS - recorded[n-1].PTS; step > time.Second {
 			t.Errorf("the recording lacks %v", step)
 		}
 	}

@@ -127,11 +127,13 @@ func (d *dater) reviewCount(now time.Time) error {
 		d.misfitted, d.misfit = 0, delay.Backlog
 	}
 	ahead := !d.meter.Steady() && delay.Backlog <= backlog.Noise && now.Sub(d.sureAt) > soughtFor && c.meanStep > time.Second/fastestRate
-	if !ahead && d.misfitted < misfitFor {
+	// Pictures that come slowly may be queueing for a thin link, and a recording waits for those. At the camera's own pace none is.
+	queueing := d.Recorder != nil && d.Source.redials() && float64(c.meanStep) > rateMargin*float64(cmp.Or(c.interval, d.interval))
+	if !ahead && (d.misfitted < misfitFor || queueing && d.misfitted < pushedPatience) {
 		return nil
 	}
 	d.Log.Info("the source has no timestamps and keeps no even rate, so its pictures are dated by their arrival")
-	if d.uneven, c.byArrival = true, true; delay.Late() && d.Source.redials() {
+	if d.uneven, c.byArrival = true, true; delay.Late() && d.Source.redials() && (d.Recorder == nil || queueing) {
 		d.meter = age.Meter{}
 		return errRecount
 	}

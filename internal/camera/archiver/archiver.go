@@ -3,6 +3,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,6 @@ type Config struct {
 	Camera string
 	Basis  client.Basis // the source's
 	Codec  client.Codec // the layers'
-	Layers int          // how many there are
 	Store  *archive.S3  // nil for none
 	// Keep, if set, is the age at which a piece is deleted from Dir. With a Store, it also waits until that has it.
 	Keep time.Duration
@@ -76,7 +76,6 @@ type Archiver struct {
 	connection int             // the newest
 	ended      <-chan struct{} // that one's
 	keys       map[int]string  // the IDs of the connections' stream keys
-	own        bool            // the source gives video of its own
 	unkept     int             // frames that came, and that no file could be made of
 	unencoded  int             // pictures that came with no such video, and no layer to keep instead
 }
@@ -137,7 +136,7 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 		}
 	}
 	if id.Connection >= a.connection {
-		a.connection, a.ended, a.own = id.Connection, u.Ended, true
+		a.connection, a.ended = id.Connection, u.Ended
 	}
 	a.enqueue(next)
 }
@@ -146,40 +145,29 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 func (a *Archiver) Picture(p camera.Picture) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p.Malformed && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
+	if p.Malformed && !p.Bare && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
 		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true, connection: a.connection})
 	}
 	a.malformed = p.Malformed
 	if !p.Bare || p.ID.Connection < a.connection {
 		return
 	}
-	if a.own = false; a.Codec != client.H264 {
+	if a.Codec != client.H264 {
 		a.unencoded++
 		a.complain.Do(func() { a.Log.Error("nothing is being recorded", "because", ErrNeedsH264) })
 	}
 }
 
-func (a *Archiver) lacksUnits() bool {
+// Frame implements camera.LayerRecorder.
+func (a *Archiver) Frame(f camera.Reencoded) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return !a.own
-}
-
-// Wants reports whether a layer is recorded: the top one is, if the source has no video of its own that can be.
-func (a *Archiver) Wants(layer int) bool {
-	return layer == a.Layers-1 && a.Codec == client.H264 && a.lacksUnits()
-}
-
-// Frame takes what the agent has encoded.
-func (a *Archiver) Frame(f client.Frame) {
-	if a.Wants(f.Layer) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		u := ingest.Unit{Codec: ingest.H264, Data: append([]byte(nil), f.Data...), PTS: f.Captured.Sub(a.began), NoDTS: true, Key: f.Keyframe, Arrived: time.Now()}
-		u.Held = u.Arrived.Sub(f.Captured)
-		a.enqueue(unit{Unit: u, basis: string(a.Basis), reencoded: true, after: a.layerAfter, telemetry: f.Telemetry, connection: a.connection})
-		a.layerAfter = ""
+	next := unit{Unit: f.Unit, basis: string(a.Basis), reencoded: true, damaged: f.Damaged, telemetry: f.Readings, connection: f.Connection}
+	if f.Connection > a.connection {
+		next.after, a.layerAfter = cmp.Or(a.layerAfter, archive.Source), ""
+		a.connection, a.ended = f.Connection, nil
 	}
+	a.enqueue(next)
 }
 
 // Lost implements camera.LayerRecorder.

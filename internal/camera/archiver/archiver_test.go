@@ -16,7 +16,6 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // startAtDusk is for a test in a bubble.
@@ -24,7 +23,7 @@ func startAtDusk(t *testing.T) (*Archiver, *rig) {
 	time.Sleep(time.Until(dusk))
 	r := newRig(t)
 	r.close()
-	r.Basis, r.Codec, r.Layers = client.Arrival, client.H264, media.MaxLayers
+	r.Basis, r.Codec = client.Arrival, client.H264
 	a := testkit.Must(Start(r.Config))
 	synctest.Wait()
 	return a, r
@@ -82,7 +81,7 @@ func TestADiskThatStaysFullIsAnErrorAtTheEnd(t *testing.T) {
 	})
 }
 
-func TestTheTopLayerIsKeptOnlyOfASourceWithNoVideoOfItsOwn(t *testing.T) {
+func TestAListSaysWhetherVideoWasEncodedAgain(t *testing.T) {
 	t.Parallel()
 	v := plain()
 	for _, own := range []bool{false, true} {
@@ -91,9 +90,8 @@ func TestTheTopLayerIsKeptOnlyOfASourceWithNoVideoOfItsOwn(t *testing.T) {
 			for _, u := range v.units[:50] {
 				if u.Arrived = time.Now(); own {
 					a.Unit(camera.SourceID{Connection: 1}, u)
-				}
-				for layer := range media.MaxLayers {
-					a.Frame(client.Frame{Layer: layer, Keyframe: u.Key, Captured: u.Arrived, Data: u.Data})
+				} else {
+					a.Frame(camera.Reencoded{Unit: u, Connection: 1})
 				}
 				time.Sleep(frame)
 			}

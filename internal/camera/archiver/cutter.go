@@ -30,6 +30,7 @@ type unit struct {
 	epoch      time.Time     // what the wall clock now says that the zero of that was
 	basis      string        // unless it says when it was Captured
 	reencoded  bool
+	damaged    bool          // before it was reencoded
 	streamKey  string        // its ID, at a gateway
 	after      archive.Cause // if it does not follow on from the last
 	telemetry  media.Telemetry
@@ -109,7 +110,7 @@ func (c *cutter) admit(u unit) {
 		c.continuity, c.overtaken = camera.Continuity{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 	}
-	garbled := !u.reencoded && c.continuity.Garbled(u.Unit)
+	garbled := u.damaged || !u.reencoded && c.continuity.Garbled(u.Unit)
 	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
 	if d != nil {
 		ahead := u.sentAhead(d.step)

@@ -15,7 +15,6 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // stall records 12 s on one connection, which brings nothing for a while between two keyframes. It checks that each piece plays by itself.
@@ -98,7 +97,6 @@ func TestPicturesThatOutrunTheirUnitsAreNeitherRecordedTwiceNorCalledLost(t *tes
 					a.Unit(camera.SourceID{Connection: 1}, *u)
 				} else if i >= 150 {
 					a.Picture(camera.Picture{ID: camera.SourceID{Connection: 2}})
-					a.Frame(client.Frame{Layer: media.MaxLayers - 1, Keyframe: u.Key, Captured: u.Arrived, Data: u.Data})
 				}
 				time.Sleep(frame)
 			}
@@ -122,8 +120,9 @@ func TestWhatWaitedAtOurEndIsDatedByWhenItCameThere(t *testing.T) {
 			for _, u := range v.units[:100] {
 				if u.Arrived, u.Held = time.Now(), wait; own {
 					a.Unit(camera.SourceID{Connection: 1}, u)
+				} else {
+					a.Frame(camera.Reencoded{Unit: u, Connection: 1})
 				}
-				a.Frame(client.Frame{Layer: media.MaxLayers - 1, Keyframe: u.Key, Captured: u.Arrived.Add(-wait), Data: u.Data})
 				time.Sleep(frame)
 			}
 			r.check(a.Close())

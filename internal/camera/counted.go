@@ -1,0 +1,65 @@
+package camera
+
+import "time"
+
+// A picture with no timestamp was taken no later than it came, nor than one interval before the next was. After a silence
+// there are two ways on: what waited in a queue comes faster than it was taken, and a camera that paused goes on at its own pace.
+
+const (
+	// behindCount is how late a frame may be and keep to the count without more ado.
+	behindCount = 100 * time.Millisecond
+	// catchUpShows is how long one that is later waits for those after it. A kill would lose them.
+	catchUpShows = 400 * time.Millisecond
+)
+
+// countedFrames stamps the recorded frames of a source that has no timestamps.
+type countedFrames struct {
+	zero time.Time // the first one's arrival
+	last time.Duration
+	any  bool // has been released
+	held []Reencoded
+}
+
+// add takes the next frame, and returns those that can be stamped by now.
+func (c *countedFrames) add(f Reencoded, interval time.Duration) (stamped []Reencoded) {
+	if c.zero.IsZero() {
+		c.zero = f.Arrived
+	}
+	if len(c.held) > 0 && f.Arrived.Sub(c.held[0].Arrived) > catchUpShows {
+		stamped = c.release(interval)
+	}
+	if c.held = append(c.held, f); c.any && f.Arrived.Sub(c.zero)-c.last-time.Duration(len(c.held))*interval <= behindCount {
+		stamped = append(stamped, c.stamp(interval, true)...)
+	}
+	return stamped
+}
+
+// release stamps those that wait, by how they came.
+func (c *countedFrames) release(interval time.Duration) []Reencoded {
+	n := len(c.held) - 1
+	if n < 0 {
+		return nil
+	}
+	return c.stamp(interval, c.any && c.held[n].Arrived.Sub(c.held[0].Arrived) < time.Duration(n)*interval*4/5)
+}
+
+func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded {
+	frames := c.held
+	c.held = nil
+	latest := make([]time.Duration, len(frames))
+	for n := len(frames) - 1; n >= 0; n-- {
+		if latest[n] = frames[n].Arrived.Sub(c.zero); n+1 < len(frames) {
+			latest[n] = min(latest[n], latest[n+1]-interval)
+		}
+	}
+	for n := range frames {
+		stamp := max(min(c.last+interval, frames[n].Arrived.Sub(c.zero)), c.last+time.Millisecond)
+		if !c.any {
+			stamp = latest[n]
+		} else if !counting {
+			stamp = max(stamp, latest[n])
+		}
+		frames[n].PTS, c.last, c.any = stamp, stamp, true
+	}
+	return frames
+}

@@ -1,0 +1,59 @@
+package camera
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+// worstCount returns how far a stamp is out, in 20 s of a camera whose pictures come at those times. It takes none that would come before zero.
+func worstCount(comes func(taken time.Duration) time.Duration) (worst time.Duration) {
+	var count countedFrames
+	var stamped []Reencoded
+	for taken := time.Duration(0); taken < 20*time.Second; taken += frameTime {
+		if at := comes(taken); at >= 0 {
+			stamped = append(stamped, count.add(Reencoded{Unit: ingest.Unit{DTS: taken, Arrived: time.Unix(1, 0).Add(at)}}, frameTime)...)
+		}
+	}
+	stamped = append(stamped, count.release(frameTime)...)
+	last := stamped[len(stamped)-1]
+	for _, f := range stamped {
+		worst = max(worst, (f.PTS - last.PTS - f.DTS + last.DTS).Abs())
+	}
+	return worst
+}
+
+func TestFramesWithNoTimestampsAreDatedWhenTheyWereTaken(t *testing.T) {
+	const s = time.Second
+	unless := func(leftOut bool, at time.Duration) time.Duration {
+		if leftOut {
+			return -1
+		}
+		return at
+	}
+	for name, comes := range map[string]func(time.Duration) time.Duration{
+		"jitter":                     func(at time.Duration) time.Duration { return at + at*7919%(20*time.Millisecond) },
+		"a rush at the start":        func(at time.Duration) time.Duration { return max(at, 2*s) },
+		"a pause":                    func(at time.Duration) time.Duration { return unless(at > 7*s && at < 10*s, at) },
+		"half the rate":              func(at time.Duration) time.Duration { return unless(at > 7*s && at/frameTime%2 == 0, at) },
+		"a stall":                    func(at time.Duration) time.Duration { return max(at, unless(at < 7*s, 10*s)) },
+		"a stall that drains slowly": func(at time.Duration) time.Duration { return max(at, unless(at < 7*s, 10*s+(at-7*s)/2)) },
+	} {
+		if worst := worstCount(comes); worst > behindCount+frameTime {
+			t.Errorf("after %s, a frame is out by %v", name, worst)
+		}
+	}
+}
+
+// Until its queue drains, it passes for a camera that has slowed.
+func TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatIsTooThin(t *testing.T) {
+	if testkit.KnownBug(t, `out by (2\.\d+|3(\.0\d*)?)s`) {
+		return
+	}
+	const s = time.Second
+	if worst := worstCount(func(at time.Duration) time.Duration { return max(at, min(2*at-6*s, 9*s+at/3)) }); worst > behindCount+frameTime {
+		t.Errorf("a frame is out by %v", worst)
+	}
+}

@@ -1,0 +1,265 @@
+package camera
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// Reencoded is a frame for the recording of a source that gives no units. Its times are those of the source's picture.
+type Reencoded struct {
+	ingest.Unit
+	Connection int
+	// Damaged says that a loss may have garbled the picture that it was made of.
+	Damaged  bool
+	Readings media.Telemetry
+}
+
+const (
+	// mostUnencoded bytes of pictures wait for a reencoder. That is three seconds of 720p.
+	mostUnencoded = 128 << 20
+	// Beyond those the decoder does, for long enough that a hung encoder is replaced.
+	longestWait = encoderPatience + 2*time.Second
+)
+
+var errEncoderBehind = errors.New("its encoder could not keep up; give the agent more cores, or a smaller top layer")
+
+// reencoder encodes every picture of one decoder at the top layer's size, for the recording alone.
+// So nothing that the live picture leaves out is missing there.
+type reencoder struct {
+	recorder LayerRecorder
+	layer    Layer
+	queue    chan *keptFrame
+	rate     atomic.Pointer[float64]
+	// The encoder waits for the frame rate while the queue has room. Frames wait for it in any case, to be dated.
+	begun, settled   chan struct{}
+	begin, settle    func()
+	running          sync.WaitGroup
+	giveUp           context.CancelFunc
+	first            []*keptFrame // until it has settled
+	last             picture
+	waited           time.Duration // lately, for room in the queue
+	dropping, broken bool
+}
+
+// keptFrame is a picture on its way through a reencoder.
+type keptFrame struct {
+	Reencoded
+	pixels        *pixels
+	width, height int
+	counted       bool // its timestamp is only ffmpeg's count
+}
+
+// startReencoder returns nil unless the decoder's pictures are what is recorded.
+func (c *Camera) startReencoder(d *decoder) *reencoder {
+	if c.LayerRecorder == nil || c.Codec != client.H264 || d.source.units != nil {
+		return nil
+	}
+	const mostPictures = 1000
+	top := c.Ladder[len(c.Ladder)-1]
+	r := &reencoder{recorder: c.LayerRecorder, layer: top, begun: make(chan struct{}), settled: make(chan struct{})}
+	r.queue = make(chan *keptFrame, min(mostPictures, mostUnencoded/(max(d.width*d.height, top.lines*top.lines*16/9)*3/2)))
+	r.begin = sync.OnceFunc(func() { close(r.begun) })
+	r.settle = sync.OnceFunc(func() { r.begin(); close(r.settled) })
+	r.rate.Store(new(float64(assumedRate)))
+	ctx, giveUp := context.WithCancel(context.Background())
+	r.giveUp = giveUp
+	encoded := make(chan *keptFrame, mostSettling)
+	r.running.Go(func() { r.encode(ctx, encoded) })
+	r.running.Go(func() { r.deliver(encoded) })
+	return r
+}
+
+// addFirst takes a picture from before the frame rate is known.
+func (r *reencoder) addFirst(d *decoder, p picture) {
+	if r != nil && !isClosed(r.settled) {
+		r.first = append(r.first, r.add(d, p, 0))
+	}
+}
+
+// dateFirst takes those pictures as they were settled, and how long ffmpeg and the link hold one. The last was captured then.
+func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held time.Duration, captured time.Time) {
+	if r == nil {
+		return
+	}
+	for n, f := range r.first {
+		p := first[n]
+		f.Held = held
+		f.Readings = d.source.observers.telemetry.At(p.stamp, p.arrived.Add(min(0, captured.Sub(p.arrived)+p.stamp-first[len(first)-1].stamp)))
+	}
+	r.first = nil
+	r.rate.Store(&rate)
+	r.settle()
+}
+
+// add takes the decoder's last picture, which had been held so long at our end when it arrived.
+func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
+	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load()}
+	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
+	f.Connection, f.Readings = d.source.observers.connection, p.telemetry
+	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
+	f.Lost = r.dropping
+	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file
+	if f.counted && (!d.multipart.Load() || d.tap.Heard().Unsized) && !r.last.arrived.IsZero() {
+		f.Arrived = r.last.arrived // ffmpeg saw the last one end as this one began
+	}
+	r.last, r.broken = picture{arrived: p.arrived}, f.Damaged
+	if len(r.queue) >= cap(r.queue)/2 {
+		r.begin()
+	}
+	dropped := r.dropping
+	if r.dropping = dropped && len(r.queue) > cap(r.queue)/2 || !r.enqueue(f); r.dropping && !dropped {
+		r.recorder.Lost(errEncoderBehind)
+	}
+	return f
+}
+
+// enqueue waits for room, since a backlog comes faster than it is encoded. In the long run it waits
+// for only three quarters of the video's own time, so that even a slow encoder lets the source catch up.
+func (r *reencoder) enqueue(f *keptFrame) bool {
+	began := time.Now()
+	defer func() { r.waited = max(0, r.waited+time.Since(began)-r.interval()*3/4) }()
+	f.pixels.hold()
+	for len(r.queue) == cap(r.queue) {
+		if time.Sleep(time.Millisecond); time.Since(began) > longestWait-r.waited {
+			f.pixels.release()
+			return false
+		}
+	}
+	r.queue <- f
+	return true
+}
+
+func (r *reencoder) interval() time.Duration {
+	return time.Duration(float64(time.Second) / *r.rate.Load())
+}
+
+// close returns once the recorder has every frame, or has been told that it will not.
+func (r *reencoder) close() {
+	if r == nil {
+		return
+	}
+	r.settle()
+	close(r.queue)
+	defer r.giveUp()
+	defer newWatchdog(2*ingest.FinishPatience, r.giveUp).Stop()
+	r.running.Wait()
+}
+
+// encode gives a picture to the next ffmpeg if one dies or hangs on it.
+func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
+	const tries = 3
+	defer close(encoded)
+	var e steppedEncoder
+	defer func() { e.close(nil) }()
+	var failed error
+	<-r.begun
+	for f := range r.queue {
+		f.Lost = f.Lost || failed != nil
+		err := errSilent
+		for n := 0; n < tries && err != nil; n++ {
+			err = e.encode(ctx, r.layer, *r.rate.Load(), f)
+		}
+		if f.pixels.release(); err == nil {
+			encoded <- f
+		} else if failed == nil {
+			r.recorder.Lost(fmt.Errorf("its encoder keeps failing: %w", err))
+		}
+		failed = err
+	}
+}
+
+// deliver gives the recorder each frame, as soon as it can be dated.
+func (r *reencoder) deliver(encoded <-chan *keptFrame) {
+	<-r.settled
+	var count countedFrames
+	for open := true; open; {
+		var f *keptFrame
+		var due <-chan time.Time
+		if len(count.held) > 0 {
+			due = time.After(catchUpShows)
+		}
+		select {
+		case f, open = <-encoded:
+		case <-due:
+		}
+		var dated []Reencoded
+		switch {
+		case f == nil:
+			dated = count.release(r.interval())
+		case f.counted:
+			dated = count.add(f.Reencoded, r.interval())
+		default:
+			dated = []Reencoded{f.Reencoded}
+		}
+		for _, f := range dated {
+			now := time.Now()
+			f.Arrived, f.Held = now, f.Held+now.Sub(f.Arrived)
+			r.recorder.Frame(f)
+		}
+	}
+}
+
+// steppedEncoder has one picture inside its ffmpeg at a time, so that none dies with it.
+type steppedEncoder struct {
+	encoder
+	ffmpeg *child
+	stdin  io.Writer
+	frames *bufio.Reader
+	stamp  int64
+}
+
+func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, f *keptFrame) error {
+	var header []byte
+	if e.ffmpeg == nil || e.width != f.width || e.height != f.height || e.rate != rate {
+		e.close(nil)
+		layer.bitrate = layer.bitrate.Times(math.Ceil(rate / maxRate)) // each frame gets what one of the live layer does
+		e.Layer, e.codec, e.width, e.height, e.rate, e.stamp = layer, client.H264, f.width, f.height, rate, 0
+		e.ffmpeg, header = newChild(ctx, encoderPatience, e.args()...), ivfHeader("I420", f.width, f.height)
+		stdin, inErr := e.ffmpeg.StdinPipe()
+		stdout, outErr := e.ffmpeg.StdoutPipe()
+		if err := errors.Join(inErr, outErr, e.ffmpeg.Start()); err != nil {
+			return e.close(err)
+		}
+		e.stdin, e.frames = stdin, bufio.NewReader(stdout)
+	}
+	marked := e.stamp
+	if f.Key && marked > 0 {
+		marked++
+	}
+	e.ffmpeg.watchdog.Reset(encoderPatience)
+	writeIVF(e.stdin, header, marked, f.pixels.i420) // if that fails, so does the read
+	frame, err := codecs[e.codec].read(e.frames)
+	if err != nil {
+		return e.close(err)
+	}
+	e.ffmpeg.watchdog.Stop()
+	f.Data, f.Key, e.stamp = frame.Data, frame.Keyframe, e.stamp+int64(e.step())
+	return nil
+}
+
+func (e *steppedEncoder) close(err error) error {
+	if e.ffmpeg != nil {
+		err, e.ffmpeg = e.ffmpeg.close(err), nil
+	}
+	return err
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,89 @@
+package camera
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+func TestWhatTheLivePictureLeavesOutIsRecorded(t *testing.T) {
+	for name, tc := range map[string]struct {
+		options string
+		frames  int
+		whole   bool
+	}{
+		"sixty a second":                {"-c:v mpeg4 -f nut", 120, true},
+		"a codec that is never checked": {"-c:v libvpx -deadline realtime -f ivf", 120, true},
+		"what follows a gap":            {"-vf select=lt(n\\,50)+gte(n\\,70) -fps_mode passthrough -g 300 -c:v mpeg4 -f nut", 100, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pipe, kept := filepath.Join(t.TempDir(), "pipe"), new(tally)
+			testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
+			r := prepare(t, Source{Name: pipe}, client.H264)
+			r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
+			r.start(func(client.Frame) {})
+			testkit.Must(0, exec.Command("ffmpeg", append(strings.Fields("-y -re -f lavfi -i testsrc2=s=160x96:r=60:d=2 -flush_packets 1 "+tc.options), pipe)...).Run())
+			eventually(t, "every frame is recorded", func() bool { _, frames := kept.got(); return len(frames) == tc.frames })
+			if _, frames := kept.got(); frames[0].Damaged || tc.whole && frames[tc.frames-1].Damaged {
+				t.Error("whole frames are called damaged")
+			}
+		})
+	}
+}
+
+// reencoding returns what gives a new reencoder the next picture. Its ffmpeg is known by its pictures' width.
+func reencoding(t *testing.T, width int) (r *reencoder, kept *tally, add func(damaged bool)) {
+	c, kept := prepare(t, Source{Name: "test"}, client.H264), new(tally)
+	c.LayerRecorder = kept
+	d := &decoder{width: width, height: 64, tap: new(tap.Tap)}
+	r = c.startReencoder(d)
+	r.settle()
+	var stamp time.Duration
+	return r, kept, func(damaged bool) {
+		stamp += frameTime
+		r.add(d, picture{pixels: d.buffers.free(d.width * d.height * 3 / 2), stamp: stamp, arrived: time.Now(), damaged: damaged}, 0)
+	}
+}
+
+func TestADeadEncoderCostsTheRecordingNothing(t *testing.T) {
+	t.Parallel()
+	const width = 88
+	r, kept, add := reencoding(t, width)
+	add(false)
+	eventually(t, "it runs", func() bool { _, frames := kept.got(); return len(frames) == 1 })
+	found := testkit.Must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fmt.Sprintf("scale=%d:64:", width)).Output())
+	pid := testkit.Must(strconv.Atoi(strings.TrimSpace(string(found))))
+	syscall.Kill(pid, syscall.SIGSTOP)
+	for n := range 20 {
+		add(n == 10)
+	}
+	syscall.Kill(pid, syscall.SIGKILL)
+	r.close()
+	if _, frames := kept.got(); len(frames) != 21 || kept.losses.Load() > 0 || !frames[11].Damaged || frames[12].Damaged || !frames[12].Key {
+		t.Errorf("%d frames of 21 are recorded, with %d losses", len(frames), kept.losses.Load())
+	}
+}
+
+func TestPicturesThatAnEncoderHasNoTimeForAreCountedAsLost(t *testing.T) {
+	kept, d := new(tally), new(decoder)
+	r := &reencoder{recorder: kept, queue: make(chan *keptFrame, 1), begin: func() {}, waited: 2 * longestWait}
+	r.rate.Store(new(30.0))
+	for range 3 {
+		r.add(d, picture{pixels: new(pixels)}, 0)
+	}
+	<-r.queue
+	if next := r.add(d, picture{pixels: new(pixels)}, 0); kept.losses.Load() != 1 || !next.Lost || !next.Key || len(r.queue) != 1 {
+		t.Errorf("it is told of %d losses, and the next frame is %+v", kept.losses.Load(), next)
+	}
+}
