@@ -37,6 +37,7 @@ type unit struct {
 	connection int
 	beside     bool // it is its connection's first, and the one before has not ended
 	unstepped  bool // it is from before a step in the timestamps
+	paused     bool // it follows a suspectedPause
 	verdict    bool // it is no picture, but says that an earlier one with its PTS is malformed
 }
 
@@ -78,8 +79,11 @@ type cutter struct {
 	squeezing bool          // frames are put just after one that was stamped too far ahead
 	lastStamp time.Duration // as it came
 	doubted   []unit
-	began     time.Duration // when the connection's first keyframe came, or its queue last drained
-	reordered bool          // it may have B-frames
+	reported  time.Time // by the last unit, for a timestamp of zero
+	// How many units have come since the last keyframe, and had since the one before.
+	sinceKey, keyInterval int
+	began                 time.Duration // when the connection's first keyframe came, or its queue last drained
+	reordered             bool          // it may have B-frames
 
 	arrived time.Duration   // when the last was handed to us
 	ended   <-chan struct{} // its connection's
@@ -105,11 +109,13 @@ func (c *cutter) admit(u unit) {
 		return
 	}
 	if d == nil {
-		c.onTrial, c.squeezing = 0, false
+		c.onTrial, c.squeezing, c.sinceKey = 0, false, 0
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
 		c.continuity, c.overtaken = camera.Continuity{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 	}
+	pause := &suspectedPause{c.reported}
+	c.reported = u.reportedZero()
 	garbled := u.damaged || !u.reencoded && c.continuity.Garbled(u.Unit)
 	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
 	if d != nil {
@@ -124,7 +130,7 @@ func (c *cutter) admit(u unit) {
 			d.damage(from)
 		}
 	}
-	if c.open != nil && c.open.endsBefore(u, header, key, u.PTS > c.newest) {
+	if c.open != nil && (u.paused || c.open.endsBefore(u, header, key, u.PTS > c.newest, c.closed == nil)) {
 		c.finish()
 	}
 	if c.open == nil && !c.begin(u, header, key) {
@@ -132,7 +138,16 @@ func (c *cutter) admit(u unit) {
 		return
 	}
 	d = c.open
-	c.unkept.resume()
+	if c.unkept.resume(); u.paused {
+		d.pause = pause
+		if c.closed != nil && c.closed.pause != nil { // one report will make up for both
+			d.pause = c.closed.pause
+		}
+	}
+	if key {
+		c.sinceKey, c.keyInterval = 0, c.sinceKey
+	}
+	c.sinceKey++
 	if garbled {
 		d.damage(u.PTS - d.first)
 	} else if d.damaged && d.mended == 0 {
@@ -151,6 +166,7 @@ func (c *cutter) admit(u unit) {
 	if c.arrived = u.arrived + u.Held; u.PTS > c.newest {
 		c.overtaken, c.newest = c.newest, u.PTS
 	}
+	c.heedReport(u)
 }
 
 // interrupt says that the next unit does not follow on from the last.
@@ -183,12 +199,17 @@ func (u unit) datedBy() string {
 	return u.basis
 }
 
-func (d *draft) endsBefore(u unit, header parameters, key, newest bool) bool {
+func (d *draft) endsBefore(u unit, header parameters, key, newest, first bool) bool {
 	length := u.PTS - d.first
 	if !key {
 		return length >= mostLength || d.bytes >= mostBytes && newest || d.bytes >= mostBytes+ingest.MaxUnit
 	}
-	return length >= pieceLength-d.step/2 || d.bytes >= pieceBytes || d.Keyless || d.damaged || len(d.Flaws) > 0 && d.knowsStep() ||
+	// A finished piece keeps its date. So while that may still prove wrong, it goes on for as long as its name has room for its flaws.
+	flawed := d.Keyless || d.damaged || len(d.Flaws) > 0 && d.knowsStep()
+	if first || d.pause != nil {
+		flawed = max(len(d.Flaws), len(d.past)+1) >= archive.MaxFlaws-1
+	}
+	return length >= pieceLength-d.step/2 && d.pause == nil || d.bytes >= pieceBytes || flawed ||
 		!reflect.DeepEqual(header, d.parameters) || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
 }
 

@@ -35,15 +35,25 @@ type draft struct {
 	quickest, slowest time.Duration // of its frames' arrivals, less their timestamps
 	predicted         bool          // some of its frames are no keyframes
 	damaged           bool
-	sound             time.Duration // until when it is not
-	mended            time.Duration // from when a refresh has made it whole again, or 0
-	settling          bool          // its start still follows its quickest frame
+	sound             time.Duration  // until when it is not
+	mended            time.Duration  // from when a refresh has made it whole again, or 0
+	past              []archive.Flaw // damage before that
+	pause             *suspectedPause
+	settling          bool // its start still follows its quickest frame
 }
 
 func (d *draft) damage(from time.Duration) {
+	if d.mended > 0 && from > d.mended && len(d.past) < archive.MaxFlaws {
+		d.past, d.damaged = append(d.past, d.loss()), false
+	}
 	if d.mended = 0; !d.damaged || from < d.sound {
 		d.damaged, d.sound = true, from
 	}
+}
+
+// loss returns the last damage, which may be yet to end.
+func (d *draft) loss() archive.Flaw {
+	return archive.Flaw{Cause: archive.Loss, From: d.sound, To: cmp.Or(d.mended, archive.MaxPieceLength)}
 }
 
 // knowsStep reports whether its step is its own frames', and no guess.
@@ -74,15 +84,22 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 		d.step = min(max(ms, slices.Sorted(slices.Values(steps))[(len(steps)-1)/2]), longestStep)
 	}
 	d.Length, d.Flaws = (d.written[len(d.written)-1] + d.step).Round(ms), nil
+	losses := d.past
+	if d.damaged {
+		losses = append(slices.Clip(losses), d.loss())
+	}
 	for i, step := range steps {
-		if isHole(step, d.step) && d.written[i] >= 0 && (!d.damaged || d.written[i+1] <= d.sound || d.mended > 0 && d.written[i] >= d.mended) {
+		lost := func(f archive.Flaw) bool { return d.written[i+1] > f.From && d.written[i] < f.To }
+		if isHole(step, d.step) && d.written[i] >= 0 && !slices.ContainsFunc(losses, lost) {
 			d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Source, From: (d.written[i] + d.step).Truncate(ms), To: d.written[i+1].Truncate(ms)})
 		}
 	}
-	if d.damaged && d.sound < d.Length {
-		d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Loss, From: max(0, d.sound).Truncate(ms), To: min(cmp.Or(d.mended.Round(ms), d.Length), d.Length)})
-		slices.SortStableFunc(d.Flaws, func(a, b archive.Flaw) int { return cmp.Compare(a.From, b.From) })
+	for _, f := range losses {
+		if f.From < d.Length {
+			d.Flaws = append(d.Flaws, archive.Flaw{Cause: f.Cause, From: max(0, f.From).Truncate(ms), To: min(f.To.Round(ms), d.Length)})
+		}
 	}
+	slices.SortStableFunc(d.Flaws, func(a, b archive.Flaw) int { return cmp.Compare(a.From, b.From) })
 	if len(d.Flaws) > archive.MaxFlaws { // the rest become one, of the kind that may have frames
 		last := &d.Flaws[archive.MaxFlaws-1]
 		last.Cause, last.To = archive.Loss, d.Flaws[len(d.Flaws)-1].To

@@ -46,12 +46,15 @@ func (c *cutter) steady(u unit, d *draft, ahead time.Duration) time.Duration {
 }
 
 // undoStep goes back to the line from before a jump, if one of the next frames does. It was only an odd timestamp.
+// So it does if one comes just when that line says, and late by the new one: the jump was a pause, of which one frame had been sent ahead.
 func (c *cutter) undoStep(u unit, step time.Duration) {
 	if c.onTrial == 0 {
 		return
 	}
 	miss := func(rebase time.Duration) time.Duration { return (u.PTS + rebase - c.newest - step).Abs() }
-	if c.onTrial--; !c.reordered && miss(c.oldRebase) < min(miss(c.rebase), step+jitter) {
+	late := u.arrived - u.PTS - c.offset
+	paused := c.oldRebase > c.rebase && (late-c.oldRebase).Abs() < min(archive.MaxOverlap, (c.oldRebase-c.rebase)/4)
+	if c.onTrial--; paused || !c.reordered && miss(c.oldRebase) < min(miss(c.rebase), step+jitter) {
 		c.rebase, c.onTrial = c.oldRebase, 0
 	}
 }
@@ -73,9 +76,11 @@ func (c *cutter) stepped(u unit, d *draft, stamp time.Duration) bool {
 }
 
 // maySkip reports whether a late encoder may have left out the frames before a keyframe, to catch up. That
-// looks like a step, but a step seldom falls on a keyframe.
+// looks like a step, but that the keyframe comes after fewer frames than the last did, or whole intervals later.
 func (c *cutter) maySkip(u unit, d *draft) bool {
-	return u.Key && d.predicted && u.PTS+c.rebase-c.newest <= time.Second
+	gap := u.PTS + c.rebase - c.newest
+	skipped := int((gap - d.step/2) / d.step)
+	return u.Key && d.predicted && gap <= time.Second && (c.sinceKey != c.keyInterval || skipped%c.keyInterval == 0)
 }
 
 // sentAhead returns how long before it is shown a unit is decoded, if that spans a pause. A sender that goes by those times sends it before the pause.

@@ -109,11 +109,9 @@ func TestASmallStepAmongBFramesMisdatesNoFrame(t *testing.T) {
 	stepAmongBFrames(t, false)
 }
 
-// It passes for frames that a late encoder has left out.
 func TestASmallStepOnAKeyframeMisdatesNoFrame(t *testing.T) {
-	if t.Parallel(); !testkit.KnownBug(t, `at frame 75: a frame is out by [0-7]\d\dms`) {
-		stepAmongBFrames(t, true)
-	}
+	t.Parallel()
+	stepAmongBFrames(t, true)
 }
 
 // stepAmongBFrames tries either the small steps forward that fall on a keyframe, or all the others.
@@ -228,19 +226,80 @@ func TestAStallBeforeARestreamerIsNoHole(t *testing.T) {
 }
 
 func TestAPauseThatOnlyTheReportsShowIsAHole(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it lists h264 0-30\.\d+, unknown 30`) {
-		return
+	t.Parallel()
+	for _, tc := range []struct {
+		at, reportAt int
+		length       time.Duration
+		want         string
+	}{
+		{100, 100, 3 * second, "h264 0-33, source 4-7"},
+		{110, 370, 3 * second, "h264 0-33, source 4.4-7.4"},
+		{310, 400, 8 * second, "h264 0-38, source 12.4-20.4"},
+		{310, 311, 700 * ms, "h264 0-30.7, source 12.4-13.1"},
+	} {
+		r := newRig(t)
+		r.send(plain().units, func(i int, u *unit) bool {
+			if u.Reported = time.Unix(1, 0).Add(u.arrived); i >= tc.reportAt {
+				u.Reported = u.Reported.Add(tc.length)
+			}
+			if i >= tc.at {
+				u.arrived += tc.length
+			}
+			return true
+		})
+		r.stop()
+		r.wantListed(30*second+tc.length, tc.want)
+		after := time.Duration(tc.at)*frame + tc.length
+		if times := r.wantClip(between(after, 40*second), plain().pictures[tc.at/25*25:]); times[tc.at%25] != after {
+			t.Errorf("%+v: the first frame after it is at %v", tc, times[tc.at%25])
+		}
 	}
+}
+
+func TestASourceThatFallsBehindByItsOwnReportsKeepsItsTimes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.send(plain().units, func(i int, u *unit) bool {
-		if i >= 100 {
+		if u.Reported = time.Unix(1, 0).Add(u.arrived); i >= 110 {
 			u.arrived += 3 * second
 		}
-		u.Reported = time.Unix(0, 0).Add(u.arrived)
 		return true
 	})
 	r.stop()
-	r.wantListed(33*second, "h264 0-33, source 4-7")
+	r.wantListed(29*second, "h264 0-30.024")
+}
+
+func TestAFrameThatIsSentAheadOfAPauseMisdatesNoOther(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{600 * ms, 5 * second} {
+		r := newRig(t)
+		r.send(plain().units, func(i int, u *unit) bool {
+			if i >= 110 {
+				u.PTS += pause
+			}
+			if i > 110 {
+				u.arrived += pause
+			}
+			return true
+		})
+		r.stop()
+		for i, at := range r.wantClip(between(0, 40*second), plain().pictures) {
+			if want := time.Duration(i)*frame + time.Duration(min(i/111, 1))*pause; at != want {
+				t.Fatalf("with a pause of %v, frame %d is at %v", pause, i, at)
+			}
+		}
+	}
+}
+
+func TestLossesWithinAQueueAreDatedRightly(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units, func(i int, u *unit) bool {
+		u.arrived, u.Lost = max(u.arrived, min(8*second, u.arrived+2*second)), i == 41 || i == 91
+		return i != 40 && i != 90
+	})
+	r.stop()
+	r.wantListed(30*second, "h264 0-30, loss 1.6-2, loss 3.6-4")
 }
 
 func TestAPauseWithinAQueueThatIsDrainingIsAHole(t *testing.T) {
@@ -254,7 +313,7 @@ func TestAPauseWithinAQueueThatIsDrainingIsAHole(t *testing.T) {
 		return true
 	})
 	r.stop()
-	times := r.wantClip(between(0, 7500*ms), plain().pictures[:168])
+	times := r.wantClip(between(0, 7500*ms), plain().pictures[:173])
 	if listed := told(t, r.store(), 0, 30*second); times[161]-times[160] != 640*ms || !strings.Contains(listed, "source") {
 		t.Errorf("it lasts %v, and it lists %s", times[161]-times[160], listed)
 	}
@@ -282,9 +341,7 @@ func pausedAmongBFrames(t *testing.T, queue time.Duration) (listed string) {
 }
 
 func TestPausesAmongBFramesWithinAQueueAreDatedRightly(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it lists h264 2-6.8, h264 4.8-10.8,`) {
-		return
-	}
+	t.Parallel()
 	if got, want := pausedAmongBFrames(t, 2*second), pausedAmongBFrames(t, 0); got != want {
 		t.Errorf("it lists %s\nand with no queue %s", got, want)
 	}

@@ -32,6 +32,9 @@ func (c *cutter) add(u unit) {
 // outOfPlace reports whether a unit has come long before its time, or is shown before any B-frame could be.
 func (c *cutter) outOfPlace(u unit) bool {
 	d := c.open
+	if c.mayHavePaused(u) {
+		return true
+	}
 	if d == nil || u.verdict || u.after != "" || u.Lost || !c.reordered || !c.isSettled(u) || isHole(u.arrived+u.Held-c.arrived, 4*d.step) {
 		return false
 	}
@@ -46,7 +49,9 @@ func (c *cutter) isEarly(u unit) bool {
 // resolve admits the units that wait.
 func (c *cutter) resolve() {
 	units := c.doubted
-	if c.doubted = nil; len(units) == witnesses && !slices.ContainsFunc(units, func(u unit) bool { return u.verdict }) {
+	if c.doubted = nil; len(units) > 0 && c.mayHavePaused(units[0]) {
+		units[0].paused = c.staysBehind(slices.DeleteFunc(slices.Clone(units), func(u unit) bool { return u.verdict }))
+	} else if len(units) == witnesses && !slices.ContainsFunc(units, func(u unit) bool { return u.verdict }) {
 		c.mendStep(units)
 	}
 	for _, u := range units {
