@@ -40,7 +40,6 @@ type picture struct {
 	mayHaveQueued time.Duration
 
 	interlaced bool
-	withheld   bool // from viewers, and encoded only to be recorded
 	telemetry  client.Telemetry
 }
 
