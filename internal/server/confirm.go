@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -31,11 +32,12 @@ func (d *denials) confirm(e revocation.Entry, list *revocation.List, where token
 	}
 	beyond := poll.LaggingEdges(where)
 	if d.upstream != nil {
-		ctx, cancel := context.WithTimeout(d.life, upstreamPatience)
-		defer cancel()
-		_ = d.deposit(ctx) // an edge must be able to revoke with no link, and keepDeposited goes on
-		if beyond = nil; !slices.Equal(where, token.Places{d.upstream.Name}) {
-			beyond = []revocation.Failure{{Relay: d.upstream.Upstream[0], Why: "an edge tells nobody else of a revocation; revoke at the cluster too"}}
+		err := d.confirmDeposit(list.Only(e.Includes))
+		if !slices.Equal(where, token.Places{d.upstream.Name}) {
+			err = errors.New("an edge tells nobody else of a revocation; revoke at the cluster too")
+		}
+		if beyond = nil; err != nil {
+			beyond = []revocation.Failure{{Relay: d.upstream.Upstream[0], Why: err.Error()}}
 		}
 	}
 	receipt := poll.Receipt(beyond)

@@ -50,9 +50,8 @@ type denials struct {
 	// On an edge, the digests of the cluster's last list that is all in the replica, and all on disk.
 	followed, followedOnDisk string
 
-	edges     edgeLists
-	deposits  *rate.Limiter // in the cluster
-	deposited atomic.Value  // on an edge, the digest of its own revocations as the cluster last took them
+	edges        edgeLists
+	depositPaces sync.Map // in the cluster, a *rate.Limiter for each edge's name
 
 	fetching chan struct{} // holds one while a list is on its way, since several would share a link
 
@@ -64,7 +63,6 @@ type denials struct {
 // openDenials reads the state directory, before anybody is served.
 func (s *Server) openDenials() (err error) {
 	d := &denials{Server: s, opened: time.Now(), fetching: make(chan struct{}, 1), disk: make(chan struct{}, 1), saved: denylist.State{List: revocation.Of()}}
-	d.deposits = rate.NewLimiter(depositRate, depositBurst)
 	if s.config.StateDir != "" {
 		if d.dir, d.saved, err = statedir.Open(s.config.StateDir); err != nil {
 			return fmt.Errorf("--state-dir: %w", err)

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
@@ -19,9 +21,15 @@ const (
 	edgeDepositPath = "/edge/revocations"
 	// mostDeposited is for each edge, so that one in bad hands cannot fill the cluster's list.
 	mostDeposited = 500
-	// Each deposit that is news is saved on every relay.
+	// Each deposit goes to every relay, so an edge may make only so many a second.
 	depositRate, depositBurst = 2, 20
 )
+
+// depositReceipt is the cluster's answer.
+type depositReceipt struct {
+	// Confirmed says that all of its relays have the deposit on disk. The edge may start by the list of any.
+	Confirmed bool `json:"confirmed"`
+}
 
 // withDeposits returns revocations that were made here. On an edge it adds what the cluster is to keep of them.
 func (d *denials) withDeposits(made *revocation.List) *revocation.List {
@@ -56,39 +64,55 @@ func (d *denials) takeDeposit(w http.ResponseWriter, r *http.Request) *problem {
 		}
 		entries[i] = e.KeptFor(pass.Edge)
 	}
-	switch deposit := revocation.Of(entries...); {
-	case list.Covers(deposit):
-	case list.KeptFor(pass.Edge).Unexpired(time.Now()).Merge(own).Len() > mostDeposited:
+	deposit := revocation.Of(entries...)
+	pace, _ := d.depositPaces.LoadOrStore(pass.Edge, rate.NewLimiter(depositRate, depositBurst))
+	ctx, cancel := context.WithTimeout(r.Context(), denyPatience)
+	defer cancel()
+	receipt := depositReceipt{Confirmed: true}
+	switch {
+	case len(entries) == 0:
+	case !list.Covers(deposit) && list.KeptFor(pass.Edge).Unexpired(time.Now()).Merge(own).Len() > mostDeposited:
 		return refuse(http.StatusInsufficientStorage, "the cluster keeps %d revocations for an edge; revoke at the cluster instead", mostDeposited)
-	case !d.deposits.Allow():
-		return refuse(http.StatusTooManyRequests, "edges have sent too many revocations; try again in a moment")
+	case pace.(*rate.Limiter).Wait(ctx) != nil:
+		return refuse(http.StatusTooManyRequests, "this edge has sent too many revocations; try again in a moment")
 	default:
-		d.spread(denylist.NewPoll(d.addrs.URL), entries[0], deposit)
+		poll := denylist.NewPoll(d.addrs.URL)
+		d.spread(poll, entries[0], deposit)
+		receipt.Confirmed = poll.Receipt(nil).Confirmed
 	}
-	reply(w, http.StatusOK, struct{}{})
+	reply(w, http.StatusOK, receipt)
 	return nil
 }
 
-// deposit is the edge's end. It does nothing if the cluster has them all.
-func (d *denials) deposit(ctx context.Context) (err error) {
+// deposit is the edge's end.
+func (d *denials) deposit(ctx context.Context, own *revocation.List) (receipt depositReceipt, err error) {
 	u := d.upstream
-	own := d.door.revoked.Load().KeptFor(u.Name).Unexpired(time.Now())
-	if own.Len() == 0 || d.deposited.Load() == own.Digest() {
-		return nil
-	}
 	_, turn := u.relayToAsk()
 	for i := range u.Upstream { // one may be too old to take it
 		target := string(u.Upstream[(turn+i)%len(u.Upstream)]) + edgeDepositPath + "?edge=" + url.QueryEscape(u.Name)
-		if _, err = u.dialer.CallUntilSilent(ctx, 3*upstreamPatience, http.MethodPost, target, u.token.current().Text, own.Entries(), &struct{}{}); err == nil {
-			d.deposited.Store(own.Digest())
+		if _, err = u.dialer.CallUntilSilent(ctx, 3*upstreamPatience, http.MethodPost, target, u.token.current().Text, own.Entries(), &receipt); err == nil {
 			break
 		}
 	}
-	return err
+	return receipt, err
 }
 
-// keepDeposited repeats that for the relay's life, since the link may be down.
+// confirmDeposit returns nil once revocations that were made at this edge would outlast its disks.
+func (d *denials) confirmDeposit(made *revocation.List) error {
+	ctx, cancel := context.WithTimeout(d.life, edgePatience)
+	defer cancel()
+	switch receipt, err := d.deposit(ctx, made); {
+	case err != nil:
+		return fmt.Errorf("the cluster has no copy yet, so a relay of the edge that lost its disk could start without it: %w", err)
+	case !receipt.Confirmed:
+		return errors.New("not all of the cluster's relays have saved a copy, so a relay of the edge that lost its disk could start without it")
+	}
+	return nil
+}
+
+// keepDeposited sends the cluster all that it is to keep, whenever that has changed, since the link may have been down.
 func (d *denials) keepDeposited() {
+	var taken string // the digest of what the cluster last took
 	complain := rate.Sometimes{Interval: complainEvery}
 	for tick := time.Tick(upstreamEvery); ; {
 		select {
@@ -96,7 +120,13 @@ func (d *denials) keepDeposited() {
 		case <-d.life.Done():
 			return
 		}
-		if err := d.deposit(d.life); err != nil && d.life.Err() == nil {
+		own := d.door.revoked.Load().KeptFor(d.upstream.Name).Unexpired(time.Now())
+		if own.Len() == 0 || own.Digest() == taken {
+			continue
+		}
+		if _, err := d.deposit(d.life, own); err == nil {
+			taken = own.Digest()
+		} else if d.life.Err() == nil {
 			complain.Do(func() { d.log.Warn("the cluster has no copy of what was revoked at this edge", "why", err) })
 		}
 	}
