@@ -86,7 +86,7 @@ func (c *camera) rivalOf(now units.Instant, s *source) control.Contender {
 		}
 	}
 	if best, found := others.latest(c.goneBy(now)); found {
-		return c.sealed(best.describe(now))
+		return c.answering(s.nonces.brought, c.sealed(best.describe(now)))
 	}
 	return control.Contender{}
 }
@@ -94,13 +94,17 @@ func (c *camera) rivalOf(now units.Instant, s *source) control.Contender {
 // hearContender takes a publisher's word: of itself if it stands by, or of a rival that its standby knows.
 func (s *source) hearContender(now, arrived units.Instant, word control.Contender) {
 	if word.Run == s.run {
-		s.vouchedAt = before(arrived, word.SilentMs)
+		s.vouchedAt, s.nonces.brought = before(arrived, word.SilentMs), word.Nonce[:min(len(word.Nonce), maxNonceSize)]
 		word.AgeMs, word.Name, word.Rank = arrived.Sub(s.began).Milliseconds(), s.name, s.rank
 		if s.yieldsTo == 0 {
 			s.yieldsTo = word.YieldsTo
 		}
 	} else if !s.camera.hasSeal(word) {
 		word.Name, word.Rank = "", 0
+	} else if s.needsProof(now, word) {
+		if s.sendNonce(now); !s.hasProof(now, word) {
+			return
+		}
 	}
 	s.camera.hearOf(now, arrived, "", word)
 }

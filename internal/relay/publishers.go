@@ -1,11 +1,9 @@
 package relay
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
@@ -96,24 +94,4 @@ func clipName(name string) string {
 		}
 		name = fmt.Sprintf("%.*s…", keep, name)
 	}
-}
-
-// sealed vouches for the name and rank in word that a publisher is to carry to another relay.
-func (c *camera) sealed(word control.Contender) control.Contender {
-	if word.Seal = ""; c.r.config.Seal != nil && (word.Name != "" || word.Rank != 0) {
-		word.Seal = c.r.config.Seal(fmt.Sprintf("publisher %s %d %d %s", c.name, word.Run, word.Rank, word.Name))
-	}
-	return word
-}
-
-// hasSeal asks for one part in common. While the cluster's secret is being changed, a seal has one for each secret.
-func (c *camera) hasSeal(word control.Contender) bool {
-	for own := range strings.FieldsSeq(c.sealed(word).Seal) {
-		for shown := range strings.FieldsSeq(word.Seal) {
-			if subtle.ConstantTimeCompare([]byte(shown), []byte(own)) == 1 {
-				return true
-			}
-		}
-	}
-	return false
 }

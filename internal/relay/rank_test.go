@@ -106,8 +106,8 @@ func TestARankThatAPublisherCarriesNeedsARelaysSeal(t *testing.T) {
 		word := b.cameras["cam"].sealed(control.Contender{Run: 'x', Name: "far", Rank: 3})
 		b.config.Seal = ours
 		tc.alter(&word)
-		b.Receive(b.now, b.now, low.id, control.AppendJSON(nil, control.KindContender, word))
-		b.run(ms)
+		b.carry(low, word)
+		b.carry(low, b.answerTo(low, word))
 		if got := b.shown(time.Second, high, low); (got == "h") != (tc.named[0] == 'h') || b.named() != tc.named {
 			t.Errorf("%s: %q were shown, and %q named", tc.rule, got, b.named())
 		}

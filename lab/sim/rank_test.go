@@ -82,3 +82,24 @@ func TestTheHigherRankHasTheNameOnBothSidesOfASplit(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLowestOfThreeRanksCanCarryWordOfTheHighestAcrossASplit(t *testing.T) {
+	for seed := uint64(1); seed <= *rivalStories/2; seed++ {
+		r := newRivalry(t, seed, 2)
+		r.rankInReverse()
+		for i := range 2 {
+			r.hosts[i].side = i
+			r.shells[i] = rankedShell{confined{r.hosts[i], map[session.ID]time.Duration{}}, uint32(2 - i)}
+		}
+		r.film(2)
+		r.until(8 * time.Second)
+		lowest := r.encoders[2].Stats()
+		r.part([]session.Address{lowest.Relay})
+		r.film(1, lowest.Relay)
+		r.until(14 * time.Second)
+		r.film(0, lowest.Standby)
+		if r.until(20 * time.Second); !r.encoders[1].Stats().Displaced {
+			t.Errorf("seed %d: the middle rank has kept the name; the lowest says %+v", seed, r.encoders[2].Stats())
+		}
+	}
+}

@@ -82,6 +82,7 @@ type Publisher struct {
 	deliveredAt units.Instant // when the newest packet that any relay has confirmed was sent
 	kept        []byte        // the last Keepsake
 	keptAt      units.Instant
+	nonce       string // the active relay's last, as in a control.Contender
 }
 
 // New returns a publisher that connects at its first Advance.

@@ -11,11 +11,15 @@ import (
 )
 
 // hearOfRival answers a standby that has another publisher of this name, and passes its
-// word to the active relay. This publisher may be all that joins the two.
-func (p *Publisher) hearOfRival(now units.Instant, standby *failover.Line, body []byte) {
+// word to the active relay, whose nonce goes the other way. This publisher may be all that joins the two.
+func (p *Publisher) hearOfRival(now units.Instant, from *failover.Line, body []byte) {
 	var rival control.Contender
 	active := p.lines.Active
-	if active == nil || active == standby || json.Unmarshal(body, &rival) != nil {
+	if active == nil || json.Unmarshal(body, &rival) != nil {
+		return
+	}
+	if from == active {
+		p.nonce = rival.Nonce
 		return
 	}
 	if rival.Run != 0 {
@@ -23,8 +27,8 @@ func (p *Publisher) hearOfRival(now units.Instant, standby *failover.Line, body 
 	}
 	// Video that reaches no relay must not keep the name from one whose video does.
 	if p.deliveredAt != 0 {
-		p.tellOf(standby, control.Contender{
-			Run: control.Run(p.source.Timeline()), SilentMs: now.Sub(p.deliveredAt).Milliseconds(), YieldsTo: p.source.Title.YieldsTo,
+		p.tellOf(from, control.Contender{
+			Run: control.Run(p.source.Timeline()), SilentMs: now.Sub(p.deliveredAt).Milliseconds(), YieldsTo: p.source.Title.YieldsTo, Nonce: p.nonce,
 		})
 	}
 }
