@@ -32,7 +32,10 @@ func (s Source) decodeRIST(ctx context.Context, a address) (*decoder, error) {
 	} else if !b.Group.IsValid() {
 		b.Host = cmp.Or(b.Host, place.Hostname())
 	}
-	t, err := tap.OpenRIST(b, called, ristBuffer(rest))
+	if !strings.Contains(rest, "username=") {
+		a.user = ""
+	}
+	t, err := tap.OpenRIST(b, called, a.user != "", ristBuffer(rest))
 	if err != nil {
 		return nil, err
 	}

@@ -6,13 +6,17 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"os"
 	"sync/atomic"
 	"time"
 )
 
 // OpenRIST passes datagrams both ways on the one port of RIST's main profile, and times their sender as that
-// of udp:// is. It calls the source if it is told where, and ffmpeg then calls it. The caller must go on to Carry.
-func OpenRIST(b Binding, called *net.UDPAddr, buffer time.Duration) (*Tap, error) {
+// of udp:// is. It calls the source if it is told where. The caller must go on to Carry.
+//
+// ffmpeg calls the tap whichever way the source does, since any user of the machine can share a port on which librist listens.
+// Only a listener checks a caller's password, though, so for that ffmpeg must listen.
+func OpenRIST(b Binding, called *net.UDPAddr, ffmpegListens bool, buffer time.Duration) (*Tap, error) {
 	outer, err := b.listen()
 	if err != nil {
 		return nil, err
@@ -31,7 +35,7 @@ func OpenRIST(b Binding, called *net.UDPAddr, buffer time.Duration) (*Tap, error
 	}
 	t := &Tap{Inner: url.URL{Scheme: "rist", Host: inner.LocalAddr().String()}, heard: Heard{Latency: buffer}}
 	var source, ffmpeg atomic.Pointer[net.UDPAddr]
-	if source.Store(called); called == nil {
+	if source.Store(called); ffmpegListens {
 		ffmpeg.Store(free.LocalAddr().(*net.UDPAddr))
 		t.Inner.Host = free.LocalAddr().String()
 	}
@@ -43,8 +47,10 @@ func OpenRIST(b Binding, called *net.UDPAddr, buffer time.Duration) (*Tap, error
 				if err != nil {
 					continue
 				}
-				ffmpeg.CompareAndSwap(nil, from)
-				if to := source.Load(); to != nil && from.Port == ffmpeg.Load().Port {
+				if ffmpeg.Load() == nil && heldOnlyBy(os.Geteuid(), from.Port) {
+					ffmpeg.Store(from)
+				}
+				if to, own := source.Load(), ffmpeg.Load(); to != nil && own != nil && from.Port == own.Port && from.IP.Equal(own.IP) {
 					outer.WriteTo(datagram[:n], to) // one that fails is a loss like any other
 				}
 			}

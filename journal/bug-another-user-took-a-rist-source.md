@@ -1,0 +1,15 @@
+# Another user of the machine could take a RIST source
+
+Found by a review of the security page.
+
+**How it showed.** On the real programs, a process of the user `nobody` bound the loopback port on which ffmpeg listened, and the picture stopped. librist sets `SO_REUSEADDR` there. Where ffmpeg called the tap instead, whoever called first was taken for it.
+
+**Cause.** Neither port said whose the other end was.
+
+**Fix.** ffmpeg calls the tap whichever way the source does, since RIST's main profile is the same from both ends. A caller's port cannot be shared, and librist ignores what comes to it from elsewhere: 0 frames, against 106 from the tap. On Linux the tap takes a caller only if the kernel lists its port as our own user's. The same process then disturbed nothing, also as ffmpeg restarted. A sender that began 40 s late, one that restarted, and multicast all played.
+
+**Tests.** `TestAnotherUserOfTheMachineCannotSpeakToARISTSource`, `TestAPortIsKnownByItsUser`, `TestNoPortOfARISTSourceThatCallsIsLeftToOthers`. The first had a stranger with our own user's open socket, which nothing tells from ffmpeg's.
+
+**Cost.** None was seen. Only librist 0.2.7 was tried.
+
+**What is left.** Only a listener checks a caller's password, so with `rist://@` and `username=` ffmpeg listens as before. `TestNoPortOfARISTSourceThatCallsWithAPasswordIsLeftToOthers` is expected to fail. Off Linux the first caller is still believed.
