@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -97,7 +98,7 @@ func (c *crowd) network(remote string) *network {
 		}
 		// A proxy on this machine speaks for everybody. What it sends for a client that it names is charged to that one.
 		if isProxy(ip) {
-			c.networks[prefix] = &network{limit: connectionLimit, budget: rate.NewLimiter(rate.Inf, 0), downloads: rate.NewLimiter(rate.Inf, 0)}
+			c.networks[prefix] = &network{limit: math.MaxInt, budget: rate.NewLimiter(rate.Inf, 0), downloads: rate.NewLimiter(rate.Inf, 0)}
 		}
 	}
 	return c.networks[prefix]
@@ -148,12 +149,21 @@ func (c *crowd) sender(r *http.Request) *network {
 	return c.network(r.RemoteAddr)
 }
 
+// attribute counts a connection from a proxy on this machine as its client's, so that whoever holds most through it gives way. Hold c.mu.
+func (c *crowd) attribute(r *http.Request) {
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	if client := forwardedFor(r); client.IsValid() && c.open.Remove(conn) {
+		c.open.Add(conn, client.Addr())
+	}
+}
+
 // pace makes requests wait for their network's budget. To refuse one would cost as
 // much as to serve it, and bring the next at once. But through a proxy, nothing else bounds how many wait.
 func (c *crowd) pace(next http.Handler) http.Handler {
 	const longestWait = 2 * addressLimit * time.Second / requestRate
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c.mu.Lock()
+		c.attribute(r)
 		turn := c.sender(r).budget.Reserve()
 		wait := turn.Delay()
 		if wait > longestWait {

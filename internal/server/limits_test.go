@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -62,6 +63,30 @@ func takeEveryConnection(t *testing.T) {
 	if admitted("203.0.113.7", 2) != 1 {
 		t.Error("a connection that closed did not make room for one")
 	}
+}
+
+func TestOneSiteCannotTakeEveryConnectionThroughALocalProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd()
+		paced := c.pace(http.NotFoundHandler())
+		connect := func(client string) *caller {
+			conn := &caller{from: "127.0.0.1"}
+			c.track(conn, http.StateNew)
+			r := &http.Request{RemoteAddr: "127.0.0.1:1", Header: http.Header{"X-Forwarded-For": {client}}}
+			paced.ServeHTTP(httptest.NewRecorder(), r.WithContext(context.WithValue(t.Context(), connKey{}, conn)))
+			return conn
+		}
+		neighbour, first := connect("198.51.100.1"), connect("203.0.113.7")
+		for range connectionLimit {
+			connect("203.0.113.7")
+		}
+		if connect("198.51.100.2").closed {
+			t.Error("a newcomer was refused")
+		}
+		if neighbour.closed || !first.closed {
+			t.Errorf("its own was closed: %v, and its neighbour's: %v", first.closed, neighbour.closed)
+		}
+	})
 }
 
 func TestOneSiteCannotTakeAllTheTime(t *testing.T) {
