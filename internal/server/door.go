@@ -155,6 +155,8 @@ func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *proble
 // lapsed returns why a Pass no longer holds, or nil.
 func (d *door) lapsed(pass token.Pass, now time.Time) error {
 	switch {
+	case pass.Expires.IsZero() && pass.Edge != "" && d.keys != nil: // it was remembered from when the door was open
+		return token.ErrMissing
 	case pass.Expires.IsZero(): // from an open door
 		return nil
 	case now.After(pass.Expires):

@@ -6,6 +6,7 @@ package statedir
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -30,7 +31,17 @@ const (
 type stored struct {
 	Version int    `json:"version"`
 	Digest  string `json:"digest"` // of the list, against damage that still parses
+	// Rest is the same for all else. A file may lack it.
+	Rest string `json:"rest,omitempty"`
 	denylist.State
+}
+
+func digestOfRest(s denylist.State) string {
+	text := fmt.Sprint(s.Founded, s.Followed, s.Members)
+	for _, pass := range s.Edges {
+		text += fmt.Sprint(" ", pass.Edge, " ", pass.ID, " ", pass.Expires.Unix())
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text)))
 }
 
 // Dir is a state directory that this process has to itself.
@@ -81,6 +92,9 @@ func (d *Dir) read() (denylist.State, error) {
 	if err != nil {
 		return denylist.State{}, cmp.Or(mistake, err)
 	}
+	if s.Rest != "" && s.Rest != digestOfRest(s.State) { // peers know all that, as they do for an empty disk
+		return denylist.State{List: s.List}, nil
+	}
 	d.has = &s.State
 	return s.State, nil
 }
@@ -88,7 +102,7 @@ func (d *Dir) read() (denylist.State, error) {
 // Save returns nil once a state would survive a loss of power. Calls must not overlap.
 func (d *Dir) Save(state denylist.State) error {
 	err := d.file.Replace(func(w io.Writer) error {
-		return json.NewEncoder(w).Encode(stored{version, state.List.Digest(), state})
+		return json.NewEncoder(w).Encode(stored{version, state.List.Digest(), digestOfRest(state), state})
 	})
 	if d.has = nil; err == nil {
 		d.has = &state

@@ -54,6 +54,21 @@ func TestADamagedOrLaterFileNeverPassesForAShorterList(t *testing.T) {
 	}
 }
 
+func TestDamageBesideTheListMakesUpNoMemberOrEdge(t *testing.T) {
+	d, state, _ := Open(holding(t, sample))
+	state.Edges = []token.Pass{{Grant: token.Grant{Edge: "ship"}}}
+	if err := d.Save(state); err != nil {
+		t.Fatal(err)
+	}
+	d.Close()
+	for _, word := range []string{string(state.Members[0]), "ship"} {
+		damaged := bytes.Replace(testkit.Must(os.ReadFile(d.file.Path)), []byte(word), []byte(word[:len(word)-1]+"X"), 1)
+		if got := testkit.Must(load(holding(t, damaged))); !got.Equal(denylist.State{List: state.List}) {
+			t.Errorf("with %s damaged: %+v", word, got)
+		}
+	}
+}
+
 func TestATornWriteOrAFullDiskLosesNothing(t *testing.T) {
 	path := holding(t, sample)
 	next := filepath.Join(path, File+".new")
