@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -86,6 +87,7 @@ func (r *Round) review(now units.Instant) (over bool) {
 type asking struct {
 	pending   int
 	settledAt units.Instant // when the last was answered, or failed
+	owedSince units.Instant // when the first was asked that no answer has followed, or zero
 }
 
 // due reports whether none is open, and none has been for so long.
@@ -102,6 +104,7 @@ func (n *Node) ask(now units.Instant, p *peer, topic Topic, camera string, round
 	if n.config.Ask == nil || p.asking[topic].pending == mostPending {
 		return
 	}
+	p.asking[topic].owedSince = cmp.Or(p.asking[topic].owedSince, now)
 	if p.asking[topic].pending++; round != nil {
 		round.waiting++
 	}
@@ -127,11 +130,18 @@ func (n *Node) AskAboutDelays(now units.Instant, camera string, patience time.Du
 	return n.begin(now, round, patience)
 }
 
+// Unanswered returns for how long a peer has been asked about a topic in vain.
+func (ps *Peers) Unanswered(now units.Instant, relay session.Address, topic Topic) time.Duration {
+	return now.Sub(cmp.Or(ps.find(relay).asking[topic].owedSince, now))
+}
+
 // Answered takes the shell's Answer.
 func (n *Node) Answered(now units.Instant, a Answer) {
 	p := a.to
 	p.asking[a.Topic].pending--
-	p.asking[a.Topic].settledAt = now
+	if p.asking[a.Topic].settledAt = now; a.OK {
+		p.asking[a.Topic].owedSince = 0
+	}
 	switch {
 	case a.Topic == AboutAddress:
 		n.identify(p, a)

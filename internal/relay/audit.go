@@ -27,11 +27,14 @@ type audit struct {
 }
 
 // AuditCamera asks every peer about a stock encoder that has called, since the Bus may only just have failed.
-// Its answer is to wait for the round, which is of those that are known not to be heard.
+// Its answer is to wait for the round, which is of those that are known not to be heard. It leaves out those
+// that have been waited for as long already: a wait puts an encoder that paces itself behind, and so darkens it.
 func (r *Relay) AuditCamera(now units.Instant, camera string) *cluster.Round {
-	heard := func(peer session.Address) bool { return r.hears(now, peer) }
-	r.cluster.AskAboutDelays(now, camera, 0, heard)
-	return r.cluster.AskAboutDelays(now, camera, auditAwaited, func(peer session.Address) bool { return !heard(peer) })
+	awaited := func(peer session.Address) bool {
+		return !r.hears(now, peer) && r.cluster.Unanswered(now, peer, cluster.AboutDelays) < auditAwaited
+	}
+	r.cluster.AskAboutDelays(now, camera, 0, func(peer session.Address) bool { return !awaited(peer) })
+	return r.cluster.AskAboutDelays(now, camera, auditAwaited, awaited)
 }
 
 func (r *Relay) hears(now units.Instant, peer session.Address) bool {

@@ -4,15 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster"
 )
 
 // ffmpeg -re makes up such a wait at a twentieth of its pace, and is withheld meanwhile.
 func TestAStockEncodersAnswerDoesNotWaitForAPeerThatIsLongSilent(t *testing.T) {
-	if testkit.KnownBug(t, "the answer waited") {
-		return
-	}
 	b := startBench(10)
 	var asked []cluster.Question
 	config := b.config
