@@ -100,6 +100,20 @@ func (n *Node) callRoll(now units.Instant) {
 	n.lastCall, n.nextCall = n.begin(now, n.nextCall, rollCallPatience), nil
 }
 
+// Canvass is for one of many cameras that are sought where no beat would tell of them. It has the roll
+// called every so often, which serves them all, and returns a peer that has lately stated this one, or "".
+func (n *Node) Canvass(now units.Instant, camera string, every time.Duration) session.Address {
+	if n.lastCall == nil || now.Sub(n.lastCall.began) >= every {
+		n.RollCall(now)
+	}
+	for _, p := range n.list {
+		if now.Sub(p.said.at) < every+Patience && p.said.here.has(camera) {
+			return p.Address
+		}
+	}
+	return ""
+}
+
 // sighting is where a roll call found a camera that was missing here.
 type sighting struct {
 	relay session.Address // empty if it was only expected

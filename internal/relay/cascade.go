@@ -42,6 +42,7 @@ type cascade struct {
 	sweeps       int
 	straySweeps  int
 	strayAt      units.Instant   // when the peers that are unheard are next asked, between sweeps
+	canvassAt    units.Instant   // see canvass
 	regained     units.Instant   // the relay's, as the search last saw it
 	tried        session.Address // the origin when the last sweep was made
 	lastHeir     session.Address
@@ -137,6 +138,7 @@ func (c *camera) search(now units.Instant) {
 		c.missingSince, c.sweepAt = now, now
 	}
 	c.sweepForRegained(now)
+	c.canvass(now)
 	location, _ := c.r.cluster.Locate(c.name)
 	if now < c.sweepAt && location.Relay == c.tried {
 		c.searchUnheard(now)

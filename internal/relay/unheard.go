@@ -37,6 +37,15 @@ func (c *camera) searchUnheard(now units.Instant) {
 	}
 }
 
+// canvass finds the camera by the peers' Statements, while so many are missing that blind sweeps wait long for their turns.
+func (c *camera) canvass(now units.Instant) {
+	r := c.r
+	if now >= c.canvassAt && max(r.blindUntil, r.reach.straysBusy).Sub(now) > 3*blindSweep/2 {
+		c.canvassAt = now.Add(blindSweep)
+		c.connect(now, r.cluster.Canvass(now, c.name, blindSweep))
+	}
+}
+
 // sweepAmong is a sweep of peers that are unheard, which come last in the camera's order.
 func (c *camera) sweepAmong(now units.Instant, unheard []session.Address) {
 	if len(unheard) == 0 {
