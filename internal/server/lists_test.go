@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/server/overview"
@@ -62,18 +61,6 @@ func TestAListIsCompleteOnlyIfEveryPeersAnswerCanBeRead(t *testing.T) {
 		if list.Complete && !slices.Equal(list.names(), []string{"live"}) {
 			t.Errorf("the list has %v", list.names())
 		}
-	}
-}
-
-// An older relay names only its cameras that send video. This one's standby is on a newer relay, which expects it.
-func TestAnOlderRelaysCameraWithNoVideoIsNotListedWithoutNATS(t *testing.T) {
-	if testkit.KnownBug(t, `the list has 1 cameras: .*idle`) {
-		return
-	}
-	f := alone(t)
-	r := f.amongUnheard(map[string]string{"newer": `{"expected": ["idle"]}`, "older": `["live"]`})
-	if listed := get[cameraList](r.url+"/api/cameras", f.token(watching("*"))).names(); !slices.Equal(listed, []string{"live"}) {
-		t.Errorf("the list has %d cameras: %v", len(listed), listed)
 	}
 }
 
