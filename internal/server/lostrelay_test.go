@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server/webhook"
 	"github.com/steadycast/steadycast/lab/footage"
@@ -58,9 +57,6 @@ func TestWhatALostRelayToldTheReceiverIsCorrected(t *testing.T) {
 
 func TestWhatARelayToldTheReceiverFromBehindARefusingFirewallIsCorrected(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, `a live camera stays unknown`) {
-		return
-	}
 	if !loseARelay(t, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}) {
 		t.Error("a live camera stays unknown")
 	}

@@ -30,6 +30,8 @@ type testimony struct {
 	Judges    bool               `json:"judges"`
 	// Unheard are the relays that were missing from its last Round, or from that of the relay which it follows.
 	Unheard []session.Address `json:"unheard,omitempty"`
+	Absent  []webhook.Absence `json:"absent,omitempty"`
+	EndedMs int64             `json:"ended_ms,omitempty"` // as its ledger gives it
 	webhook.Batch
 }
 
@@ -48,7 +50,9 @@ func (s *Server) hear(ctx context.Context, peer, through session.Address, sighti
 		if s.askPeerWithin(ctx, 2*peerPatience, through, testimonyPath, parameters, &t) != nil {
 			return t, false
 		}
-		w.ledger.Merge(t.Events...)
+		if w.ledger.Merge(t.Events...); w.role.Load() != judge {
+			w.attendance.Take(time.Now(), t.Absent, t.Judges)
+		}
 		w.mu.Lock()
 		w.cursors[peer] = t.Next
 		w.mu.Unlock()
@@ -69,12 +73,18 @@ func (w *webhooks) ways(peer session.Address) []session.Address {
 }
 
 // askForSightings asks every member. As for a 404, one that said goodbye and refuses connections is accounted for.
-// ledgerLost is as in webhook.Absentees.
+// ledgerLost is as in webhook.Attendance.
 func (s *Server) askForSightings() (_ webhook.Round, ledgerLost bool) {
 	w, round, snapshot := s.webhooks, webhook.Round{Began: time.Now()}, s.sample.Load().snapshot
 	var mu sync.Mutex
 	var answering []session.Address
-	peers, heard := s.knownAddresses(), webhook.Runs{}
+	peers, heard, ended := s.knownAddresses(), webhook.Runs{s.addrs.URL: w.ledger.Run()}, map[session.Address]time.Time{}
+	noteEnd := func(relay session.Address, agoMs int64) {
+		if agoMs != 0 {
+			ended[relay] = time.Now().Add(-time.Duration(agoMs) * time.Millisecond)
+		}
+	}
+	noteEnd(s.addrs.URL, w.ledger.EndedMs(time.Now()))
 	var looking sync.WaitGroup
 	absent := w.runs(w.unanswering)
 	looking.Go(func() { s.dropRefusing(absent) })
@@ -88,6 +98,7 @@ func (s *Server) askForSightings() (_ webhook.Round, ledgerLost bool) {
 			}
 			if _, already := heard[peer]; answered && !already {
 				round.Sightings, heard[peer] = append(round.Sightings, t.Sightings...), t.Next.Run
+				noteEnd(peer, t.EndedMs)
 			}
 		})
 	})
@@ -98,7 +109,7 @@ func (s *Server) askForSightings() (_ webhook.Round, ledgerLost bool) {
 	})
 	silent := slices.DeleteFunc(slices.Clone(w.unanswering), func(peer session.Address) bool { _, ok := heard[peer]; return ok })
 	maps.DeleteFunc(absent, func(peer session.Address, _ uint64) bool { return !slices.Contains(silent, peer) })
-	w.absentees, ledgerLost = w.absentees.Next(time.Now(), absent, heard)
+	ledgerLost = w.attendance.Next(time.Now(), webhook.Roll{Answered: heard, Absent: w.runs(silent), Silent: absent, Ended: ended})
 	w.setUnheard(slices.Clone(silent))
 	own, fresh := s.sightings()
 	if round.Sightings = append(round.Sightings, own...); !fresh {
@@ -181,6 +192,7 @@ func (s *Server) ownTestimony(ctx context.Context, parameters url.Values) (any, 
 	}
 	if w := s.webhooks; w != nil {
 		t.Judges, t.Batch = w.role.Load() == judge, w.ledger.Changes(webhook.Cursor{Run: unsigned(parameters, "run"), Serial: unsigned(parameters, "serial")})
+		t.Absent, t.EndedMs = w.attendance.Tell(time.Now()), w.ledger.EndedMs(time.Now())
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		t.Unheard = w.unheard

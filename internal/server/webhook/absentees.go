@@ -1,6 +1,8 @@
 package webhook
 
 import (
+	"cmp"
+	"maps"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -15,7 +17,7 @@ const judgesAloneAfter = 4 * time.Second
 // Runs has the run of some relays' Ledgers.
 type Runs map[session.Address]uint64
 
-// Absentees is the relays that a judge does not hear, and that may be running. The zero value has none.
+// Absentees is the relays that a judge does not hear. The zero value has none.
 type Absentees map[session.Address]absentee
 
 type absentee struct {
@@ -40,26 +42,54 @@ func (as Absentees) Next(now time.Time, absent, answered Runs) (next Absentees, 
 	return next, lost
 }
 
-// SayAgain has the Judge treat each camera's last Event as Recalled. So its state is said again, once Rounds have shown what that is now.
-func (j *Judge) SayAgain(now time.Time, last map[string]Event) {
-	j.doubted = map[string]Event{}
-	for camera, e := range last {
-		e.Recalled = uint64(now.UnixMilli())
-		j.doubted[camera] = e
+// Ended takes a relay's word for when its last process ended. If that is when it fell silent, it said nothing alone.
+// A backup, or a process that ran on beyond a cut, gives another time.
+func (as Absentees) Ended(relay session.Address, at time.Time) {
+	if at.Sub(as[relay].since).Abs() < judgesAloneAfter {
+		delete(as, relay)
 	}
 }
 
-// Owes reports whether some state has yet to be said again. No other Judge knows of that.
-func (j *Judge) Owes() bool { return len(j.doubted) > 0 }
+// Absence is one of them, as it is told to the relays that may have to judge next.
+type Absence struct {
+	Relay session.Address `json:"relay"`
+	Run   uint64          `json:"run"`
+	ForMs int64           `json:"for_ms"`
+}
 
-// recallDoubted marks those in last that no later Event has followed.
-func (j *Judge) recallDoubted(last map[string]Event) {
-	for camera, doubted := range j.doubted {
-		if e := last[camera]; e.ID == doubted.ID {
-			e.Recalled = doubted.Recalled
-			last[camera] = e
-		} else {
-			delete(j.doubted, camera)
+// Tell returns them all.
+func (as Absentees) Tell(now time.Time) (all []Absence) {
+	for relay, a := range as {
+		all = append(all, Absence{relay, a.run, now.Sub(a.since).Milliseconds()})
+	}
+	return all
+}
+
+// With returns them with those that another relay has told of. The longer absence holds.
+func (as Absentees) With(now time.Time, told []Absence) Absentees {
+	all := Absentees{}
+	maps.Copy(all, as)
+	for _, t := range told {
+		since := now.Add(-time.Duration(t.ForMs) * time.Millisecond)
+		if a, known := all[t.Relay]; !known || since.Before(a.since) {
+			all[t.Relay] = absentee{t.Run, since, now}
 		}
+	}
+	return all
+}
+
+// Run returns the Ledger's.
+func (l *Ledger) Run() uint64 { return l.run }
+
+// EndedMs returns how long ago the relay's last process ended, or zero if its disk does not say.
+func (l *Ledger) EndedMs(now time.Time) int64 {
+	return now.UnixMilli() - cmp.Or(l.lastRan.Load(), now.UnixMilli())
+}
+
+// Doubt marks each camera's last Event. Whichever relay judges next says its state again, once Rounds have shown what that is now.
+func (l *Ledger) Doubt(now time.Time) {
+	for _, e := range l.Last() {
+		e.Doubted = now.UnixMilli()
+		l.Merge(e)
 	}
 }

@@ -36,7 +36,7 @@ func TestAStateIsSaidAgainOnlyIfItStillHolds(t *testing.T) {
 	var j Judge
 	l, now := NewLedger(1), time.Unix(1e9, 0)
 	l.Merge(Event{ID: "a", Type: Up, At: 1, Data: Data{Camera: "live"}}, Event{ID: "b", Type: Up, At: 1, Data: Data{Camera: "dead"}})
-	j.SayAgain(now, l.Last())
+	l.Doubt(now)
 	var said []string
 	for range 20 {
 		now = now.Add(time.Second)
@@ -55,12 +55,12 @@ func TestACameraThatALostRelayMayHaveCalledUpIsOwedAnEvent(t *testing.T) {
 		var j Judge
 		l, now := NewLedger(1), time.Unix(1e9, 0)
 		l.Merge(Event{ID: "a", Type: Down, At: 1, Data: Data{Camera: "drone"}})
-		j.SayAgain(now, l.Last())
-		for i := 0; i < 20 && j.Owes(); i++ {
+		l.Doubt(now)
+		for range 20 {
 			now = now.Add(time.Second)
 			l.Merge(j.Consider(now, Round{Began: now, Doubt: doubt}, l.Last())...)
 		}
-		if last := l.Last()["drone"]; last.ID == "a" || last.Type != want || j.Owes() {
+		if last := l.Last()["drone"]; last.ID == "a" || last.Type != want || last.Doubted != 0 {
 			t.Errorf("with the doubt %q, the last event is %+v", doubt, last)
 		}
 	}

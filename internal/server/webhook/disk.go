@@ -1,7 +1,9 @@
 package webhook
 
 import (
+	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/server/durable"
 )
@@ -9,21 +11,29 @@ import (
 // fileName has the format's version in it, so that no version overwrites another's.
 const fileName = "events-1.json"
 
+// pulseName is an empty file, whose date says when the relay last ran.
+const pulseName = "pulse"
+
 // File is a Ledger's durable.Copy: a JSON list of its Events.
 type File struct {
 	ledger *Ledger
 	file   durable.File
 	saved  Cursor
+	pulse  string
+	loaded bool
 }
 
 // NewFile returns the one in a directory.
 func NewFile(directory string, l *Ledger) *File {
-	return &File{ledger: l, file: durable.File{Path: filepath.Join(directory, fileName)}}
+	return &File{ledger: l, file: durable.File{Path: filepath.Join(directory, fileName)}, pulse: filepath.Join(directory, pulseName)}
 }
 
 // Load enters each Event that is whole in the Ledger, as Recalled.
 func (f *File) Load() error {
-	f.saved = Cursor{}
+	if pulse, err := os.Stat(f.pulse); err == nil && !f.loaded {
+		f.ledger.lastRan.Store(pulse.ModTime().UnixMilli())
+	}
+	f.saved, f.loaded = Cursor{}, true
 	events, err := durable.ReadList[Event](&f.file, "id")
 	for i := range events {
 		events[i].Recalled = f.ledger.run
@@ -34,6 +44,7 @@ func (f *File) Load() error {
 
 // Save replaces the file, if the Ledger has changed.
 func (f *File) Save() error {
+	defer f.beat()
 	if f.ledger.Changes(f.saved).Next == f.saved {
 		return nil
 	}
@@ -47,6 +58,13 @@ func (f *File) Save() error {
 		f.saved = b.Next
 	}
 	return err
+}
+
+// beat may fail. That only has states said again after a restart.
+func (f *File) beat() {
+	if os.Chtimes(f.pulse, time.Time{}, time.Now()) != nil {
+		_ = os.WriteFile(f.pulse, nil, 0o600)
+	}
 }
 
 // Unread is as in durable.Copy.

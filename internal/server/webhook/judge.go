@@ -28,7 +28,6 @@ type Round struct {
 type Judge struct {
 	absences map[string]absence
 	lastAt   time.Time
-	doubted  map[string]Event // see SayAgain
 }
 
 // absence is Rounds in a row without a camera: any, and those with no Doubt.
@@ -46,7 +45,7 @@ func (s *streak) extend(now time.Time) (long bool) {
 	return s.rounds >= absentRounds && now.Sub(s.began) >= absentFor
 }
 
-// Consider returns the Events that a Round gives rise to, given each camera's last, which it may change.
+// Consider returns the Events that a Round gives rise to, given each camera's last.
 func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events []Event) {
 	before := j.absences
 	if now.Sub(j.lastAt) > longestBreak {
@@ -55,7 +54,6 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 	if j.absences, j.lastAt = map[string]absence{}, now; now.Sub(r.Began) > longestBreak { // this relay was paused, and what it heard may no longer hold
 		return nil
 	}
-	j.recallDoubted(last)
 	sighted := map[string][]Sighting{}
 	for _, s := range r.Sightings {
 		sighted[s.Camera] = append(sighted[s.Camera], s)
@@ -87,7 +85,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 		switch missing := a.any.extend(now); {
 		case doubt == "" && a.proved.extend(now):
 			events = append(events, e.then(now, Down, 0, Data{Camera: camera, Reason: "no relay has a picture from it"}))
-		case doubt != "" && missing && (e.Type != Down || j.doubted[camera].ID != "") && !e.tells(Unknown):
+		case doubt != "" && missing && (e.Type != Down || e.Doubted != 0) && !e.tells(Unknown):
 			events = append(events, e.then(now, Unknown, 0, Data{Camera: camera, Edge: e.Data.Edge, Reason: "no relay that answers has a picture from it, but " + doubt}))
 		}
 		j.absences[camera] = a
@@ -96,7 +94,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 }
 
 // tells reports whether a camera's last Event is sure to leave the receiver with that state.
-func (e Event) tells(t Type) bool { return e.Type == t && e.Recalled == 0 }
+func (e Event) tells(t Type) bool { return e.Type == t && e.Recalled == 0 && e.Doubted == 0 }
 
 // then returns the Event that follows e, which may be zero. Nothing of the relay that judges is in its ID.
 func (e Event) then(now time.Time, t Type, since int64, data Data) Event {
@@ -104,6 +102,9 @@ func (e Event) then(now time.Time, t Type, since int64, data Data) Event {
 	evidence := fmt.Appendln(nil, e.ID, data.Camera, t, data.Relay, since)
 	if e.Recalled != 0 {
 		evidence = fmt.Appendln(evidence, e.Recalled)
+	}
+	if e.Doubted != 0 {
+		evidence = fmt.Appendln(evidence, e.Doubted)
 	}
 	next := Event{ID: fmt.Sprintf("evt_%.16x", sha256.Sum256(evidence)), Type: t, At: max(now.UnixMilli(), e.At+1, e.Latest+1), Data: data}
 	if t == e.Type {

@@ -149,8 +149,8 @@ func TestAFileOfVersion1OpensWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	if want := map[string]Event{
-		"evt_1": {"evt_1", Up, at(0).UnixMilli(), Data{Camera: "drone", Relay: "https://a", Publisher: "main"}, at(0).UnixMilli() + 100, 0, again.run, 0},
-		"evt_2": {"evt_2", Down, at(60).UnixMilli(), Data{Camera: "drone", Reason: "no relay has a picture from it", Previous: Up}, 0, 0, again.run, 0},
+		"evt_1": {"evt_1", Up, at(0).UnixMilli(), Data{Camera: "drone", Relay: "https://a", Publisher: "main"}, at(0).UnixMilli() + 100, 0, again.run, 0, 0},
+		"evt_2": {"evt_2", Down, at(60).UnixMilli(), Data{Camera: "drone", Reason: "no relay has a picture from it", Previous: Up}, 0, 0, again.run, 0, 0},
 	}; !maps.Equal(again.events, want) {
 		t.Errorf("it has %v", again.events)
 	}

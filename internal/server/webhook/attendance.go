@@ -1,0 +1,66 @@
+package webhook
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Roll is who answered a Round. A relay that is removed, or has said goodbye and refuses connections, is not in it.
+type Roll struct {
+	Answered Runs
+	// Absent has the rest, as they were last heard. Silent has those of them that do not refuse connections.
+	Absent, Silent Runs
+	// Ended has the word of some that answered, as for Absentees.Ended.
+	Ended map[session.Address]time.Time
+}
+
+// Attendance finds out when a Ledger is lost. The zero value is ready, and any goroutine may use it.
+type Attendance struct {
+	mu sync.Mutex
+	// A firewall may refuse connections for a relay that runs, so one that refuses is absent too.
+	// But a silent one that begins to refuse has most likely ended, and may never be back or be removed.
+	absent, silent Absentees
+	last           Runs // of all in the last Roll
+	lastAt         time.Time
+}
+
+// Next takes a judge's Roll, and reports whether some Ledger may have ended unmerged.
+func (a *Attendance) Next(now time.Time, r Roll) (lost bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.last != nil && now.Sub(a.lastAt) > longestBreak { // this relay was paused, and the others judged without it
+		a.absent, _ = a.absent.Next(a.lastAt, a.last, nil)
+		a.absent, _ = a.absent.Next(now, a.last, nil)
+	}
+	a.last, a.lastAt = Runs{}, now
+	maps.Copy(a.last, r.Answered)
+	maps.Copy(a.last, r.Absent)
+	for relay, at := range r.Ended {
+		a.absent.Ended(relay, at)
+		a.silent.Ended(relay, at)
+	}
+	var ended bool
+	a.absent, lost = a.absent.Next(now, r.Absent, r.Answered)
+	a.silent, ended = a.silent.Next(now, r.Silent, r.Answered)
+	return lost || ended
+}
+
+// Tell returns who is absent.
+func (a *Attendance) Tell(now time.Time) []Absence {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.absent.Tell(now)
+}
+
+// Take is for a relay that does not judge, and is told that by another. A judge's word replaces its own.
+func (a *Attendance) Take(now time.Time, told []Absence, byJudge bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if byJudge {
+		a.absent, a.silent, a.last = nil, nil, nil
+	}
+	a.absent = a.absent.With(now, told)
+}
