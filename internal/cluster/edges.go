@@ -131,6 +131,9 @@ func (n *Node) ReviewEdges(lapsed func(token.Pass) bool) {
 	}
 }
 
+// HasEdges reports whether any is known.
+func (n *Node) HasEdges() bool { return len(n.edges) > 0 }
+
 // Edges returns the tokens of all that are known and hold, by name.
 func (n *Node) Edges() []token.Pass { return n.edgePasses(func(*edge) bool { return true }) }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/cluster"
@@ -187,24 +186,6 @@ func TestAnEdgesCameraHasTheRankOfTheEdgesToken(t *testing.T) {
 				t.Fatalf("beside %+v, at step %d, %q was shown and %q named", inCluster, step, got, b.named())
 			}
 		}
-	}
-}
-
-func TestAnEdgeShowsTheLaterOfTwoEqualPublishers(t *testing.T) {
-	if testkit.KnownBug(t, `the earlier is shown, as "\+main"`) {
-		return
-	}
-	b := edgeBench()
-	own := b.steered('e', 0)
-	b.shown(time.Minute, own)
-	b.NamesakeUpstream(b.now, "cam") // which has just begun
-	var shown string
-	for range 50 {
-		b.supplyAll("shore", control.Supply{Flowing: true, Origin: true, Publishers: &control.Publishers{Holder: control.Publisher{Name: "main", Run: 7}}})
-		shown = b.shown(100*ms, own)
-	}
-	if shown != "" {
-		t.Errorf("the earlier is shown, as %q", b.named())
 	}
 }
 

@@ -21,11 +21,16 @@ type edgePull struct {
 	namesakeUntil units.Instant // see edgerival.go
 }
 
-// inEdge reports whether the camera publishes to one of the edge's relays, and the cluster has none of that name with a higher rank.
+// inEdge reports whether the camera publishes to one of the edge's relays, and the cluster has none of that name with a better right.
 func (c *camera) inEdge(now units.Instant) bool {
-	location, located := c.r.cluster.Locate(c.name)
 	_, connected := c.ownRank(now)
-	return (c.local(now) || located && !location.Dry && c.r.cluster.Current(now, location.Relay) || connected) && !c.outranked(now)
+	return (c.local(now) || c.onPeer(now) || connected) && !c.outranked(now)
+}
+
+// onPeer reports whether another of the edge's relays says that it has the camera's video.
+func (c *camera) onPeer(now units.Instant) bool {
+	location, located := c.r.cluster.Locate(c.name)
+	return located && !location.Dry && c.r.cluster.Current(now, location.Relay)
 }
 
 // reviewEdgePull is reviewHead for an edge.

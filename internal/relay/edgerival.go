@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // A name may have a publisher on an edge, and another in the cluster. The edge's relays then keep a pull open, which
-// names the cluster's. That one is shown if its rank is higher, and its video is on time. Between equals the edge's own is, which needs no link.
+// names the cluster's. That one is shown while its video is on time, if its rank is higher, or is equal and it began later.
 
 // namesakeFor is how long word of the cluster's publisher keeps that pull open.
 const namesakeFor = 10 * time.Second
@@ -60,7 +61,22 @@ func (c *camera) outranked(now units.Instant) bool {
 	}
 	return connected && slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
 		holder, other := u.namesake()
-		return other && holder.Rank > rank && now.Sub(u.timelyAt) < goneAfter
+		return other && now.Sub(u.timelyAt) < goneAfter && (holder.Rank > rank || holder.Rank == rank && c.beganLast(now, holder.Run))
+	})
+}
+
+// beganLast reports whether the cluster's publisher is later than all of the edge's. The relay that one of those
+// sends to decides that, and the others go by its claim: they might order two close beginnings differently.
+func (c *camera) beganLast(now units.Instant, run control.Run) bool {
+	const closeCall = time.Second
+	theirs, known := c.supplied.find(run)
+	rank, _ := c.ownRank(now)
+	return known && !c.onPeer(now) && !slices.ContainsFunc(c.sources, func(s *source) bool {
+		began := s.began
+		if s.epoch == control.Standby {
+			began = began.Add(-closeCall)
+		}
+		return now.Sub(s.heard) < standbySilence && s.rank == rank && s.yieldsTo != run && began >= theirs.began
 	})
 }
 
@@ -74,6 +90,10 @@ func (c *camera) watchesNamesake(now units.Instant) bool {
 // Those that are not to be shown are entered as withheld, so that they are named and displace nobody.
 func (u *upstream) weighNamesake(now, arrived units.Instant, flowing bool) (usable bool) {
 	c := u.camera
+	if p := u.publishers; p != nil && p.HolderAgeMs != 0 {
+		c.supplied.merge(contender{run: p.Holder.Run, began: before(arrived, p.HolderAgeMs), sentAt: arrived}.observation())
+		c.supplied.expire(now.Add(-rememberFor))
+	}
 	holder, other := u.namesake()
 	if other && flowing && !u.ingest.Ladder().Source.Late() {
 		u.timelyAt = arrived
@@ -90,7 +110,10 @@ func (u *upstream) weighNamesake(now, arrived units.Instant, flowing bool) (usab
 		}
 		word := control.Contender{Run: p.Run, Name: p.Name, Rank: p.Rank, AgeMs: oldest.Milliseconds(), Withheld: p != holder || !outranked}
 		if !word.Withheld {
-			word.SilentMs = arrived.Sub(u.timelyAt).Milliseconds()
+			word.SilentMs, word.AgeMs = arrived.Sub(u.timelyAt).Milliseconds(), cmp.Or(u.publishers.HolderAgeMs, word.AgeMs)
+			if was, _ := c.contenders.find(p.Run); was.withheld { // or it would keep the age that it was entered with
+				c.contenders.forget(was.contender)
+			}
 		}
 		c.namesakeUntil = now.Add(namesakeFor)
 		c.hearOf(now, arrived, "", word)

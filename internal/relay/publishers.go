@@ -63,12 +63,26 @@ func (c *camera) pulledPublishers(now units.Instant) (control.Publishers, bool) 
 	return control.Publishers{Holder: u.publishers.Holder, Others: slices.Clone(u.publishers.Others)}, true
 }
 
-// publishersToTell returns them for a Supply, or nil if there is only one, with no name or rank.
+// publishersToTell returns them for a Supply, or nil if there is only one, with no name or rank, and no edge that may have another.
 func (c *camera) publishersToTell(now units.Instant) *control.Publishers {
-	if all := c.publishers(now); all.Holder.Name != "" || all.Holder.Rank != 0 || len(all.Others) > 0 {
+	all := c.publishers(now)
+	if c.r.cluster.HasEdges() {
+		all.HolderAgeMs = c.ageMs(now, all.Holder.Run)
+	}
+	if all.Holder.Name != "" || all.Holder.Rank != 0 || len(all.Others) > 0 || all.HolderAgeMs != 0 {
 		return &all
 	}
 	return nil
+}
+
+// ageMs returns how long ago a publisher began, or zero if that is not known.
+func (c *camera) ageMs(now units.Instant, run control.Run) int64 {
+	for _, known := range []observations{c.contenders, c.supplied} {
+		if o, found := known.find(run); found {
+			return max(1, now.Sub(o.began).Milliseconds())
+		}
+	}
+	return 0
 }
 
 // announce tells the shell when the name has passed to another publisher. Only a relay that one of the two sends to does.

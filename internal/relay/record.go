@@ -25,6 +25,7 @@ type record struct {
 	rumoured   observations      // may be, by the Bus's word; sentAt is when that was first heard
 	encoders   observations      // are stock ones, to be known again if they redial
 	shown      observations      // have had the name here
+	supplied   observations      // have it where the camera is pulled from, and are of a known age
 	announced  control.Publisher // the last to have had the name
 }
 

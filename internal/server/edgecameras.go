@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 )
@@ -64,15 +65,22 @@ func (u *upstream) lookForNamesake(ctx context.Context, name string) {
 	if shown, err := ask(ctx, u.Server, func(r *relay.Relay, now units.Instant) bool { return r.ShowsOwn(now, name) }); shown || err != nil {
 		return
 	}
+	u.whenListed(func(cameras cluster.Upstream) {
+		if _, listed := cameras.Video(name); listed {
+			u.endpoint.Post(func(now units.Instant) { u.relay.NamesakeUpstream(now, name) })
+		}
+	})
+}
+
+// whenListed has the cluster's cameras looked at, once the list of them is fresh.
+func (u *upstream) whenListed(look func(cluster.Upstream)) {
 	cameras, listing := u.listed()
 	go func() {
 		if listing != nil {
 			<-listing
 			cameras, _ = u.listed()
 		}
-		if _, listed := cameras.Video(name); listed {
-			u.endpoint.Post(func(now units.Instant) { u.relay.NamesakeUpstream(now, name) })
-		}
+		look(cameras)
 	}()
 }
 
@@ -83,15 +91,16 @@ func (u *upstream) tellOfNamesakes() {
 	if len(names) == 0 {
 		return
 	}
-	cameras, _ := u.listed()
-	for _, name := range names {
-		// One that the edge forwards is listed for that alone.
-		if video, listed := cameras.Video(name); listed {
-			u.endpoint.Post(func(now units.Instant) {
-				if video.Contested || !grant.MayPublish(name) || !u.relay.ShowsOwn(now, name) {
-					u.relay.NamesakeUpstream(now, name)
-				}
-			})
+	u.whenListed(func(cameras cluster.Upstream) {
+		for _, name := range names {
+			// One that the edge forwards is listed for that alone.
+			if video, listed := cameras.Video(name); listed {
+				u.endpoint.Post(func(now units.Instant) {
+					if video.Contested || !grant.MayPublish(name) || !u.relay.ShowsOwn(now, name) {
+						u.relay.NamesakeUpstream(now, name)
+					}
+				})
+			}
 		}
-	}
+	})
 }

@@ -54,6 +54,6 @@ type Supply struct {
 	Late *media.SourceDelay `json:"late,omitempty"`
 	// Contender answers that of a Need.
 	Contender Contender `json:"contender,omitzero"`
-	// Publishers is left out if there is only one, with no name or rank.
+	// Publishers is left out if there is only one, with no name or rank, and the cluster has no edge.
 	Publishers *Publishers `json:"publishers,omitempty"`
 }

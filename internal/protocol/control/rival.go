@@ -46,6 +46,8 @@ type Publisher struct {
 type Publishers struct {
 	Holder Publisher   `json:"holder,omitzero"`  // is shown; zero if none is known
 	Others []Publisher `json:"others,omitempty"` // are not
+	// HolderAgeMs is how long ago the holder began, or zero if that is not said. Only edges need it.
+	HolderAgeMs int64 `json:"holder_age_ms,omitempty"`
 }
 
 // Keepsake is what a relay remembers of stock encoders with a publisher's name. The publisher

@@ -1,0 +1,72 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+)
+
+// supplyOf returns the Supply of a publisher called main.
+func (b *bench) supplyOf(began units.Instant) control.Supply {
+	holder := control.Publisher{Name: "main", Run: 7}
+	return control.Supply{Flowing: true, Origin: true, Publishers: &control.Publishers{Holder: holder, HolderAgeMs: max(1, b.now.Sub(began).Milliseconds())}}
+}
+
+func TestAnEdgeShowsTheLaterOfTwoEqualPublishers(t *testing.T) {
+	for ago, want := range map[time.Duration]struct{ shown, named string }{
+		0: {"", "main+e"}, 59 * time.Second: {"", "main+e"}, 61 * time.Second: {"e", "e+main"},
+	} {
+		b := edgeBench()
+		own := b.ranked(b.steered('e', 0), 0)
+		b.shown(time.Minute, own)
+		began := b.now.Add(-ago)
+		for range 2 {
+			b.NamesakeUpstream(b.now, "cam")
+			for step := range 50 {
+				supply := b.supplyOf(began)
+				supply.Flowing = step > 3 // so it is named before it can be shown
+				b.supplyAll("shore", supply)
+				if shown := b.shown(100*ms, own); step > 15 && (shown != want.shown || b.named() != want.named) {
+					t.Fatalf("beside one that began %v ago, at step %d, %q is shown, as %q", ago, step, shown, b.named())
+				}
+			}
+			if shown := b.shown(4*time.Second, own); shown != "e" {
+				t.Errorf("with the link down, %q is shown", shown)
+			}
+		}
+	}
+}
+
+func TestAnEdgesRelayGoesByItsPeerWhichHasALaterPublisherStill(t *testing.T) {
+	b := edgeBench()
+	own := b.steered('e', 0)
+	b.shown(time.Minute, own)
+	b.NamesakeUpstream(b.now, "cam")
+	for began := b.now; b.now.Sub(began) < 2*time.Second; b.shown(100*ms, own) {
+		b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1})
+		b.supplyAll("shore", b.supplyOf(began))
+	}
+	if !b.cameras["cam"].inEdge(b.now) {
+		t.Error("it shows the cluster's")
+	}
+}
+
+func TestAClusterWithAnEdgeSaysHowOldAPublisherIs(t *testing.T) {
+	origin, between := newBench(10), newBench(10)
+	origin.shown(time.Minute, origin.steered('c', 0))
+	between.run(time.Minute)
+	between.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1})
+	between.camera(between.now, "cam").seek(between.now)
+	between.run(100 * ms)
+	between.supplyAll(next, between.supplyOf(between.now.Add(-time.Minute)))
+	for _, b := range []*bench{origin, between} {
+		b.cluster.HeardEdge(b.now, token.Pass{}, false)
+		if told := b.cameras["cam"].publishersToTell(b.now); told == nil || told.HolderAgeMs/1000 != 60 {
+			t.Errorf("of one that began a minute ago it tells %+v", told)
+		}
+	}
+}
