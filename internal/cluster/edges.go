@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// edgeSample is how old what it reports may be.
 	edgeSample = time.Second
 	maxEdges   = 1024
+	// maxEdgeTokens lets each of an edge's relays have its own.
+	maxEdgeTokens = 8
 )
 
 // EdgeWord is what is known of an edge, in an announcement or on a disk.
@@ -33,14 +36,24 @@ type EdgeWord struct {
 }
 
 type edge struct {
-	pass                   token.Pass
-	since, heardAt, passAt units.Instant
-	partial, untold        bool
-	lapsed                 bool // its token, so it can forward nothing
+	tokens         []edgeToken // that its relays may be using, the latest issued first
+	since, heardAt units.Instant
+	partial        bool
 }
 
-func (e *edge) word(now units.Instant) EdgeWord {
-	return EdgeWord{e.pass, now.Sub(e.heardAt).Milliseconds(), e.heardAt.Sub(e.since).Milliseconds(), e.partial}
+type edgeToken struct {
+	token.Pass
+	heardAt units.Instant
+	untold  bool
+	lapsed  bool // so nothing can be forwarded with it
+}
+
+func (e *edge) word(t edgeToken, now units.Instant) EdgeWord {
+	return EdgeWord{t.Pass, now.Sub(t.heardAt).Milliseconds(), max(0, t.heardAt.Sub(e.since).Milliseconds()), e.partial}
+}
+
+func (e *edge) lapsed() bool {
+	return !slices.ContainsFunc(e.tokens, func(t edgeToken) bool { return !t.lapsed })
 }
 
 func (n *Node) edgeSilence() time.Duration { return EdgeEvery + n.Beat() + edgeLate }
@@ -48,28 +61,23 @@ func (n *Node) edgeSilence() time.Duration { return EdgeEvery + n.Beat() + edgeL
 // HeardEdge says that the edge with that token has reported to this relay. partial is as in EdgeWord.
 func (n *Node) HeardEdge(now units.Instant, pass token.Pass, partial bool) {
 	pass.Watch = nil
-	if e := n.learnOfEdge(now, EdgeWord{Pass: pass, Partial: partial}); e != nil {
-		e.untold = true
+	if t := n.learnOfEdge(now, EdgeWord{Pass: pass, Partial: partial}); t != nil {
+		t.untold = true
 	}
 }
 
-// learnOfEdge returns nil if there is no space for it.
-func (n *Node) learnOfEdge(now units.Instant, w EdgeWord) *edge {
+// learnOfEdge returns nil if there is no space for it, or its token has been replaced.
+func (n *Node) learnOfEdge(now units.Instant, w EdgeWord) *edgeToken {
 	e, at := n.edges[w.Pass.Edge], now.Add(-time.Duration(min(w.AgoMs, oldestRecord.Milliseconds()))*time.Millisecond)
 	since := at.Add(-time.Duration(w.ForMs) * time.Millisecond)
 	if e == nil {
 		if len(n.edges) >= maxEdges {
-			if maps.DeleteFunc(n.edges, func(_ string, e *edge) bool { return e.lapsed }); len(n.edges) >= maxEdges {
+			if maps.DeleteFunc(n.edges, func(_ string, e *edge) bool { return e.lapsed() }); len(n.edges) >= maxEdges {
 				return nil
 			}
 		}
-		e = &edge{pass: w.Pass, since: since, heardAt: at, passAt: at, partial: w.Partial}
+		e = &edge{since: since, heardAt: at, partial: w.Partial}
 		n.edges[w.Pass.Edge] = e
-	}
-	// An age from a disk is only as good as the clock. So the token that was issued later holds, unless the edge is heard to have gone back to another.
-	wentBack := now.Sub(at) < n.edgeSilence() && at.Sub(e.passAt) > n.edgeSilence()
-	if issued := w.Pass.Issued.Compare(e.pass.Issued); issued > 0 || wentBack || (issued == 0 || e.lapsed) && at > e.passAt {
-		e.pass, e.passAt, e.lapsed = w.Pass, at, false
 	}
 	if at > e.heardAt {
 		if at.Sub(e.heardAt) > n.edgeSilence() {
@@ -77,23 +85,51 @@ func (n *Node) learnOfEdge(now units.Instant, w EdgeWord) *edge {
 		}
 		e.since, e.heardAt, e.partial = min(e.since, since), at, w.Partial
 	}
-	return e
+	if t := e.token(w.Pass); t == nil {
+		e.tokens = append(e.tokens, edgeToken{Pass: w.Pass, heardAt: at})
+	} else if at > t.heardAt {
+		t.Pass, t.heardAt, t.lapsed = w.Pass, at, false
+	}
+	e.dropReplaced(now, n.edgeSilence())
+	return e.token(w.Pass)
+}
+
+func (e *edge) token(pass token.Pass) *edgeToken {
+	if i := slices.IndexFunc(e.tokens, func(t edgeToken) bool { return t.ID == pass.ID && t.Issued.Equal(pass.Issued) }); i >= 0 {
+		return &e.tokens[i]
+	}
+	return nil
+}
+
+// dropReplaced forgets the tokens without which the whole edge has gone on reporting. An age from a disk is only as good as
+// the clock, so one gives way to an earlier token only while the edge is heard with that.
+func (e *edge) dropReplaced(now units.Instant, silence time.Duration) {
+	slices.SortStableFunc(e.tokens, func(a, b edgeToken) int { return cmp.Compare(b.heardAt, a.heardAt) })
+	last := e.tokens[0]
+	e.tokens = slices.DeleteFunc(e.tokens[:min(len(e.tokens), maxEdgeTokens)], func(t edgeToken) bool {
+		return !e.partial && last.heardAt.Sub(t.heardAt) > silence && (!last.Issued.Before(t.Issued) || now.Sub(last.heardAt) < silence)
+	})
+	slices.SortStableFunc(e.tokens, func(a, b edgeToken) int { return b.Issued.Compare(a.Issued) })
 }
 
 // edgeWords returns those for a beat, or with all, for a peer that may know of none.
 func (n *Node) edgeWords(now units.Instant, all bool) (words []EdgeWord) {
 	for _, e := range n.edges {
-		if all && !e.lapsed || e.untold {
-			words, e.untold = append(words, e.word(now)), e.untold && all
+		for i, t := range e.tokens {
+			if all && !t.lapsed || t.untold {
+				words, e.tokens[i].untold = append(words, e.word(t, now)), t.untold && all
+			}
 		}
 	}
 	return words
 }
 
-func (n *Node) edgePasses(wanted func(*edge) bool) (passes []token.Pass) {
+func (n *Node) edgePasses(wanted func(*edge, token.Pass) bool) (passes []token.Pass) {
 	for _, name := range slices.Sorted(maps.Keys(n.edges)) {
-		if e := n.edges[name]; !e.lapsed && wanted(e) {
-			passes = append(passes, e.pass)
+		for _, t := range n.edges[name].tokens {
+			if !t.lapsed && wanted(n.edges[name], t.Pass) {
+				passes = append(passes, t.Pass)
+			}
 		}
 	}
 	return passes
@@ -102,15 +138,15 @@ func (n *Node) edgePasses(wanted func(*edge) bool) (passes []token.Pass) {
 // SilentEdges returns the tokens of those that may have a camera which the cluster has not, by name:
 // they are not heard, or say so, or their cameras have yet to follow them back.
 func (n *Node) SilentEdges(now units.Instant) []token.Pass {
-	return n.edgePasses(func(e *edge) bool {
-		return len(e.pass.Publish) > 0 && (e.partial || now.Sub(e.heardAt) > n.edgeSilence() || now.Sub(e.since) < ExpectedFor)
+	return n.edgePasses(func(e *edge, pass token.Pass) bool {
+		return len(pass.Publish) > 0 && (e.partial || now.Sub(e.heardAt) > n.edgeSilence() || now.Sub(e.since) < ExpectedFor)
 	})
 }
 
 // AwaitsEdge reports whether an edge that may publish a camera has not been heard since some time, and is not yet silent.
 func (n *Node) AwaitsEdge(now, since units.Instant, camera string) bool {
-	return len(n.edgePasses(func(e *edge) bool {
-		return e.heardAt < since && now.Sub(e.heardAt) <= n.edgeSilence() && e.pass.MayPublish(camera)
+	return len(n.edgePasses(func(e *edge, pass token.Pass) bool {
+		return e.heardAt < since && now.Sub(e.heardAt) <= n.edgeSilence() && pass.MayPublish(camera)
 	})) > 0
 }
 
@@ -127,7 +163,9 @@ func EdgeAge(edges []EdgeWord, match func(token.Pass) bool) (age time.Duration) 
 // ReviewEdges sets aside those whose tokens do not hold. They are kept, since a key may come back, or a clock be put right.
 func (n *Node) ReviewEdges(lapsed func(token.Pass) bool) {
 	for _, e := range n.edges {
-		e.lapsed = lapsed(e.pass)
+		for i, t := range e.tokens {
+			e.tokens[i].lapsed = lapsed(t.Pass)
+		}
 	}
 }
 
@@ -135,7 +173,9 @@ func (n *Node) ReviewEdges(lapsed func(token.Pass) bool) {
 func (n *Node) HasEdges() bool { return len(n.edges) > 0 }
 
 // Edges returns the tokens of all that are known and hold, by name.
-func (n *Node) Edges() []token.Pass { return n.edgePasses(func(*edge) bool { return true }) }
+func (n *Node) Edges() []token.Pass {
+	return n.edgePasses(func(*edge, token.Pass) bool { return true })
+}
 
 // KnownEdges returns the last word of the same.
 func (n *Node) KnownEdges(now units.Instant) []EdgeWord { return n.edgeWords(now, true) }
@@ -143,7 +183,9 @@ func (n *Node) KnownEdges(now units.Instant) []EdgeWord { return n.edgeWords(now
 // EdgeWords returns what to save of them all.
 func (n *Node) EdgeWords(now units.Instant) (words []EdgeWord) {
 	for _, e := range n.edges {
-		words = append(words, e.word(now))
+		for _, t := range e.tokens {
+			words = append(words, e.word(t, now))
+		}
 	}
 	return words
 }

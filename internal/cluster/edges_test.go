@@ -53,3 +53,28 @@ func TestAnEdgeThatOnlyWatchesIsKnownToAllAndLeavesNoCameraInDoubt(t *testing.T)
 		t.Errorf("it knows %v", b.KnownEdges(w.now))
 	}
 }
+
+func TestAnEdgeIsKnownWhileATokenThatItUsesIsGood(t *testing.T) {
+	earlier, later := shipPass("earlier", 1), shipPass("later", 2)
+	for rule, tc := range map[string]struct{ both, partial, known bool }{
+		"each relay has its own":                {both: true, known: true},
+		"the relay with the earlier is cut off": {partial: true, known: true},
+		"both have been given the later":        {},
+	} {
+		w := newWorld("a", "b")
+		for turn := range 10 {
+			if turn == 0 || tc.both {
+				w.members[0].HeardEdge(w.now, earlier, false)
+			}
+			w.members[0].HeardEdge(w.now, later, tc.partial)
+			w.run(EdgeEvery)
+		}
+		w.run(time.Minute)
+		w.join("c").RecallEdgeWords(w.now, w.members[1].EdgeWords(w.now))
+		for _, m := range w.members {
+			if m.ReviewEdges(func(p token.Pass) bool { return p.ID == later.ID }); (len(m.SilentEdges(w.now)) > 0) != tc.known {
+				t.Errorf("%s: once that is revoked, %s has %v", rule, m.self, m.SilentEdges(w.now))
+			}
+		}
+	}
+}
