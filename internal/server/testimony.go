@@ -50,8 +50,9 @@ func (s *Server) hear(ctx context.Context, peer, through session.Address, sighti
 		if s.askPeerWithin(ctx, 2*peerPatience, through, testimonyPath, parameters, &t) != nil {
 			return t, false
 		}
-		if w.ledger.Merge(t.Events...); w.role.Load() != judge {
-			w.attendance.Take(time.Now(), t.Absent, t.Judges)
+		w.ledger.Merge(t.Events...)
+		if w.role.Load() != judge && w.attendance.Take(time.Now(), webhook.Word{From: peer, Run: t.Next.Run, Judges: t.Judges, Absent: t.Absent}) {
+			s.doubtEvents()
 		}
 		w.mu.Lock()
 		w.cursors[peer] = t.Next

@@ -23,7 +23,7 @@ type Attendance struct {
 	// A firewall may refuse connections for a relay that runs, so one that refuses is absent too.
 	// But a silent one that begins to refuse has most likely ended, and may never be back or be removed.
 	absent, silent Absentees
-	last           Runs // of all in the last Roll
+	last           Runs // of all in the last Roll, or of the judge that it follows
 	lastAt         time.Time
 }
 
@@ -55,12 +55,25 @@ func (a *Attendance) Tell(now time.Time) []Absence {
 	return a.absent.Tell(now)
 }
 
-// Take is for a relay that does not judge, and is told that by another. A judge's word replaces its own.
-func (a *Attendance) Take(now time.Time, told []Absence, byJudge bool) {
+// Word is what a relay that does not judge hears from another.
+type Word struct {
+	From   session.Address
+	Run    uint64
+	Judges bool // its word of who is Absent then replaces any other
+	Absent []Absence
+}
+
+// Take reports whether the relay that was last followed is back as another process, after a time in which it may have said anything.
+func (a *Attendance) Take(now time.Time, w Word) (lost bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if byJudge {
-		a.absent, a.silent, a.last = nil, nil, nil
+	run, followed := a.last[w.From]
+	if lost = followed && run != w.Run && now.Sub(a.lastAt) > longestBreak; followed {
+		a.last[w.From], a.lastAt = w.Run, now
 	}
-	a.absent = a.absent.With(now, told)
+	if w.Judges {
+		a.absent, a.silent, a.last, a.lastAt = nil, nil, Runs{w.From: w.Run}, now
+	}
+	a.absent = a.absent.With(now, w.Absent)
+	return lost
 }

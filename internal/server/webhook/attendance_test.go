@@ -46,23 +46,29 @@ func TestARelayThatRefusedConnectionsMayHaveRunUnlessItsDiskSaysOtherwise(t *tes
 func TestAJudgeThatRestartsIsToldWhoWasAbsent(t *testing.T) {
 	judge, now := refusedForAMinute(t)
 	var follower, restarted Attendance
-	follower.Take(now, judge.Tell(now), true)
-	follower.Take(now, restarted.Tell(now), false)
-	restarted.Take(now, follower.Tell(now), false)
+	follower.Take(now, Word{"first", 1, true, judge.Tell(now)})
+	follower.Take(now, Word{"first", 2, false, restarted.Tell(now)})
+	restarted.Take(now, Word{"second", 1, false, follower.Tell(now)})
 	if !restarted.Next(now.Add(5*time.Second), Roll{}) {
 		t.Error("it misses a removal that came meanwhile")
 	}
-	if follower.Take(now, restarted.Tell(now), true); follower.Next(now.Add(time.Minute), Roll{}) {
+	if follower.Take(now, Word{"first", 2, true, restarted.Tell(now)}); follower.Next(now.Add(time.Second), Roll{}) {
 		t.Error("the next judge finds the same loss again")
 	}
 }
 
-func TestAJudgeThatWasPausedHasHeardNobodyMeanwhile(t *testing.T) {
+func TestARelayThatWasPausedHasHeardNobodyMeanwhile(t *testing.T) {
 	for run, want := range map[uint64]bool{1: false, 2: true} {
 		var a Attendance
 		a.Next(cutAt, Roll{Answered: Runs{"far": 1}})
 		if lost := a.Next(cutAt.Add(time.Minute), Roll{Answered: Runs{"far": run}}); lost != want {
 			t.Errorf("with run %d, lost = %v", run, lost)
+		}
+		var follower Attendance
+		follower.Take(cutAt, Word{From: "far", Run: 1, Judges: true})
+		woken := func() bool { return follower.Take(cutAt.Add(time.Minute), Word{From: "far", Run: run}) }
+		if lost := woken(); lost != want || woken() {
+			t.Errorf("with run %d, a follower has lost = %v, or has it twice", run, lost)
 		}
 	}
 }
