@@ -161,9 +161,8 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	}
 	if all.Next = next; len(peers) < len(fleet) {
 		all.PartOf(fleet)
-	} else {
-		all.AddEdges(own.snapshot.Edges)
 	}
+	all.AddEdges(own.snapshot.Edges)
 	running := own.mayBeRunning(addressesOf(fleet))
 	all.Cover(own.snapshot.KnowsAll && !slices.ContainsFunc(reports, func(r overview.Report) bool { return r.Hears > running }))
 	return all

@@ -2,6 +2,8 @@ package server
 
 import (
 	"cmp"
+	"context"
+	"net/url"
 	"slices"
 	"time"
 
@@ -15,19 +17,19 @@ import (
 // sample is the relay's state as of the last second. Operators and Prometheus
 // read this, so that however often they ask, the relay is asked once a second.
 type sample struct {
-	at       time.Time
-	loops    []transport.Stats
-	snapshot relay.Snapshot
-	viewers  overview.Viewers
-	edges    []overview.Edge
-	busy     float64 // of the busiest loop
-	unfit    map[relay.Unfit]bool
+	began, at time.Time
+	loops     []transport.Stats
+	snapshot  relay.Snapshot
+	viewers   overview.Viewers
+	edges     []overview.Edge
+	busy      float64 // of the busiest loop
+	unfit     map[relay.Unfit]bool
 
 	sightings webhook.Sightings
 }
 
 func (s *Server) takeSample() {
-	last, next := s.sample.Load(), &sample{}
+	last, next := s.sample.Load(), &sample{began: time.Now()}
 	var viewers []relay.ViewerState
 	for i, r := range s.loops { // one at a time, or all would wait for thousands of viewers to be looked at
 		e := s.endpoint.Loops()[i]
@@ -53,6 +55,30 @@ func (s *Server) takeSample() {
 	next.sightings = last.sightings.Next(next.at, next.cameras(), s.sessions.forwarders())
 	s.sample.Store(next)
 	s.recordHistory(next.at, viewers)
+}
+
+// awaitSample waits for the next sample if that is overdue, as when the relay has just woken from a pause.
+func (s *Server) awaitSample(ctx context.Context) *problem {
+	const overdue = 1500 * time.Millisecond
+	asked := time.Now()
+	age := func() time.Duration { return asked.Sub(s.sample.Load().began) }
+	for age() > overdue && time.Since(asked) < peerPatience/2 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if age() > time.Second+loopPatience {
+		return stuck
+	}
+	return nil
+}
+
+// sampled returns a query that is not answered from an old sample.
+func (s *Server) sampled(q query) query {
+	return func(ctx context.Context, parameters url.Values) (any, *problem) {
+		if no := s.awaitSample(ctx); no != nil {
+			return nil, no
+		}
+		return q(ctx, parameters)
+	}
 }
 
 // tellOfUnfit logs the publishers that have become unfit since the last sample, and returns all that are.
