@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -51,6 +52,9 @@ func (f recordFlags) start(name string, source *camera.Camera, publisher func() 
 		return nil, fmt.Errorf("--record: %w", archiver.ErrNeedsH264)
 	}
 	c.Camera, c.Basis, c.Codec, c.Publisher = name, source.Source.Basis(), source.Codec, publisher
+	if state, err := userStateDir(); err == nil {
+		c.Notes = filepath.Join(state, "steadycast", "last-runs")
+	}
 	recorder, err := archiver.Start(c)
 	if err != nil {
 		return nil, fmt.Errorf("--record: %w", err)

@@ -30,6 +30,8 @@ type Config struct {
 	Store  *archive.S3  // nil for none
 	// Keep, if set, is the age at which a piece is deleted from Dir. With a Store, it also waits until that has it.
 	Keep time.Duration
+	// Notes, if set, is a folder of this machine that stays when Dir is swapped for another.
+	Notes string
 	// Publisher, if set, returns the one that an upload must give way to, or nil.
 	Publisher func() *client.Publisher
 	Log       *slog.Logger
@@ -116,7 +118,7 @@ func start(c Config, inAll *atomic.Int64) (*Archiver, error) {
 
 // refuses reports whether a start fails for an error. A fleet's directory was checked as it began, so there a camera's video waits for the disk.
 func (a *Archiver) refuses(err error) bool {
-	return errors.Is(err, errTaken) || a.fleet == nil && isPermanent(err)
+	return errors.Is(err, errTaken) || a.fleet == nil && isMistake(a.Dir, err)
 }
 
 // Unit implements camera.Observer.

@@ -107,6 +107,22 @@ func TestAnOldDiskListsNoHoleOverWhatWasRecordedSince(t *testing.T) {
 	wantRefusal(t, r.store(), between(190*second, 191*second), http.StatusServiceUnavailable)
 }
 
+func TestAFlightOnAnotherCardIsNoHole(t *testing.T) {
+	t.Parallel()
+	r, a, b, notes := newRig(t), t.TempDir(), t.TempDir(), t.TempDir()
+	for i, card := range []string{a, a, b, a} {
+		r.close()
+		r.start(card)
+		r.Notes = notes
+		r.cutter.last = testkit.Must(r.recover())
+		r.pass(time.Duration(i) * 10 * second)
+		r.send(plain().units[:100], nil)
+		r.stop()
+	}
+	r.wantListed(34*second, "h264 0-4, h264 10-14, h264 30-34, restart 4-10, unknown 14-30")
+	wantRefusal(t, r.store(), between(21*second, 22*second), http.StatusServiceUnavailable)
+}
+
 func TestAPieceThatACrashLeftOpenOutlivesAnyMerge(t *testing.T) {
 	t.Parallel()
 	v := plain()

@@ -49,7 +49,7 @@ func (u *uploader) send(ctx context.Context, p *kept) (put bool, err error) {
 		return false, fmt.Errorf("%w: %w", errUnreadable, unread)
 	case damage == nil:
 		put, err = true, u.store.Put(ctx, u.Camera, p.Piece, ours)
-	case size < 0: // most of it may still play
+	case size < 0 || hidden: // most of it may still play
 		u.Log.Error("uploading it as it is", "though", damage)
 		put, err = true, u.store.PutIfAbsent(ctx, u.Camera, p.Piece, ours)
 	}

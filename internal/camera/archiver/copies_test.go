@@ -93,6 +93,23 @@ func TestNoPieceVouchesForAnotherOrHoldsItUp(t *testing.T) {
 	}
 }
 
+func TestADamagedPieceIsUploadedByKeysThatMayNotList(t *testing.T) {
+	t.Parallel()
+	r, m := newRig(t), newMemory()
+	pieces, sound := r.flight()
+	key := pieces[1].Key()
+	r.check(os.WriteFile(r.path(key), flipped(sound[key]), 0))
+	m.fault = func(method string, p archive.Piece) error {
+		if method != "PUT" && m.objects[p.Key()] == nil {
+			return fs.ErrPermission
+		}
+		return nil
+	}
+	if _, err := r.uploaderTo(m).send(t.Context(), pieces[1]); err != nil || !bytes.Equal(m.objects[key], flipped(sound[key])) {
+		t.Errorf("the store has %v, after %v", m.keys(), err)
+	}
+}
+
 func TestPiecesThatAreCopiedInAreSent(t *testing.T) {
 	t.Parallel()
 	plain()

@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/archive"
 )
@@ -26,6 +29,7 @@ type place struct {
 type mounts struct {
 	place    place
 	fetching sync.WaitGroup
+	closing  atomic.Bool
 	hidden   atomic.Int32 // folders that have not been emptied
 }
 
@@ -63,12 +67,25 @@ func (d *disk) moveIn() {
 	d.hidden.Add(1)
 	d.fetching.Go(func() {
 		defer old.close()
-		if err := d.empty(old.Root); err != nil {
-			d.Log.Error(errHidden.Error(), "why", err)
-			return
+		if d.keepEmptying(old.Root) {
+			d.hidden.Add(-1)
 		}
-		d.hidden.Add(-1)
 	})
+}
+
+// keepEmptying tries until it works, or the recording ends, since an upload may yet make room.
+func (d *disk) keepEmptying(folder *os.Root) bool {
+	complain := rate.Sometimes{Interval: time.Minute}
+	for ; ; time.Sleep(flushEvery) {
+		last := d.closing.Load()
+		err := d.empty(folder)
+		if err == nil {
+			return true
+		}
+		if complain.Do(func() { d.Log.Error(errHidden.Error(), "why", err) }); last {
+			return false
+		}
+	}
 }
 
 func (p place) close() {
@@ -79,7 +96,6 @@ func (p place) close() {
 
 // empty moves a folder's files to the camera's. It leaves any that this has, since the two may be one disk that is mounted twice.
 func (d *disk) empty(folder *os.Root) error {
-	defer d.outdated.Store(true)
 	return fs.WalkDir(folder.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil && name == "." { // it is a disk that has died
 			return nil
@@ -91,7 +107,7 @@ func (d *disk) empty(folder *os.Root) error {
 		if _, err := os.Lstat(to); err == nil {
 			return nil
 		}
-		if d.short() {
+		if free, size := space(d.path("")); free < leastFree(size)/2 {
 			return errors.New("the disk has no room for it beside new video")
 		}
 		data, err := folder.ReadFile(name)
@@ -102,6 +118,7 @@ func (d *disk) empty(folder *os.Root) error {
 		if here, _ := folder.Stat(name); err != nil || missing != nil || os.SameFile(here, there) { // the disk may have gone again
 			return errors.Join(err, missing)
 		}
+		d.outdated.Store(true)
 		return folder.Remove(name)
 	})
 }

@@ -2,6 +2,8 @@ package archiver
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -110,6 +112,84 @@ func TestADiskThatRunsOutOfFilesIsClearedOfWhatTheStoreHas(t *testing.T) {
 	r.stop()
 	if len(store.objects) != 19 {
 		t.Errorf("the store has %d pieces", len(store.objects))
+	}
+}
+
+// fill leaves a disk with so many bytes free.
+func fill(t *testing.T, dir string, left uint64) {
+	free, _ := space(dir)
+	if err := os.WriteFile(filepath.Join(dir, "filler"), make([]byte, free-left), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestADiskThatIsMountedLateGetsWhatItHidesOnceItHasRoom(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	r, disk, point := newRig(t), t.TempDir(), t.TempDir()
+	kernel(t, "mount -t tmpfs -o size=64m tmpfs "+disk)
+	defer kernel(t, "umount -l "+disk+" "+point)
+	fill(t, disk, 1<<20)
+	r.start(point)
+	r.send(plain().units, func(i int, _ *unit) bool {
+		if i == 600 {
+			kernel(t, "mount --bind "+disk+" "+point)
+		}
+		return true
+	})
+	r.check(os.Remove(filepath.Join(disk, "filler")))
+	r.stop()
+	r.wantClip(between(0, 30*second), plain().pictures)
+}
+
+func TestAReserveThatWasUsedComesBackFromWhatTheStoreHas(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	const size = 128 << 20
+	r, dir := newRig(t), t.TempDir()
+	kernel(t, "mount -t tmpfs -o size=128m tmpfs "+dir)
+	defer kernel(t, "umount -l "+dir)
+	r.start(dir)
+	r.send(padded(plain().units, 10_000), nil)
+	for r.spendReserve() {
+	}
+	fill(t, dir, leastFree(size))
+	u := r.uploaderTo(newMemory())
+	r.onFlush = func() { testkit.Must(u.step(t.Context())) }
+	r.send(padded(plain().units, 10_000), nil)
+	if has, lacks := r.reserve(size); lacks > 0 {
+		t.Errorf("the reserve has %d bytes, and lacks %d", has, lacks)
+	}
+	r.stop()
+}
+
+func TestOnlyADirectoryThatCannotBeMeantIsRefusedAtTheStart(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	r := newRig(t)
+	r.flight()
+	awaited, unlisted := filepath.Join(r.Dir, "my disk"), filepath.Join(r.Dir, "my")
+	r.check(os.Mkdir(awaited, 0o700))
+	r.check(os.Mkdir(unlisted, 0o700))
+	fstab = filepath.Join(t.TempDir(), "fstab")
+	r.check(os.WriteFile(fstab, []byte("/dev/sda1 / ext4\n#/dev/sdb1 "+unlisted+" ext4\n/dev/sdc1 "+strings.ReplaceAll(awaited, " ", `\040`)+" ext4 nofail\n"), 0o600))
+	kernel(t, "mount --bind "+r.Dir+" "+r.Dir+"; mount -o remount,bind,ro "+r.Dir)
+	defer kernel(t, "umount -l "+r.Dir)
+	for dir, refused := range map[string]bool{awaited + "/rec": false, awaited: false, r.Dir: false, unlisted: true, unlisted + "/rec": true} {
+		c := r.Config
+		c.Dir, c.Camera = dir, "another"
+		if err := newDisk(c).claim(); err == nil || (&Archiver{Config: c}).refuses(err) != refused {
+			t.Errorf("an agent on %s, after %v: refused is %v", dir, err, !refused)
+		}
+		fleet, err := StartFleet(c)
+		if err != nil != refused {
+			t.Errorf("a gateway on %s: %v", dir, err)
+		} else if err == nil {
+			fleet.Close()
+		}
 	}
 }
 

@@ -30,6 +30,9 @@ func (d *disk) recover() (archive.Piece, error) {
 	d.rescueAt = time.Time{}
 	d.rescueStranded()
 	last, _ := d.newest("")
+	if d.recordedElsewhere(last) {
+		last = archive.Piece{Number: last.Number}
+	}
 	last.Recorder = archive.NewRecorder()
 	return last, nil
 }

@@ -18,9 +18,19 @@ func (d *disk) reservePath() string { return filepath.Join(d.Dir, ".reserve") }
 // leastFree is the room below which a disk of that size is short of it.
 func leastFree(size uint64) uint64 { return min(1<<30, size/10) }
 
+// short counts the room that the reserve lacks, or one that was used would never have it back.
 func (d *disk) short() bool {
 	free, size := space(d.path(""))
-	return free < leastFree(size) || fewInodes(d.path(""))
+	_, lacks := d.reserve(size)
+	return free < leastFree(size)+uint64(lacks) || fewInodes(d.path(""))
+}
+
+// reserve returns how many bytes it has, and how many more it should have on a disk of that size.
+func (d *disk) reserve(size uint64) (has, lacks int64) {
+	if info, err := os.Stat(d.reservePath()); err == nil {
+		has = info.Size()
+	}
+	return has, max(0, int64(min(size/reserveShare, mostReserve))-has)
 }
 
 // growReserve adds a little to it, unless that would leave the disk short. The recording goes on without one.
@@ -29,11 +39,8 @@ func (d *disk) growReserve() {
 	if free < leastFree(size)/2 {
 		d.saidShort.Do(func() { d.Log.Warn("the recording's disk is nearly full", "free_mb", free/1e6) })
 	}
-	var has int64
-	if info, err := os.Stat(d.reservePath()); err == nil {
-		has = info.Size()
-	}
-	more := min(int64(min(size/reserveShare, mostReserve))-has, 8*reserveStep)
+	has, lacks := d.reserve(size)
+	more := min(lacks, 8*reserveStep)
 	if more <= 0 || free < leastFree(size)+uint64(more) {
 		return
 	}

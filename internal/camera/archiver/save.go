@@ -64,6 +64,9 @@ func (d *disk) trySave() error {
 		}
 		return err
 	}
+	if len(ready) > 0 {
+		d.noteRun(ready[len(ready)-1].piece)
+	}
 	for _, u := range ready {
 		if !u.last {
 			continue

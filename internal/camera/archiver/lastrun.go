@@ -1,0 +1,37 @@
+package archiver
+
+import (
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"github.com/steadycast/steadycast/internal/archive"
+)
+
+// A card may be swapped, or a directory restored. So the machine notes which run last recorded each camera.
+// If that is not the run of a directory's newest piece, the time since then is no hole: another directory may have it.
+
+func (d *disk) lastRunPath() string { return filepath.Join(d.Notes, url.PathEscape(d.Camera)) }
+
+// recordedElsewhere reports whether the machine's last run is another than that of the directory's newest piece.
+func (d *disk) recordedElsewhere(newest archive.Piece) bool {
+	if d.Notes == "" {
+		return false
+	}
+	last, err := os.ReadFile(d.lastRunPath())
+	return err == nil && string(last) != newest.Recorder
+}
+
+// noteRun takes a piece that has been written. It does not wait, since the note is on another disk.
+func (d *disk) noteRun(p archive.Piece) {
+	if d.Notes == "" || d.noted == p.Recorder || !d.noting.TryLock() {
+		return
+	}
+	d.noted = p.Recorder
+	go func() {
+		defer d.noting.Unlock()
+		if err := d.writeWhole(d.lastRunPath(), []byte(p.Recorder)); err != nil {
+			d.Log.Warn("this run cannot be noted, so a recording on another disk may list its time as a hole; set XDG_STATE_HOME", "why", err)
+		}
+	}()
+}
