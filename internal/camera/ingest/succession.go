@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -101,14 +102,15 @@ func (s *succession) continuesRTP(p piece, h rtp.Header) bool {
 	if f == nil {
 		f = formatOf(p.data)
 	}
-	if f != nil && s.rival == nil && (!ofKind || f.Codec() != s.format.Codec()) {
+	same := ofKind && reflect.TypeOf(f) == reflect.TypeOf(s.format)
+	if f != nil && !same && s.rival == nil {
 		if s.rival = &h.SSRC; ofKind {
 			for _, before := range s.picture {
 				s.keep(before)
 			}
 		}
 	}
-	if s.rival != nil && h.SSRC == *s.rival && (f == nil || !ofKind || f.Codec() != s.format.Codec()) {
+	if s.rival != nil && h.SSRC == *s.rival && !same {
 		return false
 	}
 	if ofKind {
