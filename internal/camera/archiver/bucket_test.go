@@ -83,6 +83,13 @@ func (r *rig) uploaderTo(m *memory) *uploader {
 	return &uploader{disk: r.disk, store: m}
 }
 
+// step gives each of an uploader's two loops one turn.
+func (u *uploader) step(ctx context.Context) (busy bool, err error) {
+	cleared, kept := u.clearNext(ctx)
+	sent, err := u.sendNext(ctx)
+	return cleared || sent, errors.Join(err, kept)
+}
+
 // work lets an uploader do all that it can. It is for a test in a bubble.
 func (r *rig) work(u *uploader, length time.Duration) {
 	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(second) {

@@ -35,7 +35,7 @@ func (u *uploader) send(ctx context.Context, p *kept) (put bool, err error) {
 	if err != nil && !hidden {
 		return false, err
 	}
-	if !hidden && size == p.Size && !p.suspect {
+	if !hidden && size == p.Size && !p.suspect.Load() {
 		u.setSent(p, true)
 		return false, nil
 	}
@@ -56,7 +56,7 @@ func (u *uploader) send(ctx context.Context, p *kept) (put bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	p.suspect = false
+	p.suspect.Store(false)
 	if u.setSent(p, true); int64(len(ours)) != p.Size { // it was found while it was being copied in
 		u.forget(p)
 		u.outdated.Store(true)
@@ -69,7 +69,7 @@ func (u *uploader) proven(ctx context.Context, p *kept) (bool, error) {
 	theirs, err := u.fetch(ctx, p.Piece)
 	if errors.Is(err, fs.ErrPermission) { // it may be missing, or the keys may not read
 		u.setSent(p, false)
-		p.retryAt = time.Now().Add(time.Hour)
+		p.putOff(time.Hour)
 		return false, fmt.Errorf("nothing is deleted that cannot be read back, which takes GetObject: %w", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, archive.ErrCorrupt) {
 		return false, err
@@ -84,7 +84,7 @@ func (u *uploader) proven(ctx context.Context, p *kept) (bool, error) {
 			return err == nil, err
 		}
 	}
-	p.suspect = true
+	p.suspect.Store(true)
 	u.setSent(p, false)
 	return false, nil
 }

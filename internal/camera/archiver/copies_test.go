@@ -2,7 +2,9 @@ package archiver
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 var errAway = errors.New("the store is away")
@@ -108,6 +111,51 @@ func TestADamagedPieceIsUploadedByKeysThatMayNotList(t *testing.T) {
 	if _, err := r.uploaderTo(m).send(t.Context(), pieces[1]); err != nil || !bytes.Equal(m.objects[key], flipped(sound[key])) {
 		t.Errorf("the store has %v, after %v", m.keys(), err)
 	}
+}
+
+// duplex is a bucket at the end of a link that takes so long for a piece, in either direction.
+type duplex struct {
+	*memory
+	takes time.Duration
+}
+
+func (d duplex) Put(context.Context, string, archive.Piece, []byte) error {
+	time.Sleep(d.takes)
+	return nil
+}
+
+func (d duplex) Open(ctx context.Context, camera string, p archive.Piece) (io.ReadCloser, error) {
+	time.Sleep(d.takes)
+	return d.memory.Open(ctx, camera, p)
+}
+
+func TestReadingBackHoldsUpNoUpload(t *testing.T) {
+	t.Parallel()
+	units := looped(600)
+	synctest.Test(t, func(t *testing.T) {
+		r, m := newRig(t), newMemory()
+		r.send(units, nil)
+		r.stop()
+		pieces, _ := r.lists()
+		for _, p := range pieces {
+			m.objects[p.Key()] = testkit.Must(os.ReadFile(r.path(p.Key())))
+			p.suspect.Store(true) // so it is sent all the same
+			r.forget(p)
+		}
+		r.Keep = second
+		u := &uploader{disk: r.disk, store: duplex{m, 8 * second}}
+		ctx, stop := context.WithCancel(t.Context())
+		go u.run(ctx)
+		for _, p := range pieces {
+			r.disk.add(p)
+			time.Sleep(10 * second)
+		}
+		if all, unsent := r.lists(); len(unsent) > 0 || len(all) > 2 {
+			t.Errorf("of %d pieces, %d are unsent and %d are on the disk", len(pieces), len(unsent), len(all))
+		}
+		stop()
+		time.Sleep(time.Minute)
+	})
 }
 
 func TestPiecesThatAreCopiedInAreSent(t *testing.T) {

@@ -19,9 +19,9 @@ type kept struct {
 	modified time.Time // by the wall clock, as it was then
 
 	// The rest is the uploader's.
-	failures int
-	retryAt  time.Time
-	suspect  bool // the store's copy is not to be judged by its size
+	failures atomic.Int32
+	retryAt  atomic.Pointer[time.Time]
+	suspect  atomic.Bool // the store's copy is not to be judged by its size
 }
 
 // inventory is those, oldest first. A slice that it has given out is never changed.

@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -28,6 +27,7 @@ type uploader struct {
 	*disk
 	store   bucket
 	failing atomic.Bool
+	answers atomic.Bool // the store did, at its last review
 
 	began, compared, probed, expired time.Time
 	old                              []*kept // expired, and yet to be deleted
@@ -42,12 +42,15 @@ func newUploader(d *disk) *uploader {
 	return &uploader{disk: d, store: d.Store.Through(p.wrap)}
 }
 
+// An uploader looks for work often, and after failures ever more seldom.
+const often, seldom = 100 * time.Millisecond, 5 * time.Second
+
 func (u *uploader) run(ctx context.Context) {
-	const often, seldom = 100 * time.Millisecond, 5 * time.Second
 	complain, report := &rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
 	u.began = time.Now()
+	go u.keepClearing(ctx)
 	for wait := time.Duration(0); sleep(ctx, wait); {
-		busy, err := u.step(ctx)
+		busy, err := u.sendNext(ctx)
 		failed := u.failing.Swap(err != nil)
 		switch {
 		case ctx.Err() != nil:
@@ -71,33 +74,63 @@ func (u *uploader) run(ctx context.Context) {
 	}
 }
 
-// step deletes a piece and sends one, if any is due. It returns false if none was.
-func (u *uploader) step(ctx context.Context) (busy bool, err error) {
-	if err := u.review(ctx); err != nil {
+// keepClearing runs beside the uploads, since a piece is read back before it is deleted, and the uplink must not idle meanwhile.
+func (u *uploader) keepClearing(ctx context.Context) {
+	complain := rate.Sometimes{Interval: time.Minute}
+	for wait := often; sleep(ctx, wait); {
+		switch busy, err := u.clearNext(ctx); {
+		case err != nil && ctx.Err() == nil:
+			wait = min(max(often, 2*wait), seldom)
+			complain.Do(func() { u.Log.Warn("the store has not given back a piece, which stays on the disk", "why", err) })
+		case busy:
+			wait = 0
+		default:
+			wait = often
+		}
+	}
+}
+
+// sendNext sends a piece, or returns false if none is due.
+func (u *uploader) sendNext(ctx context.Context) (busy bool, err error) {
+	err = u.review(ctx)
+	u.answers.Store(err == nil)
+	p := u.next()
+	if err != nil || p == nil {
 		return false, err
 	}
-	if p := u.spare(); p != nil {
-		busy, err = true, p.tried(u.release(ctx, p))
+	_, err = u.send(ctx, p)
+	return true, p.tried(err)
+}
+
+// clearNext deletes a piece, or returns false if none is due.
+func (u *uploader) clearNext(ctx context.Context) (busy bool, err error) {
+	if !u.answers.Load() {
+		return false, nil
 	}
-	if p := u.next(); p != nil {
-		_, failed := u.send(ctx, p)
-		busy, err = true, cmp.Or(p.tried(failed), err)
+	p := u.spare()
+	if p == nil {
+		return false, nil
 	}
-	return busy, err
+	return true, p.tried(u.release(ctx, p))
 }
 
 // tried puts off a piece that keeps failing, so that it holds up no other.
 func (p *kept) tried(err error) error {
 	const tries, rest = 3, 30 * time.Second
-	if p.failures++; err == nil {
-		p.failures = 0
-	} else if p.failures >= tries {
-		p.retryAt = time.Now().Add(rest * time.Duration(min(p.failures-tries+1, 20)))
+	if err == nil {
+		p.failures.Store(0)
+	} else if failures := p.failures.Add(1); failures >= tries {
+		p.putOff(rest * time.Duration(min(failures-tries+1, 20)))
 	}
 	return err
 }
 
-func (p *kept) due() bool { return p.retryAt.IsZero() || time.Now().After(p.retryAt) }
+func (p *kept) putOff(by time.Duration) { p.retryAt.Store(new(time.Now().Add(by))) }
+
+func (p *kept) due() bool {
+	at := p.retryAt.Load()
+	return at == nil || time.Now().After(*at)
+}
 
 // next returns the piece to send, or nil.
 func (u *uploader) next() *kept {
@@ -182,7 +215,7 @@ func (u *uploader) compare(ctx context.Context, all []*kept) error {
 			break
 		}
 		if i, has := slices.BinarySearchFunc(all, &kept{Piece: p}, oldestFirst); has && all[i].Key() == p.Key() {
-			listed[all[i]] = !all[i].suspect
+			listed[all[i]] = !all[i].suspect.Load()
 		}
 	}
 	u.sortOut(func(p *kept) bool { return listed[p] })
