@@ -27,7 +27,7 @@ type Continuity struct {
 func (c *Continuity) Break() { c.broken, c.mending = true, 0 }
 
 // Reorders reports whether the headers so far show or allow B-frames, or cannot be read.
-func (c *Continuity) Reorders() bool { return c.unread || c.bFrames > 0 || c.headers.depth() > 0 }
+func (c *Continuity) Reorders() bool { return c.unread || c.bFrames > 0 || c.headers.Depth() > 0 }
 
 // Garbled takes the next unit in the order of decoding, and reports whether it may be.
 func (c *Continuity) Garbled(u ingest.Unit) bool {
@@ -60,7 +60,7 @@ func (c *Continuity) lostBefore(u ingest.Unit) bool {
 		c.order = decodingOrder{}
 	}
 	if u.NoDTS {
-		c.order.forgetBefore(u.PTS, reorderedBy(c.bFrames, c.headers.depth()))
+		c.order.forgetBefore(u.PTS, reorderedBy(c.bFrames, c.headers.Depth()))
 		u.DTS = c.order.next(u.PTS, c.bFrames > 0 || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
 	}
 	codec, step := string(u.Codec), u.DTS-c.dts
@@ -76,6 +76,6 @@ func (c *Continuity) lostBefore(u ingest.Unit) bool {
 		return gap && !u.Key
 	}
 	lost := c.missing.before(codec, s, u.Key, step, false)
-	c.shows, c.bFrames = s.shows(codec), c.missing.sequence.reorders(s)
+	c.shows, c.bFrames = shownBy(codec, s), c.missing.sequence.reorders(s)
 	return lost || gap && !u.Key
 }

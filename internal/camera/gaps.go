@@ -30,13 +30,13 @@ func (g *gaps) usual() time.Duration {
 	return slices.Sorted(slices.Values(g.steps))[(len(g.steps)-1)/2]
 }
 
-// shows returns the most pictures in a row whose loss the numbers in such a slice would always show.
-func (s slice) shows(codec string) int {
+// shownBy returns the most pictures in a row whose loss the numbers in such a slice would always show.
+func shownBy(codec string, s slice) int {
 	switch codec {
 	case "h264":
-		return s.numbers - 2
+		return s.Numbers - 2
 	case "hevc":
-		return s.orders - 2
+		return s.Orders - 2
 	}
 	return 0
 }

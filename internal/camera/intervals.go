@@ -46,9 +46,9 @@ func (k *keyIntervals) hidden(codec string, s slice, key, lost bool, step, usual
 	// Whether this picture's number is that of one which comes within so many of a keyframe.
 	follows := func(room int) bool {
 		if codec == "hevc" { // its references show any loss but that of a whole interval
-			return room > 0 && (was.pictures <= room || s.order <= room)
+			return room > 0 && (was.pictures <= room || s.Order <= room)
 		}
-		return 0 < s.number && s.number <= room
+		return 0 < s.Number && s.Number <= room
 	}
 	room := int((step+usual*7/10)/usual) - 1 // since uneven timestamps can narrow a gap
 	if !follows(room) {

@@ -20,10 +20,10 @@ type missing struct {
 func (m *missing) before(codec string, s slice, key bool, step time.Duration, counted bool) bool {
 	usual, sure := m.pace(step)
 	// The muxer steps by one while timestamps are behind where they were.
-	gap := step > usual*13/10 || step <= 1 || counted && !s.sparse
-	believed := gap || !m.habit.expectsSkip() && !s.sparse
+	gap := step > usual*13/10 || step <= 1 || counted && !s.Sparse
+	believed := gap || !m.habit.expectsSkip() && !s.Sparse
 	if key { // one that is no IDR picture may start the numbers anew all the same
-		believed = gap || believed && (codec == "hevc" || s.number != 0)
+		believed = gap || believed && (codec == "hevc" || s.Number != 0)
 	}
 	suspicious := m.references
 	skips := m.sequence.skips(s, key) || key && m.references.keyLacks(s)

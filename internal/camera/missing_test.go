@@ -12,11 +12,11 @@ import (
 // numberedSlice returns the header of the nth picture since an IDR picture, of a stream with no B-frames.
 func numberedSlice(codec string, n int) slice {
 	if codec == "h264" {
-		return slice{idr: n == 0, reference: true, number: n % 16, numbers: 16}
+		return slice{IDR: n == 0, Reference: true, Number: n % 16, Numbers: 16}
 	}
-	s := slice{idr: n == 0, order: n % 256, orders: 256, names: true}
+	s := slice{IDR: n == 0, Order: n % 256, Orders: 256, Names: true}
 	if n > 0 {
-		s.named = []reference{{(n - 1) % 256, true}}
+		s.Named = []reference{{Order: (n - 1) % 256, Used: true}}
 	}
 	return s
 }
@@ -29,8 +29,8 @@ func lossesFound(codec string, interval, pictures int, stamp func(n int) time.Du
 	for n := range pictures {
 		if at := stamp(n); !lost(n) {
 			s := numberedSlice(codec, n%interval)
-			tooLong := gaps.room(at-last) > s.shows(codec) && !s.idr // for any numbers to rule out a loss
-			if m.before(codec, s, s.idr, at-last, false) || tooLong {
+			tooLong := gaps.room(at-last) > shownBy(codec, s) && !s.IDR // for any numbers to rule out a loss
+			if m.before(codec, s, s.IDR, at-last, false) || tooLong {
 				found = append(found, n)
 			}
 			last = at
@@ -182,7 +182,7 @@ func TestALossJustBeforeAKeyframeThatIsNoIDRPictureIsFound(t *testing.T) {
 	}
 	for needed, want := range map[int]bool{27: false, 28: true} {
 		next := m
-		if found := next.before("hevc", slice{order: 32, orders: 256, names: true, named: []reference{{needed, false}}}, true, 2*frameTime, false); found != want {
+		if found := next.before("hevc", slice{Order: 32, Orders: 256, Names: true, Named: []reference{{Order: needed, Used: false}}}, true, 2*frameTime, false); found != want {
 			t.Errorf("before a CRA picture that names picture %d, a loss is found: %v", needed, found)
 		}
 	}

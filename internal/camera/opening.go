@@ -8,6 +8,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
 
@@ -53,7 +54,7 @@ func readOpening(packet []byte) opening {
 }
 
 // mostReordered is H.264's limit on the pictures that a decoder keeps.
-const mostReordered = 16
+const mostReordered = bitstream.MostReordered
 
 // reorderedBy adds the B-frames that an encoder waits for to the pictures that our decoder does. Either may
 // be unknown: it takes at least as many B-frames as the depth, and x264 and x265 nest theirs two deep.

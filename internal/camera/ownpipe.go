@@ -34,9 +34,9 @@ func (s Source) connectPipe(ctx context.Context) (*connection, error) {
 
 // awaitCodec returns that of the MPEG-TS which a pipe brings, or none for any other format. It takes nothing out of it.
 func (s Source) awaitCodec(ctx context.Context, pipe *os.File) (ingest.Codec, error) {
-	const look, mostBytes, mostLooks = 10 * time.Millisecond, 1 << 20, 100
-	for looks, waited, most := 0, time.Duration(0), 16<<10; ctx.Err() == nil; waited += look {
-		start, _ := peekAt(pipe, most)
+	const look, mostBytes, mostLooks = 10 * time.Millisecond, 16 << 10, 100
+	for looks, waited := 0, time.Duration(0); ctx.Err() == nil; waited += look {
+		start, _ := peekAt(pipe, mostBytes)
 		if len(start) > 0 {
 			looks++
 		} else if s.ended() {
@@ -44,13 +44,8 @@ func (s Source) awaitCodec(ctx context.Context, pipe *os.File) (ingest.Codec, er
 		} else if waited > connectPatience {
 			return "", errSilent
 		}
-		codec, undecided := ingest.CodecAt(start)
-		if !undecided || looks > mostLooks || len(start) == most && (codec == "" || most == mostBytes) {
+		if codec, undecided := ingest.CodecAt(start); !undecided || looks > mostLooks || len(start) == mostBytes {
 			return codec, nil
-		}
-		if codec != "" && most < mostBytes { // its first keyframe alone may fill it
-			most = mostBytes
-			widen(pipe, most)
 		}
 		time.Sleep(look)
 	}

@@ -213,20 +213,20 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 		f.reordered(d, f.sequence.lasts(isBVOP(start)))
 		return
 	}
-	depth := f.headers.depth()
+	depth := f.headers.Depth()
 	s, ok := f.headers.read(f.codec, start, key)
 	f.checkSyntax(d, start, key)
-	if key && s.headless {
+	if key && s.Headless {
 		d.cut(packetsMissing)
 	}
-	if f.headers.depth() != depth { // it is another encoder
+	if f.headers.Depth() != depth { // it is another encoder
 		f.sequence = sequence{}
 	}
 	if !ok {
 		f.unread()
 		return
 	}
-	d.shows.Store(int32(s.shows(f.codec)))
+	d.shows.Store(int32(shownBy(f.codec, s)))
 	if f.before(f.codec, s, key, step, d.untimed.Load()) {
 		nth := int(d.packets.Load()) + 1
 		if key { // it may begin to mend what was lost before it
@@ -242,7 +242,7 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 
 // reordered tells the decoder of the longest run of B-frames.
 func (f *follower) reordered(d *decoder, run int) {
-	held := reorderedBy(run, f.headers.depth())
+	held := reorderedBy(run, f.headers.Depth())
 	if isMPEG2(f.codec) || f.codec == "mpeg4" { // theirs are never nested, and our decoder waits for one picture
 		held = run + 1
 	}

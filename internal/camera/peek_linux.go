@@ -21,7 +21,6 @@ func peekAt(pipe *os.File, most int) (start []byte, silent bool) {
 	defer unix.Close(scratch[0])
 	defer unix.Close(scratch[1])
 	start = make([]byte, most)
-	makeRoom(uintptr(scratch[1]), most)
 	raw.Control(func(fd uintptr) { _, err = unix.Tee(int(fd), scratch[1], len(start), unix.SPLICE_F_NONBLOCK) })
 	n, _ := unix.Read(scratch[0], start)
 	return start[:max(n, 0)], err == unix.EAGAIN || err == unix.EINTR
@@ -40,17 +39,4 @@ func allAsleep(pid int) bool {
 		state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/stat", pid, thread.Name()))
 		return bytes.Contains(state, []byte(") R ")) || bytes.Contains(state, []byte(") T "))
 	})
-}
-
-// widen lets a pipe hold so many bytes, if the system allows.
-func widen(pipe *os.File, size int) {
-	if raw, err := pipe.SyscallConn(); err == nil {
-		raw.Control(func(fd uintptr) { makeRoom(fd, size) })
-	}
-}
-
-func makeRoom(pipe uintptr, size int) {
-	if room, err := unix.FcntlInt(pipe, unix.F_GETPIPE_SZ, 0); err == nil && room < size {
-		unix.FcntlInt(pipe, unix.F_SETPIPE_SZ, size)
-	}
 }

@@ -9,8 +9,6 @@ const mayPeek = false
 
 func peekAt(*os.File, int) (start []byte, silent bool) { return nil, false }
 
-func widen(*os.File, int) {}
-
 func asleep(int) bool { return false }
 
 // allAsleep cannot tell, so the decoder is never blamed.

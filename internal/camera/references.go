@@ -1,20 +1,9 @@
 package camera
 
-import (
-	"math/bits"
-	"slices"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
-)
+import "slices"
 
 // H.265 does not count its pictures, but each names all the earlier ones that a decoder is to keep (§8.3.2).
 // So one that names what the picture before it neither was nor named shows a loss.
-
-// reference is a picture that another names.
-type reference struct {
-	order int
-	used  bool // by that one, and not only kept for a later
-}
 
 // references follows which pictures our decoder has.
 type references struct {
@@ -30,25 +19,25 @@ const lateGap = 4
 // Elsewhere a stream is believed, since some name pictures that they never sent.
 func (r *references) lacks(s slice, key, gap bool) (lacking bool) {
 	was := *r
-	if *r = (references{}); !s.names {
+	if *r = (references{}); !s.Names {
 		return false
 	}
-	known := !key && s.orders == was.orders
-	if r.orders, r.held = s.orders, []int{s.order}; known {
+	known := !key && s.Orders == was.orders
+	if r.orders, r.held = s.Orders, []int{s.Order}; known {
 		lacking, r.doubt = gap && was.doubt > 0, max(was.doubt-1, 0)
 	}
-	for _, named := range s.named {
-		unknown := known && !slices.Contains(was.held, named.order)
-		switch missing := unknown && (gap || slices.Contains(was.absent, named.order)); {
-		case missing && !named.used:
-			r.absent = append(r.absent, named.order)
+	for _, named := range s.Named {
+		unknown := known && !slices.Contains(was.held, named.Order)
+		switch missing := unknown && (gap || slices.Contains(was.absent, named.Order)); {
+		case missing && !named.Used:
+			r.absent = append(r.absent, named.Order)
 			continue
 		case missing:
 			lacking = true
-		case unknown && named.used:
+		case unknown && named.Used:
 			r.doubt = lateGap
 		}
-		r.held = append(r.held, named.order)
+		r.held = append(r.held, named.Order)
 	}
 	if lacking {
 		r.doubt = 0
@@ -58,40 +47,5 @@ func (r *references) lacks(s slice, key, gap bool) (lacking bool) {
 
 // keyLacks reports whether the next picture, a keyframe, names a missing one. Those that lead it may be built on that.
 func (r *references) keyLacks(s slice) bool {
-	return s.orders == r.orders && slices.ContainsFunc(s.named, func(named reference) bool { return !slices.Contains(r.held, named.order) })
-}
-
-// readReferences follows H.265 §7.3.6.1 and §7.3.7, from just after a picture's order.
-// It returns false for a set that the header derives from another, as few do.
-func readReferences(f fields, s slice, sets []*h265.SPS_ShortTermRefPicSet) (named []reference, ok bool) {
-	name := func(distance int, used bool) {
-		named = append(named, reference{(s.order + distance) & (s.orders - 1), used})
-	}
-	if inSPS := f.fixed(1) == 1; inSPS {
-		n := f.fixed(uint32(bits.Len(uint(max(len(sets), 1) - 1))))
-		if f.bad || n >= len(sets) {
-			return nil, false
-		}
-		for i, distance := range sets[n].DeltaPocS0 {
-			name(int(distance), sets[n].UsedByCurrPicS0Flag[i])
-		}
-		for i, distance := range sets[n].DeltaPocS1 {
-			name(int(distance), sets[n].UsedByCurrPicS1Flag[i])
-		}
-		return named, true
-	}
-	if derived := len(sets) > 0 && f.fixed(1) == 1; derived {
-		return nil, false
-	}
-	before, after := f.golomb(), f.golomb()
-	if max(before, after) > mostReordered {
-		return nil, false
-	}
-	for _, side := range []struct{ pictures, way int }{{before, -1}, {after, 1}} {
-		for n, distance := 0, 0; n < side.pictures; n++ {
-			distance += side.way * (f.golomb() + 1)
-			name(distance, f.fixed(1) == 1)
-		}
-	}
-	return named, !f.bad
+	return s.Orders == r.orders && slices.ContainsFunc(s.Named, func(named reference) bool { return !slices.Contains(r.held, named.Order) })
 }

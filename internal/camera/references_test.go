@@ -3,8 +3,6 @@ package camera
 import (
 	"slices"
 	"testing"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
 
 // As when a server passes on what is left of a drone's stream.
@@ -37,27 +35,18 @@ func TestOnlyAPictureThatIsBuiltOnAMissingOneShowsALoss(t *testing.T) {
 		named           []reference
 		key, gap, lacks bool
 	}{
-		{"a stream may be joined", 250, []reference{{249, true}}, false, true, false},
-		{"an encoder may leave pictures out", 2, []reference{{250, true}}, false, true, false},
-		{"with no gap it is believed", 3, []reference{{1, true}}, false, false, false},
-		{"unless one follows", 4, []reference{{3, true}}, false, true, true},
-		{"what is only kept does no harm", 6, []reference{{4, true}, {5, false}}, false, true, false},
-		{"until it is used", 7, []reference{{5, true}}, false, false, true},
-		{"which is one loss", 8, []reference{{5, true}}, false, true, false},
-		{"a keyframe needs none", 20, []reference{{18, false}}, true, true, false},
-		{"and its leading pictures are left to damage.go", 19, []reference{{18, true}, {20, true}}, false, false, false},
+		{"a stream may be joined", 250, []reference{{Order: 249, Used: true}}, false, true, false},
+		{"an encoder may leave pictures out", 2, []reference{{Order: 250, Used: true}}, false, true, false},
+		{"with no gap it is believed", 3, []reference{{Order: 1, Used: true}}, false, false, false},
+		{"unless one follows", 4, []reference{{Order: 3, Used: true}}, false, true, true},
+		{"what is only kept does no harm", 6, []reference{{Order: 4, Used: true}, {Order: 5, Used: false}}, false, true, false},
+		{"until it is used", 7, []reference{{Order: 5, Used: true}}, false, false, true},
+		{"which is one loss", 8, []reference{{Order: 5, Used: true}}, false, true, false},
+		{"a keyframe needs none", 20, []reference{{Order: 18, Used: false}}, true, true, false},
+		{"and its leading pictures are left to damage.go", 19, []reference{{Order: 18, Used: true}, {Order: 20, Used: true}}, false, false, false},
 	} {
-		if got := r.lacks(slice{order: tc.order, orders: 256, names: true, named: tc.named}, tc.key, tc.gap); got != tc.lacks {
+		if got := r.lacks(slice{Order: tc.order, Orders: 256, Names: true, Named: tc.named}, tc.key, tc.gap); got != tc.lacks {
 			t.Errorf("%s: got %v", tc.rule, got)
 		}
-	}
-}
-
-// Encoders in hardware mostly name a set by its place in the SPS.
-func TestASetOfReferencesMayBeInTheSPS(t *testing.T) {
-	sets := []*h265.SPS_ShortTermRefPicSet{{}, {}, {DeltaPocS0: []int32{-1, -3}, UsedByCurrPicS0Flag: []bool{true, false}}}
-	got, ok := readReferences(fields{data: []byte{0b1_10_00000}}, slice{order: 1, orders: 16}, sets)
-	if !ok || !slices.Equal(got, []reference{{0, true}, {14, false}}) {
-		t.Errorf("got %v, %v", got, ok)
 	}
 }

@@ -3,6 +3,7 @@ package camera
 import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/protocol/sei"
 )
@@ -30,17 +31,17 @@ func readRefresh(keyframe []byte) (r refresh, gradual bool) {
 		switch h264.NALUType(unit[0] & 0x1f) {
 		case h264.NALUTypeSEI:
 			if point := sei.RecoveryPoint(unit); point != nil {
-				f := fields{data: point}
-				r.pictures = f.golomb()
-				r.exact = f.fixed(1) == 1
+				f := bitstream.Fields{Data: point}
+				r.pictures = f.Golomb()
+				r.exact = f.Fixed(1) == 1
 			}
 		case h264.NALUTypeIDR:
 			return refresh{}, false
 		case h264.NALUTypeNonIDR:
 			const intra = 2
-			f := fieldsOf(unit[1:])
-			f.golomb() // its first macroblock
-			r.exact = r.exact || r.pictures == 0 && f.golomb()%5 == intra
+			f := bitstream.FieldsOf(unit[1:])
+			f.Golomb() // its first macroblock
+			r.exact = r.exact || r.pictures == 0 && f.Golomb()%5 == intra
 			return r, true
 		}
 	}

@@ -14,9 +14,9 @@ type sequence struct {
 
 // skips takes the next picture, and reports whether a reference picture is missing before it (H.264 §7.4.3).
 func (q *sequence) skips(s slice, key bool) bool {
-	known := !s.idr && s.numbers > 0 && s.numbers == q.last.numbers && !(q.afterKey && s.number == 1)
-	skipped := known && !(s.field && s.number == q.last.number) && s.number != (q.last.number+1)%s.numbers
-	if q.afterKey = key; s.reference {
+	known := !s.IDR && s.Numbers > 0 && s.Numbers == q.last.Numbers && !(q.afterKey && s.Number == 1)
+	skipped := known && !(s.Field && s.Number == q.last.Number) && s.Number != (q.last.Number+1)%s.Numbers
+	if q.afterKey = key; s.Reference {
 		q.last = s
 	} else if skipped {
 		q.last = slice{}
@@ -26,19 +26,19 @@ func (q *sequence) skips(s slice, key bool) bool {
 
 // reorders takes the next picture, and returns the longest run of B-frames.
 func (q *sequence) reorders(s slice) int {
-	if s.orders == 0 {
+	if s.Orders == 0 {
 		return q.longest
 	}
-	behind := (q.newest.order - s.order + s.orders) % s.orders
+	behind := (q.newest.Order - s.Order + s.Orders) % s.Orders
 	switch {
-	case s.idr || s.orders != q.newest.orders:
+	case s.IDR || s.Orders != q.newest.Orders:
 		q.leap, q.newest, q.run = 0, s, 0
 	case 0 < behind && behind < q.leap:
 		q.run++
 		q.longest = max(q.longest, q.run)
 	default:
 		// No encoder leaps further, so that was a loss, and what follows says nothing of B-frames.
-		if q.leap, q.newest, q.run = s.orders-behind, s, 0; q.leap > min(s.orders/2, 2*(mostReordered+1)) {
+		if q.leap, q.newest, q.run = s.Orders-behind, s, 0; q.leap > min(s.Orders/2, 2*(mostReordered+1)) {
 			q.leap = 0
 		}
 	}

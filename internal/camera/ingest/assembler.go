@@ -15,11 +15,15 @@ type assembler struct {
 	lost     bool // since the last that was emitted
 	misled   bool
 	unmarked int // units in a row
+
+	stamper *stamper // if its container need not stamp every picture
+	stamped bool     // the next picture is
 }
 
 // setCodec starts on a stream, whose parameter sets may have come beside it.
 func (a *assembler) setCodec(codec Codec, sets []byte) {
 	if codec != a.codec {
+		a.end()
 		*a = assembler{track: track{codec: codec}, emit: a.emit}
 	}
 	a.learn(a.read(sets))
@@ -27,11 +31,28 @@ func (a *assembler) setCodec(codec Codec, sets []byte) {
 
 // begin gives the timestamps of the next part. If they are the last part's, it is of the same picture.
 func (a *assembler) begin(stamps Unit) {
-	if stamps.PTS == a.unit.PTS && (a.open || a.released) {
-		return
+	if stamps.PTS != a.unit.PTS || !a.open && !a.released {
+		a.flush(false)
+		a.unit, a.open, a.released, a.spoiled = stamps, true, false, false
 	}
-	a.flush(false)
-	a.unit, a.open, a.released, a.spoiled = stamps, true, false, false
+	a.stamped = true
+}
+
+// beginUnstamped takes the start of a part that has no timestamps. It may be another picture, more slices, or a second field.
+func (a *assembler) beginUnstamped(start []byte) {
+	switch {
+	case !a.open && !a.released, a.stamper.sparse && a.spoiled:
+		a.open, a.released, a.spoiled, a.stamped = true, false, false, false
+	case a.stamper.sparse && a.read(start).head:
+		a.flush(false)
+	}
+}
+
+// end lets go of the pictures that wait for a timestamp.
+func (a *assembler) end() {
+	if a.stamper != nil {
+		a.stamper.release(a.emit)
+	}
 }
 
 // add takes the next bytes.
@@ -83,8 +104,24 @@ func (a *assembler) flush(marked bool) {
 	}
 	a.open, a.released, a.unit.Data = false, true, nil
 	// MPEG-TS lacks a mark now and then, by chance. That one is late, but the stream is not.
-	if u.Lost, u.Unmarked = a.lost, a.unmarked > 1; a.finish(&u, c) {
+	if u.Unmarked = a.unmarked > 1; a.stamper == nil || len(c.others) == 0 {
+		a.pass(u, c)
+		return
+	}
+	for _, u.Data = range a.stamper.join(a.codec, u.Data, c.others) {
+		c = a.read(u.Data)
+		a.learn(c)
+		a.pass(u, c)
+	}
+}
+
+func (a *assembler) pass(u Unit, c content) {
+	switch u.Lost = a.lost; {
+	case !a.finish(&u, c):
+	case a.stamper != nil:
+		a.stamper.take(u, a.stamped, a.emit)
+	default:
 		a.emit(u)
 	}
-	a.lost = false
+	a.lost, a.stamped = false, false
 }

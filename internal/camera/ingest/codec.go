@@ -36,6 +36,7 @@ type content struct {
 	picture bool // they have some of one
 	head    bool // its first slice, before any other
 	key     bool
+	others  []int // where each further picture or field begins
 	// sets are their parameter sets, with start codes. If those are complete, no earlier one is needed.
 	sets     [][]byte
 	complete bool
@@ -85,7 +86,7 @@ func (t *track) read(data []byte) content {
 	case MPEG2: // H.262 §6.2.3
 		const intra = 1
 		c, header := readMPEG(data, "\x00", "\xb3", "\xb8")
-		c.key = len(header) > 1 && header[1]>>3&7 == intra
+		c.key, c.others = len(header) > 1 && header[1]>>3&7 == intra, laterMPEG2(data)
 		return c
 	case MPEG4: // ISO/IEC 14496-2 §6.2.5
 		c, header := readMPEG(data, "\xb6", "\x20", "\xb3")
@@ -115,10 +116,40 @@ func readMPEG(data []byte, picture, sequence, group string) (c content, header [
 	return c, header
 }
 
+// laterMPEG2 returns where a header follows a slice.
+func laterMPEG2(data []byte) (starts []int) {
+	const lastSlice, sequence, group = 0xaf, 0xb3, 0xb8
+	at, sliced := -len(startCode), false
+	for part := range bytes.SplitSeq(data, []byte(startCode)) {
+		if at >= 0 && len(part) > 0 {
+			header := part[0] == 0 || part[0] == sequence || part[0] == group
+			if header && sliced && len(starts) < mostHeld {
+				starts = append(starts, at)
+			}
+			sliced = !header && (sliced || part[0] <= lastSlice)
+		}
+		at += len(startCode) + len(part)
+	}
+	return starts
+}
+
+// precedesPicture reports whether a NAL unit is of a kind that no slice of its own picture comes before (H.264 §7.4.1.2.3, H.265 §7.4.2.4.4).
+func (t *track) precedesPicture(unit []byte) bool {
+	if t.codec == H264 {
+		kind := h264.NALUType(unit[0] & 0x1f)
+		return kind >= h264.NALUTypeSEI && kind <= h264.NALUTypeAccessUnitDelimiter
+	}
+	kind := h265.NALUType(unit[0] >> 1 & 0x3f)
+	return kind >= h265.NALUType_VPS_NUT && kind <= h265.NALUType_AUD_NUT || kind == h265.NALUType_PREFIX_SEI_NUT
+}
+
 func (t *track) readNALUnits(data []byte) (c content) {
-	var predicted bool // some slice of H.264 is
-	var kinds uint64   // of parameter set, a bit for each
+	var predicted bool              // some slice of H.264 is
+	var kinds uint64                // of parameter set, a bit for each
+	end, next := -len(startCode), 0 // of the last unit, and where another picture would begin
 	for unit := range bytes.SplitSeq(data, []byte(startCode)) {
+		at := end
+		end += len(startCode) + len(unit)
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) < 2 {
 			continue
 		}
@@ -145,8 +176,15 @@ func (t *track) readNALUnits(data []byte) (c content) {
 				slice, c.key = unit[2:], c.key || !c.picture && kind >= h265.NALUType_BLA_W_LP
 			}
 		}
-		if len(slice) > 0 && !c.picture {
-			c.picture, c.head = true, slice[0]&0x80 != 0
+		head := len(slice) > 0 && slice[0]&0x80 != 0
+		if c.picture && next == 0 && (head || t.precedesPicture(unit)) {
+			next = len(bytes.TrimSuffix(data[:at], []byte{0}))
+		}
+		if c.picture && head && len(c.others) < mostHeld {
+			c.others = append(c.others, next)
+		}
+		if len(slice) > 0 {
+			c.picture, c.head, next = true, c.head || head && !c.picture, 0
 		}
 		if set != 0 {
 			c.sets, kinds = append(c.sets, annexB(unit)), kinds|1<<set

@@ -43,7 +43,6 @@ type demuxer struct {
 	left            int // of its bytes, if it says
 	clock           unwrapper
 	dts, step       time.Duration
-	unstamped       bool // a picture or a field has begun with no timestamp
 	// A count has four bits, and misses one loss in sixteen. But a dropout skips other streams' too, and leaves a gap in
 	// the timestamps. These say for how many more pictures each of the two would confirm the other.
 	hinted, gapped int
@@ -199,7 +198,9 @@ func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
 			if d.setCodec(codec, nil); stream.ElementaryPID != d.video {
 				d.losePES()
 			}
-			d.klv.follow(table)
+			if d.klv.follow(table); d.stamper == nil {
+				d.stamper = new(stamper)
+			}
 			d.program, d.video = program, stream.ElementaryPID
 			return nil
 		}
@@ -258,14 +259,13 @@ func (d *demuxer) stamp(has byte, fields, start []byte) {
 		u.PTS = read(fields)
 		u.DTS = u.PTS
 	case bytes.HasPrefix(bytes.TrimPrefix(start, []byte{0}), []byte(startCode)) || bytes.HasPrefix(start, []byte(startCode)):
-		c := d.read(start)
-		d.unstamped = d.unstamped || c.head || !c.picture
-		return // more slices, or the second field
+		d.beginUnstamped(start)
+		return
 	default:
 		d.goesOn()
 		return
 	}
-	if d.begin(u); u.DTS == d.dts {
+	if d.begin(u); u.DTS == d.dts || d.stamper.sparse { // whose steps say nothing of a loss
 		return
 	}
 	step := u.DTS - d.dts

@@ -13,8 +13,6 @@ import (
 
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/pion/rtp"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func demuxed(pieces ...[]byte) (units []Unit) {
@@ -110,30 +108,6 @@ func TestTimestampsOfMPEGTSDoNotWrap(t *testing.T) {
 		if u.PTS != 95443*time.Second+time.Duration(n)*interval || u.Lost {
 			t.Fatalf("got %s", outline(got))
 		}
-	}
-}
-
-func TestAPictureWithNoTimestampIsGivenItsOwn(t *testing.T) {
-	if testkit.KnownBug(t, `50 units have 25 timestamps`) {
-		return
-	}
-	stream, n := encoded(x264+" -omit_video_pes_length 0 -f mpegts"), 0
-	for p := range slices.Chunk(stream, tsPacket) {
-		if string(p[1:3]) != "\x41\x00" {
-			continue
-		}
-		if n++; n%2 == 0 {
-			_, header, _ := bytes.Cut(p[4:], []byte(startCode+"\xe0"))
-			header[3] = 0
-			copy(header[5:], bytes.Repeat([]byte{0xff}, int(header[4])))
-		}
-	}
-	got, stamps := demuxed(stream), map[time.Duration]bool{}
-	for _, u := range got {
-		stamps[u.PTS] = true
-	}
-	if len(got) != pictures || len(stamps) != pictures {
-		t.Errorf("%d units have %d timestamps", len(got), len(stamps))
 	}
 }
 

@@ -18,25 +18,13 @@ func OpenPipe(ctx context.Context, c Config, pipe io.ReadCloser) (*Stream, error
 	})
 }
 
-// CodecAt returns that of the video in MPEG-TS, from its first bytes. It reports whether more of them could change that.
-// It returns none if some picture has no timestamp, since only a decoder can tell when that is shown.
+// CodecAt returns that of the video in MPEG-TS, from its first bytes. It reports whether more of them could say.
 func CodecAt(start []byte) (codec Codec, undecided bool) {
-	const enough = 3 // pictures, of which the last may be the first B-frame
-	d := &demuxer{assembler: assembler{emit: func(Unit) {}}, tables: map[uint16][]byte{}}
-	for stamped := 0; len(start) >= tsPacket; start = start[tsPacket:] {
-		last := d.dts
-		if start[0] != syncByte || d.packet(start[:tsPacket]) != nil || d.codec != "" && d.codec != H264 && d.codec != H265 {
-			return d.codec, false
-		}
-		if d.unstamped {
-			return "", false
-		}
-		if d.dts != last {
-			stamped++
-		}
-		if stamped == enough {
+	d := &demuxer{tables: map[uint16][]byte{}}
+	for ; len(start) >= tsPacket; start = start[tsPacket:] {
+		if start[0] != syncByte || d.packet(start[:tsPacket]) != nil || d.codec != "" {
 			return d.codec, false
 		}
 	}
-	return d.codec, len(start) == 0 || start[0] == syncByte
+	return "", len(start) == 0 || start[0] == syncByte
 }

@@ -122,6 +122,7 @@ func (s *Stream) readMPEGTS(next pieces) error {
 			d.interrupt()
 		}
 		if err = cmp.Or(d.write(p.data), err); err != nil {
+			d.end()
 			return err
 		}
 	}
