@@ -348,9 +348,7 @@ func TestPausesAmongBFramesWithinAQueueAreDatedRightly(t *testing.T) {
 }
 
 func TestPausesAmongBFramesAreNoLoss(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it lists h264 0-10.8, loss 3.04-4.8\n`) {
-		return
-	}
+	t.Parallel()
 	if listed := pausedAmongBFrames(t, 0); strings.Contains(listed, "loss") {
 		t.Errorf("it lists %s", listed)
 	}
