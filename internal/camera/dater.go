@@ -61,6 +61,7 @@ type dater struct {
 	// The last picture's backlog, the part that our decoder caused, and what it may have added that no timestamp shows.
 	backlog, own, unseen time.Duration
 	queued               [3]time.Duration // see countQueue
+	stays                stays
 
 	clockIsWrong   bool
 	said           verdict
@@ -107,6 +108,7 @@ func (d *dater) date(p *picture) (ok bool) {
 	d.source.source.observers.telemetry.Link(heard.RoundTrip + heard.Latency)
 	d.blame(*p)
 	d.countQueue(p)
+	d.followStay(p)
 	if followed && d.meter.OnTime() {
 		d.onTime = d.last
 	}

@@ -30,9 +30,10 @@ type picture struct {
 	unit     datedUnit     // if package ingest read it
 	stalled  time.Duration // for so long had we not run by then, on this connection
 	captured time.Time
-	damaged  bool // by a loss on the source's link
-	held     int  // how many more went into the decoder first, beyond what B-frames need
-	large    int  // the decoder's count of such packets, as it came
+	margin   time.Duration // by which that is known to be early
+	damaged  bool          // by a loss on the source's link
+	held     int           // how many more went into the decoder first, beyond what B-frames need
+	large    int           // the decoder's count of such packets, as it came
 
 	busy   time.Duration // for so long had the decoder had no time to spare
 	waited time.Duration // since the one before, if it is stamped by its arrival

@@ -73,7 +73,7 @@ func (d *decoder) locate(p *picture, dated bool) {
 		log.Video(p.arrived, p.stamp)
 	}
 	if dated {
-		log.Date(p.stamp, p.captured)
+		log.Date(p.stamp, p.captured.Add(p.margin))
 		p.telemetry = log.At(p.stamp, cmp.Or(arrived, p.arrived))
 	}
 }

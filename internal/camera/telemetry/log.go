@@ -35,6 +35,7 @@ type Log struct {
 	latest      *Log          // its last connection's
 	klv, posted []reading
 	timelines   timelines
+	order       order // of the KLV that said something new
 }
 
 type reading struct {
@@ -43,10 +44,11 @@ type reading struct {
 	carried time.Duration // by how much its oldest value may be older
 
 	// Of KLV: its timestamp, and when the quickest with such timestamps would have come if it was stamped zero.
-	stamp     time.Duration
-	quickest  time.Time
-	unstamped bool          // its stamp is only that of the picture before it
-	after     time.Duration // the timestamp of that picture
+	stamp        time.Duration
+	quickest     time.Time
+	unstamped    bool          // its stamp is only that of the picture before it
+	after        time.Duration // the timestamp of that picture
+	steppedAfter time.Time     // the arrival of the last reading before such timestamps last stepped back
 }
 
 func keep(readings []reading, r reading) []reading {
@@ -114,6 +116,13 @@ func (l *Log) take(r reading, klv []byte) {
 	}
 	if l.last = r; l.datalink.take(l.measured, klv) {
 		r.json, r.carried = l.datalink.json(l.measured)
+		if n := len(l.klv); n == 0 || r.unstamped {
+			l.order = order{newest: r.stamp}
+		} else if last := l.klv[n-1]; r.stamp == last.stamp || r.stamp > last.stamp-reordered && l.order.admits(r.stamp) {
+			r.steppedAfter = last.steppedAfter
+		} else {
+			l.order, r.steppedAfter = order{newest: r.stamp}, last.arrived
+		}
 		l.klv = keep(l.klv, r)
 	}
 }
@@ -196,9 +205,9 @@ func (l *Log) klvAt(stamp time.Duration, arrived time.Time) (_ media.Telemetry, 
 	}
 	for _, r := range slices.Backward(l.klv) {
 		age, since := stamp-r.stamp, arrived.Sub(r.arrived)
-		oneClock := t.covers(r.arrived) && min((age-since).Abs(), quickest.Sub(r.quickest).Abs()) <= sameClock
+		oneClock := (t.covers(r.arrived) || t.followed(r)) && min((age-since).Abs(), quickest.Sub(r.quickest).Abs()) <= sameClock
 		byArrival := !oneClock || r.unstamped
-		if byArrival && r.arrived.After(due) {
+		if byArrival && r.arrived.After(due) || t.outran(r, arrived) {
 			continue
 		}
 		if !oneClock {

@@ -10,7 +10,7 @@ const (
 	// reordered is how far B-frames take timestamps back. Any more is a jump.
 	reordered = 300 * time.Millisecond
 	// leap is how far timestamps may run ahead of the time that passes, and be no jump.
-	leap = time.Second
+	leap = reordered
 	// Pictures that gain a rush on their timestamps were waiting somewhere, and so may the next have been, until they have kept pace for so long.
 	rush, keptPace = 60 * time.Millisecond, 150 * time.Millisecond
 	// mostTimelines is more than a recorder is ever behind by.
@@ -19,27 +19,47 @@ const (
 
 // timeline is a connection's video between two jumps of its timestamps.
 type timeline struct {
-	since, until time.Time // by arrival; zero for no bound
-	joined       time.Time // since when timestamps have not gone back
-	first, last  time.Duration
+	since, until         time.Time // by arrival; zero for no bound
+	joined, joinedBefore time.Time // since when timestamps have not gone back, and the time before
+	first, last          time.Duration
+	order                order
 	// Of a picture that is stamped zero: its arrival, going by the quickest, and its capture, by the last that was dated.
 	quickest, origin time.Time
 	// When it began or last gained a rush, what quickest then was, and when its newest picture came.
 	rushedAt, rushedTo, heard time.Time
 }
 
+// order tells B-frames from a small step back. They fill the room that the newest picture has left behind it.
+type order struct {
+	newest           time.Duration
+	room, roomBefore time.Duration // by which it and the one before it were ahead of all, or 0
+	filled           bool          // some picture has done so
+}
+
+func (o *order) admits(stamp time.Duration) bool {
+	switch {
+	case stamp > o.newest:
+		o.newest, o.room, o.roomBefore = stamp, stamp-o.newest, o.room
+	case o.room > 0 && stamp <= o.newest-o.room, !o.filled && o.room < o.roomBefore*3/2:
+		return false
+	default:
+		o.filled = true
+	}
+	return true
+}
+
 type timelines []timeline
 
 func (ts *timelines) follow(now time.Time, stamp time.Duration) {
 	if len(*ts) == 0 {
-		*ts = timelines{{first: stamp, last: stamp}}
+		*ts = timelines{{first: stamp, last: stamp, order: order{newest: stamp}}}
 	}
 	t, zero := &(*ts)[len(*ts)-1], now.Add(-stamp)
-	next := timeline{since: now, joined: now, first: stamp, last: stamp, quickest: zero, rushedAt: now, rushedTo: zero, heard: now}
+	next := timeline{since: now, joined: now, joinedBefore: t.joined, first: stamp, last: stamp, order: order{newest: stamp}, quickest: zero, rushedAt: now, rushedTo: zero, heard: now}
 	switch step := stamp - t.last; {
-	case step < -reordered:
+	case step < -reordered, !t.heard.IsZero() && !t.order.admits(stamp):
 	case step > leap && t.quickest.Sub(zero) > leap:
-		next.joined = t.joined
+		next.joined, next.joinedBefore = t.joined, t.joinedBefore
 	default:
 		if t.last, t.quickest, t.heard = stamp, earlier(zero, t.quickest), now; t.rushedTo.IsZero() || t.rushedTo.Sub(zero) > rush {
 			t.rushedAt, t.rushedTo = now, zero
@@ -73,6 +93,16 @@ func (ts timelines) at(arrived time.Time) timeline {
 // covers reports whether a timestamp that came then can be compared with its own.
 func (t timeline) covers(arrived time.Time) bool {
 	return !arrived.Before(t.joined) && (t.until.IsZero() || arrived.Before(t.until))
+}
+
+// outran reports whether a reading's timestamps have stepped back, and those of a picture that arrived then have yet to.
+func (t timeline) outran(r reading, arrived time.Time) bool {
+	return r.steppedAfter.Sub(t.joined) > trailing && arrived.Sub(r.steppedAfter) < sameClock
+}
+
+// followed reports whether it began with a step back that a reading's timestamps had just made.
+func (t timeline) followed(r reading) bool {
+	return !r.steppedAfter.IsZero() && r.arrived.Before(t.joined) && t.joined.Sub(r.steppedAfter) < sameClock && r.steppedAfter.Sub(t.joinedBefore) > trailing
 }
 
 // unsettled reports whether there is no telling yet when its pictures were captured.

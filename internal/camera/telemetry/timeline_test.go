@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
 
@@ -171,15 +170,25 @@ func TestKLVWithNoTimestampGoesWithNoPictureThatWasCapturedBeforeItCame(t *testi
 }
 
 func TestAStepBackThatPassesForBFramesGivesNoPictureALaterReading(t *testing.T) {
-	if testkit.KnownBug(t, `[1-5] pictures have a later reading, by up to 200ms`) {
-		return
+	for back := time.Duration(0); back <= 3*time.Second; back += 10*ms + back/8 {
+		for _, lead := range []time.Duration{0, ms, 100 * ms, -30 * ms} {
+			stepBack(t, back, lead)
+		}
 	}
-	const interval, pictures, stepAt, back = 40 * ms, 50, 25, 200 * ms
+}
+
+// stepBack has each picture's KLV come that much ahead of it.
+func stepBack(t *testing.T, back, lead time.Duration) {
+	const interval, pictures, stepAt = 40 * ms, 50, 25
 	stamp := func(n time.Duration) time.Duration { return n*interval - min(n/stepAt, 1)*back }
 	var l Log
-	for n := range time.Duration(pictures) {
-		l.Video(noon.Add(n*interval), stamp(n))
-		l.KLV(noon.Add(n*interval), stamp(n), testcard.NumberedKLV(int(n)))
+	for at := -time.Second; at < pictures*interval; at += ms {
+		if at >= 0 && at%interval == 0 {
+			l.Video(noon.Add(at), stamp(at/interval))
+		}
+		if n := (at + lead) / interval; n >= 0 && (at+lead)%interval == 0 {
+			l.KLV(noon.Add(at), stamp(n), testcard.NumberedKLV(int(n)))
+		}
 	}
 	wrong, most := 0, time.Duration(0)
 	for n := range time.Duration(pictures) {
@@ -191,6 +200,32 @@ func TestAStepBackThatPassesForBFramesGivesNoPictureALaterReading(t *testing.T) 
 		}
 	}
 	if wrong > 0 {
-		t.Errorf("%d pictures have a later reading, by up to %v", wrong, most)
+		t.Errorf("back by %v, with KLV %v ahead: %d pictures have a later reading, by up to %v", back, lead, wrong, most)
+	}
+}
+
+func TestBFramesOfAnyPatternAreNoStepBack(t *testing.T) {
+	for _, pattern := range [][]time.Duration{{0, 3, 1, 2, 6, 4, 5}, {0, 1, 2, 4, 3, 5, 9, 7, 6, 8, 11, 10}, {2, 0, 1, 5, 3, 4}, {0, 0, 1, 1, 2, 2, 3, 3}} {
+		var l Log
+		for n, place := range pattern {
+			l.Video(noon.Add(time.Duration(n)*40*ms), place*40*ms)
+		}
+		if len(l.timelines) != 1 {
+			t.Errorf("%v has %d timelines", pattern, len(l.timelines))
+		}
+	}
+}
+
+func TestAStepForwardMovesNoEarlierPicturesPost(t *testing.T) {
+	const interval, stepAt, forward = 40 * ms, 50, 800 * ms
+	var l Log
+	for n := range time.Duration(stepAt + 5) {
+		now, stamp := noon.Add(n*interval), n*interval+n/stepAt*forward
+		l.post(now, fmt.Sprintf(`{"n":%d}`, n))
+		l.Video(now, stamp)
+		l.Date(stamp, now)
+	}
+	if got := l.At(45*interval, noon.Add(45*interval)); got.JSON != `{"n":45}` {
+		t.Errorf("it has %+v", got)
 	}
 }
