@@ -135,11 +135,12 @@ func (c *camera) nearestKeyframe(now units.Instant, call *StillCall) StillNews {
 	var nearest *media.Frame
 	distance := still.Kept
 	for _, frame := range k.kept {
-		if d := frame.Captured.Sub(wanted).Abs(); d < distance && frame.Origin.Run == c.video.Timeline {
+		if d := frame.Captured.Sub(wanted).Abs(); (d < distance || call.Ask.Run == 0 && d < still.Kept) && frame.Origin.Run == c.video.Timeline {
 			nearest, distance = frame, d
 		}
 	}
-	if distance > max(keptEvery, now.Sub(wanted)) && now.Sub(call.began) < keyframePatience {
+	stale := call.Ask.Run == 0 && (nearest == nil || wanted.Sub(nearest.Captured) > media.Deadline)
+	if (stale || distance > max(keptEvery, now.Sub(wanted))) && now.Sub(call.began) < keyframePatience {
 		k.demandUntil = now.Add(repeatAskEvery)
 		c.demandKeyframe(c.bestLayer(now))
 		c.wake(now)
@@ -148,5 +149,5 @@ func (c *camera) nearestKeyframe(now units.Instant, call *StillCall) StillNews {
 	if nearest == nil {
 		return StillNews{Refused: still.Gone}
 	}
-	return StillNews{Keyframe: nearest}
+	return StillNews{Keyframe: nearest, Offset: nearest.Captured.Sub(wanted)}
 }

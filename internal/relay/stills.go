@@ -35,7 +35,8 @@ type StillNews struct {
 	Absent   bool // the camera does not publish here
 	Replaced bool // the stream that was asked for does not have its name
 	Refused  still.Reason
-	Keyframe *media.Frame // the nearest, of a publisher that makes no stills
+	Keyframe *media.Frame  // the nearest, of a publisher that makes no stills
+	Offset   time.Duration // by which that is later than what was asked for
 }
 
 // stills is what a camera keeps for them.

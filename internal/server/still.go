@@ -115,9 +115,7 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 	}
 	rest := &resumed{server: s, ctx: ctx, query: q, body: body}
 	defer rest.Close()
-	if body.Exact, body.OffsetMs = q.Run == 0 || body.Frame == q.Frame, 0; !body.Exact {
-		body.OffsetMs = body.Timestamp.Sub(q.Timestamp).Milliseconds()
-	}
+	q.compare(&body.Description)
 	if !body.Exact && query.Get("exact") == "1" {
 		return refuse(http.StatusConflict, "this camera's encoder makes no stills, and the nearest frame that the relay has is %+d ms from that one; leave out exact=1 to have it", body.OffsetMs)
 	}
@@ -125,6 +123,15 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 	body.writeHeader(w)
 	stream(w, whip.Paced(rest, link.await))
 	return nil
+}
+
+// compare says whether a still is of the frame that was asked for. A keyframe is the newest only while it could be shown live.
+func (q stillQuery) compare(d *still.Description) {
+	if q.Run != 0 {
+		d.Exact, d.OffsetMs = d.Frame == q.Frame, d.Timestamp.Sub(q.Timestamp).Milliseconds()
+	} else if d.Exact = d.Source != still.Keyframe || -d.OffsetMs <= media.Deadline.Milliseconds(); d.Exact {
+		d.OffsetMs = 0
+	}
 }
 
 // stillContext gives a request the time that a still may take, in place of the server's own limits.
