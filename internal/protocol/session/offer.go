@@ -124,6 +124,8 @@ type Terms struct {
 	WebSocket bool
 	// RoundTrip is at least the path's, as the handshake showed it. It is zero unless we answered the offer, or made a FalseStart.
 	RoundTrip time.Duration
+	// Stopwatch is nil unless the shell goes on timing the path.
+	Stopwatch Stopwatch
 	// FalseStart says that the dialled relay has yet to confirm the handshake. It will open the session as our first datagram arrives.
 	FalseStart bool
 	// Roomy says that the dial's TLS handshake has shown room for a burst like a base keyframe: see [Roomy].
@@ -131,6 +133,9 @@ type Terms struct {
 	// Name is what a relay that was dialled calls itself, if it said. It may not be reachable by that.
 	Name Address
 }
+
+// Stopwatch knows the least round trip that a session has shown, in its handshake or since.
+type Stopwatch interface{ Quickest() time.Duration }
 
 // Format is one codec's payload types. Zero means not agreed. Parity (see
 // package parity) travels on the repair stream, where both ends offer it.

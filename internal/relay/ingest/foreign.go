@@ -164,6 +164,9 @@ func (s *Session) survey(now units.Instant) units.Instant {
 		return f.surveyAt
 	}
 	f.surveyAt = now.Add(surveyEvery)
+	if watch := s.Terms.Stopwatch; watch != nil {
+		f.trip.handshake = watch.Quickest()
+	}
 	if s.claimed && !s.time.Known() { // a timestamp from the future has cost it, though the clock is our own
 		s.forgetOutput()
 		s.setClock(now)
@@ -216,8 +219,8 @@ func (s *Session) receiveSenderReports(now, arrived units.Instant, datagram []by
 		for i := range s.streams {
 			if st := &s.streams[i]; err == nil && st.ssrc == report.SSRC && st.stranger.since != 0 {
 				b := &st.stranger.timebase
-				b.standstill.sawReport(&b.clock, arrived.Sub(0), report.NTP)
-				b.sawClock(arrived, report.Timestamp)
+				b.standstill.sawReport(&b.clock, arrived.Sub(0), report)
+				b.sawClock(arrived, report.Timestamp, report.NTP)
 				s.send(wire.ReceiverReport{
 					SSRC: st.ssrc, HighestSeq: uint32(st.stranger.seq),
 					LastSR: uint32(report.NTP >> 16), SinceLastSR: uint32(now.Sub(arrived) << 16 / time.Second),

@@ -2,22 +2,28 @@ package ingest
 
 import (
 	"testing"
+	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
+type stopwatch time.Duration
+
+func (s *stopwatch) Quickest() time.Duration { return time.Duration(*s) }
+
 // The relay stalled in both parts of the handshake, and this encoder repeats no packet that would show its true round trip.
 func TestAHandshakeThatWasHeldUpIsOutlivedThoughNothingIsRepeated(t *testing.T) {
-	if testkit.KnownBug(t, `: 0 frames of 50`) {
-		return
-	}
 	b := publish(t, new(media.Camera), 500)
-	b.Terms.RoundTrip = second
+	checks := stopwatch(second)
+	b.Terms.RoundTrip, b.Terms.Stopwatch = second, &checks
 	b.Session = New(start, b.Config)
 	b.Attach(b.camera)
-	b.watch(60*second, false)
+	if fresh, _ := b.watch(5*second, false); fresh > 0 {
+		t.Errorf("%d frames are fresh, though it may be far", fresh)
+	}
+	checks = stopwatch(2 * b.delay)
+	b.watch(2*second, false)
 	if fresh, _ := b.watch(2*second, false); fresh != 50 {
-		t.Errorf("%d frames of 50 are fresh a minute later", fresh)
+		t.Errorf("%d frames of 50 are fresh once it has answered a check", fresh)
 	}
 }

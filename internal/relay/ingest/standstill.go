@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/backlog"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
 const (
@@ -23,9 +24,10 @@ const (
 type standstill struct {
 	// A report's offset is its arrival less its time of day. These are the last, and the least before it that is believed.
 	last, least time.Duration
-	calm        bool          // there was no backlog at the last
-	known       bool          // least is
-	inside      time.Duration // the part of the backlog that the last one did not wait in
+	report      wire.SenderReport // the last
+	calm        bool              // there was no backlog at the last
+	known       bool              // least is
+	inside      time.Duration     // the part of the backlog that the last one did not wait in
 
 	behind         time.Duration // the last frame's backlog
 	stood, stoodAt time.Duration // the standing one, an instant ago
@@ -60,16 +62,25 @@ func (s *standstill) afterFrame(c *backlog.Clock, arrived, behind time.Duration)
 	}
 }
 
-// sawReport takes a report's time of day, in NTP's format. A sender that knows none says zero.
-func (s *standstill) sawReport(c *backlog.Clock, arrived time.Duration, ntp uint64) {
-	if ntp == 0 || s.fall != nil && arrived-s.fall.at < rushOver {
+// timeOfDay reads NTP's format.
+func timeOfDay(ntp uint64) time.Duration {
+	return time.Duration(ntp>>32)*time.Second + time.Duration(ntp&(1<<32-1))*time.Second>>32
+}
+
+// sawReport ignores a sender that knows no time of day, and says zero.
+func (s *standstill) sawReport(c *backlog.Clock, arrived time.Duration, r wire.SenderReport) {
+	if r.NTP == 0 || s.fall != nil && arrived-s.fall.at < rushOver {
 		return
 	}
-	offset := arrived - time.Duration(ntp>>32)*time.Second - time.Duration(ntp&(1<<32-1))*time.Second>>32
+	// In our pause its reports' timestamps gain too. What the time of day gains on those, it was set forward by.
+	offset, set := arrived-timeOfDay(r.NTP), timeOfDay(r.NTP)-timeOfDay(s.report.NTP)-r.Timestamp.Sub(s.report.Timestamp)
+	if s.report = r; set <= sudden {
+		set = 0
+	}
 	calm, erratic := max(c.Standing(), s.behind) <= backlog.Noise, false
 	switch {
 	case s.fall != nil:
-		s.settle(c, s.least-offset)
+		s.settle(c, s.least-offset-set)
 		s.least, calm = min(s.least, offset), false
 	case calm && s.calm && (offset-s.last).Abs() <= backlog.Noise:
 		// Only so can it rise. A report that had waited in a queue would make the next that had not look like a pause.

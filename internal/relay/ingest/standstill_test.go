@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
@@ -126,9 +125,6 @@ func TestAQueueOnTheLinkThatDrainsFastIsNotTakenForOurPause(t *testing.T) {
 }
 
 func TestAnEncoderWhoseTimeOfDayIsSetAsItCatchesUpIsNotDark(t *testing.T) {
-	if testkit.KnownBug(t, `0 frames of 50`) {
-		return
-	}
 	d := fallenBehindWithDates(t, 2*second, dated{})
 	d.ahead += 3 * second
 	d.catchUp()

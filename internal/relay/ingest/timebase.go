@@ -32,6 +32,7 @@ const (
 type timebase struct {
 	clock      backlog.Clock
 	standstill standstill
+	resetting  resetting
 	// The newest frames, when the last of them came, and its timestamp unwrapped.
 	frames  [framesKept]frame
 	seen    int
@@ -88,8 +89,12 @@ func (b *timebase) place(t media.Timestamp) time.Duration {
 	return near.place + t.Sub(near.timestamp)
 }
 
-func (b *timebase) sawClock(arrived units.Instant, t media.Timestamp) {
+func (b *timebase) sawClock(arrived units.Instant, t media.Timestamp, ntp uint64) {
 	offset := arrived.Sub(0) - b.newest().place - t.Sub(b.newest().timestamp)
+	if ntp != 0 {
+		b.resetting.observe(arrived.Sub(0)-timeOfDay(ntp), offset-b.clock.Baseline(), b.clock.Standing())
+	}
+	offset -= b.resetting.by
 	queued := b.clock.Standing() > backlog.Noise
 	if queued { // the report may have stood in the same queue
 		offset = min(offset, b.clock.Baseline()-b.unqueued)

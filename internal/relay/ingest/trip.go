@@ -21,7 +21,7 @@ const (
 
 // trip bounds the time that a foreign publisher's quickest packet took to get here.
 type trip struct {
-	handshake time.Duration // its round trip, which stands in until there is an echo
+	handshake time.Duration // its round trip, or a quicker ICE check's, which stands in until there is an echo
 	askedAt   units.Instant
 	awaited   []echo
 
