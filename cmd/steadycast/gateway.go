@@ -106,6 +106,9 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 		return badInput(err)
 	}
 	defer g.Close()
+	if c.recorders != nil {
+		go c.recorders.Proofread(ctx, g.Proofreading())
+	}
 	log.Info("waiting for pilots", "rtmp", g.Addrs.RTMP, "srt", g.Addrs.SRT, "admin", g.Addrs.Admin, "cores", cores, "decoder", cmp.Or(source.Hardware, "software"))
 	return errors.Join(g.Wait(ctx), g.Finish())
 }

@@ -41,6 +41,8 @@ type Picture struct {
 	Damaged, Late bool
 	// Malformed says that it is Damaged by what its own bits show, or those of one that it is built on.
 	Malformed bool
+	// Unread says that it was neither decoded nor read to its end, for lack of time. It then has only an ID.
+	Unread bool
 	// Bare says that its connection gives no units.
 	Bare bool
 	// I420 is the picture at the top layer's size, as ffmpeg's Filter made it. It lasts only for the call.

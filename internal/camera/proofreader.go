@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,18 +38,31 @@ type proofreader struct {
 
 // read reports whether a unit was read, and if so whether it lacks a part.
 func (p *proofreader) read(u ingest.Unit, a *Allowance) (read, broken bool) {
-	p.reading = (p.reading || u.Key) && readWhole(string(u.Codec)) && a.spend(func() {
-		defer ingest.Contain(new(error)) // which must not end a recording
-		broken = p.parts.broken(string(u.Codec), u.Data, u.Key) || p.parts.checker.Tainted()
-	})
+	p.reading = (p.reading || u.Key) && readWhole(string(u.Codec)) && a.spend(func() { broken = p.broken(string(u.Codec), u.Data, u.Key) })
 	return p.reading, broken
+}
+
+func (p *proofreader) broken(codec string, data []byte, key bool) bool {
+	defer ingest.Contain(new(error)) // which must not end a recording
+	return p.parts.broken(codec, data, key) || p.parts.checker.Tainted()
+}
+
+// Proofreader returns what takes each of an MP4 file's samples, and reports whether it lacks a part. It waits for the allowance, until ctx ends.
+func (a *Allowance) Proofreader(ctx context.Context, codec string) func(sample []byte, key bool) bool {
+	p := proofreader{parts: parts{lengthSize: 4}}
+	return func(sample []byte, key bool) (broken bool) {
+		for ctx.Err() == nil && !a.spend(func() { broken = p.broken(codec, sample, key) }) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return broken
+	}
 }
 
 // proofread tells the recorder what a decoder would, if there is none.
 func (r *Resting) proofread(p *proofreader, u ingest.Unit) {
 	if r.Recorder == nil || r.Source.Unchecked || r.demand.rest != nil {
 		p.reading = false
-	} else if read, broken := p.read(u, r.Proofreading); read {
-		r.Recorder.Picture(Picture{ID: SourceID{r.Source.observers.connection, ticks(u.PTS)}, Damaged: broken, Malformed: broken})
+	} else if read, broken := p.read(u, r.Proofreading); readWhole(string(u.Codec)) {
+		r.Recorder.Picture(Picture{ID: SourceID{r.Source.observers.connection, ticks(u.PTS)}, Damaged: broken, Malformed: broken, Unread: !read})
 	}
 }

@@ -71,6 +71,7 @@ type Archiver struct {
 	located    int // of the queue's units
 	limit      int
 	malformed  bool // the last picture was
+	passedOver bool // a picture has been, unread, since the last flush
 	dropping   bool
 	dropped    int
 	layerLost  error
@@ -147,6 +148,10 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 func (a *Archiver) Picture(p camera.Picture) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if p.Unread {
+		a.passedOver = true
+		return
+	}
 	if p.Malformed && !p.Bare && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
 		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true, connection: a.connection})
 	}
@@ -233,6 +238,7 @@ func (a *Archiver) run(ctx context.Context) {
 		return
 	}
 	a.recallKeys(ctx)
+	var unread unreadPieces
 	for tick, closing := time.Tick(flushEvery), false; !closing; {
 		select {
 		case <-tick:
@@ -242,8 +248,8 @@ func (a *Archiver) run(ctx context.Context) {
 		}
 		cutters.noteEnds()
 		a.mu.Lock()
-		units, size, now := a.queue, a.queued, time.Since(a.began)
-		a.queue, a.located = nil, 0
+		units, size, now, passedOver := a.queue, a.queued, time.Since(a.began), a.passedOver
+		a.queue, a.located, a.passedOver = nil, 0, false
 		a.mu.Unlock()
 		for i, u := range units {
 			c := cutters.of(u)
@@ -256,9 +262,11 @@ func (a *Archiver) run(ctx context.Context) {
 			units[i] = unit{}
 		}
 		a.vet(&cutters)
-		if a.disk.take(cutters.flush(now, closing)); !a.persist(ctx, a.disk.save) || closing && !a.persist(ctx, a.disk.save) { // the second syncs the last name
+		writes := cutters.flush(now, closing)
+		if a.disk.take(writes); !a.persist(ctx, a.disk.save) || closing && !a.persist(ctx, a.disk.save) { // the second syncs the last name
 			return
 		}
+		a.noteUnread(unread.after(writes, passedOver))
 		a.mu.Lock()
 		if lost := cutters.lost(closing); lost > a.unkept {
 			a.unkept = lost

@@ -99,11 +99,6 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 			d.Flaws = append(d.Flaws, archive.Flaw{Cause: f.Cause, From: max(0, f.From).Truncate(ms), To: min(f.To.Round(ms), d.Length)})
 		}
 	}
-	slices.SortStableFunc(d.Flaws, func(a, b archive.Flaw) int { return cmp.Compare(a.From, b.From) })
-	if len(d.Flaws) > archive.MaxFlaws { // the rest become one, of the kind that may have frames
-		last := &d.Flaws[archive.MaxFlaws-1]
-		last.Cause, last.To = archive.Loss, d.Flaws[len(d.Flaws)-1].To
-		d.Flaws = d.Flaws[:archive.MaxFlaws]
-	}
+	d.Flaws = archive.FitFlaws(d.Flaws)
 	return frames
 }

@@ -125,6 +125,9 @@ func (c Config) check() error {
 
 var errClosed = errors.New("the gateway is stopping")
 
+// Proofreading returns the time that the gateway has for reading recorded pictures to their ends.
+func (g *Gateway) Proofreading() *camera.Allowance { return g.proofreading }
+
 // Finish takes no more calls, and returns once the recorders have all that has reached this machine.
 func (g *Gateway) Finish() error {
 	g.shut()

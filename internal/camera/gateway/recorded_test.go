@@ -20,12 +20,15 @@ import (
 // tally counts the units of one call.
 type tally struct {
 	atomic.Int32
-	malformed atomic.Int32
+	malformed, unread atomic.Int32
 }
 
 func (k *tally) Unit(camera.SourceID, ingest.Unit) { k.Add(1) }
 
 func (k *tally) Picture(p camera.Picture) {
+	if p.Unread {
+		k.unread.Add(1)
+	}
 	if p.Malformed {
 		k.malformed.Add(1)
 	}
@@ -85,8 +88,8 @@ func TestARecordedPilotMayChangeItsCodec(t *testing.T) {
 	shown(104)
 }
 
-// cutShort sends a second of video, of which one picture lacks its end, and returns whether the recorder is told.
-func cutShort(t *testing.T, allowance *camera.Allowance) bool {
+// cutShort sends a second of video, of which one picture lacks its end, and returns what the recorder is told.
+func cutShort(t *testing.T, allowance *camera.Allowance) *tally {
 	r := newRig(t)
 	g, calls := r.recordingGateway()
 	g.mu.Lock()
@@ -100,21 +103,19 @@ func cutShort(t *testing.T, allowance *camera.Allowance) bool {
 	pilot.Stdin = bytes.NewReader(slices.Concat(units...))
 	testkit.Must(0, pilot.Run())
 	r.awaitLog("a pilot has gone")
-	return calls[0].malformed.Load() > 0
+	return &calls[0]
 }
 
 func TestAPictureThatLacksItsEndIsListedThoughNobodyWatches(t *testing.T) {
-	if !cutShort(t, nil) {
+	if cutShort(t, nil).malformed.Load() == 0 {
 		t.Error("it passes for whole")
 	}
 }
 
-func TestAPictureThatLacksItsEndIsListedByAGatewayWithNoTimeToSpare(t *testing.T) {
-	if testkit.KnownBug(t, "passes for whole") {
-		return
-	}
-	if !cutShort(t, camera.NewAllowance(0)) {
-		t.Error("it passes for whole")
+// The recorder then lists it: see TestAPictureThatThereWasNoTimeToReadIsListedLater.
+func TestAGatewayWithNoTimeToSpareLeavesEachPictureToItsRecorder(t *testing.T) {
+	if left := cutShort(t, camera.NewAllowance(0)).unread.Load(); left != 30 {
+		t.Errorf("%d of 30 pass for whole", 30-left)
 	}
 }
 
