@@ -117,7 +117,8 @@ func TestFirefoxShowsEachRecordedFrameUnderItsOwnTime(t *testing.T) {
 	firefox, err := browser.Launch(t.Context(), browser.Options{Brand: "firefox"})
 	must(t, err)
 	defer firefox.Close()
-	r := startRelay(t)
+	t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
+	r, second := startPair(t)
 	must(t, firefox.Go(f.link(r, 15)))
 	var seen heldFrame
 	next := func() int {
@@ -164,4 +165,35 @@ func TestFirefoxShowsEachRecordedFrameUnderItsOwnTime(t *testing.T) {
 		receipt, _ := firefox.Eval(t.Context(), `document.querySelector('#receipts').textContent`)
 		return strings.Contains(fmt.Sprint(receipt), "It has 1 hole.")
 	})
+
+	await := func(condition string) {
+		t.Helper()
+		testkit.Poll{Every: 20 * time.Millisecond, Patience: patience}.Until(t, condition, func() bool {
+			holds, _ := firefox.Eval(t.Context(), `(($) => Boolean(`+condition+`))((selector) => document.querySelector(selector))`)
+			return holds == true
+		})
+	}
+	leave := func(script string) {
+		t.Helper()
+		must(t, firefox.Run(`globalThis.old = true; setTimeout(() => { const $ = (selector) => document.querySelector(selector); `+script+` })`))
+		await(`!globalThis.old && document.readyState === 'complete'`)
+		seen.When = ""
+	}
+	await(`getComputedStyle($('.shown')).objectFit === 'contain'`)
+	marked := fmt.Sprintf(`$('#from').textContent === %q`, testkit.Must(firefox.Eval(t.Context(), `document.querySelector('#from').textContent`)))
+	for click("arrowright", 1); next() != 451; {
+	}
+	await(fmt.Sprint(`Date.parse(new URLSearchParams(location.hash).get('time')) > `, f.at(451).UnixMilli()-5))
+	if leave(`location.reload()`); next() != 451 {
+		t.Errorf("after a reload it shows %q", seen.When)
+	}
+	must(t, firefox.Run(`globalThis.fetch = async () => Response.json({ error: 'the token has expired' }, { status: 401 })`))
+	await(`$('#notice input')`)
+	if leave(fmt.Sprintf(`$('#notice input').value = %q; $('#notice button').click()`, r.token(token.Everything, time.Hour))); next() != 451 {
+		t.Errorf("after signing in again it shows %q", seen.When)
+	}
+	await(marked)
+	must(t, r.process.Kill())
+	leave(`$('#camera').value = 'other'; $('#go').click()`)
+	await(fmt.Sprintf(`location.origin === %q && $('#name').textContent === 'other'`, second.url))
 }
