@@ -135,17 +135,25 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	}
 	defer source.line.changeover.waiting.Wait()
 	defer func() { failure = cmp.Or(failure, finish()) }()
+	lostIf := func(lost bool) {
+		if lost && c.LayerRecorder != nil {
+			c.LayerRecorder.Lost(errCrashed)
+		}
+	}
+	defer func() { lostIf(source.line.owes()) }()
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection()}
 		decoder, err := source.open(life)
+		lostIf(source.line.owes())
 		worked := err == nil
 		if worked {
 			err = decoder.close(c.encode(life, decoder, dates, write))
 			source.threaded = decoder.mayThread.Load()
 		}
-		if errors.Is(err, errCrashed) && c.LayerRecorder != nil {
-			c.LayerRecorder.Lost(err)
+		if source.line.resumes(decoder, err) {
+			return err
 		}
+		lostIf(errors.Is(err, errCrashed))
 		source.line.review(source, err, worked)
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))

@@ -89,7 +89,10 @@ func (c *connection) silence() time.Duration { return time.Since(c.replay.newest
 // decode starts ffmpeg on the connection's first unit, or if it has had another, on its last keyframe.
 func (c *connection) decode(ctx context.Context, s Source) (*decoder, error) {
 	s.observers, s.standIn, s.resumed, c.decoded = c.observers, "pipe:0", c.decoded, true
-	if c.other != nil {
+	if c.other != nil && s.keeping {
+		d, err := s.decodeSpooled(ctx, c.other, c.stream.Link, c.hangUp)
+		return d, c.url.discreet(err)
+	} else if c.other != nil {
 		s.feed = func(_ *decoder, ffmpeg io.Writer) error {
 			io.Copy(ffmpeg, c.other) // ffmpeg has the better account of why it ends
 			return nil

@@ -1,7 +1,10 @@
 package camera
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,10 +12,17 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
+
+// killDecoder knows it by the lines of its ladder.
+func killDecoder(lines int) {
+	pid := testkit.Must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fmt.Sprintf(",%d.*autoscale", lines)).Output())
+	syscall.Kill(testkit.Must(strconv.Atoi(strings.TrimSpace(string(pid)))), syscall.SIGKILL)
+}
 
 // killPipesDecoder returns the recorder of a pipe whose decoder was killed on the way.
 func killPipesDecoder(t *testing.T, lines int, pictures [][]byte) (kept *tally, written int) {
@@ -24,27 +34,49 @@ func killPipesDecoder(t *testing.T, lines int, pictures [][]byte) (kept *tally, 
 	r.start(func(client.Frame) {})
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
 	t.Cleanup(func() { writer.Close() })
-	written = playWithFault(t, r, writer, pictures, func() {
-		pid := testkit.Must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fmt.Sprintf(",%d.*autoscale", lines)).Output())
-		syscall.Kill(testkit.Must(strconv.Atoi(strings.TrimSpace(string(pid)))), syscall.SIGKILL)
-	})
+	written = playWithFault(t, r, writer, pictures, func() { killDecoder(lines) })
 	return kept, written
 }
 
 func TestAPipeOutlivesItsDecoderAndItsRecorderIsTold(t *testing.T) {
 	t.Parallel()
-	if kept, _ := killPipesDecoder(t, 911, picturesOf(t, 40, "mpeg2video -g 1")); kept.losses.Load() != 1 {
+	if kept, _ := killPipesDecoder(t, 911, barePictures(t)); kept.losses.Load() != 1 {
+		t.Errorf("it is told of %d losses", kept.losses.Load())
+	}
+}
+
+// wantEachOnce checks that no picture is missing or repeated, but for the last few, which ffmpeg still holds.
+func wantEachOnce(t *testing.T, kept *tally, written int) {
+	eventually(t, "every picture is recorded", func() bool { _, frames := kept.got(); return len(frames) >= written-3 })
+	_, frames := kept.got()
+	for n, f := range frames {
+		if (f.PTS-frames[0].PTS-time.Duration(n)*frameTime).Abs() > frameTime/4 || f.Damaged || f.Connection != frames[0].Connection {
+			t.Fatalf("frame %d is at %v, on connection %d, and is damaged: %v", n, f.PTS-frames[0].PTS, f.Connection, f.Damaged)
+		}
+	}
+	if kept.losses.Load() != 0 {
 		t.Errorf("it is told of %d losses", kept.losses.Load())
 	}
 }
 
 func TestADeadDecoderThatReadsItsOwnSourceCostsTheRecordingNothing(t *testing.T) {
+	t.Parallel()
+	kept, written := killPipesDecoder(t, 912, picturesOf(t, 40, "mpeg2video -g 1"))
+	wantEachOnce(t, kept, written)
+}
+
+func TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing(t *testing.T) {
 	if t.Parallel(); testkit.KnownBug(t, `it is told of 1 losses`) {
 		return
 	}
-	if kept, _ := killPipesDecoder(t, 912, picturesOf(t, 40, "mpeg2video -g 1")); kept.losses.Load() != 0 {
+	if kept, _ := killPipesDecoder(t, 914, barePictures(t)); kept.losses.Load() != 0 {
 		t.Errorf("it is told of %d losses", kept.losses.Load())
 	}
+}
+
+func barePictures(t *testing.T) [][]byte {
+	stream := testkit.Must(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=160x96:r=30:d=40 -threads 1 -g 1 -f mpeg2video -")...).Output())
+	return bytes.SplitAfter(stream, []byte(startCode+"\xb3"))
 }
 
 func TestAPipeOfH264LosesNothingWithItsDecoder(t *testing.T) {
@@ -54,4 +86,23 @@ func TestAPipeOfH264LosesNothingWithItsDecoder(t *testing.T) {
 	if kept.losses.Load() != 0 {
 		t.Error("it is told of a loss")
 	}
+}
+
+func TestALinkInAnotherContainerOutlivesItsDecoder(t *testing.T) {
+	t.Parallel()
+	address, kept := freeAddress(), new(tally)
+	r := prepare(t, Source{Name: "tcp://" + address + "?listen"}, client.H264)
+	r.Ladder = Ladder{{lines: 915, bitrate: leastBitrate}}
+	r.Recorder, r.LayerRecorder, r.Source.ladder = kept, kept, r.Ladder
+	r.start(func(client.Frame) {})
+	var link net.Conn
+	eventually(t, "it listens", func() bool { link, _ = net.Dial("tcp", address); return link != nil })
+	defer link.Close()
+	sender := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=s=160x96:r=30 -c:v mpeg4 -flush_packets 1 -f nut -")...)
+	sender.Stdout = link
+	background(t, func(context.Context) { sender.Run() })
+	var before []Reencoded
+	eventually(t, "it is recorded", func() bool { _, before = kept.got(); return len(before) > 0 })
+	killDecoder(915)
+	wantEachOnce(t, kept, len(before)+60)
 }

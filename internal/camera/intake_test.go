@@ -53,7 +53,7 @@ func TestWhatWaitsForADecoderAtAStopIsRecorded(t *testing.T) {
 	pipe, pictures := filepath.Join(t.TempDir(), "pipe"), picturesOf(t, 40, "mpeg2video")
 	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
 	kept, sent := stopBehind(t, pipe, pictures, 60, func() io.WriteCloser { return testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0)) })
-	if _, frames := kept.got(); len(frames) < sent-2 { // ffmpeg does not know that those have ended
+	if _, frames := kept.got(); len(frames) != sent {
 		t.Errorf("%d of %d are recorded", len(frames), sent)
 	}
 }

@@ -11,6 +11,7 @@ import (
 // While the source is recorded, no connection is given up until another brings video.
 type line struct {
 	present    *connection
+	spool      *spool
 	wanted     remedy
 	changeover changeover
 }

@@ -7,29 +7,39 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // What ffmpeg has read dies with it. So a recorded pipe that brings H.264 or H.265 in MPEG-TS is read by package ingest, as a link is.
 
-// connectPipe returns no connection if ffmpeg is to read the source.
-func (s Source) connectPipe(ctx context.Context) (*connection, error) {
+// decodePipe looks at what a pipe brings, and starts a decoder for that.
+func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
 	if c := s.line.present; c != nil && !c.over() {
-		return c, nil
+		return c.decode(ctx, s)
 	}
 	pipe, err := os.OpenFile(s.Name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if s.line.present = nil; err != nil { // as for a socket
-		return nil, nil
+		return s.decode(ctx, new(tap.Tap), func(*child) {})
 	}
 	codec, err := s.awaitCodec(ctx, pipe)
-	if codec != ingest.H264 && codec != ingest.H265 {
+	if codec == "" {
 		time.AfterFunc(time.Second, func() { pipe.Close() }) // by when it has another reader, so that its writer is not killed
-		return nil, err
+		if err != nil {
+			return nil, err
+		}
+		return s.decode(ctx, new(tap.Tap), func(*child) {})
+	}
+	if codec != ingest.H264 && codec != ingest.H265 {
+		return s.spoolPipe(ctx, pipe)
 	}
 	stream, err := ingest.OpenPipe(ctx, ingest.Config{Observe: s.observers.unit, Telemetry: s.observers.telemetry}, pipe)
 	if err == nil {
 		s.line.present, err = s.take(ctx, stream)
 	}
-	return s.line.present, err
+	if err != nil {
+		return nil, err
+	}
+	return s.line.present.decode(ctx, s)
 }
 
 // awaitCodec returns that of the MPEG-TS which a pipe brings, or none for any other format. It takes nothing out of it.
