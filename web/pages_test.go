@@ -143,6 +143,17 @@ func TestAStoppedCameraIsMarkedAndComesBack(t *testing.T) {
 	b.await(`liveHeight()`)
 }
 
+func TestAVerySmallTileSaysWhyItIsDark(t *testing.T) {
+	r := startRelay(t)
+	b := open(t, r.url+"/healthz")
+	b.run(`import('/static/player.js')`)
+	b.run(`document.body.append(Object.assign(document.createElement('steadycast-player'), { camera: 'mast', token: %q, style: 'width: 140px' }))`, r.token(token.Everything, -time.Hour))
+	b.await(`part('cause').textContent.includes('expired')`)
+	if !eval[bool](b, `(({ height, bottom }) => height > 0 && bottom <= players()[0].getBoundingClientRect().bottom)(part('cause').getBoundingClientRect())`) {
+		t.Error("its cause cannot be seen")
+	}
+}
+
 func TestThePagesAskForATokenAndSayWhatIsWrongWithIt(t *testing.T) {
 	r := startRelay(t)
 	r.publish("mast")

@@ -71,5 +71,5 @@ svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-widt
 @container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } #publisher { display: none; } }
 @container (max-width: 480px) { #bottom #reduced { position: absolute; bottom: 100%; left: 6px; max-width: 85%; } }
 @container (max-width: 290px) { #frame:not(.held) :is(#figures, #reduced, #quality, #full) { display: none; } } /* a tile of an even grid */
-@container (max-width: 240px) { #cause { display: none; } #stopped { padding: 26px 30px 0; } #top { gap: 3px; } #top > * { padding: 3px 5px; } }
+@container (max-width: 240px) { #cause { display: -webkit-box; overflow: hidden; -webkit-box-orient: vertical; -webkit-line-clamp: 2; font-size: 10px; line-height: 11px; } #stopped { gap: 0; padding: 24px 6px 2px; } #stopped b { font-size: 11px; } #top { gap: 3px; } #top > * { padding: 3px 5px; } }
 @media (pointer: coarse) { #bottom button { height: 40px; min-width: 40px; } }`;
