@@ -91,7 +91,7 @@ test-floods:
 # The scenarios that are too large for make test, or need the traces that docs/scenarios.md names. They take an hour of CPU.
 TRACES := mahimahi/traces
 test-long:
-	STEADYCAST_TRACES=$(abspath $(TRACES)) go test -count 1 -timeout 0 -parallel 4 ./lab/sim -run TestThePromisesHoldInTheLongScenarios
+	STEADYCAST_TRACES=$(abspath $(TRACES)) go test -count 1 -timeout 0 -parallel 4 ./lab/sim -run 'InTheLongScenarios|TwoModemsThatFadeTogether'
 
 # Bad spells that make test does not try, at a quarter of a second each. Some are known to fail.
 SPELLS := 2001-4000

@@ -7,6 +7,8 @@ import (
 	"image"
 	"image/jpeg"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -167,4 +169,21 @@ func TestHistoryKeepsAMinuteWithinItsMemory(t *testing.T) {
 			t.Errorf("%s: kept is %v, among %d frames", tc.rule, kept, len(r.frames))
 		}
 	}
+}
+
+func TestAStillOfAWebSourceIsItsOwnFrame(t *testing.T) {
+	if testkit.KnownBug(t, `the still of frame \d+ shows \d+, at`) {
+		return
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		camera := exec.CommandContext(r.Context(), "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=size=1408x264:rate=15,"+testcard.Numbering()+" -pix_fmt yuv420p "+quickH264+"-f mpegts -")...)
+		camera.Stdout = w
+		camera.Run()
+	}))
+	t.Cleanup(server.Close)
+	r := prepare(t, Source{Name: server.URL, Recorded: true}, client.VP8)
+	history := NewHistory(r.Config)
+	r.Observers, r.Wanted = []Observer{history}, func(layer int) bool { return layer == 0 }
+	r.start(history.Frame)
+	wantOwnStills(t, r, history)
 }

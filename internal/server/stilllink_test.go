@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 )
@@ -28,6 +29,28 @@ func TestAStillIsPacedOnAnEdgesLinkWhileThatCarriesVideo(t *testing.T) {
 	}
 	if took := time.Since(asked); took < time.Second {
 		t.Errorf("it crossed in %v", took)
+	}
+}
+
+func TestAStillIsPacedOnAnEdgesLinkThoughItsRelaySendsNoVideoThere(t *testing.T) {
+	if testkit.KnownBug(t, `it crossed at once`) {
+		return
+	}
+	f := newFirm(t)
+	shore := f.shore()
+	p := f.photograph(shore, 500_000)
+	_, path := f.frameOf(shore)
+	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"drone"}}, shore.url, 1)
+	ship.awaitList(true, "drone")
+	call("GET", shore.url+path, f.token(watching("drone")), "")
+	for range 8 { // a busy host may slow some
+		asked := time.Now()
+		if got := call("GET", ship.relays[0].url+path, ship.crew(), ""); got.StatusCode != http.StatusOK || got.body != string(*p.last.Load()) {
+			t.Fatalf("%s, with %d bytes", got.Status, len(got.body))
+		}
+		if took := time.Since(asked); took < 3*time.Second/2 {
+			t.Fatalf("it crossed at once, in %v", took)
+		}
 	}
 }
 

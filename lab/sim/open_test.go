@@ -22,6 +22,8 @@ var stillOpen = map[string]check.Promise{
 	"camera-cut-after-a-dip":           check.Failover,
 	"crowd-moves-without-nats":         check.NoLockstep,
 	"crowd-on-a-starved-relay":         check.BaseFlows,
+	"crowd-outlives-its-bottleneck":    check.RightLayer,
+	"edge-beside-a-thin-member":        check.RightLayer,
 	"eight-with-no-address":            check.Steady,
 	"failover-at-a-fall":               check.Failover,
 	"far-and-dark":                     check.BaseFlows,

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -221,6 +222,22 @@ one_name: true
 cameras: [{name: cam, path: [line], layers: [40kbps], fps: 15}]
 viewers: [{name: v, count: 1500, path: [line], watch: {cameras: cam}, join: {at: 2s, over: 1500ms}}]
 faults: [{at: 7s, do: kill, relay: "camera:cam-0"}]`, placed.noRelayHasOver300OffersASecond)
+}
+
+func TestACrowdThatIsGivenOneListOfRelaysIsSpread(t *testing.T) {
+	if wholeScenarios(t); testkit.KnownBug(t, `had [3-9]\d\d offers in second`) {
+		return
+	}
+	p := runPlaced(t, parse(t, `
+duration: 6s
+relays: 12
+links: {line: {capacity: 5Mbps, delay: [5ms, 30ms]}}
+cameras: [{name: cam, path: [line], layers: [40kbps], fps: 15}]
+viewers: [{name: v, count: 500, path: [line], watch: {cameras: cam}, join: {at: 2s, over: 800ms}}]`))
+	if broken := p.Broken(); len(broken) > 0 {
+		t.Fatalf("it broke %v", broken)
+	}
+	p.noRelayHasOver300OffersASecond()
 }
 
 func (p placed) noRelayHasOver300OffersASecond() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/lab/netem"
@@ -16,6 +17,18 @@ func TestAPlayerWithoutTransportWideFeedbackClimbs(t *testing.T) {
 	r.run(30 * second)
 	if got := r.watch(20 * second); !got.steadyOn(top) {
 		t.Errorf("it is not on the top layer: saw %+v", got)
+	}
+}
+
+func TestSuchAPlayerClimbsInTimeThoughItReportsSeldom(t *testing.T) {
+	if testkit.KnownBug(t, `not on the top layer after 30 s: saw \{layers:\[[01 ]+\] frozen:0`) {
+		return
+	}
+	r := newRig(t, link(8000*kbps), withoutTransportCC)
+	r.reportsEvery = 5 * second
+	r.run(30 * second)
+	if got := r.watch(5 * second); !got.steadyOn(top) {
+		t.Errorf("it is not on the top layer after 30 s: saw %+v", got)
 	}
 }
 
