@@ -65,3 +65,16 @@ func TestACameraThatALostRelayMayHaveCalledUpIsOwedAnEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestACameraThatOnlyABackupCallsDownIsOwedAnEvent(t *testing.T) {
+	var j Judge
+	l, now := NewLedger(1), time.Unix(1e9, 0)
+	l.Merge(Event{ID: "a", Type: Down, At: 1, Data: Data{Camera: "restored"}, Recalled: 1}, Event{ID: "b", Type: Down, At: 1, Data: Data{Camera: "known"}})
+	for range 20 {
+		now = now.Add(time.Second)
+		l.Merge(j.Consider(now, Round{Began: now, Doubt: "it does not answer"}, l.Last())...)
+	}
+	if last := l.Last(); last["restored"].Type != Unknown || last["known"].ID != "b" {
+		t.Errorf("the last events are %+v", last)
+	}
+}

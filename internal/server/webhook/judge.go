@@ -85,7 +85,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 		switch missing := a.any.extend(now); {
 		case doubt == "" && a.proved.extend(now):
 			events = append(events, e.then(now, Down, 0, Data{Camera: camera, Reason: "no relay has a picture from it"}))
-		case doubt != "" && missing && (e.Type != Down || e.Doubted != 0) && !e.tells(Unknown):
+		case doubt != "" && missing && !e.tells(Unknown):
 			events = append(events, e.then(now, Unknown, 0, Data{Camera: camera, Edge: e.Data.Edge, Reason: "no relay that answers has a picture from it, but " + doubt}))
 		}
 		j.absences[camera] = a
