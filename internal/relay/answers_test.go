@@ -264,3 +264,15 @@ func TestALateMainTakesTheNameNeitherByAMoveNorByVideoForDelayedViewers(t *testi
 		}
 	}
 }
+
+func TestACameraThatMovesIsExpectedOnlyIfItHasAPicture(t *testing.T) {
+	for _, live := range []bool{true, false} {
+		b := newBench(10)
+		camera := b.steered('c', 0)
+		ladder := control.Ladder{Serial: 9, Epoch: 2, Timeline: camera.timeline, Rungs: media.Ladder{{Live: live}}}
+		b.Receive(b.now, b.now, camera.id, control.AppendJSON(nil, control.KindLadder, ladder))
+		if said := b.Statement(b.now); slices.Contains(said.Expected, "cam") != live || slices.Contains(said.Idle, "cam") == live {
+			t.Errorf("with a picture: %v, and the relay states %+v", live, said)
+		}
+	}
+}

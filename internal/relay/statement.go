@@ -16,7 +16,7 @@ func (r *Relay) Statement(now units.Instant) cluster.Statement {
 		_, located := r.cluster.Locate(name)
 		alive := func(s *source) bool { return now.Sub(s.heard) < standbySilence }
 		expected := func(s *source) bool {
-			moved := s.epoch > 1 && alive(s) && now.Sub(s.videoAt) < cluster.ExpectedFor
+			moved := s.epoch > 1 && alive(s) && now.Sub(s.videoAt) < cluster.ExpectedFor && !s.saysItIsIdle()
 			// As a rule the Bus would have told of video at the other end.
 			return moved || s.standsBy(now) && (located || r.cluster.Unsettled(now) || !r.cluster.Current(now, s.partner))
 		}
@@ -33,6 +33,12 @@ func (r *Relay) Statement(now units.Instant) cluster.Statement {
 		}
 	}
 	return t
+}
+
+// saysItIsIdle reports whether a publisher that has started here has no picture, by its own word. An edge's relay may only be waiting for one.
+func (s *source) saysItIsIdle() bool {
+	ladder := s.ingest.Ladder()
+	return !s.relayed && ladder.Serial != 0 && !ladder.Source.Late() && !slices.ContainsFunc(ladder.Rungs[:], func(r media.Rung) bool { return r.Live })
 }
 
 // hasSpare reports whether a publisher is sending here that will have the name if its rival has gone.
