@@ -99,6 +99,6 @@ func (sm *sample) report(f overview.Filter) overview.Report {
 			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
 		Links: overview.BusiestLinks(sm.snapshot.Links), Edges: sm.edges,
-		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f), Total: sm.viewers.Count(f),
+		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f), Total: sm.viewers.Count(f), Moves: sm.viewers.Moves(f),
 	}
 }

@@ -34,6 +34,7 @@ type Report struct {
 	Uplinks []Uplink            `json:"uplinks"`
 	Worst   []Viewer            `json:"worst"`
 	Total   int                 `json:"total"` // of the viewers that Worst was cut from
+	Moves
 	// Omitted is what has been cut from Sources, and MostOmitted the most viewers that any of that has.
 	Omitted     Omitted `json:"omitted,omitzero"`
 	MostOmitted int     `json:"most_omitted,omitempty"`
@@ -104,6 +105,7 @@ func Merge(reports []Report, limit int) Cluster {
 	slices.SortFunc(all.Cameras, func(a, b Camera) int { return cmp.Compare(a.Name, b.Name) })
 	all.Uplinks = slices.DeleteFunc(append([]Uplink{}, addUp(all.Uplinks)...), func(u Uplink) bool { return total(u.Viewers) < 2 && u.Site == "" })
 	slices.SortStableFunc(all.Uplinks, func(a, b Uplink) int { return total(b.Viewers) - total(a.Viewers) })
+	all.allowForMoves(reports)
 	all.Worst = worstOf(all.Worst, limit)
 	return all
 }

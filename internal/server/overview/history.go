@@ -48,6 +48,8 @@ type Viewer struct {
 	Shortfall   float64  `json:"shortfall"` // the mean number of layers below the one asked for
 	Changes     int      `json:"changes"`   // of layer
 	History     []Sample `json:"history,omitempty"`
+	// Player is the same on every relay. Only relays tell it to each other.
+	Player uint64 `json:"player,omitempty"`
 
 	site   *site.Site
 	player player
@@ -64,6 +66,7 @@ type Viewers struct {
 	bySession map[session.ID]Viewer
 	// unheard is the History of the players that fell silent, and may be back.
 	unheard map[player][]Sample
+	moves   Moves
 }
 
 // player is the sessions of one client on one camera or, if it gives them no name, one session.
@@ -86,7 +89,7 @@ func resumed(history []Sample, at time.Time) []Sample {
 // left. vs is unchanged and may be read meanwhile, but Next is called on it only once.
 // names gives a session's token's name, and its client's own for all its sessions.
 func (vs Viewers) Next(at time.Time, self session.Address, states []relay.ViewerState, names func(session.ID) (name, viewing string)) Viewers {
-	next := Viewers{make(map[session.ID]Viewer, len(states)), map[player][]Sample{}}
+	next := Viewers{make(map[session.ID]Viewer, len(states)), map[player][]Sample{}, Moves{}}
 	maps.Copy(next.unheard, vs.unheard)
 	for _, v := range vs.bySession {
 		if v.Why == control.NoLease && len(next.unheard) < mostUnheard {
@@ -108,12 +111,13 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 		delete(next.unheard, p)
 		history = append(history, Sample{at.UnixMilli(), s.Status, media.MaxLayers - 1 - s.Forgone})
 		v := Viewer{
-			Relay: self, Session: s.Session, Name: p.name, Camera: s.Camera, Remote: s.Remote, site: s.Site, player: p,
+			Relay: self, Session: s.Session, Name: p.name, Camera: s.Camera, Remote: s.Remote, site: s.Site, player: p, Player: p.digest(),
 			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
 		}
 		v.summarise()
 		next.bySession[s.Session] = v
 	}
+	next.moves = vs.movesTo(at, next)
 	return next
 }
 
@@ -139,6 +143,7 @@ func (v *Viewer) summarise() {
 // One returns a viewer with its History.
 func (vs Viewers) One(id session.ID) (Viewer, bool) {
 	v, ok := vs.bySession[id]
+	v.Player = 0
 	return v, ok
 }
 

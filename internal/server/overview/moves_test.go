@@ -1,0 +1,35 @@
+package overview
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/relay"
+)
+
+// reportAfter returns that of a relay whose samples had a viewer wherever there is an x.
+func reportAfter(self session.Address, samples string) Report {
+	var vs Viewers
+	for i, sample := range samples {
+		var states []relay.ViewerState
+		if sample == 'x' {
+			states = []relay.ViewerState{{Session: 1, Camera: "drone"}}
+		}
+		vs = vs.Next(time.Unix(int64(i), 0), self, states, func(session.ID) (string, string) { return "ada", "her-player" })
+	}
+	f := Filter{Limit: 10}
+	return Report{Relay: Relay{Load: relay.Load{Address: self}}, Worst: vs.Worst(f), Total: vs.Count(f), Moves: vs.Moves(f)}
+}
+
+func TestAViewerWhoMovesIsListedOnceWhicheverRelaySamplesFirst(t *testing.T) {
+	for _, tc := range []struct {
+		old, heir string
+		want      session.Address
+	}{{"xx-", "---", "old"}, {"xxx", "--x", "heir"}, {"xx-", "--x", "heir"}, {"xx-", "-xx", "heir"}, {"x--", "---", ""}} {
+		all := Merge([]Report{reportAfter("old", tc.old), reportAfter("heir", tc.heir)}, 10)
+		if n := min(len(tc.want), 1); all.Total != n || len(all.Worst) != n || n == 1 && (all.Worst[0].Relay != tc.want || all.Worst[0].Player != 0) {
+			t.Errorf("after %s and %s it counts %d, and lists %+v", tc.old, tc.heir, all.Total, all.Worst)
+		}
+	}
+}
