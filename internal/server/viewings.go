@@ -126,7 +126,8 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 		fetching errgroup.Group
 	)
 	fetching.SetLimit(4)
-	for _, f := range history.Plan(holdings, fragments, q.Interval) {
+	plan := history.Plan(holdings, fragments, q.Interval)
+	for _, f := range plan {
 		fetching.Go(func() error {
 			found, answered := s.fetchHistory(ctx, f, q)
 			mu.Lock()
@@ -150,7 +151,11 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	answer.Gaps = got.Gaps(q.Interval, func(relay session.Address) bool { return holdings[relay] != nil })
 	answer.Caveats = append(s.historyCaveats(got, removed, edges, knowsAll), answer.Caveats...)
 	answer.Complete = len(answer.Gaps)+len(answer.Caveats) == 0
-	answer.Viewings = slices.DeleteFunc(history.Viewings(parts, q.Interval, answer.Doubted()), func(v history.Viewing) bool {
+	viewings := history.Viewings(parts, q.Interval, answer.Doubted())
+	if elsewhere := s.partsOnOtherCameras(ctx, plan, q.Camera, viewings); len(elsewhere) > 0 {
+		viewings = history.Viewings(append(parts, elsewhere...), q.Interval, answer.Doubted())
+	}
+	answer.Viewings = slices.DeleteFunc(viewings, func(v history.Viewing) bool {
 		return !strings.Contains(strings.ToLower(v.Camera), camera)
 	})
 	return answer, nil
@@ -245,7 +250,8 @@ func (s *Server) fetchHistory(ctx context.Context, f history.Fetch, q history.Qu
 		return s.history.Find(f.Of, q, mostFromOne), true
 	}
 	if s.fetchFromPeer(ctx, f.Holder, "/peer/history", url.Values{
-		"of": {string(f.Of)}, "name": {q.Name}, "camera": {q.Camera}, "from": {strconv.FormatInt(q.From, 10)}, "to": {strconv.FormatInt(q.To, 10)},
+		"of": {string(f.Of)}, "name": {q.Name}, "camera": {q.Camera}, "player": q.Players,
+		"from": {strconv.FormatInt(q.From, 10)}, "to": {strconv.FormatInt(q.To, 10)},
 	}, &found) != nil {
 		return history.Found{}, false
 	}
@@ -253,7 +259,7 @@ func (s *Server) fetchHistory(ctx context.Context, f history.Fetch, q history.Qu
 }
 
 func (s *Server) ownHistory(_ context.Context, parameters url.Values) (any, *problem) {
-	q := history.Query{Name: parameters.Get("name"), Camera: parameters.Get("camera")}
+	q := history.Query{Name: parameters.Get("name"), Camera: parameters.Get("camera"), Players: slices.Sorted(slices.Values(parameters["player"]))}
 	q.From, q.To = int64(unsigned(parameters, "from")), int64(unsigned(parameters, "to"))
 	return s.history.Find(session.Address(parameters.Get("of")), q, mostFromOne), nil
 }

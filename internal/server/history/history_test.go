@@ -54,7 +54,7 @@ func search(q Query, members []session.Address, stores ...*Store) Answer {
 	}
 	var parts []Part
 	for _, f := range Plan(holdings, fragments, q.Interval) {
-		found := byHolder[f.Holder].Find(f.Of, Query{f.Interval, q.Name, q.Camera}, math.MaxInt)
+		found := byHolder[f.Holder].Find(f.Of, Query{f.Interval, q.Name, q.Camera, nil}, math.MaxInt)
 		parts = append(parts, found.Parts...)
 		got.Add(f.Of, found.Held)
 	}

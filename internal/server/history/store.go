@@ -216,6 +216,7 @@ func (s *Store) Relays() []session.Address {
 type Query struct {
 	Interval
 	Name, Camera string
+	Players      []string // if any, only the Parts with one of these as their Viewing. They are sorted
 }
 
 // Found is one relay's Parts that match a Query, and the times for which there are no others.
@@ -233,6 +234,9 @@ func (s *Store) Find(relay session.Address, q Query, limit int) (found Found) {
 	for element := s.changes.Front(); element != nil; element = element.Next() {
 		e := element.Value.(*entry)
 		if e.Relay != relay || e.during().within(q.Interval).length() < 0 || !strings.Contains(strings.ToLower(e.Name), name) || !strings.Contains(strings.ToLower(e.Camera), camera) {
+			continue
+		}
+		if _, wanted := slices.BinarySearch(q.Players, e.Viewing); !wanted && len(q.Players) > 0 {
 			continue
 		}
 		if limit -= e.weight(); limit < 0 {

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/steadycast/steadycast/internal/protocol/control"
 )
@@ -37,6 +38,18 @@ func (s surroundings) visits(spans []placed) (visits [][]placed) {
 		}
 	}
 	return append(visits, spans[first:])
+}
+
+// Unexplained returns, in order, at most so many of the players whose Viewings have time with no record. They may have been on another camera.
+func Unexplained(viewings []Viewing, most int) (players []string) {
+	longest := slices.SortedFunc(slices.Values(viewings), func(a, b Viewing) int { return cmp.Compare(b.Ms[Unknown], a.Ms[Unknown]) })
+	for _, v := range longest[:min(most, len(longest))] {
+		if player, _, _ := strings.Cut(v.ID, "@"); v.Ms[Unknown] > 0 {
+			players = append(players, player)
+		}
+	}
+	slices.Sort(players)
+	return slices.Compact(players)
 }
 
 // unrecorded returns the Period of a hole that follows a Span.
