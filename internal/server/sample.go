@@ -93,12 +93,13 @@ func (s *Server) tellOfUnfit(told map[relay.Unfit]bool, unfit []relay.Unfit) map
 }
 
 func (sm *sample) report(f overview.Filter) overview.Report {
+	worst := sm.viewers.Worst(f)
 	return overview.Report{
 		Relay: overview.Relay{
 			Load: sm.snapshot.Load, Loops: len(sm.loops), Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
 			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
 		Links: overview.BusiestLinks(sm.snapshot.Links), Edges: sm.edges,
-		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: sm.viewers.Worst(f), Total: sm.viewers.Count(f), Moves: sm.viewers.Moves(f),
+		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: worst, Total: sm.viewers.Count(f), Moves: sm.viewers.Moves(f, worst),
 	}
 }

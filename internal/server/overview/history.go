@@ -48,8 +48,6 @@ type Viewer struct {
 	Shortfall   float64  `json:"shortfall"` // the mean number of layers below the one asked for
 	Changes     int      `json:"changes"`   // of layer
 	History     []Sample `json:"history,omitempty"`
-	// Player is the same on every relay. Only relays tell it to each other.
-	Player uint64 `json:"player,omitempty"`
 
 	site   *site.Site
 	player player
@@ -111,7 +109,7 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 		delete(next.unheard, p)
 		history = append(history, Sample{at.UnixMilli(), s.Status, media.MaxLayers - 1 - s.Forgone})
 		v := Viewer{
-			Relay: self, Session: s.Session, Name: p.name, Camera: s.Camera, Remote: s.Remote, site: s.Site, player: p, Player: p.digest(),
+			Relay: self, Session: s.Session, Name: p.name, Camera: s.Camera, Remote: s.Remote, site: s.Site, player: p,
 			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
 		}
 		v.summarise()
@@ -143,7 +141,6 @@ func (v *Viewer) summarise() {
 // One returns a viewer with its History.
 func (vs Viewers) One(id session.ID) (Viewer, bool) {
 	v, ok := vs.bySession[id]
-	v.Player = 0
 	return v, ok
 }
 

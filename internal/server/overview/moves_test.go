@@ -19,7 +19,7 @@ func reportAfter(self session.Address, samples string) Report {
 		vs = vs.Next(time.Unix(int64(i), 0), self, states, func(session.ID) (string, string) { return "ada", "her-player" })
 	}
 	f := Filter{Limit: 10}
-	return Report{Relay: Relay{Load: relay.Load{Address: self}}, Worst: vs.Worst(f), Total: vs.Count(f), Moves: vs.Moves(f)}
+	return Report{Relay: Relay{Load: relay.Load{Address: self}}, Worst: vs.Worst(f), Total: vs.Count(f), Moves: vs.Moves(f, vs.Worst(f))}
 }
 
 func TestAViewerWhoMovesIsListedOnceWhicheverRelaySamplesFirst(t *testing.T) {
@@ -28,7 +28,7 @@ func TestAViewerWhoMovesIsListedOnceWhicheverRelaySamplesFirst(t *testing.T) {
 		want      session.Address
 	}{{"xx-", "---", "old"}, {"xxx", "--x", "heir"}, {"xx-", "--x", "heir"}, {"xx-", "-xx", "heir"}, {"x--", "---", ""}} {
 		all := Merge([]Report{reportAfter("old", tc.old), reportAfter("heir", tc.heir)}, 10)
-		if n := min(len(tc.want), 1); all.Total != n || len(all.Worst) != n || n == 1 && (all.Worst[0].Relay != tc.want || all.Worst[0].Player != 0) {
+		if n := min(len(tc.want), 1); all.Total != n || len(all.Worst) != n || n == 1 && all.Worst[0].Relay != tc.want {
 			t.Errorf("after %s and %s it counts %d, and lists %+v", tc.old, tc.heir, all.Total, all.Worst)
 		}
 	}
