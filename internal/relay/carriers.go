@@ -129,7 +129,7 @@ func (r *Relay) Mementos(now units.Instant) map[string]json.RawMessage {
 	return mementos
 }
 
-// TakeMemento is given one that was made so long ago, before any session opens.
+// TakeMemento is given one that was made so long ago.
 func (r *Relay) TakeMemento(now units.Instant, camera string, memento []byte, age time.Duration) {
 	kept, _ := decode[[]report](r, memento)
 	r.learn(now, now.Add(-age), camera, kept)

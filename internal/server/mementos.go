@@ -32,11 +32,12 @@ func (s *Server) recallMementos() {
 	if s.config.CacheDir == "" {
 		return
 	}
-	read, done := make(chan []byte, 1), make(chan struct{})
+	taken, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
 		text, err := os.ReadFile(s.mementoFile())
-		read <- text
+		s.takeMementos(text) // however late, since encoders that were taken for new are then judged again
+		close(taken)
 		s.keepMementos(err == nil)
 	}()
 	s.goroutines.Go(func() {
@@ -47,10 +48,9 @@ func (s *Server) recallMementos() {
 		}
 	})
 	select {
-	case text := <-read:
-		s.takeMementos(text)
+	case <-taken:
 	case <-time.After(diskPatience):
-		s.log.Warn("the cache directory does not answer; going on without it", "directory", s.config.CacheDir)
+		s.log.Warn("the cache directory does not answer; going on without it for now", "directory", s.config.CacheDir)
 	}
 }
 

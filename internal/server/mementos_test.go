@@ -64,3 +64,13 @@ func TestACacheThatIsOfNoUseHarmsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestACacheThatIsSlowToReadStillGivesTheOrderOfTwoEncoders(t *testing.T) {
+	restartUnderTwoStockEncoders(t, func(file string) func() {
+		text := testkit.Must(os.ReadFile(file))
+		if os.Remove(file) != nil || syscall.Mkfifo(file, 0o600) != nil {
+			t.Fatal("no pipe could take the file's place")
+		}
+		return func() { os.WriteFile(file, text, 0o600) }
+	})
+}
