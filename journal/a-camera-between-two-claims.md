@@ -32,3 +32,5 @@ Those that the list names as `unreached` are now left out: `TestAListDoesNotWait
 - For 1.25 s after a relay has lost NATS, lists lack a camera that begins on it (`TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed`, expected to fail). Every list would have to ask every peer, in a healthy cluster too.
 - An older relay does not name its idle cameras, so during an upgrade without NATS the newer ones can list them (`TestAnOlderRelaysCameraWithNoVideoIsNotListedWithoutNATS`, expected to fail). That was noticed while the mend above was made.
   No fix was tried. An older relay's answer is the same for a camera that is idle and for one that is leaving it, and to drop both would bring back the short lists.
+
+The last of those tests has since been deleted. Every version that can be upgraded in turn names its idle cameras.

@@ -19,4 +19,6 @@ The shorter wait alone still took 5.5 s with 20 relays. With both, the slowest o
 
 **A fault of the fix.** With 20 relays, 200 missing cameras drew 4,759 offers a second from one relay, for as long as NATS was down. The frequent sweeps now take turns, within 500 offers a second
 (`TestManyMissingCamerasDrawNoFloodOfOffers`). So beyond some twenty missing cameras the wait comes back by degrees, and `TestEachMissingCameraIsSoughtEverywhereInTime/200` is expected to fail.
-Left to try: ask each peer once for all its cameras.
+
+**That was mended later.** While sweeps wait for their turns, one roll call in 400 ms asks each peer for all its cameras, and each missing one is pulled from the peer that states it (`canvass`). It costs 2.5 questions a second to each peer meanwhile.
+The test had asked that 200 cameras each be dialled at 19 peers in 2 s, which the test of the flood forbids. It now brings the camera back on each peer in turn, and wants it pulled from there in 2 s.
