@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -68,7 +69,7 @@ func attachChromium(ctx context.Context, r *remote) (tab, error) {
 
 func prepareFirefox(profile string, o Options) ([]string, error) {
 	var prefs []byte
-	for name, value := range firefoxPrefs(o.Proxy, strings.Join(o.Hosts, ",")) {
+	for name, value := range firefoxPrefs(o.Proxy, strings.Join(o.Hosts, ","), o.DefaultRouteOnly) {
 		text, _ := json.Marshal(value)
 		prefs = fmt.Appendf(prefs, "user_pref(%q, %s);\n", name, text)
 	}
@@ -76,19 +77,24 @@ func prepareFirefox(profile string, o Options) ([]string, error) {
 	return args, os.WriteFile(filepath.Join(profile, "user.js"), prefs, 0o600)
 }
 
-func firefoxPrefs(proxy netip.AddrPort, hosts string) object {
+func firefoxPrefs(proxy netip.AddrPort, hosts string, defaultRouteOnly bool) object {
 	const manual, allow = 1, 1
-	return object{
+	prefs := object{
 		"network.proxy.type": manual, "network.proxy.failover_direct": false, "network.proxy.allow_bypass": false,
 		"network.proxy.http": proxy.Addr(), "network.proxy.http_port": proxy.Port(),
 		"network.proxy.ssl": proxy.Addr(), "network.proxy.ssl_port": proxy.Port(),
 		"network.dns.disabled": true, "dom.securecontext.allowlist": hosts, "dom.security.https_first": false,
-
+	}
+	if defaultRouteOnly {
+		return prefs
+	}
+	maps.Copy(prefs, object{
 		"media.peerconnection.ice.loopback": true,
 		// That has no effect on a page that may not use a camera, which gets only the default route.
 		"permissions.default.camera": allow, "permissions.default.microphone": allow,
 		"media.navigator.permission.disabled": true, "media.navigator.streams.fake": true,
-	}
+	})
+	return prefs
 }
 
 func attachFirefox(ctx context.Context, r *remote) (tab, error) {

@@ -25,6 +25,8 @@ type Options struct {
 	Proxy netip.AddrPort // an HTTP proxy for all that it fetches
 	Hosts []string       // that it will visit, by plain HTTP
 	Log   string         // a file for what the browser prints, if it is to be kept
+	// DefaultRouteOnly leaves Firefox the addresses that it has for a page which may use no camera.
+	DefaultRouteOnly bool
 }
 
 // Window is a stock browser on a screen of its own, which is watched from
