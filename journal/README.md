@@ -430,6 +430,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A `udp://` camera showed another camera's pictures](udp-took-every-address.md)
 - [A backup lost the last piece before a crash](a-backup-lost-the-last-piece.md)
 - [A backup spoilt clips](a-backup-spoilt-clips.md)
+- [A cache that was slow to read was dropped](a-slow-cache-was-dropped.md)
+- [A camera with no picture was listed after a restart](a-parked-camera-was-listed-after-a-restart.md)
 - [A camera's last event stayed false](a-last-event-that-stayed-false.md)
 - [A camera's skipped numbers were free](bug-skipped-numbers-were-free.md)
 - [A changeover passed for a source with no video of its own](a-changeover-passed-for-a-source-with-no-video.md)
@@ -452,11 +454,14 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A disk from a relay's time alone was trusted](bug-a-lone-disk-in-a-cluster.md)
 - [A disk ran out of files](a-disk-ran-out-of-files.md)
 - [A disk that returned was not written](a-disk-that-returned-was-not-written.md)
+- [A disk that was mounted late, with little room, hid the flight beneath it](a-late-disk-with-little-room.md)
+- [A disk that was not mounted yet cost the live picture](a-missing-disk-cost-the-live-picture.md)
 - [A download outlived its token](bug-a-download-outlived-its-token.md)
 - [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
 - [A far viewer's credit outlived a queue that crept](a-credit-outlived-a-creeping-queue.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
 - [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
+- [A flight on another card was a hole](a-flight-on-another-card-was-a-hole.md)
 - [A frame with a large SEI vanished](a-large-sei-lost-its-frame.md)
 - [A gateway did not find a restored camera](a-gateway-did-not-find-a-restored-camera.md)
 - [A gateway did not start while its disk was stalled](a-gateway-waited-for-its-disk.md)
@@ -478,14 +483,14 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A lossy WebSocket froze when a token that had been renewed expired](a-renewal-froze-a-websocket.md)
 - [A lost keyframe, or a loss among uneven timestamps, passed unseen](a-lost-keyframe-passed-unseen.md)
 - [A lost relay's last event stood for good](a-lost-relays-last-event-stood.md)
+- [A lower rank could keep a higher one off its camera](bug-a-lower-rank-darkened-a-higher.md)
 - [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
 - [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
 - [A piece that followed a stall did not play by itself](a-piece-after-a-stall-did-not-play.md)
 - [A pilot who called again over a longer link stayed dark](a-longer-link-was-counted-twice.md)
 - [A pilot's new call dropped what the old one had delivered](a-pilots-new-call-dropped-the-old.md)
-- [A pipe's dead decoder costs its recording](a-pipes-dead-decoder.md)
 - [A pipe with sparse timestamps was garbled](a-pipe-with-sparse-timestamps.md)
-- [What SRT holds is lost when the recorder stops](what-srt-holds-at-a-stop.md)
+- [A pipe's dead decoder costs its recording](a-pipes-dead-decoder.md)
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
@@ -496,6 +501,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A queue that stood in the decoder from the first was not counted](a-queue-in-the-decoder.md)
 - [A rank's seal never expired](bug-a-seal-never-expired.md)
 - [A real outage cost what the camera had queued](an-outage-cost-what-was-queued.md)
+- [A receiver kept a false state after a refusing firewall, a pause or a restart](a-refusal-passed-for-a-death.md)
 - [A recording gateway hung up at a change of codec](a-gateway-hung-up-at-a-change-of-codec.md)
 - [A relay that had its CPU back refused every viewer for 25 s](an-idle-relay-refused-viewers.md)
 - [A relay that had not found its cluster spoke for it](a-cluster-of-one.md)
@@ -503,11 +509,12 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A relay that was short of CPU went dark for all, and shed nobody](a-starved-relay-shed-nobody.md)
 - [A relay whose disk hung never ended](a-stop-that-waited-for-its-disk.md)
 - [A relay with two names counted twice](a-relay-with-two-names-counted-twice.md)
-- [A removed relay's alias hid its replacement](a-removed-relays-alias-hid-its-replacement.md)
 - [A removal that a peer ignored, and a full disk with no alert](a-removal-that-a-peer-ignored.md)
+- [A removed relay's alias hid its replacement](a-removed-relays-alias-hid-its-replacement.md)
 - [A renewal by plain HTTP was passed on](bug-a-plain-renewal-was-passed-on.md)
 - [A repeated KLV packet was new again after a redial](repeated-klv-was-new-after-a-redial.md)
 - [A repeated packet, or a post that had waited, passed for a new position](old-telemetry-passed-for-new.md)
+- [A reserve that had been used never came back](a-reserve-never-came-back.md)
 - [A restart forgot who was removed or retired](a-restart-forgot-who-had-left.md)
 - [A restart let a postdated token escape its name](bug-a-restart-let-a-postdated-token-escape.md)
 - [A restarted stock encoder stayed displaced](a-restarted-encoder-stayed-displaced.md)
@@ -518,6 +525,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A revoked name and rank kept a camera](bug-a-revoked-name-kept-its-camera.md)
 - [A rollback hid pieces](a-rollback-hid-pieces.md)
 - [A rollback set good video aside](a-rollback-set-good-video-aside.md)
+- [A search by camera joined two visits](a-search-by-camera-joined-two-visits.md)
+- [A sender in another format lost its first seconds over UDP](a-new-senders-start-was-lost.md)
+- [A silence over UDP cost the recording its frames until the next keyframe](a-silent-udp-port-was-closed.md)
 - [A slow MJPEG camera with bare newlines was dark](slow-mjpeg-with-bare-newlines.md)
 - [A slow WHIP encoder stayed dark](a-slow-whip-encoder-was-dark.md)
 - [A slow camera was LIVE past the deadline](a-slow-camera-was-live-past-the-deadline.md)
@@ -534,16 +544,22 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A tap on + showed its tick only seconds later](a-tap-showed-no-tick.md)
 - [A test killed the page's relay before the controls had come](a-test-killed-the-pages-relay-too-soon.md)
 - [A thin member's pulls from several relays flapped](a-thin-members-pulls-flapped.md)
+- [A very small tile gave no reason for being dark](a-small-tile-gave-no-reason.md)
+- [A viewer that is revoked behind a cut draws the camera away](a-revoked-viewer-beyond-a-cut.md)
 - [A viewing had time that was not watched](time-that-was-not-watched.md)
 - [A waiting encoder's parameter sets were dropped with its pictures](parameter-sets-that-were-dropped.md)
 - [A wrong clock expired new video](a-wrong-clock-expired-new-video.md)
 - [AV1's keyframes were judged by their sequence header](av1-keyframes-were-judged-by-their-header.md)
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
+- [An edge and a member that could never be heard were awaited for good](bug-phantoms-in-the-state-file.md)
+- [An edge confirmed what the loss of one disk could undo](bug-an-edge-confirmed-too-soon.md)
 - [An edge forgot what was revoked there](bug-an-edge-forgot-its-own-revocation.md)
 - [An edge misjudged the cluster's publisher of the same name](an-edge-misjudged-its-namesake.md)
 - [An edge never left a far or thin relay](an-edge-took-the-long-way.md)
 - [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
 - [An edge showed its own camera in place of a higher rank](an-edge-hid-a-higher-rank.md)
+- [An edge showed the earlier of two equal publishers](an-edge-showed-the-earlier-of-two-equals.md)
+- [An edge was forgotten when one of its two tokens was revoked](an-edge-with-two-tokens.md)
 - [An edge's complete list was 11 s old](an-edges-list-was-old.md)
 - [An export ended a search of the history](an-export-ended-a-search.md)
 - [An old disk's word of a removal was trusted](bug-an-old-removal-was-trusted.md)
@@ -551,6 +567,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An old or empty disk undid a revocation](bug-an-old-disk-undid-a-revocation.md)
 - [An unwatched gateway lists a cut-off picture as sound](an-unwatched-gateway-reads-no-bits.md)
 - [An upload passed over pieces](upload-passed-over-pieces.md)
+- [Another user of the machine could take a RIST source](bug-another-user-took-a-rist-source.md)
+- [Backups of most relays, beside one that had said goodbye](backups-and-goodbyes.md)
 - [Bare H.264 in a pipe was dark for good after a silence](bare-h264-was-dark-after-a-silence.md)
 - [Cameras that ffmpeg plays were dark](cameras-that-ffmpeg-plays.md)
 - [Cameras that nobody watched filled an edge's link](unwatched-cameras-filled-an-edge.md)
@@ -560,6 +578,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Containing a camera's panic could end the relay](bug-containment-that-could-kill.md)
 - [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
 - [FLV in a pipe was dark for good after new settings](flv-in-a-pipe-stayed-dark.md)
+- [Firefox with no default route was dark](firefox-with-no-route-was-dark.md)
 - [Folded or anchored YAML was misread](bug-yaml-was-misread.md)
 - [Four goroutines had no containment](bug-goroutines-with-no-containment.md)
 - [Four healthy sources stayed dark](healthy-sources-that-stayed-dark.md)
@@ -571,6 +590,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [KLV in RTSP led its picture](klv-in-rtsp-led-its-picture.md)
 - [KLV was lost beside sound, or if it was split](klv-beside-sound-or-split.md)
 - [KLV with no usable timestamp lagged by its link's delay](klv-lagged-by-its-links-delay.md)
+- [Keys that may not list never uploaded a damaged piece](a-damaged-piece-was-not-uploaded.md)
 - [Late frames of a pipe were not recorded](late-frames-of-a-pipe.md)
 - [Late pictures and dark sources that stay as they are](late-and-dark-cases-gone-through.md)
 - [Late video got another moment's KLV](late-video-got-another-moments-klv.md)
@@ -578,12 +598,15 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
 - [Lost B-frames lay before their hole](lost-b-frames-lay-before-their-hole.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
+- [No webhook came while two relays could not reach the receiver](only-two-relays-sent-webhooks.md)
 - [On a full gateway, a pilot who called again lost the picture](a-redial-lost-its-cores.md)
+- [One address behind a local proxy could take every connection](bug-connections-through-a-proxy.md)
 - [One address had no limit behind a local proxy](bug-a-flood-through-a-proxy.md)
 - [One camera's upload froze another's picture](one-cameras-upload-froze-another.md)
 - [One early keyframe made a healthy source freeze again and again](one-early-keyframe-darkened-jitter.md)
 - [One flipped bit, or one wrong clock, erased the history](one-bit-erased-the-history.md)
 - [One hold-up in RTMP's handshake was the round trip for good](an-rtmp-handshake-that-was-held-up.md)
+- [One lost SYN put a WebSocket on the metered path](a-lost-syn-chose-the-metered-path.md)
 - [One nested command ended a gateway](bug-a-nested-rtmp-command.md)
 - [One odd PEM block kept a removed key trusted](bug-an-odd-pem-block-kept-a-key.md)
 - [One piece vouched for all before it](one-piece-vouched-for-all.md)
@@ -595,6 +618,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Passing through stopped and started at each intra picture](pass-through-flapped.md)
 - [Pieces stayed hidden beneath a mount point](pieces-stayed-beneath-a-mount-point.md)
 - [RTMP ended at a high chunk stream, or after 4 h 40 min](bug-rtmp-chunks.md)
+- [Reading back starved the upload](reading-back-starved-the-upload.md)
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recordings-in-firefox.md)
 - [Recovery cut off sound video](recovery-cut-off-sound-video.md)
 - [Renew forgot a good token](renew-forgot-a-good-token.md)
@@ -622,6 +646,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The page of recordings showed another shape, frame or take](a-recording-in-another-shape.md)
 - [The piece that was open at a revocation kept the rest of its video](bug-the-open-piece-kept-revoked-video.md)
 - [The shipped unit killed the relay as it started](bug-unit-kills-the-relay.md)
+- [Three complete lists of viewers that were false](answers-from-samples.md)
 - [Three losses switched the check for missing pictures off](three-losses-switched-a-check-off.md)
 - [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
 - [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
@@ -631,6 +656,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
 - [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)
-- [While a peer is silent, ffmpeg by WHIP is dark for 10 to 12 s: still open](a-silent-peer-darkens-ffmpeg.md)
+- [What SRT holds is lost when the recorder stops](what-srt-holds-at-a-stop.md)
+- [While a peer was silent, ffmpeg by WHIP was dark for 10 to 12 s](a-silent-peer-darkens-ffmpeg.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
