@@ -19,12 +19,17 @@ const (
 	shedRate, restoreRate = 0.25, 0.05
 	// handOnRate is the share of its viewers that it sends away in a second, once they have had no more than the base for handOnAfter.
 	handOnRate, handOnAfter = 0.1, 3 * time.Second
-	// After dropAfter, a loop that is swamped sends them away though they have nowhere to go.
-	dropAfter = 4 * time.Second
+	// One that has been swamped for collapsedAfter has next to no pictures left to spare. It takes all layers at collapseRate, and
+	// dropAfter later, when the base layer's keyframes have come, drops that share of its viewers a second, with a standby or without.
+	collapsedAfter, collapseRate = 400 * time.Millisecond, 5.0
+	dropAfter, dropRate          = 1200 * time.Millisecond, 0.3
+	// The collapse is over as soon as it has not stalled for caughtUp. Its means are seconds behind that.
+	caughtUp = 150 * time.Millisecond
 	// A loop's share leaves out its wait for a core before each turn. So one that is swamped sheds from this share on.
 	involved = 0.5
 	// One that has kept up for idleAfter, at under this share, has its CPU back. It admits those who insist, and restores as fast as it sheds.
-	idle, idleAfter = 0.3, 500 * time.Millisecond
+	// It must not have stalled for unstalled either: a scheduler favours a thread that mostly sleeps, but only while it does.
+	idle, idleAfter, unstalled = 0.3, 500 * time.Millisecond, time.Second
 
 	deepest = media.MaxLayers - 1
 )
@@ -34,6 +39,7 @@ type overload struct {
 	depth             float64       // layers, on average
 	calmAt, pressedAt units.Instant // when it was last not saturated, and last not at ease
 	shedAt            units.Instant // when it last had more to shed, or no need to
+	copedAt           units.Instant // when it was last not swamped
 	owed              float64       // viewers to send away
 	busyAt            units.Instant // when it was last not idle
 	relieved          bool          // it has been idle for idleAfter
@@ -48,23 +54,30 @@ func (r *Relay) shed(now units.Instant, elapsed time.Duration, share float64) {
 	if share > atEase || o.calmAt != now {
 		o.pressedAt = now
 	}
+	if o.calmAt == now || !r.lag.swamped() || now.Sub(r.lag.stalledAt) > caughtUp {
+		o.copedAt = now
+	}
 	if share >= idle || r.lag.behind() {
 		o.busyAt = now
 	}
-	before := o.depth
-	switch o.relieved = now.Sub(o.busyAt) >= idleAfter; {
+	before, collapsed := o.depth, now.Sub(o.copedAt) >= collapsedAfter
+	switch o.relieved = now.Sub(o.busyAt) >= idleAfter && now.Sub(r.lag.stalledAt) >= unstalled; {
 	case o.relieved:
 		o.depth = max(o.depth-shedRate*seconds, 0)
 	case now.Sub(o.pressedAt) >= restoreAfter:
 		o.depth = max(o.depth-restoreRate*seconds, 0)
+	case collapsed && o.depth < deepest:
+		o.depth, o.shedAt = min(o.depth+collapseRate*seconds, deepest), now
+	case collapsed && now.Sub(o.shedAt) >= dropAfter:
+		o.owed = min(o.owed, 1) + dropRate*seconds*float64(r.feeds)
+		r.handOn(now)
+		r.dropViewers()
 	case now.Sub(o.calmAt) < shedAfter:
 	case o.depth < deepest:
 		o.depth, o.shedAt = min(o.depth+shedRate*seconds, deepest), now
 	case now.Sub(o.shedAt) >= handOnAfter:
 		o.owed = min(o.owed, 1) + handOnRate*seconds*float64(r.feeds)
-		if r.handOn(now); now.Sub(o.shedAt) >= dropAfter && r.lag.swamped() {
-			r.dropViewers()
-		}
+		r.handOn(now)
 	}
 	if before == 0 && o.depth == 0 {
 		return

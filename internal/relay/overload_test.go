@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -108,11 +107,24 @@ func TestALoopThatHasItsCoreBackAdmitsAtOnce(t *testing.T) {
 	}
 }
 
+func TestALoopThatIsIdleButStillStallsTakesNobodyBack(t *testing.T) {
+	b := newBench(1000)
+	work := func(periods int, stalled time.Duration, share float64) {
+		for range periods {
+			b.run(100 * ms)
+			b.Delayed(b.now.Add(-stalled), b.now)
+			b.Worked(b.now, session.Work{Loop: share})
+		}
+	}
+	work(150, 80*ms, 0.9)
+	work(60, 30*ms, 0.2)
+	if id, _ := b.offer(insister); id != 0 {
+		t.Error("it admits, though it waits for its core three tenths of the time")
+	}
+}
+
 // Most of its viewers are dark for as long as it is swamped.
 func TestASwampedLoopSoonDropsViewers(t *testing.T) {
-	if testkit.KnownBug(t, "it kept all for") {
-		return
-	}
 	b := newBench(1000)
 	for range 20 {
 		id, _ := b.offer(insister)
