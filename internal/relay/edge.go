@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -14,8 +15,22 @@ type Edge struct {
 	Name string
 	// Upstream are some relays of the cluster, or a name for all. They name others.
 	Upstream []session.Address
+	// Substitutes, if set, returns relays of the cluster that answer, while none of Upstream does.
+	Substitutes func() []session.Address
 	// Rank, if set, returns the rank under which the cluster shows a camera of the edge's, or zero if that is not forwarded.
 	Rank func(camera string) uint32
+}
+
+// gates returns the relays of the cluster at which to begin with a camera, best first.
+func (e *Edge) gates(camera string) []session.Address {
+	return append(placement.Order(camera, e.substitutes()), placement.Order(camera, e.Upstream)...)
+}
+
+func (e *Edge) substitutes() []session.Address {
+	if e.Substitutes == nil {
+		return nil
+	}
+	return e.Substitutes()
 }
 
 func (r *Relay) isEdge() bool { return r.config.Edge.Name != "" }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/cluster/placement"
 )
 
 // An edge does not hear where the cluster's cameras are. It pulls from any relay, which fetches the camera if need be and
@@ -100,7 +99,7 @@ func (c *camera) flowingFromCluster(now units.Instant) *upstream {
 	return nil
 }
 
-// dialCluster tries the next of the relays that the edge was given, unless a pull may yet answer.
+// dialCluster tries the next of the edge's gates, unless a pull may yet answer.
 func (c *camera) dialCluster(now units.Instant) {
 	r := c.r
 	hopeful := func(u *upstream) bool {
@@ -109,7 +108,7 @@ func (c *camera) dialCluster(now units.Instant) {
 	if slices.ContainsFunc(c.upstreams, hopeful) || now < c.hedgeAt {
 		return
 	}
-	order := placement.Order(c.name, r.config.Edge.Upstream)
+	order := r.config.Edge.gates(c.name)
 	relay := order[c.hedges%len(order)]
 	c.hedges++
 	c.hedgeAt = now.Add(min(time.Duration(c.hedges)*reviewEvery, slowestHedge))

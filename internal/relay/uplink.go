@@ -64,6 +64,9 @@ func (c *camera) reviewUplink(now units.Instant) {
 	if u := c.uplink; sending && !u.released() && control.Run(c.video.Timeline) == run {
 		u.release(now, s.epoch)
 	}
+	if substitutes := c.r.config.Edge.substitutes(); len(substitutes) > 0 && !c.uplink.inTouch(now) {
+		c.uplink.publisher.Enlist(substitutes)
+	}
 	c.uplink.reviewReach(now, s)
 }
 
@@ -133,7 +136,7 @@ func (c *camera) newUplink(now units.Instant, run control.Run, began units.Insta
 	u := &uplink{camera: c, run: run, began: began, madeAt: now, noWorseAt: now.Add(dialTimeout)}
 	u.publisher = publisher.Forward(publisher.Forwarding{
 		Camera: c.name, Codec: codec, Run: uint32(run), Video: &c.video,
-		Relays: r.config.Edge.Upstream, Lateness: r.config.Lateness, Rand: r.config.Rand,
+		Relays: r.config.Edge.gates(c.name), Lateness: r.config.Lateness, Rand: r.config.Rand,
 	}, u)
 	u.Run = u.advance
 	r.agenda.Set(&u.Task, now)

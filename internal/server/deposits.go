@@ -88,8 +88,9 @@ func (d *denials) takeDeposit(w http.ResponseWriter, r *http.Request) *problem {
 func (d *denials) deposit(ctx context.Context, own *revocation.List) (receipt depositReceipt, err error) {
 	u := d.upstream
 	_, turn := u.relayToAsk()
-	for i := range u.Upstream { // one may be too old to take it
-		target := string(u.Upstream[(turn+i)%len(u.Upstream)]) + edgeDepositPath + "?edge=" + url.QueryEscape(u.Name)
+	relays := u.gates.toAsk()
+	for i := range relays { // one may be too old to take it
+		target := string(relays[(turn+i)%len(relays)]) + edgeDepositPath + "?edge=" + url.QueryEscape(u.Name)
 		if _, err = u.dialer.CallUntilSilent(ctx, 3*upstreamPatience, http.MethodPost, target, u.token.current().Text, own.Entries(), &receipt); err == nil {
 			break
 		}

@@ -25,7 +25,8 @@ func (d *denials) follow(u *upstream) {
 				}
 			})
 		},
-		Failed: func(session.Address, error) {}, // upstream.keep logs that
+		Answered: u.gates.answered,
+		Failed:   func(relay session.Address, _ error) { u.gates.failed(relay) }, // upstream.keep logs that
 	}
 	d.goroutines.Go(func() { follower.Run(d.life) })
 	d.goroutines.Go(d.keepDeposited)

@@ -38,6 +38,7 @@ type upstream struct {
 	relay.Edge
 	token  *watched[token.EdgeCredential]
 	dialer *whip.Dialer
+	gates  gates
 
 	mu       sync.Mutex
 	turn     int       // which of the relays is asked
@@ -47,6 +48,7 @@ type upstream struct {
 	digest   string
 	listedAt time.Time     // when those were asked for
 	listing  chan struct{} // of the request under way, if any
+	seeking  sideSearch
 }
 
 // openUpstream makes this an edge's relay, if its settings say so. It needs no link.
@@ -72,6 +74,7 @@ func (s *Server) openUpstream() (err error) {
 		return mistake("--edge-token: %w", err)
 	}
 	u.Name, u.Rank = u.token.current().Edge, u.rank
+	u.gates.named, u.Substitutes = u.Upstream, u.gates.substitutes
 	guarded := whip.TrustGiven(u.Upstream, s.config.PlainHTTP).Guard(s.config.Lab.HTTP)
 	u.dialer = whip.NewDialer(guarded, func(session.Request) string { return u.token.current().Text })
 	s.upstream, s.door.edge = u, u.Name
@@ -98,7 +101,8 @@ func (u *upstream) rank(camera string) uint32 {
 func (u *upstream) relayToAsk() (session.Address, int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.Upstream[u.turn%len(u.Upstream)], u.turn
+	relays := u.gates.toAsk()
+	return relays[u.turn%len(relays)], u.turn
 }
 
 func (u *upstream) get(ctx context.Context, patience time.Duration, path string, parameters url.Values, into any) *session.Refusal {
@@ -111,6 +115,9 @@ func (u *upstream) get(ctx context.Context, patience time.Duration, path string,
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.turn = max(u.turn, turn+1)
+		u.gates.failed(asked)
+	} else if no == nil {
+		u.gates.answered(asked)
 	}
 	return no
 }
@@ -132,12 +139,14 @@ func (u *upstream) keep() {
 		load, _ := json.Marshal(overview.EdgeLoadOf(u.sample.Load().snapshot))
 		stranded, allAnswered := u.askWhatIsUnforwarded()
 		partial := !allAnswered || len(stranded)+len(u.unforwarded()) > 0
-		no := u.get(u.life, upstreamPatience, edgeReportPath, url.Values{"load": {string(load)}, "partial": {strconv.FormatBool(partial)}}, &struct{}{})
+		report, side := url.Values{"load": {string(load)}, "partial": {strconv.FormatBool(partial)}}, clusterSide{}
+		no := u.get(u.life, upstreamPatience, edgeReportPath, report, &side)
 		if u.life.Err() != nil {
 			return
 		}
 		if u.note(no); no == nil {
 			u.standIn(stranded)
+			u.seekLargerSide(report, side)
 		}
 		u.tellOfNamesakes()
 		if latest := u.token.current(); no == nil && latest.Text != shown.Text && u.dialer.Renew(u.life) == nil {

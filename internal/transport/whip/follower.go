@@ -27,6 +27,8 @@ type Follower struct {
 	Take func(all *revocation.List, said revocation.Listing)
 	// Fetching, if set, is told when a relay is known to have another list, and when that has come or it has fallen silent.
 	Fetching func(bool)
+	// Answered, if set, is told of each relay that does.
+	Answered func(session.Address)
 	// Failed is told why a relay did not answer.
 	Failed func(session.Address, error)
 }
@@ -106,6 +108,9 @@ func (s *following) answered(ctx context.Context, a listed) {
 	if a.err != nil {
 		s.Failed(a.from, a.err)
 		return
+	}
+	if s.Answered != nil {
+		s.Answered(a.from)
 	}
 	s.good, s.relays = a.from, slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Relays, a.Relays))))
 	switch {
