@@ -18,6 +18,9 @@ type countedFrames struct {
 	last time.Duration
 	any  bool // has been released
 	held []Reencoded
+	// Of those that were last released: how late the last was, if they were catching up, and how many times in a row they were too few to tell.
+	queue  time.Duration
+	sparse int
 }
 
 // add takes the next frame, and returns those that can be stamped by now.
@@ -29,6 +32,7 @@ func (c *countedFrames) add(f Reencoded, interval time.Duration) (stamped []Reen
 		stamped = c.release(interval)
 	}
 	if c.held = append(c.held, f); c.any && f.Arrived.Sub(c.zero)-c.last-time.Duration(len(c.held))*interval <= behindCount {
+		c.queue, c.sparse = 0, 0
 		stamped = append(stamped, c.stamp(interval, true)...)
 	}
 	return stamped
@@ -40,7 +44,16 @@ func (c *countedFrames) release(interval time.Duration) []Reencoded {
 	if n < 0 {
 		return nil
 	}
-	return c.stamp(interval, c.any && c.held[n].Arrived.Sub(c.held[0].Arrived) < time.Duration(n)*interval*4/5)
+	const mostSparse = 3 // after which it has slowed
+	counted, late := time.Duration(n)*interval, c.held[n].Arrived.Sub(c.zero)-c.last-time.Duration(n+1)*interval
+	gaining := c.held[n].Arrived.Sub(c.held[0].Arrived) < counted*9/10 || late < c.queue-counted/50
+	if c.sparse++; counted+interval >= catchUpShows/3 {
+		c.sparse = 0
+	}
+	if c.queue = 0; gaining && c.any {
+		c.queue = late
+	}
+	return c.stamp(interval, c.any && (gaining || c.sparse > 0 && c.sparse <= mostSparse))
 }
 
 func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded {

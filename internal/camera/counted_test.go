@@ -34,11 +34,15 @@ func TestFramesWithNoTimestampsAreDatedWhenTheyWereTaken(t *testing.T) {
 		return at
 	}
 	for name, comes := range map[string]func(time.Duration) time.Duration{
-		"jitter":                     func(at time.Duration) time.Duration { return at + at*7919%(20*time.Millisecond) },
-		"a rush at the start":        func(at time.Duration) time.Duration { return max(at, 2*s) },
-		"a pause":                    func(at time.Duration) time.Duration { return unless(at > 7*s && at < 10*s, at) },
-		"half the rate":              func(at time.Duration) time.Duration { return unless(at > 7*s && at/frameTime%2 == 0, at) },
-		"a stall":                    func(at time.Duration) time.Duration { return max(at, unless(at < 7*s, 10*s)) },
+		"jitter":              func(at time.Duration) time.Duration { return at + at*7919%(20*time.Millisecond) },
+		"a rush at the start": func(at time.Duration) time.Duration { return max(at, 2*s) },
+		"a pause":             func(at time.Duration) time.Duration { return unless(at > 7*s && at < 10*s, at) },
+		"half the rate":       func(at time.Duration) time.Duration { return unless(at > 7*s && at/frameTime%2 == 0, at) },
+		"a stall":             func(at time.Duration) time.Duration { return max(at, unless(at < 7*s, 10*s)) },
+		"a stall that lets one through": func(at time.Duration) time.Duration {
+			return max(at, unless(at < 7*s, 8500*time.Millisecond), unless(at < 7*s+frameTime, 10*s))
+		},
+		"a stall that barely drains": func(at time.Duration) time.Duration { return max(at, unless(at < 4*s, 6*s+(at-4*s)*5/6)) },
 		"a stall that drains slowly": func(at time.Duration) time.Duration { return max(at, unless(at < 7*s, 10*s+(at-7*s)/2)) },
 	} {
 		if worst := worstCount(comes); worst > behindCount+frameTime {

@@ -74,10 +74,11 @@ type cutter struct {
 	newest    time.Duration // the largest so far
 	overtaken time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
 	offset    time.Duration
-	oldRebase time.Duration // for the B-frames from before the last
-	onTrial   int           // for how many more units the last jump is
-	squeezing bool          // frames are put just after one that was stamped too far ahead
-	lastStamp time.Duration // as it came
+	oldRebase time.Duration   // for the B-frames from before the last
+	onTrial   int             // for how many more units the last jump is
+	squeezing bool            // frames are put just after one that was stamped too far ahead
+	lastStamp time.Duration   // as it came
+	pause     *suspectedPause // for the next piece
 	doubted   []unit
 	reported  time.Time // by the last unit, for a timestamp of zero
 	// How many units have come since the last keyframe, and had since the one before.
@@ -109,12 +110,12 @@ func (c *cutter) admit(u unit) {
 		return
 	}
 	if d == nil {
-		c.onTrial, c.squeezing, c.sinceKey = 0, false, 0
+		c.onTrial, c.squeezing, c.sinceKey, c.pause = 0, false, 0, nil
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
 		c.continuity, c.overtaken = camera.Continuity{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 	}
-	pause := &suspectedPause{c.reported}
+	u.paused = u.paused && d != nil && c.suspect(u)
 	c.reported = u.reportedZero()
 	garbled := u.damaged || !u.reencoded && c.continuity.Garbled(u.Unit)
 	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
@@ -138,12 +139,7 @@ func (c *cutter) admit(u unit) {
 		return
 	}
 	d = c.open
-	if c.unkept.resume(); u.paused {
-		d.pause = pause
-		if c.closed != nil && c.closed.pause != nil { // one report will make up for both
-			d.pause = c.closed.pause
-		}
-	}
+	c.unkept.resume()
 	if key {
 		c.sinceKey, c.keyInterval = 0, c.sinceKey
 	}
@@ -245,7 +241,7 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 		c.closed, c.cause = nil, cmp.Or(c.cause, archive.Loss)
 		return false
 	}
-	c.open, c.cause = d, ""
+	c.open, c.cause, d.pause, c.pause = d, "", c.pause, nil
 	return true
 }
 

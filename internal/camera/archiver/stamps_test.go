@@ -269,6 +269,64 @@ func TestASourceThatFallsBehindByItsOwnReportsKeepsItsTimes(t *testing.T) {
 	r.wantListed(29*second, "h264 0-30.024")
 }
 
+// pausedWithNoReports returns the list of a camera that stamps by counting, and pauses for 6 s.
+func pausedWithNoReports(t *testing.T, udp bool) string {
+	r := newRig(t)
+	r.send(plain().units, func(i int, u *unit) bool {
+		if u.Unqueued = udp; i >= 110 {
+			u.arrived += 6 * second
+		}
+		return true
+	})
+	r.stop()
+	return told(t, r.store(), 0, 36*second)
+}
+
+func TestAPauseOfAUDPSenderThatCountsItsFramesIsAHole(t *testing.T) {
+	t.Parallel()
+	if listed := pausedWithNoReports(t, true); listed != "h264 0-36, source 4.4-10.4" {
+		t.Errorf("it lists %s", listed)
+	}
+}
+
+// It brings the same bytes at the same times as one whose link has grown a queue.
+func TestAPauseThatNothingShowsIsAHole(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it lists h264 0-30\.0\d+, unknown 30`) {
+		return
+	}
+	if listed := pausedWithNoReports(t, false); listed != "h264 0-36, source 4.4-10.4" {
+		t.Errorf("it lists %s", listed)
+	}
+}
+
+func TestAStallIsNotTakenForAPause(t *testing.T) {
+	t.Parallel()
+	for _, edit := range []func(u *unit){
+		func(u *unit) { // within the queue that it began with
+			if u.Reported = time.Unix(1, 0).Add(u.arrived); u.arrived > 2200*ms {
+				u.arrived = max(u.arrived, min(7200*ms, u.arrived+4*second))
+			} else {
+				u.arrived += 3 * second
+			}
+		},
+		func(u *unit) { // before a restreamer, with little room to catch up
+			if u.arrived > 12*second {
+				u.arrived = max(u.arrived, 14*second+(u.arrived-12*second)*5/6)
+			}
+			u.Reported = time.Unix(1, 0).Add(u.arrived)
+		},
+	} {
+		r := newRig(t)
+		r.send(plain().units, func(_ int, u *unit) bool { edit(u); return true })
+		r.stop()
+		for i, at := range r.wantClip(between(0, 31*second), plain().pictures) {
+			if (at - time.Duration(i)*frame).Abs() > frame {
+				t.Fatalf("frame %d is at %v", i, at)
+			}
+		}
+	}
+}
+
 func TestAFrameThatIsSentAheadOfAPauseMisdatesNoOther(t *testing.T) {
 	t.Parallel()
 	for _, pause := range []time.Duration{600 * ms, 5 * second} {

@@ -36,6 +36,8 @@ type Unit struct {
 	Unmarked bool
 	// Held is how long it had then waited at our end of the link, which is SRT's latency.
 	Held time.Duration
+	// Unqueued says that it came by plain UDP, which holds nothing back for seconds.
+	Unqueued bool
 	// Behind is how late it is known to have been, where its own connection does not show that. It is for a reader to set.
 	Behind time.Duration
 	// Ended is closed once its connection has.
@@ -172,6 +174,7 @@ func (s *Stream) emit(u Unit) {
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
 	s.lastAt.Store(new(u.Arrived))
+	u.Unqueued = s.udp != nil
 	s.lastDTS.Store(int64(u.DTS))
 	if heard := s.Link.Heard(); !heard.Report.Arrived.IsZero() {
 		u.Reported = heard.Report.Wall.Add(heard.Origin.Add(u.PTS).Sub(heard.Report.RTP))
