@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -67,6 +68,18 @@ func (b Binding) bind() (net.PacketConn, error) {
 		return nil, fmt.Errorf("its group cannot be joined: %w; give the address of this machine on the source's network as localaddr=", err)
 	}
 	return conn, nil
+}
+
+// keepJoined joins the group again while nothing is heard, since a membership dies with its interface.
+func (b Binding) keepJoined(life context.Context, conn net.PacketConn, heard *atomic.Bool) {
+	for tick := time.Tick(500 * time.Millisecond); b.Group.IsValid() && life.Err() == nil; <-tick {
+		if heard.Swap(false) {
+			continue
+		}
+		if via, err := b.via(); err == nil {
+			_ = b.join(conn, via, &net.UDPAddr{IP: b.Group.AsSlice()}) // which fails if it is still a member
+		}
+	}
 }
 
 // join names the sources to the network too, since a router may pass on nothing otherwise (RFC 4607).

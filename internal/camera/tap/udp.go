@@ -51,6 +51,8 @@ func openUDP(b Binding, ping stopwatch, pass func([]byte)) (*Tap, error) {
 // passUDP hands on each datagram, with the socket of the host that is taken for the video's sender.
 func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping stopwatch, pass func([]byte, netip.AddrPort)) {
 	source.SetReadBuffer(KeyframeRoom)
+	var heard atomic.Bool
+	go b.keepJoined(life, source, &heard)
 	var chief chief
 	var socket socket
 	forget := func() {}
@@ -59,7 +61,7 @@ func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping
 		if err != nil {
 			return
 		}
-		if !b.admits(from) {
+		if heard.Store(true); !b.admits(from) {
 			continue
 		}
 		now, host := time.Now(), from.Addr().Unmap()
