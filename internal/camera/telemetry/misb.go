@@ -154,10 +154,14 @@ func checks(packet []byte) bool {
 
 // datalink follows a stream of packets. A sender may leave out what has not changed, but so may one whose receiver has failed,
 // so a value is dropped unless it is repeatedWithin.
-type datalink [len(items)]struct {
-	value any
-	told  time.Time
-	of    any // the time in the packet that told it, if that had one
+type datalink struct {
+	known [len(items)]struct {
+		value any
+		told  time.Time
+		of    any // the time in the packet that told it, if that had one
+	}
+	// What the sender last said is to be added to its time, to give UTC.
+	leapSeconds, correctionMicros int64
 }
 
 const repeatedWithin = 1250 * time.Millisecond
@@ -176,22 +180,30 @@ func (d *datalink) take(now time.Time, klv []byte) (found bool) {
 
 // takeSet passes over one whose values have all come before with its time, since an encoder may go on repeating what it last heard.
 func (d *datalink) takeSet(now time.Time, set []byte) (news bool) {
-	const timeTag = 2
+	const timeTag, leapTag, correctionTag = 2, 136, 137
 	values := map[uint64][]byte{}
 	for len(set) > 0 {
 		tag, rest := cutTag(set)
 		values[tag], set, _ = cutValue(rest)
 	}
+	for tag, term := range map[uint64]*int64{leapTag: &d.leapSeconds, correctionTag: &d.correctionMicros} {
+		if unused := 64 - 8*len(values[tag]); unused >= 0 && unused < 64 {
+			*term = int64(integer(values[tag])) << unused >> unused
+		}
+	}
+	if stamp := values[timeTag]; len(stamp) == 8 {
+		values[timeTag] = binary.BigEndian.AppendUint64(nil, integer(stamp)+uint64(d.leapSeconds*1e6+d.correctionMicros))
+	}
 	of := microseconds(values[timeTag])
-	next := *d
+	next := d.known
 	for i, item := range items {
 		if value, ok := values[item.tag]; ok {
 			next[i].value, next[i].told, next[i].of = item.read(value), now, of
-			news = news || of == nil || of != d[i].of || next[i].value != d[i].value
+			news = news || of == nil || of != d.known[i].of || next[i].value != d.known[i].value
 		}
 	}
 	if news {
-		*d = next
+		d.known = next
 	}
 	return news
 }
@@ -199,7 +211,7 @@ func (d *datalink) takeSet(now time.Time, set []byte) (news bool) {
 // json returns the values that are known, and how long ago the oldest of them was told.
 func (d *datalink) json(now time.Time) (_ string, carried time.Duration) {
 	var pairs []string
-	for i, known := range d {
+	for i, known := range d.known {
 		if known.value != nil && now.Sub(known.told) <= repeatedWithin {
 			carried = max(carried, now.Sub(known.told))
 			var value strings.Builder

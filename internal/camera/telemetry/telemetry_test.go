@@ -149,3 +149,14 @@ func TestStrangersCanPostOnlyByTheOperatorsLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeIsCorrectedAsItsSenderSays(t *testing.T) {
+	const noon = "0208" + "0000000a0eebb000"
+	var d datalink
+	for _, tc := range [][2]string{{"", "12:00:00.000"}, {"810801e3", "11:59:31.000"}, {"", "11:59:31.000"}, {"81090307a120", "11:59:31.500"}} {
+		d.take(time.Time{}, packet(noon+tc[0]))
+		if got, _ := d.json(time.Time{}); got != `{"time":"1970-01-01T`+tc[1]+`Z"}` {
+			t.Errorf("with %q it is %s", tc[0], got)
+		}
+	}
+}
