@@ -8,4 +8,4 @@
 
 **Tests.** `TestLatePicturesOfAPipeAreRecordedAndNotSent`.
 
-**Cost, and what is left.** A backlog drains no faster than the top layer is encoded. The pictures from which a connection's frame rate is learnt wait for that encoder in memory, up to 128 MiB (`early.go`).
+**Cost.** A backlog drains no faster than the top layer is encoded. Sharing that encoder had [further faults](the-live-encoder-decided-what-was-recorded.md), and the recording now has its own.

@@ -12,4 +12,4 @@
 
 **Cost.** A server that begins with its cached keyframe sends some frames on both connections. Those are two takes, with true times.
 
-**An independent test of the fix** had a camera that stamps by counting, and pauses. It looked late, and every later connection inherited that. Its reports show that it was on time, so they are asked first (`TestAConnectionThatItsReportsShowToBeOnTimeLeavesNoBacklog`). Making a hole of the pause at the next report was tried, and undone: a restreamer's reports jump in just that way for a stall before it, which then gave a false hole and two takes (`TestAStallBeforeARestreamerIsNoHole`). So the rest of that connection is dated early (`TestAPauseThatOnlyTheReportsShowIsAHole`, expected to fail); `late_ms` says by how much.
+**An independent test of the fix** had a camera that stamps by counting, and pauses. It looked late, and every later connection inherited that. Its reports show that it was on time, so they are asked first (`TestAConnectionThatItsReportsShowToBeOnTimeLeavesNoBacklog`). Making a hole of the pause at the next report was tried, and undone: a restreamer's reports jump in just that way for a stall before it, which then gave a false hole and two takes (`TestAStallBeforeARestreamerIsNoHole`). [A later fix](a-pause-that-timestamps-leave-out.md) tells the two apart.

@@ -1,11 +1,13 @@
-# What SRT holds is lost when the recorder stops
+# A stop lost what had reached the machine
 
 **Found** by reading the code, and then shown on real processes.
 
-**How it showed.** An agent with an SRT latency of 3 s was sent 9 s of video, and then SIGTERM. It recorded 176 frames, which is 3 s too few, and exited with 0.
+**How it showed.** With an SRT latency of 3 s, SIGTERM cost the last 3 s. After a pause of 2 s and SIGTERM, an agent had 127 of 150 frames by RTMP, 123 by RTSP, and a gateway 90. Each exited with 0.
 
-**Cause.** The stream ends with the program's context, and the library then throws away its receive buffer. `drainSRT` waits for that buffer only when the sender hangs up.
+**Cause.** Sockets, decoders and the recorder all ended with the program's context.
 
-**Fix.** None yet, and none was tried. The connection, its listening port and the recorder all end with that context, in the agent and in the gateway. Each would have to outlive it by the latency.
+**Fix.** A stop first finishes each of them (`intake.go`). SRT tells its sender at once, and then hands on what it holds: to wait first would only lose what was sent meanwhile. Any other stream is read until it no longer comes faster than it was filmed. That one rule covers TLS, pipes and the sockets that libraries keep to themselves. An ffmpeg that reads its own source runs until it has waited for more, and a few further pictures have pushed out those inside it.
 
-**Test.** `TestWhatSRTHoldsWhenWeStopIsRead` is expected to fail.
+**Tests.** `TestWhatSRTHoldsWhenWeStopIsRead`, `TestWhatTheKernelHoldsAtAStopIsRecorded`, `TestWhatWaitsForADecoderAtAStopIsRecorded`.
+
+**Cost, and what is left.** A stop takes 0.4 s more, or SRT's latency. If a source that ffmpeg opens itself has fallen silent, ffmpeg cannot know that its last one or two pictures have ended, and they are not kept.

@@ -1,11 +1,13 @@
 package camera
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // worstCount returns how far a stamp is out, in 20 s of a camera whose pictures come at those times. It takes none that would come before zero.
@@ -59,5 +61,27 @@ func TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatIsTooThin(t *testing.T) 
 	const s = time.Second
 	if worst := worstCount(func(at time.Duration) time.Duration { return max(at, min(2*at-6*s, 9*s+at/3)) }); worst > behindCount+frameTime {
 		t.Errorf("a frame is out by %v", worst)
+	}
+}
+
+func TestARecordedCameraWhoseLinkIsThinIsNotHungUpOn(t *testing.T) {
+	for _, recorder := range []Observer{nil, new(tally)} {
+		d := &dater{Config: Config{Source: Source{Name: "http://camera/video"}, Recorder: recorder, Log: slog.New(slog.DiscardHandler)}}
+		source := &decoder{source: d.Source, tap: new(tap.Tap)}
+		source.untimed.Store(true)
+		source.counter.countAt(30)
+		now := time.Unix(1, 0)
+		d.connect(source, frameTime, []picture{{arrived: now}})
+		var err error
+		for n := 0; n < 300 && err == nil; n++ {
+			now = now.Add(frameTime * time.Duration(1+n/150))
+			p := picture{arrived: now}
+			source.counter.restamp(&p)
+			d.date(&p)
+			err = d.reviewCount(now)
+		}
+		if (err == nil) != (recorder != nil) || err == nil && !d.delay().Late() {
+			t.Errorf("recorded %v: got %v, at an age of %v", recorder != nil, err, d.delay().Total())
+		}
 	}
 }

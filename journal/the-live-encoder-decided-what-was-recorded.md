@@ -1,0 +1,21 @@
+# The live encoder decided what was recorded
+
+**Found by:** an independent test of recording, as five faults of `reencoded` sources.
+
+| | Before | After |
+|---|--:|--:|
+| VP8 in a pipe | 0 of 300 frames | 300 |
+| 60 frames a second | 240 of 480 | 480 |
+| The source's encoder skips 20 | 191 of 340 | 340, some listed as `loss` |
+| Our encoder stalls for 3 s | 284 of 360 | 360 |
+| `late_ms` after a stall of 5 s | 0 | 5001 |
+
+**Cause.** The recording was the live top layer. It lacked whatever that left out, with exit status 0, and its times were the live picture's running estimate.
+
+**Fix.** It has its own queue and encoder (`reencoder.go`). One picture is inside ffmpeg at a time, and is given to the next if that dies. Frames carry the source's timestamps and arrivals, and are dated as any other. Those for which there is no time are a `loss`, and fail the run.
+
+To keep such a source's packets as they came was weighed. A capture card and raw video have none, so the encoder would be needed all the same.
+
+**Tests.** `TestWhatTheLivePictureLeavesOutIsRecorded`, `TestADeadEncoderCostsTheRecordingNothing`, `TestPicturesThatAnEncoderHasNoTimeForAreCountedAsLost`.
+
+**Cost.** A second encoder of the top layer, and up to 128 MiB. If it hangs, the live picture can wait for it for up to 7 s.
