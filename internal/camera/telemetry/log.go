@@ -64,7 +64,6 @@ func (l *Log) Connection() *Log {
 	if last := l.latest; last != nil {
 		last.mu.Lock()
 		defer last.mu.Unlock()
-		next.datalink.leapSeconds, next.datalink.correctionMicros = 0, 0 // it may be another sender
 		for i, known := range last.datalink.known {
 			next.datalink.known[i].value, next.datalink.known[i].of = known.value, known.of
 		}
