@@ -461,6 +461,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A far viewer's credit outlived a queue that crept](a-credit-outlived-a-creeping-queue.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
 - [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
+- [A flaw fixed the first piece's date too soon](a-flaw-fixed-the-first-pieces-date.md)
 - [A flight on another card was a hole](a-flight-on-another-card-was-a-hole.md)
 - [A frame with a large SEI vanished](a-large-sei-lost-its-frame.md)
 - [A gateway did not find a restored camera](a-gateway-did-not-find-a-restored-camera.md)
@@ -485,6 +486,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A lost relay's last event stood for good](a-lost-relays-last-event-stood.md)
 - [A lower rank could keep a higher one off its camera](bug-a-lower-rank-darkened-a-higher.md)
 - [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
+- [A multicast group was not joined again](a-multicast-group-was-not-joined-again.md)
+- [A pause that timestamps leave out misdated all after it](a-pause-that-timestamps-leave-out.md)
 - [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
 - [A piece that followed a stall did not play by itself](a-piece-after-a-stall-did-not-play.md)
 - [A pilot who called again over a longer link stayed dark](a-longer-link-was-counted-twice.md)
@@ -504,6 +507,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A receiver kept a false state after a refusing firewall, a pause or a restart](a-refusal-passed-for-a-death.md)
 - [A recording gateway hung up at a change of codec](a-gateway-hung-up-at-a-change-of-codec.md)
 - [A relay that had its CPU back refused every viewer for 25 s](an-idle-relay-refused-viewers.md)
+- [A relay that had lost most of its CPU was dark for 25 s](a-starved-relay-was-slow-to-shed.md)
 - [A relay that had not found its cluster spoke for it](a-cluster-of-one.md)
 - [A relay that was back from a cut did not know of a new one](a-healed-relay-did-not-know-a-new-one.md)
 - [A relay that was short of CPU went dark for all, and shed nobody](a-starved-relay-shed-nobody.md)
@@ -538,6 +542,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
 - [A still was lost to a paused relay, once its player had turned to another camera](a-still-waited-for-a-paused-relay.md)
+- [A stop lost what had reached the machine](what-srt-holds-at-a-stop.md)
 - [A store that stalled or stumbled stopped everything](a-store-that-stalls-or-stumbles.md)
 - [A store was called at another host than its URL had](a-store-was-called-at-another-host.md)
 - [A stranger's connections kept pilots out](bug-a-stranger-kept-pilots-out.md)
@@ -553,7 +558,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
 - [An edge and a member that could never be heard were awaited for good](bug-phantoms-in-the-state-file.md)
 - [An edge confirmed what the loss of one disk could undo](bug-an-edge-confirmed-too-soon.md)
+- [An edge could begin nothing once the relays of its `--upstream` were dead](an-edge-was-dark-without-its-named-relays.md)
 - [An edge forgot what was revoked there](bug-an-edge-forgot-its-own-revocation.md)
+- [An edge kept asking a relay that was cut off from its cluster](an-edge-kept-asking-a-cut-off-relay.md)
 - [An edge misjudged the cluster's publisher of the same name](an-edge-misjudged-its-namesake.md)
 - [An edge never left a far or thin relay](an-edge-took-the-long-way.md)
 - [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
@@ -584,12 +591,14 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Four healthy sources stayed dark](healthy-sources-that-stayed-dark.md)
 - [Frames had the wrong layer's number around a change](frames-with-a-wrong-layer.md)
 - [Frames were dated after they came](frames-were-dated-after-they-came.md)
+- [Frames with no timestamps were misdated, or hung up on](frames-with-no-timestamps-were-misdated.md)
 - [Garbled pictures were listed as sound](garbled-pictures-were-listed-as-sound.md)
 - [Giving a relay `--state-dir` lost its history and events](a-new-state-directory-lost-the-old.md)
 - [History was lost to replacements, and to many restarts](history-was-not-copied-again.md)
 - [KLV in RTSP led its picture](klv-in-rtsp-led-its-picture.md)
 - [KLV was lost beside sound, or if it was split](klv-beside-sound-or-split.md)
 - [KLV with no usable timestamp lagged by its link's delay](klv-lagged-by-its-links-delay.md)
+- [KLV's time lacked its leap seconds](klv-time-lacked-its-leap-seconds.md)
 - [Keys that may not list never uploaded a damaged piece](a-damaged-piece-was-not-uploaded.md)
 - [Late frames of a pipe were not recorded](late-frames-of-a-pipe.md)
 - [Late pictures and dark sources that stay as they are](late-and-dark-cases-gone-through.md)
@@ -640,6 +649,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The last good copy was deleted or overwritten](the-last-good-copy-was-deleted.md)
 - [The list of viewers hid a silent relay's](viewers-of-a-silent-relay.md)
 - [The live decoder decided what was recorded](the-decoder-decided-what-was-recorded.md)
+- [The live encoder decided what was recorded](the-live-encoder-decided-what-was-recorded.md)
 - [The operator's page had a sixth of the round trip, and plots that stood still](an-operator-was-told-a-short-round-trip.md)
 - [The operator's page left a healthy relay, and the tutorial's pages died with theirs](the-operators-page-left-a-healthy-relay.md)
 - [The page called a small picture sharp](sharp-was-said-of-another-frame.md)
@@ -656,7 +666,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
 - [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)
-- [What SRT holds is lost when the recorder stops](what-srt-holds-at-a-stop.md)
+- [What fails when the drills have only three cores](drills-on-three-cores.md)
 - [While a peer was silent, ffmpeg by WHIP was dark for 10 to 12 s](a-silent-peer-darkens-ffmpeg.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
