@@ -72,3 +72,18 @@ func TestARelayThatRestartsAloneAwaitsItsOwnCamerasAndSaysSo(t *testing.T) {
 		t.Error("its peer denies the camera")
 	}
 }
+
+func TestARelayWhoseDiskLacksACameraHeedsThePeerThatAwaitsIt(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		w, a, b := twoWithCameras()
+		a, b = w.restart(a), w.restart(b)
+		a.Await(w.now, nil)
+		w.run(time.Second)
+		if a.told("b", Answer{OK: answers, Statement: Statement{Address: "b", Awaited: b.Awaited()}}); a.listsAll() {
+			t.Errorf("the peer answers: %v, and the list is complete", answers)
+		}
+		if w.run(ExpectedFor); !a.listsAll() {
+			t.Errorf("the peer answers: %v, and the list stays incomplete", answers)
+		}
+	}
+}

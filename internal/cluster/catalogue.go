@@ -144,6 +144,10 @@ func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State)
 		add(byStatement, p.said.here)
 		add(byExpectation, p.said.expected)
 	}
+	// This relay's disk may lack a camera that the peer's has.
+	if stated && inDoubt && slices.ContainsFunc(p.said.awaited, func(c Claim) bool { return !d.claimed(c.Camera) }) || mute && d.justStarted(now) {
+		c.unaccounted = true
+	}
 	switch deaf := d.Deaf(now); {
 	case state >= Lost, stated && (deaf || state == Unheard || p.said.down):
 	case deaf && !p.contact.Answers(now) && now.Sub(p.heardAt) > LostAfter: // most peers have no session, so are never found to be Lost
