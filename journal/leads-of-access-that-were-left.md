@@ -4,10 +4,8 @@ The security page admitted each of these. Those that were mended have entries of
 
 | Lead | What was tried | Why it stays |
 |---|---|---|
-| On `http://`, a server that takes the port of a page's relay is sent the token | Read the page's code, for a place to ask `/api/proof` after every lost session | That stops only a server which is there by accident. One that wants the token can answer too: a page cannot tie a proof to the connection that its token takes, and at a reload that server supplies the page itself. HTTPS rules it out. It is an expected failure in `known-bugs.test.js` |
 | Guesses at an agent's key are not slowed | Compared it with the gateway's rule, which goes by address and camera | An agent has one camera, so that rule would let a stranger behind the drone's NAT keep it out. A key has 16 characters or more |
 | Many sessions of one token, each at its bounds | 64 sessions sent the dearest reports beside another camera's viewer, twice, on three busy cores. The loop worked for 3 s of 9, and the viewer missed no frame | A budget for the whole token would drop the honest reports of an office that shares one. `sessions` is the bound, and `steadycast token` sets it unless told not to. A token without it has been granted the whole relay: a default would cut off the offices and gateways that rely on that |
-| Other users of an agent's machine | Listed its ports on loopback. RTSP and RTMP no longer pass through any. The proxy for HTTP asks for a key | RIST's are still open to them: ffmpeg reads RIST only from a UDP port, and a datagram does not say whose it is. `TestAnotherUserOfTheMachineCannotSpeakToARISTSource` is expected to fail |
 | A panic in DTLS's handshake ends the relay | 61,404 handshakes with bytes of either side's flights changed at random: no panic | Pion parses in goroutines of its own, where no caller can recover |
 | A panic in admission, presence or the drain ends the relay | Read what reaches them. An offer is parsed before, in a request's goroutine, which recovers | [It is meant to](containing-panics.md): that state is everybody's, and clients fail over |
 | The relay that stopped last is awaited | An independent test stopped three in turn, and started the first two | Nobody heard its goodbye, so it cannot be told from one that died. The guide said "at once", and now says whom to start |

@@ -127,7 +127,7 @@ func TestFramesConvertedByHandLookAsTheBrowserWouldDrawThem(t *testing.T) {
 func TestACameraThatTheLinkNamesDoesNotWaitForTheList(t *testing.T) {
 	r := startRelay(t)
 	r.publish("mast")
-	const noList = `{ const { fetch: real } = globalThis; globalThis.fetch = (url, how) => (String(url).includes('/api/') ? new Promise(() => {}) : real(url, how)); }`
+	const noList = `{ const { fetch: real } = globalThis; globalThis.fetch = (url, how) => (/\/api\/(?!proof)/.test(url) ? new Promise(() => {}) : real(url, how)); }`
 	openAfter(t, noList, r.page("/")+"&camera=mast").await(`liveHeight()`)
 }
 

@@ -93,7 +93,7 @@ func TestThePageOfRecordingsKeepsItsPlace(t *testing.T) {
 	f.want(b, "a reload", 101)
 	b.press("l")
 	f.want(b, "5 s on", 251)
-	b.run(`globalThis.fetch = async () => Response.json({ error: 'the token has expired' }, { status: 401 })`)
+	b.run(`globalThis.fetch = ((real) => async (url, how) => (how?.headers?.Authorization ? Response.json({ error: 'the token has expired' }, { status: 401 }) : real(url, how)))(fetch)`)
 	b.await(`$('#notice input')`)
 	b.leave(fmt.Sprintf(`$('#notice input').value = %q; $('#notice button').click()`, valid))
 	f.want(b, "signing in again", 251)

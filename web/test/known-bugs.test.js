@@ -22,20 +22,8 @@ knownBug('a dead camera in focus pauses nothing on a plain wall', /small picture
   assert.equal(paused, 0, `the small pictures were paused for ${paused} ms`);
 });
 
-knownBug("a server that takes the port of a page's http:// relay is sent no token", /sent before any refusal/, async (t) => {
-  let [listening, sent] = [true, 0];
-  t.mock.method(globalThis, 'fetch', async (_, { headers }) => {
-    if (!listening) throw new TypeError('refused');
-    if (headers?.Authorization) sent++;
-    return { json: async () => ({}) };
-  });
-  const ask = () => fetchWithToken('http://localhost:8080/api/relays', 'token', {}).catch(() => {});
-  await ask();
-  const beforeRefusal = sent;
-  listening = false;
-  await ask();
-  listening = true;
-  await ask();
-  assert.equal(sent, beforeRefusal, 'it is sent even after the port has refused the page');
-  assert.equal(beforeRefusal, 0, 'the token was sent before any refusal');
+knownBug("a server that poses as a page's http:// relay is sent no token", /it was sent/, async (t) => {
+  const { mock } = t.mock.method(globalThis, 'fetch', async () => Response.json({ relay: 'http://localhost:8080', signature: 'made up' }));
+  await fetchWithToken('http://localhost:8080/api/relays', 'token', {}).catch(() => {});
+  assert.ok(mock.calls.every((call) => !call.arguments[1].headers?.Authorization), 'it was sent');
 });

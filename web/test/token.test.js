@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
-import { sessionAt } from '../static/player/http.js';
+import { fetchWithToken, sessionAt } from '../static/player/http.js';
 import { Module } from '../static/player/module.js';
 
 test('a session is on the relay that answered, whatever its address says', () => {
@@ -20,5 +20,21 @@ test('the module is told of no relay but those in the list', () => {
   assert.deepEqual(relaysRead(['mast\nhttps://stranger.example', ...relays]), relays);
   for (let size = 16_300; size < 16_400; size++) {
     for (const relay of relaysRead(['m'.repeat(size), ...relays])) assert.ok(relays.includes(relay), relay);
+  }
+});
+
+test("another server that takes the port of a page's http:// relay is sent no token, however soon", async (t) => {
+  const relay = () => Response.json({ relay: 'http://localhost:8080', signature: 'signed' });
+  for (const stranger of [() => Response.json({}), () => new Response('<html>'), () => new Response('', { status: 404 }), () => new Response('', { status: 502 })]) {
+    const shown = [];
+    for (const server of [relay, stranger, relay]) {
+      t.mock.method(globalThis, 'fetch', async (_, { headers }) => {
+        if (headers?.Authorization) shown.push(server);
+        return server();
+      });
+      await fetchWithToken('http://localhost:8080/api/relays', 'token', {}).catch(() => {});
+      t.mock.restoreAll();
+    }
+    assert.deepEqual(shown, [relay, relay]);
   }
 });

@@ -55,6 +55,7 @@ test('a token goes to an http:// relay only if the page lists it, or the relays 
   let id = 1;
   for (const [relay, token, plainHTTP, opens] of [['listed', 'x', false, true], ['named', 'x', false, false], ['named', 'x', true, true], ['named', '', false, true]]) {
     globalThis.fetch = async (url) => {
+      if (url.endsWith('/api/proof')) return { json: async () => ({ relay: url, signature: 'signed' }) };
       assert.equal(url, 'http://listed/api/relays');
       return { ok: true, json: async () => ({ plain_http: plainHTTP }) };
     };

@@ -1,33 +1,22 @@
 // What the page and its worker both ask of a relay.
 
-// A page cannot challenge the connection that its token will take. But it can ask who has an http:// address that has refused it.
-const vacated = new Set();
-const MOST_VACATED = 4096;
+/**
+ * Reports whether to ask who has an address before a token goes there. On http:// another server may have taken a relay's port at
+ * any time. A page cannot challenge the connection that its token will take, so this stops only one that does not pose as a relay.
+ */
+export const mustConfirm = (url, token) => Boolean(token) && String(url).startsWith('http:');
 
-/** Notes that nothing took a connection to a relay, so that another server may be next at its address. */
-export function noteVacated(url) {
-  if (String(url).startsWith('http:') && vacated.size < MOST_VACATED) vacated.add(new URL(url).origin);
-}
-
-export const isVacated = (url) => vacated.size > 0 && vacated.has(new URL(url).origin);
-
-/** Rejects unless a relay is back at a vacated address. It sends no token. */
+/** Rejects unless a relay answers at an address. It sends no token. */
 export async function confirmRelay(url, signal) {
   const { origin } = new URL(url);
   const proof = await (await fetch(`${origin}/api/proof`, { cache: 'no-store', signal })).json();
   if (!proof.relay || !proof.signature) throw new Error(`${origin} is no relay`);
-  vacated.delete(origin);
 }
 
 /** Is `fetch`, with the token if there is one. */
 export async function fetchWithToken(url, token, options) {
-  if (token && isVacated(url)) await confirmRelay(url, options.signal);
-  try {
-    return await fetch(url, { ...options, headers: { ...options.headers, ...token && { Authorization: `Bearer ${token}` } } });
-  } catch (error) {
-    if (error instanceof TypeError) noteVacated(url); // and not given up by us
-    throw error;
-  }
+  if (mustConfirm(url, token)) await confirmRelay(url, options.signal);
+  return fetch(url, { ...options, headers: { ...options.headers, ...token && { Authorization: `Bearer ${token}` } } });
 }
 
 /** Returns a name for all of one player's sessions, by which operators see them as one viewing. */
