@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/gofrs/flock"
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
@@ -50,6 +51,8 @@ type Dir struct {
 	lock *flock.Flock
 	file durable.File
 	has  *denylist.State // what the file holds; nil if it is damaged
+	// aside has the files that were found damaged, by name. One may have been a copy that was still being written.
+	aside map[string]*durable.File
 }
 
 // Open makes a directory if need be, locks it, and returns the state that it holds.
@@ -73,24 +76,29 @@ func Open(path string) (*Dir, denylist.State, error) {
 // Close lets go of the directory.
 func (d *Dir) Close() { d.lock.Close() }
 
-func (d *Dir) read() (denylist.State, error) {
+func decode(file *durable.File) (stored, error) {
 	s, mistake := stored{State: denylist.State{List: revocation.Of()}}, error(nil)
-	d.has = nil
-	err := d.file.Read(func(in io.Reader) error {
+	err := file.Read(func(in io.Reader) error {
 		text, err := io.ReadAll(in)
 		s = stored{}
 		switch malformed := json.Unmarshal(text, &s); {
 		case err != nil:
 			mistake = err
 		case s.Version > version:
-			mistake = fmt.Errorf("%s has format %d, and this relay reads up to %d; run a later release", d.file.Path, s.Version, version)
+			mistake = fmt.Errorf("%s has format %d, and this relay reads up to %d; run a later release", file.Path, s.Version, version)
 		case malformed != nil || s.List == nil || s.List.Digest() != s.Digest:
-			mistake = fmt.Errorf("%s is damaged; replace it with another relay's or a backup, or move it away, and this relay will ask its peers", d.file.Path)
+			mistake = fmt.Errorf("%s is damaged; replace it with another relay's or a backup, or move it away, and this relay will ask its peers", file.Path)
 		}
 		return mistake
 	})
+	return s, cmp.Or(mistake, err)
+}
+
+func (d *Dir) read() (denylist.State, error) {
+	d.has = nil
+	s, err := decode(&d.file)
 	if err != nil {
-		return denylist.State{}, cmp.Or(mistake, err)
+		return denylist.State{}, err
 	}
 	if s.Rest != "" && s.Rest != digestOfRest(s.State) { // peers know all that, as they do for an empty disk
 		return denylist.State{List: s.List}, nil
@@ -113,14 +121,36 @@ func (d *Dir) Save(state denylist.State) error {
 // Keep is Save, unless the file has that state already. A file that somebody has put in its place, as from a backup, is
 // merged with the state, or kept aside if it is damaged. Keep then returns its list, for the caller to take even after an error.
 func (d *Dir) Keep(state denylist.State) (found *revocation.List, err error) {
-	if d.file.Unread() {
+	if found = d.readAside(); d.file.Unread() {
 		there, _ := d.read() // Save fails if it could not be opened
-		found, state.List = there.List, state.List.Merge(there.List)
+		found = found.Merge(there.List)
 	}
+	state.List = state.List.Merge(found)
 	if d.has != nil && state.Equal(*d.has) {
 		return found, nil
 	}
 	return found, d.Save(state)
+}
+
+// readAside returns the lists of the files that were kept aside, and have become whole since it last looked.
+func (d *Dir) readAside() *revocation.List {
+	found, known := revocation.Of(), d.aside
+	d.aside = map[string]*durable.File{}
+	entries, _ := os.ReadDir(d.path) // it is listed again at the next call
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, File+".damaged-") {
+			d.aside[name] = cmp.Or(known[name], &durable.File{Path: filepath.Join(d.path, name)})
+		}
+	}
+	for _, file := range d.aside {
+		if !file.Unread() {
+			continue
+		}
+		if s, err := decode(file); err == nil {
+			found = found.Merge(s.List)
+		}
+	}
+	return found
 }
 
 // TakeStartFile reports whether an operator has made StartFile, and removes it: their word is good once.

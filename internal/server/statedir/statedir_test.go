@@ -69,6 +69,21 @@ func TestDamageBesideTheListMakesUpNoMemberOrEdge(t *testing.T) {
 	}
 }
 
+func TestABackupThatIsCopiedInSlowlyIsMergedOnceItIsWhole(t *testing.T) {
+	d, empty, _ := Open(t.TempDir())
+	defer d.Close()
+	copying := testkit.Must(os.Create(d.file.Path))
+	defer copying.Close()
+	var found *revocation.List
+	for _, part := range [][]byte{nil, sample[:50], sample[50:]} {
+		copying.Write(part)
+		found = testkit.Must(d.Keep(empty))
+	}
+	if saved := testkit.Must(d.read()); found == nil || found.Len() != 3 || saved.List.Len() != 3 {
+		t.Errorf("it has saved %v", saved.List.Entries())
+	}
+}
+
 func TestATornWriteOrAFullDiskLosesNothing(t *testing.T) {
 	path := holding(t, sample)
 	next := filepath.Join(path, File+".new")
