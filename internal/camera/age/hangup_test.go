@@ -146,9 +146,6 @@ func TestAWallClockThatIsSetBackBetweenTwoConnectionsCostsNoPicture(t *testing.T
 }
 
 func TestAWallClockThatIsSetBackCostsNoPictureThoughReportsRunAheadOfTheDate(t *testing.T) {
-	if testkit.KnownBug(t, `is taken to be 3s behind`) {
-		return
-	}
 	const ahead, leftOut = 600 * ms, 900 * ms // by the reports, and of the date's whole seconds
 	m := Meter{Reporting: true}
 	for _, on := range []struct{ from, set time.Duration }{{0, 0}, {minute + 4*second, -3 * second}} {

@@ -53,11 +53,17 @@ func (m *Meter) Dated(slow time.Duration) { m.clock.wall.server = serverClock{tr
 func (w *wall) byServer(lag time.Duration) (grown time.Duration, ok bool) {
 	was, is := w.lag-w.serverThen.slow, lag-w.server.slow
 	// A date by which pictures come before they are taken is from a cache, or another clock.
-	return is - was, w.server.known && w.serverThen.known && was.Abs() <= coarse && is >= -coarse
+	ahead := was < -coarse && was > -absurd && is >= was-coarse // unless the reports ran as far ahead of it before
+	return is - was, w.server.known && w.serverThen.known && (was.Abs() <= coarse && is >= -coarse || ahead)
 }
 
 // keptRight reports whether the source's clock agreed with ours, and so would not be set wrong by a restart.
 func (w *wall) keptRight() bool { return w.lagOnTime.Abs() <= media.Deadline }
+
+// putRight reports whether a clock by which pictures came before they were taken now agrees with ours, as it does once NTP has set it.
+func (w *wall) putRight(lag time.Duration) bool {
+	return w.lagOnTime < -media.Deadline && lag >= -sloppy && lag-w.owed <= media.Deadline/2
+}
 
 func (w *wall) compares() bool { return w.known && !w.useless }
 
@@ -87,6 +93,7 @@ func (w *wall) behind(lag time.Duration) time.Duration {
 	case wasSet, grown <= sloppy:
 		return 0
 	case dated && older <= w.owed+coarse: // whatever more it has grown by, the server's clock was set back by
+	case !dated && w.putRight(lag):
 	case grown >= stall && w.gap < restart:
 		return grown
 	case grown >= stall+w.gap/quartz && (dated || w.keptRight()):

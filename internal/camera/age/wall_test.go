@@ -35,6 +35,9 @@ func TestABacklogIsToldFromAClockThatWasSet(t *testing.T) {
 		{"but may drift while it is off", 10 * hour, none, after(7 * second), nil, 7 * second},
 		{"or start up with an old time, until NTP puts it right", 40 * second, none, during(minute, 2*minute, 30*second), nil, 26 * second},
 		{"which clears no backlog that was seen", 40 * second, step(30*second, 2*second), during(minute, 2*minute, 30*second), nil, never},
+		{"one that was ahead, and now agrees with ours, has been put right", 4 * second, none, step(0, -3*second).plus(after(3 * second)), nil, 7 * second},
+		{"which clears no backlog that was seen either", 4 * second, step(30*second, 2*second), step(0, -3*second).plus(after(3 * second)), nil, never},
+		{"one that is ahead by less than a backlog hides none", 5 * second, after(4 * second), step(0, -3*second), nil, never},
 		{"one that was never right may start up with any", 40 * second, none, step(0, hour).plus(after(30 * second)), nil, 7 * second},
 	} {
 		t.Run(tc.rule, func(t *testing.T) {

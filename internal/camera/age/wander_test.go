@@ -69,9 +69,9 @@ func TestABacklogThatGrowsByStepsOnABusyLinkIsNotTakenForWandering(t *testing.T)
 	}
 }
 
-// Some of its fall is followed as a fast clock's gain, so it is still owed when the source has caught up.
+// Some of its fall is followed as a fast clock's gain, so it is still owed for a quarter of an hour after the source has caught up.
 func TestABacklogThatDrainsForMinutesOnABusyLinkLeavesNoAge(t *testing.T) {
-	if testkit.KnownBug(t, `of pictures that were on time was lost`) {
+	if testkit.KnownBug(t, ` 1?\dm\S+ of pictures that were on time was lost`) {
 		return
 	}
 	s := source{delay: []curve{wander(1, 100*ms), step(3*minute, 300*ms), ramp(3*minute, -400, 0, -300*ms)}, silent: sparse}
@@ -80,12 +80,41 @@ func TestABacklogThatDrainsForMinutesOnABusyLinkLeavesNoAge(t *testing.T) {
 	}
 }
 
-// It sends just what a source does whose backlog creeps up.
+func TestASourceComesBackAfterABacklogThatDrainedForMinutes(t *testing.T) {
+	t.Parallel()
+	for _, drain := range []struct{ backlog, ppm time.Duration }{{300 * ms, 400}, {600 * ms, 1000}, {1500 * ms, 2000}} {
+		for seed := range uint64(10) {
+			lost := func(in time.Duration) time.Duration {
+				delay := []curve{wander(seed, 100*ms), step(3*minute, drain.backlog), ramp(3*minute, -drain.ppm, 0, -drain.backlog)}
+				return source{delay: delay, silent: sparse}.film(in).lost
+			}
+			if early, all := lost(hour), lost(2*hour); all > 35*minute || all-early > 4*second {
+				t.Errorf("%+v, seed %d: %v of pictures that were on time was lost, %v of it in the first hour", drain, seed, all, early)
+			}
+		}
+	}
+}
+
 func TestAClockThatNTPSlewsCostsNoPicture(t *testing.T) {
+	t.Parallel()
+	for _, ppm := range []time.Duration{250, 400, 500} {
+		for _, own := range []time.Duration{0, -50, 80, -1000} {
+			for _, by := range []time.Duration{600 * ms, 2 * second} {
+				s := source{skew: []curve{drift(own), ramp(10*minute+ppm*100*ms, -ppm, 0, -by)}, delay: []curve{jitter(10 * ms)}}
+				if got := s.film(3 * hour); got.lost > 2*second || got.tooYoung > 72*ms {
+					t.Errorf("%d ppm, slewed by %v at %d: %+v", own, by, ppm, got)
+				}
+			}
+		}
+	}
+}
+
+// As chrony does. It sends just what a source does whose backlog creeps up.
+func TestAClockThatIsSlewedFasterThanByNTPDCostsNoPicture(t *testing.T) {
 	if testkit.KnownBug(t, `of pictures that were on time was lost`) {
 		return
 	}
-	if got := (source{skew: []curve{ramp(10*minute, -500, 0, -600*ms)}}).film(hour); got.lost > 2*second {
+	if got := (source{skew: []curve{ramp(10*minute, -1000, 0, -600*ms)}}).film(hour); got.lost > 2*second {
 		t.Errorf("%v of pictures that were on time was lost", got.lost)
 	}
 }

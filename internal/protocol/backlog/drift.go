@@ -14,8 +14,8 @@ const (
 // drift moves the baseline as the two clocks part.
 //
 // A backlog that creeps looks like a slow clock. But a clock's rate is there from the
-// start, and then keeps within quartz of what it was. So the rate is learnt first, and
-// from then on whatever else the offsets do is backlog.
+// start, and then keeps within quartz of what it was, but for a slew, which is as straight
+// as a ruler. So the rate is learnt first, and from then on whatever else the offsets do is backlog.
 type drift struct {
 	baseline, at time.Duration
 	rate         slope
@@ -26,6 +26,7 @@ type drift struct {
 	floors floors
 	past   hindsight
 	hours  corridor
+	home   point // the last low that was on time
 
 	level   time.Duration // the backlog above which the drift is being followed
 	strays  int           // spans in a row that were not at that level
@@ -52,7 +53,7 @@ func (d *drift) restart(now, baseline time.Duration) {
 	d.baseline, d.was, d.at, d.began, d.floors = baseline, baseline, now, now, floors{}
 	d.floors.keep(point{now, baseline})
 	d.past.restart(point{now, baseline})
-	d.hours = corridor{}
+	d.hours, d.home = corridor{}, point{}
 }
 
 // observe takes a picture's offset, and returns how far it was under the baseline.
@@ -79,6 +80,11 @@ func (d *drift) endSpan(low point) {
 		d.follow(low)
 	} else {
 		d.learn(low)
+	}
+	if d.cameHome(low) { // so its rate is learnt again
+		*d = drift{baseline: d.floors.under(0).offset, at: d.at}
+		d.restart(d.at, d.baseline)
+		return
 	}
 	if d.quiet() {
 		d.hours = corridor{}
@@ -140,6 +146,8 @@ func (d *drift) follow(low point) {
 	d.fallen = min(max(d.fallen+d.was-d.baseline, 0), mostReturned)
 	correction, miss := time.Duration(0), excess-d.level
 	switch d.strays++; {
+	case known && miss > 0 && rate > d.most && rate <= d.rate+slew:
+		correction, d.strays = min(miss, (rate-d.rate).over(elapsed)), 0
 	case miss.Abs() <= luck:
 		if correction = miss; !quiet && miss > 0 { // luck only ever raises a floor, so it takes two
 			correction = min(miss, max(d.missed, 0))

@@ -11,6 +11,8 @@ type slope float64
 const (
 	// quartz is how far two crystals may differ.
 	quartz slope = 200e-6
+	// slew is the most by which ntpd and adjtime change a clock's rate, with the error of measuring that over a span.
+	slew slope = 500e-6 + 25e-6
 	// slowest adds 29.97 frames a second stamped as 30. A slower clock is treated as a backlog.
 	slowest = quartz + 1000e-6
 	// fastest allows for a poor oscillator too. A faster clock is treated as a backlog that is being sent.
