@@ -91,7 +91,7 @@ func (d *dater) connect(source *decoder, interval time.Duration, first []picture
 }
 
 func (d *dater) reconnect(now time.Time) {
-	d.said, d.sureAt, d.misfitted = unsaid, now, 0
+	d.said, d.sureAt, d.misfitted, d.stays = unsaid, now, 0, stays{}
 	d.meter.Reconnect()
 	d.recovery.Reconnect()
 }
@@ -121,7 +121,7 @@ func (d *dater) date(p *picture) (ok bool) {
 		// It is not just dropped: a clock that drifts makes each report say a little more.
 		p.captured = p.captured.Add(-max(0, d.meter.Delay().Total()-before))
 	}
-	if !ok || !followed || p.mayHaveQueued > 0 || !p.captured.After(d.newest) {
+	if !ok || !followed || d.stays.unsettled() || p.mayHaveQueued > 0 || !p.captured.After(d.newest) {
 		return false
 	}
 	d.newest = p.captured

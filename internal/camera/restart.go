@@ -23,8 +23,10 @@ func (d *dater) follow(p picture) bool {
 	switch step := p.stamp - last.stamp; {
 	case last.arrived.IsZero():
 	case jumped(step, p.arrived.Sub(last.arrived)):
-		if d.onlyStalled(p) {
+		if stalled := d.onlyStalled(p); stalled && !d.stays.linkStood() {
 			d.meter.Excuse()
+		} else {
+			d.stays.jump()
 		}
 		if !d.measuring {
 			d.slowed = d.slowedBy()

@@ -17,6 +17,8 @@ type stutter struct {
 	from, until    time.Duration // the agent stutters, counted from the restart
 	queue, formed  time.Duration // stands beyond a NAT, from so long before the restart
 	socketIsTheOld bool
+	units          bool // it is known when each reached this machine
+	slowDecoder    bool // it is that which stutters, and not the agent
 	fromArrival    bool // ages are judged from there, and not from the lens
 }
 
@@ -30,6 +32,9 @@ func (s stutter) play() (fresh, understated int) {
 	d.connect(source, frameTime, []picture{{stamp: s.joined, arrived: start.Add(s.joined)}})
 	for now, taken := s.joined, s.joined+frameTime; taken < s.flown+after; now += work {
 		if since := now - s.flown; since >= s.from && since < s.until && (since-s.from)%(stall+run) < stall {
+			if s.slowDecoder {
+				source.stalls.until(start.Add(now))
+			}
 			continue
 		}
 		p := picture{stamp: taken, arrived: start.Add(now), stalled: source.stalls.until(start.Add(now))}
@@ -39,6 +44,14 @@ func (s stutter) play() (fresh, understated int) {
 		if taken >= s.flown {
 			if p.stamp -= s.flown; heard.NewSender.IsZero() && !s.socketIsTheOld {
 				heard.NewSender = p.arrived
+			}
+		}
+		if s.units {
+			if p.unit.Arrived = start.Add(taken); taken > s.flown-s.formed {
+				p.unit.Arrived = p.unit.Arrived.Add(s.queue)
+			}
+			if !s.slowDecoder {
+				p.unit.Arrived, p.unit.Unread = p.arrived, p.arrived.Sub(p.unit.Arrived)
 			}
 		}
 		heard.Pending = false
@@ -77,6 +90,31 @@ func TestOurOwnStallsExcuseNoBacklogThatStoodBeforeThem(t *testing.T) {
 			if fresh, understated := s.play(); fresh > 0 || understated > 0 {
 				t.Errorf("%+v: %d pictures passed for fresh in the end, and %d for younger than they were", s, fresh, understated)
 			}
+		}
+	}
+}
+
+func TestOnlyTheLinksPartOfABacklogOutlivesARestart(t *testing.T) {
+	const ms = time.Millisecond
+	for n := range 8 {
+		for from := -700 * ms; from > -4*time.Second; from -= 170 * ms {
+			s := stutter{flown: 10 * time.Second, from: from, until: 2 * time.Second, units: true, socketIsTheOld: n&1 != 0, slowDecoder: n&2 != 0}
+			if n&4 != 0 { // it forms while we stutter
+				s.queue, s.formed = 500*ms, -from-100*ms
+			}
+			if fresh, understated := s.play(); s.queue == 0 && fresh < 145 || s.queue > 0 && fresh > 0 || understated > 0 {
+				t.Errorf("%+v: %d pictures passed for fresh in the end, and %d for younger than they were", s, fresh, understated)
+			}
+		}
+	}
+}
+
+func TestPicturesThatOnlySeemHeldMoveNoPosition(t *testing.T) {
+	for stay, want := range map[time.Duration]time.Duration{0: 6 * frameTime, 6 * frameTime: 0} {
+		d, p := dater{interval: frameTime}, picture{arrived: time.Unix(1e9, 0), held: 6}
+		p.unit.Arrived = p.arrived.Add(-stay)
+		if d.followStay(&p); p.margin != want {
+			t.Errorf("after %v in the decoder, its date is known to be early by %v", stay, p.margin)
 		}
 	}
 }

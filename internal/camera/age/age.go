@@ -99,6 +99,12 @@ func (m *Meter) OnTime() bool { return m.delay.Backlog <= backlog.Noise }
 // Excuse says that what has stood as backlog since a picture was last OnTime was our own delay.
 func (m *Meter) Excuse() { m.clock.Excuse() }
 
+// Backlog returns the last picture's.
+func (m *Meter) Backlog() time.Duration { return m.delay.Backlog }
+
+// Owe corrects the backlog that has been kept across a jump of the timestamps.
+func (m *Meter) Owe(more time.Duration) { m.clock.Owe(max(more, -m.clock.Standing())) }
+
 // Forgive says that the last picture had no backlog: its timestamps were only a count, which has been given up.
 func (m *Meter) Forgive() { m.clock.Owe(-m.clock.backlog) }
 

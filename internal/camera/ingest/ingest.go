@@ -38,6 +38,8 @@ type Unit struct {
 	Held time.Duration
 	// Unqueued says that it came by plain UDP, which holds nothing back for seconds.
 	Unqueued bool
+	// Unread is how long its last datagram had waited for this process to read it, where the kernel says.
+	Unread time.Duration
 	// Behind is how late it is known to have been, where its own connection does not show that. It is for a reader to set.
 	Behind time.Duration
 	// Ended is closed once its connection has.
@@ -97,6 +99,7 @@ type Stream struct {
 	config   Config
 	udp      *udpPort  // nil on any other link
 	arrived  time.Time // there, of the last datagram that was read
+	unread   time.Duration
 	life     context.Context
 	end      context.CancelCauseFunc
 	units    chan Unit
@@ -170,7 +173,7 @@ func (s *Stream) silent() bool {
 }
 
 func (s *Stream) emit(u Unit) {
-	u.Arrived, u.Telemetry = cmp.Or(s.arrived, time.Now()), s.config.Telemetry
+	u.Arrived, u.Unread, u.Telemetry = cmp.Or(s.arrived, time.Now()), s.unread, s.config.Telemetry
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
 	s.lastAt.Store(new(u.Arrived))

@@ -28,7 +28,7 @@ func openUDPPort(ctx context.Context, b tap.Binding) (u *udpPort, err error) {
 	u = &udpPort{close: end, datagrams: make(chan piece, waiting)}
 	if u.link, err = tap.OpenUDP(b, func(datagram []byte) {
 		select {
-		case u.datagrams <- piece{data: bytes.Clone(datagram), arrived: time.Now()}:
+		case u.datagrams <- piece{data: bytes.Clone(datagram), arrived: time.Now(), unread: time.Since(u.link.Reached())}:
 		case <-life.Done():
 		}
 	}); err != nil {
@@ -54,7 +54,7 @@ func (s *Stream) openUDP() (read func() error, err error) {
 	next := pieces(func() (piece, error) {
 		p, err := s.udp.next(s.life)
 		if err == nil {
-			s.arrived = p.arrived
+			s.arrived, s.unread = p.arrived, p.unread
 		}
 		return p, err
 	})

@@ -57,6 +57,8 @@ func (r Report) FromTheFuture() bool {
 
 // Tap is one connection to a source.
 type Tap struct {
+	reached time.Time
+
 	// Inner is the URL to give ffmpeg in place of the source's, if ffmpeg speaks its protocol.
 	Inner url.URL
 	// Trusted is the file of the certificate that ffmpeg is to trust, if this is its proxy.

@@ -32,6 +32,9 @@ const (
 // OpenUDP takes the port of a udp:// source. The caller must go on to Carry, which gives pass each datagram, to be read at once.
 func OpenUDP(b Binding, pass func([]byte)) (*Tap, error) { return openUDP(b, echo, pass) }
 
+// Reached returns when the datagram that is being passed came to this machine. It is only for pass to call.
+func (t *Tap) Reached() time.Time { return t.reached }
+
 // stopwatch is a way to time a host.
 type stopwatch func(context.Context, netip.Addr) (took time.Duration, answered bool)
 
@@ -55,9 +58,9 @@ func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping
 	go b.keepJoined(life, source, &heard)
 	var chief chief
 	var socket socket
-	forget := func() {}
+	forget, reader := func() {}, newStampedReader(source)
 	for buffer := make([]byte, 1<<16); ; {
-		n, from, err := source.ReadFromUDPAddrPort(buffer)
+		n, from, reached, err := reader.read(buffer)
 		if err != nil {
 			return
 		}
@@ -73,6 +76,7 @@ func (t *Tap) passUDP(life context.Context, source *net.UDPConn, b Binding, ping
 		if host == chief.host && socket.changes(now, from) {
 			t.Note(func(h *Heard) { h.NewSender = now })
 		}
+		t.reached = reached
 		pass(buffer[:n], socket.address)
 	}
 }
