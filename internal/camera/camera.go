@@ -148,7 +148,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 		worked := err == nil
 		if worked {
 			err = decoder.close(c.encode(life, decoder, dates, write))
-			source.threaded = decoder.mayThread.Load()
+			source.threaded, source.line.sets = decoder.mayThread.Load(), decoder.bareSets()
 		}
 		if source.line.resumes(decoder, err) {
 			return err

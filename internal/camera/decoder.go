@@ -74,19 +74,20 @@ type decoder struct {
 	turns         atomic.Int64 // odd while a picture is awaited
 	opening       atomic.Pointer[opening]
 	keyframe      atomic.Pointer[copiedPacket] // the last
-	named         atomic.Bool                  // its encoder has named its settings, since the dater last looked
-	untimed       atomic.Bool                  // its timestamps may only be a count
-	uncounted     atomic.Bool                  // its link can lose part of a picture with no sign
-	mayThread     atomic.Bool                  // see Source.threaded
-	headed        atomic.Bool                  // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
-	setsOnce      atomic.Bool                  // nor can this bare one, whose keyframes have no parameter sets
-	gradual       atomic.Bool                  // its last keyframe only began a refresh
-	multipart     atomic.Bool                  // it is MJPEG as HTTP brings it
-	awaited       atomic.Bool                  // its next picture is
-	unmarked      atomic.Bool                  // see ingest.Unit
-	hungUp        atomic.Pointer[error]        // why its stream ended, if that did before ffmpeg
-	feeding       atomic.Bool                  // a unit waits for room in its pipe
-	heldStill     atomic.Bool                  // by us, while its pipe is silent
+	sets          atomic.Pointer[bareSets]
+	named         atomic.Bool           // its encoder has named its settings, since the dater last looked
+	untimed       atomic.Bool           // its timestamps may only be a count
+	uncounted     atomic.Bool           // its link can lose part of a picture with no sign
+	mayThread     atomic.Bool           // see Source.threaded
+	headed        atomic.Bool           // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
+	setsOnce      atomic.Bool           // nor can this bare one, whose keyframes have no parameter sets
+	gradual       atomic.Bool           // its last keyframe only began a refresh
+	multipart     atomic.Bool           // it is MJPEG as HTTP brings it
+	awaited       atomic.Bool           // its next picture is
+	unmarked      atomic.Bool           // see ingest.Unit
+	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
+	feeding       atomic.Bool           // a unit waits for room in its pipe
+	heldStill     atomic.Bool           // by us, while its pipe is silent
 	began         time.Time
 	reencoder     *reencoder
 	counter       counter
@@ -229,7 +230,7 @@ func (d *decoder) close(err error) error {
 	if !isEnd(err) {
 		hungUp = nil
 	}
-	crashed := d.source.keeping && d.source.units == nil && isEnd(err) && d.crashed()
+	crashed := (d.source.keeping || d.fifo != nil) && d.source.units == nil && isEnd(err) && d.crashed()
 	d.kill(err)
 	for _, t := range d.tellings {
 		t.theirs.Close()

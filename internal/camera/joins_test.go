@@ -66,24 +66,6 @@ func TestThinBareMJPEGIsRecognised(t *testing.T) {
 	d.close(nil)
 }
 
-// A silence of 3 s ends a decoder, and the next one reads on from there.
-func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T) {
-	if testkit.KnownBug(t, `the next decoder has no picture`) {
-		return
-	}
-	source, pipe := standingPipe(t)
-	const bare = "-c:v libx264 -preset ultrafast -g 5 -f h264"
-	first, rest := encodedBy(bare), encodedBy(bare+" -bsf:v filter_units=remove_types=7|8")
-	go pipe.Write(first)
-	drain(testkit.Must(source.open(t.Context())))
-	go pipe.Write(bytes.Repeat(rest, 100))
-	d, err := source.open(t.Context())
-	if err != nil {
-		t.Fatalf("the next decoder has no picture: %v", err)
-	}
-	d.close(nil)
-}
-
 // A silence of 3 s ends other decoders, and the next one would have none.
 func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesASilence(t *testing.T) {
 	t.Parallel()

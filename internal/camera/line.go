@@ -3,6 +3,7 @@ package camera
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"sync"
 	"time"
 )
@@ -14,6 +15,9 @@ type line struct {
 	spool      *spool
 	wanted     remedy
 	changeover changeover
+
+	pipe fs.FileInfo // that the present one reads
+	sets *bareSets   // of the last decoder
 }
 
 // remedy is what the last decoder's end calls for.
@@ -47,7 +51,7 @@ func (l *line) review(s Source, why error, worked bool) {
 	unfit := !worked || why == errLate || why == errUnmended || why == errOtherCodec || why == errStandsStill
 	switch l.wanted = newDecoder; {
 	case !silent && !unfit:
-	case !s.keeping:
+	case !s.keeping && s.remote(): // a pipe's writer cannot call again
 		c.hangUp()
 		l.present = nil
 	case silent:

@@ -10,28 +10,43 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
-// What ffmpeg has read dies with it. So a recorded pipe that brings H.264 or H.265 in MPEG-TS is read by package ingest, as a link is.
+// What ffmpeg has read dies with it, and it keeps FLV's later headers to itself. So a pipe that brings
+// H.264 or H.265 is read by package ingest, as a link is, if that is in FLV, or in MPEG-TS that is recorded.
 
 // decodePipe looks at what a pipe brings, and starts a decoder for that.
 func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
-	if c := s.line.present; c != nil && !c.over() {
-		return c.decode(ctx, s)
+	l := s.line
+	if c := l.present; c != nil && !c.over() {
+		if named, err := os.Stat(s.Name); err != nil || os.SameFile(named, l.pipe) || c.silence() < time.Second {
+			return c.decode(ctx, s)
+		}
+		c.hangUp() // another has taken its name
 	}
 	pipe, err := os.OpenFile(s.Name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if s.line.present = nil; err != nil { // as for a socket
+	if l.present = nil; err != nil { // as for a socket
 		return s.decode(ctx, new(tap.Tap), func(*child) {})
 	}
-	codec, err := s.awaitCodec(ctx, pipe)
-	if codec == "" {
-		time.AfterFunc(time.Second, func() { pipe.Close() }) // by when it has another reader, so that its writer is not killed
-		if err != nil {
-			return nil, err
-		}
-		return s.decode(ctx, new(tap.Tap), func(*child) {})
-	}
-	if codec != ingest.H264 && codec != ingest.H265 {
+	codec, start, err := s.awaitCodec(ctx, pipe)
+	switch {
+	case (codec == ingest.H264 || codec == ingest.H265) && (s.keeping || ingest.IsFLV(start)):
+		l.pipe, _ = pipe.Stat()
+		return s.readPipe(ctx, pipe)
+	case codec != "" && s.keeping && !ingest.IsFLV(start):
 		return s.spoolPipe(ctx, pipe)
+	case l.sets == nil || len(start) == 0:
+	case codec == "" && goesOn(start) && !l.sets.failed:
+		return s.decodeAfter(ctx, l.sets, pipe)
+	default:
+		l.sets.failed = false
 	}
+	time.AfterFunc(time.Second, func() { pipe.Close() }) // by when it has another reader, so that its writer is not killed
+	if err != nil {
+		return nil, err
+	}
+	return s.decode(ctx, new(tap.Tap), func(*child) {})
+}
+
+func (s Source) readPipe(ctx context.Context, pipe *os.File) (*decoder, error) {
 	stream, err := ingest.OpenPipe(ctx, ingest.Config{Observe: s.observers.unit, Telemetry: s.observers.telemetry}, pipe)
 	if err == nil {
 		s.line.present, err = s.take(ctx, stream)
@@ -42,22 +57,22 @@ func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
 	return s.line.present.decode(ctx, s)
 }
 
-// awaitCodec returns that of the MPEG-TS which a pipe brings, or none for any other format. It takes nothing out of it.
-func (s Source) awaitCodec(ctx context.Context, pipe *os.File) (ingest.Codec, error) {
+// awaitCodec returns that of the MPEG-TS or FLV which a pipe brings, or none for any other format, and its first bytes. It takes nothing out of it.
+func (s Source) awaitCodec(ctx context.Context, pipe *os.File) (ingest.Codec, []byte, error) {
 	const look, mostBytes, mostLooks = 10 * time.Millisecond, 16 << 10, 100
 	for looks, waited := 0, time.Duration(0); ctx.Err() == nil; waited += look {
 		start, _ := peekAt(pipe, mostBytes)
 		if len(start) > 0 {
 			looks++
 		} else if s.ended() {
-			return "", nil
+			return "", nil, nil
 		} else if waited > connectPatience {
-			return "", errSilent
+			return "", nil, errSilent
 		}
 		if codec, undecided := ingest.CodecAt(start); !undecided || looks > mostLooks || len(start) == mostBytes {
-			return codec, nil
+			return codec, start, nil
 		}
 		time.Sleep(look)
 	}
-	return "", ctx.Err()
+	return "", nil, ctx.Err()
 }

@@ -100,6 +100,7 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		if nth++; key {
 			d.keyframe.Store(&copiedPacket{nth, size, countSPS(follower.codec, start[:n])})
 			d.heedKeyframe(follower.codec, start[:n])
+			d.keepSets(follower.codec, start[:n])
 		}
 		if size > largestWhole && d.mayBeMPEGTS() {
 			d.large.Add(1)

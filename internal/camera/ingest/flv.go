@@ -30,12 +30,12 @@ type flvVideo struct {
 
 // take reads a message with a timestamp in milliseconds.
 func (v *flvVideo) take(kind uint8, stamp int64, body []byte) error {
-	const header, trailer = 11, 4
+	const header, trailer = tagHeader, tagTrailer
 	if kind == flvVideoTag {
 		return v.tag(stamp, body)
 	}
 	for first := true; kind == flvAggregate && len(body) >= header; first = false {
-		size, own := int(binary.BigEndian.Uint32(body)&0xffffff), int64(body[7])<<24|int64(binary.BigEndian.Uint32(body[3:])&0xffffff)
+		size, own := int(binary.BigEndian.Uint32(body)&0xffffff), tagStamp(body)
 		if first {
 			stamp -= own
 		}

@@ -5,7 +5,7 @@ import (
 	"io"
 )
 
-// OpenPipe reads MPEG-TS from a pipe, which it closes with the stream.
+// OpenPipe reads MPEG-TS or FLV from a pipe, which it closes with the stream.
 func OpenPipe(ctx context.Context, c Config, pipe io.ReadCloser) (*Stream, error) {
 	return open(ctx, c, func(s *Stream) (func() error, error) {
 		s.closesWithIt(pipe)
@@ -18,13 +18,19 @@ func OpenPipe(ctx context.Context, c Config, pipe io.ReadCloser) (*Stream, error
 	})
 }
 
-// CodecAt returns that of the video in MPEG-TS, from its first bytes. It reports whether more of them could say.
+// CodecAt returns that of the video in MPEG-TS or FLV, from its first bytes. It reports whether more of them could say.
 func CodecAt(start []byte) (codec Codec, undecided bool) {
+	if IsFLV(start) {
+		var f flvFile
+		f.emit = func(Unit) {}
+		err := f.write(start)
+		return f.codec, f.codec == "" && err == nil
+	}
 	d := &demuxer{tables: map[uint16][]byte{}}
 	for ; len(start) >= tsPacket; start = start[tsPacket:] {
 		if start[0] != syncByte || d.packet(start[:tsPacket]) != nil || d.codec != "" {
 			return d.codec, false
 		}
 	}
-	return "", len(start) == 0 || start[0] == syncByte
+	return "", len(start) == 0 || start[0] == syncByte || len(start) < flvHeaderSize && start[0] == 'F'
 }

@@ -32,8 +32,9 @@ var staticFormats = map[uint8]format.Format{26: &format.MJPEG{}, 32: &format.MPE
 // piece is a datagram, or what one read of a connection gave.
 type piece struct {
 	data    []byte
-	lost    bool      // something before it
-	arrived time.Time // at a UDP port
+	lost    bool          // something before it
+	arrived time.Time     // at a UDP port
+	unread  time.Duration // it had been by then
 }
 
 // pieces returns a link's next, which lasts until it is called again.
@@ -81,7 +82,7 @@ func (s *Stream) readPlain(next pieces, datagrams bool) error {
 	const mostPieces = 256
 	var read []piece
 	var start []byte
-	for len(start) < sniffedBytes && len(read) < mostPieces {
+	for (len(start) < sniffedBytes || IsFLV(start) && len(start) < 4*sniffedBytes) && len(read) < mostPieces {
 		p, err := next()
 		if err != nil {
 			return err
@@ -91,6 +92,10 @@ func (s *Stream) readPlain(next pieces, datagrams bool) error {
 		switch {
 		case datagrams && run >= 3:
 			return s.readRTP(next.after(read), kind)
+		case !datagrams && IsFLV(start):
+			if codec, _ := CodecAt(start); codec == H264 || codec == H265 {
+				return s.readFLV(next.after(read))
+			}
 		case (!datagrams || run == 0) && isMPEGTS(start):
 			s.expect(nil)
 			return s.readMPEGTS(next.after(read))

@@ -1,0 +1,88 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"regexp"
+)
+
+// flvHeader begins a stream (FLV 10.1 §E.2). No NAL unit has so many zeros in a row.
+var flvHeader = regexp.MustCompile(`FLV\x01[\x00-\x0f]\x00\x00\x00\x09\x00\x00\x00\x00`)
+
+const flvHeaderSize, tagHeader, tagTrailer = 13, 11, 4
+
+// IsFLV reports whether a stream begins as that does.
+func IsFLV(start []byte) bool { return flvHeader.Match(start[:min(len(start), flvHeaderSize)]) }
+
+// flvFile finds the video in FLV, however its bytes are cut up. Another writer may begin anywhere, with a header.
+type flvFile struct {
+	flvVideo
+	rest    []byte
+	trailer int  // bytes of the last tag that are yet to come. Some writers send them with the next
+	astray  bool // rest may not begin with a tag
+}
+
+func (s *Stream) readFLV(next pieces) error {
+	var f flvFile
+	for f.emit = s.emit; ; {
+		p, err := next()
+		if err = cmp.Or(f.write(p.data), err); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *flvFile) write(data []byte) error {
+	searched := max(0, len(f.rest)-flvHeaderSize)
+	for f.rest = append(f.rest, data...); ; searched = 0 {
+		found := flvHeader.FindIndex(f.rest[searched:])
+		if found == nil {
+			return f.tags()
+		}
+		next := f.rest[searched+found[1]:]
+		f.rest = f.rest[:searched+found[0]]
+		if err := f.tags(); err != nil {
+			return err
+		}
+		if len(f.rest) > tagTrailer {
+			f.lose()
+		}
+		f.rest, f.trailer, f.astray, f.clock, f.released = next, 0, false, unwrapper{}, false
+	}
+}
+
+// tags takes those that are complete. It leaves what may be the start of a header.
+func (f *flvFile) tags() error {
+	const sound, script = 8, 18
+	for len(f.rest) >= f.trailer+flvHeaderSize {
+		tag := f.rest[f.trailer:]
+		kind, size := tag[0], tagHeader+int(binary.BigEndian.Uint32(tag)&0xffffff)
+		noStream := bytes.Equal(tag[8:tagHeader], []byte{0, 0, 0})
+		plausible := noStream || kind == sound || kind == flvVideoTag || kind == script
+		if f.astray { // one that is found by a search needs its trailer to vouch for it
+			if plausible = noStream && kind == flvVideoTag && size <= MaxUnit; plausible && len(tag) < size+tagTrailer {
+				return nil
+			}
+			plausible = plausible && int(binary.BigEndian.Uint32(tag[size:])) == size
+		}
+		if f.astray = !plausible; f.astray {
+			f.lose()
+			f.rest, f.trailer = tag[1:], 0
+			continue
+		}
+		if len(tag) < size {
+			return nil
+		}
+		if f.rest, f.trailer = tag[size:], tagTrailer; kind == flvVideoTag {
+			if err := f.tag(tagStamp(tag), tag[tagHeader:size]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func tagStamp(tag []byte) int64 {
+	return int64(tag[7])<<24 | int64(binary.BigEndian.Uint32(tag[3:])&0xffffff)
+}

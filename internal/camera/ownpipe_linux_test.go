@@ -1,0 +1,59 @@
+package camera
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// wholeOf reads so many pictures, and returns how many of them pass for whole.
+func wholeOf(t *testing.T, d *decoder, pictures int) (whole int) {
+	for n := range pictures {
+		if p, err := d.next(); err != nil {
+			t.Fatalf("picture %d: %v", n, d.close(err))
+		} else if !p.damaged {
+			whole++
+		}
+	}
+	return whole
+}
+
+func TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
+	t.Parallel()
+	const flv, fileHeader = " -c:v libx264 -preset ultrafast -g 10 -f flv", 13
+	source, pipe := standingPipe(t)
+	source.line = new(line)
+	go pipe.Write(slices.Concat(encodedBy(flv), encodedBy("-s 192x96 -coder 1 -output_ts_offset 2" + flv)[fileHeader:]))
+	d := testkit.Must(source.open(t.Context()))
+	defer d.close(nil)
+	if whole := wholeOf(t, d, 95); whole < 95 {
+		t.Errorf("%d pictures of 95 pass for whole", whole)
+	}
+}
+
+func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T) {
+	t.Parallel()
+	for bare, sets := range map[string]string{
+		"-c:v libx264 -preset ultrafast -g 5 -f h264":                                                                  "7|8",
+		"-c:v libx265 -preset ultrafast -x265-params keyint=5:bframes=0:open-gop=0:pools=none:log-level=error -f hevc": "32-34",
+	} {
+		source, pipe := standingPipe(t)
+		source.line = new(line)
+		first, rest := encodedBy(bare), encodedBy(bare+" -bsf:v filter_units=remove_types="+sets)
+		go pipe.Write(slices.Concat(first, bytes.Repeat(rest, 1000)))
+		for range 3 {
+			d, err := source.open(t.Context())
+			if err != nil {
+				t.Fatalf("%s: the next decoder has no picture: %v", bare, err)
+			}
+			wholeOf(t, d, 100)
+			if whole := wholeOf(t, d, 20); whole < 20 {
+				t.Errorf("%s: %d pictures of 20 pass for whole", bare, whole)
+			}
+			d.close(nil)
+			source.line.sets = d.bareSets()
+		}
+	}
+}
