@@ -130,6 +130,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	life, finish := intake.outlive(ctx)
 	source.port = ingest.NewPort(life)
 	source.line, source.keeping = &line{changeover: changeover{Observer: c.Recorder}}, c.Recorder != nil
+	source.delayed = func() bool { return !c.tooOld(sourcePatience) }
 	if source.keeping {
 		all, source.intake = append(slices.Clip(all), &source.line.changeover), intake
 	}
@@ -183,7 +184,7 @@ var ErrEnded = errors.New("the program that wrote to the source has closed it")
 func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, write func(client.Frame)) error {
 	source.reencoder = c.startReencoder(source)
 	defer source.reencoder.close()
-	first, rate, err := source.settle(dates.uneven)
+	first, rate, err := source.settleUnlessResumed(dates)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ type connection struct {
 	other     io.Reader // in place of units, if ffmpeg must read its format
 	replay    replay
 	decoded   bool          // it has had a decoder
+	stalledAt datedUnit     // the last before a silence that ended that one
 	ended     chan struct{} // closed once all its units have been read
 }
 
@@ -89,6 +90,9 @@ func (c *connection) silence() time.Duration { return time.Since(c.replay.newest
 // decode starts ffmpeg on the connection's first unit, or if it has had another, on its last keyframe.
 func (c *connection) decode(ctx context.Context, s Source) (*decoder, error) {
 	s.observers, s.standIn, s.resumed, c.decoded = c.observers, "pipe:0", c.decoded, true
+	if s.delayed != nil && s.delayed() {
+		s.stalledAt = c.stalledAt
+	}
 	if c.other != nil && s.keeping {
 		d, err := s.decodeSpooled(ctx, c.other, c.stream.Link, c.hangUp)
 		return d, c.url.discreet(err)

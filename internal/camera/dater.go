@@ -73,6 +73,10 @@ type dater struct {
 // connect starts on a new connection, whose first pictures have been read.
 func (d *dater) connect(source *decoder, interval time.Duration, first []picture) {
 	was, same := d.interval, d.source != nil && d.source.tap == source.tap
+	// A port or a pipe has no connection to end, so a silence stands for that.
+	if s := source.source; (!s.remote() || s.listens() && !s.pushed()) && first[0].arrived.Sub(d.last.arrived) >= sourcePatience {
+		same = false
+	}
 	d.source, d.interval, d.report = source, interval, tap.Report{}
 	d.last, d.onTime, d.measuring, d.wholeAt = picture{}, picture{}, false, first[0].arrived
 	if source.source.resumed && same {

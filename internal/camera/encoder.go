@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 const (
@@ -44,6 +45,9 @@ type encoder struct {
 	out            func(client.Frame)
 }
 
+// encoderStart is more than all the encoders take to start.
+const encoderStart = 900 * time.Millisecond
+
 // capture is what goes round an encoder, from a picture to its frame.
 type capture struct {
 	at        time.Time
@@ -57,6 +61,18 @@ func (e *encoder) offer(p picture) bool {
 	case e.in <- p:
 		return true
 	default:
+		p.pixels.release()
+		return false
+	}
+}
+
+// offerLate waits a moment for room, since a backlog comes faster than it was filmed and its viewers want all of it.
+func (e *encoder) offerLate(p picture) bool {
+	p.pixels.hold()
+	select {
+	case e.in <- p:
+		return true
+	case <-time.After(encoderStart / media.MaxLayers):
 		p.pixels.release()
 		return false
 	}

@@ -31,7 +31,7 @@ var errNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s
 
 // replayFrom makes s the source for a decoder that starts where a replay does, which it waits for.
 func (s *Source) replayFrom(ctx context.Context, r *replay, patience time.Duration, rate float64) error {
-	units := &replayReader{replay: r}
+	units := &replayReader{replay: r, nth: max(0, r.keyframeFor(s.stalledAt.nth)-1)}
 	waiting, stop := context.WithTimeoutCause(ctx, patience, errNoStart)
 	defer stop()
 	first, err := units.read(waiting)
@@ -43,6 +43,9 @@ func (s *Source) replayFrom(ctx context.Context, r *replay, patience time.Durati
 		// The pictures until now are only built on. To scale them and bring them here would take as long again as to decode them.
 		// They are counted too, since later ones have the same timestamps if those begin again.
 		newest := r.newest()
+		if s.stalledAt.nth > 0 {
+			newest = s.stalledAt
+		}
 		s.joins, s.before = true, fmt.Sprintf("select='not(between(t,%f,%f)*lte(n,%d))',", first.PTS.Seconds()-0.001, newest.DTS.Seconds()-0.001, newest.nth-units.nth)
 	}
 	return nil

@@ -18,6 +18,7 @@ type layers struct {
 	encoders      []*encoder
 	thin          thinning
 	enlarged      buffers
+	ages          []time.Duration // of the last pictures
 	stop          context.CancelFunc
 	running       sync.WaitGroup
 }
@@ -64,14 +65,25 @@ func (l *layers) offer(p picture, width, height int, live bool) {
 		enlarge(large.i420, l.width, l.height, p.pixels.i420, width, height)
 		p.pixels = large
 	}
+	rushes := l.catchingUp(age)
 	for n, e := range l.encoders {
 		switch {
 		case !l.camera.wants(n):
 			e.keyframeWanted.Store(true) // nobody has what its next frame would be built on
-		case !live || !e.offer(p):
+		case !live || !e.offer(p) && (!rushes || !e.offerLate(p)):
 			l.camera.count(func(s *Stats) { s.Skipped++ })
 		}
 	}
+}
+
+// catchingUp reports whether a picture is of a backlog that shrinks. Encoders that are too slow for that must leave pictures out.
+func (l *layers) catchingUp(age time.Duration) bool {
+	const kept = 30
+	if n := len(l.ages); n > 0 && age-l.ages[n-1] > encoderStart { // it is the first after a stall
+		l.ages = nil
+	}
+	l.ages = append(l.ages[max(0, len(l.ages)-kept+1):], age)
+	return age > media.Deadline && (len(l.ages) < kept || l.ages[0]-age > kept*l.thin.interval/4)
 }
 
 func (c *Camera) wants(layer int) bool { return c.Wanted == nil || c.Wanted(layer) }

@@ -48,6 +48,9 @@ func (l *line) review(s Source, why error, worked bool) {
 		return
 	}
 	silent := c.silence() > sourcePatience*2/3
+	if c.stalledAt = (datedUnit{}); silent && worked && s.remote() && (s.pushed() || !s.listens()) {
+		c.stalledAt = c.replay.newest()
+	}
 	unfit := !worked || why == errLate || why == errUnmended || why == errOtherCodec || why == errStandsStill
 	switch l.wanted = newDecoder; {
 	case !silent && !unfit:

@@ -34,6 +34,7 @@ type replay struct {
 	// The number of the unit to start at, and of the last keyframe.
 	start, key int
 	grown      chan struct{} // closed by the next unit, if a reader waits
+	resumed    time.Time     // after a silence, which is no wait for a decoder
 	failed     error         // why there will be none
 }
 
@@ -41,7 +42,9 @@ type replay struct {
 func (r *replay) add(u datedUnit, gradual bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	u.nth = r.dropped + len(r.units) + 1
+	if u.nth = r.dropped + len(r.units) + 1; r.waits > 0 && len(r.units) > 0 && u.Arrived.Sub(r.units[len(r.units)-1].Arrived) > sourcePatience {
+		r.resumed = u.Arrived
+	}
 	r.units, r.bytes = append(r.units, u), r.bytes+len(u.Data)
 	if u.Key && gradual && r.key > r.dropped {
 		r.start, r.key = r.key, u.nth
@@ -50,7 +53,7 @@ func (r *replay) add(u datedUnit, gradual bool) {
 	}
 	for {
 		oldest := r.units[0]
-		needed := r.dropped+1 == r.start || u.Arrived.Sub(oldest.Arrived) <= max(r.waits, media.Deadline)
+		needed := r.dropped+1 == r.start || min(u.Arrived.Sub(oldest.Arrived), u.Arrived.Sub(r.resumed)) <= max(r.waits, media.Deadline)
 		if needed && r.bytes <= mostReplayBytes && len(r.units) <= mostReplayUnits {
 			break
 		}
@@ -105,6 +108,18 @@ func (r *replay) await(ctx context.Context, nth int) (datedUnit, error) {
 			return u, context.Cause(ctx)
 		}
 	}
+}
+
+// keyframeFor returns the number of the keyframe from which most units after the nth can be decoded, or 0 if there is no such unit.
+func (r *replay) keyframeFor(nth int) (key int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, u := range r.units {
+		if nth > 0 && u.Key && u.nth <= r.start && (key == 0 || u.nth <= nth) {
+			key = u.nth
+		}
+	}
+	return key
 }
 
 // newest returns the last unit, of which there must be one.

@@ -23,3 +23,12 @@ func (s *settling) add(p picture) (settled bool, err error) {
 }
 
 func (s *settling) rate() float64 { return 1 / usualStep(s.steps).Seconds() }
+
+// settleUnlessResumed spends no pictures on the rate of a source that has only stalled, if somebody can use them.
+func (d *decoder) settleUnlessResumed(dates *dater) (first []picture, rate float64, err error) {
+	if d.source.stalledAt.nth == 0 || dates.interval == 0 {
+		return d.settle(dates.uneven)
+	}
+	p, err := d.next()
+	return []picture{p}, 1 / dates.interval.Seconds(), err
+}

@@ -1,0 +1,57 @@
+//go:build linux
+
+package camera
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// While it is recorded, its port stays open and its next decoder is on the same connection.
+func TestALateUDPSenderStartsAfreshAfterASilenceThoughItIsRecorded(t *testing.T) {
+	for name, want := range map[string]bool{"udp://127.0.0.1:1": false, "tcp://127.0.0.1:1?listen": true} {
+		link, start := new(tap.Tap), time.Unix(1e9, 0)
+		d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+		for sender := range time.Duration(2) {
+			start = start.Add(sender * 15 * time.Second)
+			d.connect(&decoder{tap: link, source: Source{Name: name, resumed: sender > 0}}, frameTime, []picture{{arrived: start}})
+			for at := frameTime; at < 10*time.Second; at += frameTime {
+				d.date(&picture{stamp: at, arrived: start.Add(at + (1-sender)*(at/(5*time.Second))*time.Second)})
+			}
+		}
+		if got := d.delay(); got.Late() != want {
+			t.Errorf("%s: it is %v behind", name, got.Backlog)
+		}
+	}
+}
+
+func TestADelayedViewersDecoderGoesOnFromWhereItsSourceStalled(t *testing.T) {
+	t.Parallel()
+	source, pipe := standingPipe(t)
+	source.line = new(line)
+	go pipe.Write(encodedBy("-c:v libx264 -preset ultrafast -g 10 -f flv"))
+	first := testkit.Must(source.open(t.Context()))
+	eventually(t, "all has come", func() bool { return source.line.present.replay.newest().nth == 50 })
+	first.close(nil)
+	units := slices.Clone(source.line.present.replay.units)
+	for delayed, want := range map[bool]ingest.Unit{true: units[14].Unit, false: units[49].Unit} {
+		c := &connection{stream: source.line.present.stream, replay: replay{waits: decoderQueue}, decoded: true, stalledAt: units[14]}
+		for n, u := range units {
+			u.Arrived = u.Arrived.Add(time.Duration(min(n/15, 1)) * 8 * time.Second)
+			c.replay.add(u, false)
+		}
+		c.replay.end(errSilent)
+		source.delayed = func() bool { return delayed }
+		d := testkit.Must(c.decode(t.Context(), source))
+		if p := testkit.Must(d.next()); p.stamp != want.PTS || p.damaged {
+			t.Errorf("delayed %v: it goes on at %v, damaged: %v", delayed, p.stamp, p.damaged)
+		}
+		d.close(nil)
+	}
+}
