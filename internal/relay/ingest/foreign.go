@@ -198,6 +198,10 @@ func (s *Session) lateness(now units.Instant) (least media.SourceDelay) {
 		}
 		b := &st.stranger.timebase
 		delay := media.SourceDelay{Backlog: b.clock.Standing(), RoundTrip: s.foreign.trip.most(), Reported: b.encoding()}
+		// One that has yet to keep pace is sending a backlog, of at least what it has made up.
+		if x, madeUp := st.stranger, st.stranger.origin.baseline-b.clock.Baseline(); !x.compared && now.Sub(x.since) > quiet && madeUp > backlog.Noise {
+			delay.Backlog, delay.Stale = max(delay.Backlog, madeUp), true
+		}
 		if !delay.Late() {
 			return media.SourceDelay{}
 		}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -25,5 +26,20 @@ func TestAHandshakeThatWasHeldUpIsOutlivedThoughNothingIsRepeated(t *testing.T) 
 	b.watch(2*second, false)
 	if fresh, _ := b.watch(2*second, false); fresh != 50 {
 		t.Errorf("%d frames of 50 are fresh once it has answered a check", fresh)
+	}
+}
+
+// ffmpeg's -re makes up a late answer at a twentieth.
+func TestAnEncoderThatIsStillCatchingUpIsSaidToBeBehind(t *testing.T) {
+	b := publish(t, new(media.Camera), 500)
+	b.lose = func(int) bool { return b.now.Sub(start)%second == 200*ms } // its reports
+	for b.encoding = second; b.encoding > 10*ms; b.encoding -= frameTime / 20 {
+		b.run(frameTime)
+		if cause, _ := b.camera.Delay(b.now).Explain(); b.now.Sub(start) > 3*second && !strings.Contains(cause, "behind") {
+			t.Fatalf("after %v, its viewers are told %q", b.now.Sub(start), cause)
+		}
+	}
+	if b.run(3 * second); b.camera.Delay(b.now).Late() {
+		t.Error("it has caught up, and is still said to be late")
 	}
 }
