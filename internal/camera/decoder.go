@@ -392,6 +392,9 @@ func (d *decoder) queued(p picture) bool {
 	if d.source.codec == "" {
 		return took < step/4
 	}
+	if d.source.resumed && d.counter.arrived.IsZero() { // all that came while it started is behind its first
+		return true
+	}
 	return took < step*3/4 || p.busy > 0 || d.feeding.Load() // those that we feed it are counted as they enter its pipe
 }
 

@@ -49,8 +49,8 @@ func TestADelayedViewersDecoderGoesOnFromWhereItsSourceStalled(t *testing.T) {
 		c.replay.end(errSilent)
 		source.delayed = func() bool { return delayed }
 		d := testkit.Must(c.decode(t.Context(), source))
-		if p := testkit.Must(d.next()); p.stamp != want.PTS || p.damaged {
-			t.Errorf("delayed %v: it goes on at %v, damaged: %v", delayed, p.stamp, p.damaged)
+		if p := testkit.Must(d.next()); p.stamp != want.PTS || p.damaged || p.held > 0 {
+			t.Errorf("delayed %v: it goes on at %v, damaged: %v, behind %d others", delayed, p.stamp, p.damaged, p.held)
 		}
 		d.close(nil)
 	}
