@@ -8,8 +8,4 @@
 
 **Fix.** The look into a pipe now goes on until its third picture, and ffmpeg reads the pipe if one of those has no timestamp. The pipe is widened to 1 MiB, since a keyframe alone may fill the usual 64 KiB. With a timestamp on one picture in 2, 3 or 15, the same case is live, has no hole, and is recorded as `reencoded`. It has 238 frames of 240, since ffmpeg still holds the last two when the agent is stopped.
 
-**Not fixed.** SRT, UDP and TCP have the same fault, and so has a pipe whose timestamps thin out later, or whose third picture is not there within a second or 1 MiB. To count on from the last timestamp would put B-frames in the wrong order, and the first interval has no rate to count by. The cure is to read each picture's order count, which was not tried.
-
-**Tests.** `TestAPipeIsLeftToFFmpegUnlessEachPictureHasATimestamp`. `TestAPictureWithNoTimestampIsGivenItsOwn` is expected to fail.
-
-**Cost.** A recorded pipe's first picture waits for two more.
+That mended neither links nor a pipe whose timestamps thin out later, and has been [replaced](pictures-with-no-timestamp.md).

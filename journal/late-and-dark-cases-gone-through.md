@@ -13,4 +13,6 @@ Each known case of a late picture that is shown, or a healthy source that stays 
 | A machine is paused with its clocks | Nothing in the process sees it until a peer answers, which [is used](ask-through.md). A host's clock device needs privileges that the units drop, and a virtual machine to test on |
 | Plain WHEP over TCP | Both cures [were built and measured](tcp-sent-stale-frames-again.md#tried-and-left-out), and left the player dark or low for good. To refuse TCP would darken every such player behind a firewall |
 
+The [handshake](stock-encoders-dark-until-restarted.md) and some of the [clocks](clocks-that-left-a-source-dark.md) have been mended since.
+
 One case has gone by itself. A restarted camera's clock could fall just within a viewer's old bound, but a Pong now names its timeline, and a new one drops the bound.

@@ -1,6 +1,6 @@
 # Bare H.264 with parameter sets only at its start is dark after a silence
 
-Found by a tester. It is still open.
+Found by a tester.
 
 **How it shows.** On standard input, it was silent for 4 s, and had no picture in the 29 s after. After a silence of 2 s it came back.
 
@@ -8,4 +8,4 @@ Found by a tester. It is still open.
 
 **What was considered.** No fix was run. To keep the decoder, as for FLV, would not do: a bare stream's pictures are counted, so the silence would stand as a backlog, and the agent would hang up for that. The next ffmpeg must be given the parameter sets first, and for that the agent must read the pipe itself.
 
-**The test.** `TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder`, which is expected to fail.
+It was [fixed in that way](pipes-whose-headers-were-out-of-reach.md).

@@ -1,0 +1,13 @@
+# Pipes whose parameter sets were out of reach
+
+**Found by** earlier tests of pipes, and shown again on the real programs.
+
+**FLV with new settings** had no picture after the change, since ffmpeg keeps a later header to itself and our check read by the first. Package ingest now reads FLV of H.264 or H.265 from a pipe or `tcp://`, with RTMP's reader of tags: 90 frames of 90.
+Such a source is therefore recorded as it came, and outlives its decoder. `TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings` and `TestFLVIsReadHoweverItIsCutUpOrCutShort`.
+
+**A bare stream** with its sets only at its start lost them with its decoder, and its writer was hung up on. They are now kept, and given to the next decoder before the pipe (`camera/bare.go`). It came back after each of two kills. `TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder`.
+In a first try the rest of a half-read slice ran on from the PPS, and spoiled it. A unit that decoders skip now takes that.
+
+**Cost.** One more copy of such a pipe's bytes.
+
+**What is left.** FLV over HTTP or SRT, and pipes off Linux, are still read by ffmpeg.
