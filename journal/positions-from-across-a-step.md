@@ -11,4 +11,6 @@
 
 On the real programs, the second and the last now give no wrong frame.
 
-**Cost.** If KLV steps back and its video does not, frames have the last reading from before, with its true age, for up to 5 s.
+**Cost.** If KLV steps back and its video does not, frames have the last reading from before, with its true age, for the length of the step and half a second, up to 5 s.
+
+**A fault of the fix,** found by an independent test of it. One packet of KLV that was muxed late passed for such a step, and froze the position for 5 s. A reading that is back on the old clock now ends a step: `TestKLVThatIsOutOfOrderHoldsUpNoLaterReading`.

@@ -67,7 +67,6 @@ func (c *Continuity) lostBefore(u ingest.Unit) bool {
 	if c.dts = u.DTS; !c.begun {
 		step = 0
 	}
-	c.missing.expect(u)
 	gap := c.gaps.room(step) > c.shows
 	s, ok := c.headers.read(codec, u.Data, u.Key)
 	if c.unread = !ok && (u.Codec == ingest.H264 || u.Codec == ingest.H265); !ok {

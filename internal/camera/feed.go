@@ -149,7 +149,6 @@ func (v *vetting) vet(d *decoder, u ingest.Unit) {
 	if u.Key {
 		d.heedKeyframe(v.codec, u.Data[:min(len(u.Data), 4096)])
 	}
-	v.expect(u)
 	v.follow(d, u.Data, u.Key, u.DTS.Microseconds())
 	v.dts, v.arrived = u.DTS, u.Arrived
 	d.reordering.Store(int32(v.reordering.Observe(u.DTS, u.PTS)))

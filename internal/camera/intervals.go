@@ -7,10 +7,9 @@ import (
 
 // keyIntervals finds a gap that may have held a keyframe. That starts the numbers anew, so they can follow on by chance.
 type keyIntervals struct {
-	begun  bool      // with a keyframe, and nothing has been lost since
-	since  stretch   // the last keyframe, with it
-	last   []stretch // whole intervals
-	inTurn bool      // the next picture's timestamps show that its step is a pause
+	begun bool      // with a keyframe, and nothing has been lost since
+	since stretch   // the last keyframe, with it
+	last  []stretch // whole intervals
 
 	// An encoder that skips pictures leaves gaps too. This is the longest step of late that is known to have held no keyframe.
 	pause    time.Duration
@@ -60,11 +59,7 @@ func (k *keyIntervals) hidden(codec string, s slice, key, lost bool, step, usual
 	}
 	k.doubted = max(k.doubted, step)
 	full := k.longest() // since a keyframe out of turn only shortens one
-	due := was.pictures <= full.pictures && full.pictures < was.pictures+room
-	if k.inTurn { // which a loss is too, if a muxer has made up the decoding timestamps since
-		return due
-	}
-	if due || was.lasts-step <= full.lasts && full.lasts+usual/2 < was.lasts && len(k.last) > 0 {
+	if was.pictures <= full.pictures && full.pictures < was.pictures+room || was.lasts-step <= full.lasts && full.lasts+usual/2 < was.lasts && len(k.last) > 0 {
 		return true
 	}
 	// Any encoder may send one out of turn. Until an interval has shown how uneven the timestamps are, only a sure gap counts.

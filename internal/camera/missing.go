@@ -3,8 +3,6 @@ package camera
 import (
 	"slices"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // missing finds where whole pictures were lost before a stream's container was made, by their numbers and their timestamps.
@@ -15,15 +13,6 @@ type missing struct {
 	steps      []time.Duration // the last, of which jitter moves the mean less than it does the median of a few
 	keys       keyIntervals
 	habit      habit
-	unshown    []time.Duration // the pictures that have come, and are yet to be shown
-}
-
-// expect takes the next picture's timestamps, before its header. Among B-frames, each is decoded as the next in turn is shown.
-// If that one has come, then no picture has had its turn unseen, however long the step.
-func (m *missing) expect(u ingest.Unit) {
-	const rounding = 2 * time.Millisecond
-	m.keys.inTurn = !u.NoDTS && len(m.unshown) > 0 && (min(slices.Min(m.unshown), u.PTS)-u.DTS).Abs() <= rounding
-	m.unshown = slices.DeleteFunc(append(m.unshown[max(0, len(m.unshown)-mostReordered):], u.PTS), func(pts time.Duration) bool { return pts <= u.DTS+rounding })
 }
 
 // before takes the next picture and the step of its decoding timestamp, and reports whether it may be built on one that did not come.

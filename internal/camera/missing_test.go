@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // numberedSlice returns the header of the nth picture since an IDR picture, of a stream with no B-frames.
@@ -236,32 +235,5 @@ func TestTheLossOfAKeyframeOutOfTurnIsFoundThoughItsEncoderSkipsPictures(t *test
 	}
 	if missed != nil {
 		t.Errorf("the picture after it passes for whole at %v", missed)
-	}
-}
-
-// Its numbers follow on in both cases.
-func TestAmongBFramesAPauseIsToldFromALostKeyframe(t *testing.T) {
-	for paused, want := range map[bool]bool{true: false, false: true} {
-		var m missing
-		var last time.Duration
-		found := false
-		for n := range 12 {
-			shown, s := n-1, slice{IDR: n == 0, Reference: n == 0 || n%3 == 1, Number: (n + 4) / 3, Numbers: 16}
-			if s.Reference {
-				shown, s.Number = min(n, 1)*(n+2), (n+2)/3
-			}
-			stamp := func(place int) time.Duration {
-				if paused && place >= 5 || !paused && n >= 7 {
-					place += 12
-				}
-				return time.Duration(place+2) * frameTime
-			}
-			u := ingest.Unit{PTS: stamp(shown), DTS: stamp(n - 1)}
-			m.expect(u)
-			found, last = m.before("h264", s, s.IDR, u.DTS-last, false) || found, u.DTS
-		}
-		if found != want {
-			t.Errorf("paused %v: a loss is found: %v", paused, found)
-		}
 	}
 }

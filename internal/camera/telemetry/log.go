@@ -44,11 +44,11 @@ type reading struct {
 	carried time.Duration // by how much its oldest value may be older
 
 	// Of KLV: its timestamp, and when the quickest with such timestamps would have come if it was stamped zero.
-	stamp        time.Duration
-	quickest     time.Time
-	unstamped    bool          // its stamp is only that of the picture before it
-	after        time.Duration // the timestamp of that picture
-	steppedAfter time.Time     // the arrival of the last reading before such timestamps last stepped back
+	stamp     time.Duration
+	quickest  time.Time
+	unstamped bool          // its stamp is only that of the picture before it
+	after     time.Duration // the timestamp of that picture
+	step      step          // the last of such timestamps
 }
 
 func keep(readings []reading, r reading) []reading {
@@ -116,13 +116,7 @@ func (l *Log) take(r reading, klv []byte) {
 	}
 	if l.last = r; l.datalink.take(l.measured, klv) {
 		r.json, r.carried = l.datalink.json(l.measured)
-		if n := len(l.klv); n == 0 || r.unstamped {
-			l.order = order{newest: r.stamp}
-		} else if last := l.klv[n-1]; r.stamp == last.stamp || r.stamp > last.stamp-reordered && l.order.admits(r.stamp) {
-			r.steppedAfter = last.steppedAfter
-		} else {
-			l.order, r.steppedAfter = order{newest: r.stamp}, last.arrived
-		}
+		r.step = l.stepTo(r)
 		l.klv = keep(l.klv, r)
 	}
 }

@@ -29,25 +29,6 @@ type timeline struct {
 	rushedAt, rushedTo, heard time.Time
 }
 
-// order tells B-frames from a small step back. They fill the room that the newest picture has left behind it.
-type order struct {
-	newest           time.Duration
-	room, roomBefore time.Duration // by which it and the one before it were ahead of all, or 0
-	filled           bool          // some picture has done so
-}
-
-func (o *order) admits(stamp time.Duration) bool {
-	switch {
-	case stamp > o.newest:
-		o.newest, o.room, o.roomBefore = stamp, stamp-o.newest, o.room
-	case o.room > 0 && stamp <= o.newest-o.room, !o.filled && o.room < o.roomBefore*3/2:
-		return false
-	default:
-		o.filled = true
-	}
-	return true
-}
-
 type timelines []timeline
 
 func (ts *timelines) follow(now time.Time, stamp time.Duration) {
@@ -93,16 +74,6 @@ func (ts timelines) at(arrived time.Time) timeline {
 // covers reports whether a timestamp that came then can be compared with its own.
 func (t timeline) covers(arrived time.Time) bool {
 	return !arrived.Before(t.joined) && (t.until.IsZero() || arrived.Before(t.until))
-}
-
-// outran reports whether a reading's timestamps have stepped back, and those of a picture that arrived then have yet to.
-func (t timeline) outran(r reading, arrived time.Time) bool {
-	return r.steppedAfter.Sub(t.joined) > trailing && arrived.Sub(r.steppedAfter) < sameClock
-}
-
-// followed reports whether it began with a step back that a reading's timestamps had just made.
-func (t timeline) followed(r reading) bool {
-	return !r.steppedAfter.IsZero() && r.arrived.Before(t.joined) && t.joined.Sub(r.steppedAfter) < sameClock && r.steppedAfter.Sub(t.joinedBefore) > trailing
 }
 
 // unsettled reports whether there is no telling yet when its pictures were captured.

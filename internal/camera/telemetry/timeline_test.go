@@ -229,3 +229,26 @@ func TestAStepForwardMovesNoEarlierPicturesPost(t *testing.T) {
 		t.Errorf("it has %+v", got)
 	}
 }
+
+func TestKLVThatIsOutOfOrderHoldsUpNoLaterReading(t *testing.T) {
+	const interval = 100 * ms
+	for _, every := range []time.Duration{2, 40} {
+		for _, late := range []time.Duration{130 * ms, 330 * ms, 2 * time.Second} {
+			var l Log
+			for n := range time.Duration(80) {
+				stamp := n * interval
+				if l.Video(noon.Add(stamp), stamp); n%every == every-1 {
+					stamp -= late
+				}
+				l.KLV(noon.Add(n*interval), stamp, testcard.NumberedKLV(int(n)))
+			}
+			for n := time.Duration(0); n < 80; n += 2 {
+				_, number, _ := strings.Cut(l.At(n*interval, noon.Add(n*interval)).JSON, `"mission":"`)
+				var got time.Duration
+				if fmt.Sscanf(number, "%d", &got); got < n {
+					t.Fatalf("with one in %d late by %v, picture %d has reading %d", every, late, n, got)
+				}
+			}
+		}
+	}
+}
