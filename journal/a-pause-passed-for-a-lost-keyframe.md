@@ -4,15 +4,12 @@
 
 **Cause.** After a gap, a picture's number could also have followed a keyframe in that gap.
 
-**Fix, among B-frames** (`missing.expect`). Each picture is decoded as the next in turn is shown. If its DTS is the PTS of the earliest picture that has come and is yet to be shown, no picture had its turn unseen.
-A gap where a keyframe is due by count is still doubted, since a muxer after the loss may have made up the DTS. RTP has none, and gains nothing.
+**Fix, for recordings** (`Continuity.Acquits`). The next IDR picture tells. If it comes on its count, and its `idr_pic_id` follows the last one's, none was lost, and the listed loss is taken back.
 
-**Tests.** `TestPausesAmongBFramesAreNoLoss` and `TestAmongBFramesAPauseIsToldFromALostKeyframe`.
+**Tests.** `TestPausesAmongBFramesAreNoLoss` and `TestTheNextKeyframeTellsAPauseFromALostKeyframe`.
 
-**Cost.** Behind such a muxer, a lost keyframe that came out of turn is missed if the numbers follow on by chance.
+**What failed.** Among B-frames, each picture is decoded as the next in turn is shown, so a DTS that is the PTS of a picture that has come seemed to prove a pause.
+But ffmpeg makes up just such a DTS after a loss, when it copies from a container that has none. An independent test was shown 86 garbled pictures, and that rule was taken out.
 
-## Without B-frames, no fix is possible in time
-
-`TestAnEncodersFirstPauseIsNoLoss` pauses for one picture, 17 after a keyframe. `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound` loses a keyframe at that place. The next picture has the same header and the same timestamp in both, and is well formed in both.
+**The live picture has no fix.** `TestAnEncodersFirstPauseIsNoLoss` pauses for one picture, 17 after a keyframe. `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound` loses a keyframe at that place. The next picture has the same header and timestamp in both, and is well formed in both.
 So no rule passes both, and the same holds of `TestTheLossOfAKeyframeOutOfTurnIsFoundThoughItsEncoderSkipsPictures` and an encoder that skips one more.
-The next keyframe's `idr_pic_id` would tell afterwards, which could correct a recording's list but not the live picture. That has not been tried.

@@ -21,19 +21,28 @@ type Continuity struct {
 
 	broken  bool
 	mending int // pictures, until a refresh is complete
+
+	proved, acquitted bool // some damage since the last IDR picture was more than a doubt; see Acquits
 }
 
 // Break says that the last unit is damaged.
-func (c *Continuity) Break() { c.broken, c.mending = true, 0 }
+func (c *Continuity) Break() { c.broken, c.mending, c.proved = true, 0, true }
+
+// Acquits reports whether the last unit was a keyframe which shows that those since the one before were whole after all.
+func (c *Continuity) Acquits() bool { return c.acquitted }
 
 // Reorders reports whether the headers so far show or allow B-frames, or cannot be read.
 func (c *Continuity) Reorders() bool { return c.unread || c.bFrames > 0 || c.headers.Depth() > 0 }
 
 // Garbled takes the next unit in the order of decoding, and reports whether it may be.
 func (c *Continuity) Garbled(u ingest.Unit) bool {
-	if lost := c.lostBefore(u); lost || u.Lost || !c.begun {
+	if lost, doubted := c.lostBefore(u); lost || u.Lost || !c.begun {
 		c.Break()
+	} else if doubted {
+		c.broken, c.mending = true, 0
 	}
+	idr := isIDR(u)
+	c.acquitted, c.proved = idr && c.broken && !c.proved && !c.unread && c.missing.keys.follows, c.proved && !idr
 	c.begun = true
 	if c.mending > 0 {
 		c.mending--
@@ -55,7 +64,7 @@ func (c *Continuity) Garbled(u ingest.Unit) bool {
 	return c.broken
 }
 
-func (c *Continuity) lostBefore(u ingest.Unit) bool {
+func (c *Continuity) lostBefore(u ingest.Unit) (lost, doubted bool) {
 	if u.PTS < c.dts-time.Second { // it may be another encoder
 		c.order = decodingOrder{}
 	}
@@ -73,9 +82,9 @@ func (c *Continuity) lostBefore(u ingest.Unit) bool {
 		if c.missing.unread(); u.Codec == ingest.MPEG4 && isBVOP(u.Data) {
 			c.bFrames = 1
 		}
-		return gap && !u.Key
+		return gap && !u.Key, false
 	}
-	lost := c.missing.before(codec, s, u.Key, step, false)
+	lost = c.missing.before(codec, s, u.Key, step, false)
 	c.shows, c.bFrames = shownBy(codec, s), c.missing.sequence.reorders(s)
-	return lost || gap && !u.Key
+	return lost && !c.missing.doubts || gap && !u.Key, c.missing.doubts
 }

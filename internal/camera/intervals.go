@@ -7,9 +7,11 @@ import (
 
 // keyIntervals finds a gap that may have held a keyframe. That starts the numbers anew, so they can follow on by chance.
 type keyIntervals struct {
-	begun bool      // with a keyframe, and nothing has been lost since
-	since stretch   // the last keyframe, with it
-	last  []stretch // whole intervals
+	begun   bool      // with a keyframe, and nothing has been lost since
+	since   stretch   // the last keyframe, with it
+	last    []stretch // whole intervals
+	key     slice     // the last
+	follows bool      // its count of pictures and its ID both show that none was lost since the one before
 
 	// An encoder that skips pictures leaves gaps too. This is the longest step of late that is known to have held no keyframe.
 	pause    time.Duration
@@ -31,7 +33,9 @@ func (k *keyIntervals) hidden(codec string, s slice, key, lost bool, step, usual
 	was := k.since
 	k.pauseAge++
 	if k.since.pictures++; key {
-		if was.pictures == k.longest().pictures { // none was missing after all
+		onCount := was.pictures == k.longest().pictures
+		k.follows, k.key = onCount && s.IDR && k.key.IDR && (s.ID == k.key.ID+1 || s.ID == 0 && k.key.ID == 1), s
+		if onCount { // none was missing after all
 			k.paused(k.doubted)
 		}
 		if k.begun && sure == 0 {

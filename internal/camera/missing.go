@@ -13,6 +13,7 @@ type missing struct {
 	steps      []time.Duration // the last, of which jitter moves the mean less than it does the median of a few
 	keys       keyIntervals
 	habit      habit
+	doubts     bool // the last loss is only a gap that may have held a keyframe
 }
 
 // before takes the next picture and the step of its decoding timestamp, and reports whether it may be built on one that did not come.
@@ -30,7 +31,7 @@ func (m *missing) before(codec string, s slice, key bool, step time.Duration, co
 	m.habit.note(key, !gap && (skips || suspicious.lacks(s, key, true)))
 	lost := m.references.lacks(s, key, believed) || skips && believed
 	hidden := m.keys.hidden(codec, s, key, lost, step, usual, sure)
-	if lost { // a mere doubt does not keep an interval from being learnt, or each would be doubted
+	if m.doubts = hidden && !lost; lost { // a mere doubt does not keep an interval from being learnt, or each would be doubted
 		m.keys.begun = key
 	}
 	if lost = lost || hidden; lost {

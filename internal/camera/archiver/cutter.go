@@ -118,6 +118,9 @@ func (c *cutter) admit(u unit) {
 	u.paused = u.paused && d != nil && c.suspect(u)
 	c.reported = u.reportedZero()
 	garbled := u.damaged || !u.reencoded && c.continuity.Garbled(u.Unit)
+	if c.open != nil && !u.reencoded && c.continuity.Acquits() {
+		c.open.damaged = false
+	}
 	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
 	if d != nil {
 		ahead := u.sentAhead(d.step)

@@ -27,6 +27,7 @@ type Slice struct {
 	// H.264's frame_num, which counts reference pictures, and the order in which it is shown. Each wraps at
 	// its period, which is 0 if the stream has no such number.
 	Number, Numbers, Order, Orders int
+	ID                             int // H.264's idr_pic_id
 	// H.265's earlier pictures that are to be kept, if they could be read.
 	Names bool
 	Named []Reference
@@ -131,7 +132,7 @@ func readAVC(unit []byte, sps *h264.SPS) (Slice, bool) {
 		f.Fixed(1) // which
 	}
 	if s.IDR {
-		f.Golomb()
+		s.ID = f.Golomb()
 	}
 	if sps.PicOrderCntType == 0 {
 		s.Order, s.Orders = f.Fixed(sps.Log2MaxPicOrderCntLsbMinus4+4), 16<<sps.Log2MaxPicOrderCntLsbMinus4
