@@ -22,6 +22,8 @@ func TestTheOperatorsPanelSaysThatItsViewerHasGone(t *testing.T) {
 	b.await(`viewers.querySelector('button')`)
 	b.run(`viewers.querySelector('button').click()`)
 	b.await(`plots.textContent.includes('measured')`)
+	b.run(`globalThis.before = plotted()`)
+	b.await(`plotted() !== before`) // one sample makes no line
 	viewer.run(`players()[0].remove()`)
 	viewer.Close()
 	b.await(`why.textContent.startsWith('This session has ended')`)
