@@ -187,7 +187,7 @@ func TestFirefoxShowsEachRecordedFrameUnderItsOwnTime(t *testing.T) {
 	if leave(`location.reload()`); next() != 451 {
 		t.Errorf("after a reload it shows %q", seen.When)
 	}
-	must(t, firefox.Run(`globalThis.fetch = async () => Response.json({ error: 'the token has expired' }, { status: 401 })`))
+	must(t, firefox.Run(`globalThis.fetch = ((real) => async (url, how) => (how?.headers?.Authorization ? Response.json({ error: 'the token has expired' }, { status: 401 }) : real(url, how)))(fetch)`))
 	await(`$('#notice input')`)
 	if leave(fmt.Sprintf(`$('#notice input').value = %q; $('#notice button').click()`, r.token(token.Everything, time.Hour))); next() != 451 {
 		t.Errorf("after signing in again it shows %q", seen.When)
