@@ -451,6 +451,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A dead camera was listed again](a-dead-camera-was-listed-again.md)
 - [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
 - [A delayed picture lost a stalled pilot's backlog](a-backlog-was-dropped.md)
+- [A delayed viewer lost the backlog that the next decoder skipped](a-backlog-that-the-next-decoder-skipped.md)
 - [A disk from a relay's time alone was trusted](bug-a-lone-disk-in-a-cluster.md)
 - [A disk ran out of files](a-disk-ran-out-of-files.md)
 - [A disk that returned was not written](a-disk-that-returned-was-not-written.md)
@@ -479,6 +480,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A link that was opened while a recording played showed the old camera](a-link-was-written-over.md)
 - [A list of nothing did not say so](a-list-of-nothing.md)
 - [A list that named a pipe was played as a recording](a-list-that-named-a-pipe.md)
+- [A list that was copied back slowly was dropped](bug-a-slow-restore-was-dropped.md)
 - [A long list never crossed a thin link](bug-a-long-list-on-a-thin-link.md)
 - [A loss just before a keyframe that is no IDR picture was shown](a-loss-before-a-keyframe-that-is-no-idr.md)
 - [A lossy WebSocket froze when a token that had been renewed expired](a-renewal-froze-a-websocket.md)
@@ -487,6 +489,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A lower rank could keep a higher one off its camera](bug-a-lower-rank-darkened-a-higher.md)
 - [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
 - [A multicast group was not joined again](a-multicast-group-was-not-joined-again.md)
+- [A page sent its token to whatever took its relay's port](bug-a-page-sent-its-token-to-the-next-server.md)
+- [A pause passed for a lost keyframe](a-pause-passed-for-a-lost-keyframe.md)
 - [A pause that timestamps leave out misdated all after it](a-pause-that-timestamps-leave-out.md)
 - [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
 - [A piece that followed a stall did not play by itself](a-piece-after-a-stall-did-not-play.md)
@@ -556,6 +560,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A wrong clock expired new video](a-wrong-clock-expired-new-video.md)
 - [AV1's keyframes were judged by their sequence header](av1-keyframes-were-judged-by-their-header.md)
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
+- [After a restart of all, a complete list lacked a camera that only a peer's disk had](a-list-did-not-heed-a-peers-disk.md)
+- [An SRT call whose numbers jumped was never closed](bug-an-srt-call-that-never-closed.md)
 - [An edge and a member that could never be heard were awaited for good](bug-phantoms-in-the-state-file.md)
 - [An edge confirmed what the loss of one disk could undo](bug-an-edge-confirmed-too-soon.md)
 - [An edge could begin nothing once the relays of its `--upstream` were dead](an-edge-was-dark-without-its-named-relays.md)
@@ -571,6 +577,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An export ended a search of the history](an-export-ended-a-search.md)
 - [An old disk's word of a removal was trusted](bug-an-old-removal-was-trusted.md)
 - [An old disk, or an empty key file, made all forget an edge](a-silent-edge-was-forgotten.md)
+- [An old keyframe was the "exact" newest still](an-old-keyframe-was-the-newest-still.md)
 - [An old or empty disk undid a revocation](bug-an-old-disk-undid-a-revocation.md)
 - [An unwatched gateway lists a cut-off picture as sound](an-unwatched-gateway-reads-no-bits.md)
 - [An upload passed over pieces](upload-passed-over-pieces.md)
@@ -582,6 +589,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Cameras were denied after a restart of their relays](cameras-were-denied-after-a-restart.md)
 - [Choosing a delayed picture erased the last 30 s](a-delay-erased-the-past.md)
 - [Claims matched in any case](bug-claims-in-any-case.md)
+- [Clocks that left a healthy source dark](clocks-that-left-a-source-dark.md)
 - [Containing a camera's panic could end the relay](bug-containment-that-could-kill.md)
 - [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
 - [FLV in a pipe was dark for good after new settings](flv-in-a-pipe-stayed-dark.md)
@@ -589,6 +597,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Folded or anchored YAML was misread](bug-yaml-was-misread.md)
 - [Four goroutines had no containment](bug-goroutines-with-no-containment.md)
 - [Four healthy sources stayed dark](healthy-sources-that-stayed-dark.md)
+- [Frames had positions from across a step, or from before a stall](positions-from-across-a-step.md)
 - [Frames had the wrong layer's number around a change](frames-with-a-wrong-layer.md)
 - [Frames were dated after they came](frames-were-dated-after-they-came.md)
 - [Frames with no timestamps were misdated, or hung up on](frames-with-no-timestamps-were-misdated.md)
@@ -625,7 +634,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Overload hid the cause that no faster core would mend](overload-hid-the-true-cause.md)
 - [Pages listed a relay twice](pages-listed-a-relay-twice.md)
 - [Passing through stopped and started at each intra picture](pass-through-flapped.md)
+- [Pictures of MPEG-TS with no timestamp shared the last one's](pictures-with-no-timestamp.md)
 - [Pieces stayed hidden beneath a mount point](pieces-stayed-beneath-a-mount-point.md)
+- [Pipes whose parameter sets were out of reach](pipes-whose-headers-were-out-of-reach.md)
 - [RTMP ended at a high chunk stream, or after 4 h 40 min](bug-rtmp-chunks.md)
 - [Reading back starved the upload](reading-back-starved-the-upload.md)
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recordings-in-firefox.md)
@@ -643,6 +654,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Sixteen stills cut a relay off from its peer](stills-took-a-peers-connections.md)
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
 - [Small faults of settings and commands](bug-small-faults-of-access.md)
+- [Stock encoders that were dark until they were restarted](stock-encoders-dark-until-restarted.md)
 - [The browser's player forgot a good token for one that came too soon](the-page-forgot-a-good-token.md)
 - [The cluster spoke for an edge by its last report](the-cluster-trusted-an-edges-last-report.md)
 - [The history called a base layer good](a-base-layer-called-good.md)
@@ -668,5 +680,6 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)
 - [What fails when the drills have only three cores](drills-on-three-cores.md)
 - [While a peer was silent, ffmpeg by WHIP was dark for 10 to 12 s](a-silent-peer-darkens-ffmpeg.md)
+- [Whose backlog outlives a restart](whose-backlog-outlives-a-restart.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
