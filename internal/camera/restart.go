@@ -32,7 +32,9 @@ func (d *dater) follow(p picture) bool {
 			d.slowed = d.slowedBy()
 		}
 		d.steps, d.measuring, d.measured, d.jumpedAt = nil, true, false, p.arrived
-		if d.restarted(p.arrived, d.source.tap.Heard()) {
+		if heard := d.source.tap.Heard(); p.arrived.Sub(heard.NewWriter) < sourcePatience && !d.Source.remote() { // what a pipe had queued has come before it
+			d.reconnect(p.arrived)
+		} else if d.restarted(p.arrived, heard) {
 			d.Log.Info("the source has another sender")
 			d.source.tap.TimeAgain()
 			// A NAT gives a new port too, and answers probes on the near side of a queue. So a backlog stands.

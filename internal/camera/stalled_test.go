@@ -3,6 +3,8 @@
 package camera
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
 	"slices"
 	"testing"
@@ -28,6 +30,22 @@ func TestALateUDPSenderStartsAfreshAfterASilenceThoughItIsRecorded(t *testing.T)
 		if got := d.delay(); got.Late() != want {
 			t.Errorf("%s: it is %v behind", name, got.Backlog)
 		}
+	}
+}
+
+func TestALateWriterThatIsRestartedIntoAnOpenPipeStartsAfresh(t *testing.T) {
+	flv := encodedBy("-c:v libx264 -preset ultrafast -f flv")
+	stream := testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(bytes.NewReader(slices.Concat(flv, flv)))))
+	for _, err := stream.Read(); err == nil; _, err = stream.Read() {
+	}
+	const flight = 10 * time.Second
+	start, d := stream.Link.Heard().NewWriter.Add(-flight-time.Second), dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	d.connect(&decoder{tap: stream.Link}, frameTime, []picture{{arrived: start}})
+	for at := frameTime; at < 2*flight; at += frameTime {
+		d.date(&picture{stamp: at % flight, arrived: start.Add(at + min(at/(flight/2), 1)*time.Second)})
+	}
+	if got := d.delay(); got.Late() {
+		t.Errorf("it is %v behind", got.Backlog)
 	}
 }
 

@@ -176,11 +176,12 @@ func (t *track) readNALUnits(data []byte) (c content) {
 				slice, c.key = unit[2:], c.key || !c.picture && kind >= h265.NALUType_BLA_W_LP
 			}
 		}
+		base := t.codec == H264 || unit[0]&1|unit[1]>>3 == 0 // a further layer, such as alpha, is of the same picture
 		head := len(slice) > 0 && slice[0]&0x80 != 0
 		if c.picture && next == 0 && (head || t.precedesPicture(unit)) {
 			next = len(bytes.TrimSuffix(data[:at], []byte{0}))
 		}
-		if c.picture && head && len(c.others) < mostHeld {
+		if c.picture && head && base && len(c.others) < mostHeld {
 			c.others = append(c.others, next)
 		}
 		if len(slice) > 0 {

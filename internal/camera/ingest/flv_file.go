@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"regexp"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // flvHeader begins a stream (FLV 10.1 §E.2). No NAL unit has so many zeros in a row.
@@ -19,7 +22,8 @@ func IsFLV(start []byte) bool { return flvHeader.Match(start[:min(len(start), fl
 type flvFile struct {
 	flvVideo
 	rest    []byte
-	trailer int  // bytes of the last tag that are yet to come. Some writers send them with the next
+	trailer int // bytes of the last tag that are yet to come. Some writers send them with the next
+	headers int
 	astray  bool // rest may not begin with a tag
 }
 
@@ -27,8 +31,12 @@ func (s *Stream) readFLV(next pieces) error {
 	var f flvFile
 	for f.emit = s.emit; ; {
 		p, err := next()
+		headers := f.headers
 		if err = cmp.Or(f.write(p.data), err); err != nil {
 			return err
+		}
+		if f.headers > max(headers, 1) {
+			s.Link.Note(func(h *tap.Heard) { h.NewWriter = time.Now() })
 		}
 	}
 }
@@ -45,7 +53,7 @@ func (f *flvFile) write(data []byte) error {
 		if err := f.tags(); err != nil {
 			return err
 		}
-		if len(f.rest) > tagTrailer {
+		if f.headers++; len(f.rest) > tagTrailer {
 			f.lose()
 		}
 		f.rest, f.trailer, f.astray, f.clock, f.released = next, 0, false, unwrapper{}, false

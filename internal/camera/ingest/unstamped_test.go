@@ -131,3 +131,10 @@ func TestPicturesWaitForATimestampOnlyUntilTheRateIsKnownOrTheStreamEnds(t *test
 		}
 	}
 }
+
+func TestAFurtherLayerOfH265IsNoOtherPicture(t *testing.T) {
+	const base, alpha = startCode + "\x26\x01\x80", startCode + "\x26\x09\x80"
+	if c := (&track{codec: H265}).read([]byte(base + alpha + base)); !slices.Equal(c.others, []int{len(base + alpha)}) {
+		t.Errorf("other pictures begin at %v", c.others)
+	}
+}

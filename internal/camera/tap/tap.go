@@ -35,6 +35,8 @@ type Heard struct {
 	Failed error
 	// Report is the newest sender report for the video, if there has been one.
 	Report Report
+	// NewWriter is when a container last began again, with its header.
+	NewWriter time.Time
 	// Date is the time that an RTSP server last gave in a prompt answer, if it has.
 	Date Date
 }
