@@ -11,4 +11,4 @@ To keep the decoder for as long as the viewer's delay would have been simpler, b
 
 **Cost.** Live viewers wait while that backlog is encoded.
 
-**What is left.** That viewer still lacks about 30 frames.
+**What is left.** That viewer still lacked 26 to 35 frames in three runs, and 91 in one on a busy host. Where the agent was watched, it had encoded most of them. The rest is untraced.

@@ -1,5 +1,7 @@
 package ingest
 
+import "time"
+
 // assembler joins the parts that a container brings into units.
 //
 // A picture has surely ended when the next begins, which is a frame later. Containers also mark the end, but some
@@ -16,15 +18,16 @@ type assembler struct {
 	misled   bool
 	unmarked int // units in a row
 
-	stamper *stamper // if its container need not stamp every picture
-	stamped bool     // the next picture is
+	stamper *stamper  // if its container need not stamp every picture
+	now     time.Time // when the present bytes came, if that is known
+	stamped bool      // the next picture is
 }
 
 // setCodec starts on a stream, whose parameter sets may have come beside it.
 func (a *assembler) setCodec(codec Codec, sets []byte) {
 	if codec != a.codec {
 		a.end()
-		*a = assembler{track: track{codec: codec}, emit: a.emit}
+		*a = assembler{track: track{codec: codec}, emit: a.emit, now: a.now}
 	}
 	a.learn(a.read(sets))
 }
@@ -119,6 +122,7 @@ func (a *assembler) pass(u Unit, c content) {
 	switch u.Lost = a.lost; {
 	case !a.finish(&u, c):
 	case a.stamper != nil:
+		u.Arrived = a.now
 		a.stamper.take(u, a.stamped, a.emit)
 	default:
 		a.emit(u)

@@ -123,7 +123,7 @@ func endsInRTP(read []piece) (kind uint8, run int) {
 func (s *Stream) readMPEGTS(next pieces) error {
 	for d := (&demuxer{assembler: assembler{emit: s.emit}, klv: tsKLV{log: s.config.Telemetry}}); ; {
 		p, err := next()
-		if p.lost {
+		if d.now = cmp.Or(p.arrived, time.Now()); p.lost {
 			d.interrupt()
 		}
 		if err = cmp.Or(d.write(p.data), err); err != nil {

@@ -117,6 +117,7 @@ func (v *rtpVideo) unpack(p *rtp.Packet, lost bool) {
 
 // unpackTS takes MPEG-TS, whose pictures go by the timestamps inside, and its reports by those outside.
 func (v *rtpVideo) unpackTS(p *rtp.Packet) {
+	v.ts.now = time.Now()
 	if err := v.ts.write(p.Payload); err != nil {
 		v.stream.Close(err)
 	}

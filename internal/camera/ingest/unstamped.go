@@ -11,6 +11,8 @@ import (
 const (
 	// placedAfter is how many pictures show the finest step of their order counts, among sixteen B-frames.
 	placedAfter = 8
+	// jitter is how much quicker than any before it a picture may come by luck.
+	jitter = 25 * time.Millisecond
 	// So much waits for a timestamp. It is then counted, at assumedStep if no rate is known.
 	mostHeld, mostHeldBytes, assumedStep = 600, 2 * MaxUnit, 40 * time.Millisecond
 )
@@ -19,17 +21,23 @@ const (
 // They are counted on from the last that came: DTS by the pictures since, and PTS by their order counts.
 // Pictures wait for the next timestamp only where there is none to count from, or no rate: at the start, and after a loss.
 type stamper struct {
-	sparse bool // some picture has had none
+	sparse  bool // some picture has lately had none
+	lacking int  // the number of the last such
 
-	sets   bitstream.Sets
-	last   heading
-	nth    int // of the last picture
-	order  int // its order count, unwrapped
-	stride int // of order counts, from one picture to the next that is shown
+	sets      bitstream.Sets
+	last      heading
+	nth       int // of the last picture
+	order     int // its order count, unwrapped
+	reordered bool
+	stride    int // of order counts, from one picture to the next that is shown
 
 	stamped  placed          // the last that came with timestamps
 	unbroken bool            // nothing has been lost since
 	steps    []time.Duration // between pictures, by the last few such
+
+	// The arrival of a picture stamped zero, going by the quickest, and whether the last was no quicker.
+	quickest time.Time
+	paced    bool
 
 	held      []placed
 	heldBytes int
@@ -82,15 +90,22 @@ func (s *stamper) join(codec Codec, data []byte, starts []int) (pictures [][]byt
 
 // take is given each unit in turn, and whether its timestamps are its own.
 func (s *stamper) take(u Unit, stamped bool, emit func(Unit)) {
-	const kept = 5
+	const kept = 3
 	p := s.place(u, stamped)
 	s.held, s.heldBytes = append(s.held, p), s.heldBytes+len(u.Data)
-	s.unbroken, s.sparse = s.unbroken && !u.Lost, s.sparse || !stamped && !p.completes
+	if !stamped && !p.completes {
+		s.lacking = p.nth
+	}
+	s.unbroken, s.sparse = s.unbroken && !u.Lost, s.lacking > 0 && p.nth-s.lacking < mostHeld
 	if stamped && !p.completes {
 		if passed := u.DTS - s.stamped.DTS; s.unbroken && passed > 0 {
 			s.steps = append(s.steps[max(0, len(s.steps)-kept+1):], passed/time.Duration(p.nth-s.stamped.nth))
 		} else if passed < 0 { // it may be another sender
-			s.steps = nil
+			s.steps, s.quickest = nil, time.Time{}
+		}
+		zero := u.Arrived.Add(-u.DTS)
+		if s.paced = !u.Arrived.IsZero() && !s.quickest.IsZero() && s.quickest.Sub(zero) <= jitter; s.quickest.IsZero() || zero.Before(s.quickest) {
+			s.quickest = zero
 		}
 		s.stamped, s.unbroken = p, true
 	}
@@ -110,7 +125,8 @@ func (s *stamper) place(u Unit, stamped bool) placed {
 	case h.restarts, u.Lost, !h.read, h.Orders == 0, h.Orders != last.Orders: // it is taken to be the next that is shown
 		p.restarts, s.order = true, 0
 	default:
-		s.order += (h.Order-last.Order+h.Orders*3/2)%h.Orders - h.Orders/2
+		ahead := (h.Order-last.Order+h.Orders*3/2)%h.Orders - h.Orders/2
+		s.order, s.reordered = s.order+ahead, s.reordered || ahead < 0
 		for rest := max(s.order, -s.order); rest > 0 && !h.completes; { // Euclid's greatest common divisor
 			s.stride, rest = rest, s.stride%rest
 		}
@@ -154,6 +170,11 @@ func (s *stamper) release(emit func(Unit)) {
 		default:
 			p.PTS = after(s.anchor.PTS, p.shown-s.anchor.shown)
 			p.DTS = min(p.PTS, after(s.anchor.DTS, p.nth-s.anchor.nth))
+			// A source may have sped up, and no picture was taken after it came. Among B-frames, to heed that could put them out of order.
+			if latest := p.Arrived.Sub(s.quickest) + jitter; s.paced && !s.reordered && p.DTS > latest {
+				early := (p.DTS - max(latest, s.gone.DTS+time.Millisecond)).Truncate(time.Millisecond)
+				p.PTS, p.DTS = p.PTS-early, p.DTS-early
+			}
 		}
 		if !p.completes {
 			for s.sparse && slices.ContainsFunc(s.taken, func(pts time.Duration) bool { return (pts - p.PTS).Abs() < time.Millisecond }) {

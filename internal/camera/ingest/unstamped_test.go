@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // thinned takes the timestamps out of ffmpeg's video, but for one picture's in every.
@@ -136,5 +138,46 @@ func TestAFurtherLayerOfH265IsNoOtherPicture(t *testing.T) {
 	const base, alpha = startCode + "\x26\x01\x80", startCode + "\x26\x09\x80"
 	if c := (&track{codec: H265}).read([]byte(base + alpha + base)); !slices.Equal(c.others, []int{len(base + alpha)}) {
 		t.Errorf("other pictures begin at %v", c.others)
+	}
+}
+
+func TestNoPictureIsCountedAheadOfItsArrivalUnlessItCameInARush(t *testing.T) {
+	stream := encoded(x264 + ` -vf select=gte(n\,30)+not(mod(n\,2)) -fps_mode passthrough -omit_video_pes_length 0 -f mpegts`)
+	sent := demuxed(stream)
+	for _, pace := range []time.Duration{1, 100} {
+		var got []Unit
+		d, n := demuxer{assembler: assembler{emit: func(u Unit) { got = append(got, u) }}}, 0
+		d.now = time.Unix(1e9, 0) // its tables come with its first picture
+		for p := range slices.Chunk(thinned(stream, 5), tsPacket) {
+			if string(p[1:3]) == beginsVideo {
+				d.now, n = d.now.Add((sent[n].PTS-sent[max(n-1, 0)].PTS)/pace), n+1
+			}
+			d.write(p)
+		}
+		if got[0].Arrived.IsZero() {
+			t.Fatal("the first picture has no arrival")
+		}
+		for n, u := range sent {
+			if out := (got[n].PTS - u.PTS).Abs(); n < 15 && out > 0 || pace == 1 && out > jitter {
+				t.Fatalf("at %d times its pace: %s", pace, outline(got))
+			}
+		}
+	}
+}
+
+// Until its next timestamp, it sends just what one does that is falling behind.
+func TestPicturesWithNoTimestampsKeepTheirTimesWhenTheirSourceSlows(t *testing.T) {
+	if testkit.KnownBug(t, ` [1-8] pictures are early, by up to 160ms`) {
+		return
+	}
+	stream := encoded(x264 + ` -vf select=lt(n\,20)+not(mod(n\,2)) -fps_mode passthrough -omit_video_pes_length 0 -f mpegts`)
+	got, early, most := demuxed(thinned(stream, 5)), 0, time.Duration(0)
+	for n, u := range demuxed(stream) {
+		if out := (u.PTS - got[n].PTS).Abs(); out > 0 {
+			early, most = early+1, max(most, out)
+		}
+	}
+	if early > 0 {
+		t.Errorf("%d pictures are early, by up to %v", early, most)
 	}
 }
