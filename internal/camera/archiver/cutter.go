@@ -109,6 +109,10 @@ func (c *cutter) admit(u unit) {
 		c.unkept.add(u, c.lost || u.Key)
 		return
 	}
+	if d != nil && key && !u.unstepped && c.jumps(u, d.step) && c.inBacklog(u, d.step) { // only its end will show how much time has passed
+		c.interrupt(archive.Clock)
+		d = nil
+	}
 	if d == nil {
 		c.onTrial, c.squeezing, c.sinceKey, c.pause = 0, false, 0, nil
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
@@ -124,7 +128,7 @@ func (c *cutter) admit(u unit) {
 	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
 	if d != nil {
 		ahead := u.sentAhead(d.step)
-		if u.PTS = c.steady(u, d, ahead); ahead > 0 {
+		if u.PTS = c.steady(u, d); ahead > 0 {
 			u.arrived = max(u.arrived, u.PTS+c.offset)
 		}
 	}

@@ -10,23 +10,24 @@ import (
 // jitter is how far a timestamp may be from its line without having left it.
 const jitter = 100 * ms
 
+// A timestamp that is out by more than leastJump, and than mostReordered frames, has jumped.
+const mostReordered, leastJump = 17, time.Second
+
 // steady returns a unit's timestamp on a line that does not jump. After a jump, its arrival says how much time has passed.
-func (c *cutter) steady(u unit, d *draft, ahead time.Duration) time.Duration {
-	const mostReordered, slack = 17, time.Second
+func (c *cutter) steady(u unit, d *draft) time.Duration {
 	if u.unstepped {
 		return u.PTS + c.oldRebase
 	}
 	c.undoStep(u, d.step)
 	stamp, step := u.PTS+c.rebase, d.step
 	// The last may be the one that was out, and a little ahead.
-	overshot := !c.reordered && stamp <= c.newest && c.newest-stamp < slack && (c.squeezing && u.PTS > c.lastStamp || stamp > c.overtaken && c.newest-c.overtaken > step*3/2)
-	back := stamp <= c.newest && u.Key || c.newest-stamp > pieceLength ||
-		stamp <= c.overtaken && c.newest-stamp > max(slack, mostReordered*step)
-	forward := stamp-c.newest > max(slack, mostReordered*step) && stamp-ahead+c.offset-u.arrived > slack
+	overshot := !c.reordered && stamp <= c.newest && c.newest-stamp < leastJump && (c.squeezing && u.PTS > c.lastStamp || stamp > c.overtaken && c.newest-c.overtaken > step*3/2)
 	switch c.squeezing, c.lastStamp = overshot, u.PTS; {
 	case c.squeezing:
 		return c.newest + ms
-	case back || forward:
+	case c.jumps(u, step) && c.inBacklog(u, step): // so its arrival says nothing
+		stamp = c.newest + step
+	case c.jumps(u, step):
 		stamp = max(c.newest+step, u.arrived-c.offset)
 	case c.reordered || !c.isSettled(u):
 		return stamp
@@ -43,6 +44,17 @@ func (c *cutter) steady(u unit, d *draft, ahead time.Duration) time.Duration {
 	}
 	c.rebase = stamp - u.PTS
 	return stamp
+}
+
+func (c *cutter) jumps(u unit, step time.Duration) bool {
+	stamp, far := u.PTS+c.rebase, max(leastJump, mostReordered*step)
+	back := stamp <= c.newest && u.Key || c.newest-stamp > pieceLength || stamp <= c.overtaken && c.newest-stamp > far
+	return back || stamp-c.newest > far && stamp-u.sentAhead(step)+c.offset-u.arrived > leastJump
+}
+
+// inBacklog reports whether a unit has come straight after one that was late.
+func (c *cutter) inBacklog(u unit, step time.Duration) bool {
+	return !isHole(u.arrived+u.Held-c.arrived, step) && u.arrived-c.offset-c.newest-step > leastJump/2
 }
 
 // undoStep goes back to the line from before a jump, if one of the next frames does. It was only an odd timestamp.

@@ -327,6 +327,29 @@ func TestAStallIsNotTakenForAPause(t *testing.T) {
 	}
 }
 
+func TestAJumpWithinABacklogMisdatesNoFrame(t *testing.T) {
+	t.Parallel()
+	for at, pause := range map[int]time.Duration{100: 0, 110: 0, 125: second} {
+		r := newRig(t)
+		taken := func(i int) time.Duration { return time.Duration(i)*frame + time.Duration(min(i/at, 1))*pause }
+		r.send(plain().units, func(i int, u *unit) bool {
+			if u.arrived = taken(i); i >= at {
+				u.PTS -= time.Hour
+			}
+			if i > 85 {
+				u.arrived = max(u.arrived, 8*second+u.arrived/10)
+			}
+			return true
+		})
+		r.stop()
+		for i, got := range r.wantClip(between(-5*second, 32*second), plain().pictures) {
+			if (got - taken(i)).Abs() > frame {
+				t.Fatalf("with a jump at frame %d, frame %d is at %v", at, i, got)
+			}
+		}
+	}
+}
+
 func TestAFrameThatIsSentAheadOfAPauseMisdatesNoOther(t *testing.T) {
 	t.Parallel()
 	for _, pause := range []time.Duration{600 * ms, 5 * second} {
