@@ -19,3 +19,5 @@ To keep such a source's packets as they came was weighed. A capture card and raw
 **Tests.** `TestWhatTheLivePictureLeavesOutIsRecorded`, `TestADeadEncoderCostsTheRecordingNothing`, `TestPicturesThatAnEncoderHasNoTimeForAreCountedAsLost`.
 
 **Cost.** A second encoder of the top layer, and up to 128 MiB. If it hangs, the live picture can wait for it for up to 7 s.
+
+An independent test of the fix had 1080p at 60 a second on one core, which was all but full before. Its viewer then got no frame in 19 s, where it had 530. So while this encoder or the decoder is behind, and for five minutes after, it uses x264's fastest settings at twice the bitrate (`TestAnEncoderThatFallsBehindSpendsBitsInPlaceOfTime`). That gave 35 and 269 frames, with a whole recording. Such a source now needs a second core.

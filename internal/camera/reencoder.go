@@ -1,12 +1,9 @@
 package camera
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +55,7 @@ type keptFrame struct {
 	pixels        *pixels
 	width, height int
 	counted       bool // its timestamp is only ffmpeg's count
+	strained      bool // its decoder has no time to spare
 }
 
 // startReencoder returns nil unless the decoder's pictures are what is recorded.
@@ -104,7 +102,7 @@ func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held ti
 
 // add takes the decoder's last picture, which had been held so long at our end when it arrived.
 func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
-	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load()}
+	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load(), strained: p.busy > media.Deadline}
 	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
 	f.Connection, f.Readings = d.source.observers.connection, p.telemetry
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
@@ -166,6 +164,7 @@ func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
 	<-r.begun
 	for f := range r.queue {
 		f.Lost = f.Lost || failed != nil
+		e.keepUp(f.strained || len(r.queue) > cap(r.queue)*3/4)
 		err := errSilent
 		for n := 0; n < tries && err != nil; n++ {
 			err = e.encode(ctx, r.layer, *r.rate.Load(), f)
@@ -208,51 +207,6 @@ func (r *reencoder) deliver(encoded <-chan *keptFrame) {
 			r.recorder.Frame(f)
 		}
 	}
-}
-
-// steppedEncoder has one picture inside its ffmpeg at a time, so that none dies with it.
-type steppedEncoder struct {
-	encoder
-	ffmpeg *child
-	stdin  io.Writer
-	frames *bufio.Reader
-	stamp  int64
-}
-
-func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, f *keptFrame) error {
-	var header []byte
-	if e.ffmpeg == nil || e.width != f.width || e.height != f.height || e.rate != rate {
-		e.close(nil)
-		layer.bitrate = layer.bitrate.Times(math.Ceil(rate / maxRate)) // each frame gets what one of the live layer does
-		e.Layer, e.codec, e.width, e.height, e.rate, e.stamp = layer, client.H264, f.width, f.height, rate, 0
-		e.ffmpeg, header = newChild(ctx, encoderPatience, e.args()...), ivfHeader("I420", f.width, f.height)
-		stdin, inErr := e.ffmpeg.StdinPipe()
-		stdout, outErr := e.ffmpeg.StdoutPipe()
-		if err := errors.Join(inErr, outErr, e.ffmpeg.Start()); err != nil {
-			return e.close(err)
-		}
-		e.stdin, e.frames = stdin, bufio.NewReader(stdout)
-	}
-	marked := e.stamp
-	if f.Key && marked > 0 {
-		marked++
-	}
-	e.ffmpeg.watchdog.Reset(encoderPatience)
-	writeIVF(e.stdin, header, marked, f.pixels.i420) // if that fails, so does the read
-	frame, err := codecs[e.codec].read(e.frames)
-	if err != nil {
-		return e.close(err)
-	}
-	e.ffmpeg.watchdog.Stop()
-	f.Data, f.Key, e.stamp = frame.Data, frame.Keyframe, e.stamp+int64(e.step())
-	return nil
-}
-
-func (e *steppedEncoder) close(err error) error {
-	if e.ffmpeg != nil {
-		err, e.ffmpeg = e.ffmpeg.close(err), nil
-	}
-	return err
 }
 
 func isClosed(c <-chan struct{}) bool {

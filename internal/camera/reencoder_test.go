@@ -87,3 +87,16 @@ func TestPicturesThatAnEncoderHasNoTimeForAreCountedAsLost(t *testing.T) {
 		t.Errorf("it is told of %d losses, and the next frame is %+v", kept.losses.Load(), next)
 	}
 }
+
+func TestAnEncoderThatFallsBehindSpendsBitsInPlaceOfTime(t *testing.T) {
+	t.Parallel()
+	var e steppedEncoder
+	defer e.close(nil)
+	for _, behind := range []bool{false, true} {
+		f := &keptFrame{pixels: new(buffers).free(64 * 64 * 3 / 2), width: 64, height: 64}
+		e.keepUp(behind)
+		if err := e.encode(t.Context(), ladder[0], 30, f); err != nil || !f.Key || strings.Contains(string(f.Data), "subme=0") != behind {
+			t.Errorf("behind %v: got %v, and %q", behind, err, f.Data)
+		}
+	}
+}

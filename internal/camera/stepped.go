@@ -1,0 +1,77 @@
+package camera
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
+)
+
+// steppedEncoder has one picture inside its ffmpeg at a time, so that none dies with it.
+type steppedEncoder struct {
+	encoder
+	ffmpeg   *child
+	stdin    io.Writer
+	frames   *bufio.Reader
+	stamp    int64
+	behindAt time.Time
+}
+
+// keepUp has it spend bits in place of time, until it has not been behind for some minutes.
+func (e *steppedEncoder) keepUp(behind bool) {
+	if behind {
+		e.behindAt = time.Now()
+	}
+	hurried := time.Since(e.behindAt) < 5*time.Minute
+	if hurried == (e.options != nil) {
+		return
+	}
+	e.close(nil)
+	if e.options = nil; hurried {
+		e.options = func(bitrate units.Bitrate) string {
+			return fmt.Sprintf("%s -preset ultrafast -threads 1 -b:v %d -maxrate %[2]d", codecs[e.codec].options(2*bitrate, e.rate), 2*bitrate)
+		}
+	}
+}
+
+func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, f *keptFrame) error {
+	var header []byte
+	if e.ffmpeg == nil || e.width != f.width || e.height != f.height || e.rate != rate {
+		e.close(nil)
+		layer.bitrate = layer.bitrate.Times(math.Ceil(rate / maxRate)) // each frame gets what one of the live layer does
+		e.Layer, e.codec, e.width, e.height, e.rate, e.stamp = layer, client.H264, f.width, f.height, rate, 0
+		e.ffmpeg, header = newChild(ctx, encoderPatience, e.args()...), ivfHeader("I420", f.width, f.height)
+		stdin, inErr := e.ffmpeg.StdinPipe()
+		stdout, outErr := e.ffmpeg.StdoutPipe()
+		if err := errors.Join(inErr, outErr, e.ffmpeg.Start()); err != nil {
+			return e.close(err)
+		}
+		e.stdin, e.frames = stdin, bufio.NewReader(stdout)
+	}
+	marked := e.stamp
+	if f.Key && marked > 0 {
+		marked++
+	}
+	e.ffmpeg.watchdog.Reset(encoderPatience)
+	writeIVF(e.stdin, header, marked, f.pixels.i420) // if that fails, so does the read
+	frame, err := codecs[e.codec].read(e.frames)
+	if err != nil {
+		return e.close(err)
+	}
+	e.ffmpeg.watchdog.Stop()
+	f.Data, f.Key, e.stamp = frame.Data, frame.Keyframe, e.stamp+int64(e.step())
+	return nil
+}
+
+func (e *steppedEncoder) close(err error) error {
+	if e.ffmpeg != nil {
+		err, e.ffmpeg = e.ffmpeg.close(err), nil
+	}
+	return err
+}
