@@ -159,10 +159,14 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 	if parameters.Get("after") == "" {
 		all.Retired = retired
 	}
+	edges := own.snapshot.Edges
 	if all.Next = next; len(peers) < len(fleet) {
 		all.PartOf(fleet)
+		if parameters.Get("only") != "viewers" { // one that is in touch has its figures on some page
+			edges = slices.DeleteFunc(slices.Clone(edges), func(w cluster.EdgeWord) bool { return w.AgoMs < upstreamSilence.Milliseconds() })
+		}
 	}
-	all.AddEdges(own.snapshot.Edges)
+	all.AddEdges(edges)
 	running := own.mayBeRunning(addressesOf(fleet))
 	all.Cover(own.snapshot.KnowsAll && !slices.ContainsFunc(reports, func(r overview.Report) bool { return r.Hears > running }))
 	return all

@@ -37,7 +37,10 @@ func TestAPageOfViewersNamesAnEdgeThatReportsToNoneOfItsRelays(t *testing.T) {
 		Load: relay.Load{Address: s.addrs.URL}, Peers: []relay.Load{{Address: "https://b"}}, KnowsAll: true,
 		Edges: []cluster.EdgeWord{{Pass: token.Pass{Grant: token.Grant{Edge: "ship"}}}},
 	}})
-	page := s.gather(t.Context(), url.Values{"relays": {"1"}})
+	if rows := s.gather(t.Context(), url.Values{"relays": {"1"}}).Edges; len(rows) > 0 {
+		t.Errorf("a page of the cluster has the blank rows %+v", rows)
+	}
+	page := s.gather(t.Context(), url.Values{"relays": {"1"}, "only": {"viewers"}})
 	if list := page.ViewerList(); list.Next == "" || list.Complete || !slices.Equal(list.Edges, []string{"ship"}) {
 		t.Errorf("the first is %+v", list)
 	}
