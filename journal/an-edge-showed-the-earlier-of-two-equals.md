@@ -8,6 +8,8 @@
 
 On real processes, with and without forwarding, both of the edge's relays named the latest of three through a cut, its healing, a kill and each stop.
 
+**A test of the fix** found that the cluster no longer called the name contested, since the edge stops forwarding a camera that has given way. The camera's relay now names it by the word in the edge's pull, if that edge may publish the name (`TestTheClusterNamesACameraThatGaveWayOnAnEdge`). An edge that pulls only by way of another region's relay is not heard so.
+
 **Not taken.** To give the age in every cluster. It would add 60 bytes to each Supply for nothing.
 
 **Tests.** `TestAnEdgeShowsTheLaterOfTwoEqualPublishers`, `TestAnEdgesRelayGoesByItsPeerWhichHasALaterPublisherStill`, `TestAClusterWithAnEdgeSaysHowOldAPublisherIs`.

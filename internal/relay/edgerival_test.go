@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -67,6 +68,20 @@ func TestAClusterWithAnEdgeSaysHowOldAPublisherIs(t *testing.T) {
 		b.cluster.HeardEdge(b.now, token.Pass{}, false)
 		if told := b.cameras["cam"].publishersToTell(b.now); told == nil || told.HolderAgeMs/1000 != 60 {
 			t.Errorf("of one that began a minute ago it tells %+v", told)
+		}
+	}
+}
+
+func TestTheClusterNamesACameraThatGaveWayOnAnEdge(t *testing.T) {
+	for mayPublish, want := range map[string]string{"cam": "c+ship", "deck": "c"} {
+		b := newBench(10)
+		camera := b.ranked(b.steered('c', 0), 0)
+		b.shown(time.Second, camera)
+		b.cluster.HeardEdge(b.now, token.Pass{Subject: "ship", Grant: token.Grant{Edge: "ship", Publish: []string{mayPublish}}}, false)
+		pull, _ := b.offer(session.Request{Role: session.Pull, Camera: "cam", Steered: true, Edge: "ship"})
+		b.parties[pull].(*downstream).edge.believed(control.Need{Contender: control.Contender{Run: 'e', YieldsTo: 'c', Name: "boast", Rank: 9}})
+		if shown := b.shown(200*ms, camera); shown != "c" || b.named() != want {
+			t.Errorf("beside an edge that may publish %s, %q is shown, as %q", mayPublish, shown, b.named())
 		}
 	}
 }

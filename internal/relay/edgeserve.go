@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -13,7 +14,7 @@ import (
 )
 
 // The cluster does not trust an edge. Its pull may ask for layers and keyframes, as a viewer could.
-// It cannot speak as a relay, tell of a rival publisher, or have the camera moved or spread.
+// It cannot speak as a relay, displace a publisher, or have the camera moved or spread.
 
 // EdgePrefix, before an edge's name, stands for all its relays in a Link.
 const EdgePrefix = "edge:"
@@ -23,6 +24,8 @@ type fromEdge struct {
 	name  string          // from its token; empty for a relay of the cluster
 	relay session.Address // by its own word, which is repeated only to that edge
 	head  bool            // it takes the layers for all of the edge's relays
+	// displaced is the run of a publisher there, by its own word, and displacedBy the one that it gave way to.
+	displaced, displacedBy control.Run
 }
 
 // believed returns as much of a Need as the cluster acts on.
@@ -31,6 +34,7 @@ func (e *fromEdge) believed(need control.Need) control.Need {
 	if e.name == "" {
 		return need
 	}
+	e.displaced, e.displacedBy = need.Contender.Run, need.Contender.YieldsTo
 	if len(need.From) <= longestAddress {
 		e.relay = need.From
 	}
@@ -38,6 +42,19 @@ func (e *fromEdge) believed(need control.Need) control.Need {
 		From: session.Address(EdgePrefix + e.name), Viewers: min(max(need.Viewers, 0), 1),
 		Playing: need.Playing, Wanted: need.Wanted, Urgent: need.Urgent, Link: need.Link, RTTMs: need.RTTMs,
 	}
+}
+
+// withEdgesRivals names, for want of any other rival, one that an edge would forward had it not given way to the holder.
+func (c *camera) withEdgesRivals(all control.Publishers) control.Publishers {
+	for _, d := range c.downstreams {
+		if e := d.edge; e.displaced != 0 && e.displacedBy == all.Holder.Run && len(all.Others) == 0 {
+			passes := c.r.cluster.Edges()
+			if i := slices.IndexFunc(passes, func(p token.Pass) bool { return p.Edge == e.name && p.MayPublish(c.name) }); i >= 0 {
+				all.Others = append(all.Others, control.Publisher{Name: clipName(passes[i].Subject), Run: e.displaced, Rank: passes[i].Rank})
+			}
+		}
+	}
+	return all
 }
 
 func (r *Relay) judgeEdgePull(camera string) *session.Refusal {

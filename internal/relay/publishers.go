@@ -18,8 +18,9 @@ func (c *camera) publishers(now units.Instant) (all control.Publishers) {
 	holder, found := c.contenders.latest(c.goneBy(now))
 	if s := c.sending(now); s == nil || s.barred {
 		if pulled, ok := c.pulledPublishers(now); ok {
-			// The cluster does not know of an edge's camera that it outranks.
-			if s != nil && c.outranked(now) && !slices.ContainsFunc(pulled.Others, c.isOwn) {
+			// The cluster knows an edge's camera that it outranks by the edge's name, if at all.
+			if s != nil && c.outranked(now) {
+				pulled.Others = slices.DeleteFunc(pulled.Others, c.isOwn)
 				pulled.Others = append([]control.Publisher{s.identity()}, pulled.Others[:min(len(pulled.Others), maxOthers-1)]...)
 			}
 			return pulled
@@ -36,7 +37,7 @@ func (c *camera) publishers(now units.Instant) (all control.Publishers) {
 			all.Others = append(all.Others, o.identity())
 		}
 	}
-	return all
+	return c.withEdgesRivals(all)
 }
 
 // hasLeft reports whether a stock encoder's session here is over. It may be back already, under another run.
