@@ -10,4 +10,4 @@
 
 **Cost, and what is left.** In the second after a cut heals, a backlog that only the far side knows can be missed for one question's round trip, as it was all through the cut. An encoder that calls in the second or so before a newly silent peer's first question is 500 ms old still waits.
 
-**Why its viewers were told that nothing was coming.** A stream that runs faster than real time is not yet dated, so none of its layers is live, and it has no standing backlog to report as lateness. Any slow answer shows that.
+**Why its viewers were told that nothing was coming.** A stream that runs faster than real time is not yet dated, so none of its layers is live, and it has no standing backlog to report as lateness. Any slow answer showed that. It is now said to be behind by what it has made up (`TestAnEncoderThatIsStillCatchingUpIsSaidToBeBehind`).
