@@ -9,3 +9,6 @@ The security page admitted each of these. Those that were mended have entries of
 | A panic in DTLS's handshake ends the relay | 61,404 handshakes with bytes of either side's flights changed at random: no panic | Pion parses in goroutines of its own, where no caller can recover |
 | A panic in admission, presence or the drain ends the relay | Read what reaches them. An offer is parsed before, in a request's goroutine, which recovers | [It is meant to](containing-panics.md): that state is everybody's, and clients fail over |
 | The relay that stopped last is awaited | An independent test stopped three in turn, and started the first two | Nobody heard its goodbye, so it cannot be told from one that died. The guide said "at once", and now says whom to start |
+| A peer's answer ends a relay | Three relays, a fourth that came and went, and an edge ran for seven spells of 21 s, with the JSON and queries between them changed at random. No process ended | A made-up part of the history, as one with no span, panics the operator's request that fetched it. Only a holder of the cluster's secret can send one |
+| The newer parsers can be made to crash, or to take memory | 75,910 inputs to RTMP's chunks, RTSP's lines, AV1's units, SPS, SEI, stream keys and lists, with a bound on what each allocated. Each of the project's 35 fuzzers ran for 25 s | They found nothing. Changed SRT datagrams found [a call that never closed](bug-an-srt-call-that-never-closed.md), and no panic in nine million |
+| A certificate's renewal | On real relays, the certificate was replaced 4 s before its key | The old pair served until the new one was whole |
