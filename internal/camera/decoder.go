@@ -77,6 +77,7 @@ type decoder struct {
 	sets          atomic.Pointer[bareSets]
 	named         atomic.Bool           // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool           // its timestamps may only be a count
+	onlyNumbered  atomic.Bool           // they are one, at the rate that its header gives
 	uncounted     atomic.Bool           // its link can lose part of a picture with no sign
 	mayThread     atomic.Bool           // see Source.threaded
 	headed        atomic.Bool           // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can

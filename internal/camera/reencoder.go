@@ -102,13 +102,13 @@ func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held ti
 
 // add takes the decoder's last picture, which had been held so long at our end when it arrived.
 func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
-	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load(), strained: p.busy > media.Deadline}
+	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load() || d.onlyNumbered.Load(), strained: p.busy > media.Deadline}
 	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
 	f.Connection, f.Readings = d.source.observers.connection, p.telemetry
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
 	f.Lost = r.dropping
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file
-	if f.counted && (!d.multipart.Load() || d.tap.Heard().Unsized) && !r.last.arrived.IsZero() {
+	if d.untimed.Load() && (!d.multipart.Load() || d.tap.Heard().Unsized) && !r.last.arrived.IsZero() {
 		f.Arrived = r.last.arrived // ffmpeg saw the last one end as this one began
 	}
 	r.last, r.broken = picture{arrived: p.arrived}, f.Damaged

@@ -100,3 +100,24 @@ func TestAnEncoderThatFallsBehindSpendsBitsInPlaceOfTime(t *testing.T) {
 		}
 	}
 }
+
+func TestRawVideoIsNotDatedByTheRateInItsHeader(t *testing.T) {
+	t.Parallel()
+	pipe, kept := filepath.Join(t.TempDir(), "pipe"), new(tally)
+	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
+	r := prepare(t, Source{Name: pipe}, client.H264)
+	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
+	r.start(func(client.Frame) {})
+	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
+	defer writer.Close()
+	began := time.Now()
+	writer.WriteString("YUV4MPEG2 W160 H96 F2:1 Ip A1:1 C420jpeg\n")
+	for range 30 {
+		writer.Write(append([]byte("FRAME\n"), make([]byte, 160*96*3/2)...))
+		time.Sleep(frameTime)
+	}
+	eventually(t, "every frame is recorded", func() bool { _, frames := kept.got(); return len(frames) == 30 })
+	if _, frames := kept.got(); frames[29].PTS-frames[20].PTS > time.Since(began) {
+		t.Errorf("its last ten frames span %v", frames[29].PTS-frames[20].PTS)
+	}
+}

@@ -46,6 +46,9 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 		if d.lossy && strings.Contains(line, readsNUT) {
 			d.uncounted.Store(true)
 		}
+		if strings.Contains(line, "Input #0, yuv4mpegpipe,") {
+			d.onlyNumbered.Store(true)
+		}
 		if io.WriteString(warnings, line); d.complains(line) {
 			io.WriteString(stamps, complaint)
 		} else if strings.Contains(line, flagging) {

@@ -101,6 +101,7 @@ func (c *cutter) admit(u unit) {
 		c.interrupt(cmp.Or(u.after, archive.Source))
 	}
 	c.ended = u.Ended
+	place := ingest.Unit{Telemetry: u.Telemetry, PTS: u.PTS, Arrived: u.Arrived}
 	u.locate()
 	data := sample(u.Unit)
 	header, key := parametersOf(u.Unit)
@@ -156,6 +157,7 @@ func (c *cutter) admit(u unit) {
 	} else if d.damaged && d.mended == 0 {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
+	d.places = append(d.places, place)
 	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
 	if min(c.offset, d.quickest)-(u.arrived-u.PTS) > d.step/4 {
 		c.began = u.arrived // a queue is draining, in which a true pause comes as quickly as a step would

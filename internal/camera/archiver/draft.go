@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 const (
@@ -28,7 +29,8 @@ type draft struct {
 	fixed   time.Time       // its start, unless arrivals are to say
 	written []time.Duration // the times of its frames, in order
 	pending []archive.Frame
-	waited  int // of those, how many a flush has left
+	places  []ingest.Unit // by which the telemetry of each is found again, since KLV may come after its picture
+	waited  int           // of those, how many a flush has left
 	bytes   int
 	step    time.Duration // the usual one between frames
 
@@ -72,6 +74,12 @@ func (d *draft) settled() (n int) {
 // take moves pending frames to the written, and brings the length and the flaws up to date.
 func (d *draft) take(n int) (frames []archive.Frame) {
 	frames, d.pending = d.pending[:n], d.pending[n:]
+	for i, u := range d.places[:n] {
+		if readings := u.Telemetry.At(u.PTS, u.Arrived); readings.JSON != "" {
+			frames[i].Telemetry = readings
+		}
+	}
+	d.places = d.places[n:]
 	for _, f := range frames {
 		d.written = append(d.written, f.At)
 	}

@@ -11,7 +11,9 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/lab/testcard"
 )
 
 func TestASmallStepInTheTimestampsMisdatesNoFrame(t *testing.T) {
@@ -348,6 +350,30 @@ func TestAJumpWithinABacklogMisdatesNoFrame(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKLVThatComesJustAfterItsPictureIsRecordedWithIt(t *testing.T) {
+	t.Parallel()
+	var c cutter
+	u := unit{Unit: plain().units[0]}
+	u.Telemetry, u.Arrived = new(telemetry.Log), dusk
+	u.Telemetry.Video(dusk, u.PTS)
+	c.add(u)
+	u.Telemetry.KLV(dusk.Add(frame), u.PTS, testcard.KLV("\x03\x01A"))
+	if got := c.open.take(1)[0].Telemetry.JSON; got != `{"mission":"A"}` {
+		t.Errorf("it has %q", got)
+	}
+}
+
+// Each piece keeps to its timestamps, and ends when its last frame came.
+func TestASourceWhoseTimestampsRunAFifthFastIsDatedRightly(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it lists h264 -1\.[0-7]`) {
+		return
+	}
+	r := newRig(t)
+	r.send(plain().units, func(_ int, u *unit) bool { u.arrived = u.arrived * 5 / 6; return true })
+	r.stop()
+	r.wantListed(25*second, "h264 0-25")
 }
 
 func TestAFrameThatIsSentAheadOfAPauseMisdatesNoOther(t *testing.T) {
