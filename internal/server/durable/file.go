@@ -12,7 +12,11 @@ import (
 
 // File is one that is read, and then replaced. If it is damaged, it is moved aside instead. If it could not be opened, it is left alone.
 type File struct {
-	Path     string
+	Path string
+	// Merges says that its reader may be given several files in one Read: a backup that is still being copied in, and the file itself.
+	Merges   bool
+	arriving arriving
+	inUse    bool // it has been read or written
 	unopened error
 	damaged  bool
 	known    fs.FileInfo // as it was last read or written; nil if there was none
@@ -20,6 +24,10 @@ type File struct {
 
 // Unread reports whether the file may have what this process has not seen, or lack what it wrote, as when a backup has been put back.
 func (f *File) Unread() bool {
+	return f.arriving.grown() || f.replaced()
+}
+
+func (f *File) replaced() bool {
 	now, _ := os.Stat(f.Path)
 	if f.unopened != nil || now == nil || f.known == nil {
 		return f.unopened != nil || now != nil || f.known != nil
@@ -27,7 +35,10 @@ func (f *File) Unread() bool {
 	return now.Size() != f.known.Size() || !now.ModTime().Equal(f.known.ModTime())
 }
 
-func (f *File) note() { f.known, _ = os.Stat(f.Path) }
+func (f *File) note() {
+	f.known, _ = os.Stat(f.Path)
+	f.inUse = true
+}
 
 // Append adds to the file.
 func (f *File) Append(write func(io.Writer) error) error {
@@ -41,6 +52,9 @@ func (f *File) Append(write func(io.Writer) error) error {
 
 // Read gives the file, if there is one, to read, which is to take what it can and return an error if that is not all.
 func (f *File) Read(read func(io.Reader) error) error {
+	if f.arriving.readAgain(read); f.Merges && f.inUse && f.replaced() {
+		f.arriving.hold(f.Path)
+	}
 	f.note()
 	in, err := os.Open(f.Path)
 	if f.unopened = nil; errors.Is(err, fs.ErrNotExist) {

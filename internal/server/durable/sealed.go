@@ -80,9 +80,11 @@ func Salvage[T any](text []byte, firstField string) (whole Records[T]) {
 func ReadList[T any](f *File, firstField string) (records Records[T], err error) {
 	err = f.Read(func(in io.Reader) error {
 		text, err := io.ReadAll(in)
-		if err = cmp.Or(err, json.Unmarshal(text, &records)); err != nil {
-			records = Salvage[T](text, firstField)
+		var whole Records[T]
+		if err = cmp.Or(err, json.Unmarshal(text, &whole)); err != nil {
+			whole = Salvage[T](text, firstField)
 		}
+		records = append(records, whole...)
 		return err
 	})
 	return records, err

@@ -32,7 +32,7 @@ type line struct {
 
 // NewFile returns the one in a directory.
 func NewFile(directory string, s *Store) *File {
-	return &File{store: s, file: durable.File{Path: filepath.Join(directory, fileName)}}
+	return &File{store: s, file: durable.File{Path: filepath.Join(directory, fileName), Merges: true}}
 }
 
 // Load gives the Store each Part that is whole, and the Holdings that no damaged one can belong to.

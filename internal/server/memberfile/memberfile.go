@@ -61,7 +61,7 @@ type File struct {
 
 // New returns the one in a directory. It is loaded into recall, and saved from current, unless that gives nil.
 func New(directory string, recall func(k Known, whole bool), current func() *Known) *File {
-	return &File{file: durable.File{Path: filepath.Join(directory, fileName)}, recall: recall, current: current}
+	return &File{file: durable.File{Path: filepath.Join(directory, fileName), Merges: true}, recall: recall, current: current}
 }
 
 // Load recalls each entry that is whole, older by the time since it was saved.

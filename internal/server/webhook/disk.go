@@ -25,7 +25,7 @@ type File struct {
 
 // NewFile returns the one in a directory.
 func NewFile(directory string, l *Ledger) *File {
-	return &File{ledger: l, file: durable.File{Path: filepath.Join(directory, fileName)}, pulse: filepath.Join(directory, pulseName)}
+	return &File{ledger: l, file: durable.File{Path: filepath.Join(directory, fileName), Merges: true}, pulse: filepath.Join(directory, pulseName)}
 }
 
 // Load enters each Event that is whole in the Ledger, as Recalled.
