@@ -90,6 +90,7 @@ type decoder struct {
 	feeding       atomic.Bool           // a unit waits for room in its pipe
 	heldStill     atomic.Bool           // by us, while its pipe is silent
 	began         time.Time
+	askedAt       time.Time // for its last picture
 	reencoder     *reencoder
 	counter       counter
 	busyness      busyness
@@ -330,6 +331,7 @@ func (d *decoder) next() (picture, error) {
 	d.turns.Add(1)
 	defer d.turns.Add(1)
 	d.awaited.Store(true)
+	d.askedAt = time.Now()
 	if err := d.announce(); err != nil {
 		return picture{}, err
 	}
@@ -393,7 +395,8 @@ func (d *decoder) queued(p picture) bool {
 	if d.source.codec == "" {
 		return took < step/4
 	}
-	if d.source.resumed && d.counter.arrived.IsZero() { // all that came while it started is behind its first
+	// All that came while it started is behind its first picture, and behind those that then wait for the encoders to start.
+	if d.source.resumed && (d.counter.arrived.IsZero() || p.arrived.Sub(d.askedAt) < step/4) {
 		return true
 	}
 	return took < step*3/4 || p.busy > 0 || d.feeding.Load() // those that we feed it are counted as they enter its pipe

@@ -70,6 +70,12 @@ func TestADelayedViewersDecoderGoesOnFromWhereItsSourceStalled(t *testing.T) {
 		if p := testkit.Must(d.next()); p.stamp != want.PTS || p.damaged || p.held > 0 {
 			t.Errorf("delayed %v: it goes on at %v, damaged: %v, behind %d others", delayed, p.stamp, p.damaged, p.held)
 		}
+		for n := 0; delayed && n < 3; n++ {
+			time.Sleep(2 * frameTime) // as while an encoder starts
+			if p := testkit.Must(d.next()); p.held > 0 && p.arrived.Sub(d.askedAt) < frameTime/4 {
+				t.Errorf("%d pictures that waited for us pass for held", p.held)
+			}
+		}
 		d.close(nil)
 	}
 }
