@@ -11,4 +11,5 @@ To keep the decoder for as long as the viewer's delay would have been simpler, b
 
 **Cost.** Live viewers wait while that backlog is encoded.
 
-**What is left.** That viewer still lacked 26 to 35 frames in three runs, and 91 in one on a busy host. Where the agent was watched, it had encoded most of them. The rest is untraced.
+**Two more causes** left that viewer short of about 35 frames, and mending either alone gained nothing. Pictures that had waited for the encoders to start passed for pictures held, which put their dates back: a resumed decoder now learns that only from those which it was waited for.
+And the publisher withdraws its layers after 4 s of silence (`stalledAt` in `upload/grace.go`), so that the viewer waits for another keyframe. With them kept for the whole delay, it lacked none in two runs.
