@@ -15,6 +15,6 @@ Found by the review of the viewer.
 
 **What is left.** A pipe has no next file, so a change of codec still ends `--save -`, with a message. What was written before it is whole. `TestARecordingToAPipeOutlivesAChangeOfCodec` is expected to fail.
 We tried a second Matroska document on the same pipe. ffmpeg 5.1 gives its H.264 to the VP8 decoder, shows no more frames, and reads on for as long as the pipe is open. That would pass the test,
-but turn an end that a script can restart into a picture that stays frozen. Only transcoding would carry such a reader across.
+but turn an end that a script can restart into a picture that stays frozen. A track for each codec does the same: of 500 frames, ffmpeg reads the 250 of one track. Only transcoding would carry such a reader across.
 
 **Tests.** `TestAnH264FrameOfManySlicesIsSaved`, which also decodes the file, `TestAnSPSThatWeCannotReadIsLeftToThePlayer`, `TestARecordingGoesOnInAnotherFileWhenTheCodecChanges`.
