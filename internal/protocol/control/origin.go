@@ -110,10 +110,11 @@ func (k *Timekeeper) follow(now units.Instant, pong Pong) {
 }
 
 // Alike is how near two clocks must read for a frame of one to be taken for the other's. It is more than a lease's worth of video.
+// For a delayed picture its grace comes on top, since frames may be that much older.
 const Alike = 4 * time.Second
 
 // Retired reports whether a frame stamped t may be a straggler of the timeline before.
 func (k *Timekeeper) Retired(now units.Instant, t media.Timestamp) bool {
 	before := k.retired.Sub(t)
-	return k.retiredAt != 0 && now.Sub(k.retiredAt) < Alike && before >= 0 && before < Alike
+	return k.retiredAt != 0 && now.Sub(k.retiredAt) < Alike && before >= 0 && before < Alike+k.Grace
 }

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"time"
+
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -23,14 +25,14 @@ type timeline struct {
 }
 
 // follow keeps up with the camera, and reports whether its clock was replaced.
-func (t *timeline) follow(now units.Instant, camera *media.Camera) (replaced bool) {
+func (t *timeline) follow(now units.Instant, camera *media.Camera, grace time.Duration) (replaced bool) {
 	if !camera.Clock.Known() {
 		return false
 	}
 	if replaced = t.clock.Known() && t.id != camera.Timeline; replaced && !t.asIs {
 		t.offset += t.clock.Latest(now) - camera.Clock.Latest(now)
 	}
-	if replaced && t.asIs && t.clock.Latest(now).Sub(camera.Clock.Latest(now)).Abs() < control.Alike {
+	if replaced && t.asIs && t.clock.Latest(now).Sub(camera.Clock.Latest(now)).Abs() < control.Alike+grace {
 		t.confusedAt = now
 	}
 	t.id, t.clock = camera.Timeline, camera.Clock
@@ -45,7 +47,7 @@ func (f *Feed) mistakable() bool {
 
 // followTimeline starts the stream again if the camera has a new timeline.
 func (f *Feed) followTimeline(now units.Instant) {
-	if f.timeline.follow(now, f.Camera) {
+	if f.timeline.follow(now, f.Camera, f.Grace) {
 		f.stream, f.repairs.Offset = f.stream.anew(), f.timeline.offset
 	}
 }
