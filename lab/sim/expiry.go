@@ -14,7 +14,9 @@ import (
 type expiry struct {
 	lease     time.Duration
 	leaseEnds time.Duration
-	enforcer  *vtime.Timer // nil while there has been no lease
+	enforcer  *vtime.Timer  // nil while there has been no lease
+	videoAt   time.Duration // when some was last written
+	spared    bool          // it holds none, so its timeout is not the lease's
 
 	perishables transport.Perishables
 	freshness   *vtime.Timer // nil while no frame has been dated
@@ -75,8 +77,25 @@ func (s *socket) expire(at, lease time.Duration) {
 	}
 	s.leaseEnds, s.lease = at, lease
 	s.enforcer.Set(max(s.leaseEnds, h.Now()))
+	s.limitRetransmission()
+}
+
+// limitRetransmission has the kernel give up with the lease, unless the video now goes by subflows.
+func (s *socket) limitRetransmission() {
 	rtt, timeout := s.RoundTrip()
-	s.UserTimeout = transport.UserTimeout(lease, rtt, timeout)
+	s.UserTimeout = transport.UserTimeout(s.lease, rtt, timeout)
+	e := s.end
+	relieved := e.session == nil && e.host.Subflows(e.id) != 0
+	if s.spared = relieved && e.host.Now()-s.videoAt > media.Deadline && !s.HoldsMarked(); s.spared {
+		s.UserTimeout = consentTimeout
+	}
+}
+
+// carriesVideo is called before some is written.
+func (s *socket) carriesVideo() {
+	if s.videoAt = s.end.host.Now(); s.spared {
+		s.limitRetransmission()
+	}
 }
 
 func (s *socket) lapsed() bool { return s.enforcer != nil && s.end.host.Now() >= s.leaseEnds }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport/link"
 )
@@ -27,6 +28,9 @@ import (
 // retimeEvery is how often the kernel's timeout is fitted to the path anew.
 const retimeEvery = 200 * time.Millisecond
 
+// controlPatience is how long the kernel may go on repeating what is not video.
+const controlPatience = 30 * time.Second
+
 const (
 	// A viewer is behind a proxy if its round trip is over twice the connection's, and this much more.
 	proxyDistance = 10 * time.Millisecond
@@ -39,6 +43,8 @@ type Lease struct {
 	Ends      units.Instant
 	Length    time.Duration // zero if there is none
 	RoundTrip time.Duration // the viewer's
+	// Relieved says that this is the first connection of a session that has subflows.
+	Relieved bool
 }
 
 // UserTimeout returns the TCP_USER_TIMEOUT that ends a connection with its lease.
@@ -64,6 +70,7 @@ type expiry struct {
 	timer    *time.Timer // nil while there has been no lease
 	retimed  units.Instant
 	proxied  bool
+	spared   bool          // it holds no video, so the kernel's timeout is not the lease's
 	renewBy  units.Instant // zero unless the lease has lapsed behind a proxy
 	writing  bool          // video, just now
 	videoEnd int64         // what written was after the newest
@@ -95,9 +102,19 @@ func (x *expiry) set(lease Lease) {
 	}
 	if resized || now.Sub(x.retimed) >= retimeEvery {
 		x.retimed = now
-		limitRetransmission(x.conn, lease.Length)
+		x.retime(lease.Relieved && now.Sub(x.videoAt) > media.Deadline && !x.holdsVideo())
 		near := describe(x.conn).RoundTrip
 		x.proxied = near > 0 && lease.RoundTrip > 2*near+proxyDistance
+	}
+}
+
+// retime sets the kernel's timeout. A session ends with its first connection, which must
+// therefore outlive a few losses of a control message while the video goes by subflows.
+func (x *expiry) retime(spared bool) {
+	if x.spared = spared; spared {
+		limitRetransmission(x.conn, controlPatience)
+	} else {
+		limitRetransmission(x.conn, x.lease.Length)
 	}
 }
 
@@ -133,7 +150,9 @@ func (x *expiry) admit(datagram []byte) bool {
 	now := link.Now()
 	x.due, x.sluiced = x.perishables.DueOf(datagram), x.sluice.timer != nil
 	if x.writing = now < x.due && (x.timer == nil || now < x.lease.Ends); x.writing {
-		x.checkFreshnessBy(x.due)
+		if x.checkFreshnessBy(x.due); x.spared {
+			x.retime(false)
+		}
 	}
 	return x.writing
 }

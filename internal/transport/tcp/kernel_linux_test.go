@@ -58,7 +58,9 @@ func TestBehindAProxyALapsedLeaseThatIsNotRenewedBreaksTheConnection(t *testing.
 		var count link.Counters
 		l := NewICE(testkit.Must(listener.Accept()), &count)
 		defer l.Reset()
-		lease := func(left time.Duration) { l.expiry.set(Lease{link.Now().Add(left), time.Hour, tc.roundTrip}) }
+		lease := func(left time.Duration) {
+			l.expiry.set(Lease{Ends: link.Now().Add(left), Length: time.Hour, RoundTrip: tc.roundTrip})
+		}
 
 		lease(time.Hour)
 		l.expiry.timer.Stop()
