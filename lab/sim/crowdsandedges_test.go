@@ -47,6 +47,14 @@ func TestAMemberThatKeepsLosingALayerMeetsItsOwnLimit(t *testing.T) {
 	}
 }
 
+// On these seeds the office's ramp makes a slow viewer suspect neighbours, while it only watches.
+func TestALevelThatAViewerOnlyWatchedIsNotItsShare(t *testing.T) {
+	wholeScenarios(t)
+	for seed, promise := range map[uint64]check.Promise{820024: check.BaseFlows, 820042: check.RightLayer} {
+		holdsOnce(t, "testdata/crowds-and-edges/slow-member.yaml", scenario.Options{Seed: &seed}, promise)
+	}
+}
+
 func TestOneThinCameraTakesNoLayerFromAnEdge(t *testing.T) {
 	wholeScenarios(t)
 	onThreeSeeds(t, "one-thin-camera-caps-an-edge", 0.95, check.RightLayer)

@@ -14,6 +14,8 @@ import (
 const (
 	// noisiest is a busy Wi-Fi network's jitter, with some to spare. No ramp can be read through more.
 	noisiest = 6 * time.Millisecond
+	// At wellPast times a link's rate, a ramp has built 50 ms of queue.
+	wellPast = 1.35
 )
 
 // planAsSingle plans the part in a ramp of a viewer who knows of no neighbours. A suspect takes all of it,
@@ -65,12 +67,11 @@ func (m *Member) canRamp(now units.Instant, in *Input) bool {
 // overshoots reports whether a ramp has gone well past the limit that the viewer found by
 // itself, and the picture could not bear the queue that would build until a report stopped it.
 func (m *Member) overshoots(now units.Instant, in *Input) bool {
-	const well = 1.35 // by then a ramp has built 50 ms of queue
 	if m.sharing.known() || !in.Limited || in.Policed {
 		return false
 	}
 	unnoticed := ramp.Builds(ramp.FullQueue+ramp.Deviations*in.Gauge.Noise) + in.Gauge.Lag
-	return unnoticed > ramp.Builds(in.Spare/3) && m.sweep.Ramp.Rate(now) > m.past.widest.Times(well)
+	return unnoticed > ramp.Builds(in.Spare/3) && m.sweep.Ramp.Rate(now) > m.past.widest.Times(wellPast)
 }
 
 // outdated reports whether the padding that is due was planned for a layer that the link has since fallen far under.
@@ -89,7 +90,7 @@ func (m *Member) weighEvidence(now units.Instant, g *path.Gauge, random *rand.Ra
 	}
 	c, r := &m.sharing, m.sweep.Reading
 	m.bearOut(r)
-	padded, contradicts := c.suspected(), m.contradicts(r)
+	padded, contradicts := c.suspected() && !m.untried(r.Level), m.contradicts(r)
 	c.anomalous = contradicts || r.Full && m.layer > media.Base && !m.fitsIn(m.layer, r.Level)
 	if contradicts {
 		m.suspect(now, g)
@@ -107,6 +108,14 @@ func (m *Member) weighEvidence(now units.Instant, g *path.Gauge, random *rand.Ra
 		}
 		m.test(now, g, random)
 	}
+}
+
+// untried reports whether the viewer only watched the ramp reach a level, which is well past all that its link has carried.
+// A suspicion may arise in such a ramp. The level is then the neighbours', and may neither be repeated nor taken for a share.
+// A newcomer has carried little only because it has yet to try more.
+func (m *Member) untried(level units.Bitrate) bool {
+	s := &m.sweep
+	return !m.new() && s.PadFrom > s.Ramp.Reaches(level) && level > max(s.Video, m.past.widest).Times(wellPast)
 }
 
 // test acts on a ramp that the viewer has padded all through.
