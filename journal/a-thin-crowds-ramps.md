@@ -14,7 +14,9 @@ Found by an independent study in the simulator. Four base layers take 90% of a l
 | at 15 ms | 20 | 6.5% | 6 |
 | no repairs into a queue that overflows | 20 | 5.8% | 1 |
 | that, and 30 ms | 13 | 1.3% | 2 |
+| a thin viewer pads to 1.25 times its last level, for 100 ms | 14 | 2.6% | 17 |
+| its ramp ends at 1.5 times that level | 19 | 4.1% | 15 |
 
-None was kept. The one gain holds for a single threshold, which suits this queue, and still breaks most seeds. The study's own trial, of fewer and gentler ramps, left 6 of 20 and took the twin to 6.
+None was kept. The last two leave a crowd low when its link widens. The gain at 30 ms holds for a single threshold, which suits this queue, and still breaks most seeds. The study's own trial, of fewer and gentler ramps, left 6 of 20 and took the twin to 6.
 
 **The test.** `TestCrowdsAndEdgesKeepTheirPromisesWithNoFault/thin-office`, which is expected to fail.

@@ -20,4 +20,6 @@ The last was kept. On seeds 901-920 it gives 97.6% and 0.9, and 14 keep every pr
 
 **The test.** `TestAThinMembersPullsFromSeveralRelaysClimbInTurn`. It was not run on real processes.
 
-**What is left.** In four of those seeds a camera stays a layer low, which was not traced. Two relays of a region that are each thin for a reason of their own are taken to share a link.
+**What is left.** In four of those seeds a camera stays a layer low, because a pull that took the top layer first never lacks room, and so is never told to give way.
+To tell those too, by deleting the first test of `reviewLink`, takes seeds 901-912 from 5 that break to 2, and their good picture from 96.1% to 99.8%. To go on telling while only one relay's pulls are short adds nothing.
+It is not in, since it would spread this mistake to every healthy relay of the region: two relays of a region that are each thin for a reason of their own are taken to share a link.

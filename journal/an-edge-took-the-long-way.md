@@ -10,7 +10,14 @@ Found by an independent study of edges in the simulator.
 
 **What failed first.** The relay's own measure of the round trip needs video to flow, and so sent the edge on only after a second far handshake: first pictures took 2.3 s. With the edge's word they take 1.35 s. To move a camera once its viewers suffer would wait 15 s for calm, on a link too full to carry the move.
 
-**The test.** `TestAnEdgeTakesTheNearestWayToTheCluster`. It was not run on real processes, for want of a way to delay packets between namespaces.
+**The test.** `TestAnEdgeTakesTheNearestWayToTheCluster`.
+
+**On real processes.** `steadycast drill` ran both scenarios, once with each build.
+
+| | 244ad1e0: good picture, and frozen | since |
+|---|---|---|
+| `edge-pulls-the-long-way` | 84.5%, 4.7%; `right_layer` and `base_flows` broke | 100%, 0; all held |
+| `edge-forwards-to-a-thin-member` | 40.0%, 59.9%; the same broke, and four of ten were never served | 100%, 0; all held |
 
 **The cost.** Up to three more offers for each forwarded camera, when it starts.
 
