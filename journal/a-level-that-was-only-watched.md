@@ -14,8 +14,8 @@ This is what [the first fix](a-slow-viewer-in-an-office.md) left. Its scenario s
 | they are only not repeated | 2 of 100 | not run |
 | all | 0 of 100 | `narrow-with-no-address` breaks 2,845 times, where 800 are allowed |
 | those well past what was carried | 0 of 60 | seed 190 of `latecomers-with-no-address` breaks. A viewer in its first ramp had carried little only because it was still searching |
-| those, but not a newcomer's | FRESH | |
+| those, but not a newcomer's | 0 of 60 fresh ones | |
 
 **The test.** `TestALevelThatAViewerOnlyWatchedIsNotItsShare`.
 
-**The cost** is in [the round's figures](what-the-live-fixes-cost.md). It was not run on real processes.
+**The cost.** The survey keeps within its limits. It was not run on real processes.
