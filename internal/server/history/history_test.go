@@ -323,3 +323,9 @@ func BenchmarkASecond(b *testing.B) {
 		})
 	}
 }
+
+func TestAPeersPartWithNoSpansIsNoViewing(t *testing.T) {
+	if found := Viewings([]Part{{Relay: "a"}}, Interval{0, 1000}, nil); len(found) > 0 {
+		t.Errorf("it gives %+v", found)
+	}
+}

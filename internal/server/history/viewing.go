@@ -85,6 +85,9 @@ func Viewings(parts []Part, during Interval, doubted Times) []Viewing {
 	spans, ofPlayer := map[key][]placed{}, map[key]Times{}
 	for i := range parts {
 		p := &parts[i]
+		if len(p.Spans) == 0 { // a peer's mistake
+			continue
+		}
 		k := key{p.Viewing, p.Name, p.Camera}
 		if k.id == "" {
 			k.id = fmt.Sprintf("%s#%d", p.Relay, p.Session)
