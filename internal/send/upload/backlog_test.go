@@ -48,3 +48,22 @@ func TestADelayedPictureGetsAStalledSourcesBacklog(t *testing.T) {
 		}
 	}
 }
+
+// A delayed viewer who is told that the layers have ended waits for a keyframe, and loses the start of the backlog.
+func TestAStalledSourcesLayersAreOfferedForAsLongAsTheGrace(t *testing.T) {
+	r := newRig(t, 1, camera())
+	relay := r.newRelay()
+	relay.SetGrace(10 * second)
+	h := r.publish(link(100_000*kbps, 10*ms), relay)
+	h.ingest.Grace(r.now, 10*second)
+	h.sender.Start(r.now, 1)
+	relay.watch(5 * second)
+	for _, offered := range []bool{true, false} {
+		for end := r.now.Add(8 * second); r.now < end; r.now = r.now.Add(ms) {
+			h.step()
+		}
+		if h.sender.Offered()[media.Base].Live != offered {
+			t.Errorf("after 8 s more of the stall, want offered %v", offered)
+		}
+	}
+}

@@ -102,7 +102,7 @@ func (s *Source) Grace() time.Duration { return s.camera.Grace() }
 
 // stalledAt returns when the source last had a frame, if those that it owes could still be of use, and otherwise now.
 func (s *Source) stalledAt(now units.Instant) units.Instant {
-	if now.Sub(s.writtenAt) < min(s.Grace(), graceLingers) {
+	if now.Sub(s.writtenAt) < s.Grace() {
 		return s.writtenAt
 	}
 	return now
