@@ -12,4 +12,6 @@ To keep the decoder for as long as the viewer's delay would have been simpler, b
 **Cost.** Live viewers wait while that backlog is encoded.
 
 **Two more causes** left that viewer short of about 35 frames, and mending either alone gained nothing. Pictures that had waited for the encoders to start passed for pictures held, which put their dates back: a resumed decoder now learns that only from those which it was waited for.
-And the publisher withdraws its layers after 4 s of silence (`stalledAt` in `upload/grace.go`), so that the viewer waits for another keyframe. With them kept for the whole delay, it lacked none in two runs.
+And the publisher withdrew its layers after 4 s of silence (`stalledAt` in `upload/grace.go`), so that the viewer waited for another keyframe. They are now kept for the whole delay, and it lacks none.
+
+**What is left.** Without `--record`, the agent still hangs up after 3 s of silence.
