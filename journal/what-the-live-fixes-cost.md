@@ -1,0 +1,14 @@
+# What the fixes of the live picture cost the populations
+
+244ad1e0 is set beside a build with all the fixes up to [the slow viewer's second](a-level-that-was-only-watched.md). They were not measured one by one.
+
+| population | cases | broken, by either reading | good picture | frozen |
+|---|--:|---|---|---|
+| `links`, seeds 1-10 | 190 | 10.5% in both | 96.16% in both | 2.25% in both |
+| `crowds` | 120 | 5.8% in both | 99.77%, now 99.76% | 0.03% in both |
+| `faults` | 140 | 4.3% in both | 99.50% in both | 0.46% in both |
+| `cameras` | 130 | 1.5%, now 2.3% | 99.66% in both | 0.05% in both |
+| `search/cluster`, 930001-930200 | 200 | 14.5% in both | 97.34% in both | 2.58% in both |
+| `search/crowds`, 930001-930024 | 24 | 20.8%, now 16.7% | 99.09% in both | 0.60% in both |
+
+So one camera's case newly breaks `base_flows`, which was not traced, and one crowd's is mended. The other kinds of search were not run.
