@@ -434,10 +434,12 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A camera with no picture was listed after a restart](a-parked-camera-was-listed-after-a-restart.md)
 - [A camera's last event stayed false](a-last-event-that-stayed-false.md)
 - [A camera's skipped numbers were free](bug-skipped-numbers-were-free.md)
+- [A change of address still freezes a far viewer](a-new-address-on-the-base-layer.md)
 - [A changeover passed for a source with no video of its own](a-changeover-passed-for-a-source-with-no-video.md)
 - [A checksum was not written, and nobody was told](a-checksum-that-was-not-written.md)
 - [A clip began, or went on, where no decoder could](a-clip-began-where-no-decoder-could.md)
 - [A clip did not answer for the time asked for](a-clip-did-not-answer-for-its-time.md)
+- [A clip missed KLV that trailed its picture](a-clip-missed-trailing-klv.md)
 - [A clip passed over recorded time in silence](a-clip-passed-over-recorded-time.md)
 - [A clip's receipt hid its holes](a-receipt-that-hid-holes.md)
 - [A clock that was an hour ahead proved LIVE](live-by-a-clock-from-the-future.md)
@@ -451,6 +453,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A dead camera was listed again](a-dead-camera-was-listed-again.md)
 - [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
 - [A delayed picture lost a stalled pilot's backlog](a-backlog-was-dropped.md)
+- [A delayed viewer could take one publisher's frame for another's](a-delayed-viewer-could-mistake-a-clock.md)
 - [A delayed viewer lost the backlog that the next decoder skipped](a-backlog-that-the-next-decoder-skipped.md)
 - [A disk from a relay's time alone was trusted](bug-a-lone-disk-in-a-cluster.md)
 - [A disk ran out of files](a-disk-ran-out-of-files.md)
@@ -458,6 +461,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A disk that was mounted late, with little room, hid the flight beneath it](a-late-disk-with-little-room.md)
 - [A disk that was not mounted yet cost the live picture](a-missing-disk-cost-the-live-picture.md)
 - [A download outlived its token](bug-a-download-outlived-its-token.md)
+- [A failover to a relay that reads its reports late: still open](a-failover-to-a-relay-that-reads-late.md)
 - [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
 - [A far viewer's credit outlived a queue that crept](a-credit-outlived-a-creeping-queue.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
@@ -470,8 +474,10 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
 - [A gateway read its TLS files by a rule of its own](bug-a-gateways-tls-files.md)
 - [A gateway's newest still was 44 s old](a-newest-still-that-was-old.md)
+- [A history that was restored slowly under a running relay was dropped](a-slow-restore-of-the-history.md)
 - [A history was complete after its file had been replaced](a-file-replaced-under-its-relay.md)
 - [A hole was listed over recorded video](a-hole-over-recorded-video.md)
+- [A jump within a backlog misdated earlier frames](a-jump-within-a-backlog.md)
 - [A key that had left the JWKS stayed trusted](bug-a-withdrawn-key-stayed.md)
 - [A key that was pasted twice was logged whole](bug-a-key-pasted-twice.md)
 - [A keyframe was given parameter sets whose successors were lost](parameter-sets-that-were-lost.md)
@@ -484,6 +490,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A long list never crossed a thin link](bug-a-long-list-on-a-thin-link.md)
 - [A loss just before a keyframe that is no IDR picture was shown](a-loss-before-a-keyframe-that-is-no-idr.md)
 - [A lossy WebSocket froze when a token that had been renewed expired](a-renewal-froze-a-websocket.md)
+- [A lossy WebSocket left a healthy relay, while video came on its subflows](a-lossy-websocket-left-a-healthy-relay.md)
 - [A lost keyframe, or a loss among uneven timestamps, passed unseen](a-lost-keyframe-passed-unseen.md)
 - [A lost relay's last event stood for good](a-lost-relays-last-event-stood.md)
 - [A lower rank could keep a higher one off its camera](bug-a-lower-rank-darkened-a-higher.md)
@@ -492,6 +499,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A page sent its token to whatever took its relay's port](bug-a-page-sent-its-token-to-the-next-server.md)
 - [A pause passed for a lost keyframe](a-pause-passed-for-a-lost-keyframe.md)
 - [A pause that timestamps leave out misdated all after it](a-pause-that-timestamps-leave-out.md)
+- [A peer's empty record failed a search of the history](a-part-with-no-spans.md)
 - [A picture with one intra slice passed for a keyframe](one-intra-slice-passed-for-a-keyframe.md)
 - [A piece that followed a stall did not play by itself](a-piece-after-a-stall-did-not-play.md)
 - [A pilot who called again over a longer link stayed dark](a-longer-link-was-counted-twice.md)
@@ -541,11 +549,14 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A slow camera was LIVE past the deadline](a-slow-camera-was-live-past-the-deadline.md)
 - [A slow camera was all holes](a-slow-camera-was-all-holes.md)
 - [A slow viewer in an office changed layer every 10 to 20 s](a-slow-viewer-in-an-office.md)
+- [A slow viewer took the office's level for its own](a-level-that-was-only-watched.md)
 - [A small step in the timestamps misdated a recording](a-small-step-misdated-a-recording.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
+- [A stall of over 4 s cost a delayed picture the start of its backlog](a-long-stall-cost-a-delayed-picture.md)
 - [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
 - [A still was lost to a paused relay, once its player had turned to another camera](a-still-waited-for-a-paused-relay.md)
+- [A stock player's failover takes over 3 s](stock-players-fail-over-by-themselves.md)
 - [A stop lost what had reached the machine](what-srt-holds-at-a-stop.md)
 - [A store that stalled or stumbled stopped everything](a-store-that-stalls-or-stumbles.md)
 - [A store was called at another host than its URL had](a-store-was-called-at-another-host.md)
@@ -616,6 +627,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
 - [Lost B-frames lay before their hole](lost-b-frames-lay-before-their-hole.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
+- [Newcomers take the seats that are kept for a failover: still open](kept-seats-that-newcomers-take.md)
 - [No webhook came while two relays could not reach the receiver](only-two-relays-sent-webhooks.md)
 - [On a full gateway, a pilot who called again lost the picture](a-redial-lost-its-cores.md)
 - [One address behind a local proxy could take every connection](bug-connections-through-a-proxy.md)
@@ -659,6 +671,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The cluster spoke for an edge by its last report](the-cluster-trusted-an-edges-last-report.md)
 - [The history called a base layer good](a-base-layer-called-good.md)
 - [The last good copy was deleted or overwritten](the-last-good-copy-was-deleted.md)
+- [The leads of recording that were left](leads-of-recording-that-were-left.md)
 - [The list of viewers hid a silent relay's](viewers-of-a-silent-relay.md)
 - [The live decoder decided what was recorded](the-decoder-decided-what-was-recorded.md)
 - [The live encoder decided what was recorded](the-live-encoder-decided-what-was-recorded.md)
@@ -679,6 +692,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
 - [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)
 - [What fails when the drills have only three cores](drills-on-three-cores.md)
+- [What the fixes of the live picture cost the populations](what-the-live-fixes-cost.md)
 - [While a peer was silent, ffmpeg by WHIP was dark for 10 to 12 s](a-silent-peer-darkens-ffmpeg.md)
 - [Whose backlog outlives a restart](whose-backlog-outlives-a-restart.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)

@@ -12,3 +12,12 @@
 | `search/crowds`, 930001-930024 | 24 | 20.8%, now 16.7% | 99.09% in both | 0.60% in both |
 
 So one camera's case newly breaks `base_flows`, which was not traced, and one crowd's is mended. The other kinds of search were not run.
+
+**On real sockets**, `steadycast bench --settle 14s --measure 10s` ran three times for each commit, in turn, on a machine of its own.
+
+| Commit | Viewers for each core |
+|---|---|
+| `244ad1e0` | 457, 533, 524 |
+| `da9881f4`, with the first two thirds of the fixes | 457, 469, 508 |
+
+The median is 10% lower, and the ranges overlap.
