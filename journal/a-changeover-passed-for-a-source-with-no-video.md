@@ -8,6 +8,6 @@
 
 **Fix.** Each picture says whether its connection gives units.
 
-**Tests.** `TestPicturesThatOutrunTheirUnitsAreNeitherRecordedTwiceNorCalledLost`.
+**Tests.** `TestPicturesThatOutrunTheirUnitsAreNotCalledLost`.
 
 **Cost.** None.

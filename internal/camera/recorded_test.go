@@ -183,6 +183,40 @@ func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 	if decode(t, sent); !resumed {
 		t.Error("viewers were sent the late pictures")
 	}
+	if lacksAReference(sent) {
+		t.Error("what viewers were sent is built on pictures that they lack")
+	}
+}
+
+// lacksAReference goes by the frame numbers of H.264 alone.
+func lacksAReference(frames []encoded) bool {
+	var c Continuity
+	for n, f := range frames {
+		stamp := time.Duration(n) * frameTime
+		if c.Garbled(ingest.Unit{Codec: ingest.H264, Data: f.Data, Key: f.Keyframe, PTS: stamp, DTS: stamp}) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestASourcesOwnVideoIsNotAlsoEncodedAgainWhenItReconnects(t *testing.T) {
+	t.Parallel()
+	address, kept, pictures := freeAddress(), new(tally), pictureByPicture(t, 40)
+	r := prepare(t, Source{Name: "tcp://" + address + "?listen"}, client.H264)
+	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
+	r.start(func(client.Frame) {})
+	sent := 0
+	for range 2 {
+		var link net.Conn
+		eventually(t, "it listens", func() bool { link, _ = net.Dial("tcp", address); return link != nil })
+		sent += playWithFault(t, r, link, pictures, func() {})
+		link.Close()
+	}
+	eventually(t, "every unit is recorded", func() bool { units, _ := kept.got(); return len(units) == sent })
+	if _, frames := kept.got(); len(frames) > 0 {
+		t.Errorf("%d pictures are recorded twice", len(frames))
+	}
 }
 
 func TestALateConnectionIsRecordedUpToWhereItsSuccessorBegins(t *testing.T) {

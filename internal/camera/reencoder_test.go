@@ -68,8 +68,13 @@ func TestADeadEncoderCostsTheRecordingNothing(t *testing.T) {
 	for n := range 20 {
 		add(n == 10)
 	}
+	added := time.Now()
 	syscall.Kill(pid, syscall.SIGKILL)
 	r.close()
+	_, frames := kept.got()
+	if last := frames[len(frames)-1]; last.Arrived.Add(-last.Held).After(added) {
+		t.Errorf("the wait for an encoder has dated a frame %v late", last.Arrived.Add(-last.Held).Sub(added))
+	}
 	if _, frames := kept.got(); len(frames) != 21 || kept.losses.Load() > 0 || !frames[11].Damaged || frames[12].Damaged || !frames[12].Key {
 		t.Errorf("%d frames of 21 are recorded, with %d losses", len(frames), kept.losses.Load())
 	}

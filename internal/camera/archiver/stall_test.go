@@ -83,7 +83,7 @@ func TestASilentSourcesLastPieceIsFinishedSoThatItCanBeUploaded(t *testing.T) {
 }
 
 // As when a new connection is shown live, while its units wait for what the old one may have queued.
-func TestPicturesThatOutrunTheirUnitsAreNeitherRecordedTwiceNorCalledLost(t *testing.T) {
+func TestPicturesThatOutrunTheirUnitsAreNotCalledLost(t *testing.T) {
 	t.Parallel()
 	v := plain()
 	for _, codec := range []client.Codec{client.H264, client.VP8} {

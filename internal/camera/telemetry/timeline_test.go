@@ -170,6 +170,8 @@ func TestKLVWithNoTimestampGoesWithNoPictureThatWasCapturedBeforeItCame(t *testi
 }
 
 func TestAStepBackThatPassesForBFramesGivesNoPictureALaterReading(t *testing.T) {
+	stepBack(t, 200*ms, 0)
+	stepBack(t, 200*ms, ms)
 	for back := time.Duration(0); back <= 3*time.Second; back += 10*ms + back/8 {
 		for _, lead := range []time.Duration{0, ms, 100 * ms, -30 * ms} {
 			stepBack(t, back, lead)
