@@ -122,7 +122,9 @@ func (s *Server) hearEdge(w http.ResponseWriter, r *http.Request) *problem {
 	if len(load) > longestEdgeReport || json.Unmarshal([]byte(load), &e.EdgeLoad) != nil {
 		return refuse(http.StatusBadRequest, "load must be an edge's figures, as JSON of at most %d bytes", longestEdgeReport)
 	}
-	s.edges.hear(time.Now(), e)
+	if r.URL.Query().Get("probe") != "true" { // or its row here would show it as silent once it reports only to another
+		s.edges.hear(time.Now(), e)
+	}
 	partial := r.URL.Query().Get("partial") == "true"
 	s.endpoint.Post(func(now units.Instant) { s.relay.Cluster().HeardEdge(now, pass, partial) })
 	reply(w, http.StatusOK, s.ownSide())

@@ -36,6 +36,7 @@ func (u *upstream) seekLargerSide(report url.Values, present clusterSide) {
 		ctx, cancel := context.WithTimeout(u.life, upstreamPatience)
 		defer cancel()
 		u.seeking.tries++
+		report.Set("probe", "true")
 		relays := u.gates.toAsk()
 		other, side := relays[u.seeking.tries%len(relays)], clusterSide{}
 		if u.dialer.Get(ctx, other, edgeReportPath+"?"+report.Encode(), u.token.current().Text, &side) == nil && side.Heard > present.Heard {

@@ -29,3 +29,14 @@ func TestAnEdgeLeavesARelayThatIsCutOffFromItsCluster(t *testing.T) {
 	ship.start(c)
 	eventually(t, "it reports only to the other", func() bool { return inARow.Load() >= 2 })
 }
+
+func TestAnEdgesProbeLeavesNoRow(t *testing.T) {
+	f := newFirm(t)
+	shore, ship := f.shore(), f.token(token.Grant{Edge: "ship", Watch: []string{"*"}})
+	call("GET", shore.url+`/edge/report?edge=ship&probe=true&load={"relay":"probing"}`, ship, "")
+	call("GET", shore.url+`/edge/report?edge=ship&load={"relay":"reporting"}`, ship, "")
+	view := func() string { return call("GET", shore.url+"/api/cluster", f.token(token.Everything), "").body }
+	if eventually(t, "the report is shown", func() bool { return strings.Contains(view(), "reporting") }); strings.Contains(view(), "probing") {
+		t.Error("so is the probe")
+	}
+}
