@@ -214,3 +214,37 @@ func TestAGatewayRecordsItsPilotsWhileItsTokenIsRefusedOrMissing(t *testing.T) {
 		}
 	}
 }
+
+// When the first frames reach the disk, SRT holds the next five seconds.
+func TestAnAgentOrAGatewayThatIsStoppedRecordsWhatSRTHolds(t *testing.T) {
+	if ranCommand() {
+		return
+	}
+	agent, gateway := unusedAddress(), unusedAddress()
+	s := site{t, t.TempDir(), []string{"STEADYCAST_RELAY=http://" + unusedAddress(), "GORACE=atexit_sleep_ms=0"}}
+	if !slices.Contains(strings.Fields(s.run(0, "ffmpeg -v error -protocols")), "srt") {
+		t.Skip("this ffmpeg cannot send SRT")
+	}
+	s.env = append(s.env, "STEADYCAST_GATEWAY_SECRET="+strings.TrimSpace(s.run(0, "steadycast token secret")))
+	until := testkit.Poll{Every: 100 * time.Millisecond, Patience: time.Minute}.Until
+	for _, tc := range []struct{ dir, command, ready, url string }{
+		{"agent", "camera --name drone-1 --listen srt://" + agent, "waiting for the camera", agent + "?"},
+		{"gateway", "gateway --rtmp= --srt " + gateway, "waiting for pilots", gateway + "?streamid=" + strings.TrimSpace(s.run(0, "steadycast gateway key drone-1")) + "&"},
+	} {
+		recorder := s.start("steadycast %s --record %s", tc.command, tc.dir)
+		until(t, "it listens", func() bool { return strings.Contains(s.run(0, "cat log"), tc.ready) })
+		s.start("ffmpeg -v error -re -f lavfi -i testsrc2=size=160x90 -c:v libx264 -preset ultrafast -tune zerolatency -f mpegts srt://%slatency=5000000", tc.url)
+		recorded := func() (length time.Duration) {
+			for p := range archive.Dir(filepath.Join(s.dir, tc.dir)).Pieces(t.Context(), "drone-1", time.Time{}) {
+				length += p.Length
+			}
+			return length
+		}
+		until(t, "it records", func() bool { return recorded() > 0 })
+		before := recorded()
+		recorder.Process.Signal(syscall.SIGTERM)
+		if err := recorder.Wait(); err != nil || recorded() < before+3*time.Second {
+			t.Errorf("the %s had %v at its stop, and has %v, after %v", tc.dir, before, recorded(), err)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -43,6 +44,27 @@ func TestAPipeOutlivesItsDecoderAndItsRecorderIsTold(t *testing.T) {
 	if kept, _ := killPipesDecoder(t, 911, barePictures(t)); kept.losses.Load() != 1 {
 		t.Errorf("it is told of %d losses", kept.losses.Load())
 	}
+}
+
+func TestAnAgentKeepsABareStreamsParameterSetsThroughASilenceAndAKill(t *testing.T) {
+	t.Parallel()
+	const bare, delimiter, lines = "-threads 1 -c:v libx264 -preset ultrafast -g 5 -aud 1 -f h264", "\x00" + startCode + "\x09", 931
+	var pictures [][]byte
+	for _, p := range bytes.Split(append(encodedBy(bare), bytes.Repeat(encodedBy(bare+" -bsf:v filter_units=remove_types=7|8"), 100)...), []byte(delimiter))[1:] {
+		pictures = append(pictures, append([]byte(delimiter), p...))
+	}
+	withSets := bytes.Count(encodedBy(bare), []byte(delimiter))
+	pictures = slices.Delete(pictures, 5, withSets)
+	pipe := filepath.Join(t.TempDir(), "pipe")
+	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
+	r := prepare(t, Source{Name: pipe}, client.H264)
+	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
+	r.Source.ladder = r.Ladder
+	r.start(func(client.Frame) {})
+	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
+	defer writer.Close()
+	written := playWithFault(t, r, writer, pictures, func() { time.Sleep(sourcePatience + time.Second) })
+	playWithFault(t, r, writer, pictures[written:], func() { killDecoder(lines) })
 }
 
 // wantEachOnce checks that no picture is missing or repeated, but for the last few, which ffmpeg still holds.

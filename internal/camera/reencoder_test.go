@@ -47,7 +47,9 @@ func reencoding(t *testing.T, width int) (r *reencoder, kept *tally, add func(da
 	c, kept := prepare(t, Source{Name: "test"}, client.H264), new(tally)
 	c.LayerRecorder = kept
 	d := &decoder{width: width, height: 64, tap: new(tap.Tap)}
-	r = c.startReencoder(d)
+	if r = c.startReencoder(d); len(c.Ladder) < 2 || r.layer != c.Ladder[len(c.Ladder)-1] {
+		t.Fatalf("it encodes %v, of %v", r.layer, c.Ladder)
+	}
 	r.settle()
 	var stamp time.Duration
 	return r, kept, func(damaged bool) {

@@ -97,6 +97,9 @@ func TestASourceComesBackAfterABacklogThatDrainedForMinutes(t *testing.T) {
 
 func TestAClockThatNTPSlewsCostsNoPicture(t *testing.T) {
 	t.Parallel()
+	if got := (source{skew: []curve{ramp(10*minute, -500, 0, -600*ms)}}).film(hour); got.lost > 2*second {
+		t.Errorf("%v of pictures that were on time was lost", got.lost)
+	}
 	for _, ppm := range []time.Duration{250, 400, 500} {
 		for _, own := range []time.Duration{0, -50, 80, -1000} {
 			for _, by := range []time.Duration{600 * ms, 2 * second} {
