@@ -474,6 +474,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
 - [A gateway read its TLS files by a rule of its own](bug-a-gateways-tls-files.md)
 - [A gateway's newest still was 44 s old](a-newest-still-that-was-old.md)
+- [A healthy edge was silent on later pages](an-edges-probe-left-a-row.md)
 - [A history that was restored slowly under a running relay was dropped](a-slow-restore-of-the-history.md)
 - [A history was complete after its file had been replaced](a-file-replaced-under-its-relay.md)
 - [A hole was listed over recorded video](a-hole-over-recorded-video.md)
