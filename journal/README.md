@@ -465,6 +465,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
 - [A far viewer's credit outlived a queue that crept](a-credit-outlived-a-creeping-queue.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
+- [A first decoder that started late skipped to a later keyframe](a-first-decoder-that-started-late.md)
 - [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
 - [A flaw fixed the first piece's date too soon](a-flaw-fixed-the-first-pieces-date.md)
 - [A flight on another card was a hole](a-flight-on-another-card-was-a-hole.md)

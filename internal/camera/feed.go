@@ -31,7 +31,10 @@ var errNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s
 
 // replayFrom makes s the source for a decoder that starts where a replay does, which it waits for.
 func (s *Source) replayFrom(ctx context.Context, r *replay, patience time.Duration, rate float64) error {
-	units := &replayReader{replay: r, nth: max(0, r.keyframeFor(s.stalledAt.nth)-1)}
+	units := &replayReader{replay: r, first: 1}
+	if s.resumed {
+		units.first = r.keyframeFor(s.stalledAt.nth)
+	}
 	waiting, stop := context.WithTimeoutCause(ctx, patience, errNoStart)
 	defer stop()
 	first, err := units.read(waiting)

@@ -124,3 +124,26 @@ func TestNoPictureThatIsFedAfterALossPassesForWholeThoughItDiffers(t *testing.T)
 		})
 	}
 }
+
+func TestADecoderThatStartsLateSkipsNothingThatWaitedForIt(t *testing.T) {
+	t.Parallel()
+	source, pipe := standingPipe(t)
+	source.line, source.delayed = new(line), func() bool { return true }
+	go pipe.Write(encodedBy("-c:v libx264 -preset ultrafast -g 10 -f flv"))
+	first := testkit.Must(source.open(t.Context()))
+	eventually(t, "all has come", func() bool { return source.line.present.replay.newest().nth == 50 })
+	first.close(nil)
+	units := slices.Clone(source.line.present.replay.units)
+	for _, stalledAt := range []datedUnit{{}, units[4]} {
+		c := &connection{stream: source.line.present.stream, replay: replay{waits: time.Hour, start: 1}, decoded: stalledAt.nth > 0, stalledAt: stalledAt}
+		for _, u := range units {
+			c.replay.add(u, false)
+		}
+		c.replay.end(errSilent)
+		d := testkit.Must(c.decode(t.Context(), source))
+		if p, want := testkit.Must(d.next()), units[max(0, stalledAt.nth-1)].PTS; p.stamp != want || p.damaged {
+			t.Errorf("it begins at %v, not %v; damaged: %v", p.stamp, want, p.damaged)
+		}
+		d.close(nil)
+	}
+}

@@ -73,7 +73,7 @@ func (l *line) connect(ctx context.Context, s Source) (c *connection, err error)
 	case l.wanted == newDecoder, l.wanted == eitherOne && l.present.silence() < time.Second:
 		return l.present, nil
 	case s.listens() && !s.pushed(): // a port that takes datagrams ends its stream itself, if the next sender has another format
-		if _, err := l.present.replay.await(ctx, l.present.replay.newest().nth); err == nil {
+		if _, err := l.present.replay.await(ctx, l.present.replay.newest().nth+1); err == nil {
 			return l.present, nil
 		}
 	default:
@@ -92,7 +92,7 @@ func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 	var watching sync.WaitGroup
 	if l.wanted == eitherOne {
 		watching.Go(func() {
-			if _, err := old.replay.await(waiting, last); err == nil {
+			if _, err := old.replay.await(waiting, last+1); err == nil {
 				giveUp()
 			}
 		})

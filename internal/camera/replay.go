@@ -78,12 +78,11 @@ func (r *replay) wake() {
 	}
 }
 
-// after returns the unit that a reader should have after its nth. If there is none yet, it returns what to wait for.
-func (r *replay) after(nth int) (datedUnit, <-chan struct{}, error) {
+// at returns the unit with a number, or the one to start at if that is gone or 0. If there is none yet, it returns what to wait for.
+func (r *replay) at(next int) (datedUnit, <-chan struct{}, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	next := nth + 1
-	if nth == 0 || next <= r.dropped {
+	if next <= r.dropped {
 		next = r.start
 	}
 	if next > r.dropped && next <= r.dropped+len(r.units) {
@@ -95,10 +94,10 @@ func (r *replay) after(nth int) (datedUnit, <-chan struct{}, error) {
 	return datedUnit{}, r.grown, r.failed
 }
 
-// await is after for a reader that waits.
-func (r *replay) await(ctx context.Context, nth int) (datedUnit, error) {
+// await is at for a reader that waits.
+func (r *replay) await(ctx context.Context, next int) (datedUnit, error) {
 	for {
-		u, grown, err := r.after(nth)
+		u, grown, err := r.at(next)
 		if grown == nil || err != nil {
 			return u, err
 		}
@@ -132,6 +131,7 @@ func (r *replay) newest() datedUnit {
 // replayReader is one decoder's place in a replay.
 type replayReader struct {
 	replay    *replay
+	first     int // the unit to begin at, or 0 for the last keyframe
 	nth       int
 	skippedTo atomic.Int64 // the unit that it last did
 
@@ -141,7 +141,11 @@ type replayReader struct {
 }
 
 func (r *replayReader) read(ctx context.Context) (ingest.Unit, error) {
-	u, err := r.replay.await(ctx, r.nth)
+	next := r.first
+	if r.nth > 0 {
+		next = r.nth + 1
+	}
+	u, err := r.replay.await(ctx, next)
 	if err != nil {
 		return ingest.Unit{}, err
 	}
