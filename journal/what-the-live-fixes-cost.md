@@ -21,3 +21,4 @@ So one camera's case newly breaks `base_flows`, which was not traced, and one cr
 | `da9881f4`, with the first two thirds of the fixes | 457, 469, 508 |
 
 The median is 10% lower, and the ranges overlap.
+A later pair gave 485, 516 and 486 for `244ad1e0`, and 452, 535 and 459 for `0262fad3`: 6% lower, with 10% more CPU over the whole run.
