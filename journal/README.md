@@ -557,6 +557,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A stall of over 4 s cost a delayed picture the start of its backlog](a-long-stall-cost-a-delayed-picture.md)
 - [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
+- [A still trickled over an idle link](a-still-trickled-over-an-idle-link.md)
 - [A still was lost to a paused relay, once its player had turned to another camera](a-still-waited-for-a-paused-relay.md)
 - [A stock player's failover takes over 3 s](stock-players-fail-over-by-themselves.md)
 - [A stop lost what had reached the machine](what-srt-holds-at-a-stop.md)

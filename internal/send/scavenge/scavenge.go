@@ -47,6 +47,7 @@ type Link struct {
 	Backlog  time.Duration
 	Unheard  units.Instant // when the oldest packet was sent that no report has told of, or Never
 	Occupied bool          // by a probe, or by a picture that is starting again
+	Idle     bool          // the camera has stopped, so no report will bring the rest up to date
 	Gauge    *path.Gauge
 }
 
@@ -63,7 +64,7 @@ type Room struct {
 // Room returns what the link has to spare.
 func (l Link) Room(now units.Instant) Room {
 	g, usual := l.Gauge, l.Video
-	if !l.Occupied {
+	if !l.Occupied && !l.Idle {
 		l.Video = max(l.Video, g.Received()) // an encoder overshoots, and a tunnel adds headers
 	}
 	r := Room{Sure: max(0, l.Proved.Times(fill)-l.Video), Most: Fastest}
@@ -73,7 +74,10 @@ func (l Link) Room(now units.Instant) Room {
 	if l.Limit != 0 && l.Limit < usual.Times(fill) { // the video itself would not pass, so if no queue shows that, it is a misreading
 		r.Most = cautious
 	}
-	r.Sure = min(r.Sure, r.Most)
+	if r.Sure = min(r.Sure, r.Most); l.Idle {
+		r.Most = max(r.Most, cautious)
+		return r
+	}
 	bearable := ownQueue + min(g.Held(), mostJitter)
 	r.Queued, r.Congested = g.Queue > bearable, min(g.Queue, g.Standing) > bearable || g.Loss.Overflowing()
 	r.Needed = l.Occupied || l.Backlog > mostBacklog || r.Queued || l.Unheard < now.Add(-silence-g.Lag)

@@ -32,3 +32,18 @@ func TestATransferBesideAPullFreezesNothingAndGetsMostOfTheRest(t *testing.T) {
 		}
 	}
 }
+
+func TestATransferHasTheUplinkThoughTheLastFrameMetAQueue(t *testing.T) {
+	r, h := publishing(t, 1, camera(), link(500*kbps, 20*ms))
+	r.run(10 * second)
+	for range 6 {
+		h.forward.pipe.Enter(h.now, netem.Packet{Size: 1200})
+	}
+	r.run(100 * ms)
+	for end := h.now.Add(5 * second); h.now < end; h.now = h.now.Add(ms) {
+		h.step()
+	}
+	if room := h.sender.Spare(h.now); room.Needed || room.Congested || room.Likely() < 50*kbps {
+		t.Errorf("with no video for 5 s, the room is %+v", room)
+	}
+}
