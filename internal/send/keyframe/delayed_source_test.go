@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
@@ -46,22 +45,24 @@ func TestASourceWithADelayKeepsToTheBudget(t *testing.T) {
 
 // A stock encoder answers every request, and its answers wait in its uplink's queue.
 func TestKeyframesThatAreStillOnTheirWayCountTowardTheBudget(t *testing.T) {
-	if testkit.KnownBug(t, `keyframes were made in`) {
-		return
-	}
-	const start, queue = units.Instant(time.Hour), 4 * time.Second
-	var r Ration
-	var made []units.Instant
-	for now, seen := start, 0; now < start.Add(20*time.Second); now = now.Add(10 * time.Millisecond) {
-		if seen < len(made) && now.Sub(made[seen]) >= queue {
-			r.Seen(made[seen], 0, 0)
-			seen++
-		}
-		if ask, _ := r.Ask(now, Urgent); ask {
-			made = append(made, now)
-		}
-		if n := len(made); n > budget && made[n-1].Sub(made[n-1-budget]) < window {
-			t.Fatalf("%d keyframes were made in %v", budget+1, made[n-1].Sub(made[n-1-budget]))
+	const start = units.Instant(time.Hour)
+	for queue := 100 * time.Millisecond; queue <= 8*time.Second; queue += 100 * time.Millisecond {
+		r := Ration{Stock: true}
+		var made []units.Instant
+		for now, seen := start, 0; now < start.Add(20*time.Second); now = now.Add(10 * time.Millisecond) {
+			if seen < len(made) && now.Sub(made[seen]) >= queue {
+				r.Seen(made[seen], 0, 0)
+				seen++
+			}
+			if ask, _ := r.Ask(now, Urgent); ask {
+				made = append(made, now)
+			}
+			if n := len(made); n > budget && made[n-1].Sub(made[n-1-budget]) < window {
+				t.Fatalf("behind %v, %d keyframes were made in %v", queue, budget+1, made[n-1].Sub(made[n-1-budget]))
+			}
+			if since := now.Sub(made[len(made)-1]); since > time.Second {
+				t.Fatalf("behind %v, none was asked for in %v", queue, since)
+			}
 		}
 	}
 }

@@ -45,12 +45,15 @@ const (
 type Ration struct {
 	// Slow is how much longer than usual the encoder may take to answer.
 	Slow time.Duration
+	// Stock says that the encoder has no ration of its own. It may answer every request, long before any answer is seen.
+	Stock bool
 
 	last  units.Instant // capture of the newest keyframe
 	paid  units.Instant // when all keyframes so far will have been paid for
 	cost  time.Duration // of the newest
 	apart time.Duration // from the newest to the next
 	asked units.Instant // zero unless a request is unanswered
+	owed  units.Instant // like paid, for the answers that may be on their way
 	// behind is how long before a request its answer was captured: the source's own delay.
 	// The next answer will be as old, and the window goes by captures.
 	behind time.Duration
@@ -82,7 +85,9 @@ func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant
 	if due := r.due(need); due > now {
 		return false, due
 	}
-	r.asked = now
+	if r.asked = now; r.Stock {
+		r.owed = max(r.owed, r.paid, now).Add(leastCost)
+	}
 	return true, r.due(need)
 }
 
@@ -90,7 +95,7 @@ func (r *Ration) Ask(now units.Instant, need Need) (ask bool, next units.Instant
 func (r *Ration) Newest() units.Instant { return r.last }
 
 func (r *Ration) due(need Need) units.Instant {
-	allowed := max(r.asked.Add(retry+r.Slow), r.recent[0].Add(window+r.behind))
+	allowed := max(r.asked.Add(retry+r.Slow), r.recent[0].Add(window+r.behind), r.owed.Add(-leastCost))
 	switch need {
 	case Again:
 		return max(allowed, r.last.Add(r.apart/2), r.paid.Add(-r.cost))
