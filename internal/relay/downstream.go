@@ -16,6 +16,7 @@ type downstream struct {
 	id     session.ID
 	sender *upload.Sender // nil until the session opens
 	heard  units.Instant
+	spoke  bool // since it opened
 	need   control.Need
 	head   session.Address // of its region, if that is another
 	edge   fromEdge
@@ -57,7 +58,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 		return
 	}
 	c := d.camera
-	d.heard = now
+	d.heard, d.spoke = now, true
 	sent := d.sender.Packets()
 	switch kind, body, _ := control.Parse(datagram); {
 	case d.uplink != nil:
@@ -112,6 +113,9 @@ func (d *downstream) review(now units.Instant, supply control.Supply) {
 
 func (d *downstream) advance(now units.Instant) units.Instant {
 	deadline := d.heard.Add(pullTimeout)
+	if d.edge.name != "" && !d.spoke { // its first word takes a round trip
+		deadline = deadline.Add(dialTimeout)
+	}
 	if d.uplink != nil { // its publisher judges when to give a session up
 		deadline = units.Never
 	}
