@@ -513,6 +513,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
 - [A publisher on a busy host shed its top layer, on a link with room](a-busy-host-shed-a-resting-layer.md)
 - [A publisher's Still ran after Close](still-ran-after-close.md)
+- [A pull does not get through a narrow path](a-pull-behind-a-narrow-path.md)
 - [A quarter of a WHIP encoder's picture was delivered as whole](a-marker-after-every-slice.md)
 - [A queue that stood before a pipe's decoder was not counted](a-queue-before-a-pipes-decoder.md)
 - [A queue that stood in the decoder from the first was not counted](a-queue-in-the-decoder.md)
@@ -577,6 +578,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [After a restart of all, a complete list lacked a camera that only a peer's disk had](a-list-did-not-heed-a-peers-disk.md)
 - [An SRT call whose numbers jumped was never closed](bug-an-srt-call-that-never-closed.md)
 - [An edge and a member that could never be heard were awaited for good](bug-phantoms-in-the-state-file.md)
+- [An edge beyond a round trip of 900 ms could pull nothing](a-far-edge-could-not-pull.md)
 - [An edge confirmed what the loss of one disk could undo](bug-an-edge-confirmed-too-soon.md)
 - [An edge could begin nothing once the relays of its `--upstream` were dead](an-edge-was-dark-without-its-named-relays.md)
 - [An edge forgot what was revoked there](bug-an-edge-forgot-its-own-revocation.md)

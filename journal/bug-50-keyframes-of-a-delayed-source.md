@@ -12,6 +12,14 @@ Found by the check in real Chromium and the check on real processes.
 
 **The test.** `TestASourceWithADelayKeepsToTheBudget` fails without the fix, from a delay of 100 ms.
 
-**What is left.** A stock WHIP encoder behind an uplink queue of 2 s still made 11 keyframes in 4.8 s, on real processes. The relay asks again every 350 ms while the answers wait in that queue,
-and charges only those that it has seen. The spent budget then kept a viewer dark for up to 3.1 s after frames were fresh again. No fix has been tried: to charge requests would also slow the
-recovery from one that was lost. `TestKeyframesThatAreStillOnTheirWayCountTowardTheBudget` is expected to fail.
+**A stock WHIP encoder** behind an uplink queue of 2 s still made 11 keyframes in 4.8 s, on real processes. The relay asked again every 350 ms while the answers waited in that queue,
+and charged only those that it had seen. Now each request to such an encoder is charged. `TestKeyframesThatAreStillOnTheirWayCountTowardTheBudget` tries queues of up to 8 s:
+
+| Rule | Most in 5 s | Longest with no request |
+|---|--:|--:|
+| As before | 16 | 3.8 s |
+| Two on credit, and a prompt answer cancels the debt | 10 | 3.1 s |
+| Two on credit | 10 | 1.7 s |
+| **One on credit** | 9 | 0.62 s |
+
+It costs a request that is lost twice up to 275 ms more for each further try.
