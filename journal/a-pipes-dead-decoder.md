@@ -1,24 +1,25 @@
-# A pipe's dead decoder costs its recording
+# A dead decoder cost the recording of a source that ffmpeg reads
 
-**Found by:** an independent test of recording.
+**Found by:** independent tests of recording.
 
 **How it showed.** The decoding ffmpeg was killed. A named pipe's writer got EPIPE, which ended the flight; on standard input 49 frames were lost. The hole blamed the source, and the exit status was 0.
 
-**Cause.** ffmpeg reads these sources itself, and what is recorded is made of its pictures.
+**Cause.** One ffmpeg both held the source and decoded it, and what is recorded is made of its pictures.
 
-**Fix.** A recorded pipe is looked into first. If it brings H.264 or H.265 in MPEG-TS, package ingest reads it as it does a link, and its own video is kept: both cases then lose nothing, nor does a stall of 25 s.
+**Fix.** H.264 or H.265 in a pipe's MPEG-TS is read by package ingest, and kept as it comes. Of any other recorded stream the agent holds the connection and the bytes (`spool.go`). The next ffmpeg is given the header, and the bytes from two keyframes back. Its pictures are passed over up to the last that was had, which is known by its checksum (`splice.go`). If that never comes, the loss is logged and fails the run.
 
-Where the agent holds the bytes, it now keeps the first 16 KiB and the last 32 MiB (`spool.go`). The next ffmpeg is given both, and its pictures are passed over up to the last one that was had. With two kills in 480 frames:
+| Way tried | Outcome |
+|---|---|
+| The first 16 KiB and the last bytes, matched by timestamp | Right for MPEG-TS, Matroska and NUT. Of 480 frames AVI kept 443, Sorenson 186 and MP4 184 |
+| Each packet that ffmpeg tells of is found in the stream, which is cut there | Right for bare streams, multipart JPEG, Y4M, IVF, AVI and FLV. MP4 also needed its fragments' offsets moved |
+| HTTP: the tap reads the answer that it passes on | Right, and the first ffmpeg gets the same bytes as before |
+| RIST by `concatf:`, `subfile:` and `async:`, to keep its secret out of the arguments | No byte came |
+| RIST by a second ffmpeg's `movie` filter, which decodes no video | The same bytes, for about 7% of a core at 8 Mbps |
 
-| | Kept |
-|---|--:|
-| MPEG-2 in MPEG-TS, in a pipe | 480 |
-| Matroska or NUT, by TCP | 480 |
-| AVI, whose timestamps are a count | 443 |
-| Sorenson in FLV, and fragmented MP4 | 186 and 184 |
+A second ffmpeg that only changes the container was weighed for all of them. It can be killed too, and hides the losses that the decoder must know of.
 
-So only the first two rows are resumed. The rest is mended in part: on Linux the loss is logged, is listed as a `restart`, and makes the exit status 1. Pictures with no timestamps cannot be known again. HTTP, RIST and a device are opened by ffmpeg, and so are pipes of other formats, whose silences and new headers are followed by looking into the pipe itself. To stand between those was not tried.
+**Tests.** `TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture`, `TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded`, `TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing`, `TestAPipeOfH264LosesNothingWithItsDecoder`.
 
-**Tests.** `TestAPipeOfH264LosesNothingWithItsDecoder`, `TestADeadDecoderThatReadsItsOwnSourceCostsTheRecordingNothing`, `TestALinkInAnotherContainerOutlivesItsDecoder`, `TestAPipeOutlivesItsDecoderAndItsRecorderIsTold`, `TestPicturesThatADeadDecoderHadReadFailTheRun`. `TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing` is expected to fail.
+**Not fixed.** A device, a playlist and a URL such as `ftp://` are still opened by the decoder. A device would need that second ffmpeg, and there was none to try it on. `TestADeadDecoderOfADeviceCostsTheRecordingNothing` is expected to fail.
 
-**Cost.** Such a pipe's recording is no longer `reencoded`, and has the source's size and rate. A source by HTTP still loses its connection with its decoder.
+**Cost.** 32 MiB of the stream are kept, and up to 64 MiB more wait for a slow decoder. A picture that kills three decoders in a row is given up.

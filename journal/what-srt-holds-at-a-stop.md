@@ -6,8 +6,8 @@
 
 **Cause.** Sockets, decoders and the recorder all ended with the program's context.
 
-**Fix.** A stop first finishes each of them (`intake.go`). SRT tells its sender at once, and then hands on what it holds: to wait first would only lose what was sent meanwhile. Any other stream is read until it no longer comes faster than it was filmed. That one rule covers TLS, pipes and the sockets that libraries keep to themselves. An ffmpeg that reads its own source runs until it has waited for more, and a few further pictures have pushed out those inside it.
+**Fix.** A stop first finishes each of them (`intake.go`). SRT tells its sender at once, and then hands on what it holds: to wait first would only lose what was sent meanwhile. Any other stream is read until it no longer comes faster than it was filmed. That one rule covers TLS, pipes and the sockets that libraries keep to themselves. Where ffmpeg reads the format, the stream is ended between two pictures, and ffmpeg runs to its end. At first it only ran until it seemed to wait. A silent source's last two pictures then stayed inside it, and on a busy machine up to 40.
 
-**Tests.** `TestWhatSRTHoldsWhenWeStopIsRead`, `TestWhatTheKernelHoldsAtAStopIsRecorded`, `TestWhatWaitsForADecoderAtAStopIsRecorded`.
+**Tests.** `TestWhatSRTHoldsWhenWeStopIsRead`, `TestWhatTheKernelHoldsAtAStopIsRecorded`, `TestWhatWaitsForADecoderAtAStopIsRecorded`, `TestTheLastPicturesOfASilentSourceAreRecordedAtAStop`.
 
-**Cost, and what is left.** A stop takes 0.4 s more, or SRT's latency. If a source that ffmpeg opens itself has fallen silent, ffmpeg cannot know that its last one or two pictures have ended, and they are not kept.
+**Cost, and what is left.** A stop takes 0.4 s more, or SRT's latency. If a playlist or a URL such as `ftp://` has fallen silent, its last one or two pictures are still not kept (`TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop`, expected to fail). ffmpeg holds those connections itself.

@@ -52,6 +52,11 @@ func goesOn(start []byte) bool {
 func (s Source) decodeAfter(ctx context.Context, sets *bareSets, pipe *os.File) (*decoder, error) {
 	const unspecified = startCode + "\x78\x01" // a unit that both codecs skip, to take what is left of the one that was being read
 	s.standIn, s.probe = "pipe:0", slices.Concat(s.probing(), []string{"-f", sets.codec})
+	if s.keeping {
+		d, err := s.spoolPipe(ctx, slices.Concat(sets.units, []byte(unspecified)), pipe)
+		sets.failed = err != nil
+		return d, err
+	}
 	s.feed = func(_ *decoder, ffmpeg io.Writer) error {
 		io.Copy(ffmpeg, io.MultiReader(bytes.NewReader(sets.units), strings.NewReader(unspecified), pipe)) // ffmpeg has the better account of why it ends
 		return nil

@@ -141,21 +141,22 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			c.LayerRecorder.Lost(errCrashed)
 		}
 	}
-	defer func() { lostIf(source.line.owes()) }()
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
-		source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection()}
-		decoder, err := source.open(life)
-		lostIf(source.line.owes())
-		worked := err == nil
-		if worked {
-			err = decoder.close(c.encode(life, decoder, dates, write))
-			source.threaded, source.line.sets = decoder.mayThread.Load(), decoder.bareSets()
+		var decoder *decoder
+		var err error
+		for again := true; again; again = source.line.resumes(decoder, err) {
+			if err != nil {
+				c.Log.Warn("another decoder goes on where the last left off", "source", c.Source, "after", err)
+			}
+			source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection()}
+			decoder, err = source.open(life)
+			if lostIf(source.line.lost()); err == nil {
+				err = decoder.close(c.encode(life, decoder, dates, write))
+				source.threaded, source.line.sets = decoder.mayThread.Load(), decoder.bareSets()
+			}
 		}
-		if source.line.resumes(decoder, err) {
-			return err
-		}
-		lostIf(errors.Is(err, errCrashed))
-		source.line.review(source, err, worked)
+		lostIf(source.line.lost() || errors.Is(err, errCrashed))
+		source.line.review(source, err, decoder != nil)
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))
 			stop()

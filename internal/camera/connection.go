@@ -82,6 +82,11 @@ func (c *connection) read(ctx context.Context, remote bool) {
 
 func (c *connection) hangUp() { c.stream.Close(nil) }
 
+func (c *connection) drain() {
+	_ = c.stream.Finish() // the intake is told the same
+	c.hangUp()
+}
+
 func (c *connection) over() bool { return isClosed(c.ended) }
 
 // silence returns how long ago its last unit came.
@@ -94,7 +99,7 @@ func (c *connection) decode(ctx context.Context, s Source) (*decoder, error) {
 		s.stalledAt = c.stalledAt
 	}
 	if c.other != nil && s.keeping {
-		d, err := s.decodeSpooled(ctx, c.other, c.stream.Link, c.hangUp)
+		d, err := s.decodeSpooled(ctx, spooled{Reader: c.other, link: c.stream.Link, hangUp: func(error) { c.hangUp() }, drain: c.drain})
 		return d, c.url.discreet(err)
 	} else if c.other != nil {
 		s.feed = func(_ *decoder, ffmpeg io.Writer) error {

@@ -19,10 +19,19 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
-// killDecoder knows it by the lines of its ladder.
+// decoderOf knows it by the lines of its ladder. It returns 0 if there is none.
+func decoderOf(lines int) int {
+	found, _ := exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fmt.Sprintf(`min\(ih,if\(gt\(iw,ih\),%d,.*autoscale`, lines)).Output()
+	pid, _ := strconv.Atoi(strings.TrimSpace(string(found)))
+	return pid
+}
+
 func killDecoder(lines int) {
-	pid := testkit.Must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fmt.Sprintf(",%d.*autoscale", lines)).Output())
-	syscall.Kill(testkit.Must(strconv.Atoi(strings.TrimSpace(string(pid)))), syscall.SIGKILL)
+	pid := decoderOf(lines)
+	if pid == 0 {
+		panic("there is no decoder")
+	}
+	syscall.Kill(pid, syscall.SIGKILL)
 }
 
 // killPipesDecoder returns the recorder of a pipe whose decoder was killed on the way.
@@ -39,10 +48,36 @@ func killPipesDecoder(t *testing.T, lines int, pictures [][]byte) (kept *tally, 
 	return kept, written
 }
 
-func TestAPipeOutlivesItsDecoderAndItsRecorderIsTold(t *testing.T) {
-	t.Parallel()
-	if kept, _ := killPipesDecoder(t, 911, barePictures(t)); kept.losses.Load() != 1 {
-		t.Errorf("it is told of %d losses", kept.losses.Load())
+// ffmpeg opens a device as it does the pattern, and there are no bytes to stand between.
+func killPatternsDecoder(t *testing.T, lines int) (losses int32) {
+	r, kept := prepare(t, Source{Name: "test"}, client.H264), new(tally)
+	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
+	r.Recorder, r.LayerRecorder, r.Source.ladder, r.Wanted = kept, kept, r.Ladder, func(int) bool { return false }
+	r.start(func(client.Frame) {})
+	for connection := 1; ; connection++ {
+		eventually(t, "it is recorded", func() bool {
+			_, frames := kept.got()
+			return len(frames) > 0 && frames[len(frames)-1].Connection >= connection
+		})
+		if connection == 2 {
+			return kept.losses.Load()
+		}
+		killDecoder(lines)
+	}
+}
+
+func TestTheRecorderIsToldOfWhatADeadDecoderCosts(t *testing.T) {
+	if t.Parallel(); killPatternsDecoder(t, 91) != 1 {
+		t.Error("it is not told once")
+	}
+}
+
+func TestADeadDecoderOfADeviceCostsTheRecordingNothing(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it is told of 1 losses`) {
+		return
+	}
+	if losses := killPatternsDecoder(t, 92); losses != 0 {
+		t.Errorf("it is told of %d losses", losses)
 	}
 }
 
@@ -88,11 +123,11 @@ func TestADeadDecoderThatReadsItsOwnSourceCostsTheRecordingNothing(t *testing.T)
 }
 
 func TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it is told of 1 losses`) {
-		return
-	}
-	if kept, _ := killPipesDecoder(t, 914, barePictures(t)); kept.losses.Load() != 0 {
-		t.Errorf("it is told of %d losses", kept.losses.Load())
+	t.Parallel()
+	kept, written := killPipesDecoder(t, 914, barePictures(t))
+	eventually(t, "every picture is recorded", func() bool { _, frames := kept.got(); return len(frames) >= written-4 })
+	if _, frames := kept.got(); len(frames) > written || kept.losses.Load() != 0 {
+		t.Errorf("%d of %d are recorded, and it is told of %d losses", len(frames), written, kept.losses.Load())
 	}
 }
 

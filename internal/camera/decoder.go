@@ -232,7 +232,8 @@ func (d *decoder) close(err error) error {
 	if !isEnd(err) {
 		hungUp = nil
 	}
-	crashed := (d.source.keeping || d.fifo != nil) && d.source.units == nil && isEnd(err) && d.crashed()
+	read := (d.source.keeping || d.fifo != nil) && d.source.units == nil && isEnd(err)
+	crashed := read && d.crashed()
 	d.kill(err)
 	for _, t := range d.tellings {
 		t.theirs.Close()
@@ -241,7 +242,8 @@ func (d *decoder) close(err error) error {
 		pipe.Close()
 	}
 	mute := d.mute != nil && <-d.mute // by when its last words have been read
-	if err = d.child.close(err); crashed {
+	const signalled = 255             // ffmpeg's status when it has been asked to end
+	if err = d.child.close(err); crashed || read && d.source.spool != nil && d.ProcessState.ExitCode() == signalled {
 		err = errCrashed
 	}
 	d.letGo(err)
@@ -384,6 +386,7 @@ func (d *decoder) next() (picture, error) {
 	}
 	d.mu.Unlock()
 	p.held = max(p.held, d.source.frameThreads-1)
+	d.source.track.picture(p)
 	d.counter.restamp(&p)
 	d.reencoder.addFirst(d, p)
 	return p, nil

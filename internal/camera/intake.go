@@ -62,10 +62,6 @@ func (d *decoder) finish() error {
 	d.pause(d.tap.Heard().Latency)
 	for range parsed + d.reordered() {
 		for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last; waited += look {
-			if waited == silence && d.source.spool != nil { // or else only its end does
-				d.source.spool.end()
-				d.pause(ingest.FinishPatience)
-			}
 			if waited > silence || !d.pause(look) {
 				return nil
 			}

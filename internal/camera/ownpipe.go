@@ -23,7 +23,9 @@ func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
 		c.hangUp() // another has taken its name
 	}
 	pipe, err := os.OpenFile(s.Name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if l.present = nil; err != nil { // as for a socket
+	if l.present = nil; err != nil && s.keeping { // as for a socket
+		return s.spoolSocket(ctx)
+	} else if err != nil {
 		return s.decode(ctx, new(tap.Tap), func(*child) {})
 	}
 	codec, start, err := s.awaitCodec(ctx, pipe)
@@ -31,13 +33,14 @@ func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
 	case (codec == ingest.H264 || codec == ingest.H265) && (s.keeping || ingest.IsFLV(start)):
 		l.pipe, _ = pipe.Stat()
 		return s.readPipe(ctx, pipe)
-	case codec != "" && s.keeping && !ingest.IsFLV(start):
-		return s.spoolPipe(ctx, pipe)
 	case l.sets == nil || len(start) == 0:
 	case codec == "" && goesOn(start) && !l.sets.failed:
 		return s.decodeAfter(ctx, l.sets, pipe)
 	default:
 		l.sets.failed = false
+	}
+	if s.keeping && len(start) > 0 {
+		return s.spoolPipe(ctx, nil, pipe)
 	}
 	time.AfterFunc(time.Second, func() { pipe.Close() }) // by when it has another reader, so that its writer is not killed
 	if err != nil {

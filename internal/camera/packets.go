@@ -93,10 +93,12 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 				follower.codec, join.codec = codec, codec
 				d.mayThread.Store(codec != "h264")
 			}
+			d.source.track.header(lines.Text())
 			continue
 		}
 		n, _ := io.ReadFull(packets, start[:min(size, int64(len(start)))])
 		key, _ := flagsOf(lines.Text())
+		d.source.track.packet(start[:n], size, dts, key)
 		if nth++; key {
 			d.keyframe.Store(&copiedPacket{nth, size, countSPS(follower.codec, start[:n])})
 			d.heedKeyframe(follower.codec, start[:n])

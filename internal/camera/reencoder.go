@@ -45,6 +45,7 @@ type reencoder struct {
 	giveUp           context.CancelFunc
 	first            []*keptFrame // until it has settled
 	last             picture
+	pushedOut        pushedOut
 	waited           time.Duration // lately, for room in the queue
 	dropping, broken bool
 }
@@ -73,8 +74,12 @@ func (c *Camera) startReencoder(d *decoder) *reencoder {
 	ctx, giveUp := context.WithCancel(context.Background())
 	r.giveUp = giveUp
 	encoded := make(chan *keptFrame, mostSettling)
+	count := new(countedFrames)
+	if sp := d.source.spool; sp != nil {
+		count = &sp.counted
+	}
 	r.running.Go(func() { r.encode(ctx, encoded) })
-	r.running.Go(func() { r.deliver(encoded) })
+	r.running.Go(func() { r.deliver(encoded, count) })
 	return r
 }
 
@@ -111,7 +116,10 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	if d.untimed.Load() && (!d.multipart.Load() || d.tap.Heard().Unsized) && !r.last.arrived.IsZero() {
 		f.Arrived = r.last.arrived // ffmpeg saw the last one end as this one began
 	}
-	r.last, r.broken = picture{arrived: p.arrived}, f.Damaged
+	if !f.counted {
+		f.Arrived = r.pushedOut.arrival(p, r.last, d.reordered())
+	}
+	r.last, r.broken = picture{stamp: p.stamp, arrived: p.arrived}, f.Damaged
 	if len(r.queue) >= cap(r.queue)/2 {
 		r.begin()
 	}
@@ -120,6 +128,26 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 		r.recorder.Lost(errEncoderBehind)
 	}
 	return f
+}
+
+// pushedOut dates the pictures that stood in ffmpeg through a silence, until what followed pushed them out.
+type pushedOut struct {
+	left    int       // how many more may have
+	arrived time.Time // the last of them
+}
+
+func (o *pushedOut) arrival(p, last picture, reordered int) time.Time {
+	const silence, parsed = 400 * time.Millisecond, 2
+	step := p.stamp - last.stamp
+	if !last.arrived.IsZero() && p.arrived.Sub(last.arrived)-max(0, step) > silence {
+		o.left, o.arrived = parsed+reordered, last.arrived
+	}
+	if o.arrived = o.arrived.Add(step); o.left == 0 || step <= 0 || p.arrived.Sub(o.arrived) < silence/2 {
+		o.left = 0
+		return p.arrived
+	}
+	o.left--
+	return o.arrived
 }
 
 // enqueue waits for room, since a backlog comes faster than it is encoded. In the long run it waits
@@ -179,9 +207,8 @@ func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
 }
 
 // deliver gives the recorder each frame, as soon as it can be dated.
-func (r *reencoder) deliver(encoded <-chan *keptFrame) {
+func (r *reencoder) deliver(encoded <-chan *keptFrame, count *countedFrames) {
 	<-r.settled
-	var count countedFrames
 	for open := true; open; {
 		var f *keptFrame
 		var due <-chan time.Time

@@ -128,3 +128,20 @@ func TestRawVideoIsNotDatedByTheRateInItsHeader(t *testing.T) {
 		t.Errorf("its last ten frames span %v", frames[29].PTS-frames[20].PTS)
 	}
 }
+
+func TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate(t *testing.T) {
+	var o pushedOut
+	zero := time.Unix(1, 0)
+	last := picture{stamp: time.Minute, arrived: zero}
+	for n, tc := range []struct{ stamp, came, want time.Duration }{
+		{time.Minute + frameTime, 6 * time.Second, frameTime},
+		{time.Minute + 2*frameTime, 6*time.Second + frameTime, 2 * frameTime},
+		{0, 6*time.Second + 2*frameTime, 6*time.Second + 2*frameTime},
+	} {
+		p := picture{stamp: tc.stamp, arrived: zero.Add(tc.came)}
+		if got := o.arrival(p, last, 1).Sub(zero); got != tc.want {
+			t.Errorf("picture %d is said to have come at %v, and not %v", n, got, tc.want)
+		}
+		last = p
+	}
+}

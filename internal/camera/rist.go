@@ -40,6 +40,9 @@ func (s Source) decodeRIST(ctx context.Context, a address) (*decoder, error) {
 		return nil, err
 	}
 	inner := address{"rist", a.user, t.Inner.Host, strings.TrimSuffix(rest, "?")}
+	if s.keeping {
+		return s.spoolRIST(ctx, inner, t)
+	}
 	return s.decodeUnlisted(ctx, inner, t, func(ffmpeg *child) { go t.Carry(ffmpeg.life) })
 }
 

@@ -1,172 +1,250 @@
 package camera
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
-	"os"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
-const (
-	// A spool keeps so many of a stream's first bytes, which have any header, and of its last.
-	spooledHead, spooledTail = 16 << 10, 32 << 20
-	// A keyframe's bytes were read at most so long, and so many more, before ffmpeg told of it.
-	toldWithin, readAhead = 3 * time.Second, 512 << 10
-	// A spooled chunk counts for so many bytes more than its own.
-	chunkOverhead = 64
-)
+// mostCrashes is how many decoders in a row are given the same pictures, one of which may be what kills them.
+const mostCrashes = 3
 
-// spool stands between a recorded source and the ffmpeg that reads its format, so that nothing dies with that. The next is given
-// the stream's first bytes and its last. Its demuxer finds its way across the cut, and pictures that have been had are passed over.
+// spool stands between a recorded source and the ffmpeg that reads its format, so that neither the connection nor a picture dies with that.
 type spool struct {
-	link      *tap.Tap
-	observers observers
-	chunks    chan []byte
-	life      context.Context
-	end       context.CancelFunc
+	spooled
+	*tape
+	life    context.Context
+	end     context.CancelCauseFunc
+	decoder atomic.Pointer[decoder] // the last to have caught up
+	lost    bool                    // a crashed one has not been made up for
+	writing
+}
 
-	mu    sync.Mutex // held while a decoder is fed
-	head  []byte
-	tail  []spooled
-	bytes int
-
-	// Of a decoder that has crashed, until the next has made up for it: its last picture's timestamp.
+// writing is what a spool knows of one writer's stream.
+type writing struct {
+	observers *observers
+	counted   countedFrames
+	probe     []string // the first decoder's
+	format    string   // by the last
+	removed   int64    // by all cuts
+	crashes   int      // in a row
+	// From when a decoder has crashed until the next has made up for it.
 	owed bool
-	last time.Duration
+	left *handOver // nil if it had no picture
 }
 
+// spooled is a connection for a spool.
 type spooled struct {
-	data []byte
-	at   time.Time
+	io.Reader
+	link   *tap.Tap
+	hangUp func(why error) // ends any Read
+	// drain ends the stream after what has reached this machine. Only then does ffmpeg give the pictures whose end it has not seen.
+	drain func()
+	holds time.Duration // for so long may the link keep that from us
+	piped bool          // its writer cannot call again, so it is waited for however long it is silent
+	// first, if set, starts the first decoder, which gets the stream by another way. Only if that is all it got can another take over.
+	first  func(Source, func(*child)) (*decoder, error)
+	all    func() bool
+	detach func() // ends its stream
 }
 
-// decodeSpooled starts the first decoder of a stream. It calls hangUp once the last has ended.
-func (s Source) decodeSpooled(ctx context.Context, from io.Reader, link *tap.Tap, hangUp func()) (*decoder, error) {
-	sp := &spool{link: link, observers: s.observers, chunks: make(chan []byte)}
-	sp.life, sp.end = context.WithCancel(ctx)
-	context.AfterFunc(sp.life, hangUp)
-	go func() {
-		defer close(sp.chunks)
-		for buffer, err := make([]byte, 64<<10), error(nil); err == nil; {
-			var n int
-			n, err = from.Read(buffer) // ffmpeg has the better account of why it ends
-			select {
-			case sp.chunks <- bytes.Clone(buffer[:n]):
-			case <-sp.life.Done():
-				return
-			}
-		}
-	}()
+// decodeSpooled starts the first decoder of a stream.
+func (s Source) decodeSpooled(ctx context.Context, from spooled) (*decoder, error) {
+	sp := &spool{spooled: from}
+	sp.life, sp.end = context.WithCancelCause(ctx)
+	context.AfterFunc(sp.life, func() { from.hangUp(context.Cause(sp.life)) })
+	sp.tape = newTape(sp.life, from.Reader)
+	context.AfterFunc(sp.life, s.intake.hold(sp.finish))
 	s.line.spool = sp
 	return sp.decode(ctx, s)
 }
 
-// spoolPipe is decodeSpooled for MPEG-TS in a pipe, which any later decoder can join.
-func (s Source) spoolPipe(ctx context.Context, pipe *os.File) (*decoder, error) {
-	return s.decodeSpooled(ctx, pipe, new(tap.Tap), func() {
-		pipe.SetReadDeadline(time.Now())
-		time.AfterFunc(handover, func() { pipe.Close() })
-	})
-}
-
 func (sp *spool) decode(ctx context.Context, s Source) (*decoder, error) {
-	s.observers, s.standIn, s.feed, s.spool = sp.observers, "pipe:0", sp.feed, sp
-	d, err := s.decode(ctx, sp.link, func(*child) {})
-	for err == nil && sp.owed && d.busyness.neverIdled() {
-		var p picture
-		if p, err = d.next(); err != nil {
+	d, err := sp.start(ctx, s)
+	if err == nil && sp.owed {
+		if err = sp.catchUp(d); err != nil {
 			d, err = nil, d.close(err)
 		}
-		sp.owed = err != nil || p.stamp != sp.last
 	}
-	if err != nil {
-		sp.end()
+	switch {
+	case err == nil:
+		sp.probe = s.probe
+		sp.decoder.Store(d)
+	case sp.whole() && (err == errCrashed || err == errNoKeyframe || err == errNotTS) && sp.restart(): // the last two are for a longer probe
+	default:
+		sp.giveUp(nil, err)
 		s.line.present = nil
 	}
 	return d, err
 }
 
-func (sp *spool) feed(d *decoder, ffmpeg io.Writer) error {
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
-	_, err := ffmpeg.Write(sp.head)
-	for _, chunk := range sp.tail {
-		_, err = ffmpeg.Write(chunk.data)
+func (sp *spool) start(ctx context.Context, s Source) (*decoder, error) {
+	if sp.observers == nil {
+		sp.observers = new(s.observers)
 	}
-	for err == nil {
-		select {
-		case data, open := <-sp.chunks:
-			if !open {
-				return nil
-			}
-			sp.keep(data)
-			_, err = ffmpeg.Write(data)
-		case <-d.life.Done():
-			return nil
+	s.observers, s.spool, s.track = *sp.observers, sp, &track{tape: sp.tape}
+	if first := sp.first; first != nil {
+		sp.first = nil
+		return first(s, func(ffmpeg *child) {
+			sp.watch(ffmpeg, s)
+			go func() {
+				io.Copy(io.Discard, sp.reader(ffmpeg.life))
+				sp.detach()
+			}()
+		})
+	}
+	var options []string
+	if sp.format != "" {
+		s.probe, options = sp.probe, []string{"-f", sp.format}
+	}
+	fragmented, removed := sp.format == "mov", sp.removed
+	s.standIn, s.feed = "pipe:0", func(d *decoder, ffmpeg io.Writer) error {
+		if fragmented {
+			copyFragments(ffmpeg, sp.reader(d.life), removed)
+		} else {
+			io.Copy(ffmpeg, sp.reader(d.life)) // ffmpeg has the better account of why it ends
+		}
+		return nil
+	}
+	return s.decode(ctx, sp.link, func(ffmpeg *child) { sp.watch(ffmpeg, s) }, options...)
+}
+
+// catchUp passes over the pictures that have been had. If the last does not come, it gives up once the decoder waits for the source.
+func (sp *spool) catchUp(d *decoder) error {
+	for began := time.Now(); sp.owed && sp.left != nil; {
+		if _, err := d.next(); err != nil {
+			return err
+		}
+		switch got := sp.left.progressOf(d.source.track); {
+		case got == atLast, got == atLastWithLoss:
+			d.counter.ours, sp.owed, sp.lost = sp.left.ours, false, got != atLast
+		case (got == pastLast || time.Since(began) > connectPatience/2) && !d.busyness.neverIdled():
+			sp.owed, sp.lost = false, true
 		}
 	}
+	sp.owed = false
 	return nil
 }
 
-func (sp *spool) keep(data []byte) {
-	n := min(len(data), spooledHead-len(sp.head))
-	sp.head = append(sp.head, data[:n]...)
-	sp.tail, sp.bytes = append(sp.tail, spooled{data[n:], time.Now()}), sp.bytes+len(data)-n+chunkOverhead
-	for sp.bytes > spooledTail {
-		sp.forget()
+// watch replaces a decoder's watchdog by one that loses nothing.
+func (sp *spool) watch(ffmpeg *child, s Source) {
+	ffmpeg.watchdog.Stop()
+	ffmpeg.watchdog = &watchdog{expired: func() {
+		d := sp.decoder.Load()
+		running := d != nil && d.child == ffmpeg
+		switch {
+		case running && d.hung():
+			d.Process.Kill()
+		case sp.piped && (sp.silence() > connectPatience/2 || running && s.standardInput() && (d.headed.Load() || d.setsOnce.Load())):
+			ffmpeg.watchdog.Reset(connectPatience)
+		default:
+			if running && sp.whole() {
+				sp.cut()
+				ffmpeg.pause(sourcePatience)
+			}
+			ffmpeg.kill(errSilent)
+		}
+	}}
+	ffmpeg.watchdog.Reset(connectPatience)
+	context.AfterFunc(ffmpeg.life, func() { ffmpeg.watchdog.Stop() })
+}
+
+// hung reports whether a decoder that gives no picture is not waiting for its source either.
+func (d *decoder) hung() bool {
+	for range mostLooks {
+		if allAsleep(d.Process.Pid) || !d.pause(lookEvery) {
+			return false
+		}
 	}
+	return true
 }
 
-func (sp *spool) forget() {
-	sp.bytes -= len(sp.tail[0].data) + chunkOverhead
-	sp.tail[0], sp.tail = spooled{}, sp.tail[1:]
-}
+func (sp *spool) whole() bool { return sp.all == nil || sp.all() }
 
-// rewind takes a decoder that has crashed, and reports whether another can make up for it.
-// Only in MPEG-TS, Matroska and NUT does ffmpeg find its place and its timestamps after a cut.
-func (sp *spool) rewind(d *decoder) bool {
+// restart has the next decoder read what the last did, and reports whether that is still there.
+func (sp *spool) restart() bool {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	resumable := slices.ContainsFunc([]string{"\x47", "\x1a\x45\xdf\xa3", "nut/multi"}, func(magic string) bool { return bytes.HasPrefix(sp.head, []byte(magic)) })
-	if d == nil || !resumable || d.counter.arrived.IsZero() {
+	if sp.base == 0 {
+		sp.given = 0
+	}
+	return sp.base == 0
+}
+
+// rewind takes a decoder that has crashed, or nil if it had not caught up, and reports whether another can make up for it.
+func (sp *spool) rewind(d *decoder) bool {
+	if d != nil && (sp.left == nil || d.counter.ours != sp.left.ours) {
+		sp.crashes = 0
+	}
+	if sp.crashes++; sp.crashes >= mostCrashes || !sp.whole() {
 		return false
 	}
-	d.mu.Lock()
-	since := d.keyframeAt.Add(-toldWithin)
-	d.mu.Unlock()
-	needless, _ := slices.BinarySearchFunc(sp.tail, since, func(chunk spooled, at time.Time) int { return chunk.at.Compare(at) })
-	for more := readAhead; needless > 0 && more > 0; more -= len(sp.tail[needless].data) {
-		needless--
+	if sp.owed = true; d == nil || len(d.source.track.pictures) == 0 {
+		return sp.restart()
 	}
-	for range needless {
-		sp.forget()
+	left, removed := d.source.track.rewind(d)
+	sp.left, sp.removed, sp.format = left, sp.removed+removed, d.source.track.format
+	return !slices.Contains([]string{"hls", "dash", "concat"}, sp.format) // those are only lists
+}
+
+// giveUp ends the spool, given why its last decoder did.
+func (sp *spool) giveUp(d *decoder, why error) {
+	if joinable := d != nil && !d.headed.Load() || errors.Is(why, errSilent) || errors.Is(why, errNoKeyframe); !joinable {
+		why = errUnreadable
 	}
-	sp.owed, sp.last = true, d.counter.theirs
-	return true
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	sp.lost = sp.lost || sp.ended == errCrashed && len(sp.head) > 0
+	sp.end(why)
+}
+
+// finish ends the stream, between two pictures if it can, and returns once all of it has been decoded.
+func (sp *spool) finish() error {
+	const betweenPictures, soughtFor = 8 * time.Millisecond, time.Second
+	time.Sleep(sp.holds)
+	for began := time.Now(); sp.silence() < betweenPictures && time.Since(began) < soughtFor; {
+		time.Sleep(time.Millisecond)
+	}
+	if !sp.whole() {
+		return nil
+	}
+	sp.drain()
+	select {
+	case <-sp.life.Done():
+		return nil
+	case <-time.After(ingest.FinishPatience):
+		return ingest.ErrUnread
+	}
 }
 
 // resumes takes why a decoder has ended, and reports whether the next is to go on with its spool.
 func (l *line) resumes(d *decoder, why error) bool {
-	if l.spool == nil {
+	if l.spool == nil || l.spool.life.Err() != nil {
 		return false
 	}
-	if !errors.Is(why, errCrashed) || !l.spool.rewind(d) {
-		l.spool.end()
-		l.spool = nil
+	if (errors.Is(why, errCrashed) || why == errOtherCodec) && l.spool.rewind(d) {
+		return true
 	}
-	return l.spool != nil
+	if d != nil && !errors.Is(why, errCrashed) && !errors.Is(why, errRecount) && l.spool.whole() && d.source.track.skipToNext() {
+		l.spool.writing = writing{}
+		return true
+	}
+	l.spool.giveUp(d, why)
+	return false
 }
 
-// owes reports, once, whether a crashed decoder's pictures have not been made up for.
-func (l *line) owes() (owed bool) {
-	if l.spool != nil {
-		owed, l.spool.owed = l.spool.owed, false
+// lost reports, once, whether a crashed decoder's pictures have not been made up for.
+func (l *line) lost() (lost bool) {
+	if sp := l.spool; sp != nil {
+		if lost, sp.lost = sp.lost, false; sp.life.Err() != nil {
+			lost, l.spool = lost || sp.owed, nil
+		}
 	}
-	return owed
+	return lost
 }

@@ -49,6 +49,7 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 		if strings.Contains(line, "Input #0, yuv4mpegpipe,") {
 			d.onlyNumbered.Store(true)
 		}
+		d.source.track.logged(line)
 		if io.WriteString(warnings, line); d.complains(line) {
 			io.WriteString(stamps, complaint)
 		} else if strings.Contains(line, flagging) {

@@ -18,7 +18,7 @@ const carriers = "pipe,tcp,udp,rtp,http,httpproxy,ffrtmphttp,ffrtmpcrypt,crypto,
 
 // decodeUnlisted has ffmpeg open url, which is kept out of its arguments.
 func (s Source) decodeUnlisted(ctx context.Context, url address, t *tap.Tap, prepare func(*child)) (*decoder, error) {
-	list := fmt.Sprintf("file '%s'\n", strings.ReplaceAll(url.String(), "'", `'\''`))
+	list := "file " + quote(url.String()) + "\n"
 	// With nofillin the file has no start, to which its timestamps would be moved. They must be compared across connections.
 	for option := range slices.Chunk(slices.Concat(s.probing(), []string{"-fpsprobesize", "0", "-fflags", "+nofillin"}), 2) {
 		list += fmt.Sprintf("option %s %s\n", option[0][1:], option[1])
@@ -31,3 +31,6 @@ func (s Source) decodeUnlisted(ctx context.Context, url address, t *tap.Tap, pre
 	allowed := strings.Join(append(word.FindAllString(url.scheme, -1), carriers), ",")
 	return s.decode(ctx, t, prepare, "-f", "concat", "-safe", "0", "-auto_convert", "0", "-protocol_whitelist", allowed)
 }
+
+// quote does so as ffmpeg's lists and filter graphs want it.
+func quote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

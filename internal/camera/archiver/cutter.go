@@ -87,6 +87,7 @@ type cutter struct {
 	reordered             bool          // it may have B-frames
 
 	arrived time.Duration   // when the last was handed to us
+	held    time.Duration   // for so long before that
 	ended   <-chan struct{} // its connection's
 	out     []write
 }
@@ -168,7 +169,7 @@ func (c *cutter) admit(u unit) {
 		c.offset = d.quickest
 	}
 	d.predicted = d.predicted || !key
-	if c.arrived = u.arrived + u.Held; u.PTS > c.newest {
+	if c.arrived, c.held = u.arrived+u.Held, u.Held; u.PTS > c.newest {
 		c.overtaken, c.newest = c.newest, u.PTS
 	}
 	c.heedReport(u)

@@ -54,7 +54,7 @@ func (c *cutter) jumps(u unit, step time.Duration) bool {
 
 // inBacklog reports whether a unit has come straight after one that was late.
 func (c *cutter) inBacklog(u unit, step time.Duration) bool {
-	return !isHole(u.arrived+u.Held-c.arrived, step) && u.arrived-c.offset-c.newest-step > leastJump/2
+	return !isHole(u.arrived+c.held-c.arrived, step) && u.arrived-c.offset-c.newest-step > leastJump/2
 }
 
 // undoStep goes back to the line from before a jump, if one of the next frames does. It was only an odd timestamp.

@@ -119,11 +119,15 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	if w.Note(func(h *Heard) { h.Failed = err }); err != nil {
 		return
 	}
-	context.AfterFunc(call, func() { source.Close() })
+	spare := context.AfterFunc(call, func() { source.Close() })
 
 	timed := &firstTurn{Conn: source, took: func(answering time.Duration) { w.answered(life, server, connecting, answering) }}
 	if r.tunnel {
-		w.tunnel(call, ffmpeg, timed, r, next)
+		if near, far := w.tunnel(call, ffmpeg, timed, r, next); near != nil {
+			defer near.Close()
+			go func() { defer hangUp(); io.Copy(far, near) }()
+			w.answer(near, far, source, spare)
+		}
 		return
 	}
 	go func() {
@@ -134,7 +138,7 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 			}
 		}
 	}()
-	io.Copy(ffmpeg, &partsWatch{Reader: timed, tap: w.Tap})
+	w.answer(ffmpeg, timed, source, spare)
 }
 
 func basic(user *url.Userinfo) string {

@@ -71,28 +71,25 @@ func (a *authority) as(host string) *tls.Config {
 	}}
 }
 
-// tunnel puts ffmpeg through to an https:// server, once that has shown a certificate that is trusted.
-func (w *web) tunnel(call context.Context, ffmpeg, source net.Conn, r request, next *url.URL) {
+// tunnel returns the connections to ffmpeg and to an https:// server, once that has shown a certificate that is trusted.
+func (w *web) tunnel(call context.Context, ffmpeg, source net.Conn, r request, next *url.URL) (near, far *tls.Conn) {
 	if next != nil {
 		io.WriteString(source, w.passOn(r, next))
 		answer, err := http.ReadResponse(bufio.NewReader(source), &http.Request{Method: http.MethodConnect})
 		if err != nil {
-			return
+			return nil, nil
 		} else if answer.StatusCode/100 != 2 { // perhaps a challenge, for ffmpeg to answer
 			answer.Close = true
 			answer.Write(ffmpeg)
-			return
+			return nil, nil
 		}
 	}
 	host := (&url.URL{Host: r.host}).Hostname()
-	far := tls.Client(source, w.trust(host))
+	far = tls.Client(source, w.trust(host))
 	if err := far.HandshakeContext(call); err != nil {
 		w.Note(func(h *Heard) { h.Failed = err })
-		return
+		return nil, nil
 	}
 	io.WriteString(ffmpeg, "HTTP/1.1 200 OK\r\n\r\n")
-	near := tls.Server(ffmpeg, w.authority.as(host))
-	defer near.Close()
-	go func() { defer source.Close(); io.Copy(far, near) }()
-	io.Copy(near, &partsWatch{Reader: far, tap: w.Tap})
+	return tls.Server(ffmpeg, w.authority.as(host)), far
 }

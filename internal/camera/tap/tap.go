@@ -69,6 +69,7 @@ type Tap struct {
 	outer   url.URL // the source's scheme and host
 	access  Access
 	carry   func(context.Context)
+	body    *Body       // if one is to be kept
 	doubted atomic.Bool // the round trip
 	mu      sync.Mutex
 	heard   Heard

@@ -1,0 +1,272 @@
+package camera
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// Each picture of a numbered film has its number in eight stripes.
+const numberedFrames = 240
+
+func numberedFilm(t *testing.T, options string) []byte {
+	const numbered = `-f lavfi -i color=s=64x64:r=30,geq=lum=40+160*mod(floor(N/2^floor(Y/8))\,2):cb=128:cr=128 `
+	return testkit.Must(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(fmt.Sprintf("%s %s -threads 1 -q:v 2 -t %d -", numbered, options, numberedFrames/30))...).Output())
+}
+
+func recordedNumbers(t *testing.T, frames []Reencoded) (numbers []int) {
+	var stream bytes.Buffer
+	for _, f := range frames {
+		stream.Write(f.Data)
+	}
+	ffmpeg := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f h264 -i - -fps_mode passthrough -f rawvideo -")...)
+	ffmpeg.Stdin = &stream
+	pictures, _ := ffmpeg.Output()
+	for p := range slices.Chunk(pictures, 64*64*3/2) {
+		n := 0
+		for bit := range 8 {
+			n |= int(p[(8*bit+4)*64+32]>>7) << bit
+		}
+		numbers = append(numbers, n)
+	}
+	return numbers
+}
+
+// carriersOf each return a source's name, and what waits for the agent to take it.
+var carriersOf = map[string]func(*testing.T) (Source, func() io.Writer){
+	"a pipe": func(t *testing.T) (Source, func() io.Writer) {
+		pipe := filepath.Join(t.TempDir(), "pipe")
+		testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
+		return Source{Name: pipe}, func() io.Writer { return closedLater(t, testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))) }
+	},
+	"a socket": func(t *testing.T) (Source, func() io.Writer) {
+		folder := testkit.Must(os.MkdirTemp("", "")) // a test's own has too long a name
+		t.Cleanup(func() { os.RemoveAll(folder) })
+		socket := closedLater(t, testkit.Must(net.Listen("unix", filepath.Join(folder, "s"))))
+		return Source{Name: socket.Addr().String()}, func() io.Writer { return closedLater(t, testkit.Must(socket.Accept())) }
+	},
+	"RIST": func(t *testing.T) (Source, func() io.Writer) {
+		needProtocol(t, "rist")
+		const options = "?buffer=200&aes-type=128&secret=it's:a,[secret]"
+		at := freeAddress()
+		return Source{Name: "rist://@" + at + options}, func() io.Writer {
+			sender := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-v verbose -probesize 32 -raw_packet_size 1316 -f data -i - -map 0 -c copy -flush_packets 1 -f data rist://"+at+options)...)
+			stdin, log := testkit.Must(sender.StdinPipe()), bufio.NewScanner(testkit.Must(sender.StderrPipe()))
+			testkit.Must(0, sender.Start())
+			background(t, func(context.Context) { sender.Wait() })
+			var heard atomic.Bool
+			go func() {
+				for log.Scan() {
+					heard.CompareAndSwap(false, strings.Contains(log.Text(), "Authenticated"))
+				}
+			}()
+			eventually(t, "the sender is heard", func() bool {
+				stdin.Write(bytes.Repeat(append([]byte("\x47\x1f\xff\x10"), make([]byte, tsLength-4)...), 7))
+				return heard.Load()
+			})
+			return stdin
+		}
+	},
+	"a playlist": func(t *testing.T) (Source, func() io.Writer) {
+		segment, written := io.Pipe()
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if film := make([]byte, 1<<20); r.URL.Path == "/0.ts" {
+				n, _ := segment.Read(film)
+				w.Write(film[:n])
+			} else {
+				io.WriteString(w, "#EXTM3U\n#EXT-X-TARGETDURATION:8\n#EXTINF:8,\n0.ts\n")
+			}
+		}))
+		t.Cleanup(server.Close)
+		return Source{Name: server.URL + "/list.m3u8"}, func() io.Writer { return closedLater(t, written) }
+	},
+	"HTTP":  func(t *testing.T) (Source, func() io.Writer) { return webCamera(t, httptest.NewServer) },
+	"HTTPS": func(t *testing.T) (Source, func() io.Writer) { return webCamera(t, httptest.NewTLSServer) },
+}
+
+func closedLater[C io.Closer](t *testing.T, c C) C {
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+type flushed struct{ http.ResponseWriter }
+
+func (w flushed) Write(p []byte) (int, error) {
+	defer w.ResponseWriter.(http.Flusher).Flush()
+	return w.ResponseWriter.Write(p)
+}
+
+func webCamera(t *testing.T, serve func(http.Handler) *httptest.Server) (Source, func() io.Writer) {
+	calls := make(chan io.Writer, 10)
+	server := serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		calls <- flushed{w}
+		<-t.Context().Done()
+	}))
+	t.Cleanup(server.Close)
+	source := Source{Name: server.URL}
+	if server.TLS != nil {
+		source.Pins = testPin()
+	}
+	return source, func() io.Writer { return <-calls }
+}
+
+// spooledLines gives each of these tests a ladder by which its decoder is known.
+var spooledLines atomic.Int32
+
+// sortie is a recorded camera whose source the test writes.
+type sortie struct {
+	*tally
+	io.Writer
+	lines int
+	stop  func() error
+}
+
+func beginSortie(t *testing.T, carrier string) sortie {
+	source, connect := carriersOf[carrier](t)
+	r, f := prepare(t, source, client.H264), sortie{tally: new(tally), lines: 500 + int(spooledLines.Add(1))%100}
+	r.Ladder = Ladder{{lines: f.lines, bitrate: 20 * leastBitrate}}
+	r.Recorder, r.LayerRecorder, r.Source.ladder, r.Wanted = f.tally, f.tally, r.Ladder, func(int) bool { return false }
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	background(t, func(context.Context) { ended <- r.Run(ctx, func(client.Frame) {}) })
+	f.Writer, f.stop = connect(), func() error { stop(); return <-ended }
+	return f
+}
+
+// awaitDecoded returns the decoder's process once that has waited for more for a while.
+func (f sortie) awaitDecoded(t *testing.T) (pid int) {
+	idle := 0
+	eventually(t, "the decoder waits", func() bool {
+		if idle++; pid == 0 || !allAsleep(pid) || syscall.Kill(pid, 0) != nil {
+			idle, pid = 0, decoderOf(f.lines)
+		}
+		time.Sleep(20 * time.Millisecond)
+		return idle == 5
+	})
+	return pid
+}
+
+func (f sortie) wantEveryNumber(t *testing.T) {
+	t.Helper()
+	if err := f.stop(); err != nil || f.losses.Load() > 0 {
+		t.Errorf("it ends with %v, and is told of %d losses", err, f.losses.Load())
+	}
+	_, frames := f.got()
+	numbers := recordedNumbers(t, frames)
+	for n := range max(len(numbers), numberedFrames) {
+		if n >= len(numbers) || numbers[n] != n {
+			t.Fatalf("%d of %d pictures are recorded, and from %d on they are %v", len(numbers), numberedFrames, n, numbers[n:])
+		}
+	}
+	for n, frame := range frames[1:] {
+		if frame.PTS <= frames[n].PTS || frame.Damaged || frame.Connection != frames[0].Connection {
+			t.Fatalf("frame %d is %v after the last, on connection %d, and is damaged: %v", n+1, frame.PTS-frames[n].PTS, frame.Connection, frame.Damaged)
+		}
+	}
+}
+
+// The source then falls silent, with its last pictures inside the decoder, and the agent is stopped.
+func TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture(t *testing.T) {
+	for _, tc := range []struct{ carrier, options string }{
+		{"a pipe", "-g 15 -c:v libx264 -preset ultrafast -f h264"},
+		{"a pipe", "-g 15 -c:v libx264 -f h264"},
+		{"a pipe", "-g 15 -c:v libx265 -preset ultrafast -f hevc"},
+		{"a pipe", "-g 15 -bf 2 -f mpeg2video"},
+		{"a pipe", "-g 15 -f m4v"},
+		{"a pipe", "-f mjpeg"},
+		{"a pipe", "-f yuv4mpegpipe"},
+		{"a pipe", "-g 15 -c:v libvpx -f ivf"},
+		{"a pipe", "-f lavfi -i sine -g 15 -c:v mpeg4 -f avi"},
+		{"a pipe", "-f lavfi -i sine -g 15 -f flv"},
+		{"a pipe", "-g 15 -c:v libx264 -movflags frag_keyframe+empty_moov -f mp4"},
+		{"a pipe", "-g 15 -c:v libx264 -frag_duration 300000 -movflags empty_moov+default_base_moof -f mp4"},
+		{"a pipe", "-g 15 -c:v libx264 -f matroska"},
+		{"a pipe", "-c:v rawvideo -f nut"},
+		{"a socket", "-g 15 -f mpegts"},
+		{"RIST", "-g 15 -c:v libx264 -f mpegts"},
+		{"HTTP", "-f mpjpeg"},
+		{"HTTP", "-g 15 -c:v libx264 -f flv"},
+		{"HTTPS", "-g 15 -c:v libx264 -f mpegts"},
+	} {
+		t.Run(tc.carrier+" of "+tc.options[strings.LastIndex(tc.options, " ")+1:], func(t *testing.T) {
+			t.Parallel()
+			film, f := numberedFilm(t, tc.options), beginSortie(t, tc.carrier)
+			for n, part := range slices.Collect(slices.Chunk(film, len(film)/3+1)) {
+				if n > 0 {
+					syscall.Kill(f.awaitDecoded(t), syscall.SIGKILL)
+				}
+				testkit.Must(f.Write(part))
+			}
+			f.wantEveryNumber(t)
+		})
+	}
+}
+
+func TestTheLastPicturesOfASilentSourceAreRecordedAtAStop(t *testing.T) {
+	for carrier, options := range map[string]string{"a pipe": "-c:v libx264 -f h264", "HTTP": "-c:v libx264 -f mpegts"} {
+		t.Run(carrier, func(t *testing.T) {
+			t.Parallel()
+			film, f := numberedFilm(t, options), beginSortie(t, carrier)
+			testkit.Must(f.Write(film))
+			f.awaitDecoded(t)
+			f.wantEveryNumber(t)
+		})
+	}
+}
+
+func TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded(t *testing.T) {
+	t.Parallel()
+	film, f := numberedFilm(t, "-vf drawbox=t=fill -f mpjpeg"), beginSortie(t, "HTTP")
+	testkit.Must(f.Write(film[:len(film)/2]))
+	syscall.Kill(f.awaitDecoded(t), syscall.SIGTERM)
+	testkit.Must(f.Write(film[len(film)/2:]))
+	err := f.stop()
+	if _, frames := f.got(); err != nil || len(frames) != numberedFrames || f.losses.Load() > 0 {
+		t.Errorf("%d of %d are recorded, with %d losses: %v", len(frames), numberedFrames, f.losses.Load(), err)
+	}
+}
+
+func TestAnEncoderThatBeginsAgainOnOneConnectionIsRecordedFromItsStart(t *testing.T) {
+	for carrier, format := range map[string]string{"a pipe": "mpjpeg", "a socket": "nut", "HTTP": "flv"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			film, f := numberedFilm(t, "-f "+format), beginSortie(t, carrier)
+			testkit.Must(f.Write(film))
+			f.awaitDecoded(t)
+			time.Sleep(time.Second)
+			testkit.Must(f.Write(film))
+			f.awaitDecoded(t)
+			err := f.stop()
+			if _, frames := f.got(); err != nil || len(frames) != 2*numberedFrames || frames[numberedFrames].Connection == frames[numberedFrames-1].Connection {
+				t.Errorf("%d of %d are recorded, or all as one connection: %v", len(frames), 2*numberedFrames, err)
+			}
+		})
+	}
+}
+
+func TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `23[89] of 240 pictures are recorded`) {
+		return
+	}
+	film, f := numberedFilm(t, "-c:v libx264 -bf 0 -f mpegts"), beginSortie(t, "a playlist")
+	testkit.Must(f.Write(film))
+	f.awaitDecoded(t)
+	f.wantEveryNumber(t)
+}

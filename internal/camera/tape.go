@@ -1,0 +1,137 @@
+package camera
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"sync"
+	"time"
+)
+
+// A tape keeps so many of a stream's first bytes, which have any header, so many that a decoder has been given, and so many that it has not.
+const tapedHead, tapedBehind, tapedAhead = 256 << 10, 32 << 20, 64 << 20
+
+// tape is a stream that is read at its source's pace, and can be read again.
+type tape struct {
+	mu      sync.Mutex
+	changed sync.Cond
+	head    []byte
+	tail    bytes.Buffer
+	// Where in the stream the tail begins, and how much of it the decoder has been given.
+	base, given int64
+	grewAt      time.Time
+	ended       error
+	// Where it went on after a gap, as another writer's stream does, and those of them where a container begins.
+	gaps, headers []int64
+	cutOff        bool // the decoder is given no more
+}
+
+// newTape reads from until that ends, or life does.
+func newTape(life context.Context, from io.Reader) *tape {
+	r := &tape{grewAt: time.Now()}
+	r.changed.L = &r.mu
+	r.wakeAfter(life)
+	go func() {
+		for buffer, ended := make([]byte, 64<<10), error(nil); ended == nil; {
+			n, err := from.Read(buffer)
+			ended = cmp.Or(err, life.Err())
+			r.add(life, buffer[:n], ended)
+		}
+	}()
+	return r
+}
+
+func (r *tape) wakeAfter(ctx context.Context) {
+	context.AfterFunc(ctx, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.changed.Broadcast()
+	})
+}
+
+// add returns once there is room for more.
+func (r *tape) add(life context.Context, data []byte, ended error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	const leastGap, mostGaps = 20 * time.Millisecond, 4096
+	if at := r.base + int64(r.tail.Len()); at > 0 && len(data) > 0 && time.Since(r.grewAt) > leastGap {
+		if r.gaps = append(r.gaps[max(0, len(r.gaps)-mostGaps):], at); beginsContainer(string(data[:min(len(data), 16)])) && len(r.headers) < mostGaps {
+			r.headers = append(r.headers, at)
+		}
+	}
+	r.head = append(r.head, data[:min(len(data), tapedHead-len(r.head))]...)
+	r.tail.Write(data)
+	r.grewAt, r.ended = time.Now(), ended
+	for r.changed.Broadcast(); len(r.from(r.given)) > tapedAhead && life.Err() == nil; {
+		r.changed.Wait()
+	}
+}
+
+// from returns the bytes from a place on, or none if that is not in the tail. The lock is held.
+func (r *tape) from(at int64) []byte {
+	if at -= r.base; at < 0 || at > int64(r.tail.Len()) {
+		return nil
+	}
+	return r.tail.Bytes()[at:]
+}
+
+// splice makes the stream a header and what follows a place in the tail, to be read from its start. The lock is held.
+func (r *tape) splice(header []byte, at int64) {
+	moved := func(places []int64) (later []int64) {
+		for _, place := range places {
+			if place > at {
+				later = append(later, place-at+int64(len(header)))
+			}
+		}
+		return later
+	}
+	r.gaps, r.headers, r.cutOff = moved(r.gaps), moved(r.headers), false
+	stream := append(bytes.Clone(header), r.from(at)...)
+	r.head, r.tail, r.base, r.given = bytes.Clone(stream[:min(len(stream), tapedHead)]), *bytes.NewBuffer(stream), 0, 0
+}
+
+// silence returns how long ago it last grew.
+func (r *tape) silence() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.grewAt)
+}
+
+// cut has the decoder find the stream's end, and so give the pictures that it holds.
+func (r *tape) cut() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cutOff = true
+	r.changed.Broadcast()
+}
+
+// tapeReader gives a decoder the stream up to its next header, for as long as that lives.
+type tapeReader struct {
+	*tape
+	life context.Context
+}
+
+func (r *tape) reader(life context.Context) io.Reader {
+	r.wakeAfter(life)
+	return tapeReader{r, life}
+}
+
+func (r tapeReader) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.from(r.given)) == 0 && r.ended == nil && !r.cutOff && r.life.Err() == nil {
+		r.changed.Wait()
+	}
+	if len(r.headers) > 0 {
+		p = p[:min(int64(len(p)), r.headers[0]-r.given)]
+	}
+	n := copy(p, r.from(r.given))
+	if n == 0 || r.cutOff || r.life.Err() != nil {
+		return 0, io.EOF
+	}
+	r.given += int64(n)
+	r.base += int64(len(r.tail.Next(int(max(0, r.given-r.base-tapedBehind)))))
+	r.changed.Broadcast()
+	return n, nil
+}
