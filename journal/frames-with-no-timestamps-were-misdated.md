@@ -10,7 +10,7 @@
 
 **The first fix** took a lone frame in a stall, or catching up at under 1.25 times, for a pause. An independent test of it found frames 1.9 s late. A lone frame now decides nothing, and 1.11 times is enough.
 
-The same test found Y4M dated 1.7 s early when it came faster than its header said. It has no timestamps either, and is now dated so (`TestRawVideoIsNotDatedByTheRateInItsHeader`). True timestamps that run so fast still give pieces that begin early and overlap (`TestASourceWhoseTimestampsRunAFifthFastIsDatedRightly`, expected to fail).
+The same test found Y4M dated 1.7 s early when it came faster than its header said. It has no timestamps either, and is now dated so (`TestRawVideoIsNotDatedByTheRateInItsHeader`). [True timestamps that run so fast](timestamps-that-ran-fast.md) were mended later.
 
 **Not fixed.** While a link is too thin, its frames come just as those of a camera that has slowed. They differ only when the queue drains, and to hold them until then would let a kill lose them. In the case above they are up to 2.8 s late.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 
@@ -140,7 +141,24 @@ func decode(p Piece, data []byte) (Track, []Frame, error) {
 	if err != nil || len(frames) == 0 {
 		return Track{}, nil, p.corrupt()
 	}
+	fitTo(p.Length, frames)
 	return track, frames, nil
+}
+
+// fitTo shortens the frames' times to their piece's length, if their source's timestamps ran fast.
+func fitTo(length time.Duration, frames []Frame) {
+	last := slices.MaxFunc(frames, byTime).At
+	if last <= length || len(frames) < 2 {
+		return
+	}
+	times := decodingTimes(frames, math.MinInt64)
+	for i := range times[1:] {
+		times[i] = times[i+1] - times[i]
+	}
+	step := fromTicks(slices.Sorted(slices.Values(times[:len(times)-1]))[(len(times)-2)/2])
+	for i, f := range frames {
+		frames[i].At = time.Duration(float64(f.At) * float64(length) / float64(last+step))
+	}
 }
 
 // readFrames returns those of some fragments, or none if they are malformed.

@@ -37,8 +37,9 @@ func withoutTwins(pieces []Piece) []Piece {
 }
 
 func (p Piece) isStartOf(whole Piece) bool {
+	const movesOn = time.Second // at most, once its timestamps have shown that they run fast
 	// A run's name may have been taken up by the first version, in a copy of its directory. So even that needs the time and the take to agree.
-	ofOneRun := len(p.Recorder) == uniqueDigits && p.Start.After(whole.Start) && !p.Start.After(whole.End()) && (p.Take == whole.Take || whole.Cause == Clock)
+	ofOneRun := len(p.Recorder) == uniqueDigits && p.Start.After(whole.Start.Add(-movesOn)) && !p.Start.After(whole.End()) && (p.Take == whole.Take || whole.Cause == Clock)
 	if p.Start.Equal(whole.Start) || ofOneRun {
 		return p.Length < whole.Length || p.Length == whole.Length && p.Size <= whole.Size
 	}

@@ -163,6 +163,9 @@ func (c *cutter) admit(u unit) {
 	if min(c.offset, d.quickest)-(u.arrived-u.PTS) > d.step/4 {
 		c.began = u.arrived // a queue is draining, in which a true pause comes as quickly as a step would
 	}
+	if offset := u.arrived - u.Behind - u.PTS; offset < d.quickest {
+		d.leads = append(d.leads, lead{u.PTS - d.first, offset})
+	}
 	d.quickest, d.slowest = min(d.quickest, u.arrived-u.Behind-u.PTS), max(d.slowest, u.arrived-u.PTS)
 	// A connection's first frames may be old ones, and so may all those of a link with a queue. Yet no frame was taken after it came.
 	if d.settling = d.settling || c.closed == nil || c.offset-d.quickest > archive.MaxOverlap; d.settling {
@@ -215,7 +218,8 @@ func (d *draft) endsBefore(u unit, header parameters, key, newest, first bool) b
 	if first || d.pause != nil {
 		flawed = max(len(d.Flaws), len(d.past)+1) >= archive.MaxFlaws-1
 	}
-	return length >= pieceLength-d.step/2 && d.pause == nil || d.bytes >= pieceBytes || flawed ||
+	mayDrain := first && d.gain > 0 && length < longestDrain
+	return length >= pieceLength-d.step/2 && d.pause == nil && !mayDrain || d.bytes >= pieceBytes || flawed ||
 		!reflect.DeepEqual(header, d.parameters) || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
 }
 
@@ -243,7 +247,7 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 			d.Cause = archive.Source
 		}
 		if !key {
-			d.parameters, d.Format, d.epoch, d.fixed = before.parameters, before.Format, before.epoch, before.Start.Add(u.PTS-before.first)
+			d.parameters, d.Format, d.epoch, d.fixed = before.parameters, before.Format, before.epoch, before.Start.Add(before.passed(u.PTS-before.first))
 		}
 	}
 	var err error
@@ -251,6 +255,7 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 		c.closed, c.cause = nil, cmp.Or(c.cause, archive.Loss)
 		return false
 	}
+	d.offset = c.offset
 	c.open, c.cause, d.pause, c.pause = d, "", c.pause, nil
 	return true
 }
@@ -258,8 +263,13 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 // date sets the open piece's time by all that is known so far.
 func (c *cutter) date() {
 	d, before := c.open, c.closed
+	offset, gain := c.evenGain()
+	if d.gain = gain; gain == 0 {
+		offset = c.offset
+	}
+	d.shorten()
 	if d.Start = d.fixed; d.Start.IsZero() {
-		d.Start = d.epoch.Add(d.first + c.offset)
+		d.Start = d.epoch.Add(d.first + offset)
 	}
 	d.Start = d.Start.Truncate(ms).UTC()
 	d.Late = max(0, d.epoch.Add(d.first+d.slowest).Sub(d.Start)).Truncate(ms)
@@ -275,7 +285,7 @@ func (c *cutter) date() {
 	if d.Cause == archive.None && d.written[0] < 0 && before.damaged && before.mended == 0 {
 		d.Cause = archive.Loss // those are built on the damage
 	}
-	if d.Start.Sub(before.Start.Add(d.first-before.first)).Abs() > archive.MaxOverlap {
+	if d.Start.Sub(before.Start.Add(before.passed(d.first-before.first))).Abs() > archive.MaxOverlap {
 		if d.Take = d.Number; d.Cause == archive.None {
 			d.Cause = archive.Clock
 		}
@@ -294,7 +304,9 @@ func (c *cutter) emit(frames int, last bool) {
 // finish ends the open piece.
 func (c *cutter) finish() {
 	if c.resolve(); c.open != nil {
-		c.emit(len(c.open.pending), true)
+		if c.emit(len(c.open.pending), true); c.open.gain > 0 {
+			c.offset = min(c.offset, c.open.quickest)
+		}
 		c.last, c.closed, c.open = c.open.Piece, c.open, nil
 	}
 }

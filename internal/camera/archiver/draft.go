@@ -41,7 +41,10 @@ type draft struct {
 	mended            time.Duration  // from when a refresh has made it whole again, or 0
 	past              []archive.Flaw // damage before that
 	pause             *suspectedPause
-	settling          bool // its start still follows its quickest frame
+	offset            time.Duration // the cutter's, as it began
+	leads             []lead
+	gain              float64 // see evenGain
+	settling          bool    // its start still follows its quickest frame
 }
 
 func (d *draft) damage(from time.Duration) {

@@ -365,17 +365,6 @@ func TestKLVThatComesJustAfterItsPictureIsRecordedWithIt(t *testing.T) {
 	}
 }
 
-// Each piece keeps to its timestamps, and ends when its last frame came.
-func TestASourceWhoseTimestampsRunAFifthFastIsDatedRightly(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it lists h264 -1\.[0-7]`) {
-		return
-	}
-	r := newRig(t)
-	r.send(plain().units, func(_ int, u *unit) bool { u.arrived = u.arrived * 5 / 6; return true })
-	r.stop()
-	r.wantListed(25*second, "h264 0-25")
-}
-
 func TestAFrameThatIsSentAheadOfAPauseMisdatesNoOther(t *testing.T) {
 	t.Parallel()
 	for _, pause := range []time.Duration{600 * ms, 5 * second} {

@@ -1,0 +1,67 @@
+package archiver
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+func (r *rig) wantTimes(v video, within time.Duration, taken func(i int) time.Duration) {
+	r.Helper()
+	r.stop()
+	for i, at := range r.wantClip(between(-time.Minute, time.Minute), v.pictures) {
+		if (at - taken(i)).Abs() > within {
+			r.Fatalf("frame %d is at %v, and not %v", i, at, taken(i))
+		}
+	}
+}
+
+func TestASourceWhoseTimestampsRunAFifthFastIsDatedRightly(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units, func(_ int, u *unit) bool { u.arrived = u.arrived * 5 / 6; return true })
+	r.wantTimes(plain(), 2*ms, func(i int) time.Duration { return time.Duration(i) * frame * 5 / 6 })
+	r.wantListed(25*second, "h264 0-25")
+}
+
+func TestTimestampsThatRunFastStayInOneTakeThroughJitter(t *testing.T) {
+	t.Parallel()
+	for options, within := range map[string]time.Duration{"": 2 * frame, "-bf 3 ": 5 * frame} {
+		v := encode(ingest.H264, "96x64", 55, options+plainH264)
+		for _, percent := range []time.Duration{80, 96, 98} {
+			r, luck := newRig(t), rand.New(rand.NewPCG(uint64(percent), 1))
+			taken := func(i int) time.Duration { return time.Duration(i) * frame * percent / 100 }
+			r.send(v.units, func(i int, u *unit) bool {
+				u.arrived = max(r.now, 700*ms, taken(i)+time.Duration(luck.Int64N(int64(60*ms))))
+				return true
+			})
+			t.Logf("%d%% %s", percent, options)
+			r.wantTimes(v, within, taken)
+		}
+	}
+}
+
+func TestAFirstQueueThatDrainsSlowlyIsNotTakenForFastTimestamps(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units, func(_ int, u *unit) bool { u.arrived = max(u.arrived, 3*second+u.arrived*5/6); return true })
+	r.wantTimes(plain(), ms, func(i int) time.Duration { return time.Duration(i) * frame })
+}
+
+func TestARestartAfterFramesThatWereHeldThroughItsSilenceIsAHole(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	taken := func(i int) time.Duration { return time.Duration(i)*frame + time.Duration(min(i/100, 1))*3*second }
+	r.send(plain().units, func(i int, u *unit) bool {
+		if u.arrived = taken(i); i >= 100 {
+			u.PTS -= time.Hour
+		} else if i >= 98 {
+			u.Held = 3 * second
+		}
+		return true
+	})
+	r.wantTimes(plain(), ms, taken)
+	r.wantListed(33*second, "h264 0-33, source 4-7")
+}
