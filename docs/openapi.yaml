@@ -569,6 +569,7 @@ components:
         to: {type: string, format: date-time}
         cause: {type: string}
         why: {type: string}
+        empty: {type: boolean, description: "It is a `loss` that has no frames, as no other hole has."}
     Cluster:
       type: object
       required: [complete, knows_all, relays, cameras, uplinks, worst, total]

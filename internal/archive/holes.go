@@ -21,13 +21,13 @@ func (p Piece) disputes(gap Period) bool {
 
 // holesOf yields the holes that a piece tells of, less what any of all, which are in order of time, has frames of.
 // Damage is always told, since it is true of that take whatever another has.
-func holesOf(p Piece, all []Piece) iter.Seq2[Cause, Period] {
-	return func(yield func(Cause, Period) bool) {
+func holesOf(p Piece, all []Piece) iter.Seq[Hole] {
+	return func(yield func(Hole) bool) {
 		var told []Hole
 		if gap := p.gap(); p.Cause != None && (p.Gap > 0 || p.Cause != Clock) {
 			// Whoever has recorded some of the time between two takes may have more of it, so none of that is known to be a hole.
 			if p.Number != p.Take || !slices.ContainsFunc(near(all, gap), func(other Piece) bool { return other.disputes(gap) }) {
-				told = append(told, Hole{Period: gap, Cause: p.Cause})
+				told = append(told, Hole{Period: gap, Cause: p.Cause, Empty: p.Cause == Loss})
 			}
 		}
 		for _, f := range p.Flaws {
@@ -40,8 +40,8 @@ func holesOf(p Piece, all []Piece) iter.Seq2[Cause, Period] {
 					parts = without(parts, other.filmed()...)
 				}
 			}
-			for _, part := range parts {
-				if !yield(h.Cause, part) {
+			for _, h.Period = range parts {
+				if !yield(h) {
 					return
 				}
 			}

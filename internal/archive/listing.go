@@ -50,6 +50,8 @@ type Hole struct {
 	Period
 	Cause Cause  `json:"cause,omitempty"`
 	Why   string `json:"why,omitempty"`
+	// Empty says that a Loss has no frames, as no other hole has.
+	Empty bool `json:"empty,omitempty"`
 }
 
 // Listing accounts for every instant of its Period. Spans and holes may reach beyond that.
@@ -142,19 +144,16 @@ func unreadable(err error) error {
 func account(pieces []Piece, from, to time.Time) Listing {
 	l := Listing{Period: period(from, to), Spans: []Span{}, Holes: []Hole{}, Unknown: []Hole{}}
 	var known []Period
-	hole := func(cause Cause, when Period) {
-		if when.touches(from, to) {
-			l.Holes, known = append(l.Holes, Hole{when, cause, causes[cause]}), append(known, when)
-		}
-	}
 	type tail struct {
 		Piece
 		span int
 	}
 	tails := map[string]tail{} // takes may overlap
 	for _, p := range pieces {
-		for cause, when := range holesOf(p, pieces) {
-			hole(cause, when)
+		for h := range holesOf(p, pieces) {
+			if h.Why = causes[h.Cause]; h.touches(from, to) {
+				l.Holes, known = append(l.Holes, h), append(known, h.Period)
+			}
 		}
 		last, continues := tails[p.take()]
 		continues = continues && p.follows(last.Piece) && p.Format == last.Format

@@ -25,6 +25,10 @@ test('a clip accounts for all the time between its marks', () => {
   }
 });
 
+test('a step crosses a loss that has no frames', () => {
+  assert.equal(nearestFrame([recorded(0, 9000), { ...hole(1000, 6000, 'loss'), empty: true }], 1001, 1), 6000);
+});
+
 test('a step crosses a hole to the nearest frame, and stays in damage', () => {
   for (const [time, heading, want] of [[1001, 1, 2000], [1997, -1, 997], [3100, 1, 3500], [2550, 1, 2550], [8000, -1, 4997], [5001, 1, undefined]]) {
     assert.equal(nearestFrame(flight, time, heading), want, `from ${time}, by ${heading}`);

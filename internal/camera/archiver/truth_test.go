@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
@@ -164,4 +165,16 @@ func TestATimeIsCutToItsMillisecondAsItIsForARelay(t *testing.T) {
 	r := newRig(t)
 	r.flight()
 	r.wantClip(between(second-ms/2, second-ms/2), plain().pictures[:25])
+}
+
+func TestALossBetweenTwoPiecesIsKnownToHaveNoFrames(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units[:400], func(i int, u *unit) bool { u.Lost = i == 300; return i < 175 || i >= 300 })
+	r.stop()
+	r.wantListed(16*second, "h264 0-16, loss 7-12")
+	_, _, err := cut(t, r.store(), between(8*second, 9*second))
+	if no, _ := errors.AsType[*archive.Refusal](err); no == nil || no.Status != http.StatusNotFound {
+		t.Errorf("a clip of it gets %v", err)
+	}
 }

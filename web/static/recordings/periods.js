@@ -8,7 +8,7 @@
 export const ROUNDING = 3;
 
 /** @type {(period: Period) => boolean} Whether it has no frames. */
-export const isBlank = ({ kind, cause }) => kind !== 'recorded' && cause !== 'loss';
+export const isBlank = ({ kind, cause, empty = false }) => kind !== 'recorded' && (cause !== 'loss' || empty);
 
 /** @type {(periods: Period[], take?: string) => Period[]} */
 export const spansOf = (periods, take) => periods.filter((period) => period.kind === 'recorded' && (!take || period.take === take));

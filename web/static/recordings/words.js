@@ -3,7 +3,7 @@
 const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known', omitted: 'Left out' };
 
 /** @param {import('./store.js').Period} period */
-export const titleOf = ({ kind, cause }) => (cause === 'loss' ? 'May be damaged' : KINDS[kind]);
+export const titleOf = ({ kind, cause, empty }) => (cause === 'loss' && !empty ? 'May be damaged' : KINDS[kind]);
 
 /** @type {(time: number, from?: number, to?: number) => string} Some of `2027-01-08 10:41:07.233`. */
 export const utc = (time, from = 0, to = 23) => new Date(time).toISOString().replace('T', ' ').slice(from, to);
