@@ -561,6 +561,7 @@ components:
         take: {type: string}
         late_ms: {type: integer}
         bytes: {type: integer, format: int64}
+        unchecked: {type: boolean, description: "A gateway is yet to read its pictures, so it may have damage that no hole tells of."}
     Hole:
       type: object
       required: [from, to]

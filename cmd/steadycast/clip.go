@@ -103,6 +103,7 @@ func (c *clipCommand) saveParts(ctx context.Context, r archive.Request) error {
 }
 
 func printHoles(l archive.Listing) error {
+	l.Unknown = append(l.Unknown, l.Unchecked()...)
 	l.Spans = nil
 	return printListing(os.Stderr, l)
 }

@@ -248,3 +248,23 @@ func TestAnAgentOrAGatewayThatIsStoppedRecordsWhatSRTHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayChecksWhatAnEarlierRunHadNoTimeFor(t *testing.T) {
+	if ranCommand() {
+		return
+	}
+	s := site{t, t.TempDir(), []string{"STEADYCAST_RELAY=http://" + unusedAddress(), "GORACE=atexit_sleep_ms=0"}}
+	s.env = append(s.env, "STEADYCAST_GATEWAY_SECRET="+strings.TrimSpace(s.run(0, "steadycast token secret")))
+	dir := archive.Dir(filepath.Join(s.dir, "video"))
+	testkit.Must(0, os.CopyFS(string(dir), os.DirFS("../../internal/archive/testdata/v1")))
+	testkit.Must(0, os.Mkdir(dir.UnreadFolder("drone-1"), 0o700))
+	for p := range dir.Pieces(t.Context(), "drone-1", time.Time{}) {
+		s.write("video/drone-1/unread/"+p.UnreadName(), nil)
+	}
+	unchecked := func() bool { return strings.Contains(s.run(0, "steadycast recording list drone-1 --in video"), "yet to check") }
+	if !unchecked() {
+		t.Fatal("it is listed as sound")
+	}
+	s.start("steadycast gateway --rtmp %s --srt= --record video", unusedAddress())
+	testkit.Poll{Every: time.Second, Patience: time.Minute}.Until(t, "it is checked", func() bool { return !unchecked() })
+}

@@ -154,7 +154,7 @@ func printListing(w io.Writer, l archive.Listing) error {
 	for _, h := range l.Holes {
 		row(h.Period, "HOLE", h.Why)
 	}
-	for _, h := range l.Unknown {
+	for _, h := range slices.Concat(l.Unknown, l.Unchecked()) {
 		row(h.Period, "not known", h.Why)
 	}
 	slices.Sort(rows)

@@ -43,6 +43,8 @@ type Span struct {
 	Take   string `json:"take"`
 	LateMS int64  `json:"late_ms"`
 	Bytes  int64  `json:"bytes"`
+	// Unchecked says that a gateway is yet to read its pictures, so it may have damage that no hole tells of.
+	Unchecked bool `json:"unchecked,omitempty"`
 }
 
 // Hole is a time with no sound video. It has no Cause if the store only cannot say what there is.
@@ -156,13 +158,13 @@ func account(pieces []Piece, from, to time.Time) Listing {
 			}
 		}
 		last, continues := tails[p.take()]
-		continues = continues && p.follows(last.Piece) && p.Format == last.Format
+		continues = continues && p.follows(last.Piece) && p.Format == last.Format && p.Unchecked == last.Unchecked
 		when := period(p.begins(), p.End())
 		if !when.touches(from, to) {
 			continue
 		}
 		if !continues {
-			l.Spans, last.span = append(l.Spans, Span{Period: when, Format: p.Format, Take: p.take()}), len(l.Spans)
+			l.Spans, last.span = append(l.Spans, Span{Period: when, Format: p.Format, Take: p.take(), Unchecked: p.Unchecked}), len(l.Spans)
 		}
 		span := &l.Spans[last.span]
 		span.To, span.Bytes, span.LateMS = when.To, span.Bytes+p.Size, max(span.LateMS, p.Late.Milliseconds())

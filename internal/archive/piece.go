@@ -60,7 +60,7 @@ type Flaw struct {
 	From, To time.Duration
 }
 
-// Piece describes one MP4 file. All but its size is in its name, so a listing opens no file.
+// Piece describes one MP4 file. All up to its Flaws is in its name, so a listing opens no file.
 type Piece struct {
 	Format
 	Start  time.Time // of its first frame
@@ -80,8 +80,10 @@ type Piece struct {
 	Flaws   []Flaw
 
 	Size int64
-	open bool // it is in the file that is being written
-	fork int  // which of several agents made it, if copies of one directory gave them the same take
+	// Unchecked says that it may have damage which its Flaws lack.
+	Unchecked bool
+	open      bool // it is in the file that is being written
+	fork      int  // which of several agents made it, if copies of one directory gave them the same take
 }
 
 // End returns when its last frame ends.

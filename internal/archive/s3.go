@@ -158,6 +158,7 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 		options := minio.ListObjectsOptions{Prefix: folder, StartAfter: folder + keyAt(from), Recursive: true, MaxKeys: firstPage, FetchOwner: new(false)}
 		var failures retries
 		var marks []Piece // those that may be of pieces still to come
+		var last minio.ObjectInfo
 		for seen, more := 0, true; more; options.MaxKeys = 1000 {
 			more = false
 			for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
@@ -173,6 +174,7 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 				if marked, isMark := parseMark(strings.TrimPrefix(object.Key, folder)); isMark {
 					marks = append(slices.DeleteFunc(marks, func(m Piece) bool { return marked.Start.Sub(m.Start) >= redated }), marked)
 				}
+				p.Unchecked, last = last.Size > 0 && last.Key == strings.TrimSuffix(object.Key, ".mp4")+uncheckedSuffix, object
 				if p.Size = object.Size; ok && !slices.ContainsFunc(marks, p.hiddenBy) && !yield(p, nil) {
 					return
 				}

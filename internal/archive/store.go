@@ -86,7 +86,11 @@ func (d Dir) Cameras(context.Context) (names []string, err error) {
 
 // Pieces implements Store.
 func (d Dir) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq2[Piece, error] {
-	return func(yield func(Piece, error) bool) {
+	return func(each func(Piece, error) bool) {
+		yield := func(p Piece, err error) bool {
+			p.Unchecked = err == nil && d.unchecked(camera, p)
+			return each(p, err)
+		}
 		if _, err := os.Stat(string(d)); err != nil {
 			yield(Piece{}, err)
 			return

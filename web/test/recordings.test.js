@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
-import { lacking, nearestFrame, rivalTakes, takesToSave } from '../static/recordings/periods.js';
+import { isUnchecked, lacking, nearestFrame, rivalTakes, takesToSave } from '../static/recordings/periods.js';
 
 const recorded = (from, to, take = 'a') => ({ kind: 'recorded', from, to, take });
 const hole = (from, to, cause = 'stall') => ({ kind: 'hole', from, to, cause });
@@ -23,6 +23,11 @@ test('a clip accounts for all the time between its marks', () => {
     const got = lacking(periods, { from, to }, files.map(([from, to]) => ({ from, to })), take);
     assert.deepEqual(got.map((period) => `${period.kind} ${period.from} ${period.to}`), want, rule);
   }
+});
+
+test('a clip is not called whole while a gateway has yet to check some of it', () => {
+  const periods = [recorded(0, 1000), { ...recorded(1000, 2000), unchecked: true }];
+  assert.deepEqual([999, 1000].map((to) => isUnchecked(periods, { from: 0, to })), [false, true]);
 });
 
 test('a step crosses a loss that has no frames', () => {

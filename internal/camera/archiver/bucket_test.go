@@ -77,6 +77,10 @@ func (m *memory) PutIfAbsent(ctx context.Context, camera string, p archive.Piece
 	return m.Put(ctx, camera, p, data)
 }
 
+func (m *memory) MarkUnchecked(_ context.Context, _ string, p archive.Piece, _ bool) error {
+	return m.fault("PUT", p)
+}
+
 // uploaderTo returns one that has taken stock, as at the start of a run.
 func (r *rig) uploaderTo(m *memory) *uploader {
 	r.takeStock()

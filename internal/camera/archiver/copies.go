@@ -39,6 +39,9 @@ func (u *uploader) send(ctx context.Context, p *kept) (put bool, err error) {
 		u.setSent(p, true)
 		return false, nil
 	}
+	if err := u.markUnread(ctx, p); err != nil {
+		return false, err
+	}
 	ours, unread := os.ReadFile(u.path(p.Key()))
 	switch damage := archive.Verify(p.Piece, ours); {
 	case errors.Is(unread, fs.ErrNotExist):
@@ -136,7 +139,7 @@ func (u *uploader) sendAll(ctx context.Context) (sent int, failed error) {
 	var inARow int
 	for _, p := range all {
 		has, err := u.proven(ctx, p)
-		if !has && (err == nil || errors.Is(err, fs.ErrPermission)) {
+		if u.setSent(p, has); !has && (err == nil || errors.Is(err, fs.ErrPermission)) {
 			if has, err = u.send(ctx, p); has {
 				sent++
 			}
@@ -146,6 +149,9 @@ func (u *uploader) sendAll(ctx context.Context) (sent int, failed error) {
 		} else if inARow == mostInARow {
 			break
 		}
+	}
+	if failed == nil {
+		failed = u.updateMarks(ctx)
 	}
 	return sent, failed
 }

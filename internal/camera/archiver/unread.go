@@ -3,11 +3,12 @@ package archiver
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
@@ -16,9 +17,12 @@ import (
 
 // A gateway may have no time to read a picture to its end as it comes. An empty file then names its piece, which is read when there is.
 
-const unreadFolder = "unread"
+// A note holds a byte once the store has its mark. It takes readSuffix when its piece has been read, until the store knows that too.
+const readSuffix = ".read"
 
-func unreadName(p archive.Piece) string { return fmt.Sprintf("%s-%d", p.Recorder, p.Number) }
+func (d *disk) unreadNote(name string) string {
+	return filepath.Join(archive.Dir(d.Dir).UnreadFolder(d.Camera), name)
+}
 
 // unreadPieces finds those pieces. A picture is passed over within a flush of when it is written.
 type unreadPieces struct {
@@ -30,7 +34,7 @@ type unreadPieces struct {
 func (u *unreadPieces) after(writes []write, passedOver bool) (names []string) {
 	var now []string
 	for _, w := range writes {
-		now = append(now, unreadName(w.piece))
+		now = append(now, w.piece.UnreadName())
 	}
 	if passedOver || u.lately {
 		names = slices.Compact(slices.Concat(u.before, now))
@@ -44,8 +48,8 @@ func (u *unreadPieces) after(writes []write, passedOver bool) (names []string) {
 // noteUnread gives up on a disk that is failing, since video must not wait for it.
 func (a *Archiver) noteUnread(names []string) {
 	for _, name := range names {
-		if os.MkdirAll(a.beside(unreadFolder, ""), 0o750) == nil {
-			_ = os.WriteFile(a.beside(unreadFolder, name), nil, 0o640)
+		if os.MkdirAll(a.disk.unreadNote(""), 0o750) == nil {
+			_ = os.WriteFile(a.disk.unreadNote(name), nil, 0o640)
 		}
 	}
 }
@@ -65,19 +69,21 @@ func (f *Fleet) Proofread(ctx context.Context, allowance *camera.Allowance) {
 }
 
 func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
-	notes, _ := os.ReadDir(a.beside(unreadFolder, "")) // there may be none
+	notes, _ := os.ReadDir(a.disk.unreadNote("")) // there may be none
 	if len(notes) == 0 || !a.disk.stocked.Load() {
 		return
 	}
 	all, _ := a.disk.lists()
 	longest := map[string]*kept{}
 	for _, p := range all {
-		if name := unreadName(p.Piece); longest[name] == nil || longest[name].Size < p.Size {
+		if name := p.UnreadName(); longest[name] == nil || longest[name].Size < p.Size {
 			longest[name] = p
 		}
 	}
 	for _, note := range notes {
-		if p := longest[note.Name()]; p == nil {
+		if p := longest[note.Name()]; strings.HasSuffix(note.Name(), readSuffix) {
+			continue
+		} else if p == nil {
 			if info, err := note.Info(); err != nil || time.Since(info.ModTime()) < 24*time.Hour { // it may still be open
 				continue
 			}
@@ -87,7 +93,11 @@ func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
 			a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
 			continue
 		}
-		os.Remove(a.beside(unreadFolder, note.Name())) // if it stays, its piece is read again
+		if path := a.disk.unreadNote(note.Name()); a.Store == nil { // if it stays, its piece is read again
+			os.Remove(path)
+		} else {
+			os.Rename(path, path+readSuffix)
+		}
 	}
 }
 
@@ -102,5 +112,54 @@ func (a *Archiver) amend(ctx context.Context, p *kept, allowance *camera.Allowan
 		return err
 	}
 	defer a.disk.outdated.Store(true)
+	defer a.disk.amended.Store(true)
 	return a.disk.writeWhole(a.disk.path(twin.Key()), data)
+}
+
+// markUnread tells the store of a piece that has a note.
+func (u *uploader) markUnread(ctx context.Context, p *kept) error {
+	note, err := os.OpenFile(u.unreadNote(p.UnreadName()), os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	defer note.Close()
+	if err = u.store.MarkUnchecked(ctx, u.Camera, p.Piece, true); err == nil {
+		note.WriteString("\n") // if that fails, it is marked again
+	}
+	return err
+}
+
+// updateMarks tells the store which pieces have been read, once it has any twin that was made of them, and of notes that came late.
+func (u *uploader) updateMarks(ctx context.Context) error {
+	notes, _ := os.ReadDir(u.unreadNote("")) // there may be none
+	if len(notes) == 0 || !u.stocked.Load() {
+		return nil
+	}
+	if slices.ContainsFunc(notes, func(note fs.DirEntry) bool { return strings.HasSuffix(note.Name(), readSuffix) }) && u.amended.Swap(false) {
+		u.takeStock()
+	}
+	all, _ := u.lists()
+	named := map[string][]*kept{}
+	for _, p := range all {
+		named[p.UnreadName()] = append(named[p.UnreadName()], p)
+	}
+	for _, note := range notes {
+		name, read := strings.CutSuffix(note.Name(), readSuffix)
+		if info, err := note.Info(); err != nil || !read && info.Size() > 0 || slices.ContainsFunc(named[name], func(p *kept) bool { return !u.isSent(p) }) {
+			continue
+		}
+		for _, p := range named[name] {
+			err := u.markUnread(ctx, p)
+			if read {
+				err = u.store.MarkUnchecked(ctx, u.Camera, p.Piece, false)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if read {
+			os.Remove(u.unreadNote(note.Name())) // if it stays, the store is told again
+		}
+	}
+	return nil
 }

@@ -2,12 +2,15 @@ package archiver
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
 )
@@ -31,15 +34,29 @@ func recordUnread(t *testing.T) *rig {
 }
 
 func TestAPictureThatIsYetToBeReadIsNotListedAsSound(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it is listed as sound`) {
-		return
-	}
+	t.Parallel()
 	plain()
+	recorded := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		if told(t, recordUnread(t).store(), 0, 20*second) == "h264 0-20" {
-			t.Error("it is listed as sound")
-		}
+		testkit.Must(0, os.CopyFS(recorded+"/"+name, os.DirFS(recordUnread(t).Dir+"/"+name)))
 	})
+	server := s3test.Start(t)
+	c := Config{Dir: recorded, Camera: name, Store: testkit.Must(archive.OpenS3(server.URL)), Log: slog.New(slog.DiscardHandler)}
+	want := func(unchecked int, listed string) {
+		t.Helper()
+		testkit.Must(Upload(t.Context(), c))
+		for _, store := range []archive.Store{archive.Dir(c.Dir), c.Store, archive.Dir(server.Dir)} {
+			l := testkit.Must(archive.List(t.Context(), store, name, dusk, dusk.Add(20*second), dusk))
+			if got := told(t, store, 0, 20*second); got != listed || len(l.Unchecked()) != unchecked {
+				t.Errorf("%T lists %s, of which %v is unchecked", store, got, l.Unchecked())
+			}
+		}
+	}
+	want(1, "h264 0-20")
+	a := &Archiver{Config: c, disk: newDisk(c)}
+	a.disk.takeStock()
+	a.proofread(t.Context(), camera.NewAllowance(1))
+	want(0, "h264 0-20, loss 12.4-13")
 }
 
 func TestAPictureThatThereWasNoTimeToReadIsListedLater(t *testing.T) {
@@ -56,7 +73,7 @@ func TestAPictureThatThereWasNoTimeToReadIsListedLater(t *testing.T) {
 		r.wantClip(between(13*second, 20*second), v.pictures[325:500])
 		store := newMemory()
 		r.work(r.uploaderTo(store), 10*second)
-		if left, _ := os.ReadDir((&Archiver{Config: r.Config, disk: r.disk}).beside(unreadFolder, "")); len(left) > 0 || len(store.objects) != 3 || told(t, store, 0, 20*second) != "h264 0-20, loss 12.4-13" {
+		if left, _ := os.ReadDir(r.unreadNote("")); len(left) > 0 || len(store.objects) != 3 || told(t, store, 0, 20*second) != "h264 0-20, loss 12.4-13" {
 			t.Errorf("%d are left to read, and the store has %v", len(left), store.keys())
 		}
 	})

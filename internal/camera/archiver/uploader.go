@@ -20,6 +20,7 @@ type bucket interface {
 	Size(ctx context.Context, camera string, p archive.Piece) (int64, error)
 	Put(ctx context.Context, camera string, p archive.Piece, data []byte) error
 	PutIfAbsent(ctx context.Context, camera string, p archive.Piece, data []byte) error
+	MarkUnchecked(ctx context.Context, camera string, p archive.Piece, unchecked bool) error
 }
 
 // uploader sends finished pieces to the store, oldest first, and deletes those that may go. It keeps no record of that: the store is asked.
@@ -29,9 +30,9 @@ type uploader struct {
 	failing atomic.Bool
 	answers atomic.Bool // the store did, at its last review
 
-	began, compared, probed, expired time.Time
-	old                              []*kept // expired, and yet to be deleted
-	saidUnlisted                     rate.Sometimes
+	began, compared, probed, expired, marked time.Time
+	old                                      []*kept // expired, and yet to be deleted
+	saidUnlisted                             rate.Sometimes
 }
 
 func newUploader(d *disk) *uploader {
@@ -95,6 +96,9 @@ func (u *uploader) sendNext(ctx context.Context) (busy bool, err error) {
 	err = u.review(ctx)
 	u.answers.Store(err == nil)
 	p := u.next()
+	if err == nil && p == nil && time.Since(u.marked) > seldom {
+		u.marked, err = time.Now(), u.updateMarks(ctx)
+	}
 	if err != nil || p == nil {
 		return false, err
 	}

@@ -2,9 +2,9 @@
 
 import { el } from '../page.js';
 import { saveFile } from '../player/still.js';
-import { lacking, takesToSave } from './periods.js';
+import { isUnchecked, lacking, takesToSave } from './periods.js';
 import { clip, list } from './store.js';
-import { sentence, titleOf, utc, write } from './words.js';
+import { UNCHECKED, sentence, titleOf, utc, write } from './words.js';
 
 // A relay takes at most two minutes to cut a clip, and as a rule under a thirtieth of its length.
 const patienceFor = (/** @type {number} */ length) => Math.min(130_000, 15_000 + length / 10);
@@ -68,7 +68,7 @@ export class Clipper {
           from = part.next;
         }
       }
-      receipts.prepend(...account(lacking(periods, marks, files, take)));
+      receipts.prepend(...account(lacking(periods, marks, files, take), isUnchecked(periods, marks, take)));
     } catch (error) {
       const why = signal.aborted ? 'You stopped it.' : sentence(/** @type {Error} */ (error).message);
       receipts.append(el('p', { className: 'bad' }, `Nothing was saved from ${utc(from, 11, 19)} on. ${why}`));
@@ -85,11 +85,16 @@ export class Clipper {
   }
 }
 
-/** @param {import('./store.js').Period[]} holes All that there are between the marks. */
-function account(holes) {
+/**
+ * @param {import('./store.js').Period[]} holes All that are known between the marks.
+ * @param {boolean} unchecked
+ */
+function account(holes, unchecked) {
   const count = holes.length;
   return [
-    el('p', { className: count ? 'bad' : 'good' }, count ? `It has ${count} ${count > 1 ? 'holes' : 'hole'}.` : 'It has no hole.'),
+    ...count ? [el('p', { className: 'bad' }, `It has ${count} ${count > 1 ? 'holes' : 'hole'}.`)] : [],
+    ...unchecked ? [el('p', {}, UNCHECKED)] : [],
+    ...count || unchecked ? [] : [el('p', { className: 'good' }, 'It has no hole.')],
     ...holes.slice(0, MOST_LISTED).map((hole) => el('p', {}, `${utc(hole.from, 11)} – ${utc(hole.to, 11)}: ${titleOf(hole)}. ${sentence(hole.why)}`)),
     ...count > MOST_LISTED ? [el('p', {}, `And ${count - MOST_LISTED} more.`)] : [],
   ];

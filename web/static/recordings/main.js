@@ -12,7 +12,7 @@ import { Playback } from './playback.js';
 import { isBlank, rivalTakes } from './periods.js';
 import { telemetryAt } from './readings.js';
 import { livingRelay, newest } from './store.js';
-import { sentence, titleOf, utc, write } from './words.js';
+import { UNCHECKED, sentence, titleOf, utc, write } from './words.js';
 
 const SKIP = 5000;
 const PAN = 0.1;
@@ -55,10 +55,11 @@ function render() {
  */
 function caption({ presented, take, clip: { basis } }) {
   const periods = bar.at(presented + 1);
-  const late = periods.find((period) => period.take === take)?.late_ms;
+  const { late_ms: late, unchecked } = periods.find((period) => period.take === take) ?? {};
   const damage = periods.find(({ cause }) => cause === 'loss');
   const behind = basis === 'arrival' && late && late >= 1000 ? `Frames here came up to ${(late / 1000).toFixed(1)} s after their times.` : '';
-  return { when: `${basis === 'arrival' ? 'Received about' : VERBS[basis]} ${utc(presented)} UTC`, remark: damage ? `${titleOf(damage)}. ${sentence(damage.why)}` : behind };
+  const doubts = unchecked ? `${UNCHECKED} ${behind}` : behind;
+  return { when: `${basis === 'arrival' ? 'Received about' : VERBS[basis]} ${utc(presented)} UTC`, remark: damage ? `${titleOf(damage)}. ${sentence(damage.why)}` : doubts };
 }
 
 /** @param {string[]} takes */

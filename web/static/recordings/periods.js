@@ -13,6 +13,9 @@ export const isBlank = ({ kind, cause, empty = false }) => kind !== 'recorded' &
 /** @type {(periods: Period[], take?: string) => Period[]} */
 export const spansOf = (periods, take) => periods.filter((period) => period.kind === 'recorded' && (!take || period.take === take));
 
+/** @type {(periods: Period[], marks: Interval, take?: string) => boolean} */
+export const isUnchecked = (periods, marks, take) => spansOf(periods, take).some(({ unchecked, from, to }) => unchecked && to > marks.from && from <= marks.to);
+
 /** @type {(intervals: Interval[], cuts: Interval[]) => Interval[]} */
 const less = (intervals, cuts) => cuts.reduce((left, cut) => left.flatMap(({ from, to }) => [{ from, to: Math.min(to, cut.from) }, { from: Math.max(from, cut.to), to }])
   .filter(({ from, to }) => from < to), intervals);

@@ -18,6 +18,7 @@ import { readingsIn } from './readings.js';
  * @property {string} [take]
  * @property {string} [codec]
  * @property {number} [late_ms]
+ * @property {boolean} [unchecked] It is recorded, and may have damage that no hole tells of.
  *
  * @typedef {object} Clip
  * @property {File} file

@@ -2,6 +2,8 @@
 
 const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known', omitted: 'Left out' };
 
+export const UNCHECKED = 'Its gateway has yet to check that no picture lacks a part.';
+
 /** @param {import('./store.js').Period} period */
 export const titleOf = ({ kind, cause, empty }) => (cause === 'loss' && !empty ? 'May be damaged' : KINDS[kind]);
 
