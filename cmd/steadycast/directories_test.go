@@ -26,3 +26,17 @@ func TestNoTwoUnitsShareAStateDirectory(t *testing.T) {
 		t.Errorf("the relay, the camera and the gateway have %v", owners)
 	}
 }
+
+func TestAUnitThatRecordsOutlivesItsDiskAndSignalsOnlyItsOwnProcess(t *testing.T) {
+	for unit, want := range map[string][]string{
+		"camera@": {"KillMode=mixed", "ReadWritePaths=-/var/lib/steadycast-camera", "StateDirectory=steadycast-camera-notes"},
+		"gateway": {"KillMode=mixed"},
+	} {
+		text := string(testkit.Must(os.ReadFile("../../deploy/steadycast-" + unit + ".service")))
+		for _, line := range want {
+			if !strings.Contains(text, "\n"+line+"\n") {
+				t.Errorf("%s lacks %s", unit, line)
+			}
+		}
+	}
+}

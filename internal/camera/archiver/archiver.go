@@ -119,7 +119,7 @@ func start(c Config, inAll *atomic.Int64) (*Archiver, error) {
 
 // refuses reports whether a start fails for an error. A fleet's directory was checked as it began, so there a camera's video waits for the disk.
 func (a *Archiver) refuses(err error) bool {
-	return errors.Is(err, errTaken) || a.fleet == nil && isMistake(a.Dir, err)
+	return errors.Is(err, errTaken) || a.fleet == nil && a.isMistake(err)
 }
 
 // Unit implements camera.Observer.

@@ -74,12 +74,12 @@ func (f *Fleet) await(step func() error) error {
 // takeUp checks the directory, and starts an Archiver for each camera that it has.
 func (f *Fleet) takeUp() error {
 	dir := f.config.Dir
-	if err := newDisk(f.config).makeDir(dir); isMistake(dir, err) {
+	if err := newDisk(f.config).makeDir(dir); f.config.isMistake(err) {
 		return err
 	} else if err != nil { // each camera keeps trying
 		return nil
 	}
-	if probe, err := os.MkdirTemp(dir, "."); isMistake(dir, err) {
+	if probe, err := os.MkdirTemp(dir, "."); f.config.isMistake(err) {
 		return err
 	} else if err == nil {
 		os.Remove(probe)

@@ -6,19 +6,13 @@ import (
 	"strings"
 )
 
-var fstab = "/etc/fstab"
+var fstab, mountUnits = "/etc/fstab", "/etc/systemd/system/*.mount"
 
 // awaitsMount reports whether a directory is on a disk that the system is set to mount, and whose mount point is still empty.
 // That it cannot be written is then no mistake in the settings.
 func awaitsMount(dir string) bool {
-	table, _ := os.ReadFile(fstab) // a system may have none
 	dir, _ = filepath.Abs(dir)
-	for line := range strings.Lines(string(table)) {
-		fields := strings.Fields(line)
-		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
-			continue
-		}
-		point := filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " "))
+	for _, point := range mountPoints() {
 		if !strings.HasPrefix(dir+"/", point+"/") {
 			continue
 		}
@@ -27,6 +21,25 @@ func awaitsMount(dir string) bool {
 		}
 	}
 	return false
+}
+
+func mountPoints() (points []string) {
+	table, _ := os.ReadFile(fstab) // a system may have none
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Fields(line); len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") {
+			points = append(points, filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")))
+		}
+	}
+	units, _ := filepath.Glob(mountUnits) // only a bad pattern fails
+	for _, name := range units {
+		unit, _ := os.ReadFile(name)
+		for line := range strings.Lines(string(unit)) {
+			if point, ok := strings.CutPrefix(strings.TrimSpace(line), "Where="); ok {
+				points = append(points, filepath.Clean(point))
+			}
+		}
+	}
+	return points
 }
 
 // isMounted goes by the sizes of the two file systems, which every system tells.

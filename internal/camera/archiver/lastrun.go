@@ -1,6 +1,9 @@
 package archiver
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -30,8 +33,21 @@ func (d *disk) noteRun(p archive.Piece) {
 	d.noted = p.Recorder
 	go func() {
 		defer d.noting.Unlock()
-		if err := d.writeWhole(d.lastRunPath(), []byte(p.Recorder)); err != nil {
+		if err := errors.Join(d.writeWhole(d.lastRunPath(), []byte(p.Recorder)), d.makeDir(d.usedPath())); err != nil {
 			d.Log.Warn("this run cannot be noted, so a recording on another disk may list its time as a hole; set XDG_STATE_HOME", "why", err)
 		}
 	}()
+}
+
+// usedPath is an empty folder, which says that the machine has recorded in the directory.
+func (c Config) usedPath() string {
+	dir, _ := filepath.Abs(c.Dir)
+	return filepath.Join(c.Notes+"-in", fmt.Sprintf("%x", sha256.Sum256([]byte(dir))))
+}
+
+// hasVanished reports whether that directory is missing or empty, as it is until its disk is mounted, by whatever means.
+func (c Config) hasVanished() bool {
+	_, unused := os.Stat(c.usedPath())
+	entries, err := os.ReadDir(c.Dir)
+	return c.Notes != "" && unused == nil && len(entries) == 0 && !os.IsPermission(err)
 }

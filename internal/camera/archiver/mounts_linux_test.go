@@ -210,3 +210,50 @@ func TestADiskThatALinkIsTurnedFromKeepsItsPieces(t *testing.T) {
 		t.Errorf("it has %d", len(left))
 	}
 }
+
+func TestADiskThatFstabDoesNotNameIsAwaitedIfAUnitDoesOrItWasRecordedOn(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	r, media := newRig(t), t.TempDir()
+	r.start(media + "/card/rec")
+	r.Notes = t.TempDir() + "/notes"
+	r.flight()
+	r.check(os.RemoveAll(media + "/card"))
+	r.check(os.Mkdir(media+"/unit", 0o700))
+	mountUnits = t.TempDir() + "/unit.mount"
+	r.check(os.WriteFile(mountUnits, []byte("[Mount]\nWhere="+media+"/unit\n"), 0o600))
+	kernel(t, "mount --bind "+media+" "+media+"; mount -o remount,bind,ro "+media)
+	defer kernel(t, "umount -l "+media)
+	for dir, refused := range map[string]bool{"/card/rec": false, "/unit/rec": false, "/crad/rec": true} {
+		c := r.Config
+		c.Dir = media + dir
+		if err := newDisk(c).claim(); err == nil || c.isMistake(err) != refused {
+			t.Errorf("an agent on %s, after %v: refused is %v", dir, err, !refused)
+		}
+	}
+}
+
+func TestNothingIsHeldOpenOnADiskThatHasGone(t *testing.T) {
+	t.Parallel()
+	for _, idle := range []bool{false, true} {
+		r, gone := newRig(t), t.TempDir()+"/gone"
+		r.start(t.TempDir() + "/disk")
+		r.send(plain().units[:50], nil)
+		if idle {
+			r.pass(r.now + 10*second)
+		}
+		r.check(os.Rename(r.Dir, gone))
+		r.check(os.WriteFile(r.Dir, nil, 0o600)) // so nothing can be made in its place
+		r.cutter.finish()
+		r.take(r.flush(r.now))
+		if err := r.save(); (err == nil) != idle {
+			t.Fatalf("idle %v: got %v", idle, err)
+		}
+		for _, open := range testkit.Must(filepath.Glob("/proc/self/fd/*")) {
+			if path, _ := os.Readlink(open); strings.HasPrefix(path, gone) {
+				t.Errorf("idle %v: %s is open", idle, path)
+			}
+		}
+	}
+}

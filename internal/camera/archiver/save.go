@@ -41,8 +41,10 @@ func (d *disk) save() error { return d.withReserve(d.trySave) }
 
 func (d *disk) trySave() error {
 	if len(d.unsynced) == 0 && !slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.last || u.written < len(u.data) }) {
-		if !d.holdsLock() && d.place.mayBeCovered() {
+		if held := d.holdsLock(); !held && d.place.mayBeCovered() {
 			return d.claim()
+		} else if !held {
+			d.letGo()
 		}
 		d.rescueStranded()
 		return nil

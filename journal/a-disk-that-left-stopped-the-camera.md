@@ -1,0 +1,13 @@
+# A disk that left stopped the camera, or could not come back
+
+**Found by:** an independent test of the operator's tools, under systemd in a guest.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A recording disk left its bus for 5 s, and the camera's unit stopped for good | `StateDirectory=` requires its mount | The unit makes that directory itself, and keeps its notes in another |
+| An XFS disk that had left could not be mounted again while the agent ran | The camera's folder stayed open | All on a disk that has gone is closed, by an idle camera too |
+| `systemctl stop` lost a `reencoded` source's backlog, with exit status 0 | Its ffmpegs got the signal too | `KillMode=mixed`; and [such a decoder is replaced](a-pipes-dead-decoder.md) |
+
+**Tests.** `TestAUnitThatRecordsOutlivesItsDiskAndSignalsOnlyItsOwnProcess`, `TestNothingIsHeldOpenOnADiskThatHasGone`, `TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded`.
+
+**Cost.** The units must be installed again. A gateway keeps its revocations in its state directory, and still needs that, so its recording disk goes on a folder within it.
