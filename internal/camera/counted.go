@@ -1,6 +1,9 @@
 package camera
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A picture with no timestamp was taken no later than it came, nor than one interval before the next was. After a silence
 // there are two ways on: what waited in a queue comes faster than it was taken, and a camera that paused goes on at its own pace.
@@ -10,6 +13,8 @@ const (
 	behindCount = 100 * time.Millisecond
 	// catchUpShows is how long one that is later waits for those after it. A kill would lose them.
 	catchUpShows = 400 * time.Millisecond
+	// Frames that come alone may be a slow camera's, or all that a stall lets through. So many wait, each for up to sourcePatience.
+	mostSparse = 3
 )
 
 // countedFrames stamps the recorded frames of a source that has no timestamps.
@@ -18,7 +23,8 @@ type countedFrames struct {
 	last time.Duration
 	any  bool // has been released
 	held []Reencoded
-	// Of those that were last released: how late the last was, if they were catching up, and how many times in a row they were too few to tell.
+	lone int // how many of those were too few to tell
+	// Of those that were last judged: how late the last was, if they were catching up, and how many times in a row they were too few to tell.
 	queue  time.Duration
 	sparse int
 }
@@ -28,7 +34,7 @@ func (c *countedFrames) add(f Reencoded, interval time.Duration) (stamped []Reen
 	if c.zero.IsZero() {
 		c.zero = f.Arrived
 	}
-	if len(c.held) > 0 && f.Arrived.Sub(c.held[0].Arrived) > catchUpShows {
+	if len(c.held) > c.lone && f.Arrived.Sub(c.held[c.lone].Arrived) > catchUpShows {
 		stamped = c.release(interval)
 	}
 	if c.held = append(c.held, f); c.any && f.Arrived.Sub(c.zero)-c.last-time.Duration(len(c.held))*interval <= behindCount {
@@ -38,27 +44,38 @@ func (c *countedFrames) add(f Reencoded, interval time.Duration) (stamped []Reen
 	return stamped
 }
 
-// release stamps those that wait, by how they came.
+// patience returns for how long no frame may come before release is due.
+func (c *countedFrames) patience() time.Duration {
+	if c.lone == len(c.held) {
+		return sourcePatience
+	}
+	return catchUpShows
+}
+
+// release stamps those that wait, by how the last of them came.
 func (c *countedFrames) release(interval time.Duration) []Reencoded {
 	n := len(c.held) - 1
-	if n < 0 {
-		return nil
+	if n < c.lone {
+		return c.stamp(interval, false)
 	}
-	const mostSparse = 3 // after which it has slowed
-	counted, late := time.Duration(n)*interval, c.held[n].Arrived.Sub(c.zero)-c.last-time.Duration(n+1)*interval
-	gaining := c.held[n].Arrived.Sub(c.held[0].Arrived) < counted*9/10 || late < c.queue-counted/50
+	counted, late := time.Duration(n-c.lone)*interval, c.held[n].Arrived.Sub(c.zero)-c.last-time.Duration(n+1)*interval
+	gaining := c.held[n].Arrived.Sub(c.held[c.lone].Arrived) < counted*9/10 || late < c.queue-counted/50
 	if c.sparse++; counted+interval >= catchUpShows/3 {
 		c.sparse = 0
 	}
 	if c.queue = 0; gaining && c.any {
 		c.queue = late
 	}
-	return c.stamp(interval, c.any && (gaining || c.sparse > 0 && c.sparse <= mostSparse))
+	if c.any && c.sparse > 0 && c.sparse <= mostSparse {
+		c.lone = len(c.held)
+		return nil
+	}
+	return c.stamp(interval, c.any && gaining)
 }
 
 func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded {
 	frames := c.held
-	c.held = nil
+	c.held, c.lone = nil, 0
 	latest := make([]time.Duration, len(frames))
 	for n := len(frames) - 1; n >= 0; n-- {
 		if latest[n] = frames[n].Arrived.Sub(c.zero); n+1 < len(frames) {
@@ -75,4 +92,20 @@ func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded
 		frames[n].PTS, c.last, c.any = stamp, stamp, true
 	}
 	return frames
+}
+
+// rateBesidePause takes a connection's first pictures and their mean rate. If a pause has lowered that, it returns
+// the usual rate of those that came in no rush.
+func rateBesidePause(first []picture, mean float64) float64 {
+	const leastPause, enough = time.Second, 8
+	var steps []time.Duration
+	for n, p := range first[1:] {
+		if step := p.arrived.Sub(first[n].arrived); step > time.Second/fastestRate {
+			steps = append(steps, step)
+		}
+	}
+	if len(steps) < enough || slices.Max(steps) < leastPause {
+		return mean
+	}
+	return max(mean, 1/usualStep(steps).Seconds())
 }

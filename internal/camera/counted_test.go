@@ -40,6 +40,8 @@ func TestFramesWithNoTimestampsAreDatedWhenTheyWereTaken(t *testing.T) {
 		"a rush at the start": func(at time.Duration) time.Duration { return max(at, 2*s) },
 		"a pause":             func(at time.Duration) time.Duration { return unless(at > 7*s && at < 10*s, at) },
 		"half the rate":       func(at time.Duration) time.Duration { return unless(at > 7*s && at/frameTime%2 == 0, at) },
+		"two a second":        func(at time.Duration) time.Duration { return unless(at > 7*s && at < 16*s && at/frameTime%15 != 0, at) },
+		"one in two seconds":  func(at time.Duration) time.Duration { return unless(at > 7*s && at < 17*s && at/frameTime%60 != 0, at) },
 		"a stall":             func(at time.Duration) time.Duration { return max(at, unless(at < 7*s, 10*s)) },
 		"a stall that lets one through": func(at time.Duration) time.Duration {
 			return max(at, unless(at < 7*s, 8500*time.Millisecond), unless(at < 7*s+frameTime, 10*s))
@@ -83,5 +85,17 @@ func TestARecordedCameraWhoseLinkIsThinIsNotHungUpOn(t *testing.T) {
 		if (err == nil) != (recorder != nil) || err == nil && !d.delay().Late() {
 			t.Errorf("recorded %v: got %v, at an age of %v", recorder != nil, err, d.delay().Total())
 		}
+	}
+}
+
+func TestAPauseInTheFirstSecondsIsNoPartOfTheRate(t *testing.T) {
+	var first []picture
+	for n := range time.Duration(180) {
+		if n < 30 || n > 150 {
+			first = append(first, picture{arrived: time.Unix(1, 0).Add(n * frameTime)})
+		}
+	}
+	if rate := rateBesidePause(first, 10); rate < 29.9 || rate > 30.1 {
+		t.Errorf("it is %v", rate)
 	}
 }

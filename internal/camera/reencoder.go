@@ -39,15 +39,16 @@ type reencoder struct {
 	queue    chan *keptFrame
 	rate     atomic.Pointer[float64]
 	// The encoder waits for the frame rate while the queue has room. Frames wait for it in any case, to be dated.
-	begun, settled   chan struct{}
-	begin, settle    func()
-	running          sync.WaitGroup
-	giveUp           context.CancelFunc
-	first            []*keptFrame // until it has settled
-	last             picture
-	pushedOut        pushedOut
-	waited           time.Duration // lately, for room in the queue
-	dropping, broken bool
+	begun, settled     chan struct{}
+	begin, settle      func()
+	running            sync.WaitGroup
+	giveUp             context.CancelFunc
+	firstRate, ownRate float64      // as it settled, and the same but for a pause
+	first              []*keptFrame // until it has settled
+	last               picture
+	pushedOut          pushedOut
+	waited             time.Duration // lately, for room in the queue
+	dropping, broken   bool
 }
 
 // keptFrame is a picture on its way through a reencoder.
@@ -100,7 +101,10 @@ func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held ti
 		f.Held = held
 		f.Readings = d.source.observers.telemetry.At(p.stamp, p.arrived.Add(min(0, captured.Sub(p.arrived)+p.stamp-first[len(first)-1].stamp)))
 	}
-	r.first = nil
+	r.first, r.firstRate, r.ownRate = nil, rate, rate
+	if d.counter.byArrival {
+		r.ownRate = rateBesidePause(first, rate)
+	}
 	r.rate.Store(&rate)
 	r.settle()
 }
@@ -170,6 +174,14 @@ func (r *reencoder) interval() time.Duration {
 	return time.Duration(float64(time.Second) / *r.rate.Load())
 }
 
+// spacing is interval for frames that have no timestamps.
+func (r *reencoder) spacing() time.Duration {
+	if *r.rate.Load() == r.firstRate {
+		return time.Duration(float64(time.Second) / r.ownRate)
+	}
+	return r.interval()
+}
+
 // close returns once the recorder has every frame, or has been told that it will not.
 func (r *reencoder) close() {
 	if r == nil {
@@ -213,7 +225,7 @@ func (r *reencoder) deliver(encoded <-chan *keptFrame, count *countedFrames) {
 		var f *keptFrame
 		var due <-chan time.Time
 		if len(count.held) > 0 {
-			due = time.After(catchUpShows)
+			due = time.After(count.patience())
 		}
 		select {
 		case f, open = <-encoded:
@@ -221,10 +233,12 @@ func (r *reencoder) deliver(encoded <-chan *keptFrame, count *countedFrames) {
 		}
 		var dated []Reencoded
 		switch {
+		case !open:
+			dated = append(count.release(r.spacing()), count.release(r.spacing())...)
 		case f == nil:
-			dated = count.release(r.interval())
+			dated = count.release(r.spacing())
 		case f.counted:
-			dated = count.add(f.Reencoded, r.interval())
+			dated = count.add(f.Reencoded, r.spacing())
 		default:
 			dated = []Reencoded{f.Reencoded}
 		}

@@ -3,6 +3,7 @@ package archiver
 import (
 	"cmp"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
@@ -279,8 +280,9 @@ func (c *cutter) date() {
 	if before == nil {
 		return
 	}
-	if since := d.first + d.written[0] - before.first - before.written[len(before.written)-1]; d.Cause == archive.Source && !isHole(since, d.step) {
-		d.Cause = archive.None // B-frames have filled it
+	since := d.first + d.written[0] - before.first - before.written[len(before.written)-1]
+	if d.Cause == archive.Source && (!isHole(since, d.step) || isPace(slices.Concat(before.steps, []time.Duration{since}, d.steps), len(before.steps))) {
+		d.Cause = archive.None // B-frames have filled it, or the camera has slowed
 	}
 	if d.Cause == archive.None && d.written[0] < 0 && before.damaged && before.mended == 0 {
 		d.Cause = archive.Loss // those are built on the damage

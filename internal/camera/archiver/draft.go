@@ -18,6 +18,16 @@ const (
 // isHole is the rule that watch has too, for the time from one frame to the next.
 func isHole(between, usual time.Duration) bool { return between > max(200*ms, usual*3/2) }
 
+// isPace reports whether a step is one of three alike in a row, as those of a camera that has slowed are.
+func isPace(steps []time.Duration, i int) bool {
+	for first := max(0, i-2); first <= i && first+3 <= len(steps); first++ {
+		if run := steps[first : first+3]; slices.Max(run) <= min(longestStep, slices.Min(run)*5/4) {
+			return true
+		}
+	}
+	return false
+}
+
 // draft is the piece that is being written.
 type draft struct {
 	archive.Piece
@@ -28,6 +38,7 @@ type draft struct {
 	epoch   time.Time       // what the wall clock read at the zero of arrivals, as it began
 	fixed   time.Time       // its start, unless arrivals are to say
 	written []time.Duration // the times of its frames, in order
+	steps   []time.Duration // between those
 	pending []archive.Frame
 	places  []ingest.Unit // by which the telemetry of each is found again, since KLV may come after its picture
 	waited  int           // of those, how many a flush has left
@@ -91,7 +102,7 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 	for i := 1; i < len(d.written); i++ {
 		steps = append(steps, d.written[i]-d.written[i-1])
 	}
-	if d.knowsStep() {
+	if d.steps = steps; d.knowsStep() {
 		d.step = min(max(ms, slices.Sorted(slices.Values(steps))[(len(steps)-1)/2]), longestStep)
 	}
 	d.Length, d.Flaws = (d.written[len(d.written)-1] + d.step).Round(ms), nil
@@ -101,7 +112,7 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 	}
 	for i, step := range steps {
 		lost := func(f archive.Flaw) bool { return d.written[i+1] > f.From && d.written[i] < f.To }
-		if isHole(step, d.step) && d.written[i] >= 0 && !slices.ContainsFunc(losses, lost) {
+		if isHole(step, d.step) && !isPace(steps, i) && d.written[i] >= 0 && !slices.ContainsFunc(losses, lost) {
 			d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Source, From: (d.written[i] + d.step).Truncate(ms), To: d.written[i+1].Truncate(ms)})
 		}
 	}

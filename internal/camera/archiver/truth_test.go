@@ -178,3 +178,17 @@ func TestALossBetweenTwoPiecesIsKnownToHaveNoFrames(t *testing.T) {
 		t.Errorf("a clip of it gets %v", err)
 	}
 }
+
+func TestACameraThatLowersItsRateHasNoHole(t *testing.T) {
+	t.Parallel()
+	for _, from := range []int{110, 240, 310} {
+		r := newRig(t)
+		r.send(plain().units[:500], func(i int, u *unit) bool {
+			slowed := time.Duration(min(max(0, i-from), 40)) * 9 * frame
+			u.PTS, u.arrived = u.PTS+slowed, u.arrived+slowed
+			return true
+		})
+		r.stop()
+		r.wantListed(34400*ms, "h264 0-34.4")
+	}
+}
