@@ -5,12 +5,14 @@ import { ROUNDING, isBlank, nearestFrame, spansOf } from './periods.js';
 import { clip, nearest } from './store.js';
 
 /** @import { Bar } from './bar.js' */
+/** @import { Period } from './store.js' */
 
 // How much is fetched at once. A picture that stands needs little, so that scrubbing is quick on a thin link.
 const STANDING = 500;
 const PLAYING = 6000;
 const MOST_PARTS = 4;
 const MOST_STEPS = 100; // that wait for their turn
+const UNDECODABLE = 'This browser cannot show these damaged pictures. Step or play past them, or download a clip.';
 
 /** Shows a camera's recording at any time, and plays it from there. */
 export class Playback {
@@ -37,6 +39,8 @@ export class Playback {
   /** @type {Promise<unknown> | undefined} The next part, while playing. */
   #ahead;
   #steps = 0;
+  /** @type {Period[]} The damage at which the browser's decoder has stopped, as Chromium's does at a missing picture. */
+  #undecodable = [];
 
   /**
    * @param {string} camera
@@ -83,7 +87,7 @@ export class Playback {
     this.#steps++;
     await this.#inTurn(async (signal) => {
       const time = await this.#beside(heading);
-      if (time !== undefined) await this.#show(time, signal);
+      if (time !== undefined) await this.#show(time, signal, heading);
     });
     this.#steps--;
   }
@@ -117,10 +121,38 @@ export class Playback {
   /**
    * @param {number} time
    * @param {AbortSignal} signal
+   * @param {number} heading Which way to go past damage that cannot be shown.
+   * @returns {Promise<void>}
    */
-  async #show(time, signal) {
+  async #show(time, signal, heading = Number(this.playing)) {
     signal.throwIfAborted();
     Object.assign(this, { time, loading: 0, failure: '' });
+    const [damage] = this.#bar.at(time + 1, this.#undecodable); // a frame's time may be that much early
+    if (damage && !heading) throw new Error(UNDECODABLE);
+    if (damage) return this.#show(heading > 0 ? damage.to + ROUNDING : damage.from - ROUNDING, signal, heading);
+    return this.#seek(time, signal).catch((error) => {
+      if (!this.#blameDamage()) throw error;
+      return this.#show(time, signal, heading);
+    });
+  }
+
+  /** Reports whether a part has failed that has damage which was not yet known to be undecodable. It closes each that has it. */
+  #blameDamage() {
+    const holds = (/** @type {Part} */ { clip }, /** @type {Period} */ { from, to }) => from < clip.end - ROUNDING && to > clip.start + ROUNDING;
+    const found = this.#bar.periods.filter((period) => period.cause === 'loss' && !this.#bar.at(period.from, this.#undecodable).length &&
+      this.#parts.some((part) => part.video.error && holds(part, period)));
+    const spoilt = this.#parts.filter((part) => found.some((period) => holds(part, period)));
+    for (const part of spoilt) part.close();
+    this.#parts = this.#parts.filter((part) => !spoilt.includes(part));
+    this.#undecodable.push(...found);
+    return found.length > 0;
+  }
+
+  /**
+   * @param {number} time
+   * @param {AbortSignal} signal
+   */
+  async #seek(time, signal) {
     const part = await this.#find(time, signal, (share) => {
       this.loading = share;
       this.#onChange();
@@ -131,7 +163,8 @@ export class Playback {
     this.#put(part);
     if (!part || !this.playing) return;
     part.play().catch(() => {}); // it has been paused again
-    this.#ahead = this.#find(part.clip.end, signal).catch(() => {}); // it is tried again when it is due
+    const next = this.#bar.at(part.clip.end + ROUNDING, this.#undecodable)[0]?.to + ROUNDING || part.clip.end;
+    this.#ahead = this.#find(next, signal).catch(() => {}); // it is tried again when it is due
   }
 
   /**
@@ -146,11 +179,12 @@ export class Playback {
     if (!span) return undefined;
     const kept = this.#parts.findLast((part) => part.has(time, span.take));
     if (kept) return kept.ready.then(() => kept);
-    const wanted = { camera: this.#camera, from: time, to: time + (this.playing ? PLAYING : STANDING), take: span.take };
+    const damage = Math.min(...this.#undecodable.filter(({ to }) => to > time).map(({ from }) => from - ROUNDING));
+    const wanted = { camera: this.#camera, from: time, to: Math.max(time, Math.min(time + (this.playing ? PLAYING : STANDING), damage)), take: span.take };
     const part = new Part(await clip(wanted, { signal, onProgress }), span.take, () => this.#played(part));
     part.video.ontimeupdate = () => this.#played(part);
     part.onEnded = () => this.#ended(part);
-    part.video.addEventListener('error', () => part === this.shown && this.pause()); // which then says why
+    part.video.addEventListener('error', () => part === this.shown && this.loading === undefined && this.goTo(this.frameTime + 1)); // which goes on, or says why not
     this.#stage.append(part.video, part.canvas);
     if (this.#parts.push(part) > MOST_PARTS) this.#parts.splice(this.#parts[0] === this.shown ? 1 : 0, 1)[0].close();
     await part.ready;
