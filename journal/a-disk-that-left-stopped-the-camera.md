@@ -10,4 +10,4 @@
 
 **Tests.** `TestAUnitThatRecordsOutlivesItsDiskAndSignalsOnlyItsOwnProcess`, `TestNothingIsHeldOpenOnADiskThatHasGone`, `TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded`.
 
-**Cost.** The units must be installed again. A gateway keeps its revocations in its state directory, and still needs that, so its recording disk goes on a folder within it.
+**Cost.** The units must be installed again. A gateway's still waits at boot until its disk is mounted or has timed out, since that has its revocations.
