@@ -14,6 +14,7 @@ func TestNoTwoUnitsShareAStateDirectory(t *testing.T) {
 	owners := map[string]string{}
 	for _, unit := range testkit.Must(filepath.Glob("../../deploy/*.service")) {
 		for line := range strings.Lines(string(testkit.Must(os.ReadFile(unit)))) {
+			line = strings.Replace(line, "ExecStartPre=-+install -d -o steadycast /var/lib/", "StateDirectory=", 1)
 			if dir, ok := strings.CutPrefix(line, "StateDirectory="); ok {
 				if owners[dir] != "" {
 					t.Errorf("%s and %s both have %s", owners[dir], unit, dir)
