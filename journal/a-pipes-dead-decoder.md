@@ -18,7 +18,7 @@
 
 A second ffmpeg that only changes the container was weighed for all of them. It can be killed too, and hides the losses that the decoder must know of.
 
-**Tests.** `TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture`, `TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded`, `TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing`, `TestAPipeOfH264LosesNothingWithItsDecoder`.
+**Tests.** `TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture`, `TestARISTSourceOutlivesItsDecoder`, `TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded`, `TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing`, `TestAPipeOfH264LosesNothingWithItsDecoder`.
 
 **Not fixed.** A device, a playlist and a URL such as `ftp://` are still opened by the decoder. A device would need that second ffmpeg, and there was none to try it on. `TestADeadDecoderOfADeviceCostsTheRecordingNothing` is expected to fail.
 

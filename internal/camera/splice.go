@@ -127,7 +127,8 @@ func (t *track) skipToNext() bool {
 	if t.scattered {
 		from = t.useful
 	}
-	if n, _ := slices.BinarySearch(t.gaps, max(from, t.base)); len(places) == 0 && t.ended == nil && time.Since(t.grewAt) < connectPatience/2 {
+	goesOn := t.ended == nil && time.Since(t.grewAt) < connectPatience/2 || len(t.from(from)) > usualHeader // or else it is only a trailer
+	if n, _ := slices.BinarySearch(t.gaps, max(from, t.base)); len(places) == 0 && goesOn {
 		places = t.gaps[n:]
 	}
 	if len(places) > 0 {

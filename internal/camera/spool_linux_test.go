@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -61,28 +60,6 @@ var carriersOf = map[string]func(*testing.T) (Source, func() io.Writer){
 		t.Cleanup(func() { os.RemoveAll(folder) })
 		socket := closedLater(t, testkit.Must(net.Listen("unix", filepath.Join(folder, "s"))))
 		return Source{Name: socket.Addr().String()}, func() io.Writer { return closedLater(t, testkit.Must(socket.Accept())) }
-	},
-	"RIST": func(t *testing.T) (Source, func() io.Writer) {
-		needProtocol(t, "rist")
-		const options = "?buffer=200&aes-type=128&secret=it's:a,[secret]"
-		at := freeAddress()
-		return Source{Name: "rist://@" + at + options}, func() io.Writer {
-			sender := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-v verbose -probesize 32 -raw_packet_size 1316 -f data -i - -map 0 -c copy -flush_packets 1 -f data rist://"+at+options)...)
-			stdin, log := testkit.Must(sender.StdinPipe()), bufio.NewScanner(testkit.Must(sender.StderrPipe()))
-			testkit.Must(0, sender.Start())
-			background(t, func(context.Context) { sender.Wait() })
-			var heard atomic.Bool
-			go func() {
-				for log.Scan() {
-					heard.CompareAndSwap(false, strings.Contains(log.Text(), "Authenticated"))
-				}
-			}()
-			eventually(t, "the sender is heard", func() bool {
-				stdin.Write(bytes.Repeat(append([]byte("\x47\x1f\xff\x10"), make([]byte, tsLength-4)...), 7))
-				return heard.Load()
-			})
-			return stdin
-		}
 	},
 	"a playlist": func(t *testing.T) (Source, func() io.Writer) {
 		segment, written := io.Pipe()
@@ -200,7 +177,6 @@ func TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture(t *testing.T) 
 		{"a pipe", "-g 15 -c:v libx264 -f matroska"},
 		{"a pipe", "-c:v rawvideo -f nut"},
 		{"a socket", "-g 15 -f mpegts"},
-		{"RIST", "-g 15 -c:v libx264 -f mpegts"},
 		{"HTTP", "-f mpjpeg"},
 		{"HTTP", "-g 15 -c:v libx264 -f flv"},
 		{"HTTPS", "-g 15 -c:v libx264 -f mpegts"},
@@ -269,4 +245,25 @@ func TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop(t *testing.T) {
 	testkit.Must(f.Write(film))
 	f.awaitDecoded(t)
 	f.wantEveryNumber(t)
+}
+
+func TestARISTSourceOutlivesItsDecoder(t *testing.T) {
+	t.Parallel()
+	needProtocol(t, "rist")
+	const lines = 916
+	address, kept := freeAddress()+"?aes-type=128&secret=it's:a,[secret]", new(tally)
+	r := prepare(t, Source{Name: "rist://@" + address}, client.H264)
+	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
+	r.Recorder, r.LayerRecorder, r.Source.ladder = kept, kept, r.Ladder
+	r.start(func(client.Frame) {})
+	background(t, func(ctx context.Context) {
+		exec.CommandContext(ctx, "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=s=160x96:r=30 -f mpegts rist://"+address)...).Run()
+	})
+	var before, after []Reencoded
+	eventually(t, "it is recorded", func() bool { _, before = kept.got(); return len(before) > 0 })
+	killDecoder(lines)
+	eventually(t, "it goes on", func() bool { _, after = kept.got(); return len(after) > len(before)+60 })
+	if after[len(after)-1].Connection != before[0].Connection || kept.losses.Load() > 0 {
+		t.Errorf("it has another connection, or is told of %d losses", kept.losses.Load())
+	}
 }
