@@ -261,7 +261,9 @@ func TestAGatewayChecksWhatAnEarlierRunHadNoTimeFor(t *testing.T) {
 	for p := range dir.Pieces(t.Context(), "drone-1", time.Time{}) {
 		s.write("video/drone-1/unread/"+p.UnreadName(), nil)
 	}
-	unchecked := func() bool { return strings.Contains(s.run(0, "steadycast recording list drone-1 --in video"), "yet to check") }
+	unchecked := func() bool {
+		return strings.Contains(s.run(0, "steadycast recording list drone-1 --in video"), "yet to check")
+	}
 	if !unchecked() {
 		t.Fatal("it is listed as sound")
 	}
