@@ -431,6 +431,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A backup lost the last piece before a crash](a-backup-lost-the-last-piece.md)
 - [A backup spoilt clips](a-backup-spoilt-clips.md)
 - [A cache that was slow to read was dropped](a-slow-cache-was-dropped.md)
+- [A camera that slowed was misdated, or listed as damaged](a-camera-that-slowed.md)
 - [A camera with no picture was listed after a restart](a-parked-camera-was-listed-after-a-restart.md)
 - [A camera's last event stayed false](a-last-event-that-stayed-false.md)
 - [A camera's skipped numbers were free](bug-skipped-numbers-were-free.md)
@@ -451,12 +452,14 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
 - [A date in milliseconds ended every relay](bug-a-date-in-milliseconds.md)
 - [A dead camera was listed again](a-dead-camera-was-listed-again.md)
+- [A dead decoder cost the recording of a source that ffmpeg reads](a-pipes-dead-decoder.md)
 - [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
 - [A delayed picture lost a stalled pilot's backlog](a-backlog-was-dropped.md)
 - [A delayed viewer could take one publisher's frame for another's](a-delayed-viewer-could-mistake-a-clock.md)
 - [A delayed viewer lost the backlog that the next decoder skipped](a-backlog-that-the-next-decoder-skipped.md)
 - [A disk from a relay's time alone was trusted](bug-a-lone-disk-in-a-cluster.md)
 - [A disk ran out of files](a-disk-ran-out-of-files.md)
+- [A disk that left stopped the camera, or could not come back](a-disk-that-left-stopped-the-camera.md)
 - [A disk that returned was not written](a-disk-that-returned-was-not-written.md)
 - [A disk that was mounted late, with little room, hid the flight beneath it](a-late-disk-with-little-room.md)
 - [A disk that was not mounted yet cost the live picture](a-missing-disk-cost-the-live-picture.md)
@@ -490,6 +493,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A list that named a pipe was played as a recording](a-list-that-named-a-pipe.md)
 - [A list that was copied back slowly was dropped](bug-a-slow-restore-was-dropped.md)
 - [A long list never crossed a thin link](bug-a-long-list-on-a-thin-link.md)
+- [A loss between two pieces was "not known"](a-loss-between-pieces-was-not-known.md)
 - [A loss just before a keyframe that is no IDR picture was shown](a-loss-before-a-keyframe-that-is-no-idr.md)
 - [A lossy WebSocket froze when a token that had been renewed expired](a-renewal-froze-a-websocket.md)
 - [A lossy WebSocket left a healthy relay, while video came on its subflows](a-lossy-websocket-left-a-healthy-relay.md)
@@ -497,6 +501,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A lost relay's last event stood for good](a-lost-relays-last-event-stood.md)
 - [A lower rank could keep a higher one off its camera](bug-a-lower-rank-darkened-a-higher.md)
 - [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
+- [A merge wrote through a link](a-merge-wrote-through-a-link.md)
 - [A multicast group was not joined again](a-multicast-group-was-not-joined-again.md)
 - [A page sent its token to whatever took its relay's port](bug-a-page-sent-its-token-to-the-next-server.md)
 - [A pause passed for a lost keyframe](a-pause-passed-for-a-lost-keyframe.md)
@@ -507,7 +512,6 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A pilot who called again over a longer link stayed dark](a-longer-link-was-counted-twice.md)
 - [A pilot's new call dropped what the old one had delivered](a-pilots-new-call-dropped-the-old.md)
 - [A pipe with sparse timestamps was garbled](a-pipe-with-sparse-timestamps.md)
-- [A pipe's dead decoder costs its recording](a-pipes-dead-decoder.md)
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
@@ -536,6 +540,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A reserve that had been used never came back](a-reserve-never-came-back.md)
 - [A restart forgot who was removed or retired](a-restart-forgot-who-had-left.md)
 - [A restart let a postdated token escape its name](bug-a-restart-let-a-postdated-token-escape.md)
+- [A restarted sender was swallowed, or misdated](a-restarted-sender-was-swallowed.md)
 - [A restarted stock encoder stayed displaced](a-restarted-encoder-stayed-displaced.md)
 - [A restore under a running relay undid revocations](bug-a-restore-undid-revocations.md)
 - [A revoked key wrote into its camera's recording](bug-a-revoked-key-was-recorded.md)
@@ -684,11 +689,13 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The operator's page left a healthy relay, and the tutorial's pages died with theirs](the-operators-page-left-a-healthy-relay.md)
 - [The page called a small picture sharp](sharp-was-said-of-another-frame.md)
 - [The page of recordings showed another shape, frame or take](a-recording-in-another-shape.md)
+- [The page of recordings stopped at a lost picture](the-page-stopped-at-a-lost-picture.md)
 - [The piece that was open at a revocation kept the rest of its video](bug-the-open-piece-kept-revoked-video.md)
 - [The shipped unit killed the relay as it started](bug-unit-kills-the-relay.md)
 - [Three complete lists of viewers that were false](answers-from-samples.md)
 - [Three losses switched the check for missing pictures off](three-losses-switched-a-check-off.md)
 - [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
+- [Timestamps that ran fast misdated a recording](timestamps-that-ran-fast.md)
 - [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
 - [Two relays sent video to a lossy WebSocket at a hop](two-feeds-at-a-hop.md)
 - [Two sensors' KLV was merged](two-sensors-klv-was-merged.md)

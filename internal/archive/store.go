@@ -58,7 +58,7 @@ func Read(ctx context.Context, s Store, camera string, p Piece) ([]byte, error) 
 // Dir is a directory that agents record into. It may be read while they do, and as a crash has left it.
 type Dir string
 
-// OpenKey is a second name of the piece that is being written, on a disk that has links. The first version gave it no other.
+// OpenKey has a copy of the piece that is being written. The first version wrote it nowhere else.
 const OpenKey = "open.mp4"
 
 const unfinishedPrefix = "open-"

@@ -22,9 +22,6 @@ func (r *rig) merge(from, to string) {
 		} else if entry.IsDir() {
 			return os.MkdirAll(filepath.Join(to, file), 0o700)
 		}
-		if filepath.Base(file) == archive.OpenKey { // whose other name it leaves alone
-			os.Remove(filepath.Join(to, file))
-		}
 		return os.WriteFile(filepath.Join(to, file), testkit.Must(os.ReadFile(filepath.Join(from, file))), 0o600)
 	}))
 }

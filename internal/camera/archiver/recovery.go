@@ -17,12 +17,7 @@ import (
 // recover finishes what a crash has left, and returns the piece that this run goes on from.
 // That has a new Recorder, since a copy of the directory may go on from the same one.
 func (d *disk) recover() (archive.Piece, error) {
-	open, _ := os.Stat(d.path(archive.OpenKey))
-	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
-		if file, _ := os.Stat(d.path(key)); key != archive.OpenKey && os.SameFile(file, open) {
-			_ = os.Remove(d.path(archive.OpenKey)) // or it is rescued twice
-		}
-	}
+	d.dropLeftCopy()
 	if err := d.withReserve(func() error { return d.strand(archive.OpenKey) }); err != nil {
 		return archive.Piece{}, err
 	}
@@ -54,7 +49,7 @@ func (d *disk) findStrays() {
 	sizes := map[string]int64{}
 	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
 		info, err := os.Stat(d.path(key))
-		if err != nil || key == archive.OpenKey && d.linked != nil || slices.Contains(d.stranded, key) ||
+		if err != nil || key == archive.OpenKey && d.openCopy.of != nil || slices.Contains(d.stranded, key) ||
 			slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.key() == key }) {
 			continue
 		}

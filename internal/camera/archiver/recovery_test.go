@@ -22,7 +22,7 @@ func TestRecoveryKeepsWhatFollowsABadBit(t *testing.T) {
 	r.close()
 	data := testkit.Must(os.ReadFile(r.path(archive.OpenKey)))
 	data[bytes.Index(data, sample(plain().units[85]))+20] ^= 1
-	r.check(os.WriteFile(r.path(archive.OpenKey), data, 0))
+	r.spoilOpen(data)
 	r.start(r.Dir)
 	r.wantListed(9*second, "h264 0-3.16, h264 4-9.16, unknown 3.16-4")
 	if times := r.wantClip(between(0, 9*second), slices.Concat(plain().pictures[:79], plain().pictures[100:226])); times[79] != 4*second {

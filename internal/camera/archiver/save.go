@@ -97,7 +97,7 @@ func (d *disk) trySave() error {
 // put writes what a piece's file lacks. If that is its end, it makes its folder.
 func (d *disk) put(u *unsaved) error {
 	if !d.isIntact(u) {
-		d.unlinkOpen(u)
+		d.dropCopy(u)
 		if err := d.makeWay(u); err != nil {
 			return err
 		}
@@ -117,10 +117,10 @@ func (d *disk) put(u *unsaved) error {
 		return err
 	}
 	if u.written = len(u.data); !u.last {
-		d.linkOpen(u)
+		d.extendCopy(u)
 		return nil
 	}
-	d.unlinkOpen(u)
+	d.dropCopy(u)
 	hour := filepath.Dir(d.path(u.piece.Key()))
 	if _, err := os.Stat(hour); err != nil {
 		if err := os.MkdirAll(hour, 0o750); isFull(err) { // for any other fault, the piece is stranded
@@ -129,27 +129,6 @@ func (d *disk) put(u *unsaved) error {
 		d.changed(filepath.Dir(hour))
 	}
 	return nil
-}
-
-// linkOpen gives a piece its second name, unless another has that. Nothing depends on it.
-func (d *disk) linkOpen(u *unsaved) {
-	if d.linked == nil && d.strand(archive.OpenKey) == nil {
-		_ = os.Link(d.path(u.key()), d.path(archive.OpenKey))
-		d.linked = u
-		d.changed(d.path(""))
-	}
-}
-
-// unlinkOpen leaves a file that has been copied over that name.
-func (d *disk) unlinkOpen(u *unsaved) {
-	if d.linked != u {
-		return
-	}
-	d.linked = nil
-	if there, _ := os.Stat(d.path(archive.OpenKey)); os.SameFile(there, u.file) && d.isIntact(u) || d.holdsOnly(archive.OpenKey, u) {
-		_ = os.Remove(d.path(archive.OpenKey)) // if it stays, it is rescued as a twin
-		d.changed(d.path(""))
-	}
 }
 
 // isIntact reports whether a piece's file is as it was left.
