@@ -23,3 +23,4 @@ and charged only those that it had seen. Now each request to such an encoder is 
 | **One on credit** | 9 | 0.62 s |
 
 It costs a request that is lost twice up to 275 ms more for each further try.
+In one run each on real processes, the budget broke before and held after. The picture was back 2.7 and 2.9 s after the link, for 5.2 and 5.9, which is still later than promised.
