@@ -166,7 +166,7 @@ func sending(t *testing.T, url string, l *Ledger, adjust func(*http.Client)) {
 	adjust(&s.client)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { s.Run(t.Context(), l, func(time.Duration) bool { return true }, func(error) {}) })
+	running.Go(func() { s.Run(t.Context(), l, func(Waiting) bool { return true }, func(error) {}) })
 }
 
 func TestCamerasWhoseEventsHangHoldUpNoOther(t *testing.T) {

@@ -100,7 +100,7 @@ type attempts struct {
 }
 
 // Run delivers the pending Events that are this relay's to send, each camera's in order, until ctx ends. It reports the outcome of each attempt.
-func (s *Sender) Run(ctx context.Context, l *Ledger, ours func(waited time.Duration) bool, report func(error)) {
+func (s *Sender) Run(ctx context.Context, l *Ledger, ours func(Waiting) bool, report func(error)) {
 	type outcome struct {
 		Event
 		err error
@@ -110,18 +110,22 @@ func (s *Sender) Run(ctx context.Context, l *Ledger, ours func(waited time.Durat
 	defer posting.Wait()
 	var due []Event
 	tried, underWay := map[string]attempts{}, map[string]time.Time{}
+	backlogs, deliveredLast := map[string]time.Time{}, false // the first by camera
 	outcomes := make(chan outcome)
 	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; {
 		select {
 		case now := <-tick:
-			before := tried
-			due, tried = nil, map[string]attempts{}
+			before, backlogsBefore := tried, backlogs
+			due, tried, backlogs = nil, map[string]attempts{}, map[string]time.Time{}
 			for _, e := range l.Pending() {
 				a := cmp.Or(before[e.ID], attempts{since: now})
-				if tried[e.ID] = a; underWay[e.ID].IsZero() && now.After(a.nextAt) && ours(now.Sub(a.since)) {
+				tried[e.ID], backlogs[e.Data.Camera] = a, cmp.Or(backlogsBefore[e.Data.Camera], now)
+				if underWay[e.ID].IsZero() && now.After(a.nextAt) && ours(Waiting{now.Sub(a.since), now.Sub(backlogs[e.Data.Camera]), deliveredLast}) {
 					due = append(due, e)
 				}
+				delete(before, e.ID)
 			}
+			deliveredLast = deliveredLast && len(before) == 0 // those that are left were delivered by others
 			// Those that have failed least go first.
 			slices.SortStableFunc(due, func(a, b Event) int {
 				x, y := tried[a.ID], tried[b.ID]
@@ -134,6 +138,8 @@ func (s *Sender) Run(ctx context.Context, l *Ledger, ours func(waited time.Durat
 			if report(o.err); o.err == nil {
 				o.Done = time.Now().UnixMilli()
 				l.Merge(o.Event)
+				delete(tried, o.ID)
+				deliveredLast = true
 			}
 		case <-ctx.Done():
 		}

@@ -183,7 +183,7 @@ func TestEventsAreSignedRetriedAndInOrderAndOneCameraHoldsUpNoOther(t *testing.T
 	var running sync.WaitGroup
 	ctx, stop := context.WithCancel(t.Context())
 	running.Go(func() {
-		testkit.Must(NewSender(receiver.URL, secret)).Run(ctx, l, func(time.Duration) bool { return true }, func(error) {})
+		testkit.Must(NewSender(receiver.URL, secret)).Run(ctx, l, func(Waiting) bool { return true }, func(error) {})
 	})
 	testkit.Poll{Every: 20 * time.Millisecond, Patience: time.Minute}.Until(t, "one camera's are delivered", func() bool { return len(l.Pending()) == 1 })
 	stop()
