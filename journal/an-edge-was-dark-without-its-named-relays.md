@@ -11,4 +11,14 @@ To add all relays for good would send cameras to far regions, and after an outag
 
 **The test.** `TestAnEdgeUsesOtherRelaysOnlyWhileAllThatItWasGivenFail`.
 
-**What is left.** An edge with `--open` follows no revocations, and one that restarts meanwhile has forgotten the others.
+## What that left
+
+An edge with `--open` follows no revocations, and one that restarted had forgotten the others. And the same test of the core found that an edge whose named relays were all cut off from the rest stayed with them: they answered, so none had failed.
+
+**The fix.** The answer to a report names one relay that is not heard, and up to eight spares from as many regions and zones as there are. The edge probes the first, and goes to it if it hears more.
+It keeps the spares in its file of members, with the key by which relays on `http://` prove themselves, and probes them while all the named fail. It goes back as soon as a named one hears as many.
+The saved key is dropped once a named relay answers, so a restart still forgets a secret that has been changed. The spares are ignored if `--upstream` has none of its former relays.
+
+**The tests.** `TestAnEdgeLeavesAllItsNamedRelaysWhileTheyAreCutOff`, `TestAnEdgeThatRestartsWithItsNamedRelaysDeadFindsTheCluster`, `TestAnOpenEdgeOutlivesItsNamedRelays` and `TestSparesAreOfEveryRegionThoughOneIsSilent`. The tester's script passes.
+
+**The cost.** About 1 kbps inward for each of an edge's relays. With no link, it dials up to eight more addresses every few seconds.

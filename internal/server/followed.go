@@ -14,7 +14,7 @@ import (
 func (d *denials) follow(u *upstream) {
 	d.with(func(*denylist.Replica) { d.upstreamUnheard = true })
 	follower := whip.Follower{
-		Dialer: u.dialer, Relays: u.Upstream, Token: func() string { return u.token.current().Text },
+		Dialer: u.dialer, Relays: u.Upstream, More: u.gates.substitutes, Token: func() string { return u.token.current().Text },
 		Known: d.door.revoked.Load(), Parameters: d.progress,
 		Fetching: func(yes bool) { d.with(func(*denylist.Replica) { d.upstreamDiffers = yes }) },
 		Take: func(list *revocation.List, said revocation.Listing) {

@@ -11,13 +11,14 @@ import (
 const mostSubstitutes = 4
 
 // gates is which of the cluster's relays an edge begins at. Those of --upstream were chosen
-// for being near, so others take their place only while all of them fail.
+// for being near, so others take their place only while all of them fail, or are cut off.
 type gates struct {
 	named []session.Address
 
 	mu        sync.Mutex
 	failing   []session.Address // of the named
 	answering []session.Address // of the rest, the latest last
+	beyondCut session.Address   // one of the rest, while it hears more of the cluster than the named do
 }
 
 func (g *gates) answered(relay session.Address) { g.note(relay, true) }
@@ -28,22 +29,45 @@ func (g *gates) note(relay session.Address, answered bool) {
 	defer g.mu.Unlock()
 	same := func(a session.Address) bool { return a == relay }
 	g.failing, g.answering = slices.DeleteFunc(g.failing, same), slices.DeleteFunc(g.answering, same)
-	switch named := slices.Contains(g.named, relay); {
+	switch named := g.names(relay); {
 	case named && !answered:
 		g.failing = append(g.failing, relay)
 	case !named && answered:
 		g.answering = append(g.answering[max(len(g.answering)+1-mostSubstitutes, 0):], relay)
+	case relay == g.beyondCut:
+		g.beyondCut = ""
 	}
 }
 
-// substitutes returns some relays that answer, if none of the named does.
-func (g *gates) substitutes() []session.Address {
+func (g *gates) names(relay session.Address) bool { return slices.Contains(g.named, relay) }
+
+// prefer makes a relay that has just answered one of those to ask.
+func (g *gates) prefer(relay session.Address) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if slices.ContainsFunc(g.named, func(a session.Address) bool { return !slices.Contains(g.failing, a) }) {
-		return nil
+	if g.beyondCut = ""; !g.names(relay) {
+		g.beyondCut = relay
 	}
-	return slices.Sorted(slices.Values(g.answering))
+}
+
+func (g *gates) namedAllFail() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !slices.ContainsFunc(g.named, func(a session.Address) bool { return !slices.Contains(g.failing, a) })
+}
+
+// substitutes returns some relays that answer, if none of the named will do.
+func (g *gates) substitutes() []session.Address {
+	needed := g.namedAllFail()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case g.beyondCut != "":
+		return []session.Address{g.beyondCut}
+	case needed:
+		return slices.Sorted(slices.Values(g.answering))
+	}
+	return nil
 }
 
 // toAsk returns at least one.

@@ -1,10 +1,14 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/relay"
 )
 
 func TestAnEdgeUsesOtherRelaysOnlyWhileAllThatItWasGivenFail(t *testing.T) {
@@ -29,5 +33,15 @@ func TestAnEdgeUsesOtherRelaysOnlyWhileAllThatItWasGivenFail(t *testing.T) {
 		if got := g.toAsk(); !slices.Equal(got, step.thenAsks) {
 			t.Errorf("%s: it asks %v", step.rule, got)
 		}
+	}
+}
+
+func TestSparesAreOfEveryRegionThoughOneIsSilent(t *testing.T) {
+	state := relay.Snapshot{Load: cluster.Load{Address: "self", Zone: "eu/0"}, Unheard: []cluster.Load{{Address: "far", Zone: "us/a"}}}
+	for i := range 30 {
+		state.Peers = append(state.Peers, cluster.Load{Address: session.Address(fmt.Sprint(i)), Zone: placement.Zone(fmt.Sprint("eu/", i/3))})
+	}
+	if got := sparesOf(state, []session.Address{"far"}); !slices.Equal(got, []session.Address{"self", "far", "3", "6", "9", "12", "15", "18"}) {
+		t.Errorf("they are %v", got)
 	}
 }

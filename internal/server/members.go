@@ -136,11 +136,12 @@ func (s *Server) removeForPeer(w http.ResponseWriter, r *http.Request) *problem 
 	return query(s.removeHere).serve(w, r)
 }
 
-func silentMembers(state relay.Snapshot) (n int) {
+func silentMembers(state relay.Snapshot) (silent []session.Address) {
 	for address, standing := range state.Standings {
 		if standing != cluster.Removed && !lists(state.Peers, address) && !slices.Contains(state.Down, address) && !slices.Contains(state.Aliases, address) {
-			n++
+			silent = append(silent, address)
 		}
 	}
-	return n
+	slices.Sort(silent)
+	return silent
 }

@@ -25,6 +25,7 @@ func (s *Server) openMembers() {
 }
 
 func (s *Server) recallMembers(known memberfile.Known, whole bool) {
+	s.upstream.recallSpares(known.Upstream)
 	for _, e := range known.Reports {
 		s.edges.hear(known.At.Add(-time.Duration(e.HeardMs)*time.Millisecond), e)
 	}
@@ -48,7 +49,7 @@ func (s *Server) noteMembers() *memberfile.Known {
 		return &memberfile.Known{At: time.Now(), Relays: node.Records(now)[1:], TrueNames: node.TrueNames(), Edges: node.EdgeWords(now), Cameras: node.Cameras()}
 	})
 	if err == nil {
-		known.Reports = s.edges.list(known.At)
+		known.Reports, known.Upstream = s.edges.list(known.At), s.upstream.knownSpares()
 		s.state.known.Store(known)
 	}
 	return s.state.known.Load()

@@ -96,7 +96,7 @@ func (m metrics) relay(latest *sample) {
 	state := latest.snapshot
 	m.gauge("isolated", "1 if the relay knows of others and hears none.", truth(state.Isolated))
 	m.gauge("peers", "Other relays that this one hears.", float64(len(state.Peers)))
-	m.gauge("silent_members", "Relays of the cluster that this one does not hear, and that have not shut down or been removed.", float64(silentMembers(state)))
+	m.gauge("silent_members", "Relays of the cluster that this one does not hear, and that have not shut down or been removed.", float64(len(silentMembers(state))))
 	m.gauge("capacity_viewers", "The most viewers that the relay carries.", float64(state.Capacity))
 	m.gauge("standbys", "Viewers connected in case their own relay fails.", float64(state.Standbys))
 	m.gauge("cameras", "Cameras that publish to this relay.", float64(state.Cameras))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -15,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/server/memberfile"
 	"github.com/steadycast/steadycast/internal/server/overview"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
@@ -38,7 +40,9 @@ type upstream struct {
 	relay.Edge
 	token  *watched[token.EdgeCredential]
 	dialer *whip.Dialer
+	trust  *whip.Trust
 	gates  gates
+	spares atomic.Pointer[memberfile.Upstream]
 
 	mu       sync.Mutex
 	turn     int       // which of the relays is asked
@@ -75,8 +79,8 @@ func (s *Server) openUpstream() (err error) {
 	}
 	u.Name, u.Rank = u.token.current().Edge, u.rank
 	u.gates.named, u.Substitutes = u.Upstream, u.gates.substitutes
-	guarded := whip.TrustGiven(u.Upstream, s.config.PlainHTTP).Guard(s.config.Lab.HTTP)
-	u.dialer = whip.NewDialer(guarded, func(session.Request) string { return u.token.current().Text })
+	u.trust = whip.TrustGiven(u.Upstream, s.config.PlainHTTP)
+	u.dialer = whip.NewDialer(u.trust.Guard(s.config.Lab.HTTP), func(session.Request) string { return u.token.current().Text })
 	s.upstream, s.door.edge = u, u.Name
 	s.files, s.closers = append(s.files, u.token), append(s.closers, u.dialer.Close)
 	return nil
@@ -105,7 +109,7 @@ func (u *upstream) relayToAsk() (session.Address, int) {
 	return relays[u.turn%len(relays)], u.turn
 }
 
-func (u *upstream) get(ctx context.Context, patience time.Duration, path string, parameters url.Values, into any) *session.Refusal {
+func (u *upstream) get(ctx context.Context, patience time.Duration, path string, parameters url.Values, into any) (session.Address, *session.Refusal) {
 	limited, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	parameters.Set("edge", u.Name)
@@ -119,7 +123,7 @@ func (u *upstream) get(ctx context.Context, patience time.Duration, path string,
 	} else if no == nil {
 		u.gates.answered(asked)
 	}
-	return no
+	return asked, no
 }
 
 // start begins to talk to the cluster. Nobody is admitted until it is known what that has revoked.
@@ -140,13 +144,16 @@ func (u *upstream) keep() {
 		stranded, allAnswered := u.askWhatIsUnforwarded()
 		partial := !allAnswered || len(stranded)+len(u.unforwarded()) > 0
 		report, side := url.Values{"load": {string(load)}, "partial": {strconv.FormatBool(partial)}}, clusterSide{}
-		no := u.get(u.life, upstreamPatience, edgeReportPath, report, &side)
+		asked, no := u.get(u.life, upstreamPatience, edgeReportPath, report, &side)
 		if u.life.Err() != nil {
 			return
 		}
 		if u.note(no); no == nil {
 			u.standIn(stranded)
-			u.seekLargerSide(report, side)
+			u.noteSpares(asked, side)
+			u.seekLargerSide(report, asked, side)
+		} else {
+			u.seekSpares(report)
 		}
 		u.tellOfNamesakes()
 		if latest := u.token.current(); no == nil && latest.Text != shown.Text && u.dialer.Renew(u.life) == nil {
@@ -220,7 +227,7 @@ func (u *upstream) listed() (cameras cluster.Upstream, listing <-chan struct{}) 
 func (u *upstream) list(have string) {
 	var l edgeListing
 	asked := time.Now()
-	no := u.get(u.life, upstreamSilence/2, edgeCamerasPath, url.Values{"have": {have}}, &l)
+	_, no := u.get(u.life, upstreamSilence/2, edgeCamerasPath, url.Values{"have": {have}}, &l)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if no == nil {
@@ -240,7 +247,7 @@ func (u *upstream) confirm(ctx context.Context, camera string, own *session.Refu
 	}
 	no := &session.Refusal{Reason: session.Unreachable, Detail: "it is out of touch"}
 	if !u.down() {
-		no = u.get(ctx, upstreamPatience, edgeCamerasPath+"/"+camera, url.Values{}, &struct{}{})
+		_, no = u.get(ctx, upstreamPatience, edgeCamerasPath+"/"+camera, url.Values{}, &struct{}{})
 	}
 	switch {
 	case no == nil:

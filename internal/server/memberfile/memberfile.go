@@ -2,6 +2,7 @@
 package memberfile
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -29,6 +30,14 @@ type Known struct {
 
 	TrueNames map[session.Address]session.Address // by alias
 	Cameras   map[string]bool                     // true for the relay's own
+	Upstream  *Upstream                           // nil except on an edge
+}
+
+// Upstream is how an edge can reach its cluster without the relays of its --upstream.
+type Upstream struct {
+	Named  []session.Address   `json:"named"` // that setting, at the time
+	Spares []session.Address   `json:"spares"`
+	Keys   []ed25519.PublicKey `json:"keys,omitempty"` // by which relays on http:// prove themselves
 }
 
 // entry is one of those. The file is a JSON list of them.
@@ -39,6 +48,8 @@ type entry struct {
 	Report *overview.Edge    `json:"report,omitempty"`
 	Alias  *alias            `json:"alias,omitempty"`
 	Camera *camera           `json:"camera,omitempty"`
+
+	Upstream *Upstream `json:"upstream,omitempty"`
 }
 
 type alias struct {
@@ -84,6 +95,8 @@ func (f *File) Load() error {
 			k.TrueNames[e.Alias.Address] = e.Alias.Of
 		case e.Camera != nil:
 			k.Cameras[e.Camera.Name] = e.Camera.Own
+		case e.Upstream != nil:
+			k.Upstream = e.Upstream
 		}
 	}
 	f.recall(k, err == nil)
@@ -111,6 +124,9 @@ func (f *File) Save() error {
 	}
 	for name, own := range k.Cameras {
 		entries, facts[fmt.Sprintln("camera", name, own)] = append(entries, entry{Saved: at, Camera: &camera{name, own}}), 0
+	}
+	if k.Upstream != nil {
+		entries, facts[fmt.Sprintln("upstream", *k.Upstream)] = append(entries, entry{Saved: at, Upstream: k.Upstream}), 0
 	}
 	if f.saved != nil && maps.EqualFunc(facts, f.saved, func(a, b int64) bool { return max(a-b, b-a) < refreshAfter.Milliseconds() }) {
 		return nil

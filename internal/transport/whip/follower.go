@@ -19,6 +19,8 @@ type Follower struct {
 	Dialer *Dialer
 	Relays []session.Address // at least one; it learns the rest
 	Token  func() string
+	// More, if set, returns relays that were learnt in some other way.
+	More func() []session.Address
 	// Parameters returns more for each request, in a map of its own.
 	Parameters func() url.Values
 	// Known, which may be nil, need not be sent again.
@@ -67,6 +69,9 @@ func (f Follower) Run(ctx context.Context) {
 				s.token, s.have = latest, ""
 			}
 			turn, next = turn+1, time.After(500*time.Millisecond)
+			if f.More != nil {
+				s.relays = union(s.relays, f.More())
+			}
 			s.ask(ctx, s.good, nil)
 			s.ask(ctx, s.relays[turn%len(s.relays)], nil)
 		case a := <-s.answers:
@@ -112,7 +117,7 @@ func (s *following) answered(ctx context.Context, a listed) {
 	if s.Answered != nil {
 		s.Answered(a.from)
 	}
-	s.good, s.relays = a.from, slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Relays, a.Relays))))
+	s.good, s.relays = a.from, union(s.Relays, a.Relays)
 	switch {
 	case a.Revoked != nil:
 		if s.Known = s.Known.Merge(a.Revoked); a.token == s.token {
@@ -131,4 +136,8 @@ func (s *following) setSource(relay session.Address) {
 	if s.source = relay; s.Fetching != nil {
 		s.Fetching(relay != "")
 	}
+}
+
+func union(a, b []session.Address) []session.Address {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

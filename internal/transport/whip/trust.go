@@ -25,6 +25,8 @@ type Trust struct {
 	keys   map[session.Address]ed25519.PublicKey // by who introduced each
 	others []ed25519.PublicKey                   // those of the secrets that the cluster has changed to, or is changing from
 	known  map[session.Address]bool              // the given addresses that have proved to be a relay's own
+
+	recalled []ed25519.PublicKey // from an earlier process; they count only until a given relay introduces one
 }
 
 // TrustGiven returns the Trust of a client, which learns the cluster's key from the relays that it was given.
@@ -78,7 +80,7 @@ func (t *Trust) accept(address session.Address, p token.Proof) error {
 		return errForeign
 	}
 	if introduces && !p.Key.Equal(anybodysKey()) {
-		t.keys[address] = p.Key
+		t.keys[address], t.recalled = p.Key, nil
 	}
 	if given && own {
 		t.known[address] = true
@@ -91,7 +93,25 @@ func (t *Trust) holds(key ed25519.PublicKey) bool {
 }
 
 func (t *Trust) held() []ed25519.PublicKey {
-	return slices.AppendSeq(slices.Clone(t.others), maps.Values(t.keys))
+	return slices.AppendSeq(slices.Concat(t.others, t.recalled), maps.Values(t.keys))
+}
+
+// Keys returns what a later process may Recall.
+func (t *Trust) Keys() []ed25519.PublicKey {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	keys := t.held()
+	slices.SortFunc(keys, slices.Compare)
+	return slices.CompactFunc(keys, slices.Equal)
+}
+
+// Recall lets a client use the cluster's other relays, though none that it was given is there to introduce the key. It replaces what was recalled before.
+func (t *Trust) Recall(keys []ed25519.PublicKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.keys) == 0 {
+		t.recalled = slices.DeleteFunc(slices.Clone(keys), func(k ed25519.PublicKey) bool { return len(k) != ed25519.PublicKeySize })
+	}
 }
 
 // adopts has a client follow a change of the cluster's secret. A relay takes only those that it was given.
@@ -108,7 +128,7 @@ func (t *Trust) adopts(p token.Proof) bool {
 func (t *Trust) introducers(address session.Address) []session.Address {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.keys) > 0 || slices.Contains(t.given, address) {
+	if len(t.keys)+len(t.recalled) > 0 || slices.Contains(t.given, address) {
 		return nil
 	}
 	return t.given
