@@ -64,10 +64,15 @@ groups:
         annotations: {summary: "{{ $labels.instance }} could not take on a dead neighbour's viewers."}
 
       - alert: NoRoomForAFailure
-        # A relay that is not ready seats nobody.
+        # A relay that is not ready seats nobody. Nor does an edge's, which has an edge token, seat any of the cluster's viewers.
+        # The second half is for a Prometheus that watches only an edge.
         expr: >
-          sum(steadycast_viewers) > sum(steadycast_capacity_viewers * steadycast_ready) - max(steadycast_capacity_viewers * steadycast_ready)
-          and count(steadycast_ready) > 1
+          sum(steadycast_viewers unless on (job, instance) steadycast_edge_token_expiry_timestamp_seconds != 0)
+          > sum(steadycast_capacity_viewers * steadycast_ready unless steadycast_edge_token_expiry_timestamp_seconds != 0)
+          - max(steadycast_capacity_viewers * steadycast_ready unless steadycast_edge_token_expiry_timestamp_seconds != 0)
+          and count(steadycast_ready unless steadycast_edge_token_expiry_timestamp_seconds != 0) > 1
+          or sum(steadycast_viewers) > sum(steadycast_capacity_viewers * steadycast_ready) - max(steadycast_capacity_viewers * steadycast_ready)
+          and count(steadycast_ready) > 1 unless count(steadycast_edge_token_expiry_timestamp_seconds == 0)
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "If one relay fails, the rest cannot seat its viewers. Add a relay."}

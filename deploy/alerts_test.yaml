@@ -109,6 +109,36 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoRoomForAFailure"}', value: 1}]}
 
+  - name: only an edge has seats to spare
+    interval: 1m
+    input_series:
+      - *aReady
+      - *bReady
+      - *aSeats
+      - *bSeats
+      - *watching
+      - &crowded {series: 'steadycast_viewers{instance="b",layer="2"}', values: 100x30}
+      - {series: 'steadycast_edge_token_expiry_timestamp_seconds{instance="a"}', values: 0x30}
+      - {series: 'steadycast_edge_token_expiry_timestamp_seconds{instance="ship"}', values: 1000000x30}
+      - {series: 'steadycast_ready{instance="ship"}', values: 1x30}
+      - {series: 'steadycast_capacity_viewers{instance="ship"}', values: 600x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoRoomForAFailure"}', value: 1}]}
+
+  - name: an edge that is watched by itself is too small
+    interval: 1m
+    input_series:
+      - *aReady
+      - *bReady
+      - *aSeats
+      - *bSeats
+      - *watching
+      - *crowded
+      - {series: 'steadycast_edge_token_expiry_timestamp_seconds{instance="a"}', values: 1000000x30}
+      - {series: 'steadycast_edge_token_expiry_timestamp_seconds{instance="b"}', values: 1000000x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoRoomForAFailure"}', value: 1}]}
+
   - name: the media port is closed
     interval: 1m
     input_series:
