@@ -136,7 +136,11 @@ func (d *Directory) Deny(now units.Instant, camera string, call *Round, own Stat
 		expected, idle = expected || p.said.expected.has(camera), idle || p.said.idle.has(camera)
 	}
 	if !here && (!expected || idle) {
-		return d.denial(now, camera, answered)
+		refusal := d.denial(now, camera, answered)
+		if idle && refusal.Reason == session.NoCamera {
+			refusal.Detail = fmt.Sprintf("nobody is publishing a picture as %q, though a publisher is connected%s; check its source", camera, d.proviso())
+		}
+		return refusal
 	}
 	maps.DeleteFunc(d.sightings, func(_ string, s sighting) bool { return now.Sub(s.at) >= sightedFor })
 	d.sightings[camera] = found

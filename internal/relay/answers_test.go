@@ -3,6 +3,7 @@ package relay
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -274,5 +275,28 @@ func TestACameraThatMovesIsExpectedOnlyIfItHasAPicture(t *testing.T) {
 		if said := b.Statement(b.now); slices.Contains(said.Expected, "cam") != live || slices.Contains(said.Idle, "cam") == live {
 			t.Errorf("with a picture: %v, and the relay states %+v", live, said)
 		}
+	}
+}
+
+func TestACameraThatHasLongHadNoPictureIsDeniedByItsOwnRelayToo(t *testing.T) {
+	b := newAskingBench()
+	camera := b.steered('c', 0)
+	for second := range 12 {
+		camera.serial++
+		b.Receive(b.now, b.now, camera.id, control.AppendJSON(nil, control.KindLadder, control.Ladder{Serial: camera.serial, Epoch: 1, Timeline: camera.timeline}))
+		if second == 1 && b.missing(b.now, "cam") {
+			t.Error("it is denied as it begins")
+		}
+		b.hearAllButNext(time.Second)
+		b.hear(next, 100)
+	}
+	if _, no := b.offer(session.Request{Role: session.Watch, Camera: "cam"}); no.Reason != session.NoCamera {
+		t.Fatalf("a plain player is told %+v", no)
+	}
+	b.Receive(b.now, b.now, camera.id, control.AppendJSON(nil, control.KindLadder, control.Ladder{Serial: camera.serial, Epoch: 1, Timeline: camera.timeline}))
+	call := b.cluster.RollCall(b.now)
+	b.run(0)
+	if no := b.Deny(b.now, "cam", call); no == nil || no.Reason != session.NoCamera || !strings.Contains(no.Detail, "check its source") {
+		t.Errorf("after a roll call it is told %+v", no)
 	}
 }

@@ -53,11 +53,17 @@ func (c *camera) forsaken(now units.Instant) bool {
 	return s != nil && !c.claimed && !c.flowing(now) && now.Sub(s.heard) > disclaimAfter
 }
 
+// longIdle reports whether a camera is connected here, but has had no picture for so long that the other relays deny it.
+func (c *camera) longIdle(now units.Instant) bool {
+	s := c.publisher()
+	return s != nil && !c.claimed && !c.flowing(now) && now.Sub(s.videoAt) > disclaimAfter
+}
+
 // missing reports whether no relay that answers has a camera.
 func (r *Relay) missing(now units.Instant, name string) bool {
 	silent := func(relay session.Address) bool { return r.outOfReach(now, relay) && !r.cluster.Current(now, relay) }
 	c, origin := r.cameras[name], r.origin(now, name)
-	if c != nil && origin == r.config.Address && c.forsaken(now) {
+	if c != nil && origin == r.config.Address && (c.forsaken(now) || c.longIdle(now)) {
 		location, _ := r.cluster.Locate(name)
 		origin = location.Relay
 	}
