@@ -37,6 +37,8 @@ type Statement struct {
 	Idle     []string        `json:"idle"`     // those that have started on it and send no video, which their standbys cannot know
 	// Awaited are those that its last process knew of, and that may be dialling again.
 	Awaited []string `json:"awaited,omitempty"`
+	// Outranked are those with a publisher on an edge, which is shown once the cluster's has stopped.
+	Outranked []string `json:"outranked,omitempty"`
 
 	Videos map[string]media.Description `json:"videos,omitempty"` // of those that are Here, unless zero
 }
@@ -45,7 +47,7 @@ type Statement struct {
 type said struct {
 	at                   units.Instant // when it was asked for
 	here, expected, idle claims
-	awaited              claims
+	awaited, outranked   claims
 	down                 bool // it stands for a refused connection
 }
 
@@ -57,7 +59,7 @@ func (s Statement) kept(at units.Instant) said {
 		}
 		return claims(nil).with(all)
 	}
-	return said{at: at, here: sorted(s.Here), expected: sorted(s.Expected), idle: sorted(s.Idle), awaited: sorted(s.Awaited)}
+	return said{at: at, here: sorted(s.Here), expected: sorted(s.Expected), idle: sorted(s.Idle), awaited: sorted(s.Awaited), outranked: sorted(s.Outranked)}
 }
 
 func (d *Directory) takeStatement(now units.Instant, p *peer, asked units.Instant, s Statement) {
@@ -125,6 +127,7 @@ type sighting struct {
 func (d *Directory) Deny(now units.Instant, camera string, call *Round, own Statement) *session.Refusal {
 	found := sighting{at: now}
 	here, expected, idle := slices.Contains(own.Here, camera), slices.Contains(own.Expected, camera), slices.Contains(own.Idle, camera)
+	spare := slices.Contains(own.Outranked, camera)
 	answered := func(p *peer) bool { return p.said.at >= call.began }
 	for _, p := range d.all {
 		if !answered(p) {
@@ -134,8 +137,9 @@ func (d *Directory) Deny(now units.Instant, camera string, call *Round, own Stat
 			here, found.relay = true, p.Address
 		}
 		expected, idle = expected || p.said.expected.has(camera), idle || p.said.idle.has(camera)
+		spare = spare || p.said.outranked.has(camera)
 	}
-	if !here && (!expected || idle) {
+	if !here && !spare && (!expected || idle) {
 		refusal := d.denial(now, camera, answered)
 		if idle && refusal.Reason == session.NoCamera {
 			refusal.Detail = fmt.Sprintf("nobody is publishing a picture as %q, though a publisher is connected%s; check its source", camera, d.proviso())

@@ -7,9 +7,10 @@ import (
 
 // tellOfRival has the camera's viewers told whether a second publisher is sending.
 func (c *camera) tellOfRival(now units.Instant) {
-	var rival media.Rival
-	if others := c.publishers(now).Others; len(others) > 0 {
-		rival = media.Rival{Sending: true, Name: others[0].Name}
+	all := c.publishers(now)
+	rival := media.Rival{Sending: all.ContestedOnEdge && c.uplink == nil} // or an edge would repeat its own word for ever
+	if len(all.Others) > 0 {
+		rival = media.Rival{Sending: true, Name: all.Others[0].Name}
 	}
 	c.video.AdoptRival(now, rival)
 }

@@ -68,6 +68,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 	case kind == control.KindNeed:
 		if need, ok := decode[control.Need](c.r, body); ok {
 			need = d.edge.believed(need)
+			c.noteEdgesSpare(now, d.edge)
 			if d.need = need; need.Link != nil {
 				d.sender.Share(now, *need.Link)
 			}

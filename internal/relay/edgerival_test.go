@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
@@ -82,6 +83,59 @@ func TestTheClusterNamesACameraThatGaveWayOnAnEdge(t *testing.T) {
 		b.parties[pull].(*downstream).edge.believed(control.Need{Contender: control.Contender{Run: 'e', YieldsTo: 'c', Name: "boast", Rank: 9}})
 		if shown := b.shown(200*ms, camera); shown != "c" || b.named() != want {
 			t.Errorf("beside an edge that may publish %s, %q is shown, as %q", mayPublish, shown, b.named())
+		}
+	}
+}
+
+// denies reports whether a roll call would end in a refusal.
+func (b *bench) denies() bool { return b.Deny(b.now, "cam", b.cluster.RollCall(b.now)) != nil }
+
+func TestTheClusterDoesNotDenyANameThatHasASpareOnAnEdge(t *testing.T) {
+	for mayPublish, denied := range map[string]bool{"cam": false, "deck": true} {
+		b := newBench(10)
+		b.cluster.HeardEdge(b.now, token.Pass{Grant: token.Grant{Edge: "ship", Publish: []string{mayPublish}}}, false)
+		pull, _ := b.offer(session.Request{Role: session.Pull, Camera: "cam", Steered: true, Edge: "ship"})
+		b.Receive(b.now, b.now, pull, control.AppendJSON(nil, control.KindNeed, control.Need{Contender: control.Contender{Run: 'e', YieldsTo: 'c'}}))
+		if b.denies() != denied {
+			t.Errorf("beside an edge that may publish %s, it is denied: %v", mayPublish, !denied)
+		}
+		if b.run(cluster.ExpectedFor); !b.denies() {
+			t.Error("it is expected for good")
+		}
+	}
+}
+
+func TestAnEdgeDoesNotDenyTheNameOfItsOwnSpare(t *testing.T) {
+	b := edgeBench()
+	own := b.steered('e', 0)
+	b.shown(time.Minute, own)
+	b.NamesakeUpstream(b.now, "cam")
+	for began := b.now; b.now.Sub(began) < 3*time.Second; b.shown(100*ms, own) {
+		b.supplyAll("shore", b.supplyOf(began))
+	}
+	b.supplyAll("shore", control.Supply{})
+	for step := range 30 {
+		if b.shown(100*ms, own); b.denies() {
+			t.Fatalf("it is denied at step %d", step)
+		}
+	}
+}
+
+func TestTwoPublishersOnOneEdgeAreContestedInTheCluster(t *testing.T) {
+	for edge, contested := range map[string]bool{"ship": true, "": false} {
+		b := newBench(10)
+		id, _ := b.offer(session.Request{Role: session.Publish, Camera: "cam", Steered: true, Insist: true, Run: 'e', Edge: edge})
+		uplink := &rival{sender{id: id, timeline: 'e'}, 'e', false}
+		b.shown(time.Second, uplink)
+		clock := media.Timestamp('e' << 24).Add(time.Duration(b.now))
+		b.Receive(b.now, b.now, id, control.Pong{Epoch: 1, Echo: control.StampAt(b.now), Clock: clock, HasClock: true, Contested: true}.Append(nil))
+		b.shown(200*ms, uplink)
+		c := b.cameras["cam"]
+		if told := c.publishersToTell(b.now); c.claim.Video.Contested != contested || (told != nil && told.ContestedOnEdge) != contested {
+			t.Errorf("from the edge %q, it claims %+v, and tells its pulls %+v", edge, c.claim, told)
+		}
+		if b.shown(2*time.Second, uplink); c.claim.Video.Contested {
+			t.Error("it stays contested")
 		}
 	}
 }

@@ -3,7 +3,6 @@ package relay
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -44,13 +43,50 @@ func (e *fromEdge) believed(need control.Need) control.Need {
 	}
 }
 
+// edgesRivals is what edges have said of publishers with a camera's name, which they do not forward.
+type edgesRivals struct {
+	edgeSpareUntil   units.Instant // one will be forwarded once the holder has stopped
+	edgeContestUntil units.Instant // one has lost to edgeContestFor, on the same edge
+	edgeContestFor   control.Run
+}
+
+func (c *camera) passToForward(edge string) (token.Pass, bool) {
+	for _, pass := range c.r.cluster.Edges() {
+		if pass.Edge == edge && pass.MayPublish(c.name) {
+			return pass, true
+		}
+	}
+	return token.Pass{}, false
+}
+
+// noteEdgesSpare follows a Need. Its word stands for as long as the edge may take to begin forwarding.
+func (c *camera) noteEdgesSpare(now units.Instant, e fromEdge) {
+	if e.displaced == 0 || e.displacedBy == 0 {
+		return
+	}
+	if _, ok := c.passToForward(e.name); ok {
+		c.edgeSpareUntil = now.Add(cluster.ExpectedFor)
+	}
+}
+
+// noteEdgesRival takes a publisher's Pong.
+func (s *source) noteEdgesRival(now units.Instant, body []byte) {
+	if !s.relayed {
+		return
+	}
+	if pong, err := control.ParsePong(body); err == nil && pong.Contested && s == s.camera.publisher() {
+		s.camera.edgeContestUntil, s.camera.edgeContestFor = now.Add(goneAfter), s.run
+	}
+}
+
 // withEdgesRivals names, for want of any other rival, one that an edge would forward had it not given way to the holder.
-func (c *camera) withEdgesRivals(all control.Publishers) control.Publishers {
+// It also says whether the holder has one on its own edge.
+func (c *camera) withEdgesRivals(now units.Instant, all control.Publishers) control.Publishers {
+	all.ContestedOnEdge = now < c.edgeContestUntil && c.edgeContestFor == all.Holder.Run
 	for _, d := range c.downstreams {
 		if e := d.edge; e.displaced != 0 && e.displacedBy == all.Holder.Run && len(all.Others) == 0 {
-			passes := c.r.cluster.Edges()
-			if i := slices.IndexFunc(passes, func(p token.Pass) bool { return p.Edge == e.name && p.MayPublish(c.name) }); i >= 0 {
-				all.Others = append(all.Others, control.Publisher{Name: clipName(passes[i].Subject), Run: e.displaced, Rank: passes[i].Rank})
+			if pass, ok := c.passToForward(e.name); ok {
+				all.Others = append(all.Others, control.Publisher{Name: clipName(pass.Subject), Run: e.displaced, Rank: pass.Rank})
 			}
 		}
 	}

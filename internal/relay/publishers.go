@@ -37,7 +37,7 @@ func (c *camera) publishers(now units.Instant) (all control.Publishers) {
 			all.Others = append(all.Others, o.identity())
 		}
 	}
-	return c.withEdgesRivals(all)
+	return c.withEdgesRivals(now, all)
 }
 
 // hasLeft reports whether a stock encoder's session here is over. It may be back already, under another run.
@@ -70,7 +70,7 @@ func (c *camera) publishersToTell(now units.Instant) *control.Publishers {
 	if c.r.cluster.HasEdges() {
 		all.HolderAgeMs = c.ageMs(now, all.Holder.Run)
 	}
-	if all.Holder.Name != "" || all.Holder.Rank != 0 || len(all.Others) > 0 || all.HolderAgeMs != 0 {
+	if all.Holder.Name != "" || all.Holder.Rank != 0 || len(all.Others) > 0 || all.HolderAgeMs != 0 || all.ContestedOnEdge {
 		return &all
 	}
 	return nil

@@ -31,6 +31,9 @@ func (r *Relay) Statement(now units.Instant) cluster.Statement {
 		case s != nil && alive(s) && !c.claimed:
 			t.Idle = append(t.Idle, name)
 		}
+		if now < c.edgeSpareUntil || c.sending(now) != nil && c.outranked(now) {
+			t.Outranked = append(t.Outranked, name)
+		}
 	}
 	return t
 }

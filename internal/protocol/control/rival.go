@@ -48,6 +48,8 @@ type Publishers struct {
 	Others []Publisher `json:"others,omitempty"` // are not
 	// HolderAgeMs is how long ago the holder began, or zero if that is not said. Only edges need it.
 	HolderAgeMs int64 `json:"holder_age_ms,omitempty"`
+	// ContestedOnEdge says that the edge which forwards the holder knows of another, which Others may lack.
+	ContestedOnEdge bool `json:"contested_on_edge,omitempty"`
 }
 
 // Keepsake is what a relay remembers of stock encoders with a publisher's name. The publisher
