@@ -72,11 +72,15 @@ func (d *Directory) betweenClaims(now units.Instant) bool {
 func (n *Node) Refresh(now units.Instant) *Round {
 	// One that is Unheard expects every camera that stands by on it, and only that camera's relay can say that it is idle.
 	round, deaf, widely := newRound(), n.Deaf(now), len(n.Unheard(now)) > 0
+	patience := listCallPatience
 	for _, p := range n.list {
 		state := n.state(now, p)
 		answers := state < Alias || state > Alias && (deaf || !p.gone) && !p.said.down // or each list would wait for one that is taken for dead
 		due := answers && (widely || n.inDoubt(now, p)) && p.asking[AboutCameras].older(now, askEvery)
 		if due {
+			patience = Patience + Patience/4
+		}
+		if due || answers && n.everyListAsks(now, p) {
 			n.ask(now, p, AboutCameras, "", round)
 		}
 		if due || n.current(now, p) && p.asking[AboutMembers].older(now, askEvery) {
@@ -86,7 +90,19 @@ func (n *Node) Refresh(now units.Instant) *Round {
 			n.ask(now, p, AboutAddress, "", round)
 		}
 	}
-	return n.begin(now, round, Patience+Patience/4)
+	return n.begin(now, round, patience)
+}
+
+// A peer may have lost the Bus since its last beat, and begun a camera. So each list asks them all, where there are
+// no more than fewPeers. It waits only listCallPatience for that, and leaves out for listCallRest one that has not answered.
+const fewPeers, listCallPatience, listCallRest = 16, 300 * time.Millisecond, 5 * time.Second
+
+func (d *Directory) everyListAsks(now units.Instant, p *peer) bool {
+	every := rollCallEvery
+	if p.asking[AboutCameras].owedSince != 0 {
+		every = listCallRest
+	}
+	return len(d.list) <= fewPeers && p.asking[AboutCameras].due(now, every)
 }
 
 // Catalogue returns the cameras that are known. own is this relay's Statement.
@@ -143,6 +159,8 @@ func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State)
 	if stated && inDoubt { // even if it has since fallen silent: a camera may be fleeing it, with no standby yet
 		add(byStatement, p.said.here)
 		add(byExpectation, p.said.expected)
+	} else if stated && p.said.at > p.listedAt {
+		add(byStatement, slices.DeleteFunc(slices.Clone(p.said.here), func(claim Claim) bool { return p.claims.has(claim.Camera) }))
 	}
 	// This relay's disk may lack a camera that the peer's has.
 	if stated && inDoubt && slices.ContainsFunc(p.said.awaited, func(c Claim) bool { return !d.claimed(c.Camera) }) || mute && d.justStarted(now) {

@@ -209,19 +209,35 @@ func TestAListNamesARelayOffTheBusForAWhileAfterItWakes(t *testing.T) {
 	}
 }
 
-// Only if each list asked every peer could this be known. A refusal does, in the shell.
-func TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed(t *testing.T) {
+func TestALargeClustersListHasACameraThatBeginsBeforeItsRelayHasMissedABeat(t *testing.T) {
 	if testkit.KnownBug(t, `no list asks its relay`) {
 		return
 	}
+	b := newAskingBench()
+	for range 10 {
+		b.hear(next, 100)
+		for peer := 'i'; peer < 's'; peer++ {
+			b.hear(session.Address(peer), 100)
+		}
+		b.hearAllButNext(time.Second)
+	}
+	if b.list(); !b.asked[next] {
+		t.Error("no list asks its relay")
+	}
+}
+
+func TestACameraThatBeginsBeforeItsRelayHasMissedABeatIsListed(t *testing.T) {
 	b := newAskingBench()
 	for range 10 {
 		b.hearAllButNext(time.Second)
 		b.hear(next, 100)
 	}
 	b.hearAllButNext(time.Second)
+	b.statements[next] = cluster.Statement{Here: []string{"cam"}, Expected: []string{"parked"}}
 	if o := b.list(); !b.asked[next] && !slices.Contains(o.Unreached, next) {
 		t.Error("no list asks its relay")
+	} else if listed := o.List(anyCamera); len(listed) != 1 || listed[0].Name != "cam" {
+		t.Errorf("the list is %v", listed)
 	}
 }
 
