@@ -15,5 +15,7 @@ Found by an independent test of the clients.
 **The cost.** On a wide link a still starts from 100 kbps, which adds a second or two. During one, a withheld layer can come back 20 s later.
 
 **What is left.** A relay that sends no video that way has no measure of the link, and does not pace.
+An edge's relay that pulled nothing asked any, though the other of the pair was pulling. They now tell each other whom they pull from (`TestAnEdgeAsksForAStillWhereItsOtherRelayGetsVideo`), so that leaves the way between regions, and video that begins during a still.
+To pace with no measure was not taken: a rate that grows unchecked protects nothing, and a fixed one of 100 kbps makes 500 kB take 40 s.
 
 **A bug of the fix.** An independent test paused the relay that the edge had asked, and the still failed after 30 s. The edge watched only for a change of the camera's relay, which to it is always the cluster. It now also asks anew when the relay that it would ask has changed: `TestAStillAtAnEdgeLeavesARelayThatHasStoppedAnswering`.

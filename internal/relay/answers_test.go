@@ -300,3 +300,11 @@ func TestACameraThatHasLongHadNoPictureIsDeniedByItsOwnRelayToo(t *testing.T) {
 		t.Errorf("after a roll call it is told %+v", no)
 	}
 }
+
+func TestAnEdgeAsksForAStillWhereItsOtherRelayGetsVideo(t *testing.T) {
+	b := edgeBench()
+	b.edgeLink.peers = map[session.Address]linkWord{}
+	if b.Heard(b.now, linkSubject, []byte(`{"from": "`+next+`", "gate": "shore"}`)); b.StillGate(b.now, "cam") != "shore" {
+		t.Error("it asks any relay, which cannot pace it")
+	}
+}

@@ -32,6 +32,7 @@ type linkWord struct {
 	From    session.Address       `json:"from"`
 	Ways    [2]control.SharedLink `json:"ways"`
 	InTouch bool                  `json:"in_touch,omitempty"` // it has an uplink that hears the cluster
+	Gate    session.Address       `json:"gate,omitempty"`     // a relay of the cluster that sends it video
 	at      units.Instant
 }
 
@@ -91,7 +92,7 @@ func (r *Relay) crossings(now units.Instant) (ways [2][]crossing) {
 }
 
 func (r *Relay) reviewEdgeLink(now units.Instant) units.Instant {
-	l, own := &r.edgeLink, linkWord{From: r.config.Address}
+	l, own := &r.edgeLink, linkWord{From: r.config.Address, Gate: r.ownStillGate(now, "")}
 	maps.DeleteFunc(l.peers, func(_ session.Address, w linkWord) bool { return now.Sub(w.at) > linkWordFor })
 	for way, crossings := range r.crossings(now) {
 		for _, x := range crossings {

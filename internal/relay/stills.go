@@ -125,7 +125,18 @@ func (r *Relay) ViewerRoom(now units.Instant, id session.ID) (scavenge.Room, boo
 }
 
 // StillGate returns the relay of the cluster that an edge should ask for a still, or "" if any will do. Only one that sends it video can tell what the link has to spare.
-func (r *Relay) StillGate(now units.Instant, camera string) (gate session.Address) {
+// If none sends this relay any, it is one that sends to another of the edge's.
+func (r *Relay) StillGate(now units.Instant, camera string) session.Address {
+	gate := r.ownStillGate(now, camera)
+	if gate == "" {
+		for _, word := range r.edgeLink.peers {
+			gate = max(gate, word.Gate)
+		}
+	}
+	return gate
+}
+
+func (r *Relay) ownStillGate(now units.Instant, camera string) (gate session.Address) {
 	for _, c := range r.cameras {
 		switch u := c.flowingFromCluster(now); {
 		case u == nil || !c.needed(now):
