@@ -17,3 +17,5 @@
 
 **Not taken.** The same in a larger cluster. With 60 relays and 10,000 cameras, each relay would read and sort 20,000 names a second, on the loop that carries its video. There `age_ms` still allows for the gap:
 `TestALargeClustersListHasACameraThatBeginsBeforeItsRelayHasMissedABeat` is expected to fail.
+
+A healthy cluster's lists used to ask nobody. The test of that made its list just after the beats, so it passes as it was, and is now called `TestAListAsksNobodyWhoseBeatHasJustCome`.

@@ -102,7 +102,8 @@ func (d *Directory) everyListAsks(now units.Instant, p *peer) bool {
 	if p.asking[AboutCameras].owedSince != 0 {
 		every = listCallRest
 	}
-	return len(d.list) <= fewPeers && p.asking[AboutCameras].due(now, every)
+	justHeard := !d.inDoubt(now, p) && now.Sub(p.listedAt) < rollCallEvery
+	return len(d.list) <= fewPeers && !justHeard && p.asking[AboutCameras].due(now, every)
 }
 
 // Catalogue returns the cameras that are known. own is this relay's Statement.

@@ -67,7 +67,7 @@ func TestAListDoesNotWaitForTheIdleCamerasOfARelayThatIsTakenForDead(t *testing.
 	}
 }
 
-func TestAListAsksNobodyInAHealthyCluster(t *testing.T) {
+func TestAListAsksNobodyWhoseBeatHasJustCome(t *testing.T) {
 	b := newAskingBench()
 	for range 10 {
 		b.hearAllButNext(time.Second)
