@@ -65,6 +65,14 @@ func (c *camera) outranked(now units.Instant) bool {
 	})
 }
 
+// sendingInVain returns the publisher that would be shown, were it not outranked.
+func (c *camera) sendingInVain(now units.Instant) *source {
+	if !c.outranked(now) {
+		return nil
+	}
+	return c.sending(now)
+}
+
 // beganLast reports whether the cluster's publisher is later than all of the edge's. The relay that one of those
 // sends to decides that, and the others go by its claim: they might order two close beginnings differently.
 func (c *camera) beganLast(now units.Instant, run control.Run) bool {

@@ -113,6 +113,9 @@ func TestAnEdgeDoesNotDenyTheNameOfItsOwnSpare(t *testing.T) {
 	for began := b.now; b.now.Sub(began) < 3*time.Second; b.shown(100*ms, own) {
 		b.supplyAll("shore", b.supplyOf(began))
 	}
+	if _, up := b.Snapshot(b.now).Outranked["cam"]; !up {
+		t.Error("its webhooks are not told of it")
+	}
 	b.supplyAll("shore", control.Supply{})
 	for step := range 30 {
 		if b.shown(100*ms, own); b.denies() {

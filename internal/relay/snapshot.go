@@ -60,6 +60,8 @@ type Snapshot struct {
 	Edges     []cluster.EdgeWord                   `json:"-"` // those whose tokens hold
 	// Unforwarded, on an edge, are the cameras that publish to this relay and do not reach the cluster, with their publishers' ages.
 	Unforwarded map[string]time.Duration `json:"-"`
+	// Outranked, likewise, are those that send to it while the cluster's publisher is shown, with the names in their tokens.
+	Outranked map[string]string `json:"-"`
 }
 
 // Unfit is a publisher whose video cannot be shown, and which cannot be told so.
@@ -121,7 +123,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		Load: r.Load(), Isolated: r.isolated(now),
 		Skew: r.beat.Offset(), Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
 		Down: r.cluster.Down(), Standings: r.cluster.Standings(), KnowsAll: r.cluster.KnowsAllMembers(),
-		Aliases: r.cluster.Aliases(), Edges: r.cluster.KnownEdges(now), Unforwarded: map[string]time.Duration{},
+		Aliases: r.cluster.Aliases(), Edges: r.cluster.KnownEdges(now), Unforwarded: map[string]time.Duration{}, Outranked: map[string]string{},
 	}
 	for _, l := range r.loops {
 		s.Lag = max(s.Lag, l.lag.recent(now))
@@ -135,6 +137,9 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 			if why := p.ingest.Unfit(now); why != "" {
 				s.Unfit = append(s.Unfit, Unfit{p.id, c.name, why})
 			}
+		}
+		if p := c.sendingInVain(now); p != nil {
+			s.Outranked[c.name] = p.name
 		}
 		if !c.claimed && len(c.upstreams) == 0 {
 			continue

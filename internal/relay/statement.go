@@ -31,7 +31,7 @@ func (r *Relay) Statement(now units.Instant) cluster.Statement {
 		case s != nil && alive(s) && !c.claimed:
 			t.Idle = append(t.Idle, name)
 		}
-		if now < c.edgeSpareUntil || c.sending(now) != nil && c.outranked(now) {
+		if now < c.edgeSpareUntil || c.sendingInVain(now) != nil {
 			t.Outranked = append(t.Outranked, name)
 		}
 	}

@@ -52,9 +52,19 @@ func (s *Server) takeSample() {
 	}
 	next.unfit = s.tellOfUnfit(last.unfit, next.snapshot.Unfit)
 	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.names)
-	next.sightings = last.sightings.Next(next.at, next.cameras(), s.sessions.forwarders())
+	next.sightings = last.sightings.Next(next.at, append(next.cameras(), next.outranked()...), s.sessions.forwarders())
 	s.sample.Store(next)
 	s.recordHistory(next.at, viewers)
+}
+
+// outranked returns an edge's cameras that are up, though it shows the cluster's.
+func (sm *sample) outranked() (cameras []overview.Camera) {
+	for name, publisher := range sm.snapshot.Outranked {
+		c := overview.Camera{Name: name, Relay: sm.snapshot.Address}
+		c.Publisher = publisher
+		cameras = append(cameras, c)
+	}
+	return cameras
 }
 
 // awaitSample waits for the next sample if that is overdue, as when the relay has just woken from a pause.
