@@ -24,6 +24,9 @@ var (
 	feedbackLimit = budget.Limit{PerSecond: 2000 * messagePrice, Burst: 4000 * messagePrice}
 	// guarantorLimit is for a peer that drains, and speaks for all its viewers on one session.
 	guarantorLimit = budget.Limit{PerSecond: 32 * feedbackLimit.PerSecond, Burst: 32 * feedbackLimit.Burst}
+	// The viewers of a token with no limit have usualLimit each. For more, those on one loop share as much as an ordinary token's could send.
+	usualLimit  = budget.Limit{PerSecond: feedbackLimit.PerSecond / 20, Burst: feedbackLimit.Burst / 20}
+	sharedLimit = budget.Limit{PerSecond: ownShare * feedbackLimit.PerSecond, Burst: ownShare * feedbackLimit.Burst}
 	// videoLimit is in packets. It is about 100 Mbps, which is more than a media.Track holds.
 	videoLimit = budget.Limit{PerSecond: 10_000, Burst: 10_000}
 )
@@ -31,8 +34,8 @@ var (
 // intake is what a session that the relay admitted has lately cost it. The relay's own
 // dials need none: they are to its peers, which pass on only what their intakes allowed.
 type intake struct {
-	feedback, video budget.Account
-	skips           int64 // as packets, that have been charged for
+	feedback, usual, video budget.Account
+	skips                  int64 // as packets, that have been charged for
 }
 
 // metered is a party with an intake.
@@ -44,6 +47,21 @@ type metered interface {
 
 func (in *intake) takes(arrived units.Instant, datagram []byte) bool {
 	return in.takesWithin(feedbackLimit, arrived, datagram)
+}
+
+func (w *watcher) takes(arrived units.Instant, datagram []byte) bool {
+	if w.holder == nil || !w.holder.Unlimited || w.holder.sessions <= ownShare {
+		return w.intake.takes(arrived, datagram)
+	}
+	account, limit := &w.usual, usualLimit
+	if !account.Allows(arrived, limit) {
+		account, limit = &w.holder.feedback[w.r.index], sharedLimit
+	}
+	if !account.Allows(arrived, limit) || !w.intake.takes(arrived, datagram) {
+		return false
+	}
+	account.Spend(arrived, limit, price(datagram))
+	return true
 }
 
 func (s *source) takes(arrived units.Instant, datagram []byte) bool {

@@ -56,11 +56,12 @@ func (w *watcher) occupy() bool {
 	if w.seated {
 		return true
 	}
-	if w.r.free() <= 0 && (w.primary == "" || !w.r.offers.yield()) {
+	if w.r.free() <= 0 && (w.primary == "" || !w.r.offers.yield()) && !w.r.reclaimSeat(w.holder) {
 		return false
 	}
 	w.arrived()
 	w.seated = true
+	w.countSeat()
 	w.r.seats.taken++
 	w.r.seated++
 	w.camera.seated++
@@ -89,6 +90,7 @@ func (w *watcher) release() {
 	w.arrived()
 	if w.endStandby(); w.seated {
 		w.seated = false
+		w.uncountSeat()
 		w.r.seats.taken--
 		w.r.seated--
 		w.r.offers.settle(w)

@@ -36,7 +36,7 @@ func (s *Server) offer(role session.Role) handler {
 		if no != nil {
 			return no
 		}
-		accepted.viewing = viewingOf(query, offer)
+		accepted.viewing, want.Holder = viewingOf(query, offer), asHolder(accepted.pass)
 		if role == session.Publish {
 			s.identifyPublisher(&want, r, accepted.pass)
 		}
@@ -146,6 +146,10 @@ func holderOf(r *http.Request, pass token.Pass) string {
 	return text[:strings.LastIndexByte(text, '.')]
 }
 
+func asHolder(pass token.Pass) session.Holder {
+	return session.Holder{ID: pass.ID, Unlimited: pass.Sessions <= 0}
+}
+
 func readOffer(w http.ResponseWriter, r *http.Request) (string, *problem) {
 	if mediaType(r) != whip.SDP {
 		return "", refuse(http.StatusUnsupportedMediaType, "an offer is SDP; send it with \"Content-Type: %s\"", whip.SDP)
@@ -222,6 +226,9 @@ func (s *Server) patch(w http.ResponseWriter, r *http.Request) *problem {
 		}
 		if !s.sessions.renew(found.key, pass, holderOf(r, pass)) {
 			return tooMany(pass)
+		}
+		if pass.ID != found.pass.ID {
+			s.endpoint.Do(s.life, func(units.Instant) { s.relay.Renewed(found.id, asHolder(pass)) })
 		}
 	case mediaType(r) != "application/trickle-ice-sdpfrag":
 		return refuse(http.StatusUnsupportedMediaType, "a session takes application/trickle-ice-sdpfrag, or no body and a new token")

@@ -215,7 +215,7 @@ func TestHalfOpenHandshakesAreBoundedInNumberAndTime(t *testing.T) {
 		return refusal
 	}
 	s.relay.do(func(units.Instant) { s.relay.nextSweep = units.Never })
-	for range maxHandshakes {
+	for range session.MaxHandshakes {
 		flood()
 	}
 	if refusal := flood(); refusal == nil || refusal.Reason != session.Busy {

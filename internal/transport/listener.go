@@ -15,10 +15,6 @@ import (
 	"github.com/steadycast/steadycast/internal/transport/udp"
 )
 
-// maxHandshakes bounds the sessions that are not yet open. It leaves room for
-// all the viewers of a failed neighbour to come at once.
-const maxHandshakes = 2048
-
 // listener takes the sessions that others ask for. It owns the ports, the addresses that answers
 // name, and the defence of the ports against floods. What the machine admits, it gives to the engine.
 type listener struct {
@@ -80,7 +76,7 @@ func (l *listener) admit(request session.Request, agreed jsep.Agreement, local *
 	for _, e := range c.atWork() {
 		handshakes += e.count.Handshaking.Load()
 	}
-	if handshakes >= maxHandshakes {
+	if handshakes >= session.MaxHandshakes {
 		return 0, &session.Refusal{Reason: session.Busy, Detail: "too many handshakes are under way; try again in a moment"}
 	}
 	first, to := c.loops[0], c.loops[0]

@@ -47,7 +47,19 @@ type Request struct {
 	Badge Badge
 	// Edge is the name of the edge whose relay dials the cluster, to Pull or Publish. The cluster's shell takes it from the token.
 	Edge string
+	// Holder is set by the relay's shell, for a client with a token.
+	Holder Holder
 }
+
+// Holder is a token, as far as a relay needs to know it to share out its room.
+type Holder struct {
+	ID        string
+	Unlimited bool // it may have any number of sessions
+}
+
+// MaxHandshakes bounds a relay's sessions that are not yet open. It leaves room for
+// all the viewers of a failed neighbour to come at once.
+const MaxHandshakes = 2048
 
 // Joins reports whether one of our own viewers is waiting for its first picture of the camera.
 func (r Request) Joins() bool { return r.Starts != 0 }

@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/steadycast/steadycast/internal/base/budget"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// A token with no limit on its sessions may be a whole office's or a gateway's, so no fixed limit suits it.
+// It is sure of as much as an ordinary token, and borrows the rest: seats until another token's viewer
+// needs one, and sessions and handshakes until only a quarter of the relay's are left.
+
+// ownShare is how many sessions `steadycast token` allows unless it is told otherwise.
+const ownShare = 64
+
+// holder is what the sessions of one token have between them.
+type holder struct {
+	session.Holder
+	sessions, handshakes int
+	seated               []*watcher       // oldest first
+	feedback             []budget.Account // on each loop
+}
+
+// holders is the tokens that have sessions here.
+type holders struct {
+	byToken     map[session.Holder]*holder
+	bySession   map[session.ID]*holder
+	handshaking map[session.ID]bool
+	borrowers   []*holder // of seats
+}
+
+func newHolders() holders {
+	return holders{byToken: map[session.Holder]*holder{}, bySession: map[session.ID]*holder{}, handshaking: map[session.ID]bool{}}
+}
+
+// hold counts a session as a token's, if it has one.
+func (r *Relay) hold(id session.ID, token session.Holder, handshaking bool) {
+	if token.ID == "" {
+		return
+	}
+	h := r.holders.byToken[token]
+	if h == nil {
+		h = &holder{Holder: token, feedback: make([]budget.Account, len(r.loops))}
+	}
+	r.holders.byToken[token], r.holders.bySession[id] = h, h
+	if h.sessions++; handshaking {
+		r.holders.handshaking[id] = true
+		h.handshakes++
+	}
+}
+
+func (hs *holders) endHandshake(id session.ID) {
+	if hs.handshaking[id] {
+		delete(hs.handshaking, id)
+		hs.bySession[id].handshakes--
+	}
+}
+
+func (hs *holders) forget(id session.ID) {
+	if h := hs.bySession[id]; h != nil {
+		hs.endHandshake(id)
+		delete(hs.bySession, id)
+		if h.sessions--; h.sessions == 0 {
+			delete(hs.byToken, h.Holder)
+		}
+	}
+}
+
+// Renewed counts a session as that of the token which has renewed it.
+func (r *Relay) Renewed(id session.ID, token session.Holder) {
+	if r.holders.bySession[id] == nil {
+		return
+	}
+	handshaking := r.holders.handshaking[id]
+	r.holders.forget(id)
+	r.hold(id, token, handshaking)
+	if w, ok := r.parties[id].(*watcher); ok {
+		w.uncountSeat()
+		if w.holder = r.holders.bySession[id]; w.seated {
+			w.countSeat()
+		}
+	}
+}
+
+// overdrawn reports whether one more session of a token would take what is kept for the others.
+func (r *Relay) overdrawn(token session.Holder) bool {
+	h := r.holders.byToken[token]
+	return h != nil && h.Unlimited && (h.sessions >= ownShare && len(r.parties) >= r.mostSessions()*3/4 ||
+		h.handshakes >= ownShare && len(r.holders.handshaking) >= session.MaxHandshakes*3/4)
+}
+
+// seatShare is how many seats a token can have without borrowing.
+func (r *Relay) seatShare() int { return min(ownShare, (r.config.Capacity+1)/2) }
+
+func (w *watcher) countSeat() {
+	if h := w.holder; h != nil {
+		if h.seated = append(h.seated, w); h.Unlimited && len(h.seated) == w.r.seatShare()+1 {
+			w.r.holders.borrowers = append(w.r.holders.borrowers, h)
+		}
+	}
+}
+
+func (w *watcher) uncountSeat() {
+	if h := w.holder; h != nil {
+		if h.seated = without(h.seated, w); len(h.seated) == w.r.seatShare() {
+			w.r.holders.borrowers = without(w.r.holders.borrowers, h)
+		}
+	}
+}
+
+// mayReclaim reports whether a seat is lent that a viewer of h, which may be nil, has a better claim to.
+func (r *Relay) mayReclaim(h *holder) bool {
+	return len(r.holders.borrowers) > 0 && (h == nil || len(h.seated) < r.seatShare())
+}
+
+// reclaimSeat ends the newest viewing of the token that has borrowed most, if mayReclaim, and reports whether it did.
+func (r *Relay) reclaimSeat(h *holder) bool {
+	if !r.mayReclaim(h) {
+		return false
+	}
+	most := slices.MaxFunc(r.holders.borrowers, func(a, b *holder) int { return len(a.seated) - len(b.seated) })
+	w := most.seated[len(most.seated)-1]
+	w.release()
+	w.r.counts.Refused++
+	w.r.condemn(w.id)
+	return true
+}
+
+// makeRoom is for a viewer that would be refused for want of a seat or of CPU. It reports whether that may come in a borrower's place.
+func (r *Relay) makeRoom(now units.Instant, request session.Request) bool {
+	h := r.holders.byToken[request.Holder]
+	if !r.mayReclaim(h) || request.Steered && (request.Purpose == session.Standby || r.peerWithKeptSeat(now) != "") {
+		return false
+	}
+	return r.free() > 0 && !r.short(true) || r.reclaimSeat(h)
+}
