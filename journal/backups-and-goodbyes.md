@@ -1,21 +1,24 @@
 # Backups of most relays, beside one that had said goodbye
 
-Found by an independent test of the operator's tools. It is open: the rule on who is awaited leaves no fix.
+Found by an independent test of the operator's tools.
 
 **The rule.** A relay that said goodbye is not awaited, if most of the members are there.
 
-**The proof.** `c` says goodbye, and `a` and `b` are backed up. Then either:
+**How it showed.** `c` says goodbye, and `a` and `b` are backed up. `c` returns, and a revocation is confirmed on all three. All stop, and `a` and `b` are restored. They started without `c`, and gave the token 200.
 
-1. `c` never returns; or
-2. `c` returns, and a revocation is confirmed on all three.
+**A wrong proof.** This was first held to have no fix. Had `c` never returned, the two would have the same bytes and get the same messages, and the rule has them start. But the rule is there so that a *restart* does not wait for a relay which has left. A *restore* of every relay that is there is rare, an operator is at hand, and it can often be recognised.
 
-In both, all stop, `a` and `b` are restored, and `c` is silent. The two have the same bytes on their disks, and get the same messages. The rule has them start in the first history, so they start in the second, where only `c` has the revocation.
+**Fix.** The file names its own inode and time of birth, which no copy shares. A relay that finds others counts as restored until it has caught up, through further restarts too. A goodbye counts only if some relay that is there has its own disk, which has all that was ever confirmed. On the real programs the token then got 503 until `c` was back, whether the directories were replaced or copied over.
 
 | Considered | Why not |
 |---|---|
-| Doubt a goodbye that comes from a restored file, known by its inode or change time | The first history is a restore too, so that awaits a relay which the rule does not. A snapshot of a volume keeps both anyway |
-| Let a goodbye expire | The same, and the second history can be as short as the first |
-| Count a relay's starts, so that its return cancels its goodbye | The count is on the disks that were restored |
-| A copy of the list outside the state directory | A restored machine loses both |
+| The inode alone | Each save makes a new file, and the filesystem may give it the number of the one before last |
+| The time of change | A file cannot hold its own, and systemd and Kubernetes change owners at a start |
+| Let a goodbye expire | The second history can be as short as the first |
+| Count a relay's starts | The count is on the disks that were restored |
 
-**How bad it may be.** A confirmed revocation is on every member, so it takes an old or empty disk on *every* relay that is there. The revocation is back within 2 s of `c`'s return. `TestBackupsOfMostRelaysUndoNothingThatOneWhichHadSaidGoodbyeKnows` holds it to that.
+**Tests.** `TestAGoodbyeCountsOnlyBesideADiskThatWasNotRestored`, `TestACopyIsKnownAsRestoredUntilItsRelayHasCaughtUp`.
+
+**Cost.** If all that are there were restored, or moved to other volumes, they wait for one that said goodbye, or for the operator's word. A file of an earlier release counts as restored. `revocations.json` has a new field, which those ignore.
+
+**What has no fix.** A snapshot of a volume, or a hard link, keeps both numbers, so there the proof holds. Nothing is read off Linux. The revocation is back within 2 s of `c`'s return, and `TestBackupsOfMostRelaysUndoNothingThatOneWhichHadSaidGoodbyeKnows` holds it to that.

@@ -12,4 +12,4 @@ A second test found gaps: a name's postdated tokens had no copy, expired ones co
 
 **Tests.** `TestAPostdatedTokenThatOnlyAnEdgeHasSeenIsDepositedWithItsName`, `TestWhatWasRevokedAtAnEdgeOutlivesItsDisksAndTouchesNobodyElse`.
 
-**Cost.** Each takes one of the cluster's 10,000 entries, up to 500 for an edge. A revocation at an edge with no link waits 3 s, and is confirmed without the copy. If a disk is then lost and the other relay stays silent as the link returns, it is undone. One that was made before this change has no copy either.
+**Cost.** Each takes one of the cluster's 10,000 entries, up to 500 for an edge. A revocation at an edge with no link waits 3 s, and is confirmed without the copy. If a disk is then lost and the other relay stays silent as the link returns, it is undone. One that was made before this change [got its copy later](bug-an-edges-older-revocations-had-no-copy.md).

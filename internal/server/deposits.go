@@ -13,6 +13,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // An edge deposits with the cluster what was revoked at the edge, for a relay of its own that loses its disk.
@@ -109,6 +110,26 @@ func (d *denials) confirmDeposit(made *revocation.List) error {
 		return errors.New("not all of the cluster's relays have saved a copy, so a relay of the edge that lost its disk could start without it")
 	}
 	return nil
+}
+
+// sortSaved finds what was revoked at this edge in a list that does not say: whatever the cluster's lacks.
+func (d *denials) sortSaved(follower whip.Follower) {
+	ctx, sorted := context.WithCancel(d.life)
+	defer sorted()
+	follower.Known, follower.Fetching = nil, nil
+	follower.Take = func(clusters *revocation.List, _ revocation.Listing) {
+		own := d.saved.List.Only(func(e revocation.Entry) bool { return !clusters.Covers(revocation.Of(e)) })
+		d.with(func(r *denylist.Replica) { r.Sort(d.withDeposits(own.Unexpired(time.Now()))) })
+		sorted()
+	}
+	if d.saved.Sorted || d.saved.List.Len() == 0 {
+		d.with(func(r *denylist.Replica) { r.Sort(nil) })
+		return
+	}
+	for d.door.behind.Load() && ctx.Err() == nil { // the whole list must not hold up what clients wait for
+		time.Sleep(100 * time.Millisecond)
+	}
+	follower.Run(ctx)
 }
 
 // keepDeposited sends the cluster all that it is to keep, whenever that has changed, since the link may have been down.

@@ -29,6 +29,7 @@ func (d *denials) follow(u *upstream) {
 		Failed:   func(relay session.Address, _ error) { u.gates.failed(relay) }, // upstream.keep logs that
 	}
 	d.goroutines.Go(func() { follower.Run(d.life) })
+	d.goroutines.Go(func() { d.sortSaved(follower) })
 	d.goroutines.Go(d.keepDeposited)
 }
 

@@ -221,6 +221,9 @@ func (s *Server) patch(w http.ResponseWriter, r *http.Request) *problem {
 		return noSession
 	case r.ContentLength == 0:
 		pass, no := s.door.admit(r, found.request)
+		if no != nil && no.status == http.StatusForbidden && pass.Edge != "" && pass.Edge == found.request.Edge { // an edge does not go back to its last token
+			s.end(found, session.Refusal{Reason: session.Denied, Detail: no.Error})
+		}
 		if no != nil {
 			return no
 		}

@@ -134,3 +134,17 @@ func TestARenewalCountsTowardItsTokensSessions(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEdgesNewTokenEndsOnlyTheSessionsThatItDoesNotAllow(t *testing.T) {
+	f := newFirm(t)
+	shore := f.shore()
+	ship := f.edge(token.Grant{Edge: "ship", Publish: []string{"bow", "stern"}}, shore.url, 1)
+	for _, name := range []string{"bow", "stern"} {
+		ship.publish(name)
+	}
+	bow, stern := f.watch(shore, "bow", client.WatchConfig{}), f.watch(shore, "stern", client.WatchConfig{})
+	stern.awaitVideo()
+	f.write(ship.credential, []byte(f.token(token.Grant{Edge: "ship", Publish: []string{"bow"}})))
+	eventually(t, "the stern is no longer listed", func() bool { return !f.lists(shore, "stern") })
+	bow.awaitVideo()
+}

@@ -342,3 +342,21 @@ func TestANamesRevocationEndsItsTokensInUseThoughTheirIssuerIsAhead(t *testing.T
 		t.Errorf("the check has revoked more: %+v", again)
 	}
 }
+
+func TestWhatAnEdgeRevokedBeforeItKeptCopiesIsDepositedToo(t *testing.T) {
+	f := newFirm(t)
+	shore, grant := f.shore(), token.Grant{Edge: "ship", Watch: []string{"*"}}
+	f.revoke(shore, f.token(watching("*")))
+	ashore := func() *revocation.List {
+		return get[revocation.Listing](shore.url+revocation.Path, f.token(grant)).Revoked
+	}
+	own := revocation.Of(revocation.Entry{Kind: revocation.Name, ID: "ada", At: 1})
+	saved, disk, credential := ashore().Merge(own), t.TempDir(), filepath.Join(t.TempDir(), "edge.token")
+	f.write(filepath.Join(disk, "revocations.json"), testkit.Must(json.Marshal(map[string]any{"version": 1, "digest": saved.Digest(), "list": saved, "founded": true, "followed": true})))
+	f.write(credential, []byte(f.token(grant)))
+	alone(t).start(server.Config{Upstream: []string{shore.url}, EdgeToken: credential, StateDir: disk})
+	eventually(t, "the cluster has a copy", func() bool { return ashore().KeptFor("ship").Len() > 0 })
+	if kept := ashore().KeptFor("ship"); kept.Digest() != own.Digest() {
+		t.Errorf("it keeps %v", kept.Entries())
+	}
+}

@@ -41,6 +41,8 @@ type Message struct {
 	Starting bool `json:"starting,omitempty"`
 	// CaughtUp says that the sender keeps state, and has asked its peers since it started.
 	CaughtUp bool `json:"caught_up,omitempty"`
+	// Doubtful says that the sender's disk is empty or Restored, and so may lack what it once confirmed.
+	Doubtful bool `json:"doubtful,omitempty"`
 	// Followed is as in State.
 	Followed bool `json:"followed,omitempty"`
 	// Unsaved, in an answer, is why the List that it answers is not on disk.
@@ -68,6 +70,10 @@ type State struct {
 	List *revocation.List `json:"list"`
 	// Founded says that the relay has caught up at least once. Until then it counts as empty, whatever it has been told.
 	Founded bool `json:"founded"`
+	// Restored says that this came from a copy of what the relay wrote, and that it has not caught up since.
+	Restored bool `json:"-"`
+	// Sorted says, on an edge, that List marks all that was revoked at the edge as to be kept by the cluster.
+	Sorted bool `json:"sorted,omitempty"`
 	// Followed says, on an edge, that List has had all of the cluster's at some time.
 	Followed bool `json:"followed,omitempty"`
 	// Members are kept so that one which is down when all the others restart is still asked, and still named as unreached.
@@ -78,7 +84,8 @@ type State struct {
 
 // Equal reports whether two states are the same.
 func (s State) Equal(other State) bool {
-	return s.List.Digest() == other.List.Digest() && s.Founded == other.Founded && s.Followed == other.Followed && slices.Equal(s.Members, other.Members) &&
+	return s.List.Digest() == other.List.Digest() && s.Founded == other.Founded && s.Followed == other.Followed && s.Restored == other.Restored &&
+		s.Sorted == other.Sorted && slices.Equal(s.Members, other.Members) &&
 		slices.EqualFunc(s.Edges, other.Edges, func(a, b token.Pass) bool { return a.Edge == b.Edge && a.ID == b.ID })
 }
 
@@ -103,6 +110,7 @@ type peer struct {
 	merged   bool // all that it had at some time since the start is in the list
 	caughtUp bool // and it had caught up by then
 	outdated bool
+	doubtful bool
 	retired  bool            // it said goodbye
 	name     session.Address // by which it answers, since --peers may have another
 	digest   string          // as it last answered
@@ -120,11 +128,16 @@ func (r *Replica) State() State { return r.state }
 func (r *Replica) CaughtUp() bool { return r.caughtUp }
 
 // Start has the relay admit clients without waiting for its peers.
-func (r *Replica) Start() { r.caughtUp, r.state.Founded = true, true }
+func (r *Replica) Start() { r.caughtUp, r.state.Founded, r.state.Restored = true, true, false }
 
 // Follow takes the list of the cluster, on one of its edges.
 func (r *Replica) Follow(list *revocation.List) {
 	r.state.List, r.state.Followed, r.following = r.state.List.Merge(list), true, true
+}
+
+// Sort takes the entries that make an edge's list Sorted.
+func (r *Replica) Sort(marks *revocation.List) {
+	r.state.List, r.state.Sorted = r.state.List.Merge(marks), true
 }
 
 // Members are the other relays of a cluster, in order.
@@ -189,11 +202,12 @@ func (r *Replica) Advance(now units.Instant) (due []session.Address) {
 	return due
 }
 
-// heardEnough is the rule for admitting clients after a start. A relay cannot tell an old disk from a current one,
-// so its own list counts only as one member's.
+// heardEnough is the rule for admitting clients after a start. A relay cannot always tell an old disk from a current one,
+// so its own list counts only as one member's. Where all are known to be old, so may be their word of a goodbye.
 func (r *Replica) heardEnough(now units.Instant) bool {
 	answered, silent := map[session.Address]bool{r.self: true}, 0
 	someCaughtUp, allOutdated, allSaidGoodbye := r.following, true, true
+	allDoubtful := r.doubtful()
 	for address, p := range r.peers {
 		switch {
 		case !p.tried:
@@ -201,7 +215,7 @@ func (r *Replica) heardEnough(now units.Instant) bool {
 		case p.name == r.self:
 			continue
 		case p.merged:
-			answered[cmp.Or(p.name, address)] = true
+			answered[cmp.Or(p.name, address)], allDoubtful = true, allDoubtful && p.doubtful
 		default:
 			silent, allSaidGoodbye = silent+1, allSaidGoodbye && p.retired
 		}
@@ -210,8 +224,10 @@ func (r *Replica) heardEnough(now units.Instant) bool {
 	if alone := len(answered)+silent == 1; alone {
 		return r.following || r.state.Founded && (r.knowsAll || !r.expected) && now.Sub(r.began) >= Listen
 	}
-	return someCaughtUp || allOutdated || r.knowsAll && allSaidGoodbye && len(answered) > silent
+	return someCaughtUp || allOutdated || r.knowsAll && allSaidGoodbye && len(answered) > silent && (silent == 0 || !allDoubtful)
 }
+
+func (r *Replica) doubtful() bool { return r.state.Restored || !r.state.Founded }
 
 // Others returns the other members, by their own names where those are known.
 func (r *Replica) Others() (others []session.Address) {
@@ -246,7 +262,7 @@ func (r *Replica) Awaited() []session.Address {
 
 // Summary returns the Message that begins an exchange.
 func (r *Replica) Summary() Message {
-	return Message{Relay: r.self, Digest: r.state.List.Digest(), Brief: true, Starting: r.asks && !r.caughtUp, CaughtUp: r.caughtUp, Followed: r.state.Followed}
+	return Message{Relay: r.self, Digest: r.state.List.Digest(), Brief: true, Starting: r.asks && !r.caughtUp, CaughtUp: r.caughtUp, Doubtful: r.doubtful(), Followed: r.state.Followed}
 }
 
 // Fetch returns the Message that follows a Summary, if that was answered with another digest.
@@ -272,7 +288,7 @@ func (r *Replica) Answered(from session.Address, m Message) (rest Message, lacks
 	r.state.List, r.state.Followed = r.state.List.Merge(m.List), r.state.Followed || m.Followed
 	if p := r.peers[from]; p != nil {
 		p.asking, p.tried, p.merged, p.digest = false, true, true, m.Digest
-		p.caughtUp, p.outdated, p.name = p.caughtUp || m.CaughtUp, m.Outdated, m.Relay
+		p.caughtUp, p.outdated, p.doubtful, p.name = p.caughtUp || m.CaughtUp, m.Outdated, m.Doubtful, m.Relay
 	}
 	if rest = r.Summary(); m.Digest == rest.Digest || m.List == nil || m.Starting {
 		return rest, false

@@ -297,3 +297,27 @@ func TestAMemberThatOnlyAPeerKnowsOfMustConfirmToo(t *testing.T) {
 		t.Errorf("got %+v", r)
 	}
 }
+
+func TestAGoodbyeCountsOnlyBesideADiskThatWasNotRestored(t *testing.T) {
+	restored := State{List: old.List, Founded: true, Restored: true}
+	for _, tc := range []struct {
+		rule   string
+		disks  []State
+		starts bool
+	}{
+		{"two backups may be older than its return", []State{restored, restored}, false},
+		{"an empty disk adds nothing to one", []State{restored, empty}, false},
+		{"nor does one to an empty disk", []State{empty, restored}, false},
+		{"a relay's own disk has all that was confirmed", []State{restored, current}, true},
+		{"if all are there, nobody is left to ask", []State{restored, restored, restored}, true},
+	} {
+		w := newWorld("a", "b", "c")
+		w.retired = w.names[2:]
+		for i, disk := range tc.disks {
+			w.start(w.names[i], disk)
+		}
+		if w.run(time.Minute, nil); w.up["a"].CaughtUp() != tc.starts || tc.starts && w.up["a"].State().Restored {
+			t.Errorf("%s: caught up is %v, with %+v", tc.rule, w.up["a"].CaughtUp(), w.up["a"].State())
+		}
+	}
+}

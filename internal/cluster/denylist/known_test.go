@@ -19,6 +19,7 @@ func (w *world) heals(t *testing.T, keeper int) {
 	}
 }
 
+// Its disks are snapshots, which nothing tells from the relays' own.
 func TestBackupsOfMostRelaysUndoNothingThatOneWhichHadSaidGoodbyeKnows(t *testing.T) {
 	if testkit.KnownBug(t, `undone meanwhile`) {
 		return

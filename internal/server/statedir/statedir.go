@@ -34,6 +34,8 @@ type stored struct {
 	Digest  string `json:"digest"` // of the list, against damage that still parses
 	// Rest is the same for all else. A file may lack it.
 	Rest string `json:"rest,omitempty"`
+	// Identity is that of the file which the relay wrote, so that a backup is known for one. It is left out of a State that is Restored.
+	Identity string `json:"identity,omitempty"`
 	denylist.State
 }
 
@@ -89,6 +91,7 @@ func decode(file *durable.File) (stored, error) {
 		case malformed != nil || s.List == nil || s.List.Digest() != s.Digest:
 			mistake = fmt.Errorf("%s is damaged; replace it with another relay's or a backup, or move it away, and this relay will ask its peers", file.Path)
 		}
+		s.Restored = s.Identity != identity(in)
 		return mistake
 	})
 	return s, cmp.Or(mistake, err)
@@ -110,7 +113,11 @@ func (d *Dir) read() (denylist.State, error) {
 // Save returns nil once a state would survive a loss of power. Calls must not overlap.
 func (d *Dir) Save(state denylist.State) error {
 	err := d.file.Replace(func(w io.Writer) error {
-		return json.NewEncoder(w).Encode(stored{version, state.List.Digest(), digestOfRest(state), state})
+		s := stored{Version: version, Digest: state.List.Digest(), Rest: digestOfRest(state), State: state}
+		if !state.Restored {
+			s.Identity = identity(w)
+		}
+		return json.NewEncoder(w).Encode(s)
 	})
 	if d.has = nil; err == nil {
 		d.has = &state

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package statedir
+
+func identity(any) string { return "" }
