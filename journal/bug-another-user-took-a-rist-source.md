@@ -12,4 +12,6 @@ Found by a review of the security page.
 
 **Cost.** None was seen. Only librist 0.2.7 was tried.
 
-**What is left.** Only a listener checks a caller's password, so with `rist://@` and `username=` ffmpeg listens as before. `TestNoPortOfARISTSourceThatCallsWithAPasswordIsLeftToOthers` is expected to fail. Off Linux the first caller is still believed.
+**With a password.** Only a listener checks a caller's, so with `rist://@` and `username=` ffmpeg must listen. Linux lets a port be shared only if every socket on it allows that. So the tap keeps a socket there, which takes no datagrams, and withdraws its leave once ffmpeg has bound. It sends nothing until it has then seen that all the port's sockets, of IPv6 too, are our own user's. `TestNoPortOfARISTSourceThatCallsWithAPasswordIsLeftToOthers` shows it.
+
+**What is left.** One who binds that port in the moment before it is shut gets no video, but keeps it from that ffmpeg. Off Linux the first caller is still believed, and a listener's port is not guarded.

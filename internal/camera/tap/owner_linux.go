@@ -7,19 +7,26 @@ import (
 	"strings"
 )
 
-// heldOnlyBy reports whether some IPv4 socket has a UDP port, and all that do are of one user. proc_net(5) has the table.
-func heldOnlyBy(user, port int) (held bool) {
-	const address, owner = 1, 7
+// heldOnlyBy reports whether some socket has a UDP port, and all that do are of one user.
+func heldOnlyBy(user, port int) bool {
+	own, others, err := socketsOn(user, port)
+	return err != nil || own > 0 && others == 0 // with no table, it is as off Linux
+}
+
+// socketsOn counts those of a user that have a UDP port, and those of others. proc_net(5) has the tables.
+func socketsOn(user, port int) (own, others int, _ error) {
+	const address, owner, inode = 1, 7, 9
 	table, err := os.ReadFile("/proc/self/net/udp")
-	if err != nil {
-		return true // as off Linux
-	}
-	for line := range strings.Lines(string(table)) {
-		if fields := strings.Fields(line); len(fields) > owner && strings.HasSuffix(fields[address], fmt.Sprintf(":%04X", port)) {
-			if held = fields[owner] == strconv.Itoa(user); !held {
-				break
+	ipv6, _ := os.ReadFile("/proc/self/net/udp6") // such a socket can take IPv4 too, if the kernel has any
+	seen := map[string]bool{}                     // a table that changes while it is read may repeat a line
+	for line := range strings.Lines(string(table) + string(ipv6)) {
+		if fields := strings.Fields(line); len(fields) > inode && strings.HasSuffix(fields[address], fmt.Sprintf(":%04X", port)) && !seen[fields[inode]] {
+			if seen[fields[inode]] = true; fields[owner] == strconv.Itoa(user) {
+				own++
+			} else {
+				others++
 			}
 		}
 	}
-	return held
+	return own, others, err
 }

@@ -23,25 +23,33 @@ func OpenRIST(b Binding, called *net.UDPAddr, ffmpegListens bool, buffer time.Du
 	}
 	loopback := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}
 	inner, innerErr := net.ListenUDP("udp", loopback)
-	free, freeErr := net.ListenUDP("udp", loopback)
-	if free != nil {
-		defer free.Close()
+	lent, lentErr := net.ListenUDP("udp", loopback)
+	if lentErr == nil {
+		lentErr = lendPort(lent)
 	}
-	if err := errors.Join(innerErr, freeErr); err != nil {
-		if outer.Close(); inner != nil {
-			inner.Close()
+	closeAll := func() {
+		outer.Close()
+		for _, socket := range []*net.UDPConn{inner, lent} {
+			if socket != nil {
+				socket.Close()
+			}
 		}
+	}
+	if err := errors.Join(innerErr, lentErr); err != nil {
+		closeAll()
 		return nil, err
 	}
 	t := &Tap{Inner: url.URL{Scheme: "rist", Host: inner.LocalAddr().String()}, heard: Heard{Latency: buffer}}
 	var source, ffmpeg atomic.Pointer[net.UDPAddr]
 	if source.Store(called); ffmpegListens {
-		ffmpeg.Store(free.LocalAddr().(*net.UDPAddr))
-		t.Inner.Host = free.LocalAddr().String()
+		t.Inner.Host = lent.LocalAddr().String()
 	}
 	t.carry = func(life context.Context) {
-		context.AfterFunc(life, func() { outer.Close(); inner.Close() })
+		context.AfterFunc(life, closeAll)
 		go func() {
+			if ffmpegListens && awaitBorrower(life, lent) {
+				ffmpeg.Store(lent.LocalAddr().(*net.UDPAddr))
+			}
 			for datagram := make([]byte, 1<<16); life.Err() == nil; {
 				n, from, err := inner.ReadFromUDP(datagram)
 				if err != nil {

@@ -3,6 +3,7 @@ package tap
 import (
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,18 +50,27 @@ func TestAnotherUserOfTheMachineCannotSpeakToARISTSource(t *testing.T) {
 }
 
 func TestNoPortOfARISTSourceThatCallsWithAPasswordIsLeftToOthers(t *testing.T) {
-	if testkit.KnownBug(t, `anybody can take`) {
-		return
-	}
 	tap := testkit.Must(OpenRIST(Binding{Host: "127.0.0.1", Port: "0"}, nil, true, 0))
 	go tap.Carry(t.Context())
 	if !testkit.Must(net.ResolveUDPAddr("udp", tap.Inner.Host)).IP.IsLoopback() {
 		t.Fatal("other machines can reach it too")
 	}
-	if thief, err := net.ListenPacket("udp", tap.Inner.Host); err == nil {
-		thief.Close()
+	asLibrist := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) })
+	}}
+	shut := func(how net.ListenConfig) bool {
+		thief, err := how.ListenPacket(t.Context(), "udp", tap.Inner.Host)
+		if err == nil {
+			thief.Close()
+		}
+		return err != nil
+	}
+	if !shut(net.ListenConfig{}) {
 		t.Error("anybody can take the port that the video is sent to")
 	}
+	ffmpeg := testkit.Must(asLibrist.ListenPacket(t.Context(), "udp", tap.Inner.Host))
+	defer ffmpeg.Close()
+	testkit.Poll{Every: 10 * time.Millisecond, Patience: time.Minute}.Until(t, "nobody can share ffmpeg's port", func() bool { return shut(asLibrist) })
 }
 
 func TestNoPortOfARISTSourceThatCallsIsLeftToOthers(t *testing.T) {
