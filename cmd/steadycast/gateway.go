@@ -95,10 +95,10 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 		source.Hardware = camera.FindHardware(ctx)
 	}
 	cores := cmp.Or(c.Cores, float64(runtime.GOMAXPROCS(0)))
-	revoked := c.openRevokedKeys(log)
+	revoked := c.openRevokedKeys(ctx, log)
 	g, err := gateway.Start(gateway.Config{
 		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: parent.Secret,
-		Revoked: revoked.saved, Revocations: revoked.follow,
+		Revoked: revoked.saved.Load, Revocations: revoked.follow,
 		Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
 		Camera: camera.Config{Source: source, Codec: codecs[c.Codec], Ladder: c.Encoding.Layers, Log: log},
 	})

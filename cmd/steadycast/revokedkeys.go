@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/url"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,44 +23,41 @@ import (
 // revokedKeys is how a gateway learns which stream keys are revoked. One that records does so
 // even when it has started with no relay to ask, so it keeps them beside its recordings.
 type revokedKeys struct {
-	access    access
-	log       *slog.Logger
-	recorders *archiver.Fleet  // or nil
-	dir       *statedir.Dir    // or nil
-	saved     *revocation.List // at the start
+	access       access
+	log          *slog.Logger
+	recorders    *archiver.Fleet // or nil
+	heard, saved atomic.Pointer[revocation.List]
 }
 
-func (c *serveGatewayCommand) openRevokedKeys(log *slog.Logger) revokedKeys {
-	k := revokedKeys{access: c.Access, log: log, recorders: c.recorders, saved: revocation.Of()}
-	if c.Keep.Record == "" {
+// openRevokedKeys does not wait long for the disk, since one that has stalled must cost no live picture.
+func (c *serveGatewayCommand) openRevokedKeys(ctx context.Context, log *slog.Logger) *revokedKeys {
+	const patience = 2 * time.Second
+	k, tried := &revokedKeys{access: c.Access, log: log, recorders: c.recorders}, make(chan struct{})
+	if k.saved.Store(revocation.Of()); c.Keep.Record == "" {
 		return k
 	}
-	if dir, state, err := statedir.Open(filepath.Join(c.Keep.Record, ".state")); err != nil {
-		log.Warn("revoked stream keys are not kept across a restart", "why", err)
-	} else {
-		k.dir, k.saved = dir, state.List
+	go k.keepSaved(ctx, filepath.Join(c.Keep.Record, ".state"), sync.OnceFunc(func() { close(tried) }))
+	select {
+	case <-tried:
+	case <-time.After(patience):
 	}
 	return k
 }
 
 // follow is a gateway's Revocations.
-func (k revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
+func (k *revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 	dialer, relays := k.access.dialer()
 	defer dialer.Close()
-	var latest atomic.Pointer[revocation.List]
-	if k.dir != nil {
-		go k.keepSaved(ctx, &latest)
-	}
 	bearer, complain := "", rate.Sometimes{Interval: time.Minute}
 	whip.Follower{
-		Dialer: dialer, Relays: relays, Known: k.saved,
+		Dialer: dialer, Relays: relays, Known: k.saved.Load(),
 		Parameters: func() url.Values { return url.Values{"kind": {string(revocation.StreamKey)}} },
 		Take: func(list *revocation.List, said revocation.Listing) {
 			take(list)
 			if k.recorders != nil {
 				k.recorders.Heard(list, !said.Partial)
 			}
-			latest.Store(list)
+			k.heard.Store(list)
 		},
 		Token: func() string {
 			text, _ := k.access.token() // a file that is being rewritten is empty for a moment
@@ -72,14 +70,25 @@ func (k revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 	}.Run(ctx)
 }
 
-func (k revokedKeys) keepSaved(ctx context.Context, latest *atomic.Pointer[revocation.List]) {
-	defer k.dir.Close()
-	kept, complain := k.saved, rate.Sometimes{Interval: time.Minute}
+// keepSaved merges the file with what relays have said, whenever the disk lets it.
+func (k *revokedKeys) keepSaved(ctx context.Context, path string, tried func()) {
+	var dir *statedir.Dir
+	complain := rate.Sometimes{Interval: time.Minute}
 	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; <-tick {
-		kept = kept.Merge(latest.Load())
-		found, err := k.dir.Keep(denylist.State{List: kept})
-		if kept = kept.Merge(found); err != nil {
+		var found *revocation.List
+		var err error
+		if dir == nil {
+			dir, err = statedir.Lock(path)
+		}
+		if kept := k.saved.Load().Merge(k.heard.Load()); err == nil {
+			found, err = dir.Keep(denylist.State{List: kept})
+			k.saved.Store(kept.Merge(found))
+		}
+		if tried(); err != nil {
 			complain.Do(func() { k.log.Error("revoked stream keys cannot be saved", "why", err) })
 		}
+	}
+	if dir != nil {
+		dir.Close()
 	}
 }

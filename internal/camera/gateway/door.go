@@ -35,6 +35,7 @@ const (
 type door struct {
 	secrets []token.Secret
 	revoked atomic.Pointer[revocation.List]
+	saved   func() *revocation.List // or nil
 
 	mu      sync.Mutex
 	guesses map[guesser]*rate.Limiter
@@ -94,7 +95,7 @@ func (d *door) stillGood(now time.Time, k key) error {
 	switch revoked := d.revoked.Load(); {
 	case !now.Before(k.expires):
 		return errExpired
-	case revoked != nil && revoked.RevokesStreamKey(k.id):
+	case revoked != nil && revoked.RevokesStreamKey(k.id), d.saved != nil && d.saved().RevokesStreamKey(k.id):
 		return errRevoked
 	}
 	return nil

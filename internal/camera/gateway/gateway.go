@@ -33,8 +33,8 @@ type Config struct {
 	PassThrough      bool
 	// Camera is what every camera's settings are made from.
 	Camera camera.Config
-	// Revoked is what the gateway knew when it last ran, or nil.
-	Revoked *revocation.List
+	// Revoked, if set, returns what the gateway knew when it last ran, as far as its disk has told it yet.
+	Revoked func() *revocation.List
 	// Revocations gives take the cluster's list once a relay answers, and at each change, until ctx ends.
 	// Until then pilots are recorded, since that cannot be done later, but not published.
 	Revocations func(ctx context.Context, take func(*revocation.List))
@@ -90,11 +90,11 @@ func Start(c Config) (*Gateway, error) {
 
 func (g *Gateway) followRevocations() {
 	g.caughtUp = make(chan struct{})
-	g.door.revoked.Store(g.config.Revoked)
+	g.door.saved = g.config.Revoked
 	heard := sync.OnceFunc(func() { close(g.caughtUp) })
 	g.running.Go(func() {
 		g.config.Revocations(g.life, func(list *revocation.List) {
-			g.door.revoked.Store(list.Merge(g.config.Revoked))
+			g.door.revoked.Store(list)
 			heard()
 		})
 	})

@@ -57,15 +57,24 @@ type Dir struct {
 	aside map[string]*durable.File
 }
 
-// Open makes a directory if need be, locks it, and returns the state that it holds.
-func Open(path string) (*Dir, denylist.State, error) {
+// Lock makes a directory if need be, and takes it. The first Keep finds what it holds.
+func Lock(path string) (*Dir, error) {
 	d := &Dir{path: path, lock: flock.New(filepath.Join(path, "lock")), file: durable.File{Path: filepath.Join(path, File)}}
 	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, denylist.State{}, err
+		return nil, err
 	}
 	durable.SyncDir(filepath.Join(path, "..")) // which need not be readable, if somebody else made this one
 	if locked, err := d.lock.TryLock(); !locked {
-		return nil, denylist.State{}, cmp.Or(err, fmt.Errorf("another relay is using %s; give each a directory of its own", path))
+		return nil, cmp.Or(err, fmt.Errorf("another relay is using %s; give each a directory of its own", path))
+	}
+	return d, nil
+}
+
+// Open is Lock, and returns the state that the directory holds.
+func Open(path string) (*Dir, denylist.State, error) {
+	d, err := Lock(path)
+	if err != nil {
+		return nil, denylist.State{}, err
 	}
 	state, err := d.read()
 	if err != nil {
