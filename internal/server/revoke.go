@@ -97,7 +97,7 @@ func (d *denials) readEntry(w http.ResponseWriter, r *http.Request) (e revocatio
 		if err != nil {
 			return e, refuse(http.StatusBadRequest, "that is neither a stream key nor the ID of one")
 		}
-		e.ID, e.Expires = key.ID, key.Expires.Unix()
+		e.ID, e.At, e.Expires = key.ID, now.Unix(), key.Expires.Unix() // a later date would set less video aside
 	}
 	e.At = max(e.At, now.Unix())
 	return e, nil

@@ -360,3 +360,13 @@ func TestWhatAnEdgeRevokedBeforeItKeptCopiesIsDepositedToo(t *testing.T) {
 		t.Errorf("it keeps %v", kept.Entries())
 	}
 }
+
+func TestAStreamKeysRevocationIsDatedByTheRelay(t *testing.T) {
+	f := newFirm(t)
+	r, operator := f.whenReady(f.start(server.Config{StateDir: t.TempDir()})), f.token(token.Grant{Operate: true})
+	ahead := revocation.Entry{Kind: revocation.StreamKey, ID: "drone-1-10stzw8es", At: time.Now().Add(time.Hour).Unix()}
+	call("POST", r.url+revocation.Path, operator, string(testkit.Must(json.Marshal(ahead))))
+	if e, ok := get[revocation.Listing](r.url+revocation.Path, operator).Revoked.Find(ahead.Kind, ahead.ID); !ok || e.At > time.Now().Unix() {
+		t.Errorf("it is listed as %+v, so a gateway would keep its video until then", e)
+	}
+}

@@ -15,7 +15,9 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 
 	"github.com/steadycast/steadycast/internal/base/textfile"
 )
@@ -60,14 +62,14 @@ func (f File) Locate(err error) error {
 // parse returns the file's value for each flag that it has one for. Its errors
 // begin with a line number.
 func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
-	file, err := parser.ParseBytes(text, 0)
+	documents, err := parseDocuments(text)
 	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
 		return nil, fmt.Errorf("%d: %s", syntax.GetToken().Position.Line, syntax.GetMessage()+textfile.Invisible(text))
 	} else if err != nil {
 		return nil, fmt.Errorf("1: %w", err)
 	}
 	values, named := map[*kong.Flag]any{}, anchors{}
-	for _, document := range file.Docs {
+	for _, document := range documents {
 		if document.Body == nil {
 			continue
 		}
@@ -90,6 +92,22 @@ func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
 		}
 	}
 	return values, nil
+}
+
+// parseDocuments gives the parser one at a time, since it drops all that follow an empty one.
+func parseDocuments(text []byte) (documents []*ast.DocumentNode, _ error) {
+	tokens, start := lexer.Tokenize(string(text)), 0
+	for i := range len(tokens) + 1 {
+		if i < len(tokens) && tokens[i].Type != token.DocumentHeaderType && tokens[i].Type != token.DocumentEndType {
+			continue
+		}
+		file, err := parser.Parse(tokens[start:i], 0)
+		if err != nil {
+			return nil, err
+		}
+		documents, start = append(documents, file.Docs...), i+1
+	}
+	return documents, nil
 }
 
 // valueFor returns a node as it would be written on the command line, having

@@ -130,3 +130,13 @@ func TestAValueIsReadAsYAMLHasIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSettingIsLostBehindAnEmptyDocument(t *testing.T) {
+	for _, between := range []string{"---", "---\n---", "---\n# listen: :1\n---", "...", "...\n---\n...\n---\n\n--- # again"} {
+		for _, file := range []string{"capacity: 5\n" + between + "\nlisten: a---b\n", between + "\ncapacity: 5\nlisten: a---b\n" + between} {
+			if got, err := load(t, file); err != nil || got.Capacity != 5 || got.Listen != "a---b" {
+				t.Errorf("%q: got %+v, %v", file, got, err)
+			}
+		}
+	}
+}
