@@ -174,8 +174,10 @@ addEventListener('click', ({ detail }) => detail && document.activeElement.match
 
 setInterval(() => {
   if (document.hidden || !players.has(focused)) return; // a hidden tab shows no frames
-  const unlisted = !cameras.some(({ name }) => name === focused);
-  thrift.observe(performance.now(), { ...liveState(players.get(focused)), unlisted }, players.size - 1);
+  const isListed = (camera) => cameras.some(({ name }) => name === camera);
+  const playing = [...players].filter(([name, player]) => name !== focused && isListed(name) && !player.hasAttribute('paused'));
+  const othersMove = playing.length > 0 && playing.every(([, player]) => liveState(player).moving);
+  thrift.observe(performance.now(), { ...liveState(players.get(focused)), unlisted: !isListed(focused), othersMove }, players.size - 1);
   renderWall();
 }, 250);
 

@@ -22,9 +22,10 @@ export class Thrift {
   #thin = false;
 
   /** Takes the focused player's state, a few times a second, and how many others there are. */
-  observe(now, { moving, unchecked, layer, why, refusal, silent, unlisted }, others) {
-    // A plain player is not told that its camera is gone, and seems to struggle until the list shows that.
-    const gone = unchecked && (refusal || unlisted);
+  observe(now, { moving, unchecked, layer, why, refusal, silent, unlisted, dry, othersMove }, others) {
+    // A plain player is not told that its camera is gone, and the list is slow to show that.
+    // But a thin link would let some of its video through, or stop the others too.
+    const gone = unchecked && (refusal || unlisted || (dry && othersMove));
     const roomWouldNotHelp = gone || silent || refusal || [Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why);
     const stopped = !moving && !roomWouldNotHelp;
     this.#samples.push({ at: now, stopped });

@@ -27,6 +27,8 @@ for (const [rule, steps, want] of [
   ['they come back when there is more', [[STOPPED, 16], [ROOMY, 6]], 4],
   ['or when a plain picture moves, which tells nothing of the room', [[{ ...PLAIN, moving: false }, 16], [PLAIN, 6]], 4],
   ['or when the camera of a plain player has left the list', [[{ ...PLAIN, moving: false }, 6], [{ ...PLAIN, moving: false, unlisted: true }, 6]], 4],
+  ['a plain picture that gets some video and stops is given room', [[PLAIN, 10], [{ ...PLAIN, moving: false, othersMove: true }, 3]], 2],
+  ['and so is one that gets none, if the others stop too', [[PLAIN, 10], [{ ...PLAIN, moving: false, dry: true }, 3]], 2],
   ['but later, if they did not fit last time', [[STOPPED, 16], [ROOMY, 6], [STOPPED, 16], [ROOMY, 9]], 0],
 ]) {
   test(rule, () => {
@@ -38,3 +40,15 @@ for (const [rule, steps, want] of [
     assert.equal(Math.min(thrift.allowed, 4), want);
   });
 }
+
+test('a dead camera in focus pauses nothing on a plain wall', () => {
+  const thrift = new Thrift();
+  let [now, paused] = [0, 0];
+  for (const [state, seconds] of [[{ moving: true }, 10], [{ moving: false }, 10], [{ moving: false, unlisted: true }, 20]]) {
+    for (const end = now + 1000 * seconds; now < end; now += 250) {
+      thrift.observe(now, { ...state, unchecked: true, dry: true, othersMove: true }, 4);
+      if (thrift.allowed < 4) paused += 250;
+    }
+  }
+  assert.equal(paused, 0, `the small pictures were paused for ${paused} ms`);
+});

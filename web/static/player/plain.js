@@ -36,6 +36,8 @@ export class PlainWatch {
   #refusal = {};
   #frames = 0;
   #frameAt = -Infinity;
+  #bytes = 0;
+  #bytesAt = -Infinity;
   #giveUpAt;
   #timer = setInterval(() => this.#look(), 200);
   #motion = new Motion(this.element, () => this.#options.onChange(), (until) => this.#doubt.putOff(Math.min(until, performance.now() + LONGEST_GAP)));
@@ -55,6 +57,7 @@ export class PlainWatch {
       live: false,
       moving,
       unchecked: true,
+      dry: this.#bytesAt <= this.#frameAt + LONGEST_GAP, // no video has come since its last frame, not even in part
       shown,
       height: this.element.videoHeight,
       carrier: 'whep',
@@ -112,6 +115,7 @@ export class PlainWatch {
     if (again) this.#dials = waiting ? 0 : relays.indexOf(this.#relay);
     this.#keepOnly();
     this.#frames = 0;
+    this.#bytes = 0;
     this.#giveUpAt = performance.now() + 2 * PATIENCE;
     [this.#relay, this.#peer] = this.#offer(again);
   }
@@ -189,7 +193,8 @@ export class PlainWatch {
     const stats = await peer.connection.getStats().catch(() => new Map());
     if (peer !== this.#peer || peer.connection.signalingState === 'closed') return;
     const now = performance.now();
-    const frames = [...stats.values()].find(({ type }) => type === 'inbound-rtp')?.framesDecoded;
+    const { framesDecoded: frames, bytesReceived: bytes } = [...stats.values()].find(({ type }) => type === 'inbound-rtp') ?? {};
+    if (bytes > this.#bytes) [this.#bytes, this.#bytesAt] = [bytes, now];
     if (frames > this.#frames) {
       if (!this.#frames) this.#askForRelays(this.#relay);
       [this.#frames, this.#frameAt, this.#giveUpAt, this.#refusal] = [frames, now, now + PATIENCE, {}];
