@@ -22,7 +22,9 @@ The others know where such a camera is, so it now stays (`TestACameraThatRestart
 
 **Checked again.** Before the fix, a check from outside saw 3 failovers of 312 take 3.2 to 3.3 s in this case, at a round trip of 160 ms. With it, none of 481 took over 3 s, and the slowest 2.94 s. A later check found that the fix was only partial: see the end.
 
-Another tester found that it then also stayed if it had been on another relay meanwhile, and the others' viewers were dark. So it must be back within 5 s (`TestACameraThatReturnsToACutOffRelayDoesNotStay`). After longer it leaves, and a viewer who reaches only that relay is dark (`TestACameraThatRestartsSlowlyOnACutOffRelayStaysWithItsViewers`, expected to fail).
+Another tester found that it then also stayed if it had been on another relay meanwhile, and the others' viewers were dark. At first it had to be back within 5 s, so a slower restart left a viewer who reached only that relay dark.
+That was a guess at what the others know, and the publisher's standby is one of them. It now says so if it does not have the camera on that relay, or has had the camera itself since, and only then does the camera leave (`TestACameraThatReturnsToACutOffRelayDoesNotStay`, `TestACameraThatRestartsSlowlyOnACutOffRelayStaysWithItsViewers`).
+The word is a Plea with -1 standbys, which older publishers pass on. An older standby does not say it, so during an upgrade such a camera stays.
 
 ## The camera sometimes stayed
 

@@ -17,6 +17,6 @@ On real processes all eight failovers of a WebSocket were within 3 s, where six 
 **What it cost.** A new message, sent up to ten times to each standby of a camera that is pleaded for. An older viewer ignores it, and is counted by its Pings, as late as before.
 The camera goes up to a second sooner, so a cut that spreads to its viewers in that second now finds it gone. Viewers on UDP still freeze for 0.4 to 0.7 s as it moves.
 
-**Still open: cuts that repeat.** A tester cut TCP of whichever relay had the camera for 8 s, every 18 s. The WebSocket was dark for 2.5, 2.4, 2.4 and 4.5 s, and then for the whole cut. It was so before this fix too.
-The publisher ignores pleas for 5 s after a move that was pleaded for, and for twice as long each time, up to 5 minutes (`publisher/plea.go`). That keeps a camera from going to and fro.
-The rest might double only when the camera goes back to the relay that it last left, with a cap for rings. That has not been tried. `TestAWebSocketIsBackInTimeWhenTCPOfTheCamerasRelayIsCutAgainAndAgain` is expected to fail.
+**Cuts that repeat.** A tester cut TCP of whichever relay had the camera for 8 s, every 18 s. The WebSocket was dark for 2.5, 2.4, 2.4 and 4.5 s, and then for the whole cut. It was so before this fix too.
+The publisher ignored pleas for 5 s after a move that was pleaded for, and for twice as long each time, up to 5 minutes (`publisher/plea.go`). That keeps a camera from going to and fro.
+But a move that has left somebody behind is followed by pleas at once. So the rest is now forgotten after 10 s without one, and `TestAWebSocketIsBackInTimeWhenTCPOfTheCamerasRelayIsCutAgainAndAgain` passes. The cost is that a fault which comes every 11 s moves the camera each time. Cuts that are closer still meet the rest.

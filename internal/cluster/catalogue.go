@@ -243,7 +243,7 @@ func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) 
 	listed = slices.DeleteFunc(settle(append(listed, unsure...)), func(e entry) bool { return e.evidence == byIdleness })
 	page = make([]Location, min(limit, len(listed)))
 	for i, e := range listed[:len(page)] {
-		if page[i] = (Location{*e.Claim, e.relay}); e.evidence == byOldClaim { // the rest of it may no longer hold
+		if page[i] = (Location{Claim: *e.Claim, Relay: e.relay}); e.evidence == byOldClaim { // the rest of it may no longer hold
 			page[i].Claim = Claim{Camera: e.Camera}
 		}
 	}

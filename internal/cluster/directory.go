@@ -36,6 +36,8 @@ type Claim struct {
 type Location struct {
 	Claim
 	Relay session.Address
+	// Overtaken says that this relay has had the camera itself since then.
+	Overtaken bool `json:"-"`
 }
 
 // Directory is where each camera is, and whether that can be known.
@@ -65,6 +67,10 @@ const ExpectedFor = 5 * time.Second
 func (n *Node) Claim(now units.Instant, claim Claim) {
 	if n.own[claim.Camera] == claim {
 		return
+	}
+	if location, ok := n.locations[claim.Camera]; ok {
+		location.Overtaken = true
+		n.locations[claim.Camera] = location
 	}
 	n.own[claim.Camera] = claim
 	n.next.Claims = append(n.next.Claims, claim)
@@ -150,7 +156,7 @@ func (d *Directory) weigh(now units.Instant, p *peer, claim Claim) {
 	if ok && held.Relay != p.Address && !d.beaten(held, claim) {
 		return
 	}
-	d.locations[claim.Camera] = Location{claim, p.Address}
+	d.locations[claim.Camera] = Location{Claim: claim, Relay: p.Address}
 	if d.Moved != nil && !claim.Dry && (held.Relay != p.Address || held.Dry) {
 		d.Moved(now, claim.Camera)
 	}

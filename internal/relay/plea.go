@@ -27,6 +27,8 @@ const (
 	presentFor = 5 * pleadEvery / 2
 	// rollCallFor is how long after the first plea the roll is called. By then Pings have shown who hears.
 	rollCallFor = 2 * time.Second
+	// unlocatedFor is time for a new publisher to find a standby.
+	unlocatedFor = 30 * time.Second
 	// arrival is time for a viewer that has found this relay to start on it.
 	arrival = time.Second
 	// callFor is time for a camera to come, and for the player that was turned away to ask again.
@@ -36,6 +38,7 @@ const (
 // pleading is a camera's part in that.
 type pleading struct {
 	pleadedAt   units.Instant // where its publisher stands by
+	unlocatedAt units.Instant // when that was last said
 	calledUntil units.Instant // it is wanted for a player that has no session
 
 	plea            control.Plea
@@ -97,6 +100,20 @@ func (c *camera) plead(now units.Instant) {
 	}
 }
 
+// tellIfUnlocated speaks up for a camera that has begun on a relay out of reach, and was last known elsewhere.
+func (c *camera) tellIfUnlocated(now units.Instant) {
+	r := c.r
+	for _, s := range c.sources {
+		if !s.standsBy(now) || now.Sub(s.began) > unlocatedFor || now.Sub(c.unlocatedAt) < pleadEvery || !r.outOfReach(now, s.partner) || r.reach.cutOff {
+			continue
+		}
+		if location, _ := r.cluster.Locate(c.name); location.Relay != s.partner || location.Overtaken {
+			c.unlocatedAt = now
+			r.send(s.id, control.KindPlea, control.Plea{From: r.config.Address, Standbys: control.Unlocated})
+		}
+	}
+}
+
 // standbys yields the viewers of another relay who stand by here.
 func (c *camera) standbys(now units.Instant, primary session.Address) iter.Seq[*watcher] {
 	return func(yield func(*watcher) bool) {
@@ -138,6 +155,12 @@ func (c *camera) callRoll(now units.Instant, primary session.Address) {
 func (s *source) hearPlea(now units.Instant, plea control.Plea) {
 	c := s.camera
 	if s != c.publisher() || s.partner == "" || plea.From != s.partner {
+		return
+	}
+	if plea.Standbys == control.Unlocated {
+		if c.r.reach.cutOff {
+			c.claimedAt = now // too late to get out
+		}
 		return
 	}
 	if now.Sub(c.pleaAt) >= pleaStands || plea.From != c.plea.From {

@@ -17,8 +17,6 @@ const (
 	sentinelEvery = 60 * time.Millisecond
 	// cutAfter, with a round trip, spans three of their answers.
 	cutAfter = 3 * sentinelEvery
-	// A camera that was away for longer may have been heard of elsewhere.
-	restartWithin = 5 * time.Second
 )
 
 // reach is whether the relay can talk to the rest of the cluster. Silent pulls
@@ -108,7 +106,8 @@ func (c *camera) unadvertised() bool {
 	return c.r.reach.unadvertised || c.claimed && c.r.reach.heard.Sub(c.claimedAt) < cutAfter
 }
 
-// restartedBehindACut reports whether a publisher begins where the others last heard that the camera was.
+// restartedBehindACut reports whether a publisher begins where the camera was when the cut came.
+// If the others have had it since, its standby will say so.
 func (c *camera) restartedBehindACut(now units.Instant, s *source) bool {
-	return c.r.reach.cutOff && c.heldAt > c.r.reach.heard && now.Sub(c.heldAt) < restartWithin && s.epoch <= 1
+	return c.r.reach.cutOff && c.heldAt > c.r.reach.heard && s.epoch <= 1
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // One viewer is left on relay 1, which is also the camera's standby, and the rest are with the camera on relay 0.
@@ -85,9 +83,6 @@ func TestACameraThatRestartsOnACutOffRelayStaysWithItsViewers(t *testing.T) {
 }
 
 func TestACameraThatRestartsSlowlyOnACutOffRelayStaysWithItsViewers(t *testing.T) {
-	if testkit.KnownBug(t, `had no picture`) {
-		return
-	}
 	restartBehindACut(t, 6*time.Second)
 }
 

@@ -104,11 +104,8 @@ viewers:
 	}
 }
 
-// The publisher rests twice as long after each move that was pleaded for, and passes on no plea meanwhile.
+// Each move has settled its cut, so none makes the publisher rest for longer.
 func TestAWebSocketIsBackInTimeWhenTCPOfTheCamerasRelayIsCutAgainAndAgain(t *testing.T) {
-	if testkit.KnownBug(t, `cut [45]: viewer 0 had no picture`) {
-		return
-	}
 	s := newStory(t, 1, `
 duration: 2m
 relays: 4

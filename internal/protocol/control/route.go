@@ -49,6 +49,9 @@ type Plea struct {
 	Standbys int `json:"standbys,omitempty"`
 }
 
+// Unlocated, as a Plea's Standbys, says only that From does not know the camera to be on its active relay, and so sends nobody there.
+const Unlocated = -1
+
 // Handover moves a viewer from a relay that is leaving to its standby, between
 // two frames. The viewer sends it to the standby, which sends it back once it
 // has the camera. Then the viewer sends it to the old relay too.
