@@ -9,7 +9,8 @@ Bugs 1, 2 and 3 were each an index out of range in one viewer's arithmetic, and 
 | a group's work on one member, or the correlation of one | that viewer |
 | a group's other work | the group; its viewers get a new one within half a second |
 | a camera's own code | that camera's sessions on this relay; those who dial again get a new one |
-| admission, presence, the drain, writing a batch of packets, or another goroutine, such as DTLS's handshake | the process, as before |
+| [admission, or a peer's message](bug-a-panic-that-every-relay-would-meet.md) | that offer or message |
+| presence's timers, the drain, writing a batch of packets, or a library's goroutine, such as DTLS's handshake | the process, as before |
 
 The last row is on purpose. That state is everybody's, and a batch is written under a lock. Clients fail over from a relay that has ended, and might stay on one that limps.
 

@@ -78,7 +78,9 @@ func (s meshSession) receive(now, _ units.Instant, datagram []byte) {
 
 // Heard implements session.Server.
 func (r *Relay) Heard(now units.Instant, subject string, message []byte) {
-	if r.direct.IsNews(now, subject, message) {
-		r.hear(now, subject, message)
-	}
+	r.config.Guard.Try(0, func() { // every relay is sent the same message
+		if r.direct.IsNews(now, subject, message) {
+			r.hear(now, subject, message)
+		}
+	})
 }

@@ -32,11 +32,13 @@ type Answer struct {
 
 // Answered takes the shell's Answer.
 func (r *Relay) Answered(now units.Instant, a Answer) {
-	if a.Topic == cluster.AboutDelays && a.OK {
-		a.Accounts.Travelled(r.cluster.OneWay(a.Peer, a.RoundTrip))
-		r.TakeAccounts(now, a.Accounts)
-	}
-	r.cluster.Answered(now, a.Answer)
+	r.config.Guard.Try(0, func() {
+		if a.Topic == cluster.AboutDelays && a.OK {
+			a.Accounts.Travelled(r.cluster.OneWay(a.Peer, a.RoundTrip))
+			r.TakeAccounts(now, a.Accounts)
+		}
+		r.cluster.Answered(now, a.Answer)
+	})
 }
 
 // Peers returns all the other relays that this one knows of, even those believed to be gone.

@@ -153,7 +153,11 @@ func (e *engine) writeDTLS(p *peer, data []byte) {
 func (e *engine) attend(p *peer, run func(*pipe) session.Refusal) {
 	pipe := p.dtls
 	e.background.Go(func() {
-		why := run(pipe)
+		why := panicked
+		if !e.config.Guard.Try(p.id, func() { why = run(pipe) }) {
+			pipe.Close()
+			close(pipe.state)
+		}
 		e.inbox.put(func(units.Instant) {
 			if p.dtls == pipe {
 				e.end(p, why)

@@ -54,6 +54,13 @@ func (v *rtpVideo) take(p *rtp.Packet, ofVideo bool) {
 
 // takeFrom is take for a packet of any of a session's streams.
 func (v *rtpVideo) takeFrom(m *description.Media, p *rtp.Packet) {
+	var err error
+	defer func() { // over UDP, and in a pull, this is not the stream's own goroutine
+		if err != nil {
+			v.stream.Close(err)
+		}
+	}()
+	defer Contain(&err)
 	if v.take(p, m == v.media); m != nil && m == v.klv.media {
 		v.takeKLV(p)
 	}
