@@ -9,6 +9,7 @@ import (
 type missing struct {
 	sequence   sequence
 	references references
+	reaches    reaches
 	gaps       gaps
 	steps      []time.Duration // the last, of which jitter moves the mean less than it does the median of a few
 	keys       keyIntervals
@@ -29,8 +30,12 @@ func (m *missing) before(codec string, s slice, key bool, step time.Duration, co
 	suspicious := m.references
 	skips := m.sequence.skips(s, key) || key && m.references.keyLacks(s)
 	m.habit.note(key, !gap && (skips || suspicious.lacks(s, key, true)))
-	lost := m.references.lacks(s, key, believed) || skips && believed
+	lost := m.references.lacks(s, key, believed) || skips && believed || m.reaches.restarted(s)
 	hidden := m.keys.hidden(codec, s, key, lost, step, usual, sure)
+	if step < time.Duration(s.Numbers)*usual && m.reaches.wrapped(s) { // in a longer gap they could have since a keyframe
+		hidden = false
+	}
+	m.reaches.note(s, key, lost || hidden || skips)
 	if m.doubts = hidden && !lost; lost { // a mere doubt does not keep an interval from being learnt, or each would be doubted
 		m.keys.begun = key
 	}

@@ -28,6 +28,7 @@ type Slice struct {
 	// its period, which is 0 if the stream has no such number.
 	Number, Numbers, Order, Orders int
 	ID                             int // H.264's idr_pic_id
+	Reach                          int // how many reference pictures back the list of H.264's P slice goes, or 0
 	// H.265's earlier pictures that are to be kept, if they could be read.
 	Names bool
 	Named []Reference
@@ -41,9 +42,10 @@ type Reference struct {
 
 // Sets are the parameter sets that came last.
 type Sets struct {
-	avc  *h264.SPS
-	hevc *h265.SPS
-	pps  h265.PPS
+	avc    *h264.SPS
+	avcPPS avcPPS
+	hevc   *h265.SPS
+	pps    h265.PPS
 }
 
 // FirstSlice takes a picture's NAL units, with any parameter sets. Its codec is "h264" or "hevc".
@@ -52,7 +54,7 @@ func (h *Sets) FirstSlice(codec string, units iter.Seq[[]byte]) (Slice, bool) {
 		switch {
 		case len(unit) < 3:
 		case codec == "h264" && h.avc != nil && (unit[0]&0x1f == 1 || unit[0]&0x1f == 5):
-			return readAVC(unit, h.avc)
+			return readAVC(unit, h.avc, h.avcPPS)
 		case codec == "hevc" && h.hevc != nil && h265.NALUType(unit[0]>>1) <= h265.NALUType_CRA_NUT:
 			return readHEVC(unit, h.hevc, h.pps)
 		default:
@@ -68,6 +70,8 @@ func (h *Sets) Learn(codec string, unit []byte) {
 	case len(unit) == 0:
 	case codec == "h264" && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS:
 		h.avc = avc.ParseSPS(unit)
+	case codec == "h264" && h264.NALUType(unit[0]&0x1f) == h264.NALUTypePPS:
+		h.avcPPS = readAVCPPS(unit)
 	case codec == "hevc" && h265.NALUType(unit[0]>>1) == h265.NALUType_SPS_NUT:
 		if h.hevc = new(h265.SPS); h.hevc.Unmarshal(unit) != nil {
 			h.hevc = nil
@@ -122,11 +126,11 @@ func (f *Fields) Fixed(width uint32) int {
 }
 
 // readAVC follows H.264 §7.3.3.
-func readAVC(unit []byte, sps *h264.SPS) (Slice, bool) {
+func readAVC(unit []byte, sps *h264.SPS, pps avcPPS) (Slice, bool) {
 	f, s := FieldsOf(unit[1:]), Slice{IDR: unit[0]&0x1f == 5, Reference: unit[0]&0x60 != 0, Headless: unit[1]&0x80 == 0}
 	f.Golomb() // its first macroblock
-	f.Golomb() // its type
-	f.Golomb() // its PPS
+	const predicted = 0
+	kind, ppsID := f.Golomb()%5, f.Golomb()
 	s.Number, s.Numbers, s.Sparse = f.Fixed(sps.Log2MaxFrameNumMinus4+4), 16<<sps.Log2MaxFrameNumMinus4, sps.GapsInFrameNumValueAllowedFlag
 	if s.Field = !sps.FrameMbsOnlyFlag && f.Fixed(1) == 1; s.Field {
 		f.Fixed(1) // which
@@ -136,6 +140,9 @@ func readAVC(unit []byte, sps *h264.SPS) (Slice, bool) {
 	}
 	if sps.PicOrderCntType == 0 {
 		s.Order, s.Orders = f.Fixed(sps.Log2MaxPicOrderCntLsbMinus4+4), 16<<sps.Log2MaxPicOrderCntLsbMinus4
+	}
+	if kind == predicted && pps.known && pps.id == ppsID && !s.Field && !s.Sparse {
+		s.Reach = readReach(*f, s, pps)
 	}
 	return s, !f.bad && !sps.SeparateColourPlaneFlag
 }
