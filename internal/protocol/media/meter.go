@@ -100,6 +100,7 @@ type Meter struct {
 	busiest     spell
 	declared    units.Bitrate
 	clump       clump
+	slowing     slowing
 }
 
 // surge is the outsize frames that have just come. It goes by the smallest, since
@@ -125,6 +126,9 @@ func (m *Meter) Declare(rate units.Bitrate) { m.declared, m.known = rate, false 
 func (m *Meter) Add(now units.Instant, t Timestamp, size units.Bytes, keyframe bool) {
 	if m.heard != 0 && t != m.stamp {
 		m.step(t.Sub(m.stamp))
+		if m.slowing.note(t.Sub(m.stamp), keyframe); m.slowing.pace >= max(stopped, 3*m.interval) {
+			m.interval = m.slowing.pace
+		}
 		m.size = 0
 	}
 	m.heard, m.stamp, m.isKeyframe = now, t, keyframe

@@ -4,18 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // A layer that ends between every two frames starts no viewer's picture. Three slow frames are allowed for learning the new pace.
 func TestALayerThatSlowsToAFrameASecondStaysLive(t *testing.T) {
-	if testkit.KnownBug(t, `it ended between`) {
-		return
-	}
 	var m media.Meter
 	var at time.Duration
+	var keyframes bool
 	film := func(frames int, every time.Duration) (ended int) {
 		for range frames {
 			at += every
@@ -23,13 +20,19 @@ func TestALayerThatSlowsToAFrameASecondStaysLive(t *testing.T) {
 			if !m.Rung(now).Live {
 				ended++
 			}
-			m.Add(now, media.Timestamp(0).Add(at), 1000, false)
+			m.Add(now, media.Timestamp(0).Add(at), 1000, keyframes)
 		}
 		return ended
 	}
+	for _, every := range []time.Duration{time.Second, 600 * time.Millisecond, 2500 * time.Millisecond} {
+		film(300, time.Second/30)
+		film(3, every)
+		if ended := film(20, every); ended > 0 {
+			t.Errorf("with a frame every %v, it ended between %d more of them", every, ended)
+		}
+	}
 	film(300, time.Second/30)
-	film(3, time.Second)
-	if ended := film(20, time.Second); ended > 0 {
-		t.Errorf("it ended between %d more of its frames", ended)
+	if keyframes = true; film(5, time.Second) != 5 {
+		t.Error("keyframes that alone get through pass for a slow camera")
 	}
 }

@@ -7,12 +7,14 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// The layers that are carried have stopped once only others have been written for so long, and so often.
-const bareAfter, bareFrames = 2 * time.Second, 30
+// The layers that are carried have stopped once only others have been written for so long.
+// A stall of the whole camera shows nothing, so no wait counts for more than bareStep.
+const bareAfter, bareStep = 2 * time.Second, 500 * time.Millisecond
 
 // bare is a run of frames of which none is on a layer that is carried.
 type bare struct {
-	since  units.Instant
+	last   units.Instant
+	lasted time.Duration
 	frames int
 	lowest media.Layer
 }
@@ -26,9 +28,10 @@ func (g *governor) written(now units.Instant, l media.Layer) {
 		return
 	}
 	if b.frames++; b.frames == 1 {
-		b.since, b.lowest = now, l
+		b.last, b.lowest = now, l
 	}
-	if b.lowest = min(b.lowest, l); b.frames >= bareFrames && now.Sub(b.since) >= bareAfter {
+	b.last, b.lasted = now, b.lasted+min(now.Sub(b.last), bareStep)
+	if b.lowest = min(b.lowest, l); b.lasted >= bareAfter {
 		g.selector.Resume(now, b.lowest, g.selector.Failures())
 		g.shortage, g.policer, g.bare = shortage{}, policer{}, bare{}
 		g.others.loadChanged(now)

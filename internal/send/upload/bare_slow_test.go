@@ -3,7 +3,6 @@ package upload_test
 import (
 	"testing"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/synthetic"
@@ -11,9 +10,6 @@ import (
 
 // At thirty frames a second it takes under 3 s.
 func TestASlowCameraWhoseOnlyCarriedLayerStopsSoonSendsTheNext(t *testing.T) {
-	if testkit.KnownBug(t, `no frame of the middle layer`) {
-		return
-	}
 	slow := camera()
 	slow.FPS = 2
 	relay, _ := publishing(t, 1, slow, link(800*kbps, 30*ms, netem.Step{At: 20 * second, Capacity: 20_000 * kbps}))
