@@ -239,6 +239,7 @@ func (a *Archiver) run(ctx context.Context) {
 	}
 	a.recallKeys(ctx)
 	var unread unreadPieces
+	var counts recount
 	for tick, closing := time.Tick(flushEvery), false; !closing; {
 		select {
 		case <-tick:
@@ -251,6 +252,7 @@ func (a *Archiver) run(ctx context.Context) {
 		units, size, now, passedOver := a.queue, a.queued, time.Since(a.began), a.passedOver
 		a.queue, a.located, a.passedOver = nil, 0, false
 		a.mu.Unlock()
+		units = counts.pass(units, now, closing)
 		for i, u := range units {
 			c := cutters.of(u)
 			if !a.noteKey(ctx, c, u.streamKey) {

@@ -27,6 +27,9 @@ type Unit struct {
 	// RTP does not say when a picture is decoded, so there both are the same and NoDTS is set.
 	PTS, DTS time.Duration
 	NoDTS    bool
+	// Counted says that its container left them out, and they go by the last rate. Shown is then of use: its place in the order of showing.
+	Counted bool
+	Shown   int
 	// Key says that a decoder may start here. In H.264 that may only begin a gradual refresh.
 	Key bool
 	// Lost says that video may be missing between the last unit and this one.

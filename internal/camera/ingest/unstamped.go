@@ -182,6 +182,9 @@ func (s *stamper) release(emit func(Unit)) {
 			}
 			s.taken = append(s.taken[max(0, len(s.taken)-bitstream.MostReordered):], p.PTS)
 		}
+		if p.Counted, p.Shown = !p.stamped, p.shown; p.completes {
+			p.Counted, p.Shown = s.gone.Counted, s.gone.Shown
+		}
 		s.gone = p
 		emit(p.Unit)
 	}

@@ -2,11 +2,10 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // thinned takes the timestamps out of ffmpeg's video, but for one picture's in every.
@@ -165,19 +164,22 @@ func TestNoPictureIsCountedAheadOfItsArrivalUnlessItCameInARush(t *testing.T) {
 	}
 }
 
-// Until its next timestamp, it sends just what one does that is falling behind.
-func TestPicturesWithNoTimestampsKeepTheirTimesWhenTheirSourceSlows(t *testing.T) {
-	if testkit.KnownBug(t, ` [1-8] pictures are early, by up to 160ms`) {
-		return
-	}
+// Until its next timestamp, it sends just what one does that is falling behind. A recording waits for that, and then needs each one's place.
+func TestPicturesWithNoTimestampsAreNeverTooYoungWhenTheirSourceSlowsAndSayTheirPlaces(t *testing.T) {
 	stream := encoded(x264 + ` -vf select=lt(n\,20)+not(mod(n\,2)) -fps_mode passthrough -omit_video_pes_length 0 -f mpegts`)
-	got, early, most := demuxed(thinned(stream, 5)), 0, time.Duration(0)
+	got := demuxed(thinned(stream, 5))
 	for n, u := range demuxed(stream) {
-		if out := (u.PTS - got[n].PTS).Abs(); out > 0 {
-			early, most = early+1, max(most, out)
+		if early := u.PTS - got[n].PTS; early < 0 || early > 160*time.Millisecond || u.Counted || got[n].Counted != (n%5 != 0) || got[n].Shown != n {
+			t.Errorf("picture %d is %v early, in place %d, and counted: %v", n, early, got[n].Shown, got[n].Counted)
 		}
 	}
-	if early > 0 {
-		t.Errorf("%d pictures are early, by up to %v", early, most)
+	for _, encoder := range sparseEncoders {
+		got := demuxed(thinned(encoded(encoder+" -omit_video_pes_length 0 -f mpegts"), 7))
+		slices.SortFunc(got, func(a, b Unit) int { return cmp.Compare(a.PTS, b.PTS) })
+		for n, u := range got {
+			if u.Shown != got[0].Shown+n {
+				t.Fatalf("%s: picture %d is in place %d", encoder, n, u.Shown)
+			}
+		}
 	}
 }

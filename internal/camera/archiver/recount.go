@@ -1,0 +1,118 @@
+package archiver
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// mostCounted bounds the wait for a timestamp, so that with a flush a kill still costs under a second.
+	mostCounted = 550 * ms
+	// linkJitter is how far a picture's arrival may be from its time for no reason.
+	linkJitter  = 25 * ms
+	keptTimings = 128
+)
+
+// recount puts pictures whose timestamps were only counted between those that are known. The count goes by
+// the last rate, which is wrong once that changes. So they wait, with all behind them, for a later one that has its own.
+type recount struct {
+	waiting []unit
+	gone    []timing
+}
+
+// timing is what is kept of a picture.
+type timing struct {
+	connection, shown int
+	counted, pts      time.Duration
+	lag               time.Duration // of its arrival, or of that of the last which had a timestamp
+}
+
+func timingOf(u unit) timing { return timing{u.connection, u.Shown, u.PTS, u.PTS, u.arrived - u.PTS} }
+
+func (u unit) breaks() bool { return u.Lost || u.after != "" }
+
+// pass takes the next units, and returns those that need wait no longer, in the same order.
+func (r *recount) pass(units []unit, now time.Duration, closing bool) []unit {
+	if len(r.waiting) > 0 {
+		units, r.waiting = append(r.waiting, units...), nil
+	}
+	for i := range units {
+		u := &units[i]
+		if u.verdict {
+			u.PTS = r.moved(*u)
+			continue
+		}
+		if u.breaks() {
+			r.gone = slices.DeleteFunc(r.gone, func(p timing) bool { return p.connection == u.connection })
+		}
+		p := timingOf(*u)
+		if u.Counted {
+			settled := r.retime(&p, *u, units[i+1:])
+			if !settled && !closing && isOpen(u.Ended) && now-u.arrived-u.Held < mostCounted {
+				r.waiting = slices.Clone(units[i:])
+				return units[:i]
+			}
+			u.PTS, u.DTS = p.pts, u.DTS+p.pts-u.PTS
+		}
+		r.gone = append(r.gone[max(0, len(r.gone)-keptTimings+1):], p)
+	}
+	return units
+}
+
+// moved returns the time that the picture of a verdict was given.
+func (r *recount) moved(verdict unit) time.Duration {
+	for _, p := range slices.Backward(r.gone) {
+		if p.connection == verdict.connection && (p.counted-verdict.PTS).Abs() < ms/2 {
+			return verdict.PTS + p.pts - p.counted
+		}
+	}
+	return verdict.PTS
+}
+
+// retime corrects a counted picture's timing, and reports whether no unit that is yet to come could change that.
+func (r *recount) retime(t *timing, u unit, later []unit) (settled bool) {
+	var before, after *timing
+	reordered := u.PTS != u.DTS
+	consider := func(p timing) {
+		if p.shown < u.Shown && (before == nil || p.shown >= before.shown) {
+			before = &p
+		} else if p.shown > u.Shown && (after == nil || p.shown <= after.shown) {
+			after = &p
+		}
+	}
+	for _, p := range r.gone {
+		if p.connection == u.connection {
+			consider(p)
+			reordered = reordered || p.shown > u.Shown
+		}
+	}
+	for _, next := range later[:min(len(later), keptTimings)] {
+		if next.connection != u.connection || next.verdict {
+			continue
+		}
+		if settled = next.breaks(); settled {
+			break
+		}
+		if !next.Counted {
+			consider(timingOf(next))
+		}
+	}
+	if before == nil {
+		return true
+	}
+	if t.lag = before.lag; after == nil {
+		return settled
+	}
+	nth, of := time.Duration(u.Shown-before.shown), time.Duration(after.shown-before.shown)
+	span, lagged := after.pts-before.pts, (after.lag - before.lag).Abs()
+	even := before.pts + span*nth/of
+	if jumped := span < of*ms || span > time.Second && lagged > mostCounted; jumped || (even-u.PTS).Abs() < ms {
+		return true
+	}
+	// The rate may have changed anywhere between the two. If both were as long on their way, so was this one.
+	byArrival := u.arrived - after.lag
+	if t.pts = even; !reordered && lagged <= 2*linkJitter && min((even-u.PTS).Abs(), (even-byArrival).Abs()) > linkJitter {
+		t.pts = min(max(byArrival, before.pts+nth*ms), after.pts-(of-nth)*ms)
+	}
+	return true
+}
