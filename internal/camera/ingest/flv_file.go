@@ -32,6 +32,9 @@ func (s *Stream) readFLV(next pieces) error {
 	for f.emit = s.emit; ; {
 		p, err := next()
 		headers := f.headers
+		if p.lost {
+			f.interrupt()
+		}
 		if err = cmp.Or(f.write(p.data), err); err != nil {
 			return err
 		}
@@ -39,6 +42,12 @@ func (s *Stream) readFLV(next pieces) error {
 			s.Link.Note(func(h *tap.Heard) { h.NewWriter = time.Now() })
 		}
 	}
+}
+
+// interrupt says that the link has lost some bytes here.
+func (f *flvFile) interrupt() {
+	f.rest, f.trailer, f.astray = nil, 0, true
+	f.lose()
 }
 
 func (f *flvFile) write(data []byte) error {

@@ -92,7 +92,7 @@ func (s *Stream) readPlain(next pieces, datagrams bool) error {
 		switch {
 		case datagrams && run >= 3:
 			return s.readRTP(next.after(read), kind)
-		case !datagrams && IsFLV(start):
+		case s.udp == nil && IsFLV(start): // by UDP, nothing would show a loss
 			if codec, _ := CodecAt(start); codec == H264 || codec == H265 {
 				return s.readFLV(next.after(read))
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"slices"
@@ -250,4 +251,37 @@ func TestAUnitSaysHowLongSRTHeldItAndWhenItsConnectionEnds(t *testing.T) {
 	}
 	s.Close(nil)
 	<-u.Ended
+}
+
+func TestFLVBySRTIsReadThroughANewHeaderAndALoss(t *testing.T) {
+	first, second := encoded(x264+" -f flv"), encoded(x264 + " -s 96x64 -coder 1 -output_ts_offset 2 -f flv")[flvHeaderSize:]
+	stream := slices.Concat(first, second)
+	sent, datagrams := unitsOfFLV(stream, len(stream)), slices.Collect(slices.Chunk(stream, 1316))
+	for lost := 2; lost < len(first)/1316; lost++ {
+		n := -1
+		s := testkit.Must(open(t.Context(), Config{}, func(s *Stream) (func() error, error) {
+			return func() error {
+				return s.readPlain(func() (piece, error) {
+					if n++; n == lost {
+						n++
+					}
+					if n == len(datagrams) {
+						return piece{}, io.EOF
+					}
+					return piece{data: datagrams[n], lost: n == lost+1}, nil
+				}, true)
+			}, nil
+		}))
+		next, losses := 0, 0
+		for u, err := s.Read(); err == nil; u, err = s.Read() {
+			at := slices.IndexFunc(sent, func(whole Unit) bool { return sameUnit(u, whole) })
+			if at < next || at > next != u.Lost {
+				t.Fatalf("without datagram %d, unit %d comes for %d, and follows a loss: %v", lost, at, next, u.Lost)
+			}
+			next, losses = at+1, losses+min(at-next, 1)
+		}
+		if next != 2*pictures || losses != 1 {
+			t.Fatalf("without datagram %d, it ends after unit %d and %d losses", lost, next, losses)
+		}
+	}
 }
