@@ -60,3 +60,20 @@ func TestPausesOfOurOwnClockThatAreCloseTogetherCostNoMoreThanTheFirst(t *testin
 		}
 	}
 }
+
+// ffmpeg sends so beside sound of 8 kHz, whose packets last 128 ms.
+func TestASourceThatSendsInBurstsSoonKeepsPaceUnlessItIsCatchingUp(t *testing.T) {
+	for _, burst := range []time.Duration{93 * time.Millisecond, 128 * time.Millisecond, 250 * time.Millisecond} {
+		for _, speed := range []time.Duration{100, 105, 120, 200} {
+			c := Clock{Proof: Proof{Length: time.Second}}
+			var arrived time.Duration
+			for stamp := time.Duration(0); !c.Steady() && arrived < time.Minute; stamp += time.Second / 30 {
+				arrived = (stamp*100/speed + burst).Truncate(burst)
+				c.Observe(arrived, stamp)
+			}
+			if speed == 100 && arrived > max(3*time.Second, 24*burst) || speed > 100 && c.Steady() {
+				t.Errorf("in bursts of %v at %d%% of real time, it keeps pace after %v", burst, speed, arrived)
+			}
+		}
+	}
+}
