@@ -110,6 +110,9 @@ func TestAPilotWhoWasLateIsStillLateWhenItCallsAgain(t *testing.T) {
 			if told.Load().Reordering < media.Deadline {
 				t.Errorf("its delay is %+v", told.Load())
 			}
+			if past.Lapses(59*time.Minute) || !past.Lapses(61*time.Minute) || !new(Past).Lapses(61*time.Second) {
+				t.Error("it would not be remembered for an hour, or one that was on time would")
+			}
 		})
 	}
 }

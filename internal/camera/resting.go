@@ -58,9 +58,16 @@ type Resting struct {
 type Past struct {
 	mu    sync.Mutex // held for a whole call
 	dates dater
+	late  atomic.Bool
 
 	drained   drained
 	telemetry telemetry.Log
+}
+
+// Lapses reports whether it is of no more use after so long an absence.
+// A camera that was late as it left may come back from a long outage with the same queue.
+func (p *Past) Lapses(away time.Duration) bool {
+	return away > time.Hour || away > time.Minute && !p.late.Load()
 }
 
 const (
@@ -189,6 +196,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		r.shape.Store(new(seen))
 		r.replay.add(dated, r.link.gradual.Load())
 		if dates.source != nil {
+			past.late.Store(dates.meter.Delay().Late())
 			dates.unseen = r.meetDemand(ctx, p.arrived)
 			if err := dates.review(p.arrived, 0); err != nil {
 				return err

@@ -7,10 +7,8 @@ import (
 	"github.com/steadycast/steadycast/internal/camera"
 )
 
-const (
-	// After a call, its camera's lateness is rememberedFor, and the cores that it had are keptFor its next.
-	rememberedFor, keptFor = time.Minute, 10 * time.Second
-)
+// After a call, the cores that its camera had are keptFor its next.
+const keptFor = 10 * time.Second
 
 // redial is what a camera keeps from one call to the next. It is under the gateway's lock.
 type redial struct {
@@ -37,7 +35,7 @@ func (r *redial) kept(now time.Time) float64 {
 
 // redialOf returns a camera's, and forgets those of others that have long gone. The lock is held.
 func (g *Gateway) redialOf(now time.Time, name string) *redial {
-	maps.DeleteFunc(g.redials, func(name string, r *redial) bool { return g.pilots[name] == nil && now.Sub(r.leftAt) > rememberedFor })
+	maps.DeleteFunc(g.redials, func(name string, r *redial) bool { return g.pilots[name] == nil && r.past.Lapses(now.Sub(r.leftAt)) })
 	if g.redials[name] == nil {
 		g.redials[name] = new(redial)
 	}
