@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"sync"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // line keeps the agent's connection to a source from one decoder to the next, and decides when it takes another.
-// While the source is recorded, no connection is given up until another brings video.
+// While the source is recorded, no connection is given up until another brings video. Nor is a silent one whose backlog a delayed viewer could use.
 type line struct {
 	present    *connection
 	spool      *spool
@@ -48,12 +50,16 @@ func (l *line) review(s Source, why error, worked bool) {
 		return
 	}
 	silent := c.silence() > sourcePatience*2/3
-	if c.stalledAt = (datedUnit{}); silent && worked && s.remote() && (s.pushed() || !s.listens()) {
+	// A call that has failed meanwhile changes nothing, for as long as a viewer's delay can be.
+	stillStalled := c.stalledAt.nth == c.replay.newest().nth && c.silence() < media.LongestDelay
+	if c.stalledAt = (datedUnit{}); silent && (worked || stillStalled) && s.remote() && (s.pushed() || !s.listens()) {
 		c.stalledAt = c.replay.newest()
 	}
 	unfit := !worked || why == errLate || why == errUnmended || why == errOtherCodec || why == errStandsStill
 	switch l.wanted = newDecoder; {
 	case !silent && !unfit:
+	case c.stalledAt.nth > 0 && s.delayed != nil && s.delayed():
+		l.wanted = eitherOne
 	case !s.keeping && s.remote(): // a pipe's writer cannot call again
 		c.hangUp()
 		l.present = nil
@@ -107,7 +113,11 @@ func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 		return old, nil
 	}
 	c.stream.OnClose(giveUp)
-	l.changeover.replace(ctx, old)
+	if s.keeping {
+		l.changeover.replace(ctx, old)
+	} else {
+		old.hangUp()
+	}
 	l.present = c
 	return c, nil
 }

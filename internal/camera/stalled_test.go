@@ -4,8 +4,10 @@ package camera
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -77,5 +79,56 @@ func TestADelayedViewersDecoderGoesOnFromWhereItsSourceStalled(t *testing.T) {
 			}
 		}
 		d.close(nil)
+	}
+}
+
+func TestAStalledSourceIsKeptForADelayedViewerThoughNothingRecordsIt(t *testing.T) {
+	t.Parallel()
+	flv := encodedBy("-c:v libx264 -preset ultrafast -g 10 -f flv")
+	for _, tc := range []struct{ delayed, callsAgain bool }{{false, false}, {true, false}, {true, true}} {
+		address, calls := freeAddress(), make(chan net.Conn, 2)
+		call := func() {
+			for t.Context().Err() == nil {
+				if conn, err := net.Dial("tcp", address); err == nil {
+					context.AfterFunc(t.Context(), func() { conn.Close() })
+					conn.Write(flv[:len(flv)/2])
+					calls <- conn
+					return
+				}
+				time.Sleep(frameTime)
+			}
+		}
+		source := Source{Name: "tcp://" + address + "?listen", line: new(line), delayed: func() bool { return tc.delayed }}
+		go call()
+		testkit.Must(source.open(t.Context())).close(nil)
+		old, pilot, units := source.line.present, <-calls, 0
+		sent := testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(bytes.NewReader(flv[:len(flv)/2]))))
+		for _, err := sent.Read(); err == nil; _, err = sent.Read() {
+			units++
+		}
+		eventually(t, "all has come", func() bool { return old.replay.newest().nth == units })
+		old.replay.mu.Lock()
+		for n := range old.replay.units {
+			old.replay.units[n].Arrived = time.Now().Add(-sourcePatience)
+		}
+		old.replay.mu.Unlock()
+		source.line.review(source, errSilent, true)
+		source.line.review(source, io.EOF, false) // as after a call that has failed
+		if kept := source.line.present == old; kept != tc.delayed {
+			t.Fatalf("%+v: its connection is kept: %v", tc, kept)
+		} else if !kept {
+			continue
+		}
+		if tc.callsAgain {
+			go call()
+		} else {
+			go pilot.Write(flv[len(flv)/2:])
+		}
+		if next := testkit.Must(source.line.connect(t.Context(), source)); (next != old) != tc.callsAgain || old.stalledAt.nth != units {
+			t.Errorf("%+v: it goes on with the old connection: %v, from unit %d of %d", tc, next == old, old.stalledAt.nth, units)
+		}
+		if tc.callsAgain {
+			eventually(t, "the old call is hung up on", old.over)
+		}
 	}
 }
