@@ -71,6 +71,7 @@ type decoder struct {
 	shows         atomic.Int32 // the most missing pictures that its numbers would show
 	packets       atomic.Int64 // whose headers have been read
 	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
+	warnings      atomic.Int64 // and errors, in its log
 	turns         atomic.Int64 // odd while a picture is awaited
 	opening       atomic.Pointer[opening]
 	keyframe      atomic.Pointer[copiedPacket] // the last
@@ -83,6 +84,7 @@ type decoder struct {
 	headed        atomic.Bool           // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
 	setsOnce      atomic.Bool           // nor can this bare one, whose keyframes have no parameter sets
 	gradual       atomic.Bool           // its last keyframe only began a refresh
+	accompanied   atomic.Bool           // by sound or data
 	multipart     atomic.Bool           // it is MJPEG as HTTP brings it
 	awaited       atomic.Bool           // its next picture is
 	unmarked      atomic.Bool           // see ingest.Unit

@@ -32,10 +32,15 @@ var errUnreadable = errors.New("what is written to the pipe makes no picture")
 // watchPipe stands in for the watchdog of a named pipe that is spared.
 func (d *decoder) watchPipe() {
 	const tick, silence, useless = 100 * time.Millisecond, 400 * time.Millisecond, 4 * time.Second
-	for idle, turns := time.Duration(0), d.turns.Load(); d.pause(tick); {
+	for idle, turns, tries := time.Duration(0), d.turns.Load(), d.tries(); d.pause(tick); {
 		if now := d.turns.Load(); now != turns || now%2 == 0 || !d.spared() {
 			idle, turns = 0, now
 			continue
+		}
+		if idle < silence { // by when the last picture's packet has been heard of
+			tries = d.tries()
+		} else if d.accompanied.Load() && d.tries() == tries { // all that it reads is another stream's
+			idle = silence
 		}
 		switch idle += tick; { // a silence counts as one tick
 		case idle >= useless:
@@ -46,6 +51,9 @@ func (d *decoder) watchPipe() {
 		}
 	}
 }
+
+// tries counts the packets of video that ffmpeg has read, and its warnings.
+func (d *decoder) tries() int64 { return d.packets.Load() + d.warnings.Load() }
 
 // ErrHung says that standard input's decoder has stopped. No other could read on without the stream's header.
 var ErrHung = errors.New("the decoder has hung, and another would need the stream's header; start the agent and its source again")

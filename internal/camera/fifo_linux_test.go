@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -68,17 +71,37 @@ func TestAWriterWhoseHeaderWasSwallowedIsHungUpOn(t *testing.T) {
 }
 
 func TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
-	if testkit.KnownBug(t, `broken pipe`) {
-		return
-	}
-	d, writer := silentPipe(t, "flv")
-	eventually(t, "its header is heard of", d.headed.Load)
-	go drain(d)
-	const soundTag = "\x08\x00\x00\x03\x00\x08\x00\x00\x00\x00\x00\x3e\x00\x00\x00\x00\x00\x0e"
-	for range 6000 {
-		if _, err := writer.WriteString(soundTag); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(10 * time.Millisecond)
+	t.Parallel()
+	var all sync.WaitGroup
+	defer all.Wait()
+	for _, format := range []string{"flv", "matroska -cluster_time_limit 50", "nut"} {
+		const stalls, resumes = 2 * time.Second, 12 * time.Second
+		stream := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i color=s=64x48:d=14 -f lavfi -i sine=d=14 -vf select=not(between(t\,2\,12))
+			-fps_mode passthrough -c:v libx264 -preset ultrafast -c:a pcm_s16le -max_interleave_delta 0 -f `+format+" -")...).Output())
+		source, pipe := standingPipe(t)
+		second := len(stream) / 14
+		go pipe.Write(stream[:3*second])
+		d := testkit.Must(source.open(t.Context()))
+		all.Go(func() {
+			defer d.close(nil)
+			rest := sync.OnceFunc(func() {
+				go func() {
+					for sound := range slices.Chunk(stream[3*second:11*second], second/64) {
+						pipe.Write(sound)
+						time.Sleep(12 * time.Millisecond)
+					}
+					pipe.Write(stream[11*second:])
+				}()
+			})
+			for p, err := d.next(); p.stamp < resumes; p, err = d.next() {
+				if err != nil {
+					t.Errorf("%s: %v", format, err)
+					return
+				}
+				if p.stamp > stalls/2 {
+					rest()
+				}
+			}
+		})
 	}
 }

@@ -14,6 +14,8 @@ const logWarnings = "-nostats -loglevel repeat+level+info" // one complaint is n
 
 var errorLevel = regexp.MustCompile(`\[(error|fatal|panic)\] `)
 
+var otherStream = regexp.MustCompile(`Stream #0:.*: (Audio|Data|Subtitle): `)
+
 // findStamp returns where a picture's timestamp or size begins in a line, or -1. Another thread may have begun a line of the log before it.
 func findStamp(line string) int {
 	if strings.Contains(line, " pts_time:") {
@@ -54,6 +56,12 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 			io.WriteString(stamps, complaint)
 		} else if strings.Contains(line, flagging) {
 			io.WriteString(stamps, flagging+"\n")
+		}
+		if otherStream.MatchString(line) {
+			d.accompanied.Store(true)
+		}
+		if strings.Contains(line, "[warning] ") || errorLevel.MatchString(line) {
+			d.warnings.Add(1)
 		}
 		if level := errorLevel.FindString(line); level != "" {
 			d.lastWords.Write([]byte(strings.Replace(line, level, "", 1)))
