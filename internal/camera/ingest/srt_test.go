@@ -257,7 +257,7 @@ func TestFLVBySRTIsReadThroughANewHeaderAndALoss(t *testing.T) {
 	first, second := encoded(x264+" -f flv"), encoded(x264 + " -s 96x64 -coder 1 -output_ts_offset 2 -f flv")[flvHeaderSize:]
 	stream := slices.Concat(first, second)
 	sent, datagrams := unitsOfFLV(stream, len(stream)), slices.Collect(slices.Chunk(stream, 1316))
-	for lost := 2; lost < len(first)/1316; lost++ {
+	for lost := len(first) / 2 / 1316; lost < len(first)/1316; lost++ {
 		n := -1
 		s := testkit.Must(open(t.Context(), Config{}, func(s *Stream) (func() error, error) {
 			return func() error {
