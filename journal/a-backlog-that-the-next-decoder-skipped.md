@@ -14,4 +14,5 @@ To keep the decoder for as long as the viewer's delay would have been simpler, b
 **Two more causes** left that viewer short of about 35 frames, and mending either alone gained nothing. Pictures that had waited for the encoders to start passed for pictures held, which put their dates back: a resumed decoder now learns that only from those which it was waited for.
 And the publisher withdrew its layers after 4 s of silence (`stalledAt` in `upload/grace.go`), so that the viewer waited for another keyframe. They are now kept for the whole delay, and it lacks none.
 
-**What is left.** Without `--record`, the agent still hangs up after 3 s of silence.
+**Without `--record`** the agent hung up after 3 s of silence, and the whole backlog was lost. While somebody watches delayed, it now keeps that connection until another brings video. On the real programs that viewer then lacked no frame: `TestAStalledSourceIsKeptForADelayedViewerThoughNothingRecordsIt`.
+The cost falls on a camera that takes one caller at a time, and has stalled for good: it is dark for 30 s, and not 3.

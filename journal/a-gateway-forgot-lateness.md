@@ -5,6 +5,7 @@
 **Cause.** Each call had a dater of its own.
 
 **Fix.** A camera's calls share one, as the agent's connections do, until a minute after the last.
+A pilot who came back after 71 s, still a second behind, was then shown as 49 ms old. So one that left late is remembered for an hour.
 
 **Tests.** `TestAPilotWhoWasLateIsStillLateWhenItCallsAgain`.
 

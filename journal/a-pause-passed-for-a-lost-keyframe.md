@@ -11,5 +11,5 @@
 **What failed.** Among B-frames, each picture is decoded as the next in turn is shown, so a DTS that is the PTS of a picture that has come seemed to prove a pause.
 But ffmpeg makes up just such a DTS after a loss, when it copies from a container that has none. An independent test was shown 86 garbled pictures, and that rule was taken out.
 
-**The live picture has no fix.** `TestAnEncodersFirstPauseIsNoLoss` pauses for one picture, 17 after a keyframe. `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound` loses a keyframe at that place. The next picture has the same header and timestamp in both, and is well formed in both.
+**The live picture has no fix** unless its encoder [lists several references](the-list-of-references-shows-a-keyframe.md). `TestAnEncodersFirstPauseIsNoLoss` pauses for one picture, 17 after a keyframe. `TestTheLossOfAKeyframeThatCameOutOfTurnIsFound` loses a keyframe at that place. The next picture has the same header and timestamp in both, and is well formed in both.
 So no rule passes both, and the same holds of `TestTheLossOfAKeyframeOutOfTurnIsFoundThoughItsEncoderSkipsPictures` and an encoder that skips one more.

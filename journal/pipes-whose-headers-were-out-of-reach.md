@@ -11,4 +11,4 @@ In a first try the rest of a half-read slice ran on from the PPS, and spoiled it
 
 **Cost.** One more copy of such a pipe's bytes.
 
-**What is left.** FLV over HTTP or SRT, and pipes off Linux, are still read by ffmpeg.
+**What is left.** FLV by SRT has been read so since (`TestFLVBySRTIsReadThroughANewHeaderAndALoss`). FLV over HTTP, and pipes off Linux, are still read by ffmpeg.

@@ -2,6 +2,7 @@ package camera
 
 import (
 	"context"
+	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // Each is compared with what ffmpeg makes of the same video in a file. Those with a drop are joined between keyframes.
@@ -145,5 +148,36 @@ func TestADecoderThatStartsLateSkipsNothingThatWaitedForIt(t *testing.T) {
 			t.Errorf("it begins at %v, not %v; damaged: %v", p.stamp, want, p.damaged)
 		}
 		d.close(nil)
+	}
+}
+
+func TestAV1sDecoderHoldsNoPictureBack(t *testing.T) {
+	t.Parallel()
+	const fileHeader, frameHeader, sent = 32, 12, 10
+	ivf, err := exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=64x48 -frames:v 10 -c:v libaom-av1 -usage realtime -cpu-used 8 -lag-in-frames 0 -f ivf -")...).Output()
+	if err != nil {
+		t.Skip("this ffmpeg cannot encode AV1")
+	}
+	units := make(chan ingest.Unit, sent)
+	for rest := ivf[fileHeader:]; len(rest) > 0; {
+		end, at := frameHeader+binary.LittleEndian.Uint32(rest), time.Duration(len(units))*frameTime
+		units <- ingest.Unit{Codec: ingest.AV1, Data: rest[frameHeader:end], PTS: at, DTS: at, Key: at == 0}
+		rest = rest[end:]
+	}
+	source := Source{Name: CalledSource}.fedWith(<-units, maxRate, func(ctx context.Context) (ingest.Unit, error) {
+		select {
+		case u := <-units:
+			return u, nil
+		case <-ctx.Done():
+			return ingest.Unit{}, ctx.Err()
+		}
+	})
+	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*child) {}))
+	defer d.close(nil)
+	for n := range sent {
+		d.watchdog.Reset(connectPatience)
+		if _, err := d.next(); err != nil {
+			t.Fatalf("only %d pictures of %d came out: %v", n, sent, err)
+		}
 	}
 }
