@@ -222,6 +222,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		source.observe(p, dated, late)
 		if r := source.reencoder; r != nil {
 			r.rate.Store(new(pace.rate))
+			p.posts = dates.postsFor(p, dated)
 			r.add(source, p, dates.heldHere(p))
 		}
 		live := dated && !late && !p.damaged

@@ -20,6 +20,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
 // picture is one raw frame. Its pixels last until the decoder's next, unless they are held.
@@ -42,6 +43,7 @@ type picture struct {
 
 	interlaced bool
 	telemetry  client.Telemetry
+	posts      *telemetry.Log // if its recording is to look that up for itself
 }
 
 // decoder is one connection to a source.

@@ -80,6 +80,15 @@ func (d *decoder) locate(p *picture, dated bool) {
 	}
 }
 
+// postsFor returns nil unless a picture's recording will know its time better: it has no date, or only one by a count.
+func (d *dater) postsFor(p picture, dated bool) *telemetry.Log {
+	log := d.source.source.observers.telemetry
+	if dated && !d.source.untimed.Load() && !d.source.onlyNumbered.Load() || log.Unsettled() {
+		return nil
+	}
+	return log.Undated(max(0, d.quickest()-d.heldHere(p)))
+}
+
 // observe shows the decoder's last picture.
 func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers

@@ -113,7 +113,7 @@ func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held ti
 func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load() || d.onlyNumbered.Load(), strained: p.busy > media.Deadline}
 	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
-	f.Connection, f.Readings = d.source.observers.connection, p.telemetry
+	f.Connection, f.Readings, f.Telemetry = d.source.observers.connection, p.telemetry, p.posts
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
 	f.Lost = r.dropping
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file

@@ -177,6 +177,9 @@ func (c *cutter) admit(u unit) {
 		c.overtaken, c.newest = c.newest, u.PTS
 	}
 	c.heedReport(u)
+	if d.zero = u.Arrived.Add(d.first + c.offset - c.arrived); d.pause != nil {
+		d.zero = d.zero.Add(d.quickest - c.offset)
+	}
 }
 
 // interrupt says that the next unit does not follow on from the last.

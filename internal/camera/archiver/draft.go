@@ -36,6 +36,7 @@ type draft struct {
 
 	first   time.Duration   // its first frame's timestamp
 	epoch   time.Time       // what the wall clock read at the zero of arrivals, as it began
+	zero    time.Time       // the latest that its start may prove to be, as the units' arrivals are told
 	fixed   time.Time       // its start, unless arrivals are to say
 	written []time.Duration // the times of its frames, in order
 	steps   []time.Duration // between those
@@ -89,7 +90,7 @@ func (d *draft) settled() (n int) {
 func (d *draft) take(n int) (frames []archive.Frame) {
 	frames, d.pending = d.pending[:n], d.pending[n:]
 	for i, u := range d.places[:n] {
-		if readings := u.Telemetry.At(u.PTS, u.Arrived); readings.JSON != "" {
+		if readings := u.Telemetry.AtRecorded(u.PTS, u.Arrived, d.zero.Add(frames[i].At)); readings.JSON != "" {
 			frames[i].Telemetry = readings
 		}
 	}

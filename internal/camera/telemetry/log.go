@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -24,6 +25,10 @@ type Log struct {
 	Paused func(now time.Time) time.Duration
 
 	camera *Log // which has what is posted, if this is a connection's
+
+	// See recorded.go.
+	upstream, leftOut atomic.Int64
+	undated           bool
 
 	mu          sync.Mutex
 	datalink    datalink
@@ -164,10 +169,15 @@ func (l *Log) Unsettled() bool {
 
 // At returns the newest readings that are no later than the picture with that timestamp, which arrived then.
 func (l *Log) At(stamp time.Duration, arrived time.Time) media.Telemetry {
-	if l == nil {
+	if l == nil || l.undated {
 		return media.Telemetry{}
 	}
-	klv, captured := l.klvAt(stamp, arrived)
+	return l.at(stamp, arrived, 0)
+}
+
+// at is At for a picture that was captured so much later than it seems.
+func (l *Log) at(stamp time.Duration, arrived time.Time, later time.Duration) media.Telemetry {
+	klv, captured := l.klvAt(stamp, arrived, later)
 	posted := cmp.Or(l.camera, l).postedAt(captured)
 	switch { // the two have one age, so neither may make the other stale
 	case posted.JSON == "" || posted.Stale() && klv.JSON != "" && !klv.Stale():
@@ -186,12 +196,12 @@ func (r reading) aged(age time.Duration, byArrival bool) media.Telemetry {
 }
 
 // klvAt also returns when the picture was captured, or zero if that cannot be told yet: nothing is then matched by its arrival.
-func (l *Log) klvAt(stamp time.Duration, arrived time.Time) (_ media.Telemetry, captured time.Time) {
+func (l *Log) klvAt(stamp time.Duration, arrived time.Time, later time.Duration) (_ media.Telemetry, captured time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t := l.timelines.at(arrived)
 	if !t.unsettled() {
-		captured = t.captured(stamp, arrived)
+		captured = t.captured(stamp+later, arrived)
 	}
 	quickest, due := earlier(arrived.Add(-stamp), t.quickest), captured // for KLV that was measured then to come
 	if !t.origin.IsZero() {

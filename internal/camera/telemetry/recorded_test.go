@@ -1,0 +1,41 @@
+package telemetry
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestARecordedFramesReadingIsAsOldAsItsRecordingSays(t *testing.T) {
+	const step, radio = 100 * time.Millisecond, time.Second
+	zero := time.Unix(1e9, 0)
+	for rule, tc := range map[string]struct {
+		later, paused time.Duration // its recording's date than the live picture's
+		undated       bool
+		want, age     time.Duration // when its reading was posted
+	}{
+		"the two agree":               {want: 4 * time.Second},
+		"nearly":                      {later: agreed, want: 4 * time.Second},
+		"a pause has been proved":     {later: 3 * time.Second, paused: 3 * time.Second, want: 7 * time.Second},
+		"or only suspected":           {later: 3 * time.Second, want: 4 * time.Second, age: 3 * time.Second},
+		"or explains only some of it": {later: 3 * time.Second, paused: time.Second, want: 5 * time.Second, age: 2 * time.Second},
+		"only the recording has one":  {later: 3 * time.Second, undated: true, want: 7 * time.Second},
+	} {
+		var camera Log
+		camera.Connection().Pause(tc.paused)
+		l := camera.Connection()
+		for at := time.Duration(0); at < 10*time.Second; at += step {
+			if camera.post(zero.Add(at), fmt.Sprintf(`{"at":%q}`, at)); at <= 5*time.Second {
+				l.Video(zero.Add(at), at)
+				l.Date(at, zero.Add(at-radio))
+			}
+		}
+		if l.Upstream(radio); tc.undated {
+			l = l.Undated(radio)
+		}
+		recorded := zero.Add(5*time.Second + tc.later)
+		if got := l.AtRecorded(5*time.Second, recorded, recorded); got.JSON != fmt.Sprintf(`{"at":%q}`, tc.want) || got.Age != tc.age || !got.ByArrival {
+			t.Errorf("%s: %+v", rule, got)
+		}
+	}
+}
