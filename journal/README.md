@@ -432,6 +432,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A backup spoilt clips](a-backup-spoilt-clips.md)
 - [A cache that was slow to read was dropped](a-slow-cache-was-dropped.md)
 - [A camera that slowed was misdated, or listed as damaged](a-camera-that-slowed.md)
+- [A camera with no picture got 201 at one relay and 404 at the rest](an-idle-camera-got-two-answers.md)
 - [A camera with no picture was listed after a restart](a-parked-camera-was-listed-after-a-restart.md)
 - [A camera's last event stayed false](a-last-event-that-stayed-false.md)
 - [A camera's skipped numbers were free](bug-skipped-numbers-were-free.md)
@@ -476,6 +477,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A gateway did not find a restored camera](a-gateway-did-not-find-a-restored-camera.md)
 - [A gateway did not start while its disk was stalled](a-gateway-waited-for-its-disk.md)
 - [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
+- [A gateway opened its list of revoked keys once, and waited for that without end](bug-a-gateway-tried-its-disk-once.md)
 - [A gateway read its TLS files by a rule of its own](bug-a-gateways-tls-files.md)
 - [A gateway's newest still was 44 s old](a-newest-still-that-was-old.md)
 - [A healthy edge was silent on later pages](an-edges-probe-left-a-row.md)
@@ -503,7 +505,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A main publisher that was too late kept its spare dark](a-late-main-darkened-its-spare.md)
 - [A merge wrote through a link](a-merge-wrote-through-a-link.md)
 - [A multicast group was not joined again](a-multicast-group-was-not-joined-again.md)
+- [A name got 404 while its spare was publishing on an edge](a-spare-on-an-edge-was-denied.md)
 - [A page sent its token to whatever took its relay's port](bug-a-page-sent-its-token-to-the-next-server.md)
+- [A panic over an offer or a peer's message would have ended every relay](bug-a-panic-that-every-relay-would-meet.md)
 - [A pause passed for a lost keyframe](a-pause-passed-for-a-lost-keyframe.md)
 - [A pause that timestamps leave out misdated all after it](a-pause-that-timestamps-leave-out.md)
 - [A peer's empty record failed a search of the history](a-part-with-no-spans.md)
@@ -570,6 +574,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A store that stalled or stumbled stopped everything](a-store-that-stalls-or-stumbles.md)
 - [A store was called at another host than its URL had](a-store-was-called-at-another-host.md)
 - [A stranger's connections kept pilots out](bug-a-stranger-kept-pilots-out.md)
+- [A stream key that was revoked from a clock that is ahead kept its video](bug-a-keys-revocation-was-dated-ahead.md)
 - [A tap on + showed its tick only seconds later](a-tap-showed-no-tick.md)
 - [A test killed the page's relay before the controls had come](a-test-killed-the-pages-relay-too-soon.md)
 - [A thin member's pulls from several relays flapped](a-thin-members-pulls-flapped.md)
@@ -588,13 +593,16 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An edge could begin nothing once the relays of its `--upstream` were dead](an-edge-was-dark-without-its-named-relays.md)
 - [An edge forgot what was revoked there](bug-an-edge-forgot-its-own-revocation.md)
 - [An edge kept asking a relay that was cut off from its cluster](an-edge-kept-asking-a-cut-off-relay.md)
+- [An edge kept cameras that its new token did not name](bug-an-edge-outlived-its-wider-token.md)
 - [An edge misjudged the cluster's publisher of the same name](an-edge-misjudged-its-namesake.md)
 - [An edge never left a far or thin relay](an-edge-took-the-long-way.md)
 - [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
+- [An edge sent `camera.down` for a camera that it was showing](an-outranked-camera-was-called-down.md)
 - [An edge showed its own camera in place of a higher rank](an-edge-hid-a-higher-rank.md)
 - [An edge showed the earlier of two equal publishers](an-edge-showed-the-earlier-of-two-equals.md)
 - [An edge was forgotten when one of its two tokens was revoked](an-edge-with-two-tokens.md)
 - [An edge's complete list was 11 s old](an-edges-list-was-old.md)
+- [An edge's seats kept `NoRoomForAFailure` quiet](an-edges-seats-hid-a-full-cluster.md)
 - [An export ended a search of the history](an-export-ended-a-search.md)
 - [An old disk's word of a removal was trusted](bug-an-old-removal-was-trusted.md)
 - [An old disk, or an empty key file, made all forget an edge](a-silent-edge-was-forgotten.md)
@@ -635,6 +643,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Late video got another moment's KLV](late-video-got-another-moments-klv.md)
 - [Leads of access that were tried and left](leads-of-access-that-were-left.md)
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
+- [Lists lacked a camera that began just after its relay had lost NATS](every-list-asks.md)
 - [Lost B-frames lay before their hole](lost-b-frames-lay-before-their-hole.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
 - [Newcomers take the seats that are kept for a failover: still open](kept-seats-that-newcomers-take.md)
@@ -652,6 +661,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [One piece vouched for all before it](one-piece-vouched-for-all.md)
 - [One pilot could take a gateway's memory, or its SRT port](bug-one-pilot-took-a-gateway.md)
 - [One thin camera took the top layer from a whole edge](one-thin-camera-capped-an-edge.md)
+- [One token with no `sessions` kept all others off a relay](bug-one-token-filled-a-relay.md)
 - [Our own hang-up misdated late video](our-own-hang-up-misdated-late-video.md)
 - [Overload hid the cause that no faster core would mend](overload-hid-the-true-cause.md)
 - [Pages listed a relay twice](pages-listed-a-relay-twice.md)
@@ -673,6 +683,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [SRT's recordings were dated late by its latency](srt-recordings-were-dated-late.md)
 - [SRT's round trip was read too early](srts-round-trip-was-read-early.md)
 - [Saved output was not synced](saved-output-was-not-synced.md)
+- [Settings after an empty YAML document were ignored](bug-settings-after-an-empty-document.md)
 - [Sixteen stills cut a relay off from its peer](stills-took-a-peers-connections.md)
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
 - [Small faults of settings and commands](bug-small-faults-of-access.md)
@@ -697,12 +708,15 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
 - [Timestamps that ran fast misdated a recording](timestamps-that-ran-fast.md)
 - [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
+- [Two publishers on one edge were not contested in the cluster](two-publishers-on-one-edge.md)
 - [Two relays sent video to a lossy WebSocket at a hop](two-feeds-at-a-hop.md)
 - [Two sensors' KLV was merged](two-sensors-klv-was-merged.md)
 - [Two units shared a directory](two-units-shared-a-directory.md)
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
 - [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)
+- [Webhooks fell ever later while the first relay could not reach the receiver](webhooks-fell-ever-later.md)
+- [What an edge had revoked before its upgrade had no copy](bug-an-edges-older-revocations-had-no-copy.md)
 - [What fails when the drills have only three cores](drills-on-three-cores.md)
 - [What the fixes of the live picture cost the populations](what-the-live-fixes-cost.md)
 - [While a peer was silent, ffmpeg by WHIP was dark for 10 to 12 s](a-silent-peer-darkens-ffmpeg.md)
