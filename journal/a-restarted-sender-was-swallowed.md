@@ -8,6 +8,8 @@
 
 **Fix.** The spool ends a decoder's stream where a container begins after a gap, and the next decoder starts there. If one ends by itself, the next starts at the first gap after its last packet. The first pictures after a silence, if their timestamps follow on, are taken to have come before it.
 
-**Tests.** `TestAnEncoderThatBeginsAgainOnOneConnectionIsRecordedFromItsStart`, `TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate`.
+Those 20 s also ran from ffmpeg's start, so one RIST flight in twelve lost its first seconds, and each its last pictures. They now run from the first byte, and end with the stream's end, and not with a kill.
+
+**Tests.** `TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture`, `TestAnEncoderThatBeginsAgainOnOneConnectionIsRecordedFromItsStart`, `TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate`.
 
 **Cost.** If MPEG-TS or a bare stream follows a container in a pipe that stays open, the live picture comes after 20 s, and not 4.

@@ -45,9 +45,10 @@ type spooled struct {
 	link   *tap.Tap
 	hangUp func(why error) // ends any Read
 	// drain ends the stream after what has reached this machine. Only then does ffmpeg give the pictures whose end it has not seen.
-	drain func()
-	holds time.Duration // for so long may the link keep that from us
-	piped bool          // its writer cannot call again, so it is waited for however long it is silent
+	drain   func()
+	holds   time.Duration // for so long may the link keep that from us
+	piped   bool          // its writer cannot call again, so it is waited for however long it is silent
+	listens bool          // it may be hours before anything is sent
 	// first, if set, starts the first decoder, which gets the stream by another way. Only if that is all it got can another take over.
 	first  func(Source, func(*child)) (*decoder, error)
 	all    func() bool
@@ -141,6 +142,8 @@ func (sp *spool) watch(ffmpeg *child, s Source) {
 		switch {
 		case running && d.hung():
 			d.Process.Kill()
+		case !running && sp.mayBeginYet():
+			ffmpeg.watchdog.Reset(sourcePatience)
 		case sp.piped && (sp.silence() > connectPatience/2 || running && s.standardInput() && (d.headed.Load() || d.setsOnce.Load())):
 			ffmpeg.watchdog.Reset(connectPatience)
 		default:
@@ -153,6 +156,12 @@ func (sp *spool) watch(ffmpeg *child, s Source) {
 	}}
 	ffmpeg.watchdog.Reset(connectPatience)
 	context.AfterFunc(ffmpeg.life, func() { ffmpeg.watchdog.Stop() })
+}
+
+// mayBeginYet reports whether a source has yet to have its time for a first picture.
+func (sp *spool) mayBeginYet() bool {
+	begun := sp.begun()
+	return begun.IsZero() && sp.listens || time.Since(begun) < connectPatience-sourcePatience
 }
 
 // hung reports whether a decoder that gives no picture is not waiting for its source either.

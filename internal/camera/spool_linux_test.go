@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -266,4 +267,20 @@ func TestARISTSourceOutlivesItsDecoder(t *testing.T) {
 	if after[len(after)-1].Connection != before[0].Connection || kept.losses.Load() > 0 {
 		t.Errorf("it has another connection, or is told of %d losses", kept.losses.Load())
 	}
+}
+
+func TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, sender := io.Pipe()
+		defer sender.Close()
+		sp, ffmpeg := &spool{spooled: spooled{listens: true}, tape: newTape(t.Context(), from)}, newChild(t.Context(), connectPatience)
+		sp.watch(ffmpeg, Source{})
+		time.Sleep(time.Hour)
+		sender.Write([]byte{0})
+		for _, ended := range []bool{false, true} {
+			if time.Sleep(connectPatience * 3 / 4); ffmpeg.life.Err() != nil != ended {
+				t.Fatalf("its decoder has ended: %v", !ended)
+			}
+		}
+	})
 }

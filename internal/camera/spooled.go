@@ -101,7 +101,7 @@ func (s Source) spoolRIST(ctx context.Context, url address, t *tap.Tap) (*decode
 	const onItsWay = 100 * time.Millisecond
 	ended := sync.OnceValue(func() error { return receiver.close(io.EOF) })
 	d, err := s.decodeSpooled(ctx, spooled{
-		Reader: received{stream, receiver}, link: t, holds: t.Heard().Latency + onItsWay,
+		Reader: received{stream, receiver}, link: t, listens: s.listens(), holds: t.Heard().Latency + onItsWay,
 		hangUp: func(error) { ended() }, drain: func() { receiver.kill(nil) },
 	})
 	if err != nil && s.line.spool.life.Err() != nil && ended() != nil && receiver.ProcessState.ExitCode() > 0 {

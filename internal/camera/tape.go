@@ -19,9 +19,9 @@ type tape struct {
 	head    []byte
 	tail    bytes.Buffer
 	// Where in the stream the tail begins, and how much of it the decoder has been given.
-	base, given int64
-	grewAt      time.Time
-	ended       error
+	base, given     int64
+	begunAt, grewAt time.Time
+	ended           error
 	// Where it went on after a gap, as another writer's stream does, and those of them where a container begins.
 	gaps, headers []int64
 	cutOff        bool // the decoder is given no more
@@ -60,6 +60,9 @@ func (r *tape) add(life context.Context, data []byte, ended error) {
 			r.headers = append(r.headers, at)
 		}
 	}
+	if len(r.head) == 0 && len(data) > 0 {
+		r.begunAt = time.Now()
+	}
 	r.head = append(r.head, data[:min(len(data), tapedHead-len(r.head))]...)
 	r.tail.Write(data)
 	r.grewAt, r.ended = time.Now(), ended
@@ -96,6 +99,13 @@ func (r *tape) silence() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return time.Since(r.grewAt)
+}
+
+// begun returns when its first byte came, or zero.
+func (r *tape) begun() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.begunAt
 }
 
 // cut has the decoder find the stream's end, and so give the pictures that it holds.

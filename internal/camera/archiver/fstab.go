@@ -12,8 +12,9 @@ var fstab, mountUnits = "/etc/fstab", "/etc/systemd/system/*.mount"
 // That it cannot be written is then no mistake in the settings.
 func awaitsMount(dir string) bool {
 	dir, _ = filepath.Abs(dir)
+	dir = leadsTo(dir, mostLinks)
 	for _, point := range mountPoints() {
-		if !strings.HasPrefix(dir+"/", point+"/") {
+		if point = leadsTo(point, mostLinks); !strings.HasPrefix(dir+"/", point+"/") {
 			continue
 		}
 		if entries, err := os.ReadDir(point); len(entries) == 0 && !os.IsPermission(err) && !isMounted(point) {
@@ -21,6 +22,25 @@ func awaitsMount(dir string) bool {
 		}
 	}
 	return false
+}
+
+const mostLinks = 8
+
+// leadsTo follows the links in an absolute path, though what they lead to may be missing.
+func leadsTo(path string, links int) string {
+	if path == filepath.Dir(path) {
+		return path
+	}
+	parent := leadsTo(filepath.Dir(path), links)
+	path = filepath.Join(parent, filepath.Base(path))
+	target, err := os.Readlink(path)
+	if err != nil || links == 0 {
+		return path
+	}
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(parent, target)
+	}
+	return leadsTo(filepath.Clean(target), links-1)
 }
 
 func mountPoints() (points []string) {
