@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -61,6 +62,7 @@ type Camera struct {
 	Telemetry telemetry.Log
 
 	keyframeWanted [media.MaxLayers]atomic.Bool
+	cramped        cramped
 	patience       time.Duration // with a late source
 	baseAge        atomic.Int64  // of the last frame, as it left its encoder
 
@@ -91,7 +93,7 @@ func New(c Config) (*Camera, error) {
 	c.Ladder = c.Ladder.orUsual()
 	c.Source.ladder = c.Ladder
 	c.Source.refused = logRefusals(c.Log)
-	camera := &Camera{Config: c, patience: pulledPatience}
+	camera := &Camera{Config: c, patience: pulledPatience, cramped: cramped{cores: runtime.NumCPU(), log: c.Log}}
 	if c.Source.pushed() {
 		camera.patience = pushedPatience
 	}

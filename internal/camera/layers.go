@@ -86,7 +86,9 @@ func (l *layers) catchingUp(age time.Duration) bool {
 	return age > media.Deadline && (len(l.ages) < kept || l.ages[0]-age > kept*l.thin.interval/4)
 }
 
-func (c *Camera) wants(layer int) bool { return c.Wanted == nil || c.Wanted(layer) }
+func (c *Camera) wants(layer int) bool {
+	return (c.Wanted == nil || c.Wanted(layer)) && !c.cramped.sheds(time.Now(), layer, len(c.Ladder))
+}
 
 // made counts a frame that is about to be written.
 func (c *Camera) made(f client.Frame) {

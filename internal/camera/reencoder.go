@@ -35,6 +35,7 @@ var errEncoderBehind = errors.New("its encoder could not keep up; give the agent
 // So nothing that the live picture leaves out is missing there.
 type reencoder struct {
 	recorder LayerRecorder
+	cramped  *cramped
 	layer    Layer
 	queue    chan *keptFrame
 	rate     atomic.Pointer[float64]
@@ -67,7 +68,7 @@ func (c *Camera) startReencoder(d *decoder) *reencoder {
 	}
 	const mostPictures = 1000
 	top := c.Ladder[len(c.Ladder)-1]
-	r := &reencoder{recorder: c.LayerRecorder, layer: top, begun: make(chan struct{}), settled: make(chan struct{})}
+	r := &reencoder{recorder: c.LayerRecorder, cramped: &c.cramped, layer: top, begun: make(chan struct{}), settled: make(chan struct{})}
 	r.queue = make(chan *keptFrame, min(mostPictures, mostUnencoded/(max(d.width*d.height, top.lines*top.lines*16/9)*3/2)))
 	r.begin = sync.OnceFunc(func() { close(r.begun) })
 	r.settle = sync.OnceFunc(func() { r.begin(); close(r.settled) })
@@ -204,7 +205,7 @@ func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
 	<-r.begun
 	for f := range r.queue {
 		f.Lost = f.Lost || failed != nil
-		e.keepUp(f.strained || len(r.queue) > cap(r.queue)*3/4)
+		e.keepUp(r.cramped.hurries(time.Now(), f.strained || len(r.queue) > cap(r.queue)*3/4))
 		err := errSilent
 		for n := 0; n < tries && err != nil; n++ {
 			err = e.encode(ctx, r.layer, *r.rate.Load(), f)
