@@ -3,6 +3,7 @@ package web_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -193,6 +194,16 @@ func TestFirefoxShowsEachRecordedFrameUnderItsOwnTime(t *testing.T) {
 		t.Errorf("after signing in again it shows %q", seen.When)
 	}
 	await(marked)
+
+	must(t, os.CopyFS(f.dir+"/mast/v1", os.DirFS(recordFlightFrom(t, f.start.Add(-2*time.Second)).dir+"/mast/v1")))
+	leave(`location.reload()`)
+	await(`!$('#takes').hidden && $('#take').length === 2 && $('.shown')`)
+	f.start = f.start.Add(-2 * time.Second)
+	must(t, firefox.Run(`Object.assign(document.querySelector('#take'), { selectedIndex: 0 }).onchange()`))
+	await(`new URLSearchParams(location.hash).get('take') === $('#take')[0].value`)
+	if leave(`location.reload()`); (next()-510)/2 != 0 { // each is held against that take's times
+		t.Errorf("after a reload it shows %q of the other take", seen.When)
+	}
 	must(t, r.process.Kill())
 	leave(`$('#camera').value = 'other'; $('#go').click()`)
 	await(fmt.Sprintf(`location.origin === %q && $('#name').textContent === 'other'`, second.url))

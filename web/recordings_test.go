@@ -27,8 +27,10 @@ type flight struct {
 
 func (f flight) at(frame int) time.Time { return f.start.Add(time.Duration(frame) * time.Second / 30) }
 
-func recordFlight(t *testing.T) flight {
-	f := flight{t.TempDir(), time.Now().Add(-time.Hour)}
+func recordFlight(t *testing.T) flight { return recordFlightFrom(t, time.Now().Add(-time.Hour)) }
+
+func recordFlightFrom(t *testing.T, start time.Time) flight {
+	f := flight{t.TempDir(), start}
 	frames := h264Cards(t, 0)[:900]
 	recorder, err := archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Codec: client.H264, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)

@@ -115,6 +115,9 @@ func (s *S3) failed(err error) error {
 	if err != nil {
 		s.keys.Expire()
 	}
+	if minio.ToErrorResponse(err).Code == "InvalidObjectState" {
+		return errArchived
+	}
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotFound:
 		return kindOfError{err, fs.ErrNotExist}
@@ -123,6 +126,8 @@ func (s *S3) failed(err error) error {
 	}
 	return err
 }
+
+var errArchived = &Refusal{Status: http.StatusServiceUnavailable, Why: "that time is recorded, but the store has moved it to an archive class such as Glacier; restore it there first"}
 
 type kindOfError struct {
 	error

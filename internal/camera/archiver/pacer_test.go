@@ -74,3 +74,18 @@ func TestAFleetsUploadsShareOnePaceOnlyWhileAPictureIsLive(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUploadThatRestsNeverLeavesItsRequestIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(func() (room client.Room) {
+			room.Measured, room.Shed, room.Congested, room.Queued = true, true, true, true
+			return room
+		})
+		for range 200 {
+			began := time.Now()
+			if p.await(1 << 20); time.Since(began) > 5*time.Second {
+				t.Fatalf("it sends nothing for %v", time.Since(began))
+			}
+		}
+	})
+}
