@@ -116,7 +116,7 @@ func (s *S3) failed(err error) error {
 		s.keys.Expire()
 	}
 	if minio.ToErrorResponse(err).Code == "InvalidObjectState" {
-		return errArchived
+		return kindOfError{errArchived, fs.ErrPermission}
 	}
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotFound:

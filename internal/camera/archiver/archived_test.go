@@ -26,7 +26,9 @@ func TestPiecesInAnArchiveClassAreListedAndKeptAndTheirClipSaysWhatToDo(t *testi
 	}))
 	defer glacier.Close()
 	r.Store = testkit.Must(archive.OpenS3(strings.Replace(store.URL, "http://"+store.Address, glacier.URL, 1)))
-	testkit.Must(Upload(t.Context(), r.Config))
+	for range 2 {
+		testkit.Must(Upload(t.Context(), r.Config))
+	}
 	if _, _, err := cut(t, r.Store, between(0, second)); told(t, r.Store, 0, 30*second) != "h264 0-30" || err == nil || !strings.Contains(err.Error(), "restore it there") {
 		t.Errorf("a clip gets %v", err)
 	}

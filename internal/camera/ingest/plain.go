@@ -97,7 +97,7 @@ func (s *Stream) readPlain(next pieces, datagrams bool) error {
 				return s.readFLV(next.after(read))
 			}
 		case (!datagrams || run == 0) && isMPEGTS(start):
-			s.expect(nil)
+			s.expect(nil, start)
 			return s.readMPEGTS(next.after(read))
 		case datagrams && run > 0 && len(read) < 8: // it may yet prove to be RTP, however large its packets
 			start = start[:len(start)-len(p.data)]
@@ -144,7 +144,7 @@ func (s *Stream) readRTP(next pieces, kind uint8) error {
 		}
 		read, f = append(read[max(0, len(read)-beforeSPS):], piece{data: bytes.Clone(p.data)}), formatOf(p.data)
 	}
-	s.expect(f)
+	s.expect(f, nil)
 	for video, next := s.newRTPVideo(f, reorderedOverUDP), next.after(read); ; {
 		p, err := next()
 		if err != nil {

@@ -58,7 +58,8 @@ func (s *succession) take(p piece) bool {
 		s.foreign += len(p.data)
 	}
 	s.keep(p)
-	return !isRTP || s.rival == nil || h.SSRC != *s.rival
+	// A datagram may begin anywhere in a packet of MPEG-TS, and so pass for RTP.
+	return !isRTP || s.format == nil && h.PayloadType != mpegtsInRTP && mayBeMPEGTS(p.data) || s.rival == nil || h.SSRC != *s.rival
 }
 
 // contested reports whether another sender waits for the port.
@@ -90,6 +91,18 @@ func (s *succession) continuesTS(data []byte) bool {
 	continues := isMPEGTS(s.tail)
 	s.tail = slices.Delete(s.tail, 0, max(0, len(s.tail)-(packetsOfProof-1)*tsPacket))
 	return continues
+}
+
+const mpegtsInRTP = 33 // RFC 3551 §6
+
+// mayBeMPEGTS is for a datagram that is too short to prove it, as the first after a loss may be.
+func mayBeMPEGTS(data []byte) bool {
+	for at := range min(tsPacket, len(data)-tsPacket) {
+		if aligned(data[at:], len(data)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *succession) continuesRTP(p piece, h rtp.Header) bool {

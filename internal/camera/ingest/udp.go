@@ -69,9 +69,9 @@ func (s *Stream) openUDP() (read func() error, err error) {
 }
 
 // expect says what the present sender's format has proved to be. Only a port has others to tell it from.
-func (s *Stream) expect(f format.Format) {
+func (s *Stream) expect(f format.Format, sniffed []byte) {
 	if s.udp != nil {
-		s.udp.senders = &succession{format: f, heard: s.arrived}
+		s.udp.senders = &succession{format: f, heard: s.arrived, tail: sniffed[max(0, len(sniffed)-(packetsOfProof-1)*tsPacket):]}
 	}
 }
 
