@@ -5,13 +5,20 @@ Independent tests of recording, of specifications and of plain use listed leads 
 | Lead | Outcome |
 |---|---|
 | A step of the agent's clock; a loss of power; a hung disk | Held in `TestAStepOfTheWallClockLosesAndOverwritesNothing`, `TestALossOfPowerAtAnyMomentCostsUnderASecond` and `TestAFullOrStalledDiskMakesNoFrameWait`. No real clock or power was touched |
-| An upload rests for 30 s in mid-request | By reading, it never falls under 8 kbps |
+| An upload rests for 30 s in mid-request | Held: it is never idle for 5 s (`TestAnUploadThatRestsNeverLeavesItsRequestIdle`) |
 | One piece holds up all later uploads | [Fixed](a-store-that-stalls-or-stumbles.md) |
-| Recovery waits for room that nothing makes; a narrow list stretches a hole | By reading, deleting begins though recovery fails, and [a list looks back to a gap's start](a-hole-over-recorded-video.md) |
+| Recovery waits for room that nothing makes | Held on a disk with no inode left (`TestRecoveryOnADiskWithNoRoomForAFolderWaitsOnlyForTheStore`) |
+| A narrow list stretches a hole | [Fixed](a-hole-over-recorded-video.md), as `TestAnOldDiskListsNoHoleOverWhatWasRecordedSince` shows |
+| The page on such lists | Steps, clips and a chosen take hold in Firefox (`TestFirefoxShowsEachRecordedFrameUnderItsOwnTime`). [One kind of hole](a-loss-between-pieces-was-not-known.md) and [one of damage](the-page-stopped-at-a-lost-picture.md) stopped it, and are fixed |
+| The relay's and the camera's units share a directory | [Fixed](two-units-shared-a-directory.md) |
+| `AWS_REGION` calls another host | [Fixed](a-store-was-called-at-another-host.md) |
+| Two sensors' KLV is merged | [Fixed](two-sensors-klv-was-merged.md) |
+| A piece after a stall does not play alone | [Fixed up to 46 s, and there is no way beyond](a-piece-after-a-stall-did-not-play.md) |
 | A gateway waits for a stalled disk | [Fixed](a-gateway-waited-for-its-disk.md) |
 | A stop drops SRT's buffer; times include its latency | [Fixed](what-srt-holds-at-a-stop.md), and [fixed](srt-recordings-were-dated-late.md) |
 | KLV's time has no leap seconds | [Fixed](klv-time-lacked-its-leap-seconds.md) |
 | AV1's keyframes | [Fixed](av1-keyframes-were-judged-by-their-header.md) |
 | A web server passes for a store | [Nothing is deleted until it has been read back](the-last-good-copy-was-deleted.md) |
 | A clip over a change of parameter sets | A clip from Baseline into High played and sought rightly in Chromium and Firefox: within 0.4 of 255 of ffmpeg's pictures |
-| Pieces in Glacier; one post with times 47 ms apart | Not tried |
+| Pieces in Glacier | Shown against a stand-in. They are rightly listed, and stay on the disk. A clip said that nothing is known, and now says to restore them (`TestPiecesInAnArchiveClassAreListedAndKeptAndTheirClipSaysWhatToDo`) |
+| One post has times 47 ms apart | Not tried |

@@ -6,7 +6,7 @@
 
 **Cause.** [What finds a new sender](a-new-senders-start-was-lost.md) needs five packets to know MPEG-TS, and began with none. So it withheld that datagram as another sender's.
 
-**Fix.** It begins with what was sniffed. A short datagram whose own packets line up is read in any case, as after a loss.
+**Fix.** It begins with what was sniffed, and knows a datagram that only ends a packet. A short datagram whose own packets line up is read in any case, as after a loss.
 
 **Test.** `TestADatagramOfMPEGTSThatBeginsAsRTPDoesIsRead`.
 

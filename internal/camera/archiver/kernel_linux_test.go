@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -191,4 +192,27 @@ func TestADiskThatAnotherProgramFillsIsStillWritten(t *testing.T) {
 	})
 	r.close()
 	r.wantClip(between(0, 29*second), plain().pictures[:726])
+}
+
+func TestRecoveryOnADiskWithNoRoomForAFolderWaitsOnlyForTheStore(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	r, dir := newRig(t), t.TempDir()
+	kernel(t, "ip link set lo up; mount -t tmpfs -o size=8m,nr_inodes=64 tmpfs "+dir)
+	defer kernel(t, "umount -l "+dir)
+	r.start(dir)
+	for range 14 {
+		r.send(plain().units[:25], nil)
+	}
+	r.pass(20 * second)
+	r.send(plain().units[:100], nil) // which a crash leaves open, in an hour that has no folder
+	r.close()
+	os.Remove(dir + "/.reserve")
+	for n := 0; os.WriteFile(fmt.Sprint(dir, "/filler", n), nil, 0o600) == nil; n++ {
+	}
+	r.Store = testkit.Must(archive.OpenS3(s3test.Start(t).URL))
+	a := testkit.Must(Start(r.Config))
+	defer a.Close()
+	eventually(t, "the store has the open piece", func() bool { return strings.Contains(told(t, r.Store, 20*second, 23*second), "h264 20-23") })
 }

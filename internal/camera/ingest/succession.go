@@ -88,7 +88,8 @@ func (s *succession) keep(p piece) {
 
 func (s *succession) continuesTS(data []byte) bool {
 	s.tail = append(s.tail, data...)
-	continues := isMPEGTS(s.tail)
+	endsPacket := len(s.tail) > (packetsOfProof-1)*tsPacket && aligned(s.tail[len(s.tail)%tsPacket:], len(s.tail))
+	continues := endsPacket || isMPEGTS(s.tail)
 	s.tail = slices.Delete(s.tail, 0, max(0, len(s.tail)-(packetsOfProof-1)*tsPacket))
 	return continues
 }
