@@ -12,7 +12,7 @@
 
 The same test found Y4M dated 1.7 s early when it came faster than its header said. It has no timestamps either, and is now dated so (`TestRawVideoIsNotDatedByTheRateInItsHeader`). [True timestamps that run so fast](timestamps-that-ran-fast.md) were mended later.
 
-**Not fixed.** While a link is too thin, its frames come just as those of a camera that has slowed. They differ only when the queue drains, and to hold them until then would let a kill lose them. In the case above they are up to 2.8 s late.
+**Not fixed.** While a link is too thin, its frames come just as those of a camera that has slowed. They differ only when the queue drains, and to hold them until then would let a kill lose them. In the case above they are up to 2.8 s late. Nor does it help to see that the link is full: a server that queues and one that skips to its newest picture then send the same bytes at the same times, and counting would date the second's frames early with no bound. Only a format whose written frames can be dated again would mend it. That was not built.
 
 **Tests.** `TestFramesWithNoTimestampsAreDatedWhenTheyWereTaken`, `TestARecordedCameraWhoseLinkIsThinIsNotHungUpOn`. `TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatIsTooThin` is expected to fail.
 

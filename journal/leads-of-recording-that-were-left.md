@@ -21,4 +21,4 @@ Independent tests of recording, of specifications and of plain use listed leads 
 | A web server passes for a store | [Nothing is deleted until it has been read back](the-last-good-copy-was-deleted.md) |
 | A clip over a change of parameter sets | A clip from Baseline into High played and sought rightly in Chromium and Firefox: within 0.4 of 255 of ffmpeg's pictures |
 | Pieces in Glacier | Shown against a stand-in. They are rightly listed, and stay on the disk. A clip said that nothing is known, and now says to restore them (`TestPiecesInAnArchiveClassAreListedAndKeptAndTheirClipSaysWhatToDo`) |
-| One post has times 47 ms apart | Not tried |
+| One post has times 47 ms apart | Not seen again. Of three posts beside RTMP, each had one time in the clip, to 1 ms, which was within 8 ms of the truth |

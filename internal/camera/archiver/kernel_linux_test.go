@@ -199,7 +199,7 @@ func TestRecoveryOnADiskWithNoRoomForAFolderWaitsOnlyForTheStore(t *testing.T) {
 		return
 	}
 	r, dir := newRig(t), t.TempDir()
-	kernel(t, "ip link set lo up; mount -t tmpfs -o size=8m,nr_inodes=64 tmpfs "+dir)
+	kernel(t, "mount -t tmpfs -o size=8m,nr_inodes=64 tmpfs "+dir)
 	defer kernel(t, "umount -l "+dir)
 	r.start(dir)
 	for range 14 {
@@ -211,8 +211,18 @@ func TestRecoveryOnADiskWithNoRoomForAFolderWaitsOnlyForTheStore(t *testing.T) {
 	os.Remove(dir + "/.reserve")
 	for n := 0; os.WriteFile(fmt.Sprint(dir, "/filler", n), nil, 0o600) == nil; n++ {
 	}
-	r.Store = testkit.Must(archive.OpenS3(s3test.Start(t).URL))
-	a := testkit.Must(Start(r.Config))
-	defer a.Close()
-	eventually(t, "the store has the open piece", func() bool { return strings.Contains(told(t, r.Store, 20*second, 23*second), "h264 20-23") })
+	r.start(dir)
+	if len(r.stranded) == 0 {
+		t.Fatal("there was room")
+	}
+	store := newMemory()
+	for u, n := r.uploaderTo(store), 0; n < 60; n++ {
+		r.rescueAt = time.Time{} // as each minute
+		r.rescueStranded()
+		r.takeStock()
+		testkit.Must(u.step(t.Context()))
+	}
+	if listed := told(t, store, 21*second, 23*second); !strings.HasPrefix(listed, "h264 20-23") {
+		t.Errorf("the store has %s", listed)
+	}
 }
