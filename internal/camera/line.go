@@ -92,6 +92,9 @@ func (l *line) connect(ctx context.Context, s Source) (c *connection, err error)
 // seek tries for another connection, while the present one is still read.
 func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 	old, last := l.present, l.present.replay.newest().nth
+	if l.wanted == eitherOne && old.silence() < time.Second { // it has gone on just now
+		return old, nil
+	}
 	l.changeover.begin()
 	life, giveUp := context.WithCancel(ctx)
 	waiting, stop := context.WithCancel(ctx)
