@@ -40,14 +40,15 @@ func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
 // ffmpeg looks for a format only each time that it has read twice as much. This keyframe comes just after
 // it has looked at 256 kB, and in a thin stream its next look is later than we wait.
 func TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe(t *testing.T) {
-	if testkit.KnownBug(t, `no picture, though a keyframe has come`) {
-		return
+	if t.Parallel(); !mayPeek {
+		t.Skip("only Linux can look into a pipe")
 	}
-	const looked, patience = 256 << 10, 5 * time.Second
+	const looked, patience = 256 << 10, connectPatience
 	whole := encodedBy(eagerEncoders["H.265"] + " -f hevc")
 	trailing := []byte{0, 0, 1, 2, 1}
 	rest := whole[bytes.Index(whole, trailing):]
 	source, pipe := standingPipe(t)
+	source.line = new(line)
 	go pipe.Write(slices.Concat(bytes.Repeat(rest, looked/len(rest)+1), whole, whole))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -56,4 +57,19 @@ func TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe(t *testing.T) 
 		t.Fatalf("no picture, though a keyframe has come: %v", err)
 	}
 	d.close(nil)
+}
+
+func TestNoOtherFormatIsReadAwayAsABareStream(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"mpeg2video -f mpeg2video", "mpeg4 -f m4v", "mjpeg -f mjpeg", "libx264 -f mpegts", "libx264 -f vob", "libx264 -f asf", "libx264 -f h264"} {
+		stream := encodedBy("-c:v " + format)
+		if at := firstSet(stream); at >= 0 {
+			stream = stream[:at]
+		}
+		for end := 0; end < min(len(stream), 16<<10); end += 50 {
+			if slices := bareSlices(stream[:end]); slices > 2 {
+				t.Fatalf("%s begins with %d slices", format, slices)
+			}
+		}
+	}
 }

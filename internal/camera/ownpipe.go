@@ -33,7 +33,12 @@ func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
 	case (codec == ingest.H264 || codec == ingest.H265) && (s.keeping || ingest.IsFLV(start)):
 		l.pipe, _ = pipe.Stat()
 		return s.readPipe(ctx, pipe)
-	case l.sets == nil || len(start) == 0:
+	case len(start) == 0:
+	case l.sets == nil:
+		if err := skipToSets(ctx, pipe); err != nil {
+			time.AfterFunc(handover, func() { pipe.Close() })
+			return nil, err
+		}
 	case codec == "" && goesOn(start) && !l.sets.failed:
 		return s.decodeAfter(ctx, l.sets, pipe)
 	default:

@@ -2,6 +2,8 @@ package camera
 
 import (
 	"bytes"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 
@@ -55,5 +57,26 @@ func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T)
 			d.close(nil)
 			source.line.sets = d.bareSets()
 		}
+	}
+}
+
+// ffmpeg reads it, and keeps a later header to itself.
+func TestFLVOverHTTPIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
+	if testkit.KnownBug(t, `after the change, \d+ pictures of 30 pass for whole`) {
+		return
+	}
+	const flv, fileHeader = " -c:v libx264 -preset ultrafast -g 10 -f flv", 13
+	video := slices.Concat(encodedBy(flv), encodedBy("-s 192x96 -coder 1 -output_ts_offset 2" + flv)[fileHeader:])
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Write(video)
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	d := testkit.Must(Source{Name: server.URL}.open(t.Context()))
+	defer d.close(nil)
+	wholeOf(t, d, 60)
+	if whole := wholeOf(t, d, 30); whole < 30 {
+		t.Errorf("after the change, %d pictures of 30 pass for whole", whole)
 	}
 }
