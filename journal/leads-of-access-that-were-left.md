@@ -1,14 +1,30 @@
-# Leads of access that were tried and left
+# Every lead of access, and its outcome
 
-The security page admitted each of these. Those that were mended have entries of their own.
+They come from an independent test of access at `244ad1e0`, and from a review of the security page, whose numbers are given.
 
-| Lead | What was tried | Why it stays |
+| Lead | What was tried | Outcome |
 |---|---|---|
-| Guesses at an agent's key are not slowed | Compared it with the gateway's rule, which goes by address and camera | An agent has one camera, so that rule would let a stranger behind the drone's NAT keep it out. A key has 16 characters or more |
-| Many sessions of one token, each at its bounds | 64 sessions sent the dearest reports beside another camera's viewer, twice, on three busy cores. The loop worked for 3 s of 9, and the viewer missed no frame | A budget for the whole token would drop the honest reports of an office that shares one. `sessions` is the bound, and `steadycast token` sets it unless told not to. A token without it has been granted the whole relay: a default would cut off the offices and gateways that rely on that |
-| A panic in DTLS's handshake ends the relay | 61,404 handshakes with bytes of either side's flights changed at random: no panic | Pion parses in goroutines of its own, where no caller can recover |
-| A panic in admission, presence or the drain ends the relay | Read what reaches them. An offer is parsed before, in a request's goroutine, which recovers | [It is meant to](containing-panics.md): that state is everybody's, and clients fail over |
+| A rollback revives revoked tokens | Seen 5 times of 5 | `b42cf987` cannot know. The changelog warns of it |
+| An edge fetches the whole list at each revocation | A full list on a thin link | [Fixed](bug-a-long-list-on-a-thin-link.md) |
+| An edge from `--open` is never forgotten | Real processes | [Fixed](bug-phantoms-in-the-state-file.md) |
+| The digest leaves out `members` and `founded` | Real processes | [Fixed](bug-phantoms-in-the-state-file.md) |
+| A revocation does not end `/edge/still/` | Read only | It is now watched as [a download](bug-a-download-outlived-its-token.md) is |
+| A certificate's renewal | On real relays, the certificate was replaced 4 s before its key | The old pair served until the new one was whole |
+| S6: a page's token goes to whatever takes its relay's port | A browser, and mocks on that port | [Fixed](bug-a-page-sent-its-token-to-the-next-server.md), but for one that poses as a relay, which only HTTPS can stop |
+| S7: strangers' connections keep cameras out | Floods in tests | [Fixed](bug-a-stranger-kept-pilots-out.md) |
+| S7: guesses at an agent's key are not slowed | Compared it with the gateway's rule, which goes by address and camera | Left. An agent has one camera, so that rule would let a stranger behind the drone's NAT keep it out. A key has 16 characters or more |
+| S8: no limits behind a local proxy | A real relay, and a mock of a proxy that named its clients | Fixed for [requests](bug-a-flood-through-a-proxy.md): 500 a second, for 9,324 at `244ad1e0`. And for [connections](bug-connections-through-a-proxy.md): after 16,500 a newcomer got 200, where it was reset |
+| S9: a lower rank repeats a seal | Real relays, and a publisher of rank 1 that was built to repeat the seal of a dead rank 3 | [Fixed](bug-a-lower-rank-darkened-a-higher.md). Rank 2 was live, and in 40 lists of 40. At `244ad1e0` it was dark, and in none |
+| S10: a token with no `sessions` fills a relay | Real processes, with viewers and with abandoned offers | [Fixed](bug-one-token-filled-a-relay.md) |
+| S10: many sessions of one token, each at its bounds | 64 sent the dearest reports beside another camera's viewer, twice, on three busy cores | The loop worked for 3 s of 9, and the viewer missed no frame. A token with no limit is now held near that. Many cameras at their bounds were not tried |
+| S11: other users of an agent's machine | Real processes, and a second user | [Fixed on Linux](bug-another-user-took-a-rist-source.md). With `username=` that user had got the video, and now cannot bind the port |
+| S11: `govulncheck` | Its database could not be reached | Not run |
+| H7: a panic in admission or presence ends the relay | Injected panics | [Contained](bug-a-panic-that-every-relay-would-meet.md) |
+| H7: so does one in the drain, or in a batch's write | Read what reaches them | Left. Neither parses what a peer sends |
+| H7: so does one in DTLS's handshake | 61,404 handshakes with bytes of either side's flights changed at random: no panic | Our goroutine is contained. Pion's two cannot be |
+| An edge's narrower token leaves its sessions running | Real processes | [Fixed](bug-an-edge-outlived-its-wider-token.md) |
+| An edge's empty relay hears only relays of `244ad1e0` | Real processes: once with the cluster old and its peer paused, once with its peer old and the link cut | It held: 503, and then 401. But what such an edge had itself revoked was lost, which is [fixed](bug-an-edges-older-revocations-had-no-copy.md) |
+| Most relays are restored after a goodbye | Real processes | [Fixed](backups-and-goodbyes.md), but for snapshots |
 | The relay that stopped last is awaited | An independent test stopped three in turn, and started the first two | Nobody heard its goodbye, so it cannot be told from one that died. The guide said "at once", and now says whom to start |
 | A peer's answer ends a relay | Three relays, a fourth that came and went, and an edge ran for seven spells of 21 s, with the JSON and queries between them changed at random. No process ended | A made-up part of the history, as one with no span, panics the operator's request that fetched it. Only a holder of the cluster's secret can send one |
 | The newer parsers can be made to crash, or to take memory | 75,910 inputs to RTMP's chunks, RTSP's lines, AV1's units, SPS, SEI, stream keys and lists, with a bound on what each allocated. Each of the project's 35 fuzzers ran for 25 s | They found nothing. Changed SRT datagrams found [a call that never closed](bug-an-srt-call-that-never-closed.md), and no panic in nine million |
-| A certificate's renewal | On real relays, the certificate was replaced 4 s before its key | The old pair served until the new one was whole |

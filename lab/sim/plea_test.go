@@ -106,6 +106,18 @@ viewers:
 
 // Each move has settled its cut, so none makes the publisher rest for longer.
 func TestAWebSocketIsBackInTimeWhenTCPOfTheCamerasRelayIsCutAgainAndAgain(t *testing.T) {
+	cutTCPFiveTimes(t, 8*time.Second)
+}
+
+// Pleas that are under 10 s apart are taken for a camera that goes to and fro.
+func TestAWebSocketIsBackInTimeThoughCutsOfTCPFollowItsCameraWithinSeconds(t *testing.T) {
+	if testkit.KnownBug(t, `cut [345]: viewer 0 had no picture`) {
+		return
+	}
+	cutTCPFiveTimes(t, 3500*time.Millisecond)
+}
+
+func cutTCPFiveTimes(t *testing.T, lasts time.Duration) {
 	s := newStory(t, 1, `
 duration: 2m
 relays: 4
@@ -120,15 +132,17 @@ viewers:
 `)
 	s.film(0)
 	for cut := range 5 {
-		at := 11*time.Second + time.Duration(cut)*18*time.Second
+		at := 11*time.Second + time.Duration(cut)*(2*lasts+2*time.Second)
 		s.until(at)
 		home := s.byAddress[s.encoders[0].Stats().Relay]
 		home.onlyUDP, home.busSide = true, 1
-		s.until(at + 8*time.Second)
+		s.until(at + lasts)
 		home.onlyUDP, home.busSide = false, 0
-		s.until(at + 16*time.Second)
-		if gap := s.longestGap(0, at-time.Second); gap > 3*time.Second {
-			t.Fatalf("cut %d: viewer 0 had no picture for %v", cut+1, gap)
+		s.until(at + 2*lasts)
+		if gap := s.longestGap(0, at-time.Second); gap > lasts+2*time.Second {
+			t.Fatalf("cut %d: it stayed dark for %v", cut+1, gap)
+		} else if gap > 3*time.Second {
+			t.Errorf("cut %d: viewer 0 had no picture for %v", cut+1, gap)
 		}
 	}
 }
