@@ -18,12 +18,12 @@ type edgePull struct {
 	hedges        int // dials since a relay of the cluster last answered
 	hedgeAt       units.Instant
 	namesakeUntil units.Instant // see edgerival.go
+	onPeerAt      units.Instant
 }
 
 // inEdge reports whether the camera publishes to one of the edge's relays, and the cluster has none of that name with a better right.
 func (c *camera) inEdge(now units.Instant) bool {
-	_, connected := c.ownRank(now)
-	return (c.local(now) || c.onPeer(now) || connected) && !c.outranked(now)
+	return (c.local(now) || c.onPeer(now) || c.connected(now)) && !c.outranked(now)
 }
 
 // onPeer reports whether another of the edge's relays says that it has the camera's video.
@@ -34,6 +34,9 @@ func (c *camera) onPeer(now units.Instant) bool {
 
 // reviewEdgePull is reviewHead for an edge.
 func (c *camera) reviewEdgePull(now units.Instant) {
+	if c.onPeer(now) {
+		c.onPeerAt = now
+	}
 	watches := c.watchesNamesake(now)
 	if c.inEdge(now) && !watches {
 		c.leaveCluster(now)

@@ -10,7 +10,8 @@ import (
 )
 
 // A name may have a publisher on an edge, and another in the cluster. The edge's relays then keep a pull open, which
-// names the cluster's. That one is shown while its video is on time, if its rank is higher, or is equal and it began later.
+// names the cluster's. That one is shown while its video is on time, if its rank is higher, or is equal and it began later,
+// or if the edge's has no timely video.
 
 // namesakeFor is how long word of the cluster's publisher keeps that pull open.
 const namesakeFor = 10 * time.Second
@@ -28,14 +29,25 @@ func (r *Relay) ShowsOwn(now units.Instant, name string) bool {
 	return located || r.cameras[name] != nil && r.cameras[name].local(now)
 }
 
-// ownRank returns the highest of the publishers that are connected here, if any is.
-func (c *camera) ownRank(now units.Instant) (rank uint32, connected bool) {
+// connected reports whether a publisher has a session here, be it only a standby.
+func (c *camera) connected(now units.Instant) bool {
+	return slices.ContainsFunc(c.sources, func(s *source) bool { return now.Sub(s.heard) < standbySilence })
+}
+
+// contends reports whether a publisher is connected here, and has lately sent timely video to any of the edge's relays, or has only just come.
+func (s *source) contends(now units.Instant) bool {
+	c, goneBy := s.camera, s.camera.goneBy(now)
+	return now.Sub(s.heard) < standbySilence && (!s.withheld && max(s.sentAt, s.videoAt, s.foundAt) > goneBy || c.onPeerAt > goneBy)
+}
+
+// ownRank returns the highest of the publishers that contend here, if any does.
+func (c *camera) ownRank(now units.Instant) (rank uint32, contends bool) {
 	for _, s := range c.sources {
-		if now.Sub(s.heard) < standbySilence {
-			rank, connected = max(rank, s.rank), true
+		if s.contends(now) {
+			rank, contends = max(rank, s.rank), true
 		}
 	}
-	return rank, connected
+	return rank, contends
 }
 
 // namesake returns the publisher that a pull from the cluster brings, unless that is this edge's own, come back.
@@ -55,13 +67,13 @@ func (c *camera) isOwn(p control.Publisher) bool {
 // outranked reports whether the cluster's publisher is to be shown in place of those that are connected here.
 // One that the cluster would show in its place is not, or it would never be forwarded.
 func (c *camera) outranked(now units.Instant) bool {
-	rank, connected := c.ownRank(now)
-	if connected && c.r.config.Edge.Rank != nil {
+	rank, contends := c.ownRank(now)
+	if contends && c.r.config.Edge.Rank != nil {
 		rank = max(rank, c.r.config.Edge.Rank(c.name))
 	}
-	return connected && slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
+	return c.connected(now) && slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
 		holder, other := u.namesake()
-		return other && now.Sub(u.timelyAt) < goneAfter && (holder.Rank > rank || holder.Rank == rank && c.beganLast(now, holder.Run))
+		return other && now.Sub(u.timelyAt) < goneAfter && (!contends || holder.Rank > rank || holder.Rank == rank && c.beganLast(now, holder.Run))
 	})
 }
 
@@ -84,14 +96,13 @@ func (c *camera) beganLast(now units.Instant, run control.Run) bool {
 		if s.epoch == control.Standby {
 			began = began.Add(-closeCall)
 		}
-		return now.Sub(s.heard) < standbySilence && s.rank == rank && s.yieldsTo != run && began >= theirs.began
+		return s.contends(now) && s.rank == rank && s.yieldsTo != run && began >= theirs.began
 	})
 }
 
 // watchesNamesake reports whether a pull from the cluster is wanted, though the camera is in the edge.
 func (c *camera) watchesNamesake(now units.Instant) bool {
-	_, connected := c.ownRank(now)
-	return connected && now < c.namesakeUntil
+	return c.connected(now) && now < c.namesakeUntil
 }
 
 // weighNamesake enters the cluster's publishers among the name's, and reports whether the video of its holder may be used.

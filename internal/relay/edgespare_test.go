@@ -1,0 +1,57 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+func TestAnEdgeShowsTheClustersSpareWhileItsOwnCameraHasNoTimelyVideo(t *testing.T) {
+	for how, source := range map[string]media.SourceDelay{"stopped": {}, "late": {Backlog: time.Second, Stale: true}} {
+		b := edgeBench()
+		began := b.now
+		b.run(time.Minute)
+		own := b.ranked(b.steered('e', 0), 1)
+		beside := func(d time.Duration, sending ...*rival) (shown string) {
+			for range d / (100 * ms) {
+				b.NamesakeUpstream(b.now, "cam")
+				if b.supplyAll("shore", b.supplyOf(began)); len(sending) > 0 {
+					shown = b.shown(100*ms, sending...)
+					continue
+				}
+				own.serial++
+				b.Receive(b.now, b.now, own.id, control.AppendJSON(nil, control.KindLadder, control.Ladder{Serial: own.serial, Epoch: 1, Timeline: own.timeline, Source: source}))
+				b.run(100 * ms)
+			}
+			return shown
+		}
+		beside(3*time.Second, own)
+		if beside(time.Second); !b.cameras["cam"].inEdge(b.now) {
+			t.Errorf("it has been %s for only a second, and has lost the name", how)
+		}
+		if beside(time.Second); b.cameras["cam"].flowingFromCluster(b.now) == nil {
+			t.Errorf("it has been %s for 2 s, and the spare is not shown", how)
+		}
+		if shown := beside(500*ms, own); shown != "e" {
+			t.Errorf("it is no longer %s, and %q is shown", how, shown)
+		}
+	}
+}
+
+func TestAnEdgesStandbyRelayShowsTheSpareOnlyOnceItsPeerHasNoVideo(t *testing.T) {
+	b := edgeBench()
+	standby, began := b.ranked(b.steered('e', 0), 1), b.now
+	for step := range 70 {
+		b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1, Dry: step >= 40})
+		b.Receive(b.now, b.now, standby.id, control.Ping{Sent: control.StampAt(b.now)}.Append(nil))
+		b.NamesakeUpstream(b.now, "cam")
+		b.supplyAll("shore", b.supplyOf(began))
+		b.run(100 * ms)
+		if own := b.cameras["cam"].inEdge(b.now); step < 50 && !own || step > 60 && own {
+			t.Fatalf("at step %d, with the video gone from step 40, it shows the edge's own: %v", step, own)
+		}
+	}
+}
