@@ -73,7 +73,8 @@ func (c *camera) outranked(now units.Instant) bool {
 	}
 	return c.connected(now) && slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
 		holder, other := u.namesake()
-		return other && now.Sub(u.timelyAt) < goneAfter && (!contends || holder.Rank > rank || holder.Rank == rank && c.beganLast(now, holder.Run))
+		better := holder.Rank > rank || holder.Rank == rank && c.beganLast(now, holder.Run)
+		return other && now.Sub(u.timelyAt) < goneAfter && (!contends || better && !u.ingest.Far())
 	})
 }
 

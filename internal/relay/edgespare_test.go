@@ -7,6 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 func TestAnEdgeShowsTheClustersSpareWhileItsOwnCameraHasNoTimelyVideo(t *testing.T) {
@@ -52,6 +53,41 @@ func TestAnEdgesStandbyRelayShowsTheSpareOnlyOnceItsPeerHasNoVideo(t *testing.T)
 		b.run(100 * ms)
 		if own := b.cameras["cam"].inEdge(b.now); step < 50 && !own || step > 60 && own {
 			t.Fatalf("at step %d, with the video gone from step 40, it shows the edge's own: %v", step, own)
+		}
+	}
+}
+
+func TestAnEdgeKeepsItsOwnCameraBesideALaterOneThatIsTooFarAway(t *testing.T) {
+	for trip, want := range map[time.Duration]string{200 * ms: "", 600 * ms: "e"} {
+		b := edgeBench()
+		own := b.steered('e', 0)
+		b.shown(time.Minute, own)
+		b.NamesakeUpstream(b.now, "cam")
+		b.shown(200*ms, own)
+		for _, u := range b.cameras["cam"].upstreams {
+			b.Opened(b.now, u.id, session.Terms{RoundTrip: trip})
+		}
+		for began := b.now; b.now.Sub(began) < 3*time.Second; b.shown(100*ms, own) {
+			b.supplyAll("shore", b.supplyOf(began))
+		}
+		if shown := b.shown(100*ms, own); shown != want {
+			t.Errorf("%v from the cluster, %q is shown", trip, shown)
+		}
+	}
+}
+
+func TestALaterPublisherThatIsTooFarAwayTakesTheNameOnlyFromOneThatHasStopped(t *testing.T) {
+	for trip, want := range map[time.Duration]string{200 * ms: "f", 600 * ms: "n"} {
+		b := newBench(10)
+		near := b.steered('n', 0)
+		b.shown(5*time.Second, near)
+		far := b.steered('f', 0)
+		far.trip = trip
+		if b.shown(time.Second, near, far); b.shown(5*time.Second, near, far) != want {
+			t.Errorf("at a round trip of %v, %q is not shown", trip, want)
+		}
+		if b.shown(4*time.Second, far); b.cameras["cam"].publisher() != b.parties[far.id] {
+			t.Errorf("at a round trip of %v it is alone, and has not the name", trip)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (p *rival) send(b *bench) {
 	p.seq++
 	if !p.stock {
 		tell(control.AppendJSON(nil, control.KindLadder, control.Ladder{Serial: p.serial, Epoch: 1, Timeline: p.timeline, Rungs: media.Ladder{{Live: true}}}))
-		tell(control.Pong{Epoch: 1, Echo: control.StampAt(b.now), Clock: clock, HasClock: true}.Append(nil))
+		tell(control.Pong{Epoch: 1, Echo: control.StampAt(b.now.Add(-p.trip)), Clock: clock, HasClock: true}.Append(nil))
 	}
 	tell(append(wire.Header{PayloadType: 96, SSRC: 1, Seq: p.seq, Marker: true, Timestamp: clock}.Append(nil, session.Extensions{}), 0x10, 0, p.mark))
 }

@@ -70,6 +70,7 @@ type Session struct {
 	codec     media.Codec
 	timeline  uint32
 	time      control.Timekeeper
+	trips     units.Least // the round trips to a steered sender
 
 	camera  *media.Camera
 	claimed bool // the camera has been put on this session's timeline

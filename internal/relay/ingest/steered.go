@@ -154,7 +154,9 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 	if !s.time.Known() {
 		pong.From = 0 // a viewer may have an earlier bound, by which it can date what we cannot
 	}
-	s.time.Hear(arrived, pong)
+	if _, ok := s.time.Hear(arrived, pong); ok {
+		s.trips.Add(now, s.time.RTT, tripMemory)
+	}
 	if asked > t.ladderAt {
 		t.epoch = pong.Epoch
 	}

@@ -1,0 +1,18 @@
+package ingest
+
+import "time"
+
+const (
+	// A frame's age counts the whole round trip of each hop. From farTrip, too little is left to encode it and bring it to a viewer.
+	farTrip = 300 * time.Millisecond
+	// tripMemory outlasts a stall or a queue, which are no distance.
+	tripMemory = 10 * time.Second
+)
+
+// Far reports whether a steered sender is too far away for its video to be shown live. Until it has answered a Ping, the handshake tells.
+func (s *Session) Far() bool {
+	if s.trips.Known() {
+		return s.trips.Value() >= farTrip
+	}
+	return s.Steered && s.Terms.RoundTrip >= farTrip
+}

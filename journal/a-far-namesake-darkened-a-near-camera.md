@@ -1,0 +1,15 @@
+# A far namesake darkened a camera that was near
+
+Found by an independent test of the core. On an edge it came with [the rule that the later of two equals is shown](an-edge-showed-the-earlier-of-two-equals.md). In the cluster 244ad1e0 has it too.
+
+**How it showed.** A vessel was 600 ms from the cluster. A camera was watched live on one side, and a later one of that name began on the other. It took the name, and those viewers were dark for good.
+
+**The cause.** A late publisher gives way, but only its source's own delay was counted, and not the way to the relay.
+
+**The fix.** A publisher or a pull whose least round trip of the last 10 to 20 s is 300 ms or more counts as late when a name is contested. That goes for a far camera that dials the cluster itself too. Alone, it has the name as before, for delayed viewers.
+
+**The tests.** `TestAnEdgeKeepsItsOwnCameraBesideALaterOneThatIsTooFarAway` and `TestALaterPublisherThatIsTooFarAwayTakesTheNameOnlyFromOneThatHasStopped`.
+
+**The cost.** Delayed viewers get the near publisher too, even if the far one has the higher rank, as they do beside a late source.
+
+**What is left.** A namesake that is a little nearer can still be too late, with a slow encoder or a link that is too thin for its base layer. Its frames' ages would tell, but a pull that is not shown brings none.
