@@ -44,9 +44,7 @@ faults: [{at: 32s, do: kill, relay: busiest}]
 }
 
 func TestAFailoverToARelayThatReadsReportsLateIsInTime(t *testing.T) {
-	if wholeScenarios(t); testkit.KnownBug(t, "leases kept lapsing") {
-		return
-	}
+	wholeScenarios(t)
 	switch late, slowestMs := lateFailovers(t, 3, `
 duration: 30s
 relays: 2

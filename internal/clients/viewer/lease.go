@@ -98,6 +98,9 @@ func (l *lease) lengthen(now units.Instant, rtt time.Duration) bool {
 	return false
 }
 
+// tooShortToRevive takes a round trip. A lease that begins at an echoed Pong must last for two, until the first video is acknowledged.
+func (l *lease) tooShortToRevive(rtt time.Duration) bool { return l.length < min(2*rtt, longestLease) }
+
 // resize changes the length. The end is never brought forward: the next renewal does that.
 func (l *lease) resize(length time.Duration) {
 	more := length - l.length

@@ -161,11 +161,17 @@ func (v *Viewer) pong(now units.Instant, l *failover.Line) {
 	}
 	v.transit.abroad = v.lines.Abroad(l)
 	v.transit.hear(l, v.gate.Transit(now, l.Pong))
-	if asked, ok := l.Pong.Echo.Instant(now); ok && v.handover == nil && v.lease.lengthen(now, now.Sub(asked)) {
+	asked, echoed := l.Pong.Echo.Instant(now)
+	mayLengthen := echoed && v.handover == nil
+	if mayLengthen && v.lease.lengthen(now, now.Sub(asked)) {
 		v.regrant(l, v.lease.length)
 	}
 	if l.Pong.Why == control.NoLease {
 		v.lease.stretch.lapsed()
+		if mayLengthen && v.lease.tooShortToRevive(now.Sub(asked)) && !v.outclassed(now) {
+			v.lease.resize(longestLease)
+			v.regrant(l, longestLease)
+		}
 		// A relay that cannot hear the viewer, or hears it later than the
 		// standby does, is left stopped.
 		if l.Pong.Echo == 0 || v.outclassed(now) {
