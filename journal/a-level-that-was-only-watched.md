@@ -20,4 +20,4 @@ This is what [the first fix](a-slow-viewer-in-an-office.md) left. Its scenario s
 
 **The cost.** The survey keeps within its limits. It was not run on real processes.
 
-**What is left.** `thin-link-inside-a-crowd` breaks on 3 of seeds 940001-940100, and two of those are among the first twenty. In those two a slow viewer has the middle layer for under 2 s at a time, as before this fix.
+**What is left.** `thin-link-inside-a-crowd` breaks on 3 of seeds 940001-940100, and two of those are among the first twenty. In those two a slow viewer has the middle layer for under 2 s at a time, as before this fix. That has [since been mended](slow-viewers-outvoted-their-office.md).

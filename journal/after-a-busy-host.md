@@ -37,4 +37,4 @@ stop at their edges. A full fair queue reads just so, and the capacity that foll
 
 The slowest is now back 53 s after the last slow spell, where 30 are promised.
 
-Only a member that was once alone is tested, so crowds that form as they join send what they did. A false crowd of viewers who all joined during the trouble, or who have failed over since, can therefore still last.
+Only a member that was once alone is tested, so crowds that form as they join send what they did. A false crowd of viewers who all joined during the trouble, or who have failed over since, can therefore still last. [All are tested now](a-crowd-that-joined-in-trouble.md).

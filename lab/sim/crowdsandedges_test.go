@@ -104,16 +104,16 @@ func TestCrowdsAndEdgesKeepTheirPromisesWithNoFault(t *testing.T) {
 	}
 }
 
-// About three seeds in a hundred break.
+// On the first seed the slow viewers outvoted the one member with leftovers. On the second, one had only watched its first ramp.
 func TestASlowViewerInACrowdNeverTriesItsShare(t *testing.T) {
-	if wholeScenarios(t); testkit.KnownBug(t, "too high a layer") {
-		return
-	}
-	s := load("testdata/crowds-and-edges/thin-link-inside-a-crowd.yaml", scenario.Options{Seed: new(uint64(940006))})
-	switch result := testkit.Must(sweep.Judge(t.Context(), s, nil)); {
-	case result.GoodPicture.Mean < 0.99:
-		t.Fatalf("the picture is good for only %.1f%% of the time", 100*result.GoodPicture.Mean)
-	case result.Promises[check.RightLayer.String()].Broke():
-		t.Fatal("it was given too high a layer")
+	wholeScenarios(t)
+	for _, seed := range []uint64{940006, 940016} {
+		s := load("testdata/crowds-and-edges/thin-link-inside-a-crowd.yaml", scenario.Options{Seed: &seed})
+		switch result := testkit.Must(sweep.Judge(t.Context(), s, nil)); {
+		case result.GoodPicture.Mean < 0.99:
+			t.Fatalf("the picture is good for only %.1f%% of the time", 100*result.GoodPicture.Mean)
+		case result.Promises[check.RightLayer.String()].Broke():
+			t.Fatal("it was given too high a layer")
+		}
 	}
 }

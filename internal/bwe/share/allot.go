@@ -74,7 +74,7 @@ func (g *Group) allot(now units.Instant, afterRamp bool) {
 	}
 	if !overfull && !g.jolted && (d.Falling == 0 || g.isolated) {
 		for m := range g.pool(now) {
-			if l := m.within(g.share.Least); m.agreed && l > m.next {
+			if l := m.within(g.share.Least); m.agreed && l > m.next && m.past.hasCarried(m.needs[l].Wire) {
 				m.next, m.moveAt = l, now.Add(m.jitter)
 			}
 		}

@@ -23,6 +23,7 @@ type linkHistory struct {
 	// The most that it has carried and the least that it has ended at, in this stretch and the last.
 	carried, ended [2]units.Bitrate
 	widest         units.Bitrate // that it has ever carried
+	padded         units.Bitrate // and the same in a ramp
 	from           units.Instant
 
 	sent    units.Instant // the newest packet
@@ -50,6 +51,10 @@ func (h *linkHistory) take(now units.Instant, rate, most units.Bitrate, ended bo
 		h.ended[0] = min(cmp.Or(h.ended[0], most), most)
 	}
 }
+
+// hasCarried reports whether the link has ever carried a rate. To agree with the neighbours
+// on when their link was full does not show that, if the viewer itself was sent less.
+func (h *linkHistory) hasCarried(rate units.Bitrate) bool { return max(h.widest, h.padded) >= rate }
 
 func (h *linkHistory) carriedOver(rate units.Bitrate) bool {
 	return max(h.carried[0], h.carried[1]) > rate

@@ -98,9 +98,12 @@ func (g *Group) collect(number int64) {
 	g.awaited = false
 	for m := range g.each {
 		g.awaited = g.awaited || m.pooled() && m.outruns(number)
-		if p := &m.last; m.read(number) && p.weight < 1 {
+		switch p := &m.last; {
+		case !m.read(number):
+		case p.weight < 1:
 			light = append(light, pollOf(p.Reading))
-		} else if m.read(number) {
+		case m.excluded() && g.meanEdge != 0: // the heavy members may be so few that those with links of their own would outvote them
+		default:
 			heavy = append(heavy, pollOf(p.Reading))
 		}
 	}

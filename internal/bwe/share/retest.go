@@ -10,20 +10,19 @@ import (
 
 // A bottleneck may be shared only for a while, as a busy host is. The rate group that it has made can outlast it:
 // those with leftovers fill their own links, the rest stop at their edges, and that is just how a full fair queue reads.
-// So a member who was once alone repeats such a ramp by itself, as it did before it was established.
+// So a member repeats such a ramp by itself, as it did before it was established.
 
 // retest is what that takes.
 type retest struct {
-	wasAlone bool          // it has been without neighbours, and not only while it was new
-	running  bool          // the ramp that it is repeating is this test
-	carried  units.Bitrate // by the link in the last one
+	running bool          // the ramp that it is repeating is this test
+	carried units.Bitrate // by the link in the last one
 }
 
 // retestSharing repeats a ramp that has filled the link, if that has never carried more.
 func (m *Member) retestSharing(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	group, r := m.group, m.sweep.Reading
 	switch {
-	case !m.retest.wasAlone, !m.allotted(), !group.byRate, group.link.FIFO > 0, group.link.Policed:
+	case !m.allotted(), !group.byRate, group.link.FIFO > 0, group.link.Policed:
 	case !everybodys(m.part.number), m.part.weight < ramp.WideMargin, !r.Full:
 	case r.Level.Times(ramp.WideMargin) < m.past.widest, r.Level.Times(ramp.Margin) < m.retest.carried:
 	case random.IntN(max(m.peers, 1)) < repeaters:
@@ -37,20 +36,21 @@ func (m *Member) retested(now units.Instant) {
 	r := m.sweep.Reading
 	if m.retest.running, m.retest.carried = false, r.Level; r.Full && ramp.Same(r.Level, m.compared) {
 		m.provePrivate(now, r.Level)
-		m.group.desert(m.ramp.Number)
+		m.group.desert(m.ramp.Number, m.peers)
 	}
 }
 
 // desert takes the news that a member whose reading the capacity rested on was reading its own link.
-// When several were, the group starts afresh, and all pad alike. Its other relays follow the one that has seen most ramps.
-func (g *Group) desert(number int64) {
+// When several were, or all who read alike, the group starts afresh, and all pad alike.
+// Its other relays follow the one that has seen most ramps.
+func (g *Group) desert(number int64, peers int) {
 	if g == nil || !g.byRate {
 		return
 	}
 	if number != g.desertedIn {
 		g.desertedIn, g.deserters = number, 0
 	}
-	if g.deserters++; g.deserters == leastPeers {
+	if g.deserters++; g.deserters == min(peers, leastPeers) {
 		g.link = bottleneck{Ramps: g.link.Ramps + 2, Disputed: true}
 	}
 }

@@ -114,8 +114,12 @@ func (m *Member) weighEvidence(now units.Instant, g *path.Gauge, random *rand.Ra
 // A suspicion may arise in such a ramp. The level is then the neighbours', and may neither be repeated nor taken for a share.
 // A newcomer has carried little only because it has yet to try more.
 func (m *Member) untried(level units.Bitrate) bool {
-	s := &m.sweep
-	return !m.new() && s.PadFrom > s.Ramp.Reaches(level) && level > max(s.Video, m.past.widest).Times(wellPast)
+	return !m.new() && !m.paddedAt(level) && level > max(m.sweep.Video, m.past.widest).Times(wellPast)
+}
+
+// paddedAt reports whether the viewer had begun to pad when its ramp reached a level.
+func (m *Member) paddedAt(level units.Bitrate) bool {
+	return m.sweep.PadFrom <= m.sweep.Ramp.Reaches(level)
 }
 
 // test acts on a ramp that the viewer has padded all through.
