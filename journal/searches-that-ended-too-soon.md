@@ -7,8 +7,8 @@ What was left after [several TCP connections](several-connections.md). Each has 
 A WebSocket on 10.7 Mbps at 94 ms lost eight segments once, and stayed a layer low for seven minutes. Each search read 5.0 Mbps, for an edge of 5.7, with no loss and no queue:
 it had measured the congestion window. By the next, 12 s later, the window was no larger. Clusters that follow each other until it has grown were kept for connections behind a short queue, and this one did not pass for such.
 
-With [this diff](searches-that-ended-too-soon-window.diff) they also follow two searches in vain on any one connection, if the window alone held the cluster back, and nothing was lost. On six draws of the spell, two are stuck without it, and none with it.
-It has not been through all the pinned tests on TCP, so it is not applied.
+In a trial they also followed two searches in vain on any one connection, if the window alone held the cluster back, and nothing was lost. On six draws of the spell, two are stuck without it, and none with it.
+[A later fix](searches-that-were-given-up.md) goes further.
 
 ## 150 s on the base layer, on a real kernel
 
@@ -24,10 +24,10 @@ In `sim`, on 72 such viewers after a dip of 0.8 s:
 | As it is | 99.7% | 1 |
 | Reports on three subflows of seven are dropped | 88.8% | 18 |
 | And the prober's rest ends when the subflows open | 91.2% | 16 |
-| Or [a cluster that was not reported is sent again](searches-that-ended-too-soon.diff) | 98.4% | 6 |
+| Or a cluster that was not reported is sent again | 98.4% | 6 |
 
 A viewer no longer reports on a silent subflow, and the same test on a real kernel then kept that viewer on its layer. But any way back that loses as much does the same: on UDP, `lossy-way-back` has 97.7% on two seeds,
-and 99.6% with that diff. It redraws runs on UDP, and has not been through the pinned tests, so it is not applied.
+and 99.6% with that change, of which [a narrower form is in](searches-that-were-given-up.md).
 
 **A wrong guess:** that the relay's late writes had put each small cluster wholly in doubt. Of 412 clusters in two drills on overloaded cores, none was.
 

@@ -11,7 +11,9 @@
 | `search/cluster`, 930001-930200 | 200 | 14.5% in both | 97.34% in both | 2.58% in both |
 | `search/crowds`, 930001-930024 | 24 | 20.8%, now 16.7% | 99.09% in both | 0.60% in both |
 
-So one camera's case newly breaks `base_flows`, which was not traced, and one crowd's is mended. The other kinds of search were not run.
+So one camera's case newly breaks `base_flows`, and one crowd's is mended. The other kinds of search were not run.
+
+That case is seed 3 of `cameras/shaped-uplink`, whose 377 kbps only just carry the base layer. Its luck was redrawn: with its links kept, 12 of seeds 1-40 break at 244ad1e0, and 10 now. Its padding has grown, from 0.9% to 2.1%, which was not traced.
 
 **On real sockets**, `steadycast bench --settle 14s --measure 10s` ran three times for each commit, in turn, on a machine of its own.
 

@@ -133,6 +133,25 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 	}
 }
 
+// Both are still open, for a few viewers who are late to their layer.
+func TestNobodyStaysLowForLongWhereABugWasPartlyMended(t *testing.T) {
+	wholeScenarios(t)
+	for _, name := range []string{"crowd-outlives-its-bottleneck", "lossy-way-back"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const seeds, leastGood = 4, 0.99
+			good := 0.0
+			for seed := range uint64(seeds) {
+				s := load("testdata/open/"+name+".yaml", scenario.Options{Seed: new(1 + seed)})
+				good += testkit.Must(sweep.Judge(t.Context(), s, nil)).GoodPicture.Mean / seeds
+			}
+			if good < leastGood {
+				t.Errorf("the picture is good for only %.1f%% of the time", 100*good)
+			}
+		})
+	}
+}
+
 // The scenario is still open on its own seed, which ends that test before it comes to these. They all broke once.
 func TestAFailoverAtAFallIsInTimeOnTheSeedsThatWereMended(t *testing.T) {
 	if testing.Short() {

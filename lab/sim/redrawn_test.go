@@ -22,9 +22,7 @@ func overOnAnyDraw(t *testing.T, seed, draws uint64) {
 }
 
 func TestAWebSocketOutgrowsTheWindowThatAnOldLossLeftIt(t *testing.T) {
-	if wholeScenario(t); testkit.KnownBug(t, "low, on layer 0 and not 1") {
-		return
-	}
+	wholeScenario(t)
 	overOnAnyDraw(t, 3951, 100)
 }
 

@@ -26,12 +26,15 @@ type flight struct {
 
 // reported is what the reports so far say of a cluster.
 type reported struct {
+	lately [8]time.Duration // the queues that its newest packets met
+
 	first, heard  units.Instant // when its first and newest packets were sent
 	from, arrived time.Duration // and when they arrived
 	queue         time.Duration // that the newest met
 	sent, lost    units.Bytes
 	through       units.Bytes // that arrived, and was timed
 	done          bool
+	unreported    bool // a report of the time in which it was sent was lost
 }
 
 // Pad sends at rate for so long, in place of any cluster under way.
@@ -69,6 +72,7 @@ func (f *flight) Observe(samples []path.Sample) {
 	}
 	for i := range samples {
 		if s := &samples[i]; s.Train != f.cluster.ID {
+			f.unreported = f.unreported || s.Skipped > 0 && !f.done
 			// Other packets after the cluster's own: it is over, or was cut short.
 			f.done = f.done || s.At > f.cluster.Until || f.heard != 0 && s.At > f.heard
 		} else if s.At >= f.heard {
@@ -92,6 +96,8 @@ func (r *reported) add(s *path.Sample) {
 			r.from = s.Arrived
 		}
 		r.queue, r.arrived, r.through = s.Queue, s.Arrived, r.through+size
+		copy(r.lately[1:], r.lately[:])
+		r.lately[0] = s.Queue
 	}
 }
 

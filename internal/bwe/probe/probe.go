@@ -208,6 +208,11 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 		return max(p.cluster.Rate-rate, 0).In(p.cluster.Rate.TimeFor(p.sent))
 	}
 	p.schedule.spend(now, beyond(q.Sending))
+	// A small cluster lies within one report. That must not make the rests long, where the way back loses many.
+	if p.sent == 0 && p.done && p.unreported && p.schedule.rest > firstRest && now.Sub(p.began) <= longestSearch {
+		p.cluster, p.unsent = Cluster{}, p.unsent+1
+		return
+	}
 	rise := p.rise(e, g)
 	// A search that starts small again may fit its first clusters between the stalls that will cut into its last.
 	between := !p.final && p.shortfall > heldUp && p.schedule.rest > 2*firstRest && !g.Ordered
