@@ -18,6 +18,15 @@
 
 A second ffmpeg that only changes the container was weighed for all of them. It can be killed too, and hides the losses that the decoder must know of.
 
+An independent test of this found four new losses, each now mended.
+
+| Loss | Cause | Test |
+|---|---|---|
+| 16 s, after a pause of the video beside sound | The next decoder began without a header | `TestADecoderIsKeptWhileOnlyItsSourcesSoundGoesOn` |
+| All, if a server's chunks end in a bare LF | net/http is stricter than ffmpeg | `TestABodyIsReadAsLaxlyAsFFmpegReadsIt` |
+| Most of a pipe of WebP | Each picture passed for AVI's header | `TestOnlyAnotherStreamsStartEndsADecodersStream` |
+| 20 s, if a decoder hung at its start | It passed for a silent source | `TestADecoderThatHangsBeforeItsFirstPictureIsTakenToHaveCrashed` |
+
 **Tests.** `TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture`, `TestARISTSourceOutlivesItsDecoder`, `TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded`, `TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing`, `TestAPipeOfH264LosesNothingWithItsDecoder`.
 
 **Not fixed.** A device, a playlist and a URL such as `ftp://` are still opened by the decoder. A device would need that second ffmpeg, and there was none to try it on. `TestADeadDecoderOfADeviceCostsTheRecordingNothing` is expected to fail.

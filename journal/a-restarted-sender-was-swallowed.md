@@ -12,4 +12,4 @@ Those 20 s also ran from ffmpeg's start, so one RIST flight in twelve lost its f
 
 **Tests.** `TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture`, `TestAnEncoderThatBeginsAgainOnOneConnectionIsRecordedFromItsStart`, `TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate`.
 
-**Cost.** If MPEG-TS or a bare stream follows a container in a pipe that stays open, the live picture comes after 20 s, and not 4.
+**Cost.** A bare stream that follows a container in a pipe that stays open passes for that one's sound, for ten minutes.

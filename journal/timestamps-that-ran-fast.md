@@ -10,6 +10,8 @@
 
 To scale the timestamps as they are written was weighed. A queue that drains slowly brings the same bytes at the same times until it is empty, and written frames cannot be moved. A name can, until its piece is finished. So a connection's first piece now stays open for up to 30 s while it gains.
 
-**Tests.** `TestASourceWhoseTimestampsRunAFifthFastIsDatedRightly`, `TestTimestampsThatRunFastStayInOneTakeThroughJitter`, `TestAFirstQueueThatDrainsSlowlyIsNotTakenForFastTimestamps`.
+An independent test of that found a stall to undo it, and a slow queue to pass for it with no sign. A piece with a stall now keeps the last one's pace. Timestamps that RTSP's reports bear out are never fitted, and `late_ms` has what a piece has gained.
 
-**Cost.** Such a piece plays slowly by itself, and so does a clip of it from a relay of the last version. A first queue that drains that evenly and outlasts its piece is dated by its arrivals. Timestamps that run over a third fast still pass for a queue.
+**Tests.** `TestTimestampsThatRunFastKeepTheirPaceThroughAStall`, `TestTimestampsThatReportsBearOutAreNotFitted`, `TestASourceWhoseTimestampsRunAFifthFastIsDatedRightly`, `TestTimestampsThatRunFastStayInOneTakeThroughJitter`, `TestAFirstQueueThatDrainsSlowlyIsNotTakenForFastTimestamps`.
+
+**Cost.** Such a piece plays slowly by itself, and so does a clip of it from a relay of the last version. A first queue that drains that evenly and outlasts its piece is dated by its arrivals (`TestAQueueThatOutlastsItsPieceKeepsItsFramesApart`, expected to fail). Timestamps that run over a third fast still pass for a queue.

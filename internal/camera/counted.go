@@ -13,8 +13,6 @@ const (
 	behindCount = 100 * time.Millisecond
 	// catchUpShows is how long one that is later waits for those after it. A kill would lose them.
 	catchUpShows = 400 * time.Millisecond
-	// Frames that come alone may be a slow camera's, or all that a stall lets through. So many wait, each for up to sourcePatience.
-	mostSparse = 3
 )
 
 // countedFrames stamps the recorded frames of a source that has no timestamps.
@@ -23,8 +21,7 @@ type countedFrames struct {
 	last time.Duration
 	any  bool // has been released
 	held []Reencoded
-	lone int // how many of those were too few to tell
-	// Of those that were last judged: how late the last was, if they were catching up, and how many times in a row they were too few to tell.
+	// Of those that were last released: how late the last was, if they were catching up, and how many times in a row they were too few to tell.
 	queue  time.Duration
 	sparse int
 }
@@ -34,7 +31,7 @@ func (c *countedFrames) add(f Reencoded, interval time.Duration) (stamped []Reen
 	if c.zero.IsZero() {
 		c.zero = f.Arrived
 	}
-	if len(c.held) > c.lone && f.Arrived.Sub(c.held[c.lone].Arrived) > catchUpShows {
+	if len(c.held) > 0 && f.Arrived.Sub(c.held[0].Arrived) > catchUpShows {
 		stamped = c.release(interval)
 	}
 	if c.held = append(c.held, f); c.any && f.Arrived.Sub(c.zero)-c.last-time.Duration(len(c.held))*interval <= behindCount {
@@ -44,38 +41,27 @@ func (c *countedFrames) add(f Reencoded, interval time.Duration) (stamped []Reen
 	return stamped
 }
 
-// patience returns for how long no frame may come before release is due.
-func (c *countedFrames) patience() time.Duration {
-	if c.lone == len(c.held) {
-		return sourcePatience
-	}
-	return catchUpShows
-}
-
-// release stamps those that wait, by how the last of them came.
+// release stamps those that wait, by how they came.
 func (c *countedFrames) release(interval time.Duration) []Reencoded {
 	n := len(c.held) - 1
-	if n < c.lone {
-		return c.stamp(interval, false)
+	if n < 0 {
+		return nil
 	}
-	counted, late := time.Duration(n-c.lone)*interval, c.held[n].Arrived.Sub(c.zero)-c.last-time.Duration(n+1)*interval
-	gaining := c.held[n].Arrived.Sub(c.held[c.lone].Arrived) < counted*9/10 || late < c.queue-counted/50
+	const mostSparse = 1 // which a stall may have let through. After that it has slowed
+	counted, late := time.Duration(n)*interval, c.held[n].Arrived.Sub(c.zero)-c.last-time.Duration(n+1)*interval
+	gaining := c.held[n].Arrived.Sub(c.held[0].Arrived) < counted*9/10 || late < c.queue-counted/50
 	if c.sparse++; counted+interval >= catchUpShows/3 {
 		c.sparse = 0
 	}
 	if c.queue = 0; gaining && c.any {
 		c.queue = late
 	}
-	if c.any && c.sparse > 0 && c.sparse <= mostSparse {
-		c.lone = len(c.held)
-		return nil
-	}
-	return c.stamp(interval, c.any && gaining)
+	return c.stamp(interval, c.any && (gaining || c.sparse > 0 && c.sparse <= mostSparse))
 }
 
 func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded {
 	frames := c.held
-	c.held, c.lone = nil, 0
+	c.held = nil
 	latest := make([]time.Duration, len(frames))
 	for n := len(frames) - 1; n >= 0; n-- {
 		if latest[n] = frames[n].Arrived.Sub(c.zero); n+1 < len(frames) {

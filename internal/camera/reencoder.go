@@ -226,7 +226,7 @@ func (r *reencoder) deliver(encoded <-chan *keptFrame, count *countedFrames) {
 		var f *keptFrame
 		var due <-chan time.Time
 		if len(count.held) > 0 {
-			due = time.After(count.patience())
+			due = time.After(catchUpShows)
 		}
 		select {
 		case f, open = <-encoded:
@@ -234,8 +234,6 @@ func (r *reencoder) deliver(encoded <-chan *keptFrame, count *countedFrames) {
 		}
 		var dated []Reencoded
 		switch {
-		case !open:
-			dated = append(count.release(r.spacing()), count.release(r.spacing())...)
 		case f == nil:
 			dated = count.release(r.spacing())
 		case f.counted:

@@ -36,7 +36,8 @@ type track struct {
 	first, next int64 // where the first packet begins, and the last ends
 	scattered   bool  // packets do not lie whole in the stream, so those are not known
 	keyframes   []trackedKeyframe
-	useful      int64 // how much had been given by the last packet
+	toldAt      time.Time // of the last packet
+	useful      int64     // how much had been given by the last packet
 
 	// Only the decoder's reader uses these.
 	firstStamp time.Duration
@@ -94,7 +95,7 @@ func (t *track) packet(start []byte, size, dts int64, key bool) {
 		at = bytes.Index(t.from(t.next), start)
 	}
 	k := trackedKeyframe{time.Duration(float64(dts) * float64(t.seconds*int64(time.Second)) / float64(t.ticks)), t.next, t.next + int64(at), time.Now(), t.given}
-	if !t.cutOff {
+	if t.toldAt = time.Now(); !t.cutOff {
 		t.useful = t.given
 	}
 	if t.packets++; t.packets == 1 {
@@ -103,6 +104,12 @@ func (t *track) packet(start []byte, size, dts int64, key bool) {
 	if t.scattered, t.next = at < 0, k.begin+size; key {
 		t.keyframes = append(t.keyframes[max(0, len(t.keyframes)-mostKeyframesTracked):], k)
 	}
+}
+
+func (t *track) lastPacket() time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.toldAt
 }
 
 // picture takes the next, with ffmpeg's own timestamp.
@@ -120,7 +127,8 @@ func (t *track) picture(p picture) {
 func (t *track) skew() time.Duration { return max(0, t.firstDTS-t.firstStamp) }
 
 // skipToNext cuts the tape for another writer's stream, if one may follow what a decoder made pictures of.
-func (t *track) skipToNext() bool {
+// In a container with a header, only another header shows that.
+func (t *track) skipToNext(joinable bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	places, from := t.headers, t.next
@@ -128,7 +136,7 @@ func (t *track) skipToNext() bool {
 		from = t.useful
 	}
 	goesOn := t.ended == nil && time.Since(t.grewAt) < connectPatience/2 || len(t.from(from)) > usualHeader // or else it is only a trailer
-	if n, _ := slices.BinarySearch(t.gaps, max(from, t.base)); len(places) == 0 && goesOn {
+	if n, _ := slices.BinarySearch(t.gaps, max(from, t.base)); len(places) == 0 && joinable && goesOn {
 		places = t.gaps[n:]
 	}
 	if len(places) > 0 {

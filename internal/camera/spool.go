@@ -21,6 +21,7 @@ type spool struct {
 	*tape
 	life    context.Context
 	end     context.CancelCauseFunc
+	fed     atomic.Pointer[decoder] // the last that is known to have started
 	decoder atomic.Pointer[decoder] // the last to have caught up
 	lost    bool                    // a crashed one has not been made up for
 	writing
@@ -77,6 +78,7 @@ func (sp *spool) decode(ctx context.Context, s Source) (*decoder, error) {
 	case err == nil:
 		sp.probe = s.probe
 		sp.decoder.Store(d)
+		sp.fed.Store(d)
 	case sp.whole() && (err == errCrashed || err == errNoKeyframe || err == errNotTS) && sp.restart(): // the last two are for a longer probe
 	default:
 		sp.giveUp(nil, err)
@@ -106,7 +108,7 @@ func (sp *spool) start(ctx context.Context, s Source) (*decoder, error) {
 	}
 	fragmented, removed := sp.format == "mov", sp.removed
 	s.standIn, s.feed = "pipe:0", func(d *decoder, ffmpeg io.Writer) error {
-		if fragmented {
+		if sp.fed.Store(d); fragmented {
 			copyFragments(ffmpeg, sp.reader(d.life), removed)
 		} else {
 			io.Copy(ffmpeg, sp.reader(d.life)) // ffmpeg has the better account of why it ends
@@ -137,11 +139,13 @@ func (sp *spool) catchUp(d *decoder) error {
 func (sp *spool) watch(ffmpeg *child, s Source) {
 	ffmpeg.watchdog.Stop()
 	ffmpeg.watchdog = &watchdog{expired: func() {
-		d := sp.decoder.Load()
+		d, fed := sp.decoder.Load(), sp.fed.Load()
 		running := d != nil && d.child == ffmpeg
 		switch {
-		case running && d.hung():
-			d.Process.Kill()
+		case fed != nil && fed.child == ffmpeg && fed.hung():
+			fed.Process.Kill()
+		case running && d.headed.Load() && sp.silence() < connectPatience/2 && time.Since(d.source.track.lastPacket()) < recordedPatience:
+			ffmpeg.watchdog.Reset(sourcePatience) // its sound may go on, and another decoder would lack its header
 		case !running && sp.mayBeginYet():
 			ffmpeg.watchdog.Reset(sourcePatience)
 		case sp.piped && (sp.silence() > connectPatience/2 || running && s.standardInput() && (d.headed.Load() || d.setsOnce.Load())):
@@ -240,7 +244,7 @@ func (l *line) resumes(d *decoder, why error) bool {
 	if (errors.Is(why, errCrashed) || why == errOtherCodec) && l.spool.rewind(d) {
 		return true
 	}
-	if d != nil && !errors.Is(why, errCrashed) && !errors.Is(why, errRecount) && l.spool.whole() && d.source.track.skipToNext() {
+	if d != nil && !errors.Is(why, errCrashed) && !errors.Is(why, errRecount) && l.spool.whole() && d.source.track.skipToNext(!d.headed.Load()) {
 		l.spool.writing = writing{}
 		return true
 	}

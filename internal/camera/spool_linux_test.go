@@ -284,3 +284,50 @@ func TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAnotherStreamsStartEndsADecodersStream(t *testing.T) {
+	const webp, avi = "RIFF....WEBPVP8 ", "RIFF....AVI LIST"
+	ts := string(numberedFilm(t, "-f mpegts"))
+	for _, tc := range []struct {
+		first, next string
+		ends        bool
+	}{{webp, webp, false}, {avi, avi, true}, {avi, ts, true}, {ts, ts, false}} {
+		if got := (&tape{head: []byte(tc.first)}).beginsAnother([]byte(tc.next)); got != tc.ends {
+			t.Errorf("%.12q after %.12q: got %v", tc.next, tc.first, got)
+		}
+	}
+}
+
+func TestADecoderIsKeptWhileOnlyItsSourcesSoundGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, sender := io.Pipe()
+		defer sender.Close()
+		sp, d := &spool{tape: newTape(t.Context(), from)}, &decoder{child: newChild(t.Context(), connectPatience)}
+		d.source.track = &track{tape: sp.tape, toldAt: time.Now()}
+		d.headed.Store(true)
+		sp.decoder.Store(d)
+		sp.watch(d.child, Source{})
+		for range 60 {
+			sender.Write([]byte{0})
+			time.Sleep(time.Second)
+		}
+		if d.life.Err() != nil {
+			t.Error("it is ended")
+		}
+	})
+}
+
+func TestADecoderThatHangsBeforeItsFirstPictureIsTakenToHaveCrashed(t *testing.T) {
+	t.Parallel()
+	d := &decoder{child: newChild(t.Context(), connectPatience, "-i", "pipe:0")}
+	testkit.Must(d.StdinPipe())
+	sp := &spool{tape: new(tape)}
+	sp.watch(d.child, Source{})
+	testkit.Must(0, d.Start())
+	defer d.child.close(nil)
+	d.Process.Signal(syscall.SIGSTOP)
+	testkit.Must(syscall.Wait4(d.Process.Pid, nil, syscall.WUNTRACED, nil))
+	sp.fed.Store(d)
+	d.watchdog.expired()
+	eventually(t, "it has crashed", d.crashed)
+}

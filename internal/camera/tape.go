@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // A tape keeps so many of a stream's first bytes, which have any header, so many that a decoder has been given, and so many that it has not.
@@ -56,7 +59,7 @@ func (r *tape) add(life context.Context, data []byte, ended error) {
 	defer r.mu.Unlock()
 	const leastGap, mostGaps = 20 * time.Millisecond, 4096
 	if at := r.base + int64(r.tail.Len()); at > 0 && len(data) > 0 && time.Since(r.grewAt) > leastGap {
-		if r.gaps = append(r.gaps[max(0, len(r.gaps)-mostGaps):], at); beginsContainer(string(data[:min(len(data), 16)])) && len(r.headers) < mostGaps {
+		if r.gaps = append(r.gaps[max(0, len(r.gaps)-mostGaps):], at); r.beginsAnother(data) && len(r.headers) < mostGaps {
 			r.headers = append(r.headers, at)
 		}
 	}
@@ -69,6 +72,19 @@ func (r *tape) add(life context.Context, data []byte, ended error) {
 	for r.changed.Broadcast(); len(r.from(r.given)) > tapedAhead && life.Err() == nil; {
 		r.changed.Wait()
 	}
+}
+
+// beginsAnother reports whether bytes that follow a gap are another stream's. Each picture of WebP begins as AVI does.
+func (r *tape) beginsAnother(data []byte) bool {
+	hasHeader := func(data []byte) bool {
+		start := string(data[:min(len(data), 16)])
+		return beginsContainer(start) && !strings.Contains(start, "WEBP")
+	}
+	if hasHeader(data) || !hasHeader(r.head) {
+		return hasHeader(data)
+	}
+	inMPEGTS, _ := ingest.CodecAt(data)
+	return inMPEGTS != ""
 }
 
 // from returns the bytes from a place on, or none if that is not in the tail. The lock is held.

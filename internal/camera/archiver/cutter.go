@@ -71,17 +71,18 @@ type cutter struct {
 
 	continuity camera.Continuity
 
-	rebase    time.Duration // added to timestamps, for their jumps
-	newest    time.Duration // the largest so far
-	overtaken time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
-	offset    time.Duration
-	oldRebase time.Duration   // for the B-frames from before the last
-	onTrial   int             // for how many more units the last jump is
-	squeezing bool            // frames are put just after one that was stamped too far ahead
-	lastStamp time.Duration   // as it came
-	pause     *suspectedPause // for the next piece
-	doubted   []unit
-	reported  time.Time // by the last unit, for a timestamp of zero
+	rebase        time.Duration // added to timestamps, for their jumps
+	newest        time.Duration // the largest so far
+	overtaken     time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
+	offset        time.Duration
+	oldRebase     time.Duration   // for the B-frames from before the last
+	onTrial       int             // for how many more units the last jump is
+	squeezing     bool            // frames are put just after one that was stamped too far ahead
+	lastStamp     time.Duration   // as it came
+	pause         *suspectedPause // for the next piece
+	doubted       []unit
+	reported      time.Time // by the last unit, for a timestamp of zero
+	firstReported time.Time
 	// How many units have come since the last keyframe, and had since the one before.
 	sinceKey, keyInterval int
 	began                 time.Duration // when the connection's first keyframe came, or its queue last drained
@@ -123,7 +124,9 @@ func (c *cutter) admit(u unit) {
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 	}
 	u.paused = u.paused && d != nil && c.suspect(u)
-	c.reported = u.reportedZero()
+	if c.reported = u.reportedZero(); d == nil || c.firstReported.IsZero() {
+		c.firstReported = c.reported
+	}
 	garbled := u.damaged || !u.reencoded && c.continuity.Garbled(u.Unit)
 	if c.open != nil && !u.reencoded && c.continuity.Acquits() {
 		c.open.damaged = false
@@ -166,6 +169,8 @@ func (c *cutter) admit(u unit) {
 	}
 	if offset := u.arrived - u.Behind - u.PTS; offset < d.quickest {
 		d.leads = append(d.leads, lead{u.PTS - d.first, offset})
+	} else if offset-min(d.offset, d.quickest) > leastJump/2 {
+		d.stalled = true
 	}
 	d.quickest, d.slowest = min(d.quickest, u.arrived-u.Behind-u.PTS), max(d.slowest, u.arrived-u.PTS)
 	// A connection's first frames may be old ones, and so may all those of a link with a queue. Yet no frame was taken after it came.
@@ -277,6 +282,9 @@ func (c *cutter) date() {
 	}
 	d.Start = d.Start.Truncate(ms).UTC()
 	d.Late = max(0, d.epoch.Add(d.first+d.slowest).Sub(d.Start)).Truncate(ms)
+	if length := c.newest - d.first; d.gain > 0 { // if it is a queue after all, that was at least so long
+		d.Late = max(d.Late, (length - d.passed(length)).Truncate(ms))
+	}
 	if before != nil || d.Cause != archive.None {
 		d.Gap = max(0, d.Start.Sub(c.last.End()))
 	}
@@ -310,7 +318,11 @@ func (c *cutter) emit(frames int, last bool) {
 func (c *cutter) finish() {
 	if c.resolve(); c.open != nil {
 		if c.emit(len(c.open.pending), true); c.open.gain > 0 {
+			length := c.newest - c.open.first
 			c.offset = min(c.offset, c.open.quickest)
+			if c.closed != nil {
+				c.offset = min(c.offset, c.open.offset-length+c.open.passed(length))
+			}
 		}
 		c.last, c.closed, c.open = c.open.Piece, c.open, nil
 	}

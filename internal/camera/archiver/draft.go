@@ -39,7 +39,8 @@ type draft struct {
 	zero    time.Time       // the latest that its start may prove to be, as the units' arrivals are told
 	fixed   time.Time       // its start, unless arrivals are to say
 	written []time.Duration // the times of its frames, in order
-	steps   []time.Duration // between those
+	steps   []time.Duration // between those, if they may be a camera's pace
+	keys    []time.Duration
 	pending []archive.Frame
 	places  []ingest.Unit // by which the telemetry of each is found again, since KLV may come after its picture
 	waited  int           // of those, how many a flush has left
@@ -54,6 +55,7 @@ type draft struct {
 	past              []archive.Flaw // damage before that
 	pause             *suspectedPause
 	offset            time.Duration // the cutter's, as it began
+	stalled           bool          // a frame has come long after those would have it
 	leads             []lead
 	gain              float64 // see evenGain
 	settling          bool    // its start still follows its quickest frame
@@ -96,14 +98,22 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 	}
 	d.places = d.places[n:]
 	for _, f := range frames {
-		d.written = append(d.written, f.At)
+		if d.written = append(d.written, f.At); f.Key {
+			d.keys = append(d.keys, f.At)
+		}
 	}
 	slices.Sort(d.written)
 	var steps []time.Duration
 	for i := 1; i < len(d.written); i++ {
 		steps = append(steps, d.written[i]-d.written[i-1])
 	}
-	if d.steps = steps; d.knowsStep() {
+	d.steps = slices.Clone(steps)
+	for i := range steps {
+		if d.predicted && slices.Contains(d.keys, d.written[i]) && slices.Contains(d.keys, d.written[i+1]) { // a sender with a full queue drops all between
+			d.steps[i] = archive.MaxPieceLength
+		}
+	}
+	if d.knowsStep() {
 		d.step = min(max(ms, slices.Sorted(slices.Values(steps))[(len(steps)-1)/2]), longestStep)
 	}
 	d.Length, d.Flaws = (d.written[len(d.written)-1] + d.step).Round(ms), nil
@@ -113,7 +123,7 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 	}
 	for i, step := range steps {
 		lost := func(f archive.Flaw) bool { return d.written[i+1] > f.From && d.written[i] < f.To }
-		if isHole(step, d.step) && !isPace(steps, i) && d.written[i] >= 0 && !slices.ContainsFunc(losses, lost) {
+		if isHole(step, d.step) && !isPace(d.steps, i) && d.written[i] >= 0 && !slices.ContainsFunc(losses, lost) {
 			d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Source, From: (d.written[i] + d.step).Truncate(ms), To: d.written[i+1].Truncate(ms)})
 		}
 	}

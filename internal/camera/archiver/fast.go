@@ -23,7 +23,10 @@ type lead struct{ at, offset time.Duration }
 // evenGain returns the offset of the open piece's first frame and what the rest have gained on that, or no gain unless it is even.
 func (c *cutter) evenGain() (offset time.Duration, gain float64) {
 	d, length := c.open, c.newest-c.open.first
-	if d.Basis == "capture" || length < gainShows {
+	if !c.reported.IsZero() && c.firstReported.Sub(c.reported) < jitter { // its reports say that its timestamps keep time
+		return 0, 0
+	}
+	if d.Basis == "capture" || length < gainShows || d.stalled && c.closed != nil && c.closed.gain > 0 {
 		if c.closed != nil && c.closed.Basis == d.Basis {
 			gain = c.closed.gain
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -64,4 +65,50 @@ func TestARestartAfterFramesThatWereHeldThroughItsSilenceIsAHole(t *testing.T) {
 	})
 	r.wantTimes(plain(), ms, taken)
 	r.wantListed(33*second, "h264 0-33, source 4-7")
+}
+
+func TestTimestampsThatRunFastKeepTheirPaceThroughAStall(t *testing.T) {
+	t.Parallel()
+	v := encode(ingest.H264, "96x64", 55, plainH264)
+	taken := func(i int) time.Duration { return time.Duration(i) * frame * 5 / 6 }
+	for _, from := range []time.Duration{27 * second, 31 * second} {
+		r := newRig(t)
+		r.send(v.units, func(i int, u *unit) bool {
+			if u.arrived = taken(i); u.arrived > from {
+				u.arrived = max(u.arrived, from+3*second+(u.arrived-from)/2)
+			}
+			return true
+		})
+		r.wantTimes(v, frame, taken)
+	}
+}
+
+// slowQueue returns the time between the first frame and the one 8 s later, of a connection whose queue never ends draining.
+func slowQueue(t *testing.T, reports bool) time.Duration {
+	r := newRig(t)
+	r.send(plain().units[:240], func(_ int, u *unit) bool {
+		if u.arrived = 3*second + u.arrived*94/100; reports {
+			u.Reported = dusk.Add(u.PTS)
+		}
+		return true
+	})
+	r.stop()
+	times := r.wantClip(between(0, time.Minute), plain().pictures[:240])
+	return (times[200] - times[0]).Round(100 * ms)
+}
+
+func TestTimestampsThatReportsBearOutAreNotFitted(t *testing.T) {
+	if t.Parallel(); slowQueue(t, true) != 8*second {
+		t.Error("they are")
+	}
+}
+
+// It brings the same bytes at the same times as a source whose timestamps run fast.
+func TestAQueueThatOutlastsItsPieceKeepsItsFramesApart(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `8 s are recorded as 7.5s`) {
+		return
+	}
+	if got := slowQueue(t, false); got != 8*second {
+		t.Errorf("8 s are recorded as %v", got)
+	}
 }

@@ -192,3 +192,11 @@ func TestACameraThatLowersItsRateHasNoHole(t *testing.T) {
 		r.wantListed(34400*ms, "h264 0-34.4")
 	}
 }
+
+func TestASenderThatDropsAllButItsKeyframesHasHoles(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units[:250], func(i int, u *unit) bool { return u.Key || i < 100 || i > 200 })
+	r.stop()
+	r.wantListed(10*second, "h264 0-10, source 4.04-5, source 5.04-6, source 6.04-7, source 7.04-8")
+}

@@ -2,11 +2,16 @@ package tap
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net"
-	"net/http"
+	"net/textproto"
+	"strconv"
+	"strings"
 	"sync/atomic"
 )
 
@@ -72,15 +77,50 @@ func (w *web) answer(ffmpeg io.WriteCloser, server io.Reader, source net.Conn, s
 func (b *Body) keep(ffmpeg io.WriteCloser, server io.Reader, source net.Conn, spare func() bool) {
 	const longestHead = 256 << 10
 	passed := &io.LimitedReader{R: io.TeeReader(server, whileItLives{ffmpeg, b}), N: longestHead}
-	answer, err := http.ReadResponse(bufio.NewReaderSize(passed, 32<<10), nil)
-	if passed.N = math.MaxInt64; err != nil || answer.StatusCode/100 != 2 || !b.source.CompareAndSwap(nil, &source) {
+	answer := textproto.NewReader(bufio.NewReaderSize(passed, 32<<10))
+	status, _ := answer.ReadLine() // if that fails, so does the next
+	header, err := answer.ReadMIMEHeader()
+	_, status, _ = strings.Cut(status, " ")
+	if passed.N = math.MaxInt64; err != nil || !strings.HasPrefix(status, "2") || !b.source.CompareAndSwap(nil, &source) {
 		return
 	}
 	spare()
 	context.AfterFunc(b.life, func() { source.Close() })
 	context.AfterFunc(b.detached, func() { ffmpeg.Close() })
-	io.Copy(b.to, answer.Body)
+	length, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
+	switch {
+	case strings.HasPrefix(strings.ToLower(header.Get("Transfer-Encoding")), "chunked"):
+		if errors.Is(unchunk(b.to, answer.R), errNoChunk) { // ffmpeg may make more of it
+			b.more.Store(true)
+			return
+		}
+	case err == nil && length > 0:
+		io.CopyN(b.to, answer.R, length)
+	default:
+		io.Copy(b.to, answer.R)
+	}
 	b.to.Close()
+}
+
+var errNoChunk = errors.New("a chunk has no length")
+
+// unchunk takes lines that end in a bare LF too, as ffmpeg does and net/http does not.
+func unchunk(to io.Writer, from *bufio.Reader) error {
+	for {
+		line, err := from.ReadSlice('\n')
+		if err != nil {
+			return err
+		} else if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		var size int64
+		if _, err := fmt.Sscanf(string(line), "%x", &size); err != nil {
+			return errNoChunk
+		}
+		if _, err := io.CopyN(to, from, size); err != nil || size <= 0 {
+			return err
+		}
+	}
 }
 
 // whileItLives writes to ffmpeg, and does not fail while the body is of use without it.
