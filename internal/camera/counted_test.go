@@ -130,3 +130,13 @@ func TestTheFirstPictureOfACameraThatHasSlowedIsDatedRightly(t *testing.T) {
 		t.Errorf("of its frames %d are misdated", n)
 	}
 }
+
+// Its first frames must be on the disk before the rest show how many had waited, as for a decoder that hung at its start.
+func TestALongBacklogAtTheStartOfASourceWithNoTimestampsKeepsItsTimes(t *testing.T) {
+	if testkit.KnownBug(t, `out by [78](\.\d+)?s`) {
+		return
+	}
+	if worst := worstCount(func(at time.Duration) time.Duration { return max(at, 10*time.Second+at/8) }); worst > behindCount+frameTime {
+		t.Errorf("a frame is out by %v", worst)
+	}
+}
