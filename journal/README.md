@@ -449,8 +449,10 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A complete list lacked a camera that was failing over](a-list-lacked-a-moving-camera.md)
 - [A confirmed revocation had revoked nothing](bug-the-wrong-thing-was-revoked.md)
 - [A connection's first frames got telemetry from their future](a-connections-first-frames-got-later-telemetry.md)
+- [A crowd that joined while its host was slow stayed a layer low](a-crowd-that-joined-in-trouble.md)
 - [A crowd with room only for the base layer is frozen by its ramps: still open](a-thin-crowds-ramps.md)
 - [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
+- [A datagram of MPEG-TS passed for a rival's RTP](mpeg-ts-passed-for-a-rivals-rtp.md)
 - [A date in milliseconds ended every relay](bug-a-date-in-milliseconds.md)
 - [A dead camera was listed again](a-dead-camera-was-listed-again.md)
 - [A dead decoder cost the recording of a source that ffmpeg reads](a-pipes-dead-decoder.md)
@@ -465,7 +467,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A disk that was mounted late, with little room, hid the flight beneath it](a-late-disk-with-little-room.md)
 - [A disk that was not mounted yet cost the live picture](a-missing-disk-cost-the-live-picture.md)
 - [A download outlived its token](bug-a-download-outlived-its-token.md)
-- [A failover to a relay that reads its reports late: still open](a-failover-to-a-relay-that-reads-late.md)
+- [A failover to a relay that reads its reports late](a-failover-to-a-relay-that-reads-late.md)
+- [A far namesake darkened a camera that was near](a-far-namesake-darkened-a-near-camera.md)
 - [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
 - [A far viewer's credit outlived a queue that crept](a-credit-outlived-a-creeping-queue.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
@@ -499,6 +502,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A loss just before a keyframe that is no IDR picture was shown](a-loss-before-a-keyframe-that-is-no-idr.md)
 - [A lossy WebSocket froze when a token that had been renewed expired](a-renewal-froze-a-websocket.md)
 - [A lossy WebSocket left a healthy relay, while video came on its subflows](a-lossy-websocket-left-a-healthy-relay.md)
+- [A lost keyframe passed for a pause, and a pause for one](the-list-of-references-shows-a-keyframe.md)
 - [A lost keyframe, or a loss among uneven timestamps, passed unseen](a-lost-keyframe-passed-unseen.md)
 - [A lost relay's last event stood for good](a-lost-relays-last-event-stood.md)
 - [A lower rank could keep a higher one off its camera](bug-a-lower-rank-darkened-a-higher.md)
@@ -516,6 +520,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A pilot who called again over a longer link stayed dark](a-longer-link-was-counted-twice.md)
 - [A pilot's new call dropped what the old one had delivered](a-pilots-new-call-dropped-the-old.md)
 - [A pipe with sparse timestamps was garbled](a-pipe-with-sparse-timestamps.md)
+- [A pipe's writer was hung up on when its sound outlasted its video](sound-that-outlasts-its-video.md)
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
@@ -563,6 +568,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A slow viewer in an office changed layer every 10 to 20 s](a-slow-viewer-in-an-office.md)
 - [A slow viewer took the office's level for its own](a-level-that-was-only-watched.md)
 - [A small step in the timestamps misdated a recording](a-small-step-misdated-a-recording.md)
+- [A source that sends in bursts was dark for its first 12 s](a-source-in-bursts-was-slow-to-be-shown.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
 - [A stall of over 4 s cost a delayed picture the start of its backlog](a-long-stall-cost-a-delayed-picture.md)
 - [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
@@ -577,12 +583,14 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A stream key that was revoked from a clock that is ahead kept its video](bug-a-keys-revocation-was-dated-ahead.md)
 - [A tap on + showed its tick only seconds later](a-tap-showed-no-tick.md)
 - [A test killed the page's relay before the controls had come](a-test-killed-the-pages-relay-too-soon.md)
+- [A thin bare stream that was joined midway was dark for minutes](a-thin-bare-stream-joined-midway.md)
 - [A thin member's pulls from several relays flapped](a-thin-members-pulls-flapped.md)
 - [A very small tile gave no reason for being dark](a-small-tile-gave-no-reason.md)
 - [A viewer that is revoked behind a cut draws the camera away](a-revoked-viewer-beyond-a-cut.md)
 - [A viewing had time that was not watched](time-that-was-not-watched.md)
 - [A waiting encoder's parameter sets were dropped with its pictures](parameter-sets-that-were-dropped.md)
 - [A wrong clock expired new video](a-wrong-clock-expired-new-video.md)
+- [AV1's decoder held a picture for each thread](av1s-decoder-held-pictures.md)
 - [AV1's keyframes were judged by their sequence header](av1-keyframes-were-judged-by-their-header.md)
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
 - [After a restart of all, a complete list lacked a camera that only a peer's disk had](a-list-did-not-heed-a-peers-disk.md)
@@ -600,6 +608,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An edge sent `camera.down` for a camera that it was showing](an-outranked-camera-was-called-down.md)
 - [An edge showed its own camera in place of a higher rank](an-edge-hid-a-higher-rank.md)
 - [An edge showed the earlier of two equal publishers](an-edge-showed-the-earlier-of-two-equals.md)
+- [An edge stayed dark beside the cluster's spare](an-edge-stayed-dark-beside-a-spare.md)
 - [An edge was forgotten when one of its two tokens was revoked](an-edge-with-two-tokens.md)
 - [An edge's complete list was 11 s old](an-edges-list-was-old.md)
 - [An edge's seats kept `NoRoomForAFailure` quiet](an-edges-seats-hid-a-full-cluster.md)
@@ -621,6 +630,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Clocks that left a healthy source dark](clocks-that-left-a-source-dark.md)
 - [Containing a camera's panic could end the relay](bug-containment-that-could-kill.md)
 - [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
+- [Every lead of access, and its outcome](leads-of-access-that-were-left.md)
 - [FLV in a pipe was dark for good after new settings](flv-in-a-pipe-stayed-dark.md)
 - [Firefox with no default route was dark](firefox-with-no-route-was-dark.md)
 - [Folded or anchored YAML was misread](bug-yaml-was-misread.md)
@@ -641,7 +651,6 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Late frames of a pipe were not recorded](late-frames-of-a-pipe.md)
 - [Late pictures and dark sources that stay as they are](late-and-dark-cases-gone-through.md)
 - [Late video got another moment's KLV](late-video-got-another-moments-klv.md)
-- [Leads of access that were tried and left](leads-of-access-that-were-left.md)
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
 - [Lists lacked a camera that began just after its relay had lost NATS](every-list-asks.md)
 - [Lost B-frames lay before their hole](lost-b-frames-lay-before-their-hole.md)
@@ -667,8 +676,10 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Pages listed a relay twice](pages-listed-a-relay-twice.md)
 - [Passing through stopped and started at each intra picture](pass-through-flapped.md)
 - [Pictures of MPEG-TS with no timestamp shared the last one's](pictures-with-no-timestamp.md)
+- [Pictures with no timestamps were misdated when their rate changed](counted-pictures-were-misdated.md)
 - [Pieces stayed hidden beneath a mount point](pieces-stayed-beneath-a-mount-point.md)
 - [Pipes whose parameter sets were out of reach](pipes-whose-headers-were-out-of-reach.md)
+- [Posted positions went by another date than the recording's](positions-by-another-date-than-the-recordings.md)
 - [RTMP ended at a high chunk stream, or after 4 h 40 min](bug-rtmp-chunks.md)
 - [Reading back starved the upload](reading-back-starved-the-upload.md)
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recordings-in-firefox.md)
@@ -710,7 +721,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
 - [Two publishers on one edge were not contested in the cluster](two-publishers-on-one-edge.md)
 - [Two relays sent video to a lossy WebSocket at a hop](two-feeds-at-a-hop.md)
+- [Two searches that were given up, and left a viewer low](searches-that-were-given-up.md)
 - [Two sensors' KLV was merged](two-sensors-klv-was-merged.md)
+- [Two slow viewers outvoted their office](slow-viewers-outvoted-their-office.md)
 - [Two units shared a directory](two-units-shared-a-directory.md)
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
