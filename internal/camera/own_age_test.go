@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
@@ -171,6 +172,20 @@ func TestJPEGWithNoLengthIsChargedItsWaitForTheNext(t *testing.T) {
 		}
 		if got := d.decoding(picture{waited: time.Second}); (got > time.Second) != (length == "") {
 			t.Errorf("with %q, it is charged %v", length, got)
+		}
+	}
+}
+
+func TestTheNewestStillIsOfAFrameThatWasSent(t *testing.T) {
+	h, start := NewHistory(Config{Source: Source{Name: CalledSource}}), time.Now()
+	for n := range time.Duration(10) {
+		at := n * time.Second / 60
+		h.Unit(SourceID{1, ticks(at)}, ingest.Unit{Key: true, Arrived: start.Add(at)})
+		if h.Picture(Picture{ID: SourceID{1, ticks(at)}, Captured: start.Add(at)}); n%2 == 0 {
+			h.Frame(client.Frame{Keyframe: true, Captured: start.Add(at)})
+		}
+		if newest, _ := h.find(time.Time{}); newest.captured.Sub(start) != (n-n%2)*time.Second/60 {
+			t.Errorf("at %v, it is of %v", at, newest.captured.Sub(start))
 		}
 	}
 }

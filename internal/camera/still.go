@@ -70,9 +70,13 @@ func (h *History) find(captured time.Time) (keptPicture, []recipe) {
 	defer h.mu.Unlock()
 	if n := len(h.pictures); captured.IsZero() && n > 0 && !h.outdated() && time.Since(h.pictures[n-1].captured) < still.Kept {
 		newest := h.pictures[n-1]
-		captured = newest.captured
+		// One that was never sent cannot be asked for again, as is so of every other picture at 60 a second.
+		within := 100 * time.Millisecond
+		if captured = newest.captured; newest.unit == 0 {
+			within = time.Second
+		}
 		for _, layer := range h.layers {
-			if n := len(layer.frames); n > 0 && newest.unit == 0 && newest.captured.Sub(layer.frames[n-1].at) < time.Second {
+			if n := len(layer.frames); n > 0 && newest.captured.Sub(layer.frames[n-1].at) < within {
 				captured = layer.frames[n-1].at
 			}
 		}

@@ -39,3 +39,15 @@ func TestARecordedFramesReadingIsAsOldAsItsRecordingSays(t *testing.T) {
 		}
 	}
 }
+
+func TestVideoThatIsAMinuteBehindGetsWhatWasPostedAsItWasTaken(t *testing.T) {
+	var l Log
+	zero := time.Unix(1e9, 0)
+	for at := time.Duration(0); at <= 2*time.Minute; at += 100 * time.Millisecond {
+		l.post(zero.Add(at), fmt.Sprintf(`{"at":%q}`, at))
+		l.Video(zero.Add(at), at/2)
+	}
+	if got := l.AtRecorded(time.Minute, zero.Add(2*time.Minute), zero.Add(time.Minute)); got.JSON != `{"at":"1m0s"}` || got.Age != 0 {
+		t.Errorf("it gets %+v", got)
+	}
+}
