@@ -25,6 +25,7 @@ type flvFile struct {
 	trailer int // bytes of the last tag that are yet to come. Some writers send them with the next
 	headers int
 	astray  bool // rest may not begin with a tag
+	sought  int  // so many of its bytes then begin no trailer
 }
 
 func (s *Stream) readFLV(next pieces) error {
@@ -46,7 +47,7 @@ func (s *Stream) readFLV(next pieces) error {
 
 // interrupt says that the link has lost some bytes here.
 func (f *flvFile) interrupt() {
-	f.rest, f.trailer, f.astray = nil, 0, true
+	f.rest, f.trailer, f.astray, f.sought = nil, 0, true, 0
 	f.lose()
 }
 
@@ -72,20 +73,14 @@ func (f *flvFile) write(data []byte) error {
 // tags takes those that are complete. It leaves what may be the start of a header.
 func (f *flvFile) tags() error {
 	const sound, script = 8, 18
-	for len(f.rest) >= f.trailer+flvHeaderSize {
+	for len(f.rest) >= f.trailer+flvHeaderSize && (!f.astray || f.findTag()) {
 		tag := f.rest[f.trailer:]
 		kind, size := tag[0], tagHeader+int(binary.BigEndian.Uint32(tag)&0xffffff)
 		noStream := bytes.Equal(tag[8:tagHeader], []byte{0, 0, 0})
 		plausible := noStream || kind == sound || kind == flvVideoTag || kind == script
-		if f.astray { // one that is found by a search needs its trailer to vouch for it
-			if plausible = noStream && kind == flvVideoTag && size <= MaxUnit; plausible && len(tag) < size+tagTrailer {
-				return nil
-			}
-			plausible = plausible && int(binary.BigEndian.Uint32(tag[size:])) == size
-		}
 		if f.astray = !plausible; f.astray {
 			f.lose()
-			f.rest, f.trailer = tag[1:], 0
+			f.rest, f.trailer, f.sought = tag[1:], 0, 0
 			continue
 		}
 		if len(tag) < size {
@@ -98,6 +93,23 @@ func (f *flvFile) tags() error {
 		}
 	}
 	return nil
+}
+
+// findTag skips to the first tag of video that its trailer vouches for. It looks for trailers, since a false header would have to be waited out.
+func (f *flvFile) findTag() bool {
+	for ; f.sought+tagTrailer <= len(f.rest); f.sought++ {
+		size := binary.BigEndian.Uint32(f.rest[f.sought:])
+		if size <= tagHeader || size > uint32(f.sought) {
+			continue
+		}
+		if tag := f.rest[f.sought-int(size):]; binary.BigEndian.Uint32(tag) == flvVideoTag<<24|(size-tagHeader) && string(tag[8:tagHeader]) == "\x00\x00\x00" {
+			f.rest = tag
+			return true
+		}
+	}
+	old := max(0, f.sought-MaxUnit)
+	f.rest, f.sought = f.rest[old:], f.sought-old
+	return false
 }
 
 func tagStamp(tag []byte) int64 {

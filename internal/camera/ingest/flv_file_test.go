@@ -37,6 +37,22 @@ func TestFLVIsReadHoweverItIsCutUpOrCutShort(t *testing.T) {
 	}
 }
 
+func TestAFalseTagAfterALossHoldsUpNoTrueOne(t *testing.T) {
+	const falseTag = "\x09\x09\x00\x20\x00\x00\x00\x00\x00\x00\x00"
+	stream := encoded(x264 + " -f flv")
+	var got []Unit
+	var f flvFile
+	f.emit = func(u Unit) { got = append(got, u) }
+	f.write(stream[:len(stream)/2])
+	f.interrupt()
+	for piece := range slices.Chunk(append([]byte(falseTag), stream[len(stream)/2:]...), 100) {
+		f.write(piece)
+	}
+	if len(got) != pictures-1 {
+		t.Errorf("got %s", outline(got))
+	}
+}
+
 func FuzzFLV(f *testing.F) {
 	f.Add(encoded(x264+" -frames:v 3 -s 32x32 -f flv"), uint8(9))
 	f.Fuzz(func(_ *testing.T, stream []byte, size uint8) { unitsOfFLV(stream, 1+int(size)) })
