@@ -14,7 +14,7 @@ func TestNoTwoUnitsShareAStateDirectory(t *testing.T) {
 	owners := map[string]string{}
 	for _, unit := range testkit.Must(filepath.Glob("../../deploy/*.service")) {
 		for line := range strings.Lines(string(testkit.Must(os.ReadFile(unit)))) {
-			line = strings.Replace(line, "ExecStartPre=-+install -d -o steadycast /var/lib/", "StateDirectory=", 1)
+			line = strings.Replace(line, "ExecStartPre=-+mkdir -p /var/lib/", "StateDirectory=", 1)
 			if dir, ok := strings.CutPrefix(line, "StateDirectory="); ok {
 				if owners[dir] != "" {
 					t.Errorf("%s and %s both have %s", owners[dir], unit, dir)
@@ -34,7 +34,7 @@ func TestAUnitThatRecordsOutlivesItsDiskAndSignalsOnlyItsOwnProcess(t *testing.T
 		"gateway": {"KillMode=mixed", "ReadWritePaths=-/var/lib/steadycast-gateway"},
 	} {
 		text := string(testkit.Must(os.ReadFile("../../deploy/steadycast-" + unit + ".service")))
-		for _, line := range want {
+		for _, line := range append(want, "ExecStartPre=-+find /var/lib/steadycast-"+strings.TrimSuffix(unit, "@")+"/ -maxdepth 0 ! -user steadycast -exec chown -R steadycast: {} +") {
 			if !strings.Contains(text, "\n"+line+"\n") {
 				t.Errorf("%s lacks %s", unit, line)
 			}

@@ -331,3 +331,16 @@ func TestADecoderThatHangsBeforeItsFirstPictureIsTakenToHaveCrashed(t *testing.T
 	d.watchdog.expired()
 	eventually(t, "it has crashed", d.crashed)
 }
+
+func TestAStreamThatBeginsAgainWithNoGapEndsItsDecoders(t *testing.T) {
+	const stream = "\x00\x00\x00\x1cftypisom, and its fragments"
+	for size := 1; size < 2*len(stream); size++ {
+		r := new(tape)
+		for data := range slices.Chunk([]byte(stream+stream), size) {
+			r.add(t.Context(), data, nil)
+		}
+		if !slices.Equal(r.headers, []int64{int64(len(stream))}) {
+			t.Fatalf("read by %d bytes, it begins again at %v", size, r.headers)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ import (
 
 // A tape keeps so many of a stream's first bytes, which have any header, so many that a decoder has been given, and so many that it has not.
 const tapedHead, tapedBehind, tapedAhead = 256 << 10, 32 << 20, 64 << 20
+
+const mostGaps = 4096
 
 // tape is a stream that is read at its source's pace, and can be read again.
 type tape struct {
@@ -57,7 +60,7 @@ func (r *tape) wakeAfter(ctx context.Context) {
 func (r *tape) add(life context.Context, data []byte, ended error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	const leastGap, mostGaps = 20 * time.Millisecond, 4096
+	const leastGap = 20 * time.Millisecond
 	if at := r.base + int64(r.tail.Len()); at > 0 && len(data) > 0 && time.Since(r.grewAt) > leastGap {
 		if r.gaps = append(r.gaps[max(0, len(r.gaps)-mostGaps):], at); r.beginsAnother(data) && len(r.headers) < mostGaps {
 			r.headers = append(r.headers, at)
@@ -68,18 +71,38 @@ func (r *tape) add(life context.Context, data []byte, ended error) {
 	}
 	r.head = append(r.head, data[:min(len(data), tapedHead-len(r.head))]...)
 	r.tail.Write(data)
+	r.findRepeats(r.base + int64(r.tail.Len()-len(data)))
 	r.grewAt, r.ended = time.Now(), ended
 	for r.changed.Broadcast(); len(r.from(r.given)) > tapedAhead && life.Err() == nil; {
 		r.changed.Wait()
 	}
 }
 
-// beginsAnother reports whether bytes that follow a gap are another stream's. Each picture of WebP begins as AVI does.
-func (r *tape) beginsAnother(data []byte) bool {
-	hasHeader := func(data []byte) bool {
-		start := string(data[:min(len(data), 16)])
-		return beginsContainer(start) && !strings.Contains(start, "WEBP")
+// hasHeader reports whether bytes begin a container. Each picture of WebP begins as AVI does.
+func hasHeader(data []byte) bool {
+	start := string(data[:min(len(data), 16)])
+	return beginsContainer(start) && !strings.Contains(start, "WEBP")
+}
+
+// findRepeats notes where the stream's own header begins again with no gap, if that ends after a place.
+func (r *tape) findRepeats(at int64) {
+	const proof = 12 // bytes
+	if len(r.head) < proof || !hasHeader(r.head) {
+		return
 	}
+	for at = max(1, r.base, at-proof+1); len(r.headers) < mostGaps; at++ {
+		n := bytes.Index(r.from(at), r.head[:proof])
+		if n < 0 {
+			return
+		}
+		if at += int64(n); !slices.Contains(r.headers, at) {
+			r.headers = append(r.headers, at)
+		}
+	}
+}
+
+// beginsAnother reports whether bytes that follow a gap are another stream's.
+func (r *tape) beginsAnother(data []byte) bool {
 	if hasHeader(data) || !hasHeader(r.head) {
 		return hasHeader(data)
 	}
@@ -150,7 +173,7 @@ func (r tapeReader) Read(p []byte) (int, error) {
 		r.changed.Wait()
 	}
 	if len(r.headers) > 0 {
-		p = p[:min(int64(len(p)), r.headers[0]-r.given)]
+		p = p[:min(int64(len(p)), max(0, r.headers[0]-r.given))]
 	}
 	n := copy(p, r.from(r.given))
 	if n == 0 || r.cutOff || r.life.Err() != nil {
