@@ -12,4 +12,4 @@ Found by an independent test of the core. On an edge it came with [the rule that
 
 **The cost.** Delayed viewers get the near publisher too, even if the far one has the higher rank, as they do beside a late source.
 
-**What is left.** A namesake that is a little nearer can still be too late, with a slow encoder or a link that is too thin for its base layer. Its frames' ages would tell, but a pull that is not shown brings none.
+**What is left.** A namesake that is a little nearer can still be too late, with a slow encoder or a link that is too thin for its base layer. Its frames' ages would tell, but a pull that is not shown brings none. `TestAnEdgeKeepsItsOwnCameraBesideOneWhoseVideoCannotCross` is expected to fail.

@@ -9,7 +9,7 @@ This is what [the second fix](a-level-that-was-only-watched.md) of a slow viewer
 - A member was given the fair share for agreeing on when the link was full. One that had only watched the ramp, or padded only for the base layer, agrees without trying its own link.
 
 **The fix.** While members pad unevenly, one that is excluded has no vote. And nobody is given a layer by the fair share until its link has once carried that rate.
-The first alone mends seeds 940006 and 940046. The second mends 940016.
+The first alone mends seeds 940006 and 940046. The second mends 940016. Seeds 961001-961020, which were not worked on, all hold, in this scenario and in `slow-member`.
 
 **The test.** `TestASlowViewerInACrowdNeverTriesItsShare`.
 

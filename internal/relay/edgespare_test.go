@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -89,5 +90,27 @@ func TestALaterPublisherThatIsTooFarAwayTakesTheNameOnlyFromOneThatHasStopped(t 
 		if b.shown(4*time.Second, far); b.cameras["cam"].publisher() != b.parties[far.id] {
 			t.Errorf("at a round trip of %v it is alone, and has not the name", trip)
 		}
+	}
+}
+
+// The pull brings its Supplies, which are small, and no video.
+func TestAnEdgeKeepsItsOwnCameraBesideOneWhoseVideoCannotCross(t *testing.T) {
+	if testkit.KnownBug(t, "nothing is shown") {
+		return
+	}
+	b := edgeBench()
+	own := b.steered('e', 0)
+	b.shown(time.Minute, own)
+	viewer, _ := b.offer(insister)
+	b.NamesakeUpstream(b.now, "cam")
+	shown := ""
+	for began := b.now; b.now.Sub(began) < 10*time.Second; shown = b.shown(100*ms, own) {
+		b.ping(viewer, 1, b.now)
+		b.supplyAll("shore", b.supplyOf(began))
+	}
+	if b.shown(4*time.Second, own) != "e" {
+		t.Fatal("its own is not back even with the link down")
+	} else if shown == "" {
+		t.Error("10 s after the other began, nothing is shown")
 	}
 }
