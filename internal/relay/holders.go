@@ -115,24 +115,37 @@ func (r *Relay) mayReclaim(h *holder) bool {
 	return len(r.holders.borrowers) > 0 && (h == nil || len(h.seated) < r.seatShare())
 }
 
-// reclaimSeat ends the newest viewing of the token that has borrowed most, if mayReclaim, and reports whether it did.
-func (r *Relay) reclaimSeat(h *holder) bool {
-	if !r.mayReclaim(h) {
+// hasRoomLent is for a viewer that would be refused for want of a seat or of CPU, and reports whether it may come in a borrower's place.
+// Nobody gives way yet, since the offer may be abandoned.
+func (r *Relay) hasRoomLent(now units.Instant, request session.Request) bool {
+	return r.mayReclaim(r.holders.byToken[request.Holder]) && !r.missing(now, request.Camera) &&
+		(!request.Steered || request.Purpose != session.Standby && r.peerWithKeptSeat(now) == "")
+}
+
+// takeLentSeat frees a seat for a session that has opened, if mayReclaim, and reports whether it did. A reservation goes before any viewer.
+func (w *watcher) takeLentSeat() bool {
+	if w.openedAt == 0 || !w.r.mayReclaim(w.holder) {
 		return false
 	}
+	if !w.r.offers.yield() {
+		w.r.unseatBorrower()
+		w.crowds = false
+	}
+	return true
+}
+
+// takeLentCPU is for a viewer whose video is about to start.
+func (w *watcher) takeLentCPU() {
+	if r := w.r; w.crowds && len(r.holders.borrowers) > 0 && !slices.Contains(r.holders.borrowers, w.holder) {
+		r.unseatBorrower()
+	}
+}
+
+// unseatBorrower ends the newest viewing of the token that has borrowed most.
+func (r *Relay) unseatBorrower() {
 	most := slices.MaxFunc(r.holders.borrowers, func(a, b *holder) int { return len(a.seated) - len(b.seated) })
 	w := most.seated[len(most.seated)-1]
 	w.release()
 	w.r.counts.Refused++
 	w.r.condemn(w.id)
-	return true
-}
-
-// makeRoom is for a viewer that would be refused for want of a seat or of CPU. It reports whether that may come in a borrower's place.
-func (r *Relay) makeRoom(now units.Instant, request session.Request) bool {
-	h := r.holders.byToken[request.Holder]
-	if !r.mayReclaim(h) || request.Steered && (request.Purpose == session.Standby || r.peerWithKeptSeat(now) != "") {
-		return false
-	}
-	return r.free() > 0 && !r.short(true) || r.reclaimSeat(h)
 }

@@ -70,6 +70,33 @@ func TestAStandbyGetsThePromisedSeatThatATokenHasBorrowed(t *testing.T) {
 	}
 }
 
+func TestNobodyIsUnseatedForOneWhoIsSentNoVideo(t *testing.T) {
+	typo := insister
+	typo.Camera = "cma"
+	for _, cores := range []int{0, 1} {
+		b := newBench(8 + 10_000*cores)
+		b.config.Cores = cores
+		b.Worked(b.now, session.Work{})
+		held := b.offerUntilRefused(by(office, plainInsister))
+		b.abandon(3)
+		id, _ := b.offer(by(ada, typo))
+		b.ping(id, 1, b.now)
+		if b.run(0); len(b.closed) > 0 {
+			t.Errorf("of %d, %d were closed", len(held), len(b.closed))
+		}
+	}
+}
+
+func TestAReservationGivesWayBeforeABorrower(t *testing.T) {
+	b := newBench(8)
+	b.abandon(1)
+	b.offerUntilRefused(by(office, plainInsister))
+	id, no := b.offer(by(ada, plainInsister))
+	if b.run(0); id == 0 || len(b.closed) > 0 {
+		t.Errorf("the eighth viewer got %+v, and %v were closed", no, b.closed)
+	}
+}
+
 func TestTwoTokensWithNoLimitDoNotKeepUnseatingEachOther(t *testing.T) {
 	for capacity, want := range map[int]int{1: 0, 8: 4, 9: 4, 200: ownShare} {
 		b := newBench(capacity)

@@ -56,7 +56,7 @@ func (w *watcher) occupy() bool {
 	if w.seated {
 		return true
 	}
-	if w.r.free() <= 0 && (w.primary == "" || !w.r.offers.yield()) && !w.r.reclaimSeat(w.holder) {
+	if w.r.free() <= 0 && (w.primary == "" || !w.r.offers.yield()) && !w.takeLentSeat() {
 		return false
 	}
 	w.arrived()

@@ -142,7 +142,7 @@ viewers:
 		if gap := s.longestGap(0, at-time.Second); gap > lasts+2*time.Second {
 			t.Fatalf("cut %d: it stayed dark for %v", cut+1, gap)
 		} else if gap > 3*time.Second {
-			t.Errorf("cut %d: viewer 0 had no picture for %v", cut+1, gap)
+			t.Fatalf("cut %d: viewer 0 had no picture for %v", cut+1, gap)
 		}
 	}
 }
