@@ -12,4 +12,4 @@ Those 20 s also ran from ffmpeg's start, so one RIST flight in twelve lost its f
 
 **Tests.** `TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture`, `TestAnEncoderThatBeginsAgainOnOneConnectionIsRecordedFromItsStart`, `TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate`.
 
-**Cost.** A bare stream that follows a container in a pipe that stays open passes for that one's sound, for ten minutes.
+**Cost.** A stream with no header that follows a container on one connection is known only by its first bytes, after a gap of 0.4 s. Otherwise it passes for that one's sound, for ten minutes (`TestABareStreamThatFollowsAContainerAtOnceEndsItsDecoders`, expected to fail).

@@ -14,4 +14,4 @@ An independent test of that found a stall to undo it, and a slow queue to pass f
 
 **Tests.** `TestTimestampsThatRunFastKeepTheirPaceThroughAStall`, `TestTimestampsThatReportsBearOutAreNotFitted`, `TestASourceWhoseTimestampsRunAFifthFastIsDatedRightly`, `TestTimestampsThatRunFastStayInOneTakeThroughJitter`, `TestAFirstQueueThatDrainsSlowlyIsNotTakenForFastTimestamps`.
 
-**Cost.** Such a piece plays slowly by itself, and so does a clip of it from a relay of the last version. A first queue that drains that evenly and outlasts its piece is dated by its arrivals (`TestAQueueThatOutlastsItsPieceKeepsItsFramesApart`, expected to fail). Timestamps that run over a third fast still pass for a queue.
+**Cost.** Such a piece plays slowly by itself, and so does a clip of it from a relay of the last version. A first queue that drains that evenly and outlasts its piece is dated by its arrivals (`TestAQueueThatOutlastsItsPieceKeepsItsFramesApart`, expected to fail). The fix stays, since the old bug was worse. That took only a wrong frame rate in one command, misdated every piece of every flight, and split each clip into takes. The new one takes an even queue on a link with little to spare, and ends with it. Such a queue was misdated before too, by 3 s where it now is by 4, and `late_ms` shows the doubt as it did. Timestamps that run over a third fast still pass for a queue.

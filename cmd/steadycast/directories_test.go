@@ -23,7 +23,7 @@ func TestNoTwoUnitsShareAStateDirectory(t *testing.T) {
 			}
 		}
 	}
-	if len(owners) < 3 {
+	if len(owners) < 4 {
 		t.Errorf("the relay, the camera and the gateway have %v", owners)
 	}
 }

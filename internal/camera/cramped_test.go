@@ -29,15 +29,16 @@ func TestOneCoreThatCannotEncodeTheTopLayerTwiceKeepsTheLowerOnesLive(t *testing
 	})
 }
 
-func TestOneCoreThatRecordsKeepsItsTopLayerLive(t *testing.T) {
-	if testkit.KnownBug(t, `layer 2 is left out`) {
+func TestOneCoreThatRecordsHasItsTopLayerBackOnceItHasCaughtUp(t *testing.T) {
+	if testkit.KnownBug(t, `left out for 1m0s`) {
 		return
 	}
-	c := onCores(1)
-	c.cramped.hurries(time.Now(), true)
-	for layer := range c.Ladder {
-		if !c.wants(layer) {
-			t.Fatalf("layer %d is left out", layer)
-		}
+	c, began := onCores(1), time.Now()
+	now := began
+	for c.cramped.hurries(now, true); c.cramped.sheds(now, 2, 3); c.cramped.hurries(now, false) {
+		now = now.Add(time.Second)
+	}
+	if now.Sub(began) > 10*time.Second {
+		t.Errorf("after a moment's backlog it is left out for %v", now.Sub(began))
 	}
 }

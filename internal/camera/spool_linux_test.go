@@ -65,9 +65,8 @@ var carriersOf = map[string]func(*testing.T) (Source, func() io.Writer){
 	"a playlist": func(t *testing.T) (Source, func() io.Writer) {
 		segment, written := io.Pipe()
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if film := make([]byte, 1<<20); r.URL.Path == "/0.ts" {
-				n, _ := segment.Read(film)
-				w.Write(film[:n])
+			if r.URL.Path == "/0.ts" {
+				io.Copy(flushed{w}, segment)
 			} else {
 				io.WriteString(w, "#EXTM3U\n#EXT-X-TARGETDURATION:8\n#EXTINF:8,\n0.ts\n")
 			}
@@ -242,9 +241,16 @@ func TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop(t *testing.T) {
 	if t.Parallel(); testkit.KnownBug(t, `23[89] of 240 pictures are recorded`) {
 		return
 	}
-	film, f := numberedFilm(t, "-c:v libx264 -bf 0 -f mpegts"), beginSortie(t, "a playlist")
-	testkit.Must(f.Write(film))
-	f.awaitDecoded(t)
+	film, f := numberedFilm(t, "-c:v libx264 -bf 0 -muxrate 1M -f mpegts"), beginSortie(t, "a playlist")
+	for part := range slices.Chunk(film, len(film)/8+1) {
+		testkit.Must(f.Write(part))
+		if _, frames := f.got(); len(frames) == 0 { // none is, until they have come for half a second
+			f.awaitDecoded(t)
+			time.Sleep(600 * time.Millisecond)
+		}
+	}
+	f.Writer.(io.Closer).Close()
+	eventually(t, "all but its last pictures are recorded", func() bool { _, frames := f.got(); return len(frames) >= numberedFrames-2 })
 	f.wantEveryNumber(t)
 }
 
@@ -291,8 +297,12 @@ func TestOnlyAnotherStreamsStartEndsADecodersStream(t *testing.T) {
 	for _, tc := range []struct {
 		first, next string
 		ends        bool
-	}{{webp, webp, false}, {avi, avi, true}, {avi, ts, true}, {ts, ts, false}} {
-		if got := (&tape{head: []byte(tc.first)}).beginsAnother([]byte(tc.next)); got != tc.ends {
+	}{
+		{webp, webp, false}, {avi, avi, true}, {avi, ts, true}, {ts, ts, false},
+		{avi, "\x00" + startCode + "\x67", true}, {avi, "\xff\xd8\xff", true}, {avi, "--f\r\nContent-Type", true},
+		{avi, string(numberedFilm(t, "-f mpeg2video")), true}, {avi, startCode + "\xb3moof", false},
+	} {
+		if got := (&tape{head: []byte(tc.first)}).beginsAnother([]byte(tc.next), time.Second); got != tc.ends {
 			t.Errorf("%.12q after %.12q: got %v", tc.next, tc.first, got)
 		}
 	}
@@ -342,5 +352,14 @@ func TestAStreamThatBeginsAgainWithNoGapEndsItsDecoders(t *testing.T) {
 		if !slices.Equal(r.headers, []int64{int64(len(stream))}) {
 			t.Fatalf("read by %d bytes, it begins again at %v", size, r.headers)
 		}
+	}
+}
+
+func TestABareStreamThatFollowsAContainerAtOnceEndsItsDecoders(t *testing.T) {
+	if testkit.KnownBug(t, `it is taken for more of the first`) {
+		return
+	}
+	if !(&tape{head: []byte("FLV\x01")}).beginsAnother([]byte("\x00"+startCode+"\x67"), 100*time.Millisecond) {
+		t.Error("it is taken for more of the first")
 	}
 }

@@ -62,7 +62,7 @@ func (r *tape) add(life context.Context, data []byte, ended error) {
 	defer r.mu.Unlock()
 	const leastGap = 20 * time.Millisecond
 	if at := r.base + int64(r.tail.Len()); at > 0 && len(data) > 0 && time.Since(r.grewAt) > leastGap {
-		if r.gaps = append(r.gaps[max(0, len(r.gaps)-mostGaps):], at); r.beginsAnother(data) && len(r.headers) < mostGaps {
+		if r.gaps = append(r.gaps[max(0, len(r.gaps)-mostGaps):], at); r.beginsAnother(data, time.Since(r.grewAt)) && len(r.headers) < mostGaps {
 			r.headers = append(r.headers, at)
 		}
 	}
@@ -102,12 +102,24 @@ func (r *tape) findRepeats(at int64) {
 }
 
 // beginsAnother reports whether bytes that follow a gap are another stream's.
-func (r *tape) beginsAnother(data []byte) bool {
+func (r *tape) beginsAnother(data []byte, gap time.Duration) bool {
+	const withinAPacket = 400 * time.Millisecond // for so long may a container's writer pause before a picture's own bytes
 	if hasHeader(data) || !hasHeader(r.head) {
 		return hasHeader(data)
 	}
 	inMPEGTS, _ := ingest.CodecAt(data)
-	return inMPEGTS != ""
+	return inMPEGTS != "" || gap > withinAPacket && beginsBare(string(data[:min(len(data), 256)]))
+}
+
+// beginsBare knows how H.264, H.265, MPEG-1, -2 and -4, JPEG and its multipart begin.
+func beginsBare(start string) bool {
+	begins := func(prefix, next string) bool {
+		rest, ok := strings.CutPrefix(start, prefix)
+		return ok && rest != "" && strings.IndexByte(next, rest[0]) >= 0
+	}
+	has := func(part string) bool { return strings.Contains(start, part) }
+	return begins("\x00"+startCode, "\x09\x27\x67\x40\x46") || begins("\xff\xd8", "\xff") || begins("-", "-") && has("\nContent-") ||
+		begins(startCode, "\xb0\xb3") && (has(startCode+"\xb5") || has(startCode+"\xb8"))
 }
 
 // from returns the bytes from a place on, or none if that is not in the tail. The lock is held.

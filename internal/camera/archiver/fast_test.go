@@ -112,3 +112,12 @@ func TestAQueueThatOutlastsItsPieceKeepsItsFramesApart(t *testing.T) {
 		t.Errorf("8 s are recorded as %v", got)
 	}
 }
+
+func TestFittedTimesShowTheirDoubtAsLateness(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units[:251], func(_ int, u *unit) bool { u.arrived = u.arrived * 9 / 10; return true })
+	if r.stop(); r.last.Late.Round(100*ms) != second {
+		t.Errorf("it has gained a second, and is %v late", r.last.Late)
+	}
+}
