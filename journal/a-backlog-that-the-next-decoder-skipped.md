@@ -15,4 +15,4 @@ To keep the decoder for as long as the viewer's delay would have been simpler, b
 And the publisher withdrew its layers after 4 s of silence (`stalledAt` in `upload/grace.go`), so that the viewer waited for another keyframe. They are now kept for the whole delay, and it lacks none.
 
 **Without `--record`** the agent hung up after 3 s of silence, and the whole backlog was lost. While somebody watches delayed, it now keeps that connection until another brings video. On the real programs that viewer then lacked no frame: `TestAStalledSourceIsKeptForADelayedViewerThoughNothingRecordsIt`.
-The cost falls on a camera that takes one caller at a time, and has stalled for good: it is dark for 30 s, and not 3.
+The cost falls on a camera that takes one caller at a time, and has stalled for good: it is dark for that viewer's delay, and not 3 s. A first version waited 30 s whatever the delay, which an independent test found.

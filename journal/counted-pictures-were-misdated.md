@@ -10,6 +10,8 @@ On the real programs, every frame was then within 5 ms through a halving, a doub
 
 **Tests.** `TestPicturesWithNoTimestampsKeepTheirTimesWhenTheirRateChanges`, and the others in its file.
 
+**A fault of the fix,** found by an independent test of it. If the link's delay changed by 80 ms in a pause of 2 s, pictures were spread over it, and no hole was listed. Arrivals now count wherever they say more than that change could, and among B-frames a silence leaves the count as it is: `TestCountedPicturesAreNotSpreadOverAPause`.
+
 **Cost.** Such frames reach the disk up to 0.55 s later.
 
 **What is left.** To wait the whole 0.7 s that the standard allows would let a kill cost over a second. So the first pictures of so long an interval keep their count: `TestACountedPictureKeepsItsTimeThoughTheNextTimestampIsLongInComing`. Among B-frames, a change is spread evenly between two timestamps.

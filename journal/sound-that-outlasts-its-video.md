@@ -8,4 +8,4 @@
 
 **Test.** `TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn`, in FLV, Matroska and NUT.
 
-**Cost.** Such a writer is kept for as long as ffmpeg skips all that it writes without a word.
+**Cost.** Such a writer is kept for as long as ffmpeg skips all that it writes without a word. One whose sound begins only after its header is still hung up on.

@@ -9,6 +9,8 @@ One that lists just as many as its number, and fewer than the stream ever does b
 
 **Tests.** `TestAListOfSeveralReferencesTellsAPauseFromALostKeyframe` and `TestNoListOfAWholeStreamPassesForALoss`, on x264's own streams.
 
+**A fault of the fix,** found by an independent test of it. With 15 references, those copies push the oldest out, which passed for a loss: `TestAFullListThatMakesRoomForCopiesIsNoLoss`.
+
 **Cost.** A few more fields of each header.
 
 **With one reference there is no fix,** as in x264's `veryfast`. `TestWithOneReferenceAPauseAndALostKeyframeHaveTheSameHeaders` makes both streams: each picture has the same numbers, list and timestamp in both, and both are valid.

@@ -40,10 +40,10 @@ func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
 // ffmpeg looks for a format only each time that it has read twice as much. This keyframe comes just after
 // it has looked at 256 kB, and in a thin stream its next look is later than we wait.
 func TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe(t *testing.T) {
-	if t.Parallel(); !mayPeek {
+	if !mayPeek {
 		t.Skip("only Linux can look into a pipe")
 	}
-	const looked, patience = 256 << 10, connectPatience
+	const looked, patience = 256 << 10, 5 * time.Second
 	whole := encodedBy(eagerEncoders["H.265"] + " -f hevc")
 	trailing := []byte{0, 0, 1, 2, 1}
 	rest := whole[bytes.Index(whole, trailing):]

@@ -132,7 +132,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	life, finish := intake.outlive(ctx)
 	source.port = ingest.NewPort(life)
 	source.line, source.keeping = &line{changeover: changeover{Observer: c.Recorder}}, c.Recorder != nil
-	source.delayed = func() bool { return !c.tooOld(sourcePatience) }
+	source.delayed = func(silence time.Duration) bool { return !c.tooOld(silence) }
 	if source.keeping {
 		all, source.intake = append(slices.Clip(all), &source.line.changeover), intake
 	}

@@ -95,7 +95,7 @@ func (c *connection) silence() time.Duration { return time.Since(c.replay.newest
 // decode starts ffmpeg on the connection's first unit, or if it has had another, on its last keyframe.
 func (c *connection) decode(ctx context.Context, s Source) (*decoder, error) {
 	s.observers, s.standIn, s.resumed, c.decoded = c.observers, "pipe:0", c.decoded, true
-	if s.delayed != nil && s.delayed() {
+	if s.delayed != nil && s.delayed(sourcePatience) {
 		s.stalledAt = c.stalledAt
 	}
 	if c.other != nil && s.keeping {

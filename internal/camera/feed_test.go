@@ -131,7 +131,7 @@ func TestNoPictureThatIsFedAfterALossPassesForWholeThoughItDiffers(t *testing.T)
 func TestADecoderThatStartsLateSkipsNothingThatWaitedForIt(t *testing.T) {
 	t.Parallel()
 	source, pipe := standingPipe(t)
-	source.line, source.delayed = new(line), func() bool { return true }
+	source.line, source.delayed = new(line), func(time.Duration) bool { return true }
 	go pipe.Write(encodedBy("-c:v libx264 -preset ultrafast -g 10 -f flv"))
 	first := testkit.Must(source.open(t.Context()))
 	eventually(t, "all has come", func() bool { return source.line.present.replay.newest().nth == 50 })

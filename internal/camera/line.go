@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"sync"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // line keeps the agent's connection to a source from one decoder to the next, and decides when it takes another.
@@ -50,15 +48,15 @@ func (l *line) review(s Source, why error, worked bool) {
 		return
 	}
 	silent := c.silence() > sourcePatience*2/3
-	// A call that has failed meanwhile changes nothing, for as long as a viewer's delay can be.
-	stillStalled := c.stalledAt.nth == c.replay.newest().nth && c.silence() < media.LongestDelay
+	// A call that has failed meanwhile changes nothing.
+	stillStalled := c.stalledAt.nth == c.replay.newest().nth
 	if c.stalledAt = (datedUnit{}); silent && (worked || stillStalled) && s.remote() && (s.pushed() || !s.listens()) {
 		c.stalledAt = c.replay.newest()
 	}
 	unfit := !worked || why == errLate || why == errUnmended || why == errOtherCodec || why == errStandsStill
 	switch l.wanted = newDecoder; {
 	case !silent && !unfit:
-	case c.stalledAt.nth > 0 && s.delayed != nil && s.delayed():
+	case c.stalledAt.nth > 0 && s.delayed != nil && s.delayed(c.silence()):
 		l.wanted = eitherOne
 	case !s.keeping && s.remote(): // a pipe's writer cannot call again
 		c.hangUp()

@@ -18,7 +18,8 @@ func (r *reaches) wrapped(s slice) bool { return r.trims && !r.overreaches && s.
 
 // restarted reports whether a picture names as few as the stream does only after an IDR picture, though none has lately come.
 func (r *reaches) restarted(s slice) bool {
-	return r.counting && r.listed && r.since >= s.Numbers && 0 < s.Reach && s.Reach == s.Number && s.Reach < r.least
+	const full = mostReordered - 2 // x264's copies for weights can push the oldest out of a list that goes so far
+	return r.counting && r.listed && r.since >= s.Numbers && 0 < s.Reach && s.Reach == s.Number && s.Reach < min(r.least, full)
 }
 
 // note takes the next picture, and whether a loss may have come before it.

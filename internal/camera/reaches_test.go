@@ -83,3 +83,14 @@ func TestNoListOfAWholeStreamPassesForALoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullListThatMakesRoomForCopiesIsNoLoss(t *testing.T) {
+	var all []slice
+	for n := range 60 {
+		all = append(all, numberedSlice("h264", n))
+		all[n].Reach = min(n, 15-n/46)
+	}
+	if found := lossesAmong(all); found != nil {
+		t.Errorf("losses are found before %v", found)
+	}
+}

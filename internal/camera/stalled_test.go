@@ -67,7 +67,7 @@ func TestADelayedViewersDecoderGoesOnFromWhereItsSourceStalled(t *testing.T) {
 			c.replay.add(u, false)
 		}
 		c.replay.end(errSilent)
-		source.delayed = func() bool { return delayed }
+		source.delayed = func(time.Duration) bool { return delayed }
 		d := testkit.Must(c.decode(t.Context(), source))
 		if p := testkit.Must(d.next()); p.stamp != want.PTS || p.damaged || p.held > 0 {
 			t.Errorf("delayed %v: it goes on at %v, damaged: %v, behind %d others", delayed, p.stamp, p.damaged, p.held)
@@ -98,7 +98,7 @@ func TestAStalledSourceIsKeptForADelayedViewerThoughNothingRecordsIt(t *testing.
 				time.Sleep(frameTime)
 			}
 		}
-		source := Source{Name: "tcp://" + address + "?listen", line: new(line), delayed: func() bool { return tc.delayed }}
+		source := Source{Name: "tcp://" + address + "?listen", line: new(line), delayed: func(silence time.Duration) bool { return tc.delayed || silence < sourcePatience }}
 		go call()
 		testkit.Must(source.open(t.Context())).close(nil)
 		old, pilot, units := source.line.present, <-calls, 0

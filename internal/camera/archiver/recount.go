@@ -18,6 +18,8 @@ const (
 type recount struct {
 	waiting []unit
 	gone    []timing
+	// When the last picture arrived, and the last to end a silence.
+	heard, resumed time.Duration
 }
 
 // timing is what is kept of a picture.
@@ -33,6 +35,14 @@ func (u unit) breaks() bool { return u.Lost || u.after != "" }
 
 // pass takes the next units, and returns those that need wait no longer, in the same order.
 func (r *recount) pass(units []unit, now time.Duration, closing bool) []unit {
+	for _, u := range units {
+		if !u.verdict {
+			if isHole(u.arrived-r.heard, 0) {
+				r.resumed = u.arrived
+			}
+			r.heard = u.arrived
+		}
+	}
 	if len(r.waiting) > 0 {
 		units, r.waiting = append(r.waiting, units...), nil
 	}
@@ -109,10 +119,17 @@ func (r *recount) retime(t *timing, u unit, later []unit) (settled bool) {
 	if jumped := span < of*ms || span > time.Second && lagged > mostCounted; jumped || (even-u.PTS).Abs() < ms {
 		return true
 	}
-	// The rate may have changed anywhere between the two. If both were as long on their way, so was this one.
+	// The rate may have changed anywhere between the two. This one was about as long on its way as they were.
 	byArrival := u.arrived - after.lag
-	if t.pts = even; !reordered && lagged <= 2*linkJitter && min((even-u.PTS).Abs(), (even-byArrival).Abs()) > linkJitter {
+	if early := u.arrived - before.lag; (early - u.PTS).Abs() < (byArrival - u.PTS).Abs() {
+		byArrival = early
+	}
+	switch doubt := max(linkJitter, lagged); {
+	case reordered && r.resumed > before.pts+before.lag: // to spread them over a pause would hide it
+	case !reordered && min((even-u.PTS).Abs(), (even-byArrival).Abs()) > doubt:
 		t.pts = min(max(byArrival, before.pts+nth*ms), after.pts-(of-nth)*ms)
+	default:
+		t.pts = even
 	}
 	return true
 }

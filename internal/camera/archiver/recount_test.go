@@ -1,6 +1,8 @@
 package archiver
 
 import (
+	"bytes"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -108,5 +110,52 @@ func TestACountedPictureKeepsItsTimeThoughTheNextTimestampIsLongInComing(t *test
 	}
 	if most > linkJitter {
 		t.Errorf("pictures are out by up to %v", most)
+	}
+}
+
+func TestCountedPicturesAreNotSpreadOverAPause(t *testing.T) {
+	const pause, slower = 2 * time.Second, 80 * ms
+	for _, bFrames := range []bool{false, true} {
+		taken := changing(25, 1, pause)
+		sent := sparsely(taken, 10, bFrames)
+		for n := 26; n < len(sent); n++ {
+			sent[n].arrived += slower
+		}
+		for _, u := range recounted(sent) {
+			inside := u.PTS > taken(25)+10*countedStep && u.PTS < taken(26)-slower
+			if out := u.PTS - taken(u.Shown); inside || !bFrames && out.Abs() > slower {
+				t.Errorf("with B-frames %v, picture %d is out by %v", bFrames, u.Shown, out)
+			}
+		}
+	}
+}
+
+func TestMPEGTSWithOneTimestampInFiveIsRecordedAtItsTimesWhenItsSourceSlows(t *testing.T) {
+	stream := ffmpeg(`-f lavfi -i testsrc2=size=96x64:rate=25 -frames:v 51 -c:v libx264 -preset ultrafast -g 12
+		-vf select=lt(n\,20)+not(mod(n\,2)) -fps_mode passthrough -omit_video_pes_length 0 -f mpegts -`)
+	n := -1
+	for p := range slices.Chunk(stream, 188) {
+		if string(p[1:3]) != "\x41\x00" {
+			continue
+		}
+		if n++; n%5 != 0 {
+			_, header, _ := bytes.Cut(p[4:], []byte("\x00\x00\x01\xe0"))
+			header[3] = 0
+		}
+	}
+	source := testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(bytes.NewReader(stream))))
+	var sent []unit
+	var taken []time.Duration
+	for u, err := source.Read(); err == nil; u, err = source.Read() {
+		at := time.Duration(len(sent)+max(0, len(sent)-20)) * countedStep
+		u.Ended = make(chan struct{})
+		sent, taken = append(sent, unit{Unit: u, arrived: at, epoch: dusk}), append(taken, at)
+	}
+	var c cutter
+	for _, u := range recounted(sent) {
+		c.add(u)
+	}
+	if c.finish(); len(taken) != 51 || !slices.Equal(c.closed.written, taken) || len(c.last.Flaws) > 0 {
+		t.Errorf("they are recorded at %v, with flaws %v", c.closed.written, c.last.Flaws)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestARecordedFramesReadingIsAsOldAsItsRecordingSays(t *testing.T) {
@@ -49,5 +51,43 @@ func TestVideoThatIsAMinuteBehindGetsWhatWasPostedAsItWasTaken(t *testing.T) {
 	}
 	if got := l.AtRecorded(time.Minute, zero.Add(2*time.Minute), zero.Add(time.Minute)); got.JSON != `{"at":"1m0s"}` || got.Age != 0 {
 		t.Errorf("it gets %+v", got)
+	}
+}
+
+func TestNoFrameOfAnOpeningBacklogGetsWhatWasPostedAfterItOnceThatIsSeenToDrain(t *testing.T) {
+	for _, speed := range []time.Duration{105, 115, 130} {
+		var l Log
+		zero, last := time.Unix(1e9, 0), ""
+		for at := time.Duration(0); at < 80*time.Second; at += 40 * time.Millisecond {
+			arrived := zero.Add(max(at, 3*time.Second+at*100/speed))
+			l.post(arrived, `{"a":1}`)
+			l.Video(arrived, at)
+			last = l.AtRecorded(at, arrived, arrived).JSON
+			if behind := arrived.Sub(zero) - at; last != "" && behind > 0 && behind < 3*time.Second-rush {
+				t.Fatalf("at %d%% of real time, the frame of %v has a post of %v later", speed, at, behind)
+			}
+		}
+		if last == "" {
+			t.Errorf("at %d%% of real time, it has none though it has caught up", speed)
+		}
+	}
+}
+
+// Until then it is like a source that is on time, and its frames cannot wait for the disk.
+func TestTheFirstFramesOfASlowlyDrainingBacklogGetNothingThatWasPostedAfterThem(t *testing.T) {
+	if testkit.KnownBug(t, ` [12]\d frames have a later post`) {
+		return
+	}
+	var l Log
+	wrong := 0
+	for at := time.Duration(0); at < 10*time.Second; at += 40 * time.Millisecond {
+		arrived := time.Unix(1e9, 0).Add(at * 100 / 105)
+		l.post(arrived, `{"a":1}`)
+		if l.Video(arrived, at); l.AtRecorded(at, arrived, arrived).JSON != "" {
+			wrong++
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("%d frames have a later post", wrong)
 	}
 }

@@ -13,6 +13,8 @@ const (
 	leap = reordered
 	// Pictures that gain a rush on their timestamps were waiting somewhere, and so may the next have been, until they have kept pace for so long.
 	rush, keptPace = 60 * time.Millisecond, 150 * time.Millisecond
+	// One that takes over slowestRush may be a fast clock's.
+	slowestRush = 3 * time.Second
 	// mostTimelines is more than a recorder is ever behind by.
 	mostTimelines = 64
 )
@@ -27,6 +29,7 @@ type timeline struct {
 	quickest, origin time.Time
 	// When it began or last gained a rush, what quickest then was, and when its newest picture came.
 	rushedAt, rushedTo, heard time.Time
+	gaining                   time.Duration // how long that took. A backlog that drains slowly takes as long again
 }
 
 type timelines []timeline
@@ -43,7 +46,7 @@ func (ts *timelines) follow(now time.Time, stamp time.Duration) {
 		next.joined, next.joinedBefore = t.joined, t.joinedBefore
 	default:
 		if t.last, t.quickest, t.heard = stamp, earlier(zero, t.quickest), now; t.rushedTo.IsZero() || t.rushedTo.Sub(zero) > rush {
-			t.rushedAt, t.rushedTo = now, zero
+			t.gaining, t.rushedAt, t.rushedTo = min(now.Sub(cmp.Or(t.rushedAt, now)), slowestRush), now, zero
 		}
 		return
 	}
@@ -78,7 +81,7 @@ func (t timeline) covers(arrived time.Time) bool {
 
 // unsettled reports whether there is no telling yet when its pictures were captured.
 func (t timeline) unsettled() bool {
-	return t.origin.IsZero() && !t.heard.IsZero() && t.heard.Sub(t.rushedAt) < keptPace
+	return t.origin.IsZero() && !t.heard.IsZero() && t.heard.Sub(t.rushedAt) < max(keptPace, 2*t.gaining)
 }
 
 // captured returns the best that is known of when a picture was.
