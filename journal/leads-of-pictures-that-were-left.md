@@ -6,7 +6,7 @@ Independent tests of the connectors and the clients listed leads that they had s
 |---|---|
 | RTMP's timestamps pass 24 bits | [Fixed](bug-rtmp-chunks.md) |
 | A hold-up in RTMP's handshake | [Fixed](an-rtmp-handshake-that-was-held-up.md) |
-| A source in bursts is dark at first | Run, and [fixed](a-source-in-bursts-was-slow-to-be-shown.md) |
+| A source in bursts is dark at first | Run: for 12 s. [A fix was undone](a-source-in-bursts-was-slow-to-be-shown.md) |
 | AV1's decoder holds pictures | Run, and [fixed](av1s-decoder-held-pictures.md) |
 | `--pass-through` sends 60 frames a second | Run: it does, since each is built on the last. The guide now says so |
 | Two senders at one port | Run with three intrusions each in MPEG-TS, RTP and both: no picture was foreign or damaged. Bare MPEG-TS is dark while both send |

@@ -31,8 +31,6 @@ type floor struct {
 	held      point // when the level last fell by sooner
 	sliding   bool  // the touches have been seen to trend down
 	early     bool  // some of the source's pictures are
-
-	last, burst time.Duration // when a picture last came, and how much video came at once with it
 }
 
 type touch struct{ arrived, offset, lasts time.Duration }
@@ -46,14 +44,9 @@ func (f *floor) observe(arrived, offset, step time.Duration, jittery bool) (tota
 		f.held = point{arrived, offset}
 	}
 	f.level = min(f.level, offset)
-	// Only the last picture of a burst can touch, so it stands for them all, as one picture of a slower source does.
-	if arrived-f.last >= step/4 {
-		f.burst = 0
-	}
-	f.last, f.burst = arrived, f.burst+step
 	within := Noise
 	if offset <= f.level+Noise {
-		f.touches = append(f.touches, touch{arrived, offset, min(max(f.burst, leastPerPicture), mostPerPicture)})
+		f.touches = append(f.touches, touch{arrived, offset, min(max(step, leastPerPicture), mostPerPicture)})
 		// An early picture that was not known for one sets a level that the rest just reach, and would keep for good.
 		if !f.early || offset <= f.level+Noise/2 {
 			f.touchedAt = arrived
