@@ -83,7 +83,9 @@ func (u *upstream) seekLargerSide(report url.Values, asked session.Address, pres
 		named := u.gates.named[u.seeking.tries%len(u.gates.named)]
 		unheard := wellFormed(present.Unheard)
 		sides := u.probe(report, append(unheard, named)...)
-		if side, ok := sides[named]; ok && (side.Heard > present.Heard || substituted && side.Heard == present.Heard) {
+		side, ok := sides[named]
+		defer u.noteCutOff(named, ok)
+		if ok && (side.Heard > present.Heard || substituted && side.Heard == present.Heard) {
 			u.turnTo(named)
 		} else if sides[present.Unheard].Heard > present.Heard {
 			u.turnTo(present.Unheard)
@@ -99,4 +101,30 @@ func (u *upstream) turnTo(relay session.Address) {
 	u.gates.prefer(relay)
 	relays := u.gates.toAsk()
 	u.turn += len(relays) - u.turn%len(relays) + slices.Index(relays, relay)
+}
+
+// noteCutOff takes the outcome of a probe of one of --upstream.
+func (u *upstream) noteCutOff(named session.Address, answered bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if answered {
+		u.cutOff = named
+	} else if u.cutOff == named {
+		u.cutOff = ""
+	}
+}
+
+// askCutOff puts a question that the larger side could not settle to the side that the edge has left, which may have cameras of its own.
+func (u *upstream) askCutOff(ctx context.Context, path string, parameters url.Values, into any) (answered bool) {
+	asked, _ := u.relayToAsk()
+	u.mu.Lock()
+	relay := u.cutOff
+	u.mu.Unlock()
+	if relay == "" || u.gates.names(asked) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, upstreamPatience)
+	defer cancel()
+	parameters.Set("edge", u.Name)
+	return u.dialer.Get(ctx, relay, path+"?"+parameters.Encode(), u.token.current().Text, into) == nil
 }

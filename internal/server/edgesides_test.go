@@ -61,6 +61,39 @@ func TestAnEdgeLeavesAllItsNamedRelaysWhileTheyAreCutOff(t *testing.T) {
 	eventually(t, "it comes back", func() bool { return reportsTo.Load() == "near" })
 }
 
+func TestAnEdgeStillHasTheCamerasOfTheSideThatItHasLeft(t *testing.T) {
+	ship := newFirm(t).edge(token.Grant{Edge: "ship", Watch: []string{"*"}}, "", 0)
+	var left atomic.Bool
+	c := server.Config{Open: true, Upstream: []string{"https://near"}, EdgeToken: ship.credential, StateDir: t.TempDir()}
+	c.Lab.HTTP = roundTripper(func(r *http.Request) (*http.Response, error) {
+		status, body := http.StatusOK, map[string]string{
+			"near/edge/report":        `{"heard": 0, "silent": 2, "unheard": "https://far"}`,
+			"far/edge/report":         `{"heard": 1, "silent": 1, "unheard": "https://near"}`,
+			"near/edge/cameras":       `{"digest": "n", "cameras": {"crane": {}}}`,
+			"far/edge/cameras":        `{"digest": "f", "cameras": {"mast": {}}}`,
+			"near/edge/cameras/crane": `{}`,
+		}[r.URL.Host+r.URL.Path]
+		if body == "" {
+			status = http.StatusServiceUnavailable
+		}
+		if r.URL.Host == "far" && r.URL.Path == "/edge/report" && !r.URL.Query().Has("probe") {
+			left.Store(true)
+		}
+		return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader(body)), Request: r}, nil
+	})
+	s := testkit.Must(server.Start(c))
+	t.Cleanup(s.Close)
+	edge := string(s.Addrs().URL)
+	eventually(t, "it reports beyond the cut", left.Load)
+	eventually(t, "it lists the cameras of both sides", func() bool {
+		list := call("GET", edge+"/api/cameras", "", "").body
+		return strings.Contains(list, "crane") && strings.Contains(list, "mast")
+	})
+	eventually(t, "it takes a stock player's offer", func() bool {
+		return call("POST", edge+"/whep/crane", "", offer("player")).StatusCode == http.StatusCreated
+	})
+}
+
 func TestAnEdgeThatRestartsWithItsNamedRelaysDeadFindsTheCluster(t *testing.T) {
 	f := newFirm(t)
 	spare := f.start(server.Config{StateDir: t.TempDir(), BusListen: "127.0.0.1:0", Admin: "127.0.0.1:0"})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -49,10 +50,12 @@ type upstream struct {
 	heardAt  time.Time // when one last took a report
 	failing  bool
 	cameras  cluster.Upstream
-	digest   string
 	listedAt time.Time     // when those were asked for
 	listing  chan struct{} // of the request under way, if any
 	seeking  sideSearch
+	cutOff   session.Address // the one of --upstream that last answered a probe
+
+	ofAsked, ofCutOff edgeListing // only the request under way uses them
 }
 
 // openUpstream makes this an edge's relay, if its settings say so. It needs no link.
@@ -211,7 +214,7 @@ func (u *upstream) listed() (cameras cluster.Upstream, listing <-chan struct{}) 
 	age := time.Since(u.listedAt)
 	if age > upstreamEvery && u.listing == nil {
 		u.listing = make(chan struct{})
-		go u.list(u.digest)
+		go u.list()
 	}
 	if age > upstreamSilence {
 		return cameras, u.listing
@@ -224,20 +227,34 @@ func (u *upstream) listed() (cameras cluster.Upstream, listing <-chan struct{}) 
 	return cameras, nil
 }
 
-func (u *upstream) list(have string) {
+func (u *upstream) list() {
 	var l edgeListing
 	asked := time.Now()
-	_, no := u.get(u.life, upstreamSilence/2, edgeCamerasPath, url.Values{"have": {have}}, &l)
+	_, no := u.get(u.life, upstreamSilence/2, edgeCamerasPath, url.Values{"have": {u.ofAsked.Digest}}, &l)
+	var behindCut edgeListing
+	if no == nil && !l.Complete && !u.askCutOff(u.life, edgeCamerasPath, url.Values{"have": {u.ofCutOff.Digest}}, &behindCut) {
+		behindCut = edgeListing{}
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if no == nil {
-		if l.Digest != have {
-			u.cameras = cluster.UpstreamOf(l.Cameras)
+		if here, there := u.ofAsked.update(l), u.ofCutOff.update(behindCut); here || there {
+			all := maps.Collect(maps.All(u.ofCutOff.Cameras))
+			maps.Copy(all, u.ofAsked.Cameras)
+			u.cameras = cluster.UpstreamOf(all)
 		}
-		u.digest, u.listedAt, u.cameras.Complete, u.cameras.Age = l.Digest, asked, l.Complete, time.Duration(l.AgeMs)*time.Millisecond
+		u.listedAt, u.cameras.Complete, u.cameras.Age = asked, l.Complete, time.Duration(max(l.AgeMs, behindCut.AgeMs))*time.Millisecond
 	}
 	close(u.listing)
 	u.listing = nil
+}
+
+// update takes a later answer, which has cameras only if they have changed, and reports whether they have.
+func (l *edgeListing) update(later edgeListing) (changed bool) {
+	if changed = later.Digest != l.Digest; changed {
+		*l = later
+	}
+	return changed
 }
 
 // confirm asks the cluster for a camera that the edge's own relays do not have. It is denied only if both say so.
@@ -250,7 +267,7 @@ func (u *upstream) confirm(ctx context.Context, camera string, own *session.Refu
 		_, no = u.get(ctx, upstreamPatience, edgeCamerasPath+"/"+camera, url.Values{}, &struct{}{})
 	}
 	switch {
-	case no == nil:
+	case no == nil, no.Reason != session.NoCamera && !u.down() && u.askCutOff(ctx, edgeCamerasPath+"/"+camera, url.Values{}, &struct{}{}):
 		u.endpoint.Do(ctx, func(now units.Instant) { u.relay.FoundUpstream(now, camera) })
 		return nil
 	case no.Reason != session.NoCamera:
