@@ -77,6 +77,27 @@ func TestAnEdgeKeepsItsOwnCameraBesideALaterOneThatIsTooFarAway(t *testing.T) {
 	}
 }
 
+func TestAFarSpareDoesNotHideWhyAnEdgesCameraIsDark(t *testing.T) {
+	for _, source := range []media.SourceDelay{{}, {Backlog: time.Second, Stale: true}} {
+		b := edgeBench()
+		own, began := b.ranked(b.steered('e', 0), 1), b.now
+		b.NamesakeUpstream(b.now, "cam")
+		b.shown(200*ms, own)
+		for _, u := range b.cameras["cam"].upstreams {
+			b.Opened(b.now, u.id, session.Terms{RoundTrip: 600 * ms})
+		}
+		for range 40 {
+			own.serial++
+			b.Receive(b.now, b.now, own.id, control.AppendJSON(nil, control.KindLadder, control.Ladder{Serial: own.serial, Epoch: 1, Timeline: own.timeline, Source: source}))
+			b.supplyAll("shore", b.supplyOf(began))
+			b.run(100 * ms)
+		}
+		if !b.cameras["cam"].inEdge(b.now) {
+			t.Errorf("it has lost the name; late: %v", source.Late())
+		}
+	}
+}
+
 func TestALaterPublisherThatIsTooFarAwayTakesTheNameOnlyFromOneThatHasStopped(t *testing.T) {
 	for trip, want := range map[time.Duration]string{200 * ms: "f", 600 * ms: "n"} {
 		b := newBench(10)
