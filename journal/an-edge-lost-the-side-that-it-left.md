@@ -10,4 +10,4 @@ Found by an independent test of the core. It came with [the fix that takes an ed
 
 **The test.** `TestAnEdgeStillHasTheCamerasOfTheSideThatItHasLeft`. The tester's script passes on real processes.
 
-**The cost.** During such a cut, those answers take a second round trip.
+**The cost.** During such a cut, those answers take a second round trip. If that relay then dies, lists are up to 3 s older until a probe of it has failed.
