@@ -137,7 +137,7 @@ func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 // vanish notes that a claim has been withdrawn. Unless word of it was recent, its camera may have died long ago, so lists ask for it instead.
 func (d *Directory) vanish(at units.Instant, claim Claim, recent bool) {
 	switch {
-	case claim.Dry:
+	case claim.Dry && !claim.Video.Contested: // or its rival is about to take over
 	case !recent:
 		d.missedAt = at
 	case len(d.vanished) < maxCameras:

@@ -37,7 +37,7 @@ type Statement struct {
 	Idle     []string        `json:"idle"`     // those that have started on it and send no video, which their standbys cannot know
 	// Awaited are those that its last process knew of, and that may be dialling again.
 	Awaited []string `json:"awaited,omitempty"`
-	// Outranked are those with a publisher on an edge, which is shown once the cluster's has stopped.
+	// Outranked are those with a publisher on an edge, which is shown once another has stopped.
 	Outranked []string `json:"outranked,omitempty"`
 
 	Videos map[string]media.Description `json:"videos,omitempty"` // of those that are Here, unless zero

@@ -142,3 +142,39 @@ func TestTwoPublishersOnOneEdgeAreContestedInTheCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimStaysContestedWhileAnEdgeFindsItsHolderGone(t *testing.T) {
+	b := newBench(10)
+	id, _ := b.offer(session.Request{Role: session.Publish, Camera: "cam", Steered: true, Insist: true, Run: 'e', Edge: "ship"})
+	b.shown(time.Second, &rival{sender{id: id, timeline: 'e'}, 'e', false})
+	clock := media.Timestamp('e' << 24).Add(time.Duration(b.now))
+	b.Receive(b.now, b.now, id, control.Pong{Epoch: 1, Echo: control.StampAt(b.now), Clock: clock, HasClock: true, Contested: true}.Append(nil))
+	b.run(2 * time.Second)
+	if claim := b.cameras["cam"].claim; !claim.Dry || !claim.Video.Contested {
+		t.Errorf("it claims %+v", claim)
+	}
+}
+
+func TestANameIsNotDeniedWhileItsPublishersOnAnEdgeChangePlaces(t *testing.T) {
+	b := newAskingBench()
+	for range 10 { // until it no longer counts as just started
+		b.hearAllButNext(time.Second)
+		b.hear(next, 100)
+	}
+	id, _ := b.offer(session.Request{Role: session.Publish, Camera: "cam", Steered: true, Insist: true, Run: 'e', Edge: "ship"})
+	b.shown(500*ms, &rival{sender{id: id, timeline: 'e'}, 'e', false})
+	if b.close(b.now, id); b.denies() {
+		t.Error("it is denied at once")
+	}
+	b.hear(next, 100, cluster.Claim{Camera: "contested", Epoch: 1, Dry: true, Video: media.Description{Contested: true}}, cluster.Claim{Camera: "dead", Epoch: 1, Dry: true})
+	b.Heard(b.now, cluster.Subject, []byte(`{"address": "`+next+`", "ready": true, "roster": true}`))
+	if listed := b.list().List(func(name string) bool { return name != "cam" }); len(listed) != 1 || listed[0].Name != "contested" {
+		t.Errorf("of the two that a peer has just lost, it lists %v", listed)
+	}
+	if b.run(time.Second); b.denies() {
+		t.Error("it is denied after a second")
+	}
+	if b.run(cluster.ExpectedFor); !b.denies() {
+		t.Error("it is expected for good")
+	}
+}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"time"
 
@@ -77,6 +78,19 @@ func (s *source) noteEdgesRival(now units.Instant, body []byte) {
 	if pong, err := control.ParsePong(body); err == nil && pong.Contested && s == s.camera.publisher() {
 		s.camera.edgeContestUntil, s.camera.edgeContestFor = now.Add(goneAfter), s.run
 	}
+}
+
+// expectEdgesNext is for a publisher's session that ends. An edge closes one run's before it opens that of the run which takes over.
+func (s *source) expectEdgesNext(now units.Instant) {
+	r := s.camera.r
+	if !s.relayed || now.Sub(s.heard) > standbySilence {
+		return
+	}
+	if r.betweenRuns == nil {
+		r.betweenRuns = map[string]units.Instant{}
+	}
+	maps.DeleteFunc(r.betweenRuns, func(_ string, until units.Instant) bool { return now >= until })
+	r.betweenRuns[s.camera.name] = now.Add(cluster.ExpectedFor)
 }
 
 // withEdgesRivals names, for want of any other rival, one that an edge would forward had it not given way to the holder.

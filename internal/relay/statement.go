@@ -35,6 +35,11 @@ func (r *Relay) Statement(now units.Instant) cluster.Statement {
 			t.Outranked = append(t.Outranked, name)
 		}
 	}
+	for name, until := range r.betweenRuns {
+		if now < until {
+			t.Outranked = append(t.Outranked, name)
+		}
+	}
 	return t
 }
 
