@@ -117,3 +117,17 @@ func TestASlowViewerInACrowdNeverTriesItsShare(t *testing.T) {
 		}
 	}
 }
+
+// About five seeds in a hundred break.
+func TestAnEdgeBesideAThinMemberHasItsTopLayersInTimeOnARareSeed(t *testing.T) {
+	if wholeScenarios(t); testkit.KnownBug(t, "a layer low") {
+		return
+	}
+	s := load("testdata/crowds-and-edges/edge-forwards-to-a-thin-member.yaml", scenario.Options{Seed: new(uint64(972013))})
+	switch result := testkit.Must(sweep.Judge(t.Context(), s, nil)); {
+	case result.GoodPicture.Mean < 0.8:
+		t.Fatalf("the picture is good for only %.1f%% of the time", 100*result.GoodPicture.Mean)
+	case result.Promises[check.RightLayer.String()].Broke():
+		t.Fatal("some are a layer low after 30 s")
+	}
+}
