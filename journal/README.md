@@ -510,6 +510,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A merge wrote through a link](a-merge-wrote-through-a-link.md)
 - [A multicast group was not joined again](a-multicast-group-was-not-joined-again.md)
 - [A name got 404 while its spare was publishing on an edge](a-spare-on-an-edge-was-denied.md)
+- [A name was denied while its two publishers on one edge changed places](a-takeover-on-an-edge-was-denied.md)
 - [A page sent its token to whatever took its relay's port](bug-a-page-sent-its-token-to-the-next-server.md)
 - [A panic over an offer or a peer's message would have ended every relay](bug-a-panic-that-every-relay-would-meet.md)
 - [A pause passed for a lost keyframe](a-pause-passed-for-a-lost-keyframe.md)
@@ -533,6 +534,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A rank's seal never expired](bug-a-seal-never-expired.md)
 - [A real outage cost what the camera had queued](an-outage-cost-what-was-queued.md)
 - [A receiver kept a false state after a refusing firewall, a pause or a restart](a-refusal-passed-for-a-death.md)
+- [A recorded camera that serves one client stays dark once its session is silent](a-one-client-camera-is-not-called-again.md)
 - [A recording gateway hung up at a change of codec](a-gateway-hung-up-at-a-change-of-codec.md)
 - [A relay that had its CPU back refused every viewer for 25 s](an-idle-relay-refused-viewers.md)
 - [A relay that had lost most of its CPU was dark for 25 s](a-starved-relay-was-slow-to-shed.md)
@@ -568,7 +570,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A slow viewer in an office changed layer every 10 to 20 s](a-slow-viewer-in-an-office.md)
 - [A slow viewer took the office's level for its own](a-level-that-was-only-watched.md)
 - [A small step in the timestamps misdated a recording](a-small-step-misdated-a-recording.md)
-- [A source that sends in bursts was dark for its first 12 s](a-source-in-bursts-was-slow-to-be-shown.md)
+- [A source that sends in bursts is dark for its first 12 s](a-source-in-bursts-was-slow-to-be-shown.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
 - [A stall of over 4 s cost a delayed picture the start of its backlog](a-long-stall-cost-a-delayed-picture.md)
 - [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
@@ -602,6 +604,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An edge forgot what was revoked there](bug-an-edge-forgot-its-own-revocation.md)
 - [An edge kept asking a relay that was cut off from its cluster](an-edge-kept-asking-a-cut-off-relay.md)
 - [An edge kept cameras that its new token did not name](bug-an-edge-outlived-its-wider-token.md)
+- [An edge lost the cameras of the side that it had left](an-edge-lost-the-side-that-it-left.md)
 - [An edge misjudged the cluster's publisher of the same name](an-edge-misjudged-its-namesake.md)
 - [An edge never left a far or thin relay](an-edge-took-the-long-way.md)
 - [An edge said "nothing is coming" of a late camera](an-edge-did-not-know-of-lateness.md)
@@ -702,7 +705,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The browser's player forgot a good token for one that came too soon](the-page-forgot-a-good-token.md)
 - [The cluster spoke for an edge by its last report](the-cluster-trusted-an-edges-last-report.md)
 - [The history called a base layer good](a-base-layer-called-good.md)
+- [The known breaks of the first three promises, and what was tried](the-first-three-promises.md)
 - [The last good copy was deleted or overwritten](the-last-good-copy-was-deleted.md)
+- [The leads of pictures, ages and positions that were left](leads-of-pictures-that-were-left.md)
 - [The leads of recording that were left](leads-of-recording-that-were-left.md)
 - [The list of viewers hid a silent relay's](viewers-of-a-silent-relay.md)
 - [The live decoder decided what was recorded](the-decoder-decided-what-was-recorded.md)
