@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -177,4 +178,25 @@ func TestTheReportsOfATokenWithNoLimitCostLittleMoreThanAnOrdinaryOnes(t *testin
 	if ordinary := ownShare * (feedbackLimit.Burst + seconds*feedbackLimit.PerSecond); read < ordinary || read > ordinary*5/4 {
 		t.Errorf("they cost %.1f times as much", float64(read)/float64(ordinary))
 	}
+}
+
+// Nothing in its offers says that it cannot reach the relay to which it is referred.
+func TestAViewerThatCannotReachAFreeSeatIsGivenALentOne(t *testing.T) {
+	if testkit.KnownBug(t, `is still referred`) {
+		return
+	}
+	b := newBench(8)
+	b.offerUntilRefused(by(office, plainInsister))
+	beat, _ := json.Marshal(Load{Address: next, Ready: true, Capacity: 8})
+	for range 6 {
+		b.hear(third, 100, cluster.Claim{Camera: "cam"})
+		b.Heard(b.now, cluster.Subject, beat)
+		if id, no := b.offer(by(ada, insister)); id != 0 {
+			return
+		} else if no.Relay == "" {
+			t.Fatalf("it is told of no other relay: %+v", no)
+		}
+		b.run(500 * ms)
+	}
+	t.Error("it is still referred after 3 s")
 }
