@@ -12,5 +12,7 @@ Where the two dates still differ, either may be wrong. The frame then keeps the 
 
 **A backlog that drains slowly from the start,** found by an independent test of the fix. At 1.3 times real time, 310 of 720 frames had positions from up to 2.9 s after them. Pictures counted as keeping pace after 150 ms, and such a drain takes longer to gain 60 ms.
 The wait is now twice as long as the last gain took: `TestNoFrameOfAnOpeningBacklogGetsWhatWasPostedAfterItOnceThatIsSeenToDrain`. The pictures by which a decoder settles count toward that too. The two cases then had no wrong frame. Under about 1.15 times real time, those that are written before the first gain are still wrong.
+That left a camera whose timestamps run over 1% fast with no positions at all, as another independent test found. It sends just what such a drain does, so the longer wait now ends after 30 s, as a recording's doubt does.
+Until then it has none, and a drain that lasts longer is wrong from then on: `TestACameraWithFastTimestampsHasItsPostsOnceItCannotBeDraining`.
 
 **Cost, and what is left.** Frames that are written before a pause is proved have the position of before it, and say how old that is. Those of an opening rush have none.

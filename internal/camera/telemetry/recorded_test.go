@@ -63,7 +63,7 @@ func TestNoFrameOfAnOpeningBacklogGetsWhatWasPostedAfterItOnceThatIsSeenToDrain(
 			l.post(arrived, `{"a":1}`)
 			l.Video(arrived, at)
 			last = l.AtRecorded(at, arrived, arrived).JSON
-			if behind := arrived.Sub(zero) - at; last != "" && behind > 0 && behind < 3*time.Second-rush {
+			if behind := arrived.Sub(zero) - at; last != "" && behind > 0 && behind < 3*time.Second-rush && at < longestDrain {
 				t.Fatalf("at %d%% of real time, the frame of %v has a post of %v later", speed, at, behind)
 			}
 		}
@@ -89,5 +89,34 @@ func TestTheFirstFramesOfASlowlyDrainingBacklogGetNothingThatWasPostedAfterThem(
 	}
 	if wrong > 0 {
 		t.Errorf("%d frames have a later post", wrong)
+	}
+}
+
+// lastWithNoPost returns the timestamp of the last such frame, of a camera whose timestamps run 4% fast.
+func lastWithNoPost() (stamp time.Duration) {
+	var l Log
+	for at := time.Duration(0); at < 2*time.Minute; at += 40 * time.Millisecond {
+		arrived := time.Unix(1e9, 0).Add(at * 100 / 104)
+		l.post(arrived, `{"a":1}`)
+		if l.Video(arrived, at); l.AtRecorded(at, arrived, arrived).JSON == "" {
+			stamp = at
+		}
+	}
+	return stamp
+}
+
+func TestACameraWithFastTimestampsHasItsPostsOnceItCannotBeDraining(t *testing.T) {
+	if at := lastWithNoPost(); at >= longestDrain {
+		t.Errorf("it has none at %v", at)
+	}
+}
+
+// At first it sends just what one does whose backlog is draining.
+func TestACameraWithFastTimestampsHasItsPostsFromItsStart(t *testing.T) {
+	if testkit.KnownBug(t, `it has none at 29\.`) {
+		return
+	}
+	if at := lastWithNoPost(); at > time.Second {
+		t.Errorf("it has none at %v", at)
 	}
 }

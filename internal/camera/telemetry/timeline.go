@@ -15,6 +15,8 @@ const (
 	rush, keptPace = 60 * time.Millisecond, 150 * time.Millisecond
 	// One that takes over slowestRush may be a fast clock's.
 	slowestRush = 3 * time.Second
+	// So is a gain that outlasts longestDrain, as a recording takes it to be.
+	longestDrain = 30 * time.Second
 	// mostTimelines is more than a recorder is ever behind by.
 	mostTimelines = 64
 )
@@ -81,7 +83,13 @@ func (t timeline) covers(arrived time.Time) bool {
 
 // unsettled reports whether there is no telling yet when its pictures were captured.
 func (t timeline) unsettled() bool {
-	return t.origin.IsZero() && !t.heard.IsZero() && t.heard.Sub(t.rushedAt) < max(keptPace, 2*t.gaining)
+	proof := keptPace
+	if t.last-t.first < longestDrain {
+		proof = max(proof, 2*t.gaining)
+	} else if t.gaining > keptPace { // its last gain was no rush
+		proof = 0
+	}
+	return t.origin.IsZero() && !t.heard.IsZero() && t.heard.Sub(t.rushedAt) < proof
 }
 
 // captured returns the best that is known of when a picture was.
