@@ -25,7 +25,7 @@ An independent test of this found five new losses, each now mended.
 | 16 s, after a pause of the video beside sound | The next decoder began without a header | `TestADecoderIsKeptWhileOnlyItsSourcesSoundGoesOn` |
 | All, if a server's chunks end in a bare LF | net/http is stricter than ffmpeg | `TestABodyIsReadAsLaxlyAsFFmpegReadsIt` |
 | Most of a pipe of WebP | Each picture passed for AVI's header | `TestOnlyAnotherStreamsStartEndsADecodersStream` |
-| All of a second MP4 that followed with no gap | Only a gap showed a header | `TestAStreamThatBeginsAgainWithNoGapEndsItsDecoders` |
+| All of a second MP4 that followed with no gap | Only a gap showed a header. The first mend took each repeated header for another writer's, so it now takes fragment number 1 | `TestAStreamThatBeginsAgainWithNoGapEndsItsDecoders` |
 | 20 s, if a decoder hung at its start | It passed for a silent source | `TestADecoderThatHangsBeforeItsFirstPictureIsTakenToHaveCrashed` |
 
 **Tests.** `TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture`, `TestARISTSourceOutlivesItsDecoder`, `TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded`, `TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing`, `TestAPipeOfH264LosesNothingWithItsDecoder`.

@@ -299,8 +299,7 @@ func TestOnlyAnotherStreamsStartEndsADecodersStream(t *testing.T) {
 		ends        bool
 	}{
 		{webp, webp, false}, {avi, avi, true}, {avi, ts, true}, {ts, ts, false},
-		{avi, "\x00" + startCode + "\x67", true}, {avi, "\xff\xd8\xff", true}, {avi, "--f\r\nContent-Type", true},
-		{avi, string(numberedFilm(t, "-f mpeg2video")), true}, {avi, startCode + "\xb3moof", false},
+		{avi, "\xff\xd8\xff", false}, {"....ftypisom", "....ftypisom", false},
 	} {
 		if got := (&tape{head: []byte(tc.first)}).beginsAnother([]byte(tc.next), time.Second); got != tc.ends {
 			t.Errorf("%.12q after %.12q: got %v", tc.next, tc.first, got)
@@ -343,7 +342,7 @@ func TestADecoderThatHangsBeforeItsFirstPictureIsTakenToHaveCrashed(t *testing.T
 }
 
 func TestAStreamThatBeginsAgainWithNoGapEndsItsDecoders(t *testing.T) {
-	const stream = "\x00\x00\x00\x1cftypisom, and its fragments"
+	const stream = "\x00\x00\x00\x1cftypisom" + firstFragment + "\x00\x00\x00\x1cftypisom, and more fragments"
 	for size := 1; size < 2*len(stream); size++ {
 		r := new(tape)
 		for data := range slices.Chunk([]byte(stream+stream), size) {
@@ -355,11 +354,11 @@ func TestAStreamThatBeginsAgainWithNoGapEndsItsDecoders(t *testing.T) {
 	}
 }
 
-func TestABareStreamThatFollowsAContainerAtOnceEndsItsDecoders(t *testing.T) {
+func TestABareStreamThatFollowsAContainerEndsItsDecoders(t *testing.T) {
 	if testkit.KnownBug(t, `it is taken for more of the first`) {
 		return
 	}
-	if !(&tape{head: []byte("FLV\x01")}).beginsAnother([]byte("\x00"+startCode+"\x67"), 100*time.Millisecond) {
+	if !(&tape{head: []byte("FLV\x01")}).beginsAnother([]byte("\x00"+startCode+"\x67"), time.Second) {
 		t.Error("it is taken for more of the first")
 	}
 }

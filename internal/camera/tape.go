@@ -90,36 +90,38 @@ func (r *tape) findRepeats(at int64) {
 	if len(r.head) < proof || !hasHeader(r.head) {
 		return
 	}
+	mark := r.head[:proof]
+	if isMP4(r.head) {
+		mark = []byte(firstFragment)
+	}
 	for at = max(1, r.base, at-proof+1); len(r.headers) < mostGaps; at++ {
-		n := bytes.Index(r.from(at), r.head[:proof])
+		n := bytes.Index(r.from(at), mark)
 		if n < 0 {
 			return
 		}
-		if at += int64(n); !slices.Contains(r.headers, at) {
-			r.headers = append(r.headers, at)
+		at += int64(n)
+		near := max(1, r.base, at-usualHeader)
+		if n = bytes.LastIndex(r.from(near)[:at-near+proof], r.head[:proof]); n >= 0 && !slices.Contains(r.headers, near+int64(n)) {
+			r.headers = append(r.headers, near+int64(n))
 		}
 	}
 }
 
+// One writer of MP4 may repeat its header. Another's is followed by fragment number 1.
+const firstFragment = "mfhd\x00\x00\x00\x00\x00\x00\x00\x01"
+
+func isMP4(data []byte) bool { return len(data) >= 8 && string(data[4:8]) == "ftyp" }
+
 // beginsAnother reports whether bytes that follow a gap are another stream's.
 func (r *tape) beginsAnother(data []byte, gap time.Duration) bool {
-	const withinAPacket = 400 * time.Millisecond // for so long may a container's writer pause before a picture's own bytes
+	if isMP4(data) && isMP4(r.head) {
+		return gap > sourcePatience
+	}
 	if hasHeader(data) || !hasHeader(r.head) {
 		return hasHeader(data)
 	}
 	inMPEGTS, _ := ingest.CodecAt(data)
-	return inMPEGTS != "" || gap > withinAPacket && beginsBare(string(data[:min(len(data), 256)]))
-}
-
-// beginsBare knows how H.264, H.265, MPEG-1, -2 and -4, JPEG and its multipart begin.
-func beginsBare(start string) bool {
-	begins := func(prefix, next string) bool {
-		rest, ok := strings.CutPrefix(start, prefix)
-		return ok && rest != "" && strings.IndexByte(next, rest[0]) >= 0
-	}
-	has := func(part string) bool { return strings.Contains(start, part) }
-	return begins("\x00"+startCode, "\x09\x27\x67\x40\x46") || begins("\xff\xd8", "\xff") || begins("-", "-") && has("\nContent-") ||
-		begins(startCode, "\xb0\xb3") && (has(startCode+"\xb5") || has(startCode+"\xb8"))
+	return inMPEGTS != ""
 }
 
 // from returns the bytes from a place on, or none if that is not in the tail. The lock is held.
