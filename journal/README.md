@@ -702,6 +702,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
 - [Small faults of settings and commands](bug-small-faults-of-access.md)
 - [Stock encoders that were dark until they were restarted](stock-encoders-dark-until-restarted.md)
+- [Tests under several times their load](tests-under-several-times-their-load.md)
 - [The browser's player forgot a good token for one that came too soon](the-page-forgot-a-good-token.md)
 - [The cluster spoke for an edge by its last report](the-cluster-trusted-an-edges-last-report.md)
 - [The history called a base layer good](a-base-layer-called-good.md)

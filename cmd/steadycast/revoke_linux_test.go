@@ -90,6 +90,7 @@ func TestAConfirmedRevocationOutlivesKillsPausesAndOldOrEmptyDisks(t *testing.T)
 	}
 	relays[2].Process.Signal(syscall.SIGCONT)
 	await(bob, http.StatusUnauthorized, 0, 1, 2)
+	until(t, "the relay that woke has saved it", func() bool { return s.command(`grep -qs "kind":"token" state-2/revocations.json`).Run() == nil })
 
 	kill(0, 1, 2)
 	s.run(0, "rm -r state-0 state-1")
