@@ -61,10 +61,10 @@ func TestPausesOfOurOwnClockThatAreCloseTogetherCostNoMoreThanTheFirst(t *testin
 	}
 }
 
-// keepsPaceAfter returns how soon a source does that sends in bursts, at so many hundredths of real time, or half a minute.
+// keepsPaceAfter returns how soon a source does that sends in bursts, at so many hundredths of real time, or a minute.
 func keepsPaceAfter(burst, speed time.Duration) (arrived time.Duration) {
 	c := Clock{Proof: Proof{Length: time.Second}}
-	for stamp := time.Duration(0); !c.Steady() && arrived < time.Minute/2; stamp += time.Second / 30 {
+	for stamp := time.Duration(0); !c.Steady() && arrived < time.Minute; stamp += time.Second / 30 {
 		arrived = (stamp*100/speed + burst).Truncate(burst)
 		c.Observe(arrived, stamp)
 	}
@@ -74,7 +74,7 @@ func keepsPaceAfter(burst, speed time.Duration) (arrived time.Duration) {
 func TestABacklogThatDrainsInBurstsDoesNotKeepPace(t *testing.T) {
 	for _, burst := range []time.Duration{93 * time.Millisecond, 128 * time.Millisecond, 250 * time.Millisecond} {
 		for _, speed := range []time.Duration{101, 102, 105, 120, 200} {
-			if after := keepsPaceAfter(burst, speed); after < time.Minute/2 {
+			if after := keepsPaceAfter(burst, speed); after < time.Minute {
 				t.Errorf("in bursts of %v at %d%% of real time, it keeps pace after %v", burst, speed, after)
 			}
 		}
@@ -83,10 +83,12 @@ func TestABacklogThatDrainsInBurstsDoesNotKeepPace(t *testing.T) {
 
 // ffmpeg sends so beside sound of 8 kHz, whose packets last 128 ms.
 func TestASourceThatSendsInBurstsSoonKeepsPace(t *testing.T) {
-	if testkit.KnownBug(t, `only after \d\.\d+s`) {
+	if testkit.KnownBug(t, `(?s)93ms, it does only after \d\..*128ms, it does only after \d\..*250ms, it does only after 1\d\.`) {
 		return
 	}
-	if after := keepsPaceAfter(128*time.Millisecond, 100); after > 3*time.Second {
-		t.Errorf("it does only after %v", after)
+	for _, tc := range []struct{ burst, limit time.Duration }{{93, 3000}, {128, 3000}, {250, 6000}} {
+		if after := keepsPaceAfter(tc.burst*time.Millisecond, 100); after > tc.limit*time.Millisecond {
+			t.Errorf("in bursts of %v, it does only after %v", tc.burst*time.Millisecond, after)
+		}
 	}
 }
