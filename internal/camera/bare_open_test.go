@@ -5,6 +5,7 @@ package camera
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -40,7 +41,7 @@ func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
 // ffmpeg looks for a format only each time that it has read twice as much. This keyframe comes just after
 // it has looked at 256 kB, and in a thin stream its next look is later than we wait.
 func TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe(t *testing.T) {
-	if !mayPeek {
+	if runtime.GOOS != "linux" {
 		t.Skip("only Linux can look into a pipe")
 	}
 	const looked, patience = 256 << 10, 5 * time.Second

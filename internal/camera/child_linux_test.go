@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/orphan"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
@@ -16,12 +17,12 @@ func TestAnAgentThatIsKilledLeavesNoFFmpeg(t *testing.T) { killAgent(t, func(*ch
 
 // That is how macOS does it.
 func TestAKeeperEndsTheFFmpegOfAnAgentThatIsKilled(t *testing.T) {
-	killAgent(t, func(c *child) { c.tie = underKeeper })
+	killAgent(t, func(c *child) { c.tie = orphan.UnderKeeper })
 }
 
 func TestAKeeperEndsWithItsFFmpeg(t *testing.T) {
 	ffmpeg := newChild(t.Context(), patience, "-i", "udp://"+freeAddress())
-	ffmpeg.tie = underKeeper
+	ffmpeg.tie = orphan.UnderKeeper
 	if err := ffmpeg.Start(); err != nil {
 		t.Fatal(err)
 	}

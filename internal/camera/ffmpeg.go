@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/orphan"
 )
 
 // CheckFFmpeg says what this machine lacks for encoding with the codec.
@@ -42,7 +43,7 @@ func newChild(ctx context.Context, patience time.Duration, args ...string) *chil
 	c.life, c.kill = context.WithCancelCause(ctx)
 	c.watchdog = newWatchdog(patience, func() { c.kill(errSilent) })
 	c.Cmd = exec.CommandContext(c.life, "ffmpeg", append([]string{"-nostdin", "-loglevel", "error"}, args...)...)
-	c.Stderr, c.tie = &c.lastWords, endsWithUs
+	c.Stderr, c.tie = &c.lastWords, orphan.Prevent
 	return c
 }
 

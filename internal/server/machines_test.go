@@ -19,10 +19,10 @@ import (
 
 	natsd "github.com/nats-io/nats-server/v2/server"
 
+	"github.com/steadycast/steadycast/internal/base/orphan"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
-	processes "github.com/steadycast/steadycast/lab/cluster"
 	"github.com/steadycast/steadycast/lab/link"
 )
 
@@ -105,7 +105,7 @@ func (f *firm) machines(n int, h *receiver) (all []*machine) {
 func (m *machine) start() {
 	m.process = exec.Command(os.Args[0], "-test.run=^"+m.firm.Name()+"$")
 	m.process.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0", settingsVariable+"="+string(testkit.Must(json.Marshal(m.machineSettings))))
-	m.process.Stderr, m.process.SysProcAttr = &m.firm.log, processes.DieWithParent()
+	m.process.Stderr, m.process.SysProcAttr = &m.firm.log, testkit.Must(orphan.Prevent(m.firm.Context()))
 	if err := m.process.Start(); err != nil {
 		m.firm.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/orphan"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 )
@@ -34,6 +35,7 @@ type Options struct {
 type Relay struct {
 	server.Addrs
 	*os.Process
+	gone context.CancelFunc
 }
 
 // Cluster is relays that are running.
@@ -63,8 +65,17 @@ func Start(ctx context.Context, o Options) (c Cluster, err error) {
 }
 
 func (o Options) spawn(arguments []string) (r Relay, err error) {
+	life, gone := context.WithCancel(context.Background())
+	defer func() {
+		if r.gone = gone; r.Process == nil {
+			gone()
+		}
+	}()
 	command := exec.Command(o.Command[0], arguments...)
-	command.Env, command.Stderr, command.SysProcAttr = append(os.Environ(), o.Env...), o.Log, DieWithParent()
+	command.Env, command.Stderr = append(os.Environ(), o.Env...), o.Log
+	if command.SysProcAttr, err = orphan.Prevent(life); err != nil {
+		return r, err
+	}
 	output, err := command.StdoutPipe()
 	if err != nil {
 		return r, err
@@ -83,6 +94,7 @@ func (c Cluster) Stop() {
 		if r.Kill() == nil { // it fails only if the relay was stopped before
 			_, _ = r.Wait()
 		}
+		r.gone()
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/orphan"
 	"github.com/steadycast/steadycast/internal/protocol/token"
-	"github.com/steadycast/steadycast/lab/cluster"
 )
 
 // condition is how a relay's process is.
@@ -98,9 +98,15 @@ func (r *relay) run(ctx context.Context) error {
 // live runs one process, and returns once it is gone. It is an error if it
 // ended by itself.
 func (r *relay) live(ctx context.Context) error {
+	life, gone := context.WithCancel(ctx)
+	defer gone()
+	tie, err := orphan.Prevent(life)
+	if err != nil {
+		return err
+	}
 	process := exec.CommandContext(ctx, r.executable, r.args...)
 	process.Env = append(os.Environ(), "XDG_STATE_HOME="+r.stateHome, "STEADYCAST_SECRET="+string(r.secret)) // out of sight of ps
-	process.Stderr, process.SysProcAttr = os.Stderr, cluster.DieWithParent()
+	process.Stderr, process.SysProcAttr = os.Stderr, tie
 	runtime.LockOSThread() // or another goroutine might take this thread, and end it
 	defer runtime.UnlockOSThread()
 	if err := process.Start(); err != nil {
