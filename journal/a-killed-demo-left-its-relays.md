@@ -4,7 +4,7 @@ Found by a tester.
 
 **Cause.** Only the demo's own code ended them, unlike those of a drill.
 
-**Fix.** On Linux the kernel ends them with the demo. Other systems have no such signal, and there they are still left.
+**Fix.** On Linux the kernel ends them with the demo. macOS has no such signal, so there each is started under the keeper that the agent's ffmpeg has (`base/orphan`). That was run on Linux with macOS's file in the place of its own: three relays outlived the demo before, and none after. It has not been run on macOS.
 
 **Test.** `TestADemoThatIsKilledLeavesNoRelay` fails without it.
 

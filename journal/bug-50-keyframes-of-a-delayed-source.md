@@ -23,4 +23,7 @@ and charged only those that it had seen. Now each request to such an encoder is 
 | **One on credit** | 9 | 0.62 s |
 
 It costs a request that is lost twice up to 275 ms more for each further try.
-In one run each on real processes, the budget broke before and held after. The picture was back 2.7 and 2.9 s after the link, for 5.2 and 5.9, which is still later than promised.
+In one run each on real processes, the budget broke before and held after. The picture was back 2.7 and 2.9 s after the link, for 5.2 and 5.9.
+
+**That seemed later than promised, and was the rig's doing.** Its link fixes a packet's time of leaving as the packet arrives. So what had queued at the lower rate still left at that rate, and frames were 2.0 s late for 2 s after the link was said to have recovered. The picture was back within 0.9 s of that.
+With a queue that drains at the link's present rate, it is back in 0.4 to 0.7 s on twelve seeds: `TestAStockEncoderThatHasFilledItsUplinksQueueIsBackInTime`.

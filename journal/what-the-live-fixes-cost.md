@@ -24,3 +24,4 @@ That case is seed 3 of `cameras/shaped-uplink`, whose 377 kbps only just carry t
 
 The median is 10% lower, and the ranges overlap.
 A later pair gave 485, 516 and 486 for `244ad1e0`, and 452, 535 and 459 for `0262fad3`: 6% lower, with 10% more CPU over the whole run.
+A third gave 449, 449 and 502, and 480, 416 and 444 for `b479c096`: 1% lower, with 4% more CPU.

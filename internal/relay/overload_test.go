@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -125,6 +126,22 @@ func TestALoopThatIsIdleButStillStallsTakesNobodyBack(t *testing.T) {
 
 // Most of its viewers are dark for as long as it is swamped.
 func TestASwampedLoopSoonDropsViewers(t *testing.T) {
+	if took := timeToDropAViewer(t); took > 5*time.Second {
+		t.Errorf("it kept all for %v", took)
+	}
+}
+
+// All its viewers are dark meanwhile. Had it died, they would have a picture by then.
+func TestASwampedLoopDropsViewersWithinAFailoversTime(t *testing.T) {
+	if testkit.KnownBug(t, `it kept all for [345]`) {
+		return
+	}
+	if took := timeToDropAViewer(t); took > 3*time.Second {
+		t.Errorf("it kept all for %v", took)
+	}
+}
+
+func timeToDropAViewer(t *testing.T) time.Duration {
 	b := newBench(1000)
 	for range 20 {
 		id, _ := b.offer(insister)
@@ -141,7 +158,5 @@ func TestASwampedLoopSoonDropsViewers(t *testing.T) {
 			t.Fatal("it drops nobody")
 		}
 	}
-	if took := b.now.Sub(began); took > 5*time.Second {
-		t.Errorf("it kept all for %v", took)
-	}
+	return b.now.Sub(began)
 }

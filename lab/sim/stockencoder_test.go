@@ -75,18 +75,24 @@ func (s *story) filmAsStock(camera int, r *relay) (reached map[uint32]time.Durat
 	e := &stockEncoder{host: h, encoder: synthetic.New(spec), source: upload.NewSource(media.VP8, rand.New(rand.NewPCG(spec.Seed, 0)))}
 	reached = map[uint32]time.Duration{}
 	h.machine, r.machine = e, arrivals{r.process, r, reached}
+	s.shootAsStock(camera, r, e.encoder, func(f synthetic.Frame) { e.source.Write(h.now(), f.Frame) })
+	return reached
+}
+
+// shootAsStock dials the relay once, and hands each of the encoder's frames to write.
+func (s *story) shootAsStock(camera int, r *relay, encoder *synthetic.Camera, write func(synthetic.Frame)) {
+	h, spec := s.hosts[camera], &s.scenario.Cameras[camera]
 	h.Post(h.Island, h.Now(), vtime.Func(func() {
 		h.Dial(s.addresses[r.index], session.Request{Role: session.Publish, Camera: spec.Name, Layers: 1, Insist: true})
 	}))
 	var shutter *vtime.Timer
 	shutter = h.Timer(func() {
-		shutter.Set(e.encoder.Advance(h.Now(), func(f synthetic.Frame) {
+		shutter.Set(encoder.Advance(h.Now(), func(f synthetic.Frame) {
 			s.Capture(f.Capture(camera))
 			f.Captured = h.instant(f.At)
-			e.source.Write(h.now(), f.Frame)
+			write(f)
 			h.touch()
 		}))
 	})
 	shutter.Set(h.Now())
-	return reached
 }
