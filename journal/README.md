@@ -476,6 +476,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A first relay that could not ask stopped all events](a-judge-that-could-not-ask.md)
 - [A flaw fixed the first piece's date too soon](a-flaw-fixed-the-first-pieces-date.md)
 - [A flight on another card was a hole](a-flight-on-another-card-was-a-hole.md)
+- [A frame that was sharpened, and then saved, had an earlier frame's position](a-sharpened-still-had-an-earlier-position.md)
 - [A frame with a large SEI vanished](a-large-sei-lost-its-frame.md)
 - [A gateway did not find a restored camera](a-gateway-did-not-find-a-restored-camera.md)
 - [A gateway did not start while its disk was stalled](a-gateway-waited-for-its-disk.md)
@@ -629,6 +630,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Cameras that nobody watched filled an edge's link](unwatched-cameras-filled-an-edge.md)
 - [Cameras were denied after a restart of their relays](cameras-were-denied-after-a-restart.md)
 - [Choosing a delayed picture erased the last 30 s](a-delay-erased-the-past.md)
+- [Chromium cannot play a recording of open GOPs](chromium-cannot-play-open-gops.md)
 - [Claims matched in any case](bug-claims-in-any-case.md)
 - [Clocks that left a healthy source dark](clocks-that-left-a-source-dark.md)
 - [Containing a camera's panic could end the relay](bug-containment-that-could-kill.md)

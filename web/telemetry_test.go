@@ -82,6 +82,28 @@ func (p place) frame() int {
 	return (p.Values.Mission + int((time.Duration(p.Age)*time.Millisecond).Round(filmInterval)/filmInterval)) % filmFrames
 }
 
+func TestAFrameThatWasSharpenedIsSavedWithItsOwnPosition(t *testing.T) {
+	r := startRelay(t)
+	r.flyWithKLV()
+	b := openAfter(t, seeRecording, r.page("/")+"&camera=mast&max-layer=0")
+	b.await(`movingHeight() && part('hold') && /mission/.test($('#telemetry').innerText)`)
+	// On the base layer, only some frames bring a position.
+	n := numberOf(t, eval[heldFrame](b, `(async () => {
+		for (;; players()[0].resume()) {
+			await framesLater(10);
+			for (let back = 0; back < 9; back++) if ((await players()[0].step(-1)).telemetry?.age > 60) return seen();
+		}
+	})()`).PNG)
+	if p := eval[place](b, `players()[0].state.held.telemetry`); p.Values.Mission == n {
+		t.Fatalf("frame %d has its own position already", n)
+	}
+	b.press("e")
+	b.await(`part('ago').textContent.includes('sharp')`)
+	if p := eval[place](b, `players()[0].sharpStill().then((still) => still.telemetry)`); p.Values.Mission != n {
+		t.Errorf("the sharp still of frame %d has %+v", n, p)
+	}
+}
+
 func TestTelemetryIsThatOfTheFrameBesideIt(t *testing.T) {
 	const joint = "007 <b>Zoë</b> 🛩"
 	dir := t.TempDir()

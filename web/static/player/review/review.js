@@ -86,7 +86,7 @@ export class Review {
 
   /** Returns the frame that is held, with its picture as it is at this moment. */
   async snapshot() {
-    return { ...this.#hold?.timeline.frames[this.#hold.cursor.shown], of: this.#sharp?.of, image: await createImageBitmap(this.#canvas) };
+    return { ...this.#hold?.timeline.frames[this.#hold.cursor.shown], ...this.#sharp, image: await createImageBitmap(this.#canvas) };
   }
 
   /** @param {number} frames */
