@@ -38,7 +38,9 @@ export function formatRate(bitsPerSecond) {
 }
 
 /** The page's settings, from after the # of its address, which no server sees, or else after the ?. */
-export const settings = new URLSearchParams(`${location.hash.slice(1)}&${location.search.slice(1)}`);
+const readSettings = () => new URLSearchParams(`${location.hash.slice(1)}&${location.search.slice(1)}`);
+
+export const settings = readSettings();
 
 /** Moves the token out of the address, which people share, to where this tab finds it after a reload. */
 function takeToken() {
@@ -186,8 +188,9 @@ function tokenForm() {
   const input = el('input', { type: 'password', placeholder: 'Paste your token', required: true, 'aria-label': 'Token' });
   const onsubmit = (event) => {
     event.preventDefault();
-    settings.set('token', tokenIn(input.value.trim()));
-    history.replaceState(null, '', `${location.pathname}#${settings}`);
+    const present = readSettings();
+    present.set('token', tokenIn(input.value.trim()));
+    history.replaceState(null, '', `${location.pathname}#${present}`);
     location.reload();
   };
   return el('form', { onsubmit }, input, el('button', {}, 'Sign in'));

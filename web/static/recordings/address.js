@@ -22,16 +22,12 @@ export const address = (place) => `#${new URLSearchParams(Object.entries(place).
 export const timeIn = (name) => Date.parse(settings.get(name)?.match(/^\d{4}-.*(Z|[+-]\d\d:\d\d)$/)?.[0] ?? '');
 
 /**
- * Puts a place in the address, and in the settings that signing in again keeps.
+ * Puts a place in the address.
  * @param {Place} place
  */
 export function bookmark(place, { atOnce = false } = {}) {
   pending = resting && !atOnce ? place : undefined;
   if (pending || location.hash === address(place)) return;
-  for (const [name, value] of Object.entries(place)) {
-    if (value) settings.set(name, text(value));
-    else settings.delete(name);
-  }
   writeHash(address(place));
   resting = true;
   setTimeout(() => {
