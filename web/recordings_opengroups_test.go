@@ -43,21 +43,22 @@ func recordOpenGroups(t *testing.T, pyramid string) flight {
 	return f
 }
 
-func playOpenGroups(t *testing.T, pyramid string) {
-	f := recordOpenGroups(t, pyramid)
+func (f flight) mustShow(t *testing.T, frame int) {
 	t.Setenv("STEADYCAST_STORE", f.dir)
-	b := openAfter(t, seeRecording, f.link(startRelay(t), 50))
+	b := openAfter(t, seeRecording, f.link(startRelay(t), frame))
 	b.await(`settled() || /cannot play/.test($('#cause').textContent)`)
 	if !eval[bool](b, `Boolean(settled())`) {
 		t.Errorf("it says: %s", eval[string](b, `$('#cause').textContent`))
 	}
 }
 
-func TestChromiumShowsARecordingOfOpenGroups(t *testing.T) { playOpenGroups(t, "none") }
+func TestChromiumShowsARecordingOfOpenGroups(t *testing.T) {
+	recordOpenGroups(t, "none").mustShow(t, 50)
+}
 
 func TestChromiumShowsARecordingOfOpenGroupsWhoseBFramesAreReferences(t *testing.T) {
 	if testkit.KnownBug(t, `it says: This browser cannot play this video. Download a clip`) {
 		return
 	}
-	playOpenGroups(t, "normal")
+	recordOpenGroups(t, "normal").mustShow(t, 50)
 }

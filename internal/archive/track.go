@@ -19,11 +19,15 @@ import (
 type Track struct {
 	codec codecs.Codec
 	entry []byte // if codec is a stand-in
+	// colours are VP9's primaries, transfer and matrix. The library writes zeros, which say RGB (ISO/IEC 23091-2),
+	// and Chromium refuses that of subsampled pictures. A clip has those of its pieces, so that its checksum never changes.
+	colours [3]byte
 }
 
 // NewTrack returns false if the library makes no header of a codec's parameters.
 func NewTrack(codec codecs.Codec) (Track, bool) {
-	t := Track{codec: codec}
+	const unspecified = 2
+	t := Track{codec: codec, colours: [3]byte{unspecified, unspecified, unspecified}}
 	_, err := t.header()
 	return t, err == nil
 }
@@ -48,7 +52,7 @@ func NewRawTrack(kind string, width, height int, configKind string, config []byt
 
 func trackOf(entry []byte) Track {
 	width, height := binary.BigEndian.Uint16(entry[sizeInEntry:]), binary.BigEndian.Uint16(entry[sizeInEntry+2:])
-	return Track{&codecs.MJPEG{Width: max(1, int(width)), Height: max(1, int(height))}, entry}
+	return Track{codec: &codecs.MJPEG{Width: max(1, int(width)), Height: max(1, int(height))}, entry: entry}
 }
 
 var (
@@ -70,6 +74,7 @@ func listAt(file []byte, path mp4.BoxPath) (from, to int, err error) {
 func readTrack(file []byte) (Track, error) {
 	if header := new(fmp4.Init); header.Unmarshal(bytes.NewReader(file)) == nil && len(header.Tracks) == 1 {
 		if t, ok := NewTrack(header.Tracks[0].Codec); ok {
+			copy(t.colours[:], vp9Colours(file))
 			return t, nil
 		}
 	}
@@ -92,6 +97,7 @@ func (t Track) header() ([]byte, error) {
 // withEntry replaces the stand-in in a header, and mends the sizes and offsets that this changes.
 func (t Track) withEntry(header []byte) ([]byte, error) {
 	if t.entry == nil {
+		copy(vp9Colours(header), t.colours[:])
 		return header, nil
 	}
 	var paths []mp4.BoxPath
@@ -114,4 +120,14 @@ func (t Track) withEntry(header []byte) ([]byte, error) {
 		grow(header[offset:])
 	}
 	return slices.Concat(header[:from], t.entry, header[to:]), nil
+}
+
+// vp9Colours returns that part of a file, if it is of VP9.
+func vp9Colours(file []byte) []byte {
+	const from, to = 7, 10
+	boxes, _ := mp4.ExtractBox(bytes.NewReader(file), nil, append(slices.Clone(toEntries), mp4.BoxTypeVp09(), mp4.BoxTypeVpcC())) // the library has read or written it
+	if len(boxes) != 1 || boxes[0].Offset+boxes[0].HeaderSize+to > uint64(len(file)) {
+		return nil
+	}
+	return file[boxes[0].Offset+boxes[0].HeaderSize:][from:to]
 }
