@@ -623,6 +623,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An old or empty disk undid a revocation](bug-an-old-disk-undid-a-revocation.md)
 - [An unwatched gateway lists a cut-off picture as sound](an-unwatched-gateway-reads-no-bits.md)
 - [An upload passed over pieces](upload-passed-over-pieces.md)
+- [An upload was given up while it was on its way](an-upload-was-given-up-on-its-way.md)
 - [Another user of the machine could take a RIST source](bug-another-user-took-a-rist-source.md)
 - [Backups of most relays, beside one that had said goodbye](backups-and-goodbyes.md)
 - [Bare H.264 in a pipe was dark for good after a silence](bare-h264-was-dark-after-a-silence.md)
@@ -700,6 +701,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [SRT's round trip was read too early](srts-round-trip-was-read-early.md)
 - [Saved output was not synced](saved-output-was-not-synced.md)
 - [Settings after an empty YAML document were ignored](bug-settings-after-an-empty-document.md)
+- [Signing in again lost the wall](signing-in-again-lost-the-wall.md)
 - [Sixteen stills cut a relay off from its peer](stills-took-a-peers-connections.md)
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
 - [Small faults of settings and commands](bug-small-faults-of-access.md)

@@ -86,8 +86,8 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 	dialer := net.Dialer{Timeout: Patience}
 	s.client, err = minio.NewCore(s.host, &minio.Options{
 		Creds: s.keys, Secure: s.secure, Region: s.region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
-		Transport: watchedTransport{&http.Transport{
-			Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: Patience, ResponseHeaderTimeout: Patience,
+		Transport: watchedTransport{&awaitingTransport{RoundTripper: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: Patience,
 			IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 16, DisableCompression: true,
 			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 				conn, err := dialer.DialContext(ctx, network, address)
@@ -99,7 +99,7 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 				}
 				return wrap(conn.(*net.TCPConn)), nil
 			},
-		}},
+		}}},
 	})
 	if err == nil { // or the library calls another of AWS's hosts than the URL has
 		s.client.SetS3EnableDualstack(strings.Contains(s.host, ".dualstack."))
