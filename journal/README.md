@@ -746,3 +746,4 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Whose backlog outlives a restart](whose-backlog-outlives-a-restart.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
+- [`watch --save` with no camera saved nothing, and exited with 0](a-watch-with-no-camera-saved-nothing.md)
