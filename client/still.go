@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -51,9 +52,11 @@ const (
 	askLapses = 2 * time.Second
 	// mostWritten is a minute's frames at 120 a second, and mostAsks bounds those that are remembered.
 	mostWritten, mostAsks = 7200, 64
+	// usualBody is just under what nginx passes by default.
+	usualBody = 1_000_000
 )
 
-// stills is a publisher's machine, and its answers to the relay's asks. But for the two turns, all is the loop's own.
+// stills is a publisher's machine, and its answers to the relay's asks. But for the last three fields, all is the loop's own.
 type stills struct {
 	*publisher.Publisher
 	shell  *Publisher
@@ -67,6 +70,7 @@ type stills struct {
 	pacer   scavenge.Pacer
 
 	making, sending sync.Mutex
+	largestBody     atomic.Int64 // that is worth trying, once a proxy has refused one
 }
 
 type written struct {
@@ -154,7 +158,7 @@ func (s *stills) answer(a *ask) still.Reason {
 		return still.Gone
 	case err != nil:
 		return still.Failed
-	case s.upload(ctx, a, made) == http.StatusRequestEntityTooLarge:
+	case s.uploadWhatPasses(ctx, a, made) == http.StatusRequestEntityTooLarge:
 		return still.TooLarge
 	}
 	return still.Busy // on which it asks afresh
@@ -235,13 +239,26 @@ func (s *stills) describe(frame still.Frame, picture Still) (madeStill, error) {
 	return madeStill{d, picture.JPEG}, err
 }
 
-// upload sends a still in what the video leaves of the uplink, and returns the status of the answer, or zero.
-func (s *stills) upload(ctx context.Context, a *ask, made madeStill) int {
+// uploadWhatPasses sends as much of a still as a proxy lets by in one body, and returns the status of the last answer, or zero.
+func (s *stills) uploadWhatPasses(ctx context.Context, a *ask, made madeStill) int {
+	for rest := made.data[a.Start(made.Description):]; ; {
+		if most := int(s.largestBody.Load()); a.Parts && most != 0 {
+			rest = rest[:min(len(rest), most)]
+		}
+		status := s.upload(ctx, a, made.Description, rest)
+		if status != http.StatusRequestEntityTooLarge || !a.Parts || len(rest) <= still.LeastPart {
+			return status
+		}
+		s.largestBody.Store(int64(max(min(len(rest)/2, usualBody), still.LeastPart)))
+	}
+}
+
+// upload sends a still's bytes in what the video leaves of the uplink, and returns the status of the answer, or zero.
+func (s *stills) upload(ctx context.Context, a *ask, made still.Description, rest []byte) int {
 	var relay session.Address
 	if s.shell.do(func(now units.Instant) { relay, _, a.sending = s.Spare(now, a.session) }) != nil || relay == "" {
 		return 0
 	}
-	rest := made.data[a.Start(made.Description):]
 	body := whip.Paced(bytes.NewReader(rest), func(ready int) (int, error) { return s.awaitRoom(ctx, a, ready) })
 	token := s.shell.dialer.token()
 	target := string(relay) + still.Path + s.camera + "?ticket=" + url.QueryEscape(a.Ticket)

@@ -31,11 +31,15 @@ type photographer struct {
 }
 
 func (f *firm) photograph(r relay, size int) *photographer {
+	return f.photographBy(client.Network{}, r, size)
+}
+
+func (f *firm) photographBy(network client.Network, r relay, size int) *photographer {
 	p := new(photographer)
 	p.busy.Lock()
 	defer p.busy.Unlock()
 	p.Publisher = testkit.Must(footage.Pipeline().Camera(0).Publish(client.PublishConfig{
-		Relays: []string{r.url}, Camera: "drone", Token: f.token(token.Everything),
+		Relays: []string{r.url}, Camera: "drone", Token: f.token(token.Everything), Network: network,
 		Still: func(_ context.Context, request client.StillRequest) (client.Still, error) {
 			p.busy.Lock()
 			defer p.busy.Unlock()

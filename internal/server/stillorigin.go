@@ -52,7 +52,7 @@ func (s *stills) ownStill(ctx context.Context, q stillQuery) (stillBody, *proble
 	}
 	context.AfterFunc(ctx, release)
 
-	call := &relay.StillCall{Camera: q.Camera, Ask: still.Ask{Ticket: rand.Text(), Request: q.Request}}
+	call := &relay.StillCall{Camera: q.Camera, Ask: still.Ask{Ticket: rand.Text(), Parts: true, Request: q.Request}}
 	uploads, name := make(chan upload), q.Camera+" "+call.Ask.Ticket
 	s.awaited.Store(name, uploads)
 	defer s.awaited.Delete(name)
@@ -76,7 +76,11 @@ func (s *stills) ownStill(ctx context.Context, q stillQuery) (stillBody, *proble
 		select {
 		case u := <-uploads:
 			context.AfterFunc(ctx, func() { u.Close() })
-			if u.Source == still.Keyframe || !q.answers(u.Description, u.length) {
+			length := u.length
+			if length >= still.LeastPart { // whoever reads it resumes one that ends early
+				length = max(length, int64(u.Size-q.Start(u.Description)))
+			}
+			if u.Source == still.Keyframe || !q.answers(u.Description, length) {
 				return stillBody{}, refuse(http.StatusBadGateway, "the camera sent another still than was asked for")
 			}
 			return stillBody{Description: u.Description, from: q.Start(u.Description), Reader: u}, nil

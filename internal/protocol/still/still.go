@@ -24,6 +24,8 @@ const (
 	Kept = time.Minute
 	// MaxSize is the most bytes in a still.
 	MaxSize = 16 << 20
+	// LeastPart is the fewest bytes in an upload that leaves some for the next.
+	LeastPart = 60_000
 	// AtOnce is the most that one camera makes and sends together.
 	AtOnce = 4
 	// Longest is how long one may take in all.
@@ -59,6 +61,8 @@ func (r Request) Start(d Description) int {
 // Ask is a control.KindStill from a relay. It is repeated until the upload begins, and is given up when that stops.
 type Ask struct {
 	Ticket string `json:"ticket"` // a secret, which the upload must show
+	// Parts says that the upload may end early, after LeastPart or more. The relay then asks for the rest.
+	Parts bool `json:"parts,omitempty"`
 	Request
 }
 
