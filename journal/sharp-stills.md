@@ -54,7 +54,7 @@ What was wrong at first:
 
 ## What is left
 
-At 1% loss, a minute of stills in `sim` has one of over 10 s on 3 seeds of 20, and with no loss on none. The estimator takes the still for others' traffic, and reads the link as about 350 kbps for longer than the 10 s in which the earlier room is tried.
+At 1% loss, a minute of stills in `sim` has one of over 10 s on 3 seeds of 20, and with no loss on about one in fifty. The estimator takes the still for others' traffic, and reads the link as about 350 kbps for longer than the 10 s in which the earlier room is tried.
 To go on trying it while no queue shows was not built, since a viewer's share of a site falls in the same way. `TestAStillCrossesAThinLossyLinkInTime` is expected to fail.
 
 With the real agent, the browser and the relay all on three cores, the picture stopped briefly during 3 of 16 stills of 1080p, at an age of 338 ms. It does so there without stills too.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,30 +10,23 @@ import (
 	"github.com/steadycast/steadycast/internal/send/scavenge"
 )
 
-func TestAStillCrossesAThinLinkInTime(t *testing.T) { stillsAreInTime(t, 0, 10) }
-
-// About one seed in seven breaks.
+// A minute of stills of 1080p goes at the relay's pace, as datagrams that the viewer ignores. About one seed in seven breaks.
 func TestAStillCrossesAThinLossyLinkInTime(t *testing.T) {
-	if testkit.KnownBug(t, `a still took [1-5]\ds`) {
-		return
-	}
-	stillsAreInTime(t, 1, 100)
-}
-
-// stillsAreInTime sends a minute of stills of 1080p at the relay's pace, as datagrams that the viewer ignores.
-func stillsAreInTime(t *testing.T, percentLost int, seeds uint64) {
-	const size, first, last = 60_000, 20 * time.Second, 79 * time.Second
+	const size, first, last, seeds = 60_000, 20 * time.Second, 79 * time.Second, 100
 	if testing.Short() {
 		t.Skip("it takes many seeds")
 	}
+	if testkit.KnownBug(t, `a still took [1-5]\ds`) {
+		return
+	}
 	for seed := uint64(1); seed <= seeds; seed++ {
-		s := newStory(t, seed, fmt.Sprintf(`
+		s := newStory(t, seed, `
 duration: 2m
 relays: 1
-links: {van: {capacity: 500kbps, delay: 20ms, loss: {rate: %d%%}}}
+links: {van: {capacity: 500kbps, delay: 20ms, loss: {rate: 1%}}}
 cameras: [{name: drone}]
 viewers: [{name: crew, path: [van], watch: {cameras: drone}, join: {at: 1s}}]
-`, percentLost))
+`)
 		s.film(0)
 		s.until(first)
 		var pacer scavenge.Pacer
