@@ -10,11 +10,13 @@ import (
 
 // line keeps the agent's connection to a source from one decoder to the next, and decides when it takes another.
 // While the source is recorded, no connection is given up until another brings video. Nor is a silent one whose backlog a delayed viewer could use.
+// Either makes way if it keeps the camera from serving another.
 type line struct {
 	present    *connection
 	spool      *spool
 	wanted     remedy
 	changeover changeover
+	refusals   refusals
 
 	pipe fs.FileInfo // that the present one reads
 	sets *bareSets   // of the last decoder
@@ -104,11 +106,14 @@ func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 			}
 		})
 	}
-	c, err := s.dial(life)
+	c, call, err := s.dialAgain(life)
 	stop()
 	if watching.Wait(); err != nil || life.Err() != nil {
 		giveUp()
 		if l.changeover.cancel(s.observers.connection); old.over() || old.replay.newest().nth == last && l.wanted == eitherOne {
+			if l.refusals.inTheWay(call, old.replay.newest().Arrived) {
+				old.stream.MakeWay(old.silence() >= unservedPatience)
+			}
 			return nil, cmp.Or(err, life.Err())
 		}
 		return old, nil

@@ -114,6 +114,10 @@ type Stream struct {
 	lastDTS   atomic.Int64
 	finishing atomic.Bool
 	hangUp    func() // if set, tells the sender so, and returns once what the link holds has been read
+
+	// Only bare TCP has these.
+	closeWrite func() error
+	heardAt    atomic.Pointer[time.Time] // when any byte came
 }
 
 // Open returns once the source has answered, or has called and been let in. The stream ends with ctx.

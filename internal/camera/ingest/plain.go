@@ -70,9 +70,11 @@ func (s *Stream) openTCP() (read func() error, err error) {
 		return nil, err
 	}
 	s.closesWithIt(c)
+	s.closeWrite = c.Conn.(*net.TCPConn).CloseWrite
 	buffer := make([]byte, maxDatagram)
 	next := pieces(func() (piece, error) {
 		n, err := c.Read(buffer)
+		s.heardAt.Store(new(time.Now()))
 		return piece{data: buffer[:n]}, err
 	})
 	return func() error { return s.readPlain(next.after(c.said), false) }, nil

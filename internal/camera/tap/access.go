@@ -18,6 +18,8 @@ type Access struct {
 	OnlyTCP bool
 	// Refused is told of each caller that is turned away.
 	Refused func(from net.Addr, why string)
+	// Reached is told when the source's host takes a call over TCP, or refuses it.
+	Reached func()
 }
 
 // Refuse tells of a caller that is turned away.

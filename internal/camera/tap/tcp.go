@@ -2,6 +2,7 @@ package tap
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"syscall"
@@ -21,6 +22,12 @@ func (t *Tap) TimeCaller(life context.Context, conn *net.TCPConn) {
 
 // keepAlive lets a link be out for ten minutes. The usual nine probes would end it after 150 s, with what its source has queued.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 15 * time.Second, Count: 40}
+
+// refused reports whether a host has answered that nothing listens there.
+func refused(err error) bool {
+	const onWindows = syscall.Errno(10061) // WSAECONNREFUSED
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, onWindows)
+}
 
 // connect returns how long TCP's handshake took too, without the time to look the name up or to try its other addresses.
 func connect(ctx context.Context, address string) (net.Conn, time.Duration, error) {

@@ -77,12 +77,22 @@ func (t *Tap) trust(host string) *tls.Config {
 
 // Dial calls the source at u. Over bare TCP nothing is asked, so only the connection can be timed.
 func (t *Tap) Dial(ctx context.Context, u url.URL) (net.Conn, error) {
-	if Secure(u.Scheme) {
-		return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: dialPatience}, Config: t.trust(u.Hostname())}).DialContext(ctx, "tcp", Address(u))
-	}
 	source, took, err := connect(ctx, Address(u))
+	if t.access.Reached != nil && (err == nil || refused(err)) {
+		t.access.Reached()
+	}
 	if u.Scheme == "tcp" {
 		t.NoteRoundTrip(took)
 	}
-	return source, err
+	if err != nil || !Secure(u.Scheme) {
+		return source, err
+	}
+	ctx, stop := context.WithTimeout(ctx, dialPatience)
+	defer stop()
+	secured := tls.Client(source, t.trust(u.Hostname()))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		source.Close()
+		return nil, err
+	}
+	return secured, nil
 }
