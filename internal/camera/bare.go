@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/framing"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -45,7 +46,7 @@ func (d *decoder) bareSets() *bareSets {
 
 // goesOn reports whether a pipe's next bytes may be from the middle of such a stream.
 func goesOn(start []byte) bool {
-	return !beginsContainer(string(start)) && countSPS("h264", start)+countSPS("hevc", start) == 0
+	return !framing.BeginsContainer(start) && countSPS("h264", start)+countSPS("hevc", start) == 0
 }
 
 // decodeAfter has ffmpeg read the sets, and then the pipe, which it closes.

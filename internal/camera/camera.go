@@ -138,9 +138,9 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	}
 	defer source.line.changeover.waiting.Wait()
 	defer func() { failure = cmp.Or(failure, finish()) }()
-	lostIf := func(lost bool) {
-		if lost && c.LayerRecorder != nil {
-			c.LayerRecorder.Lost(errCrashed)
+	lostIf := func(why error) {
+		if why != nil && c.LayerRecorder != nil {
+			c.LayerRecorder.Lost(why)
 		}
 	}
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
@@ -157,7 +157,11 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 				source.threaded, source.line.sets = decoder.mayThread.Load(), decoder.bareSets()
 			}
 		}
-		lostIf(source.line.lost() || errors.Is(err, errCrashed))
+		if lost := source.line.lost(); errors.Is(err, errCrashed) {
+			lostIf(errCrashed)
+		} else {
+			lostIf(lost)
+		}
 		source.line.review(source, err, decoder != nil)
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))

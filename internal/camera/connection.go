@@ -18,6 +18,8 @@ const (
 	recordedPatience = 10 * time.Minute
 )
 
+var errOtherFormat = errors.New("it goes on in another format")
+
 // connection is one to a source that package ingest reads. It is read at the source's pace, whatever becomes of its decoders.
 type connection struct {
 	stream    *ingest.Stream
@@ -25,6 +27,7 @@ type connection struct {
 	observers observers
 	other     io.Reader // in place of units, if ffmpeg must read its format
 	replay    replay
+	sequel    io.Reader     // the same, of a writer who followed its units. It is set before it has ended
 	decoded   bool          // it has had a decoder
 	stalledAt datedUnit     // the last before a silence that ended that one
 	ended     chan struct{} // closed once all its units have been read
@@ -70,7 +73,11 @@ func (c *connection) read(ctx context.Context, remote bool) {
 	for throttle := rate.NewLimiter(2*mostUnitsASecond, mostReplayUnits); ; throttle.Wait(ctx) { // if ctx has ended, so has the stream
 		u, err := c.stream.Read()
 		if err != nil {
-			c.stream.Close(err)
+			if other := (ingest.OtherFormat{}); errors.As(err, &other) {
+				c.sequel, err = other, errOtherFormat
+			} else {
+				c.stream.Close(err)
+			}
 			close(c.ended)
 			c.replay.end(err)
 			return
@@ -99,7 +106,7 @@ func (c *connection) decode(ctx context.Context, s Source) (*decoder, error) {
 		s.stalledAt = c.stalledAt
 	}
 	if c.other != nil && s.keeping {
-		d, err := s.decodeSpooled(ctx, spooled{Reader: c.other, link: c.stream.Link, hangUp: func(error) { c.hangUp() }, drain: c.drain})
+		d, err := s.decodeSpooled(ctx, spooled{Reader: c.other, link: c.stream.Link, hangUp: func(error) { c.hangUp() }, drain: c.drain, piped: !s.remote()})
 		return d, c.url.discreet(err)
 	} else if c.other != nil {
 		s.feed = func(_ *decoder, ffmpeg io.Writer) error {

@@ -3,10 +3,11 @@ package camera
 import (
 	"errors"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/framing"
 )
 
 // A named pipe's writer outlasts its own silences. It writes no second header, and is killed if it writes while nobody reads.
@@ -81,7 +82,7 @@ func (d *decoder) outwaitSilence() {
 	held, _ := d.fifo.Stat()
 	for d.pause(20 * time.Millisecond) {
 		start, silent := peekAt(d.fifo, 16)
-		if named, err := os.Stat(d.source.Name); beginsContainer(string(start)) || silent && err == nil && !os.SameFile(named, held) {
+		if named, err := os.Stat(d.source.Name); framing.BeginsContainer(start) || silent && err == nil && !os.SameFile(named, held) {
 			d.kill(errSilent)
 			d.Process.Kill() // before it runs again
 		}
@@ -89,13 +90,6 @@ func (d *decoder) outwaitSilence() {
 			return
 		}
 	}
-}
-
-// beginsContainer knows how MP4, FLV, NUT, IVF, YUV4MPEG, AVI and Matroska begin.
-func beginsContainer(start string) bool {
-	return len(start) >= 8 && start[4:8] == "ftyp" || slices.ContainsFunc(
-		[]string{"FLV\x01", "nut/multi", "DKIF", "YUV4MPEG", "RIFF", "\x1a\x45\xdf\xa3"},
-		func(signature string) bool { return strings.HasPrefix(start, signature) })
 }
 
 // pause reports whether the child is still wanted after so long.

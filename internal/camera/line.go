@@ -44,6 +44,9 @@ func (l *line) review(s Source, why error, worked bool) {
 	if c == nil {
 		return
 	}
+	if l.hasSequel() {
+		return
+	}
 	if c.other != nil || c.over() {
 		c.hangUp()
 		l.present = nil
@@ -68,6 +71,17 @@ func (l *line) review(s Source, why error, worked bool) {
 	case !s.listens() && why != errOtherCodec && !l.changeover.underWay():
 		l.wanted = newConnection
 	}
+}
+
+// hasSequel reports whether the connection's units have been followed by a format that ffmpeg must read.
+func (l *line) hasSequel() bool {
+	return l != nil && l.present != nil && l.present.over() && l.present.sequel != nil
+}
+
+// decodeSequel starts a decoder for that.
+func (l *line) decodeSequel(ctx context.Context, s Source) (*decoder, error) {
+	l.present = &connection{stream: l.present.stream, url: l.present.url, observers: s.observers, other: l.present.sequel}
+	return l.present.decode(ctx, s)
 }
 
 // connect returns the connection for the next decoder.
@@ -101,7 +115,7 @@ func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 	var watching sync.WaitGroup
 	if l.wanted == eitherOne {
 		watching.Go(func() {
-			if _, err := old.replay.await(waiting, last+1); err == nil {
+			if _, err := old.replay.await(waiting, last+1); err == nil || err == errOtherFormat {
 				giveUp()
 			}
 		})

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/framing"
 )
 
 // ffmpeg looks for a format only each time that it has read twice as much, which in a thin stream takes minutes.
@@ -25,7 +27,7 @@ func firstSet(data []byte) int {
 
 // bareSlices returns how many predicted slices of H.264 or H.265 some bytes have, or -1 if they are of another format.
 func bareSlices(data []byte) (slices int) {
-	if beginsContainer(string(data)) {
+	if framing.BeginsContainer(data) {
 		return -1
 	}
 	for unit := range nalUnits(data, false) {

@@ -127,22 +127,28 @@ func (t *track) picture(p picture) {
 func (t *track) skew() time.Duration { return max(0, t.firstDTS-t.firstStamp) }
 
 // skipToNext cuts the tape for another writer's stream, if one may follow what a decoder made pictures of.
-// In a container with a header, only another header shows that.
-func (t *track) skipToNext(joinable bool) bool {
+// A container with a header must be known to have ended. It returns why some of what follows may be lost.
+func (t *track) skipToNext(joinable bool) (skips bool, lost error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if at, are := t.foreign(); are && len(t.headers) == 0 {
+		t.beginAt(at)
+		return true, errForeign
+	}
 	places, from := t.headers, t.next
 	if t.scattered {
 		from = t.useful
 	}
 	goesOn := t.ended == nil && time.Since(t.grewAt) < connectPatience/2 || len(t.from(from)) > usualHeader // or else it is only a trailer
 	if n, _ := slices.BinarySearch(t.gaps, max(from, t.base)); len(places) == 0 && joinable && goesOn {
-		places = t.gaps[n:]
+		if places = t.gaps[n:]; from < t.base && !t.frames.Known() {
+			lost = errForeign
+		}
 	}
 	if len(places) > 0 {
-		t.splice(nil, places[0])
+		t.beginAt(places[0])
 	}
-	return len(places) > 0
+	return len(places) > 0, lost
 }
 
 // handOver is where a decoder left off.

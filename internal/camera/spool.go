@@ -23,13 +23,14 @@ type spool struct {
 	end     context.CancelCauseFunc
 	fed     atomic.Pointer[decoder] // the last that is known to have started
 	decoder atomic.Pointer[decoder] // the last to have caught up
-	lost    bool                    // a crashed one has not been made up for
+	lost    error                   // why some pictures have not been made up for
 	writing
 }
 
 // writing is what a spool knows of one writer's stream.
 type writing struct {
 	observers *observers
+	follows   bool // another, whose end is known
 	counted   countedFrames
 	probe     []string // the first decoder's
 	format    string   // by the last
@@ -61,7 +62,7 @@ func (s Source) decodeSpooled(ctx context.Context, from spooled) (*decoder, erro
 	sp := &spool{spooled: from}
 	sp.life, sp.end = context.WithCancelCause(ctx)
 	context.AfterFunc(sp.life, func() { from.hangUp(context.Cause(sp.life)) })
-	sp.tape = newTape(sp.life, from.Reader)
+	sp.tape = newTape(sp.life, from.Reader, s.lossy())
 	context.AfterFunc(sp.life, s.intake.hold(sp.finish))
 	s.line.spool = sp
 	return sp.decode(ctx, s)
@@ -103,6 +104,7 @@ func (sp *spool) start(ctx context.Context, s Source) (*decoder, error) {
 		})
 	}
 	var options []string
+	s.hasty = s.hasty || sp.beginsJPEG()
 	if sp.format != "" {
 		s.probe, options = sp.probe, []string{"-f", sp.format}
 	}
@@ -126,9 +128,11 @@ func (sp *spool) catchUp(d *decoder) error {
 		}
 		switch got := sp.left.progressOf(d.source.track); {
 		case got == atLast, got == atLastWithLoss:
-			d.counter.ours, sp.owed, sp.lost = sp.left.ours, false, got != atLast
+			if d.counter.ours, sp.owed = sp.left.ours, false; got != atLast {
+				sp.lost = errCrashed
+			}
 		case (got == pastLast || time.Since(began) > connectPatience/2) && !d.busyness.neverIdled():
-			sp.owed, sp.lost = false, true
+			sp.owed, sp.lost = false, errCrashed
 		}
 	}
 	sp.owed = false
@@ -144,6 +148,8 @@ func (sp *spool) watch(ffmpeg *child, s Source) {
 		switch {
 		case fed != nil && fed.child == ffmpeg && fed.hung():
 			fed.Process.Kill()
+		case running && sp.whole() && d.headed.Load() && sp.strayed(d.accompanied.Load()):
+			sp.endDecoder(ffmpeg, true)
 		case running && d.headed.Load() && sp.silence() < connectPatience/2 && time.Since(d.source.track.lastPacket()) < recordedPatience:
 			ffmpeg.watchdog.Reset(sourcePatience) // its sound may go on, and another decoder would lack its header
 		case !running && sp.mayBeginYet():
@@ -151,15 +157,19 @@ func (sp *spool) watch(ffmpeg *child, s Source) {
 		case sp.piped && (sp.silence() > connectPatience/2 || running && s.standardInput() && (d.headed.Load() || d.setsOnce.Load())):
 			ffmpeg.watchdog.Reset(connectPatience)
 		default:
-			if running && sp.whole() {
-				sp.cut()
-				ffmpeg.pause(sourcePatience)
-			}
-			ffmpeg.kill(errSilent)
+			sp.endDecoder(ffmpeg, running && sp.whole())
 		}
 	}}
 	ffmpeg.watchdog.Reset(connectPatience)
 	context.AfterFunc(ffmpeg.life, func() { ffmpeg.watchdog.Stop() })
+}
+
+func (sp *spool) endDecoder(ffmpeg *child, holdsPictures bool) {
+	if holdsPictures {
+		sp.cut()
+		ffmpeg.pause(sourcePatience)
+	}
+	ffmpeg.kill(errSilent)
 }
 
 // mayBeginYet reports whether a source has yet to have its time for a first picture.
@@ -206,6 +216,15 @@ func (sp *spool) rewind(d *decoder) bool {
 	return !slices.Contains([]string{"hls", "dash", "concat"}, sp.format) // those are only lists
 }
 
+// skipToNext reports whether another writer's stream follows what a decoder has read, and makes ready for that.
+func (sp *spool) skipToNext(d *decoder) (skips bool) {
+	follows := sp.hasAnother()
+	if skips, sp.lost = d.source.track.skipToNext(!d.headed.Load() || sp.wasCut() && sp.strayed(d.accompanied.Load())); skips {
+		sp.writing = writing{follows: follows}
+	}
+	return skips
+}
+
 // giveUp ends the spool, given why its last decoder did.
 func (sp *spool) giveUp(d *decoder, why error) {
 	if joinable := d != nil && !d.headed.Load() || errors.Is(why, errSilent) || errors.Is(why, errNoKeyframe); !joinable {
@@ -213,7 +232,11 @@ func (sp *spool) giveUp(d *decoder, why error) {
 	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	sp.lost = sp.lost || sp.ended == errCrashed && len(sp.head) > 0
+	if sp.ended == errCrashed && len(sp.head) > 0 {
+		sp.lost = errCrashed
+	} else if d == nil && sp.follows && len(sp.head) > usualHeader {
+		sp.lost = errForeign
+	}
 	sp.end(why)
 }
 
@@ -239,24 +262,25 @@ func (sp *spool) finish() error {
 // resumes takes why a decoder has ended, and reports whether the next is to go on with its spool.
 func (l *line) resumes(d *decoder, why error) bool {
 	if l.spool == nil || l.spool.life.Err() != nil {
-		return false
+		return l.hasSequel()
 	}
 	if (errors.Is(why, errCrashed) || why == errOtherCodec) && l.spool.rewind(d) {
 		return true
 	}
-	if d != nil && !errors.Is(why, errCrashed) && !errors.Is(why, errRecount) && l.spool.whole() && d.source.track.skipToNext(!d.headed.Load()) {
-		l.spool.writing = writing{}
+	if d != nil && !errors.Is(why, errCrashed) && !errors.Is(why, errRecount) && l.spool.whole() && l.spool.skipToNext(d) {
 		return true
 	}
 	l.spool.giveUp(d, why)
 	return false
 }
 
-// lost reports, once, whether a crashed decoder's pictures have not been made up for.
-func (l *line) lost() (lost bool) {
+// lost returns, once, why some pictures have not been made up for.
+func (l *line) lost() (lost error) {
 	if sp := l.spool; sp != nil {
-		if lost, sp.lost = sp.lost, false; sp.life.Err() != nil {
-			lost, l.spool = lost || sp.owed, nil
+		if lost, sp.lost = sp.lost, nil; sp.life.Err() != nil {
+			if l.spool = nil; sp.owed {
+				return errCrashed
+			}
 		}
 	}
 	return lost

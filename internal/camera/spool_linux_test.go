@@ -279,7 +279,7 @@ func TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, sender := io.Pipe()
 		defer sender.Close()
-		sp, ffmpeg := &spool{spooled: spooled{listens: true}, tape: newTape(t.Context(), from)}, newChild(t.Context(), connectPatience)
+		sp, ffmpeg := &spool{spooled: spooled{listens: true}, tape: newTape(t.Context(), from, false)}, newChild(t.Context(), connectPatience)
 		sp.watch(ffmpeg, Source{})
 		time.Sleep(time.Hour)
 		sender.Write([]byte{0})
@@ -311,9 +311,10 @@ func TestADecoderIsKeptWhileOnlyItsSourcesSoundGoesOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, sender := io.Pipe()
 		defer sender.Close()
-		sp, d := &spool{tape: newTape(t.Context(), from)}, &decoder{child: newChild(t.Context(), connectPatience)}
+		sp, d := &spool{tape: newTape(t.Context(), from, false)}, &decoder{child: newChild(t.Context(), connectPatience)}
 		d.source.track = &track{tape: sp.tape, toldAt: time.Now()}
 		d.headed.Store(true)
+		d.accompanied.Store(true)
 		sp.decoder.Store(d)
 		sp.watch(d.child, Source{})
 		for range 60 {
@@ -355,10 +356,38 @@ func TestAStreamThatBeginsAgainWithNoGapEndsItsDecoders(t *testing.T) {
 }
 
 func TestABareStreamThatFollowsAContainerEndsItsDecoders(t *testing.T) {
-	if testkit.KnownBug(t, `it is taken for more of the first`) {
-		return
+	for first, carrier := range map[string]string{"-f lavfi -i sine -f nut": "a socket", "-f flv": "HTTP", "-c:v libx264 -f flv": "a pipe", "-c:v libx264 -f mpegts": "a pipe"} {
+		t.Run(first, func(t *testing.T) {
+			t.Parallel()
+			films, f := append(numberedFilm(t, first), numberedFilm(t, "-c:v libx264 -preset ultrafast -f h264")...), beginSortie(t, carrier)
+			testkit.Must(f.Write(films))
+			f.awaitDecoded(t)
+			err := f.stop()
+			if units, frames := f.got(); err != nil || len(units)+len(frames) != 2*numberedFrames || f.losses.Load() > 0 {
+				t.Errorf("%d of %d are recorded, with %d losses: %v", len(units)+len(frames), 2*numberedFrames, f.losses.Load(), err)
+			}
+		})
 	}
-	if !(&tape{head: []byte("FLV\x01")}).beginsAnother([]byte("\x00"+startCode+"\x67"), time.Second) {
-		t.Error("it is taken for more of the first")
-	}
+}
+
+func TestAStreamWhoseStartCannotBeFoundIsToldOfAsALoss(t *testing.T) {
+	flv := numberedFilm(t, "-f flv")
+	synctest.Test(t, func(t *testing.T) {
+		from, sender := io.Pipe()
+		defer sender.Close()
+		sp, d := &spool{tape: newTape(t.Context(), from, false)}, &decoder{child: newChild(t.Context(), connectPatience)}
+		d.source.track = &track{tape: sp.tape, toldAt: time.Now()}
+		d.headed.Store(true)
+		d.accompanied.Store(true)
+		sp.decoder.Store(d)
+		sp.watch(d.child, Source{})
+		sender.Write(flv)
+		for range 30 {
+			time.Sleep(time.Second)
+			sender.Write(bytes.Repeat([]byte("x"), 1000))
+		}
+		if synctest.Wait(); d.life.Err() == nil || !sp.skipToNext(d) || sp.lost != errForeign || sp.tail.Len() != 30_000 {
+			t.Errorf("its decoder has %v, the loss is %v, and %d bytes are left for the next", d.life.Err(), sp.lost, sp.tail.Len())
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/framing"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -28,15 +29,16 @@ type tape struct {
 	base, given     int64
 	begunAt, grewAt time.Time
 	ended           error
-	// Where it went on after a gap, as another writer's stream does, and those of them where a container begins.
+	// Where it went on after a gap, as another writer's stream does, and where one begins.
 	gaps, headers []int64
+	frames        frames
 	cutOff        bool // the decoder is given no more
 }
 
 // newTape reads from until that ends, or life does.
-func newTape(life context.Context, from io.Reader) *tape {
+func newTape(life context.Context, from io.Reader, lossy bool) *tape {
 	r := &tape{grewAt: time.Now()}
-	r.changed.L = &r.mu
+	r.changed.L, r.frames.Lossy = &r.mu, lossy
 	r.wakeAfter(life)
 	go func() {
 		for buffer, ended := make([]byte, 64<<10), error(nil); ended == nil; {
@@ -60,8 +62,8 @@ func (r *tape) wakeAfter(ctx context.Context) {
 func (r *tape) add(life context.Context, data []byte, ended error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	const leastGap = 20 * time.Millisecond
-	if at := r.base + int64(r.tail.Len()); at > 0 && len(data) > 0 && time.Since(r.grewAt) > leastGap {
+	burst := time.Since(r.grewAt) > framing.Pause
+	if at := r.base + int64(r.tail.Len()); at > 0 && len(data) > 0 && burst {
 		if r.gaps = append(r.gaps[max(0, len(r.gaps)-mostGaps):], at); r.beginsAnother(data, time.Since(r.grewAt)) && len(r.headers) < mostGaps {
 			r.headers = append(r.headers, at)
 		}
@@ -72,6 +74,7 @@ func (r *tape) add(life context.Context, data []byte, ended error) {
 	r.head = append(r.head, data[:min(len(data), tapedHead-len(r.head))]...)
 	r.tail.Write(data)
 	r.findRepeats(r.base + int64(r.tail.Len()-len(data)))
+	r.follow(data, burst)
 	r.grewAt, r.ended = time.Now(), ended
 	for r.changed.Broadcast(); len(r.from(r.given)) > tapedAhead && life.Err() == nil; {
 		r.changed.Wait()
@@ -81,7 +84,7 @@ func (r *tape) add(life context.Context, data []byte, ended error) {
 // hasHeader reports whether bytes begin a container. Each picture of WebP begins as AVI does.
 func hasHeader(data []byte) bool {
 	start := string(data[:min(len(data), 16)])
-	return beginsContainer(start) && !strings.Contains(start, "WEBP")
+	return framing.BeginsContainer(data) && !strings.Contains(start, "WEBP")
 }
 
 // findRepeats notes where the stream's own header begins again with no gap, if that ends after a place.
@@ -143,6 +146,7 @@ func (r *tape) splice(header []byte, at int64) {
 		return later
 	}
 	r.gaps, r.headers, r.cutOff = moved(r.gaps), moved(r.headers), false
+	r.frames.origin += int64(len(header)) - at
 	stream := append(bytes.Clone(header), r.from(at)...)
 	r.head, r.tail, r.base, r.given = bytes.Clone(stream[:min(len(stream), tapedHead)]), *bytes.NewBuffer(stream), 0, 0
 }
@@ -161,12 +165,32 @@ func (r *tape) begun() time.Time {
 	return r.begunAt
 }
 
+// beginsJPEG reports whether the stream is bare MJPEG. It waits a moment for bytes that are yet to be read.
+func (r *tape) beginsJPEG() bool {
+	const moment = 100 * time.Millisecond
+	waiting, stop := context.WithTimeout(context.Background(), moment)
+	defer stop()
+	r.wakeAfter(waiting)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.head) < len(framing.JPEGStart) && r.ended == nil && waiting.Err() == nil {
+		r.changed.Wait()
+	}
+	return bytes.HasPrefix(r.head, []byte(framing.JPEGStart))
+}
+
 // cut has the decoder find the stream's end, and so give the pictures that it holds.
 func (r *tape) cut() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.cutOff = true
 	r.changed.Broadcast()
+}
+
+func (r *tape) wasCut() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.cutOff
 }
 
 // tapeReader gives a decoder the stream up to its next header, for as long as that lives.

@@ -146,7 +146,7 @@ func open(ctx context.Context, c Config, connect func(*Stream) (func() error, er
 // Contain is deferred by code that parses what a source sends. It makes an error of a panic, which would end every other stream.
 var Contain = contain.AsError
 
-// Read returns the next unit in the order of decoding. Its first error may be an OtherFormat.
+// Read returns the next unit in the order of decoding. Its error may be an OtherFormat, at first or after a change of writer.
 func (s *Stream) Read() (Unit, error) { return s.ReadUntil(context.Background()) }
 
 // ReadUntil is Read, but gives up as ctx ends. The stream goes on.

@@ -42,13 +42,7 @@ type pieces func() (piece, error)
 
 // after returns pieces that begin with some which have been read.
 func (next pieces) after(read []piece) pieces {
-	return func() (p piece, err error) {
-		if len(read) == 0 {
-			return next()
-		}
-		p, read = read[0], read[1:]
-		return p, nil
-	}
+	return (&rereader{link: next}).unread(read...)
 }
 
 func (s *Stream) openTCP() (read func() error, err error) {
@@ -80,12 +74,18 @@ func (s *Stream) openTCP() (read func() error, err error) {
 	return func() error { return s.readPlain(next.after(c.said), false) }, nil
 }
 
-func (s *Stream) readPlain(next pieces, datagrams bool) error {
+func (s *Stream) readWriter(link *rereader, w *oneWriter, datagrams bool) error {
 	const mostPieces = 256
 	var read []piece
 	var start []byte
+	container := func() pieces {
+		if w.link = link.unread(read...); s.udp != nil { // a port tells its senders apart by itself
+			return w.link
+		}
+		return w.next
+	}
 	for (len(start) < sniffedBytes || IsFLV(start) && len(start) < 4*sniffedBytes) && len(read) < mostPieces {
-		p, err := next()
+		p, err := link.next()
 		if err != nil {
 			return err
 		}
@@ -93,19 +93,20 @@ func (s *Stream) readPlain(next pieces, datagrams bool) error {
 		kind, run := endsInRTP(read)
 		switch {
 		case datagrams && run >= 3:
-			return s.readRTP(next.after(read), kind)
+			return s.readRTP(link.unread(read...), kind)
 		case s.udp == nil && IsFLV(start): // by UDP, nothing would show a loss
 			if codec, _ := CodecAt(start); codec == H264 || codec == H265 {
-				return s.readFLV(next.after(read))
+				return s.readFLV(container())
 			}
 		case (!datagrams || run == 0) && isMPEGTS(start):
 			s.expect(nil, start)
-			return s.readMPEGTS(next.after(read))
+			w.follower.JoinMPEGTS()
+			return s.readMPEGTS(container())
 		case datagrams && run > 0 && len(read) < 8: // it may yet prove to be RTP, however large its packets
 			start = start[:len(start)-len(p.data)]
 		}
 	}
-	return OtherFormat{&pieceReader{next: next.after(read)}}
+	return OtherFormat{&pieceReader{next: link.unread(read...)}}
 }
 
 // endsInRTP returns how many of the last datagrams are RTP from one source, and their payload type.

@@ -1,0 +1,135 @@
+// Package framing follows the lengths by which a container's packets are chained, to find where it ends and another writer's stream begins.
+// A demuxer takes that stream for damage, or for sound, and reads it away.
+package framing
+
+import (
+	"bytes"
+	"time"
+)
+
+// Pause is the least that ends a burst.
+const Pause = 20 * time.Millisecond
+
+const (
+	// judged is how many bytes show how an element or a stream begins.
+	judged = 16
+	// burstsOfProof in a row begin as a bare stream's do, with no sign of the container among them.
+	burstsOfProof = 3
+	// longestHeader bounds the wait for one, and longestMark is what a search must overlap by.
+	longestHeader, longestMark = 64 << 10, 1 << 10
+)
+
+// Follower takes a stream from its first byte, by which all places are counted. The zero Follower is ready to use.
+type Follower struct {
+	// Lossy says that bytes may be missing, so that the chain can lead into a picture.
+	Lossy bool
+
+	container *container
+	unknown   bool
+	written   int64
+	at        int64  // where the next element begins, or the search for one goes on
+	rest      []byte // from there
+	sure      int64  // where the last element began that nothing else could pass for
+	guessed   int64  // and the last of any other
+	astray    bool
+	broke     int64 // the chain did, if it is astray
+
+	bursts      int   // in a row that began as a bare stream's do
+	burstsBegan int64 // or the other stream did, once that is proved
+	burstsByte  byte  // the first of each
+	proved      bool
+}
+
+// Write takes the next bytes. A burst is one that follows a pause.
+func (f *Follower) Write(data []byte, burst bool) {
+	if f.unknown || f.proved || len(data) == 0 {
+		return
+	}
+	if burst && f.container != nil {
+		f.count(data)
+	}
+	f.rest = append(f.rest, data[min(int64(len(data)), max(0, f.at-f.written)):]...)
+	if f.written += int64(len(data)); f.container == nil && len(f.rest) >= judged {
+		f.container = containerOf(f.rest)
+		f.unknown = f.container == nil
+	}
+	for f.container != nil && !f.proved && (!f.astray || f.search()) && f.step() {
+	}
+	f.rest = bytes.Clone(f.rest)
+	f.proved = f.proved || f.astray && f.bursts >= burstsOfProof
+}
+
+func (f *Follower) count(burst []byte) {
+	if !beginsPicture(burst) && (burst[0] != syncByte || f.container == &mpegts) {
+		f.bursts = 0
+	} else if f.bursts++; f.bursts == 1 || burst[0] != f.burstsByte {
+		f.bursts, f.burstsBegan, f.burstsByte = 1, f.written, burst[0]
+	}
+}
+
+// step passes an element, or finds that there is none. It reports whether it had bytes enough.
+func (f *Follower) step() bool {
+	if len(f.rest) < judged {
+		return false
+	}
+	switch length, found := f.container.element(f.rest, f.at == 0); {
+	case found == unfinished && len(f.rest) < longestHeader:
+		return false
+	case found == certain:
+		f.vouch()
+		f.skip(length)
+	case found == plausible:
+		f.guessed = f.at
+		f.skip(length)
+	case f.at > 0 && !f.Lossy && beginsStream(f.rest):
+		if f.proved = true; f.bursts == 0 || f.burstsBegan > f.guessed { // or the chain has run on into it
+			f.burstsBegan = f.at
+		}
+	default:
+		f.astray, f.broke = true, f.at
+		f.skip(1)
+	}
+	return true
+}
+
+// search reports whether the container has been found again.
+func (f *Follower) search() bool {
+	at := f.container.mark(f.rest)
+	if f.astray = at < 0; f.astray {
+		at = max(0, len(f.rest)-longestMark)
+	}
+	f.skip(int64(at))
+	return !f.astray
+}
+
+// vouch takes an element, which shows that the one before was no accident.
+func (f *Follower) vouch() {
+	if f.burstsBegan <= f.sure {
+		f.bursts = 0
+	}
+	f.sure = f.at
+}
+
+func (f *Follower) skip(n int64) { f.at, f.rest = f.at+n, f.rest[min(n, int64(len(f.rest))):] }
+
+// Another returns where another stream begins, if that is proved. Otherwise it returns the first place where one may yet prove to.
+func (f *Follower) Another() (at int64, proved bool) {
+	switch {
+	case f.unknown:
+		return f.written, false
+	case f.proved:
+		return f.burstsBegan, true
+	case f.bursts > 0:
+		return min(f.burstsBegan, f.at), false
+	}
+	return min(f.written, f.at), false
+}
+
+// Known reports whether the stream began as a container that can be followed.
+func (f *Follower) Known() bool { return f.container != nil }
+
+// Astray reports whether the container has not been found since its chain broke. It ended after one place, and by the other.
+func (f *Follower) Astray() (after, by int64, astray bool) { return f.sure, f.broke, f.astray }
+
+// JoinMPEGTS says that the stream is that, though it may begin within a packet.
+func (f *Follower) JoinMPEGTS() { f.container = &mpegts }

@@ -1,0 +1,134 @@
+package framing
+
+// The names are those of the NUT specification. A frame has no mark, and its length goes by a table in the main header.
+
+const (
+	nutFileID    = "nut/multimedia container\x00"
+	nutMain      = "NM\x7a\x56\x1f\x5f\x04\xad"
+	nutSyncpoint = "NK\xe4\xad\xee\xca\x45\x69"
+	// nutShort is the longest packet whose header has no checksum, and the longest frame whose start may be elided.
+	nutShort, nutChecksum = 4096, 4
+
+	flagCodedPTS, flagStreamID, flagSizeMSB, flagChecksum, flagReserved = 8, 16, 32, 64, 128
+	flagHeaderIdx, flagMatchTime, flagCoded, flagInvalid                = 1024, 2048, 4096, 8192
+)
+
+type nut struct {
+	codes       []frameCode
+	elided      []int64 // the length of each elision header
+	maxDistance int64
+}
+
+type frameCode struct{ flags, sizeMul, sizeLSB, reserved, headerIdx int64 }
+
+func (n *nut) element(b []byte, first bool) (int64, finding) {
+	if first {
+		return int64(len(nutFileID)), certain
+	} else if b[0] != 'N' {
+		return n.frame(b)
+	}
+	r := nutFields{b: b, at: int64(len(nutMain))}
+	forward := r.v()
+	if forward > nutShort {
+		r.at += nutChecksum
+	}
+	length := r.at + forward
+	switch main := begins(b, nutMain); {
+	case forward > longestPacket || !begins(b, "NM", "NS", "NK", "NX", "NI"):
+		return 0, none
+	case main && length > int64(len(b)):
+		return 0, unfinished
+	case main:
+		r.b = b[:length-nutChecksum]
+		n.mainHeader(&r)
+	}
+	return length, certain
+}
+
+func (n *nut) mainHeader(r *nutFields) {
+	const codes, mostFields, mostElided = 256, 16, 128
+	if version := r.v(); version > 3 {
+		r.v()
+	}
+	r.v() // stream_count
+	*n = nut{maxDistance: r.v(), elided: []int64{0}}
+	r.skip(2 * r.v()) // time bases
+	const mul, size, reserved, count, headerIdx = 1, 3, 4, 5, 7
+	for field := [mostFields]int64{mul: 1}; len(n.codes) < codes && !r.overrun(); {
+		flags, given := r.v(), min(r.v(), mostFields)
+		field[size], field[reserved] = 0, 0
+		for nth := range given {
+			field[nth] = r.v()
+		}
+		if given <= count {
+			field[count] = field[mul] - field[size]
+		}
+		for nth := range min(field[count], codes) {
+			if len(n.codes) == 'N' {
+				n.codes = append(n.codes, frameCode{flags: flagInvalid})
+			}
+			n.codes = append(n.codes, frameCode{flags, field[mul], field[size] + nth, field[reserved], field[headerIdx]})
+		}
+	}
+	for range min(r.v(), mostElided) {
+		length := r.v()
+		n.elided, r.at = append(n.elided, length), r.at+length
+	}
+}
+
+func (n *nut) frame(b []byte) (int64, finding) {
+	if int(b[0]) >= len(n.codes) || n.codes[b[0]].flags&flagInvalid != 0 || beginsStream(b) {
+		return 0, none
+	}
+	c, r := n.codes[b[0]], nutFields{b: b, at: 1}
+	field := func(flag, otherwise int64) int64 {
+		if c.flags&flag == 0 {
+			return otherwise
+		}
+		return r.v()
+	}
+	c.flags ^= field(flagCoded, 0)
+	field(flagStreamID, 0)
+	field(flagCodedPTS, 0)
+	size := c.sizeLSB + c.sizeMul*field(flagSizeMSB, 0)
+	field(flagMatchTime, 0)
+	if header := field(flagHeaderIdx, c.headerIdx); size <= nutShort && header < int64(len(n.elided)) {
+		size -= n.elided[header]
+	}
+	switch r.skip(field(flagReserved, c.reserved)); {
+	case r.overrun():
+		return 0, unfinished
+	case size < 0 || size > longestPacket:
+		return 0, none
+	case c.flags&flagChecksum != 0:
+		r.at += nutChecksum
+	case size > 2*n.maxDistance:
+		return 0, none
+	}
+	return r.at + size, plausible
+}
+
+// nutFields reads numbers of seven bits to a byte. Past the end there are only zeros.
+type nutFields struct {
+	b  []byte
+	at int64
+}
+
+// v returns the next, or 2³¹ if it is more.
+func (r *nutFields) v() (n int64) {
+	for r.at++; !r.overrun(); r.at++ {
+		b := r.b[r.at-1]
+		if n = min(n<<7|int64(b&0x7f), 1<<31); b < 0x80 {
+			break
+		}
+	}
+	return n
+}
+
+func (r *nutFields) skip(fields int64) {
+	for ; fields > 0 && !r.overrun(); fields-- {
+		r.v()
+	}
+}
+
+func (r *nutFields) overrun() bool { return r.at > int64(len(r.b)) }

@@ -1,0 +1,69 @@
+package ingest
+
+import (
+	"errors"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/framing"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// A pipe or a connection can outlast its writer, and the next may have another format.
+
+var errAnotherWriter = errors.New("another writer has begun")
+
+// oneWriter passes on a link's pieces until its container has given way to another stream.
+type oneWriter struct {
+	link     pieces
+	follower framing.Follower
+	kept     []byte // what may be the other's
+	end      int64  // of those, in the stream
+	heard    time.Time
+}
+
+func (w *oneWriter) next() (piece, error) {
+	if _, proved := w.follower.Another(); proved {
+		return piece{}, errAnotherWriter
+	}
+	p, err := w.link()
+	w.follower.Lossy = w.follower.Lossy || p.lost
+	w.follower.Write(p.data, time.Since(w.heard) > framing.Pause)
+	w.kept, w.end, w.heard = append(w.kept, p.data...), w.end+int64(len(p.data)), time.Now()
+	at, proved := w.follower.Another()
+	if w.kept = w.kept[max(0, len(w.kept)-int(min(w.end-at, MaxUnit))):]; proved {
+		p.data = p.data[:max(0, len(p.data)-len(w.kept))]
+	}
+	return p, err
+}
+
+// readPlain reads what each writer sends.
+func (s *Stream) readPlain(next pieces, datagrams bool) error {
+	for link := (&rereader{link: next}); ; {
+		var w oneWriter
+		if err := s.readWriter(link, &w, datagrams); err != errAnotherWriter {
+			return err
+		}
+		link.unread(piece{data: w.kept})
+		s.Link.Note(func(h *tap.Heard) { h.NewWriter = time.Now() })
+	}
+}
+
+// rereader is a link whose pieces can be put back.
+type rereader struct {
+	link  pieces
+	again []piece
+}
+
+// unread returns the pieces from those on.
+func (r *rereader) unread(read ...piece) pieces {
+	r.again = append(read, r.again...)
+	return r.next
+}
+
+func (r *rereader) next() (p piece, err error) {
+	if len(r.again) == 0 {
+		return r.link()
+	}
+	p, r.again = r.again[0], r.again[1:]
+	return p, nil
+}
