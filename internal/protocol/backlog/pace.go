@@ -28,6 +28,7 @@ type pace struct {
 	at     time.Duration // of the last picture
 	longer time.Duration // than the least is the proof that it needs
 	proof  floor
+	bursts bursts
 	turn   turn
 
 	windowBegan        time.Duration
@@ -62,15 +63,23 @@ func (p *pace) observe(arrived, offset, step, gain time.Duration, proof Proof) {
 	}
 	p.proof.early = proof.Large > 0
 	usual := p.turn.observe(offset, step, proof)
-	if !p.steady && p.proof.observe(arrived, usual, step, proof.Jittery) >= leastProof+p.longer && !p.proof.sinking() && !draining && p.turn.wait == 0 &&
-		(proof.Jittery || !p.proof.slides()) { // a network's queue makes trends of its own
+	if !p.steady && p.proves(arrived, usual, step, proof, draining || p.turn.wait != 0) {
 		p.steady, p.since, p.gained, p.proof, p.draining, p.drained = true, arrived, 0, floor{}, 0, 0
-		p.windowGain, gain = 0, 0
+		p.windowGain, p.bursts, gain = 0, bursts{}, 0
 	}
 	if p.pictures++; p.pictures == 1 {
 		p.windowBegan, p.least = arrived, offset
 	}
 	p.least, p.windowGain = min(p.least, offset), p.windowGain+gain
+}
+
+// proves takes a picture of a source that is not steady, and reports whether it has kept pace for long enough.
+func (p *pace) proves(arrived, offset, step time.Duration, proof Proof, doubted bool) bool {
+	needed := proof.Length + p.longer
+	onFloor := p.proof.observe(arrived, offset, step, proof.Jittery) >= needed
+	inBand := !proof.Jittery && p.bursts.observe(arrived, offset, step) >= 3*needed
+	// A network's queue makes trends of its own.
+	return !doubted && (inBand || onFloor && !p.proof.sinking() && (proof.Jittery || !p.proof.slides()))
 }
 
 func (p *pace) endWindow(now time.Duration) {

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -83,12 +84,31 @@ func TestABacklogThatDrainsInBurstsDoesNotKeepPace(t *testing.T) {
 
 // ffmpeg sends so beside sound of 8 kHz, whose packets last 128 ms.
 func TestASourceThatSendsInBurstsSoonKeepsPace(t *testing.T) {
-	if testkit.KnownBug(t, `(?s)93ms, it does only after \d\..*128ms, it does only after \d\..*250ms, it does only after 1\d\.`) {
+	if testkit.KnownBug(t, `(?s)93ms, it does only after [34]\..*128ms, it does only after [3-5]\.`) {
 		return
 	}
 	for _, tc := range []struct{ burst, limit time.Duration }{{93, 3000}, {128, 3000}, {250, 6000}} {
 		if after := keepsPaceAfter(tc.burst*time.Millisecond, 100); after > tc.limit*time.Millisecond {
 			t.Errorf("in bursts of %v, it does only after %v", tc.burst*time.Millisecond, after)
+		}
+	}
+}
+
+func TestBurstsThatJitterKeepPaceUnlessTheyDrainABacklog(t *testing.T) {
+	const step, jitter = time.Second / 30, 25 * time.Millisecond
+	for seed := range uint64(40) {
+		for speed, want := range map[time.Duration]bool{100: true, 102: false} {
+			c, luck := Clock{Proof: Proof{Length: time.Second}}, rand.New(rand.NewPCG(seed, 0))
+			burst := time.Duration(110+3*seed) * time.Millisecond
+			var stamp time.Duration
+			for sent := burst; sent < 12*time.Second && !c.Steady(); sent += burst {
+				for arrived := sent + time.Duration(luck.Int64N(int64(jitter))); stamp*100/speed < sent; stamp += step {
+					c.Observe(arrived, stamp)
+				}
+			}
+			if c.Steady() != want {
+				t.Errorf("in bursts of %v at %d%% of real time, it keeps pace: %v", burst, speed, !want)
+			}
 		}
 	}
 }
