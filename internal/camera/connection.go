@@ -55,7 +55,7 @@ func (s Source) take(ctx context.Context, stream *ingest.Stream) (*connection, e
 		c.replay.add(datedUnit{Unit: first}, false)
 		go c.read(ctx, s.remote())
 	case errors.As(err, &other):
-		c.other = other
+		c.other = stream.Link.Records.Watch(other)
 	default:
 		stream.Close(err)
 		return nil, inWords(err)

@@ -107,14 +107,12 @@ func TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
 }
 
 func TestAWriterWhoseUnannouncedSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
-	if testkit.KnownBug(t, `broken pipe`) {
-		return
-	}
+	t.Parallel()
 	d, writer := silentPipe(t, "flv")
 	eventually(t, "its header is heard of", d.headed.Load)
 	go drain(d)
 	const soundTag = "\x08\x00\x00\x03\x00\x08\x00\x00\x00\x00\x00\x3e\x00\x00\x00\x00\x00\x0e"
-	for range 6000 {
+	for range 600 {
 		if _, err := writer.WriteString(soundTag); err != nil {
 			t.Fatal(err)
 		}

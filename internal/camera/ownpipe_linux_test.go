@@ -62,9 +62,6 @@ func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T)
 
 // ffmpeg reads it, and keeps a later header to itself.
 func TestFLVOverHTTPIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
-	if testkit.KnownBug(t, `after the change, \d+ pictures of 30 pass for whole`) {
-		return
-	}
 	const flv, fileHeader = " -c:v libx264 -preset ultrafast -g 10 -f flv", 13
 	video := slices.Concat(encodedBy(flv), encodedBy("-s 192x96 -coder 1 -output_ts_offset 2" + flv)[fileHeader:])
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -86,6 +86,7 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 	var follower follower
 	var join joining
 	var nth int64
+	var header newRecord
 	for lines := bufio.NewScanner(lengths); lines.Scan(); {
 		var dts, other, size int64
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &dts, &other, &other, &size); err != nil {
@@ -99,9 +100,10 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		n, _ := io.ReadFull(packets, start[:min(size, int64(len(start)))])
 		key, _ := flagsOf(lines.Text())
 		d.source.track.packet(start[:n], size, dts, key)
+		header.heed(follower.codec, lines.Text(), d.tap)
 		if nth++; key {
 			d.keyframe.Store(&copiedPacket{nth, size, countSPS(follower.codec, start[:n])})
-			d.heedKeyframe(follower.codec, start[:n])
+			d.heedKeyframe(follower.codec, header.before(follower.codec, start[:n], key))
 			d.keepSets(follower.codec, start[:n])
 		}
 		if size > largestWhole && d.mayBeMPEGTS() {
@@ -114,7 +116,7 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 			packet = whole.Bytes()
 		}
 		if join.decodes(lines.Text()) {
-			follower.follow(d, packet, key, dts)
+			follower.follow(d, header.before(follower.codec, packet, key), key, dts)
 		}
 		rest := io.Discard
 		if follower.codec == "h264" && join.keyed && d.mayBeMPEGTS() {

@@ -14,7 +14,7 @@ const logWarnings = "-nostats -loglevel repeat+level+info" // one complaint is n
 
 var errorLevel = regexp.MustCompile(`\[(error|fatal|panic)\] `)
 
-var otherStream = regexp.MustCompile(`Stream #0:.*: (Audio|Data|Subtitle): `)
+var otherStream = regexp.MustCompile(`Stream #0:.*: (Audio|Data|Subtitle): |New (audio|data|subtitle) stream `)
 
 // findStamp returns where a picture's timestamp or size begins in a line, or -1. Another thread may have begun a line of the log before it.
 func findStamp(line string) int {

@@ -63,7 +63,7 @@ func (b *Body) Close() error {
 // answer passes on what a server says, until either end hangs up. Unless spare is called, that is done when ffmpeg has gone.
 func (w *web) answer(ffmpeg io.WriteCloser, server io.Reader, source net.Conn, spare func() bool) {
 	defer source.Close()
-	server = &partsWatch{Reader: server, tap: w.Tap}
+	server = &partsWatch{Reader: w.Records.Watch(server), tap: w.Tap}
 	b := w.body
 	if b != nil && b.source.Load() != nil {
 		b.more.Store(true)

@@ -66,6 +66,9 @@ type Tap struct {
 	// Trusted is the file of the certificate that ffmpeg is to trust, if this is its proxy.
 	Trusted string
 
+	// Records has what ffmpeg has read of FLV.
+	Records Records
+
 	outer   url.URL // the source's scheme and host
 	access  Access
 	carry   func(context.Context)
