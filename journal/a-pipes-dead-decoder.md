@@ -30,6 +30,6 @@ An independent test of this found five new losses, each now mended.
 
 **Tests.** `TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture`, `TestARISTSourceOutlivesItsDecoder`, `TestAStillSceneHasEachPictureOnceThoughItsDecoderIsEnded`, `TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing`, `TestAPipeOfH264LosesNothingWithItsDecoder`.
 
-**Not fixed.** A device, a playlist and a URL such as `ftp://` are still opened by the decoder. A device would need that second ffmpeg, and there was none to try it on. `TestADeadDecoderOfADeviceCostsTheRecordingNothing` is expected to fail.
+**Not fixed.** A device and a URL such as `ftp://` are still opened by the decoder. [A playlist](a-playlists-dead-decoder.md) has another cure. A device would need that second ffmpeg, and there was none to try it on. `TestADeadDecoderOfADeviceCostsTheRecordingNothing` is expected to fail.
 
 **Cost.** 32 MiB of the stream are kept, and up to 64 MiB more wait for a slow decoder. A picture that kills three decoders in a row is given up.

@@ -12,4 +12,4 @@ Those 20 s also ran from ffmpeg's start, so one RIST flight in twelve lost its f
 
 **Tests.** `TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture`, `TestAnEncoderThatBeginsAgainOnOneConnectionIsRecordedFromItsStart`, `TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate`.
 
-**Cost.** A bare stream that follows a container on one connection passes for that one's sound, for ten minutes (`TestABareStreamThatFollowsAContainerEndsItsDecoders`, expected to fail). To know it by its first bytes after a gap was tried and undone: a container that stalled just before a picture then stayed dark.
+**Cost.** A bare stream that follows a container on one connection passed for that one's sound, until [its framing was followed](a-stream-that-followed-a-container.md). To know it by its first bytes after a gap was tried and undone: a container that stalled just before a picture then stayed dark.

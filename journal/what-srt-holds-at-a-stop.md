@@ -10,4 +10,4 @@
 
 **Tests.** `TestWhatSRTHoldsWhenWeStopIsRead`, `TestWhatTheKernelHoldsAtAStopIsRecorded`, `TestWhatWaitsForADecoderAtAStopIsRecorded`, `TestTheLastPicturesOfASilentSourceAreRecordedAtAStop`.
 
-**Cost, and what is left.** A stop takes 0.4 s more, or SRT's latency. If a playlist or a URL such as `ftp://` has fallen silent, its last one or two pictures are still not kept (`TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop`, expected to fail). ffmpeg holds those connections itself.
+**Cost, and what is left.** A stop takes 0.4 s more, or SRT's latency. If a URL such as `ftp://` has fallen silent, its last one or two pictures are still not kept, though [a playlist's](a-playlists-dead-decoder.md) are. ffmpeg holds those connections itself.

@@ -63,7 +63,7 @@ func (d *decoder) finish() error {
 	for range parsed + d.reordered() {
 		for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last; waited += look {
 			if waited > silence || !d.pause(look) {
-				return nil
+				return d.flush()
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 type line struct {
 	present    *connection
 	spool      *spool
+	handedOver *writing // to the next spool
 	wanted     remedy
 	changeover changeover
 	refusals   refusals

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,14 +51,18 @@ type spooled struct {
 	piped   bool          // its writer cannot call again, so it is waited for however long it is silent
 	listens bool          // it may be hours before anything is sent
 	// first, if set, starts the first decoder, which gets the stream by another way. Only if that is all it got can another take over.
-	first  func(Source, func(*child)) (*decoder, error)
-	all    func() bool
-	detach func() // ends its stream
+	first    func(Source, func(*child)) (*decoder, error)
+	all      func() bool
+	detach   func() // ends its stream
+	cutCalls func() // ends all that it has, and refuses it more
 }
 
 // decodeSpooled starts the first decoder of a stream.
 func (s Source) decodeSpooled(ctx context.Context, from spooled) (*decoder, error) {
 	sp := &spool{spooled: from}
+	if w := s.line.handedOver; w != nil {
+		sp.writing, s.line.handedOver = *w, nil
+	}
 	sp.life, sp.end = context.WithCancelCause(ctx)
 	context.AfterFunc(sp.life, func() { from.hangUp(context.Cause(sp.life)) })
 	sp.tape = newTape(sp.life, from.Reader, s.lossy())
@@ -213,7 +216,7 @@ func (sp *spool) rewind(d *decoder) bool {
 	}
 	left, removed := d.source.track.rewind(d)
 	sp.left, sp.removed, sp.format = left, sp.removed+removed, d.source.track.format
-	return !slices.Contains([]string{"hls", "dash", "concat"}, sp.format) // those are only lists
+	return !isList(sp.format)
 }
 
 // skipToNext reports whether another writer's stream follows what a decoder has read, and makes ready for that.
@@ -264,7 +267,7 @@ func (l *line) resumes(d *decoder, why error) bool {
 	if l.spool == nil || l.spool.life.Err() != nil {
 		return l.hasSequel()
 	}
-	if (errors.Is(why, errCrashed) || why == errOtherCodec) && l.spool.rewind(d) {
+	if (errors.Is(why, errCrashed) || why == errOtherCodec) && (l.spool.rewind(d) || l.handOverPlaylist(d)) {
 		return true
 	}
 	if d != nil && !errors.Is(why, errCrashed) && !errors.Is(why, errRecount) && l.spool.whole() && l.spool.skipToNext(d) {

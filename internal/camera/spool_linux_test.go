@@ -117,6 +117,10 @@ type sortie struct {
 
 func beginSortie(t *testing.T, carrier string) sortie {
 	source, connect := carriersOf[carrier](t)
+	return sortieOf(t, source, connect)
+}
+
+func sortieOf(t *testing.T, source Source, connect func() io.Writer) sortie {
 	r, f := prepare(t, source, client.H264), sortie{tally: new(tally), lines: 500 + int(spooledLines.Add(1))%100}
 	r.Ladder = Ladder{{lines: f.lines, bitrate: 20 * leastBitrate}}
 	r.Recorder, r.LayerRecorder, r.Source.ladder, r.Wanted = f.tally, f.tally, r.Ladder, func(int) bool { return false }
@@ -238,9 +242,7 @@ func TestAnEncoderThatBeginsAgainOnOneConnectionIsRecordedFromItsStart(t *testin
 }
 
 func TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `23[89] of 240 pictures are recorded`) {
-		return
-	}
+	t.Parallel()
 	film, f := numberedFilm(t, "-c:v libx264 -bf 0 -muxrate 1M -f mpegts"), beginSortie(t, "a playlist")
 	for part := range slices.Chunk(film, len(film)/8+1) {
 		testkit.Must(f.Write(part))

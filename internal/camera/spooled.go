@@ -79,12 +79,12 @@ func (s Source) spoolSocket(ctx context.Context) (*decoder, error) {
 }
 
 // spoolWeb is decodeSpooled for what a server answers the first decoder, which asks by way of the tap. One that is not recorded needs none.
-func (s Source) spoolWeb(ctx context.Context, t *tap.Tap, first func(Source, func(*child)) (*decoder, error)) (*decoder, error) {
+func (s Source) spoolWeb(ctx context.Context, t *tap.Tap, cutCalls func(), first func(Source, func(*child)) (*decoder, error)) (*decoder, error) {
 	if !s.keeping {
 		return first(s, func(*child) {})
 	}
 	body := t.KeepBody()
-	return s.decodeSpooled(ctx, spooled{Reader: body, link: t, hangUp: func(error) { body.Close() }, drain: body.Drain, first: first, all: body.Last, detach: body.Detach})
+	return s.decodeSpooled(ctx, spooled{Reader: body, link: t, hangUp: func(error) { body.Close() }, drain: body.Drain, first: first, all: body.Last, detach: body.Detach, cutCalls: cutCalls})
 }
 
 // spoolRIST is decodeSpooled for what an ffmpeg receives that decodes nothing. Only a filter graph can both keep a URL out of
