@@ -82,7 +82,8 @@ func (f *Follower) step() bool {
 		f.guessed = f.at
 		f.skip(length)
 	case f.at > 0 && !f.Lossy && beginsStream(f.rest):
-		if f.proved = true; f.bursts == 0 || f.burstsBegan > f.guessed { // or the chain has run on into it
+		ranIntoIt := f.bursts > 0 && (f.burstsBegan <= f.guessed || f.burstsByte == '-') // no packet begins as multipart does
+		if f.proved = true; !ranIntoIt {
 			f.burstsBegan = f.at
 		}
 	default:

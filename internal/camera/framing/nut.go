@@ -17,6 +17,7 @@ type nut struct {
 	codes       []frameCode
 	elided      []int64 // the length of each elision header
 	maxDistance int64
+	distance    int64 // from the last start code
 }
 
 type frameCode struct{ flags, sizeMul, sizeLSB, reserved, headerIdx int64 }
@@ -42,6 +43,7 @@ func (n *nut) element(b []byte, first bool) (int64, finding) {
 		r.b = b[:length-nutChecksum]
 		n.mainHeader(&r)
 	}
+	n.distance = length
 	return length, certain
 }
 
@@ -98,13 +100,14 @@ func (n *nut) frame(b []byte) (int64, finding) {
 	switch r.skip(field(flagReserved, c.reserved)); {
 	case r.overrun():
 		return 0, unfinished
-	case size < 0 || size > longestPacket:
+	case size < 0 || size > longestPacket || n.distance > 2*n.maxDistance:
 		return 0, none
 	case c.flags&flagChecksum != 0:
 		r.at += nutChecksum
 	case size > 2*n.maxDistance:
 		return 0, none
 	}
+	n.distance += r.at + size
 	return r.at + size, plausible
 }
 
