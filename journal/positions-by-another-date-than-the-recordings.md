@@ -16,3 +16,5 @@ That left a camera whose timestamps run over 1% fast with no positions at all, a
 Until then it has none, and a drain that lasts longer is wrong from then on: `TestACameraWithFastTimestampsHasItsPostsOnceItCannotBeDraining`.
 
 **Cost, and what is left.** Frames that are written before a pause is proved have the position of before it, and say how old that is. Those of an opening rush have none.
+
+Those, and the first 30 s of fast timestamps, were [mended later](positions-were-matched-too-soon.md), with other tests.

@@ -56,7 +56,8 @@ func decodingTimes(frames []Frame, least int64) []int64 {
 
 // Encoder makes the bytes of one piece.
 type Encoder struct {
-	header    []byte // until it has been given out
+	ahead     []byte  // of the next fragment: the header, or revisions
+	frames    []Frame // as a reader would have them, without their Data
 	sum       uint32
 	fragments uint32
 	next      int64 // the least decoding time
@@ -65,7 +66,7 @@ type Encoder struct {
 // NewEncoder fails if the codec's parameters cannot be read.
 func NewEncoder(t Track) (*Encoder, error) {
 	header, err := t.header()
-	return &Encoder{header: header}, err
+	return &Encoder{ahead: header}, err
 }
 
 // Fragment returns what to append to the file for some more frames, in the order of decoding. p describes the piece with them.
@@ -80,12 +81,13 @@ func (e *Encoder) Fragment(p Piece, frames []Frame) []byte {
 			track.Samples = append(track.Samples, &fmp4.Sample{
 				Duration: uint32(times[i+1] - times[i]), PTSOffset: int32(toTicks(f.At) - times[i]), IsNonSyncSample: !f.Key, Payload: f.Data,
 			})
+			e.frames = append(e.frames, Frame{At: f.At, Telemetry: f.Telemetry})
 		}
 		fmp4.Part{SequenceNumber: e.fragments, Tracks: []*fmp4.PartTrack{track}}.Marshal(&body) // only its writer can fail
 	}
-	data := slices.Concat(e.header, body.Bytes(), telemetryBox(frames), freeBox([]byte(checkpointPrefix+p.Key()+"\x00\x00\x00\x00")))
+	data := slices.Concat(e.ahead, body.Bytes(), telemetryBox(frames), freeBox([]byte(checkpointPrefix+p.Key()+"\x00\x00\x00\x00")))
 	covered, sum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
-	e.header, e.sum = nil, crc32.Update(e.sum, crc32.IEEETable, covered)
+	e.ahead, e.sum = nil, crc32.Update(e.sum, crc32.IEEETable, covered)
 	binary.BigEndian.PutUint32(sum, e.sum)
 	return data
 }
@@ -177,6 +179,5 @@ func readFrames(data []byte) []Frame {
 			}
 		}
 	}
-	readTelemetry(data, fragments)
-	return slices.Concat(fragments...)
+	return annotate(data, fragments)
 }

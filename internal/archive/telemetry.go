@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"encoding/json"
 	"io"
 	"slices"
@@ -35,6 +34,10 @@ func telemetryBox(frames []Frame) []byte {
 	if !slices.ContainsFunc(frames, func(f Frame) bool { return f.Telemetry.JSON != "" }) {
 		return nil
 	}
+	return listBox(telemetryPrefix, store(frames))
+}
+
+func store(frames []Frame) []storedTelemetry {
 	stored := make([]storedTelemetry, len(frames))
 	for i, f := range frames {
 		stored[i].ByArrival = f.Telemetry.ByArrival
@@ -42,34 +45,20 @@ func telemetryBox(frames []Frame) []byte {
 			stored[i].Values = valuesOf(f.Telemetry)
 		}
 	}
-	list, _ := json.Marshal(stored) // package telemetry has made or checked the values
-	return box(mp4.BoxTypeSkip(), append([]byte(telemetryPrefix), list...))
+	return stored
 }
 
-// readTelemetry gives the frames of each of a file's fragments theirs. The video is worth having even if that cannot be read.
-func readTelemetry(data []byte, fragments [][]Frame) {
-	boxes, _ := mp4.ExtractBoxes(bytes.NewReader(data), nil, []mp4.BoxPath{{mp4.BoxTypeMoof()}, {mp4.BoxTypeSkip()}})
-	var frames []Frame
-	for _, b := range boxes {
-		if b.Type == mp4.BoxTypeMoof() && len(fragments) > 0 {
-			frames, fragments = fragments[0], fragments[1:]
-			continue
+func restore(stored []storedTelemetry) []media.Telemetry {
+	all, values := make([]media.Telemetry, len(stored)), "null"
+	for i, s := range stored {
+		if s.Values != nil {
+			values = string(s.Values)
 		}
-		var stored []storedTelemetry
-		list, ours := bytes.CutPrefix(data[b.Offset+b.HeaderSize:b.Offset+b.Size], []byte(telemetryPrefix))
-		if !ours || json.Unmarshal(list, &stored) != nil || len(stored) != len(frames) {
-			continue
-		}
-		values := "null"
-		for i, s := range stored {
-			if s.Values != nil {
-				values = string(s.Values)
-			}
-			if values != "null" {
-				frames[i].Telemetry = media.Telemetry{JSON: values, Age: time.Duration(s.AgeMs) * time.Millisecond, ByArrival: s.ByArrival}
-			}
+		if values != "null" {
+			all[i] = media.Telemetry{JSON: values, Age: time.Duration(s.AgeMs) * time.Millisecond, ByArrival: s.ByArrival}
 		}
 	}
+	return all
 }
 
 // Reading is the telemetry of a clip's frames, from one on until the next Reading's.

@@ -29,7 +29,7 @@ func TestTheFirstFormatOfTelemetryIsStillRead(t *testing.T) {
 func TestAMatchByArrivalIsKeptAndSaidInAClip(t *testing.T) {
 	frames := []Frame{{Telemetry: media.Telemetry{JSON: `{"a":1}`}}, {At: time.Millisecond, Telemetry: media.Telemetry{JSON: `{"a":1}`, ByArrival: true}}}
 	read := []Frame{{}, {At: time.Millisecond}}
-	readTelemetry(append(box(mp4.BoxTypeMoof(), nil), telemetryBox(frames)...), [][]Frame{read})
+	read = annotate(append(box(mp4.BoxTypeMoof(), nil), telemetryBox(frames)...), [][]Frame{read})
 	if got := readingsOf(read, dusk); len(got) != 2 || got[0].ByArrival || !got[1].ByArrival {
 		t.Errorf("its readings are %+v", got)
 	}

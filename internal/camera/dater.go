@@ -110,7 +110,7 @@ func (d *dater) date(p *picture) (ok bool) {
 		Declared: d.Source.Delay, Decoding: d.decoding(*p), Waited: 2*p.held > d.held(*p),
 	})
 	d.source.source.observers.telemetry.Link(heard.RoundTrip + heard.Latency)
-	d.source.source.observers.telemetry.Upstream(d.quickest() - heard.Latency)
+	d.source.source.observers.telemetry.Upstream(d.upstream(*p))
 	d.blame(*p)
 	d.countQueue(p)
 	d.followStay(p)
@@ -132,9 +132,6 @@ func (d *dater) date(p *picture) (ok bool) {
 	d.newest = p.captured
 	return true
 }
-
-// guess returns the latest that the last picture can have been captured. That is good enough for a recording.
-func (d *dater) guess(p picture) time.Time { return p.arrived.Add(-d.meter.Least()) }
 
 // quickest returns the age of a picture with no backlog.
 func (d *dater) quickest() time.Duration { return d.meter.Least() - d.meter.Backlog() }

@@ -80,14 +80,17 @@ func (d *decoder) locate(p *picture, dated bool) {
 	}
 }
 
-// postsFor returns nil unless a picture's recording will know its time better: it has no date, or only one by a count.
+// postsFor returns where a picture's recording is to look up its telemetry. A date that rests on a count is of no use to that.
 func (d *dater) postsFor(p picture, dated bool) *telemetry.Log {
-	log := d.source.source.observers.telemetry
-	if dated && !d.source.untimed.Load() && !d.source.onlyNumbered.Load() || log.Unsettled() {
-		return nil
+	log := d.source.source.observers.telemetry.Picture(d.upstream(p))
+	if dated && !d.source.untimed.Load() && !d.source.onlyNumbered.Load() {
+		log.Date(p.stamp, p.captured.Add(p.margin))
 	}
-	return log.Undated(max(0, d.quickest()-d.heldHere(p)))
+	return log
 }
+
+// upstream returns how old even the quickest picture is as it reaches this machine.
+func (d *dater) upstream(p picture) time.Duration { return max(0, d.quickest()-d.heldHere(p)) }
 
 // observe shows the decoder's last picture.
 func (d *decoder) observe(p picture, dated, late bool) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -18,8 +19,7 @@ type Reencoded struct {
 	ingest.Unit
 	Connection int
 	// Damaged says that a loss may have garbled the picture that it was made of.
-	Damaged  bool
-	Readings media.Telemetry
+	Damaged bool
 }
 
 const (
@@ -88,19 +88,18 @@ func (c *Camera) startReencoder(d *decoder) *reencoder {
 // addFirst takes a picture from before the frame rate is known.
 func (r *reencoder) addFirst(d *decoder, p picture) {
 	if r != nil && !isClosed(r.settled) {
+		p.posts = d.source.observers.telemetry.Picture(d.source.Delay)
 		r.first = append(r.first, r.add(d, p, 0))
 	}
 }
 
-// dateFirst takes those pictures as they were settled, and how long ffmpeg and the link hold one. The last was captured then.
-func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held time.Duration, captured time.Time) {
+// dateFirst takes those pictures as they were settled, and how long ffmpeg and the link hold one. Their telemetry is in posts.
+func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held time.Duration, posts *telemetry.Log) {
 	if r == nil {
 		return
 	}
-	for n, f := range r.first {
-		p := first[n]
-		f.Held = held
-		f.Readings = d.source.observers.telemetry.At(p.stamp, p.arrived.Add(min(0, captured.Sub(p.arrived)+p.stamp-first[len(first)-1].stamp)))
+	for _, f := range r.first {
+		f.Held, f.Telemetry = held, posts
 	}
 	r.first, r.firstRate, r.ownRate = nil, rate, rate
 	if d.counter.byArrival {
@@ -114,7 +113,7 @@ func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held ti
 func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load() || d.onlyNumbered.Load(), strained: p.busy > media.Deadline}
 	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
-	f.Connection, f.Readings, f.Telemetry = d.source.observers.connection, p.telemetry, p.posts
+	f.Connection, f.Telemetry = d.source.observers.connection, p.posts
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
 	f.Lost = r.dropping
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file

@@ -169,7 +169,7 @@ func (a *Archiver) Picture(p camera.Picture) {
 func (a *Archiver) Frame(f camera.Reencoded) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	next := unit{Unit: f.Unit, basis: string(a.Basis), reencoded: true, damaged: f.Damaged, telemetry: f.Readings, connection: f.Connection}
+	next := unit{Unit: f.Unit, basis: string(a.Basis), reencoded: true, damaged: f.Damaged, connection: f.Connection}
 	if f.Connection > a.connection {
 		next.after, a.layerAfter = cmp.Or(a.layerAfter, archive.Source), ""
 		a.connection, a.ended = f.Connection, nil
@@ -243,7 +243,6 @@ func (a *Archiver) run(ctx context.Context) {
 	for tick, closing := time.Tick(flushEvery), false; !closing; {
 		select {
 		case <-tick:
-			a.awaitSettled()
 		case <-a.closing:
 			closing = true
 		}
@@ -277,19 +276,6 @@ func (a *Archiver) run(ctx context.Context) {
 		a.queued -= size
 		a.inAll.Add(-int64(size))
 		a.mu.Unlock()
-	}
-}
-
-// awaitSettled gives a rush of pictures a moment to end, by when their telemetry can be found. The next flush is no later for it.
-func (a *Archiver) awaitSettled() {
-	const looks = 10
-	unsettled := func() bool {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		return len(a.queue) > 0 && a.queue[len(a.queue)-1].Telemetry.Unsettled()
-	}
-	for n := 0; n < looks && unsettled(); n++ {
-		time.Sleep(flushEvery / 2 / looks)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -42,10 +43,10 @@ type unit struct {
 	verdict    bool // it is no picture, but says that an earlier one with its PTS is malformed
 }
 
-// locate looks up its telemetry, once.
+// locate looks up its telemetry by the live picture's date, in case that is forgotten before it is written.
 func (u *unit) locate() {
-	if u.Telemetry != nil {
-		u.telemetry, u.Telemetry = u.Telemetry.At(u.PTS, u.Arrived), nil
+	if u.telemetry.JSON == "" {
+		u.telemetry = u.Telemetry.At(u.PTS, u.Arrived)
 	}
 }
 
@@ -70,6 +71,7 @@ type cutter struct {
 	unkept  unkept
 
 	continuity camera.Continuity
+	rush       telemetry.Rush
 
 	rebase        time.Duration // added to timestamps, for their jumps
 	newest        time.Duration // the largest so far
@@ -104,7 +106,7 @@ func (c *cutter) admit(u unit) {
 		c.interrupt(cmp.Or(u.after, archive.Source))
 	}
 	c.ended = u.Ended
-	place := ingest.Unit{Telemetry: u.Telemetry, PTS: u.PTS, Arrived: u.Arrived}
+	lookup := telemetry.Lookup{Log: u.Telemetry, Stamp: u.PTS, Arrived: u.Arrived}
 	u.locate()
 	data := sample(u.Unit)
 	header, key := parametersOf(u.Unit)
@@ -120,7 +122,7 @@ func (c *cutter) admit(u unit) {
 	if d == nil {
 		c.onTrial, c.squeezing, c.sinceKey, c.pause = 0, false, 0, nil
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
-		c.continuity, c.overtaken = camera.Continuity{}, u.PTS
+		c.continuity, c.rush, c.overtaken = camera.Continuity{}, telemetry.Rush{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 	}
 	u.paused = u.paused && d != nil && c.suspect(u)
@@ -144,7 +146,7 @@ func (c *cutter) admit(u unit) {
 			d.damage(from)
 		}
 	}
-	if c.open != nil && (u.paused || c.open.endsBefore(u, header, key, u.PTS > c.newest, c.closed == nil)) {
+	if c.open != nil && (u.paused || c.endsBefore(u, header, key)) {
 		c.finish()
 	}
 	if c.open == nil && !c.begin(u, header, key) {
@@ -153,6 +155,7 @@ func (c *cutter) admit(u unit) {
 	}
 	d = c.open
 	c.unkept.resume()
+	c.rush.Follow(time.Unix(0, 0).Add(u.arrived-u.Behind), u.PTS)
 	if key {
 		c.sinceKey, c.keyInterval = 0, c.sinceKey
 	}
@@ -162,7 +165,7 @@ func (c *cutter) admit(u unit) {
 	} else if d.damaged && d.mended == 0 {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
-	d.places = append(d.places, place)
+	d.lookups = append(d.lookups, lookup)
 	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
 	if min(c.offset, d.quickest)-(u.arrived-u.PTS) > d.step/4 {
 		c.began = u.arrived // a queue is draining, in which a true pause comes as quickly as a step would
@@ -182,9 +185,6 @@ func (c *cutter) admit(u unit) {
 		c.overtaken, c.newest = c.newest, u.PTS
 	}
 	c.heedReport(u)
-	if d.zero = u.Arrived.Add(d.first + c.offset - c.arrived); d.pause != nil {
-		d.zero = d.zero.Add(d.quickest - c.offset)
-	}
 }
 
 // interrupt says that the next unit does not follow on from the last.
@@ -217,7 +217,8 @@ func (u unit) datedBy() string {
 	return u.basis
 }
 
-func (d *draft) endsBefore(u unit, header parameters, key, newest, first bool) bool {
+func (c *cutter) endsBefore(u unit, header parameters, key bool) bool {
+	d, newest, first := c.open, u.PTS > c.newest, c.closed == nil
 	length := u.PTS - d.first
 	if !key {
 		return length >= mostLength || d.bytes >= mostBytes && newest || d.bytes >= mostBytes+ingest.MaxUnit
@@ -227,7 +228,7 @@ func (d *draft) endsBefore(u unit, header parameters, key, newest, first bool) b
 	if first || d.pause != nil {
 		flawed = max(len(d.Flaws), len(d.past)+1) >= archive.MaxFlaws-1
 	}
-	mayDrain := first && d.gain > 0 && length < longestDrain
+	mayDrain := first && (d.gain > 0 || c.rush.Draining()) && c.newest-d.first < telemetry.LongestDrain
 	return length >= pieceLength-d.step/2 && d.pause == nil && !mayDrain || d.bytes >= pieceBytes || flawed ||
 		!reflect.DeepEqual(header, d.parameters) || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
 }
@@ -235,7 +236,7 @@ func (d *draft) endsBefore(u unit, header parameters, key, newest, first bool) b
 // begin opens a piece for a unit, or returns false if no header can be made for it.
 func (c *cutter) begin(u unit, header parameters, key bool) bool {
 	before := c.closed
-	d := &draft{parameters: header, first: u.PTS, epoch: u.epoch, step: time.Second / 30, quickest: u.arrived - u.PTS, slowest: u.arrived - u.PTS}
+	d := &draft{parameters: header, first: u.PTS, epoch: u.epoch, origin: u.Arrived.Add(-u.arrived - u.Held), step: time.Second / 30, quickest: u.arrived - u.PTS, slowest: u.arrived - u.PTS}
 	d.Piece = archive.Piece{
 		Format:   archive.Format{Codec: string(u.Codec), Width: max(0, header.width), Height: max(0, header.height), Basis: u.datedBy(), Reencoded: u.reencoded},
 		Recorder: c.last.Recorder, Number: c.last.Number + 1, Take: c.last.Number + 1, Cause: cmp.Or(c.cause, archive.None), Keyless: !key,
@@ -277,6 +278,7 @@ func (c *cutter) date() {
 		offset = c.offset
 	}
 	d.shorten()
+	d.zero = d.origin.Add(d.first + offset)
 	if d.Start = d.fixed; d.Start.IsZero() {
 		d.Start = d.epoch.Add(d.first + offset)
 	}
@@ -309,8 +311,10 @@ func (c *cutter) emit(frames int, last bool) {
 	d := c.open
 	taken := d.take(frames)
 	c.date()
-	data := d.encoder.Fragment(d.Piece, taken)
+	d.locate(c.rush.Draining(), last)
+	data := d.encode(taken)
 	d.Size, d.waited = d.Size+int64(len(data)), len(d.pending)
+	d.bytes = max(d.bytes, int(d.Size)) // which has its revisions
 	c.out = append(c.out, write{d.Piece, data, last})
 }
 

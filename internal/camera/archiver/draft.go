@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
-	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
 const (
@@ -36,14 +36,16 @@ type draft struct {
 
 	first   time.Duration   // its first frame's timestamp
 	epoch   time.Time       // what the wall clock read at the zero of arrivals, as it began
-	zero    time.Time       // the latest that its start may prove to be, as the units' arrivals are told
+	origin  time.Time       // the same, as the units' arrivals are told
+	zero    time.Time       // its start, on that clock
 	fixed   time.Time       // its start, unless arrivals are to say
 	written []time.Duration // the times of its frames, in order
 	steps   []time.Duration // between those, if they may be a camera's pace
 	keys    []time.Duration
 	pending []archive.Frame
-	places  []ingest.Unit // by which the telemetry of each is found again, since KLV may come after its picture
-	waited  int           // of those, how many a flush has left
+	waited  int                // of those, how many a flush has left
+	frames  []archive.Frame    // those before them, without their Data
+	lookups []telemetry.Lookup // of both
 	bytes   int
 	step    time.Duration // the usual one between frames
 
@@ -91,13 +93,9 @@ func (d *draft) settled() (n int) {
 // take moves pending frames to the written, and brings the length and the flaws up to date.
 func (d *draft) take(n int) (frames []archive.Frame) {
 	frames, d.pending = d.pending[:n], d.pending[n:]
-	for i, u := range d.places[:n] {
-		if readings := u.Telemetry.AtRecorded(u.PTS, u.Arrived, d.zero.Add(frames[i].At)); readings.JSON != "" {
-			frames[i].Telemetry = readings
-		}
-	}
-	d.places = d.places[n:]
 	for _, f := range frames {
+		f.Data = nil
+		d.frames = append(d.frames, f)
 		if d.written = append(d.written, f.At); f.Key {
 			d.keys = append(d.keys, f.At)
 		}
@@ -134,4 +132,14 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 	}
 	d.Flaws = archive.FitFlaws(d.Flaws)
 	return frames
+}
+
+// encode returns what to append to its file, given the frames that were last taken.
+func (d *draft) encode(taken []archive.Frame) []byte {
+	before := len(d.frames) - len(taken)
+	d.encoder.Revise(d.frames[:before])
+	for i, f := range d.frames[before:] {
+		taken[i].At, taken[i].Telemetry = f.At, f.Telemetry
+	}
+	return d.encoder.Fragment(d.Piece, taken)
 }

@@ -13,8 +13,6 @@ const (
 	leastGain, mostGain = 0.01, 0.25
 	// gainShows is how much of a piece it takes to tell.
 	gainShows = 3 * time.Second
-	// longestDrain is how long a connection's first piece stays open while it may still prove to have been a queue.
-	longestDrain = 3 * pieceLength
 )
 
 // lead is a frame that came sooner than any before it in its piece: its time there, and its arrival less its timestamp.

@@ -72,7 +72,7 @@ func (c *cutter) heedReport(u unit) {
 		d.pause = nil
 	case length >= proof && (u.Unqueued || (madeUp-late).Abs() <= jitter):
 		d.pause, d.Cause = nil, archive.Source
-		d.places[len(d.places)-1].Telemetry.Pause(late)
+		d.lookups[len(d.lookups)-1].Log.Pause(late)
 		d.first, d.quickest, d.slowest = d.first+late, d.quickest-late, d.slowest-late
 		c.rebase, c.newest, c.overtaken, c.onTrial = c.rebase+late, c.newest+late, c.overtaken+late, 0
 		if !u.Captured.IsZero() {

@@ -1,21 +1,126 @@
 package archiver
 
 import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
-func TestTelemetryIsLookedUpByTheTimeThatAFrameIsRecordedWith(t *testing.T) {
-	const step, pause = 40 * ms, 3 * time.Second
-	var c cutter
-	for n := range 300 {
-		stamp := time.Duration(n) * step
-		at := stamp + time.Duration(min(n/100, 1))*pause
-		c.add(unit{Unit: ingest.Unit{Codec: ingest.MJPEG, Key: true, NoDTS: true, Unqueued: true, Data: numbered(n), PTS: stamp, Arrived: dusk.Add(at + time.Second), Held: time.Second}, arrived: at, epoch: dusk})
-		if d := c.open; len(c.doubted) == 0 && !d.zero.Add(d.pending[len(d.pending)-1].At).Equal(dusk.Add(at)) {
-			t.Fatalf("frame %d was taken at %v, and is looked up at %v", n, at, d.zero.Add(d.pending[len(d.pending)-1].At).Sub(dusk))
+// long is plain, for 55 s.
+var long = sync.OnceValue(func() video { return encode(ingest.H264, "96x64", 55, plainH264) })
+
+// flight is a camera beside which the time is posted ten times a second.
+type flight struct {
+	frames       int
+	taken, comes func(stamp time.Duration) time.Duration
+	udp, killed  bool
+}
+
+// misplaced returns how many frames of its clip have no post, and how many have another's.
+func (f flight) misplaced(t *testing.T) (none, wrong int) {
+	const every, within = 100 * ms, 80 * ms
+	r, log, posted := newRig(t), new(telemetry.Log), -second
+	r.send(long().units[:f.frames], func(i int, u *unit) bool {
+		for u.arrived = max(r.now, f.comes(time.Duration(i)*frame)); posted <= u.arrived; posted += every {
+			log.Post(dusk.Add(posted), fmt.Sprintf(`{"at":%d}`, posted))
 		}
+		u.Telemetry, u.Arrived, u.Unqueued = log, dusk.Add(u.arrived), f.udp
+		log.Video(u.Arrived, u.PTS)
+		return true
+	})
+	if r.pass(r.now + second); f.killed {
+		r.close()
+		r.start(r.Dir)
+	}
+	r.stop()
+	_, name, err := cut(t, r.store(), between(-time.Minute, 2*time.Minute))
+	r.check(err)
+	file := testkit.Must(os.Open(name))
+	defer file.Close()
+	readings := archive.Readings(file)
+	_, times := play(name)
+	var has *struct{ At time.Duration }
+	for i, at := range times {
+		for ; len(readings) > 0 && readings[0].FromMs <= at.Milliseconds()+1; readings = readings[1:] {
+			r.check(json.Unmarshal(readings[0].Values, &has))
+		}
+		if taken := f.taken(time.Duration(i) * frame); has == nil {
+			none++
+		} else if has.At > taken+within || has.At < taken-every-within {
+			wrong++
+		}
+	}
+	return none + f.frames - len(times), wrong
+}
+
+func (f flight) check(t *testing.T, what string) {
+	t.Helper()
+	for _, f.killed = range []bool{false, true} {
+		if none, wrong := f.misplaced(t); none+wrong > 0 {
+			t.Errorf("%s, killed %v: of %d frames, %d have no post and %d another's", what, f.killed, f.frames, none, wrong)
+		}
+	}
+}
+
+func onTime(stamp time.Duration) time.Duration { return stamp }
+
+func TestACameraWithFastTimestampsHasItsPostsFromItsStart(t *testing.T) {
+	t.Parallel()
+	for _, speed := range []time.Duration{1000, 1008, 1012, 1040, 1200} {
+		luck := rand.New(rand.NewPCG(uint64(speed), 1))
+		taken := func(stamp time.Duration) time.Duration { return stamp * 1000 / speed }
+		for _, frames := range []int{500, 1300} {
+			comes := func(stamp time.Duration) time.Duration {
+				return taken(stamp) + time.Duration(luck.Int64N(int64(20*ms)))
+			}
+			flight{frames: frames, taken: taken, comes: comes}.check(t, fmt.Sprintf("at %d thousandths", speed))
+		}
+	}
+}
+
+func TestTheFirstFramesOfASlowlyDrainingBacklogGetNothingThatWasPostedAfterThem(t *testing.T) {
+	t.Parallel()
+	for speed, behind := range map[time.Duration]time.Duration{105: second, 115: 3 * second, 130: 3 * second, 200: 10 * second, 900: 20 * second} {
+		comes := func(stamp time.Duration) time.Duration { return max(stamp, behind+stamp*100/speed) }
+		flight{frames: 800, taken: onTime, comes: comes}.check(t, fmt.Sprintf("at %d%% of real time", speed))
+	}
+}
+
+func TestABacklogThatIsCutOffAsItDrainsGetsNothingThatWasPostedAfterIt(t *testing.T) {
+	t.Parallel()
+	comes := func(stamp time.Duration) time.Duration { return 20*second + stamp/2 }
+	if _, wrong := (flight{frames: 400, taken: onTime, comes: comes}).misplaced(t); wrong > 0 {
+		t.Errorf("%d frames have", wrong)
+	}
+}
+
+func TestTelemetryIsLookedUpByTheTimeThatAFrameIsRecordedWith(t *testing.T) {
+	t.Parallel()
+	paused := func(stamp time.Duration) time.Duration { return stamp + min(stamp/(4*second), 1)*3*second }
+	flight{frames: 300, taken: paused, comes: paused, udp: true}.check(t, "after a pause")
+}
+
+func TestFramesThatWaitedForTheDiskAreLookedUpByTheirRecordedTimesToo(t *testing.T) {
+	t.Parallel()
+	var camera telemetry.Log
+	camera.Post(dusk, `{"a":1}`)
+	var c cutter
+	for i, each := range plain().units[:25] {
+		u := unit{Unit: each, arrived: time.Duration(i) * frame}
+		u.Telemetry, u.Arrived = camera.Picture(0), dusk.Add(u.arrived)
+		u.locate()
+		c.add(u)
+	}
+	if c.finish(); c.closed.frames[0].Telemetry.JSON == "" {
+		t.Error("it has no post")
 	}
 }

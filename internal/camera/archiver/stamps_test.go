@@ -360,7 +360,8 @@ func TestKLVThatComesJustAfterItsPictureIsRecordedWithIt(t *testing.T) {
 	u.Telemetry.Video(dusk, u.PTS)
 	c.add(u)
 	u.Telemetry.KLV(dusk.Add(frame), u.PTS, testcard.KLV("\x03\x01A"))
-	if got := c.open.take(1)[0].Telemetry.JSON; got != `{"mission":"A"}` {
+	c.finish()
+	if got := c.closed.frames[0].Telemetry.JSON; got != `{"mission":"A"}` {
 		t.Errorf("it has %q", got)
 	}
 }

@@ -5,6 +5,7 @@ package telemetry
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// mostReadings of each kind outlast the longest delay at 100 a second.
-	mostReadings = 3200
+	// At 100 a second, mostReadings of KLV outlast a recording's longest piece. Posts outlast a queue of minutes too.
+	mostReadings, mostPosts = 6400, 32_000
 	// KLV is taken to be on its video's clock if the quickest of each bear that out to within sameClock. It may come up to trailing after its picture.
 	sameClock, trailing = 5 * time.Second, 500 * time.Millisecond
 )
@@ -28,7 +29,7 @@ type Log struct {
 
 	// See recorded.go.
 	upstream, leftOut atomic.Int64
-	undated           bool
+	lone              bool
 
 	mu          sync.Mutex
 	datalink    datalink
@@ -56,8 +57,8 @@ type reading struct {
 	step      step          // the last of such timestamps
 }
 
-func keep(readings []reading, r reading) []reading {
-	return append(readings[max(0, len(readings)+1-mostReadings):], r)
+func keep(readings []reading, r reading, most int) []reading {
+	return append(readings[max(0, len(readings)+1-most):], r)
 }
 
 // Connection returns the Log for a new connection to the source. It has what is posted to l, and timestamps and KLV of its own.
@@ -122,19 +123,19 @@ func (l *Log) take(r reading, klv []byte) {
 	if l.last = r; l.datalink.take(l.measured, klv) {
 		r.json, r.carried = l.datalink.json(l.measured)
 		r.step = l.stepTo(r)
-		l.klv = keep(l.klv, r)
+		l.klv = keep(l.klv, r, mostReadings)
 	}
 }
 
-// post takes a compact object, which holds from now on.
-func (l *Log) post(now time.Time, json string) {
+// Post takes a compact object, which holds from now on.
+func (l *Log) Post(now time.Time, json string) {
 	r := reading{json: json, arrived: now}
 	if l.Paused != nil {
 		r.carried = l.Paused(now)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.posted = keep(l.posted, r)
+	l.posted = keep(l.posted, r, mostPosts)
 }
 
 // Video takes each picture as it arrives.
@@ -157,27 +158,24 @@ func (l *Log) Date(stamp time.Duration, captured time.Time) {
 	l.timelines.date(stamp, captured)
 }
 
-// Unsettled reports whether its video has only just begun, or comes in a rush. At then matches nothing by its arrival.
-func (l *Log) Unsettled() bool {
-	if l == nil {
-		return false
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.timelines) > 0 && l.timelines[len(l.timelines)-1].unsettled()
-}
-
 // At returns the newest readings that are no later than the picture with that timestamp, which arrived then.
 func (l *Log) At(stamp time.Duration, arrived time.Time) media.Telemetry {
-	if l == nil || l.undated {
+	if l == nil {
 		return media.Telemetry{}
 	}
-	return l.at(stamp, arrived, 0)
+	l.mu.Lock()
+	t := l.timelines.at(arrived)
+	l.mu.Unlock()
+	var captured time.Time
+	if !t.unsettled() && !(l.lone && t.origin.IsZero()) {
+		captured = t.captured(stamp, arrived)
+	}
+	return l.at(stamp, arrived, captured, !t.origin.IsZero())
 }
 
-// at is At for a picture that was captured so much later than it seems.
-func (l *Log) at(stamp time.Duration, arrived time.Time, later time.Duration) media.Telemetry {
-	klv, captured := l.klvAt(stamp, arrived, later)
+// at is At for a picture that was captured then, or unless that is dated, that came then. If it is zero, nothing is matched by its arrival.
+func (l *Log) at(stamp time.Duration, arrived, captured time.Time, dated bool) media.Telemetry {
+	klv := l.klvAt(stamp, arrived, captured, dated)
 	posted := cmp.Or(l.camera, l).postedAt(captured)
 	switch { // the two have one age, so neither may make the other stale
 	case posted.JSON == "" || posted.Stale() && klv.JSON != "" && !klv.Stale():
@@ -195,16 +193,12 @@ func (r reading) aged(age time.Duration, byArrival bool) media.Telemetry {
 	return media.Telemetry{JSON: r.json, Age: max(age, 0) + r.carried, ByArrival: byArrival}
 }
 
-// klvAt also returns when the picture was captured, or zero if that cannot be told yet: nothing is then matched by its arrival.
-func (l *Log) klvAt(stamp time.Duration, arrived time.Time, later time.Duration) (_ media.Telemetry, captured time.Time) {
+func (l *Log) klvAt(stamp time.Duration, arrived, captured time.Time, dated bool) media.Telemetry {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t := l.timelines.at(arrived)
-	if !t.unsettled() {
-		captured = t.captured(stamp+later, arrived)
-	}
 	quickest, due := earlier(arrived.Add(-stamp), t.quickest), captured // for KLV that was measured then to come
-	if !t.origin.IsZero() {
+	if dated {
 		due = due.Add(l.link)
 	}
 	for _, r := range slices.Backward(l.klv) {
@@ -221,19 +215,17 @@ func (l *Log) klvAt(stamp time.Duration, arrived time.Time, later time.Duration)
 			}
 		}
 		if age > -time.Millisecond && since > -trailing {
-			return r.aged(age, byArrival), captured
+			return r.aged(age, byArrival)
 		}
 	}
-	return media.Telemetry{}, captured
+	return media.Telemetry{}
 }
 
 func (l *Log) postedAt(captured time.Time) media.Telemetry {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, r := range slices.Backward(l.posted) {
-		if !r.arrived.After(captured) {
-			return r.aged(captured.Sub(r.arrived), true)
-		}
+	if n := sort.Search(len(l.posted), func(i int) bool { return l.posted[i].arrived.After(captured) }); n > 0 {
+		return l.posted[n-1].aged(captured.Sub(l.posted[n-1].arrived), true)
 	}
 	return media.Telemetry{}
 }

@@ -73,7 +73,7 @@ func (l *Log) handler(path string) http.HandlerFunc {
 				http.Error(w, "that is no telemetry: "+err.Error(), http.StatusBadRequest)
 				return
 			}
-			l.post(now, object)
+			l.Post(now, object)
 			w.WriteHeader(http.StatusNoContent)
 		}
 	}

@@ -27,40 +27,78 @@ func (l *Log) Pause(length time.Duration) {
 	}
 }
 
-// Undated returns the Log for a picture that only its recording can date. It was so old by then.
-func (l *Log) Undated(upstream time.Duration) *Log {
+// Picture returns the Log for one picture of a source that has no KLV. It was so old as it reached this machine.
+// Unless it is given a Date, only its recording can date it.
+func (l *Log) Picture(upstream time.Duration) *Log {
 	if l == nil {
 		return nil
 	}
-	undated := &Log{camera: cmp.Or(l.camera, l), undated: true}
-	undated.Upstream(upstream)
-	return undated
+	picture := &Log{camera: cmp.Or(l.camera, l), lone: true}
+	picture.Upstream(upstream)
+	return picture
 }
 
-// AtRecorded is At for a picture that is recorded with that time, on the clock of arrivals.
-func (l *Log) AtRecorded(stamp time.Duration, arrived, recorded time.Time) media.Telemetry {
-	if l == nil {
-		return media.Telemetry{}
+// Recorded is what a recording says of a picture's time.
+type Recorded struct {
+	At time.Time // on the clock of arrivals
+	// Fitted says that its timestamps run fast, so that no date but this holds. Draining says that it may be much too late.
+	Fitted, Draining bool
+}
+
+// Lookup finds the telemetry of a picture that is recorded.
+type Lookup struct {
+	Log     *Log
+	Stamp   time.Duration
+	Arrived time.Time
+
+	by       Recorded      // as it last was
+	upstream time.Duration // which is not known until its source has been decoded for a while
+}
+
+// Renew looks it up again, unless it was found by a time which is near enough, or the Log has forgotten that time.
+func (k *Lookup) Renew(has *media.Telemetry, by Recorded, near time.Duration) {
+	if k.Log == nil {
+		return
 	}
-	camera, captured := cmp.Or(l.camera, l), recorded.Add(-time.Duration(l.upstream.Load()))
-	if l.undated {
-		return camera.postedAt(captured)
+	upstream := time.Duration(k.Log.upstream.Load())
+	if by.At.Sub(k.by.At).Abs() < near && (upstream == 0 || k.upstream > 0) && by.Fitted == k.by.Fitted && by.Draining == k.by.Draining {
+		return
 	}
+	k.by, k.upstream = by, upstream
+	if found, known := k.Log.atRecorded(k.Stamp, k.Arrived, by); known && (found.JSON != "" || has.ByArrival) {
+		*has = found
+	}
+}
+
+// atRecorded is At for a picture that is recorded. It returns false once it has forgotten.
+func (l *Log) atRecorded(stamp time.Duration, arrived time.Time, r Recorded) (media.Telemetry, bool) {
 	l.mu.Lock()
-	t := l.timelines.at(arrived)
+	t, hasKLV := l.timelines.at(arrived), reaches(l.klv, mostReadings, arrived.Add(-media.TelemetryLasts))
 	l.mu.Unlock()
-	later := captured.Sub(t.captured(stamp, arrived))
-	if later <= agreed {
-		if !t.origin.IsZero() {
-			camera.leftOut.Store(0)
+	camera, captured := cmp.Or(l.camera, l), r.At.Add(-time.Duration(l.upstream.Load()))
+	var doubt time.Duration
+	switch live := t.captured(stamp, arrived); {
+	case t.origin.IsZero() || r.Fitted || live.Sub(captured) > agreed || live.Sub(r.At) > rush:
+		if r.Draining {
+			captured = time.Time{}
 		}
-		return l.At(stamp, arrived)
+	case captured.Sub(live) <= agreed:
+		camera.leftOut.Store(0)
+		captured = live
+	default: // Beyond what a pause explains, either date may be the wrong one. So it gets the earlier one's reading, with the later one's age.
+		doubt = max(0, captured.Sub(live)-time.Duration(camera.leftOut.Load()))
+		captured = captured.Add(-doubt)
 	}
-	// Beyond what a pause explains, either date may be the wrong one. So it gets the earlier one's reading, with the later one's age.
-	proved := min(later, time.Duration(camera.leftOut.Load()))
-	found := l.at(stamp, arrived, proved)
+	found := l.at(stamp, arrived, captured, true)
 	if found.ByArrival {
-		found.Age += later - proved
+		found.Age += doubt
 	}
-	return found
+	camera.mu.Lock()
+	defer camera.mu.Unlock()
+	return found, hasKLV && reaches(camera.posted, mostPosts, cmp.Or(captured, arrived))
+}
+
+// reaches reports whether none of some readings since a time has been forgotten.
+func reaches(readings []reading, most int, since time.Time) bool {
+	return len(readings) < most || !readings[0].arrived.After(since)
 }

@@ -69,7 +69,7 @@ func TestAPictureGetsTheNewestReadingThatIsNoLater(t *testing.T) {
 	l.KLV(noon, time.Second, packet("05020000 0602ffff"))
 	l.KLV(noon.Add(2020*ms), 3*time.Second, packet("05020000"))
 	l.KLV(noon.Add(3020*ms), 4*time.Second, packet("05028000"))
-	l.post(noon.Add(4*time.Second), reel)
+	l.Post(noon.Add(4*time.Second), reel)
 	l.Date(time.Second, noon.Add(-time.Second)) // behind a radio
 	for _, tc := range []struct {
 		rule                string

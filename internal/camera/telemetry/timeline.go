@@ -11,45 +11,36 @@ const (
 	reordered = 300 * time.Millisecond
 	// leap is how far timestamps may run ahead of the time that passes, and be no jump.
 	leap = reordered
-	// Pictures that gain a rush on their timestamps were waiting somewhere, and so may the next have been, until they have kept pace for so long.
-	rush, keptPace = 60 * time.Millisecond, 150 * time.Millisecond
-	// One that takes over slowestRush may be a fast clock's.
-	slowestRush = 3 * time.Second
-	// So is a gain that outlasts longestDrain, as a recording takes it to be.
-	longestDrain = 30 * time.Second
 	// mostTimelines is more than a recorder is ever behind by.
 	mostTimelines = 64
 )
 
 // timeline is a connection's video between two jumps of its timestamps.
 type timeline struct {
+	Rush
 	since, until         time.Time // by arrival; zero for no bound
 	joined, joinedBefore time.Time // since when timestamps have not gone back, and the time before
-	first, last          time.Duration
 	order                order
 	// Of a picture that is stamped zero: its arrival, going by the quickest, and its capture, by the last that was dated.
 	quickest, origin time.Time
-	// When it began or last gained a rush, what quickest then was, and when its newest picture came.
-	rushedAt, rushedTo, heard time.Time
-	gaining                   time.Duration // how long that took. A backlog that drains slowly takes as long again
 }
 
 type timelines []timeline
 
 func (ts *timelines) follow(now time.Time, stamp time.Duration) {
 	if len(*ts) == 0 {
-		*ts = timelines{{first: stamp, last: stamp, order: order{newest: stamp}}}
+		*ts = timelines{{Rush: Rush{last: stamp}, order: order{newest: stamp}}}
 	}
 	t, zero := &(*ts)[len(*ts)-1], now.Add(-stamp)
-	next := timeline{since: now, joined: now, joinedBefore: t.joined, first: stamp, last: stamp, order: order{newest: stamp}, quickest: zero, rushedAt: now, rushedTo: zero, heard: now}
+	next := timeline{since: now, joined: now, joinedBefore: t.joined, order: order{newest: stamp}, quickest: zero}
+	next.Follow(now, stamp)
 	switch step := stamp - t.last; {
 	case step < -reordered, !t.heard.IsZero() && !t.order.admits(stamp):
 	case step > leap && t.quickest.Sub(zero) > leap:
 		next.joined, next.joinedBefore = t.joined, t.joinedBefore
 	default:
-		if t.last, t.quickest, t.heard = stamp, earlier(zero, t.quickest), now; t.rushedTo.IsZero() || t.rushedTo.Sub(zero) > rush {
-			t.gaining, t.rushedAt, t.rushedTo = min(now.Sub(cmp.Or(t.rushedAt, now)), slowestRush), now, zero
-		}
+		t.quickest = earlier(zero, t.quickest)
+		t.Follow(now, stamp)
 		return
 	}
 	t.until = now
@@ -59,7 +50,7 @@ func (ts *timelines) follow(now time.Time, stamp time.Duration) {
 // date ignores a picture from before the last jump, which was still in the decoder.
 func (ts *timelines) date(stamp time.Duration, captured time.Time) {
 	if len(*ts) == 0 {
-		*ts = timelines{{first: stamp, last: stamp}}
+		*ts = timelines{{Rush: Rush{first: stamp, last: stamp}}}
 	}
 	if t := &(*ts)[len(*ts)-1]; stamp >= t.first && stamp <= t.last+reordered {
 		t.origin = captured.Add(-stamp)
@@ -82,15 +73,7 @@ func (t timeline) covers(arrived time.Time) bool {
 }
 
 // unsettled reports whether there is no telling yet when its pictures were captured.
-func (t timeline) unsettled() bool {
-	proof := keptPace
-	if t.last-t.first < longestDrain {
-		proof = max(proof, 2*t.gaining)
-	} else if t.gaining > keptPace { // its last gain was no rush
-		proof = 0
-	}
-	return t.origin.IsZero() && !t.heard.IsZero() && t.heard.Sub(t.rushedAt) < proof
-}
+func (t timeline) unsettled() bool { return t.origin.IsZero() && t.Draining() }
 
 // captured returns the best that is known of when a picture was.
 func (t timeline) captured(stamp time.Duration, arrived time.Time) time.Time {

@@ -13,7 +13,7 @@ func TestWhatIsPostedIsNotMatchedByAnEarlierConnectionsTimestamps(t *testing.T) 
 	for _, reconnects := range []bool{true, false} {
 		var camera Log
 		for at := time.Duration(0); at <= 22*time.Second; at += time.Second {
-			camera.post(noon.Add(at), fmt.Sprintf(`{"at":%v}`, at.Seconds()))
+			camera.Post(noon.Add(at), fmt.Sprintf(`{"at":%v}`, at.Seconds()))
 		}
 		first := camera.Connection()
 		first.Video(noon.Add(20*time.Second), 20*time.Second)
@@ -37,7 +37,7 @@ func TestAConnectionsFirstPicturesGetNothingThatWasPostedAfterThem(t *testing.T)
 	for _, speed := range []time.Duration{2, 4, 1000} {
 		var camera Log
 		for at := time.Duration(0); at < 12*time.Second; at += interval {
-			camera.post(noon.Add(at), fmt.Sprintf(`{"at":%d}`, at))
+			camera.Post(noon.Add(at), fmt.Sprintf(`{"at":%d}`, at))
 		}
 		l, arrival := camera.Connection(), func(stamp time.Duration) time.Time { return noon.Add(max(stamp, waited+stamp/speed)) }
 		for stamp := time.Duration(0); stamp < 10*time.Second; stamp += interval {
@@ -153,7 +153,7 @@ func TestARepeatedPacketRenewsNoValue(t *testing.T) {
 
 func TestAPostThatWaitedThroughAPauseIsAsOldAsThat(t *testing.T) {
 	l := Log{Paused: func(time.Time) time.Duration { return 3 * time.Second }}
-	l.post(noon, `{"a":1}`)
+	l.Post(noon, `{"a":1}`)
 	if got, during := l.At(0, noon), l.At(0, noon.Add(-time.Second)); !got.Stale() || during.JSON != "" {
 		t.Errorf("it has %+v, and during the pause %+v", got, during)
 	}
@@ -223,7 +223,7 @@ func TestAStepForwardMovesNoEarlierPicturesPost(t *testing.T) {
 	var l Log
 	for n := range time.Duration(stepAt + 5) {
 		now, stamp := noon.Add(n*interval), n*interval+n/stepAt*forward
-		l.post(now, fmt.Sprintf(`{"n":%d}`, n))
+		l.Post(now, fmt.Sprintf(`{"n":%d}`, n))
 		l.Video(now, stamp)
 		l.Date(stamp, now)
 	}

@@ -1,0 +1,18 @@
+package archiver
+
+import "github.com/steadycast/steadycast/internal/camera/telemetry"
+
+// A frame must be on the disk long before its time is final, and what is posted goes with it by that time alone.
+// So its telemetry is looked up again whenever its piece is dated anew, and what has changed is written as a revision.
+
+// locate brings its frames' telemetry up to date with their times.
+func (d *draft) locate(draining, final bool) {
+	near := 50 * ms
+	if final {
+		near = 10 * ms
+	}
+	for i := range d.frames {
+		by := telemetry.Recorded{At: d.zero.Add(d.passed(d.frames[i].At)), Fitted: d.gain > 0, Draining: draining && d.settling && d.gain == 0}
+		d.lookups[i].Renew(&d.frames[i].Telemetry, by, near)
+	}
+}
