@@ -77,6 +77,10 @@ func (k *revokedKeys) keepSaved(ctx context.Context, path string, tried func()) 
 	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; <-tick {
 		var found *revocation.List
 		var err error
+		if dir != nil && !dir.Held() { // some systems do not mount a disk again while anything of it is open
+			dir.Close()
+			dir = nil
+		}
 		if dir == nil {
 			dir, err = statedir.Lock(path)
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -59,4 +60,24 @@ func TestAGatewayStartsWithoutItsDiskAndSavesRevokedKeysOnceItCan(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestAGatewayLetsGoOfADiskThatHasLeft(t *testing.T) {
+	until := testkit.Poll{Every: 20 * time.Millisecond, Patience: time.Minute}.Until
+	state, gone := filepath.Join(t.TempDir(), ".state"), filepath.Join(t.TempDir(), "gone")
+	k := &revokedKeys{log: slog.New(slog.DiscardHandler)}
+	k.saved.Store(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "drone"}))
+	var running sync.WaitGroup
+	running.Go(func() { k.keepSaved(t.Context(), state, func() {}) })
+	t.Cleanup(running.Wait)
+	saved := func() bool { _, err := os.Stat(filepath.Join(state, statedir.File)); return err == nil }
+	until(t, "it is saved", saved)
+	os.Rename(state, gone)
+	until(t, "it lets go, and saves them on what is there now", func() bool {
+		dir, err := statedir.Lock(gone)
+		if err == nil {
+			dir.Close()
+		}
+		return err == nil && saved()
+	})
 }

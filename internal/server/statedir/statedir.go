@@ -84,6 +84,13 @@ func Open(path string) (*Dir, denylist.State, error) {
 	return d, state, nil
 }
 
+// Held reports whether it is still the directory at its path. It is not once its disk has failed, or has been unmounted.
+func (d *Dir) Held() bool {
+	held, _ := d.lock.Stat()
+	there, _ := os.Stat(d.lock.Path())
+	return os.SameFile(held, there)
+}
+
 // Close lets go of the directory.
 func (d *Dir) Close() { d.lock.Close() }
 
