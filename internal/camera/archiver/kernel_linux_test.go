@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -192,6 +193,22 @@ func TestADiskThatAnotherProgramFillsIsStillWritten(t *testing.T) {
 	})
 	r.close()
 	r.wantClip(between(0, 29*second), plain().pictures[:726])
+}
+
+func TestACameraWithNoFolderYetIsGivenTheReserveOfAFullDisk(t *testing.T) {
+	t.Parallel()
+	d := newDisk(Config{Dir: t.TempDir(), Camera: name, Log: slog.New(slog.DiscardHandler)})
+	os.WriteFile(d.reservePath(), make([]byte, reserveStep), 0o600)
+	d.sync = func(*os.File) error {
+		if has, _ := d.reserve(0); has > 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	defer d.close()
+	if err := d.claim(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRecoveryOnADiskWithNoRoomForAFolderWaitsOnlyForTheStore(t *testing.T) {
