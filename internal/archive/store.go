@@ -88,7 +88,7 @@ func (d Dir) Cameras(context.Context) (names []string, err error) {
 func (d Dir) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq2[Piece, error] {
 	return func(each func(Piece, error) bool) {
 		yield := func(p Piece, err error) bool {
-			p.Unchecked = err == nil && d.unchecked(camera, p)
+			p.Unchecked = err == nil && d.IsUnchecked(camera, p)
 			return each(p, err)
 		}
 		if _, err := os.Stat(string(d)); err != nil {

@@ -23,13 +23,19 @@ func (p Piece) UnreadName() string { return fmt.Sprintf("%s-%d", p.Recorder, p.N
 
 func (p Piece) uncheckedKey() string { return strings.TrimSuffix(p.Key(), ".mp4") + uncheckedSuffix }
 
-// unchecked heeds marks too, since a directory may be a bucket's copy.
-func (d Dir) unchecked(camera string, p Piece) bool {
-	if _, err := os.Stat(filepath.Join(d.UnreadFolder(camera), p.UnreadName())); err == nil {
-		return true
+// IsUnchecked heeds marks too, since a directory may be a bucket's copy.
+func (d Dir) IsUnchecked(camera string, p Piece) bool {
+	_, err := os.Stat(filepath.Join(d.UnreadFolder(camera), p.UnreadName()))
+	return err == nil || d.UncheckedMark(camera, p) != ""
+}
+
+// UncheckedMark returns the path of a piece's mark, unless it has none or that has been emptied.
+func (d Dir) UncheckedMark(camera string, p Piece) string {
+	path := d.Path(camera, p.uncheckedKey())
+	if mark, err := os.Stat(path); err != nil || mark.Size() == 0 {
+		return ""
 	}
-	mark, err := os.Stat(d.Path(camera, p.uncheckedKey()))
-	return err == nil && mark.Size() > 0
+	return path
 }
 
 // MarkUnchecked has Pieces say whether one is, whether or not the store has it yet.

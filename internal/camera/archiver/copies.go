@@ -168,7 +168,7 @@ func (u *uploader) sendUnfinished(ctx context.Context) (sent int, failed error) 
 				continue
 			}
 			if theirs, err := u.fetch(ctx, p); err != nil || !bytes.Equal(ours, theirs) {
-				sent, failed = sent+1, cmp.Or(failed, u.store.Put(ctx, u.Camera, p, ours))
+				sent, failed = sent+1, cmp.Or(failed, u.markUnread(ctx, &kept{Piece: p}), u.store.Put(ctx, u.Camera, p, ours))
 			}
 		}
 	}

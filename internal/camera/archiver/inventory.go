@@ -21,6 +21,7 @@ type kept struct {
 	// The rest is the uploader's.
 	failures atomic.Int32
 	retryAt  atomic.Pointer[time.Time]
+	excused  atomic.Bool // see excuse
 	suspect  atomic.Bool // the store's copy is not to be judged by its size
 }
 
@@ -58,7 +59,9 @@ func (d *disk) takeStock() {
 	found := d.piecesIn(os.DirFS(d.path("")))
 	slices.SortStableFunc(found, func(a, b *kept) int { return cmp.Compare(a.Number, b.Number) })
 	d.readAges().date(found, time.Now(), d.Keep)
-	d.add(found...)
+	if d.add(found...); d.fleet != nil {
+		d.adoptMarks(found)
+	}
 	d.stocked.Store(true)
 }
 

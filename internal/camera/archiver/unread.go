@@ -116,14 +116,24 @@ func (a *Archiver) amend(ctx context.Context, p *kept, allowance *camera.Allowan
 	return a.disk.writeWhole(a.disk.path(twin.Key()), data)
 }
 
-// markUnread tells the store of a piece that has a note.
+// adoptMarks makes notes of the marks that a bucket's copy has brought, so that their pieces are read too.
+func (d *disk) adoptMarks(pieces []*kept) {
+	for _, p := range pieces {
+		if mark := archive.Dir(d.Dir).UncheckedMark(d.Camera, p.Piece); mark != "" && d.writeWhole(d.unreadNote(p.UnreadName()), nil) == nil {
+			os.Remove(mark) // if it stays, its piece is read again
+		}
+	}
+}
+
+// markUnread tells the store of a piece that has a note or a mark.
 func (u *uploader) markUnread(ctx context.Context, p *kept) error {
-	note, err := os.OpenFile(u.unreadNote(p.UnreadName()), os.O_WRONLY, 0)
-	if errors.Is(err, fs.ErrNotExist) {
+	if !archive.Dir(u.Dir).IsUnchecked(u.Camera, p.Piece) {
 		return nil
 	}
+	note, _ := os.OpenFile(u.unreadNote(p.UnreadName()), os.O_WRONLY, 0) // it may have only a mark
 	defer note.Close()
-	if err = u.store.MarkUnchecked(ctx, u.Camera, p.Piece, true); err == nil {
+	err := u.store.MarkUnchecked(ctx, u.Camera, p.Piece, true)
+	if err == nil {
 		note.WriteString("\n") // if that fails, it is marked again
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,6 +58,34 @@ func TestAPictureThatIsYetToBeReadIsNotListedAsSound(t *testing.T) {
 	a.disk.takeStock()
 	a.proofread(t.Context(), camera.NewAllowance(1))
 	want(0, "h264 0-20, loss 12.4-13")
+}
+
+func TestAPictureThatIsYetToBeReadStaysSoInABucketsCopy(t *testing.T) {
+	t.Parallel()
+	plain()
+	synctest.Test(t, func(t *testing.T) {
+		r := recordUnread(t)
+		r.check(os.RemoveAll(r.unreadNote("")))
+		store, puts := newMemory(), 0
+		u := r.uploaderTo(store)
+		pieces, _ := r.lists()
+		for _, p := range pieces {
+			r.check(os.WriteFile(strings.TrimSuffix(r.path(p.Key()), "mp4")+"check", []byte("yet"), 0o600))
+		}
+		store.fault = func(method string, _ archive.Piece) error {
+			puts += strings.Count(method, "PUT")
+			return nil
+		}
+		if r.work(u, 10*second); puts != 2*len(pieces) {
+			t.Errorf("%d pieces and their marks are sent as %d objects", len(pieces), puts)
+		}
+		fleet := testkit.Must(StartFleet(r.Config))
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		fleet.Proofread(ctx, camera.NewAllowance(1))
+		r.check(fleet.Close())
+		r.wantListed(20*second, "h264 0-20, loss 12.4-13")
+	})
 }
 
 func TestAPictureThatThereWasNoTimeToReadIsListedLater(t *testing.T) {

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -29,6 +30,7 @@ type uploader struct {
 	store   bucket
 	failing atomic.Bool
 	answers atomic.Bool // the store did, at its last review
+	refused time.Time   // when a piece last failed, unless the store has taken one since
 
 	began, compared, probed, expired, marked time.Time
 	old                                      []*kept // expired, and yet to be deleted
@@ -102,8 +104,24 @@ func (u *uploader) sendNext(ctx context.Context) (busy bool, err error) {
 	if err != nil || p == nil {
 		return false, err
 	}
-	_, err = u.send(ctx, p)
+	put, err := u.send(ctx, p)
+	if err != nil {
+		u.refused = time.Now()
+	} else if put && !u.refused.IsZero() {
+		u.excuse()
+	}
 	return true, p.tried(err)
+}
+
+// excuse is for when the store has taken a piece after failing. Those that were put off may not have been at fault, so each has one more try at once.
+func (u *uploader) excuse() {
+	u.refused = time.Time{}
+	all, _ := u.lists()
+	for _, p := range all {
+		if !p.due() && !p.excused.Swap(true) {
+			p.retryAt.Store(nil)
+		}
+	}
 }
 
 // clearNext deletes a piece, or returns false if none is due.
@@ -141,6 +159,9 @@ func (u *uploader) next() *kept {
 	_, unsent := u.lists()
 	if i := slices.IndexFunc(unsent, (*kept).due); i >= 0 {
 		return unsent[i]
+	}
+	if len(unsent) > 0 && !u.refused.IsZero() && time.Since(u.refused) > time.Minute { // the store may have been at fault, and have mended
+		return slices.MinFunc(unsent, func(a, b *kept) int { return cmp.Compare(a.failures.Load(), b.failures.Load()) })
 	}
 	return nil
 }

@@ -1,10 +1,12 @@
 package archiver
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
@@ -95,4 +97,20 @@ func TestAPieceThatTheDiskHasDamagedNeverReplacesTheStoresCopy(t *testing.T) {
 	if got, _ := play(file); !slices.Equal(got, plain().pictures) {
 		t.Errorf("the store has %d pictures, which are not those that it confirmed", len(got))
 	}
+}
+
+func TestABacklogIsSentAtOnceWhenKeysThatWereRefusedAreTakenAgain(t *testing.T) {
+	t.Parallel()
+	plain()
+	synctest.Test(t, func(t *testing.T) {
+		r, store := newRig(t), newMemory()
+		r.flight()
+		u := r.uploaderTo(store)
+		store.fault = func(string, archive.Piece) error { return fs.ErrPermission }
+		r.work(u, time.Hour)
+		store.fault = newMemory().fault
+		if r.work(u, 70*second); len(store.objects) != 3 {
+			t.Errorf("the store has %v", store.keys())
+		}
+	})
 }
