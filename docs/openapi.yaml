@@ -546,6 +546,7 @@ components:
         spans: {type: array, items: {$ref: "#/components/schemas/RecordedSpan"}}
         holes: {type: array, items: {$ref: "#/components/schemas/Hole"}}
         unknown: {type: array, items: {$ref: "#/components/schemas/Hole"}}
+        take_holes: {type: array, items: {$ref: "#/components/schemas/Hole"}, description: "The times that one take lacks, and another has."}
         next: {type: string, format: date-time, description: Ask again from here.}
     RecordedSpan:
       type: object
@@ -571,6 +572,7 @@ components:
         cause: {type: string}
         why: {type: string}
         empty: {type: boolean, description: "It is a `loss` that has no frames, as no other hole has."}
+        take: {type: string, description: "It is true of that take alone, since another has frames of its time."}
     Cluster:
       type: object
       required: [complete, knows_all, relays, cameras, uplinks, worst, total]

@@ -51,7 +51,7 @@ func (c *clipCommand) Run(ctx context.Context) error {
 	}
 	err := c.Shelf.list(ctx, r.From, r.To, func(l archive.Listing) error {
 		failed = errors.Join(failed, c.unsaved(l))
-		return printHoles(l)
+		return printHoles(l.Of(c.Take))
 	})
 	return cmp.Or(failed, err)
 }
@@ -203,5 +203,5 @@ func (c *frameCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(os.Stderr, "%s is of %s, timed by %s.\n", name, label.Frame, timedBy(label.Basis))
 	return errors.Join(printChecksum(sum, name), saveReadings(name, readingAt(readingsIn(clip), label.Frame.Sub(label.Start.Time))),
-		c.Shelf.list(ctx, r.From, r.To, printHoles))
+		c.Shelf.list(ctx, r.From, r.To, func(l archive.Listing) error { return printHoles(l.Of(c.Take)) }))
 }

@@ -151,7 +151,10 @@ func printListing(w io.Writer, l archive.Listing) error {
 		size := strings.TrimSuffix(fmt.Sprintf(" %dx%d", s.Width, s.Height), " 0x0")
 		row(s.Period, "recorded", fmt.Sprintf("%s%s, %s, %.1f MB, timed by %s, take %s", s.Codec, size, origin, float64(s.Bytes)/1e6, timedBy(s.Basis), s.Take))
 	}
-	for _, h := range l.Holes {
+	for _, h := range l.HolesIn("") {
+		if h.Take != "" {
+			h.Why = "in take " + h.Take + ": " + h.Why
+		}
 		row(h.Period, "HOLE", h.Why)
 	}
 	for _, h := range slices.Concat(l.Unknown, l.Unchecked()) {

@@ -79,7 +79,7 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 	within := account(p.pieces, clip.Start.Time, clip.End.Add(-time.Millisecond))
 	for _, holes := range [][]Hole{within.Holes, within.Unknown} {
 		for i := range holes {
-			holes[i].Why, holes[i].Empty = "", false // new words must not change a checksum
+			holes[i].Why, holes[i].Empty, holes[i].Take = "", false, "" // new words must not change a checksum
 		}
 	}
 	about := map[string]any{

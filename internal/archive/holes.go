@@ -19,8 +19,7 @@ func (p Piece) disputes(gap Period) bool {
 	return p.End().Sub(gap.From.Time) > MaxOverlap && p.Start.Before(gap.To.Time)
 }
 
-// holesOf yields the holes that a piece tells of, less what any of all, which are in order of time, has frames of.
-// Damage is always told, since it is true of that take whatever another has.
+// holesOf yields the holes that a piece tells of. Where any other of all, which are in order of time, has frames, a hole is only its Take's.
 func holesOf(p Piece, all []Piece) iter.Seq[Hole] {
 	return func(yield func(Hole) bool) {
 		var told []Hole
@@ -36,11 +35,23 @@ func holesOf(p Piece, all []Piece) iter.Seq[Hole] {
 		for _, h := range told {
 			parts := []Period{h.Period}
 			for _, other := range near(all, h.Period) {
-				if h.Cause != Loss && other.take() != p.take() {
+				if other.take() != p.take() {
 					parts = without(parts, other.filmed()...)
 				}
 			}
-			for _, h.Period = range parts {
+			own := without([]Period{h.Period}, parts...)
+			switch {
+			case slices.Equal(parts, []Period{h.Period}):
+				own = nil
+			case h.Cause == Loss: // damage is told whole
+				parts, own = nil, []Period{h.Period}
+			case p.Number == p.Take && h.From.Before(p.Start): // that is before its take
+				own = nil
+			}
+			for i, when := range append(parts, own...) {
+				if h.Period = when; i >= len(parts) {
+					h.Take = p.take()
+				}
 				if !yield(h) {
 					return
 				}

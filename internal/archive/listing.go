@@ -54,6 +54,8 @@ type Hole struct {
 	Why   string `json:"why,omitempty"`
 	// Empty says that a Loss has no frames, as no other hole has.
 	Empty bool `json:"empty,omitempty"`
+	// Take is set if it is true of that one alone, since another has frames of its time.
+	Take string `json:"take,omitempty"`
 }
 
 // Listing accounts for every instant of its Period. Spans and holes may reach beyond that.
@@ -63,6 +65,8 @@ type Listing struct {
 	Spans   []Span `json:"spans"`
 	Holes   []Hole `json:"holes"`
 	Unknown []Hole `json:"unknown"`
+	// TakeHoles are the times that one take lacks, and another has.
+	TakeHoles []Hole `json:"take_holes,omitempty"`
 	// Next is where to go on from, if the Period is less than was asked for.
 	Next Time `json:"next,omitzero"`
 }
@@ -78,10 +82,31 @@ func (l Listing) Sound(within Period, take string) (parts []Period) {
 			parts = append(parts, period(from, to))
 		}
 	}
-	for _, h := range l.Holes {
+	for _, h := range l.HolesIn(take) {
 		parts = without(parts, h.Period)
 	}
 	return parts
+}
+
+// HolesIn returns those of a take, or of all if that is empty.
+func (l Listing) HolesIn(take string) []Hole {
+	return slices.DeleteFunc(slices.Concat(l.Holes, l.TakeHoles), func(h Hole) bool { return take != "" && h.Take != "" && h.Take != take })
+}
+
+// Of returns what it says of one take, or of all if that is empty.
+func (l Listing) Of(take string) Listing {
+	l.Holes, l.TakeHoles = l.HolesIn(take), nil
+	l.Spans = slices.DeleteFunc(slices.Clone(l.Spans), func(s Span) bool { return take != "" && s.Take != take })
+	rest := []Period{l.Period}
+	for _, h := range slices.Concat(l.Holes, l.Unknown) {
+		rest = without(rest, h.Period)
+	}
+	for _, when := range without(rest, l.Sound(l.Period, take)...) {
+		if when.To.After(when.From.Time) {
+			l.Holes = append(l.Holes, Hole{Period: when, Why: "only another take has this time", Take: take})
+		}
+	}
+	return l
 }
 
 // MaxListed is the most pieces that are looked at for one answer: 55 hours of the usual ones.
@@ -153,7 +178,11 @@ func account(pieces []Piece, from, to time.Time) Listing {
 	tails := map[string]tail{} // takes may overlap
 	for _, p := range pieces {
 		for h := range holesOf(p, pieces) {
-			if h.Why = causes[h.Cause]; h.touches(from, to) {
+			switch h.Why = causes[h.Cause]; {
+			case !h.touches(from, to):
+			case h.Take != "" && h.Cause != Loss:
+				l.TakeHoles = append(l.TakeHoles, h)
+			default:
 				l.Holes, known = append(l.Holes, h), append(known, h.Period)
 			}
 		}

@@ -105,7 +105,12 @@ func (p Piece) take() string {
 }
 
 func (p Piece) follows(last Piece) bool {
-	return p.Recorder == last.Recorder && p.Take == last.Take && p.fork == last.fork && p.Number == last.Number+1
+	return p.Recorder == last.Recorder && p.Take == last.Take && p.fork == last.fork && p.isNext(last)
+}
+
+// isNext is false of a piece that is only the start of the one before, as a backup may have.
+func (p Piece) isNext(last Piece) bool {
+	return p.Number == last.Number+1 && p.Start.Add(-p.Gap).Sub(last.End()) <= time.Millisecond
 }
 
 // SameAs reports whether both describe one piece, perhaps at different moments of its writing.

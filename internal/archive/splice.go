@@ -9,7 +9,7 @@ import (
 
 // continues reports whether a piece's video goes on from another's, whatever became of the clock between them.
 func (p Piece) continues(last Piece) bool {
-	return p.follows(last) || p.Recorder == last.Recorder && p.Number == last.Number+1 && p.Cause == Clock
+	return p.follows(last) || p.Recorder == last.Recorder && p.isNext(last) && p.Cause == Clock
 }
 
 // resetsDecoder reports whether a frame may come after those of another stream in one file.

@@ -185,3 +185,29 @@ func TestARunningFleetTakesUpACameraThatIsRestored(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTimeSinceABackupOfTheLastRunIsNotKnown(t *testing.T) {
+	t.Parallel()
+	for _, frames := range []int{200, 500} {
+		r, backup, notes := newRig(t), t.TempDir(), filepath.Join(t.TempDir(), "notes")
+		r.Notes = notes
+		r.onFlush = func() { // the last note has been written
+			r.noting.Lock()
+			defer r.noting.Unlock()
+		}
+		r.send(plain().units[:frames], func(i int, _ *unit) bool {
+			if i == 101 {
+				r.merge(r.Dir, backup)
+			}
+			return true
+		})
+		r.close()
+		r.start(backup)
+		r.Notes = notes
+		r.cutter.last = testkit.Must(r.recover())
+		r.pass(30 * second)
+		r.send(plain().units[:100], nil)
+		r.stop()
+		r.wantListed(34*second, "h264 0-3.96, h264 30-34, unknown 3.96-30")
+	}
+}

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,29 +12,40 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 )
 
-// A card may be swapped, or a directory restored. So the machine notes which run last recorded each camera.
-// If that is not the run of a directory's newest piece, the time since then is no hole: another directory may have it.
+// A card may be swapped, or a directory restored. So the machine notes which run last recorded each camera, and how far that got.
+// If a directory's newest piece falls short of that, the time since then is no hole: another directory may have it.
+
+// lastRunFormat has a piece's recorder, number and length. It is always as long, so that it can be written in place.
+const lastRunFormat = "%s %12d %15d"
 
 func (d *disk) lastRunPath() string { return filepath.Join(d.Notes, url.PathEscape(d.Camera)) }
 
-// recordedElsewhere reports whether the machine's last run is another than that of the directory's newest piece.
+// recordedElsewhere reports whether the machine has recorded anything since the directory's newest piece.
 func (d *disk) recordedElsewhere(newest archive.Piece) bool {
 	if d.Notes == "" {
 		return false
 	}
-	last, err := os.ReadFile(d.lastRunPath())
-	return err == nil && string(last) != newest.Recorder
+	note, err := os.ReadFile(d.lastRunPath())
+	var last archive.Piece
+	fmt.Sscan(string(note), &last.Recorder, &last.Number, &last.Length) // it may have only the first
+	return err == nil && (last.Recorder != newest.Recorder || cmp.Or(cmp.Compare(last.Number, newest.Number), cmp.Compare(last.Length, newest.Length)) > 0)
 }
 
-// noteRun takes a piece that has been written. It does not wait, since the note is on another disk.
+// noteRun takes a piece that has been written. It does not wait, since the note is on another disk. Only a run's first is synced.
 func (d *disk) noteRun(p archive.Piece) {
-	if d.Notes == "" || d.noted == p.Recorder || !d.noting.TryLock() {
+	if d.Notes == "" || d.fleet != nil && d.noted == p.Recorder || !d.noting.TryLock() { // a fleet lists no such hole
 		return
 	}
+	note, first := fmt.Appendf(nil, lastRunFormat, p.Recorder, p.Number, p.Length), d.noted != p.Recorder
 	d.noted = p.Recorder
 	go func() {
 		defer d.noting.Unlock()
-		if err := errors.Join(d.writeWhole(d.lastRunPath(), []byte(p.Recorder)), d.makeDir(d.usedPath())); err != nil {
+		if !first {
+			if file, err := os.OpenFile(d.lastRunPath(), os.O_WRONLY, 0); err == nil { // or the first has said why not
+				file.Write(note)
+				file.Close()
+			}
+		} else if err := errors.Join(d.writeWhole(d.lastRunPath(), note), d.makeDir(d.usedPath())); err != nil {
 			d.Log.Warn("this run cannot be noted, so a recording on another disk may list its time as a hole; set XDG_STATE_HOME", "why", err)
 		}
 	}()

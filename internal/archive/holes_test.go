@@ -1,0 +1,42 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestEachOfTwoTakesThatOverlapHasItsOwnHoles(t *testing.T) {
+	const s = time.Second
+	l := account([]Piece{
+		{Start: dusk, Length: 10 * s, Recorder: "a", Number: 1, Take: 1, Cause: None, Flaws: []Flaw{{Source, 1 * s, 4 * s}, {Loss, 5 * s, 6 * s}}},
+		{Start: dusk.Add(2 * s), Length: 18 * s, Recorder: "b", Number: 1, Take: 1, Cause: None},
+		{Start: dusk.Add(12 * s), Length: 3 * s, Recorder: "a", Number: 2, Take: 1, Cause: Source, Gap: 2 * s},
+	}, dusk, dusk.Add(20*s))
+	told := func(holes []Hole) (text string) {
+		for _, h := range holes {
+			text += fmt.Sprintf("%s %v-%v;", h.Cause, h.From.Sub(dusk), h.To.Sub(dusk))
+		}
+		return text
+	}
+	for got, want := range map[string]string{
+		told(l.Holes):           "source 1s-2s;loss 5s-6s;",
+		told(l.Of("a-1").Holes): "source 1s-2s;loss 5s-6s;source 2s-4s;source 10s-12s; 15s-20s;",
+		told(l.Of("b-1").Holes): "source 1s-2s; 0s-1s;",
+	} {
+		if got != want {
+			t.Errorf("it lists %s\nwant     %s", got, want)
+		}
+	}
+}
+
+func TestTheRestOfAPieceThatWasCopiedOnlyInPartIsNotKnown(t *testing.T) {
+	const s = time.Second
+	l := account([]Piece{
+		{Start: dusk, Length: 2 * s, Number: 1, Take: 1, Cause: None},
+		{Start: dusk.Add(10 * s), Length: 10 * s, Number: 2, Take: 1, Cause: None},
+	}, dusk, dusk.Add(20*s))
+	if len(l.Spans) != 2 || len(l.Unknown) != 1 || l.Unknown[0].Period != period(dusk.Add(2*s), dusk.Add(10*s)) {
+		t.Errorf("it lists %+v", l)
+	}
+}
