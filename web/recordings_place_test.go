@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -207,4 +208,26 @@ func TestFirefoxShowsEachRecordedFrameUnderItsOwnTime(t *testing.T) {
 	must(t, r.process.Kill())
 	leave(`$('#camera').value = 'other'; $('#go').click()`)
 	await(fmt.Sprintf(`location.origin === %q && $('#name').textContent === 'other'`, second.url))
+}
+
+func TestAClipOfManyFilesIsNotSavedInABurst(t *testing.T) {
+	f := recordFlight(t)
+	t.Setenv("STEADYCAST_STORE", f.dir)
+	b := openAfter(t, seeRecording, f.link(startRelay(t), 0))
+	f.shown(b)
+	// Each part is made to end after a second, as at a change of size.
+	b.run(`globalThis.fetch = ((real) => async (url, how) => {
+			const answer = await real(url, how);
+			const next = Date.parse(new URL(url).searchParams.get('from')) + 1000;
+			return url.includes('/clip') ? new Response(answer.body, { headers: [...answer.headers, ['Steadycast-Next', new Date(next).toISOString()]] }) : answer;
+		})(fetch);
+		globalThis.clicks = [];
+		HTMLAnchorElement.prototype.click = () => clicks.push(performance.now())`)
+	b.press("il")
+	f.shown(b)
+	b.press("od")
+	b.await(`$('#receipts').textContent.includes('It has')`)
+	if rests := eval[[]float64](b, `clicks.slice(1).map((time, n) => time - clicks[n])`); len(rests) < 4 || slices.Min(rests) < 200 {
+		t.Errorf("the files are %v ms apart", rests)
+	}
 }

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
-import { isUnchecked, lacking, nearestFrame, rivalTakes, takesToSave } from '../static/recordings/periods.js';
+import { isUnchecked, lacking, nearestFrame, onward, rivalTakes, takesToSave } from '../static/recordings/periods.js';
 
 const recorded = (from, to, take = 'a') => ({ kind: 'recorded', from, to, take });
 const hole = (from, to, cause = 'stall') => ({ kind: 'hole', from, to, cause });
@@ -19,6 +19,8 @@ test('a clip accounts for all the time between its marks', () => {
     ['damage counts', [2000, 4000], [[2000, 4033]], ['hole 2500 2600', 'hole 3000 3500']],
     ['a file that begins late', [100, 900], [[500, 933]], ['omitted 100 500']],
     ['time that only another take has', [500, 2500], [[0, 2000]], ['omitted 2000 2500'], takes, 'a'],
+    ['a hole that another take fills', [500, 1900], [[0, 2000]], ['hole 1200 1500'], [...takes, { ...hole(1200, 1500), take: 'a' }], 'a'],
+    ['another take’s damage', [500, 1900], [[0, 2000]], [], [...takes, { ...hole(1200, 1500, 'loss'), take: 'b' }], 'a'],
   ]) {
     const got = lacking(periods, { from, to }, files.map(([from, to]) => ({ from, to })), take);
     assert.deepEqual(got.map((period) => `${period.kind} ${period.from} ${period.to}`), want, rule);
@@ -52,4 +54,14 @@ test('each take is saved where the marks span rivals and none was chosen', () =>
   assert.deepEqual(takesToSave(periods, { from: 50, to: 450 }), ['a', 'b', 'c']);
   assert.deepEqual(takesToSave(periods, { from: 50, to: 450 }, 'b'), ['b']);
   assert.deepEqual(takesToSave(periods, { from: 50, to: 250 }), [undefined]);
+});
+
+test('playing leaves out no frame of takes that overlap', () => {
+  const periods = [recorded(0, 2000, 'aa-1'), recorded(500, 9000, 'bb-7'), recorded(1400, 3000, 'aa-3'), recorded(5000, 6000, 'aa-12')];
+  for (const [rule, time, take, want] of [
+    ['it keeps to its take', 1500, 'aa-1', [1500, 'aa-1']],
+    ['and goes on from the start of the next', 2000, 'aa-1', [1400, 'aa-3']],
+    ['but not past a hole', 3000, 'aa-3', [3000, 'aa-3']],
+    ['nor back to another agent’s', 9000, 'bb-7', [9000, 'bb-7']],
+  ]) assert.deepEqual(Object.values(onward(periods, time, take)), want, rule);
 });

@@ -11,6 +11,10 @@ const patienceFor = (/** @type {number} */ length) => Math.min(130_000, 15_000 +
 
 const MOST_LISTED = 20;
 
+// Chromium drops a page's downloads past ten in a second, and does not say so.
+const BETWEEN_FILES = 250;
+const SEVERAL = 'If the browser has asked whether this page may save several files, it has only the first until you allow that.';
+
 const TIMED_BY = { capture: 'Times are of capture.', arrival: 'Times are of arrival: the camera’s own delay is not known.', recorded: 'Times are those at which a file was played.' };
 
 /** The clip that is being chosen, and its download. */
@@ -62,13 +66,14 @@ export class Clipper {
       for (const each of takesToSave(periods, marks, take)) {
         for ({ from } = marks; from <= marks.to;) {
           const part = await clip({ camera: this.#camera, from, to: marks.to, take: each }, { signal, onProgress, patience: patienceFor(marks.to - from) });
+          if (files.length) await new Promise((resolve) => { setTimeout(resolve, BETWEEN_FILES); });
           saveFile(part.file);
           receipts.append(...receipt(part));
           files.push({ from: part.start, to: part.end });
           from = part.next;
         }
       }
-      receipts.prepend(...account(lacking(periods, marks, files, take), isUnchecked(periods, marks, take)));
+      receipts.prepend(...account(lacking(periods, marks, files, take), isUnchecked(periods, marks, take)), ...files.length > 1 ? [el('p', {}, `It is in ${files.length} files. ${SEVERAL}`)] : []);
     } catch (error) {
       const why = signal.aborted ? 'You stopped it.' : sentence(/** @type {Error} */ (error).message);
       receipts.append(el('p', { className: 'bad' }, `Nothing was saved from ${utc(from, 11, 19)} on. ${why}`));

@@ -9,7 +9,7 @@ const HEADER = 8;
  * @param {string[]} path
  * @returns {DataView | undefined}
  */
-function box(within, [type, ...rest]) {
+export function box(within, [type, ...rest]) {
   if (!type) return within;
   for (let at = 0, size; at + HEADER <= within.byteLength; at += size) {
     size = Math.max(HEADER, within.getUint32(at));

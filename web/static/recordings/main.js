@@ -9,7 +9,7 @@ import { address, bookmark, timeIn } from './address.js';
 import { Bar } from './bar.js';
 import { Clipper } from './clipper.js';
 import { Playback } from './playback.js';
-import { isBlank, rivalTakes } from './periods.js';
+import { rivalTakes, seenIn } from './periods.js';
 import { telemetryAt } from './readings.js';
 import { livingRelay, newest } from './store.js';
 import { UNCHECKED, sentence, titleOf, utc, write } from './words.js';
@@ -33,9 +33,7 @@ const clipper = new Clipper(camera, parts);
 const magnifier = new Magnifier(parts, () => (playback.shown ? playback.shown.video.videoWidth / playback.shown.video.videoHeight : 16 / 9));
 
 function render() {
-  const { time, shown, loading, failure, playing } = playback;
-  const periods = bar.at(time);
-  const missing = periods.findLast(isBlank);
+  const { time, shown, loading, failure, playing, missing } = playback;
   const busy = !failure && !missing && loading !== undefined;
   let [headline, cause] = busy ? ['Loading', `${Math.round(100 * loading)}%`] : ['', ''];
   if (missing) [headline, cause] = [titleOf(missing), sentence(missing.why)];
@@ -46,7 +44,7 @@ function render() {
   if (!picking) fields.time.valueAsNumber = 1000 * Math.floor(time / 1000);
   bar.point(time, clipper);
   offerTakes([...new Set([{ from: time, to: time }, clipper].flatMap((interval) => rivalTakes(bar.periods, interval)))]);
-  if (time && !leaving) bookmark({ camera, time, take: playback.take, from: clipper.from, to: clipper.to });
+  if (time && !leaving) bookmark({ camera, time, take: parts.takes.hidden ? playback.take : playback.showing, from: clipper.from, to: clipper.to });
 }
 
 /**
@@ -54,7 +52,7 @@ function render() {
  * @param {import('./part.js').Part} part
  */
 function caption({ presented, take, clip: { basis } }) {
-  const periods = bar.at(presented + 1);
+  const periods = seenIn(bar.at(presented + 1), take);
   const { late_ms: late, unchecked } = periods.find((period) => period.take === take) ?? {};
   const damage = periods.find(({ cause }) => cause === 'loss');
   const behind = basis === 'arrival' && late && late >= 1000 ? `Frames here came up to ${(late / 1000).toFixed(1)} s after their times.` : '';
@@ -66,7 +64,7 @@ function caption({ presented, take, clip: { basis } }) {
 function offerTakes(takes) {
   parts.takes.hidden = takes.length < 2;
   if (parts.take.textContent !== takes.join('')) parts.take.replaceChildren(...takes.map((take) => el('option', {}, take)));
-  const take = [playback.take, playback.shown?.take].find((one) => one && takes.includes(one));
+  const take = [playback.showing, playback.take].find((one) => one && takes.includes(one));
   if (take && playback.loading === undefined) fields.take.value = take;
 }
 
@@ -156,7 +154,10 @@ parts.length.onchange = () => {
   playback.goTo(playback.time);
 };
 
-parts.take.onchange = () => Object.assign(playback, { take: fields.take.value }).goTo(playback.time);
+parts.take.onchange = () => {
+  playback.choose(fields.take.value);
+  playback.goTo(playback.time);
+};
 
 parts.live.setAttribute('href', `./${address({ camera, token })}`);
 parts.live.onclick = (/** @type {MouseEvent} */ event) => {

@@ -1,6 +1,7 @@
 // @ts-check
 
 import { frameTimes } from './frames.js';
+import { unlistRefreshes } from './refresh.js';
 
 /** @import { Clip } from './store.js' */
 
@@ -9,6 +10,7 @@ const LOOKS = 100;
 const FIRST_LOOKS = 500;
 const LOOK_EVERY = 10;
 const UNPLAYABLE = 'This browser cannot play this video. Download a clip, and open it in a player such as VLC.';
+const UNREFRESHED = 'The picture is not whole yet, since its camera refreshes it gradually. Go a little further on.';
 
 // Firefox puts no time on a video's frames, and while it plays its clock may be a frame off. So there it is played by seeking, which is exact.
 let datesFrames = true;
@@ -44,10 +46,22 @@ export class Part {
     });
     follow();
     video.onended = () => datesFrames && this.onEnded();
-    this.ready = Promise.all([clip.file.arrayBuffer(), this.#until('loadeddata')]).then(([bytes]) => {
-      this.frames = frameTimes(bytes).map((time) => clip.start + time);
-    });
-    video.src = URL.createObjectURL(clip.file);
+    this.ready = this.#load();
+  }
+
+  async #load() {
+    const { file, start } = this.clip;
+    const bytes = await file.arrayBuffer();
+    const frames = frameTimes(bytes).slice(unlistRefreshes(bytes)).map((time) => start + time);
+    if (!frames.length) throw new Error(UNREFRESHED);
+    this.video.src = URL.createObjectURL(new Blob([bytes], { type: file.type }));
+    await this.#until('loadeddata');
+    this.frames = frames;
+  }
+
+  /** The time of its first whole frame. */
+  get start() {
+    return Math.floor(this.frames[0] ?? this.clip.start);
   }
 
   /** Where it is, which in a hole is past its frame. */
@@ -60,7 +74,7 @@ export class Part {
    * @param {string | undefined} take
    */
   has(time, take) {
-    return take === this.take && this.clip.start <= time && time < this.clip.end;
+    return take === this.take && this.start <= time && time < this.clip.end;
   }
 
   /**

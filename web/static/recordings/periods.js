@@ -7,8 +7,20 @@
 // Times are given to the millisecond, so two that are this close may be one.
 export const ROUNDING = 3;
 
-/** @type {(period: Period) => boolean} Whether it has no frames. */
-export const isBlank = ({ kind, cause, empty = false }) => kind !== 'recorded' && (cause !== 'loss' || empty);
+/** @type {(period: Period) => boolean} Whether it says that no take has frames. */
+export const isBlank = ({ kind, cause, empty = false, take }) => kind !== 'recorded' && !take && (cause !== 'loss' || empty);
+
+/**
+ * Returns the periods as one take has them: its own holes are plain ones, and another's are none.
+ * @param {Period[]} periods
+ * @param {string} [chosen]
+ * @returns {Period[]}
+ */
+export const seenIn = (periods, chosen) => periods.flatMap((period) => {
+  const { take, ...plain } = period;
+  if (!chosen || !take || period.kind !== 'hole') return [period];
+  return take === chosen ? [plain] : [];
+});
 
 /** @type {(periods: Period[], take?: string) => Period[]} */
 export const spansOf = (periods, take) => periods.filter((period) => period.kind === 'recorded' && (!take || period.take === take));
@@ -45,6 +57,21 @@ export function rivalTakes(periods, { from, to }) {
 }
 
 /**
+ * Returns where playing goes on, once a take has been played until a time. An agent begins another take when it dates
+ * its frames anew. Those follow the last one's, though they claim some of its time.
+ * @param {Period[]} periods
+ * @param {number} time
+ * @param {string} [take]
+ */
+export function onward(periods, time, take = '') {
+  if (spansOf(periods, take).some(({ to }) => to > time + ROUNDING)) return { time, take };
+  const [run, number] = take.split('-');
+  const numberOf = (/** @type {Period} */ span) => Number(span.take?.replace(`${run}-`, ''));
+  const [next] = spansOf(periods).filter((span) => Number.isInteger(numberOf(span)) && numberOf(span) > Number(number)).sort((a, b) => numberOf(a) - numberOf(b));
+  return next?.from < time ? { time: next.from, take: next.take } : { time, take };
+}
+
+/**
  * Returns the take that was chosen. If none was, since the rivals lie beyond the bar, it returns each, or else no name.
  * @param {Period[]} periods
  * @param {Interval} marks
@@ -64,7 +91,7 @@ export function takesToSave(periods, marks, take) {
  * @returns {Period[]}
  */
 export function lacking(periods, { from, to }, files, take) {
-  const holes = periods.filter((period) => period.kind !== 'recorded' && period.to > from && period.from <= to);
+  const holes = seenIn(periods, take).filter((period) => period.kind !== 'recorded' && period.to > from && period.from <= to);
   /** @type {[Interval[], string][]} */
   const needs = [[spansOf(periods, take), 'only another take has this time'], [files, 'it is recorded, but could not be put in a clip']];
   for (const [covered, why] of needs) {

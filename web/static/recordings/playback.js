@@ -1,7 +1,7 @@
 // @ts-check
 
 import { Part } from './part.js';
-import { ROUNDING, isBlank, nearestFrame, spansOf } from './periods.js';
+import { ROUNDING, isBlank, nearestFrame, onward, seenIn, spansOf } from './periods.js';
 import { clip, nearest } from './store.js';
 
 /** @import { Bar } from './bar.js' */
@@ -13,6 +13,13 @@ const PLAYING = 6000;
 const MOST_PARTS = 4;
 const MOST_STEPS = 100; // that wait for their turn
 const UNDECODABLE = 'This browser cannot show these damaged pictures. Step or play past them, or download a clip.';
+
+/**
+ * Returns the span of the first of some takes that has one, or else the last.
+ * @param {Period[]} periods
+ * @param {(string | undefined)[]} takes
+ */
+const spanAmong = (periods, ...takes) => takes.flatMap((take) => (take ? spansOf(periods, take) : [])).at(0) ?? spansOf(periods).at(-1);
 
 /** Shows a camera's recording at any time, and plays it from there. */
 export class Playback {
@@ -27,6 +34,8 @@ export class Playback {
   /** @type {string | undefined} Which to show, where several recordings claim a time. */
   take;
 
+  /** @type {string | undefined} The take that playing has last gone on in, if none has been chosen since. */
+  #followed;
   #camera;
   #stage;
   #bar;
@@ -57,11 +66,22 @@ export class Playback {
 
   /** The time of the frame that is shown, if that is the one for `time`, and otherwise `time`. */
   get frameTime() {
-    return this.loading === undefined && !this.#inHole && this.shown?.presented || this.time;
+    return this.loading === undefined && !this.missing && this.shown?.presented || this.time;
   }
 
-  get #inHole() {
-    return this.#bar.at(this.time).some(isBlank);
+  /** The period that says why there is no frame for `time`, in the take that is shown. */
+  get missing() {
+    return seenIn(this.#bar.at(this.time), this.showing).findLast(isBlank);
+  }
+
+  /** The take that is shown for `time`. */
+  get showing() {
+    return spanAmong(this.#bar.at(this.time), this.#followed, this.take)?.take;
+  }
+
+  /** @param {string} [take] */
+  choose(take) {
+    this.take = this.#followed = take;
   }
 
   /** @param {number} time */
@@ -100,9 +120,12 @@ export class Playback {
     const { shown, time } = this;
     let from = time;
     if (shown) {
-      const frame = shown.frames[shown.indexAt(time) + (heading < 0 && this.#inHole ? 0 : heading)];
+      const frame = shown.frames[shown.indexAt(time) + (heading < 0 && this.missing ? 0 : heading)];
       if (frame) return frame + 1; // a frame's time may be that much early
-      from = heading > 0 ? Math.max(time, shown.clip.end) + 1 : Math.min(time, shown.clip.start) - ROUNDING;
+      const next = onward(this.#bar.periods, shown.clip.end, shown.take);
+      this.#followed = heading > 0 ? next.take : shown.take;
+      if (this.#followed !== shown.take) return next.time;
+      from = heading > 0 ? Math.max(time, shown.clip.end) + 1 : Math.min(time, shown.start) - ROUNDING;
     }
     return nearestFrame(this.#bar.at(from), from, heading) === from ? from : nearest(this.#camera, from, heading);
   }
@@ -127,7 +150,7 @@ export class Playback {
   async #show(time, signal, heading = Number(this.playing)) {
     signal.throwIfAborted();
     Object.assign(this, { time, loading: 0, failure: '' });
-    const [damage] = this.#bar.at(time + 1, this.#undecodable); // a frame's time may be that much early
+    const [damage] = this.#bar.at(time + 1, seenIn(this.#undecodable, this.showing)); // a frame's time may be that much early
     if (damage && !heading) throw new Error(UNDECODABLE);
     if (damage) return this.#show(heading > 0 ? damage.to + ROUNDING : damage.from - ROUNDING, signal, heading);
     return this.#seek(time, signal).catch((error) => {
@@ -138,7 +161,7 @@ export class Playback {
 
   /** Reports whether a part has failed that has damage which was not yet known to be undecodable. It closes each that has it. */
   #blameDamage() {
-    const holds = (/** @type {Part} */ { clip }, /** @type {Period} */ { from, to }) => from < clip.end - ROUNDING && to > clip.start + ROUNDING;
+    const holds = (/** @type {Part} */ { clip, take }, /** @type {Period} */ { from, to, take: own = take }) => own === take && from < clip.end - ROUNDING && to > clip.start + ROUNDING;
     const found = this.#bar.periods.filter((period) => period.cause === 'loss' && !this.#bar.at(period.from, this.#undecodable).length &&
       this.#parts.some((part) => part.video.error && holds(part, period)));
     const spoilt = this.#parts.filter((part) => found.some((period) => holds(part, period)));
@@ -153,7 +176,7 @@ export class Playback {
    * @param {AbortSignal} signal
    */
   async #seek(time, signal) {
-    const part = await this.#find(time, signal, (share) => {
+    const part = await this.#find({ time, take: this.#followed }, signal, (share) => {
       this.loading = share;
       this.#onChange();
     });
@@ -163,23 +186,23 @@ export class Playback {
     this.#put(part);
     if (!part || !this.playing) return;
     part.play().catch(() => {}); // it has been paused again
-    const next = this.#bar.at(part.clip.end + ROUNDING, this.#undecodable)[0]?.to + ROUNDING || part.clip.end;
+    const next = onward(this.#bar.periods, part.clip.end, part.take);
+    next.time = this.#bar.at(next.time + ROUNDING, seenIn(this.#undecodable, next.take))[0]?.to + ROUNDING || next.time;
     this.#ahead = this.#find(next, signal).catch(() => {}); // it is tried again when it is due
   }
 
   /**
    * Promises the part for a time, or nothing if no video is listed for it.
-   * @param {number} time
+   * @param {{time: number, take?: string}} place
    * @param {AbortSignal} signal
    * @param {(share: number) => void} [onProgress]
    */
-  async #find(time, signal, onProgress) {
-    const spans = spansOf(await this.#bar.ask(time));
-    const span = spans.find(({ take }) => take === this.take) ?? spans.at(-1);
+  async #find({ time, take }, signal, onProgress) {
+    const span = spanAmong(await this.#bar.ask(time), take, this.take);
     if (!span) return undefined;
     const kept = this.#parts.findLast((part) => part.has(time, span.take));
     if (kept) return kept.ready.then(() => kept);
-    const damage = Math.min(...this.#undecodable.filter(({ to }) => to > time).map(({ from }) => from - ROUNDING));
+    const damage = Math.min(...seenIn(this.#undecodable, span.take).filter(({ to }) => to > time).map(({ from }) => from - ROUNDING));
     const wanted = { camera: this.#camera, from: time, to: Math.max(time, Math.min(time + (this.playing ? PLAYING : STANDING), damage)), take: span.take };
     const part = new Part(await clip(wanted, { signal, onProgress }), span.take, () => this.#played(part));
     part.video.ontimeupdate = () => this.#played(part);
@@ -204,7 +227,9 @@ export class Playback {
     this.loading = 0;
     this.#inTurn(async (signal) => {
       await this.#ahead;
-      await this.#show(part.clip.end, signal);
+      const { time, take } = onward(this.#bar.periods, part.clip.end, part.take);
+      this.#followed = take;
+      await this.#show(time, signal);
     });
   }
 

@@ -15,7 +15,7 @@ import { readingsIn } from './readings.js';
  * @property {string} [why]
  * @property {string} [cause] Of a hole. One whose cause is `loss` has frames, which may be damaged,
  * @property {boolean} [empty] unless it has this.
- * @property {string} [take]
+ * @property {string} [take] A hole has it if another take has frames of its time.
  * @property {string} [codec]
  * @property {number} [late_ms]
  * @property {boolean} [unchecked] It is recorded, and may have damage that no hole tells of.
@@ -97,7 +97,7 @@ export async function list(camera, from, to) {
   const periods = [];
   for (;;) {
     const listing = JSON.parse(await (await get(`/api/recordings/${camera}?${between(from, to)}`, {})).body.text());
-    for (const [kind, all] of Object.entries({ unknown: listing.unknown, recorded: listing.spans, hole: listing.holes })) {
+    for (const [kind, all] of Object.entries({ unknown: listing.unknown, recorded: listing.spans, hole: [...listing.holes, ...listing.take_holes ?? []] })) {
       for (const period of all) periods.push({ ...period, kind, from: Date.parse(period.from), to: Date.parse(period.to) });
     }
     if (!listing.next) return periods;

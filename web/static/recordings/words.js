@@ -5,7 +5,7 @@ const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known'
 export const UNCHECKED = 'Its gateway has yet to check that no picture lacks a part.';
 
 /** @param {import('./store.js').Period} period */
-export const titleOf = ({ kind, cause, empty }) => (cause === 'loss' && !empty ? 'May be damaged' : KINDS[kind]);
+export const titleOf = ({ kind, cause, empty, take }) => (cause === 'loss' && !empty ? 'May be damaged' : KINDS[kind]) + (kind === 'hole' && take ? ` in take ${take}` : '');
 
 /** @type {(time: number, from?: number, to?: number) => string} Some of `2027-01-08 10:41:07.233`. */
 export const utc = (time, from = 0, to = 23) => new Date(time).toISOString().replace('T', ' ').slice(from, to);
