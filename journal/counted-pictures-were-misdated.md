@@ -15,3 +15,5 @@ On the real programs, every frame was then within 5 ms through a halving, a doub
 **Cost.** Such frames reach the disk up to 0.55 s later.
 
 **What is left.** To wait the whole 0.7 s that the standard allows would let a kill cost over a second. So the first pictures of so long an interval keep their count: `TestACountedPictureKeepsItsTimeThoughTheNextTimestampIsLongInComing`. Among B-frames, a change is spread evenly between two timestamps.
+
+The first of those [was mended later](written-frames-are-dated-again.md).

@@ -17,3 +17,5 @@ The same test found Y4M dated 1.7 s early when it came faster than its header sa
 **Tests.** `TestFramesWithNoTimestampsAreDatedWhenTheyWereTaken`, `TestARecordedCameraWhoseLinkIsThinIsNotHungUpOn`. `TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatIsTooThin` is expected to fail.
 
 **Cost.** A recorded camera that slows for good is dark for up to 30 s.
+
+That format [was built later](written-frames-are-dated-again.md).

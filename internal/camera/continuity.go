@@ -28,6 +28,9 @@ type Continuity struct {
 // Break says that the last unit is damaged.
 func (c *Continuity) Break() { c.broken, c.mending, c.proved = true, 0, true }
 
+// Moved says that the last unit's timestamps were out by so much.
+func (c *Continuity) Moved(by time.Duration) { c.dts += by }
+
 // Acquits reports whether the last unit was a keyframe which shows that those since the one before were whole after all.
 func (c *Continuity) Acquits() bool { return c.acquitted }
 

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -17,10 +18,11 @@ const (
 
 // countedFrames stamps the recorded frames of a source that has no timestamps.
 type countedFrames struct {
-	zero time.Time // the first one's arrival
-	last time.Duration
-	any  bool // has been released
-	held []Reencoded
+	called time.Time // if that is known
+	zero   time.Time // the first one's arrival
+	last   time.Duration
+	any    bool // has been released
+	held   []Reencoded
 	// Of those that were last released: how late the last was, if they were catching up, and how many times in a row they were too few to tell.
 	queue  time.Duration
 	sparse int
@@ -75,7 +77,7 @@ func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded
 		} else if !counting {
 			stamp = max(stamp, latest[n])
 		}
-		frames[n].PTS, c.last, c.any = stamp, stamp, true
+		frames[n].PTS, frames[n].Called, c.last, c.any = stamp, cmp.Or(c.called, c.zero), stamp, true
 	}
 	return frames
 }

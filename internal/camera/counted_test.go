@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -15,16 +14,20 @@ func worstCount(comes func(time.Duration) time.Duration) time.Duration {
 	return slices.Max(countErrors(comes))
 }
 
-// countErrors returns how far each stamp is out, in 20 s of a camera whose pictures come at those times. It takes none that would come before zero.
-func countErrors(comes func(taken time.Duration) time.Duration) (out []time.Duration) {
-	var count countedFrames
-	var stamped []Reencoded
+// CountedFlight returns 20 s of a camera whose pictures come at those times after a call. It takes none that would come before that. Each has its true time as its DTS.
+func CountedFlight(called time.Time, comes func(taken time.Duration) time.Duration) (stamped []Reencoded) {
+	count := countedFrames{called: called}
 	for taken := time.Duration(0); taken < 20*time.Second; taken += frameTime {
 		if at := comes(taken); at >= 0 {
-			stamped = append(stamped, count.add(Reencoded{Unit: ingest.Unit{DTS: taken, Arrived: time.Unix(1, 0).Add(at)}}, frameTime)...)
+			stamped = append(stamped, count.add(Reencoded{Unit: ingest.Unit{DTS: taken, Arrived: called.Add(at)}}, frameTime)...)
 		}
 	}
-	stamped = append(stamped, count.release(frameTime)...)
+	return append(stamped, count.release(frameTime)...)
+}
+
+// countErrors returns how far each of those stamps is out.
+func countErrors(comes func(taken time.Duration) time.Duration) (out []time.Duration) {
+	stamped := CountedFlight(time.Unix(1, 0), comes)
 	last := stamped[len(stamped)-1]
 	for _, f := range stamped {
 		out = append(out, (f.PTS - last.PTS - f.DTS + last.DTS).Abs())
@@ -55,17 +58,6 @@ func TestFramesWithNoTimestampsAreDatedWhenTheyWereTaken(t *testing.T) {
 		if worst := worstCount(comes); worst > behindCount+frameTime {
 			t.Errorf("after %s, a frame is out by %v", name, worst)
 		}
-	}
-}
-
-// Until its queue drains, it passes for a camera that has slowed.
-func TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatIsTooThin(t *testing.T) {
-	if testkit.KnownBug(t, `out by (2\.\d+|3(\.0\d*)?)s`) {
-		return
-	}
-	const s = time.Second
-	if worst := worstCount(func(at time.Duration) time.Duration { return max(at, min(2*at-6*s, 9*s+at/3)) }); worst > behindCount+frameTime {
-		t.Errorf("a frame is out by %v", worst)
 	}
 }
 
@@ -118,25 +110,5 @@ func TestACameraWithNoTimestampsThatSlowsIsDatedByItsArrivals(t *testing.T) {
 		if n := misdatedBySlowing(every); n > 1 {
 			t.Errorf("at one in %d, %d are misdated", int(every), n)
 		}
-	}
-}
-
-// It must be on the disk before the next shows that no stall has let it through.
-func TestTheFirstPictureOfACameraThatHasSlowedIsDatedRightly(t *testing.T) {
-	if testkit.KnownBug(t, ` 1 are misdated`) {
-		return
-	}
-	if n := misdatedBySlowing(60); n > 0 {
-		t.Errorf("of its frames %d are misdated", n)
-	}
-}
-
-// Its first frames must be on the disk before the rest show how many had waited, as for a decoder that hung at its start.
-func TestALongBacklogAtTheStartOfASourceWithNoTimestampsKeepsItsTimes(t *testing.T) {
-	if testkit.KnownBug(t, `out by [78](\.\d+)?s`) {
-		return
-	}
-	if worst := worstCount(func(at time.Duration) time.Duration { return max(at, 10*time.Second+at/8) }); worst > behindCount+frameTime {
-		t.Errorf("a frame is out by %v", worst)
 	}
 }

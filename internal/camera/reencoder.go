@@ -20,6 +20,8 @@ type Reencoded struct {
 	Connection int
 	// Damaged says that a loss may have garbled the picture that it was made of.
 	Damaged bool
+	// Called is set if the source has no timestamps. None of its pictures is from before then.
+	Called time.Time
 }
 
 const (

@@ -60,6 +60,7 @@ type spooled struct {
 // decodeSpooled starts the first decoder of a stream.
 func (s Source) decodeSpooled(ctx context.Context, from spooled) (*decoder, error) {
 	sp := &spool{spooled: from}
+	sp.counted.called = time.Now()
 	if w := s.line.handedOver; w != nil {
 		sp.writing, s.line.handedOver = *w, nil
 	}

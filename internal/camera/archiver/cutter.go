@@ -37,10 +37,13 @@ type unit struct {
 	after      archive.Cause // if it does not follow on from the last
 	telemetry  media.Telemetry
 	connection int
-	beside     bool // it is its connection's first, and the one before has not ended
-	unstepped  bool // it is from before a step in the timestamps
-	paused     bool // it follows a suspectedPause
-	verdict    bool // it is no picture, but says that an earlier one with its PTS is malformed
+	beside     bool          // it is its connection's first, and the one before has not ended
+	unstepped  bool          // it is from before a step in the timestamps
+	paused     bool          // it follows a suspectedPause
+	verdict    bool          // it is no picture, but says that an earlier one with its PTS is malformed
+	moved      time.Duration // or else by how much that was out
+	untimed    bool          // its source has no timestamps
+	called     time.Duration // that source was then, as it arrived
 }
 
 // locate looks up its telemetry by the live picture's date, in case that is forgotten before it is written.
@@ -93,11 +96,17 @@ type cutter struct {
 	arrived time.Duration   // when the last was handed to us
 	held    time.Duration   // for so long before that
 	ended   <-chan struct{} // its connection's
+	untimed bool
+	called  time.Duration
 	out     []write
 }
 
 // admit dates a unit, and puts it in a piece.
 func (c *cutter) admit(u unit) {
+	if u.moved != 0 {
+		c.move(u.PTS, u.moved)
+		return
+	}
 	if u.verdict {
 		c.condemn(u.PTS)
 		return
@@ -105,7 +114,7 @@ func (c *cutter) admit(u unit) {
 	if d := cmp.Or(c.open, c.closed); u.after != "" || d != nil && (d.Codec != string(u.Codec) || d.Reencoded != u.reencoded) {
 		c.interrupt(cmp.Or(u.after, archive.Source))
 	}
-	c.ended = u.Ended
+	c.ended, c.untimed, c.called = u.Ended, u.untimed, u.called
 	lookup := telemetry.Lookup{Log: u.Telemetry, Stamp: u.PTS, Arrived: u.Arrived}
 	u.locate()
 	data := sample(u.Unit)
@@ -165,7 +174,7 @@ func (c *cutter) admit(u unit) {
 	} else if d.damaged && d.mended == 0 {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
-	d.lookups = append(d.lookups, lookup)
+	d.lookups, d.arrivals = append(d.lookups, lookup), append(d.arrivals, u.arrived)
 	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
 	if min(c.offset, d.quickest)-(u.arrived-u.PTS) > d.step/4 {
 		c.began = u.arrived // a queue is draining, in which a true pause comes as quickly as a step would
@@ -225,12 +234,14 @@ func (c *cutter) endsBefore(u unit, header parameters, key bool) bool {
 	}
 	// A finished piece keeps its date. So while that may still prove wrong, it goes on for as long as its name has room for its flaws.
 	flawed := d.Keyless || d.damaged || len(d.Flaws) > 0 && d.knowsStep()
-	if first || d.pause != nil {
+	queueing := c.mayBeQueueing()
+	if first || d.pause != nil || queueing {
 		flawed = max(len(d.Flaws), len(d.past)+1) >= archive.MaxFlaws-1
 	}
-	mayDrain := first && (d.gain > 0 || c.rush.Draining()) && c.newest-d.first < telemetry.LongestDrain
+	mayDrain := (first && (d.gain > 0 || c.rush.Draining()) || queueing) && c.newest-d.first < telemetry.LongestDrain
+	hurried := mayDrain && d.Reencoded && header.width == d.width && header.height == d.height // a backlog changes our own encoder's settings
 	return length >= pieceLength-d.step/2 && d.pause == nil && !mayDrain || d.bytes >= pieceBytes || flawed ||
-		!reflect.DeepEqual(header, d.parameters) || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
+		!reflect.DeepEqual(header, d.parameters) && !hurried || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
 }
 
 // begin opens a piece for a unit, or returns false if no header can be made for it.
@@ -309,6 +320,7 @@ func (c *cutter) date() {
 
 func (c *cutter) emit(frames int, last bool) {
 	d := c.open
+	c.mendUntimed()
 	taken := d.take(frames)
 	c.date()
 	d.locate(c.rush.Draining(), last)

@@ -34,20 +34,21 @@ type draft struct {
 	parameters
 	encoder *archive.Encoder
 
-	first   time.Duration   // its first frame's timestamp
-	epoch   time.Time       // what the wall clock read at the zero of arrivals, as it began
-	origin  time.Time       // the same, as the units' arrivals are told
-	zero    time.Time       // its start, on that clock
-	fixed   time.Time       // its start, unless arrivals are to say
-	written []time.Duration // the times of its frames, in order
-	steps   []time.Duration // between those, if they may be a camera's pace
-	keys    []time.Duration
-	pending []archive.Frame
-	waited  int                // of those, how many a flush has left
-	frames  []archive.Frame    // those before them, without their Data
-	lookups []telemetry.Lookup // of both
-	bytes   int
-	step    time.Duration // the usual one between frames
+	first    time.Duration   // its first frame's timestamp
+	epoch    time.Time       // what the wall clock read at the zero of arrivals, as it began
+	origin   time.Time       // the same, as the units' arrivals are told
+	zero     time.Time       // its start, on that clock
+	fixed    time.Time       // its start, unless arrivals are to say
+	written  []time.Duration // the times of its frames, in order
+	steps    []time.Duration // between those, if they may be a camera's pace
+	keys     []time.Duration
+	pending  []archive.Frame
+	waited   int                // of those, how many a flush has left
+	frames   []archive.Frame    // those before them, without their Data
+	lookups  []telemetry.Lookup // of both
+	arrivals []time.Duration    // likewise
+	bytes    int
+	step     time.Duration // the usual one between frames
 
 	quickest, slowest time.Duration // of its frames' arrivals, less their timestamps
 	predicted         bool          // some of its frames are no keyframes
@@ -90,17 +91,25 @@ func (d *draft) settled() (n int) {
 	return n
 }
 
+// index lists the times of the frames that have been taken.
+func (d *draft) index() {
+	d.written, d.keys = d.written[:0], d.keys[:0]
+	for _, f := range d.frames {
+		if d.written = append(d.written, f.At); f.Key {
+			d.keys = append(d.keys, f.At)
+		}
+	}
+	slices.Sort(d.written)
+}
+
 // take moves pending frames to the written, and brings the length and the flaws up to date.
 func (d *draft) take(n int) (frames []archive.Frame) {
 	frames, d.pending = d.pending[:n], d.pending[n:]
 	for _, f := range frames {
 		f.Data = nil
 		d.frames = append(d.frames, f)
-		if d.written = append(d.written, f.At); f.Key {
-			d.keys = append(d.keys, f.At)
-		}
 	}
-	slices.Sort(d.written)
+	d.index()
 	var steps []time.Duration
 	for i := 1; i < len(d.written); i++ {
 		steps = append(steps, d.written[i]-d.written[i-1])

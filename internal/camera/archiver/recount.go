@@ -3,11 +3,15 @@ package archiver
 import (
 	"slices"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 const (
 	// mostCounted bounds the wait for a timestamp, so that with a flush a kill still costs under a second.
 	mostCounted = 550 * ms
+	// Those that have gone on meanwhile are moved if it comes within mostMoved, which is twice what MPEG-TS allows.
+	mostMoved = 1400 * ms
 	// linkJitter is how far a picture's arrival may be from its time for no reason.
 	linkJitter  = 25 * ms
 	keptTimings = 128
@@ -17,6 +21,7 @@ const (
 // the last rate, which is wrong once that changes. So they wait, with all behind them, for a later one that has its own.
 type recount struct {
 	waiting []unit
+	early   int // of those, how many have gone on
 	gone    []timing
 	// When the last picture arrived, and the last to end a silence.
 	heard, resumed time.Duration
@@ -46,27 +51,41 @@ func (r *recount) pass(units []unit, now time.Duration, closing bool) []unit {
 	if len(r.waiting) > 0 {
 		units, r.waiting = append(r.waiting, units...), nil
 	}
-	for i := range units {
-		u := &units[i]
-		if u.verdict {
-			u.PTS = r.moved(*u)
-			continue
+	var out []unit
+	for ; len(units) > 0; units, r.early = units[1:], max(0, r.early-1) {
+		u := units[0]
+		by, settled := r.settle(u, units[1:], closing || !isOpen(u.Ended) || now-u.arrived-u.Held >= mostMoved)
+		if !settled {
+			break
 		}
-		if u.breaks() {
-			r.gone = slices.DeleteFunc(r.gone, func(p timing) bool { return p.connection == u.connection })
+		if r.early == 0 {
+			u.PTS, u.DTS = u.PTS+by, u.DTS+by
+			out = append(out, u)
+		} else if by != 0 && !u.verdict {
+			out = append(out, unit{Unit: ingest.Unit{PTS: u.PTS}, verdict: true, moved: by, connection: u.connection})
 		}
-		p := timingOf(*u)
-		if u.Counted {
-			settled := r.retime(&p, *u, units[i+1:])
-			if !settled && !closing && isOpen(u.Ended) && now-u.arrived-u.Held < mostCounted {
-				r.waiting = slices.Clone(units[i:])
-				return units[:i]
-			}
-			u.PTS, u.DTS = p.pts, u.DTS+p.pts-u.PTS
-		}
-		r.gone = append(r.gone[max(0, len(r.gone)-keptTimings+1):], p)
 	}
-	return units
+	for ; r.early < len(units) && (!units[r.early].Counted || now-units[r.early].arrived-units[r.early].Held >= mostCounted); r.early++ {
+		out = append(out, units[r.early])
+	}
+	r.waiting = slices.Clone(units)
+	return out
+}
+
+// settle returns by how much a unit's timestamp is out. Unless it must, it returns false while one that is yet to come could change that.
+func (r *recount) settle(u unit, later []unit, must bool) (by time.Duration, settled bool) {
+	if u.verdict {
+		return r.moved(u) - u.PTS, true
+	}
+	if u.breaks() {
+		r.gone = slices.DeleteFunc(r.gone, func(p timing) bool { return p.connection == u.connection })
+	}
+	p := timingOf(u)
+	if u.Counted && !r.retime(&p, u, later) && !must {
+		return 0, false
+	}
+	r.gone = append(r.gone[max(0, len(r.gone)-keptTimings+1):], p)
+	return p.pts - u.PTS, true
 }
 
 // moved returns the time that the picture of a verdict was given.

@@ -5,9 +5,11 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -99,18 +101,38 @@ func TestCountedPicturesWaitOnlyBrieflyAndKeepTheirVerdicts(t *testing.T) {
 	}
 }
 
-// To wait for longer would let a kill cost over a second.
 func TestACountedPictureKeepsItsTimeThoughTheNextTimestampIsLongInComing(t *testing.T) {
-	if testkit.KnownBug(t, `by up to 30ms\n`) {
-		return
+	t.Parallel()
+	for _, by := range []time.Duration{30 * ms, 80 * ms} {
+		taken := changing(20, 99, by)
+		var sent []ingest.Unit
+		for n, u := range sparsely(taken, 10, false) {
+			u.Codec, u.Data, u.Key = ingest.H264, plain().units[n].Data, plain().units[n].Key
+			sent = append(sent, u.Unit)
+		}
+		wantArchivedAt(t, sent, taken)
 	}
-	taken, most := changing(20, 99, 30*ms), time.Duration(0)
-	for _, u := range recounted(sparsely(taken, 10, false))[:57] {
-		most = max(most, (u.PTS - taken(u.Shown)).Abs())
-	}
-	if most > linkJitter {
-		t.Errorf("pictures are out by up to %v", most)
-	}
+}
+
+// wantArchivedAt gives an Archiver each unit as it is taken, and checks its time in a clip, which must have no hole.
+func wantArchivedAt(t *testing.T, sent []ingest.Unit, taken func(int) time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		for n, u := range sent {
+			time.Sleep(time.Until(dusk.Add(taken(n))))
+			u.Arrived, u.Ended = time.Now(), t.Context().Done()
+			a.Unit(camera.SourceID{Connection: 1}, u)
+		}
+		r.check(a.Close())
+		label, file, err := cut(t, r.store(), between(0, taken(len(sent)-1)))
+		r.check(err)
+		_, times := play(file)
+		for n := range sent {
+			if len(times) != len(sent) || times[n] != taken(n) || label.Holes > 0 {
+				t.Fatalf("it lists %s, and from %d on they are at %v", told(t, r.store(), 0, taken(len(sent))), n, times[min(n, len(times)):])
+			}
+		}
+	})
 }
 
 func TestCountedPicturesAreNotSpreadOverAPause(t *testing.T) {
@@ -144,18 +166,9 @@ func TestMPEGTSWithOneTimestampInFiveIsRecordedAtItsTimesWhenItsSourceSlows(t *t
 		}
 	}
 	source := testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(bytes.NewReader(stream))))
-	var sent []unit
-	var taken []time.Duration
+	var sent []ingest.Unit
 	for u, err := source.Read(); err == nil; u, err = source.Read() {
-		at := time.Duration(len(sent)+max(0, len(sent)-20)) * countedStep
-		u.Ended = make(chan struct{})
-		sent, taken = append(sent, unit{Unit: u, arrived: at, epoch: dusk}), append(taken, at)
+		sent = append(sent, u)
 	}
-	var c cutter
-	for _, u := range recounted(sent) {
-		c.add(u)
-	}
-	if c.finish(); len(taken) != 51 || !slices.Equal(c.closed.written, taken) || len(c.last.Flaws) > 0 {
-		t.Errorf("they are recorded at %v, with flaws %v", c.closed.written, c.last.Flaws)
-	}
+	wantArchivedAt(t, sent[:51:len(sent)], changing(20, 99, countedStep))
 }

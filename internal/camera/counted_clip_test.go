@@ -1,0 +1,118 @@
+package camera_test
+
+import (
+	"bytes"
+	"image"
+	"image/jpeg"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/abema/go-mp4"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/archiver"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
+
+const sec, tick = time.Second, time.Second / 30
+
+// wantClipTimes records a camera.CountedFlight, with and without jitter, and checks each frame's time in its clip.
+func wantClipTimes(t *testing.T, rule string, comes func(taken time.Duration) time.Duration) {
+	const within = 150 * time.Millisecond
+	var picture bytes.Buffer
+	jpeg.Encode(&picture, image.NewYCbCr(image.Rect(0, 0, 16, 16), image.YCbCrSubsampleRatio420), nil)
+	for seed := range uint64(3) {
+		synctest.Test(t, func(t *testing.T) {
+			dir, called, luck, last := archive.Dir(t.TempDir()), time.Now(), rand.New(rand.NewPCG(seed, 1)), time.Duration(0)
+			a := testkit.Must(archiver.Start(archiver.Config{Dir: string(dir), Camera: "cam", Basis: client.Arrival, Log: slog.New(slog.DiscardHandler)}))
+			sent := camera.CountedFlight(called, func(taken time.Duration) time.Duration {
+				if comes(taken) < 0 {
+					return -1
+				}
+				last = max(last, comes(taken)+time.Duration(luck.Uint64N(1+seed*2e7)))
+				return last
+			})
+			for _, f := range sent {
+				time.Sleep(time.Until(f.Arrived))
+				f.Codec, f.Data, f.Key, f.NoDTS, f.Connection = ingest.MJPEG, picture.Bytes(), true, true, 1
+				a.Frame(f)
+			}
+			testkit.Must(0, a.Close())
+			clip := testkit.Must(testkit.Must(archive.PlanClip(t.Context(), dir, archive.Request{Camera: "cam", From: called.Add(-time.Minute), To: called.Add(time.Minute)})).Cut(t.Context(), dir))
+			track, at := testkit.Must(mp4.Probe(clip)).Tracks[0], clip.Start.Sub(called)
+			for n, f := range sent {
+				if len(track.Samples) != len(sent) || (at-f.DTS).Abs() > within {
+					t.Fatalf("%s, seed %d: of %d frames in %d, that of %v is at %v", rule, seed, len(track.Samples), len(sent), f.DTS, at)
+				}
+				at += time.Duration(track.Samples[n].TimeDelta) * sec / time.Duration(track.Timescale)
+			}
+		})
+	}
+}
+
+func TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatIsTooThin(t *testing.T) {
+	t.Parallel()
+	for _, from := range []time.Duration{sec, 6 * sec, 9 * sec} {
+		wantClipTimes(t, "from "+from.String(), func(at time.Duration) time.Duration { return max(at, min(2*at-from, from*2/3+5*sec+at/3)) })
+	}
+}
+
+func TestALongBacklogAtTheStartOfASourceWithNoTimestampsKeepsItsTimes(t *testing.T) {
+	t.Parallel()
+	wantClipTimes(t, "in a rush", func(at time.Duration) time.Duration { return max(at, 10*sec+at/8) })
+	wantClipTimes(t, "slowly", func(at time.Duration) time.Duration { return max(at, 3*sec+at*3/4) })
+}
+
+// takes returns when a camera's pictures come, if it takes only one in so many at each time.
+func takes(every func(at time.Duration) time.Duration) func(time.Duration) time.Duration {
+	return func(at time.Duration) time.Duration {
+		if (at+tick/2)/tick%every(at) != 0 {
+			return -1
+		}
+		return at
+	}
+}
+
+func during(at, from, to, every time.Duration) time.Duration {
+	if at > from && at < to {
+		return every
+	}
+	return 1
+}
+
+func TestTheFirstPictureOfACameraThatHasSlowedIsDatedRightly(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{15, 60} {
+		for _, from := range []time.Duration{2 * sec, 7 * sec} {
+			wantClipTimes(t, "from "+from.String(), takes(func(at time.Duration) time.Duration { return during(at, from, 17*sec, every) }))
+		}
+	}
+}
+
+func TestACameraWithNoTimestampsThatChangesItsPaceIsNotTakenForAQueue(t *testing.T) {
+	t.Parallel()
+	for rule, every := range map[string]func(time.Duration) time.Duration{
+		"it slows for long": func(at time.Duration) time.Duration { return during(at, 3*sec, 19*sec, 2) },
+		"or for a while":    func(at time.Duration) time.Duration { return during(at, 3*sec, 9*sec, 2) },
+		"it pauses, and slows": func(at time.Duration) time.Duration {
+			return during(at, 3*sec, 6*sec, 999) * during(at, 7*sec, 19*sec, 2)
+		},
+		"it is quick for a time": func(at time.Duration) time.Duration { return during(at, -1, 19*sec, 2) / during(at, 5*sec, 8*sec, 2) },
+	} {
+		wantClipTimes(t, rule, takes(every))
+	}
+}
+
+// It brings the same bytes at the same times as a camera that has slowed for good.
+func TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatStaysTooThin(t *testing.T) {
+	if testkit.KnownBug(t, `of 601 frames in 601, that of 6.1\d*s is at 6.3`) {
+		return
+	}
+	wantClipTimes(t, "it halves", func(at time.Duration) time.Duration { return max(at, 2*at-6*sec) })
+}
