@@ -31,7 +31,7 @@ func TestNoTwoUnitsShareAStateDirectory(t *testing.T) {
 func TestAUnitThatRecordsOutlivesItsDiskAndSignalsOnlyItsOwnProcess(t *testing.T) {
 	for unit, want := range map[string][]string{
 		"camera@": {"KillMode=mixed", "ReadWritePaths=-/var/lib/steadycast-camera", "StateDirectory=steadycast-camera-notes"},
-		"gateway": {"KillMode=mixed", "ReadWritePaths=-/var/lib/steadycast-gateway"},
+		"gateway": {"StateDirectory=steadycast-gateway-notes", "KillMode=mixed", "ReadWritePaths=-/var/lib/steadycast-gateway"},
 	} {
 		text := string(testkit.Must(os.ReadFile("../../deploy/steadycast-" + unit + ".service")))
 		for _, line := range append(want, "ExecStartPre=-+find /var/lib/steadycast-"+strings.TrimSuffix(unit, "@")+"/ -maxdepth 0 ! -user steadycast -exec chown -R steadycast: {} +") {

@@ -25,6 +25,9 @@ type recordFlags struct {
 
 func (f recordFlags) config(log *slog.Logger) (c archiver.Config, err error) {
 	c = archiver.Config{Dir: f.Record, Keep: f.RecordKeep, Basis: client.Arrival, Log: log}
+	if state, err := userStateDir(); err == nil {
+		c.Notes = filepath.Join(state, "steadycast", "last-runs")
+	}
 	switch {
 	case f.Record == "" && f != recordFlags{}:
 		return c, errors.New("--store and --record-keep need --record DIR")
@@ -52,9 +55,6 @@ func (f recordFlags) start(name string, source *camera.Camera, publisher func() 
 		return nil, fmt.Errorf("--record: %w", archiver.ErrNeedsH264)
 	}
 	c.Camera, c.Basis, c.Codec, c.Publisher = name, source.Source.Basis(), source.Codec, publisher
-	if state, err := userStateDir(); err == nil {
-		c.Notes = filepath.Join(state, "steadycast", "last-runs")
-	}
 	recorder, err := archiver.Start(c)
 	if err != nil {
 		return nil, fmt.Errorf("--record: %w", err)

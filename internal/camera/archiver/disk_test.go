@@ -129,3 +129,17 @@ func TestADirectoryHasOneAgentForEachCamera(t *testing.T) {
 		t.Errorf("a file as the directory gets %v", err)
 	}
 }
+
+func TestAGatewayWaitsForADirectoryThatItHasUsed(t *testing.T) {
+	t.Parallel()
+	mount := filepath.Join(t.TempDir(), "mount")
+	c := Config{Dir: filepath.Join(mount, "rec"), Notes: filepath.Join(t.TempDir(), "notes"), Log: slog.New(slog.DiscardHandler)}
+	testkit.Must(StartFleet(c)).Close()
+	os.RemoveAll(mount)
+	os.WriteFile(mount, nil, 0o600)
+	fleet, err := StartFleet(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet.Close()
+}

@@ -82,7 +82,9 @@ func (f *Fleet) takeUp() error {
 	if probe, err := os.MkdirTemp(dir, "."); f.config.isMistake(err) {
 		return err
 	} else if err == nil {
-		os.Remove(probe)
+		if os.Remove(probe); f.config.Notes != "" {
+			_ = newDisk(f.config).makeDir(f.config.usedPath()) // without it, a missing disk is awaited only if the system names it
+		}
 	}
 	names, err := archive.Dir(dir).Cameras(context.Background())
 	for _, name := range names {

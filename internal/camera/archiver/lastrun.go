@@ -22,7 +22,7 @@ func (d *disk) lastRunPath() string { return filepath.Join(d.Notes, url.PathEsca
 
 // recordedElsewhere reports whether the machine has recorded anything since the directory's newest piece.
 func (d *disk) recordedElsewhere(newest archive.Piece) bool {
-	if d.Notes == "" {
+	if d.Notes == "" || d.fleet != nil {
 		return false
 	}
 	note, err := os.ReadFile(d.lastRunPath())
@@ -33,7 +33,7 @@ func (d *disk) recordedElsewhere(newest archive.Piece) bool {
 
 // noteRun takes a piece that has been written. It does not wait, since the note is on another disk. Only a run's first is synced.
 func (d *disk) noteRun(p archive.Piece) {
-	if d.Notes == "" || d.fleet != nil && d.noted == p.Recorder || !d.noting.TryLock() { // a fleet lists no such hole
+	if d.Notes == "" || d.fleet != nil || !d.noting.TryLock() { // a fleet lists no such hole
 		return
 	}
 	note, first := fmt.Appendf(nil, lastRunFormat, p.Recorder, p.Number, p.Length), d.noted != p.Recorder
