@@ -23,3 +23,5 @@ To keep such a source's packets as they came was weighed. A capture card and raw
 An independent test of the fix had 1080p at 60 a second on one core, which was all but full before. Its viewer then got no frame in 19 s, where it had 530. So while this encoder or the decoder is behind, and for five minutes after, it uses x264's fastest settings at twice the bitrate (`TestAnEncoderThatFallsBehindSpendsBitsInPlaceOfTime`). That gave 35 and 269 frames, with a whole recording. Each new decoder forgot that, though, and the two top encoders still did not fit: of 21 s, the decoder took 7.7, the agent 2.7, and each of them over 5.
 
 So on one core the live top layer now rests meanwhile (`cramped.go`). The viewer then got 280 and 471 frames, of the middle layer, and the recording was whole. To keep half the frames, as before, would lose them for good. `TestOneCoreThatCannotEncodeTheTopLayerTwiceKeepsTheLowerOnesLive` shows it. A mere backlog rests it for a minute too (`TestOneCoreThatRecordsHasItsTopLayerBackOnceItHasCaughtUp`, expected to fail).
+
+That was mended later. If the encoder catches up at over twice real time, half the core is spare, and the rest ends at once. If it then falls behind again within a minute, the rests are as before. The test passes, with the frames' length as a new input: without that it was the very case of the test before it.

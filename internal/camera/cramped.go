@@ -15,19 +15,28 @@ type cramped struct {
 	mu    sync.Mutex
 	spell time.Duration
 	until time.Time
+	// While it has been behind ever since a first spell began: when that was, and how much video it has encoded.
+	began   time.Time
+	encoded time.Duration
 }
 
-// hurries takes whether the recording's encoder is behind, and reports whether that is to hurry.
-func (c *cramped) hurries(now time.Time, behind bool) bool {
-	const shortest, longest = time.Minute, time.Hour // it may have been only a backlog, but each try costs viewers some seconds
+// hurries takes whether the recording's encoder is behind as it takes a frame of that length, and reports whether it is to hurry.
+func (c *cramped) hurries(now time.Time, behind bool, frame time.Duration) bool {
+	const shortest, longest = time.Minute, time.Hour // each try costs viewers some seconds
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if behind && c.cores == 1 && now.After(c.until) {
-		if c.spell = min(4*c.spell, longest); now.Sub(c.until) > shortest {
-			c.spell = shortest
+	switch c.encoded += frame; {
+	case behind && c.cores == 1 && now.After(c.until):
+		if c.spell, c.began = min(4*c.spell, longest), (time.Time{}); now.Sub(c.until) > shortest {
+			c.spell, c.began, c.encoded = shortest, now, 0
 		}
 		c.until = now.Add(c.spell)
 		c.log.Warn("the recording leaves no time for the live top layer", "for", c.spell, "try", "a second core")
+	case !behind && !c.began.IsZero():
+		if c.encoded > 2*now.Sub(c.began) { // it was only a backlog, and half the core is spare
+			c.spell, c.until = shortest/4, now
+		}
+		c.began = time.Time{}
 	}
 	return behind || now.Before(c.until)
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func onCores(cores int) *Camera {
@@ -17,9 +15,9 @@ func TestOneCoreThatCannotEncodeTheTopLayerTwiceKeepsTheLowerOnesLive(t *testing
 	synctest.Test(t, func(t *testing.T) {
 		one, two := onCores(1), onCores(2)
 		for _, spell := range []time.Duration{time.Minute, 4 * time.Minute} {
-			one.cramped.hurries(time.Now(), true)
-			two.cramped.hurries(time.Now(), true)
-			if time.Sleep(spell - time.Second); one.wants(2) || !one.wants(1) || !two.wants(2) || !one.cramped.hurries(time.Now(), false) {
+			one.cramped.hurries(time.Now(), true, frameTime)
+			two.cramped.hurries(time.Now(), true, frameTime)
+			if time.Sleep(spell - time.Second); one.wants(2) || !one.wants(1) || !two.wants(2) || !one.cramped.hurries(time.Now(), false, frameTime) {
 				t.Fatalf("within %v, the wrong layers are encoded", spell)
 			}
 			if time.Sleep(2 * time.Second); !one.wants(2) {
@@ -30,15 +28,20 @@ func TestOneCoreThatCannotEncodeTheTopLayerTwiceKeepsTheLowerOnesLive(t *testing
 }
 
 func TestOneCoreThatRecordsHasItsTopLayerBackOnceItHasCaughtUp(t *testing.T) {
-	if testkit.KnownBug(t, `left out for 1m0s`) {
-		return
-	}
-	c, began := onCores(1), time.Now()
-	now := began
-	for c.cramped.hurries(now, true); c.cramped.sheds(now, 2, 3); c.cramped.hurries(now, false) {
-		now = now.Add(time.Second)
-	}
-	if now.Sub(began) > 10*time.Second {
-		t.Errorf("after a moment's backlog it is left out for %v", now.Sub(began))
+	for took, want := range map[time.Duration]bool{frameTime / 3: false, frameTime * 3 / 4: true} {
+		c, now := onCores(1), time.Now()
+		backlog := func() bool {
+			for n := range 91 {
+				now = now.Add(took)
+				c.cramped.hurries(now, n < 90, frameTime)
+			}
+			return c.cramped.sheds(now, 2, 3)
+		}
+		if shed := backlog(); shed != want {
+			t.Errorf("after a backlog at %v a frame, it is left out: %v", took, shed)
+		}
+		if !backlog() || c.cramped.sheds(now.Add(time.Minute), 2, 3) {
+			t.Errorf("at %v a frame, it falls behind again at once, and is not left out for a minute", took)
+		}
 	}
 }

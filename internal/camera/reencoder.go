@@ -206,7 +206,7 @@ func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
 	<-r.begun
 	for f := range r.queue {
 		f.Lost = f.Lost || failed != nil
-		e.keepUp(r.cramped.hurries(time.Now(), f.strained || len(r.queue) > cap(r.queue)*3/4))
+		e.keepUp(r.cramped.hurries(time.Now(), f.strained || len(r.queue) > cap(r.queue)*3/4, r.interval()))
 		err := errSilent
 		for n := 0; n < tries && err != nil; n++ {
 			err = e.encode(ctx, r.layer, *r.rate.Load(), f)
