@@ -8,6 +8,9 @@
 
 **Tests.** `TestPausesAmongBFramesAreNoLoss` and `TestTheNextKeyframeTellsAPauseFromALostKeyframe`.
 
+The count is not known in a stream's first interval, nor kept at a change of scene. So where the gaps had room for only one keyframe, which is up to five pictures more than the next one's number needs, the ID alone tells: `TestAKeyframesIDAloneTellsAShortPauseFromALostKeyframe`.
+x264's IDs alternate, so a longer pause sends just what the loss of two keyframes would. That stays a `loss`, whose words are "missing or may be damaged".
+
 **What failed.** Among B-frames, each picture is decoded as the next in turn is shown, so a DTS that is the PTS of a picture that has come seemed to prove a pause.
 But ffmpeg makes up just such a DTS after a loss, when it copies from a container that has none. An independent test was shown 86 garbled pictures, and that rule was taken out.
 

@@ -11,7 +11,8 @@ type keyIntervals struct {
 	since   stretch   // the last keyframe, with it
 	last    []stretch // whole intervals
 	key     slice     // the last
-	follows bool      // its count of pictures and its ID both show that none was lost since the one before
+	follows bool      // its ID shows that none was lost since the one before
+	mayHide int       // how many the gaps since then have room for. An ID that alternates shows only an odd number
 
 	// An encoder that skips pictures leaves gaps too. This is the longest step of late that is known to have held no keyframe.
 	pause    time.Duration
@@ -34,14 +35,14 @@ func (k *keyIntervals) hidden(codec string, s slice, key, lost bool, step, usual
 	k.pauseAge++
 	if k.since.pictures++; key {
 		onCount := was.pictures == k.longest().pictures
-		k.follows, k.key = onCount && s.IDR && k.key.IDR && (s.ID == k.key.ID+1 || s.ID == 0 && k.key.ID == 1), s
+		k.follows, k.key = (onCount || k.mayHide == 1) && s.IDR && k.key.IDR && (s.ID == k.key.ID+1 || s.ID == 0 && k.key.ID == 1), s
 		if onCount { // none was missing after all
 			k.paused(k.doubted)
 		}
 		if k.begun && sure == 0 {
 			k.last = append(k.last[max(0, len(k.last)-kept+1):], was)
 		}
-		k.begun, k.since, k.doubted = true, stretch{pictures: 1}, 0
+		k.begun, k.since, k.doubted, k.mayHide = true, stretch{pictures: 1}, 0, 0
 		return false
 	}
 	if usual <= 0 {
@@ -61,7 +62,7 @@ func (k *keyIntervals) hidden(codec string, s slice, key, lost bool, step, usual
 		}
 		return false
 	}
-	k.doubted = max(k.doubted, step)
+	k.doubted, k.mayHide = max(k.doubted, step), k.mayHide+1+(room-s.Number)/nearest
 	full := k.longest() // since a keyframe out of turn only shortens one
 	if was.pictures <= full.pictures && full.pictures < was.pictures+room || was.lasts-step <= full.lasts && full.lasts+usual/2 < was.lasts && len(k.last) > 0 {
 		return true
