@@ -8,8 +8,9 @@ import (
 
 // crashed reports whether a signal has ended a child that has closed its output. It leaves the child to be waited for.
 func (c *child) crashed() bool {
-	const exited = 1 // CLD_EXITED
-	for began := time.Now(); c.Process != nil && c.life.Err() == nil && time.Since(began) < 200*time.Millisecond; time.Sleep(time.Millisecond) {
+	const exited = 1                 // CLD_EXITED
+	const patience = 3 * time.Second // for a busy machine to finish it
+	for began := time.Now(); c.Process != nil && c.life.Err() == nil && time.Since(began) < patience; time.Sleep(time.Millisecond) {
 		var info unix.Siginfo
 		if unix.Waitid(unix.P_PID, c.Process.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0 {
 			return info.Code != exited && c.life.Err() == nil

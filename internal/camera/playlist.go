@@ -15,7 +15,7 @@ func isList(format string) bool { return slices.Contains([]string{"hls", "dash",
 // It reports whether the next spool's may make up for it, by passing over the pictures that have been had.
 func (l *line) handOverPlaylist(d *decoder) bool {
 	sp := l.spool
-	if d == nil || !isList(d.source.track.format) || len(d.source.track.pictures) == 0 || sp.crashes >= mostCrashes {
+	if d == nil || !isList(d.source.track.format) || len(d.source.track.pictures) == 0 || sp.poisoned() {
 		return false
 	}
 	left := &handOver{pictures: d.source.track.pictures, ours: d.counter.ours}

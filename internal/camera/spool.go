@@ -11,8 +11,8 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
-// mostCrashes is how many decoders in a row are given the same pictures, one of which may be what kills them.
-const mostCrashes = 3
+// So many decoders in a row are given the same pictures, one of which may be what kills them, and more for so long.
+const mostCrashes, crashesFor = 3, 3 * time.Second
 
 // spool stands between a recorded source and the ffmpeg that reads its format, so that neither the connection nor a picture dies with that.
 type spool struct {
@@ -31,10 +31,11 @@ type writing struct {
 	observers *observers
 	follows   bool // another, whose end is known
 	counted   countedFrames
-	probe     []string // the first decoder's
-	format    string   // by the last
-	removed   int64    // by all cuts
-	crashes   int      // in a row
+	probe     []string  // the first decoder's
+	format    string    // by the last
+	removed   int64     // by all cuts
+	crashes   int       // in a row
+	crashedAt time.Time // the first of those
 	// From when a decoder has crashed until the next has made up for it.
 	owed bool
 	left *handOver // nil if it had no picture
@@ -209,7 +210,10 @@ func (sp *spool) rewind(d *decoder) bool {
 	if d != nil && (sp.left == nil || d.counter.ours != sp.left.ours) {
 		sp.crashes = 0
 	}
-	if sp.crashes++; sp.crashes >= mostCrashes || !sp.whole() {
+	if sp.crashes++; sp.crashes == 1 {
+		sp.crashedAt = time.Now()
+	}
+	if sp.poisoned() || !sp.whole() {
 		return false
 	}
 	if sp.owed = true; d == nil || len(d.source.track.pictures) == 0 {
@@ -218,6 +222,10 @@ func (sp *spool) rewind(d *decoder) bool {
 	left, removed := d.source.track.rewind(d)
 	sp.left, sp.removed, sp.format = left, sp.removed+removed, d.source.track.format
 	return !isList(sp.format)
+}
+
+func (sp *spool) poisoned() bool {
+	return sp.crashes >= mostCrashes && time.Since(sp.crashedAt) > crashesFor
 }
 
 // skipToNext reports whether another writer's stream follows what a decoder has read, and makes ready for that.
