@@ -2,7 +2,7 @@
 
 **Found by** a review of the uploader.
 
-**How it showed.** After an hour of 403s, the store had none of three pieces a minute after its keys were mended.
+**How it showed.** In a test, after 50 minutes of 403s, the store had none of three pieces a minute after its keys were mended.
 
 **Cause.** A store that refuses everything looks like one that may not be listed. So each piece was blamed, and put off for up to ten minutes.
 

@@ -102,15 +102,17 @@ func TestAPieceThatTheDiskHasDamagedNeverReplacesTheStoresCopy(t *testing.T) {
 func TestABacklogIsSentAtOnceWhenKeysThatWereRefusedAreTakenAgain(t *testing.T) {
 	t.Parallel()
 	plain()
-	synctest.Test(t, func(t *testing.T) {
-		r, store := newRig(t), newMemory()
-		r.flight()
-		u := r.uploaderTo(store)
-		store.fault = func(string, archive.Piece) error { return fs.ErrPermission }
-		r.work(u, time.Hour)
-		store.fault = newMemory().fault
-		if r.work(u, 70*second); len(store.objects) != 3 {
-			t.Errorf("the store has %v", store.keys())
-		}
-	})
+	for _, refused := range []time.Duration{50 * time.Minute, time.Hour, 70 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			r, store := newRig(t), newMemory()
+			r.flight()
+			u := r.uploaderTo(store)
+			store.fault = func(string, archive.Piece) error { return fs.ErrPermission }
+			r.work(u, refused)
+			store.fault = newMemory().fault
+			if r.work(u, 70*second); len(store.objects) != 3 {
+				t.Errorf("after %v, the store has %v", refused, store.keys())
+			}
+		})
+	}
 }
