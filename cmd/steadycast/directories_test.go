@@ -34,7 +34,7 @@ func TestAUnitThatRecordsOutlivesItsDiskAndSignalsOnlyItsOwnProcess(t *testing.T
 		"gateway": {"StateDirectory=steadycast-gateway-notes", "KillMode=mixed", "ReadWritePaths=-/var/lib/steadycast-gateway"},
 	} {
 		text := string(testkit.Must(os.ReadFile("../../deploy/steadycast-" + unit + ".service")))
-		for _, line := range append(want, "ExecStartPre=-+find /var/lib/steadycast-"+strings.TrimSuffix(unit, "@")+"/ -maxdepth 0 ! -user steadycast -exec chown -R steadycast: {} +") {
+		for _, line := range append(want, "OOMPolicy=continue", "ExecStartPre=-+find /var/lib/steadycast-"+strings.TrimSuffix(unit, "@")+"/ -maxdepth 0 ! -user steadycast -exec chown -R steadycast: {} +") {
 			if !strings.Contains(text, "\n"+line+"\n") {
 				t.Errorf("%s lacks %s", unit, line)
 			}
