@@ -43,6 +43,9 @@ func (s *share) observe(now units.Instant, room client.Room) {
 	case room.Congested && !s.room.Congested:
 		s.doubt /= 2
 	case !room.Congested:
+		if room.Most == scavenge.Fastest { // no limit has been found, so there is none to creep up to
+			s.doubt = max(s.doubt, room.Most)
+		}
 		s.doubt += max(doubtStep, s.doubt.Times(doubtGrowth)).Times(min(now.Sub(s.at), time.Second/10).Seconds())
 	}
 	s.doubt, s.at = min(s.doubt, room.Unused), now

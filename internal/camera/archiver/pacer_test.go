@@ -23,6 +23,7 @@ func TestAnUploadsShareOfTheUplink(t *testing.T) {
 		{"it leaves slack, however long it goes on", client.Room{Measured: true, Room: free, Unused: 2 * mbps}, 10 * time.Minute, mbps * 3 / 2, mbps * 17 / 10},
 		{"an old limit does not starve it", client.Room{Measured: true, Unused: 2 * mbps}, time.Minute, mbps * 3 / 2, mbps * 17 / 10},
 		{"a fast link keeps up with a large source", client.Room{Measured: true, Room: free, Unused: 90 * mbps}, 4 * time.Minute, 60 * mbps, 77 * mbps},
+		{"and one with no known limit with fifty, soon", client.Room{Measured: true, Room: scavenge.Room{Most: scavenge.Fastest}, Unused: 300 * mbps}, 90 * second, 200 * mbps, 255 * mbps},
 		{"a shed layer has the room first", client.Room{Measured: true, Room: free, Shed: true}, 20 * second, 0, trickle},
 		{"and then it has a turn", client.Room{Measured: true, Room: free, Shed: true}, 50 * second, mbps, 2 * mbps},
 		{"it gives way to a queue", client.Room{Measured: true, Room: scavenge.Room{Most: mbps, Congested: true}}, 0, 0, trickle},
