@@ -48,17 +48,26 @@ func newUploader(d *disk) *uploader {
 // An uploader looks for work often, and after failures ever more seldom.
 const often, seldom = 100 * time.Millisecond, 5 * time.Second
 
+// backOff returns the wait after a failure. One that is a piece's own is no reason to hold up the next.
+func backOff(wait time.Duration, own bool) time.Duration {
+	if own {
+		return 0
+	}
+	return min(max(often, 2*wait), seldom)
+}
+
 func (u *uploader) run(ctx context.Context) {
 	complain, report := &rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
 	u.began = time.Now()
 	go u.keepClearing(ctx)
 	for wait := time.Duration(0); sleep(ctx, wait); {
 		busy, err := u.sendNext(ctx)
-		failed := u.failing.Swap(err != nil)
+		unreadable := errors.Is(err, errUnreadable)
+		failed := u.failing.Swap(err != nil && !unreadable)
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
-			wait = min(max(often, 2*wait), seldom)
+			wait = backOff(wait, unreadable)
 			complain.Do(func() {
 				u.Log.Warn("the store has not taken the recording, which waits on the disk", "waiting", u.backlog(), "why", err)
 			})
@@ -83,7 +92,7 @@ func (u *uploader) keepClearing(ctx context.Context) {
 	for wait := often; sleep(ctx, wait); {
 		switch busy, err := u.clearNext(ctx); {
 		case err != nil && ctx.Err() == nil:
-			wait = min(max(often, 2*wait), seldom)
+			wait = backOff(wait, errors.Is(err, fs.ErrPermission) || errors.Is(err, archive.ErrCorrupt))
 			complain.Do(func() { u.Log.Warn("the store has not given back a piece, which stays on the disk", "why", err) })
 		case busy:
 			wait = 0
@@ -154,11 +163,24 @@ func (p *kept) due() bool {
 	return at == nil || time.Now().After(*at)
 }
 
+// firstInTurn returns the oldest piece that is ready, or nil. Those that have been put off come last, or enough of them would always have one due.
+func firstInTurn(pieces []*kept, ready func(*kept) bool) (putOff *kept) {
+	for _, p := range pieces {
+		if !ready(p) {
+			continue
+		} else if p.retryAt.Load() == nil {
+			return p
+		}
+		putOff = cmp.Or(putOff, p)
+	}
+	return putOff
+}
+
 // next returns the piece to send, or nil.
 func (u *uploader) next() *kept {
 	_, unsent := u.lists()
-	if i := slices.IndexFunc(unsent, (*kept).due); i >= 0 {
-		return unsent[i]
+	if p := firstInTurn(unsent, (*kept).due); p != nil {
+		return p
 	}
 	if len(unsent) > 0 && !u.refused.IsZero() && time.Since(u.refused) > time.Minute { // the store may have been at fault, and have mended
 		return slices.MinFunc(unsent, func(a, b *kept) int { return cmp.Compare(a.failures.Load(), b.failures.Load()) })
@@ -178,9 +200,7 @@ func (u *uploader) spare() (p *kept) {
 		}
 	}
 	if all, unsent := u.lists(); len(all) > len(unsent) && u.short() {
-		if i := slices.IndexFunc(all, mayGo); i >= 0 {
-			return all[i]
-		}
+		return firstInTurn(all, mayGo)
 	}
 	return nil
 }
