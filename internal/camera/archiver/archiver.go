@@ -56,14 +56,15 @@ const (
 type Archiver struct {
 	Config
 	vetting
-	began    time.Time
-	disk     *disk
-	uploader *uploader // nil without a store
-	stop     context.CancelFunc
-	closing  chan struct{}
-	written  chan struct{} // closed once all is
-	complain rate.Sometimes
-	inAll    *atomic.Int64 // queued, by all in its fleet
+	began     time.Time
+	disk      *disk
+	uploader  *uploader // nil without a store
+	unfetched time.Time // when the store last failed to give a piece for checking
+	stop      context.CancelFunc
+	closing   chan struct{}
+	written   chan struct{} // closed once all is
+	complain  rate.Sometimes
+	inAll     *atomic.Int64 // queued, by all in its fleet
 
 	mu         sync.Mutex
 	queue      []unit

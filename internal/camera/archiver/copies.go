@@ -96,6 +96,7 @@ func (u *uploader) proven(ctx context.Context, p *kept) (bool, error) {
 func (u *uploader) release(ctx context.Context, p *kept) error {
 	proven, err := u.proven(ctx, p)
 	if proven {
+		u.noteDeparture(ctx, p)
 		return u.remove(p)
 	} else if err == nil {
 		u.Log.Warn("the store has lost or damaged a piece, which is sent again", "from", archive.Time{Time: p.Start})

@@ -18,6 +18,7 @@ import (
 // A gateway may have no time to read a picture to its end as it comes. An empty file then names its piece, which is read when there is.
 
 // A note holds a byte once the store has its mark. It takes readSuffix when its piece has been read, until the store knows that too.
+// If its piece is deleted from the disk meanwhile, a line is added with that one's key.
 const readSuffix = ".read"
 
 func (d *disk) unreadNote(name string) string {
@@ -80,8 +81,15 @@ func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
 			longest[name] = p
 		}
 	}
+	mayFetch := time.Since(a.unfetched) > time.Minute
 	for _, note := range notes {
-		if p := longest[note.Name()]; strings.HasSuffix(note.Name(), readSuffix) {
+		p, departed := longest[note.Name()], a.disk.departed(note.Name())
+		for _, gone := range departed {
+			if p == nil || p.Length < gone.Length {
+				p = gone
+			}
+		}
+		if strings.HasSuffix(note.Name(), readSuffix) || departed != nil && !mayFetch {
 			continue
 		} else if p == nil {
 			if info, err := note.Info(); err != nil || time.Since(info.ModTime()) < 24*time.Hour { // it may still be open
@@ -91,6 +99,9 @@ func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
 			return
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, archive.ErrCorrupt) {
 			a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
+			if departed != nil { // a store that is away must not hold up what is on the disk
+				a.unfetched, mayFetch = time.Now(), errors.Is(err, fs.ErrPermission)
+			}
 			continue
 		}
 		if path := a.disk.unreadNote(note.Name()); a.Store == nil { // if it stays, its piece is read again
@@ -103,6 +114,9 @@ func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
 
 func (a *Archiver) amend(ctx context.Context, p *kept, allowance *camera.Allowance) error {
 	data, err := os.ReadFile(a.disk.path(p.Key()))
+	if errors.Is(err, fs.ErrNotExist) && a.uploader != nil {
+		data, err = a.uploader.fetch(ctx, p.Piece)
+	}
 	if err != nil {
 		return err
 	}
@@ -139,6 +153,29 @@ func (u *uploader) markUnread(ctx context.Context, p *kept) error {
 	return err
 }
 
+// noteDeparture lets a piece that is about to be deleted be read from the store, and have its mark taken away there.
+// If that fails it is never read, since new video needs the room.
+func (u *uploader) noteDeparture(ctx context.Context, p *kept) {
+	_ = u.markUnread(ctx, p)
+	for _, name := range []string{p.UnreadName(), p.UnreadName() + readSuffix} {
+		if note, err := os.OpenFile(u.unreadNote(name), os.O_WRONLY|os.O_APPEND, 0); err == nil {
+			note.WriteString("\n" + p.Key())
+			note.Close()
+		}
+	}
+}
+
+// departed returns the pieces of a note that only the store has.
+func (d *disk) departed(note string) (pieces []*kept) {
+	keys, _ := os.ReadFile(d.unreadNote(note)) // it may have gone
+	for key := range strings.FieldsSeq(string(keys)) {
+		if p, ok := archive.ParseKey(key); ok {
+			pieces = append(pieces, &kept{Piece: p})
+		}
+	}
+	return pieces
+}
+
 // updateMarks tells the store which pieces have been read, once it has any twin that was made of them, and of notes that came late.
 func (u *uploader) updateMarks(ctx context.Context) error {
 	notes, _ := os.ReadDir(u.unreadNote("")) // there may be none
@@ -158,7 +195,7 @@ func (u *uploader) updateMarks(ctx context.Context) error {
 		if info, err := note.Info(); err != nil || !read && info.Size() > 0 || slices.ContainsFunc(named[name], func(p *kept) bool { return !u.isSent(p) }) {
 			continue
 		}
-		for _, p := range named[name] {
+		for _, p := range append(u.departed(note.Name()), named[name]...) {
 			err := u.markUnread(ctx, p)
 			if read {
 				err = u.store.MarkUnchecked(ctx, u.Camera, p.Piece, false)

@@ -107,3 +107,26 @@ func TestAPictureThatThereWasNoTimeToReadIsListedLater(t *testing.T) {
 		}
 	})
 }
+
+func TestAPieceThatIsDeletedBeforeItIsReadIsReadFromTheStore(t *testing.T) {
+	t.Parallel()
+	plain()
+	recorded := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		testkit.Must(0, os.CopyFS(recorded+"/"+name, os.DirFS(recordUnread(t).Dir+"/"+name)))
+	})
+	c := Config{Dir: recorded, Camera: name, Store: testkit.Must(archive.OpenS3(s3test.Start(t).URL)), Log: slog.New(slog.DiscardHandler)}
+	testkit.Must(Upload(t.Context(), c))
+	u := &uploader{disk: newDisk(c), store: c.Store}
+	u.takeStock()
+	pieces, _ := u.lists()
+	for _, p := range pieces {
+		testkit.Must(0, u.release(t.Context(), p))
+	}
+	(&Archiver{Config: c, disk: u.disk, uploader: u}).proofread(t.Context(), camera.NewAllowance(1))
+	testkit.Must(Upload(t.Context(), c))
+	l := testkit.Must(archive.List(t.Context(), c.Store, name, dusk, dusk.Add(20*second), dusk))
+	if got := told(t, c.Store, 0, 20*second); got != "h264 0-20, loss 12.4-13" || len(l.Unchecked()) > 0 {
+		t.Errorf("the store lists %s, of which %v is unchecked", got, l.Unchecked())
+	}
+}
