@@ -478,6 +478,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A flight on another card was a hole](a-flight-on-another-card-was-a-hole.md)
 - [A frame that was sharpened, and then saved, had an earlier frame's position](a-sharpened-still-had-an-earlier-position.md)
 - [A frame with a large SEI vanished](a-large-sei-lost-its-frame.md)
+- [A gateway deleted pieces that it had yet to check](a-piece-was-deleted-before-it-was-checked.md)
 - [A gateway did not find a restored camera](a-gateway-did-not-find-a-restored-camera.md)
 - [A gateway did not start while its disk was stalled](a-gateway-waited-for-its-disk.md)
 - [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
@@ -525,6 +526,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A pipe's writer was hung up on when its sound outlasted its video](sound-that-outlasts-its-video.md)
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
+- [A playlist lost pictures with its decoder, and at a stop](a-playlists-dead-decoder.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
 - [A publisher on a busy host shed its top layer, on a link with room](a-busy-host-shed-a-resting-layer.md)
 - [A publisher's Still ran after Close](still-ran-after-close.md)
@@ -535,7 +537,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A rank's seal never expired](bug-a-seal-never-expired.md)
 - [A real outage cost what the camera had queued](an-outage-cost-what-was-queued.md)
 - [A receiver kept a false state after a refusing firewall, a pause or a restart](a-refusal-passed-for-a-death.md)
-- [A recorded camera that serves one client stays dark once its session is silent](a-one-client-camera-is-not-called-again.md)
+- [A recorded camera that serves one client stayed dark once its session was silent](a-one-client-camera-is-not-called-again.md)
 - [A recording gateway hung up at a change of codec](a-gateway-hung-up-at-a-change-of-codec.md)
 - [A relay that had its CPU back refused every viewer for 25 s](an-idle-relay-refused-viewers.md)
 - [A relay that had lost most of its CPU was dark for 25 s](a-starved-relay-was-slow-to-shed.md)
@@ -584,6 +586,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A store was called at another host than its URL had](a-store-was-called-at-another-host.md)
 - [A stranger's connections kept pilots out](bug-a-stranger-kept-pilots-out.md)
 - [A stream key that was revoked from a clock that is ahead kept its video](bug-a-keys-revocation-was-dated-ahead.md)
+- [A stream that followed a container was read away](a-stream-that-followed-a-container.md)
 - [A tap on + showed its tick only seconds later](a-tap-showed-no-tick.md)
 - [A test killed the page's relay before the controls had come](a-test-killed-the-pages-relay-too-soon.md)
 - [A thin bare stream that was joined midway was dark for minutes](a-thin-bare-stream-joined-midway.md)
@@ -597,6 +600,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [AV1's keyframes were judged by their sequence header](av1-keyframes-were-judged-by-their-header.md)
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
 - [After a restart of all, a complete list lacked a camera that only a peer's disk had](a-list-did-not-heed-a-peers-disk.md)
+- [All of a gateway's uploads shared 16 Mbps](a-gateways-uploads-shared-16-mbps.md)
 - [An SRT call whose numbers jumped was never closed](bug-an-srt-call-that-never-closed.md)
 - [An edge and a member that could never be heard were awaited for good](bug-phantoms-in-the-state-file.md)
 - [An edge beyond a round trip of 900 ms could pull nothing](a-far-edge-could-not-pull.md)
@@ -638,6 +642,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
 - [Every lead of access, and its outcome](leads-of-access-that-were-left.md)
 - [FLV in a pipe was dark for good after new settings](flv-in-a-pipe-stayed-dark.md)
+- [FLV was dark for what its first header did not say](flv-and-what-its-header-did-not-say.md)
 - [Firefox with no default route was dark](firefox-with-no-route-was-dark.md)
 - [Folded or anchored YAML was misread](bug-yaml-was-misread.md)
 - [Four goroutines had no containment](bug-goroutines-with-no-containment.md)
@@ -645,6 +650,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Frames had positions from across a step, or from before a stall](positions-from-across-a-step.md)
 - [Frames had the wrong layer's number around a change](frames-with-a-wrong-layer.md)
 - [Frames were dated after they came](frames-were-dated-after-they-came.md)
+- [Frames with no timestamp kept a time that had proved wrong](written-frames-are-dated-again.md)
 - [Frames with no timestamps were misdated, or hung up on](frames-with-no-timestamps-were-misdated.md)
 - [Garbled pictures were listed as sound](garbled-pictures-were-listed-as-sound.md)
 - [Giving a relay `--state-dir` lost its history and events](a-new-state-directory-lost-the-old.md)
@@ -660,6 +666,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Limiting a wall's quality froze its main picture](a-limit-passed-for-room.md)
 - [Lists lacked a camera that began just after its relay had lost NATS](every-list-asks.md)
 - [Lost B-frames lay before their hole](lost-b-frames-lay-before-their-hole.md)
+- [Many pieces that kept failing held up all others](failing-pieces-held-up-all-others.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
 - [Newcomers take the seats that are kept for a failover: still open](kept-seats-that-newcomers-take.md)
 - [No webhook came while two relays could not reach the receiver](only-two-relays-sent-webhooks.md)
@@ -675,6 +682,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [One odd PEM block kept a removed key trusted](bug-an-odd-pem-block-kept-a-key.md)
 - [One piece vouched for all before it](one-piece-vouched-for-all.md)
 - [One pilot could take a gateway's memory, or its SRT port](bug-one-pilot-took-a-gateway.md)
+- [One take's holes were hidden by another, or laid on it](one-takes-holes-were-anothers.md)
 - [One thin camera took the top layer from a whole edge](one-thin-camera-capped-an-edge.md)
 - [One token with no `sessions` kept all others off a relay](bug-one-token-filled-a-relay.md)
 - [Our own hang-up misdated late video](our-own-hang-up-misdated-late-video.md)
@@ -685,6 +693,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Pictures with no timestamps were misdated when their rate changed](counted-pictures-were-misdated.md)
 - [Pieces stayed hidden beneath a mount point](pieces-stayed-beneath-a-mount-point.md)
 - [Pipes whose parameter sets were out of reach](pipes-whose-headers-were-out-of-reach.md)
+- [Positions were matched before a frame's time was final](positions-were-matched-too-soon.md)
 - [Posted positions went by another date than the recording's](positions-by-another-date-than-the-recordings.md)
 - [RTMP ended at a high chunk stream, or after 4 h 40 min](bug-rtmp-chunks.md)
 - [Reading back starved the upload](reading-back-starved-the-upload.md)
@@ -708,6 +717,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Stock encoders that were dark until they were restarted](stock-encoders-dark-until-restarted.md)
 - [Tests under several times their load](tests-under-several-times-their-load.md)
 - [The browser's player forgot a good token for one that came too soon](the-page-forgot-a-good-token.md)
+- [The camera's unit stopped when its ffmpeg ran out of memory](a-unit-stopped-with-its-ffmpeg.md)
 - [The cluster spoke for an edge by its last report](the-cluster-trusted-an-edges-last-report.md)
 - [The history called a base layer good](a-base-layer-called-good.md)
 - [The known breaks of the first three promises, and what was tried](the-first-three-promises.md)
@@ -722,10 +732,14 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The page called a small picture sharp](sharp-was-said-of-another-frame.md)
 - [The page of recordings showed another shape, frame or take](a-recording-in-another-shape.md)
 - [The page of recordings stopped at a lost picture](the-page-stopped-at-a-lost-picture.md)
+- [The page of recordings, and keyframes that are no IDR pictures](the-page-and-keyframes-that-are-no-idr.md)
+- [The page of recordings, with VP9, open GOPs and pixels that are not square](the-page-of-recordings-and-odd-sources.md)
+- [The page said "Saved" of files that Chromium had dropped](the-page-saved-only-ten-files.md)
 - [The piece that was open at a revocation kept the rest of its video](bug-the-open-piece-kept-revoked-video.md)
 - [The shipped unit killed the relay as it started](bug-unit-kills-the-relay.md)
 - [Three complete lists of viewers that were false](answers-from-samples.md)
 - [Three losses switched the check for missing pictures off](three-losses-switched-a-check-off.md)
+- [Three untruths of a recording that had been copied](copies-of-a-recording-told-untruths.md)
 - [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
 - [Timestamps that ran fast misdated a recording](timestamps-that-ran-fast.md)
 - [Turning to another camera lost the sharp still that was being saved](a-still-was-lost-with-its-player.md)
@@ -735,6 +749,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Two sensors' KLV was merged](two-sensors-klv-was-merged.md)
 - [Two slow viewers outvoted their office](slow-viewers-outvoted-their-office.md)
 - [Two units shared a directory](two-units-shared-a-directory.md)
+- [Two ways in which a gateway lost video to its disk](a-gateway-lost-video-to-its-disk.md)
+- [Uploads were slow, and out of order, after refused keys](uploads-were-slow-after-refused-keys.md)
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
 - [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)

@@ -12,6 +12,6 @@ libavcodec calls that `mmco: unref short failure`, and goes on unless it is told
 | Begin a GOP earlier | That GOP begins in the same way |
 | Begin at an IDR picture | A flight has one, its first |
 | Take the command out of the clip | A clip is evidence, and has the source's own bytes |
-| Take it out of the page's copy | It should work, but the page would have to parse and rewrite parameter sets and slice headers |
+| Take it out of the page's copy | The page would have to rewrite slice headers, and to know which missing pictures that decoder makes up |
 
 **Tests.** `TestChromiumShowsARecordingOfOpenGroupsWhoseBFramesAreReferences` is expected to fail, and `TestChromiumShowsARecordingOfOpenGroups` is its control.

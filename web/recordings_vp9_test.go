@@ -3,6 +3,7 @@ package web_test
 import (
 	"bytes"
 	"log/slog"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -31,4 +32,10 @@ func TestChromiumShowsARecordingOfVP9(t *testing.T) {
 	}
 	must(t, recorder.Close())
 	f.mustShow(t, 50)
+}
+
+func TestChromiumShowsTheFirstVersionsRecordingOfVP9(t *testing.T) {
+	f := flight{t.TempDir(), testkit.Must(time.Parse(time.RFC3339, "2027-01-09T01:38:32.702Z"))}
+	must(t, os.CopyFS(f.dir+"/mast", os.DirFS("../internal/archive/testdata/v1-codecs/vp9")))
+	f.mustShow(t, 15)
 }

@@ -1,5 +1,6 @@
 // @ts-check
 
+import { unspecifyColours } from './colours.js';
 import { frameTimes } from './frames.js';
 import { unlistRefreshes } from './refresh.js';
 
@@ -54,6 +55,7 @@ export class Part {
     const bytes = await file.arrayBuffer();
     const frames = frameTimes(bytes).slice(unlistRefreshes(bytes)).map((time) => start + time);
     if (!frames.length) throw new Error(UNREFRESHED);
+    unspecifyColours(bytes);
     this.video.src = URL.createObjectURL(new Blob([bytes], { type: file.type }));
     await this.#until('loadeddata');
     this.frames = frames;
@@ -134,7 +136,8 @@ export class Part {
     } catch {
       return; // it has none yet, whatever its readyState says
     }
-    const { displayWidth: width, displayHeight: height, timestamp } = frame;
+    const { timestamp } = frame;
+    const { videoWidth: width, videoHeight: height } = video; // Firefox's frames leave out the pixels' shape
     const time = this.frames[this.indexAt(datesFrames ? this.clip.start + timestamp / 1000 : this.time - 1)];
     if (datesFrames && timestamp < 1000 && !video.seeking && this.indexAt(Math.min(this.time, this.clip.start + told))) {
       datesFrames = false;

@@ -1,5 +1,6 @@
 // @ts-check
 // A keyframe of H.264 may only begin a gradual refresh. A browser that seeks from there has no picture until that is complete, and shows a later one.
+// Firefox can also lack a picture if it seeks from the keyframe of an open GOP.
 
 import { box } from './frames.js';
 
@@ -7,7 +8,7 @@ const SEI = 6;
 const RECOVERY_POINT = 6;
 
 /**
- * Returns after how many pictures a decoder that starts at a sample has a whole one (H.264 §D.2.8).
+ * Returns after how many pictures a decoder that starts at a sample has a whole one (H.264 §D.2.8), or nothing if it is no recovery point.
  * @param {DataView} sample
  */
 export function refreshOf(sample) {
@@ -23,7 +24,7 @@ export function refreshOf(sample) {
       return (bits >>> 31 - 2 * Math.clz32(bits)) - 1; // Exp-Golomb
     }
   }
-  return 0;
+  return undefined;
 }
 
 /**
@@ -37,7 +38,7 @@ export function unlistRefreshes(file) {
   const starts = [samples.byteOffset];
   for (let n = 0; n < sizes.getUint32(8); n++) starts.push(starts[n] + (sizes.getUint32(4) || sizes.getUint32(12 + 4 * n)));
   const refresh = (/** @type {number} */ number) => refreshOf(new DataView(file, starts[number - 1], starts[number] - starts[number - 1]));
-  const listed = Array.from({ length: keys.getUint32(4) }, (_, i) => keys.getUint32(8 + 4 * i)).filter((number, i) => !i || !refresh(number));
+  const listed = Array.from({ length: keys.getUint32(4) }, (_, i) => keys.getUint32(8 + 4 * i)).filter((number, i) => !i || refresh(number) === undefined);
   for (const [i, value] of [listed.length, ...listed].entries()) keys.setUint32(4 + 4 * i, value);
-  return refresh(1);
+  return refresh(1) ?? 0;
 }
