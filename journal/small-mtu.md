@@ -68,6 +68,10 @@ A frame's last packet now vouches for nothing, and any other for 25 s if no fram
 **A test of that failed once** on a starved host, where even the publisher kept dialling again. Its viewers had left UDP in time. They take 3.7 to 4.4 s, and under stalls no longer than that and the time that was lost.
 So the 8 s of `TestAViewerLeavesAPathThatPassesAHandshakeButNoKeyframe` no longer count what a witness has seen the host lose. As before, it fails if a trial never ends, begins after 6.5 s, or is sent no pieces.
 
+**Where the handshake is lost too,** the viewer waited for its dial's 10 s. A shorter wait alone would take a busy relay for such a path, so the trial now also runs on a handshake that has stood for a second.
+On real processes the first picture came after 2.6 s, for 10.3. `TestAHandshakeThatStandsIsGivenUpOnlyIfATrialFindsItsPathNarrow` fails without that. A relay that is slow with DTLS sends one large answer for each such handshake.
+A path that passes large checks and no DTLS still takes 10 s.
+
 ## At the camera
 
 A publisher has no other carrier, but it cuts its own packets. So it searches for its path's MTU, as in RFC 8899 (`transport/mtu.go`).

@@ -73,13 +73,14 @@ func (d *dialler) Pictured() { d.picturedAt = d.engine.now }
 // doubtsPath returns from when a session's checks ask for large answers.
 func (d *dialler) doubtsPath(p *peer) units.Instant {
 	c := p.caller
-	if c == nil || c.request.Role != session.Watch || d.config.Upgrade == nil || p.state != open || p.path.Link != c.socket {
+	if c == nil || c.request.Role != session.Watch || d.config.Upgrade == nil || p.state == closed || p.path == nil || p.path.Link != c.socket {
 		return units.Never
 	}
-	from := max(c.openedAt, d.picturedAt).Add(darkAfter)
+	began := max(c.answered, c.openedAt) // a path may lose the handshake too
+	from := max(began, d.picturedAt).Add(darkAfter)
 	// A standby that tries UDP again must know before it is needed. And a keyframe that just fits does not end a trial.
-	if d.lostSize != 0 || c.missing > 0 {
-		from = c.openedAt
+	if d.lostSize != 0 && p.state == open || c.missing > 0 {
+		from = began
 	}
 	if c.wideAt != 0 && c.largest >= d.lostSize {
 		from = max(from, min(c.wideAt, c.toldAt).Add(wideFor)) // larger packets than have come may have been sent

@@ -19,12 +19,16 @@ const pictureWithin = 2 * time.Second
 // onALane returns a viewer with one session, on a path that takes no time and loses datagrams over a size.
 // Its step lets a moment pass, and has the relay answer any check that a trial calls for.
 func onALane(largest int) (viewer *Endpoint, far *peer, step func()) {
+	return onALaneWhile(open, largest)
+}
+
+func onALaneWhile(state state, largest int) (viewer *Endpoint, far *peer, step func()) {
 	viewer, relay := offline(units.Instant(time.Hour), new(closings)), offline(0, nil)
 	viewer.config.Upgrade = func(context.Context, session.Address, session.Request) (WebSocket, *session.Refusal) {
 		panic("dialled")
 	}
-	c := &caller{request: session.Request{Role: session.Watch}, lag: session.Lag{Best: new(time.Duration)}, trial: trial{openedAt: viewer.now}}
-	p := &peer{caller: c, state: open, cancel: func() {}}
+	c := &caller{request: session.Request{Role: session.Watch}, lag: session.Lag{Best: new(time.Duration)}, answered: viewer.now}
+	p := &peer{caller: c, state: state, cancel: func() {}}
 	p.path = &path{peer: p}
 	far = &peer{}
 	far.path = &path{peer: far, proved: true, Route: link.Route{Link: &narrowLane{room: 1 << 30, largest: largest, to: func(d []byte) {
@@ -110,5 +114,18 @@ func TestAViewerLeavesAPathThatLosesItsHandshakeInTime(t *testing.T) {
 	}
 	if took := e.now.Sub(began); took > pictureWithin {
 		t.Errorf("it left UDP after %v", took)
+	}
+}
+
+// A relay that is only slow with its DTLS still answers a trial.
+func TestAHandshakeThatStandsIsGivenUpOnlyIfATrialFindsItsPathNarrow(t *testing.T) {
+	for largest, want := range map[int]bool{400: true, 1472: false} {
+		viewer, _, step := onALaneWhile(connecting, largest)
+		for end := viewer.now.Add(3 * time.Second); viewer.now < end; {
+			step()
+		}
+		if left := viewer.fallback.blocked != 0; left != want {
+			t.Errorf("on a path that passes %d bytes, it has left UDP: %v", largest, left)
+		}
 	}
 }
