@@ -10,6 +10,8 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/lab/footage"
 )
 
@@ -112,4 +114,15 @@ func TestAViewerLeavesAPathThatPassesASmallTrialButNoKeyframe(t *testing.T) {
 	eventually(t, "it has a session", func() bool { return v.Stats().Relay != "" })
 	path.triedUDP.Store(true)
 	v.awaitVideo()
+}
+
+func TestVideoCrossesAnEdgesLinkThatLosesLargePackets(t *testing.T) {
+	t.Parallel()
+	f := alone(t)
+	shore := f.shore()
+	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"mast"}}, shore.url, 0)
+	aboard := ship.start(server.Config{Upstream: []string{shore.url}, EdgeToken: ship.credential, StateDir: t.TempDir(), Lab: server.Lab{HTTP: f.smallMTU(600)}})
+	eventually(t, "the edge is ready", func() bool { return call("GET", aboard.url+"/readyz", "", "").StatusCode == http.StatusOK })
+	bareEncoder{offer: "ffmpeg", path: "/whip/mast", payloadType: 106, layers: []int{1}, packetSize: 1400}.publish(f, shore)
+	ship.watch(aboard, "mast", client.WatchConfig{Token: ship.crew()}).awaitVideo()
 }

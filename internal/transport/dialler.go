@@ -75,6 +75,7 @@ func (d *dialler) dial(id session.ID, relay session.Address, request session.Req
 	c.offer, c.withdraw = context.WithCancel(p.ctx)
 	c.stepped.Store(int64(d.engine.now)) // and no later, or to begin would pass for a step
 	p.caller = c
+	d.engine.allowFragments(p, request)
 	c.triedWebSocket = d.config.Upgrade != nil && (d.config.Signal == nil || d.fallback.skipsUDP(d.engine.now, request))
 	skipsUDP := c.triedWebSocket
 	d.engine.background.Go(func() {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport/fragment"
 	"github.com/steadycast/steadycast/internal/transport/jsep"
 	"github.com/steadycast/steadycast/internal/transport/link"
 	"github.com/steadycast/steadycast/internal/transport/seal"
@@ -204,6 +205,9 @@ func (e *engine) handshake(p *peer, pipe *pipe, interval time.Duration, doubles 
 	}
 	if p.wantsChannel {
 		options = append(options, dtls.WithCipherSuites(recordSuites...))
+	}
+	if p.fragments != nil { // no datagram is split before the session is open
+		options = append(options, dtls.WithMTU(fragment.SafeSize-recordHeaders))
 	}
 	// Every WebRTC peer has P-256 (RFC 8827 §6.5). Offered X25519, a browser would choose that, which in Go costs three times as much.
 	asClient := []dtls.ClientOption{dtls.WithEllipticCurves(elliptic.P256, elliptic.P384)}

@@ -133,6 +133,8 @@ func (e *engine) send(id session.ID, head, body []byte) {
 		e.sendInTunnel(p, head, body)
 	case p.wantsChannel && isControl:
 		e.sendOnChannel(p, head, body)
+	case p.fragments != nil:
+		p.fragments.Send(e.now, head, body)
 	default:
 		p.largestSent = max(p.largestSent, len(head)+len(body))
 		e.outbox.Add(e.now, &p.Stream, head, body)

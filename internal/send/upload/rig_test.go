@@ -320,7 +320,6 @@ type lane struct {
 	flying  []datagram
 	bytes   units.Bytes
 	padding units.Bytes
-	mtu     units.Bytes // beyond which it loses packets, if set
 }
 
 type datagram struct {
@@ -333,9 +332,6 @@ func (l *lane) Send(_ session.ID, head, body []byte) {
 	size := units.Bytes(len(b)) + session.Overhead
 	if l.bytes += size; bytes.HasPrefix(b, []byte{0xb0, 97}) {
 		l.padding += size
-	}
-	if l.mtu > 0 && size > l.mtu {
-		return
 	}
 	if fate := l.pipe.Enter(l.now, netem.Packet{Size: size}); fate.Verdict == netem.Delivered {
 		at := len(l.flying)
