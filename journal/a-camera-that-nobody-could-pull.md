@@ -34,7 +34,7 @@ Unwatched cameras dial for 3 s when a second relay is lost. A plain client that 
 
 - Viewers on both sides of a split who can each reach only their own: those away from the camera are dark (`TestViewersOnBothSidesOfASplitHaveAPicture`). To move the camera would only change who is dark.
   It would take a publisher that sends to two relays, at twice its uplink. With two sites, any viewer on the camera's side holds it there, since its standby is on that side too.
-- A stock WHIP encoder has no standby, and cannot be moved. If its relay were to hang up on it, it would dial the URL that it was given, which may be the dead one, and its present viewers would be dark too.
+- A stock WHIP encoder has no standby, and cannot be moved. If its relay were to hang up on it, it would dial the URL that it was given, which may be the dead one, and its present viewers would be dark too. If only the proxy is dead, [it is pulled all the same](a-pull-past-a-dead-proxy.md).
 
 **A fault of the fix,** found by a tester of it. Between two relays that could not reach each other, every other plain player at one address was kept where a stock encoder could not be had.
 A claim now says `stock`, and such a player is always sent on. `TestAPlainPlayerIsNotKeptWhereAStockEncoderCannotBeHad` fails without that.

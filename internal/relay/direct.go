@@ -25,11 +25,16 @@ type direct struct {
 func newDirect(now units.Instant, r *Relay, broker session.Bus) *direct {
 	d := &direct{r: r}
 	d.Mesh = mesh.New(now, mesh.Config{
-		Self: r.config.Address, Shell: d, Broker: broker, Heard: r.hear,
+		Self: r.config.Address, Shell: d, Broker: broker, Heard: r.hear, Told: r.config.Told,
 		Joined: func(now units.Instant, peer session.Address) { r.cluster.Greet(now, peer) },
 	})
 	d.SetPeers(now, r.config.Peers)
 	return d
+}
+
+// Tell sends a message to the Config.Told of a peer, and reports whether there is a direct session to carry it.
+func (r *Relay) Tell(now units.Instant, peer session.Address, message []byte) bool {
+	return r.direct.Tell(now, peer, message)
 }
 
 // Dial implements mesh.Shell.

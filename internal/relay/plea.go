@@ -241,10 +241,8 @@ func (r *Relay) Summon(now units.Instant, name string, from session.Address) (aw
 	if c := r.cameras[name]; location.Relay != from || c != nil && c.flowing(now) {
 		return false
 	}
-	if !location.Stock {
-		c := r.camera(now, name)
-		c.calledUntil, c.soughtUntil = now.Add(callFor), now.Add(callFor)
-		c.reviewIfUnsupplied(now)
-	}
+	c := r.camera(now, name)
+	c.calledUntil, c.soughtUntil = now.Add(callFor), now.Add(callFor)
+	c.reviewIfUnsupplied(now)
 	return true
 }

@@ -125,7 +125,10 @@ func (s *Server) offerToPeer(ctx context.Context, to session.Address, request se
 	if request.Edge != "" {
 		return s.upstream.dialer.Signal(ctx, to, request, offer)
 	}
-	return s.peers.Signal(ctx, to, request, offer)
+	if relay.IsNeighbour(request) {
+		return s.peers.Signal(ctx, to, request, offer)
+	}
+	return s.pullOffers.signal(ctx, to, request, offer)
 }
 
 // rankOfPull lets a few pulls a second go first, or they would be given up before their turn came.

@@ -178,7 +178,7 @@ func TestNoPlainPlayerIsKeptWhoseRedirectWouldHaveWorked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFirm(t)
 			f.plainHTTP = true
-			failing := f.proxied()
+			failing := f.proxiedWith(server.Lab{Tap: tapOnlyByNATS}) // so that video comes only with the camera
 			publisher := f.publish(f.relays[0], "drone", footage.Pipeline())
 			eventually(t, "it has a standby", func() bool { return publisher.Stats().Standby != "" })
 			home, other := around(f.relays, publisher.Stats().Relay)

@@ -48,6 +48,8 @@ type Server struct {
 	loops      []*relay.Relay // that, and the others that share its machine
 	machine    session.Server // the relay, as the endpoint sees it
 	peers      *whip.Dialer
+	meshHTTP   *meshHTTP
+	pullOffers *pullOffers
 	namedPeers []session.Address
 	upstream   *upstream // nil except on an edge
 	edges      edges
@@ -142,9 +144,9 @@ func (s *Server) open() (err error) {
 	s.openState()
 	s.denials.keepPostdated()
 	guarded := whip.TrustSecret(s.config.Secret, s.config.plainHTTP(), s.config.secrets()[1:]...).Guard(s.config.Lab.HTTP)
-	s.peers = whip.NewDialer(guarded, func(r session.Request) string {
-		return s.config.Secret.Credential(pullScope(r.Camera), time.Now())
-	})
+	credential := func(r session.Request) string { return s.config.Secret.Credential(pullScope(r.Camera), time.Now()) }
+	s.peers, s.meshHTTP = whip.NewDialer(guarded, credential), newMeshHTTP(s)
+	s.pullOffers = newPullOffers(s.peers, whip.NewDialer(s.meshHTTP, credential))
 	s.closers = append(s.closers, s.peers.Close)
 	nats, err := s.findNATS()
 	if err != nil {

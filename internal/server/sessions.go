@@ -218,8 +218,10 @@ func (s *Server) keepPulling() {
 		select {
 		case <-tick.C:
 			round, cancel := context.WithTimeout(s.life, longestRound)
-			if no := s.peers.Renew(round); no != nil && no.Reason == session.Denied {
-				s.log.Warn("another relay refused to renew a session", "why", no.Detail)
+			for _, no := range []*session.Refusal{s.pullOffers.byMesh.Renew(round), s.peers.Renew(round)} {
+				if no != nil && no.Reason == session.Denied {
+					s.log.Warn("another relay refused to renew a session", "why", no.Detail)
+				}
 			}
 			cancel()
 		case <-s.life.Done():

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -32,9 +31,11 @@ func (f *firm) awaitCluster() {
 }
 
 // proxied starts two relays, each behind a proxy that can be made to fail.
-func (f *firm) proxied() (failing map[string]*atomic.Bool) {
+func (f *firm) proxied() (failing map[string]*atomic.Bool) { return f.proxiedWith(server.Lab{}) }
+
+func (f *firm) proxiedWith(lab server.Lab) (failing map[string]*atomic.Bool) {
 	failing = map[string]*atomic.Bool{}
-	c := server.Config{BusListen: "127.0.0.1:0"}
+	c := server.Config{BusListen: "127.0.0.1:0", Lab: lab}
 	for range 2 {
 		fails, proxy := new(atomic.Bool), httptest.NewUnstartedServer(nil)
 		c.URL = "http://" + proxy.Listener.Addr().String()
@@ -127,7 +128,7 @@ func TestClientsThatWereGivenOneRelayFindTheLastOfEight(t *testing.T) {
 func TestAPlainPlayerIsNotKeptWhereAStockEncoderCannotBeHad(t *testing.T) {
 	f := newFirm(t)
 	f.plainHTTP = true
-	failing := f.proxied()
+	failing := f.proxiedWith(server.Lab{Tap: tapOnlyByNATS})
 	home, other := f.relays[0], f.relays[1]
 	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)
 	f.awaitListed(other, "drone")
@@ -139,18 +140,26 @@ func TestAPlainPlayerIsNotKeptWhereAStockEncoderCannotBeHad(t *testing.T) {
 	})
 }
 
-func TestAStockEncoderIsSeenThoughTheProxyOfItsRelayIsDead(t *testing.T) {
-	if testkit.KnownBug(t, `no picture`) {
-		return
-	}
-	f := newFirm(t)
+// behindADeadProxy starts a stock encoder on a relay whose proxy then dies, and returns the other relay.
+func (f *firm) behindADeadProxy() (other relay) {
 	failing := f.proxied()
 	home, other := f.relays[0], f.relays[1]
 	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)
 	f.awaitListed(other, "drone")
 	failing[home.url].Store(true)
-	v := f.watch(other, "drone", client.WatchConfig{})
-	if time.Sleep(6 * time.Second); v.Stats().Frames == 0 {
-		t.Error("there is no picture")
-	}
+	return other
+}
+
+func TestAStockEncoderIsSeenThoughTheProxyOfItsRelayIsDead(t *testing.T) {
+	f := newFirm(t)
+	f.watch(f.behindADeadProxy(), "drone", client.WatchConfig{}).awaitVideo()
+}
+
+func TestAPlainPlayerIsKeptWhereAStockEncoderIsPulledFromBehindADeadProxy(t *testing.T) {
+	f := newFirm(t)
+	f.plainHTTP = true
+	other := f.behindADeadProxy()
+	eventually(t, "it is taken where it asks", func() bool {
+		return call("POST", other.url+"/whep/drone", f.token(watching("*")), offer("player")).StatusCode == http.StatusCreated
+	})
 }

@@ -20,6 +20,7 @@ const (
 	subscribes                         // a subject's digest
 	unsubscribes                       // the same
 	publishes                          // a subject, a space, and a message
+	tells                              // a message for this peer alone
 )
 
 const (
@@ -157,6 +158,10 @@ func (l *link) act(now units.Instant, kind recordKind, body []byte) bool {
 		name, message, _ := bytes.Cut(body, []byte(" "))
 		if s := m.subscriptions[string(name)]; s != nil && m.IsNews(now, s.subject, message) {
 			m.config.Heard(now, s.subject, message)
+		}
+	case tells:
+		if m.config.Told != nil && l.peer != "" {
+			m.config.Told(l.peer, body)
 		}
 	}
 	return true

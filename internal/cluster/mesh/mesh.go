@@ -39,6 +39,8 @@ type Config struct {
 	Broker session.Bus
 	// Heard is given each new message that comes by a session, valid until it returns.
 	Heard func(now units.Instant, subject string, message []byte)
+	// Told, if set, is given what a peer has sent by Tell, valid until it returns.
+	Told func(peer session.Address, message []byte)
 	// Joined is told that what is published now reaches a peer, which may have missed what was before.
 	Joined func(now units.Instant, peer session.Address)
 }
@@ -126,6 +128,15 @@ func (m *Mesh) Forward(subject string, stamped []byte) {
 		}
 	}
 	m.retained.keep(key, record)
+}
+
+// Tell sends a message to one peer, and not to the broker. It reports whether there is a session with that peer.
+func (m *Mesh) Tell(now units.Instant, peer session.Address, message []byte) bool {
+	l := m.linkTo(peer)
+	if l != nil {
+		l.write(now, append(appendHead(nil, tells, len(message)), message...))
+	}
+	return l != nil
 }
 
 func (m *Mesh) gather() time.Duration { return time.Duration(len(m.links)) * gatherPerLink }

@@ -47,6 +47,8 @@ type Request struct {
 	Badge Badge
 	// Edge is the name of the edge whose relay dials the cluster, to Pull or Publish. The cluster's shell takes it from the token.
 	Edge string
+	// Missing is for the shell of a relay that pulls from a camera's own: for how long it has needed that camera in vain.
+	Missing time.Duration
 	// Holder is set by the relay's shell, for a client with a token.
 	Holder Holder
 }
