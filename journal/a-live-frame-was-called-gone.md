@@ -8,6 +8,9 @@
 
 A later test of the core got the same 410 for a main that was late or cut off for 4 s, while its spare was shown. A run with the better right to the name is not called ended while it has a session there, or is heard of.
 
-**Tests.** `TestARunIsNotCalledEndedWhileItMayBeLiveOnAnotherRelay`, `TestARunIsNotCalledEndedWhileASpareStandsInForIt`.
+A third got it from a spare's relay where the main had no session: when the main faded for 3 s, and just after that relay's cut had healed. A spare now remembers for a minute that the run it yields to was sending, unless that hung up there.
+And a relay does not call an unknown run ended while a peer claims the name. On real processes all 268 requests then got 200.
 
-**Cost, and what is left.** While a member is silent, a frame of a run that ended on another relay gets 503 after 30 s. One that has been silent for as long counts as ended.
+**Tests.** `TestARunIsNotCalledEndedByTheRelayOfASpareWhereItHasNoSession`, `TestARunIsNotCalledEndedWhileItMayBeLiveOnAnotherRelay`, `TestARunIsNotCalledEndedWhileASpareStandsInForIt`.
+
+**Cost, and what is left.** While a member is silent, a frame of a run that ended on another relay gets 503 after 30 s. One that has been silent for as long counts as ended. A frame of a main that hung up on another relay than its spare's gets 503 for a minute.

@@ -308,3 +308,28 @@ func TestAnEdgeAsksForAStillWhereItsOtherRelayGetsVideo(t *testing.T) {
 		t.Error("it asks any relay, which cannot pace it")
 	}
 }
+
+func TestARunIsNotCalledEndedByTheRelayOfASpareWhereItHasNoSession(t *testing.T) {
+	b := newBench(10)
+	spare := b.steered('s', 0)
+	replaced := func(run uint32, claims ...cluster.Claim) bool {
+		for _, peer := range b.Peers() {
+			b.hear(peer, 100)
+		}
+		b.hear(next, 100, claims...)
+		call := &StillCall{Camera: "cam"}
+		call.Ask.Run = run
+		return b.PursueStill(b.now, call).Replaced
+	}
+	b.shown(time.Second, spare)
+	b.cameras["cam"].hearOf(b.now, b.now, next, control.Contender{Run: 'm', Rank: 1})
+	if b.shown(20*time.Second, spare); replaced('m') {
+		t.Error("a main that has faded is called ended")
+	}
+	if b.shown(time.Minute, spare); !replaced('m') {
+		t.Error("one that has kept none of its frames is not")
+	}
+	if replaced('x', cluster.Claim{Camera: "cam", Epoch: 1}) {
+		t.Error("one that it never saw is called ended, though a peer claims the name")
+	}
+}

@@ -135,3 +135,18 @@ func TestAnEdgeKeepsItsOwnCameraBesideOneWhoseVideoCannotCross(t *testing.T) {
 		t.Error("10 s after the other began, nothing is shown")
 	}
 }
+
+func TestAStockEncoderIsAsFarAsOneOfOursOnTheSameLink(t *testing.T) {
+	for trip, want := range map[time.Duration]string{100 * ms: "s", 600 * ms: "m"} {
+		b := newBench(10)
+		b.handshake = 600 * ms
+		main := b.ranked(b.steered('m', 0), 1)
+		main.trip, b.handshake = 600*ms, trip
+		spare := b.ranked(b.stock('s'), 0)
+		if b.shown(8*time.Second, main, spare); b.cameras["cam"].publisher().name != want {
+			t.Errorf("with the spare at a round trip of %v, %q has not the name", trip, want)
+		} else if want == "m" && !b.parties[spare.id].(*source).displaced {
+			t.Error("of two that are far, the one that has lost is not displaced")
+		}
+	}
+}

@@ -47,7 +47,8 @@ type bench struct {
 	neighboursSay control.Why
 	replies       []func()
 
-	webSocket bool // carries the next session
+	webSocket bool          // carries the next session
+	handshake time.Duration // the round trip of the sessions that open
 	fillers   int
 }
 
@@ -124,7 +125,7 @@ func (b *bench) offer(request session.Request) (session.ID, session.Refusal) {
 	if refusal := b.Admit(b.now, id, request); refusal != nil {
 		return 0, *refusal
 	}
-	terms := session.Terms{Streams: []session.Stream{{SSRC: 1, RTX: 2}}, Extensions: session.Extensions{TransportSeq: 1}, WebSocket: b.webSocket}
+	terms := session.Terms{Streams: []session.Stream{{SSRC: 1, RTX: 2}}, Extensions: session.Extensions{TransportSeq: 1}, WebSocket: b.webSocket, RoundTrip: b.handshake}
 	terms.Formats[media.VP8] = session.Format{Media: 96, RTX: 97}
 	b.Opened(b.now, id, terms)
 	return id, session.Refusal{}

@@ -149,7 +149,8 @@ func (c *camera) reviewRivals(now units.Instant) {
 			continue
 		}
 		s.bar(now)
-		if s.sentAt > goneBy && !s.withheld && (!s.displaced || s.yieldsTo != latest.run) {
+		s.mainSentAt = latest.sentAt
+		if s.sentAt > goneBy && (!s.withheld || latest.withheld) && (!s.displaced || s.yieldsTo != latest.run) {
 			s.displaced, s.yieldsTo = true, latest.run
 			s.tellTitle()
 		}

@@ -95,7 +95,9 @@ func (r *Relay) PursueStill(now units.Instant, call *StillCall) StillNews {
 // replaced reports whether a run is known to have given way to the publisher here. Or else it may be the later one, on another relay.
 func (c *camera) replaced(now units.Instant, s *source, run uint32) bool {
 	followed := slices.ContainsFunc(c.shown, func(e observation) bool { return uint32(e.run) == run && e.began < s.began && e.rank <= s.rank })
-	return now.Sub(s.heard) < dryAfter && (followed || c.r.cluster.HearsAll(now)) && !c.standsInFor(now, s, run)
+	location, claimed := c.r.cluster.Locate(c.name)
+	nowhereElse := c.r.cluster.HearsAll(now) && !(claimed && c.r.cluster.Current(now, location.Relay))
+	return now.Sub(s.heard) < dryAfter && (followed || nowhereElse) && !c.standsInFor(now, s, run)
 }
 
 // standsInFor reports whether s is only a spare for a run that is late, or silent with no goodbye, and so may be back.
@@ -104,7 +106,8 @@ func (c *camera) standsInFor(now units.Instant, s *source, run uint32) bool {
 		other.withheld = false
 		return uint32(other.run) == run && other.laterThan(s.contender)
 	}
-	return slices.ContainsFunc(c.sources, func(other *source) bool { return main(other.contender) }) ||
+	return uint32(s.yieldsTo) == run && s.mainSentAt > max(s.mainLeftAt, now.Add(-rememberFor)) ||
+		slices.ContainsFunc(c.sources, func(other *source) bool { return main(other.contender) }) ||
 		slices.ContainsFunc(c.contenders, func(o observation) bool { return o.sentAt > c.goneBy(now) && main(o.contender) })
 }
 

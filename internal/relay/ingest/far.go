@@ -9,10 +9,12 @@ const (
 	tripMemory = 10 * time.Second
 )
 
-// Far reports whether a steered sender is too far away for its video to be shown live. Until it has answered a Ping, the handshake tells.
+// Far reports whether a sender is too far away for its video to be shown live. Until it has answered a Ping or repeated a packet, the handshake tells.
 func (s *Session) Far() bool {
-	if s.trips.Known() {
+	if s.foreign != nil {
+		return s.foreign.trip.least() >= farTrip
+	} else if s.trips.Known() {
 		return s.trips.Value() >= farTrip
 	}
-	return s.Steered && s.Terms.RoundTrip >= farTrip
+	return s.Terms.RoundTrip >= farTrip
 }

@@ -69,3 +69,11 @@ func (t *trip) most() time.Duration {
 	}
 	return max(t.ever, t.lately.Value())
 }
+
+// least returns the shortest round trip that has been borne out. No queue is part of it.
+func (t *trip) least() time.Duration {
+	if !t.lately.Known() {
+		return t.handshake
+	}
+	return min(t.ever, t.handshake)
+}

@@ -1,0 +1,11 @@
+# A far stock spare took the name from a main that was no further
+
+**Found by** an independent test of the core. Both had a round trip of 600 ms. Delayed viewers got only the spare, of rank 0.
+
+**Cause.** A publisher that is [too far for a live picture](a-far-namesake-darkened-a-near-camera.md) gives way whatever its rank, but only ours were ever found to be so.
+
+**Fix.** A stock encoder is far if its handshake, its ICE checks and its repeated packets all took 300 ms or more. Of two that are far, or late, the one that loses is now told that it is displaced.
+
+**Test.** `TestAStockEncoderIsAsFarAsOneOfOursOnTheSameLink`. On real processes the viewers got 339 frames of the main and none of the spare.
+
+**Cost.** A far stock main now gives way to a near spare, for delayed viewers too.
