@@ -127,9 +127,11 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if err != nil {
 		return nil, err
 	}
-	again := s.repeat()
-	if again != nil {
-		input = []string{"-i", "pipe:0"}
+	again, fed := s.repeat()
+	if fed != nil {
+		if input = fed; again == nil {
+			s.before = closeGaps
+		}
 	}
 	// Each picture keeps its own size, and threads to write it would hold it back.
 	args := slices.Concat(strings.Fields(logWarnings), options, input, []string{"-vf", s.filters() + printStamps},

@@ -88,9 +88,6 @@ func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesASilence(t *testing.T) {
 
 // Its edit list hides the pictures before the cut, and ffmpeg counts them in the length of each loop.
 func TestATrimmedMP4LoopsWithoutABreak(t *testing.T) {
-	if testkit.KnownBug(t, `it stands still`) {
-		return
-	}
 	trimmed := filepath.Join(t.TempDir(), "trimmed.mp4")
 	testkit.Must(exec.Command("ffmpeg", "-ss", "0.6", "-i", clip(t, "clip.mp4", ""), "-c", "copy", trimmed).Output())
 	d := testkit.Must(Source{Name: trimmed}.open(t.Context()))

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
@@ -36,26 +37,33 @@ func (r repeated) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// repeat returns the source's bytes without end, if it is a file that is to be looped so, and otherwise nil.
-func (s Source) repeat() io.ReadCloser {
-	info := s.recording()
+// repeat returns anything to feed ffmpeg, and its arguments, if the source is a file that it cannot loop as usual.
+func (s Source) repeat() (io.ReadCloser, []string) {
+	info, input := s.recording(), []string{"-i", "pipe:0"}
 	if info == nil {
-		return nil
+		return nil, nil
 	}
 	file, err := os.Open(s.Name)
 	if err != nil {
-		return nil // ffmpeg will say why
+		return nil, nil // ffmpeg will say why
 	}
 	head := make([]byte, min(info.Size(), searched))
 	n, _ := file.ReadAt(head, 0)
 	if from, ok := bareStart(head[:n]); ok {
-		return repeated{io.NewSectionReader(file, int64(from), info.Size()-int64(from)), file}
+		return repeated{io.NewSectionReader(file, int64(from), info.Size()-int64(from)), file}, input
 	}
-	if reorderedTS(head[:n]) {
-		return repeated{io.NewSectionReader(file, 0, info.Size()/tsLength*tsLength), file}
+	reordered, alone := reorderedTS(head[:n])
+	if alone && !fewPictures(head[:n]) {
+		return repeated{io.NewSectionReader(file, 0, info.Size()/tsLength*tsLength), file}, input
 	}
-	file.Close()
-	return nil
+	defer file.Close()
+	if (alone || isMP4(head[:n]) && hidesPictures(file)) && !strings.ContainsAny(s.Name, "\r\n") {
+		return listOf(s.Name), listInput
+	}
+	if reordered {
+		return nil, []string{"-stream_loop", "-1", "-fflags", "+nofillin", "-i", "file:" + s.Name}
+	}
+	return nil, nil
 }
 
 // bareStart returns where the first IDR picture of bare H.264 or H.265 begins, with its parameter sets.
@@ -123,16 +131,16 @@ func hevcKind(header byte) unitKind {
 	return otherUnit
 }
 
-// reorderedTS reports whether a stream is MPEG-TS whose first picture needs no other, and is decoded before it is shown (H.222.0 §2.4.3).
-func reorderedTS(stream []byte) bool {
+// reorderedTS reports whether a stream is MPEG-TS whose first picture is decoded before it is shown (H.222.0 §2.4.3), and whether that also needs no other.
+func reorderedTS(stream []byte) (reordered, alone bool) {
 	pes := firstVideoPES(stream)
 	// After the flags come two timestamps, which differ in their first four bits anyway.
 	if len(pes) < 19 || pes[7]>>6 != 3 || pes[9]&0xf == pes[14]&0xf && bytes.Equal(pes[10:14], pes[15:19]) {
-		return false
+		return false, false
 	}
 	picture := pes[min(9+int(pes[8]), len(pes)):]
 	from, ok := bareStart(picture)
-	return ok && from == 0 || bytes.HasPrefix(picture, []byte(mpeg2Sequence))
+	return true, ok && from == 0 || bytes.HasPrefix(picture, []byte(mpeg2Sequence))
 }
 
 // firstVideoPES returns the first packet of video in MPEG-TS, with its header.

@@ -2,6 +2,7 @@ package camera
 
 import (
 	"bytes"
+	"hash/crc32"
 	"os"
 	"testing"
 	"time"
@@ -23,9 +24,6 @@ func cutAtSecondKeyframe(file string, head, unit int) {
 }
 
 func TestMPEGTSThatBeginsWithNoIDRPictureLoopsWhole(t *testing.T) {
-	if testkit.KnownBug(t, `its first picture was not shown again`) {
-		return
-	}
 	file := clip(t, "clip.ts", openGroups)
 	cutAtSecondKeyframe(file, 3*tsLength, tsLength) // its tables stay
 	d := testkit.Must(Source{Name: file}.open(t.Context()))
@@ -51,5 +49,21 @@ func TestABareStreamWithNoIDRPictureLoopsWithoutABreak(t *testing.T) {
 		if _, err := d.next(); err != nil {
 			t.Fatalf("its decoder ended after %d pictures: %v", n, err)
 		}
+	}
+}
+
+func TestNoPassOfAFileWithNoIDRPictureIsBuiltOnTheLast(t *testing.T) {
+	file := clip(t, "clip.ts", openGroups)
+	cutAtSecondKeyframe(file, 3*tsLength, tsLength)
+	d := testkit.Must(Source{Name: file}.open(t.Context()))
+	defer d.close(nil)
+	var sums []uint32
+	var last time.Duration
+	for n := range 60 {
+		p := testkit.Must(d.next())
+		if sums = append(sums, crc32.ChecksumIEEE(p.pixels.i420)); n >= 45 && (sums[n] != sums[n-45] || p.stamp-last > 5*frameTime) {
+			t.Fatalf("picture %d differs from that of the pass before, or comes %v after the last", n, p.stamp-last)
+		}
+		last = p.stamp
 	}
 }

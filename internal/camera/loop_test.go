@@ -93,7 +93,7 @@ func TestEachPassOfAFileIsLikeTheFirst(t *testing.T) {
 
 func TestFilesThatFFmpegCanLoopAreLeftToIt(t *testing.T) {
 	for name, options := range map[string]string{"clip.mp4": "", "clip.mkv": "", "clip.mpg": "", "clip.ts": "-bf 0", "clip.m2v": "-c:v mpeg2video"} {
-		if again := (Source{Name: clip(t, name, options)}).repeat(); again != nil {
+		if again, _ := (Source{Name: clip(t, name, options)}).repeat(); again != nil {
 			again.Close()
 			t.Errorf("%s is fed to it", name)
 		}
@@ -113,9 +113,6 @@ func FuzzTheStartOfAFile(f *testing.F) {
 
 // ffmpeg joins timestamps only where they go back by over a tenth of a second.
 func TestMPEGTSOfAFewPicturesInAFileLoops(t *testing.T) {
-	if testkit.KnownBug(t, `its timestamps go back`) {
-		return
-	}
 	d := testkit.Must(Source{Name: clip(t, "clip.ts", "-frames:v 3")}.open(t.Context()))
 	defer d.close(nil)
 	last := testkit.Must(d.next()).stamp

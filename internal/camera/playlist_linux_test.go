@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // segmentsOf cuts MPEG-TS before each keyframe, and gives each part the tables.
@@ -23,33 +26,59 @@ func segmentsOf(film []byte) (segments [][]byte) {
 	return segments
 }
 
-func TestADeadDecoderOfAPlaylistCostsTheRecordingNothing(t *testing.T) {
-	t.Parallel()
-	var listed, fetched atomic.Int32
+// playlistSortie records a playlist of segments that last a second. It asks how many are listed, and tells of each that is fetched.
+func playlistSortie(t *testing.T, listed func() int32, fetched func(int32)) sortie {
 	segments := segmentsOf(numberedFilm(t, "-c:v libx264 -g 30 -sc_threshold 0 -muxrate 1M -f mpegts"))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var n int32
 		if _, err := fmt.Sscanf(r.URL.Path, "/%d.ts", &n); err == nil {
 			w.Write(segments[n])
-			fetched.Store(n + 1)
+			fetched(n + 1)
 			return
 		}
 		io.WriteString(w, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n")
-		for n := range listed.Load() {
+		for n := range listed() {
 			fmt.Fprintf(w, "#EXTINF:1,\n%d.ts\n", n)
 		}
 	}))
 	t.Cleanup(server.Close)
+	return sortieOf(t, Source{Name: server.URL + "/list.m3u8"}, func() io.Writer { return nil })
+}
+
+func TestADeadDecoderOfAPlaylistCostsTheRecordingNothing(t *testing.T) {
+	t.Parallel()
+	var listed atomic.Int32
+	var fetched [9]atomic.Bool
 	listed.Store(3)
-	f := sortieOf(t, Source{Name: server.URL + "/list.m3u8"}, func() io.Writer { return nil })
+	f := playlistSortie(t, listed.Load, func(n int32) { fetched[n].Store(true) })
 	for _, next := range []int32{5, 7, 8} {
-		eventually(t, "all is fetched", func() bool { return fetched.Load() == listed.Load() })
+		eventually(t, "all is fetched", fetched[listed.Load()].Load)
 		if decoder := f.awaitDecoded(t); next < 8 {
 			syscall.Kill(decoder, syscall.SIGKILL)
 		}
 		listed.Store(next)
 	}
-	eventually(t, "the last is fetched", func() bool { return fetched.Load() == 8 })
+	eventually(t, "the last is fetched", fetched[8].Load)
 	f.awaitDecoded(t)
 	f.wantEveryNumber(t)
+}
+
+// ffmpeg asks for the list once for each segment's length. Here the fourth is listed just after it has first asked.
+func TestASegmentIsNotDatedByHowLongItWaitedToBeAskedFor(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `its end is dated [\d.]+ s after it was listed`) {
+		return
+	}
+	var listedAt atomic.Pointer[time.Time]
+	f := playlistSortie(t, func() int32 {
+		if listedAt.CompareAndSwap(nil, new(time.Now())) {
+			return 3
+		}
+		return 4
+	}, func(int32) {})
+	const nearItsEnd = 114
+	var frames []Reencoded
+	eventually(t, "it is recorded", func() bool { _, frames = f.got(); return len(frames) > nearItsEnd })
+	if late := frames[nearItsEnd].Arrived.Sub(*listedAt.Load()) - frames[nearItsEnd].Held; late > 400*time.Millisecond {
+		t.Errorf("its end is dated %.2f s after it was listed", late.Seconds())
+	}
 }

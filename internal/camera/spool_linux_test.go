@@ -74,6 +74,10 @@ var carriersOf = map[string]func(*testing.T) (Source, func() io.Writer){
 		t.Cleanup(server.Close)
 		return Source{Name: server.URL + "/list.m3u8"}, func() io.Writer { return closedLater(t, written) }
 	},
+	"a URL that ffmpeg opens": func(t *testing.T) (Source, func() io.Writer) {
+		server := closedLater(t, testkit.Must(net.Listen("tcp", "127.0.0.1:0")))
+		return Source{Name: "gopher://" + server.Addr().String() + "/9/video", Delay: time.Millisecond}, func() io.Writer { return closedLater(t, testkit.Must(server.Accept())) }
+	},
 	"HTTP":  func(t *testing.T) (Source, func() io.Writer) { return webCamera(t, httptest.NewServer) },
 	"HTTPS": func(t *testing.T) (Source, func() io.Writer) { return webCamera(t, httptest.NewTLSServer) },
 }
@@ -243,7 +247,18 @@ func TestAnEncoderThatBeginsAgainOnOneConnectionIsRecordedFromItsStart(t *testin
 
 func TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop(t *testing.T) {
 	t.Parallel()
-	film, f := numberedFilm(t, "-c:v libx264 -bf 0 -muxrate 1M -f mpegts"), beginSortie(t, "a playlist")
+	stopInSilence(t, "a playlist", func(segment io.Closer) { segment.Close() })
+}
+
+func TestTheLastPicturesOfASilentURLThatFFmpegOpensAreRecordedAtAStop(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `23[89] of 240 pictures are recorded`) {
+		return
+	}
+	stopInSilence(t, "a URL that ffmpeg opens", func(io.Closer) {})
+}
+
+func stopInSilence(t *testing.T, carrier string, written func(io.Closer)) {
+	film, f := numberedFilm(t, "-c:v libx264 -bf 0 -muxrate 1M -f mpegts"), beginSortie(t, carrier)
 	for part := range slices.Chunk(film, len(film)/8+1) {
 		testkit.Must(f.Write(part))
 		if _, frames := f.got(); len(frames) == 0 { // none is, until they have come for half a second
@@ -251,7 +266,7 @@ func TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop(t *testing.T) {
 			time.Sleep(600 * time.Millisecond)
 		}
 	}
-	f.Writer.(io.Closer).Close()
+	written(f.Writer.(io.Closer))
 	eventually(t, "all but its last pictures are recorded", func() bool { _, frames := f.got(); return len(frames) >= numberedFrames-2 })
 	f.wantEveryNumber(t)
 }
