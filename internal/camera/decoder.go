@@ -231,6 +231,9 @@ func (d *decoder) watchCopies() error {
 	return nil
 }
 
+// askedToEnd is ffmpeg's status when a signal has done that.
+const askedToEnd = 255
+
 var errCrashed = errors.New("its decoder was killed or has crashed, with the video that it had read")
 
 func (d *decoder) close(err error) error {
@@ -248,8 +251,7 @@ func (d *decoder) close(err error) error {
 		pipe.Close()
 	}
 	mute := d.mute != nil && <-d.mute // by when its last words have been read
-	const signalled = 255             // ffmpeg's status when it has been asked to end
-	if err = d.child.close(err); crashed || read && d.source.spool != nil && d.ProcessState.ExitCode() == signalled {
+	if err = d.child.close(err); crashed || read && d.source.spool != nil && d.ProcessState.ExitCode() == askedToEnd {
 		err = errCrashed
 	}
 	d.letGo(err)

@@ -20,6 +20,7 @@ const (
 	searched  = 32 << 20
 	tsLength  = 188
 	startCode = "\x00\x00\x01"
+	videoPES  = startCode + "\xe0"
 )
 
 // repeated reads a part of a file without end.

@@ -47,4 +47,4 @@ func hidesPictures(file io.ReadSeeker) bool {
 const closeGaps = "setpts='if(ld(1)*gt(PTS-PREV_INPTS,4*ld(1)),st(0,ld(0)+PREV_INPTS+ld(1)-PTS)+st(1,0),if(gt(PTS,PREV_INPTS),st(1,PTS-PREV_INPTS)));PTS+ld(0)',"
 
 // fewPictures reports whether MPEG-TS is too short for ffmpeg to join its timestamps, which must go back by over a tenth of a second.
-func fewPictures(stream []byte) bool { return bytes.Count(stream, []byte(startCode+"\xe0")) < 15 }
+func fewPictures(stream []byte) bool { return bytes.Count(stream, []byte(videoPES)) < 15 }

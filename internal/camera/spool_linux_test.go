@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -273,6 +274,18 @@ func stopInSilence(t *testing.T, carrier string, written func(io.Closer)) {
 
 func TestARISTSourceOutlivesItsDecoder(t *testing.T) {
 	t.Parallel()
+	ristOutlives(t, killDecoder)
+}
+
+// It runs alone, since nothing tells its receiver from another test's.
+func TestARISTSourceOutlivesItsReceiver(t *testing.T) {
+	ristOutlives(t, func(int) {
+		found := testkit.Must(exec.Command("pgrep", "-n", "-P", strconv.Itoa(os.Getpid()), "-f", "graph_file").Output())
+		syscall.Kill(testkit.Must(strconv.Atoi(strings.TrimSpace(string(found)))), syscall.SIGKILL)
+	})
+}
+
+func ristOutlives(t *testing.T, kill func(lines int)) {
 	needProtocol(t, "rist")
 	const lines = 916
 	address, kept := freeAddress()+"?aes-type=128&secret=it's:a,[secret]", new(tally)
@@ -285,7 +298,7 @@ func TestARISTSourceOutlivesItsDecoder(t *testing.T) {
 	})
 	var before, after []Reencoded
 	eventually(t, "it is recorded", func() bool { _, before = kept.got(); return len(before) > 0 })
-	killDecoder(lines)
+	kill(lines)
 	eventually(t, "it goes on", func() bool { _, after = kept.got(); return len(after) > len(before)+60 })
 	if after[len(after)-1].Connection != before[0].Connection || kept.losses.Load() > 0 {
 		t.Errorf("it has another connection, or is told of %d losses", kept.losses.Load())

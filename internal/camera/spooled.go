@@ -3,12 +3,9 @@ package camera
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"os"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -85,41 +82,4 @@ func (s Source) spoolWeb(ctx context.Context, t *tap.Tap, cutCalls func(), first
 	}
 	body := t.KeepBody()
 	return s.decodeSpooled(ctx, spooled{Reader: body, link: t, hangUp: func(error) { body.Close() }, drain: body.Drain, first: first, all: body.Last, detach: body.Detach, cutCalls: cutCalls})
-}
-
-// spoolRIST is decodeSpooled for what an ffmpeg receives that decodes nothing. Only a filter graph can both keep a URL out of
-// ffmpeg's arguments and name its format. So each packet of MPEG-TS passes through one untouched, as a picture of one row.
-func (s Source) spoolRIST(ctx context.Context, url address, t *tap.Tap) (*decoder, error) {
-	receiver := newChild(ctx, connectPatience, strings.Fields("-probesize 32 -f lavfi -graph_file pipe:0 -i receiver -c copy -flush_packets 1 -f data -map 0 pipe:1")...)
-	receiver.watchdog.Stop()
-	receiver.Stdin = strings.NewReader("movie=" + quote("filename="+quote(url.String())+":f=rawvideo:dec_threads=1:format_opts='video_size=188x1:pixel_format=gray:probesize=32'"))
-	go t.Carry(receiver.life)
-	stream, err := receiver.StdoutPipe()
-	if err = errors.Join(err, receiver.Start()); err != nil {
-		return nil, receiver.close(err)
-	}
-	const onItsWay = 100 * time.Millisecond
-	ended := sync.OnceValue(func() error { return receiver.close(io.EOF) })
-	d, err := s.decodeSpooled(ctx, spooled{
-		Reader: received{stream, receiver}, link: t, listens: s.listens(), holds: t.Heard().Latency + onItsWay,
-		hangUp: func(error) { ended() }, drain: func() { receiver.kill(nil) },
-	})
-	if err != nil && s.line.spool.life.Err() != nil && ended() != nil && receiver.ProcessState.ExitCode() > 0 {
-		err = s.discreet(ended())
-	}
-	return d, err
-}
-
-// received is a child's output, which ends with errCrashed if that has.
-type received struct {
-	output io.Reader
-	by     *child
-}
-
-func (r received) Read(p []byte) (int, error) {
-	n, err := r.output.Read(p)
-	if isEnd(err) && r.by.crashed() {
-		err = errCrashed
-	}
-	return n, err
 }

@@ -41,8 +41,16 @@ func OpenRIST(b Binding, called *net.UDPAddr, ffmpegListens bool, buffer time.Du
 	}
 	t := &Tap{Inner: url.URL{Scheme: "rist", Host: inner.LocalAddr().String()}, heard: Heard{Latency: buffer}}
 	var source, ffmpeg atomic.Pointer[net.UDPAddr]
+	replay := &ristReplay{buffer: buffer}
 	if source.Store(called); ffmpegListens {
 		t.Inner.Host = lent.LocalAddr().String()
+	} else { // a password is proved only as a session begins
+		t.Replay = func() { replay.owe(); ffmpeg.Store(nil) }
+	}
+	send := func(datagram []byte) {
+		if to := ffmpeg.Load(); to != nil {
+			inner.WriteTo(datagram, to)
+		}
 	}
 	t.carry = func(life context.Context) {
 		context.AfterFunc(life, closeAll)
@@ -57,6 +65,7 @@ func OpenRIST(b Binding, called *net.UDPAddr, ffmpegListens bool, buffer time.Du
 				}
 				if ffmpeg.Load() == nil && heldOnlyBy(os.Geteuid(), from.Port) {
 					ffmpeg.Store(from)
+					replay.repay(send)
 				}
 				if to, own := source.Load(), ffmpeg.Load(); to != nil && own != nil && from.Port == own.Port && from.IP.Equal(own.IP) {
 					outer.WriteTo(datagram[:n], to) // one that fails is a loss like any other
@@ -64,9 +73,8 @@ func OpenRIST(b Binding, called *net.UDPAddr, ffmpegListens bool, buffer time.Du
 			}
 		}()
 		t.passUDP(life, outer.(*net.UDPConn), b, echo, func(datagram []byte, sender netip.AddrPort) {
-			if source.Store(net.UDPAddrFromAddrPort(sender)); ffmpeg.Load() != nil {
-				inner.WriteTo(datagram, ffmpeg.Load())
-			}
+			source.Store(net.UDPAddrFromAddrPort(sender))
+			replay.pass(datagram, send)
 		})
 	}
 	return t, nil
