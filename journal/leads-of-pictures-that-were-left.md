@@ -6,7 +6,7 @@ Independent tests of the connectors and the clients listed leads that they had s
 |---|---|
 | RTMP's timestamps pass 24 bits | [Fixed](bug-rtmp-chunks.md) |
 | A hold-up in RTMP's handshake | [Fixed](an-rtmp-handshake-that-was-held-up.md) |
-| A source in bursts is dark at first | Run: for 12 s. [A fix was undone](a-source-in-bursts-was-slow-to-be-shown.md) |
+| A source in bursts is dark at first | Run: for 12 s. [Now for about 6](a-source-in-bursts-was-slow-to-be-shown.md) |
 | AV1's decoder holds pictures | Run, and [fixed](av1s-decoder-held-pictures.md) |
 | `--pass-through` sends 60 frames a second | Run: it does, since each is built on the last. The guide now says so |
 | Two senders at one port | Run with three intrusions each in MPEG-TS, RTP and both: no picture was foreign or damaged. Bare MPEG-TS is dark while both send |
@@ -17,7 +17,7 @@ Independent tests of the connectors and the clients listed leads that they had s
 | Posts, in a recording that is over 30 s behind | Held in `TestVideoThatIsAMinuteBehindGetsWhatWasPostedAsItWasTaken` |
 | Positions from before a reconnect, until RTSP's first report | [Each connection has its own](positions-from-before-a-reconnect.md), dated or not. A pause of RTSP was [another fault](positions-by-another-date-than-the-recordings.md) |
 | The newest still is of a frame that was never sent | Run at 60 a second: 5 of 12 then gave 410, and now none. It is of the last frame that was encoded, if that is within 0.1 s: `TestTheNewestStillIsOfAFrameThatWasSent` |
-| A pause of 0.4 s empties a delayed viewer's buffer | Run: it lacked 1.7 s, up to a keyframe. Open, with no fix tried: `TestAShortPauseOfADelayedViewerCostsItNoMoreThanThePause` |
+| A pause of 0.4 s empties a delayed viewer's buffer | Run: it lacked 1.7 s, up to a keyframe. Open. Its overdue frames may not be delivered, and the rest are built on them. More margin would be taken from what bridges a stall: `TestAShortPauseOfADelayedViewerCostsItNoMoreThanThePause` |
 | ffmpeg's first keyframe by WHIP is never shown | Run: with one every 5 s, the picture began at the second. The first waits 200 ms for a proof of pace, and a feed looks back 110. To look back 400 mended 0 runs of 4, so there is another cause too; perhaps no Pong can date it. Open: `TestAWaitingViewerStartsOnAKeyframeThatWaitedForItsEncoderToKeepPace` |
 | A restarted camera's clock falls within a viewer's old bound | Held in `TestVideoThatCouldPassForTheLastPublishersWaitsUntilTheViewerKnowsOfTheChange` |
 
@@ -46,4 +46,4 @@ In each row the two send the same bytes at the same instants, so a rule shows bo
 
 **Intra-refresh.** x265 marks no recovery point. With a refresh every 30 pictures, its pictures differed from the true ones for over five refreshes after a loss, so no count of them proves one whole. By WHIP a viewer needs a keyframe, which the encoder never makes and a relay cannot.
 
-**Looped files.** A copy in MP4 looped whole for MPEG-TS of three pictures, and for one cut from open groups. Joined end to end, the second had two garbled pictures at each loop. The copy was not built in, since it takes as much disk as the file.
+**Looped files.** A copy in MP4 looped whole for MPEG-TS of three pictures, and for one cut from open groups. Joined end to end, the second had two garbled pictures at each loop. The copy was not built in, since it takes as much disk as the file. [Other cures](files-that-did-not-loop-whole.md) were.

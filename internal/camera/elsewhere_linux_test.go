@@ -42,6 +42,13 @@ func TestOffLinuxThinBareH265IsShownFromItsNextKeyframe(t *testing.T) {
 	offLinux(t, "ended peek", ".", "TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe")
 }
 
+func TestOffLinuxAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
+	if testkit.KnownBug(t, `0 pictures of 30 pass for whole`) {
+		return
+	}
+	offLinux(t, "ended peek", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
+}
+
 func TestAPipeWithNoNameEndsWithItsWriter(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	if err != nil {

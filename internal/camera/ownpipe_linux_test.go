@@ -62,11 +62,23 @@ func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T)
 
 // ffmpeg reads it, and keeps a later header to itself.
 func TestFLVOverHTTPIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
+	changeSettingsOverHTTP(t, 1<<30)
+}
+
+func TestFLVIsShownThoughHTTPCutsItsNewSettingsIntoChunks(t *testing.T) {
+	if testkit.KnownBug(t, `after the change, 0 pictures of 30 pass for whole`) {
+		return
+	}
+	changeSettingsOverHTTP(t, 30)
+}
+
+func changeSettingsOverHTTP(t *testing.T, chunkSize int) {
 	const flv, fileHeader = " -c:v libx264 -preset ultrafast -g 10 -f flv", 13
 	video := slices.Concat(encodedBy(flv), encodedBy("-s 192x96 -coder 1 -output_ts_offset 2" + flv)[fileHeader:])
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Write(video)
-		w.(http.Flusher).Flush()
+		for chunk := range slices.Chunk(video, chunkSize) {
+			flushed{w}.Write(chunk)
+		}
 		<-r.Context().Done()
 	}))
 	defer server.Close()

@@ -22,14 +22,16 @@ const (
 // all the same. One that runs slower was already behind at its first picture.
 // One that is short of CPU does both by turns.
 type pace struct {
-	steady bool
-	since  time.Duration // it last became steady
-	gained time.Duration // on its baseline since then, beyond what a fast clock would
-	at     time.Duration // of the last picture
-	longer time.Duration // than the least is the proof that it needs
-	proof  floor
-	bursts bursts
-	turn   turn
+	steady   bool
+	since    time.Duration // it last became steady
+	gained   time.Duration // on its baseline since then, beyond what a fast clock would
+	at       time.Duration // of the last picture
+	longer   time.Duration // than the least is the proof that it needs
+	proof    floor
+	bursts   bursts
+	quickest band          // of each window
+	level    time.Duration // for so long has that been
+	turn     turn
 
 	windowBegan        time.Duration
 	pictures           int
@@ -65,7 +67,7 @@ func (p *pace) observe(arrived, offset, step, gain time.Duration, proof Proof) {
 	usual := p.turn.observe(offset, step, proof)
 	if !p.steady && p.proves(arrived, usual, step, proof, draining || p.turn.wait != 0) {
 		p.steady, p.since, p.gained, p.proof, p.draining, p.drained = true, arrived, 0, floor{}, 0, 0
-		p.windowGain, p.bursts, gain = 0, bursts{}, 0
+		p.windowGain, p.bursts, p.quickest, p.level, gain = 0, bursts{}, nil, 0, 0
 	}
 	if p.pictures++; p.pictures == 1 {
 		p.windowBegan, p.least = arrived, offset
@@ -77,12 +79,15 @@ func (p *pace) observe(arrived, offset, step, gain time.Duration, proof Proof) {
 func (p *pace) proves(arrived, offset, step time.Duration, proof Proof, doubted bool) bool {
 	needed := proof.Length + p.longer
 	onFloor := p.proof.observe(arrived, offset, step, proof.Jittery) >= needed
-	inBand := !proof.Jittery && p.bursts.observe(arrived, offset, step) >= 3*needed
+	inBand := !proof.Jittery && (p.bursts.observe(arrived, offset, step) >= 3*needed || p.level >= mostProof*proof.Length+p.longer)
 	// A network's queue makes trends of its own.
 	return !doubted && (inBand || onFloor && !p.proof.sinking() && (proof.Jittery || !p.proof.slides()))
 }
 
 func (p *pace) endWindow(now time.Duration) {
+	if !p.steady {
+		p.level = p.quickest.observe(point{now, p.least}, rush, 0)
+	}
 	if p.windowGain > -fastest.over(now-p.windowBegan) {
 		p.draining, p.drained = p.draining+1, p.drained+p.windowGain
 	} else {

@@ -112,3 +112,36 @@ func TestBurstsThatJitterKeepPaceUnlessTheyDrainABacklog(t *testing.T) {
 		}
 	}
 }
+
+// Its quickest pictures touch a floor so seldom that each was given up before it was proved.
+func TestASourceWithMuchJitterKeepsPaceUnlessItDrainsABacklog(t *testing.T) {
+	for seed := range uint64(50) {
+		for speed, want := range map[time.Duration]bool{1000: true, 1006: false} {
+			if jitter := time.Duration(150+seed) * time.Millisecond; keepsPaceWithJitter(seed, jitter, speed) != want {
+				t.Errorf("with %v of jitter at %d‰ of real time, it keeps pace: %v", jitter, speed, !want)
+			}
+		}
+	}
+}
+
+func TestASourceWithAThirdOfASecondOfJitterKeepsPace(t *testing.T) {
+	if testkit.KnownBug(t, `it does not within a minute`) {
+		return
+	}
+	for seed := range uint64(10) {
+		if !keepsPaceWithJitter(seed, time.Second/3, 1000) {
+			t.Fatal("it does not within a minute")
+		}
+	}
+}
+
+// keepsPaceWithJitter reports whether a source does within a minute, at so many thousandths of real time.
+func keepsPaceWithJitter(seed uint64, jitter, speed time.Duration) bool {
+	c, luck := Clock{Proof: Proof{Length: time.Second}}, rand.New(rand.NewPCG(seed, 0))
+	var arrived time.Duration
+	for stamp := time.Duration(0); stamp < time.Minute && !c.Steady(); stamp += time.Second / 30 {
+		arrived = max(arrived, stamp*1000/speed+time.Duration(luck.Int64N(int64(jitter))))
+		c.Observe(arrived, stamp)
+	}
+	return c.Steady()
+}

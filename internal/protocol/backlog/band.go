@@ -8,21 +8,39 @@ import (
 const (
 	// longestBurst is as long as pictures can wait for one, and some of them still be live.
 	longestBurst = 400 * time.Millisecond
-	mostBursts   = 256
+	mostInBand   = 256
 	// A trend must be less than a fast clock's by so many standard errors. One that rises may be twice that.
 	sureness = 2
 )
 
-// bursts gathers the same evidence as floor, from a source that sends several pictures at a time.
-//
-// With no backlog, each burst ends with a picture that is less than one interval old. So their offsets are spread over
-// a band that wide, and few of them touch its floor. But each shows where the band is, and a backlog that drains tilts it.
-type bursts struct {
-	last point
-	ends []point // of the bursts in a row that keep to one band
+// band gathers the same evidence as floor, from a source whose quickest pictures are scattered too widely to touch one often.
+// Each of them shows where the band is, and a backlog that drains tilts it, or wanders out of it.
+type band []point
+
+// observe takes such a picture, and returns for how long the band is known to have been level.
+// They may scatter over its width, and are taken to do so at least over another.
+func (b *band) observe(p point, width, scatter time.Duration) time.Duration {
+	kept := append((*b)[max(0, len(*b)-mostInBand):], p)
+	for n, low, high := len(kept)-1, p.offset, p.offset; n >= 0; n-- {
+		if low, high = min(low, kept[n].offset), max(high, kept[n].offset); high-low > width {
+			kept = kept[n+1:]
+			break
+		}
+	}
+	*b = kept
+	if tilt, doubt := trend(kept, scatter); max(-tilt, tilt/2)+sureness*doubt < -float64(fastest) {
+		return p.at - kept[0].at
+	}
+	return 0
 }
 
-// observe takes a picture. If that begins a burst, it returns for how long the band is now known to have been level.
+// bursts is the band of a source that sends several pictures at a time. With no backlog, each burst ends with one that is less than an interval old.
+type bursts struct {
+	last point
+	ends band
+}
+
+// observe takes any picture.
 func (b *bursts) observe(arrived, offset, step time.Duration) time.Duration {
 	end := b.last
 	if b.last = (point{arrived, offset}); end == (point{}) || arrived-end.at < step*3/2 {
@@ -31,17 +49,7 @@ func (b *bursts) observe(arrived, offset, step time.Duration) time.Duration {
 	if n := len(b.ends); n > 0 && end.at-b.ends[n-1].at > longestBurst {
 		b.ends = nil
 	}
-	b.ends = append(b.ends[max(0, len(b.ends)-mostBursts):], end)
-	for n, low, high := len(b.ends)-1, end.offset, end.offset; n >= 0; n-- {
-		if low, high = min(low, b.ends[n].offset), max(high, b.ends[n].offset); high-low > step+Noise {
-			b.ends = b.ends[n+1:]
-			break
-		}
-	}
-	if tilt, doubt := trend(b.ends, step); max(-tilt, tilt/2)+sureness*doubt < -float64(fastest) {
-		return end.at - b.ends[0].at
-	}
-	return 0
+	return b.ends.observe(end, step+Noise, step)
 }
 
 // trend returns the slope of the least squares, and its standard error if the points scatter at least evenly over a band.
