@@ -199,9 +199,6 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 		return errOtherCodec
 	}
 	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
-	for n := range first {
-		source.locate(&first[n], false)
-	}
 	last := first[len(first)-1]
 	source.reencoder.dateFirst(source, first, rate, dates.heldHere(last), dates.postsFor(last, false))
 	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))

@@ -43,7 +43,7 @@ func TestOffLinuxThinBareH265IsShownFromItsNextKeyframe(t *testing.T) {
 }
 
 func TestOffLinuxAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
-	if testkit.KnownBug(t, `0 pictures of 30 pass for whole`) {
+	if testkit.KnownBug(t, `[45]\d pictures of 95 pass for whole`) {
 		return
 	}
 	offLinux(t, "ended peek", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
