@@ -6,6 +6,8 @@
 
 **Fix** (`archiver/unread.go`). A piece's key is added to its note as it is deleted. It is then read from the store. To keep such pieces on the disk would have cost new video its room.
 
-**Test.** `TestAPieceThatIsDeletedBeforeItIsReadIsReadFromTheStore`.
+The first version passed its test and failed on the real programs, where the disk was too full for the note until the piece had gone.
+
+**Tests.** `TestAPieceThatIsDeletedBeforeItIsReadIsReadFromTheStore` and `TestAFullDiskStillNotesWhereAPieceThatIsYetToBeReadHasGone`.
 
 **Cost.** Such a piece is downloaded once more. Those that were deleted before this stay `unchecked`. An older note has no key, and reads as it did.

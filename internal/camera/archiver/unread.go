@@ -99,7 +99,9 @@ func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
 			return
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, archive.ErrCorrupt) {
 			a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
-			if departed != nil { // a store that is away must not hold up what is on the disk
+			if _, ofDisk := errors.AsType[*fs.PathError](err); departed != nil && ofDisk { // it has room once the last twin has been sent
+				mayFetch = false
+			} else if departed != nil { // a store that is away must not hold up what is on the disk
 				a.unfetched, mayFetch = time.Now(), errors.Is(err, fs.ErrPermission)
 			}
 			continue
@@ -154,15 +156,14 @@ func (u *uploader) markUnread(ctx context.Context, p *kept) error {
 }
 
 // noteDeparture lets a piece that is about to be deleted be read from the store, and have its mark taken away there.
-// If that fails it is never read, since new video needs the room.
-func (u *uploader) noteDeparture(ctx context.Context, p *kept) {
-	_ = u.markUnread(ctx, p)
+func (d *disk) noteDeparture(p *kept) (failed error) {
 	for _, name := range []string{p.UnreadName(), p.UnreadName() + readSuffix} {
-		if note, err := os.OpenFile(u.unreadNote(name), os.O_WRONLY|os.O_APPEND, 0); err == nil {
-			note.WriteString("\n" + p.Key())
-			note.Close()
+		if note, err := os.OpenFile(d.unreadNote(name), os.O_WRONLY|os.O_APPEND, 0); err == nil {
+			_, err = note.WriteString("\n" + p.Key())
+			failed = errors.Join(failed, err, note.Close())
 		}
 	}
+	return failed
 }
 
 // departed returns the pieces of a note that only the store has.
