@@ -24,4 +24,4 @@ Sessions and handshakes are plentiful, so there a borrower is only kept from the
 
 **Not bounded.** The video that a token's many cameras publish, and datagrams before they are decrypted. Each session has its bound on both.
 
-**Open.** The same test cut a viewer off from the only relay with a free seat. It was referred there for all 12 s, beside two lent seats. To drop the referral would unseat viewers while the cluster has room, so an offer would have to say which relay its client has lost. That was not tried. `TestAViewerThatCannotReachAFreeSeatIsGivenALentOne` is expected to fail.
+The same test found [a viewer that could not reach the free seat](bug-a-lent-seat-behind-a-cut.md).

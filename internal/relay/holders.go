@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/budget"
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -14,6 +15,15 @@ import (
 
 // ownShare is how many sessions `steadycast token` allows unless it is told otherwise.
 const ownShare = 64
+
+// A viewer that was sent to a free seat, and still asks here after referralFailed, has not got there. It is remembered for referralMemory.
+const referralFailed, referralMemory = time.Second, 10 * time.Second
+
+// referred is a viewer that was sent to another relay's free seat, rather than given a lent one.
+type referred struct {
+	at                     units.Instant
+	token, camera, viewing string
+}
 
 // holder is what the sessions of one token have between them.
 type holder struct {
@@ -28,7 +38,8 @@ type holders struct {
 	byToken     map[session.Holder]*holder
 	bySession   map[session.ID]*holder
 	handshaking map[session.ID]bool
-	borrowers   []*holder // of seats
+	borrowers   []*holder  // of seats
+	referred    []referred // oldest first
 }
 
 func newHolders() holders {
@@ -119,7 +130,21 @@ func (r *Relay) mayReclaim(h *holder) bool {
 // Nobody gives way yet, since the offer may be abandoned.
 func (r *Relay) hasRoomLent(now units.Instant, request session.Request) bool {
 	return r.mayReclaim(r.holders.byToken[request.Holder]) && !r.missing(now, request.Camera) &&
-		(!request.Steered || request.Purpose != session.Standby && r.peerWithKeptSeat(now) == "")
+		(!request.Steered || request.Purpose != session.Standby && (r.peerWithKeptSeat(now) == "" || r.holders.referredInVain(now, request)))
+}
+
+// referredInVain notes a viewer that can be sent to a free seat, and reports whether that has been tried.
+func (hs *holders) referredInVain(now units.Instant, request session.Request) bool {
+	for len(hs.referred) > 0 && (now.Sub(hs.referred[0].at) > referralMemory || len(hs.referred) > session.MaxHandshakes) {
+		hs.referred = hs.referred[1:]
+	}
+	for _, v := range hs.referred {
+		if v.viewing == request.Viewing && v.token == request.Holder.ID && v.camera == request.Camera {
+			return now.Sub(v.at) >= referralFailed
+		}
+	}
+	hs.referred = append(hs.referred, referred{now, request.Holder.ID, request.Camera, request.Viewing})
+	return false
 }
 
 // takeLentSeat frees a seat for a session that has opened, if mayReclaim, and reports whether it did. A reservation goes before any viewer.

@@ -2,10 +2,10 @@ package relay
 
 import (
 	"encoding/json"
+	"strconv"
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -180,11 +180,7 @@ func TestTheReportsOfATokenWithNoLimitCostLittleMoreThanAnOrdinaryOnes(t *testin
 	}
 }
 
-// Nothing in its offers says that it cannot reach the relay to which it is referred.
 func TestAViewerThatCannotReachAFreeSeatIsGivenALentOne(t *testing.T) {
-	if testkit.KnownBug(t, `is still referred`) {
-		return
-	}
 	b := newBench(8)
 	b.offerUntilRefused(by(office, plainInsister))
 	beat, _ := json.Marshal(Load{Address: next, Ready: true, Capacity: 8})
@@ -199,4 +195,19 @@ func TestAViewerThatCannotReachAFreeSeatIsGivenALentOne(t *testing.T) {
 		b.run(500 * ms)
 	}
 	t.Error("it is still referred after 3 s")
+}
+
+func TestViewersThatShareATokenAreEachSentToTheFreeSeat(t *testing.T) {
+	b, request := newBench(8), by(ada, insister)
+	b.offerUntilRefused(by(office, plainInsister))
+	beat, _ := json.Marshal(Load{Address: next, Ready: true, Capacity: 8})
+	for i := range 2 * session.MaxHandshakes {
+		b.hear(third, 100, cluster.Claim{Camera: "cam"})
+		b.Heard(b.now, cluster.Subject, beat)
+		request.Viewing = strconv.Itoa(i)
+		if id, _ := b.offer(request); id != 0 || len(b.holders.referred) > session.MaxHandshakes+1 {
+			t.Fatalf("viewer %d got session %d, and %d are remembered", i, id, len(b.holders.referred))
+		}
+		b.run(ms)
+	}
 }

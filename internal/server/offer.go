@@ -36,7 +36,8 @@ func (s *Server) offer(role session.Role) handler {
 		if no != nil {
 			return no
 		}
-		accepted.viewing, want.Holder = viewingOf(query, offer), asHolder(accepted.pass)
+		accepted.viewing = viewingOf(query, offer)
+		want.Holder, want.Viewing = asHolder(accepted.pass), accepted.viewing
 		if role == session.Publish {
 			s.identifyPublisher(&want, r, accepted.pass)
 		}

@@ -57,7 +57,8 @@ func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accep
 	terms, no := termsFor(query.Get("codecs"))
 	if terms.Remote = forwardedFor(r); no == nil {
 		accepted, no = s.entitle(r, want)
-		accepted.viewing, want.Holder = viewingOf(query, ""), asHolder(accepted.pass)
+		accepted.viewing = viewingOf(query, "")
+		want.Holder, want.Viewing = asHolder(accepted.pass), accepted.viewing
 	}
 	if no == nil {
 		key, no = s.enrol(w, r, &accepted, func() (session.ID, *session.Refusal) {

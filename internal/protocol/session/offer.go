@@ -51,6 +51,8 @@ type Request struct {
 	Missing time.Duration
 	// Holder is set by the relay's shell, for a client with a token.
 	Holder Holder
+	// Viewing is set by the relay's shell, for a viewer that gives all its sessions one name.
+	Viewing string
 }
 
 // Holder is a token, as far as a relay needs to know it to share out its room.
