@@ -25,7 +25,11 @@ type pipe struct {
 
 	handshake  *throttle.Handshake // which may be nil
 	unfinished bool                // the session has opened before the handshake has ended; the loop's own
+	held       int                 // bytes of handshake records that it has been fed; the loop's own
 }
+
+// mostHeld is for a hundred repeats of a browser's flights. Pion would keep 10 MB for each session, and a relay has thousands.
+const mostHeld = 256 << 10
 
 func newPipe(out func(data []byte)) *pipe {
 	return &pipe{in: make(chan []byte, 32), out: out, deadline: deadline.New(), closed: make(chan struct{}), state: make(chan *dtls.State, 1)}
@@ -33,6 +37,14 @@ func newPipe(out func(data []byte)) *pipe {
 
 // feed queues a copy of data for DTLS to read, if there is room.
 func (p *pipe) feed(data []byte) bool {
+	for record, rest := cutRecord(data); record != nil; record, rest = cutRecord(rest) {
+		if !isForChannel(record) {
+			if p.held+len(record) > mostHeld {
+				return false
+			}
+			p.held += len(record)
+		}
+	}
 	select {
 	case p.in <- slices.Clone(data):
 		return true
