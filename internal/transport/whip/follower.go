@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -18,7 +20,8 @@ import (
 type Follower struct {
 	Dialer *Dialer
 	Relays []session.Address // at least one; it learns the rest
-	Token  func() string
+	// Token returns the newest. A relay that refuses that is shown those that were last taken.
+	Token func() string
 	// More, if set, returns relays that were learnt in some other way.
 	More func() []session.Address
 	// Parameters returns more for each request, in a map of its own.
@@ -38,14 +41,20 @@ type Follower struct {
 // following is a Follower that is running.
 type following struct {
 	Follower
-	token, have string
-	relays      []session.Address
-	good        session.Address // the last to answer
-	source      session.Address // whose list is being fetched
-	asking      map[session.Address]bool
-	answers     chan listed
-	running     sync.WaitGroup
+	token   string
+	taken   []bearer // the latest first
+	relays  []session.Address
+	good    session.Address // the last to answer
+	source  session.Address // whose list is being fetched
+	asking  map[session.Address]bool
+	answers chan listed
+	running sync.WaitGroup
 }
+
+// bearer is a token, and the digest of the last list that was fetched with it. Another may be shown more.
+type bearer struct{ token, have string }
+
+const mostTaken = 3
 
 type listed struct {
 	revocation.Listing
@@ -65,10 +74,7 @@ func (f Follower) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-next:
-			if latest := f.Token(); latest != s.token { // it may be shown more
-				s.token, s.have = latest, ""
-			}
-			turn, next = turn+1, time.After(500*time.Millisecond)
+			s.token, turn, next = f.Token(), turn+1, time.After(500*time.Millisecond)
 			if f.More != nil {
 				s.relays = union(s.relays, f.More())
 			}
@@ -86,16 +92,22 @@ func (s *following) ask(ctx context.Context, relay session.Address, sketch revoc
 		return
 	}
 	s.asking[relay] = true
-	a, have := listed{from: relay, token: s.token}, s.have
+	a, bearers := listed{from: relay}, s.bearers()
 	s.running.Go(func() {
 		parameters, silence := s.Parameters(), 2*patience
-		if parameters.Set("have", have); sketch == nil {
+		if sketch == nil {
 			parameters.Set("brief", "true")
 		} else {
 			parameters.Set("sketch", base64.RawURLEncoding.EncodeToString(sketch))
 			silence = 4 * time.Second // the connection is open, and other relays wait their turn
 		}
-		_, a.err = s.Dialer.CallUntilSilent(ctx, silence, http.MethodGet, string(relay)+revocation.Path+"?"+parameters.Encode(), a.token, nil, &a.Listing)
+		for _, b := range bearers {
+			parameters.Set("have", b.have)
+			status, err := s.Dialer.CallUntilSilent(ctx, silence, http.MethodGet, string(relay)+revocation.Path+"?"+parameters.Encode(), b.token, nil, &a.Listing)
+			if a.token, a.err = b.token, err; session.ReasonOf(status) != session.Denied && httpguts.ValidHeaderFieldValue(b.token) {
+				break
+			}
+		}
 		if a.err == nil && a.Digest == "" {
 			a.err = ErrNoRelay
 		}
@@ -118,18 +130,37 @@ func (s *following) answered(ctx context.Context, a listed) {
 		s.Answered(a.from)
 	}
 	s.good, s.relays = a.from, union(s.Relays, a.Relays)
-	switch {
+	switch b := s.noteTaken(a.token); {
 	case a.Revoked != nil:
-		if s.Known = s.Known.Merge(a.Revoked); a.token == s.token {
-			s.have = a.Digest
-		}
+		s.Known, b.have = s.Known.Merge(a.Revoked), a.Digest
 		s.Take(s.Known, a.Listing)
-	case a.Digest == s.have:
+	case a.Digest == b.have:
 		s.Take(s.Known, a.Listing)
 	case s.source == "":
 		s.setSource(a.from)
 		s.ask(ctx, a.from, s.Known.Sketch())
 	}
+}
+
+// bearers returns the tokens to try, in order.
+func (s *following) bearers() []bearer {
+	all := []bearer{{token: s.token}}
+	for _, b := range s.taken {
+		if b.token == s.token {
+			all[0] = b
+		} else {
+			all = append(all, b)
+		}
+	}
+	return all
+}
+
+func (s *following) noteTaken(token string) *bearer {
+	i := slices.IndexFunc(s.taken, func(b bearer) bool { return b.token == token })
+	if i < 0 {
+		i, s.taken = 0, slices.Insert(s.taken[:min(len(s.taken), mostTaken-1)], 0, bearer{token: token})
+	}
+	return &s.taken[i]
 }
 
 func (s *following) setSource(relay session.Address) {
