@@ -5,7 +5,9 @@ import (
 	"context"
 	"io"
 	"iter"
+	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,7 +38,7 @@ func (s *Server) openRecordings() error {
 	if s.config.Store == "" {
 		return nil
 	}
-	store, err := archive.OpenStore(s.config.Store)
+	store, err := openStore(s.config.Store, archive.OpenStore, s.log)
 	if err != nil {
 		return mistake("--store: %w", err)
 	}
@@ -45,6 +47,28 @@ func (s *Server) openRecordings() error {
 		listing: semaphore.NewWeighted(listers), small: semaphore.NewWeighted(smallClipMemory), large: semaphore.NewWeighted(largeClipMemory),
 	}
 	return nil
+}
+
+// openStore does not wait long, since a share that has stalled must cost no live picture.
+func openStore(place string, open func(string) (archive.Store, error), log *slog.Logger) (archive.Store, error) {
+	const patience = 2 * time.Second
+	if strings.Contains(place, "://") { // which is not called yet
+		return open(place)
+	}
+	var store archive.Store
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		store, err = open(place)
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		return store, err
+	case <-time.After(patience):
+		log.Error("the --store does not answer; live video does not wait for it")
+		return archive.Dir(place), nil
+	}
 }
 
 // Cameras implements archive.Store.
