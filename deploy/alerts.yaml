@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not hear some relay, so its answers are incomplete. Mend the network, or start or remove that relay."}
 
+      - alert: PeerUnreachable
+        expr: steadycast_unreachable_peers > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} hears a relay that does not answer at its URL, as when a proxy has died. Its log names that relay."}
+
       - alert: BusDown
         expr: steadycast_bus_connected == 0
         for: 2m

@@ -36,6 +36,13 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="MemberSilent"}', value: 1}]}
 
+  - name: a relay's proxy is dead
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_unreachable_peers{instance="a"}', values: 1x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="PeerUnreachable"}', value: 1}]}
+
   - name: NATS is away
     interval: 1m
     input_series:

@@ -60,6 +60,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	}
 	m.gauge("bus_connected", "1 while NATS can be reached.", truth(bus.Connected))
 	m.gauge("direct_peers", "Other relays that this one would still hear without NATS.", float64(latest.snapshot.Mesh.Peers))
+	m.gauge("unreachable_peers", "Other relays that this one hears, and that do not answer it at their URLs.", float64(s.unreachablePeers()))
 	m.files(s.files, s.door)
 	m.denials(s.denials)
 	m.edges(latest.edges)

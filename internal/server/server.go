@@ -60,6 +60,7 @@ type Server struct {
 	roll      glance[[]session.Address]
 	statement glance[cluster.Statement]
 	detours   detours
+	reach     reachability
 
 	crowd    *crowd
 	door     *door

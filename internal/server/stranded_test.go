@@ -35,7 +35,7 @@ func (f *firm) proxied() (failing map[string]*atomic.Bool) { return f.proxiedWit
 
 func (f *firm) proxiedWith(lab server.Lab) (failing map[string]*atomic.Bool) {
 	failing = map[string]*atomic.Bool{}
-	c := server.Config{BusListen: "127.0.0.1:0", Lab: lab}
+	c := server.Config{BusListen: "127.0.0.1:0", Admin: "127.0.0.1:0", Lab: lab}
 	for range 2 {
 		fails, proxy := new(atomic.Bool), httptest.NewUnstartedServer(nil)
 		c.URL = "http://" + proxy.Listener.Addr().String()
@@ -64,6 +64,15 @@ func TestAViewerHasAPictureThoughTheProxyOfTheCamerasRelayIsDead(t *testing.T) {
 	home, other := around(f.relays, publisher.Stats().Relay)
 	failing[home.url].Store(true)
 	f.watch(other, "drone", client.WatchConfig{}).awaitVideo()
+}
+
+func TestADeadProxyShowsInItsPeersMetrics(t *testing.T) {
+	f := newFirm(t)
+	failing := f.proxied()
+	failing[f.relays[1].url].Store(true)
+	eventually(t, "the alert", func() bool { return f.relays[0].metric("unreachable_peers") == 1 })
+	failing[f.relays[1].url].Store(false)
+	eventually(t, "its end", func() bool { return f.relays[0].metric("unreachable_peers") == 0 })
 }
 
 func TestAPlainClientIsNotRedirectedToADeadProxyForEver(t *testing.T) {
