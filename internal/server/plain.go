@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -18,11 +19,13 @@ func (c Config) plainHTTP() bool { return c.PlainHTTP || c.Open }
 // prove returns the handler by which the relay shows that it is one of its cluster, before it is sent a credential.
 func (s *Server) prove() handler {
 	key := s.config.secrets().ProofKey()
-	return func(w http.ResponseWriter, r *http.Request) *problem {
+	sign := func(r *http.Request) token.Proof {
 		s.door.checking <- struct{}{}
-		proof := whip.Prove(key, s.addrs.URL, r, connOf(r))
-		<-s.door.checking
-		reply(w, http.StatusOK, proof)
+		defer func() { <-s.door.checking }()
+		return whip.Prove(key, s.addrs.URL, r, connOf(r))
+	}
+	return func(w http.ResponseWriter, r *http.Request) *problem {
+		reply(w, http.StatusOK, sign(r))
 		return nil
 	}
 }
