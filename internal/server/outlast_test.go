@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -144,7 +145,15 @@ func TestAnEdgesNewTokenEndsOnlyTheSessionsThatItDoesNotAllow(t *testing.T) {
 	}
 	bow, stern := f.watch(shore, "bow", client.WatchConfig{}), f.watch(shore, "stern", client.WatchConfig{})
 	stern.awaitVideo()
-	f.write(ship.credential, []byte(f.token(token.Grant{Edge: "ship", Publish: []string{"bow"}})))
-	eventually(t, "the stern is no longer listed", func() bool { return !f.lists(shore, "stern") })
 	bow.awaitVideo()
+	before := len(f.log.String())
+	ended := func(camera string) bool {
+		return regexp.MustCompile(`"session ended".* role=publish camera=` + camera).MatchString(f.log.String()[before:])
+	}
+	f.write(ship.credential, []byte(f.token(token.Grant{Edge: "ship", Publish: []string{"bow"}})))
+	eventually(t, "the stern is no longer listed", func() bool { return !f.lists(shore, "stern") && ended("stern") })
+	bow.awaitVideo()
+	if ended("bow") {
+		t.Error("the bow's session was ended too")
+	}
 }
