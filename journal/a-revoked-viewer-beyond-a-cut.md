@@ -1,11 +1,21 @@
-# A viewer that is revoked behind a cut draws the camera away
+# A viewer that was revoked behind a cut drew the camera away
 
-Found by an independent test on real processes. It is open.
+Found by an independent test on real processes.
 
-**How it showed.** A token was revoked at the camera's relay while that was cut off. Its viewer went on at its standby, which pleaded for the camera, and other viewers froze for 0.3 s as that moved. In the simulator the gap between their frames is 0.6 s.
+**How it showed.** A token was revoked at the camera's relay while that was cut off. Its viewer went on at its standby, which pleaded for the camera, and other viewers froze for 0.3 s as that moved. In the simulator the gap between their frames was 0.6 s.
 
-**Cause.** The standby cannot have heard, and a relay that is cut off goes on serving. To it this is a viewer like any other.
+**Cause.** The standby cannot have heard, and a relay that is cut off goes on serving. To it this is a viewer like any other, and its plea did not say whom it was for.
 
-**Considered.** Our own clients could give up all their sessions once any relay says "revoked". But a session that ends carries no reason, and the viewer need only start again at the other relay. Only the camera's publisher joins the two sides, and it may not be shown the list. Neither was built.
+| Option | Outcome |
+|---|---|
+| Our clients give up once any relay says "revoked" | A session that ends carries no reason, and the viewer need only start again at the other relay |
+| The publisher carries the list across | It may not be shown the list, nor be believed about it |
+| **The plea has a digest of each waiting viewer's token** | Chosen |
 
-**Test.** `TestAViewerThatIsRevokedBehindACutDrawsNoCameraAway` is expected to fail, and holds the others' gap to 0.7 s.
+**Fix.** A camera remembers the tokens whose sessions were ended for a revocation, and its relay does not heed a plea that is for those alone.
+
+**Tests.** `TestAViewerThatIsRevokedBehindACutDrawsNoCameraAway`, `TestAViewerThatWaitsBesideARevokedOneStillDrawsTheCamera`.
+
+**Cost.** Up to 250 bytes in a plea. Both relays and the publisher must be upgraded.
+
+**What is left.** A revoked viewer still sees a camera that is beyond the cut for any other reason, and draws one whose relay had no session of that token. The command names that side as unreached.

@@ -47,6 +47,7 @@ type pleading struct {
 	summoned        bool          // it is to go to the relay that pleads
 	viewedAt        units.Instant // when a viewer was last known to be served from here
 	viewerArrivedAt units.Instant
+	revoked         []string // the marks of its viewers' tokens that have been
 }
 
 // hearing tells whether a viewer hears this relay, which the arrival of its Pings does not show.
@@ -94,7 +95,7 @@ func (c *camera) plead(now units.Instant) {
 	for _, s := range c.sources {
 		if s.standsBy(now) && s.heard >= c.missingSince && c.viewers(now) > 0 && !c.pulls(now, s.partner) {
 			c.pleadedAt = now
-			r.send(s.id, control.KindPlea, control.Plea{From: r.config.Address, Standbys: c.followers(now, s.partner)})
+			r.send(s.id, control.KindPlea, control.Plea{From: r.config.Address, Standbys: c.followers(now, s.partner), For: c.pleadsFor(now)})
 			c.callRoll(now, s.partner)
 		}
 	}
@@ -154,7 +155,7 @@ func (c *camera) callRoll(now units.Instant, primary session.Address) {
 // hearPlea takes one that the publisher has passed on.
 func (s *source) hearPlea(now units.Instant, plea control.Plea) {
 	c := s.camera
-	if s != c.publisher() || s.partner == "" || plea.From != s.partner {
+	if s != c.publisher() || s.partner == "" || plea.From != s.partner || c.isOnlyForRevoked(plea) {
 		return
 	}
 	if plea.Standbys == control.Unlocated {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
@@ -203,6 +204,9 @@ func (s *Server) expire(now time.Time) {
 	for _, r := range lapsed {
 		if err := s.door.lapsed(r.pass, now); err != nil {
 			s.log.Info("ending a session", r.attrs("why", err)...)
+			if err == token.ErrRevoked {
+				s.endpoint.Do(s.life, func(units.Instant) { s.relay.Revoked(r.id) })
+			}
 			s.end(r, session.Refusal{Reason: session.Denied, Detail: err.Error()})
 		}
 	}

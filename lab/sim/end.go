@@ -55,6 +55,7 @@ type end struct {
 // newEnd returns the dialler's end of a new pair.
 func (h *host) newEnd(address session.Address, request session.Request) *end {
 	r := h.sim.byAddress[address]
+	request.Holder = h.token
 	near := &end{dialled: true, host: h, peer: r.host, camera: h.sim.cameras[request.Camera], request: request}
 	near.enrol()
 	near.lag.Best = &h.bestTrip

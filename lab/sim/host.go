@@ -31,6 +31,7 @@ type host struct {
 	clock   scenario.Clock
 	address netip.AddrPort
 	place   scenario.Place
+	token   session.Holder // a client's, if it has one
 
 	machine session.Machine // nil while no process runs
 	timer   *vtime.Timer

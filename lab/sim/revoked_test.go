@@ -5,16 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
-// The standby cannot have heard, so to it this is a viewer like any other, for which it asks for the camera.
-func TestAViewerThatIsRevokedBehindACutDrawsNoCameraAway(t *testing.T) {
-	if testkit.KnownBug(t, `watches on`) {
-		return
-	}
-	const revoked, bystander = 0, 1
+// revokeBehindACut has one of two viewers revoked at the camera's relay, which its standby cannot hear of.
+func revokeBehindACut(t *testing.T, revoked, bystander int, bystanderIsCutOff bool) *story {
 	s := newStory(t, 1, `
 duration: 1m
 relays: 2
@@ -26,6 +21,7 @@ cameras:
 viewers:
   - {name: crew, count: 2, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 100ms}}
 `)
+	s.hosts[1+revoked].token.ID, s.hosts[1+bystander].token.ID = "ada", "ben"
 	s.film(0)
 	s.until(10 * time.Second)
 	s.sunder()
@@ -33,17 +29,34 @@ viewers:
 	home := s.byAddress[s.encoders[0].Stats().Relay]
 	for _, e := range slices.Clone(s.hosts[1+revoked].ends) {
 		if e != nil && e.peer == home.host {
+			home.process.Revoked(e.far.id)
 			e.far.fail(session.Refusal{Reason: session.Denied})
 			e.fail(session.Refusal{})
 		}
 	}
 	s.confine(revoked, 1-home.side) // which stands for its refusals there
+	if bystanderIsCutOff {
+		s.confine(bystander, 1-home.side)
+	}
 	s.until(30 * time.Second)
+	return s
+}
+
+func TestAViewerThatIsRevokedBehindACutDrawsNoCameraAway(t *testing.T) {
+	const revoked, bystander = 0, 1
+	s := revokeBehindACut(t, revoked, bystander, false)
 	gap := s.longestGap(bystander, 20*time.Second)
-	if gap > 700*time.Millisecond {
+	if gap > 200*time.Millisecond {
 		t.Fatalf("another viewer had no picture for %v", gap)
 	}
 	if s.longestGap(revoked, 25*time.Second) < time.Second {
 		t.Errorf("it watches on, and another viewer froze for %v", gap)
+	}
+}
+
+func TestAViewerThatWaitsBesideARevokedOneStillDrawsTheCamera(t *testing.T) {
+	const revoked, bystander = 0, 1
+	if gap := revokeBehindACut(t, revoked, bystander, true).longestGap(bystander, 20*time.Second); gap > 3*time.Second {
+		t.Errorf("it had no picture for %v", gap)
 	}
 }

@@ -47,6 +47,8 @@ type Plea struct {
 	From session.Address `json:"from"`
 	// Standbys is how many of the active relay's viewers stand by at From, and so could follow the camera.
 	Standbys int `json:"standbys,omitempty"`
+	// For has a mark for the token of each that waits, or is empty if some cannot be named.
+	For []string `json:"for,omitempty"`
 }
 
 // Unlocated, as a Plea's Standbys, says only that From does not know the camera to be on its active relay, and so sends nobody there.
