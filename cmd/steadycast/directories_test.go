@@ -41,3 +41,12 @@ func TestAUnitThatRecordsOutlivesItsDiskAndSignalsOnlyItsOwnProcess(t *testing.T
 		}
 	}
 }
+
+// systemd would give up after five failures, as while an address is late at boot.
+func TestNoUnitIsEverGivenUp(t *testing.T) {
+	for _, unit := range testkit.Must(filepath.Glob("../../deploy/*.service")) {
+		if head, _, _ := strings.Cut(string(testkit.Must(os.ReadFile(unit))), "[Service]"); !strings.Contains(head, "\nStartLimitIntervalSec=0\n") {
+			t.Errorf("%s has a limit on its starts", unit)
+		}
+	}
+}
