@@ -45,6 +45,7 @@ type evidence uint8
 const (
 	byExpectation evidence = iota
 	byIdleness             // it is not listed, whoever expects it
+	byVanishing            // it was sending a moment ago, and may be idle only since it has just dialled again
 	byOldClaim             // or a dry one
 	byStatement
 	byClaim
@@ -133,7 +134,7 @@ func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
 		}
 	}
 	if len(n.vanished) > 0 {
-		c.rosters = append(c.rosters, roster{n.self, byExpectation, Statement{Here: slices.Collect(maps.Keys(n.vanished))}.kept(now).here})
+		c.rosters = append(c.rosters, roster{n.self, byVanishing, Statement{Here: slices.Collect(maps.Keys(n.vanished))}.kept(now).here})
 	}
 	if doubt {
 		c.rosters = append(c.rosters, roster{n.self, byExpectation, mine.expected}, roster{n.self, byIdleness, mine.idle})

@@ -122,6 +122,22 @@ func TestACameraBetweenTwoClaimsIsStillListed(t *testing.T) {
 	}
 }
 
+// A stock encoder that dials again has a session for a second before it has a picture.
+func TestACameraBetweenTwoClaimsIsListedThoughItsNextSessionIsIdle(t *testing.T) {
+	w := newWorld("a", "b")
+	w.members[0].Claim(w.now, Claim{Camera: "drone"})
+	w.run(2 * ExpectedFor)
+	w.members[0].Disclaim("drone")
+	m := w.members[1]
+	for _, want := range []int{1, 0} {
+		w.run(4 * time.Second)
+		m.takeStatement(w.now, m.list[0], w.now, Statement{Idle: []string{"drone"}})
+		if page, _ := m.Catalogue(w.now, Statement{}).Page("", 9, func(string) bool { return true }); len(page) != want {
+			t.Errorf("it lists %v, and should have %d", page, want)
+		}
+	}
+}
+
 func TestACameraThatDiedLongAgoIsNotListedAgainWhenWordOfThatComes(t *testing.T) {
 	for rule, word := range map[string]func(w *world, home, other *member) (lister *member){
 		"a cut heals": func(w *world, home, other *member) *member {
