@@ -16,9 +16,15 @@ Found by an independent test of the operator's tools.
 | The time of change | A file cannot hold its own, and systemd and Kubernetes change owners at a start |
 | Let a goodbye expire | The second history can be as short as the first |
 | Count a relay's starts | The count is on the disks that were restored |
+| Keep a second mark off the volume | The shipped unit and containers can write nowhere else that lasts, and a machine's snapshot has both |
+| The device's number, or the boot's | Both change at a plain reboot, which is just when a goodbye must count |
+| Have a goodbye count only if its address refuses calls | A relay that was scaled away has no host to refuse them |
 
 **Tests.** `TestAGoodbyeCountsOnlyBesideADiskThatWasNotRestored`, `TestACopyIsKnownAsRestoredUntilItsRelayHasCaughtUp`.
 
 **Cost.** If all that are there were restored, or moved to other volumes, they wait for one that said goodbye, or for the operator's word. A file of an earlier release counts as restored. `revocations.json` has a new field, which those ignore.
 
-**What has no fix.** A snapshot of a volume, or a hard link, keeps both numbers, so there the proof holds. Nothing is read off Linux. The revocation is back within 2 s of `c`'s return, and `TestBackupsOfMostRelaysUndoNothingThatOneWhichHadSaidGoodbyeKnows` holds it to that.
+macOS and Windows have the same check, by their own file numbers. It has been compiled there, and not run.
+
+**What has no fix.** A snapshot of a volume, or a hard link, keeps both numbers, so there the proof holds. The revocation is back within 2 s of `c`'s return, and `TestBackupsOfMostRelaysUndoNothingThatOneWhichHadSaidGoodbyeKnows` holds it to that.
+That is the trade which the rule makes. The only way out is to await a relay that has said goodbye, and then a cluster that had shrunk would not come back from a power cut by itself.

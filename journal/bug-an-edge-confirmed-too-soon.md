@@ -13,3 +13,4 @@ Found by an independent test of the operator's tools.
 **Cost.** An edge with no link confirms nothing, and takes 5 s to say so. Nor does it while a relay of the cluster is silent. After a burst of 20, an edge confirms two a second.
 
 **What has no fix.** One that is *not* confirmed can still be undone for a while. Take two histories: in one nothing was revoked during the cut, and in the other something was. The empty relay has the same disk in both, hears the same from the cluster, and nothing from its pair. The rule that it may start by the cluster's list has it start in the first, and so it starts in the second. `TestAnEdgesLostDiskUndoesNothingThatWasRevokedThereWithNoLink` stays an expected failure for that.
+That is the trade which the rule makes: an edge with a link may lose one relay and the other's disk, and still start with nobody on site. The cluster cannot tell the two histories apart either, since a cut link and a power cut are both silence.
