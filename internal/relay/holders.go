@@ -31,6 +31,8 @@ type holder struct {
 	sessions, handshakes int
 	seated               []*watcher       // oldest first
 	feedback             []budget.Account // on each loop
+
+	pacedUntil, nextCameraAt units.Instant // see holdsBackCamera
 }
 
 // holders is the tokens that have sessions here.

@@ -36,6 +36,7 @@ var (
 type intake struct {
 	feedback, usual, video budget.Account
 	skips                  int64 // as packets, that have been charged for
+	packets                packetMeter
 }
 
 // metered is a party with an intake.
@@ -68,7 +69,7 @@ func (s *source) takes(arrived units.Instant, datagram []byte) bool {
 	if wire.IsRTCP(datagram) {
 		return s.intake.takes(arrived, datagram)
 	}
-	if s.ingest != nil {
+	if s.intake.packets.note(arrived); s.ingest != nil {
 		skips := s.ingest.Skipped() / skipsAPacket
 		s.intake.video.Spend(arrived, videoLimit, max(0, skips-s.intake.skips))
 		s.intake.skips = skips

@@ -97,6 +97,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	if r.shed(now, elapsed, lately); s.overload.relieved && s.overload.depth > 0 {
 		s.means[1] = s.means[0] // what it measured while it waited for its core says nothing of the load now
 	}
+	r.shedCameras(now, elapsed)
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
 	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0, share >= full.loop || r.loopsOnMost() && work.Cores >= noRest)
 }

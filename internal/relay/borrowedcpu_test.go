@@ -1,0 +1,57 @@
+package relay
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
+)
+
+func TestATokenWhoseCamerasSaturateALoopGivesWayBeforeAnyViewer(t *testing.T) {
+	const packetsATick = 100
+	packet := append(wire.Header{PayloadType: 96, SSRC: 1}.Append(nil, session.Extensions{}), 0x10, 0)
+	for _, tc := range []struct {
+		rule         string
+		cameras      int
+		carried      float64 // so many fill the loop
+		least, most  int     // that are left
+		viewerIsKept bool
+	}{
+		{"a loop that keeps up has them all", 90, 100, 90, 90, true},
+		{"one that cannot keeps some, though the rest dial again and again", 180, 100, 30, 90, true},
+		{"a token within its share loses none on a host that is slow", 30, 10, 30, 30, false},
+	} {
+		b, sessions := newBench(10), make([]session.ID, tc.cameras)
+		own, _ := b.offer(by(ada, encoder))
+		viewer, _ := b.offer(by(ada, insister))
+		sending, behind := 0, time.Duration(0)
+		for range 300 {
+			b.ping(viewer, 1, b.now)
+			b.Receive(b.now, b.now, own, packet)
+			sending = 0
+			for i, id := range sessions {
+				if id == 0 || b.closed[id] {
+					request := by(office, encoder)
+					request.Camera = strconv.Itoa(i)
+					sessions[i], _ = b.offer(request)
+					continue
+				}
+				for range packetsATick {
+					b.parties[id].(metered).takes(b.now, packet)
+				}
+				sending++
+			}
+			share := float64(sending) / tc.carried
+			if b.run(100 * ms); share > 1 {
+				b.Delayed(b.now.Add(-80*ms), b.now)
+				behind += 100 * ms
+			}
+			b.Worked(b.now, session.Work{Loop: min(share, 1)})
+		}
+		if sending < tc.least || sending > tc.most || b.closed[own] || tc.viewerIsKept && (b.closed[viewer] || behind > 4*time.Second) {
+			t.Errorf("%s: %d are left, after %v behind; the other camera is closed: %v; its viewer: %v", tc.rule, sending, behind, b.closed[own], b.closed[viewer])
+		}
+	}
+}
