@@ -49,7 +49,7 @@ func (s *source) load(now units.Instant) float64 {
 // Its cameras go to their standbys. Those that are watched stay for as long as lowering layers may do.
 func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration) {
 	o := &r.strain.overload
-	if now.Sub(o.calmAt) < collapsedAfter {
+	if now.Sub(o.copedAt) < collapsedAfter && now.Sub(o.calmAt) < shedAfter {
 		return
 	}
 	h, load, sources := r.dearestPublisher(now)
@@ -65,7 +65,7 @@ func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration) {
 			break
 		}
 		load -= s.load(now)
-		h.pacedUntil = now.Add(pacedFor)
+		h.pacedUntil, o.regainedUntil = now.Add(pacedFor), now.Add(pacedFor/4)
 		r.counts.Refused++
 		r.condemn(s.id)
 	}

@@ -43,6 +43,7 @@ type overload struct {
 	owed              float64       // viewers to send away
 	busyAt            units.Instant // when it was last not idle
 	relieved          bool          // it has been idle for idleAfter
+	regainedUntil     units.Instant // it has shed cameras, which do not come back with the layers, and so restores as fast
 }
 
 // shed acts on the share of its loop or of the cores that the relay has used in the last second.
@@ -62,7 +63,7 @@ func (r *Relay) shed(now units.Instant, elapsed time.Duration, share float64) {
 	}
 	before, collapsed := o.depth, now.Sub(o.copedAt) >= collapsedAfter
 	switch o.relieved = now.Sub(o.busyAt) >= idleAfter && now.Sub(r.lag.stalledAt) >= unstalled; {
-	case o.relieved:
+	case o.relieved, now < o.regainedUntil && now.Sub(o.pressedAt) >= unstalled:
 		o.depth = max(o.depth-shedRate*seconds, 0)
 	case now.Sub(o.pressedAt) >= restoreAfter:
 		o.depth = max(o.depth-restoreRate*seconds, 0)
