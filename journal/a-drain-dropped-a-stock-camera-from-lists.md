@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the core. For about a second after nearly every drain, complete lists lacked the camera, though its spare was sending.
 
-**Cause.** The encoder dials again, and its new relay calls it idle until its first picture. Idleness is meant to cancel what a standby expects. It also cancelled [the five seconds](a-list-lacked-a-moving-camera.md) for which a withdrawn claim is listed.
+**Cause.** Such an encoder cannot be handed over, so its relay exits without withdrawing the claim. Once that relay refused a call, it counted as having no cameras, without [the five seconds](a-list-lacked-a-moving-camera.md) for which a withdrawn claim is listed. Besides, the encoder's next relay calls it idle until its first picture, which would have cancelled those. That was the first guess, and mending it alone changed nothing: 11 lists of 230 were short.
 
-**Fix.** A claim that was just withdrawn outweighs idleness.
+**Fix.** That relay's claims count as just withdrawn, and such a claim outweighs idleness. No list was then short.
 
-**Test.** `TestACameraBetweenTwoClaimsIsListedThoughItsNextSessionIsIdle`.
+**Tests.** `TestACameraThatARelayHadToItsEndIsListedAsOneBetweenTwoClaims`, `TestACameraBetweenTwoClaimsIsListedThoughItsNextSessionIsIdle`.
 
 **Cost.** A camera that comes back with no picture is listed for those five seconds, as one is that does not come back.

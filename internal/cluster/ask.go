@@ -202,6 +202,11 @@ func (n *Node) identify(p *peer, a Answer) {
 	switch {
 	case a.asked < p.said.at:
 	case a.Listener == Nobody && p.standing == Retired:
+		if !p.said.down && n.recent(a.asked, p) { // those that it could not hand over are dialling again
+			for _, claim := range p.claims {
+				n.vanish(a.asked, claim, true)
+			}
+		}
 		p.said = said{at: a.asked, down: true}
 	case p.said.down:
 		p.said = said{}

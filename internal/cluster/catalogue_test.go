@@ -122,6 +122,24 @@ func TestACameraBetweenTwoClaimsIsStillListed(t *testing.T) {
 	}
 }
 
+// A stock encoder cannot be handed over, so its relay ends with the claim.
+func TestACameraThatARelayHadToItsEndIsListedAsOneBetweenTwoClaims(t *testing.T) {
+	w := newWorld("a", "b")
+	home, m := w.members[0], w.members[1]
+	home.Claim(w.now, Claim{Camera: "drone"})
+	w.run(2 * ExpectedFor)
+	home.dead, m.list[0].standing = true, Retired
+	for _, want := range []int{1, 0} {
+		refused := Answer{Listener: Nobody}
+		refused.asked = w.now
+		m.identify(m.list[0], refused)
+		if page, _ := m.Catalogue(w.now, Statement{}).Page("", 9, func(string) bool { return true }); len(page) != want {
+			t.Errorf("it lists %v, and should have %d", page, want)
+		}
+		w.run(2 * ExpectedFor)
+	}
+}
+
 // A stock encoder that dials again has a session for a second before it has a picture.
 func TestACameraBetweenTwoClaimsIsListedThoughItsNextSessionIsIdle(t *testing.T) {
 	w := newWorld("a", "b")

@@ -145,6 +145,11 @@ func (d *Directory) vanish(at units.Instant, claim Claim, recent bool) {
 	}
 }
 
+// recent reports whether a peer's claims are of the last few beats.
+func (d *Directory) recent(now units.Instant, p *peer) bool {
+	return d.current(now, p) && !p.longSilent && !p.outdated
+}
+
 // Unsettled reports whether a camera may be between two claims, since some relay has just started or is leaving.
 func (d *Directory) Unsettled(now units.Instant) bool {
 	return d.draining || d.justStarted(now) || d.orphanedAt != 0 && now.Sub(d.orphanedAt) < ExpectedFor
@@ -183,7 +188,7 @@ func (d *Directory) unlocate(now units.Instant, camera string, from *peer) {
 	if d.locations[camera].Relay != from.Address {
 		return
 	}
-	d.vanish(now, d.locations[camera].Claim, d.current(now, from) && !from.longSilent && !from.outdated)
+	d.vanish(now, d.locations[camera].Claim, d.recent(now, from))
 	delete(d.locations, camera)
 	d.weighOthers(now, camera, from)
 }
