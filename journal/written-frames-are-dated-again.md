@@ -9,7 +9,7 @@
 **Fix.** While its piece is open, a frame can be given another time by [a revision](positions-were-matched-too-soon.md) (`archiver/retime.go`). The first guess is made as before, so a kill costs no more than it did.
 
 - A source with no timestamps that falls behind its pace, overtakes it, and then keeps the same pace again for 3 s, had a queue. Those frames are spaced evenly (`untimed.go`). The pace is measured on both sides, since one that is found in a backlog is wrong.
-- At a connection's start there is no earlier pace. The bound is then that no picture is from before the call.
+- At a connection's start there is no earlier pace. The bound is then that no picture is from before the call to a web server, or any other source's first byte.
 - A lone frame is moved to its arrival once the next two have come as slowly.
 - A counted picture that went on unsettled is moved when its next timestamp comes.
 

@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -18,8 +17,8 @@ const (
 
 // countedFrames stamps the recorded frames of a source that has no timestamps.
 type countedFrames struct {
-	called time.Time // if that is known
-	zero   time.Time // the first one's arrival
+	called func() time.Time // if that is known
+	zero   time.Time        // the first one's arrival
 	last   time.Duration
 	any    bool // has been released
 	held   []Reencoded
@@ -70,6 +69,10 @@ func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded
 			latest[n] = min(latest[n], latest[n+1]-interval)
 		}
 	}
+	called := c.zero
+	if c.called != nil {
+		called = c.called()
+	}
 	for n := range frames {
 		stamp := max(min(c.last+interval, frames[n].Arrived.Sub(c.zero)), c.last+time.Millisecond)
 		if !c.any {
@@ -77,7 +80,7 @@ func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded
 		} else if !counting {
 			stamp = max(stamp, latest[n])
 		}
-		frames[n].PTS, frames[n].Called, c.last, c.any = stamp, cmp.Or(c.called, c.zero), stamp, true
+		frames[n].PTS, frames[n].Called, c.last, c.any = stamp, called, stamp, true
 	}
 	return frames
 }

@@ -98,8 +98,9 @@ func TestTheFirstPictureOfACameraThatHasSlowedIsDatedRightly(t *testing.T) {
 func TestACameraWithNoTimestampsThatChangesItsPaceIsNotTakenForAQueue(t *testing.T) {
 	t.Parallel()
 	for rule, every := range map[string]func(time.Duration) time.Duration{
-		"it slows for long": func(at time.Duration) time.Duration { return during(at, 3*sec, 19*sec, 2) },
-		"or for a while":    func(at time.Duration) time.Duration { return during(at, 3*sec, 9*sec, 2) },
+		"it slows for long":    func(at time.Duration) time.Duration { return during(at, 3*sec, 19*sec, 2) },
+		"it is quick at first": func(at time.Duration) time.Duration { return during(at, sec, 19*sec, 2) },
+		"or for a while":       func(at time.Duration) time.Duration { return during(at, 3*sec, 9*sec, 2) },
 		"it pauses, and slows": func(at time.Duration) time.Duration {
 			return during(at, 3*sec, 6*sec, 999) * during(at, 7*sec, 19*sec, 2)
 		},

@@ -16,7 +16,7 @@ func worstCount(comes func(time.Duration) time.Duration) time.Duration {
 
 // CountedFlight returns 20 s of a camera whose pictures come at those times after a call. It takes none that would come before that. Each has its true time as its DTS.
 func CountedFlight(called time.Time, comes func(taken time.Duration) time.Duration) (stamped []Reencoded) {
-	count := countedFrames{called: called}
+	count := countedFrames{called: func() time.Time { return called }}
 	for taken := time.Duration(0); taken < 20*time.Second; taken += frameTime {
 		if at := comes(taken); at >= 0 {
 			stamped = append(stamped, count.add(Reencoded{Unit: ingest.Unit{DTS: taken, Arrived: called.Add(at)}}, frameTime)...)

@@ -61,7 +61,13 @@ type spooled struct {
 // decodeSpooled starts the first decoder of a stream.
 func (s Source) decodeSpooled(ctx context.Context, from spooled) (*decoder, error) {
 	sp := &spool{spooled: from}
-	sp.counted.called = time.Now()
+	called := time.Now()
+	sp.counted.called = func() time.Time {
+		if from.all == nil { // it is no web server, and may have been waited for long before it began
+			return sp.begun()
+		}
+		return called
+	}
 	if w := s.line.handedOver; w != nil {
 		sp.writing, s.line.handedOver = *w, nil
 	}
