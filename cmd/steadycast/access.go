@@ -43,8 +43,11 @@ func (a access) token() (string, error) {
 	if token := strings.TrimSpace(string(text)); token != "" {
 		return token, nil
 	}
-	return "", fmt.Errorf("--token-file %s is empty; fill it with the output of: steadycast token", a.TokenFile)
+	return "", fmt.Errorf("--token-file %s %w", a.TokenFile, errEmptyToken)
 }
+
+// errEmptyToken may be the doing of a job that renews it, so it stops no recording.
+var errEmptyToken = errors.New("is empty; fill it with the output of: steadycast token")
 
 // check finds the mistakes that a publisher which keeps trying would only log.
 func (a access) check() error {
@@ -53,7 +56,7 @@ func (a access) check() error {
 	}
 	_, badRelay := whip.ParseAddresses(a.Relay)
 	_, badToken := a.token()
-	return cmp.Or(badToken, badRelay, client.CheckPaths(a.paths))
+	return cmp.Or(badRelay, client.CheckPaths(a.paths), badToken)
 }
 
 // publishing returns a camera.Publication's Start.

@@ -92,7 +92,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	}
 	history := camera.NewHistory(source.Config)
 	source.Observers = append(source.Observers, history)
-	if err := c.Access.check(); err != nil {
+	if err := c.Access.check(); err != nil && !c.Keep.outlives(err) {
 		return badInput(err)
 	}
 	live := c.publication(log, source, client.PublishConfig{

@@ -82,7 +82,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	for _, secret := range []string{"STEADYCAST_GATEWAY_SECRET", "STEADYCAST_TOKEN"} {
 		os.Unsetenv(secret) // ffmpeg parses whatever a pilot sends
 	}
-	if err := c.Access.check(); err != nil {
+	if err := c.Access.check(); err != nil && !c.Keep.outlives(err) {
 		return badInput(err)
 	}
 	if c.recorders, err = c.Keep.startFleet(log); err != nil {

@@ -36,7 +36,9 @@ func (f recordFlags) config(log *slog.Logger) (c archiver.Config, err error) {
 	case f.RecordKeep < 0:
 		return c, errors.New("--record-keep is an age, such as 720h, so it cannot be negative")
 	case f.Store != "":
-		if c.Store, err = archive.OpenS3(f.Store); err != nil {
+		if c.Store, err = archive.OpenS3(f.Store); err == archive.ErrEmptyKeys {
+			log.Error("the recording will wait on the disk", "because", err)
+		} else if err != nil {
 			return c, fmt.Errorf("--store: %w", err)
 		}
 		os.Unsetenv(archive.SecretVariable) // ffmpeg has no need of them
@@ -44,6 +46,9 @@ func (f recordFlags) config(log *slog.Logger) (c archiver.Config, err error) {
 	}
 	return c, nil
 }
+
+// outlives reports whether there is a recording to go on with after an error.
+func (f recordFlags) outlives(err error) bool { return f.Record != "" && errors.Is(err, errEmptyToken) }
 
 // start returns nil unless the camera is to be recorded.
 func (f recordFlags) start(name string, source *camera.Camera, publisher func() *client.Publisher) (*archiver.Archiver, error) {

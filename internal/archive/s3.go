@@ -69,11 +69,23 @@ func OpenS3(address string) (*S3, error) {
 	if id := os.Getenv("AWS_ACCESS_KEY_ID"); id != "" {
 		s.keys = credentials.NewStaticV4(id, os.Getenv(SecretVariable), os.Getenv(SessionVariable))
 	}
+	s.secure, s.host, s.region = u.Scheme == "https", u.Host, region
+	if keysAreEmpty() {
+		return s, cmp.Or(s.connect(nil), ErrEmptyKeys)
+	}
 	if keys, err := s.keys.GetWithContext(nil); err != nil || keys.SecretAccessKey == "" { // the error may quote the file
 		return nil, errors.New("there are no keys for the store; set AWS_ACCESS_KEY_ID and " + SecretVariable + ", or name a credentials file in AWS_SHARED_CREDENTIALS_FILE")
 	}
-	s.secure, s.host, s.region = u.Scheme == "https", u.Host, region
 	return s, s.connect(nil)
+}
+
+// ErrEmptyKeys comes with a store, which works once the file has been filled.
+var ErrEmptyKeys = errors.New("the store's credentials file is empty")
+
+func keysAreEmpty() bool {
+	home, _ := os.UserHomeDir() // without one, there is no such file
+	file, err := os.Stat(cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), home+"/.aws/credentials"))
+	return err == nil && file.Mode().IsRegular() && file.Size() == 0 && os.Getenv("AWS_ACCESS_KEY_ID") == ""
 }
 
 // Through returns the same store, with connections of its own that wrap is given first. What that returns must time its writes.

@@ -3,21 +3,23 @@ package archiver
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
 var fstab, mountUnits = "/etc/fstab", "/etc/systemd/system/*.mount"
 
-// awaitsMount reports whether a directory is on a disk that the system is set to mount, and whose mount point is still empty.
+// awaitsMount reports whether a directory is on a disk that the system is set to mount, and has yet to.
 // That it cannot be written is then no mistake in the settings.
 func awaitsMount(dir string) bool {
 	dir, _ = filepath.Abs(dir)
 	dir = leadsTo(dir, mostLinks)
+	mounted := pointsIn("/proc/self/mounts") // which in a sandbox has more than disks
 	for _, point := range mountPoints() {
 		if point = leadsTo(point, mostLinks); !strings.HasPrefix(dir+"/", point+"/") {
 			continue
 		}
-		if entries, err := os.ReadDir(point); len(entries) == 0 && !os.IsPermission(err) && !isMounted(point) {
+		if entries, err := os.ReadDir(point); !isMounted(point) && (len(entries) == 0 && !os.IsPermission(err) || mounted != nil && !slices.Contains(mounted, point)) {
 			return true
 		}
 	}
@@ -43,13 +45,18 @@ func leadsTo(path string, links int) string {
 	return leadsTo(filepath.Clean(target), links-1)
 }
 
-func mountPoints() (points []string) {
-	table, _ := os.ReadFile(fstab) // a system may have none
+func pointsIn(path string) (points []string) {
+	table, _ := os.ReadFile(path) // a system may have none
 	for line := range strings.Lines(string(table)) {
 		if fields := strings.Fields(line); len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") {
 			points = append(points, filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")))
 		}
 	}
+	return points
+}
+
+func mountPoints() []string {
+	points := pointsIn(fstab)
 	units, _ := filepath.Glob(mountUnits) // only a bad pattern fails
 	for _, name := range units {
 		unit, _ := os.ReadFile(name)

@@ -222,11 +222,12 @@ func TestADiskThatFstabDoesNotNameIsAwaitedIfAUnitDoesOrItWasRecordedOn(t *testi
 	r.check(os.RemoveAll(media + "/card"))
 	r.check(os.Mkdir(media+"/unit", 0o700))
 	r.check(os.Symlink("unit/rec", media+"/link"))
+	r.check(os.MkdirAll(media+"/marked/NOT_MOUNTED", 0o700))
 	mountUnits = t.TempDir() + "/unit.mount"
-	r.check(os.WriteFile(mountUnits, []byte("[Mount]\nWhere="+media+"/unit\n"), 0o600))
+	r.check(os.WriteFile(mountUnits, []byte("[Mount]\nWhere="+media+"/unit\nWhere="+media+"/marked\n"), 0o600))
 	kernel(t, "mount --bind "+media+" "+media+"; mount -o remount,bind,ro "+media)
 	defer kernel(t, "umount -l "+media)
-	for dir, refused := range map[string]bool{"/card/rec": false, "/unit/rec": false, "/link": false, "/crad/rec": true} {
+	for dir, refused := range map[string]bool{"/card/rec": false, "/unit/rec": false, "/link": false, "/marked/rec": false, "/crad/rec": true} {
 		c := r.Config
 		c.Dir = media + dir
 		if err := newDisk(c).claim(); err == nil || c.isMistake(err) != refused {
