@@ -37,4 +37,7 @@ No frame was late beside such queues: floods, falls, BBR and sixteen downloads, 
 `TestOnlyAStepInDelayThatStaysIsTakenForALongerRoute`, and `longer-route-beside-others` and `longer-uplink` in `scenarios/regressions`, fail without the second.
 `TestAFullQueueIsNotTakenForALongerRoute` and `TestAQueueThatOverflowsNowAndThenIsNotLevel` have the real queues.
 
-**What is left (open).** A route that grows by smaller steps, or under a queue, is still written off slowly. `route-grows-by-steps` is expected to fail. To write off any level delay has not been tried; a real queue can be level too.
+**The third fix** is for a route that grows by smaller steps, or under a queue. A delay of 40 ms or more is written off once its least in each half second has stayed within 3 ms for 4 s, with no loss.
+`route-grows-by-steps` broke on 20 seeds of 20, and now on none of 80: `TestARouteThatGrowsBySmallStepsKeepsNobodyLow`, and `TestADelayThatCameGraduallyIsALongerRouteOnlyIfItStaysFlat`.
+To allow the usual loss took the full queue of `just-under-the-base-layer` for a route, and it broke on 30 seeds of 30, for 5.
+The first fix stays, for links with too much jitter to be so flat. A real queue that is so flat is written off too, and then counts toward a frame's age as distance does.

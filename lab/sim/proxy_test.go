@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // The simulator has no proxy, so the link plays its part. Every ten seconds BBR sends only four
@@ -16,9 +14,6 @@ func TestAProxyThatRunsBBRCostsAWebSocketNoLayer(t *testing.T) {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `of frames were not of the top layer`) {
-		return
-	}
 	const settled, end = 30 * time.Second, 70 * time.Second
 	var steps []string
 	for at := 10 * time.Second; at < end; at += 10 * time.Second {

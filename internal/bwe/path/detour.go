@@ -1,6 +1,7 @@
 package path
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -51,10 +52,50 @@ func (g *Gauge) writeOffDetour(lowest, span time.Duration) {
 	if d.level += min(span, longestStep); d.level < detourAfter {
 		return
 	}
-	step := d.floor - d.was
+	g.writeOff(d.floor - d.was)
+}
+
+// writeOff moves a delay from the queue to the route.
+func (g *Gauge) writeOff(step time.Duration) {
 	g.least, g.RTT, g.Standing = g.least+step, g.RTT+step, max(0, g.Standing-step)
 	g.Queue, g.newest.Queue, g.lone.Queue = g.Queue-step, g.newest.Queue-step, g.lone.Queue-step
-	*d = detour{}
+	g.detour, g.plateau = detour{}, plateau{}
+}
+
+const (
+	// A plateau is at least leastPlateau high, since less ends no probe.
+	leastPlateau = 40 * time.Millisecond
+	// Its floor is the least delay in a plateauSpan. That stays within flat for plateauSpans of them.
+	plateauSpan, plateauSpans, flat = 500 * time.Millisecond, 8, 3 * time.Millisecond
+)
+
+// plateau notices a longer route whose step was not seen, since it came in small parts or under a queue.
+// A queue that never empties moves with each packet that is added to it, or else overflows.
+type plateau struct {
+	floor, elapsed time.Duration // of the span in hand
+	least, most    time.Duration // of the floors before it
+	spans          int
+}
+
+// writeOffPlateau takes the least queue of a report that spans so long.
+func (g *Gauge) writeOffPlateau(lowest, span time.Duration) {
+	p := &g.plateau
+	// A queue that is full is flat too. Under a thin layer it drops a packet only now and then, which soon passes for the link's habit.
+	const lossless = 0.002
+	if lowest < leastPlateau || max(g.Loss.Recent(), g.Loss.Seen()) > lossless {
+		*p = plateau{}
+		return
+	}
+	if p.floor, p.elapsed = min(cmp.Or(p.floor, lowest), lowest), p.elapsed+min(span, longestStep); p.elapsed < plateauSpan {
+		return
+	}
+	next := plateau{least: min(cmp.Or(p.least, p.floor), p.floor), most: max(p.most, p.floor), spans: p.spans + 1}
+	if next.most-next.least > flat {
+		next = plateau{least: p.floor, most: p.floor, spans: 1}
+	}
+	if *p = next; p.spans == plateauSpans {
+		g.writeOff(p.least)
+	}
 }
 
 // spills reports whether more is being lost than the link loses by habit. A queue that

@@ -33,6 +33,28 @@ func TestOnlyAStepInDelayThatStaysIsTakenForALongerRoute(t *testing.T) {
 	}
 }
 
+func TestADelayThatCameGraduallyIsALongerRouteOnlyIfItStaysFlat(t *testing.T) {
+	const height = 80 * ms
+	for name, tc := range map[string]struct {
+		extra  func(sent time.Duration) time.Duration
+		detour bool
+	}{
+		"flat":                  {func(time.Duration) time.Duration { return height }, true},
+		"a queue that grows":    {func(sent time.Duration) time.Duration { return height + sent/500 }, false},
+		"a download's sawtooth": {func(sent time.Duration) time.Duration { return height + sent%(3*time.Second)/200 }, false},
+	} {
+		g := path.NewGauge()
+		for sent := time.Duration(0); sent < 12*time.Second; sent += 30 * ms {
+			extra := min(sent/50, tc.extra(sent))
+			now := start.Add(sent + 2*oneWay + extra)
+			g.Take(now, now, []path.Sample{{Sent: path.Sent{At: start.Add(sent), Size: size}, Arrived: sent + oneWay + extra}})
+		}
+		if g.Queue < 5*ms != tc.detour {
+			t.Errorf("%s: it is read as a queue of %v", name, g.Queue)
+		}
+	}
+}
+
 func TestAFullQueueIsNotTakenForALongerRoute(t *testing.T) {
 	const step, floodAt = 100 * ms, 20 * time.Second
 	for name, tc := range map[string]struct {
