@@ -23,7 +23,7 @@ func (m *Member) retestSharing(now units.Instant, g *path.Gauge, random *rand.Ra
 	group, r := m.group, m.sweep.Reading
 	switch {
 	case !m.allotted(), !group.byRate, group.link.FIFO > 0, group.link.Policed:
-	case !everybodys(m.part.number), m.part.weight < ramp.WideMargin, !r.Full:
+	case m.part.weight < ramp.WideMargin, !r.Full: // any ramp will do, since a group takes part in each as one
 	case r.Level.Times(ramp.WideMargin) < m.past.widest, r.Level.Times(ramp.Margin) < m.retest.carried:
 	case random.IntN(max(m.peers, 1)) < repeaters:
 		m.repeatAfterRamp(now, g, random)

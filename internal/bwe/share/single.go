@@ -140,7 +140,7 @@ func (m *Member) test(now units.Instant, g *path.Gauge, random *rand.Rand) {
 	case !everybody && !c.known() && r.Passed != 0:
 		// To empty the bucket again takes until the next ramp has begun, and only that one can clear it.
 	case m.peers >= leastPeers: // they repeat it in place of the next
-	case everybody && r.Level >= m.edge(m.cap): // with room for all, neighbours are of no consequence
+	case everybody && min(r.Level, m.policer.Bounds(r.Level).Least) >= m.edge(m.cap): // with room for all, neighbours are of no consequence
 		if !m.rationed && !(m.allotted() && m.group.link.Capacity.Full) { // but a stated or known capacity cuts ramps short, so none could ever speak for them
 			c.refute(now, 1)
 		}
