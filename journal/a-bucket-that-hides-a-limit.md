@@ -20,5 +20,9 @@ At 4.6 Mbps, with 6 ms of jitter and a queue of 8 ms, a viewer was a layer low f
 Several runs, with a few undelayed packets between them, now call for a new search, through the old bucket (`capacity/trickle.go`). That costs one longer search after such a fall.
 `TestAFastPolicerThatFellIsSearchedThroughItsOldBucket` fails on 13 of 20 seeds without that, and on none with it.
 
-**What is left (open).** A policer that falls to just over the layer's rate drops nothing, so nothing calls for a search. Only probing at intervals could find it, which would cost every viewer; we did not try it.
-`TestAPolicerThatFallsWithoutDroppingAnythingIsFound` is expected to fail.
+**A policer that falls to just over the layer's rate** drops nothing, so nothing called for a search: the common ramp vouched for the layer, though it empties no bucket.
+Behind a policer that has been found, it no longer does over UDP, and the layer's edge is probed whenever its proof lapses. All of ten seeds stayed too high, and now none does: `TestAPolicerThatFallsWithoutDroppingAnythingIsFound`.
+On the top layer behind such a policer, padding is then 9.6% of the video, where it was 1.8%.
+
+**What is left (open).** That does not cover TCP, nor a policer that was too fast to be found before it fell. To search every link for a bucket each 12 s took a clean link's padding from 1.9% to 9.9%, and each minute to 2.8%, which is too seldom for the promise.
+Neither was kept, since the layer does get through. `TestAPolicerThatWasNeverSeenIsFoundWhenItFalls` is expected to fail.

@@ -28,13 +28,13 @@ Before, two draws of six were never back. The first rule missed searches that to
 
 **The cause.** The prober took it for harmful, and each one doubled the rest, up to 8 s.
 
-**The fix.** Once the rest has doubled, a cluster of which nothing was reported is sent again, if a report is known to have been lost.
+**The fix.** A cluster of which nothing was reported is sent again, if a report is known to have been lost.
 
 | which clusters are sent again | `lossy-way-back`, 288 viewers: a layer low | good picture | elsewhere |
 |---|--:|--:|---|
 | none | 25 | 97.1% | |
 | all of which nothing was heard | 0 | 99.7% | It repeats those that were never sent too. Four pinned tests fail: a far WebSocket is dark for 16 s, and `narrow-with-no-address` freezes 2,659 times for 115 |
-| those whose report was lost | 0 | 99.7% | Not run. It would act on any link that loses a report now and then |
-| those, once the rest has doubled | 4 | 99.7% | Kept |
+| those whose report was lost | 0 | 99.7% | Kept in the end, once it had been through the pinned tests |
+| those, once the rest has doubled | 4 | 99.7% | Kept at first |
 
-**The test.** `TestNobodyStaysLowForLongWhereABugWasPartlyMended`. The scenario is still open.
+**The test.** `TestAWayBackThatLosesReportsKeepsNobodyLow`.

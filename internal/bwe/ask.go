@@ -26,7 +26,7 @@ func (p *Policy) probe(now units.Instant, v *View, in *selector.Input) (cluster 
 	case p.share.Listening || p.share.Crowded: // the group asks the questions
 		cluster = p.Probe(now, v.Gauge, wire, v.Spare)
 	default:
-		bands := p.bands(now, in)
+		bands := p.bands(now, v, in)
 		cluster = p.Probe(now, v.Gauge, wire, p.spareForProbes(now, v), bands[:]...)
 	}
 	if cluster = cmp.Or(cluster, p.share.Pad); cluster.ID > probe.LastID && (!p.share.Crowded || v.Reserved != 0) {
@@ -36,11 +36,12 @@ func (p *Policy) probe(now units.Instant, v *View, in *selector.Input) (cluster 
 }
 
 // bands returns the edges that could change the layer: its own first, and then those above.
-func (p *Policy) bands(now units.Instant, in *selector.Input) (bands [media.MaxLayers]selector.Band) {
+func (p *Policy) bands(now units.Instant, v *View, in *selector.Input) (bands [media.MaxLayers]selector.Band) {
 	layer, e := p.selector.Layer(), &p.estimate
 	stay := p.needs[layer].Stay
 	// A ramp is too gentle to empty a bucket, so it cannot stand in for the search for one.
-	vouched := p.share.Vouched && p.target >= stay.To && e.Searched >= edgeOf(stay).From
+	// Nor would it show that a policer has fallen to just over the layer. Over TCP, to look for that would cost freezes.
+	vouched := p.share.Vouched && p.target >= stay.To && e.Searched >= edgeOf(stay).From && (e.Limiter != capacity.Policer || v.Gauge.TCP)
 	// A download leaves no room to look for, but a layer that all but fills the link can pass for one.
 	shared := e.Elastic && e.High != capacity.Unbounded
 	if layer > p.needs.Highest(media.Base) && !vouched && !shared {

@@ -101,8 +101,24 @@ viewers:
 `)
 }
 
-// journal/a-bucket-that-hides-a-limit.md says why this is open.
 func TestAPolicerThatFallsWithoutDroppingAnythingIsFound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a spell takes seconds under the race detector")
+	}
+	comesBack(t, `
+# calm 15s
+links:
+  mast: {delay: 10ms}
+  van: {capacity: 6Mbps, delay: 20ms, queue: {kind: policer, size: 300ms}, steps: [{at: 15s, capacity: 4Mbps}]}
+cameras:
+  - {name: drone, path: [mast]}
+viewers:
+  - {name: crew, path: [van], watch: {cameras: drone}}
+`)
+}
+
+// journal/a-bucket-that-hides-a-limit.md says why this is open.
+func TestAPolicerThatWasNeverSeenIsFoundWhenItFalls(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a spell takes seconds under the race detector")
 	}
@@ -113,7 +129,7 @@ func TestAPolicerThatFallsWithoutDroppingAnythingIsFound(t *testing.T) {
 # calm 15s
 links:
   mast: {delay: 10ms}
-  van: {capacity: 6Mbps, delay: 20ms, queue: {kind: policer, size: 300ms}, steps: [{at: 15s, capacity: 4Mbps}]}
+  van: {capacity: 30Mbps, delay: 20ms, queue: {kind: policer, size: 300ms}, steps: [{at: 15s, capacity: 4Mbps}]}
 cameras:
   - {name: drone, path: [mast]}
 viewers:

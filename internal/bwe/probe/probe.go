@@ -208,8 +208,8 @@ func (p *Prober) conclude(now units.Instant, q Question, e *capacity.Estimate, g
 		return max(p.cluster.Rate-rate, 0).In(p.cluster.Rate.TimeFor(p.sent))
 	}
 	p.schedule.spend(now, beyond(q.Sending))
-	// A small cluster lies within one report. That must not make the rests long, where the way back loses many.
-	if p.sent == 0 && p.done && p.unreported && p.schedule.rest > firstRest && now.Sub(p.began) <= longestSearch {
+	// A small cluster lies within one report. The loss of that says nothing of the link, and calls for no rest.
+	if p.sent == 0 && p.done && p.unreported && now.Sub(p.began) <= longestSearch {
 		p.cluster, p.unsent = Cluster{}, p.unsent+1
 		return
 	}
