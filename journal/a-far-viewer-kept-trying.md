@@ -10,4 +10,4 @@ Found by an independent study in the simulator, which proposed the fix.
 
 **The test.** `TestAFarViewerDoesNotKeepTryingALayerThatIsLate`.
 
-**What is left.** The viewer stays a layer low, since the bound on a frame's age counts the way back. With jitter and loss the study's gain was small: frozen for 1.8% of the time, against 2.4%.
+**What is left.** The viewer stays a layer low, since the bound on a frame's age counts the way back. Its round trip to the camera is 326 ms, and a top keyframe takes 65 ms on the uplink, which with the viewer's own link is over the deadline. [No two clocks can tell](asymmetry.md) that path from one whose whole delay is toward the viewer, so only `--max-asymmetry` can mend it. With jitter and loss the study's gain was small: frozen for 1.8% of the time, against 2.4%.

@@ -104,6 +104,15 @@ func TestAFarViewerDoesNotClimbToALayerThatFreezesIt(t *testing.T) {
 	})
 }
 
+func TestAFarViewerIsNotFrozenByOneClimbAfterAnother(t *testing.T) {
+	withAsymmetry(t, "testdata/farthest.yaml", 20, func(t *testing.T, r *check.Result) {
+		const joins, tries = 3, 2 // a join from so far is slow
+		if tally := r.Promises[check.BaseFlows.String()]; tally.Violations > joins+tries {
+			t.Error(tally.Examples)
+		}
+	})
+}
+
 func TestAFarViewerKeepsItsLayerAfterAFailover(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")

@@ -37,6 +37,15 @@ func (l *lateLayer) late(now units.Instant, layer media.Layer, keyframe units.In
 	l.keyframe, l.forgiven = keyframe, max(l.forgiven, now).Add(lateEvery)
 }
 
+// lateFromAfar is late for a viewer whose complaint takes longer than the deadline to come. It is given the time
+// of the sending that was complained of. The picture is frozen for all that time, so each counts twice.
+func (l *lateLayer) lateFromAfar(sent units.Instant, layer media.Layer, keyframe units.Instant) {
+	was := l.keyframe
+	if l.late(sent, layer, keyframe); l.keyframe != was {
+		l.forgiven = l.forgiven.Add(lateEvery)
+	}
+}
+
 // update takes the time that each layer's keyframes have to spare.
 func (l *lateLayer) update(now units.Instant, slacks *slacks, c *selector.Ceilings) {
 	switch slack := slacks[l.layer]; {
@@ -66,7 +75,11 @@ func (f *Feed) limitLateLayer(now units.Instant, slacks *slacks) {
 // A doubt is not enough: the viewer may have had a millisecond more than the relay reckons.
 func (f *Feed) noteLate(now units.Instant) {
 	if !f.lag.recent(now) {
-		f.lateLayer.late(now, f.stream.layer, f.stream.keyframeSent)
+		if f.credited > 0 {
+			f.lateLayer.lateFromAfar(now.Add(-f.Gauge.RTT), f.stream.layer, f.stream.keyframeSent)
+		} else {
+			f.lateLayer.late(now, f.stream.layer, f.stream.keyframeSent)
+		}
 		f.trial.doubt(now, f.stream.layer)
 	}
 }

@@ -46,6 +46,21 @@ func TestWhenALayerWithLateKeyframesIsWithheld(t *testing.T) {
 	}
 }
 
+func TestAFarViewersSecondLateKeyframeWithholdsItsLayer(t *testing.T) {
+	const start, trip, top = units.Instant(time.Hour), 460 * time.Millisecond, media.Layer(2)
+	f := Feed{credited: trip / 3}
+	f.Gauge.RTT, f.stream.layer = trip, top
+	for i, want := range []media.Layer{0, top} {
+		f.stream.keyframeSent = start.Add(time.Duration(i) * time.Second)
+		complaint := f.stream.keyframeSent.Add(trip + 50*time.Millisecond)
+		f.noteLate(complaint)
+		f.lateLayer.update(complaint, new(slacks), &f.view.Ceilings)
+		if got := withheld(complaint, &f.view.Ceilings); got != want {
+			t.Errorf("after complaint %d, layer %d is withheld, want %d", i+1, got, want)
+		}
+	}
+}
+
 func TestAWithheldLayerComesBackWithMoreTimeOrAfterLong(t *testing.T) {
 	const now, ms, top = units.Instant(time.Hour), time.Millisecond, media.Layer(2)
 	for _, tc := range []struct {

@@ -65,12 +65,26 @@ func (f *Feed) budgetTime(now units.Instant) {
 		if f.view.KeyframeRoom[l] = left - arrival.First; arrival.Whole > left || left-arrival.First < thinSlack {
 			f.view.KeyframeRoom[l] = 0 // the camera's own link takes too long over it, or even a probe's queue would
 		}
+		if media.Layer(l) > max(f.stream.layer, f.decision.Layer, media.Base) {
+			f.view.KeyframeRoom[l] = max(0, f.view.KeyframeRoom[l]-f.climbMargin())
+		}
 		slack[l] = left - arrival.Whole
 		if f.decision.Tight && f.decision.Pace > 0 {
 			slack[l] = min(slack[l], left-arrival.First-f.served(f.decision.Pace).TimeFor(onWire(f.view.Ladder[l].Keyframe)))
 		}
 	}
 	f.limitByTime(now, &slack)
+}
+
+// climbMargin returns how much more time a layer's keyframes need for it to be taken than to be kept. With jitter
+// the room is read a little longer now and then, and a viewer who waits for it would climb by the best of all readings.
+// That is worth a try nearby. But for one who needs a credit, a late keyframe is a freeze of a long round trip.
+func (f *Feed) climbMargin() time.Duration {
+	if f.credited == 0 {
+		return 0
+	}
+	const smooth = 1500 * time.Microsecond // the noise that packets' own sizes make
+	return min(4*max(f.Gauge.Noise-smooth, 0), wobble)
 }
 
 // tooFarFor reports whether distance leaves a layer's keyframes, which have that slack, less than they need to spare.
