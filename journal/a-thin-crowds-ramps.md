@@ -1,4 +1,4 @@
-# A crowd with room only for the base layer is frozen by its ramps: still open
+# A crowd with room only for the base layer is frozen by its ramps
 
 Found by an independent study in the simulator. Four base layers take 90% of a link with a queue of 100 ms.
 
@@ -19,4 +19,4 @@ Found by an independent study in the simulator. Four base layers take 90% of a l
 
 None was kept. The last two leave a crowd low when its link widens. The gain at 30 ms holds for a single threshold, which suits this queue, and still breaks most seeds. The study's own trial, of fewer and gentler ramps, left 6 of 20 and took the twin to 6.
 
-**The test.** `TestCrowdsAndEdgesKeepTheirPromisesWithNoFault/thin-office`, which is expected to fail.
+**The fix** was [in the pace of the repairs](repairs-kept-a-thin-link-full.md).

@@ -38,7 +38,7 @@ var (
 	deadline   = quantity{span.example, timeUnits, float64(liveDeadline), float64(LongestDeadline), "from 400ms to 30s"}
 	share      = quantity{"a share such as 0.5%", map[string]float64{"%": 0.01}, 0, 1, "from 0% to 100%"}
 	drift      = number(-1e5, 1e5)
-	frameRate  = number(1, 240)
+	frameRate  = number(0.35, 240)
 	multiplier = number(1, 1000)
 )
 

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -32,10 +33,11 @@ type proof struct {
 	layer  media.Layer
 	since  units.Instant // of the unbroken run on layer
 	// The last frame shown, and the time between the camera's frames.
-	last     units.Instant
-	stamp    media.Timestamp
-	interval time.Duration
-	asleep   time.Duration // since that frame, which the clock has left out
+	last      units.Instant
+	stamp     media.Timestamp
+	interval  time.Duration
+	asleep    time.Duration // since that frame, which the clock has left out
+	keyframes keyframeRun
 	// How old that frame was, and the youngest of its run.
 	age, leastAge time.Duration
 	// recovering says that the picture has not yet lasted since a failover.
@@ -50,6 +52,22 @@ type proof struct {
 	activated units.Instant
 	// unbrokenUntil is for how long, after a hop from a picture that was moving, the link is taken to be as it was.
 	unbrokenUntil units.Instant
+}
+
+// keyframeRun finds the pace of a camera whose every frame is a keyframe. The wait before any one of them
+// may be a freeze, but a camera that has other frames gets some through.
+type keyframeRun struct {
+	deltaAt units.Instant // when one last did
+	step    time.Duration
+}
+
+// interval takes the step to a keyframe, and returns the camera's interval if that shows it, or zero.
+func (r *keyframeRun) interval(now units.Instant, step time.Duration) time.Duration {
+	before := r.step
+	if r.step = max(step, 0); r.deltaAt != 0 && now.Sub(r.deltaAt) < lapseAfter {
+		return 0
+	}
+	return min(before, r.step, media.Slowest)
 }
 
 // packetRate is how many packets of video came in a second, while they came.
@@ -95,6 +113,7 @@ func (p *proof) doubts(now units.Instant, frame media.Frame, moved bool) bool {
 // hop notes a change of camera. Unlike a failover, it is no sign that the link may have fallen.
 func (p *proof) hop(now units.Instant) {
 	const hopTakes = 2 * time.Second
+	p.keyframes = keyframeRun{}
 	if !p.frozen(now) || now < p.unbrokenUntil {
 		p.unbrokenUntil = now.Add(hopTakes)
 	}
@@ -149,8 +168,10 @@ func (p *proof) delivered(now units.Instant, frame media.Frame, failedOver bool)
 	} else if now.Sub(p.thawed) >= recovered {
 		p.recovering = false
 	}
-	if !frame.Keyframe {
-		p.interval = frame.Timestamp.Sub(p.stamp)
+	if step := frame.Timestamp.Sub(p.stamp); !frame.Keyframe {
+		p.interval, p.keyframes = step, keyframeRun{deltaAt: now}
+	} else if p.last != 0 {
+		p.interval = cmp.Or(p.keyframes.interval(now, step), p.interval)
 	}
 	if p.age = now.Sub(frame.Captured); layer != p.layer || p.frozen(now) {
 		p.layer, p.since, p.leastAge = layer, now, p.age

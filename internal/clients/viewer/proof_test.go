@@ -40,6 +40,23 @@ func TestAPictureThatSkipsOrFreezesComesBackNoHigherThanIsProven(t *testing.T) {
 	}
 }
 
+func TestTheWaitBetweenKeyframesIsAFreezeOnlyIfTheCameraHasOtherFrames(t *testing.T) {
+	for _, hasOthers := range []bool{false, true} {
+		var p proof
+		p.delivered(start, media.Frame{Keyframe: true}, false)
+		if hasOthers {
+			p.delivered(start.Add(30*ms), media.Frame{Timestamp: media.Timestamp(0).Add(30 * ms)}, false)
+		}
+		at := time.Second
+		for ; at < 3*time.Second; at += time.Second {
+			p.delivered(start.Add(at), media.Frame{Keyframe: true, Timestamp: media.Timestamp(0).Add(at)}, false)
+		}
+		if climbs := p.allows(start.Add(at), media.Frame{Layer: 2, Keyframe: true, Timestamp: media.Timestamp(0).Add(at)}, false); climbs == hasOthers {
+			t.Errorf("other frames %v: a climb is allowed: %v", hasOthers, climbs)
+		}
+	}
+}
+
 // provenOnTop has been shown the top layer for three seconds, up to the time that it returns.
 func provenOnTop() (p proof, now units.Instant) {
 	for now = start; now < start.Add(3*time.Second); now = now.Add(30 * ms) {

@@ -92,7 +92,8 @@ type Meter struct {
 	keyframe   units.Bytes
 	before     units.Bytes // the keyframe before, since a change may begin with one
 	interval   time.Duration
-	spread     float64 // variance of a delta frame's size, over the mean's square
+	lasted     time.Duration // the last frame
+	spread     float64       // variance of a delta frame's size, over the mean's square
 
 	long, short meanRate // of the present spell
 	surge       surge
@@ -162,7 +163,8 @@ func (m *Meter) measure() Rung {
 }
 
 func (m *Meter) endFrame(lasted time.Duration) {
-	if lasted <= 0 || lasted > 2*time.Second {
+	paused := lasted > Slowest || lasted > 2*time.Second && m.lasted < time.Second
+	if m.lasted = lasted; lasted <= 0 || paused {
 		return
 	}
 	if m.interval == 0 {

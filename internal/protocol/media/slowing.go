@@ -2,8 +2,8 @@ package media
 
 import "time"
 
-// slowest is the longest that a live camera takes over a frame.
-const slowest = 3 * time.Second
+// Slowest is the longest that a live camera takes over a frame.
+const Slowest = 3 * time.Second
 
 // slowing finds a camera that has slowed so far that its layer would end between any two frames.
 // A loss is followed by a keyframe, so a wait that ends with a delta frame is the camera's own.
@@ -15,7 +15,7 @@ type slowing struct {
 // note takes the wait before a frame.
 func (s *slowing) note(wait time.Duration, keyframe bool) {
 	switch {
-	case wait < stopped/2 || wait > slowest:
+	case wait < stopped/2 || wait > Slowest:
 		*s = slowing{}
 	case !keyframe:
 		s.last, s.pace = wait, min(s.last, wait)

@@ -36,3 +36,16 @@ func TestALayerThatSlowsToAFrameASecondStaysLive(t *testing.T) {
 		t.Error("keyframes that alone get through pass for a slow camera")
 	}
 }
+
+func TestTheSlowestCameraHasARate(t *testing.T) {
+	const every = 2500 * time.Millisecond
+	for _, keyframes := range []bool{false, true} {
+		var m media.Meter
+		for at := every; at <= 5*every; at += every {
+			m.Add(units.Instant(at), media.Timestamp(0).Add(at), 10_000, keyframes)
+		}
+		if r := m.Rung(units.Instant(6 * every)); r.Rate != 32*units.Kbps || r.Interval != every || !r.Live {
+			t.Errorf("keyframes %v: it is measured as %+v", keyframes, r)
+		}
+	}
+}

@@ -98,6 +98,7 @@ type Feed struct {
 	hoarding   hoarding
 	reception  reception
 	collapse   collapse
+	overflow   overflow
 	bottleneck bottleneck
 	wayBack    *wayback.Bound // nil unless the operator has stated an Asymmetry
 	credited   time.Duration  // what the viewer says that it holds of that
@@ -267,6 +268,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 	f.silence.returned(arrived.Sub(f.Ledger.Acked()) - f.Gauge.RTT - f.Gauge.Queue)
 	f.takeOpening(now, room.samples)
 	f.watchForCollapse(now, room.samples)
+	f.overflow.reported(now, room.samples, f.Gauge.Received())
 	f.lookBack(now, f.repairs.reported(room.samples))
 	f.protection.count(room.samples, &f.Gauge, now.Sub(arrived))
 	f.carrier.learn(now, room.samples)

@@ -21,6 +21,9 @@ func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
 	f.Counts.Video += f.paced(now, f.SendVideo(now, &f.repairs.Stream, f.stream.layer, f.stream.next, p))
 	f.padding.earn(now, units.Bytes(len(p.Payload)))
 	f.restart.sent(now, f.acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
+	if p.Last {
+		f.restart.frames = min(f.restart.frames+1, framesToTime)
+	}
 	f.trial.sent(now, f.stream.layer)
 	f.stream.advance(now, p)
 }
@@ -37,7 +40,8 @@ func (f *Feed) sendRepair(now units.Instant, n int64, lost *send.Packet) {
 	// the way is long, and the loss is chance and not an overflow, send two, far
 	// enough apart to miss the same burst. Parity does that better, since it mends any loss.
 	const long, apart = 40 * time.Millisecond, 15 * time.Millisecond
-	if lost.Tries%2 == 1 && !f.protection.byChance() && !lost.Strayed && f.Gauge.RTT+f.Gauge.Queue > long && !f.Gauge.Loss.Overflowing() && f.Gauge.Loss.Recent() < 0.3 {
+	overflowing := f.Gauge.Loss.Overflowing() || f.Gauge.Loss.Recent() >= 0.3 || f.overflows(now)
+	if lost.Tries%2 == 1 && !f.protection.byChance() && !lost.Strayed && f.Gauge.RTT+f.Gauge.Queue > long && !overflowing {
 		f.repairs.echoes.Push(echo{n, now.Add(apart)})
 	}
 }
@@ -91,7 +95,7 @@ func (f *Feed) counted(now units.Instant, size units.Bytes) units.Bytes {
 func (f *Feed) paced(now units.Instant, size units.Bytes) units.Bytes {
 	f.counted(now, size)
 	rate := f.linkRate()
-	f.Pacer.Sent(now, size, f.pace(now, rate))
+	f.Pacer.Sent(now, size, f.underOverflow(now, f.pace(now, rate)))
 	// A guarded train follows scouts that met no queue at its rate. Charged at the old
 	// limit, it would seem to make frames late, and no link that had grown could show it.
 	if f.decision.Tight && f.Pacer.Train().Guard == 0 {

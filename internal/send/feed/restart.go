@@ -20,6 +20,8 @@ const (
 	brokenBeforeKeyframe = 100 * time.Millisecond
 	// firmAfter lets the keyframes of a failover pass before any that can wait.
 	firmAfter = 1200 * time.Millisecond
+	// A viewer has timed any camera by its framesToTime'th frame.
+	framesToTime = 3
 )
 
 // restart keeps a picture that has stopped from coming back on a layer that it
@@ -29,6 +31,7 @@ type restart struct {
 	layer  media.Layer
 	since  units.Instant // of the unbroken run on layer
 	last   units.Instant
+	frames int // that have been sent, up to framesToTime
 	// unheard is when reports were last so late that the picture may have stopped.
 	unheard units.Instant
 	// firmAt is when a picture that the viewer had start on proven may go higher.
@@ -96,7 +99,8 @@ func (f *Feed) inPlaceOf(proven media.Layer) media.Layer {
 // only held up, and goes on with the next frame, is not restarted.
 func (f *Feed) limitRestart(now units.Instant) {
 	r, ladder := &f.restart, &f.view.Ladder
-	if g := &f.Gauge; r.last.Sub(max(f.Ledger.Acked(), f.lag.woke, r.since)) > g.Lag+g.Queue+broken && !f.coarse() {
+	overdue := max(broken, ladder[r.layer].Interval*3/2) // between a slow camera's frames there is nothing to acknowledge
+	if g := &f.Gauge; r.last.Sub(max(f.Ledger.Acked(), f.lag.woke, r.since)) > g.Lag+g.Queue+overdue && !f.coarse() {
 		r.unheard = r.last
 	}
 	// The camera has failed over to a region that is further off. Nothing is proved of the longer way, and each try takes a round trip.
@@ -108,6 +112,10 @@ func (f *Feed) limitRestart(now units.Instant) {
 	}
 	if f.stream.layer != media.NoLayer && now.Sub(r.unheard) < media.Deadline {
 		f.holdTo(now, selector.Unproven, max(f.stream.layer, r.proven)) // a climb's keyframe may be the one that restarts it
+	}
+	// Until a viewer knows that its camera is so slow, it takes each wait for a freeze, and would refuse a climb.
+	if l := f.stream.layer; f.Steered && l != media.NoLayer && ladder[l].Interval > broken && r.frames < framesToTime {
+		f.holdTo(now, selector.Unproven, max(l, r.proven))
 	}
 	if now < r.firmAt && ladder[r.proven].Live {
 		f.holdTo(now, selector.Unproven, r.proven)
