@@ -18,7 +18,7 @@ Independent tests of the connectors and the clients listed leads that they had s
 | Positions from before a reconnect, until RTSP's first report | [Each connection has its own](positions-from-before-a-reconnect.md), dated or not. A pause of RTSP was [another fault](positions-by-another-date-than-the-recordings.md) |
 | The newest still is of a frame that was never sent | Run at 60 a second: 5 of 12 then gave 410, and now none. It is of the last frame that was encoded, if that is within 0.1 s: `TestTheNewestStillIsOfAFrameThatWasSent` |
 | A pause of 0.4 s empties a delayed viewer's buffer | Run: it lacked 1.7 s, up to a keyframe. Open. Its overdue frames may not be delivered, and the rest are built on them. More margin would be taken from what bridges a stall: `TestAShortPauseOfADelayedViewerCostsItNoMoreThanThePause` |
-| ffmpeg's first keyframe by WHIP is never shown | Run: with one every 5 s, the picture began at the second. The first waits 200 ms for a proof of pace, and a feed looks back 110. To look back 400 mended 0 runs of 4, so there is another cause too; perhaps no Pong can date it. Open: `TestAWaitingViewerStartsOnAKeyframeThatWaitedForItsEncoderToKeepPace` |
+| ffmpeg's first keyframe by WHIP is never shown | Run: with one every 5 s, the picture began at the second. The first waits 200 ms for a proof of pace, and a feed looks back 110. To look back 400 mended 0 runs of 4, since [it is over 400 ms old by then](ffmpegs-first-keyframe-is-late.md). Open: `TestAWaitingViewerStartsOnAKeyframeThatWaitedForItsEncoderToKeepPace` |
 | A restarted camera's clock falls within a viewer's old bound | Held in `TestVideoThatCouldPassForTheLastPublishersWaitsUntilTheViewerKnowsOfTheChange` |
 
 ## Lateness that was once known

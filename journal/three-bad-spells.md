@@ -48,3 +48,15 @@ Waiting for three keyframes to be passed over left gaps of 10 s, and for six of 
 **Still open.** The link is still read low, so a keyframe is missed now and then, which is 2.6 s without a picture. The spell is over a second too late, and at 899 kbps under half the frames are shown.
 
 **The tests.** `TestALinkThatIsReadLowDoesNotKeepItsViewerDark` fails without the fix. `TestAViewerOnAThinLinkKeepsItsPictureWhenKeyframesComeTogether` is expected to fail.
+
+## WebSockets that are still stuck
+
+Of 31 spells that once were stuck, four still are on their own luck, all over TCP. In 3569 and 21072 the queue holds one or two packets, at a round trip of over 110 ms. In 1710 the layer takes 85.0% of a link that probes read 5% low.
+
+| tried, on four draws each | 3569 | 21072 |
+|---|---|---|
+| as it is | 4 stuck | 4 stuck |
+| on subflows, video and parity take at most 85% of the link | 4 | 4 |
+| a cramped connection's base layer is never hurried | 3, and one back after 3 minutes | 4 |
+
+Neither was kept.

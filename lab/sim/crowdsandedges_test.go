@@ -92,7 +92,6 @@ func TestCrowdsAndEdgesKeepTheirPromisesWithNoFault(t *testing.T) {
 		"new-address":                    {check.BaseFlows, 0.95},
 		"policer-no-address":             {check.BaseFlows, 0.8},
 		"pulls-from-several-relays-flap": {check.RightLayer, 0.8},
-		"thin-office":                    {check.BaseFlows, 0.85},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -22,7 +22,6 @@ var stillOpen = map[string]check.Promise{
 	"camera-cut-after-a-dip":           check.Failover,
 	"crowd-moves-without-nats":         check.NoLockstep,
 	"crowd-on-a-starved-relay":         check.BaseFlows,
-	"crowd-outlives-its-bottleneck":    check.RightLayer,
 	"edge-beside-a-thin-member":        check.RightLayer,
 	"eight-with-no-address":            check.Steady,
 	"failover-at-a-fall":               check.Failover,
@@ -38,18 +37,15 @@ var stillOpen = map[string]check.Promise{
 	"far-websockets-with-room-for-all": check.RightLayer,
 	"faster-crowd-on-a-policer":        check.RightLayer,
 	"few-at-one-address":               check.RightLayer,
-	"join-on-a-thin-link":              check.BaseFlows,
 	"just-under-the-base-layer":        check.Steady,
 	"large-keyframes":                  check.RightLayer,
 	"lossy-tcp":                        check.BaseFlows,
-	"lossy-way-back":                   check.RightLayer,
 	"narrow-with-no-address":           check.BaseFlows,
 	"no-address-grows":                 check.RightLayer,
 	"policer-after-a-failover":         check.RightLayer,
 	"policer-on-a-lossy-websocket":     check.RightLayer,
 	"policer-widens-with-no-address":   check.RightLayer,
 	"redial-collapse":                  check.BaseFlows,
-	"route-grows-by-steps":             check.RightLayer,
 	"site-grows-after-a-failover":      check.RightLayer,
 	"slow-vans":                        check.BaseFlows,
 	"starved-relay":                    check.BaseFlows,
@@ -57,7 +53,6 @@ var stillOpen = map[string]check.Promise{
 	"still-and-fast-policed":           check.RightLayer,
 	"region-split-on-a-lossy-way":      check.Failover,
 	"thin-way-back":                    check.BaseFlows,
-	"two-frames-a-second":              check.BaseFlows,
 	"websocket-on-a-thin-policer":      check.RightLayer,
 	"websocket-slow-after-a-dip":       check.RightLayer,
 	"websockets-share-a-short-queue":   check.BaseFlows,
@@ -133,7 +128,6 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 	}
 }
 
-// Both are still open, for a few viewers who are late to their layer.
 func TestNobodyStaysLowForLongWhereABugWasPartlyMended(t *testing.T) {
 	wholeScenarios(t)
 	for _, name := range []string{"crowd-outlives-its-bottleneck", "lossy-way-back"} {
@@ -142,7 +136,7 @@ func TestNobodyStaysLowForLongWhereABugWasPartlyMended(t *testing.T) {
 			const seeds, leastGood = 4, 0.99
 			good := 0.0
 			for seed := range uint64(seeds) {
-				s := load("testdata/open/"+name+".yaml", scenario.Options{Seed: new(1 + seed)})
+				s := load("testdata/"+name+".yaml", scenario.Options{Seed: new(1 + seed)})
 				good += testkit.Must(sweep.Judge(t.Context(), s, nil)).GoodPicture.Mean / seeds
 			}
 			if good < leastGood {

@@ -1,4 +1,4 @@
-# Viewers on separate links join while a slow host is their bottleneck, and still pass for a crowd once it has recovered.
+# Viewers on separate links join while a slow host is their bottleneck, and must not pass for a crowd once it has recovered.
 duration: 80s
 links:
   up: {capacity: 20Mbps, delay: 10ms}

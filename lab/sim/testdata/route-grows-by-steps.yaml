@@ -1,4 +1,4 @@
-# The route grows by 20 ms four times during a dip. No step is large enough to be written off, and together they pass for a queue.
+# The route grows by 20 ms four times during a dip. No step is large enough to be written off by itself.
 seed: 1
 duration: 80s
 relays: 1

@@ -1,0 +1,28 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/steadycast/steadycast/lab/check"
+)
+
+func TestARouteThatGrowsBySmallStepsKeepsNobodyLow(t *testing.T) {
+	wholeScenarios(t)
+	holdsOnManySeeds(t, "testdata/route-grows-by-steps.yaml", check.RightLayer)
+}
+
+func TestAWayBackThatLosesReportsKeepsNobodyLow(t *testing.T) {
+	wholeScenarios(t)
+	holdsOnManySeeds(t, "testdata/lossy-way-back.yaml", check.RightLayer)
+}
+
+func TestACrowdDoesNotOutliveItsBottleneck(t *testing.T) {
+	wholeScenarios(t)
+	holdsOnManySeeds(t, "testdata/crowd-outlives-its-bottleneck.yaml", check.RightLayer)
+}
+
+// The scenario is still open, on about one seed in twenty.
+func TestWhatAPolicersBucketLetsThroughIsNotRoomForAll(t *testing.T) {
+	wholeScenarios(t)
+	goodOnSeeds(t, "testdata/open/faster-crowd-on-a-policer.yaml", 8, 0.98)
+}
