@@ -18,4 +18,4 @@ On real processes, four viewers watched for 100 s through a proxy on the kernel'
 
 **The cost.** After a dip, a real fall is noticed up to half a second and two round trips later.
 
-**What is left.** The first dip still costs a layer. From a round trip of about 80 ms, a dip can make frames late, and so freeze the picture for a moment.
+**What is left.** The first dip still costs a layer: `TestAProxysFirstDipCostsAWebSocketNoLayer` is expected to fail. From a round trip of about 80 ms, a dip can make frames late, and so freeze the picture for a moment.

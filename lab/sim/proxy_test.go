@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // The simulator has no proxy, so the link plays its part. Every ten seconds BBR sends only four
@@ -14,7 +16,20 @@ func TestAProxyThatRunsBBRCostsAWebSocketNoLayer(t *testing.T) {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	const settled, end = 30 * time.Second, 70 * time.Second
+	holdsTheTopLayerThroughDips(t, 30*time.Second, 70*time.Second)
+}
+
+// Until one has ended, nothing tells a dip from a fall.
+func TestAProxysFirstDipCostsAWebSocketNoLayer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take minutes")
+	}
+	if t.Parallel(); !testkit.KnownBug(t, `: [1-5]\d% of frames were not of the top layer`) {
+		holdsTheTopLayerThroughDips(t, 9*time.Second, 19*time.Second)
+	}
+}
+
+func holdsTheTopLayerThroughDips(t *testing.T, settled, end time.Duration) {
 	var steps []string
 	for at := 10 * time.Second; at < end; at += 10 * time.Second {
 		steps = append(steps, fmt.Sprintf("{at: %v, capacity: 550kbps}, {at: %v, capacity: 6Mbps}", at, at+280*time.Millisecond))
