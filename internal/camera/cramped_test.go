@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func onCores(cores int) *Camera {
@@ -43,5 +45,20 @@ func TestOneCoreThatRecordsHasItsTopLayerBackOnceItHasCaughtUp(t *testing.T) {
 		if !backlog() || c.cramped.sheds(now.Add(time.Minute), 2, 3) {
 			t.Errorf("at %v a frame, it falls behind again at once, and is not left out for a minute", took)
 		}
+	}
+}
+
+// Whether a quarter of the core is enough for the live top layer is known only by trying.
+func TestOneCoreHasItsTopLayerBackAfterASlowBacklogToo(t *testing.T) {
+	if testkit.KnownBug(t, `left out for 57s`) {
+		return
+	}
+	c, now := onCores(1), time.Now()
+	for n := range 91 {
+		now = now.Add(frameTime * 3 / 4)
+		c.cramped.hurries(now, n < 90, frameTime)
+	}
+	if left := c.cramped.until.Sub(now).Truncate(time.Second); left > 10*time.Second {
+		t.Errorf("it has caught up, and is left out for %v", left)
 	}
 }
