@@ -431,6 +431,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A backup lost the last piece before a crash](a-backup-lost-the-last-piece.md)
 - [A backup spoilt clips](a-backup-spoilt-clips.md)
 - [A cache that was slow to read was dropped](a-slow-cache-was-dropped.md)
+- [A camera that could not leave a dead proxy was seen nowhere else](a-pull-past-a-dead-proxy.md)
 - [A camera that slowed was misdated, or listed as damaged](a-camera-that-slowed.md)
 - [A camera with no picture got 201 at one relay and 404 at the rest](an-idle-camera-got-two-answers.md)
 - [A camera with no picture was listed after a restart](a-parked-camera-was-listed-after-a-restart.md)
@@ -457,6 +458,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A dead camera was listed again](a-dead-camera-was-listed-again.md)
 - [A dead decoder cost the recording of a source that ffmpeg reads](a-pipes-dead-decoder.md)
 - [A dead modem that accepted connections kept a client dark](a-modem-that-answers-tcp.md)
+- [A dead proxy raised no alert](bug-a-dead-proxy-raised-no-alert.md)
 - [A delayed picture lost a stalled pilot's backlog](a-backlog-was-dropped.md)
 - [A delayed viewer could take one publisher's frame for another's](a-delayed-viewer-could-mistake-a-clock.md)
 - [A delayed viewer lost the backlog that the next decoder skipped](a-backlog-that-the-next-decoder-skipped.md)
@@ -467,8 +469,10 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A disk that was mounted late, with little room, hid the flight beneath it](a-late-disk-with-little-room.md)
 - [A disk that was not mounted yet cost the live picture](a-missing-disk-cost-the-live-picture.md)
 - [A download outlived its token](bug-a-download-outlived-its-token.md)
+- [A drain dropped a stock encoder's camera from complete lists](a-drain-dropped-a-stock-camera-from-lists.md)
 - [A failover to a relay that reads its reports late](a-failover-to-a-relay-that-reads-late.md)
 - [A far namesake darkened a camera that was near](a-far-namesake-darkened-a-near-camera.md)
+- [A far stock spare took the name from a main that was no further](a-far-stock-spare-outranked-its-main.md)
 - [A far viewer froze at each try for the top layer](a-far-viewer-kept-trying.md)
 - [A far viewer's credit outlived a queue that crept](a-credit-outlived-a-creeping-queue.md)
 - [A file that could not be opened was overwritten](an-unreadable-file-was-overwritten.md)
@@ -484,8 +488,11 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A gateway forgot that a pilot was late](a-gateway-forgot-lateness.md)
 - [A gateway opened its list of revoked keys once, and waited for that without end](bug-a-gateway-tried-its-disk-once.md)
 - [A gateway read its TLS files by a rule of its own](bug-a-gateways-tls-files.md)
+- [A gateway whose new token was refused heard of no revocation](bug-a-refused-token-stopped-revocations.md)
+- [A gateway would not wait for its disk](a-gateway-would-not-wait-for-its-disk.md)
 - [A gateway's newest still was 44 s old](a-newest-still-that-was-old.md)
 - [A healthy edge was silent on later pages](an-edges-probe-left-a-row.md)
+- [A healthy source with much jitter stayed dark](a-source-with-much-jitter-stayed-dark.md)
 - [A history that was restored slowly under a running relay was dropped](a-slow-restore-of-the-history.md)
 - [A history was complete after its file had been replaced](a-file-replaced-under-its-relay.md)
 - [A hole was listed over recorded video](a-hole-over-recorded-video.md)
@@ -527,10 +534,11 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A player that was given another cluster kept showing the first](a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A playlist lost pictures with its decoder, and at a stop](a-playlists-dead-decoder.md)
+- [A playlist's frames are dated by when ffmpeg asked for them](a-playlist-is-dated-by-when-it-is-asked.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
 - [A publisher on a busy host shed its top layer, on a link with room](a-busy-host-shed-a-resting-layer.md)
 - [A publisher's Still ran after Close](still-ran-after-close.md)
-- [A pull does not get through a narrow path](a-pull-behind-a-narrow-path.md)
+- [A pull did not get through a narrow path](a-pull-behind-a-narrow-path.md)
 - [A quarter of a WHIP encoder's picture was delivered as whole](a-marker-after-every-slice.md)
 - [A queue that stood before a pipe's decoder was not counted](a-queue-before-a-pipes-decoder.md)
 - [A queue that stood in the decoder from the first was not counted](a-queue-in-the-decoder.md)
@@ -576,6 +584,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A source that sends in bursts is dark for its first 12 s](a-source-in-bursts-was-slow-to-be-shown.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
 - [A stall of over 4 s cost a delayed picture the start of its backlog](a-long-stall-cost-a-delayed-picture.md)
+- [A stalled store kept a relay from starting](a-stalled-store-kept-a-relay-down.md)
 - [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
 - [A still trickled over an idle link](a-still-trickled-over-an-idle-link.md)
@@ -592,7 +601,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A thin bare stream that was joined midway was dark for minutes](a-thin-bare-stream-joined-midway.md)
 - [A thin member's pulls from several relays flapped](a-thin-members-pulls-flapped.md)
 - [A very small tile gave no reason for being dark](a-small-tile-gave-no-reason.md)
-- [A viewer that is revoked behind a cut draws the camera away](a-revoked-viewer-beyond-a-cut.md)
+- [A viewer behind a cut stayed dark beside lent seats](bug-a-lent-seat-behind-a-cut.md)
+- [A viewer that was revoked behind a cut drew the camera away](a-revoked-viewer-beyond-a-cut.md)
+- [A viewer's DTLS handshakes could take gigabytes](bug-a-handshake-held-megabytes.md)
 - [A viewing had time that was not watched](time-that-was-not-watched.md)
 - [A waiting encoder's parameter sets were dropped with its pictures](parameter-sets-that-were-dropped.md)
 - [A wrong clock expired new video](a-wrong-clock-expired-new-video.md)
@@ -639,6 +650,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Claims matched in any case](bug-claims-in-any-case.md)
 - [Clocks that left a healthy source dark](clocks-that-left-a-source-dark.md)
 - [Containing a camera's panic could end the relay](bug-containment-that-could-kill.md)
+- [Decoders that died slowly, or often, cost a recorded source its connection](decoders-that-died-slowly-or-often.md)
 - [Events waited behind hung ones, or on a dead connection](events-behind-hung-ones.md)
 - [Every lead of access, and its outcome](leads-of-access-that-were-left.md)
 - [FLV in a pipe was dark for good after new settings](flv-in-a-pipe-stayed-dark.md)
@@ -685,6 +697,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [One take's holes were hidden by another, or laid on it](one-takes-holes-were-anothers.md)
 - [One thin camera took the top layer from a whole edge](one-thin-camera-capped-an-edge.md)
 - [One token with no `sessions` kept all others off a relay](bug-one-token-filled-a-relay.md)
+- [One token's cameras stopped everybody's video](bug-one-tokens-cameras-took-a-loop.md)
 - [Our own hang-up misdated late video](our-own-hang-up-misdated-late-video.md)
 - [Overload hid the cause that no faster core would mend](overload-hid-the-true-cause.md)
 - [Pages listed a relay twice](pages-listed-a-relay-twice.md)
@@ -695,6 +708,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Pipes whose parameter sets were out of reach](pipes-whose-headers-were-out-of-reach.md)
 - [Positions were matched before a frame's time was final](positions-were-matched-too-soon.md)
 - [Posted positions went by another date than the recording's](positions-by-another-date-than-the-recordings.md)
+- [RIST's buffer died with its receiver](a-dead-rist-receiver.md)
 - [RTMP ended at a high chunk stream, or after 4 h 40 min](bug-rtmp-chunks.md)
 - [Reading back starved the upload](reading-back-starved-the-upload.md)
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recordings-in-firefox.md)
@@ -714,6 +728,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Sixteen stills cut a relay off from its peer](stills-took-a-peers-connections.md)
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
 - [Small faults of settings and commands](bug-small-faults-of-access.md)
+- [Some files did not loop whole](files-that-did-not-loop-whole.md)
 - [Stock encoders that were dark until they were restarted](stock-encoders-dark-until-restarted.md)
 - [Tests under several times their load](tests-under-several-times-their-load.md)
 - [The browser's player forgot a good token for one that came too soon](the-page-forgot-a-good-token.md)
@@ -738,6 +753,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The piece that was open at a revocation kept the rest of its video](bug-the-open-piece-kept-revoked-video.md)
 - [The shipped unit killed the relay as it started](bug-unit-kills-the-relay.md)
 - [Three complete lists of viewers that were false](answers-from-samples.md)
+- [Three faults that kept an agent from starting to record](an-agent-would-not-start-to-record.md)
 - [Three losses switched the check for missing pictures off](three-losses-switched-a-check-off.md)
 - [Three untruths of a recording that had been copied](copies-of-a-recording-told-untruths.md)
 - [Timestamps that began again froze a gateway's picture later](timestamps-that-began-again-froze-a-gateway.md)
@@ -763,3 +779,4 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
 - [`watch --save` with no camera saved nothing, and exited with 0](a-watch-with-no-camera-saved-nothing.md)
+- [systemd gave the gateway up for good](bug-a-unit-was-given-up.md)
