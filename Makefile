@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release player-package test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-long test-recovery test-survey survey-limits
+.PHONY: check same release player-package test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-long test-fleet test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
@@ -92,6 +92,10 @@ test-floods:
 TRACES := mahimahi/traces
 test-long:
 	STEADYCAST_TRACES=$(abspath $(TRACES)) go test -count 1 -timeout 0 -parallel 4 ./lab/sim -run 'InTheLongScenarios|TwoModemsThatFadeTogether'
+
+# The whole fleet, in one region and in three. They take about five and nine hours of CPU, and the first 12 GiB.
+test-fleet:
+	STEADYCAST_FLEET=1 go test -count 1 -timeout 0 ./lab/sim -run ForTheWholeFleet
 
 # Bad spells that make test does not try, at a quarter of a second each. Some are known to fail.
 SPELLS := 2001-4000

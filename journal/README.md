@@ -451,7 +451,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A confirmed revocation had revoked nothing](bug-the-wrong-thing-was-revoked.md)
 - [A connection's first frames got telemetry from their future](a-connections-first-frames-got-later-telemetry.md)
 - [A crowd that joined while its host was slow stayed a layer low](a-crowd-that-joined-in-trouble.md)
-- [A crowd with room only for the base layer is frozen by its ramps: still open](a-thin-crowds-ramps.md)
+- [A crowd with room only for the base layer is frozen by its ramps](a-thin-crowds-ramps.md)
 - [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
 - [A datagram of MPEG-TS passed for a rival's RTP](mpeg-ts-passed-for-a-rivals-rtp.md)
 - [A date in milliseconds ended every relay](bug-a-date-in-milliseconds.md)
@@ -502,6 +502,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A keyframe was given parameter sets whose successors were lost](parameter-sets-that-were-lost.md)
 - [A kill on a full or slow disk cost many seconds](a-kill-on-a-full-or-slow-disk.md)
 - [A late main took the name from its spare at each move, and for a delayed viewer](a-late-main-took-the-name-at-each-move.md)
+- [A layer with one packet in a frame freezes at a run of losses (open)](a-layer-of-one-packet-a-frame.md)
 - [A link that was opened while a recording played showed the old camera](a-link-was-written-over.md)
 - [A list of nothing did not say so](a-list-of-nothing.md)
 - [A list that named a pipe was played as a recording](a-list-that-named-a-pipe.md)
@@ -535,6 +536,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A player that was set before its module loaded showed the wrong camera](a-player-that-was-set-before-it-loaded.md)
 - [A playlist lost pictures with its decoder, and at a stop](a-playlists-dead-decoder.md)
 - [A playlist's frames are dated by when ffmpeg asked for them](a-playlist-is-dated-by-when-it-is-asked.md)
+- [A policer's bucket passed for room for a whole crowd](a-bucket-passed-for-room-for-all.md)
 - [A position that was matched only by arrival did not say so](a-match-by-arrival-was-not-said.md)
 - [A publisher on a busy host shed its top layer, on a link with room](a-busy-host-shed-a-resting-layer.md)
 - [A publisher's Still ran after Close](still-ran-after-close.md)
@@ -578,6 +580,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A slow WHIP encoder stayed dark](a-slow-whip-encoder-was-dark.md)
 - [A slow camera was LIVE past the deadline](a-slow-camera-was-live-past-the-deadline.md)
 - [A slow camera was all holes](a-slow-camera-was-all-holes.md)
+- [A slow camera's viewers lost their layer, or never had it](slow-cameras-lost-their-layer.md)
 - [A slow viewer in an office changed layer every 10 to 20 s](a-slow-viewer-in-an-office.md)
 - [A slow viewer took the office's level for its own](a-level-that-was-only-watched.md)
 - [A small step in the timestamps misdated a recording](a-small-step-misdated-a-recording.md)
@@ -714,6 +717,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recordings-in-firefox.md)
 - [Recovery cut off sound video](recovery-cut-off-sound-video.md)
 - [Renew forgot a good token](renew-forgot-a-good-token.md)
+- [Repairs kept a thin link overflowing](repairs-kept-a-thin-link-full.md)
 - [Repeated padding used an SRTP nonce twice](bug-a-nonce-used-twice.md)
 - [Restarts lost the events that were waiting](restarts-lost-waiting-events.md)
 - [Revoking a name again ended its new token](bug-revoking-again.md)
@@ -779,4 +783,5 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](up-for-a-dead-camera.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](a-saved-picture-hid-its-last-hole.md)
 - [`watch --save` with no camera saved nothing, and exited with 0](a-watch-with-no-camera-saved-nothing.md)
+- [ffmpeg's first keyframe by WHIP is too old to show (open)](ffmpegs-first-keyframe-is-late.md)
 - [systemd gave the gateway up for good](bug-a-unit-was-given-up.md)

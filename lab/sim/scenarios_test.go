@@ -75,7 +75,7 @@ func TestThePromisesHoldInTheLongScenarios(t *testing.T) {
 	}
 	names := append(slices.Sorted(maps.Keys(elsewhere)), testkit.Must(fs.Glob(os.DirFS(root), "zones/*.yaml"))...)
 	for _, name := range names {
-		if strings.Contains(name, "harrowgate") { // world-small stands for the whole fleet
+		if strings.Contains(name, "harrowgate") { // make test-fleet runs those
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
