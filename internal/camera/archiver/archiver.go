@@ -36,7 +36,8 @@ type Config struct {
 	Publisher func() *client.Publisher
 	Log       *slog.Logger
 
-	fleet *Fleet // that it is one of, if any
+	fleet        *Fleet // that it is one of, if any
+	polls, walks turns  // that one's
 }
 
 const (
@@ -64,6 +65,7 @@ type Archiver struct {
 	closing   chan struct{}
 	written   chan struct{} // closed once all is
 	complain  rate.Sometimes
+	meanwhile func()        // if set, what run goes on doing while the disk fails
 	inAll     *atomic.Int64 // queued, by all in its fleet
 
 	mu         sync.Mutex
@@ -240,6 +242,7 @@ func (a *Archiver) run(ctx context.Context) {
 		return
 	}
 	a.recallKeys(ctx)
+	a.meanwhile = func() { a.vet(&cutters) }
 	var unread unreadPieces
 	var counts recount
 	for tick, closing := time.Tick(flushEvery), false; !closing; {
@@ -269,6 +272,9 @@ func (a *Archiver) run(ctx context.Context) {
 		if a.disk.take(writes); !a.persist(ctx, a.disk.save) || closing && !a.persist(ctx, a.disk.save) { // the second syncs the last name
 			return
 		}
+		if err := a.carryNotes(); err != nil {
+			a.complain.Do(func() { a.Log.Error("the disk has no note of which key its video came by", "why", err) })
+		}
 		a.noteUnread(unread.after(writes, passedOver))
 		a.mu.Lock()
 		if lost := cutters.lost(closing); lost > a.unkept {
@@ -295,6 +301,9 @@ func (a *Archiver) persist(ctx context.Context, step func() error) bool {
 			complained = true
 			a.Log.Error("the recording cannot be written, and waits in memory; the live picture goes on", "why", err)
 		})
+		if a.meanwhile != nil {
+			a.meanwhile()
+		}
 		if !sleep(ctx, flushEvery) {
 			return false
 		}

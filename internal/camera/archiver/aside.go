@@ -39,12 +39,14 @@ type keyNote struct {
 	goodAt time.Time // when it was last heard not to be revoked
 	usedAt time.Time
 	swept  int64 // the date of the revocation for which it was put in unswept
+	early  int64 // the same, before the disk had taken its marks
 }
 
 // vetting is an Archiver's notes. Only those belong to run.
 type vetting struct {
 	notes  map[string]*keyNote // by Recorder
 	readAt time.Time
+	onDisk int         // the claim of the disk that has all the notes
 	moved  atomic.Bool // the store may not know of all that is set aside
 	// unswept has the Recorders of revoked keys whose pieces have yet to be looked for in the store, and from when.
 	unswept sync.Map
@@ -84,7 +86,7 @@ func (a *Archiver) beside(folder, name string) string {
 
 // recallKeys reads the notes of earlier runs.
 func (a *Archiver) recallKeys(ctx context.Context) {
-	a.notes = map[string]*keyNote{}
+	a.notes, a.onDisk = map[string]*keyNote{}, a.disk.claims
 	a.readNotes()
 	if a.moved.Store(true); a.Store != nil && a.fleet != nil {
 		go a.keepStoreTold(ctx)
@@ -116,9 +118,33 @@ func (a *Archiver) noteKey(ctx context.Context, c *cutter, id string) bool {
 	c.finish()
 	c.closed, c.last.Recorder = nil, archive.NewRecorder()
 	a.notes[c.last.Recorder] = &keyNote{id: id, usedAt: time.Now()}
-	return a.persist(ctx, func() error {
-		return a.disk.withReserve(func() error { return a.disk.writeWhole(a.beside(notesFolder, c.last.Recorder), []byte(id)) })
-	})
+	return a.persist(ctx, func() error { return a.writeNote(c.last.Recorder, false) })
+}
+
+// writeNote saves one. Each later run judges a revoked key again, and must spare the same.
+func (a *Archiver) writeNote(recorder string, revoked bool) error {
+	text := a.notes[recorder].id
+	if revoked {
+		text += " " + a.notes[recorder].goodAt.UTC().Format(time.RFC3339Nano)
+	}
+	return a.disk.withReserve(func() error { return a.disk.writeWhole(a.beside(notesFolder, recorder), []byte(text)) })
+}
+
+// carryNotes gives them to a disk that has replaced the last.
+func (a *Archiver) carryNotes() error {
+	if a.onDisk == a.disk.claims {
+		return nil
+	}
+	for recorder, note := range a.notes {
+		if _, err := os.Stat(a.beside(notesFolder, recorder)); err == nil {
+			continue
+		}
+		if err := a.writeNote(recorder, note.swept != 0); err != nil {
+			return err
+		}
+	}
+	a.onDisk = a.disk.claims
+	return nil
 }
 
 // vet sets aside what came by keys that were revoked, and drops the notes of good keys once they are settled.
@@ -130,7 +156,7 @@ func (a *Archiver) vet(cutters *lanes) {
 	const settled = 3 * time.Minute // in which its last piece is finished, or is rescued from a backup
 	review := time.Since(a.readAt) > time.Minute
 	if review {
-		a.readNotes()
+		a.polls.try(a.readNotes)
 	}
 	heard := a.fleet.heard.Load()
 	for recorder, note := range a.notes {
@@ -149,22 +175,29 @@ func (a *Archiver) vet(cutters *lanes) {
 			continue
 		} else if err := a.setAside(recorder, time.Unix(e.At, 0), note.goodAt); err != nil {
 			a.complain.Do(func() { a.Log.Error("a revoked key's video cannot be set aside", "key", note.id, "why", err) })
+			a.sweep(recorder, e.At, &note.early)
 			continue
 		}
 		if revoked && note.swept != e.At { // some may have been deleted from the disk
-			// Each later run judges it again, and must spare the same.
-			text := note.id + " " + note.goodAt.UTC().Format(time.RFC3339Nano)
-			if a.disk.withReserve(func() error { return a.disk.writeWhole(a.beside(notesFolder, recorder), []byte(text)) }) != nil {
+			if a.writeNote(recorder, true) != nil {
+				a.sweep(recorder, e.At, &note.early)
 				continue
 			}
-			note.swept = e.At
-			a.unswept.Store(recorder, slices.MaxFunc([]time.Time{time.Unix(e.At, 0), note.goodAt}, time.Time.Compare))
-			a.moved.Store(true)
+			a.sweep(recorder, e.At, &note.swept)
 		}
 		if !revoked && heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() {
 			os.Remove(a.beside(notesFolder, recorder)) // if it stays, the next run judges it again
 			delete(a.notes, recorder)
 		}
+	}
+}
+
+// sweep has the store searched for what a Recorder made once its key was revoked, unless done has that date already.
+func (a *Archiver) sweep(recorder string, revokedAt int64, done *int64) {
+	if *done != revokedAt {
+		*done = revokedAt
+		a.unswept.Store(recorder, slices.MaxFunc([]time.Time{time.Unix(revokedAt, 0), a.notes[recorder].goodAt}, time.Time.Compare))
+		a.moved.Store(true)
 	}
 }
 

@@ -2,6 +2,8 @@ package archiver
 
 import (
 	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 )
 
@@ -46,6 +49,59 @@ func TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside(t *testing.T) {
 				t.Errorf("with a restart %v, the pieces begin at %v", restarts, starts)
 			}
 		})
+	}
+}
+
+// fly sends a second of video by a key.
+func fly(fleet *Fleet, key string, units []ingest.Unit) {
+	pilot := testkit.Must(fleet.ConnectByKey(name, key, nil))
+	for _, u := range units[:25] {
+		u.Arrived = time.Now()
+		pilot.Unit(camera.SourceID{Connection: 1}, u)
+		time.Sleep(frame)
+	}
+}
+
+func TestADiskThatIsSwappedInIsToldWhichKeyItsPiecesCameBy(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		a.Close()
+		fleet := testkit.Must(StartFleet(r.Config))
+		fly(fleet, "stolen", v.units)
+		time.Sleep(time.Minute)
+		r.check(os.Rename(r.Dir, filepath.Join(t.TempDir(), "old")))
+		fly(fleet, "stolen", v.units)
+		r.check(fleet.Close())
+		fleet = testkit.Must(StartFleet(r.Config))
+		fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: dusk.Unix() + 5}), true)
+		time.Sleep(2 * second)
+		r.check(fleet.Close())
+		for p := range r.store().Pieces(t.Context(), name, time.Time{}) {
+			t.Errorf("it lists %s", p.Key())
+		}
+	})
+}
+
+func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskTakesNoMark(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	pieces, sound := r.flight()
+	a := &Archiver{Config: r.Config, disk: r.disk}
+	a.Store, a.fleet, a.notes = testkit.Must(archive.OpenS3(s3test.Start(t).URL)), &Fleet{}, map[string]*keyNote{pieces[0].Recorder: {id: "stolen"}}
+	for _, p := range pieces {
+		r.check(a.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
+	}
+	r.stocked.Store(true)
+	r.sync = func(*os.File) error { return syscall.ENOSPC }
+	a.fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: pieces[1].Start.Unix()}), true)
+	a.vet(&lanes{})
+	if a.tellStore(t.Context(), true) == nil {
+		t.Error("it would not try the disk again")
+	}
+	if l := testkit.Must(archive.List(t.Context(), a.Store, name, time.Time{}, time.Time{}, dusk)); len(l.Spans) != 1 || l.To.After(pieces[1].Start) {
+		t.Errorf("the store lists %+v", l)
 	}
 }
 

@@ -41,7 +41,8 @@ func (a *Archiver) tellStore(ctx context.Context, news bool) error {
 		}
 		return failed == nil
 	})
-	if _, err := os.Stat(a.beside(asideFolder, "")); err != nil && !news {
+	var never error
+	if a.polls.take(func() { _, never = os.Stat(a.beside(asideFolder, "")) }); never != nil && !news {
 		return failed
 	}
 	if err := cmp.Or(failed, a.sendMarks(ctx)); err != nil {
@@ -76,17 +77,23 @@ func (a *Archiver) markDeleted(ctx context.Context, recorder string, from time.T
 	if _, err := os.Stat(done); err == nil {
 		return nil
 	}
-	taken := a.takenUp(recorder)
+	taken, unmarked := a.takenUp(recorder), error(nil)
 	for p, err := range a.Store.Pieces(ctx, a.Camera, from.Add(-archive.MaxPieceLength)) {
 		if err == nil && p.Recorder == recorder && (p.Cause == archive.Restart || p.Number >= taken) {
 			break
 		}
 		if err == nil && p.Recorder == recorder && !archive.Dir(a.Dir).IsAside(a.Camera, p) {
-			_, err = a.mark(p, from, func() ([]byte, error) { return archive.Read(ctx, a.Store, a.Camera, p) })
+			_, failed := a.mark(p, from, func() ([]byte, error) { return archive.Read(ctx, a.Store, a.Camera, p) })
+			if unmarked = cmp.Or(unmarked, failed); failed != nil && !p.Start.Before(from) { // the store does not wait for a disk that is full
+				err = a.Store.SetAside(ctx, a.Camera, p)
+			}
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if unmarked != nil {
+		return unmarked
 	}
 	return a.disk.writeWhole(done, nil)
 }

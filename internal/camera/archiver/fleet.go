@@ -40,6 +40,7 @@ type member struct {
 func StartFleet(c Config) (*Fleet, error) {
 	f := &Fleet{config: c, members: map[string]*member{}}
 	f.config.fleet, f.pacer = f, newPacer(f.room)
+	f.config.polls, f.config.walks = make(turns, pollsAtOnce), make(turns, pollsAtOnce)
 	if err := f.await(f.takeUp); err != nil {
 		return nil, err
 	}

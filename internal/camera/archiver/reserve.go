@@ -19,10 +19,13 @@ func (d *disk) reservePath() string { return filepath.Join(d.Dir, ".reserve") }
 func leastFree(size uint64) uint64 { return min(1<<30, size/10) }
 
 // short counts the room that the reserve lacks, or one that was used would never have it back.
-func (d *disk) short() bool {
-	free, size := space(d.path(""))
-	_, lacks := d.reserve(size)
-	return free < leastFree(size)+uint64(lacks) || fewInodes(d.path(""))
+func (d *disk) short() (is bool) {
+	d.polls.take(func() {
+		free, size := space(d.path(""))
+		_, lacks := d.reserve(size)
+		is = free < leastFree(size)+uint64(lacks) || fewInodes(d.path(""))
+	})
+	return is
 }
 
 // reserve returns how many bytes it has, and how many more it should have on a disk of that size.

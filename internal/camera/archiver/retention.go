@@ -105,7 +105,7 @@ func (d *disk) expireEvery() time.Duration { return min(d.Keep/100, time.Minute)
 func (d *disk) tend(ctx context.Context) {
 	began := time.Now()
 	var stocked, saved, expired time.Time
-	for wait := time.Duration(0); sleep(ctx, wait); wait = time.Second {
+	once := func() {
 		if all, _ := d.lists(); d.outdated.Load() || time.Since(stocked) > reviewEvery(len(all)) {
 			d.takeStock()
 			stocked = time.Now()
@@ -126,5 +126,8 @@ func (d *disk) tend(ctx context.Context) {
 				expired = expired.Add(time.Minute)
 			}
 		}
+	}
+	for wait := time.Duration(0); sleep(ctx, wait); wait = time.Second {
+		d.walks.take(once)
 	}
 }

@@ -39,15 +39,22 @@ func (d *disk) take(writes []write) {
 // save puts all that was taken on the disk. However many files and folders that touches, frames wait for only one sync.
 func (d *disk) save() error { return d.withReserve(d.trySave) }
 
+// lookAround is for when there is nothing to write.
+func (d *disk) lookAround() error {
+	if held := d.holdsLock(); !held && d.place.mayBeCovered() {
+		return d.claim()
+	} else if !held {
+		d.letGo()
+	}
+	d.rescueStranded()
+	return nil
+}
+
 func (d *disk) trySave() error {
 	if len(d.unsynced) == 0 && !slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.last || u.written < len(u.data) }) {
-		if held := d.holdsLock(); !held && d.place.mayBeCovered() {
-			return d.claim()
-		} else if !held {
-			d.letGo()
-		}
-		d.rescueStranded()
-		return nil
+		var err error
+		d.polls.try(func() { err = d.lookAround() })
+		return err
 	}
 	if err := d.claim(); err != nil {
 		return err

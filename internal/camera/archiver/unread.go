@@ -179,7 +179,8 @@ func (d *disk) departed(note string) (pieces []*kept) {
 
 // updateMarks tells the store which pieces have been read, once it has any twin that was made of them, and of notes that came late.
 func (u *uploader) updateMarks(ctx context.Context) error {
-	notes, _ := os.ReadDir(u.unreadNote("")) // there may be none
+	var notes []fs.DirEntry
+	u.polls.take(func() { notes, _ = os.ReadDir(u.unreadNote("")) }) // there may be none
 	if len(notes) == 0 || !u.stocked.Load() {
 		return nil
 	}
