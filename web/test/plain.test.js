@@ -4,7 +4,7 @@ import test from 'node:test';
 import { PlainWatch } from '../static/player/plain.js';
 
 const connections = [];
-globalThis.document = { createElement: () => ({ animate: () => ({ cancel() {} }) }) };
+globalThis.document = { createElement: () => ({ pause() {}, animate: () => ({ cancel() {} }) }) };
 globalThis.RTCPeerConnection = class {
   connectionState = 'new';
   localDescription = { sdp: '' };

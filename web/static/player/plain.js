@@ -76,6 +76,11 @@ export class PlainWatch {
     this.#options.relays = [...new Set([...this.#options.relays, ...relays])];
   }
 
+  rejoin() {
+    [this.#refusal, this.#dials] = [{}, 0];
+    this.#dial();
+  }
+
   renew(token) {
     Object.assign(this.#options, { token, earlier: earlierTokens(this.#options, token) });
     for (const peer of this.#peers()) peer.renew(token);
@@ -113,6 +118,7 @@ export class PlainWatch {
     const waiting = this.#frameAt < 0 && !this.#named?.has(this.#relay);
     const again = (this.#frames > 0 || waiting) && this.#peer?.connection.connectionState === 'connected' && this.#named?.has(relays[this.#dials % relays.length]);
     if (again) this.#dials = waiting ? 0 : relays.indexOf(this.#relay);
+    if (this.#frames) this.element.pause(); // or Chromium paints it black when its track ends. A new track plays by itself.
     this.#keepOnly();
     this.#frames = 0;
     this.#bytes = 0;
