@@ -7,6 +7,7 @@
 **Fix** (`archiver/unread.go`). A piece's key is added to its note as it is deleted. It is then read from the store. To keep such pieces on the disk would have cost new video its room.
 
 The first version passed its test and failed on the real programs, where the disk was too full for the note until the piece had gone.
+A test of the fix then found that a piece which the store lacked for a moment passed for checked. It now stays unchecked, and is asked for each minute, for 30 days.
 
 **Tests.** `TestAPieceThatIsDeletedBeforeItIsReadIsReadFromTheStore` and `TestAFullDiskStillNotesWhereAPieceThatIsYetToBeReadHasGone`.
 

@@ -8,4 +8,6 @@
 
 **Tests.** `TestManyPiecesThatCannotBeReadHoldUpNoUpload`, `TestManyPiecesThatCannotBeReadBackKeepNoOtherOnTheDisk` and `TestAPieceThatHasBeenPutOffComesAfterThoseThatHaveNot`.
 
-**Cost.** Keys that may not read are refused once an hour for each piece that should go, with no pause between them.
+**A test of the fix** found that three seconds of 403 now put every piece off for an hour, so that a full card lost its next flight. Only an archive class counts as a piece's own refusal now: `TestKeysThatAreRefusedForAMomentPutOffOnlyAFewPieces`.
+
+**Cost.** Each archived piece that should go is asked for once an hour, with no pause between them.

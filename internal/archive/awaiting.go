@@ -12,9 +12,13 @@ import (
 // slowestByte is a byte's time on the thinnest link that is waited for, of 32 kbps.
 const slowestByte = 250 * time.Microsecond
 
+// longestWait bounds how long one piece can hold up the rest.
+const longestWait = 8 * time.Minute
+
 var (
 	errUnanswered = errors.New("the store does not answer")
-	errOnItsWay   = errors.New("the store has not answered, perhaps since what it was sent is still on its way")
+	// ErrOnItsWay says that the next upload has longer.
+	ErrOnItsWay = errors.New("the store has not answered, perhaps since what it was sent is still on its way")
 )
 
 // awaitingTransport times the wait for an answer. A body that has been written may still lie in our socket
@@ -26,7 +30,7 @@ type awaitingTransport struct {
 
 func (t *awaitingTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	size, perByte := time.Duration(max(1, r.ContentLength)), time.Duration(t.perByte.Load())
-	wait := Patience + size*perByte
+	wait := min(Patience+size*perByte, longestWait)
 	ctx, cancel := context.WithCancelCause(r.Context())
 	awaited, answered := context.WithCancel(ctx)
 	defer answered()
@@ -42,9 +46,9 @@ func (t *awaitingTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return response, nil
 	case context.Cause(ctx) != errUnanswered:
 		return nil, err
-	case size*slowestByte <= wait:
+	case min(size*slowestByte, longestWait) <= wait:
 		return nil, errUnanswered
 	}
-	t.perByte.Store(int64(min(slowestByte, (2*wait-Patience)/size)))
-	return nil, errOnItsWay
+	t.perByte.Store(int64(min(slowestByte, (2*wait-Patience)/size+1)))
+	return nil, ErrOnItsWay
 }

@@ -44,12 +44,14 @@ func TestAnUploadIsWaitedForWhileItMayBeOnItsWay(t *testing.T) {
 			{"which the next does not go through again", piece, 110 * second, 110 * second},
 			{"a question has no longer for that", 0, never, Patience},
 			{"once the link is fast", piece, 0, 0},
-			{"a store that takes pieces and says nothing is given up too", piece, never, (15 + 30 + 60 + 120 + 240) * second},
+			{"a store that takes pieces and says nothing is given up too", piece, never, (15 + 30 + 60 + 120 + 240 + 480) * second},
 		} {
 			began := time.Now()
-			answer, err := retry(t.Context(), func() (*http.Response, error) {
-				return transport.RoundTrip(testkit.Must(http.NewRequest(http.MethodPut, "http://store/?"+step.needs.String(), bytes.NewReader(make([]byte, step.size)))))
-			})
+			var answer *http.Response
+			err := ErrOnItsWay
+			for err == ErrOnItsWay {
+				answer, err = transport.RoundTrip(testkit.Must(http.NewRequest(http.MethodPut, "http://store/?"+step.needs.String(), bytes.NewReader(make([]byte, step.size)))))
+			}
 			if err == nil {
 				answer.Body.Close()
 			}

@@ -128,7 +128,7 @@ func (s *S3) failed(err error) error {
 		s.keys.Expire()
 	}
 	if minio.ToErrorResponse(err).Code == "InvalidObjectState" {
-		return kindOfError{errArchived, fs.ErrPermission}
+		return kindOfError{ErrArchived, fs.ErrPermission}
 	}
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotFound:
@@ -139,7 +139,8 @@ func (s *S3) failed(err error) error {
 	return err
 }
 
-var errArchived = &Refusal{Status: http.StatusServiceUnavailable, Why: "that time is recorded, but the store has moved it to an archive class such as Glacier; restore it there first"}
+// ErrArchived is a refusal of one piece, and not of the keys.
+var ErrArchived = &Refusal{Status: http.StatusServiceUnavailable, Why: "that time is recorded, but the store has moved it to an archive class such as Glacier; restore it there first"}
 
 type kindOfError struct {
 	error

@@ -144,7 +144,10 @@ func (u *uploader) sendAll(ctx context.Context) (sent int, failed error) {
 	for _, p := range all {
 		has, err := u.proven(ctx, p)
 		if u.setSent(p, has); !has && (err == nil || errors.Is(err, fs.ErrPermission)) {
-			if has, err = u.send(ctx, p); has {
+			for has, err = u.send(ctx, p); errors.Is(err, archive.ErrOnItsWay); {
+				has, err = u.send(ctx, p)
+			}
+			if has {
 				sent++
 			}
 		}

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"testing"
@@ -50,7 +51,7 @@ func TestManyPiecesThatCannotBeReadBackKeepNoOtherOnTheDisk(t *testing.T) {
 		r.work(u, 10*second)
 		store.fault = func(_ string, p archive.Piece) error {
 			if p.Start.Before(pieces[0].Start) {
-				return fs.ErrPermission
+				return errors.Join(archive.ErrArchived, fs.ErrPermission)
 			}
 			return nil
 		}
@@ -60,6 +61,42 @@ func TestManyPiecesThatCannotBeReadBackKeepNoOtherOnTheDisk(t *testing.T) {
 		u.keepClearing(ctx)
 		if left, _ := u.lists(); len(left) > 0 {
 			t.Errorf("%d expired pieces are left", len(left))
+		}
+	})
+}
+
+func TestKeysThatAreRefusedForAMomentPutOffOnlyAFewPieces(t *testing.T) {
+	t.Parallel()
+	plain()
+	synctest.Test(t, func(t *testing.T) {
+		r, store := newRig(t), newMemory()
+		pieces, _ := r.flight()
+		u := r.uploaderTo(store)
+		r.work(u, 10*second)
+		store.fault = func(string, archive.Piece) error { return fs.ErrPermission }
+		u.old = earlier(pieces[0], 100)
+		ctx, stop := context.WithTimeout(t.Context(), 3*second)
+		defer stop()
+		if u.keepClearing(ctx); len(u.old) < 90 {
+			t.Errorf("only %d are left to try", len(u.old))
+		}
+	})
+}
+
+func TestAPieceThatIsNeverAnsweredGivesTheNextItsTurn(t *testing.T) {
+	t.Parallel()
+	plain()
+	synctest.Test(t, func(t *testing.T) {
+		r, store := newRig(t), newMemory()
+		pieces, _ := r.flight()
+		store.fault = func(method string, p archive.Piece) error {
+			if method == "PUT" && p.Key() == pieces[0].Key() {
+				return archive.ErrOnItsWay
+			}
+			return nil
+		}
+		if r.work(r.uploaderTo(store), 2*second); len(store.objects) != 1 {
+			t.Errorf("after two turns the store has %v", store.keys())
 		}
 	})
 }

@@ -3,6 +3,7 @@ package archiver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -20,6 +21,11 @@ import (
 // A note holds a byte once the store has its mark. It takes readSuffix when its piece has been read, until the store knows that too.
 // If its piece is deleted from the disk meanwhile, a line is added with that one's key.
 const readSuffix = ".read"
+
+// soughtFor is how long a store is asked for a piece that it no longer gives.
+const soughtFor = 30 * 24 * time.Hour
+
+var errUnfetched = errors.New("only the store has it")
 
 func (d *disk) unreadNote(name string) string {
 	return filepath.Join(archive.Dir(d.Dir).UnreadFolder(d.Camera), name)
@@ -97,13 +103,17 @@ func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
 			}
 		} else if err := a.amend(ctx, p, allowance); ctx.Err() != nil {
 			return
+		} else if errors.Is(err, errUnfetched) {
+			a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
+			gone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrArchived)
+			a.unfetched, mayFetch = time.Now(), gone // a store that is away must not hold up what is on the disk
+			if info, lost := note.Info(); errors.Is(err, archive.ErrCorrupt) || gone && lost == nil && time.Since(info.ModTime()) > soughtFor {
+				os.Remove(a.disk.unreadNote(note.Name())) // and the store's mark stays
+			}
+			continue
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, archive.ErrCorrupt) {
 			a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
-			if _, ofDisk := errors.AsType[*fs.PathError](err); departed != nil && ofDisk { // it has room once the last twin has been sent
-				mayFetch = false
-			} else if departed != nil { // a store that is away must not hold up what is on the disk
-				a.unfetched, mayFetch = time.Now(), errors.Is(err, fs.ErrPermission)
-			}
+			mayFetch = mayFetch && departed == nil // the disk has room once the last twin has been sent
 			continue
 		}
 		if path := a.disk.unreadNote(note.Name()); a.Store == nil { // if it stays, its piece is read again
@@ -117,7 +127,12 @@ func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
 func (a *Archiver) amend(ctx context.Context, p *kept, allowance *camera.Allowance) error {
 	data, err := os.ReadFile(a.disk.path(p.Key()))
 	if errors.Is(err, fs.ErrNotExist) && a.uploader != nil {
-		data, err = a.uploader.fetch(ctx, p.Piece)
+		if data, err = a.uploader.fetch(ctx, p.Piece); err == nil {
+			err = archive.Verify(p.Piece, data)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", errUnfetched, err)
+		}
 	}
 	if err != nil {
 		return err

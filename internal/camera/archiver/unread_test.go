@@ -123,7 +123,9 @@ func TestAPieceThatIsDeletedBeforeItIsReadIsReadFromTheStore(t *testing.T) {
 	for _, p := range pieces {
 		testkit.Must(0, u.release(t.Context(), p))
 	}
-	(&Archiver{Config: c, disk: u.disk, uploader: u}).proofread(t.Context(), camera.NewAllowance(1))
+	for _, u.store = range []bucket{newMemory(), c.Store} { // at first it lacks its volume
+		(&Archiver{Config: c, disk: u.disk, uploader: u}).proofread(t.Context(), camera.NewAllowance(1))
+	}
 	testkit.Must(Upload(t.Context(), c))
 	l := testkit.Must(archive.List(t.Context(), c.Store, name, dusk, dusk.Add(20*second), dusk))
 	if got := told(t, c.Store, 0, 20*second); got != "h264 0-20, loss 12.4-13" || len(l.Unchecked()) > 0 {

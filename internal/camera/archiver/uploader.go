@@ -92,7 +92,7 @@ func (u *uploader) keepClearing(ctx context.Context) {
 	for wait := often; sleep(ctx, wait); {
 		switch busy, err := u.clearNext(ctx); {
 		case err != nil && ctx.Err() == nil:
-			wait = backOff(wait, errors.Is(err, fs.ErrPermission) || errors.Is(err, archive.ErrCorrupt))
+			wait = backOff(wait, errors.Is(err, archive.ErrArchived) || errors.Is(err, archive.ErrCorrupt))
 			complain.Do(func() { u.Log.Warn("the store has not given back a piece, which stays on the disk", "why", err) })
 		case busy:
 			wait = 0
@@ -152,6 +152,8 @@ func (p *kept) tried(err error) error {
 		p.failures.Store(0)
 	} else if failures := p.failures.Add(1); failures >= tries {
 		p.putOff(rest * time.Duration(min(failures-tries+1, 20)))
+	} else if errors.Is(err, archive.ErrOnItsWay) { // another's turn tells a thin link from a piece that is stuck
+		p.putOff(rest)
 	}
 	return err
 }
