@@ -569,6 +569,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A restore under a running relay undid revocations](bug-a-restore-undid-revocations.md)
 - [A revoked key wrote into its camera's recording](bug-a-revoked-key-was-recorded.md)
 - [A revoked key's video stayed in the store](bug-revoked-video-stayed-in-the-store.md)
+- [A revoked key's video stayed, on a disk that was new or full](bug-revoked-video-on-a-failing-disk.md)
 - [A revoked key's video stayed, or came back](bug-revoked-video-stayed.md)
 - [A revoked name and rank kept a camera](bug-a-revoked-name-kept-its-camera.md)
 - [A rollback hid pieces](a-rollback-hid-pieces.md)
@@ -587,6 +588,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A source that sends in bursts is dark for its first 12 s](a-source-in-bursts-was-slow-to-be-shown.md)
 - [A stall cost the recording all that was queued](a-stall-cost-the-recording.md)
 - [A stall of over 4 s cost a delayed picture the start of its backlog](a-long-stall-cost-a-delayed-picture.md)
+- [A stalled disk ended a gateway of many cameras](bug-a-stalled-disk-took-every-thread.md)
 - [A stalled store kept a relay from starting](a-stalled-store-kept-a-relay-down.md)
 - [A still at an edge froze other cameras' viewers](a-still-froze-an-edge.md)
 - [A still that a proxy refused was blamed on the camera](a-proxy-refused-a-still.md)
@@ -603,6 +605,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A test killed the page's relay before the controls had come](a-test-killed-the-pages-relay-too-soon.md)
 - [A thin bare stream that was joined midway was dark for minutes](a-thin-bare-stream-joined-midway.md)
 - [A thin member's pulls from several relays flapped](a-thin-members-pulls-flapped.md)
+- [A token's expiry erased the picture and its past](a-denial-erased-the-past.md)
 - [A very small tile gave no reason for being dark](a-small-tile-gave-no-reason.md)
 - [A viewer behind a cut stayed dark beside lent seats](bug-a-lent-seat-behind-a-cut.md)
 - [A viewer that was revoked behind a cut drew the camera away](a-revoked-viewer-beyond-a-cut.md)
@@ -755,6 +758,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The page of recordings, with VP9, open GOPs and pixels that are not square](the-page-of-recordings-and-odd-sources.md)
 - [The page said "Saved" of files that Chromium had dropped](the-page-saved-only-ten-files.md)
 - [The piece that was open at a revocation kept the rest of its video](bug-the-open-piece-kept-revoked-video.md)
+- [The plain player saved a black frame as the camera's](a-plain-player-saved-a-black-frame.md)
 - [The shipped unit killed the relay as it started](bug-unit-kills-the-relay.md)
 - [Three complete lists of viewers that were false](answers-from-samples.md)
 - [Three faults that kept an agent from starting to record](an-agent-would-not-start-to-record.md)
