@@ -278,6 +278,17 @@ func TestACameraThatMovesIsExpectedOnlyIfItHasAPicture(t *testing.T) {
 	}
 }
 
+// One that has never had a picture has no clock, and sends no Ladder.
+func TestACameraThatMovesIsExpectedOnlyIfItHasAClock(t *testing.T) {
+	for _, has := range []bool{true, false} {
+		b := newBench(10)
+		b.Receive(b.now, b.now, b.steered('c', 0).id, control.Pong{Epoch: 2, Echo: control.StampAt(b.now), HasClock: has}.Append(nil))
+		if said := b.Statement(b.now); slices.Contains(said.Expected, "cam") != has || slices.Contains(said.Idle, "cam") == has {
+			t.Errorf("with a clock: %v, and the relay states %+v", has, said)
+		}
+	}
+}
+
 func TestACameraThatHasLongHadNoPictureIsDeniedByItsOwnRelayToo(t *testing.T) {
 	b := newAskingBench()
 	camera := b.steered('c', 0)

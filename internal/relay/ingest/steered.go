@@ -29,6 +29,7 @@ type steered struct {
 	// have been answered from the old clock.
 	timelineAt units.Instant
 	epoch      control.Epoch
+	clockless  bool // by the Pong that last gave that
 	step       control.Step
 	// reading is the newest that the sender has given, of the timeline readingOf if it named one.
 	reading   media.Reading
@@ -72,6 +73,11 @@ func (s *Session) Epoch() control.Epoch {
 		return control.Standby
 	}
 	return s.steered.epoch
+}
+
+// Blank reports whether the sender says that it has yet to have a picture.
+func (s *Session) Blank() bool {
+	return s.steered != nil && s.steered.clockless && s.steered.ladder.Serial == 0
 }
 
 // Ladder returns the sender's newest, which is zero if it has sent none.
@@ -158,7 +164,7 @@ func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 		s.trips.Add(now, s.time.RTT, tripMemory)
 	}
 	if asked > t.ladderAt {
-		t.epoch = pong.Epoch
+		t.epoch, t.clockless = pong.Epoch, !pong.HasClock
 	}
 	if s.writing(now) {
 		s.describe()
