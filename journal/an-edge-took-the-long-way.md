@@ -23,4 +23,4 @@ Found by an independent study of edges in the simulator.
 
 **What is left.** Outward it goes by distance alone, so a thin member that is also the nearest still gets cameras. One name for all gives nothing to choose from.
 
-**A rarer miss.** Of 100 fresh seeds of `edge-forwards-to-a-thin-member`, five leave some viewers a layer low after 30 s, for up to half a minute more. That was not traced. `TestAnEdgeBesideAThinMemberHasItsTopLayersInTimeOnARareSeed` is expected to fail.
+**A rarer miss.** Of 100 fresh seeds of `edge-forwards-to-a-thin-member`, five left some viewers a layer low after 30 s. That had [another cause](two-cameras-voided-each-others-probes.md).

@@ -44,14 +44,20 @@ type edgeLink struct {
 }
 
 type turnOnLink struct {
-	camera string
-	until  units.Instant
+	cameras []string
+	until   units.Instant
+}
+
+func (t *turnOnLink) has(now units.Instant, camera string) bool {
+	return now < t.until && slices.Contains(t.cameras, camera)
 }
 
 // crossing is one camera on the link.
 type crossing struct {
 	camera string
 	control.SharedLink
+	gain   units.Bitrate  // of the lowest layer that is withheld
+	sender *upload.Sender // nil unless it is this relay's
 }
 
 // crossingOf counts a watched camera's highest layer from when it is offered, or another would take that room before its viewers had climbed.
@@ -60,7 +66,7 @@ func crossingOf(camera string, offered media.Ladder, sent media.LayerSet, watche
 	for l, rung := range slices.Backward(offered[:]) {
 		switch layer := media.Layer(l); {
 		case rung.Withheld && !rung.Earlier && watched:
-			x.Fewest = l
+			x.Fewest, x.gain = l, rung.Rate
 		case rung.Live && sent.Has(layer):
 			x.Rate, x.Layers = x.Rate+rung.Rate, x.Layers.With(layer)
 		case rung.Live && watched && x.Rate == 0:
@@ -84,7 +90,9 @@ func (r *Relay) crossings(now units.Instant) (ways [2][]crossing) {
 		}
 		for _, d := range c.downstreams {
 			if s := d.sender; d.uplink != nil && s != nil && s.Layers() != 0 {
-				ways[outward] = append(ways[outward], crossingOf(c.name, s.Offered(), s.Layers(), s.Watched()))
+				x := crossingOf(c.name, s.Offered(), s.Layers(), s.Watched())
+				x.sender = s
+				ways[outward] = append(ways[outward], x)
 			}
 		}
 	}
@@ -102,7 +110,8 @@ func (r *Relay) reviewEdgeLink(now units.Instant) units.Instant {
 		for _, word := range l.peers {
 			l.ways[way] = together(l.ways[way], word.Ways[way])
 		}
-		l.turns[way].pass(now, slices.DeleteFunc(crossings, func(x crossing) bool { return x.Fewest == 0 || x.Fewest > l.ways[way].Fewest }))
+		width := climbersAtOnce(now, crossings, l.ways[way].Rate)
+		l.turns[way].pass(now, width, slices.DeleteFunc(crossings, func(x crossing) bool { return x.Fewest == 0 || x.Fewest > l.ways[way].Fewest }))
 	}
 	for _, c := range r.cameras {
 		own.InTouch = own.InTouch || c.uplink.inTouch(now)
@@ -113,18 +122,40 @@ func (r *Relay) reviewEdgeLink(now units.Instant) units.Instant {
 }
 
 // pass gives the turn to the next of those that have fewest layers, if it is time.
-func (t *turnOnLink) pass(now units.Instant, waiting []crossing) {
-	if len(waiting) > 0 && now >= t.until {
-		next := slices.IndexFunc(waiting, func(x crossing) bool { return x.camera > t.camera })
-		t.camera, t.until = waiting[max(next, 0)].camera, now.Add(linkTurn)
+func (t *turnOnLink) pass(now units.Instant, width int, waiting []crossing) {
+	if len(waiting) == 0 || now < t.until {
+		return
 	}
+	next := slices.IndexFunc(waiting, func(x crossing) bool { return len(t.cameras) > 0 && x.camera > t.cameras[len(t.cameras)-1] })
+	t.cameras, t.until = nil, now.Add(linkTurn)
+	for i := range min(width, len(waiting)) {
+		t.cameras = append(t.cameras, waiting[(max(next, 0)+i)%len(waiting)].camera)
+	}
+}
+
+// climbersAtOnce returns how many cameras share the next turn on a link that carries a rate. Where it looks wide
+// enough for all, that grows with those that have climbed, as in slow start: a policer looks wide too.
+func climbersAtOnce(now units.Instant, crossings []crossing, rate units.Bitrate) int {
+	var senders []*upload.Sender
+	climbed := 0
+	for _, x := range crossings {
+		if x.sender != nil && x.sender.Watched() {
+			if senders, rate = append(senders, x.sender), rate+x.gain; x.Fewest == 0 {
+				climbed++
+			}
+		}
+	}
+	if !upload.Wide(now, senders, rate) {
+		return 1
+	}
+	return 2 + climbed
 }
 
 // sharedLink returns what to tell the sender of the camera, which crosses the link that way.
 func (c *camera) sharedLink(now units.Instant, way int) control.SharedLink {
 	l := &c.r.edgeLink
 	link := l.ways[way]
-	link.Turn = l.turns[way].camera == c.name && now < l.turns[way].until
+	link.Turn, link.Turns = l.turns[way].has(now, c.name), len(l.turns[way].cameras)
 	return link
 }
 

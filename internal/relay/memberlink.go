@@ -37,7 +37,7 @@ func (u *upstream) reviewLink(now units.Instant) {
 		r.memberLinks[region] = l
 	}
 	if l.several {
-		l.Turn = l.turn.camera == u.camera.name && now < l.turn.until
+		l.Turn = l.turn.has(now, u.camera.name)
 		u.link = new(l.SharedLink)
 	} else if u.link != nil {
 		u.link = &control.SharedLink{Turn: true}
@@ -60,5 +60,5 @@ func (l *memberLink) review(now units.Instant, r *Relay, region string) {
 			}
 		}
 	}
-	l.turn.pass(now, slices.DeleteFunc(short, func(x crossing) bool { return x.Fewest > l.Fewest }))
+	l.turn.pass(now, 1, slices.DeleteFunc(short, func(x crossing) bool { return x.Fewest > l.Fewest }))
 }

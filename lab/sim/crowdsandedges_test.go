@@ -117,11 +117,9 @@ func TestASlowViewerInACrowdNeverTriesItsShare(t *testing.T) {
 	}
 }
 
-// About five seeds in a hundred break.
+// On this seed each camera's turn to climb begins just after another's probe.
 func TestAnEdgeBesideAThinMemberHasItsTopLayersInTimeOnARareSeed(t *testing.T) {
-	if wholeScenarios(t); testkit.KnownBug(t, "a layer low") {
-		return
-	}
+	wholeScenarios(t)
 	s := load("testdata/crowds-and-edges/edge-forwards-to-a-thin-member.yaml", scenario.Options{Seed: new(uint64(972013))})
 	switch result := testkit.Must(sweep.Judge(t.Context(), s, nil)); {
 	case result.GoodPicture.Mean < 0.8:

@@ -33,6 +33,8 @@ type SharedLink struct {
 	Fewest int `json:"fewest,omitempty"`
 	// Turn says that this session may probe for a higher layer.
 	Turn bool `json:"turn,omitempty"`
+	// Turns is how many senders of this relay have their turn together.
+	Turns int `json:"-"`
 }
 
 // Supply goes down a Pull session ten times a second.

@@ -64,3 +64,16 @@ func (s *Sender) awaitsLink(now units.Instant) bool {
 	gain := rungs[min(carried, media.MaxLayers-1)].Rate - rungs[carried-1].Rate
 	return !link.Turn || others && (link.Rate+gain).Times(withHeadersAndKeyframes) > s.flight.bottleneck.rate()
 }
+
+// Wide reports whether the link of some senders has shown no limit, and their packet trains find it ample for a rate.
+func Wide(now units.Instant, senders []*Sender, rate units.Bitrate) bool {
+	var all bottleneck
+	for _, s := range senders {
+		g, link := s.governor, &s.flight.bottleneck
+		if met := max(g.turn.shed, g.policer.at); s.flight.losses.overflowing || met != 0 && now.Sub(met) < overloadMemory || g.estimate.High != 0 && g.estimate.High < unbounded {
+			return false
+		}
+		all.bytes, all.seconds, all.scatter = all.bytes+link.bytes, all.seconds+link.seconds, all.scatter+link.scatter
+	}
+	return all.bytes > 0 && all.floor() > rate.Times(ample)
+}

@@ -49,19 +49,24 @@ func TakeTurns(now units.Instant, pulls []*Sender) (limited bool) {
 	var total units.Bitrate
 	var layers media.LayerSet
 	var climbed, shed units.Instant
-	turns := 1 + len(pulls)/perTurn
+	var together int
+	var video, told units.Bitrate
+	for _, s := range pulls {
+		video += s.carries(now, true)
+		if link := s.pull.link; link != nil {
+			told, layers, together = max(told, min(link.Rate, mostBeside)), layers|link.Layers, max(together, link.Turns)
+		}
+	}
+	wide := together > 1 || Wide(now, pulls, max(video, told)) // probes that go together would each ask for more than the last
+	turns := max(1+len(pulls)/perTurn, together)
 	for _, s := range pulls {
 		g := s.governor
-		total, layers, limited = total+s.flight.Gauge.Received(), layers|s.Layers(), limited || s.Limited()
+		total, layers, limited = total+s.carries(now, wide), layers|s.Layers(), limited || s.Limited()
 		if climbed, shed = max(climbed, g.turn.climbed), max(shed, g.turn.shed); now.Sub(g.turn.climbed) < followTime || g.estimator.Searching() {
 			turns--
 		}
 	}
-	for _, s := range pulls {
-		if link := s.pull.link; link != nil {
-			total, layers = max(total, min(link.Rate, mostBeside)), layers|link.Layers
-		}
-	}
+	total = max(total, told)
 	slices.SortFunc(pulls, func(a, b *Sender) int {
 		return cmp.Or(a.governor.carried()-b.governor.carried(), cmp.Compare(a.governor.turn.last, b.governor.turn.last), cmp.Compare(a.Session, b.Session))
 	})
@@ -70,7 +75,7 @@ func TakeTurns(now units.Instant, pulls []*Sender) (limited bool) {
 		if now.Sub(shed) < TurnEvery && climbed > max(t.overloadAt, now.Add(-overloadMemory)) {
 			t.overload, t.bottleneck, t.overloadAt = max(t.total, total), link.rate(), now
 		}
-		t.total, t.headroom, t.outranked = total, (total - s.flight.Gauge.Received()).Times(headroom), layers>>g.carried() != 0
+		t.total, t.headroom, t.outranked = total, (total - s.carries(now, wide)).Times(headroom), layers>>g.carried() != 0
 		t.provedWith = min(t.provedWith, t.headroom)
 		switch {
 		case g.estimator.Searching():
@@ -83,6 +88,15 @@ func TakeTurns(now units.Instant, pulls []*Sender) (limited bool) {
 		}
 	}
 	return limited
+}
+
+// carries returns what a pull delivers. On a wide link its probes are left out. They would pass
+// for a load that has grown, and two pulls would void each other's proofs in turn.
+func (s *Sender) carries(now units.Instant, wide bool) units.Bitrate {
+	if !wide {
+		return s.flight.Gauge.Received()
+	}
+	return min(s.flight.Gauge.Received(), needsOf(only(s.camera.Ladder(now), s.Layers()))[media.MaxLayers].mean)
 }
 
 // spares reports whether a shortage is left to those others, as it is for a moment.
