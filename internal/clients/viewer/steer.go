@@ -206,7 +206,7 @@ func (v *Viewer) escapeDryRelay(now units.Instant, silent time.Duration) {
 	case v.offered == 0:
 		v.offered, v.lines.Doubt = now, true // or the line would be closed as a second standby
 	case !offer.Fresh(now):
-	case offer.Pong.CutOff && now.Sub(v.offered) < scoutAfter: // the camera is about to leave it
+	case offer.Pong.CutOff && !route.CutOff && now.Sub(v.offered) < scoutAfter: // the camera is about to leave it, and this relay can then pull it
 	case silent >= scoutAfter,
 		v.stats.Layer == media.NoLayer && route.Adrift && silent >= dryFor,
 		now.Sub(v.offered) >= offeredFor && (silent >= dryFor || v.stats.Layer == media.NoLayer):
