@@ -45,10 +45,10 @@ A claim now says `stock`, and such a player is always sent on. `TestAPlainPlayer
   A standby repeats a Ping that is not answered, so now it counts only if a Ping since the camera went missing was followed by a full pause. `TestACameraStaysWithViewersWhoDoNotHearTheirStandby` fails without that, on 16 seeds of 20.
   It costs up to a second more before a camera moves with viewers who must follow it. One whose standby is pinged often, as on a bad link, holds the camera while that lasts.
   *That is still open if the cut reaches the viewers late,* in the second or so between the Ping that is counted and the move. The camera then goes, and they are dark. In simulation it did so on 8 seeds of 8 for a cut 1.4 s after a viewer had begun to wait there, and on none up to 0.6 s.
-  `TestACameraStaysWithViewersWhoHaveJustStoppedHearingTheirStandby` is expected to fail. No fix was tried: a later Ping would shorten that time and delay every move, and a cut just after the move does the same harm.
+  `TestACameraStaysWithViewersWhoHaveJustStoppedHearingTheirStandby` is expected to fail. A later Ping would shorten that time and delay every move, and a cut just after the move does the same harm.
   *A cut that spreads both ways does it too.* A tester saw that since the [roll call](only-tcp-of-the-cameras-relay.md), such a cut 1.6 s after the first strands viewers: 2 cuts of 5 on real processes, and none of 5 before.
   In simulation it does so on 8 seeds of 8 at 1.6 s, and on none up to 1.4 s. Before the roll call it did on none at 1.6 s, on 4 at 1.9 s, and on 7 at 2.2 s, when the camera had just gone. So that harm comes sooner, as the move does.
-  `TestACameraStaysWithViewersWhoHaveJustBeenCutOffFromTheirStandby` is expected to fail. No fix was tried for this either.
+  `TestACameraStaysWithViewersWhoHaveJustBeenCutOffFromTheirStandby` is expected to fail. [Four fixes failed](what-still-keeps-viewers-dark.md#a-cut-that-spreads-to-the-viewers).
 - A Plea went through the oldest standby session only. If that was a displaced publisher's it was dropped, and the camera stayed. It now goes through each.
   `TestADisplacedPublisherDoesNotKeepACameraOnARelayThatTakesNoOffers` fails without that.
 - A standby that had gone beyond a split to look for viewers stayed there when some came on the camera's side, so the next failover took the camera from them. It now comes back, unless a rival is heard of (`relay/split.go`).

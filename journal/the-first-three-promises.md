@@ -18,10 +18,9 @@ Those are decodable video, no frame over 400 ms old, and a failover in 3 s with 
 | A region is lost, or cut off | [Several fixes](a-region-abroad.md) | A few in a hundred take up to 5 s |
 | Newcomers took the kept seats | [Refuse them, or lend](kept-seats-that-newcomers-take.md) | As many are dark either way |
 | Viewers on both sides of a split | [Reasoned](a-camera-that-nobody-could-pull.md) | A move only changes who is dark |
-| A cut that spreads to the viewers | [Count only those who hear the standby](a-camera-that-nobody-could-pull.md) | Nothing was tried for a cut that comes after the count |
-| All relays are cut off from each other | None | |
-| A crowd behind a thin way back | Below | A change mends it, and is not in |
-| Most relays pause beside an upload | Below | A change mends it, and is not in |
+| A cut that spreads to the viewers | [Four changes](what-still-keeps-viewers-dark.md#a-cut-that-spreads-to-the-viewers) | Three only move the moment, and one never ends |
+| All relays are cut off from each other | [Go to the camera at once](all-relays-cut-off.md) | A full relay and a drain are left |
+| A failover at a round trip of 400 ms | [Three changes](what-still-keeps-viewers-dark.md#a-failover-at-a-round-trip-of-400-ms) | No clear gain |
 | A far WebSocket that an upload has reset | Below | Four changes failed |
 
 ## A relay whose clocks stood still
@@ -36,24 +35,7 @@ A stock encoder's viewer was once dark for 10 s after seven short pauses, which 
 
 `CLOCK_BOOTTIME` would show a suspend that the kernel takes part in, but not a hypervisor's pause. It was not tried.
 
-## Three slow failovers
-
-Thirty WebSockets behind a way back of 1 Mbps lose their relay:
-
-| after a failover | seeds with a gap of 0.5 s, 3 s later | longest gap |
-|---|--:|--:|
-| as it is | 6 of 6 | 6.7 s |
-| the activation is repeated only each second | 6 of 6 | 3.6 s |
-| no quick Pings without a standby | 6 of 6 | 4.2 s |
-| both | 6 of 6 | 2.7 s |
-| standbys are dialled over 12 s | 6 of 6 | 6.4 s |
-| fewer reports | 6 of 6 | 5.0 s |
-| [each lost relay counts as a jam](the-first-three-promises-thrift.diff) | 0 of 10 | not measured |
-
-The last would leave every client, on any link, without a standby for up to 12 s after a failover. It needs a sign that the way back is thin, which a queue of 50 ms does not give.
-
-A lone viewer beside an upload, who loses three relays of four, is late on 8 seeds of 30, by under 0.1 s. Less patience with a jam changes nothing.
-[Quicker dials once the active line is silent](the-first-three-promises-hedge.diff) hold on all 60 of its test's seeds. That moves packets in every outage, and has not been through the pinned scenarios. Look there for crowds whose dials fill their way back.
+## A far WebSocket beside an upload
 
 A far WebSocket that an upload has reset is late on 7 seeds of 20, by up to 0.5 s. It is as late with no patience for a jam, or with its standby not put off by one. It still breaks if it dials its standby at once, or races twice as fast.
 

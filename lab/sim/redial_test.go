@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 const behindAThinWayBack = `
@@ -115,15 +113,12 @@ viewers:
 	}
 }
 
-// Their first second of haste fills the way back. Of thirty on UDP, who take half of it, none waits over a second.
+// Their first second of haste would fill the way back. Of thirty on UDP, who take half of it, none waits over a second.
 func TestACrowdThatAllButFillsItsWayBackFailsOverInTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `3 s after its relay was killed`) {
-		return
-	}
 	const killed, within = 25 * time.Second, 3 * time.Second
 	for seed := uint64(1); seed <= 20; seed++ {
 		s := newStory(t, seed, `
@@ -154,9 +149,6 @@ func TestALoneViewerBesideAnUploadFailsOverInTimeWhenMostRelaysPause(t *testing.
 		t.Skip("whole scenarios take minutes")
 	}
 	t.Parallel()
-	if testkit.KnownBug(t, `beside an upload, the picture stopped for`) {
-		return
-	}
 	const paused, within = 30 * time.Second, 3 * time.Second
 	for seed := uint64(1); seed <= 60; seed++ {
 		s := newStory(t, seed, `

@@ -208,7 +208,10 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	if d.raced > maxDials || now < d.jam.until {
 		again = now.Add(probeEvery)
 	}
-	stuck := false
+	stuck, hedge, resend := false, hedge, resend
+	if d.hasty(now) {
+		hedge, resend = hastyHedge, hastyResend
+	}
 	for _, p := range d.pending {
 		stalled := p.stalled
 		d.nextDial = max(d.nextDial, now.Add(hedge-stalled))

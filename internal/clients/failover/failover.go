@@ -58,6 +58,7 @@ type Lines struct {
 	scattered bool
 	stale     bool // the active line is for an earlier request
 	standbyAt units.Instant
+	lostAt    units.Instant // when an active line last failed, until a queue has followed
 	cutOffAt  units.Instant // when the active relay said that it was cut off
 	stumbled  units.Instant // when a spare line last answered late
 	rtt       least         // of all lines
@@ -173,7 +174,12 @@ func (ls *Lines) Activate(l *Line) {
 }
 
 // Shun keeps standbys off a relay for a while, because it failed or is leaving.
-func (ls *Lines) Shun(now units.Instant, relay session.Address) { ls.dialer.shun(now, relay) }
+func (ls *Lines) Shun(now units.Instant, relay session.Address) {
+	if l := ls.Active; l != nil && l.Relay == relay && !l.Route.Leaving {
+		ls.lostAt = now
+	}
+	ls.dialer.shun(now, relay)
+}
 
 // Drop closes a line.
 func (ls *Lines) Drop(l *Line) {
@@ -230,8 +236,8 @@ func (ls *Lines) Closed(now units.Instant, id session.ID, why session.Refusal) {
 		if l == ls.Active && l.Terms.WebSocket { // a relay resets one whose acknowledgements are late
 			ls.dialer.jam.waste(now)
 		}
-		ls.remove(l)
 		ls.Shun(now, l.Relay)
+		ls.remove(l)
 		return
 	}
 	if why.Reason == session.Denied && ls.Active != nil && !ls.stale {

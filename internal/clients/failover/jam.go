@@ -18,6 +18,8 @@ const (
 	jamLasts = 20 * time.Second
 	// In a jam, standbys are dialled over this span in place of standbySpread.
 	jamSpread = 12 * time.Second
+	// These stand for hedge and resend while a race is hasty: the queue takes its part of the time at every step.
+	hastyHedge, hastyResend = 150 * time.Millisecond, 250 * time.Millisecond
 	// Each session that was paid for and then lost adds wasteCosts to a debt, which time pays off. More than wasteBorne is a jam.
 	wasteCosts, wasteBorne = 10 * time.Second, 20 * time.Second
 )
@@ -47,11 +49,16 @@ func (j *jam) show(now units.Instant) {
 	j.until = now.Add(jamLasts)
 }
 
+// confirm takes a sign that needs no second.
+func (j *jam) confirm(now units.Instant) {
+	j.show(now)
+	j.felt = true
+}
+
 // waste takes the loss of a session that had been answered.
 func (j *jam) waste(now units.Instant) {
 	if j.debt = min(max(j.debt, now), now.Add(wasteBorne)).Add(wasteCosts); j.debt.Sub(now) > wasteBorne {
-		j.show(now)
-		j.felt = true
+		j.confirm(now)
 	}
 }
 

@@ -13,6 +13,9 @@ const (
 	longQueue = 150 * time.Millisecond
 	// They must do so for queueStands. The answers of a relay that wakes from a pause are as late, but come all at once.
 	queueStands = 250 * time.Millisecond
+	// Within stampede of a failover, one Ping that waits for stampedeQueue is enough. A crowd has then lost
+	// the same relay, and its dials for new standbys would fill the way before a longer queue had stood.
+	stampede, stampedeQueue = 2 * time.Second, 30 * time.Millisecond
 	// A client that joins a jam has seen no better round trip, so at first one over farthest is taken to hold a queue.
 	farthest = 250 * time.Millisecond
 	// A least delay rises by one part in forgetting of the time that passes, since paths change and clocks drift.
@@ -45,11 +48,17 @@ func (ls *Lines) gauge(now units.Instant, l *Line, before units.Instant, pong co
 	}
 	sent := l.answered
 	down := time.Duration(int32(control.StampAt(now)-pong.Sent-l.offset)) * time.Millisecond
-	queue, limit := ls.rtt.excess(now, now.Sub(sent))-l.down.excess(now, down), longQueue
+	queueDown := l.down.excess(now, down)
+	queue, limit := ls.rtt.excess(now, now.Sub(sent))-queueDown, longQueue
 	if ls.Jammed(now) {
 		limit /= 2
 	}
 	l.Trip, l.queue, l.surges = now.Sub(sent), queue, before != 0 && queue-l.queue >= min(sent.Sub(before), longQueue)/2
+	own := now.Sub(sent) - l.quickest - queueDown // the next relay may only be further away
+	if own >= stampedeQueue && !pong.Held && ls.lostAt != 0 && now.Sub(ls.lostAt) < stampede {
+		ls.dialer.jam.confirm(now)
+		ls.lostAt, ls.standbyAt = 0, 0
+	}
 	switch l.onset.observe(now, queue, pong.Held); {
 	case queue < limit:
 		l.queued = 0
