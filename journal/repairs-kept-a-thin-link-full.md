@@ -23,9 +23,10 @@ That holds only on a link that is not known to be 1.5 times the layer, and not b
 Now the queue must be near the deepest that was lately seen, and a loss behind less ends the overflow. Those links are as before.
 With no condition on the link's rate or on downloads, viewers beside a flood had no picture for 16% of the time, against 4%.
 The link's rate was at first taken only from probes, which a member of a crowd may never have sent. So it also acted on links that had just served five times the layer, which a pinned seed of `crowd-on-a-fair-queue` showed.
+The survey's gate then caught it on links that lose 8 to 16% by chance, and beside BBR under CoDel, where two losses in a row now and then meet a queue. So none counts within 5 s of one that met none. Without that, `join-on-a-thin-link` held on all 220 seeds.
 
-As built, `thin-office` breaks on 6 of seeds 700001-700060, by one or two freezes, where the first 20 all broke. It is frozen for 0.05% of the time, against 5.2%.
-`join-on-a-thin-link` breaks on none of 220 seeds, for 2, and is frozen for 0.8%, against 6.2%.
+As built, `thin-office` breaks on 6 of seeds 700001-700060, by one or two freezes, where the first 20 all broke. It is frozen for 0.06% of the time, against 5.2%.
+`join-on-a-thin-link` is frozen for 1.0%, against 6.2%, but still breaks on 2 seeds of 220, and is open.
 
 **The tests.** `TestRepairsDoNotKeepAThinLinkOverflowing`, and `TestChanceLossOnAThinLinkDoesNotPassForAnOverflow`.
 

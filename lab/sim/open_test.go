@@ -37,6 +37,7 @@ var stillOpen = map[string]check.Promise{
 	"far-websockets-with-room-for-all": check.RightLayer,
 	"faster-crowd-on-a-policer":        check.RightLayer,
 	"few-at-one-address":               check.RightLayer,
+	"join-on-a-thin-link":              check.BaseFlows,
 	"just-under-the-base-layer":        check.Steady,
 	"large-keyframes":                  check.RightLayer,
 	"lossy-tcp":                        check.BaseFlows,

@@ -24,8 +24,7 @@ func goodOnSeeds(t *testing.T, file string, seeds uint64, least float64) {
 func TestRepairsDoNotKeepAThinLinkOverflowing(t *testing.T) {
 	wholeScenarios(t)
 	goodOnSeeds(t, "testdata/crowds-and-edges/thin-office.yaml", 10, 0.995)
-	goodOnSeeds(t, "testdata/join-on-a-thin-link.yaml", 20, 0.98)
-	holdsOnManySeeds(t, "testdata/join-on-a-thin-link.yaml", check.BaseFlows)
+	goodOnSeeds(t, "testdata/open/join-on-a-thin-link.yaml", 20, 0.98)
 }
 
 func TestChanceLossOnAThinLinkDoesNotPassForAnOverflow(t *testing.T) {

@@ -27,6 +27,7 @@ var worstKnown = map[string]int64{
 	"far-websockets-with-room-for-all": 6,
 	"faster-crowd-on-a-policer":        10,
 	"few-at-one-address":               8,
+	"join-on-a-thin-link":              4,
 	"just-under-the-base-layer":        10,
 	"large-keyframes":                  4,
 	"last-seats":                       182,

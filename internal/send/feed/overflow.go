@@ -16,6 +16,8 @@ const (
 	depthFades = 200
 	// Two drops from a full queue within overflowGap are an overflow, which is remembered for overflowMemory.
 	overflowGap, overflowMemory = 500 * time.Millisecond, 10 * time.Second
+	// But not within chanceMemory of a loss that no full queue explains.
+	chanceMemory = 5 * time.Second
 	// A link is thin if it is not so many times as fast as the base layer.
 	thinLink = 1.5
 	// The pace is then so many times the layer's rate, but no keyframe takes longer than slowestKeyframe.
@@ -31,6 +33,7 @@ type overflow struct {
 	missing bool        // some have been lost since
 	depth   time.Duration
 
+	chance  units.Instant // when a packet was last lost behind less
 	dropped units.Instant // when a full queue last did
 	until   units.Instant
 	served  units.Bitrate // what got through it
@@ -48,9 +51,9 @@ func (o *overflow) reported(now units.Instant, samples []path.Sample, received u
 		switch around := max(o.newest.Queue, s.Queue); {
 		case !o.missing:
 		case around < leastFull || float64(around) < fullShare*float64(o.depth):
-			o.until = 0 // it loses packets by chance, and their repairs need the room
+			o.until, o.chance = 0, now // it loses packets by chance, and their repairs need the room
 		default:
-			if now.Sub(o.dropped) < overflowGap {
+			if now.Sub(o.dropped) < overflowGap && (o.chance == 0 || now.Sub(o.chance) > chanceMemory) {
 				o.until, o.served = now.Add(overflowMemory), received
 			}
 			o.dropped = now
