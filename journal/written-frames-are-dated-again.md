@@ -13,7 +13,10 @@
 - A lone frame is moved to its arrival once the next two have come as slowly.
 - A counted picture that went on unsettled is moved when its next timestamp comes.
 
-A piece stays open for up to 30 s while any of that may yet happen. On the real programs, the worst error fell from 2.0 s to 0.1 s on a thin link, and from 2.1 s to 0.01 s after a backlog.
+A piece stays open for up to 30 s while any of that may yet happen. On the real programs, the worst error fell from 2.0 s to 0.1 s on a thin link, and from 4.8 s to 0.01 s after a decoder had hung at its start.
+
+**A fault of the fix,** found by an independent test of it. A camera that took 3 s to start, and then fell from 30 pictures a second to 15, passed for a backlog and was dated 2.9 s early.
+So a quick stretch at a rate that cameras have is left as it came, unless it makes up exactly for what an earlier pace owed: `TestACameraThatIsSlowToStartAndThenLowersItsRateHadNoBacklog`.
 
 **Tests.** Those of `camera/counted_clip_test.go`, and `TestACountedPictureKeepsItsTimeThoughTheNextTimestampIsLongInComing`. Each goes through an Archiver and a clip.
 
@@ -26,6 +29,8 @@ Each pair sends the same bytes at the same times, so a rule that is right for on
 | One | The other | What is said |
 |---|---|---|
 | A camera with no timestamps whose link carries half its pictures for good, and queues the rest | One that halves its rate, and films the same scenes at half the speed | The times of arrival, with the basis `arrival` |
+| An opening backlog with no timestamps that drains at just a rate that cameras have | A camera that is slow to start, and lowers that rate | The times of arrival |
+| A queue between two stretches of one pace | A camera that slows, and then speeds up by just as much | The queue's times, as the likelier, and in `late_ms` how far the two differ |
 | A first queue that drains at 1.06 times real time until the connection ends | A camera whose clock is 6% fast | The times of arrival, and in `late_ms` how far the two differ |
 | A camera that counts its frames, and pauses for 3 s | One whose link grows a standing queue of 3 s | The timestamps' times, and in `late_ms` the 3 s by which they may be early |
 

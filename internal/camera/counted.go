@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -83,6 +84,13 @@ func (c *countedFrames) stamp(interval time.Duration, counting bool) []Reencoded
 		frames[n].PTS, frames[n].Called, c.last, c.any = stamp, called, stamp, true
 	}
 	return frames
+}
+
+// IsUsualRate reports whether a camera may have taken so many pictures in about so long.
+func IsUsualRate(pictures int, took, within time.Duration) bool {
+	return slices.ContainsFunc(usualRates, func(rate float64) bool {
+		return math.Abs(float64(pictures)/rate-took.Seconds()) < min(within, took/8).Seconds()
+	})
 }
 
 // rateBesidePause takes a connection's first pictures and their mean rate. If a pause has lowered that, it returns

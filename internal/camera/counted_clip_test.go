@@ -110,6 +110,25 @@ func TestACameraWithNoTimestampsThatChangesItsPaceIsNotTakenForAQueue(t *testing
 	}
 }
 
+func TestACameraThatIsSlowToStartAndThenLowersItsRateHadNoBacklog(t *testing.T) {
+	t.Parallel()
+	slows := takes(func(at time.Duration) time.Duration { return during(at, 6*sec, 19*sec, 2) })
+	wantClipTimes(t, "from 30 to 15", func(at time.Duration) time.Duration {
+		if at < 3*sec {
+			return -1
+		}
+		return slows(at)
+	})
+}
+
+// It brings the same bytes at the same times as a camera that is slow to start, and falls from 60 pictures a second to 30.
+func TestAnOpeningBacklogThatDrainsAtACamerasRateKeepsItsTimes(t *testing.T) {
+	if testkit.KnownBug(t, `of 601 frames in 601, that of 0s is at (2\.\d+|3)s`) {
+		return
+	}
+	wantClipTimes(t, "at 60 a second", func(at time.Duration) time.Duration { return max(at, 3*sec+at/2) })
+}
+
 // It brings the same bytes at the same times as a camera that has slowed for good.
 func TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatStaysTooThin(t *testing.T) {
 	if testkit.KnownBug(t, `of 601 frames in 601, that of 6.1\d*s is at 6.3`) {

@@ -3,6 +3,8 @@ package archiver
 import (
 	"slices"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera"
 )
 
 // A source with no timestamps that comes slowly has either slowed, or is queueing for a thin link. If it then comes faster
@@ -89,10 +91,11 @@ func (c *cutter) unqueue(stamps []time.Duration, fixed int) {
 	if to <= fixed {
 		return
 	}
+	own := mayBeOwnPace(stamps[from:to+1], step)
 	if before, _ := paceOf(stamps[:from], paceShows); c.closed == nil && stamps[from]-stamps[0] < paceShows && !samePace(before, step) {
 		// It has shown no other pace, but no frame is from before the call.
 		first := stamps[to] - time.Duration(to)*step
-		if first+c.offset < c.called-leastQueue || stamps[0]-first > longestStall {
+		if first+c.offset < c.called-leastQueue || stamps[0]-first > longestStall || own {
 			return
 		}
 		stamps[0] = min(stamps[0], first)
@@ -102,10 +105,26 @@ func (c *cutter) unqueue(stamps []time.Duration, fixed int) {
 	from = max(from-1, fixed)
 	if count := time.Duration(to - from); stamps[to]-stamps[from]-count*step < leastQueue { // or else it has left some out
 		step = (stamps[to] - stamps[from]) / count
+	} else if own {
+		return
 	}
 	for n := from + 1; n < to; n++ {
 		stamps[n] = min(stamps[n], stamps[to]-time.Duration(to-n)*step)
 	}
+}
+
+// mayBeOwnPace reports whether what seems a queue drains at a rate that cameras have, which a link seldom does.
+func mayBeOwnPace(stamps []time.Duration, step time.Duration) bool {
+	waits := make([]time.Duration, len(stamps))
+	for n, stamp := range stamps {
+		waits[n] = stamp - stamps[len(stamps)-1] + time.Duration(len(stamps)-1-n)*step
+	}
+	peak := slices.Index(waits, slices.Max(waits))
+	downTo := func(fifths time.Duration) int {
+		return peak + slices.IndexFunc(waits[peak:], func(wait time.Duration) bool { return wait <= waits[peak]*fifths/5 })
+	}
+	from, to := downTo(4), downTo(1) // its ends are blurred
+	return camera.IsUsualRate(to-from, stamps[to]-stamps[from], jitter)
 }
 
 // mendSlowing moves a lone frame to its arrival, which passed for one that a stall had let through, once the next two have come as slowly.
