@@ -11,3 +11,5 @@
 **Tests.** `TestEachOfTwoTakesThatOverlapHasItsOwnHoles`, and `web/test/recordings.test.js`.
 
 **Cost.** None. Clips have the same bytes.
+
+**Two faults of the fix,** found by an independent test of it. The menu followed the picture past a chosen take's end, so another take was saved. A choice now always comes first: `TestAChosenTakeIsSavedThoughTheLastMarkIsBeyondIt`. And `clip --take` called a time that only another take had a hole, where it is not known.

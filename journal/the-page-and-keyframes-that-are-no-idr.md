@@ -11,3 +11,5 @@
 **Test.** `TestEveryFrameOfAGradualRefreshIsReached`. The first case is now exact in both browsers.
 
 **Cost.** Each seek decodes from the part's start, so Firefox plays such video at about five frames a second.
+
+**Among B-frames,** an independent test of the fix still had Firefox show a later frame. Its decoder counts only reference pictures toward a refresh. The page now does too, and fetches from further back if it must: `TestFirefoxShowsTheRightFrameOfARefreshAmongBFrames`. Chromium fails on those as it does on open GOPs, and says so.

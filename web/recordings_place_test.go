@@ -231,3 +231,20 @@ func TestAClipOfManyFilesIsNotSavedInABurst(t *testing.T) {
 		t.Errorf("the files are %v ms apart", rests)
 	}
 }
+
+func TestAChosenTakeIsSavedThoughTheLastMarkIsBeyondIt(t *testing.T) {
+	f := recordFlight(t)
+	must(t, os.CopyFS(f.dir+"/mast/v1", os.DirFS(recordFlightFrom(t, f.start.Add(8*time.Second)).dir+"/mast/v1")))
+	t.Setenv("STEADYCAST_STORE", f.dir)
+	b := openAfter(t, seeRecording, f.link(startRelay(t), 840))
+	b.await(`settled() && $('#take').length === 2`)
+	b.run(`Object.assign($('#take'), { selectedIndex: 0 }).onchange()`)
+	b.await(`settled()`)
+	b.press("il")
+	b.await(`settled()`)
+	b.press("od")
+	b.await(`$('#receipts').textContent.includes('It has')`)
+	if receipt := eval[string](b, `$('#receipts').textContent`); !strings.Contains(receipt, "Only another take has this time") {
+		t.Errorf("the receipt is %q", receipt)
+	}
+}

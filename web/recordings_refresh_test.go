@@ -16,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/lab/browser"
 )
 
 // recordX264 keeps 5 s that have a keyframe each second, of which only the first is an IDR picture.
@@ -49,4 +50,22 @@ func TestEveryFrameOfAGradualRefreshIsReached(t *testing.T) {
 	b.await(f.showing(73))
 	b.press(strings.Repeat(".", 18))
 	b.await(f.showing(91))
+}
+
+func TestFirefoxShowsTheRightFrameOfARefreshAmongBFrames(t *testing.T) {
+	if err := browser.Installed("firefox"); err != nil {
+		t.Skip(err)
+	}
+	f := recordX264(t, `-intra-refresh 1 -b_strategy 0 -bf 2 -vf drawbox=c=black:t=fill,drawbox=c=white:t=fill:enable=eq(n\,112)`)
+	firefox := testkit.Must(browser.Launch(t.Context(), browser.Options{Brand: "firefox"}))
+	defer firefox.Close()
+	must(t, firefox.Go(f.link(startRelay(t), 112)))
+	var white any
+	testkit.Poll{Every: 20 * time.Millisecond, Patience: patience}.Until(t, "it is shown", func() bool {
+		white, _ = firefox.Eval(t.Context(), `document.querySelector('.shown').getContext('2d').getImageData(160, 90, 1, 1).data[0] > 128`)
+		return white != nil
+	})
+	if white != true {
+		t.Error("another frame is")
+	}
 }

@@ -20,9 +20,10 @@ func TestEachOfTwoTakesThatOverlapHasItsOwnHoles(t *testing.T) {
 		return text
 	}
 	for got, want := range map[string]string{
-		told(l.Holes):           "source 1s-2s;loss 5s-6s;",
-		told(l.Of("a-1").Holes): "source 1s-2s;loss 5s-6s;source 2s-4s;source 10s-12s; 15s-20s;",
-		told(l.Of("b-1").Holes): "source 1s-2s; 0s-1s;",
+		told(l.Holes):             "source 1s-2s;loss 5s-6s;",
+		told(l.Of("a-1").Holes):   "source 1s-2s;loss 5s-6s;source 2s-4s;source 10s-12s;",
+		told(l.Of("a-1").Unknown): " 15s-20s;",
+		told(l.Of("b-1").Holes):   "source 1s-2s;",
 	} {
 		if got != want {
 			t.Errorf("it lists %s\nwant     %s", got, want)

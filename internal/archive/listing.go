@@ -103,7 +103,7 @@ func (l Listing) Of(take string) Listing {
 	}
 	for _, when := range without(rest, l.Sound(l.Period, take)...) {
 		if when.To.After(when.From.Time) {
-			l.Holes = append(l.Holes, Hole{Period: when, Why: "only another take has this time", Take: take})
+			l.Unknown = append(slices.Clip(l.Unknown), Hole{Period: when, Why: "only another take is known to have this time"})
 		}
 	}
 	return l

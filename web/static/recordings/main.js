@@ -44,7 +44,7 @@ function render() {
   if (!picking) fields.time.valueAsNumber = 1000 * Math.floor(time / 1000);
   bar.point(time, clipper);
   offerTakes([...new Set([{ from: time, to: time }, clipper].flatMap((interval) => rivalTakes(bar.periods, interval)))]);
-  if (time && !leaving) bookmark({ camera, time, take: parts.takes.hidden ? playback.take : playback.showing, from: clipper.from, to: clipper.to });
+  if (time && !leaving) bookmark({ camera, time, take: playback.take ?? (parts.takes.hidden ? undefined : playback.showing), from: clipper.from, to: clipper.to });
 }
 
 /**
@@ -64,7 +64,7 @@ function caption({ presented, take, clip: { basis } }) {
 function offerTakes(takes) {
   parts.takes.hidden = takes.length < 2;
   if (parts.take.textContent !== takes.join('')) parts.take.replaceChildren(...takes.map((take) => el('option', {}, take)));
-  const take = [playback.showing, playback.take].find((one) => one && takes.includes(one));
+  const take = [playback.take, playback.showing].find((one) => one && takes.includes(one));
   if (take && playback.loading === undefined) fields.take.value = take;
 }
 
@@ -154,10 +154,7 @@ parts.length.onchange = () => {
   playback.goTo(playback.time);
 };
 
-parts.take.onchange = () => {
-  playback.choose(fields.take.value);
-  playback.goTo(playback.time);
-};
+parts.take.onchange = () => Object.assign(playback, { take: fields.take.value }).goTo(playback.time);
 
 parts.live.setAttribute('href', `./${address({ camera, token })}`);
 parts.live.onclick = (/** @type {MouseEvent} */ event) => {

@@ -11,7 +11,6 @@ const LOOKS = 100;
 const FIRST_LOOKS = 500;
 const LOOK_EVERY = 10;
 const UNPLAYABLE = 'This browser cannot play this video. Download a clip, and open it in a player such as VLC.';
-const UNREFRESHED = 'The picture is not whole yet, since its camera refreshes it gradually. Go a little further on.';
 
 // Firefox puts no time on a video's frames, and while it plays its clock may be a frame off. So there it is played by seeking, which is exact.
 let datesFrames = true;
@@ -39,6 +38,8 @@ export class Part {
   constructor(clip, take, onChange) {
     const { video } = this;
     this.clip = clip;
+    /** The time of its first whole frame. */
+    this.start = clip.start;
     this.take = take;
     this.#onChange = onChange;
     const follow = () => video.requestVideoFrameCallback((_, { mediaTime }) => {
@@ -54,16 +55,12 @@ export class Part {
     const { file, start } = this.clip;
     const bytes = await file.arrayBuffer();
     const frames = frameTimes(bytes).slice(unlistRefreshes(bytes)).map((time) => start + time);
-    if (!frames.length) throw new Error(UNREFRESHED);
+    this.start = Math.floor(frames[0] ?? Infinity);
+    if (!frames.length) return;
     unspecifyColours(bytes);
     this.video.src = URL.createObjectURL(new Blob([bytes], { type: file.type }));
     await this.#until('loadeddata');
     this.frames = frames;
-  }
-
-  /** The time of its first whole frame. */
-  get start() {
-    return Math.floor(this.frames[0] ?? this.clip.start);
   }
 
   /** Where it is, which in a hole is past its frame. */

@@ -13,6 +13,7 @@ const PLAYING = 6000;
 const MOST_PARTS = 4;
 const MOST_STEPS = 100; // that wait for their turn
 const UNDECODABLE = 'This browser cannot show these damaged pictures. Step or play past them, or download a clip.';
+const UNREFRESHED = 'The picture is not whole yet, since its camera refreshes it gradually. Go a little further on.';
 
 /**
  * Returns the span of the first of some takes that has one, or else the last.
@@ -34,7 +35,7 @@ export class Playback {
   /** @type {string | undefined} Which to show, where several recordings claim a time. */
   take;
 
-  /** @type {string | undefined} The take that playing has last gone on in, if none has been chosen since. */
+  /** @type {string | undefined} The take that playing has last gone on in. */
   #followed;
   #camera;
   #stage;
@@ -76,12 +77,15 @@ export class Playback {
 
   /** The take that is shown for `time`. */
   get showing() {
-    return spanAmong(this.#bar.at(this.time), this.#followed, this.take)?.take;
+    return spanAmong(this.#bar.at(this.time), this.take, this.#followed)?.take;
   }
 
-  /** @param {string} [take] */
-  choose(take) {
-    this.take = this.#followed = take;
+  /**
+   * Returns where to go on after a part. A take that was chosen is left only where it has no more.
+   * @param {Part} part
+   */
+  #after({ clip: { end }, take }) {
+    return this.take ? { time: end, take } : onward(this.#bar.periods, end, take);
   }
 
   /** @param {number} time */
@@ -122,7 +126,7 @@ export class Playback {
     if (shown) {
       const frame = shown.frames[shown.indexAt(time) + (heading < 0 && this.missing ? 0 : heading)];
       if (frame) return frame + 1; // a frame's time may be that much early
-      const next = onward(this.#bar.periods, shown.clip.end, shown.take);
+      const next = this.#after(shown);
       this.#followed = heading > 0 ? next.take : shown.take;
       if (this.#followed !== shown.take) return next.time;
       from = heading > 0 ? Math.max(time, shown.clip.end) + 1 : Math.min(time, shown.start) - ROUNDING;
@@ -186,24 +190,25 @@ export class Playback {
     this.#put(part);
     if (!part || !this.playing) return;
     part.play().catch(() => {}); // it has been paused again
-    const next = onward(this.#bar.periods, part.clip.end, part.take);
+    const next = this.#after(part);
     next.time = this.#bar.at(next.time + ROUNDING, seenIn(this.#undecodable, next.take))[0]?.to + ROUNDING || next.time;
     this.#ahead = this.#find(next, signal).catch(() => {}); // it is tried again when it is due
   }
 
   /**
    * Promises the part for a time, or nothing if no video is listed for it.
-   * @param {{time: number, take?: string}} place
+   * @param {{time: number, take?: string, lead?: number}} place And how much to fetch before that.
    * @param {AbortSignal} signal
    * @param {(share: number) => void} [onProgress]
+   * @returns {Promise<Part | undefined>}
    */
-  async #find({ time, take }, signal, onProgress) {
-    const span = spanAmong(await this.#bar.ask(time), take, this.take);
+  async #find({ time, take, lead = 0 }, signal, onProgress) {
+    const span = spanAmong(await this.#bar.ask(time), this.take, take);
     if (!span) return undefined;
     const kept = this.#parts.findLast((part) => part.has(time, span.take));
     if (kept) return kept.ready.then(() => kept);
     const damage = Math.min(...seenIn(this.#undecodable, span.take).filter(({ to }) => to > time).map(({ from }) => from - ROUNDING));
-    const wanted = { camera: this.#camera, from: time, to: Math.max(time, Math.min(time + (this.playing ? PLAYING : STANDING), damage)), take: span.take };
+    const wanted = { camera: this.#camera, from: Math.max(span.from, time - lead), to: Math.max(time, Math.min(time + (this.playing ? PLAYING : STANDING), damage)), take: span.take };
     const part = new Part(await clip(wanted, { signal, onProgress }), span.take, () => this.#played(part));
     part.video.ontimeupdate = () => this.#played(part);
     part.onEnded = () => this.#ended(part);
@@ -211,6 +216,9 @@ export class Playback {
     this.#stage.append(part.video, part.canvas);
     if (this.#parts.push(part) > MOST_PARTS) this.#parts.splice(this.#parts[0] === this.shown ? 1 : 0, 1)[0].close();
     await part.ready;
+    // Among B-frames, a browser waits longer for a refresh than the relay allows for.
+    if (!lead && part.start > time + 1 && part.clip.start < time) return this.#find({ time, take, lead: 4 * (time - part.clip.start) }, signal, onProgress);
+    if (!part.frames.length) throw new Error(UNREFRESHED);
     return part;
   }
 
@@ -227,7 +235,7 @@ export class Playback {
     this.loading = 0;
     this.#inTurn(async (signal) => {
       await this.#ahead;
-      const { time, take } = onward(this.#bar.periods, part.clip.end, part.take);
+      const { time, take } = this.#after(part);
       this.#followed = take;
       await this.#show(time, signal);
     });

@@ -28,6 +28,17 @@ export function refreshOf(sample) {
 }
 
 /**
+ * Reports whether later pictures may be built on a sample. Only those count toward a refresh.
+ * @param {DataView} sample
+ */
+function isReference(sample) {
+  for (let at = 4; at < sample.byteLength; at += sample.getUint32(at - 4) + 4) {
+    if ((sample.getUint8(at) & 0x1f) < SEI) return sample.getUint8(at) >> 5 > 0;
+  }
+  return true;
+}
+
+/**
  * Strikes each such keyframe but the first from a clip's table, so that a seek begins there. Returns how many frames come before a whole one.
  * @param {ArrayBuffer} file
  */
@@ -37,8 +48,10 @@ export function unlistRefreshes(file) {
   if (!entries || !keys || !sizes || !samples || String.fromCharCode(...new Uint8Array(file, entries.byteOffset + 12, 3)) !== 'avc') return 0;
   const starts = [samples.byteOffset];
   for (let n = 0; n < sizes.getUint32(8); n++) starts.push(starts[n] + (sizes.getUint32(4) || sizes.getUint32(12 + 4 * n)));
-  const refresh = (/** @type {number} */ number) => refreshOf(new DataView(file, starts[number - 1], starts[number] - starts[number - 1]));
-  const listed = Array.from({ length: keys.getUint32(4) }, (_, i) => keys.getUint32(8 + 4 * i)).filter((number, i) => !i || refresh(number) === undefined);
+  const sample = (/** @type {number} */ number) => new DataView(file, starts[number - 1], starts[number] - starts[number - 1]);
+  const listed = Array.from({ length: keys.getUint32(4) }, (_, i) => keys.getUint32(8 + 4 * i)).filter((number, i) => !i || refreshOf(sample(number)) === undefined);
   for (const [i, value] of [listed.length, ...listed].entries()) keys.setUint32(4 + 4 * i, value);
-  return refresh(1) ?? 0;
+  let before = 0;
+  for (let left = refreshOf(sample(1)) ?? 0; left > 0 && ++before < starts.length - 1;) left -= Number(isReference(sample(before + 1)));
+  return before;
 }
