@@ -16,13 +16,21 @@ const (
 	// What a packet a second takes of an ordinary server's loop, and a camera besides its packets. An ordinary one sends usualPackets.
 	packetLoop, cameraLoop, usualPackets = 4.2e-6, 6.3e-4, 550
 	ownCameraLoad                        = ownShare * (cameraLoop + usualPackets*packetLoop)
-	// A token that has had to give back adds one camera in each cameraPace, and only up to easy, until it has had room for pacedFor.
-	cameraPace, pacedFor = 500 * time.Millisecond, time.Minute
+	// The host may have been the cause, so cameras come back as soon as there is room: up to easy for easyFor, and then up to full.
+	// They take regainRate of what is left a second, since its measure lags, and regainBurst's worth at once. All that ends after pacedFor.
+	regainRate, regainBurst = 0.25, 500 * time.Millisecond
+	easyFor, pacedFor       = 15 * time.Second, 10 * time.Minute
 
 	meterWindow = 250 * time.Millisecond
 )
 
-var easy = limit{0.6, 0.7}
+var easy = limit{0.7, 0.8}
+
+// givenBack is what is kept of a token's cameras that were shed.
+type givenBack struct {
+	at, nextAt units.Instant
+	load       float64 // of the dearest
+}
 
 // packetMeter measures a camera's packets a second.
 type packetMeter struct {
@@ -49,7 +57,7 @@ func (s *source) load(now units.Instant) float64 {
 // Its cameras go to their standbys. Those that are watched stay for as long as lowering layers may do.
 func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration) {
 	o := &r.strain.overload
-	if now.Sub(o.copedAt) < collapsedAfter && now.Sub(o.calmAt) < shedAfter {
+	if now.Sub(o.copedAt) < collapsedAfter && now.Sub(o.calmAt) < shedAfter || now.Sub(r.lag.stalledAt) > caughtUp {
 		return
 	}
 	h, load, sources := r.dearestPublisher(now)
@@ -65,7 +73,7 @@ func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration) {
 			break
 		}
 		load -= s.load(now)
-		h.pacedUntil, o.regainedUntil = now.Add(pacedFor), now.Add(pacedFor/4)
+		h.givenBack.at, h.givenBack.load, o.regainedUntil = now, max(h.givenBack.load, s.load(now)), now.Add(easyFor)
 		r.counts.Refused++
 		r.condemn(s.id)
 	}
@@ -88,14 +96,30 @@ func (r *Relay) dearestPublisher(now units.Instant) (dearest *holder, load float
 
 // holdsBackCamera reports whether a publisher must wait, since its token's cameras have lately saturated a loop.
 func (r *Relay) holdsBackCamera(now units.Instant, token session.Holder) bool {
-	switch h := r.holders.byToken[token]; {
-	case h == nil || now >= h.pacedUntil:
-		return false
-	case r.spare(easy) <= 0:
-		h.pacedUntil = now.Add(pacedFor)
-	case now >= h.nextCameraAt:
-		h.nextCameraAt = now.Add(cameraPace)
+	h := r.holders.byToken[token]
+	if h == nil || h.givenBack.load == 0 || now.Sub(h.givenBack.at) >= pacedFor {
 		return false
 	}
-	return true
+	g, upTo := &h.givenBack, full
+	if now.Sub(g.at) < easyFor {
+		upTo = easy
+	}
+	left := r.leftUnder(upTo)
+	if now < g.nextAt || left < g.load {
+		return true
+	}
+	g.nextAt = max(g.nextAt, now.Add(-regainBurst)).Add(time.Duration(g.load / (regainRate * left) * float64(time.Second)))
+	return false
+}
+
+// leftUnder returns the share of a loop by which the relay has been under a limit in the last second.
+func (r *Relay) leftUnder(l limit) float64 {
+	least, cores := 1.0, 0.0
+	for _, loop := range r.loops {
+		least, cores = min(least, loop.strain.means[0].Loop), cores+loop.strain.means[0].Cores
+	}
+	if r.config.Cores == 0 {
+		return l.loop - least
+	}
+	return min(l.loop-least, l.cores*float64(r.config.Cores)-cores)
 }

@@ -9,9 +9,26 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
+var cameraPacket = append(wire.Header{PayloadType: 96, SSRC: 1}.Append(nil, session.Extensions{}), 0x10, 0)
+
+// sendForATick has each of one token's cameras send some packets, or else dial. It returns how many sent.
+func (b *bench) sendForATick(sessions []session.ID, packets int) (sending int) {
+	for i, id := range sessions {
+		if id == 0 || b.closed[id] {
+			request := by(office, encoder)
+			request.Camera = strconv.Itoa(i)
+			sessions[i], _ = b.offer(request)
+			continue
+		}
+		for range packets {
+			b.parties[id].(metered).takes(b.now, cameraPacket)
+		}
+		sending++
+	}
+	return sending
+}
+
 func TestATokenWhoseCamerasSaturateALoopGivesWayBeforeAnyViewer(t *testing.T) {
-	const packetsATick = 100
-	packet := append(wire.Header{PayloadType: 96, SSRC: 1}.Append(nil, session.Extensions{}), 0x10, 0)
 	for _, tc := range []struct {
 		rule         string
 		cameras      int
@@ -29,20 +46,8 @@ func TestATokenWhoseCamerasSaturateALoopGivesWayBeforeAnyViewer(t *testing.T) {
 		sending, behind := 0, time.Duration(0)
 		for range 300 {
 			b.ping(viewer, 1, b.now)
-			b.Receive(b.now, b.now, own, packet)
-			sending = 0
-			for i, id := range sessions {
-				if id == 0 || b.closed[id] {
-					request := by(office, encoder)
-					request.Camera = strconv.Itoa(i)
-					sessions[i], _ = b.offer(request)
-					continue
-				}
-				for range packetsATick {
-					b.parties[id].(metered).takes(b.now, packet)
-				}
-				sending++
-			}
+			b.Receive(b.now, b.now, own, cameraPacket)
+			sending = b.sendForATick(sessions, 100)
 			share := float64(sending) / tc.carried
 			if b.run(100 * ms); share > 1 {
 				b.Delayed(b.now.Add(-80*ms), b.now)
@@ -52,6 +57,27 @@ func TestATokenWhoseCamerasSaturateALoopGivesWayBeforeAnyViewer(t *testing.T) {
 		}
 		if sending < tc.least || sending > tc.most || b.closed[own] || tc.viewerIsKept && (b.closed[viewer] || behind > 4*time.Second) {
 			t.Errorf("%s: %d are left, after %v behind; the other camera is closed: %v; its viewer: %v", tc.rule, sending, behind, b.closed[own], b.closed[viewer])
+		}
+	}
+}
+
+func TestCamerasThatWereShedWhileAHostTookTheCPUAreSoonBack(t *testing.T) {
+	for usual, within := range map[float64]time.Duration{0.35: 5 * time.Second, 0.75: 20 * time.Second} {
+		b, sessions := newBench(10), make([]session.ID, 420)
+		work := func(d time.Duration, share float64) (sending int) {
+			for range d / (100 * ms) {
+				sending = b.sendForATick(sessions, 1)
+				if b.run(100 * ms); share == 1 {
+					b.Delayed(b.now.Add(-80*ms), b.now)
+				}
+				b.Worked(b.now, session.Work{Loop: share})
+			}
+			return sending
+		}
+		work(20*time.Second, usual)
+		left := work(8*time.Second, 1)
+		if back := work(within, usual); left == len(sessions) || back < len(sessions) {
+			t.Errorf("on a loop that is %v busy, %d were left, and %d are there after %v", usual, left, back, within)
 		}
 	}
 }

@@ -31,8 +31,7 @@ type holder struct {
 	sessions, handshakes int
 	seated               []*watcher       // oldest first
 	feedback             []budget.Account // on each loop
-
-	pacedUntil, nextCameraAt units.Instant // see holdsBackCamera
+	givenBack            givenBack
 }
 
 // holders is the tokens that have sessions here.
