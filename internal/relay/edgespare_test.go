@@ -137,7 +137,7 @@ func TestAnEdgeKeepsItsOwnCameraBesideOneWhoseVideoCannotCross(t *testing.T) {
 }
 
 func TestAStockEncoderIsAsFarAsOneOfOursOnTheSameLink(t *testing.T) {
-	for trip, want := range map[time.Duration]string{100 * ms: "s", 600 * ms: "m"} {
+	for trip, want := range map[time.Duration]string{100 * ms: "s", 320 * ms: "m", 600 * ms: "m"} {
 		b := newBench(10)
 		b.handshake = 600 * ms
 		main := b.ranked(b.steered('m', 0), 1)
@@ -147,6 +147,17 @@ func TestAStockEncoderIsAsFarAsOneOfOursOnTheSameLink(t *testing.T) {
 			t.Errorf("with the spare at a round trip of %v, %q has not the name", trip, want)
 		} else if want == "m" && !b.parties[spare.id].(*source).displaced {
 			t.Error("of two that are far, the one that has lost is not displaced")
+		}
+	}
+}
+
+func TestAStockMainGivesWayToANearSpareOnlyIfItIsTooFarForALivePicture(t *testing.T) {
+	for trip, want := range map[time.Duration]string{320 * ms: "m", 440 * ms: "s"} {
+		b := newBench(10)
+		spare := b.ranked(b.steered('s', 0), 0)
+		b.handshake = trip
+		if b.shown(8*time.Second, b.ranked(b.stock('m'), 1), spare); b.cameras["cam"].publisher().name != want {
+			t.Errorf("with the main at a round trip of %v, %q has not the name", trip, want)
 		}
 	}
 }
