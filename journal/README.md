@@ -432,6 +432,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A backup spoilt clips](a-backup-spoilt-clips.md)
 - [A cache that was slow to read was dropped](a-slow-cache-was-dropped.md)
 - [A camera that could not leave a dead proxy was seen nowhere else](a-pull-past-a-dead-proxy.md)
+- [A camera that never had a picture was listed after a restart](a-blank-camera-was-listed-after-a-restart.md)
 - [A camera that slowed was misdated, or listed as damaged](a-camera-that-slowed.md)
 - [A camera with no picture got 201 at one relay and 404 at the rest](an-idle-camera-got-two-answers.md)
 - [A camera with no picture was listed after a restart](a-parked-camera-was-listed-after-a-restart.md)
@@ -450,6 +451,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A complete list lacked a camera that was failing over](a-list-lacked-a-moving-camera.md)
 - [A confirmed revocation had revoked nothing](bug-the-wrong-thing-was-revoked.md)
 - [A connection's first frames got telemetry from their future](a-connections-first-frames-got-later-telemetry.md)
+- [A crowd filled its way back at a failover](a-crowd-filled-its-way-back-at-a-failover.md)
 - [A crowd that joined while its host was slow stayed a layer low](a-crowd-that-joined-in-trouble.md)
 - [A crowd with room only for the base layer is frozen by its ramps](a-thin-crowds-ramps.md)
 - [A cut-off clip kept its true name, and a still got another's position](a-clip-under-its-name-too-soon.md)
@@ -618,6 +620,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [After a reconnect, a clip had positions from 22 s before](positions-from-before-a-reconnect.md)
 - [After a restart of all, a complete list lacked a camera that only a peer's disk had](a-list-did-not-heed-a-peers-disk.md)
 - [All of a gateway's uploads shared 16 Mbps](a-gateways-uploads-shared-16-mbps.md)
+- [All relays were cut off from each other (in part)](all-relays-cut-off.md)
 - [An SRT call whose numbers jumped was never closed](bug-an-srt-call-that-never-closed.md)
 - [An edge and a member that could never be heard were awaited for good](bug-phantoms-in-the-state-file.md)
 - [An edge beyond a round trip of 900 ms could pull nothing](a-far-edge-could-not-pull.md)
@@ -635,6 +638,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An edge showed the earlier of two equal publishers](an-edge-showed-the-earlier-of-two-equals.md)
 - [An edge stayed dark beside the cluster's spare](an-edge-stayed-dark-beside-a-spare.md)
 - [An edge was forgotten when one of its two tokens was revoked](an-edge-with-two-tokens.md)
+- [An edge's cameras stayed a layer low on a wide link](two-cameras-voided-each-others-probes.md)
 - [An edge's complete list was 11 s old](an-edges-list-was-old.md)
 - [An edge's seats kept `NoRoomForAFailure` quiet](an-edges-seats-hid-a-full-cluster.md)
 - [An export ended a search of the history](an-export-ended-a-search.md)
@@ -685,6 +689,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Lists lacked a camera that began just after its relay had lost NATS](every-list-asks.md)
 - [Lost B-frames lay before their hole](lost-b-frames-lay-before-their-hole.md)
 - [Many pieces that kept failing held up all others](failing-pieces-held-up-all-others.md)
+- [Most relays paused beside an upload](most-relays-paused-beside-an-upload.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
 - [Newcomers take the seats that are kept for a failover: still open](kept-seats-that-newcomers-take.md)
 - [No webhook came while two relays could not reach the receiver](only-two-relays-sent-webhooks.md)
@@ -781,6 +786,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Webhooks fell ever later while the first relay could not reach the receiver](webhooks-fell-ever-later.md)
 - [What an edge had revoked before its upgrade had no copy](bug-an-edges-older-revocations-had-no-copy.md)
 - [What fails when the drills have only three cores](drills-on-three-cores.md)
+- [What still keeps viewers dark or far away, and what was tried](what-still-keeps-viewers-dark.md)
 - [What the fixes of the live picture cost the populations](what-the-live-fixes-cost.md)
 - [While a peer was silent, ffmpeg by WHIP was dark for 10 to 12 s](a-silent-peer-darkens-ffmpeg.md)
 - [Whose backlog outlives a restart](whose-backlog-outlives-a-restart.md)
