@@ -144,9 +144,10 @@ func (u *uploader) sendAll(ctx context.Context) (sent int, failed error) {
 	for _, p := range all {
 		has, err := u.proven(ctx, p)
 		if u.setSent(p, has); !has && (err == nil || errors.Is(err, fs.ErrPermission)) {
-			for has, err = u.send(ctx, p); errors.Is(err, archive.ErrOnItsWay); {
+			err = untilAnswered(func() (err error) {
 				has, err = u.send(ctx, p)
-			}
+				return err
+			})
 			if has {
 				sent++
 			}
@@ -163,6 +164,15 @@ func (u *uploader) sendAll(ctx context.Context) (sent int, failed error) {
 	return sent, failed
 }
 
+// untilAnswered repeats an upload while it may only have had too little time.
+func untilAnswered(upload func() error) error {
+	for {
+		if err := upload(); !errors.Is(err, archive.ErrOnItsWay) {
+			return err
+		}
+	}
+}
+
 // sendUnfinished sends what a crash has left on a disk where it cannot be finished.
 func (u *uploader) sendUnfinished(ctx context.Context) (sent int, failed error) {
 	for key := range archive.Dir(u.Dir).UnfinishedKeys(u.Camera) {
@@ -175,7 +185,7 @@ func (u *uploader) sendUnfinished(ctx context.Context) (sent int, failed error) 
 				continue
 			}
 			if theirs, err := u.fetch(ctx, p); err != nil || !bytes.Equal(ours, theirs) {
-				sent, failed = sent+1, cmp.Or(failed, u.markUnread(ctx, &kept{Piece: p}), u.store.Put(ctx, u.Camera, p, ours))
+				sent, failed = sent+1, cmp.Or(failed, u.markUnread(ctx, &kept{Piece: p}), untilAnswered(func() error { return u.store.Put(ctx, u.Camera, p, ours) }))
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,6 +100,25 @@ func TestAPieceThatIsNeverAnsweredGivesTheNextItsTurn(t *testing.T) {
 			t.Errorf("after two turns the store has %v", store.keys())
 		}
 	})
+}
+
+func TestTheUploadCommandGivesEveryKindOfPieceLonger(t *testing.T) {
+	t.Parallel()
+	r, store, tries := newRig(t), newMemory(), 0
+	pieces, sound := r.flight()
+	store.fault = func(method string, _ archive.Piece) error {
+		if tries += strings.Count(method, "PUT"); method == "PUT" && tries%3 > 0 {
+			return archive.ErrOnItsWay
+		}
+		return nil
+	}
+	u := r.uploaderTo(store)
+	_, finished := u.sendAll(t.Context())
+	delete(store.objects, pieces[0].Key())
+	r.check(os.WriteFile(r.path("open.mp4"), sound[pieces[0].Key()], 0o600))
+	if _, unfinished := u.sendUnfinished(t.Context()); finished != nil || unfinished != nil || len(store.objects) != len(pieces) {
+		t.Errorf("the store has %v, after %v and %v", store.keys(), finished, unfinished)
+	}
 }
 
 func TestAPieceThatHasBeenPutOffComesAfterThoseThatHaveNot(t *testing.T) {
