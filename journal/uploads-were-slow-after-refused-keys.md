@@ -11,3 +11,6 @@
 **Test.** `TestABacklogIsSentAtOnceWhenKeysThatWereRefusedAreTakenAgain`.
 
 **Cost.** A request a minute for a piece that is always refused.
+
+**Deleting had the same fault,** as an independent test of the operator's tools found. After 25 s of 403s, each piece on a full card was put off for an hour, and the next flight was lost.
+While the disk is short and none is due, the one that was refused longest ago is now asked for again, 5 s after the last refusal: `TestAFullDiskIsClearedSoonAfterKeysThatWereRefusedAreTakenAgain`. It is still deleted only once it has been read back.

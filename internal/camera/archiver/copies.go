@@ -70,9 +70,10 @@ func (u *uploader) send(ctx context.Context, p *kept) (put bool, err error) {
 // proven reports whether the store has just given back a piece's very bytes, or sound ones where ours are not. If not, the piece waits to be sent.
 func (u *uploader) proven(ctx context.Context, p *kept) (bool, error) {
 	theirs, err := u.fetch(ctx, p.Piece)
-	if errors.Is(err, fs.ErrPermission) { // it may be missing, or the keys may not read
+	if p.forbiddenAt.Store(nil); errors.Is(err, fs.ErrPermission) { // it may be missing, or the keys may not read
 		u.setSent(p, false)
 		p.putOff(time.Hour)
+		p.forbiddenAt.Store(new(time.Now()))
 		return false, fmt.Errorf("nothing is deleted that cannot be read back, which takes GetObject: %w", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, archive.ErrCorrupt) {
 		return false, err

@@ -19,10 +19,11 @@ type kept struct {
 	modified time.Time // by the wall clock, as it was then
 
 	// The rest is the uploader's.
-	failures atomic.Int32
-	retryAt  atomic.Pointer[time.Time]
-	excused  atomic.Bool // see excuse
-	suspect  atomic.Bool // the store's copy is not to be judged by its size
+	failures    atomic.Int32
+	retryAt     atomic.Pointer[time.Time]
+	forbiddenAt atomic.Pointer[time.Time] // if the store refused its last reading
+	excused     atomic.Bool               // see excuse
+	suspect     atomic.Bool               // the store's copy is not to be judged by its size
 }
 
 // inventory is those, oldest first. A slice that it has given out is never changed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -209,6 +211,33 @@ func TestACameraWithNoFolderYetIsGivenTheReserveOfAFullDisk(t *testing.T) {
 	if err := d.claim(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAFullDiskIsClearedSoonAfterKeysThatWereRefusedAreTakenAgain(t *testing.T) {
+	if t.Parallel(); !testkit.Isolated(t) {
+		return
+	}
+	dir := t.TempDir()
+	kernel(t, "mount -t tmpfs -o size=8m tmpfs "+dir)
+	defer kernel(t, "umount -l "+dir)
+	plain()
+	synctest.Test(t, func(t *testing.T) {
+		r, store := newRig(t), newMemory()
+		r.start(dir)
+		r.flight()
+		u := r.uploaderTo(store)
+		r.work(u, 5*second)
+		os.WriteFile(dir+"/filler", make([]byte, 8<<20), 0o600)
+		for _, step := range []struct {
+			answer error
+			left   int
+		}{{fs.ErrPermission, 3}, {nil, 0}} {
+			store.fault = func(string, archive.Piece) error { return step.answer }
+			if r.work(u, 20*second); len(r.piecesIn(os.DirFS(r.path("")))) != step.left {
+				t.Fatalf("with the answer %v, %d pieces should be left", step.answer, step.left)
+			}
+		}
+	})
 }
 
 func TestRecoveryOnADiskWithNoRoomForAFolderWaitsOnlyForTheStore(t *testing.T) {

@@ -201,10 +201,26 @@ func (u *uploader) spare() (p *kept) {
 			return p
 		}
 	}
-	if all, unsent := u.lists(); len(all) > len(unsent) && u.short() {
-		return firstInTurn(all, mayGo)
+	if all, _ := u.lists(); len(all) > 0 && u.short() {
+		if p = firstInTurn(all, mayGo); p == nil {
+			p = longestForbidden(all)
+		}
+		return p
 	}
 	return nil
+}
+
+// longestForbidden returns the piece whose reading was refused longest ago, unless any has just been. The keys may have been at fault, and new video needs its room.
+func longestForbidden(pieces []*kept) (first *kept) {
+	var longest time.Duration
+	for _, p := range pieces {
+		if at := p.forbiddenAt.Load(); at != nil && time.Since(*at) < seldom {
+			return nil
+		} else if at != nil && time.Since(*at) > longest {
+			first, longest = p, time.Since(*at)
+		}
+	}
+	return first
 }
 
 func (u *uploader) backlog() (length time.Duration) {
