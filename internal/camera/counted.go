@@ -50,9 +50,10 @@ func (c *countedFrames) release(interval time.Duration) []Reencoded {
 		return nil
 	}
 	const mostSparse = 1 // which a stall may have let through. After that it has slowed
+	const fewest = 4     // that may be too few, however short a backlog has made the interval
 	counted, late := time.Duration(n)*interval, c.held[n].Arrived.Sub(c.zero)-c.last-time.Duration(n+1)*interval
 	gaining := c.held[n].Arrived.Sub(c.held[0].Arrived) < counted*9/10 || late < c.queue-counted/50
-	if c.sparse++; counted+interval >= catchUpShows/3 {
+	if c.sparse++; counted+interval >= catchUpShows/3 || len(c.held) > fewest {
 		c.sparse = 0
 	}
 	if c.queue = 0; gaining && c.any {

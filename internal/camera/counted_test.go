@@ -112,3 +112,14 @@ func TestACameraWithNoTimestampsThatSlowsIsDatedByItsArrivals(t *testing.T) {
 		}
 	}
 }
+
+func TestARateThatABacklogHasRaisedMakesNoHoles(t *testing.T) {
+	var count countedFrames
+	for taken := time.Duration(0); taken < 5*time.Second; taken += frameTime {
+		for _, f := range count.add(Reencoded{Unit: ingest.Unit{DTS: taken, Arrived: time.Unix(1, 0).Add(taken)}}, frameTime/4) {
+			if f.DTS-f.PTS > behindCount {
+				t.Fatalf("the frame of %v is at %v", f.DTS, f.PTS)
+			}
+		}
+	}
+}
