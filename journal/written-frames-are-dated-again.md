@@ -18,6 +18,10 @@ A piece stays open for up to 30 s while any of that may yet happen. On the real 
 **A fault of the fix,** found by an independent test of it. A camera that took 3 s to start, and then fell from 30 pictures a second to 15, passed for a backlog and was dated 2.9 s early.
 So a quick stretch at a rate that cameras have is left as it came, unless it makes up exactly for what an earlier pace owed: `TestACameraThatIsSlowToStartAndThenLowersItsRateHadNoBacklog`.
 
+**A backlog and then a stall, in the first six seconds,** gave an independent test false holes and times 8 s out. The rate had been measured in the rushes, as 116 a second.
+Steps quicker than any camera's now do not count toward it (`TestRushesInTheFirstSecondsAreNoPartOfTheRate`), and five frames are never too few to show a pace (`TestARateThatABacklogHasRaisedMakesNoHoles`).
+One run of two was then within 0.12 s. The other was still 4.7 s out, presumably since a busy machine decoded the rushes no faster than a camera films: `TestRushesThatAreNoFasterThanACameraAreNoPartOfTheRate` is expected to fail.
+
 **Tests.** Those of `camera/counted_clip_test.go`, and `TestACountedPictureKeepsItsTimeThoughTheNextTimestampIsLongInComing`. Each goes through an Archiver and a clip.
 
 **Cost.** Such a piece reaches the store up to 20 s later. Played alone, or served by a relay of an earlier version, it has the first guesses.

@@ -100,7 +100,7 @@ func rateBesidePause(first []picture, mean float64) float64 {
 	const leastPause, enough = time.Second, 8
 	var steps []time.Duration
 	for n, p := range first[1:] {
-		if step := p.arrived.Sub(first[n].arrived); step > time.Second/fastestRate {
+		if step := p.arrived.Sub(first[n].arrived); step.Seconds() > 0.85/slices.Max(usualRates) {
 			steps = append(steps, step)
 		}
 	}

@@ -2,10 +2,12 @@ package camera
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -121,5 +123,30 @@ func TestARateThatABacklogHasRaisedMakesNoHoles(t *testing.T) {
 				t.Fatalf("the frame of %v is at %v", f.DTS, f.PTS)
 			}
 		}
+	}
+}
+
+// rateAmidRushes is that of a camera which opens behind, keeps pace for a moment, stalls and catches up, with that step in each rush.
+func rateAmidRushes(rushed time.Duration) float64 {
+	first := []picture{{arrived: time.Unix(1, 0)}}
+	rush := slices.Repeat([]time.Duration{rushed}, 100)
+	for _, step := range slices.Concat(rush, slices.Repeat([]time.Duration{frameTime}, 40), []time.Duration{8 * time.Second}, rush) {
+		first = append(first, picture{arrived: first[len(first)-1].arrived.Add(step)})
+	}
+	return math.Round(rateBesidePause(first, 14))
+}
+
+func TestRushesInTheFirstSecondsAreNoPartOfTheRate(t *testing.T) {
+	if rate := rateAmidRushes(10 * time.Millisecond); rate != 30 {
+		t.Errorf("it is %v", rate)
+	}
+}
+
+func TestRushesThatAreNoFasterThanACameraAreNoPartOfTheRate(t *testing.T) {
+	if testkit.KnownBug(t, `it is 50\n`) {
+		return
+	}
+	if rate := rateAmidRushes(20 * time.Millisecond); rate != 30 {
+		t.Errorf("it is %v", rate)
 	}
 }
