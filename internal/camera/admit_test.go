@@ -79,9 +79,9 @@ func (d *diary) has(words string) bool {
 	return strings.Contains(d.text.String(), words)
 }
 
-func startLogged(t *testing.T, source Source) (*running, *diary) {
+func startLogged(t *testing.T, source Source, observers ...Observer) (*running, *diary) {
 	log := new(diary)
-	config := Config{Source: source, Codec: client.VP8, Log: slog.New(slog.NewTextHandler(io.MultiWriter(log, t.Output()), nil))}
+	config := Config{Source: source, Codec: client.VP8, Observers: observers, Log: slog.New(slog.NewTextHandler(io.MultiWriter(log, t.Output()), nil))}
 	r := &running{t: t, Camera: testkit.Must(New(config))}
 	r.start(func(client.Frame) {})
 	return r, log
@@ -174,8 +174,8 @@ func TestAnRTSPCallerMayAskForOptionsBeforeItGivesItsKey(t *testing.T) {
 
 func TestCallersThatStopBeforeTheirKeyKeepNobodyOut(t *testing.T) {
 	t.Parallel()
-	at := freeAddress()
-	r, log := startLogged(t, Source{Name: "rtmp://" + at + "/live/key", Listen: true})
+	at, heard := freeAddress(), new(tally)
+	r, _ := startLogged(t, Source{Name: "rtmp://" + at + "/live/key", Listen: true}, heard)
 	for n := 0; n < 2*tap.MaxSilent; {
 		if conn, err := net.Dial("tcp", at); err == nil {
 			defer conn.Close()
@@ -184,7 +184,8 @@ func TestCallersThatStopBeforeTheirKeyKeepNobodyOut(t *testing.T) {
 		}
 	}
 	background(t, func(ctx context.Context) { newDrone().fly(ctx, "-s 320x180 -f flv rtmp://"+at+"/live/key") })
-	if r.await(10); log.has(errSilent.Error()) {
+	r.await(10)
+	if units, _ := heard.got(); units[0].Connection != 1 { // each try that is given up takes a number
 		t.Error("the drone had to wait for one of them")
 	}
 }
