@@ -13,3 +13,4 @@
 **Cost.** Each seek decodes from the part's start, so Firefox plays such video at about five frames a second.
 
 **Among B-frames,** an independent test of the fix still had Firefox show a later frame. Its decoder counts only reference pictures toward a refresh. The page now does too, and fetches from further back if it must: `TestFirefoxShowsTheRightFrameOfARefreshAmongBFrames`. Chromium fails on those as it does on open GOPs, and says so.
+A further test found one frame in thirty still wrong on stepping back: B-frames that are shown before the first whole picture were listed (`web/test/frames.test.js`). And at a recording's start, the page now fetches on to the first whole picture.

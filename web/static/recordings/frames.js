@@ -29,14 +29,16 @@ const expand = (table) => (table ? Array.from({ length: table.getUint32(4) }, (_
 /**
  * Returns when each frame of an MP4 file is shown, in that order, in milliseconds from the first.
  * @param {ArrayBuffer} file
+ * @param {number} whole The first sample that has a whole picture. What is shown before that is left out.
  */
-export function frameTimes(file) {
+export function frameTimes(file, whole = 0) {
   const media = (/** @type {string[]} */ ...path) => box(new DataView(file), ['moov', 'trak', 'mdia', ...path]);
   const header = media('mdhd');
   if (!header) throw new Error('What came is no clip.');
   const timescale = header.getUint32(header.getUint8(0) ? 20 : 12);
   const offsets = expand(media('minf', 'stbl', 'ctts'));
   let decoded = 0;
-  const times = expand(media('minf', 'stbl', 'stts')).map((duration, i) => (decoded += duration) - duration + (offsets[i] ?? 0)).sort((a, b) => a - b);
-  return times.map((time) => 1000 * (time - times[0]) / timescale);
+  const times = expand(media('minf', 'stbl', 'stts')).map((duration, i) => (decoded += duration) - duration + (offsets[i] ?? 0));
+  const since = whole ? Math.max(...times.slice(0, whole), times[whole] ?? Infinity) : -Infinity;
+  return times.sort((a, b) => a - b).filter((time) => time >= since).map((time) => 1000 * (time - times[0]) / timescale);
 }

@@ -54,7 +54,7 @@ export class Part {
   async #load() {
     const { file, start } = this.clip;
     const bytes = await file.arrayBuffer();
-    const frames = frameTimes(bytes).slice(unlistRefreshes(bytes)).map((time) => start + time);
+    const frames = frameTimes(bytes, unlistRefreshes(bytes)).map((time) => start + time);
     this.start = Math.floor(frames[0] ?? Infinity);
     if (!frames.length) return;
     unspecifyColours(bytes);

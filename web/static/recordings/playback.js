@@ -208,7 +208,7 @@ export class Playback {
     const kept = this.#parts.findLast((part) => part.has(time, span.take));
     if (kept) return kept.ready.then(() => kept);
     const damage = Math.min(...seenIn(this.#undecodable, span.take).filter(({ to }) => to > time).map(({ from }) => from - ROUNDING));
-    const wanted = { camera: this.#camera, from: Math.max(span.from, time - lead), to: Math.max(time, Math.min(time + (this.playing ? PLAYING : STANDING), damage)), take: span.take };
+    const wanted = { camera: this.#camera, from: Math.max(span.from, time - lead), to: Math.max(time, Math.min(time + (this.playing || lead ? PLAYING : STANDING), damage)), take: span.take };
     const part = new Part(await clip(wanted, { signal, onProgress }), span.take, () => this.#played(part));
     part.video.ontimeupdate = () => this.#played(part);
     part.onEnded = () => this.#ended(part);
@@ -217,7 +217,7 @@ export class Playback {
     if (this.#parts.push(part) > MOST_PARTS) this.#parts.splice(this.#parts[0] === this.shown ? 1 : 0, 1)[0].close();
     await part.ready;
     // Among B-frames, a browser waits longer for a refresh than the relay allows for.
-    if (!lead && part.start > time + 1 && part.clip.start < time) return this.#find({ time, take, lead: 4 * (time - part.clip.start) }, signal, onProgress);
+    if (!lead && part.start > Math.max(time, part.clip.start) + 1) return this.#find({ time, take, lead: Math.max(1, 4 * (time - part.clip.start)) }, signal, onProgress);
     if (!part.frames.length) throw new Error(UNREFRESHED);
     return part;
   }
