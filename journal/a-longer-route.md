@@ -41,3 +41,5 @@ No frame was late beside such queues: floods, falls, BBR and sixteen downloads, 
 `route-grows-by-steps` broke on 20 seeds of 20, and now on none of 80: `TestARouteThatGrowsBySmallStepsKeepsNobodyLow`, and `TestADelayThatCameGraduallyIsALongerRouteOnlyIfItStaysFlat`.
 To allow the usual loss took the full queue of `just-under-the-base-layer` for a route, and it broke on 30 seeds of 30, for 5.
 The first fix stays, for links with too much jitter to be so flat. A real queue that is so flat is written off too, and then counts toward a frame's age as distance does.
+
+**What is left (open).** With 4 ms of jitter the same steps still break 5 seeds of 6, and with 1% of loss all six: `jittery-route-grows` and `lossy-route-grows`.
