@@ -18,4 +18,8 @@ A connection's first piece stays open while any queue drains, and not only an ev
 
 **Cost.** Some kilobytes in a piece that is dated anew. A relay of an earlier version skips revisions, and so serves the first guess. The agent keeps 32,000 posts, not 3,200: at most 22 MB.
 
-**What is left.** A queue that drains evenly for over 30 s [is dated by its arrivals](timestamps-that-ran-fast.md), and its positions go with those times. They are marked `by_arrival`, and `late_ms` has what was gained.
+**What it makes worse.** A first queue that is still draining evenly as its piece ends, after 30 s at most, [is dated by its arrivals](timestamps-that-ran-fast.md), and its positions now go with those times.
+With 3 s of backlog at 1.05 times real time, 700 of 700 frames have a later post. Before, 32 had, and the rest had none. Of 1,300 frames it is all, where it was 592.
+That source sends just what a camera with fast timestamps does, so one rule serves both. The fix stays, since the old bug was worse: it lost 30 s of positions on every connection of such a camera, with no fault at all.
+The new one takes a backlog at the start, a link with under a third to spare, and no RTSP reports. Its posts are kept with their true times, and marked `by_arrival`, and `late_ms` has what was gained.
+`TestABacklogThatIsStillDrainingEvenlyAsItsPieceEndsGetsNothingThatWasPostedAfterIt` is expected to fail.

@@ -16,7 +16,7 @@
 A piece stays open for up to 30 s while any of that may yet happen. On the real programs, the worst error fell from 2.0 s to 0.1 s on a thin link, and from 4.8 s to 0.01 s after a decoder had hung at its start.
 
 **A fault of the fix,** found by an independent test of it. A camera that took 3 s to start, and then fell from 30 pictures a second to 15, passed for a backlog and was dated 2.9 s early.
-So a quick stretch at a rate that cameras have is left as it came, unless it makes up exactly for what an earlier pace owed: `TestACameraThatIsSlowToStartAndThenLowersItsRateHadNoBacklog`.
+So a quick stretch at a rate that cameras have is left as it came, unless it makes up exactly for what an earlier pace owed, and no silence began that: `TestACameraThatIsSlowToStartAndThenLowersItsRateHadNoBacklog`.
 
 **A backlog and then a stall, in the first six seconds,** gave an independent test false holes and times 8 s out. The rate had been measured in the rushes, as 116 a second.
 Steps quicker than any camera's now do not count toward it (`TestRushesInTheFirstSecondsAreNoPartOfTheRate`), and five frames are never too few to show a pace (`TestARateThatABacklogHasRaisedMakesNoHoles`).

@@ -24,10 +24,10 @@ const sec, tick = time.Second, time.Second / 30
 
 // wantClipTimes records a camera.CountedFlight, with and without jitter, and checks each frame's time in its clip.
 func wantClipTimes(t *testing.T, rule string, comes func(taken time.Duration) time.Duration) {
-	const within = 150 * time.Millisecond
 	var picture bytes.Buffer
 	jpeg.Encode(&picture, image.NewYCbCr(image.Rect(0, 0, 16, 16), image.YCbCrSubsampleRatio420), nil)
 	for seed := range uint64(3) {
+		within := min(100*time.Millisecond+tick+time.Duration(seed*2e7), 150*time.Millisecond)
 		synctest.Test(t, func(t *testing.T) {
 			dir, called, luck, last := archive.Dir(t.TempDir()), time.Now(), rand.New(rand.NewPCG(seed, 1)), time.Duration(0)
 			a := testkit.Must(archiver.Start(archiver.Config{Dir: string(dir), Camera: "cam", Basis: client.Arrival, Log: slog.New(slog.DiscardHandler)}))
@@ -46,11 +46,16 @@ func wantClipTimes(t *testing.T, rule string, comes func(taken time.Duration) ti
 			testkit.Must(0, a.Close())
 			clip := testkit.Must(testkit.Must(archive.PlanClip(t.Context(), dir, archive.Request{Camera: "cam", From: called.Add(-time.Minute), To: called.Add(time.Minute)})).Cut(t.Context(), dir))
 			track, at := testkit.Must(mp4.Probe(clip)).Tracks[0], clip.Start.Sub(called)
+			if len(track.Samples) != len(sent) {
+				t.Fatalf("%s, seed %d: it has %d frames of %d", rule, seed, len(track.Samples), len(sent))
+			}
+			var early, late time.Duration
 			for n, f := range sent {
-				if len(track.Samples) != len(sent) || (at-f.DTS).Abs() > within {
-					t.Fatalf("%s, seed %d: of %d frames in %d, that of %v is at %v", rule, seed, len(track.Samples), len(sent), f.DTS, at)
-				}
+				early, late = max(early, f.DTS-at), max(late, at-f.DTS)
 				at += time.Duration(track.Samples[n].TimeDelta) * sec / time.Duration(track.Timescale)
+			}
+			if max(early, late) > within {
+				t.Fatalf("%s, seed %d: frames are up to %.1f s early, and %.1f s late", rule, seed, early.Seconds(), late.Seconds())
 			}
 		})
 	}
@@ -100,7 +105,10 @@ func TestACameraWithNoTimestampsThatChangesItsPaceIsNotTakenForAQueue(t *testing
 	for rule, every := range map[string]func(time.Duration) time.Duration{
 		"it slows for long":    func(at time.Duration) time.Duration { return during(at, 3*sec, 19*sec, 2) },
 		"it is quick at first": func(at time.Duration) time.Duration { return during(at, sec, 19*sec, 2) },
-		"or for a while":       func(at time.Duration) time.Duration { return during(at, 3*sec, 9*sec, 2) },
+		"it pauses, and is quick": func(at time.Duration) time.Duration {
+			return during(at, 5*sec, 8*sec, 999) * during(at, -1, 19*sec, 2) / during(at, 8*sec, 11*sec, 2)
+		},
+		"or for a while": func(at time.Duration) time.Duration { return during(at, 3*sec, 9*sec, 2) },
 		"it pauses, and slows": func(at time.Duration) time.Duration {
 			return during(at, 3*sec, 6*sec, 999) * during(at, 7*sec, 19*sec, 2)
 		},
@@ -123,7 +131,7 @@ func TestACameraThatIsSlowToStartAndThenLowersItsRateHadNoBacklog(t *testing.T) 
 
 // It brings the same bytes at the same times as a camera that is slow to start, and falls from 60 pictures a second to 30.
 func TestAnOpeningBacklogThatDrainsAtACamerasRateKeepsItsTimes(t *testing.T) {
-	if testkit.KnownBug(t, `of 601 frames in 601, that of 0s is at (2\.\d+|3)s`) {
+	if testkit.KnownBug(t, `0\.0 s early, and 2\.6 s late`) {
 		return
 	}
 	wantClipTimes(t, "at 60 a second", func(at time.Duration) time.Duration { return max(at, 3*sec+at/2) })
@@ -131,8 +139,18 @@ func TestAnOpeningBacklogThatDrainsAtACamerasRateKeepsItsTimes(t *testing.T) {
 
 // It brings the same bytes at the same times as a camera that has slowed for good.
 func TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatStaysTooThin(t *testing.T) {
-	if testkit.KnownBug(t, `of 601 frames in 601, that of 6.1\d*s is at 6.3`) {
+	if testkit.KnownBug(t, `0\.0 s early, and 1(3\.\d|4\.0) s late`) {
 		return
 	}
 	wantClipTimes(t, "it halves", func(at time.Duration) time.Duration { return max(at, 2*at-6*sec) })
+}
+
+// It brings the same bytes at the same times as a camera whose link was too thin for 3 s.
+func TestACameraThatSlowsAndThenSpeedsUpByJustAsMuchKeepsItsTimes(t *testing.T) {
+	if testkit.KnownBug(t, `up to (1\.[89]|2\.0) s early`) {
+		return
+	}
+	wantClipTimes(t, "15, 10, 30 and 15 a second", takes(func(at time.Duration) time.Duration {
+		return during(at, -1, 19*sec, 2) * during(at, 4*sec, 10*sec, 3) / during(at, 4*sec, 12*sec, 2)
+	}))
 }

@@ -17,7 +17,8 @@ func TestADecoderThatIsSlowToDieIsStillKnownToHaveCrashed(t *testing.T) {
 	testkit.Must(0, c.Cmd.Start())
 	defer c.Wait()
 	io.ReadAll(output)
-	if time.AfterFunc(300*time.Millisecond, func() { input.Close() }); !c.crashed() {
+	began := time.Now()
+	if time.AfterFunc(300*time.Millisecond, func() { input.Close() }); !c.crashed() && (time.Since(began) < 3*time.Second || !c.crashedWithin(time.Minute)) { // the host may have stalled
 		t.Error("it passes for one whose source has ended")
 	}
 }

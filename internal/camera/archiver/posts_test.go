@@ -20,20 +20,25 @@ var long = sync.OnceValue(func() video { return encode(ingest.H264, "96x64", 55,
 
 // flight is a camera beside which the time is posted ten times a second.
 type flight struct {
-	frames       int
-	taken, comes func(stamp time.Duration) time.Duration
-	udp, killed  bool
+	frames             int
+	taken, comes       func(stamp time.Duration) time.Duration
+	held               time.Duration
+	udp, killed, exact bool
 }
 
 // misplaced returns how many frames of its clip have no post, and how many have another's.
 func (f flight) misplaced(t *testing.T) (none, wrong int) {
-	const every, within = 100 * ms, 80 * ms
+	const every = 100 * ms
+	within := 80 * ms
+	if f.exact {
+		within = 0
+	}
 	r, log, posted := newRig(t), new(telemetry.Log), -second
 	r.send(long().units[:f.frames], func(i int, u *unit) bool {
-		for u.arrived = max(r.now, f.comes(time.Duration(i)*frame)); posted <= u.arrived; posted += every {
+		for u.arrived = max(r.now, f.comes(time.Duration(i)*frame)); posted <= u.arrived+f.held; posted += every {
 			log.Post(dusk.Add(posted), fmt.Sprintf(`{"at":%d}`, posted))
 		}
-		u.Telemetry, u.Arrived, u.Unqueued = log, dusk.Add(u.arrived), f.udp
+		u.Telemetry, u.Arrived, u.Held, u.Unqueued = log, dusk.Add(u.arrived+f.held), f.held, f.udp
 		log.Video(u.Arrived, u.PTS)
 		return true
 	})
@@ -95,6 +100,17 @@ func TestTheFirstFramesOfASlowlyDrainingBacklogGetNothingThatWasPostedAfterThem(
 	}
 }
 
+// It brings the same bytes at the same times as a camera that starts 3 s later, and whose timestamps run 5% fast.
+func TestABacklogThatIsStillDrainingEvenlyAsItsPieceEndsGetsNothingThatWasPostedAfterIt(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, ` 700 frames have a later post`) {
+		return
+	}
+	comes := func(stamp time.Duration) time.Duration { return 3*second + stamp*100/105 }
+	if _, wrong := (flight{frames: 700, taken: onTime, comes: comes}).misplaced(t); wrong > 0 {
+		t.Errorf("%d frames have a later post", wrong)
+	}
+}
+
 func TestABacklogThatIsCutOffAsItDrainsGetsNothingThatWasPostedAfterIt(t *testing.T) {
 	t.Parallel()
 	comes := func(stamp time.Duration) time.Duration { return 20*second + stamp/2 }
@@ -106,7 +122,7 @@ func TestABacklogThatIsCutOffAsItDrainsGetsNothingThatWasPostedAfterIt(t *testin
 func TestTelemetryIsLookedUpByTheTimeThatAFrameIsRecordedWith(t *testing.T) {
 	t.Parallel()
 	paused := func(stamp time.Duration) time.Duration { return stamp + min(stamp/(4*second), 1)*3*second }
-	flight{frames: 300, taken: paused, comes: paused, udp: true}.check(t, "after a pause")
+	flight{frames: 300, taken: paused, comes: paused, udp: true, held: second, exact: true}.check(t, "after a pause")
 }
 
 func TestFramesThatWaitedForTheDiskAreLookedUpByTheirRecordedTimesToo(t *testing.T) {

@@ -170,5 +170,8 @@ func TestMPEGTSWithOneTimestampInFiveIsRecordedAtItsTimesWhenItsSourceSlows(t *t
 	for u, err := source.Read(); err == nil; u, err = source.Read() {
 		sent = append(sent, u)
 	}
-	wantArchivedAt(t, sent[:51:len(sent)], changing(20, 99, countedStep))
+	if len(sent) != 51 {
+		t.Fatalf("%d are read", len(sent))
+	}
+	wantArchivedAt(t, sent, changing(20, 99, countedStep))
 }

@@ -103,6 +103,11 @@ func (c *cutter) unqueue(stamps []time.Duration, fixed int) {
 		return
 	}
 	from = max(from-1, fixed)
+	for n := from; own && n < to; n++ {
+		if stamps[n+1]-stamps[n] > leastJump { // it may have paused
+			return
+		}
+	}
 	if count := time.Duration(to - from); stamps[to]-stamps[from]-count*step < leastQueue { // or else it has left some out
 		step = (stamps[to] - stamps[from]) / count
 	} else if own {
