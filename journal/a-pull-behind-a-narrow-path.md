@@ -20,6 +20,9 @@ An edge of 244ad1e0 on a healthy link had 30 both ways, and counted no bad messa
 
 **What misled us.** At first the fix seemed to do nothing. The firewall that stood for the path saw a train of fragments as one packet, since a veth pair passes segmentation offload on.
 
+**A fault of the fix,** found by a test of it. A path that was mended after three minutes lost its top layer for good. Fragments travel as SRTCP, so SRTP saw none of that stream's sequence numbers, and lost count of their rollovers.
+One split packet in 64 now also sends its bare header. `TestAStreamIsOpenedWholeAgainThoughItsSequenceNumbersRolledOverInFragments` fails without that.
+
 **Tests.** `TestVideoCrossesAnEdgesLinkThatLosesLargePackets`, and those of the package. They replace an expected failure in package upload, whose rig has no transport.
 
 **Cost.** Up to 3 kbps each way on each session that carries video. On a narrow path, 64 bytes for each fragment, and one lost packet a second. A path that narrows loses up to 0.4 s and a round trip of video, which is repaired if there is time.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
 const (
@@ -44,6 +45,8 @@ func (p *Path) Send(now units.Instant, head, body []byte) {
 	} else if p.split(head, body); now >= p.probeAt {
 		p.probeAt = now.Add(probeEvery)
 		p.Write(head, body) // if it passes, the far end has it twice, as after a needless repair
+	} else {
+		p.showSequence(p.whole)
 	}
 	if size > SafeSize && now >= p.askAt {
 		p.tell(control.KindSizeQuery, control.Sizes{Sent: p.sent})
@@ -60,6 +63,16 @@ func (p *Path) split(head, body []byte) {
 	p.id++
 	for offset := 0; offset < size; offset += each {
 		p.message = control.Fragment{ID: p.id, Size: size, Offset: offset, Data: p.whole[offset:min(offset+each, size)]}.Append(p.message[:0])
+		p.Write(p.message, nil)
+	}
+}
+
+// showSequence sends, for some of the RTP packets that go only in fragments, a bare header of payload type 0, which is no video.
+// SRTP counts the rollovers of a stream's sequence numbers by those that it sees, at both ends.
+func (p *Path) showSequence(packet []byte) {
+	const rtpHeader, version2, oneIn = 12, 0x80, 64
+	if link.IsRTPOrRTCP(packet) && !link.IsRTCP(packet) && packet[3]%oneIn == 0 {
+		p.message = append(append(p.message[:0], version2, 0), packet[2:rtpHeader]...)
 		p.Write(p.message, nil)
 	}
 }
