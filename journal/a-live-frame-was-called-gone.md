@@ -10,6 +10,7 @@ A later test of the core got the same 410 for a main that was late or cut off fo
 
 A third got it from a spare's relay where the main had no session: when the main faded for 3 s, and just after that relay's cut had healed. A spare now remembers for a minute that the run it yields to was sending, unless that hung up there.
 And a relay does not call an unknown run ended while a peer claims the name. On real processes all 268 requests then got 200.
+A spare that connected during the fade still gave 410, so a claim that was dry now counts for a minute (`TestARunIsNotCalledEndedByASpareThatBeganWhileItWasSilent`). One that connects over 10 s into a fade finds no claim, and still gives 410.
 
 **Tests.** `TestARunIsNotCalledEndedByTheRelayOfASpareWhereItHasNoSession`, `TestARunIsNotCalledEndedWhileItMayBeLiveOnAnotherRelay`, `TestARunIsNotCalledEndedWhileASpareStandsInForIt`.
 

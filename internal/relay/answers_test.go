@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/cluster"
@@ -342,5 +343,40 @@ func TestARunIsNotCalledEndedByTheRelayOfASpareWhereItHasNoSession(t *testing.T)
 	}
 	if replaced('x', cluster.Claim{Camera: "cam", Epoch: 1}) {
 		t.Error("one that it never saw is called ended, though a peer claims the name")
+	}
+}
+
+func TestARunIsNotCalledEndedByASpareThatBeganWhileItWasSilent(t *testing.T) {
+	b := newBench(10)
+	b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1, Dry: true})
+	spare := b.steered('s', 0)
+	b.shown(time.Second, spare)
+	for _, want := range []bool{false, true} {
+		for _, peer := range b.Peers() {
+			b.hear(peer, 100)
+		}
+		call := &StillCall{Camera: "cam"}
+		if call.Ask.Run = 'm'; b.PursueStill(b.now, call).Replaced != want {
+			t.Errorf("it is called ended: %v", !want)
+		}
+		b.shown(time.Minute+time.Second, spare)
+	}
+}
+
+// Its relay has withdrawn its claim, and the spare's relay never had the camera.
+func TestARunIsNotCalledEndedByASpareThatBeganLateInItsSilence(t *testing.T) {
+	if testkit.KnownBug(t, "it is called ended") {
+		return
+	}
+	b := newBench(10)
+	b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1, Dry: true})
+	b.hear(next, 100)
+	b.shown(time.Second, b.steered('s', 0))
+	for _, peer := range b.Peers() {
+		b.hear(peer, 100)
+	}
+	call := &StillCall{Camera: "cam"}
+	if call.Ask.Run = 'm'; b.PursueStill(b.now, call).Replaced {
+		t.Error("it is called ended")
 	}
 }
