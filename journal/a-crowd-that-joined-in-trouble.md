@@ -18,4 +18,4 @@ Such a member repeated the ramp alone only if it had once been without neighbour
 **The cost.** Behind a true fair queue, a member with leftovers and no address in common may repeat a ramp alone. It was not run on real processes.
 
 **The rest.** On a third of the seeds some were still low after 30 s. A member repeated only every other ramp, those that all viewers take part in. But a group takes part in any ramp as one, so it now repeats either kind.
-That holds on all of seeds 1-40: `TestACrowdDoesNotOutliveItsBottleneck`. To start the group afresh at the first who leaves gained nothing: 6 of 16 broke.
+That holds on all of seeds 1-40, as `TestACrowdSeldomOutlivesItsBottleneck` shows of twenty. But 13 of 220 break, so the scenario is still open. To start the group afresh at the first who leaves gained nothing: 6 of 16 broke.

@@ -37,4 +37,4 @@ Before, two draws of six were never back. The first rule missed searches that to
 | those whose report was lost | 0 | 99.7% | Kept in the end, once it had been through the pinned tests |
 | those, once the rest has doubled | 4 | 99.7% | Kept at first |
 
-**The test.** `TestAWayBackThatLosesReportsKeepsNobodyLow`.
+**The test.** `TestAWayBackThatLosesReportsSeldomKeepsAnybodyLow`. The scenario is still open: on more seeds, 18 of 220 break, where 4 of 24 did.

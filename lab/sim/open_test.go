@@ -21,6 +21,7 @@ var stillOpen = map[string]check.Promise{
 	"bystander-on-a-thin-link":         check.Failover,
 	"camera-cut-after-a-dip":           check.Failover,
 	"crowd-moves-without-nats":         check.NoLockstep,
+	"crowd-outlives-its-bottleneck":    check.RightLayer,
 	"crowd-on-a-starved-relay":         check.BaseFlows,
 	"edge-beside-a-thin-member":        check.RightLayer,
 	"eight-with-no-address":            check.Steady,
@@ -43,6 +44,7 @@ var stillOpen = map[string]check.Promise{
 	"large-keyframes":                  check.RightLayer,
 	"lossy-route-grows":                check.RightLayer,
 	"lossy-tcp":                        check.BaseFlows,
+	"lossy-way-back":                   check.RightLayer,
 	"narrow-with-no-address":           check.BaseFlows,
 	"no-address-grows":                 check.RightLayer,
 	"policer-after-a-failover":         check.RightLayer,
@@ -131,6 +133,7 @@ func TestThePromisesHoldWhereABugWasMended(t *testing.T) {
 	}
 }
 
+// Both are still open, for a few viewers who are late to their layer.
 func TestNobodyStaysLowForLongWhereABugWasPartlyMended(t *testing.T) {
 	wholeScenarios(t)
 	for _, name := range []string{"crowd-outlives-its-bottleneck", "lossy-way-back"} {
@@ -139,7 +142,7 @@ func TestNobodyStaysLowForLongWhereABugWasPartlyMended(t *testing.T) {
 			const seeds, leastGood = 4, 0.99
 			good := 0.0
 			for seed := range uint64(seeds) {
-				s := load("testdata/"+name+".yaml", scenario.Options{Seed: new(1 + seed)})
+				s := load("testdata/open/"+name+".yaml", scenario.Options{Seed: new(1 + seed)})
 				good += testkit.Must(sweep.Judge(t.Context(), s, nil)).GoodPicture.Mean / seeds
 			}
 			if good < leastGood {
