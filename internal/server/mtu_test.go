@@ -3,6 +3,7 @@ package server_test
 import (
 	"errors"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -118,11 +119,27 @@ func TestAViewerLeavesAPathThatPassesASmallTrialButNoKeyframe(t *testing.T) {
 
 func TestVideoCrossesAnEdgesLinkThatLosesLargePackets(t *testing.T) {
 	t.Parallel()
+	for _, largest := range []int{600, 1000} {
+		t.Run(strconv.Itoa(largest), func(t *testing.T) { watchAtAnEdgeBehind(t, largest) })
+	}
+}
+
+func watchAtAnEdgeBehind(t *testing.T, largest int) {
+	t.Parallel()
 	f := alone(t)
 	shore := f.shore()
 	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"mast"}}, shore.url, 0)
-	aboard := ship.start(server.Config{Upstream: []string{shore.url}, EdgeToken: ship.credential, StateDir: t.TempDir(), Lab: server.Lab{HTTP: f.smallMTU(600)}})
+	aboard := ship.start(server.Config{Upstream: []string{shore.url}, EdgeToken: ship.credential, StateDir: t.TempDir(), Lab: server.Lab{HTTP: f.smallMTU(largest)}})
 	eventually(t, "the edge is ready", func() bool { return call("GET", aboard.url+"/readyz", "", "").StatusCode == http.StatusOK })
 	bareEncoder{offer: "ffmpeg", path: "/whip/mast", payloadType: 106, layers: []int{1}, packetSize: 1400}.publish(f, shore)
-	ship.watch(aboard, "mast", client.WatchConfig{Token: ship.crew()}).awaitVideo()
+	v := ship.watch(aboard, "mast", client.WatchConfig{Token: ship.crew()})
+	eventually(t, "145 of 150 frames cross", func() bool {
+		frames := v.got()
+		for i := 144; i < len(frames); i++ {
+			if frames[i].Captured.Sub(frames[i-144].Captured) < 150*footage.FrameInterval {
+				return true
+			}
+		}
+		return false
+	})
 }

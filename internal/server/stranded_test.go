@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -161,7 +162,11 @@ func (f *firm) behindADeadProxy() (other relay) {
 
 func TestAStockEncoderIsSeenThoughTheProxyOfItsRelayIsDead(t *testing.T) {
 	f := newFirm(t)
-	f.watch(f.behindADeadProxy(), "drone", client.WatchConfig{}).awaitVideo()
+	w := f.witness(nil)
+	v := f.watch(f.behindADeadProxy(), "drone", client.WatchConfig{})
+	if w.sleep(6 * time.Second); v.Stats().Frames == 0 {
+		t.Error("there is no picture")
+	}
 }
 
 func TestAPlainPlayerIsKeptWhereAStockEncoderIsPulledFromBehindADeadProxy(t *testing.T) {
