@@ -25,3 +25,21 @@ That case is seed 3 of `cameras/shaped-uplink`, whose 377 kbps only just carry t
 The median is 10% lower, and the ranges overlap.
 A later pair gave 485, 516 and 486 for `244ad1e0`, and 452, 535 and 459 for `0262fad3`: 6% lower, with 10% more CPU over the whole run.
 A third gave 449, 449 and 502, and 480, 416 and 444 for `b479c096`: 1% lower, with 4% more CPU.
+
+## The later fixes
+
+b479c096 is set beside a build with the fixes for [thin links](repairs-kept-a-thin-link-full.md), [slow cameras](slow-cameras-lost-their-layer.md), [a proxy's dips](a-proxy-that-runs-bbr.md), routes, policers and far climbs. It also has those for slow failovers and edges.
+
+| population | cases | broken | good picture | frozen | padding |
+|---|--:|---|---|---|---|
+| the survey, seeds 1-10 | 580 | 35 in both | 98.50% in both | 0.87%, now 0.86% | 2.7%, now 2.8% |
+| its `crowds` | 120 | 6 in both | 99.78%, now 99.75% | 0.03% in both | 4.7% in both |
+| `search/cluster`, 930001-930200 | 200 | 14.0% in both | 97.34%, now 97.33% | 2.58%, now 2.59% | 2.1% in both |
+
+`search/crowds` was not run to its end. The survey has few of the cases that were mended, so it shows their cost, and not their gain.
+
+Two of the gate's figures are all but at their limits, in both builds: the faults' good picture is 0.995003 against 0.995, and the links change layer 0.479 times a minute against 0.48.
+
+## A lead that was not reproduced
+
+Three viewers were once on the base layer for 0.7 s after a takeover, with a wrong reason. In six simulated takeovers a viewer kept the top layer, and was told for 1 to 2 s that frames were late or missing.
