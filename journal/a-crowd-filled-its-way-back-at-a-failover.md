@@ -21,3 +21,4 @@ At first the wait was over the least of all lines. A relay of another region the
 **Test.** `TestACrowdThatAllButFillsItsWayBackFailsOverInTime`. It was not run on real processes.
 
 **Cost.** A viewer whose way back jitters by 30 ms can be without a standby for up to 12 s after a failover, for 2, and reports less often for 20 s.
+On real processes, with 45 ms of jitter, 51 of 90 had none 4 s later, for 1. A second failover then took 1.5 s at the median and 2.4 s at most, for 0.6 and 1.5.

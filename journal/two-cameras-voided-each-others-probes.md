@@ -22,6 +22,9 @@ Good picture, on twelve seeds that we had not worked on:
 Three times as many at each turn left 92% behind the policer of 6 Mbps, on other seeds where this leaves 95%, for 98%.
 While the width was judged by all that was delivered, probes that went together each asked for more than the last, and sent 60 Mbps.
 
+`edge-forwards-to-a-thin-member` then held on 60 fresh seeds of 60, and in one drill on real processes.
+On real processes the last of fourteen cameras had its top layer 15 s after a kill, which is still over the 10 s promised. `TestManyMoreCamerasOfAnEdgeHaveTheirLayersWithinTenSeconds` is expected to fail.
+
 **Tests.** `TestAnEdgeBesideAThinMemberHasItsTopLayersInTimeOnARareSeed` and `TestTheCamerasOfAnEdgeWithAWideLinkDoNotClimbOneAtATime`.
 
 **Cost.** A policer looks wide until it is met. Behind one that is too tight for the top layers, cameras overshoot sooner, and the picture is good for one to three points less of the first minute.

@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -15,5 +17,16 @@ func TestTheCamerasOfAnEdgeWithAWideLinkDoNotClimbOneAtATime(t *testing.T) {
 		if result := testkit.Must(sweep.Judge(t.Context(), s, nil)); len(result.Broken()) > 0 || result.ToTarget.Max > 12_000 {
 			t.Errorf("seed %d broke %v, and its last viewer had its layer after %.0f ms", seed, result.Broken(), result.ToTarget.Max)
 		}
+	}
+}
+
+func TestManyMoreCamerasOfAnEdgeHaveTheirLayersWithinTenSeconds(t *testing.T) {
+	if wholeScenarios(t); testkit.KnownBug(t, `had its layer after [12]\d s`) {
+		return
+	}
+	text := string(testkit.Must(os.ReadFile("testdata/crowds-and-edges/many-cameras-on-a-wide-edge.yaml")))
+	s := parse(t, strings.NewReplacer("count: 14", "count: 40", "count: 28", "count: 80", "delay: 15ms", "delay: 30ms").Replace(text))
+	if last := testkit.Must(sweep.Judge(t.Context(), s, nil)).ToTarget.Max; last > 10_000 {
+		t.Errorf("its last viewer had its layer after %.0f s", last/1000)
 	}
 }
