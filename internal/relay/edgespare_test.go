@@ -137,7 +137,7 @@ func TestAnEdgeKeepsItsOwnCameraBesideOneWhoseVideoCannotCross(t *testing.T) {
 }
 
 func TestAStockEncoderIsAsFarAsOneOfOursOnTheSameLink(t *testing.T) {
-	for trip, want := range map[time.Duration]string{100 * ms: "s", 320 * ms: "m", 600 * ms: "m"} {
+	for trip, want := range map[time.Duration]string{100 * ms: "s", 310 * ms: "s", 340 * ms: "m", 600 * ms: "m"} {
 		b := newBench(10)
 		b.handshake = 600 * ms
 		main := b.ranked(b.steered('m', 0), 1)
@@ -152,12 +152,25 @@ func TestAStockEncoderIsAsFarAsOneOfOursOnTheSameLink(t *testing.T) {
 }
 
 func TestAStockMainGivesWayToANearSpareOnlyIfItIsTooFarForALivePicture(t *testing.T) {
-	for trip, want := range map[time.Duration]string{320 * ms: "m", 440 * ms: "s"} {
+	for trip, want := range map[time.Duration]string{320 * ms: "m", 340 * ms: "s"} {
 		b := newBench(10)
 		spare := b.ranked(b.steered('s', 0), 0)
 		b.handshake = trip
 		if b.shown(8*time.Second, b.ranked(b.stock('m'), 1), spare); b.cameras["cam"].publisher().name != want {
 			t.Errorf("with the main at a round trip of %v, %q has not the name", trip, want)
 		}
+	}
+}
+
+func TestAStockSpareDoesNotOutrankAMainOnALinkThatIsOnlyJustTooLong(t *testing.T) {
+	if testkit.KnownBug(t, "the spare has the name") {
+		return
+	}
+	b := newBench(10)
+	b.handshake = 315 * ms
+	main := b.ranked(b.steered('m', 0), 1)
+	main.trip = b.handshake
+	if b.shown(8*time.Second, main, b.ranked(b.stock('s'), 0)); b.cameras["cam"].publisher().name == "s" {
+		t.Error("the spare has the name")
 	}
 }

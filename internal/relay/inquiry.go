@@ -137,7 +137,7 @@ func (c *camera) strangerUpstream(now units.Instant, s *source) bool {
 func (c contender) describe(now units.Instant) control.Contender {
 	return control.Contender{
 		Run: c.run, AgeMs: now.Sub(c.began).Milliseconds(), SilentMs: now.Sub(c.sentAt).Milliseconds(), YieldsTo: c.yieldsTo,
-		Name: c.name, Rank: c.rank, Withheld: c.withheld, Far: c.far,
+		Name: c.name, Rank: c.rank, Withheld: c.withheld,
 	}
 }
 

@@ -40,7 +40,6 @@ type contender struct {
 	relay    session.Address // empty if it is this one, or is not known
 	stock    bool            // and sending to this one
 	withheld bool            // as in a control.Contender
-	far      bool            // likewise
 }
 
 // observation is a publisher as it was at one instant.
@@ -69,7 +68,7 @@ func (es *observations) merge(e observation) (taken bool) {
 			return false
 		}
 		if e.at < was.at {
-			e.at, e.sentAt, e.withheld, e.far, e.relay = was.at, was.sentAt, was.withheld, was.far, cmp.Or(was.relay, e.relay)
+			e.at, e.sentAt, e.withheld, e.relay = was.at, was.sentAt, was.withheld, cmp.Or(was.relay, e.relay)
 		}
 		e.began, e.yieldsTo = min(e.began, was.began), cmp.Or(e.yieldsTo, was.yieldsTo)
 		e.relay, e.name = cmp.Or(e.relay, was.relay), cmp.Or(e.name, was.name)
@@ -160,5 +159,5 @@ func (r report) observation(t units.Instant) observation {
 
 // dated puts what a relay said at t on this one's clock.
 func dated(c control.Contender, t units.Instant, relay session.Address) contender {
-	return contender{run: c.Run, name: c.Name, rank: c.Rank, began: before(t, c.AgeMs), sentAt: before(t, c.SilentMs), yieldsTo: c.YieldsTo, withheld: c.Withheld, far: c.Far, relay: relay}
+	return contender{run: c.Run, name: c.Name, rank: c.Rank, began: before(t, c.AgeMs), sentAt: before(t, c.SilentMs), yieldsTo: c.YieldsTo, withheld: c.Withheld, relay: relay}
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -114,14 +113,6 @@ func (s *source) entitled(now units.Instant) bool {
 	// One that has only just come waits while other relays are asked, if there is reason to.
 	unsure := s.displaced || !c.local(now) && c.strangerUpstream(now, s)
 	return !unsure || found && s.cameAt <= c.goneBy(now)
-}
-
-// underAFarRival reports whether a publisher that is sending would have the better right, but for its distance.
-func (s *source) underAFarRival(now units.Instant) bool {
-	return slices.ContainsFunc(s.camera.contenders, func(o observation) bool {
-		o.withheld = s.withheld
-		return o.far && o.sentAt > s.camera.goneBy(now) && !o.is(s.contender) && o.laterThan(s.contender)
-	})
 }
 
 // noteStandstill starts the wait of the displaced anew if this relay has stood

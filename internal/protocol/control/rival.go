@@ -30,8 +30,6 @@ type Contender struct {
 	Seal string `json:"seal,omitempty"`
 	// Withheld says that it is there, but has long been too late for live viewers.
 	Withheld bool `json:"withheld,omitempty"`
-	// Far says that its round trip to its relay alone has it withheld.
-	Far bool `json:"far,omitempty"`
 	// Nonce goes from a publisher's active relay to its standby, and comes back with that one's Proof of all the rest.
 	Nonce string `json:"nonce,omitempty"`
 	Proof string `json:"proof,omitempty"`

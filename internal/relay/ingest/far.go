@@ -6,7 +6,7 @@ const (
 	// A frame's age counts the whole round trip of each hop. From farTrip, too little is left to encode it and bring it to a viewer.
 	farTrip = 300 * time.Millisecond
 	// A stock encoder's frames are dated from when they left it, so they have the time of their encoding too.
-	farStockTrip = 380 * time.Millisecond
+	farStockTrip = 330 * time.Millisecond
 	// tripMemory outlasts a stall or a queue, which are no distance.
 	tripMemory = 10 * time.Second
 )
@@ -20,6 +20,3 @@ func (s *Session) Far() bool {
 	}
 	return s.Terms.RoundTrip >= farTrip
 }
-
-// AsFarAsOurs reports whether a stock encoder has a round trip at which a steered sender would be Far.
-func (s *Session) AsFarAsOurs() bool { return s.foreign != nil && s.foreign.trip.least() >= farTrip }
