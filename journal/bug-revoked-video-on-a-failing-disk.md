@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools.
 
 **Fix.** A disk that is claimed anew is given the notes that it lacks. The writer goes on judging keys while it waits, and a piece that the disk cannot mark is marked in the store.
 
-**Tests.** `TestADiskThatIsSwappedInIsToldWhichKeyItsPiecesCameBy`, `TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskTakesNoMark`.
+A test of that fix found the same for a gateway that starts on a read-only disk. The notes are now read before the disk is claimed.
+
+**Tests.** `TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskCannotBeClaimed`, `TestADiskThatIsSwappedInIsToldWhichKeyItsPiecesCameBy`, `TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskTakesNoMark`.
 
 **What is left.** The piece that was open at the revocation waits for room, since its good part must be kept first. All wait for a disk that does not answer at all.

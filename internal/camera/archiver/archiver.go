@@ -223,7 +223,8 @@ func (a *Archiver) enqueue(u unit) {
 // run writes what is queued, until Close.
 func (a *Archiver) run(ctx context.Context) {
 	cutters := lanes{all: []*lane{{cutter: cutter{cause: archive.Restart, roaming: a.fleet != nil}}}}
-	if !a.persist(ctx, a.disk.claim) {
+	a.recallKeys(ctx)
+	if a.meanwhile = a.vetStore; !a.persist(ctx, a.disk.claim) {
 		return
 	}
 	tending := sync.OnceFunc(func() { // even if recovery fails, since that may need the room which these make
@@ -241,8 +242,8 @@ func (a *Archiver) run(ctx context.Context) {
 	}) {
 		return
 	}
-	a.recallKeys(ctx)
-	a.meanwhile = func() { a.vet(&cutters) }
+	a.readNotes() // its disk may have come only now
+	a.onDisk, a.meanwhile = a.disk.claims, func() { a.vet(&cutters) }
 	var unread unreadPieces
 	var counts recount
 	for tick, closing := time.Tick(flushEvery), false; !closing; {

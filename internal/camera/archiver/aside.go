@@ -86,7 +86,7 @@ func (a *Archiver) beside(folder, name string) string {
 
 // recallKeys reads the notes of earlier runs.
 func (a *Archiver) recallKeys(ctx context.Context) {
-	a.notes, a.onDisk = map[string]*keyNote{}, a.disk.claims
+	a.notes = map[string]*keyNote{}
 	a.readNotes()
 	if a.moved.Store(true); a.Store != nil && a.fleet != nil {
 		go a.keepStoreTold(ctx)
@@ -188,6 +188,24 @@ func (a *Archiver) vet(cutters *lanes) {
 		if !revoked && heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() {
 			os.Remove(a.beside(notesFolder, recorder)) // if it stays, the next run judges it again
 			delete(a.notes, recorder)
+		}
+	}
+}
+
+// vetStore is vet for a disk that can only be read.
+func (a *Archiver) vetStore() {
+	if a.fleet == nil || a.fleet.heard.Load() == nil {
+		return
+	}
+	if time.Since(a.readAt) > time.Minute {
+		a.polls.try(a.readNotes)
+	}
+	for recorder, note := range a.notes {
+		if e, revoked := a.fleet.heard.Load().Find(revocation.StreamKey, note.id); revoked {
+			if !a.disk.stocked.Load() { // for takenUp
+				a.disk.takeStock()
+			}
+			a.sweep(recorder, e.At, &note.early)
 		}
 	}
 }

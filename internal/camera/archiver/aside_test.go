@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -102,6 +103,30 @@ func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskTakesNoMark(t *testing.T) 
 	}
 	if l := testkit.Must(archive.List(t.Context(), a.Store, name, time.Time{}, time.Time{}, dusk)); len(l.Spans) != 1 || l.To.After(pieces[1].Start) {
 		t.Errorf("the store lists %+v", l)
+	}
+}
+
+func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskCannotBeClaimed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	pieces, sound := r.flight()
+	a := &Archiver{Config: r.Config}
+	a.Store, a.Log = testkit.Must(archive.OpenS3(s3test.Start(t).URL)), slog.New(slog.DiscardHandler)
+	r.check(a.Store.Put(t.Context(), name, pieces[0].Piece, sound[pieces[0].Key()]))
+	r.check(r.writeWhole(a.beside(notesFolder, pieces[0].Recorder), []byte("stolen")))
+	r.disk.close()
+	r.check(os.Remove(r.lock.Path()))
+	r.check(os.Mkdir(r.lock.Path(), 0o700))
+	r.check(os.RemoveAll(r.path("")))
+	r.check(os.WriteFile(filepath.Clean(r.path("")), nil, 0o600)) // so that no mark can be written either
+	fleet := testkit.Must(StartFleet(a.Config))
+	defer fleet.Close()
+	defer testkit.Must(fleet.Connect(name, nil)).(connection).stop()
+	fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: 1}), true)
+	for began := time.Now(); len(testkit.Must(archive.List(t.Context(), a.Store, name, time.Time{}, time.Time{}, dusk)).Spans) > 0; time.Sleep(100 * ms) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the store still lists it")
+		}
 	}
 }
 
