@@ -12,4 +12,4 @@ Found by a review of the security page.
 
 **Cost.** A round trip and a request more for each, on `http://` with a token only.
 
-**What has no fix.** A server that poses as a relay. A page cannot tie a proof to the connection that its token takes, and at a reload that server supplies the page itself. To check the proof against a key that the page had seen before was considered again. A lone relay, which is the usual one on `http://`, has no secret to sign with. Off loopback such a page has no WebCrypto. And the page would go dark, so its user would reload, and the other server's script would read the token from the tab's storage. It stays an expected failure in `known-bugs.test.js`.
+**What has no fix.** A server that poses as a relay. A page cannot tie a proof to the connection that its token takes, and at a reload that server supplies the page itself. To check the proof against a key that the page had seen before was considered again. A lone relay, which is the usual one on `http://`, has no secret to sign with. Off loopback such a page has no WebCrypto. And the page would go dark, so its user would reload, and the other server's script would read the token from the tab's storage. What such a check would still guard is a portal's page whose relays are a cluster on the viewer's own machine. It stays an expected failure in `known-bugs.test.js`.

@@ -16,12 +16,16 @@ They come from an independent test of access at `244ad1e0`, and from a review of
 | S8: no limits behind a local proxy | A real relay, and a mock of a proxy that named its clients | Fixed for [requests](bug-a-flood-through-a-proxy.md): 500 a second, for 9,324 at `244ad1e0`. And for [connections](bug-connections-through-a-proxy.md): after 16,500 a newcomer got 200, where it was reset |
 | S9: a lower rank repeats a seal | Real relays, and a publisher of rank 1 that was built to repeat the seal of a dead rank 3 | [Fixed](bug-a-lower-rank-darkened-a-higher.md). Rank 2 was live, and in 40 lists of 40. At `244ad1e0` it was dark, and in none |
 | S10: a token with no `sessions` fills a relay | Real processes, with viewers and with abandoned offers | [Fixed](bug-one-token-filled-a-relay.md) |
-| S10: many sessions of one token, each at its bounds | 64 sent the dearest reports beside another camera's viewer, twice, on three busy cores | The loop worked for 3 s of 9, and the viewer missed no frame. A token with no limit is now held near that. Many cameras at their bounds were not tried |
+| S10: many sessions of one token, each at its bounds | 64 sent the dearest reports beside another camera's viewer, twice, on three busy cores | The loop worked for 3 s of 9, and the viewer missed no frame. A token with no limit is now held near that. |
+| S10: one token publishes many cameras | Real processes | [Fixed](bug-one-tokens-cameras-took-a-loop.md) |
 | S11: other users of an agent's machine | Real processes, and a second user | [Fixed on Linux](bug-another-user-took-a-rist-source.md). With `username=` that user had got the video, and now cannot bind the port |
 | S11: `govulncheck` | Its database could not be reached | Not run |
 | H7: a panic in admission or presence ends the relay | Injected panics | [Contained](bug-a-panic-that-every-relay-would-meet.md) |
 | H7: so does one in the drain, or in a batch's write | Read what reaches them | Left. Neither parses what a peer sends |
 | H7: so does one in DTLS's handshake | 61,404 handshakes with bytes of either side's flights changed at random: no panic | Our goroutine is contained. Pion's two cannot be |
+| H7: what the libraries' goroutines can be made to hold | Read gosrt's queues, FEC and NAKs, and Pion's buffers | Pion's bound was 10 MB a session, which is [fixed](bug-a-handshake-held-megabytes.md). A caller that asks for the largest FEC can hold about 50 MB |
+| H7: what they can be made to panic over | FUZZED | No panic |
+| A token is renewed with another rank | Three real relays, each drained twice, beside a spare that now outranked it | Left. A session keeps its first rank, as the API promises. The name changed once, at the second drain, and all relays agreed throughout |
 | An edge's narrower token leaves its sessions running | Real processes | [Fixed](bug-an-edge-outlived-its-wider-token.md) |
 | An edge's empty relay hears only relays of `244ad1e0` | Real processes: once with the cluster old and its peer paused, once with its peer old and the link cut | It held: 503, and then 401. But what such an edge had itself revoked was lost, which is [fixed](bug-an-edges-older-revocations-had-no-copy.md) |
 | Most relays are restored after a goodbye | Real processes | [Fixed](backups-and-goodbyes.md), but for snapshots |

@@ -125,6 +125,25 @@ func TestAWrongReadingOfTheClockGivesUpNoEvent(t *testing.T) {
 	}
 }
 
+// Receivers go by the latest time, so the next cannot be given its own.
+func TestAnEventUnderAClockThatWasAheadMisdatesNoLaterOne(t *testing.T) {
+	if testkit.KnownBug(t, `ahead of its time`) {
+		return
+	}
+	const day = 24 * 3600
+	l := NewLedger(1)
+	judgeFor(l, day, true, "")
+	up := l.Last()["drone"]
+	judgeFor(l, 60, false, "")
+	down := l.Last()["drone"]
+	if down.Type != Down || down.At <= up.At || down.At > up.At+1000 {
+		t.Fatalf("after %+v the last is %+v", up, down)
+	}
+	if down.At > at(75).UnixMilli() {
+		t.Error("it is dated ahead of its time")
+	}
+}
+
 func TestADamagedFileCostsOnlyTheDamagedEvent(t *testing.T) {
 	l, again, directory := NewLedger(1), NewLedger(2), t.TempDir()
 	for _, camera := range []string{"crane", "drone", "mast"} {
