@@ -6,6 +6,8 @@
 
 **Fix.** That relay's claims count as just withdrawn, and such a claim outweighs idleness. No list was then short.
 
-**Tests.** `TestACameraThatARelayHadToItsEndIsListedAsOneBetweenTwoClaims`, `TestACameraBetweenTwoClaimsIsListedThoughItsNextSessionIsIdle`.
+**Its twin,** found by a test of that fix. A relay that was killed, and back after 2 to 3 s, withdrew claims that no longer counted as recent. They are now listed until five seconds after the first beat that it missed.
+
+**Tests.** `TestACameraIsListedForFiveSecondsHoweverSoonItsRelayIsBackWithoutIt`, `TestACameraThatARelayHadToItsEndIsListedAsOneBetweenTwoClaims`, `TestACameraBetweenTwoClaimsIsListedThoughItsNextSessionIsIdle`.
 
 **Cost.** A camera that comes back with no picture is listed for those five seconds, as one is that does not come back.

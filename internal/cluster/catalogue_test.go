@@ -140,6 +140,24 @@ func TestACameraThatARelayHadToItsEndIsListedAsOneBetweenTwoClaims(t *testing.T)
 	}
 }
 
+func TestACameraIsListedForFiveSecondsHoweverSoonItsRelayIsBackWithoutIt(t *testing.T) {
+	for away := time.Second; away < ExpectedFor; away += time.Second / 2 {
+		w := newWorld("a", "b", "c")
+		home, m := w.members[0], w.members[1]
+		home.Claim(w.now, Claim{Camera: "drone"})
+		w.run(2 * ExpectedFor)
+		home.dead = true
+		w.run(away)
+		m.Heard(w.now, []byte(`{"address": "a", "roster": true}`))
+		for _, want := range []int{1, 0} {
+			if page, _ := m.Catalogue(w.now, Statement{}).Page("", 9, func(string) bool { return true }); len(page) != want {
+				t.Errorf("away for %v, it lists %v, and should have %d", away, page, want)
+			}
+			w.run(2 * ExpectedFor)
+		}
+	}
+}
+
 // A stock encoder that dials again has a session for a second before it has a picture.
 func TestACameraBetweenTwoClaimsIsListedThoughItsNextSessionIsIdle(t *testing.T) {
 	w := newWorld("a", "b")

@@ -145,6 +145,15 @@ func (d *Directory) vanish(at units.Instant, claim Claim, recent bool) {
 	}
 }
 
+// vanishIfSilent is for a peer that is about to be heard. If it has restarted, its cameras went at about its next beat.
+func (d *Directory) vanishIfSilent(now units.Instant, p *peer) {
+	if went := p.heardAt.Add(d.Beat()); !d.current(now, p) && !p.longSilent && now.Sub(went) < ExpectedFor {
+		for _, claim := range p.claims {
+			d.vanish(went, claim, true)
+		}
+	}
+}
+
 // recent reports whether a peer's claims are of the last few beats.
 func (d *Directory) recent(now units.Instant, p *peer) bool {
 	return d.current(now, p) && !p.longSilent && !p.outdated

@@ -136,6 +136,7 @@ func (n *Node) Heard(now units.Instant, message []byte) error {
 	if p := n.find(a.Address); a.Draining && p.standing == Removed && now.Sub(p.standingAt) < lastBeats {
 		return nil
 	}
+	n.vanishIfSilent(now, n.find(a.Address))
 	wasIsolated := n.Isolated(now)
 	p := n.heard(now, a.Load)
 	if p == nil {
