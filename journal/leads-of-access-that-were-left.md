@@ -24,7 +24,7 @@ They come from an independent test of access at `244ad1e0`, and from a review of
 | H7: so does one in the drain, or in a batch's write | Read what reaches them | Left. Neither parses what a peer sends |
 | H7: so does one in DTLS's handshake | 61,404 handshakes with bytes of either side's flights changed at random: no panic | Our goroutine is contained. Pion's two cannot be |
 | H7: what the libraries' goroutines can be made to hold | Read gosrt's queues, FEC and NAKs, and Pion's buffers | Pion's bound was 10 MB a session, which is [fixed](bug-a-handshake-held-megabytes.md). A caller that asks for the largest FEC can hold about 50 MB |
-| H7: what they can be made to panic over | FUZZED | No panic |
+| H7: what they can be made to panic over | A minute each of guided fuzzing: 6,588 dialogues of an RTSP camera, 76,128 of SRT's handshakes and control messages, 231,796 runs of its receiver with FEC, and 371,398 DTLS messages | No panic |
 | A token is renewed with another rank | Three real relays, each drained twice, beside a spare that now outranked it | Left. A session keeps its first rank, as the API promises. The name changed once, at the second drain, and all relays agreed throughout |
 | An edge's narrower token leaves its sessions running | Real processes | [Fixed](bug-an-edge-outlived-its-wider-token.md) |
 | An edge's empty relay hears only relays of `244ad1e0` | Real processes: once with the cluster old and its peer paused, once with its peer old and the link cut | It held: 503, and then 401. But what such an edge had itself revoked was lost, which is [fixed](bug-an-edges-older-revocations-had-no-copy.md) |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
@@ -79,5 +80,27 @@ func TestCamerasThatWereShedWhileAHostTookTheCPUAreSoonBack(t *testing.T) {
 		if back := work(within, usual); left == len(sessions) || back < len(sessions) {
 			t.Errorf("on a loop that is %v busy, %d were left, and %d are there after %v", usual, left, back, within)
 		}
+	}
+}
+
+// Cameras are shed only once the loop has been behind for a while, since a passing stall looks the same.
+func TestATokensCamerasNeverPutALoopBehind(t *testing.T) {
+	if testkit.KnownBug(t, `others were held up`) {
+		return
+	}
+	b, sessions, behind := newBench(10), make([]session.ID, 180), time.Duration(0)
+	for range 100 {
+		share := float64(b.sendForATick(sessions, 100)) / 100
+		if b.run(100 * ms); share > 1 {
+			b.Delayed(b.now.Add(-80*ms), b.now)
+			behind += 100 * ms
+		}
+		b.Worked(b.now, session.Work{Loop: min(share, 1)})
+	}
+	if behind > 4*time.Second {
+		t.Fatalf("it was behind for %v", behind)
+	}
+	if behind > 200*ms {
+		t.Errorf("others were held up for %v", behind)
 	}
 }

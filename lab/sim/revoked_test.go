@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // revokeBehindACut has one of two viewers revoked at the camera's relay, which its standby cannot hear of.
-func revokeBehindACut(t *testing.T, revoked, bystander int, bystanderIsCutOff bool) *story {
+// With elsewhere, that relay ends no session for it, as if the viewer had been on another of its side.
+func revokeBehindACut(t *testing.T, revoked, bystander int, bystanderIsCutOff, elsewhere bool) *story {
 	s := newStory(t, 1, `
 duration: 1m
 relays: 2
@@ -29,7 +31,9 @@ viewers:
 	home := s.byAddress[s.encoders[0].Stats().Relay]
 	for _, e := range slices.Clone(s.hosts[1+revoked].ends) {
 		if e != nil && e.peer == home.host {
-			home.process.Revoked(e.far.id)
+			if !elsewhere {
+				home.process.Revoked(e.far.id)
+			}
 			e.far.fail(session.Refusal{Reason: session.Denied})
 			e.fail(session.Refusal{})
 		}
@@ -44,7 +48,7 @@ viewers:
 
 func TestAViewerThatIsRevokedBehindACutDrawsNoCameraAway(t *testing.T) {
 	const revoked, bystander = 0, 1
-	s := revokeBehindACut(t, revoked, bystander, false)
+	s := revokeBehindACut(t, revoked, bystander, false, false)
 	gap := s.longestGap(bystander, 20*time.Second)
 	if gap > 200*time.Millisecond {
 		t.Fatalf("another viewer had no picture for %v", gap)
@@ -56,7 +60,23 @@ func TestAViewerThatIsRevokedBehindACutDrawsNoCameraAway(t *testing.T) {
 
 func TestAViewerThatWaitsBesideARevokedOneStillDrawsTheCamera(t *testing.T) {
 	const revoked, bystander = 0, 1
-	if gap := revokeBehindACut(t, revoked, bystander, true).longestGap(bystander, 20*time.Second); gap > 3*time.Second {
+	if gap := revokeBehindACut(t, revoked, bystander, true, false).longestGap(bystander, 20*time.Second); gap > 3*time.Second {
 		t.Errorf("it had no picture for %v", gap)
+	}
+}
+
+// A plea has only a digest of the token, which a relay knows by the sessions that it has ended.
+func TestAViewerThatIsRevokedBehindACutDrawsNoCameraWhoseRelayDidNotPutItOut(t *testing.T) {
+	if testkit.KnownBug(t, `watches on`) {
+		return
+	}
+	const revoked, bystander = 0, 1
+	s := revokeBehindACut(t, revoked, bystander, false, true)
+	gap := s.longestGap(bystander, 20*time.Second)
+	if gap > 700*time.Millisecond {
+		t.Fatalf("another viewer had no picture for %v", gap)
+	}
+	if s.longestGap(revoked, 25*time.Second) < time.Second {
+		t.Errorf("it watches on, and another viewer froze for %v", gap)
 	}
 }

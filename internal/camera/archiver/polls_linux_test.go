@@ -26,7 +26,10 @@ func TestFewOfAFleetsIdleCamerasWaitInAStalledDisk(t *testing.T) {
 	}
 	fleet, waiting := testkit.Must(StartFleet(c)), 0
 	defer fleet.Close()
-	for began := time.Now(); waiting < pollsAtOnce && time.Since(began) < time.Minute; {
+	for began, more := time.Now(), 10; more > 0 && time.Since(began) < time.Minute; {
+		if waiting >= pollsAtOnce {
+			more--
+		}
 		time.Sleep(100 * time.Millisecond)
 		for path, open := range pipes {
 			if open == nil {
