@@ -14,6 +14,9 @@ If the chain stays broken and no start is found, another decoder is tried from t
 
 On the real programs, fifteen pairs of formats were run by pipe and TCP, with gaps of 0 to 5 s and killed writers. Each had every picture that could be decoded.
 
+**Two more,** found by an independent test of the fix. FLV after MPEG-TS that ended within a packet was read away, since only its first burst begins a stream. Another container's header is now proof enough, once the chain breaks.
+And MPEG-TS after a bare stream was garbled. Its tables after a pause now end that, as they do a container. `TestAContainerIsFoundAfterOneThatEndsWithinAPacket` and `TestOnlyAnotherStreamsStartEndsADecodersStream` show them.
+
 **Found on the way.** ffmpeg reads a megabyte before it believes in bare MJPEG, so a thin one's first frames were recorded up to 3.9 s late. A recorded stream that begins as a JPEG now gets a probe of 64 kB: 0.01 s.
 
 **Tests.** `TestAContainerIsFollowedToWhereAnotherStreamBegins`, `TestABareStreamThatFollowsAContainerEndsItsDecoders` and `TestAStreamWhoseStartCannotBeFoundIsToldOfAsALoss`.

@@ -112,7 +112,7 @@ func TestAWriterWhoseUnannouncedSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T)
 	eventually(t, "its header is heard of", d.headed.Load)
 	go drain(d)
 	const soundTag = "\x08\x00\x00\x03\x00\x08\x00\x00\x00\x00\x00\x3e\x00\x00\x00\x00\x00\x0e"
-	for range 600 {
+	for range 6000 {
 		if _, err := writer.WriteString(soundTag); err != nil {
 			t.Fatal(err)
 		}

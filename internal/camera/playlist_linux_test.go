@@ -51,15 +51,17 @@ func TestADeadDecoderOfAPlaylistCostsTheRecordingNothing(t *testing.T) {
 	var fetched [9]atomic.Bool
 	listed.Store(3)
 	f := playlistSortie(t, listed.Load, func(n int32) { fetched[n].Store(true) })
-	for _, next := range []int32{5, 7, 8} {
-		eventually(t, "all is fetched", fetched[listed.Load()].Load)
-		if decoder := f.awaitDecoded(t); next < 8 {
-			syscall.Kill(decoder, syscall.SIGKILL)
+	for _, segments := range []int32{3, 5, 7} {
+		if segments > 3 {
+			syscall.Kill(f.awaitDecoded(t), syscall.SIGKILL)
 		}
-		listed.Store(next)
+		listed.Store(segments)
+		eventually(t, "all is fetched", fetched[segments].Load)
+		f.awaitDecoded(t)
+		time.Sleep(time.Second) // none of a decoder's pictures is recorded until they have come for half a second
+		listed.Store(segments + 1)
+		eventually(t, "nearly all is recorded", func() bool { _, frames := f.got(); return len(frames) > 30*int(segments)+20 })
 	}
-	eventually(t, "the last is fetched", fetched[8].Load)
-	f.awaitDecoded(t)
 	f.wantEveryNumber(t)
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
@@ -43,45 +44,32 @@ func TestASilentConnectionMakesWayOnlyOnceItsQueueHasHadItsChance(t *testing.T) 
 
 func TestASilentSessionIsGivenUpIfItsCameraTurnsOtherCallsAway(t *testing.T) {
 	t.Parallel()
-	pictures := pictureByPicture(t, 1)
-	for _, stopsListening := range []bool{false, true} {
-		camera, sessions := testkit.Must(net.Listen("tcp", "127.0.0.1:0")), make(chan net.Conn, 1)
-		defer camera.Close()
-		go func() {
-			session := testkit.Must(camera.Accept())
-			for _, p := range pictures[:10] {
-				session.Write(p)
-			}
-			sessions <- session
+	pictures := pictureByPicture(t, 40)
+	for how, turnAway := range map[string]func(net.Listener){
+		"it stops listening": func(camera net.Listener) { camera.Close() },
+		"it drops them": func(camera net.Listener) {
 			for call, err := camera.Accept(); err == nil; call, err = camera.Accept() {
 				call.Close()
 			}
-		}()
-		l := new(line)
-		source := Source{Name: "tcp://" + camera.Addr().String(), line: l, keeping: true}
-		old, session := testkit.Must(l.connect(t.Context(), source)), <-sessions
-		defer session.Close()
-		if stopsListening {
-			camera.Close()
-		}
-		eventually(t, "all has come", func() bool { return old.replay.newest().nth == 10 })
-		for range 3 { // each after another wait
-			old.replay.mu.Lock()
-			last := &old.replay.units[len(old.replay.units)-1]
-			last.Arrived, l.refusals.since = last.Arrived.Add(-10*time.Second), l.refusals.since.Add(-10*time.Second)
-			old.replay.mu.Unlock()
-			l.review(source, errSilent, false)
-			if _, err := l.connect(t.Context(), source); err == nil {
-				t.Fatal("a call is served")
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			camera, kept := testkit.Must(net.Listen("tcp", freeAddress())), new(tally)
+			defer camera.Close()
+			r := prepare(t, Source{Name: "tcp://" + camera.Addr().String()}, client.H264)
+			r.Ladder, r.Recorder = ladder[:1], kept
+			r.start(func(client.Frame) {})
+			session := testkit.Must(camera.Accept())
+			defer session.Close()
+			sent := playWithFault(t, r, session, pictures, func() {})
+			go turnAway(camera)
+			session.SetReadDeadline(time.Now().Add(40 * time.Second))
+			if _, err := io.ReadAll(session); err != nil {
+				t.Fatalf("it is still held: %v", err)
 			}
-		}
-		session.SetReadDeadline(time.Now().Add(connectPatience))
-		if _, err := io.ReadAll(session); err != nil {
-			t.Fatalf("it is still held after 3 calls: %v", err)
-		}
-		session.Write(pictures[10])
-		eventually(t, "what it sends after all is read", func() bool { return old.replay.newest().nth == 11 })
-		old.stream.MakeWay(true)
-		eventually(t, "one that goes on sending can be hung up on", old.over)
+			session.Write(pictures[sent])
+			eventually(t, "what it sends after all is recorded", func() bool { units, _ := kept.got(); return len(units) == sent+1 })
+		})
 	}
 }

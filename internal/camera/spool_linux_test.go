@@ -274,18 +274,24 @@ func stopInSilence(t *testing.T, carrier string, written func(io.Closer)) {
 
 func TestARISTSourceOutlivesItsDecoder(t *testing.T) {
 	t.Parallel()
-	ristOutlives(t, killDecoder)
+	ristOutlives(t, 1, killDecoder)
 }
 
 // It runs alone, since nothing tells its receiver from another test's.
 func TestARISTSourceOutlivesItsReceiver(t *testing.T) {
-	ristOutlives(t, func(int) {
+	frames := ristOutlives(t, 60, func(int) {
 		found := testkit.Must(exec.Command("pgrep", "-n", "-P", strconv.Itoa(os.Getpid()), "-f", "graph_file").Output())
 		syscall.Kill(testkit.Must(strconv.Atoi(strings.TrimSpace(string(found)))), syscall.SIGKILL)
 	})
+	for n, f := range frames[1:] {
+		if step := f.PTS - frames[n].PTS; (step - frameTime).Abs() > frameTime/4 {
+			t.Fatalf("frame %d is %v after the last", n+1, step)
+		}
+	}
 }
 
-func ristOutlives(t *testing.T, kill func(lines int)) {
+// ristOutlives returns the frames from the last before the kill.
+func ristOutlives(t *testing.T, first int, kill func(lines int)) []Reencoded {
 	needProtocol(t, "rist")
 	const lines = 916
 	address, kept := freeAddress()+"?aes-type=128&secret=it's:a,[secret]", new(tally)
@@ -297,12 +303,13 @@ func ristOutlives(t *testing.T, kill func(lines int)) {
 		exec.CommandContext(ctx, "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=s=160x96:r=30 -f mpegts rist://"+address)...).Run()
 	})
 	var before, after []Reencoded
-	eventually(t, "it is recorded", func() bool { _, before = kept.got(); return len(before) > 0 })
+	eventually(t, "it is recorded", func() bool { _, before = kept.got(); return len(before) >= first })
 	kill(lines)
 	eventually(t, "it goes on", func() bool { _, after = kept.got(); return len(after) > len(before)+60 })
 	if after[len(after)-1].Connection != before[0].Connection || kept.losses.Load() > 0 {
 		t.Errorf("it has another connection, or is told of %d losses", kept.losses.Load())
 	}
+	return after[len(before)-1:]
 }
 
 func TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture(t *testing.T) {
@@ -328,7 +335,7 @@ func TestOnlyAnotherStreamsStartEndsADecodersStream(t *testing.T) {
 		first, next string
 		ends        bool
 	}{
-		{webp, webp, false}, {avi, avi, true}, {avi, ts, true}, {ts, ts, false},
+		{webp, webp, false}, {avi, avi, true}, {avi, ts, true}, {ts, ts, false}, {startCode + "\x67", ts, true}, {ts[1:], ts, false},
 		{avi, "\xff\xd8\xff", false}, {"....ftypisom", "....ftypisom", false},
 	} {
 		if got := (&tape{head: []byte(tc.first)}).beginsAnother([]byte(tc.next), time.Second); got != tc.ends {

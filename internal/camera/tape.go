@@ -120,7 +120,7 @@ func (r *tape) beginsAnother(data []byte, gap time.Duration) bool {
 	if isMP4(data) && isMP4(r.head) {
 		return gap > sourcePatience
 	}
-	if hasHeader(data) || !hasHeader(r.head) {
+	if hasHeader(data) || !hasHeader(r.head) && !framing.IsBare(r.head) {
 		return hasHeader(data)
 	}
 	inMPEGTS, _ := ingest.CodecAt(data)

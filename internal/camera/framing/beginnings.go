@@ -35,7 +35,10 @@ func beginsStream(start []byte) bool {
 		len(start) > 4 && (begins(start, pat) && begins(start[4:], "\x00\x00") || begins(start, sdt) && begins(start[4:], "\x00\x42"))
 }
 
+// IsBare reports whether a stream begins with a picture or its parameter sets.
+func IsBare(start []byte) bool { return begins(start, startCode, "\x00"+startCode, JPEGStart) }
+
 // beginsPicture knows how any picture of a bare stream does.
 func beginsPicture(start []byte) bool {
-	return begins(start, startCode, "\x00"+startCode) || beginsStream(start)
+	return IsBare(start) || beginsStream(start)
 }

@@ -25,6 +25,7 @@ type Follower struct {
 	Lossy bool
 
 	container *container
+	signature string // its first bytes. A header of its own kind is left to its reader
 	unknown   bool
 	written   int64
 	at        int64  // where the next element begins, or the search for one goes on
@@ -37,6 +38,7 @@ type Follower struct {
 	bursts      int   // in a row that began as a bare stream's do
 	burstsBegan int64 // or the other stream did, once that is proved
 	burstsByte  byte  // the first of each
+	headed      bool  // they began with another container's header, which is proof enough
 	proved      bool
 }
 
@@ -45,12 +47,14 @@ func (f *Follower) Write(data []byte, burst bool) {
 	if f.unknown || f.proved || len(data) == 0 {
 		return
 	}
-	if burst && f.container != nil {
+	if f.container != nil && BeginsContainer(data) && !begins(data, f.signature) {
+		f.bursts, f.burstsBegan, f.headed = burstsOfProof, f.written, true
+	} else if burst && f.container != nil && !f.headed {
 		f.count(data)
 	}
 	f.rest = append(f.rest, data[min(int64(len(data)), max(0, f.at-f.written)):]...)
 	if f.written += int64(len(data)); f.container == nil && len(f.rest) >= judged {
-		f.container = containerOf(f.rest)
+		f.container, f.signature = containerOf(f.rest), string(f.rest[:4])
 		f.unknown = f.container == nil
 	}
 	for f.container != nil && !f.proved && (!f.astray || f.search()) && f.step() {
@@ -106,7 +110,7 @@ func (f *Follower) search() bool {
 // vouch takes an element, which shows that the one before was no accident.
 func (f *Follower) vouch() {
 	if f.burstsBegan <= f.sure {
-		f.bursts = 0
+		f.bursts, f.headed = 0, false
 	}
 	f.sure = f.at
 }
@@ -133,4 +137,4 @@ func (f *Follower) Known() bool { return f.container != nil }
 func (f *Follower) Astray() (after, by int64, astray bool) { return f.sure, f.broke, f.astray }
 
 // JoinMPEGTS says that the stream is that, though it may begin within a packet.
-func (f *Follower) JoinMPEGTS() { f.container = &mpegts }
+func (f *Follower) JoinMPEGTS() { f.container, f.signature = &mpegts, string(rune(syncByte)) }

@@ -85,6 +85,21 @@ func TestAContainerIsFollowedToWhereAnotherStreamBegins(t *testing.T) {
 	}
 }
 
+func TestAContainerIsFoundAfterOneThatEndsWithinAPacket(t *testing.T) {
+	ts, flv, mkv := film(t, "-f mpegts"), film(t, "-f flv"), film(t, "-f matroska")
+	for n, pair := range [][2][]byte{{ts, flv}, {ts, mkv}, {flv, mkv}} {
+		var f Follower
+		cut := len(pair[0]) - 100
+		f.Write(pair[0][:cut], true)
+		for burst := range slices.Chunk(pair[1], 40) {
+			f.Write(burst, true)
+		}
+		if at, proved := f.Another(); !proved || at != int64(cut) {
+			t.Errorf("pair %d: it begins at %d: got %d, %v", n, cut, at, proved)
+		}
+	}
+}
+
 func FuzzFollower(f *testing.F) {
 	for _, start := range []string{"FLV\x01", "\x00\x00\x00\x10ftyp", ebmlHeader, "RIFF....AVI ", "DKIF", "OggS", "YUV4MPEG2 W2 H2\nFRAME\n", nutFileID + nutMain + "\x20", "G"} {
 		f.Add([]byte(start+strings.Repeat("\x01", 64)), uint8(7))
