@@ -73,7 +73,7 @@ func loopback(host string) bool { return host == "localhost" || net.ParseIP(host
 
 // access returns what a tap is to know of the source at a, where a redirect may have led.
 func (s Source) access(a address) tap.Access {
-	return tap.Access{User: a.user, Rest: a.rest, Pins: s.Pins, OnlyTCP: !s.Open && !a.onLoopback(), Refused: s.refused, Reached: s.reached}
+	return tap.Access{User: a.user, Rest: a.rest, Pins: s.Pins, OnlyTCP: !s.Open && !a.onLoopback(), Refused: s.refused, Reached: s.reached, Answered: s.answered}
 }
 
 // logRefusals returns a Source's refused. Strangers cannot fill the log through it.

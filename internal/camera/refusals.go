@@ -12,14 +12,15 @@ import (
 const (
 	// refusedWithin is how soon a camera turns a call away. A forwarder takes at least ARP's 3 s to find its far side gone.
 	refusedWithin = 2 * time.Second
-	// unservedPatience is for calls that are only left waiting, as they also are by a forwarder whose link is out.
+	// unservedPatience is for calls that are only left waiting or dropped, as they also are by a forwarder whose link is out.
 	unservedPatience = time.Minute
 )
 
 // failedCall is one that brought no video.
 type failedCall struct {
-	reached time.Time // its host, or zero if it did not
-	ended   time.Time
+	reached  time.Time // its host, or zero if it did not
+	ended    time.Time
+	wordless bool // so it may only have reached a forwarder
 }
 
 // dialAgain is dial while the source has another connection.
@@ -27,11 +28,14 @@ func (s Source) dialAgain(ctx context.Context) (*connection, failedCall, error) 
 	var reached atomic.Pointer[time.Time]
 	reached.Store(new(time.Time))
 	s.reached = func() { reached.Store(new(time.Now())) }
+	var answered atomic.Bool
+	s.answered = func() { answered.Store(true) }
 	if parseAddress(s.Name).scheme == "srt" && !s.pushed() { // that one would have ended, had its keepalives not come
 		s.reached()
+		s.answered()
 	}
 	c, err := s.dial(ctx)
-	return c, failedCall{*reached.Load(), time.Now()}, err
+	return c, failedCall{*reached.Load(), time.Now(), !answered.Load()}, err
 }
 
 // refusals follows the calls that fail while a connection is silent.
@@ -46,5 +50,5 @@ func (r *refusals) inTheWay(call failedCall, heard time.Time) bool {
 		return false
 	}
 	hadItsChance := call.reached.Sub(r.since) >= retransmitsWithin(r.since.Sub(heard))
-	return hadItsChance && (call.ended.Sub(call.reached) < refusedWithin || call.ended.Sub(heard) >= unservedPatience)
+	return hadItsChance && (!call.wordless && call.ended.Sub(call.reached) < refusedWithin || call.ended.Sub(heard) >= unservedPatience)
 }

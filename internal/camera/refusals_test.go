@@ -42,6 +42,30 @@ func TestASilentConnectionMakesWayOnlyOnceItsQueueHasHadItsChance(t *testing.T) 
 	}
 }
 
+// heldWhileCallsAreDropped returns for how long a silent connection is.
+func heldWhileCallsAreDropped() (at time.Duration) {
+	var r refusals
+	for at = sourcePatience; at < recordedPatience && !r.inTheWay(failedCall{takeOff.Add(at), takeOff.Add(at), true}, takeOff); {
+		at += time.Second
+	}
+	return at
+}
+
+func TestCallsThatAreDroppedWithNoWordGetAMinute(t *testing.T) {
+	if held := heldWhileCallsAreDropped(); held != time.Minute {
+		t.Errorf("it makes way after %v", held)
+	}
+}
+
+func TestAQueueBehindAForwarderOutlastsAnOutageOfMinutes(t *testing.T) {
+	if testkit.KnownBug(t, `it is given up after 1m0s`) {
+		return
+	}
+	if held := heldWhileCallsAreDropped(); held < recordedPatience {
+		t.Errorf("it is given up after %v", held)
+	}
+}
+
 func TestASilentSessionIsGivenUpIfItsCameraTurnsOtherCallsAway(t *testing.T) {
 	t.Parallel()
 	pictures := pictureByPicture(t, 40)

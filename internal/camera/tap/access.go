@@ -20,6 +20,8 @@ type Access struct {
 	Refused func(from net.Addr, why string)
 	// Reached is told when the source's host takes a call over TCP, or refuses it.
 	Reached func()
+	// Answered is told when the link is timed: by an answer in RTSP or RTMP, or by any call over bare TCP, which has no other.
+	Answered func()
 }
 
 // Refuse tells of a caller that is turned away.

@@ -129,6 +129,9 @@ func (t *Tap) Note(f func(*Heard)) {
 // NoteRoundTrip takes one that has been timed.
 func (t *Tap) NoteRoundTrip(sample time.Duration) {
 	t.Note(func(h *Heard) { h.addRoundTrip(sample) })
+	if t.access.Answered != nil {
+		t.access.Answered()
+	}
 }
 
 // addRoundTrip keeps the least of its samples.
