@@ -605,6 +605,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A stream that followed a container was read away](a-stream-that-followed-a-container.md)
 - [A tap on + showed its tick only seconds later](a-tap-showed-no-tick.md)
 - [A test killed the page's relay before the controls had come](a-test-killed-the-pages-relay-too-soon.md)
+- [A test took a replaced decoder for a caller that was kept out](a-replaced-decoder-passed-for-a-caller-kept-out.md)
 - [A thin bare stream that was joined midway was dark for minutes](a-thin-bare-stream-joined-midway.md)
 - [A thin member's pulls from several relays flapped](a-thin-members-pulls-flapped.md)
 - [A token's expiry erased the picture and its past](a-denial-erased-the-past.md)
