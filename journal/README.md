@@ -752,6 +752,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The last good copy was deleted or overwritten](the-last-good-copy-was-deleted.md)
 - [The leads of pictures, ages and positions that were left](leads-of-pictures-that-were-left.md)
 - [The leads of recording that were left](leads-of-recording-that-were-left.md)
+- [The leads of the design, the core and the operator's tools, and their outcomes](leads-of-the-core-that-were-left.md)
 - [The list of viewers hid a silent relay's](viewers-of-a-silent-relay.md)
 - [The live decoder decided what was recorded](the-decoder-decided-what-was-recorded.md)
 - [The live encoder decided what was recorded](the-live-encoder-decided-what-was-recorded.md)
