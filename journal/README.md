@@ -692,6 +692,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Many pieces that kept failing held up all others](failing-pieces-held-up-all-others.md)
 - [Most relays paused beside an upload](most-relays-paused-beside-an-upload.md)
 - [NUT over UDP was shown garbled](nut-in-datagrams.md)
+- [NUT passed for MPEG-TS, and its writer was hung up on](nut-passed-for-mpeg-ts.md)
 - [Newcomers take the seats that are kept for a failover: still open](kept-seats-that-newcomers-take.md)
 - [No webhook came while two relays could not reach the receiver](only-two-relays-sent-webhooks.md)
 - [On a full gateway, a pilot who called again lost the picture](a-redial-lost-its-cores.md)

@@ -119,3 +119,12 @@ func TestAWriterWhoseUnannouncedSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T)
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+// A copy of MPEG-TS keeps that one's clock and start codes.
+func TestAContainerWithTheClockOfMPEGTSIsKnownToHaveAHeader(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"nut -enc_time_base 1/90000", "mp4 -c:v mpeg4 -video_track_timescale 90000 -movflags empty_moov+frag_every_frame"} {
+		d, _ := silentPipe(t, format)
+		testkit.Poll{Every: 10 * time.Millisecond, Patience: 20 * time.Second}.Until(t, "a header is heard of in "+format, d.headed.Load)
+	}
+}

@@ -45,6 +45,9 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 		if strings.Contains(line, " drawbox=") { // the filter that finds the size logs it too
 			continue
 		}
+		if strings.Contains(line, readsNUT) || strings.Contains(line, "Input #0, mov,") { // their clock may be that of MPEG-TS, which has no header
+			d.headed.Store(true)
+		}
 		if d.lossy && strings.Contains(line, readsNUT) {
 			d.uncounted.Store(true)
 		}
