@@ -49,9 +49,9 @@ func TestADeadDecoderOfAPlaylistCostsTheRecordingNothing(t *testing.T) {
 	t.Parallel()
 	var listed atomic.Int32
 	var fetched [9]atomic.Bool
-	listed.Store(3)
+	listed.Store(1)
 	f := playlistSortie(t, listed.Load, func(n int32) { fetched[n].Store(true) })
-	for _, segments := range []int32{3, 5, 7} {
+	for _, segments := range []int32{1, 4, 7} {
 		if segments > 3 {
 			syscall.Kill(f.awaitDecoded(t), syscall.SIGKILL)
 		}

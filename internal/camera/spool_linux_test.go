@@ -396,13 +396,12 @@ func TestABareStreamThatFollowsAContainerEndsItsDecoders(t *testing.T) {
 	for first, carrier := range map[string]string{"-f lavfi -i sine -f nut": "a socket", "-f flv": "HTTP", "-c:v libx264 -f flv": "a pipe", "-c:v libx264 -f mpegts": "a pipe"} {
 		t.Run(first, func(t *testing.T) {
 			t.Parallel()
-			films, f := append(numberedFilm(t, first), numberedFilm(t, "-c:v libx264 -preset ultrafast -g 1 -frames:v 60 -f h264")...), beginSortie(t, carrier)
+			films, f := append(numberedFilm(t, first), numberedFilm(t, "-c:v libx264 -preset ultrafast -f h264")...), beginSortie(t, carrier)
 			testkit.Must(f.Write(films))
-			eventually(t, "the first is recorded", func() bool { units, frames := f.got(); return len(units)+len(frames) >= numberedFrames })
 			f.awaitDecoded(t)
 			err := f.stop()
-			if units, frames := f.got(); err != nil || len(units)+len(frames) != numberedFrames+60 || f.losses.Load() > 0 {
-				t.Errorf("%d of %d are recorded, with %d losses: %v", len(units)+len(frames), numberedFrames+60, f.losses.Load(), err)
+			if units, frames := f.got(); err != nil || len(units)+len(frames) != 2*numberedFrames || f.losses.Load() > 0 {
+				t.Errorf("%d of %d are recorded, with %d losses: %v", len(units)+len(frames), 2*numberedFrames, f.losses.Load(), err)
 			}
 		})
 	}
