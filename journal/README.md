@@ -743,6 +743,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Slow MJPEG with no lengths was older than was said](jpeg-with-no-length.md)
 - [Small faults of settings and commands](bug-small-faults-of-access.md)
 - [Some files did not loop whole](files-that-did-not-loop-whole.md)
+- [Sources with no timestamps are still misdated](untimed-sources-in-bursts.md)
 - [Stock encoders that were dark until they were restarted](stock-encoders-dark-until-restarted.md)
 - [Tests under several times their load](tests-under-several-times-their-load.md)
 - [The browser's player forgot a good token for one that came too soon](the-page-forgot-a-good-token.md)

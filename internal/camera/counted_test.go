@@ -150,3 +150,37 @@ func TestRushesThatAreNoFasterThanACameraAreNoPartOfTheRate(t *testing.T) {
 		t.Errorf("it is %v", rate)
 	}
 }
+
+// Several such holes also end a piece, whose frames can then not be dated again.
+func TestASlowCameraOnAThinLinkIsGivenNoHoles(t *testing.T) {
+	if testkit.KnownBug(t, `frames are stamped up to 2\d\dms apart`) {
+		return
+	}
+	var count countedFrames
+	var last, longest time.Duration
+	for n := range time.Duration(40) {
+		for _, f := range count.add(Reencoded{Unit: ingest.Unit{Arrived: time.Unix(1, 0).Add(n * 143 * time.Millisecond)}}, 100*time.Millisecond) {
+			last, longest = f.PTS, max(longest, f.PTS-last)
+		}
+	}
+	if longest > 200*time.Millisecond {
+		t.Errorf("frames are stamped up to %v apart", longest)
+	}
+}
+
+// Two uneven seconds can pass for a rate that is an eighth faster, which is then kept for 30 s.
+func TestFramesThatComeInBurstsAreNotCountedEverEarlier(t *testing.T) {
+	if testkit.KnownBug(t, `30 s are stamped as 2[5-8]s`) {
+		return
+	}
+	var count countedFrames
+	var last time.Duration
+	for n := range time.Duration(30 * 15) {
+		for _, f := range count.add(Reencoded{Unit: ingest.Unit{Arrived: time.Unix(1, 0).Add(n/15*time.Second + n%15*time.Millisecond)}}, time.Second/17) {
+			last = f.PTS
+		}
+	}
+	if last < 28500*time.Millisecond {
+		t.Errorf("30 s are stamped as %v", last.Round(time.Second))
+	}
+}
