@@ -11,3 +11,10 @@ To find tests that fail now and then, those on the real clock ran with two to fo
 
 **One was a race in the test.** `TestAConfirmedRevocationOutlivesKillsPausesAndOldOrEmptyDisks` killed the only relay that was to keep its disk as soon as that enforced a revocation, which had not been confirmed, and so perhaps before it had saved it.
 With each fsync delayed by 250 ms it failed in the same place. It now waits for that save, and passed three of three with the same delay.
+
+## Two more, in whole runs
+
+`TestACameraWhoseClockIsSetBackComesBack` once waited for a new connection that never came. Its camera was silent for 4 s, and the agent gave up its decoder 1.2 s later than usual. Video was back by then, so it kept the connection, and showed 1,688 frames with true ages.
+The camera now stays silent until it is called again. What held the agent up is not known.
+
+`TestCallersThatStopBeforeTheirKeyKeepNobodyOut` once had no picture for 3 s just after its first, on an overloaded host. That was not traced either.

@@ -43,3 +43,5 @@ Two of the gate's figures are all but at their limits, in both builds: the fault
 ## A lead that was not reproduced
 
 Three viewers were once on the base layer for 0.7 s after a takeover, with a wrong reason. In six simulated takeovers a viewer kept the top layer, and was told for 1 to 2 s that frames were late or missing.
+
+On real sockets again, `244ad1e0` carried 437, 548 and 517 viewers for each core, and `5ac18e90` 417, 466 and 527: 10% lower at the median, with 6% more CPU.

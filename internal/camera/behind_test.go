@@ -156,9 +156,14 @@ func TestACameraWhoseClockIsSetBackComesBack(t *testing.T) {
 	defer i.judge()
 	i.awaitPicture()
 	plays := server.plays.Load()
-	server.mu.Lock()
-	server.slow, server.silent = 3*time.Second, time.Now().Add(sourcePatience+time.Second)
-	server.mu.Unlock()
+	silentUntil := func(end time.Time) {
+		server.mu.Lock()
+		defer server.mu.Unlock()
+		server.slow, server.silent = 3*time.Second, end
+	}
+	back := time.Now().Add(sourcePatience + time.Second)
+	silentUntil(back.Add(time.Hour)) // an agent that is held up rightly keeps a connection whose video is back
 	eventually(t, "the agent has connected again", func() bool { return server.plays.Load() > plays })
+	silentUntil(back)
 	i.awaitPicture()
 }
