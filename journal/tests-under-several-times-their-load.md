@@ -15,6 +15,6 @@ With each fsync delayed by 250 ms it failed in the same place. It now waits for 
 ## Two more, in whole runs
 
 `TestACameraWhoseClockIsSetBackComesBack` once waited for a new connection that never came. Its camera was silent for 4 s, and the agent gave up its decoder 1.2 s later than usual. Video was back by then, so it kept the connection, and showed 1,688 frames with true ages.
-The camera now stays silent until it is called again. What held the agent up is not known.
+The camera now stays silent until it is called again, for up to 10 s, and `TestASilentCamerasDecoderIsGivenUpInThreeSeconds` holds the 3 s exactly. What held the agent up is not known.
 
 `TestCallersThatStopBeforeTheirKeyKeepNobodyOut` once had no picture for 3 s just after its first, on an overloaded host. That was not traced either.

@@ -162,7 +162,7 @@ func TestACameraWhoseClockIsSetBackComesBack(t *testing.T) {
 		server.slow, server.silent = 3*time.Second, end
 	}
 	back := time.Now().Add(sourcePatience + time.Second)
-	silentUntil(back.Add(time.Hour)) // an agent that is held up rightly keeps a connection whose video is back
+	silentUntil(back.Add(2 * sourcePatience)) // an agent that is held up rightly keeps a connection whose video is back
 	eventually(t, "the agent has connected again", func() bool { return server.plays.Load() > plays })
 	silentUntil(back)
 	i.awaitPicture()
