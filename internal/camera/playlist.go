@@ -26,6 +26,10 @@ func (l *line) handOverPlaylist(d *decoder) bool {
 
 // flush has ffmpeg find the end of a playlist that is silent, and so give the pictures that it holds. It does when it next asks for the list.
 func (d *decoder) flush() error {
+	if s := d.source; s.remote() && !timed(parseAddress(s.Name).scheme) {
+		d.awaitTimeout()
+		return nil
+	}
 	sp := d.source.spool
 	if sp == nil || sp.whole() {
 		return nil

@@ -46,7 +46,7 @@ type spooled struct {
 	io.Reader
 	link   *tap.Tap
 	hangUp func(why error) // ends any Read
-	// drain ends the stream after what has reached this machine. Only then does ffmpeg give the pictures whose end it has not seen.
+	// drain, if set, ends the stream after what has reached this machine. Only then does ffmpeg give the pictures whose end it has not seen.
 	drain   func()
 	holds   time.Duration // for so long may the link keep that from us
 	piped   bool          // its writer cannot call again, so it is waited for however long it is silent
@@ -261,6 +261,9 @@ func (sp *spool) giveUp(d *decoder, why error) {
 // finish ends the stream, between two pictures if it can, and returns once all of it has been decoded.
 func (sp *spool) finish() error {
 	const betweenPictures, soughtFor = 8 * time.Millisecond, time.Second
+	if sp.drain == nil {
+		return sp.finishByDecoder()
+	}
 	time.Sleep(sp.holds)
 	for began := time.Now(); sp.silence() < betweenPictures && time.Since(began) < soughtFor; {
 		time.Sleep(time.Millisecond)

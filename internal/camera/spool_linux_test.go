@@ -189,6 +189,8 @@ func TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture(t *testing.T) 
 		{"HTTP", "-f mpjpeg"},
 		{"HTTP", "-g 15 -c:v libx264 -f flv"},
 		{"HTTPS", "-g 15 -c:v libx264 -f mpegts"},
+		{"a URL that ffmpeg opens", "-g 15 -c:v libx264 -f mpegts"},
+		{"a URL that ffmpeg opens", "-g 15 -c:v libx264 -f flv"},
 	} {
 		t.Run(tc.carrier+" of "+tc.options[strings.LastIndex(tc.options, " ")+1:], func(t *testing.T) {
 			t.Parallel()
@@ -252,9 +254,7 @@ func TestTheLastPicturesOfASilentPlaylistAreRecordedAtAStop(t *testing.T) {
 }
 
 func TestTheLastPicturesOfASilentURLThatFFmpegOpensAreRecordedAtAStop(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `23[89] of 240 pictures are recorded`) {
-		return
-	}
+	t.Parallel()
 	stopInSilence(t, "a URL that ffmpeg opens", func(io.Closer) {})
 }
 

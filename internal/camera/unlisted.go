@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -16,12 +19,65 @@ import (
 // carriers are the protocols on which ffmpeg builds others. A list may use only those that are named.
 const carriers = "pipe,tcp,udp,rtp,http,httpproxy,ffrtmphttp,ffrtmpcrypt,crypto,data"
 
+// readTimeout, in microseconds, has ffmpeg find the end of a silent URL, and so give what it holds, just before we would end it.
+var readTimeout = fmt.Sprint((connectPatience - time.Second/2).Microseconds())
+
+// spoolUnlisted is decodeSpooled for the bytes at a URL. It leaves to decodeUnlisted what has none, or cannot be read straight through.
+func (s Source) spoolUnlisted(ctx context.Context, url address) (*decoder, error) {
+	if s.keeping && url.scheme != "sap" && url.scheme != "satip" {
+		life, end := context.WithCancel(ctx)
+		// They pass untouched as sound, 188 or 256 at a time.
+		r := &receiver{life: life, hungUp: life, graph: movie("amovie", url, "u8", "sample_rate=4700:rw_timeout="+readTimeout)}
+		if err := r.start(); err != nil {
+			end()
+			return nil, err
+		}
+		d, err := s.decodeSpooled(ctx, spooled{Reader: r, link: new(tap.Tap), hangUp: func(error) { end() }})
+		if sp := s.line.spool; sp.life.Err() == nil || !sp.mayNeedSeeks() {
+			return d, r.explain(s, err)
+		}
+	}
+	return s.decodeUnlisted(ctx, url, new(tap.Tap), func(*child) {})
+}
+
+// finishByDecoder is finish for a stream that cannot be made to end. It outlasts a decoder that crashes.
+func (sp *spool) finishByDecoder() error {
+	for began := time.Now(); sp.life.Err() == nil; time.Sleep(time.Millisecond) {
+		if d := sp.decoder.Load(); d != nil && d.life.Err() == nil {
+			if err := d.finish(); err != nil || d.life.Err() == nil {
+				return err
+			}
+		} else if time.Since(began) > connectPatience+ingest.FinishPatience {
+			return ingest.ErrUnread
+		}
+	}
+	return nil
+}
+
+// awaitTimeout is flush for a URL that only ffmpeg reads. It ends sooner if that goes on.
+func (d *decoder) awaitTimeout() {
+	for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last && waited < connectPatience && d.pause(lookEvery); {
+		waited += lookEvery
+	}
+	d.pause(sourcePatience)
+}
+
+// mayNeedSeeks reports whether a stream is MP4, whose index may come last, or the text of a list of other URLs.
+func (r *tape) mayNeedSeeks() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return isMP4(r.head) || len(r.head) > 0 && strings.HasPrefix(http.DetectContentType(r.head), "text/")
+}
+
 // decodeUnlisted has ffmpeg open url, which is kept out of its arguments.
 func (s Source) decodeUnlisted(ctx context.Context, url address, t *tap.Tap, prepare func(*child)) (*decoder, error) {
 	list := "file " + quote(url.String()) + "\n"
 	// With nofillin the file has no start, to which its timestamps would be moved. They must be compared across connections.
 	for option := range slices.Chunk(slices.Concat(s.probing(), []string{"-fpsprobesize", "0", "-fflags", "+nofillin"}), 2) {
 		list += fmt.Sprintf("option %s %s\n", option[0][1:], option[1])
+	}
+	if s.keeping {
+		list += "option rw_timeout " + readTimeout + "\n"
 	}
 	s.standIn = "pipe:0"
 	s.feed = func(_ *decoder, ffmpeg io.Writer) error {

@@ -60,3 +60,18 @@ func TestAURLThatOnlyFFmpegReadsIsInNeitherItsArgumentsNorTheLog(t *testing.T) {
 		t.Error("a URL may add a line to the list")
 	}
 }
+
+func TestARecordedURLIsReadWithItsPasswordWhichNoErrorShows(t *testing.T) {
+	t.Parallel()
+	video := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=3 -c:v libx264 -preset ultrafast -f mpegts -")...).Output())
+	for password, right := range map[string]bool{"hunter2's": true, "hunter2": false} {
+		source := Source{Name: "ftp://ada:" + password + "@" + serveFTP(t, "hunter2's", video) + "/hunter2, [flight].ts", Delay: time.Millisecond, keeping: true, line: new(line)}
+		d, err := source.open(t.Context())
+		if err == nil {
+			d.close(nil)
+		}
+		if (err == nil) != right || !right && (strings.Contains(err.Error(), "unter2") || !strings.Contains(err.Error(), "authentication failed")) {
+			t.Errorf("%s gave %v", password, err)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package camera
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// receiver is an ffmpeg that holds a recorded source and decodes none of its video, so that no picture can end the connection.
+type receiver struct {
+	life, hungUp context.Context       // what it has written is still read between the two
+	graph        string                // only a filter graph can both keep a URL out of ffmpeg's arguments and name its format
+	failed       atomic.Pointer[error] // by ffmpeg's own account
+
+	ffmpeg *child
+	output *bufio.Reader
+	close  func() error
+}
+
+// movie returns a graph whose filter reads a URL as a format with some options.
+func movie(filter string, url address, format, options string) string {
+	return filter + "=" + quote("filename="+quote(url.String())+":f="+format+":dec_threads=1:format_opts="+quote(options+":probesize=32"))
+}
+
+func (r *receiver) start() error {
+	ffmpeg := newChild(r.life, connectPatience, strings.Fields("-probesize 32 -f lavfi -graph_file pipe:0 -i receiver -c copy -flush_packets 1 -f data -map 0 pipe:1")...)
+	ffmpeg.watchdog.Stop()
+	ffmpeg.Stdin = strings.NewReader(r.graph)
+	output, err := ffmpeg.StdoutPipe()
+	if err = errors.Join(err, ffmpeg.Start()); err != nil {
+		return ffmpeg.close(err)
+	}
+	ended := sync.OnceValue(func() error { return ffmpeg.close(io.EOF) })
+	context.AfterFunc(r.hungUp, func() { ended() })
+	r.ffmpeg, r.output, r.close = ffmpeg, bufio.NewReaderSize(output, 64<<10), ended
+	return nil
+}
+
+func (r *receiver) Read(p []byte) (int, error) {
+	n, err := r.output.Read(p)
+	if err != nil {
+		err = r.ended()
+	}
+	return n, err
+}
+
+// ended follows the end of its output, and returns io.EOF or errCrashed.
+func (r *receiver) ended() error {
+	crashed := r.ffmpeg.crashed()
+	why := r.close()
+	status := r.ffmpeg.ProcessState.ExitCode()
+	if crashed || status == askedToEnd {
+		return errCrashed
+	}
+	if status > 0 {
+		r.failed.Store(&why)
+	}
+	return io.EOF
+}
+
+// explain returns why a first decoder has failed, which may be that its receiver did.
+func (r *receiver) explain(s Source, err error) error {
+	if failed := r.failed.Load(); err != nil && failed != nil {
+		return s.discreet(*failed)
+	}
+	return err
+}
