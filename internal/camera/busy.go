@@ -95,7 +95,7 @@ func (d *dater) countQueue(p *picture) {
 // delay returns what the age of recent pictures is made of.
 func (d *dater) delay() media.SourceDelay {
 	delay := d.meter.Delay()
-	delay.Backlog += d.unseen
+	delay.Backlog += d.unseen + d.listed
 	delay.Overloaded = d.own+d.unseen > max(delay.Backlog/2, 2*backlog.Noise)
 	return delay
 }

@@ -60,6 +60,7 @@ type dater struct {
 
 	// The last picture's backlog, the part that our decoder caused, and what it may have added that no timestamp shows.
 	backlog, own, unseen time.Duration
+	listed               time.Duration    // see picture
 	queued               [3]time.Duration // see countQueue
 	stays                stays
 
@@ -104,8 +105,8 @@ func (d *dater) reconnect(now time.Time) {
 func (d *dater) date(p *picture) (ok bool) {
 	followed := d.follow(*p)
 	heard := d.source.tap.Heard()
-	d.meter.Reporting, d.meter.Large = heard.Reporting, p.large
-	p.captured, ok = d.meter.Date(p.arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
+	d.meter.Reporting, d.meter.Large, d.listed = heard.Reporting, p.large, p.listed
+	p.captured, ok = d.meter.Date(p.arrived.Add(-p.listed), p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.decoding(*p), Waited: 2*p.held > d.held(*p),
 	})

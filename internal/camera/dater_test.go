@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -52,5 +53,19 @@ func TestOnlyASourceWhoseClockIsKnownIsDatedFromCapture(t *testing.T) {
 				t.Errorf("%s is dated from %s, want %s", source.Name, got, want)
 			}
 		}
+	}
+}
+
+func TestASegmentsWaitToBeAskedForCountsTowardItsAge(t *testing.T) {
+	const waited = 700 * time.Millisecond
+	d := dater{source: &decoder{tap: new(tap.Tap)}, interval: frameTime}
+	var p picture
+	var dated bool
+	for at := time.Duration(0); at < 3*time.Second; at += frameTime {
+		p = picture{stamp: at, arrived: time.Unix(1e9, 0).Add(at), listed: waited}
+		dated = d.date(&p)
+	}
+	if age := p.arrived.Sub(p.captured); !dated || age < waited || age > waited+frameTime || !d.delay().Late() {
+		t.Errorf("its age is given as %v, and made of %+v", age, d.delay())
 	}
 }

@@ -37,6 +37,7 @@ type picture struct {
 	large    int           // the decoder's count of such packets, as it came
 
 	busy   time.Duration // for so long had the decoder had no time to spare
+	listed time.Duration // for so long had its segment of a playlist been, before ffmpeg asked for it
 	waited time.Duration // since the one before, if it is stamped by its arrival
 	// Where ffmpeg reads the source, only its waiting for more shows that no queue stands before it. Until then this is its whole life.
 	mayHaveQueued time.Duration
@@ -349,6 +350,7 @@ func (d *decoder) next() (picture, error) {
 		return picture{}, err
 	}
 	p := *d.announced
+	p.listed = d.tap.Heard().Listed
 	p.arrived, d.announced = time.Now(), nil
 	d.awaited.Store(false)
 	p.stalled, p.busy = d.stalls.until(p.arrived), d.busyness.until(p.arrived)

@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // segmentsOf cuts MPEG-TS before each keyframe, and gives each part the tables.
@@ -67,9 +65,7 @@ func TestADeadDecoderOfAPlaylistCostsTheRecordingNothing(t *testing.T) {
 
 // ffmpeg asks for the list once for each segment's length. Here the fourth is listed just after it has first asked.
 func TestASegmentIsNotDatedByHowLongItWaitedToBeAskedFor(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `its end is dated [\d.]+ s after it was listed`) {
-		return
-	}
+	t.Parallel()
 	var listedAt atomic.Pointer[time.Time]
 	f := playlistSortie(t, func() int32 {
 		if listedAt.CompareAndSwap(nil, new(time.Now())) {

@@ -123,6 +123,7 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 		f.Arrived = r.last.arrived // ffmpeg saw the last one end as this one began
 	}
 	if !f.counted {
+		p.arrived = p.arrived.Add(-p.listed)
 		f.Arrived = r.pushedOut.arrival(p, r.last, d.reordered())
 	}
 	r.last, r.broken = picture{stamp: p.stamp, arrived: p.arrived}, f.Damaged

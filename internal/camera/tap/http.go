@@ -36,6 +36,7 @@ type web struct {
 	key       string        // that ffmpeg gives, and others on this machine cannot
 	authority *authority
 	server    string // the last to answer, whose round trip stands. It is under the tap's lock
+	lists     listings
 }
 
 // OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. ffmpeg is to ask it for any path
@@ -56,7 +57,7 @@ func OpenProxy(u url.URL, access Access) (*Tap, error) {
 		return nil, err
 	}
 	t := &Tap{Inner: url.URL{Scheme: "http", Host: listener.Addr().String()}, Trusted: trusted, outer: u, access: access}
-	w := &web{Tap: t, calls: make(chan struct{}, mostCalls), authority: authority}
+	w := &web{Tap: t, calls: make(chan struct{}, mostCalls), authority: authority, lists: listings{all: map[segment]*listing{}}}
 	if next := anyProxy(); next != nil && next.User != nil { // ffmpeg answers only one challenge, so that must be this proxy's
 		t.Inner.User = next.User
 	} else {
@@ -122,23 +123,39 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	spare := context.AfterFunc(call, func() { source.Close() })
 
 	timed := &firstTurn{Conn: source, took: func(answering time.Duration) { w.answered(life, server, connecting, answering) }}
+	heard := &exchange{web: w, life: life, server: url.URL{Scheme: "http", Host: r.host}}
 	if r.tunnel {
 		if near, far := w.tunnel(call, ffmpeg, timed, r, next); near != nil {
 			defer near.Close()
-			go func() { defer hangUp(); io.Copy(far, near) }()
-			w.answer(near, far, source, spare)
+			heard.server.Scheme = "https"
+			go func() {
+				defer hangUp()
+				said := bufio.NewReader(near)
+				for r, err := readRequest(said); err == nil; r, err = readRequest(said) {
+					heard.asked(r.head)
+					if _, err := io.WriteString(far, r.head); err != nil {
+						return
+					}
+				}
+			}()
+			w.answer(near, io.TeeReader(far, heard), source, spare)
 		}
 		return
 	}
 	go func() {
 		defer hangUp()
-		for _, err := io.WriteString(timed, w.passOn(r, next)); err == nil; _, err = io.WriteString(timed, w.passOn(r, next)) {
+		pass := func() error {
+			heard.asked(r.direct)
+			_, err := io.WriteString(timed, w.passOn(r, next))
+			return err
+		}
+		for err := pass(); err == nil; err = pass() {
 			if r, err = readRequest(said); err != nil || r.host == Door { // it asks again on a new connection
 				return
 			}
 		}
 	}()
-	w.answer(ffmpeg, timed, source, spare)
+	w.answer(ffmpeg, io.TeeReader(timed, heard), source, spare)
 }
 
 func basic(user *url.Userinfo) string {
