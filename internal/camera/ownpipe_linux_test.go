@@ -66,9 +66,6 @@ func TestFLVOverHTTPIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
 }
 
 func TestFLVIsShownThoughHTTPCutsItsNewSettingsIntoChunks(t *testing.T) {
-	if testkit.KnownBug(t, `after the change, 0 pictures of 30 pass for whole`) {
-		return
-	}
 	changeSettingsOverHTTP(t, 30)
 }
 

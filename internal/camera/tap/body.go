@@ -63,7 +63,9 @@ func (b *Body) Close() error {
 // answer passes on what a server says, until either end hangs up. Unless spare is called, that is done when ffmpeg has gone.
 func (w *web) answer(ffmpeg io.WriteCloser, server io.Reader, source net.Conn, spare func() bool) {
 	defer source.Close()
-	server = &partsWatch{Reader: w.Records.Watch(server), tap: w.Tap}
+	records := bodyTo(&w.Records)
+	defer records.Close()
+	server = &partsWatch{Reader: io.TeeReader(server, records), tap: w.Tap}
 	b := w.body
 	if b != nil && b.source.Load() != nil {
 		b.more.Store(true)
@@ -75,13 +77,8 @@ func (w *web) answer(ffmpeg io.WriteCloser, server io.Reader, source net.Conn, s
 
 // keep passes on one answer, and reads it too.
 func (b *Body) keep(ffmpeg io.WriteCloser, server io.Reader, source net.Conn, spare func() bool) {
-	const longestHead = 256 << 10
-	passed := &io.LimitedReader{R: io.TeeReader(server, whileItLives{ffmpeg, b}), N: longestHead}
-	answer := textproto.NewReader(bufio.NewReaderSize(passed, 32<<10))
-	status, _ := answer.ReadLine() // if that fails, so does the next
-	header, err := answer.ReadMIMEHeader()
-	_, status, _ = strings.Cut(status, " ")
-	if passed.N = math.MaxInt64; err != nil || !strings.HasPrefix(status, "2") || !b.source.CompareAndSwap(nil, &source) {
+	body, header, good := readHead(io.TeeReader(server, whileItLives{ffmpeg, b}))
+	if !good || !b.source.CompareAndSwap(nil, &source) {
 		return
 	}
 	spare()
@@ -89,17 +86,54 @@ func (b *Body) keep(ffmpeg io.WriteCloser, server io.Reader, source net.Conn, sp
 	context.AfterFunc(b.detached, func() { ffmpeg.Close() })
 	length, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
 	switch {
-	case strings.HasPrefix(strings.ToLower(header.Get("Transfer-Encoding")), "chunked"):
-		if errors.Is(unchunk(b.to, answer.R), errNoChunk) { // ffmpeg may make more of it
+	case isChunked(header):
+		if errors.Is(unchunk(b.to, body), errNoChunk) { // ffmpeg may make more of it
 			b.more.Store(true)
 			return
 		}
 	case err == nil && length > 0:
-		io.CopyN(b.to, answer.R, length)
+		io.CopyN(b.to, body, length)
 	default:
-		io.Copy(b.to, answer.R)
+		io.Copy(b.to, body)
 	}
 	b.to.Close()
+}
+
+// readHead returns what follows an answer's head, and whether that tells of success.
+func readHead(server io.Reader) (body *bufio.Reader, header textproto.MIMEHeader, good bool) {
+	const longestHead = 256 << 10
+	limited := &io.LimitedReader{R: server, N: longestHead}
+	answer := textproto.NewReader(bufio.NewReaderSize(limited, 32<<10))
+	status, _ := answer.ReadLine() // if that fails, so does the next
+	header, err := answer.ReadMIMEHeader()
+	_, status, _ = strings.Cut(status, " ")
+	limited.N = math.MaxInt64
+	return answer.R, header, err == nil && strings.HasPrefix(status, "2")
+}
+
+func isChunked(header textproto.MIMEHeader) bool {
+	return strings.HasPrefix(strings.ToLower(header.Get("Transfer-Encoding")), "chunked")
+}
+
+// bodyTo takes an answer, and passes on its body with no chunks.
+func bodyTo(to io.Writer) io.WriteCloser {
+	answer, written := io.Pipe()
+	go func() {
+		body, header, _ := readHead(answer)
+		if isChunked(header) {
+			_ = unchunk(to, body) // what is no chunk goes as it is
+		}
+		io.Copy(to, body)
+	}()
+	return settledPipe{written}
+}
+
+// settledPipe returns from a write only once its reader has come back for more.
+type settledPipe struct{ *io.PipeWriter }
+
+func (s settledPipe) Write(p []byte) (int, error) {
+	defer s.PipeWriter.Write(nil)
+	return s.PipeWriter.Write(p)
 }
 
 var errNoChunk = errors.New("a chunk has no length")
