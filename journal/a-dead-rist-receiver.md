@@ -14,5 +14,4 @@ We had guessed that librist would then stay behind for good, by the age of the f
 **Cost, and what is left.** Up to 32 MiB of memory. With `username=`, a password is proved only as a session begins, so the loss stands, and is told of.
 
 **A device** gives frames only to a process that has it open, so none exist between two. A second ffmpeg to hold it could die as well, and there was no device to try one on.
-**A URL that ffmpeg opens,** such as `ftp://`, cannot be made to end. Two SIGINTs left it at 63 pictures of 70, with 5.1 and with 9. The list that keeps a URL out of ffmpeg's arguments cannot ask for its plain bytes.
-`TestADeadDecoderOfADeviceCostsTheRecordingNothing` and `TestTheLastPicturesOfASilentURLThatFFmpegOpensAreRecordedAtAStop` are expected to fail.
+`TestADeadDecoderOfADeviceCostsTheRecordingNothing` is expected to fail. A URL such as `ftp://` [has been mended since](a-url-that-only-ffmpeg-reads.md).
