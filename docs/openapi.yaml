@@ -906,6 +906,7 @@ components:
       properties:
         type: {$ref: "#/components/schemas/CameraEventType"}
         timestamp: {type: string, format: date-time, description: "Of a camera's events, the latest holds."}
+        observed: {type: string, format: date-time, description: "The true time, if the timestamp had to follow one from a clock that was ahead."}
         data: {$ref: "#/components/schemas/CameraEventData"}
     CameraEventData:
       type: object

@@ -120,7 +120,7 @@ type Lab struct {
 	// Fill is relay.Config.Fill. A small one puts a few sessions on several loops.
 	Fill   int
 	Policy feed.NewPolicy
-	// ClockError is added to the wall clock that the relay keeps the beat by.
+	// ClockError is added to the wall clock by which the relay keeps the beat and dates webhooks.
 	ClockError time.Duration
 	// HTTP carries what this relay starts toward the others.
 	HTTP http.RoundTripper

@@ -32,6 +32,7 @@ type testimony struct {
 	Unheard []session.Address `json:"unheard,omitempty"`
 	Absent  []webhook.Absence `json:"absent,omitempty"`
 	EndedMs int64             `json:"ended_ms,omitempty"` // as its ledger gives it
+	ClockMs int64             `json:"clock_ms,omitempty"` // its wall clock
 	webhook.Batch
 }
 
@@ -76,7 +77,7 @@ func (w *webhooks) ways(peer session.Address) []session.Address {
 // askForSightings asks every member. As for a 404, one that said goodbye and refuses connections is accounted for.
 // ledgerLost is as in webhook.Attendance.
 func (s *Server) askForSightings() (_ webhook.Round, ledgerLost bool) {
-	w, round, snapshot := s.webhooks, webhook.Round{Began: time.Now()}, s.sample.Load().snapshot
+	w, round, snapshot := s.webhooks, webhook.Round{Began: s.wallClock()}, s.sample.Load().snapshot
 	var mu sync.Mutex
 	var answering []session.Address
 	peers, heard, ended := s.knownAddresses(), webhook.Runs{s.addrs.URL: w.ledger.Run()}, map[session.Address]time.Time{}
@@ -99,7 +100,9 @@ func (s *Server) askForSightings() (_ webhook.Round, ledgerLost bool) {
 			}
 			if _, already := heard[peer]; answered && !already {
 				round.Sightings, heard[peer] = append(round.Sightings, t.Sightings...), t.Next.Run
-				noteEnd(peer, t.EndedMs)
+				if noteEnd(peer, t.EndedMs); t.ClockMs != 0 {
+					round.Clocks = append(round.Clocks, webhook.Reading{UnixMs: t.ClockMs, Heard: s.wallClock()})
+				}
 			}
 		})
 	})
@@ -191,6 +194,7 @@ func (s *Server) ownTestimony(ctx context.Context, parameters url.Values) (any, 
 	} else if parameters.Get("sightings") == "true" {
 		t.Sightings = own
 	}
+	t.ClockMs = s.wallClock().UnixMilli()
 	if w := s.webhooks; w != nil {
 		t.Judges, t.Batch = w.role.Load() == judge, w.ledger.Changes(webhook.Cursor{Run: unsigned(parameters, "run"), Serial: unsigned(parameters, "serial")})
 		t.Absent, t.EndedMs = w.attendance.Tell(time.Now()), w.ledger.EndedMs(time.Now())

@@ -123,6 +123,21 @@ func TestWebhooksOutliveTheirSenderAndTakeNoFailoverOrSilenceForDown(t *testing.
 	}
 }
 
+func TestAJudgeWhoseClockIsAheadDatesWebhooksByTheOthers(t *testing.T) {
+	f := newFirm(t)
+	h := f.receiver()
+	first := f.start(server.Config{BusListen: "127.0.0.1:0"})
+	f.start(server.Config{BusListen: "127.0.0.1:0", BusRoutes: []string{first.Addrs().Bus}})
+	c := h.Config
+	c.BusListen, c.BusRoutes, c.Lab.ClockError = "127.0.0.1:0", []string{first.Addrs().Bus}, 48*time.Hour
+	f.publish(first, "drone", footage.Pipeline())
+	f.start(c)
+	up := h.await(t, "drone", webhook.Up)
+	if dated := testkit.Must(time.Parse(time.RFC3339, up.Timestamp)); time.Since(dated).Abs() > time.Hour || up.Observed != "" {
+		t.Errorf("it is sent as %+v", up)
+	}
+}
+
 func TestAWebhookTellsOfACameraThatIsLate(t *testing.T) {
 	f := newFirm(t)
 	h := f.receiver()

@@ -125,11 +125,8 @@ func TestAWrongReadingOfTheClockGivesUpNoEvent(t *testing.T) {
 	}
 }
 
-// Receivers go by the latest time, so the next cannot be given its own.
+// Receivers go by the latest timestamp, so the next has its own time beside that.
 func TestAnEventUnderAClockThatWasAheadMisdatesNoLaterOne(t *testing.T) {
-	if testkit.KnownBug(t, `ahead of its time`) {
-		return
-	}
 	const day = 24 * 3600
 	l := NewLedger(1)
 	judgeFor(l, day, true, "")
@@ -139,8 +136,33 @@ func TestAnEventUnderAClockThatWasAheadMisdatesNoLaterOne(t *testing.T) {
 	if down.Type != Down || down.At <= up.At || down.At > up.At+1000 {
 		t.Fatalf("after %+v the last is %+v", up, down)
 	}
-	if down.At > at(75).UnixMilli() {
-		t.Error("it is dated ahead of its time")
+	if observed, _ := time.Parse(time.RFC3339, down.body().Observed); observed.Before(at(60)) || observed.After(at(75)) || up.body().Observed != "" {
+		t.Errorf("after %+v it is sent as %+v", up.body(), down.body())
+	}
+}
+
+func TestAnEventIsDatedByTheClocksOfMostRelays(t *testing.T) {
+	const day = 24 * 3600
+	for rule, tc := range map[string]struct {
+		own    int
+		others []int
+		want   int
+	}{
+		"two outvote one that is ahead":           {day, []int{0, 0}, 0},
+		"so do three of five":                     {day, []int{0, day, 0, 0}, 0},
+		"one that is behind does not set the day": {day, []int{-day, 0}, 0},
+		"nor does it outvote one that is right":   {0, []int{-day}, 0},
+		"nor do half":                             {0, []int{-day, -day, 0}, 0},
+		"none is taken ahead":                     {0, []int{day, day}, 0},
+		"a slow answer is no wrong clock":         {2, []int{0, 0}, 2},
+	} {
+		round := Round{Began: at(tc.own - 1), Sightings: []Sighting{{Camera: "drone", Relay: "a", State: Up}}}
+		for _, clock := range tc.others {
+			round.Clocks = append(round.Clocks, Reading{at(clock - 1).UnixMilli(), round.Began})
+		}
+		if events := new(Judge).Consider(at(tc.own), round, nil); len(events) != 1 || events[0].At != at(tc.want).UnixMilli() {
+			t.Errorf("%s: %+v", rule, events)
+		}
 	}
 }
 

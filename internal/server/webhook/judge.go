@@ -20,6 +20,7 @@ const (
 type Round struct {
 	Began     time.Time
 	Sightings []Sighting
+	Clocks    []Reading
 	// Doubt says, in words, why there may be other cameras. It is empty if every relay is accounted for.
 	Doubt string
 }
@@ -28,6 +29,7 @@ type Round struct {
 type Judge struct {
 	absences map[string]absence
 	lastAt   time.Time
+	lead     time.Duration // of its clock, in the last Round
 }
 
 // absence is Rounds in a row without a camera: any, and those with no Doubt.
@@ -54,7 +56,8 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 	if j.absences, j.lastAt = map[string]absence{}, now; now.Sub(r.Began) > longestBreak { // this relay was paused, and what it heard may no longer hold
 		return nil
 	}
-	sighted := map[string][]Sighting{}
+	j.lead = lead(now, r.Clocks)
+	date, sighted := j.Date(now), map[string][]Sighting{}
 	for _, s := range r.Sightings {
 		sighted[s.Camera] = append(sighted[s.Camera], s)
 	}
@@ -69,7 +72,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 		if s.State == Late {
 			data.Reason = s.Cause
 		}
-		events = append(events, was.then(now, s.State, s.Since, data))
+		events = append(events, was.then(date, s.State, s.Since, data))
 	}
 	for camera, e := range last {
 		if sighted[camera] != nil || e.tells(Down) {
@@ -84,9 +87,9 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 		}
 		switch missing := a.any.extend(now); {
 		case doubt == "" && a.proved.extend(now):
-			events = append(events, e.then(now, Down, 0, Data{Camera: camera, Reason: "no relay has a picture from it"}))
+			events = append(events, e.then(date, Down, 0, Data{Camera: camera, Reason: "no relay has a picture from it"}))
 		case doubt != "" && missing && !e.tells(Unknown):
-			events = append(events, e.then(now, Unknown, 0, Data{Camera: camera, Edge: e.Data.Edge, Reason: "no relay that answers has a picture from it, but " + doubt}))
+			events = append(events, e.then(date, Unknown, 0, Data{Camera: camera, Edge: e.Data.Edge, Reason: "no relay that answers has a picture from it, but " + doubt}))
 		}
 		j.absences[camera] = a
 	}
@@ -107,6 +110,9 @@ func (e Event) then(now time.Time, t Type, since int64, data Data) Event {
 		evidence = fmt.Appendln(evidence, e.Doubted)
 	}
 	next := Event{ID: fmt.Sprintf("evt_%.16x", sha256.Sum256(evidence)), Type: t, At: max(now.UnixMilli(), e.At+1, e.Latest+1), Data: data}
+	if time.UnixMilli(next.At).Sub(now) > clockTolerance {
+		next.Observed = now.UnixMilli()
+	}
 	if t == e.Type {
 		next.First = cmp.Or(e.First, e.At)
 	}

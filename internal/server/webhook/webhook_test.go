@@ -106,14 +106,14 @@ func TestAfterACutTheLastWordIsTheTrueOne(t *testing.T) {
 	seen := []Sighting{{Camera: "drone", Relay: "a", State: Up, Since: 5}}
 	near, far := NewLedger(1), NewLedger(2)
 	var nearJudge, farJudge Judge
-	first := nearJudge.Consider(at(0), Round{at(0), seen, ""}, nil)
+	first := nearJudge.Consider(at(0), Round{Began: at(0), Sightings: seen}, nil)
 	near.Merge(first...)
 	far.Merge(first...)
 	for second := 1000; second < 1020; second++ { // by a clock that is well ahead
-		far.Merge(farJudge.Consider(at(second), Round{at(second), nil, "a does not answer"}, far.Last())...)
+		far.Merge(farJudge.Consider(at(second), Round{Began: at(second), Doubt: "a does not answer"}, far.Last())...)
 	}
 	near.Merge(far.Changes(Cursor{}).Events...)
-	near.Merge(nearJudge.Consider(at(20), Round{at(20), seen, ""}, near.Last())...)
+	near.Merge(nearJudge.Consider(at(20), Round{Began: at(20), Sightings: seen}, near.Last())...)
 	far.Merge(near.Changes(Cursor{}).Events...)
 	if last := far.Last()["drone"]; last.Type != Up || last.Data.Previous != Unknown || last.ID == first[0].ID || last != near.Last()["drone"] {
 		t.Errorf("the last events are %v and %v", last, near.Last())
@@ -149,8 +149,8 @@ func TestAFileOfVersion1OpensWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	if want := map[string]Event{
-		"evt_1": {"evt_1", Up, at(0).UnixMilli(), Data{Camera: "drone", Relay: "https://a", Publisher: "main"}, at(0).UnixMilli() + 100, 0, again.run, 0, 0},
-		"evt_2": {"evt_2", Down, at(60).UnixMilli(), Data{Camera: "drone", Reason: "no relay has a picture from it", Previous: Up}, 0, 0, again.run, 0, 0},
+		"evt_1": {"evt_1", Up, at(0).UnixMilli(), Data{Camera: "drone", Relay: "https://a", Publisher: "main"}, at(0).UnixMilli() + 100, 0, again.run, 0, 0, 0},
+		"evt_2": {"evt_2", Down, at(60).UnixMilli(), Data{Camera: "drone", Reason: "no relay has a picture from it", Previous: Up}, 0, 0, again.run, 0, 0, 0},
 	}; !maps.Equal(again.events, want) {
 		t.Errorf("it has %v", again.events)
 	}

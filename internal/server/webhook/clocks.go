@@ -1,0 +1,39 @@
+package webhook
+
+import (
+	"slices"
+	"time"
+)
+
+// Receivers go by a camera's latest time, so an Event that is dated ahead takes all of that camera's later ones with it.
+// A Judge therefore dates none later than the clocks of most relays allow.
+
+// clockTolerance is more than an answer takes to come, and than clocks that are kept right differ by.
+const clockTolerance = 5 * time.Second
+
+// Reading is another relay's wall clock.
+type Reading struct {
+	UnixMs int64
+	Heard  time.Time
+}
+
+// lead returns by how much this relay's clock is ahead of those of most relays, of which it is one.
+func lead(now time.Time, others []Reading) time.Duration {
+	leads := []time.Duration{0}
+	for _, r := range others {
+		leads = append(leads, now.Sub(time.UnixMilli(r.UnixMs).Add(now.Sub(r.Heard))))
+	}
+	slices.Sort(leads)
+	if most := leads[(len(leads)-1)/2]; most > clockTolerance {
+		return most
+	}
+	return 0
+}
+
+// Date returns the time by which Events are dated and kept.
+func (j *Judge) Date(now time.Time) time.Time {
+	if now.Sub(j.lastAt) > longestBreak {
+		return now
+	}
+	return now.Add(-j.lead)
+}
