@@ -96,7 +96,7 @@ func (n *Node) Refresh(now units.Instant) *Round {
 
 // A peer may have lost the Bus since its last beat, and begun a camera. So each list asks them all, where there are
 // no more than fewPeers. It waits only listCallPatience for that, and leaves out for listCallRest one that has not answered.
-const fewPeers, listCallPatience, listCallRest = 16, 300 * time.Millisecond, 5 * time.Second
+const fewPeers, listCallPatience, listCallRest = 64, 300 * time.Millisecond, 5 * time.Second
 
 func (d *Directory) everyListAsks(now units.Instant, p *peer) bool {
 	every := rollCallEvery

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -210,9 +209,6 @@ func TestAListNamesARelayOffTheBusForAWhileAfterItWakes(t *testing.T) {
 }
 
 func TestALargeClustersListHasACameraThatBeginsBeforeItsRelayHasMissedABeat(t *testing.T) {
-	if testkit.KnownBug(t, `no list asks its relay`) {
-		return
-	}
 	b := newAskingBench()
 	for range 10 {
 		b.hear(next, 100)
