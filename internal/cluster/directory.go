@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/still"
 )
 
 // Claim is a relay's word that a camera publishes to it.
@@ -50,8 +51,9 @@ type Directory struct {
 	// vanished has the cameras whose claims were withdrawn while they were sending, and until when lists expect each.
 	// It may be failing over, or giving way to a spare, and word of the next claim comes later.
 	vanished   map[string]units.Instant
-	orphanedAt units.Instant // when a relay that is starting or leaving last withdrew a camera's only claim
-	missedAt   units.Instant // when a claim was last withdrawn after a long silence
+	faded      map[string]units.Instant // when a peer last said of each camera that it had stopped sending
+	orphanedAt units.Instant            // when a relay that is starting or leaving last withdrew a camera's only claim
+	missedAt   units.Instant            // when a claim was last withdrawn after a long silence
 	draining   bool
 	// Moved, if set, is called when a peer claims a camera that was elsewhere.
 	Moved func(now units.Instant, camera string)
@@ -101,6 +103,12 @@ func (d *Directory) Locate(camera string) (Location, bool) {
 	return location, ok
 }
 
+// Faded reports whether a publisher of a camera has lately fallen silent on a peer, with no goodbye. It may be back with its frames.
+func (d *Directory) Faded(now units.Instant, camera string) bool {
+	at, ok := d.faded[camera]
+	return ok && now.Sub(at) < still.Kept
+}
+
 func (d *Directory) roster() []Claim {
 	return slices.SortedFunc(maps.Values(d.own), byCamera)
 }
@@ -115,6 +123,9 @@ func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 		if _, ok := d.locations[claim.Camera]; ok || len(d.locations) < maxCameras {
 			taken = append(taken, claim)
 			d.weigh(now, p, claim)
+		}
+		if claim.Dry && len(d.faded) < maxCameras {
+			d.faded[claim.Camera] = now
 		}
 	}
 	if p.claims = p.claims.with(taken); a.Roster {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/still"
 )
 
 const (
@@ -167,6 +168,7 @@ func (ps *Peers) patience() time.Duration { return time.Duration(missedBeats * f
 // expire is the work of each beat.
 func (d *Directory) expire(now units.Instant) {
 	maps.DeleteFunc(d.vanished, func(_ string, until units.Instant) bool { return now >= until })
+	maps.DeleteFunc(d.faded, func(_ string, at units.Instant) bool { return now.Sub(at) >= still.Kept })
 	patience := d.patience()
 	for _, p := range d.list {
 		p.promised /= 2

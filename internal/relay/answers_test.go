@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe"
 	"github.com/steadycast/steadycast/internal/cluster"
@@ -365,9 +364,6 @@ func TestARunIsNotCalledEndedByASpareThatBeganWhileItWasSilent(t *testing.T) {
 
 // Its relay has withdrawn its claim, and the spare's relay never had the camera.
 func TestARunIsNotCalledEndedByASpareThatBeganLateInItsSilence(t *testing.T) {
-	if testkit.KnownBug(t, "it is called ended") {
-		return
-	}
 	b := newBench(10)
 	b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1, Dry: true})
 	b.hear(next, 100)

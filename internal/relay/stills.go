@@ -41,16 +41,8 @@ type StillNews struct {
 
 // stills is what a camera keeps for them.
 type stills struct {
-	refusals   []still.Refusal // that no call has yet seen
-	fadedUntil units.Instant   // a publisher that fell silent on a peer may still have frames
+	refusals []still.Refusal // that no call has yet seen
 	keyframes
-}
-
-// noteFade looks at a peer's claim, which is withdrawn as soon as a publisher here takes the name.
-func (c *camera) noteFade(now units.Instant) {
-	if location, _ := c.r.cluster.Locate(c.name); location.Dry && c.r.cluster.Current(now, location.Relay) {
-		c.stills.fadedUntil = now.Add(rememberFor)
-	}
 }
 
 // StillOrigin returns the relay to ask for a camera's stills, or "", or on an edge, Upstream.
@@ -104,7 +96,7 @@ func (r *Relay) PursueStill(now units.Instant, call *StillCall) StillNews {
 func (c *camera) replaced(now units.Instant, s *source, run uint32) bool {
 	followed := slices.ContainsFunc(c.shown, func(e observation) bool { return uint32(e.run) == run && e.began < s.began && e.rank <= s.rank })
 	location, claimed := c.r.cluster.Locate(c.name)
-	nowhereElse := c.r.cluster.HearsAll(now) && !(claimed && c.r.cluster.Current(now, location.Relay)) && now >= c.stills.fadedUntil
+	nowhereElse := c.r.cluster.HearsAll(now) && !(claimed && c.r.cluster.Current(now, location.Relay)) && !c.r.cluster.Faded(now, c.name)
 	return now.Sub(s.heard) < dryAfter && (followed || nowhereElse) && !c.standsInFor(now, s, run)
 }
 
