@@ -71,6 +71,7 @@ func (p *Publisher) Wanted(layer int) bool {
 
 // Alive says that the camera still has pictures. Under [SendNothing], call it at least once
 // a second while that is so. After two seconds with neither a call nor a frame, the camera has gone.
+// Like any that stops, it is listed for ten more.
 func (p *Publisher) Alive() error {
 	return p.do(func(now units.Instant) { p.machine.Alive(now, p.origin.Add(time.Duration(now))) })
 }

@@ -163,14 +163,27 @@ func TestAStockMainGivesWayToANearSpareOnlyIfItIsTooFarForALivePicture(t *testin
 }
 
 func TestAStockSpareDoesNotOutrankAMainOnALinkThatIsOnlyJustTooLong(t *testing.T) {
-	if testkit.KnownBug(t, "the spare has the name") {
-		return
-	}
 	b := newBench(10)
 	b.handshake = 315 * ms
 	main := b.ranked(b.steered('m', 0), 1)
 	main.trip = b.handshake
 	if b.shown(8*time.Second, main, b.ranked(b.stock('s'), 0)); b.cameras["cam"].publisher().name == "s" {
 		t.Error("the spare has the name")
+	}
+}
+
+func TestAMainOfOursGivesWayToANearSpareOnlyIfItsFramesAreTooOldForALivePicture(t *testing.T) {
+	for _, tc := range []struct {
+		trip, encoding time.Duration
+		want           string
+	}{{290 * ms, 70 * ms, "m"}, {315 * ms, 20 * ms, "m"}, {315 * ms, 60 * ms, "s"}, {340 * ms, 0, "s"}} {
+		b := newBench(10)
+		spare := b.ranked(b.steered('s', 0), 0)
+		b.handshake = tc.trip
+		main := b.ranked(b.steered('m', 0), 1)
+		main.trip, main.encoding = tc.trip, tc.encoding
+		if b.shown(8*time.Second, main, spare); b.cameras["cam"].publisher().name != tc.want {
+			t.Errorf("at a round trip of %v, and %v of encoding, %q has not the name", tc.trip, tc.encoding, tc.want)
+		}
 	}
 }
