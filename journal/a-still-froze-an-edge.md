@@ -14,7 +14,7 @@ Found by an independent test of the clients.
 
 **The cost.** On a wide link a still starts from 100 kbps, which adds a second or two. During one, a withheld layer can come back 20 s later.
 
-**What is left.** A relay that sends no video that way has no measure of the link, and does not pace.
+**What was left,** and is [paced now](a-still-froze-another-relays-video.md). A relay that sent no video that way had no measure of the link.
 An edge's relay that pulled nothing asked any, though the other of the pair was pulling. They now tell each other whom they pull from (`TestAnEdgeAsksForAStillWhereItsOtherRelayGetsVideo`), so that leaves the way between regions, and video that begins during a still.
 To pace with no measure was not taken: a rate that grows unchecked protects nothing, and a fixed one of 100 kbps makes 500 kB take 40 s.
 

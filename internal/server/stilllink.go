@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/still"
 	"github.com/steadycast/steadycast/internal/send/scavenge"
 	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/internal/transport/tcp"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -57,8 +60,8 @@ func (l *farLink) measure(ctx context.Context, s *stills) {
 }
 
 // sendAcross answers with the still that fetch gets, sized and paced for a link. With no name, there is none to spare.
-func (s *stills) sendAcross(ctx context.Context, w http.ResponseWriter, link string, q stillQuery, fetch func(stillQuery) (stillBody, *problem)) *problem {
-	pace := func(body io.Reader) io.Reader { return body }
+func (s *stills) sendAcross(ctx context.Context, w http.ResponseWriter, conn net.Conn, link string, q stillQuery, fetch func(stillQuery) (stillBody, *problem)) *problem {
+	pace := func(body stillBody) io.Reader { return body }
 	if link != "" {
 		l := s.cross(ctx, link)
 		l.mu.Lock()
@@ -68,8 +71,10 @@ func (s *stills) sendAcross(ctx context.Context, w http.ResponseWriter, link str
 			q.Rate = rate
 		}
 		l.mu.Unlock()
-		pace = func(body io.Reader) io.Reader {
-			return whip.Paced(body, func(ready int) (int, error) { return l.await(ctx, s, ready, carried) })
+		pace = func(body stillBody) io.Reader {
+			c := &crossing{server: s, ctx: ctx, link: l, carried: carried, conn: conn}
+			c.alone.Floor = units.Bitrate(8 * float64(body.Size) / slowestCrossing.Seconds())
+			return whip.Paced(body, c.await)
 		}
 	}
 	body, no := fetch(q)
@@ -80,21 +85,55 @@ func (s *stills) sendAcross(ctx context.Context, w http.ResponseWriter, link str
 	return no
 }
 
-// await ends a transfer if the video that was carried has left this relay. The rest is then asked for where that has gone.
-func (l *farLink) await(ctx context.Context, s *stills, ready int, carried bool) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for ctx.Err() == nil {
-		if l.measure(ctx, s); !l.carrying && carried {
-			return 0, errors.New("the video has left this link")
-		} else if !l.carrying {
-			return ready, nil
-		}
-		n, wait := l.pacer.Take(transport.Now(), l.room, units.Bytes(ready))
-		if n > 0 {
-			return int(n), nil
+// slowestCrossing leaves a still that gives way to others' traffic the time to arrive all the same.
+const slowestCrossing = still.Longest / 2
+
+// crossing is one still on a farLink.
+type crossing struct {
+	server  *stills
+	ctx     context.Context
+	link    *farLink
+	carried bool // this relay sent video on the link when the still began
+	conn    net.Conn
+	alone   scavenge.Alone
+}
+
+func (c *crossing) await(ready int) (int, error) {
+	for c.ctx.Err() == nil {
+		n, wait, err := c.take(units.Bytes(ready))
+		if n > 0 || err != nil {
+			return int(n), err
 		}
 		time.Sleep(wait)
 	}
-	return 0, ctx.Err()
+	return 0, c.ctx.Err()
+}
+
+// take ends a transfer if the video that was carried has left this relay. The rest is then asked for where that has gone.
+func (c *crossing) take(ready units.Bytes) (n units.Bytes, wait time.Duration, err error) {
+	if n, carrying := c.link.await(c.ctx, c.server, ready); carrying {
+		return n, 0, nil
+	}
+	switch {
+	case c.carried:
+		return 0, 0, errors.New("the video has left this link")
+	case c.conn == nil || !transport.SeesIntoTCP:
+		return ready, 0, nil
+	}
+	n, wait = c.alone.Take(transport.Now(), tcp.Written(c.conn), tcp.Acknowledged(c.conn), ready)
+	return n, wait, nil
+}
+
+// await waits for room beside the video, for as long as this relay sends any. Transfers take turns by the mutex.
+func (l *farLink) await(ctx context.Context, s *stills, ready units.Bytes) (_ units.Bytes, carrying bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.measure(ctx, s); l.carrying && ctx.Err() == nil; l.measure(ctx, s) {
+		n, wait := l.pacer.Take(transport.Now(), l.room, ready)
+		if n > 0 {
+			return n, true
+		}
+		time.Sleep(wait)
+	}
+	return 0, l.carrying
 }

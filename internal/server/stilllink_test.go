@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 )
@@ -33,9 +32,6 @@ func TestAStillIsPacedOnAnEdgesLinkWhileThatCarriesVideo(t *testing.T) {
 }
 
 func TestAStillIsPacedOnAnEdgesLinkThoughItsRelaySendsNoVideoThere(t *testing.T) {
-	if testkit.KnownBug(t, `it crossed at once`) {
-		return
-	}
 	f := newFirm(t)
 	shore := f.shore()
 	p := f.photograph(shore, 500_000)

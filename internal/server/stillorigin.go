@@ -41,7 +41,7 @@ func (s *stills) serveStillToPeer(w http.ResponseWriter, r *http.Request) *probl
 	ctx, cancel := s.stillContext(w, r)
 	defer cancel()
 	link, _ := ask(ctx, s.Server, func(r *relay.Relay, _ units.Instant) string { return r.StillLink(q.Via) })
-	return s.sendAcross(ctx, w, link, q, func(q stillQuery) (stillBody, *problem) { return s.ownStill(ctx, q) })
+	return s.sendAcross(ctx, w, connOf(r), link, q, func(q stillQuery) (stillBody, *problem) { return s.ownStill(ctx, q) })
 }
 
 // ownStill gets a still of a camera that publishes here. It holds its place until ctx ends.

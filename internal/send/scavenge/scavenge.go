@@ -1,6 +1,6 @@
 // Package scavenge paces a transfer that shares a link with live video, so that it takes only what the video leaves.
 //
-// It is a less-than-best-effort sender, like LEDBAT (RFC 6817). But it has no measurements of its own: the video's
+// It is a less-than-best-effort sender, like LEDBAT (RFC 6817). But as a rule it needs no measurements of its own: the video's
 // reports already show the link's capacity and queue, many times a second.
 package scavenge
 
@@ -110,6 +110,7 @@ func payload(wire units.Bitrate) units.Bitrate {
 // Pacer is for all the transfers on one link. The zero Pacer is ready to use.
 type Pacer struct {
 	rate      units.Bitrate
+	floor     units.Bitrate
 	credit    float64 // in bytes
 	at, cutAt units.Instant
 	most      units.Bitrate // the room, before any sudden fall
@@ -123,7 +124,7 @@ func (p *Pacer) Take(now units.Instant, room Room, ready units.Bytes) (n units.B
 	}
 	elapsed := min(now.Sub(p.at), 2*longestWait)
 	p.at = now
-	rate := payload(p.follow(now, room, elapsed))
+	rate := payload(max(p.follow(now, room, elapsed), p.floor))
 	write := max(segment, rate.In(tick))
 	// A timer is always a little late, and what that would lose is kept for the next write.
 	p.credit = min(p.credit+float64(rate)*elapsed.Seconds()/8, float64(write+rate.In(tick)))

@@ -107,3 +107,6 @@ func Written(conn net.Conn) int64 { return beneathTLS(conn).written.Load() }
 
 // Unsent returns how many bytes the kernel has yet to send, or 0 if it cannot say.
 func Unsent(conn net.Conn) int64 { return unsent(beneathTLS(conn).Conn) }
+
+// Acknowledged returns how many of the Written bytes the far end has acknowledged.
+func Acknowledged(conn net.Conn) int64 { return Written(conn) - unacknowledged(beneathTLS(conn).Conn) }
