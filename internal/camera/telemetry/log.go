@@ -70,6 +70,7 @@ func (l *Log) Connection() *Log {
 	if last := l.latest; last != nil {
 		last.mu.Lock()
 		defer last.mu.Unlock()
+		next.datalink.lately = slices.Clone(last.datalink.lately)
 		for i, known := range last.datalink.known {
 			next.datalink.known[i].value, next.datalink.known[i].of = known.value, known.of
 		}
@@ -183,7 +184,7 @@ func (l *Log) at(stamp time.Duration, arrived, captured time.Time, dated bool) m
 	case klv.JSON == "" || klv.Stale() && !posted.Stale():
 		return posted
 	}
-	return media.Telemetry{JSON: klv.JSON[:len(klv.JSON)-1] + "," + posted.JSON[1:], Age: max(klv.Age, posted.Age), ByArrival: true}
+	return media.Telemetry{JSON: beside(klv.JSON, posted.JSON), Age: max(klv.Age, posted.Age), ByArrival: true}
 }
 
 func (r reading) aged(age time.Duration, byArrival bool) media.Telemetry {

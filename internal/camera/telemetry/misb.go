@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -160,8 +161,28 @@ type datalink struct {
 		told  time.Time
 		of    any // the time in the packet that told it, if that had one
 	}
+	lately []timedSet // that were news, with times near the last
 	// What the sender last said is to be added to its time, to give UTC.
 	leapSeconds, correctionMicros int64
+}
+
+// timedSet is what one packet said.
+type timedSet struct {
+	micros int64
+	values [len(items)]any
+}
+
+// returnsTo takes a packet that differs from what is known, and reports whether it only goes back to an earlier one, as when several are repeated in turn.
+// Under a time that stands still, a value may truly return.
+func (d *datalink) returnsTo(set timedSet) bool {
+	const most = 64
+	if slices.Contains(d.lately, set) {
+		return set.micros != d.lately[len(d.lately)-1].micros
+	}
+	d.lately = slices.DeleteFunc(append(d.lately[max(0, len(d.lately)-most):], set), func(s timedSet) bool {
+		return max(s.micros-set.micros, set.micros-s.micros) > repeatedWithin.Microseconds()
+	})
+	return false
 }
 
 const repeatedWithin = 1250 * time.Millisecond
@@ -195,14 +216,15 @@ func (d *datalink) takeSet(now time.Time, set []byte) (news bool) {
 		values[timeTag] = binary.BigEndian.AppendUint64(nil, integer(stamp)+uint64(d.leapSeconds*1e6+d.correctionMicros))
 	}
 	of := microseconds(values[timeTag])
-	next := d.known
+	next, said := d.known, timedSet{micros: int64(integer(values[timeTag]))}
 	for i, item := range items {
 		if value, ok := values[item.tag]; ok {
 			next[i].value, next[i].told, next[i].of = item.read(value), now, of
+			said.values[i] = next[i].value
 			news = news || of == nil || of != d.known[i].of || next[i].value != d.known[i].value
 		}
 	}
-	if news {
+	if news = news && (of == nil || !d.returnsTo(said)); news {
 		d.known = next
 	}
 	return news
@@ -222,4 +244,17 @@ func (d *datalink) json(now time.Time) (_ string, carried time.Duration) {
 		}
 	}
 	return "{" + strings.Join(pairs, ",") + "}", carried
+}
+
+// beside returns one object of KLV's values and those that were posted. Where both have a name, KLV's gets a prefix.
+func beside(klv, posted string) string {
+	const prefix = "klv_"
+	var taken map[string]json.RawMessage
+	json.Unmarshal([]byte(posted), &taken) // it has been checked
+	for _, item := range items {
+		if taken[item.name] != nil {
+			klv = strings.Replace(klv, `"`+item.name+`":`, `"`+prefix+item.name+`":`, 1)
+		}
+	}
+	return klv[:len(klv)-1] + "," + posted[1:]
 }

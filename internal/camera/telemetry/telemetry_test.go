@@ -3,6 +3,7 @@ package telemetry
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -57,7 +58,7 @@ func FuzzAnyKLVIsFitToSend(f *testing.F) {
 		d.take(noon, items)
 		d.take(noon, testcard.KLV(string(items)))
 		object, _ := d.json(noon)
-		if _, err := values.Compact([]byte(object), media.MaxTelemetry-mostPosted); err != nil {
+		if _, err := values.Compact([]byte(object), media.MaxTelemetry-mostPosted-len(d.known)*len("klv_")); err != nil {
 			t.Error(err)
 		}
 	})
@@ -103,6 +104,48 @@ func TestAPacketThatIsRepeatedWithItsOldTimeGoesStale(t *testing.T) {
 	}
 }
 
+func timed(at time.Duration, items string) []byte {
+	return packet(fmt.Sprintf("0208%016x%s", noon.Add(at).UnixMicro(), items))
+}
+
+func TestPacketsThatAreRepeatedInTurnGoStale(t *testing.T) {
+	const position, north, south = "0d045595b66d", "05020000", "05028000"
+	for _, tc := range []struct {
+		rule  string
+		units [][]byte
+		stale bool
+	}{
+		{"two in a unit", [][]byte{append(timed(0, position), timed(33*ms, north)...)}, true},
+		{"three of one value, each alone", [][]byte{timed(0, north), timed(33*ms, south), timed(66*ms, north)}, true},
+		{"a live value, under a time that stands still", [][]byte{timed(0, north), timed(0, south)}, false},
+		{"a recording that loops", [][]byte{timed(0, north), timed(time.Second, south), timed(2*time.Second, north), timed(3*time.Second, south)}, false},
+	} {
+		var camera Log
+		l := camera.Connection()
+		for n := range 31 {
+			at := time.Duration(n) * 100 * ms
+			l.KLV(noon.Add(at), at, tc.units[n%len(tc.units)])
+		}
+		end := noon.Add(3 * time.Second)
+		if got := l.At(3*time.Second, end); got.JSON == "" || got.Stale() != tc.stale {
+			t.Errorf("%s: it has %+v", tc.rule, got)
+		}
+		l = camera.Connection()
+		if l.KLV(end, 0, tc.units[0]); tc.stale && l.At(0, end).JSON != "" {
+			t.Errorf("%s: it is new to the next connection", tc.rule)
+		}
+	}
+}
+
+func TestAPostedNameHidesNoValueOfKLV(t *testing.T) {
+	var l Log
+	l.KLV(noon, 0, packet("05020000 0602ffff"))
+	l.Post(noon, `{"heading_deg":77}`)
+	if got := l.At(0, noon).JSON; got != `{"klv_heading_deg":0,"pitch_deg":0,"heading_deg":77}` {
+		t.Error("it has", got)
+	}
+}
+
 func TestAValueFromAnEarlierPacketSetsTheAge(t *testing.T) {
 	var l Log
 	l.KLV(noon, 0, packet("0d045595b66d"))
@@ -127,6 +170,7 @@ func TestABadPostIsToldWhyAndChangesNothing(t *testing.T) {
 		{"/secret", `{"a": 1,}`, "", 400, "not JSON"},
 		{"/secret", `null`, "", 400, "no object"},
 		{"/secret", `{"at": [1, 2]}`, "", 400, `"at" is no number`},
+		{"/secret", `{"at": [1], "at": 1}`, "", 400, `"at" is no number`},
 		{"/secret", `{"id": 9007199254740993}`, "", 400, "as a string"},
 		{"/secret", "{\"a\": \"Zo\xeb\"}", "", 400, "UTF-8"},
 		{"/secret", `{"a": "` + strings.Repeat("x", 600) + `"}`, "", 400, "may have 512"},

@@ -23,7 +23,11 @@ func Compact(text []byte, most int) (string, error) {
 	} else if json.Unmarshal(text, &object) != nil || object == nil {
 		return "", errors.New(`it is no object such as {"distance_m": 38.6}`)
 	}
-	for name, value := range object {
+	// A map has only the last value of a name that is given twice. No token fails, since the whole has been read.
+	tokens := json.NewDecoder(bytes.NewReader(text))
+	for tokens.Token(); tokens.More(); {
+		name, _ := tokens.Token()
+		value, _ := tokens.Token()
 		switch value := value.(type) {
 		case string, bool:
 		case float64:

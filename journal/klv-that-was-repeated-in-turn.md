@@ -1,0 +1,9 @@
+# A frozen position stayed fresh if two packets were repeated in turn
+
+**Found by** an independent test of the clients. A flight controller stopped, and its encoder repeated its last unit: a position and an attitude, 33 ms apart. Seven seconds later the position was said to be 66 ms old.
+
+**Cause.** A packet was compared only with the last that had told each value. The time is such a value, and differed at every turn.
+
+**Fix.** A packet that goes back to the very time and values of a recent one is no news (`telemetry/misb.go`). To ignore every packet that has been seen would freeze a sender whose time stands still, and a recording that loops.
+
+**Test.** `TestPacketsThatAreRepeatedInTurnGoStale`.
