@@ -30,14 +30,8 @@ type clipCommand struct {
 	Take  string        `help:"Which of several recordings that claim the time. Without it, each gets a file."`
 	Save  string        `placeholder:"FILE" help:"Without it, the file is named for the camera and its UTC time."`
 
-	saved  []string
-	passed []passedOver
-}
-
-// passedOver is a time that was asked for, before a file's first frame.
-type passedOver struct {
-	archive.Period
-	take string
+	saved []string
+	held  map[string][]archive.Period // what the files have, by the take that was asked for
 }
 
 func (c *clipCommand) Run(ctx context.Context) error {
@@ -45,12 +39,21 @@ func (c *clipCommand) Run(ctx context.Context) error {
 	if r.To.Before(r.From) {
 		return badInput(errors.New("the clip would end before it begins"))
 	}
-	failed := c.saveParts(ctx, r)
-	if len(c.saved) == 0 {
-		return failed
-	}
+	c.held = map[string][]archive.Period{}
+	var failed error
+	// Each page is listed before it is saved. A later list would have pieces that came too late for the files, in place of their holes.
 	err := c.Shelf.list(ctx, r.From, r.To, func(l archive.Listing) error {
-		failed = errors.Join(failed, c.unsaved(l))
+		page, last := r, l.Next.IsZero()
+		if !last {
+			page.To, r.From = l.Next.Add(-time.Millisecond), l.Next.Time
+		}
+		if len(l.Of(c.Take).Spans) > 0 || last && len(c.saved) == 0 { // or else to be told why there is nothing
+			err := c.saveParts(ctx, page)
+			if len(c.saved) == 0 {
+				return err
+			}
+			failed = errors.Join(failed, cmp.Or(err, c.unsaved(l)))
+		}
 		return printHoles(l.Of(c.Take))
 	})
 	return cmp.Or(failed, err)
@@ -58,14 +61,25 @@ func (c *clipCommand) Run(ctx context.Context) error {
 
 // unsaved fails if a list has video where the files have none.
 func (c *clipCommand) unsaved(l archive.Listing) (err error) {
-	for _, p := range c.passed {
-		for _, when := range l.Sound(p.Period, p.take) {
+	for _, span := range l.Of(c.Take).Spans {
+		l.Spans = []archive.Span{span}
+		for _, when := range l.Sound(l.Period, span.Take, slices.Concat(c.held[""], c.held[span.Take])...) {
 			if when.To.Sub(when.From.Time) > archive.MaxOverlap {
-				err = errors.Join(err, fmt.Errorf("the time from %s to %s is recorded, but is in no file: the keyframe that it needs is missing or too far back", when.From, when.To))
+				err = errors.Join(err, fmt.Errorf("the time from %s to %s is recorded, but is in no file: the keyframe that it needs is missing or too far back, or it has just been deleted", when.From, when.To))
 			}
 		}
 	}
 	return err
+}
+
+// heldBy returns the times of which a saved clip has frames.
+func heldBy(clip string) []archive.Period {
+	file, err := os.Open(clip)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	return archive.Held(file)
 }
 
 // saveParts makes as many files as it takes.
@@ -81,7 +95,7 @@ func (c *clipCommand) saveParts(ctx context.Context, r archive.Request) error {
 				return err
 			}
 			c.saved, next = append(c.saved, name), label.Next.Time
-			c.passed = append(c.passed, passedOver{archive.Period{From: archive.Time{Time: r.From}, To: label.Start}, r.Take})
+			c.held[r.Take] = append(c.held[r.Take], heldBy(name)...)
 			fmt.Fprintf(os.Stderr, "%s is from %s to %s, timed by %s.\n", name, label.Start, label.End, timedBy(label.Basis))
 			if err := errors.Join(printChecksum(label.SHA256, name), saveReadings(name, readingsIn(name))); err != nil {
 				return exitError{1, err} // which no other relay can mend

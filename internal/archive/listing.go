@@ -71,8 +71,8 @@ type Listing struct {
 	Next Time `json:"next,omitzero"`
 }
 
-// Sound returns the parts of a period that a take has, or any if that is empty, and that lie in no hole.
-func (l Listing) Sound(within Period, take string) (parts []Period) {
+// Sound returns the parts of a period that a take has, or any if that is empty, and that lie in no hole, nor in except.
+func (l Listing) Sound(within Period, take string, except ...Period) (parts []Period) {
 	for _, s := range l.Spans {
 		from, to := later(s.From.Time, within.From.Time), s.To.Time
 		if to.After(within.To.Time) {
@@ -85,7 +85,7 @@ func (l Listing) Sound(within Period, take string) (parts []Period) {
 	for _, h := range l.HolesIn(take) {
 		parts = without(parts, h.Period)
 	}
-	return parts
+	return without(parts, except...)
 }
 
 // HolesIn returns those of a take, or of all if that is empty.

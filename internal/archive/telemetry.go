@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/abema/go-mp4"
-
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -91,10 +89,5 @@ func readingsOf(frames []Frame, start time.Time) (readings []Reading) {
 
 // Readings returns those of a clip's file, in order.
 func Readings(clip io.ReadSeeker) []Reading {
-	var note struct{ Telemetry []Reading }
-	boxes, _ := mp4.ExtractBoxWithPayload(clip, nil, mp4.BoxPath{mp4.BoxTypeFree()})
-	for _, b := range boxes {
-		json.Unmarshal(b.Payload.(*mp4.Free).Data, &note)
-	}
-	return note.Telemetry
+	return noteOf(clip).Telemetry
 }

@@ -1,0 +1,35 @@
+package archive
+
+import (
+	"encoding/json"
+	"io"
+
+	"github.com/abema/go-mp4"
+)
+
+// note is some of what a clip's last box says of it.
+type note struct {
+	Start, End     Time
+	Holes, Unknown []Hole
+	Telemetry      []Reading
+}
+
+func noteOf(clip io.ReadSeeker) (n note) {
+	boxes, _ := mp4.ExtractBoxWithPayload(clip, nil, mp4.BoxPath{mp4.BoxTypeFree()})
+	for _, b := range boxes {
+		json.Unmarshal(b.Payload.(*mp4.Free).Data, &n)
+	}
+	return n
+}
+
+// Held returns the times of which a clip has frames.
+func Held(clip io.ReadSeeker) []Period {
+	n := noteOf(clip)
+	held := []Period{{n.Start, n.End}}
+	for _, h := range append(n.Holes, n.Unknown...) {
+		if h.Cause != Loss {
+			held = without(held, h.Period)
+		}
+	}
+	return held
+}
