@@ -102,9 +102,13 @@ func parametersOf(u ingest.Unit) (parameters, bool) {
 		width, height := jpegSize(u.Data)
 		return newParameters(&codecs.MJPEG{Width: width, Height: height}, width, height)
 	case ingest.MPEG2:
-		return newParameters(&codecs.MPEG1Video{Config: before(u.Data, "\x00", "\xb8")}, 0, 0)
+		config := before(u.Data, "\x00", "\xb8")
+		width, height := mpeg2Size(config)
+		return newParameters(&codecs.MPEG1Video{Config: config}, width, height)
 	case ingest.MPEG4:
-		return newParameters(&codecs.MPEG4Video{Config: before(u.Data, "\xb6", "\xb3")}, 0, 0)
+		config := before(u.Data, "\xb6", "\xb3")
+		width, height := mpeg4Size(config)
+		return newParameters(&codecs.MPEG4Video{Config: config}, width, height)
 	}
 	return parameters{}, false
 }

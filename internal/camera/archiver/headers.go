@@ -1,7 +1,9 @@
 package archiver
 
 import (
+	"bytes"
 	"encoding/binary"
+	mathbits "math/bits"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
@@ -197,6 +199,36 @@ func rawSorenson(keyframe []byte) (parameters, bool) {
 		size = [2]int{f.fixed(8 << code), f.fixed(8 << code)}
 	}
 	return rawParameters("FLV1", size[0], size[1], "", nil), !f.short
+}
+
+// mpeg2Size reads a sequence header, of MPEG-1 too (H.262 §6.2.2.1).
+func mpeg2Size(config []byte) (width, height int) {
+	_, header, _ := bytes.Cut(config, []byte(startCode+"\xb3"))
+	f := fields{data: header}
+	return f.fixed(12), f.fixed(12)
+}
+
+// mpeg4Size reads the header of a video object layer (ISO/IEC 14496-2 §6.2.3).
+func mpeg4Size(config []byte) (width, height int) {
+	const layer, ownAspect, rectangular, bufferModel = 0x2, 15, 0, 79
+	for header := range bytes.SplitSeq(config, []byte(startCode)) {
+		f := fields{data: header}
+		if f.fixed(4) != layer {
+			continue
+		}
+		f.fixed(4 + 1 + 8)
+		f.skipIf(f.flag(), 4+3)
+		if f.skipIf(f.fixed(4) == ownAspect, 8+8); f.flag() {
+			f.fixed(2 + 1)
+			f.skipIf(f.flag(), bufferModel)
+		}
+		shape, _, ticks, _ := f.fixed(2), f.flag(), f.fixed(16), f.flag()
+		f.skipIf(f.flag(), max(1, mathbits.Len16(uint16(ticks-1))))
+		if _, width, _, height := f.flag(), f.fixed(13), f.flag(), f.fixed(13); shape == rectangular && !f.short {
+			return width, height
+		}
+	}
+	return 0, 0
 }
 
 // jpegSize reads a frame's header, of any process (T.81 §B.2.2).
