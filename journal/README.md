@@ -799,3 +799,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [`watch --save` with no camera saved nothing, and exited with 0](a-watch-with-no-camera-saved-nothing.md)
 - [ffmpeg's first keyframe by WHIP is too old to show (open)](ffmpegs-first-keyframe-is-late.md)
 - [systemd gave the gateway up for good](bug-a-unit-was-given-up.md)
+- [A blank credentials file stopped the agent](a-blank-credentials-file-stopped-the-agent.md)
+- [A clip hid what came too late for it](a-clip-hid-what-came-too-late-for-it.md)
+- [A long export left out later takes](a-long-export-left-out-later-takes.md)
+- [A second merge kept a short piece](a-second-merge-kept-a-short-piece.md)
+- [A store ignored a conditional write](a-store-ignored-a-conditional-write.md)
+- [MPEG video of two sizes was one clip](mpeg-of-two-sizes-was-one-clip.md)

@@ -46,3 +46,15 @@ func TestARecordingWaitsForAnEmptyCredentialsFileToBeFilled(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACredentialsFileWithOnlyABlankLineIsEmpty(t *testing.T) {
+	file := emptyFile(t)
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	for _, blank := range []string{"\n", " \r\n", "\xff\xfe\r\x00\n\x00"} {
+		os.WriteFile(file, []byte(blank), 0o600)
+		if _, err := (recordFlags{Record: t.TempDir(), Store: "https://127.0.0.1:1/bucket"}).config(slog.New(slog.DiscardHandler)); err != nil {
+			t.Errorf("with %q: %v", blank, err)
+		}
+	}
+}

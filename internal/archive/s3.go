@@ -24,6 +24,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/steadycast/steadycast/internal/base/textfile"
 )
 
 // S3 is a bucket, or a folder in one, that has the layout of a [Dir].
@@ -74,7 +76,7 @@ func OpenS3(address string) (*S3, error) {
 		return s, cmp.Or(s.connect(nil), ErrEmptyKeys)
 	}
 	if keys, err := s.keys.GetWithContext(nil); err != nil || keys.SecretAccessKey == "" { // the error may quote the file
-		return nil, errors.New("there are no keys for the store; set AWS_ACCESS_KEY_ID and " + SecretVariable + ", or name a credentials file in AWS_SHARED_CREDENTIALS_FILE")
+		return nil, errors.New("there are no keys for the store; set AWS_ACCESS_KEY_ID and " + SecretVariable + ", or name a credentials file in AWS_SHARED_CREDENTIALS_FILE, which is UTF-8 with LF or CRLF as AWS's own tools need it")
 	}
 	return s, s.connect(nil)
 }
@@ -84,8 +86,12 @@ var ErrEmptyKeys = errors.New("the store's credentials file is empty")
 
 func keysAreEmpty() bool {
 	home, _ := os.UserHomeDir() // without one, there is no such file
-	file, err := os.Stat(cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), home+"/.aws/credentials"))
-	return err == nil && file.Mode().IsRegular() && file.Size() == 0 && os.Getenv("AWS_ACCESS_KEY_ID") == ""
+	name := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), home+"/.aws/credentials")
+	if file, err := os.Stat(name); err != nil || !file.Mode().IsRegular() || os.Getenv("AWS_ACCESS_KEY_ID") != "" {
+		return false
+	}
+	text, err := textfile.Read(name)
+	return err == nil && len(bytes.TrimSpace(text)) == 0
 }
 
 // Through returns the same store, with connections of its own that wrap is given first. What that returns must time its writes.
@@ -224,11 +230,25 @@ func (s *S3) Put(ctx context.Context, camera string, p Piece, data []byte) error
 	return s.put(ctx, s.folder(camera)+p.Key(), data, minio.PutObjectOptions{})
 }
 
+// trialKey is in a camera's folder, and is written to learn whether the store has conditional writes.
+const trialKey = "conditional-write"
+
 // PutIfAbsent is Put, but fails rather than replace a copy that the store has.
+// Some stores ignore that condition in silence. They are sent no piece, and the error is [errors.ErrUnsupported].
 func (s *S3) PutIfAbsent(ctx context.Context, camera string, p Piece, data []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	return s.put(ctx, s.folder(camera)+p.Key(), data, options)
+	for range 2 {
+		switch err := s.put(ctx, s.folder(camera)+trialKey, []byte("\n"), options); {
+		case minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed:
+			return s.put(ctx, s.folder(camera)+p.Key(), data, options)
+		case minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented:
+			return errors.ErrUnsupported
+		case err != nil:
+			return err
+		}
+	}
+	return errors.ErrUnsupported
 }
 
 func (s *S3) put(ctx context.Context, key string, data []byte, options minio.PutObjectOptions) error {

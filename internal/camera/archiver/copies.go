@@ -54,7 +54,7 @@ func (u *uploader) send(ctx context.Context, p *kept) (put bool, err error) {
 		put, err = true, u.store.Put(ctx, u.Camera, p.Piece, ours)
 	case size < 0 || hidden: // most of it may still play
 		u.Log.Error("uploading it as it is", "though", damage)
-		put, err = true, u.store.PutIfAbsent(ctx, u.Camera, p.Piece, ours)
+		put, err = true, u.sendDamaged(ctx, p.Piece, ours, hidden)
 	}
 	if err != nil {
 		return false, err
@@ -65,6 +65,17 @@ func (u *uploader) send(ctx context.Context, p *kept) (put bool, err error) {
 		u.outdated.Store(true)
 	}
 	return put, nil
+}
+
+// sendDamaged uploads a piece that the store has just said it lacks, or whose presence is hidden from us.
+func (u *uploader) sendDamaged(ctx context.Context, p archive.Piece, data []byte, hidden bool) error {
+	switch err := u.store.PutIfAbsent(ctx, u.Camera, p, data); {
+	case !errors.Is(err, errors.ErrUnsupported):
+		return err
+	case hidden:
+		return fmt.Errorf("%w whole: %s stays there, since it might replace a sound copy; with ListBucket and GetObject the store can be asked", errUnreadable, p.Key())
+	}
+	return u.store.Put(ctx, u.Camera, p, data)
 }
 
 // proven reports whether the store has just given back a piece's very bytes, or sound ones where ours are not. If not, the piece waits to be sent.
