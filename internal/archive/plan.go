@@ -61,7 +61,7 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 	all := slices.Clone(near)
 	near = slices.DeleteFunc(near, func(p Piece) bool { return r.Take != "" && p.take() != r.Take })
 	wanted := slices.DeleteFunc(slices.Clone(near), func(p Piece) bool { return !period(p.begins(), p.End()).touches(r.From, r.To) })
-	if err := checkOverlap(wanted); err != nil {
+	if err := checkOverlap(wanted, near); err != nil {
 		return nil, err
 	}
 	if len(wanted) > 0 { // another recorder's hole says nothing of these
@@ -122,24 +122,34 @@ func checkHole(pieces []Piece, r Request) error {
 	return nil
 }
 
-func checkOverlap(pieces []Piece) error {
+// checkOverlap refuses pieces of takes that run side by side. Where those end together, only the ones near them show it.
+func checkOverlap(pieces, near []Piece) error {
 	var takes []string
-	var overlap bool
-	var longest Piece // of those so far, the one that ends last
-	for i, p := range pieces {
+	for _, p := range pieces {
 		if !slices.Contains(takes, p.take()) {
 			takes = append(takes, p.take())
 		}
-		overlap = overlap || i > 0 && p.take() != longest.take() && longest.End().Sub(p.Start) > MaxOverlap
-		if i == 0 || p.End().After(longest.End()) {
-			longest = p
-		}
 	}
-	if !overlap {
+	near = slices.DeleteFunc(slices.Clone(near), func(p Piece) bool { return !slices.Contains(takes, p.take()) })
+	if !overlap(pieces, MaxOverlap) && !(overlap(pieces, 0) && overlap(near, MaxOverlap)) {
 		return nil
 	}
 	return &Refusal{Status: http.StatusConflict, Takes: takes,
 		Why: "several recordings claim that time, as when a clock was set back or two agents had one name; choose a take: " + strings.Join(takes, ", ")}
+}
+
+// overlap reports whether pieces of two takes have more than so much time in common.
+func overlap(pieces []Piece, by time.Duration) bool {
+	var longest Piece // of those so far, the one that ends last
+	for i, p := range pieces {
+		if i > 0 && p.take() != longest.take() && longest.End().Sub(p.Start) > by {
+			return true
+		}
+		if i == 0 || p.End().After(longest.End()) {
+			longest = p
+		}
+	}
+	return false
 }
 
 // leadIn returns the pieces before first that it takes to reach a keyframe at or before the time asked for.

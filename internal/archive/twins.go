@@ -37,14 +37,25 @@ func withoutTwins(pieces []Piece) []Piece {
 }
 
 func (p Piece) isStartOf(whole Piece) bool {
-	const movesOn = time.Second // at most, once its timestamps have shown that they run fast
-	// A run's name may have been taken up by the first version, in a copy of its directory. So even that needs the time and the take to agree.
-	ofOneRun := len(p.Recorder) == uniqueDigits && p.Start.After(whole.Start.Add(-movesOn)) && !p.Start.After(whole.End()) && (p.Take == whole.Take || whole.Cause == Clock)
+	ofOneRun := p.isOfOneRunWith(whole)
+	if ofOneRun && !p.Start.Equal(whole.Start) && p.Size != whole.Size { // one that is dated anew may be shortened too
+		return p.Size < whole.Size
+	}
 	if p.Start.Equal(whole.Start) || ofOneRun {
 		return p.Length < whole.Length || p.Length == whole.Length && p.Size <= whole.Size
 	}
 	// The first of a take is dated earlier as quicker frames come.
 	return p.Number == p.Take && p.Take == whole.Take && p.Start.After(whole.Start) && !p.End().After(whole.End()) && p.Size < whole.Size
+}
+
+// isOfOneRunWith is asked of pieces with one Recorder and Number. A run's name may have been taken up
+// by the first version, in a copy of its directory. So even that needs the time and the take to agree.
+func (p Piece) isOfOneRunWith(other Piece) bool {
+	const apart = time.Second // at most, however either is dated
+	// A piece becomes the first of a take when it is dated anew, whatever the cause of the gap before it.
+	beginsTake := func(p Piece) bool { return p.Take == p.Number && p.Cause != Restart }
+	return len(p.Recorder) == uniqueDigits && p.Start.Sub(other.End()) < apart && other.Start.Sub(p.End()) < apart &&
+		(p.Take == other.Take || beginsTake(p) || beginsTake(other))
 }
 
 // withForks tells apart the takes of agents that ran from copies of one directory, where those have the same Recorder.
