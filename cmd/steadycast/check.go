@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -41,7 +42,8 @@ func (c *checkCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "checked %s of %s\n", at, reader.Scenario.Duration)
 		}
 	}
-	if err := reader.Replay(ctx, judge, progress); err != nil {
+	census := record.NewCensus(judge, reader.Scenario.Relays)
+	if err := cmp.Or(reader.Replay(ctx, census, progress), census.Err()); err != nil {
 		return badInput(err)
 	}
 	verdict, err := judge.Finish()
