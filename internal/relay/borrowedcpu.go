@@ -2,10 +2,12 @@ package relay
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -20,8 +22,10 @@ const (
 	// They take regainRate of what is left a second, since its measure lags, and regainBurst's worth at once. All that ends after pacedFor.
 	regainRate, regainBurst = 0.25, 500 * time.Millisecond
 	easyFor, pacedFor       = 15 * time.Second, 10 * time.Minute
+	// If they saturate a loop again, they are kept relapseMargin short of as many. That margin shrinks to nothing over relapseFor.
+	relapseMargin, relapseFor = 0.3, time.Minute
 
-	meterWindow = 250 * time.Millisecond
+	meterWindow, firstWindow = 250 * time.Millisecond, 100 * time.Millisecond
 )
 
 var easy = limit{0.7, 0.8}
@@ -30,34 +34,57 @@ var easy = limit{0.7, 0.8}
 type givenBack struct {
 	at, nextAt units.Instant
 	load       float64 // of the dearest
+	relapsedAt int     // how many sessions it had when they last saturated a loop anew; zero if they have done so only once
 }
 
-// packetMeter measures a camera's packets a second.
+// isNearRelapse reports whether a token has as many sessions as it may for now.
+func (g *givenBack) isNearRelapse(now units.Instant, sessions int) bool {
+	left := 1 - now.Sub(g.at).Seconds()/relapseFor.Seconds()
+	return g.relapsedAt > 0 && left > 0 && float64(sessions) >= float64(g.relapsedAt)*(1-relapseMargin*left)
+}
+
+// packetMeter measures a camera's packets a second. Lost ones count, since a saturated loop reads only some.
 type packetMeter struct {
 	since units.Instant
-	count int
+	count int64
 	rate  float64
 }
 
-func (m *packetMeter) note(at units.Instant) {
-	if m.count++; at.Sub(m.since) >= meterWindow {
+func (m *packetMeter) note(at units.Instant, packets int64) {
+	if at.Sub(m.since) >= lagMemory+meterWindow {
+		*m = packetMeter{since: at}
+	}
+	if m.count += packets; at.Sub(m.since) >= meterWindow {
 		*m = packetMeter{since: at, rate: float64(m.count) / at.Sub(m.since).Seconds()}
 	}
 }
 
-// load returns the share of an ordinary loop that a publisher takes.
-func (s *source) load(now units.Instant) float64 {
-	if m := &s.intake.packets; now.Sub(m.since) < lagMemory+meterWindow {
-		return cameraLoop + m.rate*packetLoop
+// load returns the share of an ordinary loop that its packets take, or zero if none has come lately.
+func (m *packetMeter) load(now units.Instant) float64 {
+	if now.Sub(m.since) >= lagMemory+meterWindow {
+		return 0
 	}
-	return 0
+	rate := max(m.rate, float64(m.count)/max(now.Sub(m.since), firstWindow).Seconds())
+	return cameraLoop + min(rate, float64(videoLimit.PerSecond))*packetLoop
+}
+
+// load returns the share of an ordinary loop that a publisher takes. A newcomer takes an ordinary camera's until it has been measured.
+func (s *source) load(now units.Instant) float64 {
+	load := s.intake.packets.load(now)
+	if s.intake.packets.rate == 0 && (load > 0 || s.camera.r.holders.handshaking[s.id]) {
+		return max(load, ownCameraLoad/ownShare)
+	}
+	return load
 }
 
 // shedCameras has the token that takes most of a saturated loop give some back, if it takes more than the viewers do.
-// Its cameras go to their standbys. Those that are watched stay for as long as lowering layers may do.
-func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration) {
-	o := &r.strain.overload
-	if now.Sub(o.copedAt) < collapsedAfter && now.Sub(o.calmAt) < shedAfter || now.Sub(r.lag.stalledAt) > caughtUp {
+// Its cameras go to their standbys.
+func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration, share float64) {
+	o, kept := &r.strain.overload, 1-min(elapsed, time.Second/3).Seconds()
+	surged := r.surged(now, elapsed, share)
+	if surged >= surgeAfter {
+		kept = math.Pow(surgeKept, surged.Seconds()/surgeAfter.Seconds())
+	} else if now.Sub(o.copedAt) < collapsedAfter && now.Sub(o.calmAt) < shedAfter || now.Sub(r.lag.stalledAt) > caughtUp {
 		return
 	}
 	h, load, sources := r.dearestPublisher(now)
@@ -67,16 +94,38 @@ func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration) {
 	slices.SortStableFunc(sources, func(a, b *source) int {
 		return cmp.Or(cmp.Compare(a.camera.viewers(now), b.camera.viewers(now)), cmp.Compare(b.load(now), a.load(now)))
 	})
-	enough := max(ownCameraLoad, load*(1-min(elapsed, time.Second/3).Seconds()))
+	enough := max(ownCameraLoad, load*kept)
 	for _, s := range sources {
-		if load <= enough || s.camera.viewers(now) > 0 && now.Sub(o.shedAt) < dropAfter {
-			break
+		if load > enough && !s.camera.isSpared(now, surged) {
+			load -= s.load(now)
+			r.giveBack(now, h, s, surged >= surgeAfter)
 		}
-		load -= s.load(now)
-		h.givenBack.at, h.givenBack.load, o.regainedUntil = now, max(h.givenBack.load, s.load(now)), now.Add(easyFor)
-		r.counts.Refused++
-		r.condemn(s.id)
 	}
+	if load > enough && surged >= media.Deadline && o.depth < deepest {
+		o.depth, o.shedAt, o.pressedAt = deepest, now, now
+	}
+	r.closeCondemned(now)
+}
+
+// isSpared reports whether a camera stays for its viewers' sake: while their frames may yet be in time, or lowering layers may do.
+func (c *camera) isSpared(now units.Instant, surged time.Duration) bool {
+	ladder := c.video.Ladder(now)
+	return c.viewers(now) > 0 && now.Sub(c.r.strain.overload.shedAt) < dropAfter && (surged < media.Deadline || ladder.Above(media.Base) != media.NoLayer)
+}
+
+func (r *Relay) giveBack(now units.Instant, h *holder, s *source, surging bool) {
+	g, surge := &h.givenBack, &r.strain.surge
+	if anew := surge.keptUpAt.Sub(g.at) >= unstalled; anew && surging && g.load > 0 && now < surge.waryUntil {
+		g.relapsedAt = h.sessions
+	} else if anew {
+		g.relapsedAt = 0
+	}
+	if surging {
+		surge.waryUntil = now.Add(2 * relapseFor)
+	}
+	g.at, g.load, r.strain.overload.regainedUntil = now, max(g.load, s.intake.packets.load(now), cameraLoop), now.Add(easyFor)
+	r.counts.Refused++
+	r.condemn(s.id)
 }
 
 // dearestPublisher returns the token whose cameras take most of this loop, if any does, and those of its sessions.
@@ -105,7 +154,7 @@ func (r *Relay) holdsBackCamera(now units.Instant, token session.Holder) bool {
 		upTo = easy
 	}
 	left := r.leftUnder(upTo)
-	if now < g.nextAt || left < g.load {
+	if now < g.nextAt || left < g.load || g.isNearRelapse(now, h.sessions) {
 		return true
 	}
 	g.nextAt = max(g.nextAt, now.Add(-regainBurst)).Add(time.Duration(g.load / (regainRate * left) * float64(time.Second)))

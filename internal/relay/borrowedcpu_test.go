@@ -1,11 +1,11 @@
 package relay
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
@@ -83,11 +83,7 @@ func TestCamerasThatWereShedWhileAHostTookTheCPUAreSoonBack(t *testing.T) {
 	}
 }
 
-// Cameras are shed only once the loop has been behind for a while, since a passing stall looks the same.
 func TestATokensCamerasNeverPutALoopBehind(t *testing.T) {
-	if testkit.KnownBug(t, `others were held up`) {
-		return
-	}
 	b, sessions, behind := newBench(10), make([]session.ID, 180), time.Duration(0)
 	for range 100 {
 		share := float64(b.sendForATick(sessions, 100)) / 100
@@ -102,5 +98,70 @@ func TestATokensCamerasNeverPutALoopBehind(t *testing.T) {
 	}
 	if behind > 200*ms {
 		t.Errorf("others were held up for %v", behind)
+	}
+}
+
+// workForATick has the loop take a share of its time, and fall behind if that is more than all of it.
+func (b *bench) workForATick(share float64) (behind time.Duration) {
+	if b.run(100 * ms); share > 1 {
+		b.Delayed(b.now.Add(-80*ms), b.now)
+		behind = 100 * ms
+	}
+	b.Worked(b.now, session.Work{Loop: min(share, 1)})
+	return behind
+}
+
+func TestCamerasThatSpeedUpAreShedBeforeOthersFreeze(t *testing.T) {
+	for how, packets := range map[string]func(tick int) int{
+		"all at once": func(tick int) int { return 20 + 180*min(tick/600, 1) },
+		"slowly":      func(tick int) int { return 20 + tick/10 },
+	} {
+		b, sessions, behind := newBench(10), make([]session.ID, 150), time.Duration(0)
+		for tick := range 700 {
+			if d := b.workForATick(float64(b.sendForATick(sessions, packets(tick))*packets(tick)) / 10_000); d == 0 {
+				behind = 0
+			} else if behind += d; behind > 400*ms {
+				t.Fatalf("%s: others were held up for %v", how, behind)
+			}
+		}
+	}
+}
+
+// A thread that mostly sleeps is favoured, so a loop on a shared core seems half idle until it is saturated.
+func TestCamerasDoNotKeepSaturatingALoopThatSeemsToHaveRoom(t *testing.T) {
+	b, sessions, behind, sending := newBench(10), make([]session.ID, 180), time.Duration(0), 0
+	for range 600 {
+		sending = b.sendForATick(sessions, 100)
+		share := float64(sending) / 100
+		if share <= 1 {
+			share /= 4
+		}
+		behind += b.workForATick(share)
+	}
+	if behind > time.Second || sending < 70 {
+		t.Errorf("it was behind for %v of a minute, and has %d cameras", behind, sending)
+	}
+}
+
+func TestNoCameraIsShedForWhatPasses(t *testing.T) {
+	type tick struct {
+		pause   time.Duration
+		packets int
+		share   float64
+	}
+	for what, ticks := range map[string][]tick{
+		"a pause, and its backlog":     {{600 * ms, 0, 2}, {0, 200, 2}, {0, 200, 2}, {0, 150, 1.5}},
+		"keyframes that come together": {{0, 250, 2}},
+		"a slow second of the host's":  slices.Repeat([]tick{{0, 50, 2}}, 10),
+	} {
+		b, sessions := newBench(10), make([]session.ID, 150)
+		for _, k := range slices.Concat(slices.Repeat([]tick{{0, 50, 0.5}}, 600), ticks, []tick{{0, 50, 0.5}}) {
+			b.now = b.now.Add(k.pause)
+			b.sendForATick(sessions, k.packets)
+			b.workForATick(k.share)
+		}
+		if b.counts.Refused > 0 {
+			t.Errorf("%s: cameras were put out or refused %d times", what, b.counts.Refused)
+		}
 	}
 }

@@ -69,11 +69,14 @@ func (s *source) takes(arrived units.Instant, datagram []byte) bool {
 	if wire.IsRTCP(datagram) {
 		return s.intake.takes(arrived, datagram)
 	}
-	if s.intake.packets.note(arrived); s.ingest != nil {
+	s.camera.r.strain.surge.packets++
+	var newSkips int64
+	if s.ingest != nil {
 		skips := s.ingest.Skipped() / skipsAPacket
-		s.intake.video.Spend(arrived, videoLimit, max(0, skips-s.intake.skips))
-		s.intake.skips = skips
+		newSkips, s.intake.skips = max(0, skips-s.intake.skips), skips
+		s.intake.video.Spend(arrived, videoLimit, newSkips)
 	}
+	s.intake.packets.note(arrived, 1+newSkips*skipsAPacket)
 	if !s.intake.video.Allows(arrived, videoLimit) {
 		return false
 	}

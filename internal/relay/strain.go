@@ -49,6 +49,7 @@ type strain struct {
 	means    [len(memories)]mean
 	trains   probe.Quota
 	overload overload
+	surge    surge
 }
 
 // The load is judged over two spans, and the worse counts. A shared machine is a
@@ -59,6 +60,11 @@ var memories = [...]time.Duration{time.Second, 20 * time.Second}
 type mean struct {
 	session.Work
 	seated, video, padding float64
+}
+
+// meanWeight returns how much a period counts in a mean. One long pause says little about the load that follows it.
+func meanWeight(elapsed, memory time.Duration) float64 {
+	return min(elapsed, time.Second/3).Seconds() / memory.Seconds()
 }
 
 // Worked implements session.Server.
@@ -75,8 +81,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 		padding *= framedPaddingCost / paddingCost
 	}
 	for i, memory := range memories {
-		// One long pause says little about the load that follows it.
-		m, weight := &s.means[i], min(elapsed, time.Second/3).Seconds()/memory.Seconds()
+		m, weight := &s.means[i], meanWeight(elapsed, memory)
 		m.Loop += weight * (work.Loop - m.Loop)
 		m.Cores += weight * (work.Cores - m.Cores)
 		m.seated += weight * (float64(r.seated) - m.seated)
@@ -97,7 +102,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	if r.shed(now, elapsed, lately); s.overload.relieved && s.overload.depth > 0 {
 		s.means[1] = s.means[0] // what it measured while it waited for its core says nothing of the load now
 	}
-	r.shedCameras(now, elapsed)
+	r.shedCameras(now, elapsed, share)
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
 	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0, share >= full.loop || r.loopsOnMost() && work.Cores >= noRest)
 }
