@@ -12,10 +12,12 @@ Found by an independent test on real processes.
 | The publisher carries the list across | It may not be shown the list, nor be believed about it |
 | **The plea has a digest of each waiting viewer's token** | Chosen |
 
-**Fix.** A camera remembers the tokens whose sessions were ended for a revocation, and its relay does not heed a plea that is for those alone.
+**Fix.** A token's mark has digests of its ID and its name, keyed with the cluster's secret, and its date. A relay indexes its list of revocations by the same digests, and does not heed a plea that is for revoked tokens alone.
 
-**Tests.** `TestAViewerThatIsRevokedBehindACutDrawsNoCameraAway`, `TestAViewerThatWaitsBesideARevokedOneStillDrawsTheCamera`.
+A first fix had a camera remember the tokens whose sessions it had ended. That missed a viewer who had been on another relay of the same side, or who joined later.
 
-**Cost.** Up to 250 bytes in a plea. Both relays and the publisher must be upgraded.
+**Tests.** `TestAViewerThatIsRevokedBehindACutDrawsNoCameraAway`, `TestAViewerThatWaitsBesideARevokedOneStillDrawsTheCamera`, `TestAViewerThatIsRevokedBehindACutDrawsNoCameraWhoseRelayDidNotPutItOut`, `TestAMarkIsRevokedJustIfItsTokenIs`.
 
-**What is left.** A revoked viewer still sees a camera that is beyond the cut for any other reason, and draws one whose relay had no session of that token. The command names that side as unreached.
+**Cost.** Up to 600 bytes in a plea. Both relays and the publisher must be upgraded.
+
+**What is left.** A revoked viewer still sees a camera that is beyond the cut for any other reason. The command names that side as unreached.

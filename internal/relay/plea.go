@@ -47,7 +47,6 @@ type pleading struct {
 	summoned        bool          // it is to go to the relay that pleads
 	viewedAt        units.Instant // when a viewer was last known to be served from here
 	viewerArrivedAt units.Instant
-	revoked         []string // the marks of its viewers' tokens that have been
 }
 
 // hearing tells whether a viewer hears this relay, which the arrival of its Pings does not show.

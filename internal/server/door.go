@@ -30,6 +30,8 @@ type door struct {
 	othersOpen atomic.Bool
 	revoked    atomic.Pointer[revocation.List]
 	postdated  postdated
+	// revokedMarks follows revoked, before any session is ended for that.
+	revokedMarks atomic.Pointer[revocation.Marks]
 	// behind says that the relay has yet to learn what was revoked while it was away.
 	behind atomic.Bool
 	// stateful says that the relay has a state directory.

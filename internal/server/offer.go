@@ -13,6 +13,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/relay"
@@ -37,7 +38,7 @@ func (s *Server) offer(role session.Role) handler {
 			return no
 		}
 		accepted.viewing = viewingOf(query, offer)
-		want.Holder, want.Viewing = asHolder(accepted.pass), accepted.viewing
+		want.Holder, want.Viewing = s.asHolder(accepted.pass), accepted.viewing
 		if role == session.Publish {
 			s.identifyPublisher(&want, r, accepted.pass)
 		}
@@ -147,8 +148,8 @@ func holderOf(r *http.Request, pass token.Pass) string {
 	return text[:strings.LastIndexByte(text, '.')]
 }
 
-func asHolder(pass token.Pass) session.Holder {
-	return session.Holder{ID: pass.ID, Unlimited: pass.Sessions <= 0}
+func (s *Server) asHolder(pass token.Pass) session.Holder {
+	return session.Holder{ID: pass.ID, Mark: revocation.MarkOf(s.config.Secret, pass), Unlimited: pass.Sessions <= 0}
 }
 
 func readOffer(w http.ResponseWriter, r *http.Request) (string, *problem) {
@@ -232,7 +233,7 @@ func (s *Server) patch(w http.ResponseWriter, r *http.Request) *problem {
 			return tooMany(pass)
 		}
 		if pass.ID != found.pass.ID {
-			s.endpoint.Do(s.life, func(units.Instant) { s.relay.Renewed(found.id, asHolder(pass)) })
+			s.endpoint.Do(s.life, func(units.Instant) { s.relay.Renewed(found.id, s.asHolder(pass)) })
 		}
 	case mediaType(r) != "application/trickle-ice-sdpfrag":
 		return refuse(http.StatusUnsupportedMediaType, "a session takes application/trickle-ice-sdpfrag, or no body and a new token")

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
@@ -193,6 +192,9 @@ func (ss *sessions) openedBy(matches func(token.Pass) bool) (found []resource) {
 func (s *Server) expire(now time.Time) {
 	s.expireSubflows(now)
 	lapsed, gone := s.sessions.sweep(now, func(pass token.Pass) bool { return s.door.lapsed(pass, now) != nil })
+	if list := s.door.revoked.Load(); !s.door.revokedMarks.Load().AreOf(list) {
+		s.door.revokedMarks.Store(list.Marks(s.config.secrets()))
+	}
 	for _, r := range gone {
 		s.log.Info("session ended", r.attrs("lasted", now.Sub(r.began).Round(time.Second))...)
 	}
@@ -204,9 +206,6 @@ func (s *Server) expire(now time.Time) {
 	for _, r := range lapsed {
 		if err := s.door.lapsed(r.pass, now); err != nil {
 			s.log.Info("ending a session", r.attrs("why", err)...)
-			if err == token.ErrRevoked {
-				s.endpoint.Do(s.life, func(units.Instant) { s.relay.Revoked(r.id) })
-			}
 			s.end(r, session.Refusal{Reason: session.Denied, Detail: err.Error()})
 		}
 	}

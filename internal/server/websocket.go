@@ -58,7 +58,7 @@ func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accep
 	if terms.Remote = forwardedFor(r); no == nil {
 		accepted, no = s.entitle(r, want)
 		accepted.viewing = viewingOf(query, "")
-		want.Holder, want.Viewing = asHolder(accepted.pass), accepted.viewing
+		want.Holder, want.Viewing = s.asHolder(accepted.pass), accepted.viewing
 	}
 	if no == nil {
 		key, no = s.enrol(w, r, &accepted, func() (session.ID, *session.Refusal) {

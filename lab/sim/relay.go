@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/cluster/placement"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	relays "github.com/steadycast/steadycast/internal/relay"
@@ -26,6 +27,7 @@ type relay struct {
 	busServer  *host         // from which its messages set out
 	busOutages int           // of its own
 	process    *relays.Relay // nil while it is dead
+	revoked    *revocation.Marks
 	edgeName   string
 	starts     uint64
 	draining   bool
@@ -53,6 +55,7 @@ func (r *relay) start() {
 		Address: m.addresses[r.index], Peers: r.peers(), Ask: r.ask, Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
 		Zone: placement.Zone(r.place), TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
 		MaxDelay: m.scenario.MaxDelay(), Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
+		Revoked: func(mark string) bool { return r.revoked.Revokes(mark) },
 	}
 	if config.Edge = r.edge(); config.Edge.Name != "" {
 		config.Zone, config.Seal = "", token.Secret(r.place).Mark

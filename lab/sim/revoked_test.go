@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // revokeBehindACut has one of two viewers revoked at the camera's relay, which its standby cannot hear of.
@@ -23,18 +24,22 @@ cameras:
 viewers:
   - {name: crew, count: 2, path: [van], watch: {cameras: drone}, join: {at: 1s, over: 100ms}}
 `)
-	s.hosts[1+revoked].token.ID, s.hosts[1+bystander].token.ID = "ada", "ben"
+	for viewer, id := range map[int]string{revoked: "ada", bystander: "ben"} {
+		s.hosts[1+viewer].token = session.Holder{ID: id, Mark: revocation.MarkOf("sim", token.Pass{ID: id})}
+	}
 	s.film(0)
 	s.until(10 * time.Second)
 	s.sunder()
 	s.until(20 * time.Second)
 	home := s.byAddress[s.encoders[0].Stats().Relay]
+	home.revoked = revocation.Of(revocation.Entry{Kind: revocation.Token, ID: "ada"}).Marks(token.Secrets{"sim"})
+	why := session.Refusal{Reason: session.Denied}
+	if elsewhere {
+		why = session.Refusal{}
+	}
 	for _, e := range slices.Clone(s.hosts[1+revoked].ends) {
 		if e != nil && e.peer == home.host {
-			if !elsewhere {
-				home.process.Revoked(e.far.id)
-			}
-			e.far.fail(session.Refusal{Reason: session.Denied})
+			e.far.fail(why)
 			e.fail(session.Refusal{})
 		}
 	}
@@ -65,15 +70,11 @@ func TestAViewerThatWaitsBesideARevokedOneStillDrawsTheCamera(t *testing.T) {
 	}
 }
 
-// A plea has only a digest of the token, which a relay knows by the sessions that it has ended.
 func TestAViewerThatIsRevokedBehindACutDrawsNoCameraWhoseRelayDidNotPutItOut(t *testing.T) {
-	if testkit.KnownBug(t, `watches on`) {
-		return
-	}
 	const revoked, bystander = 0, 1
 	s := revokeBehindACut(t, revoked, bystander, false, true)
 	gap := s.longestGap(bystander, 20*time.Second)
-	if gap > 700*time.Millisecond {
+	if gap > 200*time.Millisecond {
 		t.Fatalf("another viewer had no picture for %v", gap)
 	}
 	if s.longestGap(revoked, 25*time.Second) < time.Second {

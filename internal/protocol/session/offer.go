@@ -57,8 +57,8 @@ type Request struct {
 
 // Holder is a token, as far as a relay needs to know it to share out its room.
 type Holder struct {
-	ID        string
-	Unlimited bool // it may have any number of sessions
+	ID, Mark  string // the second stands for it where clients can read
+	Unlimited bool   // it may have any number of sessions
 }
 
 // MaxHandshakes bounds a relay's sessions that are not yet open. It leaves room for
