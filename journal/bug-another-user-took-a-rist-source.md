@@ -14,4 +14,15 @@ Found by a review of the security page.
 
 **With a password.** Only a listener checks a caller's, so with `rist://@` and `username=` ffmpeg must listen. Linux lets a port be shared only if every socket on it allows that. So the tap keeps a socket there, which takes no datagrams, and withdraws its leave once ffmpeg has bound. It sends nothing until it has then seen that all the port's sockets, of IPv6 too, are our own user's. `TestNoPortOfARISTSourceThatCallsWithAPasswordIsLeftToOthers` shows it.
 
-**What is left.** One who binds that port in the moment before it is shut gets no video, but keeps it from that ffmpeg. Off Linux the first caller is still believed, and a listener's port is not guarded.
+**Off Linux** the first caller was still believed. Windows reads no RIST, so that is macOS.
+
+| Option | Outcome |
+|---|---|
+| A secret in librist's `cname=` | With `secret=` it is encrypted, so the tap would need RIST's ciphers. It would also replace the user's own |
+| A socket pair | librist opens only UDP ports |
+| The kernel's table, by `sysctl` | Its layout is private, and could not be tried here |
+| **Ask `lsof`**, which comes with macOS | Chosen. The same code runs on Linux |
+
+A caller is taken, and a listener is sent video, only once `lsof` lists its port as our own user's. A look takes some tens of milliseconds, so one serves to turn callers away for 100 ms. `TestOffLinuxAnotherUserCannotSpeakToARISTSource` runs that code. It has not been run on macOS itself.
+
+**What is left.** One who binds that port in the moment before it is shut gets no video, but keeps it from that ffmpeg.

@@ -15,10 +15,7 @@ import (
 )
 
 func TestOffLinuxAnotherUserCannotSpeakToARISTSource(t *testing.T) {
-	if testkit.KnownBug(t, `"before ffmpeg" was passed on`) {
-		return
-	}
-	offLinux(t, "tap/owner tap/lend", "./tap", "TestAnotherUserOfTheMachineCannotSpeakToARISTSource")
+	offLinux(t, "tap/owner tap/lend", "./tap", "(TestAnotherUserOfTheMachineCannotSpeakToARISTSource|TestAPortIsKnownByItsUser|TestALentPortIsSentNothingUntilOurOwnUserHasIt)")
 }
 
 func TestOffLinuxAPipeEndsWithItsWriter(t *testing.T) {

@@ -7,10 +7,12 @@ import (
 	"strings"
 )
 
-// heldOnlyBy reports whether some socket has a UDP port, and all that do are of one user.
-func heldOnlyBy(user, port int) bool {
-	own, others, err := socketsOn(user, port)
-	return err != nil || own > 0 && others == 0 // with no table, it is as off Linux
+// ownPorts returns a test of whether a UDP port is a user's alone. With no table, nothing can be told, and every port passes.
+func ownPorts(user int) func(port int) bool {
+	return func(port int) bool {
+		own, others, err := socketsOn(user, port)
+		return err != nil || own > 0 && others == 0
+	}
 }
 
 // socketsOn counts those of a user that have a UDP port, and those of others. proc_net(5) has the tables.

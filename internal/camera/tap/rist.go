@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -58,12 +57,13 @@ func OpenRIST(b Binding, called *net.UDPAddr, ffmpegListens bool, buffer time.Du
 			if ffmpegListens && awaitBorrower(life, lent) {
 				ffmpeg.Store(lent.LocalAddr().(*net.UDPAddr))
 			}
+			var callers ownCallers
 			for datagram := make([]byte, 1<<16); life.Err() == nil; {
 				n, from, err := inner.ReadFromUDP(datagram)
 				if err != nil {
 					continue
 				}
-				if ffmpeg.Load() == nil && heldOnlyBy(os.Geteuid(), from.Port) {
+				if ffmpeg.Load() == nil && callers.has(from) {
 					ffmpeg.Store(from)
 					replay.repay(send)
 				}

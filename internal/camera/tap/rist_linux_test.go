@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"context"
 	"net"
 	"os"
 	"syscall"
@@ -9,6 +10,10 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
+
+var asLibrist = net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
+	return c.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) })
+}}
 
 func TestAPortIsKnownByItsUser(t *testing.T) {
 	socket := testkit.Must(net.ListenUDP("udp4", nil))
@@ -55,9 +60,6 @@ func TestNoPortOfARISTSourceThatCallsWithAPasswordIsLeftToOthers(t *testing.T) {
 	if !testkit.Must(net.ResolveUDPAddr("udp", tap.Inner.Host)).IP.IsLoopback() {
 		t.Fatal("other machines can reach it too")
 	}
-	asLibrist := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
-		return c.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) })
-	}}
 	shut := func(how net.ListenConfig) bool {
 		thief, err := how.ListenPacket(t.Context(), "udp", tap.Inner.Host)
 		if err == nil {
@@ -79,5 +81,26 @@ func TestNoPortOfARISTSourceThatCallsIsLeftToOthers(t *testing.T) {
 	if thief, err := net.ListenPacket("udp", tap.Inner.Host); err == nil {
 		thief.Close()
 		t.Error("anybody can take the port that the video is sent to")
+	}
+}
+
+func TestALentPortIsSentNothingUntilOurOwnUserHasIt(t *testing.T) {
+	lent := testkit.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer lent.Close()
+	if err := lendPort(lent); err != nil {
+		t.Fatal(err)
+	}
+	borrowedWithin := func(d time.Duration) bool {
+		life, end := context.WithTimeout(t.Context(), d)
+		defer end()
+		return awaitBorrower(life, lent)
+	}
+	if borrowedWithin(50 * time.Millisecond) {
+		t.Error("the video would go to whoever binds it first")
+	}
+	ffmpeg := testkit.Must(asLibrist.ListenPacket(t.Context(), "udp", lent.LocalAddr().String()))
+	defer ffmpeg.Close()
+	if !borrowedWithin(time.Minute) {
+		t.Error("ffmpeg is sent nothing")
 	}
 }
