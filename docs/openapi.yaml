@@ -349,6 +349,7 @@ paths:
       security: []
       parameters:
         - {name: challenge, in: query, schema: {type: string}}
+        - {name: own_key, in: query, description: Has a relay with no secret sign with a key of its own., schema: {type: integer, enum: [1]}}
       responses:
         "200": {description: The proof., content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}}
   /healthz:

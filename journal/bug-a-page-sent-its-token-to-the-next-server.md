@@ -12,4 +12,22 @@ Found by a review of the security page.
 
 **Cost.** A round trip and a request more for each, on `http://` with a token only.
 
-**What has no fix.** A server that poses as a relay. A page cannot tie a proof to the connection that its token takes, and at a reload that server supplies the page itself. To check the proof against a key that the page had seen before was considered again. A lone relay, which is the usual one on `http://`, has no secret to sign with. Off loopback such a page has no WebCrypto. And the page would go dark, so its user would reload, and the other server's script would read the token from the tab's storage. What such a check would still guard is a portal's page whose relays are a cluster on the viewer's own machine. It stays an expected failure in `known-bugs.test.js`.
+## A server that poses as a relay
+
+The page took any answer with a `relay` and a `signature`. This was held to have no fix, since a lone relay has no secret, and since an impostor serves the page itself at a reload. But a relay can keep a key, and a page that is left open, as on a wall, gave its token away with nobody there to reload.
+
+| Option | Outcome |
+|---|---|
+| The relay proves itself by the token, or by its issuer's key | It holds only the public half, which is no secret |
+| The page learns the answer to a secret challenge in advance | It needs no WebCrypto, but fails behind a balancer and in a change of the secret |
+| Go clients hold a lone relay to a key too | A camera that nobody attends would stay dark after the relay lost its disk |
+| **The page checks each signature, and holds an address to its first key** | Chosen |
+
+**Fix.** `proof.js` follows the Go client's rules: a fresh challenge, endorsements, and no other relay's name at an address that has been a relay's own. The page and its worker tell each other what they learn, or the worker's first WebSocket would be a first contact. A relay with no secret keeps one in `proof.key`, and signs with it when a page asks.
+
+**Tests.** `token.test.js` has six impostors, and `worker.test.js` one. `TestThePageTellsItsLoneRelayFromAnotherOnTheSamePort` puts a second real relay on the port, under Chromium.
+
+**Cost.** After a lone relay has lost its state directory, or a cluster's secret has been replaced all at once, open pages on `http://` say so and need a reload.
+
+**What has no fix.** A first contact. A reload, at which the other server supplies the script, and so can read the tab's storage or ask for the token. An address that changes hands in the round trip after its proof, since a page cannot choose its connection. And a relay with neither a secret nor a disk is, after a restart, no different from an impostor.
+A page that comes by `http://` from another machine has no WebCrypto, and only asks whether a relay answers. That takes `--plain-http`, under which whoever is on the path has the token anyway.

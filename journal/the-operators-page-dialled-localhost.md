@@ -20,4 +20,3 @@ Any other name that a proxy puts in `Host`, such as `backend`, cannot be told fr
 
 **Another tester** found that a cluster on one machine, named by loopback and opened by that machine's name, then no longer failed over. Several loopback relays on different ports are now taken at their word, if the page came by one of those ports (`web/test/list.test.js`). Without that condition, such a cluster behind a proxy sent the token to localhost again.
 The cost is that it still does so if it is opened from another machine by a relay's own port. Give each relay a `--url` that its viewers can reach.
-`web/test/known-bugs.test.js` has both of those, as expected failures.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 func TestThePageTakesNoTokenToAnotherPlainHTTPAddress(t *testing.T) {
@@ -59,4 +61,33 @@ func serveStranger(t *testing.T, url string) {
 	})}
 	go heir.Serve(listener)
 	t.Cleanup(func() { heir.Close() })
+}
+
+// The impostor is a real relay of another user's, so it answers every challenge well.
+func TestThePageTellsItsLoneRelayFromAnotherOnTheSamePort(t *testing.T) {
+	signer, disk := token.NewSigner(), "--state-dir="+t.TempDir()
+	home, _ := startRelayWith(t, signer, disk)
+	port := "--listen=" + strings.TrimPrefix(home.url, "http://")
+	kill := func(r relay) {
+		must(t, r.process.Kill())
+		_, _ = r.process.Wait()
+	}
+	publisher := home.publish("mast")
+	b := open(t, home.page("/")+"&camera=mast")
+	b.await(`liveHeight()`)
+	publisher.Close()
+	kill(home)
+	b.await(`notice.textContent.includes('No answer')`)
+
+	other, _ := startRelayWith(t, token.NewSigner(), "--state-dir="+t.TempDir(), "--url="+home.url, port)
+	b.await(`notice.textContent.includes('Another server answers')`)
+	time.Sleep(3 * time.Second) // by when the player has tried each carrier
+	if eval[bool](b, `Boolean(players()[0].state.denied)`) {
+		t.Error("it was sent the token, and refused it")
+	}
+	kill(other)
+
+	home, _ = startRelayWith(t, signer, disk, port)
+	home.publish("mast")
+	b.await(`liveHeight() && notice.hidden`)
 }

@@ -18,8 +18,12 @@ func (c Config) plainHTTP() bool { return c.PlainHTTP || c.Open }
 
 // prove returns the handler by which the relay shows that it is one of its cluster, before it is sent a credential.
 func (s *Server) prove() handler {
-	key := s.config.secrets().ProofKey()
+	shared, own := s.config.secrets().ProofKey(), s.ownProofKey()
 	sign := func(r *http.Request) token.Proof {
+		key := shared
+		if r.URL.Query().Get("own_key") == "1" {
+			key = own
+		}
 		s.door.checking <- struct{}{}
 		defer func() { <-s.door.checking }()
 		return whip.Prove(key, s.addrs.URL, r, connOf(r))

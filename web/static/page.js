@@ -2,6 +2,7 @@
 
 import aliases from './player/aliases.js';
 import { fetchWithToken, isMisnamed } from './player/http.js';
+import { ForeignRelay } from './player/proof.js';
 
 /** Makes an element. A property with a dash in its name is an attribute. */
 export function el(tag, properties = {}, ...children) {
@@ -120,9 +121,9 @@ export async function api(path, relay = relays[0], method = 'GET') {
   try {
     response = await fetchWithToken(relay + path, token, { method, signal: AbortSignal.timeout(4000) });
     body = await response.json();
-  } catch {
+  } catch (error) {
     passOver(relay);
-    throw new Error(`No answer from ${relay}. Still trying.`);
+    throw error instanceof ForeignRelay ? error : new Error(`No answer from ${relay}. Still trying.`);
   }
   if (response.status >= 500 && !path.startsWith('/api/viewer?')) passOver(relay); // that failure is of the viewer's relay
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });

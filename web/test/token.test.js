@@ -5,6 +5,7 @@ import test from 'node:test';
 
 import { fetchWithToken, sessionAt } from '../static/player/http.js';
 import { Module } from '../static/player/module.js';
+import { newProver } from './prover.js';
 
 test('a session is on the relay that answered, whatever its address says', () => {
   for (const given of ['/session/1', 'https://stranger.example/session/1', '//stranger.example/1', '/.//stranger.example/1', 'x:@stranger.example', 'x:.stranger.example']) {
@@ -24,17 +25,55 @@ test('the module is told of no relay but those in the list', () => {
 });
 
 test("another server that takes the port of a page's http:// relay is sent no token, however soon", async (t) => {
-  const relay = () => Response.json({ relay: 'http://localhost:8080', signature: 'signed' });
+  const prover = await newProver();
+  const relay = async (url) => Response.json(await prover.prove(url));
   for (const stranger of [() => Response.json({}), () => new Response('<html>'), () => new Response('', { status: 404 }), () => new Response('', { status: 502 })]) {
     const shown = [];
     for (const server of [relay, stranger, relay]) {
-      t.mock.method(globalThis, 'fetch', async (_, { headers }) => {
+      t.mock.method(globalThis, 'fetch', async (url, { headers }) => {
         if (headers?.Authorization) shown.push(server);
-        return server();
+        return server(url);
       });
       await fetchWithToken('http://localhost:8080/api/relays', 'token', {}).catch(() => {});
       t.mock.restoreAll();
     }
     assert.deepEqual(shown, [relay, relay]);
   }
+});
+
+let lastPort = 9000;
+
+/** Has some servers take one port in turn, each with its way to answer a challenge. It promises which were sent the token. */
+async function sentTo(t, ...servers) {
+  const [address, sent] = [`http://localhost:${++lastPort}/api/relays`, []];
+  for (const prove of servers) {
+    const { mock } = t.mock.method(globalThis, 'fetch', async (url) => Response.json(await prove(url)));
+    await fetchWithToken(address, 'token', {}).catch(() => {});
+    sent.push(mock.calls.some((call) => call.arguments[1].headers?.Authorization));
+    t.mock.restoreAll();
+  }
+  return sent;
+}
+
+test("a server that poses as a page's http:// relay is sent no token", async (t) => {
+  const [ours, theirs] = [await newProver(), await newProver()];
+  const madeUp = (url) => ({ relay: new URL(url).origin, signature: 'made up' });
+  assert.deepEqual(await sentTo(t, madeUp), [false]);
+  for (const [how, impostor] of Object.entries({
+    'it makes a signature up': madeUp,
+    'it has a key of its own': theirs.prove,
+    'it endorses that itself': async (url) => ({ ...await theirs.prove(url), endorsement: await theirs.endorse(theirs.key) }),
+    'it claims our key': async (url) => ({ ...await theirs.prove(url), key: ours.key }),
+    'it repeats an old proof': (url) => ours.prove(url.replace('challenge=', 'challenge=old')),
+    'it asks another relay of ours': (url) => ours.prove(url, 'http://localhost:1'),
+  })) {
+    assert.deepEqual(await sentTo(t, ours.prove, impostor, impostor, ours.prove), [true, false, false, true], how);
+  }
+});
+
+test("a page follows a change of the cluster's secret, and a balancer's choice of relay", async (t) => {
+  const [old, next] = [await newProver(), await newProver()];
+  const endorsed = async (url) => ({ ...await next.prove(url), endorsement: await old.endorse(next.key) });
+  assert.deepEqual(await sentTo(t, old.prove, endorsed, old.prove, next.prove), [true, true, true, true]);
+  assert.deepEqual(await sentTo(t, ...['http://a', 'http://b'].map((relay) => (url) => old.prove(url, relay))), [true, true]);
 });

@@ -4,6 +4,7 @@ import assert from 'node:assert/strict';
 import test from 'node:test';
 
 import { Module } from '../static/player/module.js';
+import { newProver } from './prover.js';
 
 const [sockets, ended] = [[], []];
 const canvas = { getContext: () => ({ canvas, clearRect() {}, fillRect() {}, fillText() {} }) };
@@ -51,18 +52,35 @@ test('after one has failed, Firefox opens no WebSocket until the relay answers',
   assert.deepEqual(await dial(404), { knocked: false, opened: true, ended: false });
 });
 
+async function outcomeOf(connection) {
+  do await new Promise(setImmediate); while (!sockets.length && !ended.includes(connection));
+}
+
 test('a token goes to an http:// relay only if the page lists it, or the relays allow plain HTTP', async () => {
+  const prover = await newProver();
   let id = 1;
   for (const [relay, token, plainHTTP, opens] of [['listed', 'x', false, true], ['named', 'x', false, false], ['named', 'x', true, true], ['named', '', false, true]]) {
     globalThis.fetch = async (url) => {
-      if (url.endsWith('/api/proof')) return { json: async () => ({ relay: url, signature: 'signed' }) };
+      if (url.includes('/api/proof')) return { json: () => prover.prove(url) };
       assert.equal(url, 'http://listed/api/relays');
       return { ok: true, json: async () => ({ plain_http: plainHTTP }) };
     };
     self.onmessage({ data: { id: ++id, type: 'start', canvas, signs: [canvas, canvas], camera: 'mast', token, relays: ['http://listed'], aliases: new Map() } });
     sockets.length = 0;
     const connection = browser.dial(id, 'websocket', 0, `http://${relay}`, 0);
-    await new Promise(setImmediate);
+    await outcomeOf(connection);
     assert.deepEqual([sockets.length > 0, ended.includes(connection)], [opens, !opens]);
+  }
+});
+
+test('the worker holds an address to the key that the page has seen there', async () => {
+  const [ours, theirs] = [await newProver(), await newProver()];
+  self.onmessage({ data: { type: 'pin', origin: 'http://seen', keys: [ours.key], own: true } });
+  self.onmessage({ data: { id: 20, type: 'start', canvas, signs: [canvas, canvas], camera: 'mast', token: 'x', relays: ['http://seen'], aliases: new Map() } });
+  for (const prover of [theirs, ours]) {
+    globalThis.fetch = async (url) => ({ json: () => prover.prove(url) });
+    sockets.length = 0;
+    await outcomeOf(browser.dial(20, 'websocket', 0, 'http://seen', 0));
+    assert.equal(sockets.length > 0, prover === ours);
   }
 });

@@ -1,17 +1,9 @@
 // What the page and its worker both ask of a relay.
 
-/**
- * Reports whether to ask who has an address before a token goes there. On http:// another server may have taken a relay's port at
- * any time. A page cannot challenge the connection that its token will take, so this stops only one that does not pose as a relay.
- */
-export const mustConfirm = (url, token) => Boolean(token) && String(url).startsWith('http:');
+import { confirmRelay } from './proof.js';
 
-/** Rejects unless a relay answers at an address. It sends no token. */
-export async function confirmRelay(url, signal) {
-  const { origin } = new URL(url);
-  const proof = await (await fetch(`${origin}/api/proof`, { cache: 'no-store', signal })).json();
-  if (!proof.relay || !proof.signature) throw new Error(`${origin} is no relay`);
-}
+/** Reports whether to ask who has an address before a token goes there. On http:// another server may have taken a relay's port at any time. */
+export const mustConfirm = (url, token) => Boolean(token) && String(url).startsWith('http:');
 
 /** Is `fetch`, with the token if there is one. */
 export async function fetchWithToken(url, token, options) {

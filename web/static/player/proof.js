@@ -1,0 +1,85 @@
+// @ts-check
+// On http:// a relay's proof does the work of a certificate. docs/protocol.md has the challenge and its rules.
+
+/**
+ * @typedef {{relay: string, direct: boolean, key: string, signature: string, endorsement?: string}} Proof
+ * @typedef {{origin: string, keys: string[], own: boolean}} Pin What an address has shown. With `own`, it is a relay's and no balancer's.
+ */
+
+/** @type {Map<string, Pin>} */
+const pins = new Map();
+
+/** @type {(pin: Pin) => void} */
+let share = () => {};
+
+/**
+ * Has each new pin passed to the other thread, whose first contact might otherwise be with an impostor.
+ * @param {(pin: Pin) => void} pass
+ */
+export function sharePins(pass) {
+  share = pass;
+  pins.forEach((pin) => pass(pin));
+}
+
+/**
+ * Adds to what is known of an address, and reports whether any of it is new.
+ * @param {Pin} pin
+ */
+export function learnPin({ origin, keys, own }) {
+  const old = pins.get(origin) ?? { keys: [], own: false };
+  const pin = { origin, keys: [...new Set([...old.keys, ...keys])], own: own || old.own };
+  pins.set(origin, pin);
+  return pin.keys.length > old.keys.length || pin.own !== old.own;
+}
+
+/** What answers at an address is not the relay that did. */
+export class ForeignRelay extends Error {}
+
+const fromBase64 = (/** @type {string} */ text) => Uint8Array.from(atob(text), (letter) => letter.charCodeAt(0));
+const utf8 = (/** @type {string} */ text) => new TextEncoder().encode(text);
+
+/**
+ * Promises whether a signature is good, or undefined if this browser cannot tell, as outside a secure context.
+ * @param {string} key
+ * @param {string} signature
+ * @param {BufferSource} message
+ */
+async function verify(key, signature, message) {
+  if (!crypto.subtle) return undefined;
+  try {
+    const imported = await crypto.subtle.importKey('raw', fromBase64(key), 'Ed25519', false, ['verify']);
+    return await crypto.subtle.verify('Ed25519', imported, fromBase64(signature), message);
+  } catch (error) {
+    return error instanceof DOMException && error.name === 'NotSupportedError' ? undefined : false;
+  }
+}
+
+/**
+ * @param {Pin} pin
+ * @param {Proof} proof
+ */
+async function vouchesFor({ keys }, { key, endorsement = '' }) {
+  if (keys.includes(key)) return true;
+  const endorsed = Uint8Array.of(...utf8('steadycast endorsement 1 '), ...fromBase64(key));
+  return (await Promise.all(keys.map((held) => verify(held, endorsement, endorsed)))).includes(true);
+}
+
+/**
+ * Rejects unless a relay answers at an address, with the key that was first shown there. It sends no token.
+ * @param {string | URL} url
+ * @param {AbortSignal} [signal]
+ */
+export async function confirmRelay(url, signal) {
+  const { origin } = new URL(url);
+  const challenge = crypto.getRandomValues(new BigUint64Array(2)).join('-');
+  /** @type {Proof} */
+  const proof = await (await fetch(`${origin}/api/proof?challenge=${challenge}&own_key=1`, { cache: 'no-store', signal })).json();
+  const signed = await verify(proof.key, proof.signature, utf8(JSON.stringify(['steadycast proof 1', proof.relay, proof.direct]) + challenge));
+  if (!proof.relay || !proof.signature || signed === false) throw new Error(`${origin} is no relay`);
+  if (!signed) return;
+  const [known, shown] = [pins.get(origin), { origin, keys: [proof.key], own: proof.relay === origin }];
+  if (known && ((known.own && !shown.own) || !await vouchesFor(known, proof))) {
+    throw new ForeignRelay(`Another server answers at ${origin} now, so it is sent no token. If it is your new relay, reload this page.`);
+  }
+  if (learnPin(shown)) share(shown);
+}
