@@ -241,7 +241,7 @@ func (g *Gateway) seat(call *ingest.Call, k key) error {
 	if old := g.pilots[k.camera]; old != nil {
 		old.hangUp(errReplaced)
 		old.redial.leave(now, old.cores)
-	} else if err := g.room().forPilot(call.Protocol); err != nil && g.redials[k.camera].kept(now) == 0 {
+	} else if err := g.room().forPilot(call.Protocol); err != nil && !g.redials[k.camera].hasPlace(now, g.room()) {
 		return err
 	}
 	p := g.newPilot(call, k)

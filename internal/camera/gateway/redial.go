@@ -7,7 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera"
 )
 
-// After a call, the cores that its camera had are keptFor its next.
+// After a call, the place and cores that its camera had are keptFor its next.
 const keptFor = 10 * time.Second
 
 // redial is what a camera keeps from one call to the next. It is under the gateway's lock.
@@ -31,6 +31,11 @@ func (r *redial) kept(now time.Time) float64 {
 		return 0
 	}
 	return r.cores
+}
+
+// hasPlace reports whether a full gateway lets the camera's next call in. One that nobody watched kept no cores, and needs only to be read.
+func (r *redial) hasPlace(now time.Time, room room) bool {
+	return r.kept(now) > 0 || r != nil && now.Sub(r.leftAt) <= keptFor && room.resting < usable*room.cores
 }
 
 // redialOf returns a camera's, and forgets those of others that have long gone. The lock is held.

@@ -27,3 +27,33 @@ func TestAPilotWhoCallsAgainKeepsItsCoresAndItsPast(t *testing.T) {
 		t.Error("cores that it does not use are kept for good")
 	}
 }
+
+func TestAFullGatewayLetsAnUnwatchedPilotCallAgain(t *testing.T) {
+	r := newRig(t)
+	g := r.gateway(func(c *Config) { c.Cores = 0.1 })
+	pilotOf := func(name string) *pilot {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.pilots[name]
+	}
+	other, _ := keyFor("other")
+	r.fly(g, "96", other)
+	eventually(t, "it is full", func() bool { return pilotOf("other") != nil })
+	g.mu.Lock()
+	g.redialOf(time.Now(), "drone").leave(time.Now().Add(time.Minute), 0) // however slowly its encoder starts
+	g.mu.Unlock()
+	key, _ := keyFor("drone")
+	refused := r.fly(g, "104", key)
+	eventually(t, "it is answered", func() bool { return refused() || pilotOf("drone") != nil })
+	if refused() {
+		t.Error("it was taken for a newcomer")
+	}
+}
+
+func TestAnUnwatchedPilotsPlaceIsKeptOnlyForAWhileAndIfItCanBeRead(t *testing.T) {
+	now := time.Now()
+	left := &redial{leftAt: now}
+	if left.hasPlace(now.Add(2*keptFor), room{cores: 1}) || left.hasPlace(now, room{cores: 1, resting: 1}) {
+		t.Error("it is let in")
+	}
+}
