@@ -106,7 +106,8 @@ func (d *denials) keep() {
 	if d.dir == nil {
 		return
 	}
-	go d.keepSaved() // nothing can interrupt a disk that hangs, so this may be left behind
+	go d.keepSaved() // nothing can interrupt a disk that hangs, so these may be left behind
+	go d.heedStartFile()
 	d.goroutines.Go(d.keepSightingsCopied)
 	explain := rate.Sometimes{Interval: complainEvery}
 	for behind := true; ; {
@@ -283,6 +284,9 @@ func (d *denials) save() error {
 }
 
 func (d *denials) write() error {
+	if err := d.dir.Hold(); err != nil {
+		return err
+	}
 	var state denylist.State
 	var followed string
 	d.with(func(r *denylist.Replica) { state, followed = r.State(), d.followed })
@@ -295,14 +299,20 @@ func (d *denials) write() error {
 	return err
 }
 
-// keepSaved writes what was learnt from peers or could not be written before, and looks for the operator's word.
-func (d *denials) keepSaved() {
-	complain := rate.Sometimes{Interval: complainEvery}
+// heedStartFile looks for the operator's word.
+func (d *denials) heedStartFile() {
 	for tick := time.Tick(250 * time.Millisecond); d.life.Err() == nil; <-tick {
 		if d.dir.TakeStartFile() && !d.caughtUp() {
 			d.log.Warn("starting without the peers' revocations, on the operator's word")
 			d.with((*denylist.Replica).Start)
 		}
+	}
+}
+
+// keepSaved writes what was learnt from peers or could not be written before.
+func (d *denials) keepSaved() {
+	complain := rate.Sometimes{Interval: complainEvery}
+	for tick := time.Tick(250 * time.Millisecond); d.life.Err() == nil; <-tick {
 		err := d.save()
 		if d.unsaved.Store(err != nil); err != nil && d.life.Err() == nil {
 			complain.Do(func() { d.log.Error("revocations cannot be saved, and are kept in memory meanwhile", "error", err) })

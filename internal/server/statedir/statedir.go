@@ -54,20 +54,29 @@ type Dir struct {
 	file durable.File
 	has  *denylist.State // what the file holds; nil if it is damaged
 	// aside has the files that were found damaged, by name. One may have been a copy that was still being written.
-	aside map[string]*durable.File
+	aside   map[string]*durable.File
+	devices []uint64 // as devicesOf gave them when it was taken
 }
 
 // Lock makes a directory if need be, and takes it. The first Keep finds what it holds.
 func Lock(path string) (*Dir, error) {
 	d := &Dir{path: path, lock: flock.New(filepath.Join(path, "lock")), file: durable.File{Path: filepath.Join(path, File)}}
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := d.take(); err != nil {
 		return nil, err
 	}
-	durable.SyncDir(filepath.Join(path, "..")) // which need not be readable, if somebody else made this one
-	if locked, err := d.lock.TryLock(); !locked {
-		return nil, cmp.Or(err, fmt.Errorf("another relay is using %s; give each a directory of its own", path))
-	}
 	return d, nil
+}
+
+func (d *Dir) take() error {
+	if err := os.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	durable.SyncDir(filepath.Join(d.path, "..")) // which need not be readable, if somebody else made this one
+	if locked, err := d.lock.TryLock(); !locked {
+		return cmp.Or(err, fmt.Errorf("another relay is using %s; give each a directory of its own", d.path))
+	}
+	d.devices = devicesOf(d.path)
+	return nil
 }
 
 // Open is Lock, and returns the state that the directory holds.
@@ -88,7 +97,7 @@ func Open(path string) (*Dir, denylist.State, error) {
 func (d *Dir) Held() bool {
 	held, _ := d.lock.Stat()
 	there, _ := os.Stat(d.lock.Path())
-	return os.SameFile(held, there)
+	return d.lock.Locked() && os.SameFile(held, there)
 }
 
 // Close lets go of the directory.

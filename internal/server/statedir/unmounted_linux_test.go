@@ -1,0 +1,50 @@
+package statedir
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// It takes root to mount a disk, so a link to another filesystem stands for one.
+func TestTheBarePlaceOfAnUnmountedDiskIsNotTakenForIt(t *testing.T) {
+	disk, place := testkit.Must(os.MkdirTemp("/dev/shm", "disk")), filepath.Join(t.TempDir(), "mnt")
+	defer os.RemoveAll(disk)
+	if devicesOf(disk)[0] == devicesOf(place)[0] {
+		t.Skip("there is no second filesystem")
+	}
+	path := filepath.Join(place, "state")
+	os.Symlink(disk, place)
+	d := testkit.Must(Lock(path))
+	defer d.Close()
+	os.Remove(place)
+	for _, left := range []string{"nothing", "a folder"} {
+		if d.Hold() == nil {
+			t.Errorf("with %s in its place, it would be written to", left)
+		}
+		os.MkdirAll(path, 0o700)
+	}
+	os.RemoveAll(place)
+	os.Symlink(disk, place)
+	if err := d.Hold(); err != nil {
+		t.Errorf("once it is back: %v", err)
+	}
+	if _, err := Lock(path); err == nil {
+		t.Error("a second relay can use it too")
+	}
+}
+
+func TestADirectoryThatWasDeletedIsLockedAgain(t *testing.T) {
+	path := t.TempDir()
+	d := testkit.Must(Lock(path))
+	defer d.Close()
+	os.RemoveAll(path)
+	if err := d.Hold(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Lock(path); err == nil {
+		t.Error("a second relay can use it too")
+	}
+}
