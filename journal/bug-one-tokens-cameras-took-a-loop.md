@@ -20,4 +20,20 @@ Found by a review of the security page.
 
 **Cost.** Those cameras fail over, or with no other relay are down until there is room. The lab has no tokens, so no packet of it moved.
 
-**What is left.** Others freeze until the saturation has been seen and shed, and again whenever the token's remaining cameras speed up together.
+## Others still froze for 13 to 21 s
+
+**Cause.** Shedding waited for 2 s of lag, since a slow host looks the same, and then went gently. It went by the packets that had been read, which on a saturated loop are a fraction, and took newcomers to cost nothing. Meanwhile the collapse dropped the viewers. The cameras then came back until they saturated it again.
+
+**Fix.** A slow host brings no more packets, and a surge does. So a loop that has been saturated for 200 ms, with its cameras' packets a quarter above their mean, sheds half of that token's load for each 200 ms. Lost packets count, and a newcomer counts as an ordinary camera. A watched camera goes after 400 ms, unless it has a layer that can be lowered. After a second surge the token is kept 30% short of as many sessions, a margin that is gone in a minute.
+
+| Seconds frozen of 30, on a quarter of a core, with cameras of 10 Mbps | Before | After |
+|---|--:|--:|
+| 170 connect at once | 12.7 | 0 |
+| 170 thin ones speed up together | 16.1 | 1.9 |
+| So do 120, each with a viewer | 6.3 | 4.4 |
+
+**Wrong guesses.** That a surge could be told by what packets had lately cost: on a shared core the loop measured 20% just before it was saturated. That returning cameras could be paced by that measure: they saturated it every 3 s.
+
+**Tests.** `TestATokensCamerasNeverPutALoopBehind`, `TestCamerasThatSpeedUpAreShedBeforeOthersFreeze`, `TestCamerasDoNotKeepSaturatingALoopThatSeemsToHaveRoom`. `TestNoCameraIsShedForWhatPasses` guards the other side.
+
+**What is left.** A turn reads all that has come before it acts, so a sudden surge still costs one long turn.
