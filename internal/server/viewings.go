@@ -45,7 +45,9 @@ func (s *Server) viewings(ctx context.Context, parameters url.Values) (any, *pro
 		return nil, no
 	}
 	if id := parameters.Get("id"); id != "" {
-		answer.Viewings = slices.DeleteFunc(answer.Viewings, func(v history.Viewing) bool { return v.ID != id })
+		if answer.Viewings, no = s.referredTo(ctx, history.Refer(id), answer); no != nil {
+			return nil, no
+		}
 	} else {
 		for i := range answer.Viewings {
 			answer.Viewings[i].Periods = nil
@@ -54,6 +56,25 @@ func (s *Server) viewings(ctx context.Context, parameters url.Values) (any, *pro
 	answer.Total = len(answer.Viewings)
 	answer.Viewings = answer.Viewings[:min(answer.Total, filterOf(parameters).Limit)]
 	return answer, nil
+}
+
+// referredTo returns those of an answer's viewings that an ID means. If its moment is beyond the answer's time, a wider search tells.
+func (s *Server) referredTo(ctx context.Context, r history.Reference, answer history.Answer) ([]history.Viewing, *problem) {
+	candidates := slices.DeleteFunc(answer.Viewings, func(v history.Viewing) bool { return !r.MayBe(v) })
+	whole := slices.Clone(candidates)
+	if len(candidates) > 0 && !slices.ContainsFunc(candidates, r.Is) && (r.At < answer.From || r.At > answer.To) {
+		wider, no := s.searchHistory(ctx, url.Values{
+			"name": {candidates[0].Name}, "camera": {candidates[0].Camera},
+			"from": {strconv.FormatInt(min(r.At, answer.From), 10)}, "to": {strconv.FormatInt(max(r.At+1, answer.To), 10)},
+		})
+		if no != nil {
+			return nil, no
+		}
+		whole = wider.Viewings
+	}
+	return slices.DeleteFunc(candidates, func(v history.Viewing) bool {
+		return !slices.ContainsFunc(whole, func(w history.Viewing) bool { return w.From <= v.From && v.To <= w.To && r.Is(w) })
+	}), nil
 }
 
 func (s *Server) viewingsAsCSV(w http.ResponseWriter, r *http.Request) *problem {

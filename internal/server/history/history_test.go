@@ -249,7 +249,7 @@ func TestAFileOfVersion1OpensWholeOrAsFarAsItGoes(t *testing.T) {
 		if got := story(answer); got != want || err != nil {
 			t.Fatalf("less %d bytes: %s, %v", cut, got, err)
 		}
-		if v := answer.Viewings[0]; cut == 0 && (v.ID != "v1" || v.Tokens[0] != "T1" || v.Addresses[0].String() != "203.0.113.7" || v.Reason != "withheld" ||
+		if v := answer.Viewings[0]; cut == 0 && (Refer(v.ID) != Reference{"v1", subjectOf(v.Name, v.Camera), v.From} || v.Tokens[0] != "T1" || v.Addresses[0].String() != "203.0.113.7" || v.Reason != "withheld" ||
 			*v.Periods[1].Sent != Sent{"https://a", media.NoLayer, control.LateSource, 400_000, 90, 0.25, true}) {
 			t.Errorf("it has %+v", v)
 		}
@@ -277,7 +277,7 @@ func TestNoNameIsAFormulaInASpreadsheet(t *testing.T) {
 		answer := search(Query{Interval: between(0, 9)}, []session.Address{"b"}, play(roomy("a"), 0, 9, Sample{Viewer{Viewing: "v1", Name: name, Camera: "drone", Address: netip.IPv6Loopback()}, thin, true, false}))
 		answer.WriteCSV(&out)
 		rows := testkit.Must(csv.NewReader(&out).ReadAll())
-		if wanted := []string{want, "drone", "2027-01-15 08:00:00", "2027-01-15 08:00:09", "9", "0", "9", "0", "0", "0", "9", control.Link.String(), "a", "::1", "", "v1", ""}; !slices.Equal(rows[1], wanted) {
+		if wanted := []string{want, "drone", "2027-01-15 08:00:00", "2027-01-15 08:00:09", "9", "0", "9", "0", "0", "0", "9", control.Link.String(), "a", "::1", "", "v1@1800000000000." + subjectOf(name, "drone"), ""}; !slices.Equal(rows[1], wanted) {
 			t.Errorf("the row is %q, want %q", rows[1], wanted)
 		}
 		if len(rows) != 3 || !strings.HasPrefix(rows[2][len(columns)-1], "Incomplete: no record of b ") {

@@ -104,11 +104,8 @@ func Viewings(parts []Part, during Interval, doubted Times) []Viewing {
 	all := make([]Viewing, 0, len(spans))
 	for k, spans := range spans {
 		around := surroundings{ofPlayer[key{id: k.id, name: k.name}], doubted}
-		for i, visit := range around.visits(spans) {
-			v := Viewing{ID: k.id, Name: k.name, Camera: k.camera, Tokens: []string{}, Ms: map[Picture]int64{Good: 0, Reduced: 0, Undelivered: 0, Stopped: 0, Unknown: 0}}
-			if i > 0 {
-				v.ID = fmt.Sprintf("%s@%d", k.id, visit[0].From)
-			}
+		for _, visit := range around.visits(spans) {
+			v := Viewing{ID: idOf(k.id, visit), Name: k.name, Camera: k.camera, Tokens: []string{}, Ms: map[Picture]int64{Good: 0, Reduced: 0, Undelivered: 0, Stopped: 0, Unknown: 0}}
 			v.lay(visit, around)
 			v.summarise()
 			all = append(all, v)

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/steadycast/steadycast/internal/protocol/control"
 )
@@ -44,8 +43,8 @@ func (s surroundings) visits(spans []placed) (visits [][]placed) {
 func Unexplained(viewings []Viewing, most int) (players []string) {
 	longest := slices.SortedFunc(slices.Values(viewings), func(a, b Viewing) int { return cmp.Compare(b.Ms[Unknown], a.Ms[Unknown]) })
 	for _, v := range longest[:min(most, len(longest))] {
-		if player, _, _ := strings.Cut(v.ID, "@"); v.Ms[Unknown] > 0 {
-			players = append(players, player)
+		if v.Ms[Unknown] > 0 {
+			players = append(players, Refer(v.ID).player)
 		}
 	}
 	slices.Sort(players)
