@@ -134,6 +134,11 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 			s.before = closeGaps
 		}
 	}
+	if s.from > 0 {
+		var skip string
+		input, skip = s.skipping(input)
+		s.before += skip
+	}
 	// Each picture keeps its own size, and threads to write it would hold it back.
 	args := slices.Concat(strings.Fields(logWarnings), options, input, []string{"-vf", s.filters() + printStamps},
 		strings.Fields("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
@@ -252,7 +257,7 @@ func (d *decoder) close(err error) error {
 		pipe.Close()
 	}
 	mute := d.mute != nil && <-d.mute // by when its last words have been read
-	if err = d.child.close(err); crashed || read && d.source.spool != nil && d.ProcessState.ExitCode() == askedToEnd {
+	if err = d.child.close(err); crashed || read && (d.source.spool != nil || d.file != nil) && d.ProcessState.ExitCode() == askedToEnd {
 		err = errCrashed
 	}
 	d.letGo(err)
@@ -397,6 +402,7 @@ func (d *decoder) next() (picture, error) {
 	d.mu.Unlock()
 	p.held = max(p.held, d.source.frameThreads-1)
 	d.source.track.picture(p)
+	d.mark(p)
 	d.counter.restamp(&p)
 	d.reencoder.addFirst(d, p)
 	return p, nil

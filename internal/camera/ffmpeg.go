@@ -72,9 +72,11 @@ func (c *child) close(err error) error {
 	}
 }
 
+var errStreamEnded = errors.New("it ended")
+
 func inWords(err error) error {
 	if isEnd(err) {
-		return errors.New("it ended")
+		return errStreamEnded
 	}
 	return err
 }

@@ -15,6 +15,7 @@ type line struct {
 	present    *connection
 	spool      *spool
 	handedOver *writing // to the next spool
+	bookmark   bookmark
 	wanted     remedy
 	changeover changeover
 	refusals   refusals

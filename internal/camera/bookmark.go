@@ -1,0 +1,84 @@
+package camera
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/framing"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+const (
+	// A seek lands so long before the picture that is wanted, since in MPEG-TS it may land between keyframes.
+	seekMargin = 12 * time.Second
+	// resumePatience is how long it may take to come to that picture.
+	resumePatience = 10 * time.Second
+)
+
+// bookmark is the last picture that was had of a recorded file. A decoder that follows a crash goes on from there.
+type bookmark struct {
+	at       time.Duration // since the file first began
+	checksum uint32
+	wanted   bool
+	crashes  int // at that picture
+}
+
+// mark takes each picture.
+func (d *decoder) mark(p picture) {
+	if s := d.source; s.keeping && d.file != nil && s.line != nil {
+		s.line.bookmark = bookmark{at: s.from + p.stamp, checksum: crc32.ChecksumIEEE(p.pixels.i420)}
+	}
+}
+
+// want follows a crash, and reports whether the next decoder may make up for it.
+func (b *bookmark) want() bool {
+	b.crashes++
+	b.wanted = b.at > 0 && b.crashes <= mostCrashes
+	return b.wanted
+}
+
+// resumeFile returns a decoder that has just given the bookmark's picture again, or else errCrashed.
+// A file that ends before that has looped, so every picture of it has been had.
+func (s Source) resumeFile(ctx context.Context) (*decoder, error) {
+	b := s.line.bookmark
+	b.wanted, s.from = false, b.at
+	defer func() { s.line.bookmark = b }()
+	d, err := s.decode(ctx, new(tap.Tap), func(ffmpeg *child) { ffmpeg.watchdog.Reset(resumePatience) })
+	if err == nil {
+		if _, err = d.next(); err == nil && s.line.bookmark.checksum == b.checksum {
+			return d, nil
+		}
+		err = d.close(err)
+	}
+	if err != errCrashed {
+		b = bookmark{}
+	}
+	if ctx.Err() != nil || err == errStreamEnded {
+		return nil, err
+	}
+	return nil, errCrashed
+}
+
+// skipping takes a file's usual arguments. It returns those, and the filters, that begin at the bookmark with a timestamp of zero.
+// ffmpeg misjudges a loop's length after a seek, so it is then given only the rest of the file.
+func (s Source) skipping(input []string) (_ []string, filters string) {
+	const rounding = 2 * time.Millisecond
+	skipped := s.from
+	if skipped > seekMargin && !isBareFile(s.Name) {
+		input, skipped = []string{"-ss", fmt.Sprintf("%dus", (skipped - seekMargin).Microseconds()), "-i", "file:" + s.Name}, seekMargin
+	}
+	return input, fmt.Sprintf("select='gte(t,%f)',setpts=PTS-round(%f/TB),", (skipped - rounding).Seconds(), skipped.Seconds())
+}
+
+func isBareFile(name string) bool {
+	file, err := os.Open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	start, _ := readBytes(file, 8)
+	return framing.IsBare(start) && !isMP4(start)
+}
