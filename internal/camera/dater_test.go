@@ -69,3 +69,19 @@ func TestASegmentsWaitToBeAskedForCountsTowardItsAge(t *testing.T) {
 		t.Errorf("its age is given as %v, and made of %+v", age, d.delay())
 	}
 }
+
+func TestNoSourceIsHungUpOnForAWaitOfOurOwn(t *testing.T) {
+	for rule, d := range map[string]dater{
+		"a gateway has no cores for it":     {Config: Config{Source: Source{Name: CalledSource}}, unseen: time.Second},
+		"its segments wait to be asked for": {Config: Config{Source: Source{Name: "http://camera.example/v.m3u8"}}, listed: time.Second},
+	} {
+		d.Log, d.recovery.Patience, d.source = slog.New(slog.DiscardHandler), pushedPatience, new(decoder)
+		for at := time.Duration(0); at < 3*pushedPatience; at += frameTime {
+			arrived := time.Unix(1e9, 0).Add(at)
+			if d.meter.Date(arrived, at, media.SourceDelay{}); d.review(arrived, 0) != nil {
+				t.Errorf("%s, and it is hung up on after %v", rule, at)
+				break
+			}
+		}
+	}
+}

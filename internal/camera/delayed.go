@@ -25,5 +25,8 @@ func (d *dater) curable(delay media.SourceDelay) media.SourceDelay {
 	if delay.Late() && !d.tooOld(delay.Total()) {
 		delay.Declared, delay.RoundTrip = delay.Declared+delay.RoundTrip, 0
 	}
+	if delay.Backlog -= d.listed; d.Source.Name == CalledSource { // its want of cores queues nothing in the connection
+		delay.Backlog -= d.unseen
+	}
 	return delay
 }
