@@ -162,6 +162,9 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 		} else {
 			lostIf(lost)
 		}
+		if c := source.line.present; c != nil && c.other == nil {
+			source.mayBeSlow = errors.Is(err, errSilent) && c.replay.newest().nth < showsInterval
+		}
 		source.line.review(source, err, decoder != nil)
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))

@@ -33,9 +33,10 @@ type replay struct {
 	dropped int // units before those
 	// The number of the unit to start at, and of the last keyframe.
 	start, key int
-	grown      chan struct{} // closed by the next unit, if a reader waits
-	resumed    time.Time     // after a silence, which is no wait for a decoder
-	failed     error         // why there will be none
+	grown      chan struct{}    // closed by the next unit, if a reader waits
+	resumed    time.Time        // after a silence, which is no wait for a decoder
+	steps      [2]time.Duration // between the last units' timestamps
+	failed     error            // why there will be none
 }
 
 // add takes the next unit. A gradual keyframe only begins a refresh, so the one before it is needed too.
@@ -44,6 +45,9 @@ func (r *replay) add(u datedUnit, gradual bool) {
 	defer r.mu.Unlock()
 	if u.nth = r.dropped + len(r.units) + 1; r.waits > 0 && len(r.units) > 0 && u.Arrived.Sub(r.units[len(r.units)-1].Arrived) > sourcePatience {
 		r.resumed = u.Arrived
+	}
+	if n := len(r.units); n > 0 {
+		r.steps = [2]time.Duration{u.DTS - r.units[n-1].DTS, r.steps[0]}
 	}
 	r.units, r.bytes = append(r.units, u), r.bytes+len(u.Data)
 	if u.Key && gradual && r.key > r.dropped {
@@ -126,6 +130,16 @@ func (r *replay) newest() datedUnit {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.units[len(r.units)-1]
+}
+
+// showsInterval is how many units it takes to. The first two may come together.
+const showsInterval = 4
+
+// interval returns how far apart its last units have been at least. A single stall does not move that.
+func (r *replay) interval() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return min(r.steps[0], r.steps[1])
 }
 
 // replayReader is one decoder's place in a replay.
