@@ -96,17 +96,33 @@ var errOpenRelay = errors.New("no token can be revoked there")
 func (c *revokeCommand) revoke(ctx context.Context, e revocation.Entry) error {
 	e.At = time.Now().Unix() // tokens are dated by the signer's clock, which is more likely this one than a relay's
 	method, path, parameters, body := http.MethodPost, revocation.Path, url.Values{"valid_at": c.validAt}, any(e)
+	note := c.Operator.noteOf(c.Name)
+	unconfirmed := note.date()
 	if c.Check {
 		method, path, body = http.MethodGet, revocation.CheckPath, nil
 		parameters.Set("kind", string(e.Kind))
 		parameters.Set("id", e.ID)
+	} else {
+		note.set(e.At) // the answer may never come
 	}
 	receipt := revocation.Receipt{Sessions: -1} // unless the relay counts them
 	if _, err := c.Operator.call(ctx, method, path+"?"+parameters.Encode(), body, &receipt); err != nil {
+		if _, refused := errors.AsType[exitError](err); refused {
+			note.set(unconfirmed)
+		}
 		return err
 	}
 	if receipt.Entry.ID != e.ID {
 		return whip.ErrNoRelay
+	}
+	switch {
+	case c.Check && receipt.Entry.At < unconfirmed:
+		return badInput(fmt.Errorf("this relay has the revocation of %q that is dated %s, but not the one that you made at %s; ask the relay that took it, or revoke it again",
+			e.ID, dateOf(receipt.Entry.At), dateOf(unconfirmed)))
+	case receipt.Confirmed:
+		note.set(0)
+	case !c.Check:
+		note.set(receipt.Entry.At)
 	}
 	if e.Kind == revocation.Name && !c.Check { // so that a token which is made next has a later date
 		time.Sleep(min(time.Until(time.Unix(receipt.Entry.At+1, 0)), 2*time.Second))
@@ -114,6 +130,8 @@ func (c *revokeCommand) revoke(ctx context.Context, e revocation.Entry) error {
 	relays := slices.DeleteFunc(slices.Concat(receipt.Unsaved, receipt.Unreached), func(f revocation.Failure) bool { return strings.HasPrefix(string(f.Relay), revocation.EdgePrefix) })
 	fmt.Printf("Revoked %s %q. Saved on %d of %d relays.\n", kindOf(e), e.ID, len(receipt.Saved), len(receipt.Saved)+len(relays))
 	switch {
+	case c.Check && e.Kind == revocation.Name:
+		fmt.Printf("It covers the tokens that were made until %s.\n", dateOf(receipt.Entry.At))
 	case c.Check || e.Kind == revocation.StreamKey:
 	case receipt.Sessions > 0:
 		fmt.Printf("Sessions ended: %d.\n", receipt.Sessions)
@@ -135,6 +153,8 @@ func (c *revokeCommand) revoke(ctx context.Context, e revocation.Entry) error {
 	return nil
 }
 
+func dateOf(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.RFC3339) }
+
 func kindOf(e revocation.Entry) string { return strings.ReplaceAll(string(e.Kind), "_", " ") }
 
 type revokedCommand struct {
@@ -149,7 +169,7 @@ func (c *revokedCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(os.Stderr, "In force on %s. A relay that is cut off from it may know of more.\n", relay)
 	for _, e := range listing.Revoked.Entries() {
-		if _, err := fmt.Printf("%s  %-10s  %q\n", time.Unix(e.At, 0).UTC().Format(time.RFC3339), kindOf(e), e.ID); err != nil {
+		if _, err := fmt.Printf("%s  %-10s  %q\n", dateOf(e.At), kindOf(e), e.ID); err != nil {
 			return err
 		}
 	}

@@ -73,3 +73,25 @@ func TestAKeyIsMadeWithItsPublicHalfOrNotAtAll(t *testing.T) {
 		t.Errorf("it left %v", left)
 	}
 }
+
+func TestACheckDoesNotTakeANamesOlderRevocationForTheLast(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	name := filepath.Join(t.TempDir(), "firm")
+	if err := (&keygenCommand{Name: name}).Run(); err != nil {
+		t.Fatal(err)
+	}
+	relay := testkit.Must(server.Start(server.Config{Keys: name + ".pub", StateDir: t.TempDir()}))
+	defer relay.Close()
+	lost := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer lost.Close()
+	living := string(relay.Addrs().URL)
+	for i, step := range []struct {
+		at               string
+		check, confirmed bool
+	}{{living, false, true}, {living, true, true}, {lost.URL, false, false}, {living, true, false}, {living, true, false}, {living, false, true}, {living, true, true}} {
+		c := revokeCommand{Name: "ada", Check: step.check, Operator: operatorAccess{Key: name + ".key", Access: access{Relay: []string{step.at}}}}
+		if err := c.Run(t.Context()); (err == nil) != step.confirmed {
+			t.Errorf("step %d, %+v: %v", i, step, err)
+		}
+	}
+}
