@@ -805,3 +805,19 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A second merge kept a short piece](a-second-merge-kept-a-short-piece.md)
 - [A store ignored a conditional write](a-store-ignored-a-conditional-write.md)
 - [MPEG video of two sizes was one clip](mpeg-of-two-sizes-was-one-clip.md)
+- [A backup doubled frames that were dated anew](a-backup-doubled-frames-that-were-dated-anew.md)
+- [A source with a frame in 3 s or more stayed dark](a-camera-slower-than-its-decoders-patience.md)
+- [A recorded file began again when its decoder died](a-files-dead-decoder.md)
+- [A full gateway hung up on a punctual pilot](a-full-gateway-hung-up-on-a-punctual-pilot.md)
+- [A posted name hid KLV's value](a-posted-name-hid-klvs-value.md)
+- [A run passed without its relays' record](a-run-passed-without-its-relays-record.md)
+- [A still froze video that another relay sent on its link](a-still-froze-another-relays-video.md)
+- [A URL such as `ftp://` lost frames with its decoder, and at a stop](a-url-that-only-ffmpeg-reads.md)
+- [A viewing's id named another viewing](a-viewings-id-named-another.md)
+- [A check confirmed a name's older revocation](bug-a-check-confirmed-an-older-revocation.md)
+- [A full gateway refused an unwatched pilot's next call](bug-a-full-gateway-refused-a-redial.md)
+- [A revocation was confirmed onto a bare mount point](bug-a-revocation-saved-beneath-a-mount.md)
+- [FLV's new header was missed if HTTP cut it into chunks](flvs-header-in-chunks.md)
+- [A frozen position stayed fresh if two packets were repeated in turn](klv-that-was-repeated-in-turn.md)
+- [Two takes passed for neighbours](two-takes-passed-for-neighbours.md)
+- [One wrong clock misdated a camera's webhooks for good](webhooks-were-dated-ahead.md)
