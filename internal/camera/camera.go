@@ -203,7 +203,7 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 	}
 	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
 	last := first[len(first)-1]
-	source.reencoder.dateFirst(source, first, rate, dates.heldHere(last), dates.postsFor(last, false))
+	source.reencoder.dateFirst(source, rate, dates.heldHere(last), dates.postsFor(last, false))
 	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
 	if buffer := source.tap.Heard().Latency; source.tap.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
 		c.Log.Warn("RIST holds pictures back, which counts toward their age as SRT's latency does", "by", buffer, "try", "?buffer=100 in the source's URL")

@@ -22,6 +22,8 @@ type Reencoded struct {
 	Damaged bool
 	// Called is set if the source has no timestamps. None of its pictures is from before then.
 	Called time.Time
+	// Interval is one at which such a source is known to take pictures, or 0.
+	Interval time.Duration
 }
 
 const (
@@ -42,16 +44,15 @@ type reencoder struct {
 	queue    chan *keptFrame
 	rate     atomic.Pointer[float64]
 	// The encoder waits for the frame rate while the queue has room. Frames wait for it in any case, to be dated.
-	begun, settled     chan struct{}
-	begin, settle      func()
-	running            sync.WaitGroup
-	giveUp             context.CancelFunc
-	firstRate, ownRate float64      // as it settled, and the same but for a pause
-	first              []*keptFrame // until it has settled
-	last               picture
-	pushedOut          pushedOut
-	waited             time.Duration // lately, for room in the queue
-	dropping, broken   bool
+	begun, settled   chan struct{}
+	begin, settle    func()
+	running          sync.WaitGroup
+	giveUp           context.CancelFunc
+	first            []*keptFrame // until it has settled
+	last             picture
+	pushedOut        pushedOut
+	waited           time.Duration // lately, for room in the queue
+	dropping, broken bool
 }
 
 // keptFrame is a picture on its way through a reencoder.
@@ -95,19 +96,16 @@ func (r *reencoder) addFirst(d *decoder, p picture) {
 	}
 }
 
-// dateFirst takes those pictures as they were settled, and how long ffmpeg and the link hold one. Their telemetry is in posts.
-func (r *reencoder) dateFirst(d *decoder, first []picture, rate float64, held time.Duration, posts *telemetry.Log) {
+// dateFirst takes the rate of those pictures, and how long ffmpeg and the link hold one. Their telemetry is in posts.
+func (r *reencoder) dateFirst(d *decoder, rate float64, held time.Duration, posts *telemetry.Log) {
 	if r == nil {
 		return
 	}
-	for _, f := range r.first {
-		f.Held, f.Telemetry = held, posts
-	}
-	r.first, r.firstRate, r.ownRate = nil, rate, rate
-	if d.counter.byArrival {
-		r.ownRate = rateBesidePause(first, rate)
-	}
 	r.rate.Store(&rate)
+	for _, f := range r.first {
+		f.Held, f.Telemetry, f.Interval = held, posts, d.counter.knownInterval(r.interval())
+	}
+	r.first = nil
 	r.settle()
 }
 
@@ -117,7 +115,7 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
 	f.Connection, f.Telemetry = d.source.observers.connection, p.posts
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
-	f.Lost = r.dropping
+	f.Lost, f.Interval = r.dropping, d.counter.knownInterval(r.interval())
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file
 	if d.untimed.Load() && (!d.multipart.Load() || d.tap.Heard().Unsized) && !r.last.arrived.IsZero() {
 		f.Arrived = r.last.arrived // ffmpeg saw the last one end as this one began
@@ -177,14 +175,6 @@ func (r *reencoder) interval() time.Duration {
 	return time.Duration(float64(time.Second) / *r.rate.Load())
 }
 
-// spacing is interval for frames that have no timestamps.
-func (r *reencoder) spacing() time.Duration {
-	if *r.rate.Load() == r.firstRate {
-		return time.Duration(float64(time.Second) / r.ownRate)
-	}
-	return r.interval()
-}
-
 // close returns once the recorder has every frame, or has been told that it will not.
 func (r *reencoder) close() {
 	if r == nil {
@@ -221,33 +211,16 @@ func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
 	}
 }
 
-// deliver gives the recorder each frame, as soon as it can be dated.
+// deliver gives the recorder each frame.
 func (r *reencoder) deliver(encoded <-chan *keptFrame, count *countedFrames) {
 	<-r.settled
-	for open := true; open; {
-		var f *keptFrame
-		var due <-chan time.Time
-		if len(count.held) > 0 {
-			due = time.After(catchUpShows)
+	for f := range encoded {
+		if f.counted {
+			count.stamp(&f.Reencoded)
 		}
-		select {
-		case f, open = <-encoded:
-		case <-due:
-		}
-		var dated []Reencoded
-		switch {
-		case f == nil:
-			dated = count.release(r.spacing())
-		case f.counted:
-			dated = count.add(f.Reencoded, r.spacing())
-		default:
-			dated = []Reencoded{f.Reencoded}
-		}
-		for _, f := range dated {
-			now := time.Now()
-			f.Arrived, f.Held = now, f.Held+now.Sub(f.Arrived)
-			r.recorder.Frame(f)
-		}
+		now := time.Now()
+		f.Arrived, f.Held = now, f.Held+now.Sub(f.Arrived)
+		r.recorder.Frame(f.Reencoded)
 	}
 }
 

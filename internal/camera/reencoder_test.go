@@ -124,7 +124,7 @@ func TestRawVideoIsNotDatedByTheRateInItsHeader(t *testing.T) {
 		time.Sleep(frameTime)
 	}
 	eventually(t, "every frame is recorded", func() bool { _, frames := kept.got(); return len(frames) == 30 })
-	if _, frames := kept.got(); frames[29].PTS-frames[20].PTS > time.Since(began) {
+	if _, frames := kept.got(); frames[29].PTS-frames[20].PTS > time.Since(began) || frames[29].Called.IsZero() {
 		t.Errorf("its last ten frames span %v", frames[29].PTS-frames[20].PTS)
 	}
 }

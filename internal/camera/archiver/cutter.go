@@ -44,6 +44,7 @@ type unit struct {
 	moved      time.Duration // or else by how much that was out
 	untimed    bool          // its source has no timestamps
 	called     time.Duration // that source was then, as it arrived
+	stated     time.Duration // and is known to take pictures so far apart, or 0
 }
 
 // locate looks up its telemetry by the live picture's date, in case that is forgotten before it is written.
@@ -96,8 +97,7 @@ type cutter struct {
 	arrived time.Duration   // when the last was handed to us
 	held    time.Duration   // for so long before that
 	ended   <-chan struct{} // its connection's
-	untimed bool
-	called  time.Duration
+	untimed *untimed        // nil if that has timestamps
 	out     []write
 }
 
@@ -111,10 +111,10 @@ func (c *cutter) admit(u unit) {
 		c.condemn(u.PTS)
 		return
 	}
-	if d := cmp.Or(c.open, c.closed); u.after != "" || d != nil && (d.Codec != string(u.Codec) || d.Reencoded != u.reencoded) {
+	if d := cmp.Or(c.open, c.closed); u.after != "" || d != nil && (d.Codec != string(u.Codec) || d.Reencoded != u.reencoded || u.untimed != (c.untimed != nil)) {
 		c.interrupt(cmp.Or(u.after, archive.Source))
 	}
-	c.ended, c.untimed, c.called = u.Ended, u.untimed, u.called
+	c.ended = u.Ended
 	lookup := telemetry.Lookup{Log: u.Telemetry, Stamp: u.PTS, Arrived: u.Arrived}
 	u.locate()
 	data := sample(u.Unit)
@@ -124,7 +124,7 @@ func (c *cutter) admit(u unit) {
 		c.unkept.add(u, c.lost || u.Key)
 		return
 	}
-	if d != nil && key && !u.unstepped && c.jumps(u, d.step) && c.inBacklog(u, d.step) { // only its end will show how much time has passed
+	if d != nil && key && !u.unstepped && !u.untimed && c.jumps(u, d.step) && c.inBacklog(u, d.step) { // only its end will show how much time has passed
 		c.interrupt(archive.Clock)
 		d = nil
 	}
@@ -133,6 +133,9 @@ func (c *cutter) admit(u unit) {
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
 		c.continuity, c.rush, c.overtaken = camera.Continuity{}, telemetry.Rush{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
+		if c.untimed = nil; u.untimed {
+			c.untimed = &untimed{called: u.called, stated: u.stated}
+		}
 	}
 	u.paused = u.paused && d != nil && c.suspect(u)
 	if c.reported = u.reportedZero(); d == nil || c.firstReported.IsZero() {
@@ -143,7 +146,9 @@ func (c *cutter) admit(u unit) {
 		c.open.damaged = false
 	}
 	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
-	if d != nil {
+	if d != nil && u.untimed {
+		u.PTS = c.stampByArrival(u)
+	} else if d != nil {
 		ahead := u.sentAhead(d.step)
 		if u.PTS = c.steady(u, d); ahead > 0 {
 			u.arrived = max(u.arrived, u.PTS+c.offset)
@@ -228,17 +233,21 @@ func (u unit) datedBy() string {
 
 func (c *cutter) endsBefore(u unit, header parameters, key bool) bool {
 	d, newest, first := c.open, u.PTS > c.newest, c.closed == nil
-	length := u.PTS - d.first
+	length, soFar := u.PTS-d.first, c.newest-d.first
+	if c.untimed != nil && first { // how far back its first frames go is still a guess
+		length = u.arrived - d.arrivals[0]
+		soFar = length
+	}
 	if !key {
 		return length >= mostLength || d.bytes >= mostBytes && newest || d.bytes >= mostBytes+ingest.MaxUnit
 	}
 	// A finished piece keeps its date. So while that may still prove wrong, it goes on for as long as its name has room for its flaws.
 	flawed := d.Keyless || d.damaged || len(d.Flaws) > 0 && d.knowsStep()
-	queueing := c.mayBeQueueing()
+	queueing := c.mayBeQueueing(u)
 	if first || d.pause != nil || queueing {
 		flawed = max(len(d.Flaws), len(d.past)+1) >= archive.MaxFlaws-1
 	}
-	mayDrain := (first && (d.gain > 0 || c.rush.Draining()) || queueing) && c.newest-d.first < telemetry.LongestDrain
+	mayDrain := (first && (d.gain > 0 || c.rush.Draining()) || queueing) && soFar < telemetry.LongestDrain
 	hurried := mayDrain && d.Reencoded && header.width == d.width && header.height == d.height // a backlog changes our own encoder's settings
 	return length >= pieceLength-d.step/2 && d.pause == nil && !mayDrain || d.bytes >= pieceBytes || flawed ||
 		!reflect.DeepEqual(header, d.parameters) && !hurried || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
@@ -340,6 +349,7 @@ func (c *cutter) finish() {
 				c.offset = min(c.offset, c.open.offset-length+c.open.passed(length))
 			}
 		}
+		c.untimed.remember(c.open)
 		c.last, c.closed, c.open = c.open.Piece, c.open, nil
 	}
 }
@@ -348,6 +358,9 @@ func (c *cutter) finish() {
 func (c *cutter) patience() time.Duration {
 	if isOpen(c.ended) && (c.open.predicted || c.closed != nil && c.closed.predicted) {
 		return longestStall
+	}
+	if c.untimed != nil { // what comes next may date its last frames
+		return idle + pieceLength
 	}
 	return idle
 }

@@ -60,8 +60,9 @@ type draft struct {
 	offset            time.Duration // the cutter's, as it began
 	stalled           bool          // a frame has come long after those would have it
 	leads             []lead
-	gain              float64 // see evenGain
-	settling          bool    // its start still follows its quickest frame
+	gain              float64       // see evenGain
+	settling          bool          // its start still follows its quickest frame
+	ownStep           time.Duration // the shortest that its source has kept, if that has no timestamps
 }
 
 func (d *draft) damage(from time.Duration) {
@@ -134,6 +135,7 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 			d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Source, From: (d.written[i] + d.step).Truncate(ms), To: d.written[i+1].Truncate(ms)})
 		}
 	}
+	d.Flaws = d.passOverSlowness(d.Flaws)
 	for _, f := range losses {
 		if f.From < d.Length {
 			d.Flaws = append(d.Flaws, archive.Flaw{Cause: f.Cause, From: max(0, f.From).Truncate(ms), To: min(f.To.Round(ms), d.Length)})
