@@ -70,8 +70,9 @@ type Archiver struct {
 
 	mu         sync.Mutex
 	queue      []unit
-	queued     int // bytes, with those being written
-	located    int // of the queue's units
+	queued     int  // bytes, with those being written
+	holding    bool // some of those that it no longer counts wait for a later flush
+	located    int  // of the queue's units
 	limit      int
 	malformed  bool // the last picture was
 	passedOver bool // a picture has been, unread, since the last flush
@@ -282,7 +283,7 @@ func (a *Archiver) run(ctx context.Context) {
 			a.unkept = lost
 			a.complain.Do(func() { a.Log.Error("frames are not being recorded", "because", errUnkept, "frames", lost) })
 		}
-		a.queued -= size
+		a.queued, a.holding = a.queued-size, len(counts.waiting) > counts.early || cutters.holdFrames()
 		a.inAll.Add(-int64(size))
 		a.mu.Unlock()
 	}
@@ -328,9 +329,9 @@ func (a *Archiver) Close() error {
 	case <-a.written:
 	case <-time.After(closePatience):
 		a.mu.Lock()
-		waiting := a.queued
+		waiting := a.queued > 0 || a.holding
 		a.mu.Unlock()
-		if waiting > 0 {
+		if waiting {
 			return errors.New("the end of the recording is lost, since the disk is full or has stalled")
 		}
 	}

@@ -86,6 +86,11 @@ func (l *lane) follow(before *lane, alone bool) {
 	l.undecided = false
 }
 
+// holdFrames reports whether the last flush has left any for the next.
+func (ls *lanes) holdFrames() bool {
+	return slices.ContainsFunc(ls.all, func(l *lane) bool { return len(l.doubted) > 0 || l.open != nil && len(l.open.pending) > 0 })
+}
+
 // lost returns how many units are in no piece.
 func (ls *lanes) lost(closing bool) int {
 	lost := ls.unkept

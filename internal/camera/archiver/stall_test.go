@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -173,4 +174,31 @@ func TestAFleetStartsThoughItsDiskHasStalled(t *testing.T) {
 			t.Errorf("it ends with %v", err)
 		}
 	})
+}
+
+func TestARunFailsIfItsDiskStallsBeforeItsVeryLastFrame(t *testing.T) {
+	t.Parallel()
+	units := plain().units[:10]
+	for flushes, lost := range map[time.Duration]bool{1: true, 2: false} {
+		synctest.Test(t, func(t *testing.T) {
+			a, _ := startAtDusk(t)
+			var stalled atomic.Bool
+			t.Cleanup(func() { <-a.written })
+			synctest.Wait()
+			a.disk.sync = func(*os.File) error {
+				if stalled.Load() {
+					<-t.Context().Done()
+				}
+				return nil
+			}
+			for _, u := range units {
+				u.Arrived = time.Now()
+				a.Unit(camera.SourceID{Connection: 1}, u)
+			}
+			time.Sleep(flushes*flushEvery + ms)
+			if stalled.Store(true); (a.Close() != nil) != lost {
+				t.Errorf("after %d flushes, it should fail: %v", flushes, lost)
+			}
+		})
+	}
 }
