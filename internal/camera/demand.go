@@ -79,6 +79,10 @@ func (r *Resting) grant(wanted []int) int {
 			d.granted.Store(set)
 			return len(wanted)
 		}
+		if len(wanted) == 1 && d.grants(wanted[0]) { // its pictures have grown, and their decoder runs on in any case
+			d.granted.Store(set)
+			return 1
+		}
 	}
 	d.granted.Store(0)
 	return 0
