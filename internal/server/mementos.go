@@ -97,7 +97,10 @@ func (s *Server) keepMementos(exists bool) {
 
 // write replaces the file in one step, so that a crash leaves the old one.
 func (m mementos) write(file string) error {
-	text, _ := json.Marshal(m)
+	text, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(filepath.Dir(file), 0o700); err != nil {
 		return err
 	}
