@@ -28,12 +28,12 @@ Found by a review of the security page.
 
 | Seconds frozen of 30, on a quarter of a core, with cameras of 10 Mbps | Before | After |
 |---|--:|--:|
-| 170 connect at once | 12.7 | 0 |
-| 170 thin ones speed up together | 16.1 | 1.9 |
-| So do 120, each with a viewer | 6.3 | 4.4 |
+| 170 connect at once | 12.7 | 0 in two runs |
+| 170 thin ones speed up together | 16.1 | 0 to 3.6 in six |
+| So do 120, each with a viewer | 6.3 | 0.9 and 2.0 |
 
 **Wrong guesses.** That a surge could be told by what packets had lately cost: on a shared core the loop measured 20% just before it was saturated. That returning cameras could be paced by that measure: they saturated it every 3 s.
 
 **Tests.** `TestATokensCamerasNeverPutALoopBehind`, `TestCamerasThatSpeedUpAreShedBeforeOthersFreeze`, `TestCamerasDoNotKeepSaturatingALoopThatSeemsToHaveRoom`. `TestNoCameraIsShedForWhatPasses` guards the other side.
 
-**What is left.** A turn reads all that has come before it acts, so a sudden surge still costs one long turn.
+**What is left.** A turn reads all that has come before it acts, so a sudden surge still costs one long turn. And the share that a token is sure of is a fifth of an ordinary loop, which on a quarter of a core is most of it. There, cameras that are still speeding up are shed in several steps.

@@ -9,6 +9,8 @@ import (
 const (
 	// A surge is shed once it has lasted for surgeAfter, which keyframes that come together do not. surgeKept of it stays for each such time.
 	surgeAfter, surgeKept = 200 * time.Millisecond, 0.5
+	// A loop that is less late than surgeLag is busy, but harms nobody.
+	surgeLag = 3 * stall
 	// For backlogFor after the host has held a loop up, cameras' backlogs and repairs look like a surge.
 	backlogFor = time.Second
 )
@@ -44,7 +46,7 @@ func (r *Relay) surged(now units.Instant, elapsed time.Duration, share float64) 
 	if !stalled || keptUp || rate < growth*s.usual {
 		s.calmAt = now
 	}
-	if now.Sub(s.starvedAt) < backlogFor {
+	if now.Sub(s.starvedAt) < backlogFor || r.lag.recent(now) < surgeLag {
 		return 0
 	}
 	return now.Sub(s.calmAt)
