@@ -350,6 +350,8 @@ paths:
       parameters:
         - {name: challenge, in: query, schema: {type: string}}
         - {name: own_key, in: query, description: Has a relay with no secret sign with a key of its own., schema: {type: integer, enum: [1]}}
+        - {name: next, in: query, description: "A page's next challenge, which asks for marks.", schema: {type: string}}
+        - {name: origin, in: query, description: The address that the page has dialled., schema: {type: string}}
       responses:
         "200": {description: The proof., content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}}
   /healthz:
@@ -901,6 +903,8 @@ components:
         key: {type: string, description: "In base64, as are the next two."}
         signature: {type: string}
         endorsement: {type: string}
+        marks: {type: array, items: {type: string}}
+        next_marks: {type: array, items: {type: string}}
     CameraEvent:
       type: object
       required: [type, timestamp, data]

@@ -19,15 +19,17 @@ The page took any answer with a `relay` and a `signature`. This was held to have
 | Option | Outcome |
 |---|---|
 | The relay proves itself by the token, or by its issuer's key | It holds only the public half, which is no secret |
-| The page learns the answer to a secret challenge in advance | It needs no WebCrypto, but fails behind a balancer and in a change of the secret |
+| The page learns the answer to a secret challenge in advance | A signature would not do as that answer, behind a balancer or in a change of the secret. Chosen for pages with no WebCrypto, with keyed digests instead |
+| Ed25519 in the module, or from a library | Such a page loads no module, and the scripts have no bundler |
 | Go clients hold a lone relay to a key too | A camera that nobody attends would stay dark after the relay lost its disk |
 | **The page checks each signature, and holds an address to its first key** | Chosen |
 
 **Fix.** `proof.js` follows the Go client's rules: a fresh challenge, endorsements, and no other relay's name at an address that has been a relay's own. The page and its worker tell each other what they learn, or the worker's first WebSocket would be a first contact. A relay with no secret keeps one in `proof.key`, and signs with it when a page asks.
 
-**Tests.** `token.test.js` has six impostors, and `worker.test.js` one. `TestThePageTellsItsLoneRelayFromAnotherOnTheSamePort` puts a second real relay on the port, under Chromium.
+A page that comes by `http://` from another machine has no WebCrypto. With each challenge it sends the next, and keeps the relay's digests of that. An impostor has not seen the word, and cannot work its digest out. If it asks another relay, the digest says that the address was not that one's own.
+
+**Tests.** `TestAPageWithNoWebCryptoTellsItsRelayFromAnImpostor`. `token.test.js` has six impostors, and `worker.test.js` one. `TestThePageTellsItsLoneRelayFromAnotherOnTheSamePort` puts a second real relay on the port, under Chromium.
 
 **Cost.** After a lone relay has lost its state directory, or a cluster's secret has been replaced all at once, open pages on `http://` say so and need a reload.
 
 **What has no fix.** A first contact. A reload, at which the other server supplies the script, and so can read the tab's storage or ask for the token. An address that changes hands in the round trip after its proof, since a page cannot choose its connection. And a relay with neither a secret nor a disk is, after a restart, no different from an impostor.
-A page that comes by `http://` from another machine has no WebCrypto, and only asks whether a relay answers. That takes `--plain-http`, under which whoever is on the path has the token anyway.

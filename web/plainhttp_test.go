@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -90,4 +92,28 @@ func TestThePageTellsItsLoneRelayFromAnotherOnTheSamePort(t *testing.T) {
 	home, _ = startRelayWith(t, signer, disk, port)
 	home.publish("mast")
 	b.await(`liveHeight() && notice.hidden`)
+}
+
+func TestAPageWithNoWebCryptoTellsItsRelayFromAnImpostor(t *testing.T) {
+	const first, second = "AAAAAAAAAAAAAAAAAAAAAAAAAA", "BBBBBBBBBBBBBBBBBBBBBBBBBB"
+	signer := token.NewSigner()
+	r, _ := startRelayWith(t, signer)
+	listen, name := "--listen="+strings.TrimPrefix(r.url, "http://"), strings.Replace(r.url, "127.0.0.1", "relay.test", 1)
+	replace := func(flags ...string) {
+		must(t, r.process.Kill())
+		_, _ = r.process.Wait()
+		r, _ = startRelayWith(t, signer, append(flags, listen, "--plain-http")...)
+	}
+	replace("--url="+name, "--secret="+first)
+	b := open(t, r.page("/cluster"), chromedp.Flag("host-resolver-rules", "MAP relay.test 127.0.0.1"))
+	b.await(`!crypto.subtle && relays.textContent.includes('Ready')`)
+	for _, turn := range []struct{ impostor, own []string }{
+		{[]string{"--url=" + name, "--secret=" + second}, []string{"--secret=" + second, "--other-secret=" + first}},
+		{[]string{"--url=http://another.test", "--secret=" + second}, []string{"--secret=" + second}},
+	} {
+		replace(turn.impostor...)
+		b.await(`!notice.hidden && notice.textContent.includes('Another server answers')`)
+		replace(append(turn.own, "--url="+name)...)
+		b.await(`notice.hidden`)
+	}
 }

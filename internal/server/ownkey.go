@@ -3,7 +3,9 @@ package server
 import (
 	"cmp"
 	"crypto/rand"
+	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -14,11 +16,10 @@ import (
 // ownSecretFile has what a relay with no cluster secret proves itself with.
 const ownSecretFile = "proof.key"
 
-// ownProofKey returns a key that no stranger can work out, and that outlasts a restart, since pages hold the relay to it.
-// A lone relay that can keep none has only anybody's. That one endorses its own, for pages that were open before it had it.
-func (s *Server) ownProofKey() token.ProofKey {
+// ownSecret returns one that outlasts a restart, since pages hold the relay to it. It is empty if the relay needs none, or can keep none.
+func (s *Server) ownSecret() token.Secret {
 	if s.config.Secret != "" || s.config.Open || s.state.dir == "" {
-		return s.config.secrets().ProofKey()
+		return ""
 	}
 	path := filepath.Join(s.state.dir, ownSecretFile)
 	secret, _ := os.ReadFile(path) // one that cannot be read is replaced
@@ -29,8 +30,24 @@ func (s *Server) ownProofKey() token.ProofKey {
 		secret = []byte(cmp.Or(string(secret), rand.Text()))
 		if err := durable.Replace(path, func(w io.Writer) error { _, err := w.Write(secret); return err }); err != nil {
 			s.log.Warn("pages on http:// cannot tell this relay from another that takes its port", "error", err)
-			return s.config.secrets().ProofKey()
+			return ""
 		}
 	}
-	return token.Secrets{token.Secret(secret), ""}.ProofKey()
+	return token.Secret(secret)
+}
+
+// markedProof is for a page that can check no signature. It learns the marks of its next challenge in advance, and keeps that to itself until then.
+type markedProof struct {
+	token.Proof
+	Marks     []string `json:"marks,omitempty"`
+	NextMarks []string `json:"next_marks,omitempty"`
+}
+
+// withMarks adds those that a request asks for. They depend on whether the page has dialled this relay's own name, so no other relay can lend them.
+func withMarks(proof token.Proof, secrets token.Secrets, asked url.Values) markedProof {
+	if !asked.Has("next") {
+		return markedProof{Proof: proof}
+	}
+	at := fmt.Sprintf("page %q %t ", asked.Get("origin"), asked.Get("origin") == proof.Relay)
+	return markedProof{proof, secrets.Marks(at + asked.Get("challenge")), secrets.Marks(at + asked.Get("next"))}
 }

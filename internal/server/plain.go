@@ -18,7 +18,12 @@ func (c Config) plainHTTP() bool { return c.PlainHTTP || c.Open }
 
 // prove returns the handler by which the relay shows that it is one of its cluster, before it is sent a credential.
 func (s *Server) prove() handler {
-	shared, own := s.config.secrets().ProofKey(), s.ownProofKey()
+	secrets := s.config.secrets()
+	shared := secrets.ProofKey()
+	own := shared
+	if secret := s.ownSecret(); secret != "" {
+		secrets, own = token.Secrets{secret}, token.Secrets{secret, ""}.ProofKey() // endorsed, for pages that were open before it had one
+	}
 	sign := func(r *http.Request) token.Proof {
 		key := shared
 		if r.URL.Query().Get("own_key") == "1" {
@@ -29,7 +34,7 @@ func (s *Server) prove() handler {
 		return whip.Prove(key, s.addrs.URL, r, connOf(r))
 	}
 	return func(w http.ResponseWriter, r *http.Request) *problem {
-		reply(w, http.StatusOK, sign(r))
+		reply(w, http.StatusOK, withMarks(sign(r), secrets, r.URL.Query()))
 		return nil
 	}
 }

@@ -2,7 +2,7 @@
 // On http:// a relay's proof does the work of a certificate. docs/protocol.md has the challenge and its rules.
 
 /**
- * @typedef {{relay: string, direct: boolean, key: string, signature: string, endorsement?: string}} Proof
+ * @typedef {{relay: string, direct: boolean, key: string, signature: string, endorsement?: string, marks?: string[], next_marks?: string[]}} Proof
  * @typedef {{origin: string, keys: string[], own: boolean}} Pin What an address has shown. With `own`, it is a relay's and no balancer's.
  */
 
@@ -65,21 +65,38 @@ async function vouchesFor({ keys }, { key, endorsement = '' }) {
 }
 
 /**
- * Rejects unless a relay answers at an address, with the key that was first shown there. It sends no token.
+ * Promises whether a proof that is well signed has the key that was first shown at its address.
+ * @param {string} origin
+ * @param {Proof} proof
+ */
+async function hasKnownKey(origin, proof) {
+  const [known, shown] = [pins.get(origin), { origin, keys: [proof.key], own: proof.relay === origin }];
+  if (known && ((known.own && !shown.own) || !await vouchesFor(known, proof))) return false;
+  if (learnPin(shown)) share(shown);
+  return true;
+}
+
+/**
+ * Where no signature can be checked: each address's next challenge, which only its relay has seen, and the marks that it gave for that.
+ * @type {Map<string, {challenge: string, marks: string[]}>}
+ */
+const foretold = new Map();
+
+const newChallenge = () => crypto.getRandomValues(new BigUint64Array(2)).join('-');
+
+/**
+ * Rejects unless the relay that first answered at an address still does. It sends no token.
  * @param {string | URL} url
  * @param {AbortSignal} [signal]
  */
 export async function confirmRelay(url, signal) {
   const { origin } = new URL(url);
-  const challenge = crypto.getRandomValues(new BigUint64Array(2)).join('-');
+  const [{ challenge, marks }, next] = [foretold.get(origin) ?? { challenge: newChallenge() }, newChallenge()];
   /** @type {Proof} */
-  const proof = await (await fetch(`${origin}/api/proof?challenge=${challenge}&own_key=1`, { cache: 'no-store', signal })).json();
+  const proof = await (await fetch(`${origin}/api/proof?${new URLSearchParams({ challenge, next, origin, own_key: '1' })}`, { cache: 'no-store', signal })).json();
   const signed = await verify(proof.key, proof.signature, utf8(JSON.stringify(['steadycast proof 1', proof.relay, proof.direct]) + challenge));
   if (!proof.relay || !proof.signature || signed === false) throw new Error(`${origin} is no relay`);
-  if (!signed) return;
-  const [known, shown] = [pins.get(origin), { origin, keys: [proof.key], own: proof.relay === origin }];
-  if (known && ((known.own && !shown.own) || !await vouchesFor(known, proof))) {
-    throw new ForeignRelay(`Another server answers at ${origin} now, so it is sent no token. If it is your new relay, reload this page.`);
-  }
-  if (learnPin(shown)) share(shown);
+  const same = signed ? await hasKnownKey(origin, proof) : marks?.some((mark) => proof.marks?.includes(mark)) ?? true;
+  if (!same) throw new ForeignRelay(`Another server answers at ${origin} now, so it is sent no token. If it is your new relay, reload this page.`);
+  if (!signed && proof.next_marks) foretold.set(origin, { challenge: next, marks: proof.next_marks });
 }
