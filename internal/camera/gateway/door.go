@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,7 +75,9 @@ func (d *door) verify(now time.Time, call *ingest.Call, k key) error {
 	}
 	if slices.ContainsFunc(d.secrets, func(secret token.Secret) bool {
 		if call.Unlocks != nil { // the whole key is its passphrase, and so need never cross the network
-			return call.Unlocks(k.signed(secret))
+			whole := k.signed(secret)
+			letters := strings.LastIndexByte(whole, '-')
+			return call.Unlocks(whole) || call.Unlocks(whole[:letters]+strings.ToUpper(whole[letters:]))
 		}
 		return hmac.Equal([]byte(k.id+k.mac), []byte(k.signed(secret)))
 	}) {
