@@ -36,18 +36,11 @@ func (s *Server) ownSecret() token.Secret {
 	return token.Secret(secret)
 }
 
-// markedProof is for a page that can check no signature. It learns the marks of its next challenge in advance, and keeps that to itself until then.
-type markedProof struct {
-	token.Proof
-	Marks     []string `json:"marks,omitempty"`
-	NextMarks []string `json:"next_marks,omitempty"`
-}
-
 // withMarks adds those that a request asks for. They depend on whether the page has dialled this relay's own name, so no other relay can lend them.
-func withMarks(proof token.Proof, secrets token.Secrets, asked url.Values) markedProof {
-	if !asked.Has("next") {
-		return markedProof{Proof: proof}
+func withMarks(proof token.Proof, secrets token.Secrets, asked url.Values) token.Proof {
+	if asked.Has("next") {
+		at := fmt.Sprintf("page %q %t ", asked.Get("origin"), asked.Get("origin") == proof.Relay)
+		proof.Marks, proof.NextMarks = secrets.Marks(at+asked.Get("challenge")), secrets.Marks(at+asked.Get("next"))
 	}
-	at := fmt.Sprintf("page %q %t ", asked.Get("origin"), asked.Get("origin") == proof.Relay)
-	return markedProof{proof, secrets.Marks(at + asked.Get("challenge")), secrets.Marks(at + asked.Get("next"))}
+	return proof
 }

@@ -14,6 +14,9 @@ type Proof struct {
 	Signature []byte            `json:"signature"`
 	// Endorsement, while the cluster's secret is being changed, is the other secret's signature of Key.
 	Endorsement []byte `json:"endorsement,omitempty"`
+	// Marks and NextMarks are for a page that can check no signature. It learns those of its next challenge in advance.
+	Marks     []string `json:"marks,omitempty"`
+	NextMarks []string `json:"next_marks,omitempty"`
 }
 
 // ProofKey returns the key with which a cluster's relays sign their Proofs. Anybody can work out that of no Secret.
