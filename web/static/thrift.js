@@ -6,6 +6,8 @@ const WINDOW = 5000;
 // doubles each time that they turn out not to fit.
 const LEAST_WAIT = 5000;
 const MOST_WAIT = 160_000;
+// These keep a picture away, or on its layer, whatever room the viewer's link has.
+const NOT_THE_LINK = [Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR, Why.FAR_CAMERA];
 
 /**
  * Decides how many of a wall's small pictures may play. They are on the base
@@ -26,7 +28,7 @@ export class Thrift {
     // A plain player is not told that its camera is gone, and the list is slow to show that.
     // But a thin link would let some of its video through, or stop the others too.
     const gone = unchecked && (refusal || unlisted || (dry && othersMove));
-    const roomWouldNotHelp = gone || silent || refusal || [Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR].includes(why);
+    const roomWouldNotHelp = gone || silent || refusal || NOT_THE_LINK.includes(why);
     const stopped = !moving && !roomWouldNotHelp;
     this.#samples.push({ at: now, stopped });
     const seenEnough = now - this.#samples[0].at >= WINDOW;
@@ -34,7 +36,8 @@ export class Thrift {
 
     // A step up is the relay's proof of room for several base layers. Where
     // there is no step up to take, trying is the only way to know.
-    const roomy = moving ? unchecked || layer > 0 || [Why.BEST, Why.CAMERA_LINK, Why.CAPPED].includes(why) : gone;
+    const noStep = [Why.BEST, Why.CAMERA_LINK, Why.RELAY_LINK, Why.CAPPED, ...NOT_THE_LINK].includes(why);
+    const roomy = moving ? unchecked || layer > 0 || noStep : gone || (roomWouldNotHelp && !silent);
     // A limit on the quality hides that step. So a link that has been seen to be thin, or has failed a trial, is then seldom tried.
     if (moving && !layer && why === Why.LINK) this.#thin = true;
     else if (layer > 0) this.#thin = false;
