@@ -4,15 +4,13 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/steadycast/steadycast/internal/server/spool"
 )
 
 // openLog is spooledLog for a service, which must also outlive its log's reader.
 func openLog(format string, level slog.Level) (log *slog.Logger, done func()) {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // not Ignore, which children would inherit
+	outliveReaders()
 	return spooledLog(format, level)
 }
 
