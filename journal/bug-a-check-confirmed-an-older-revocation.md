@@ -14,4 +14,6 @@ Found by an independent test of the core.
 
 **Fix.** Until a name's revocation is confirmed, its date is kept under the user's state directory, for each signing key and edge. A check that finds an older one exits with 2, and gives both dates. Every check of a name prints the date that it covers, which is all that another machine can go by.
 
-**Test.** `TestACheckDoesNotTakeANamesOlderRevocationForTheLast`.
+**A fault of the fix,** found by an independent test of it. A second try that reached no relay replaced the date of an unconfirmed first, which could then never be checked. It now leaves that date.
+
+**Tests.** `TestACheckDoesNotTakeANamesOlderRevocationForTheLast`, `TestATryThatReachedNoRelayLeavesAnUnconfirmedRevocationToBeChecked`.

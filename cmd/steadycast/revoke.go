@@ -107,7 +107,8 @@ func (c *revokeCommand) revoke(ctx context.Context, e revocation.Entry) error {
 	}
 	receipt := revocation.Receipt{Sessions: -1} // unless the relay counts them
 	if _, err := c.Operator.call(ctx, method, path+"?"+parameters.Encode(), body, &receipt); err != nil {
-		if _, refused := errors.AsType[exitError](err); refused {
+		_, refused := errors.AsType[exitError](err)
+		if _, notSent := errors.AsType[unsent](err); refused || notSent && unconfirmed != 0 {
 			note.set(unconfirmed)
 		}
 		return err
@@ -194,6 +195,11 @@ type wrongToken struct{ error }
 
 func (e wrongToken) Unwrap() error { return e.error }
 
+// unsent is an error of a request that no relay was sent.
+type unsent struct{ error }
+
+func (e unsent) Unwrap() error { return e.error }
+
 // callEach asks one relay after another about revocations, until one answers or finds fault with the request. It returns the one that answered.
 func (o operatorAccess) callEach(ctx context.Context, method, path string, body, into any) (session.Address, error) {
 	if err := o.Access.check(); err != nil {
@@ -203,6 +209,7 @@ func (o operatorAccess) callEach(ctx context.Context, method, path string, body,
 	defer dialer.Close()
 	bearer, noToken := o.token() // a relay that runs open needs none
 	var failures []error
+	var sent bool
 	for _, relay := range relays {
 		limited, cancel := context.WithTimeout(ctx, 8*time.Second)
 		status, err := dialer.Call(limited, http.MethodGet, string(relay)+revocation.Path+"?brief=true", "", nil, &struct{}{})
@@ -211,6 +218,7 @@ func (o operatorAccess) callEach(ctx context.Context, method, path string, body,
 			return "", wrongToken{badInput(fmt.Errorf("%s is of an edge, which must not see a token for the cluster; give --at with the edge's name", relay))}
 		}
 		if status != 0 && status != http.StatusServiceUnavailable {
+			sent = true
 			status, err = dialer.CallUntilSilent(ctx, 20*time.Second, method, string(relay)+path, bearer, body, into)
 		}
 		switch cancel(); {
@@ -226,6 +234,9 @@ func (o operatorAccess) callEach(ctx context.Context, method, path string, body,
 			return "", badInput(fmt.Errorf("%s: %w", relay, err))
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", relay, err))
+	}
+	if !sent {
+		return "", unsent{errors.Join(failures...)}
 	}
 	return "", errors.Join(failures...)
 }

@@ -95,3 +95,15 @@ func TestACheckDoesNotTakeANamesOlderRevocationForTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestATryThatReachedNoRelayLeavesAnUnconfirmedRevocationToBeChecked(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer down.Close()
+	c := revokeCommand{Name: "ada", Operator: operatorAccess{Access: access{Relay: []string{down.URL}}}}
+	note := c.Operator.noteOf(c.Name)
+	note.set(100)
+	if err := c.Run(t.Context()); err == nil || note.date() != 100 {
+		t.Errorf("after the error %v, a check would look for the date %d", err, note.date())
+	}
+}
