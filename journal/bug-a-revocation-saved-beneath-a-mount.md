@@ -8,8 +8,8 @@ Found by the developers, who put one relay's state on a FUSE mount and then stop
 
 **Cause.** A save went by the path alone. The loop that reports failures first looked for `start-empty`, and hung there.
 
-**Fix.** Before each save the relay sees that it still holds the directory, and otherwise locks it again. It refuses while the path leads to a filesystem that its disk had been mounted in. `start-empty` has a goroutine of its own.
+**Fix.** Before each save the relay sees that it still holds the directory, and otherwise locks it again. It refuses while the path leads to a filesystem that its disk had been mounted in. `start-empty` has a goroutine of its own. Filesystems were first told apart by their devices, which an independent test defeated with a bind mount. On Linux 5.8 or later it now goes by the mounts themselves.
 
-**Tests.** `TestTheBarePlaceOfAnUnmountedDiskIsNotTakenForIt`, `TestADirectoryThatWasDeletedIsLockedAgain`.
+**Tests.** `TestTheBarePlaceOfAnUnmountedDiskIsNotTakenForIt`, `TestTheBarePlaceOfABindMountIsNotTakenForIt`, `TestADirectoryThatWasDeletedIsLockedAgain`.
 
 **Cost.** To go on without a disk that has gone for good, the relay must be restarted. Windows tells no such disk.

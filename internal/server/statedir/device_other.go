@@ -4,4 +4,4 @@ package statedir
 
 import "io/fs"
 
-func device(fs.FileInfo) uint64 { return 0 }
+func device(string, fs.FileInfo) uint64 { return 0 }

@@ -1,4 +1,4 @@
-//go:build unix
+//go:build unix && !linux
 
 package statedir
 
@@ -7,4 +7,4 @@ import (
 	"syscall"
 )
 
-func device(info fs.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t).Dev) }
+func device(_ string, info fs.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t).Dev) }

@@ -12,7 +12,7 @@ func devicesOf(path string) (devices []uint64) {
 	path, _ = filepath.Abs(path)
 	for last := ""; path != last; last, path = path, filepath.Dir(path) {
 		if info, err := os.Stat(path); err == nil {
-			devices = append(devices, device(info))
+			devices = append(devices, device(path, info))
 		}
 	}
 	return slices.Compact(devices)

@@ -3,6 +3,7 @@ package statedir
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -46,5 +47,20 @@ func TestADirectoryThatWasDeletedIsLockedAgain(t *testing.T) {
 	}
 	if _, err := Lock(path); err == nil {
 		t.Error("a second relay can use it too")
+	}
+}
+
+func TestTheBarePlaceOfABindMountIsNotTakenForIt(t *testing.T) {
+	if !testkit.Isolated(t) {
+		return
+	}
+	place := t.TempDir()
+	if err := syscall.Mount(t.TempDir(), place, "", syscall.MS_BIND, ""); err != nil {
+		t.Skip("this system allows no mounts:", err)
+	}
+	d := testkit.Must(Lock(filepath.Join(place, "state")))
+	defer d.Close()
+	if testkit.Must(0, syscall.Unmount(place, syscall.MNT_DETACH)); d.Hold() == nil {
+		t.Error("it would be written to")
 	}
 }
