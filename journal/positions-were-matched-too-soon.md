@@ -22,4 +22,4 @@ A connection's first piece stays open while any queue drains, and not only an ev
 With 3 s of backlog at 1.05 times real time, 700 of 700 frames have a later post. Before, 32 had, and the rest had none. Of 1,300 frames it is all, where it was 592.
 That source sends just what a camera with fast timestamps does, so one rule serves both. The fix stays, since the old bug was worse: it lost 30 s of positions on every connection of such a camera, with no fault at all.
 The new one takes a backlog at the start, a link with under a third to spare, and no RTSP reports. Its posts are kept with their true times, and marked `by_arrival`, and `late_ms` has what was gained.
-`TestABacklogThatIsStillDrainingEvenlyAsItsPieceEndsGetsNothingThatWasPostedAfterIt` is expected to fail.
+Most of that [was mended later](a-slow-queue-had-later-positions.md).

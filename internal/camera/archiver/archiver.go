@@ -213,7 +213,9 @@ func (a *Archiver) enqueue(u unit) {
 		u.epoch = now.Round(0).Add(-now.Sub(a.began))
 		now = now.Round(0)
 	}
-	u.arrived = u.Arrived.Sub(a.began) - u.Held
+	if u.arrived = u.Arrived.Sub(a.began) - u.Held; !u.untimed {
+		u.called = u.arrived - u.Awaited
+	}
 	a.queue, a.queued = append(a.queue, u), a.queued+size
 	a.inAll.Add(int64(size))
 	for ; u.arrived-a.queue[a.located].arrived > locateAfter; a.located++ {

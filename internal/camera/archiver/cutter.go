@@ -43,7 +43,7 @@ type unit struct {
 	verdict    bool          // it is no picture, but says that an earlier one with its PTS is malformed
 	moved      time.Duration // or else by how much that was out
 	untimed    bool          // its source has no timestamps
-	called     time.Duration // that source was then, as it arrived
+	called     time.Duration // its source was then, as it arrived
 	stated     time.Duration // and is known to take pictures so far apart, or 0
 }
 
@@ -81,6 +81,8 @@ type cutter struct {
 	newest        time.Duration // the largest so far
 	overtaken     time.Duration // the largest before that. B-frames come between the two, however far apart a pause has put them
 	offset        time.Duration
+	firstOffset   time.Duration   // of the connection's first frame
+	awaited       time.Duration   // that was for so long after the call
 	oldRebase     time.Duration   // for the B-frames from before the last
 	onTrial       int             // for how many more units the last jump is
 	squeezing     bool            // frames are put just after one that was stamped too far ahead
@@ -133,6 +135,7 @@ func (c *cutter) admit(u unit) {
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
 		c.continuity, c.rush, c.overtaken = camera.Continuity{}, telemetry.Rush{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
+		c.firstOffset, c.awaited = c.offset, u.arrived-u.called
 		if c.untimed = nil; u.untimed {
 			c.untimed = &untimed{called: u.called, stated: u.stated}
 		}
@@ -179,7 +182,7 @@ func (c *cutter) admit(u unit) {
 	} else if d.damaged && d.mended == 0 {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
-	d.lookups, d.arrivals = append(d.lookups, lookup), append(d.arrivals, u.arrived)
+	d.lookups, d.arrivals, d.sizes = append(d.lookups, lookup), append(d.arrivals, u.arrived), append(d.sizes, len(u.Data))
 	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
 	if min(c.offset, d.quickest)-(u.arrived-u.PTS) > d.step/4 {
 		c.began = u.arrived // a queue is draining, in which a true pause comes as quickly as a step would
@@ -297,6 +300,7 @@ func (c *cutter) date() {
 	if d.gain = gain; gain == 0 {
 		offset = c.offset
 	}
+	d.backlog = c.mayBeBacklog()
 	d.shorten()
 	d.zero = d.origin.Add(d.first + offset)
 	if d.Start = d.fixed; d.Start.IsZero() {

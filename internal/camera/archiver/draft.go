@@ -47,6 +47,7 @@ type draft struct {
 	frames   []archive.Frame    // those before them, without their Data
 	lookups  []telemetry.Lookup // of both
 	arrivals []time.Duration    // likewise
+	sizes    []int
 	bytes    int
 	step     time.Duration // the usual one between frames
 
@@ -61,6 +62,7 @@ type draft struct {
 	stalled           bool          // a frame has come long after those would have it
 	leads             []lead
 	gain              float64       // see evenGain
+	backlog           bool          // see mayBeBacklog
 	settling          bool          // its start still follows its quickest frame
 	ownStep           time.Duration // the shortest that its source has kept, if that has no timestamps
 }

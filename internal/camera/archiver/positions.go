@@ -12,7 +12,7 @@ func (d *draft) locate(draining, final bool) {
 		near = 10 * ms
 	}
 	for i := range d.frames {
-		by := telemetry.Recorded{At: d.zero.Add(d.passed(d.frames[i].At)), Fitted: d.gain > 0, Draining: draining && d.settling && d.gain == 0}
+		by := telemetry.Recorded{At: d.zero.Add(d.passed(d.frames[i].At)), Fitted: d.gain > 0, Draining: draining && d.settling && d.gain == 0 || d.backlog}
 		d.lookups[i].Renew(&d.frames[i].Telemetry, by, near)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -100,13 +101,73 @@ func TestTheFirstFramesOfASlowlyDrainingBacklogGetNothingThatWasPostedAfterThem(
 	}
 }
 
-// It brings the same bytes at the same times as a camera that starts 3 s later, and whose timestamps run 5% fast.
 func TestABacklogThatIsStillDrainingEvenlyAsItsPieceEndsGetsNothingThatWasPostedAfterIt(t *testing.T) {
+	t.Parallel()
+	comes := func(stamp time.Duration) time.Duration { return 3*second + stamp*100/105 }
+	if _, wrong := (flight{frames: 700, taken: onTime, comes: comes}).misplaced(t); wrong > 0 {
+		t.Errorf("%d frames have a later post", wrong)
+	}
+}
+
+// throughLink returns when frames cross a link that carries so many hundredths of their bitrate, if they began so long before it did.
+func throughLink(hundredths, behind time.Duration, taken func(time.Duration) time.Duration) func(time.Duration) time.Duration {
+	var bytes, at time.Duration
+	for _, u := range long().units {
+		bytes += time.Duration(len(u.Data))
+	}
+	var came []time.Duration
+	for i, u := range long().units {
+		at = max(at, taken(time.Duration(i)*frame)-behind) + time.Duration(len(u.Data))*55*second/bytes*100/hundredths
+		came = append(came, at)
+	}
+	return func(stamp time.Duration) time.Duration { return came[stamp/frame] }
+}
+
+func TestABacklogFromBeforeTheCallGetsNothingThatWasPostedAfterItWhileItFillsItsLink(t *testing.T) {
+	t.Parallel()
+	for _, hundredths := range []time.Duration{105, 110, 120} {
+		var c cutter
+		var pieces []*draft
+		log, posted, comes := new(telemetry.Log), -second, throughLink(hundredths, 15*second, onTime)
+		for i, each := range long().units {
+			u := unit{Unit: each, arrived: comes(time.Duration(i) * frame), epoch: dusk}
+			for ; posted <= u.arrived; posted += flushEvery {
+				log.Post(dusk.Add(posted), `{"a":1}`)
+				c.flush(posted)
+			}
+			u.Telemetry, u.Arrived = log, dusk.Add(u.arrived)
+			log.Video(u.Arrived, u.PTS)
+			if c.add(u); !slices.Contains(pieces, c.open) {
+				pieces = append(pieces, c.open)
+			}
+		}
+		c.finish()
+		for n, d := range pieces {
+			if slices.ContainsFunc(d.frames, func(f archive.Frame) bool { return f.Telemetry.JSON != "" }) {
+				t.Errorf("at %d%%, piece %d has posts", hundredths, n)
+			}
+		}
+	}
+}
+
+func TestACameraWithFastTimestampsHasItsPostsOnceItCanBeNoBacklog(t *testing.T) {
+	t.Parallel()
+	fast := func(stamp time.Duration) time.Duration { return stamp * 5 / 6 }
+	late := func(stamp time.Duration) time.Duration { return 3*second + fast(stamp) }
+	flight{frames: 700, taken: late, comes: late}.check(t, "it is slow to start")
+	if none, _ := (flight{frames: 700, taken: fast, comes: throughLink(160, 0, fast)}).misplaced(t); none > 0 {
+		t.Errorf("on a link with a third to spare, %d have none", none)
+	}
+}
+
+// It brings the same bytes at the same times as a camera whose timestamps run 5% fast.
+func TestABacklogThatItsSenderPacesGetsNothingThatWasPostedAfterIt(t *testing.T) {
 	if t.Parallel(); testkit.KnownBug(t, ` 700 frames have a later post`) {
 		return
 	}
-	comes := func(stamp time.Duration) time.Duration { return 3*second + stamp*100/105 }
-	if _, wrong := (flight{frames: 700, taken: onTime, comes: comes}).misplaced(t); wrong > 0 {
+	taken := func(stamp time.Duration) time.Duration { return stamp - 3*second }
+	comes := func(stamp time.Duration) time.Duration { return stamp * 100 / 105 }
+	if _, wrong := (flight{frames: 700, taken: taken, comes: comes}).misplaced(t); wrong > 0 {
 		t.Errorf("%d frames have a later post", wrong)
 	}
 }

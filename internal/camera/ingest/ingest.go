@@ -45,6 +45,8 @@ type Unit struct {
 	Unread time.Duration
 	// Behind is how late it is known to have been, where its own connection does not show that. It is for a reader to set.
 	Behind time.Duration
+	// Awaited is how long the first unit of a source that we called took to reach us.
+	Awaited time.Duration
 	// Ended is closed once its connection has.
 	Ended <-chan struct{}
 	// Captured is when the source's reports say that it was taken. It is zero unless that clock is Synchronised.
@@ -103,6 +105,8 @@ type Stream struct {
 	udp      *udpPort  // nil on any other link
 	arrived  time.Time // there, of the last datagram that was read
 	unread   time.Duration
+	called   time.Time
+	awaited  time.Duration
 	life     context.Context
 	end      context.CancelCauseFunc
 	units    chan Unit
@@ -126,7 +130,7 @@ func Open(ctx context.Context, c Config) (*Stream, error) {
 }
 
 func open(ctx context.Context, c Config, connect func(*Stream) (func() error, error)) (*Stream, error) {
-	s := &Stream{Link: tap.New(c.URL, c.Access), config: c, units: make(chan Unit, queued), ended: make(chan struct{})}
+	s := &Stream{Link: tap.New(c.URL, c.Access), config: c, called: time.Now(), units: make(chan Unit, queued), ended: make(chan struct{})}
 	s.life, s.end = context.WithCancelCause(ctx)
 	read, err := connect(s)
 	if err != nil {
@@ -183,7 +187,10 @@ func (s *Stream) emit(u Unit) {
 	u.Arrived, u.Unread, u.Telemetry = cmp.Or(s.arrived, time.Now()), s.unread, s.config.Telemetry
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
-	s.lastAt.Store(new(u.Arrived))
+	if s.lastAt.Swap(new(u.Arrived)) == nil && !s.config.Listen && s.udp == nil && s.config.URL.Host != "" {
+		s.awaited = u.Arrived.Sub(s.called) - u.Held
+	}
+	u.Awaited = s.awaited
 	u.Unqueued = s.udp != nil
 	s.lastDTS.Store(int64(u.DTS))
 	if heard := s.Link.Heard(); !heard.Report.Arrived.IsZero() {
