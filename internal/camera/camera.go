@@ -137,7 +137,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 		all, source.intake = append(slices.Clip(all), &source.line.changeover), intake
 	}
 	defer source.line.changeover.waiting.Wait()
-	defer func() { failure = cmp.Or(failure, finish()) }()
+	defer func() { failure = cmp.Or(failure, source.line.refusals.mayHaveLost(), finish()) }()
 	lostIf := func(why error) {
 		if why != nil && c.LayerRecorder != nil {
 			c.LayerRecorder.Lost(why)

@@ -127,10 +127,7 @@ func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 	if watching.Wait(); err != nil || life.Err() != nil {
 		giveUp()
 		if l.changeover.cancel(s.observers.connection); old.over() || old.replay.newest().nth == last && l.wanted == eitherOne {
-			if l.refusals.inTheWay(call, old.replay.newest().Arrived) {
-				old.stream.MakeWay(old.silence() >= unservedPatience)
-			}
-			return nil, cmp.Or(err, life.Err())
+			return nil, cmp.Or(l.refusals.review(s, old, call), err, life.Err())
 		}
 		return old, nil
 	}

@@ -1,18 +1,21 @@
 package camera
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 )
 
 // A camera that serves one client at a time gives no new call any video while it has our silent connection.
 // Its answers show that the way to it works, so whatever that connection had queued comes with TCP's next try.
+// A forwarder whose far link is out fails new calls too. But nothing then comes from the camera, on those or on the old connection.
 
 const (
 	// refusedWithin is how soon a camera turns a call away. A forwarder takes at least ARP's 3 s to find its far side gone.
 	refusedWithin = 2 * time.Second
-	// unservedPatience is for calls that are only left waiting or dropped, as they also are by a forwarder whose link is out.
+	// unservedPatience is for calls that are only left waiting, or dropped with no word.
 	unservedPatience = time.Minute
 )
 
@@ -35,20 +38,69 @@ func (s Source) dialAgain(ctx context.Context) (*connection, failedCall, error) 
 		s.answered()
 	}
 	c, err := s.dial(ctx)
-	return c, failedCall{*reached.Load(), time.Now(), !answered.Load()}, err
+	call := failedCall{*reached.Load(), time.Now(), !answered.Load()}
+	if s.bareTCP() { // whose only word is to turn a call away
+		call.wordless = call.ended.Sub(call.reached) >= refusedWithin
+	}
+	return c, call, err
 }
+
+func (s Source) bareTCP() bool { return parseAddress(s.Name).scheme == "tcp" }
 
 // refusals follows the calls that fail while a connection is silent.
 type refusals struct {
 	since time.Time // each has reached its host
+	spoke time.Time // when the silent connection was first found to bring something else meanwhile
+
+	// The last connection to make way with no word from its camera, and its last unit.
+	doubted *connection
+	last    datedUnit
+	lost    error
+}
+
+// overhear takes when the silent connection last brought anything.
+func (r *refusals) overhear(now, anything time.Time) {
+	if !r.since.IsZero() && anything.After(r.since) {
+		r.spoke = cmp.Or(r.spoke, now)
+	}
 }
 
 // inTheWay takes one, and when the connection last brought video. It reports whether that should make way for the next.
 func (r *refusals) inTheWay(call failedCall, heard time.Time) bool {
 	if call.reached.IsZero() || !r.since.After(heard) {
-		r.since = call.reached
+		r.since, r.spoke = call.reached, time.Time{}
 		return false
 	}
 	hadItsChance := call.reached.Sub(r.since) >= retransmitsWithin(r.since.Sub(heard))
+	if call.wordless && (r.spoke.IsZero() || call.ended.Sub(r.spoke) < calledPatience) { // those bytes may begin a picture
+		return false
+	}
 	return hadItsChance && (!call.wordless && call.ended.Sub(call.reached) < refusedWithin || call.ended.Sub(heard) >= unservedPatience)
+}
+
+// review takes a call that has failed, and has the silent connection make way if it should. It returns an error if that may cost video.
+func (r *refusals) review(s Source, silent *connection, call failedCall) error {
+	last := silent.replay.newest()
+	if r.overhear(call.ended, silent.stream.LastHeard()); !r.inTheWay(call, last.Arrived) || silent.over() {
+		return nil
+	}
+	silent.stream.MakeWay(silent.silence() >= unservedPatience)
+	if !s.keeping || !s.bareTCP() || !r.spoke.IsZero() {
+		return nil
+	}
+	r.lost, r.doubted, r.last = r.mayHaveLost(), silent, last
+	return r.doubt()
+}
+
+func (r *refusals) doubt() error {
+	return fmt.Errorf("the recording may lack video from %s on: the source fell silent and turned other calls away, "+
+		"so its connection made way, and a forwarder would then drop what it had queued", r.last.Arrived.UTC().Format(time.RFC3339))
+}
+
+// mayHaveLost returns an error if such a connection has ended with no more video.
+func (r *refusals) mayHaveLost() error {
+	if c := r.doubted; r.lost == nil && c != nil && c.over() && c.replay.newest().nth == r.last.nth {
+		return r.doubt()
+	}
+	return r.lost
 }

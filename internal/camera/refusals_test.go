@@ -3,11 +3,13 @@ package camera
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 func TestASilentConnectionMakesWayOnlyOnceItsQueueHasHadItsChance(t *testing.T) {
@@ -42,27 +44,51 @@ func TestASilentConnectionMakesWayOnlyOnceItsQueueHasHadItsChance(t *testing.T) 
 	}
 }
 
-// heldWhileCallsAreDropped returns for how long a silent connection is.
-func heldWhileCallsAreDropped() (at time.Duration) {
+// heldWhileCallsAreDropped returns for how long a silent connection is, if its camera answers a keepalive then.
+func heldWhileCallsAreDropped(answers time.Duration) (at time.Duration) {
 	var r refusals
 	for at = sourcePatience; at < recordedPatience && !r.inTheWay(failedCall{takeOff.Add(at), takeOff.Add(at), true}, takeOff); {
-		at += time.Second
+		if at += time.Second; at >= answers {
+			r.overhear(takeOff.Add(at), takeOff.Add(answers))
+		}
 	}
 	return at
 }
 
 func TestCallsThatAreDroppedWithNoWordGetAMinute(t *testing.T) {
-	if held := heldWhileCallsAreDropped(); held != time.Minute {
+	if held := heldWhileCallsAreDropped(30 * time.Second); held != time.Minute {
 		t.Errorf("it makes way after %v", held)
 	}
 }
 
 func TestAQueueBehindAForwarderOutlastsAnOutageOfMinutes(t *testing.T) {
-	if testkit.KnownBug(t, `it is given up after 1m0s`) {
-		return
-	}
-	if held := heldWhileCallsAreDropped(); held < recordedPatience {
+	if held := heldWhileCallsAreDropped(0); held < recordedPatience {
 		t.Errorf("it is given up after %v", held)
+	}
+	if held := heldWhileCallsAreDropped(5 * time.Minute); held < 5*time.Minute+5*time.Second {
+		t.Errorf("it is given up after %v, as its first bytes come", held)
+	}
+}
+
+func TestARunFailsIfAConnectionThatMadeWayMayHaveHadAQueue(t *testing.T) {
+	for _, tc := range []struct{ ends, goesOn, lost bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+		c := &connection{replay: replay{waits: decoderQueue, start: 1}, ended: make(chan struct{})}
+		c.stream = testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(strings.NewReader(""))))
+		c.replay.add(datedUnit{Unit: ingest.Unit{Arrived: takeOff}}, false)
+		var r refusals
+		var logged error
+		for at := takeOff.Add(sourcePatience); at.Sub(takeOff) < 10*time.Second; at = at.Add(time.Second) {
+			logged = r.review(Source{Name: "tcp://camera:1", keeping: true}, c, failedCall{at, at, false})
+		}
+		if tc.goesOn {
+			c.replay.add(datedUnit{Unit: ingest.Unit{Arrived: takeOff.Add(time.Minute)}}, false)
+		}
+		if tc.ends {
+			close(c.ended)
+		}
+		if err := r.mayHaveLost(); logged == nil || (err != nil) != tc.lost {
+			t.Errorf("%+v: it logs %v, and ends with %v", tc, logged, err)
+		}
 	}
 }
 

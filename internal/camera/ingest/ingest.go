@@ -119,9 +119,8 @@ type Stream struct {
 	finishing atomic.Bool
 	hangUp    func() // if set, tells the sender so, and returns once what the link holds has been read
 
-	// Only bare TCP has these.
-	closeWrite func() error
-	heardAt    atomic.Pointer[time.Time] // when any byte came
+	closeWrite func() error              // if it is bare TCP
+	heardAt    atomic.Pointer[time.Time] // when any byte came, on that or on a connection that we made
 }
 
 // Open returns once the source has answered, or has called and been let in. The stream ends with ctx.

@@ -35,7 +35,7 @@ func (s *Stream) pullRTMP() (func() error, error) {
 			return nil, err
 		}
 		s.closesWithIt(socket)
-		r, err := s.playRTMP(socket, proof)
+		r, err := s.playRTMP(s.overhear(socket), proof)
 		if err == nil {
 			return func() error { return r.readVideo(s.emit) }, nil
 		}

@@ -149,7 +149,7 @@ func (c *rtspCall) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return withCRLF(socket), nil
+	return withCRLF(c.stream.overhear(socket)), nil
 }
 
 func (c *rtspCall) ask(r *base.Request) { c.request, c.asked = r, time.Now() }
