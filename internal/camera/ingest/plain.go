@@ -12,6 +12,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/pion/rtp"
 
+	"github.com/steadycast/steadycast/internal/camera/framing"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
@@ -86,7 +87,9 @@ func (s *Stream) readWriter(link *rereader, w *oneWriter, datagrams bool) error 
 	}
 	for (len(start) < sniffedBytes || IsFLV(start) && len(start) < 4*sniffedBytes) && len(read) < mostPieces {
 		p, err := link.next()
-		if err != nil {
+		if err != nil && w.follows && len(start) > 0 {
+			return OtherFormat{bytes.NewReader(start)}
+		} else if err != nil {
 			return err
 		}
 		read, start = append(read, piece{data: bytes.Clone(p.data), lost: p.lost}), append(start, p.data...)
@@ -98,6 +101,8 @@ func (s *Stream) readWriter(link *rereader, w *oneWriter, datagrams bool) error 
 			if codec, _ := CodecAt(start); codec == H264 || codec == H265 {
 				return s.readFLV(container())
 			}
+		case w.follows && (framing.BeginsContainer(start) || framing.IsBare(start)): // this is its first byte, and it may be short
+			return OtherFormat{&pieceReader{next: link.unread(read...)}}
 		case (!datagrams || run == 0) && isMPEGTS(start):
 			s.expect(nil, start)
 			w.follower.JoinMPEGTS()

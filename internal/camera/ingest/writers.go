@@ -14,6 +14,7 @@ var errAnotherWriter = errors.New("another writer has begun")
 
 // oneWriter passes on a link's pieces until its container has given way to another stream.
 type oneWriter struct {
+	follows  bool // another
 	link     pieces
 	follower framing.Follower
 	kept     []byte // what may be the other's
@@ -38,8 +39,8 @@ func (w *oneWriter) next() (piece, error) {
 
 // readPlain reads what each writer sends.
 func (s *Stream) readPlain(next pieces, datagrams bool) error {
-	for link := (&rereader{link: next}); ; {
-		var w oneWriter
+	for link, follows := (&rereader{link: next}), false; ; follows = true {
+		w := oneWriter{follows: follows}
 		if err := s.readWriter(link, &w, datagrams); err != errAnotherWriter {
 			return err
 		}
