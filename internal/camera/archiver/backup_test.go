@@ -211,3 +211,36 @@ func TestTheTimeSinceABackupOfTheLastRunIsNotKnown(t *testing.T) {
 		r.wantListed(34*second, "h264 0-3.96, h264 30-34, unknown 3.96-30")
 	}
 }
+
+func TestTheTimeSinceABackupIsNotKnownAfterALossOfPowerEither(t *testing.T) {
+	t.Parallel()
+	r, backup, notes := newRig(t), t.TempDir(), filepath.Join(t.TempDir(), "notes")
+	var synced []byte
+	r.Notes, r.sync = notes, func(file *os.File) error {
+		if note, err := os.ReadFile(file.Name()); err == nil && filepath.Dir(file.Name()) == notes {
+			synced = note
+		}
+		return nil
+	}
+	r.onFlush = func() { // the last note has been written
+		r.noting.Lock()
+		defer r.noting.Unlock()
+	}
+	r.send(plain().units[:500], func(i int, _ *unit) bool {
+		if i == 101 {
+			r.merge(r.Dir, backup)
+		}
+		return true
+	})
+	r.onFlush()
+	r.close()
+	r.check(os.WriteFile(r.lastRunPath(), synced, 0o600))
+	r.start(backup)
+	r.Notes = notes
+	r.cutter.last = testkit.Must(r.recover())
+	r.pass(30 * second)
+	r.send(plain().units[:100], nil)
+	r.stop()
+	r.onFlush()
+	r.wantListed(34*second, "h264 0-3.96, h264 30-34, unknown 3.96-30")
+}

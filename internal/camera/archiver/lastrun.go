@@ -31,7 +31,7 @@ func (d *disk) recordedElsewhere(newest archive.Piece) bool {
 	return err == nil && (last.Recorder != newest.Recorder || cmp.Or(cmp.Compare(last.Number, newest.Number), cmp.Compare(last.Length, newest.Length)) > 0)
 }
 
-// noteRun takes a piece that has been written. It does not wait, since the note is on another disk. Only a run's first is synced.
+// noteRun takes a piece that has been written. It does not wait, since the note is on another disk.
 func (d *disk) noteRun(p archive.Piece) {
 	if d.Notes == "" || d.fleet != nil || !d.noting.TryLock() { // a fleet lists no such hole
 		return
@@ -43,6 +43,7 @@ func (d *disk) noteRun(p archive.Piece) {
 		if !first {
 			if file, err := os.OpenFile(d.lastRunPath(), os.O_WRONLY, 0); err == nil { // or the first has said why not
 				file.Write(note)
+				d.sync(file)
 				file.Close()
 			}
 		} else if err := errors.Join(d.writeWhole(d.lastRunPath(), note), d.makeDir(d.usedPath())); err != nil {
