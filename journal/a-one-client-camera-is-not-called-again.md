@@ -16,7 +16,7 @@ Bare TCP is only closed for sending, which a silent camera cannot tell from a ha
 | SRT, which does not answer them | 63 s |
 
 **What cannot be had.** A forwarder whose far link is out takes calls and leaves them waiting, and so does a camera with one thread. They send the same bytes, and one needs patience, the other a hang-up.
-Either loses video if it is taken for the other, so both get a minute. `TestAQueueBehindAForwarderOutlastsAnOutageOfMinutes` is expected to fail.
+Either loses video if it is taken for the other, so both get a minute. That [was mended later](a-forwarders-queue-was-given-up.md).
 
 **A loss that this made,** found by an independent test of it. A forwarder that dropped calls at once passed for a camera that refuses, and an outage of 30 s lost 930 frames. RTSP and RTMP must now have answered, or they get the minute too: `TestCallsThatAreDroppedWithNoWordGetAMinute`.
 

@@ -70,6 +70,19 @@ func TestAQueueBehindAForwarderOutlastsAnOutageOfMinutes(t *testing.T) {
 	}
 }
 
+// It does just what a camera that serves one client does. The queue is lost if it takes the half-close for the end.
+func TestAQueueBehindAForwarderOfBareTCPIsKeptThoughItDropsCalls(t *testing.T) {
+	if testkit.KnownBug(t, `it makes way after 7s`) {
+		return
+	}
+	var r refusals
+	for at := sourcePatience; at < recordedPatience; at += time.Second {
+		if r.inTheWay(failedCall{takeOff.Add(at), takeOff.Add(at), false}, takeOff) {
+			t.Fatalf("it makes way after %v", at)
+		}
+	}
+}
+
 func TestARunFailsIfAConnectionThatMadeWayMayHaveHadAQueue(t *testing.T) {
 	for _, tc := range []struct{ ends, goesOn, lost bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
 		c := &connection{replay: replay{waits: decoderQueue, start: 1}, ended: make(chan struct{})}

@@ -100,7 +100,7 @@ func (s *Stream) readWriter(link *rereader, w *oneWriter, datagrams bool) error 
 			if codec, _ := CodecAt(start); codec == H264 || codec == H265 {
 				return s.readFLV(container())
 			}
-		case w.follows && len(start) > 0 && start[0] != 0x47: // this is its first byte, and it may be short
+		case w.follows && len(start) > 0 && start[0] != syncByte: // this is its first byte, and it may be short
 			return OtherFormat{&pieceReader{next: link.unread(read...)}}
 		case (!datagrams || run == 0) && isMPEGTS(start):
 			s.expect(nil, start)
