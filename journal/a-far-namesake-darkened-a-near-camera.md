@@ -15,4 +15,4 @@ Found by an independent test of the core. On an edge it came with [the rule that
 **A fault beside it,** found by the same tester. At an edge, a far spare took the name from a camera that was only late, so the crew were told of distance and not of their source.
 To let it step in only for one that had stopped still gave the wrong reason for 7 s, since the camera stalled before it was late. So a far one never displaces a camera that is connected to the edge (`TestAFarSpareDoesNotHideWhyAnEdgesCameraIsDark`). Delayed viewers there go without it meanwhile.
 
-**What is left.** A namesake that is a little nearer can still be too late, with a slow encoder or a link that is too thin for its base layer. Its frames' ages would tell, but a pull that is not shown brings none. `TestAnEdgeKeepsItsOwnCameraBesideOneWhoseVideoCannotCross` is expected to fail.
+A namesake that is nearer can still be too late, on [a link that is too thin](a-thin-namesake-darkened-an-edge.md).

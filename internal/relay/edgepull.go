@@ -19,6 +19,7 @@ type edgePull struct {
 	hedgeAt       units.Instant
 	namesakeUntil units.Instant // see edgerival.go
 	onPeerAt      units.Instant
+	crossing      namesakeVideo
 }
 
 // inEdge reports whether the camera publishes to one of the edge's relays, and the cluster has none of that name with a better right.
@@ -37,6 +38,7 @@ func (c *camera) reviewEdgePull(now units.Instant) {
 	if c.onPeer(now) {
 		c.onPeerAt = now
 	}
+	c.reviewCrossing(now)
 	watches := c.watchesNamesake(now)
 	if c.inEdge(now) && !watches {
 		c.leaveCluster(now)

@@ -74,7 +74,7 @@ func (c *camera) outranked(now units.Instant) bool {
 	return c.connected(now) && slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
 		holder, other := u.namesake()
 		better := holder.Rank > rank || holder.Rank == rank && c.beganLast(now, holder.Run)
-		return other && now.Sub(u.timelyAt) < goneAfter && (better || !contends) && !u.ingest.Far()
+		return other && now.Sub(u.timelyAt) < goneAfter && (better && !c.crossing.blocked || !contends) && !u.ingest.Far()
 	})
 }
 

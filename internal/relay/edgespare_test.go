@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -116,9 +115,6 @@ func TestALaterPublisherThatIsTooFarAwayTakesTheNameOnlyFromOneThatHasStopped(t 
 
 // The pull brings its Supplies, which are small, and no video.
 func TestAnEdgeKeepsItsOwnCameraBesideOneWhoseVideoCannotCross(t *testing.T) {
-	if testkit.KnownBug(t, "nothing is shown") {
-		return
-	}
 	b := edgeBench()
 	own := b.steered('e', 0)
 	b.shown(time.Minute, own)

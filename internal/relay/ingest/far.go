@@ -31,7 +31,17 @@ func (s *Session) Far() bool {
 
 // noteAge takes the end of a frame of a steered sender.
 func (s *Session) noteAge(arrived units.Instant, stamp media.Timestamp) {
-	if !s.Relayed && s.time.Known() && s.trips.Known() && s.trips.Value() >= farTrip {
-		s.ages.Add(arrived, arrived.Sub(s.time.Captured(arrived, stamp)), tripMemory)
+	if !s.time.Known() {
+		return
+	}
+	age := arrived.Sub(s.time.Captured(arrived, stamp))
+	if age < media.Deadline {
+		s.timelyAt = arrived
+	}
+	if !s.Relayed && s.trips.Value() >= farTrip {
+		s.ages.Add(arrived, age, tripMemory)
 	}
 }
+
+// TimelyAt returns when the end of a steered sender's frame last came within the deadline.
+func (s *Session) TimelyAt() units.Instant { return s.timelyAt }

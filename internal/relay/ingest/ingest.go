@@ -72,6 +72,7 @@ type Session struct {
 	time      control.Timekeeper
 	trips     units.Least // the round trips to a steered sender
 	ages      units.Least // of its frames as they come, if those are long
+	timelyAt  units.Instant
 
 	camera  *media.Camera
 	claimed bool // the camera has been put on this session's timeline
