@@ -123,6 +123,7 @@ func (s *Session) Displaced() bool {
 func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 	switch {
 	case !wire.IsRTCP(datagram):
+		s.notePadding(now)
 		if st := s.receiveRTP(arrived, datagram); st != nil && s.writing(now) {
 			if st.dated() {
 				s.drain(now, st)

@@ -16,6 +16,8 @@ const soonest, pingEvery = 50 * time.Millisecond, 500 * time.Millisecond
 // steered is the conversation with a sender that speaks the control protocol.
 type steered struct {
 	opened units.Instant
+	// paddingSince is when a packet first came after the last video or Pong, or zero.
+	paddingSince, paddedAt units.Instant
 
 	askAt units.Instant
 	wait  time.Duration
@@ -146,6 +148,7 @@ func (s *Session) receiveControl(now, arrived units.Instant, datagram []byte) {
 
 func (s *Session) hearPong(now, arrived units.Instant, pong control.Pong) {
 	t := s.steered
+	t.paddingSince = 0
 	asked, ok := pong.Echo.Instant(arrived)
 	if !ok || asked < t.timelineAt {
 		return

@@ -122,6 +122,9 @@ func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parit
 	if s.Steered {
 		packet.Entry = packet.Entry || s.isSeam(&packet)
 		packet.Expires = s.time.Expiry(arrived, p.Timestamp)
+		if len(p.Payload) > 0 && !repair {
+			s.steered.paddingSince = 0
+		}
 		if p.Marker {
 			s.noteAge(arrived, p.Timestamp)
 		}

@@ -1,0 +1,20 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// Starved reports whether the feed keeps a layer of which it has lately had no frame to send, as when the camera's uplink is too thin.
+func (f *Feed) Starved(now units.Instant) bool {
+	const bunching = 300 * time.Millisecond
+	layer := f.Layer()
+	if layer == media.NoLayer {
+		return false
+	}
+	// A camera that its uplink holds back passes for a slow one, but its frames are late or unfinished.
+	waited, interval := now.Sub(f.stream.begunAt)-f.Grace, f.Camera.Tracks[layer].Rung(now).Interval
+	return waited > bunching && (interval > 0 && waited > 3*interval || f.stream.midFrame || f.Grace == 0 && f.Camera.Delay(now).Late())
+}
