@@ -76,3 +76,18 @@ func TestAViewerWhoIsSentNoFramesIsNotSaidToHaveAPicture(t *testing.T) {
 		b.pads(camera, 100*ms, 100*ms)
 	}
 }
+
+func TestAViewerWhoIsSentOnlyTheStartsOfKeyframesIsNotSaidToHaveAPicture(t *testing.T) {
+	b := newBench(10)
+	camera := b.steered('c', 0)
+	b.shown(time.Second, camera)
+	viewer, _ := b.offer(insister)
+	for tenth := range 50 {
+		camera.truncated = tenth >= 20
+		b.ping(viewer, 1, b.now)
+		b.shown(100*ms, camera)
+		if v := b.ViewersAt(b.now)[0]; tenth > 10 && (v.Layer == media.NoLayer || v.Broken) != camera.truncated {
+			t.Fatalf("after %d tenths of a second, it is %+v", tenth, v)
+		}
+	}
+}

@@ -38,7 +38,7 @@ func (p *rival) send(b *bench) {
 		tell(control.AppendJSON(nil, control.KindLadder, control.Ladder{Serial: p.serial, Epoch: 1, Timeline: p.timeline, Rungs: media.Ladder{{Live: true}}}))
 		tell(control.Pong{Epoch: 1, Echo: control.StampAt(b.now.Add(-p.trip)), Clock: clock, HasClock: true}.Append(nil))
 	}
-	tell(append(wire.Header{PayloadType: 96, SSRC: 1, Seq: p.seq, Marker: true, Timestamp: clock.Add(-p.encoding)}.Append(nil, session.Extensions{}), 0x10, 0, p.mark))
+	tell(append(wire.Header{PayloadType: 96, SSRC: 1, Seq: p.seq, Marker: !p.truncated, Timestamp: clock.Add(-p.encoding)}.Append(nil, session.Extensions{}), 0x10, 0, p.mark))
 }
 
 // shown has the publishers send for a while, and returns the marks of those whose frames reached the camera, in turn.

@@ -7,12 +7,14 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// Starved reports whether the feed keeps a layer of which it has lately had no frame to send, as when the camera's uplink is too thin.
+// Starved reports whether the feed keeps a layer of which it has lately had no whole frame to send, as when the camera's uplink is too thin.
 func (f *Feed) Starved(now units.Instant) bool {
 	const bunching = 300 * time.Millisecond
 	layer := f.Layer()
 	if layer == media.NoLayer {
 		return false
+	} else if f.stream.unfinished > 1 {
+		return true
 	}
 	// A camera that its uplink holds back passes for a slow one, but its frames are late or unfinished.
 	waited, interval := now.Sub(f.stream.begunAt)-f.Grace, f.Camera.Tracks[layer].Rung(now).Interval

@@ -24,6 +24,7 @@ type stream struct {
 	captured        units.Instant // and when it was
 	begunAt         units.Instant // it outlives the camera's clock
 	begun, midFrame bool
+	unfinished      int         // frames begun since one was last read to its end
 	ofFrame         units.Bytes // how much of it has been read
 	keyframeSent    units.Instant
 	// age is how old frames usually are when they are begun.
@@ -247,6 +248,10 @@ func (s *stream) advance(now units.Instant, p *media.Packet) {
 	if p.Keyframe {
 		s.keyframeSent = now
 	}
-	s.midFrame = !p.Last
+	if s.midFrame = !p.Last; p.Last {
+		s.unfinished = 0
+	} else if p.First {
+		s.unfinished++
+	}
 	s.next++
 }
