@@ -22,4 +22,4 @@ On 3 Mbps, 160 ms apart and with 30 ms of jitter, they took 5 s each, and there 
 
 **Cost.** On an idle, wide link a still starts from 100 kbps too: 500 kB takes 3 s.
 
-**What is left.** A proxy that ends TCP in front of the relay acknowledges for the far end. The still then starts slowly, but sees no queue.
+**What is left.** A proxy that ends TCP in front of the relay acknowledges for the far end. The still then starts slowly, but sees no queue. `TestATransferWithNoReportsKeepsTheQueueShortBehindAProxy` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -209,10 +210,21 @@ func TestAListNamesARelayOffTheBusForAWhileAfterItWakes(t *testing.T) {
 }
 
 func TestALargeClustersListHasACameraThatBeginsBeforeItsRelayHasMissedABeat(t *testing.T) {
+	listAsksAPeerThatIsNotYetMissed(t, 10)
+}
+
+func TestAVeryLargeClustersListHasACameraThatBeginsBeforeItsRelayHasMissedABeat(t *testing.T) {
+	if testkit.KnownBug(t, `no list asks its relay`) {
+		return
+	}
+	listAsksAPeerThatIsNotYetMissed(t, 60)
+}
+
+func listAsksAPeerThatIsNotYetMissed(t *testing.T, morePeers rune) {
 	b := newAskingBench()
 	for range 10 {
 		b.hear(next, 100)
-		for peer := 'i'; peer < 's'; peer++ {
+		for peer := 'i'; peer < 'i'+morePeers; peer++ {
 			b.hear(session.Address(peer), 100)
 		}
 		b.hearAllButNext(time.Second)

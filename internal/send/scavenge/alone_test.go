@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
@@ -12,6 +13,7 @@ import (
 type sharedLink struct {
 	capacity, video units.Bitrate
 	trip, jitter    time.Duration
+	proxied         bool                              // a proxy beside the sender acknowledges all at once
 	others          func(time.Duration) time.Duration // a queue that is not the transfer's
 }
 
@@ -35,6 +37,8 @@ func (l sharedLink) cross(a *Alone, size units.Bytes) (took, longest time.Durati
 				delay := l.trip + queue + time.Duration(random.Int64N(int64(l.jitter)+1))
 				if l.others != nil {
 					delay += l.others(took)
+				} else if l.proxied {
+					delay = 0
 				}
 				acks, longest = append(acks, write{written, now.Add(delay)}), max(longest, queue)
 			}
@@ -55,6 +59,16 @@ func TestATransferWithNoReportsKeepsTheQueueShortAndTakesMuchOfTheRest(t *testin
 		if longest > 150*ms || took > 2*(l.capacity-l.video).TimeFor(size)+3*time.Second {
 			t.Errorf("on %+v it takes %v, and the video waits for %v", l, took, longest)
 		}
+	}
+}
+
+func TestATransferWithNoReportsKeepsTheQueueShortBehindAProxy(t *testing.T) {
+	if testkit.KnownBug(t, `the video waits for [1-6]\.\d+s`) {
+		return
+	}
+	l := sharedLink{capacity: units.Mbps, video: 350 * units.Kbps, proxied: true}
+	if _, longest := l.cross(new(Alone), 1_000_000); longest > 150*time.Millisecond {
+		t.Errorf("the video waits for %v", longest)
 	}
 }
 
