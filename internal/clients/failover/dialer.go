@@ -298,6 +298,7 @@ func (d *dialer) dial(now units.Instant, relay session.Address, request session.
 func (d *dialer) dialStandby(now units.Instant, relay session.Address) {
 	request := d.request
 	request.Insist, request.Purpose = true, session.Standby
+	d.jam.inherited = false
 	d.dial(now, relay, request)
 }
 

@@ -175,8 +175,11 @@ func (ls *Lines) Activate(l *Line) {
 
 // Shun keeps standbys off a relay for a while, because it failed or is leaving.
 func (ls *Lines) Shun(now units.Instant, relay session.Address) {
-	if l := ls.Active; l != nil && l.Relay == relay && !l.Route.Leaving {
-		ls.lostAt = now
+	if l := ls.Active; l != nil && l.Relay == relay {
+		ls.dialer.jam.outlive(now, l)
+		if !l.Route.Leaving {
+			ls.lostAt = now
+		}
 	}
 	ls.dialer.shun(now, relay)
 }

@@ -18,6 +18,9 @@ const (
 	jamLasts = 20 * time.Second
 	// In a jam, standbys are dialled over this span in place of standbySpread.
 	jamSpread = 12 * time.Second
+	// A queue that had stood for lasting before a relay was lost is somebody's upload, and no wait will see it go.
+	// The next standby is dialled over lastingSpread, and TCP gives way to it.
+	lasting, lastingSpread = 4 * time.Second, 3 * time.Second
 	// These stand for hedge and resend while a race is hasty: the queue takes its part of the time at every step.
 	hastyHedge, hastyResend = 150 * time.Millisecond, 250 * time.Millisecond
 	// Each session that was paid for and then lost adds wasteCosts to a debt, which time pays off. More than wasteBorne is a jam.
@@ -39,12 +42,14 @@ type jam struct {
 	// felt says that it has shown more than once. A handshake is also slow if it sat out a pause or an outage.
 	felt bool
 	debt units.Instant // when what was wasted is paid off
+	// inherited says that it had lasted when the active relay was lost, and that no standby has been dialled since.
+	inherited bool
 }
 
 // show takes a sign of a jam.
 func (j *jam) show(now units.Instant) {
 	if j.felt = now < j.until; !j.felt {
-		j.since, j.wait = now, leastWait
+		j.since, j.wait, j.inherited = now, leastWait, false
 	}
 	j.until = now.Add(jamLasts)
 }
@@ -60,6 +65,12 @@ func (j *jam) waste(now units.Instant) {
 	if j.debt = min(max(j.debt, now), now.Add(wasteBorne)).Add(wasteCosts); j.debt.Sub(now) > wasteBorne {
 		j.confirm(now)
 	}
+}
+
+// outlive takes the end of the active line.
+func (j *jam) outlive(now units.Instant, l *Line) {
+	shown := j.until.Add(-jamLasts)
+	j.inherited = shown.Sub(max(j.since, l.Opened)) >= lasting && now.Sub(shown) < lasting
 }
 
 // patience returns how long a dial is waited for because of a jam, or zero if there is none.
@@ -141,6 +152,10 @@ func (ls *Lines) yield(now units.Instant) {
 	case now >= j.until:
 	case !queued && !j.felt:
 		j.until, ls.standbyAt = 0, 0
+	case j.inherited:
+		if ls.standbyAt == 0 {
+			ls.standbyAt = now.Add(standbyAfter + time.Duration(ls.random.Int64N(int64(lastingSpread))))
+		}
 	case queued && now.Sub(j.since) < jamLasts, ls.standbyAt == 0:
 		ls.standbyAt = now.Add(standbyAfter + time.Duration(ls.random.Int64N(int64(jamSpread))))
 	}
