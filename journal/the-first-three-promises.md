@@ -20,7 +20,8 @@ Those are decodable video, no frame over 400 ms old, and a failover in 3 s with 
 | Viewers on both sides of a split | [Reasoned](a-camera-that-nobody-could-pull.md) | A move only changes who is dark |
 | A cut that spreads to the viewers | [Four changes](what-still-keeps-viewers-dark.md#a-cut-that-spreads-to-the-viewers) | Three only move the moment, and one never ends |
 | All relays are cut off from each other | [Go to the camera at once](all-relays-cut-off.md) | A full relay and a drain are left |
-| A failover at a round trip of 400 ms | [Three changes](what-still-keeps-viewers-dark.md#a-failover-at-a-round-trip-of-400-ms) | No clear gain |
+| A failover at a round trip of 400 ms | [Start a layer lower, and two more](a-failover-that-needs-a-credit.md) | A WebSocket or two in a hundred are late |
+| A second loss beside an upload | [Dial the standby through its queue](a-second-loss-beside-an-upload.md) | Mended on UDP |
 | A far WebSocket that an upload has reset | Below | Four changes failed |
 
 ## A relay whose clocks stood still

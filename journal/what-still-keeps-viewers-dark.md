@@ -18,7 +18,7 @@ The new relay also takes the path for untried, and sends up to twice the video's
 | As it is, with most faults a cut of the viewers, on overloaded cores | 30 of 149 | 8.0 s |
 | Likewise, with no parity and a trial of 10 s | 23 of 153 | 6.4 s |
 
-In simulation neither of the first two changes moved the slowest of 384 failovers from 3.3 s. So no gain stands out from chance.
+In simulation neither of the first two changes moved the slowest of 384 failovers from 3.3 s. So no gain stands out from chance. [Starting a layer lower](a-failover-that-needs-a-credit.md) did better, and is in.
 
 ## A cut that spreads to the viewers
 

@@ -63,11 +63,13 @@ func newStory(t testing.TB, seed uint64, text string) *story {
 }
 
 // stage is newStory for a scenario that has been resolved.
-func stage(plan *scenario.Scenario) *story {
+func stage(plan *scenario.Scenario) *story { return stageWith(plan, Options{}) }
+
+func stageWith(plan *scenario.Scenario, o Options) *story {
 	*plan = *plan.Redrawn(testkit.Must(Salt()))
 	s := &story{encoders: map[int]*publisher.Publisher{}, captured: map[uint32]record.Capture{}, shown: map[int][]shown{}}
 	m := &sim{
-		scenario: plan, sink: s, window: longestNotice, world: vtime.NewWorld(relaysStart, 1), stocks: newStocks(1),
+		Options: o, scenario: plan, sink: s, window: longestNotice, world: vtime.NewWorld(relaysStart, 1), stocks: newStocks(1),
 		byAddress: map[session.Address]*relay{}, cameras: map[string]int{},
 	}
 	s.sim = m

@@ -64,6 +64,13 @@ func (s *stretch) lapsed() {
 	}
 }
 
+// onlyFar reports whether a round trip is long by distance alone, given the one with no queue. So long a one passes for
+// a queue when its viewer joins, and a stretch that outlived the mistake would leave its failover no time.
+func onlyFar(trip, unqueued time.Duration) bool {
+	const far, jitter = 300 * time.Millisecond, 75 * time.Millisecond
+	return unqueued >= far && trip < unqueued+jitter
+}
+
 // stretchLease fits the active line's lease to the way back. Only video shows that a relay whose answers are late is alive.
 // The viewer counts on a longer lease at once, and on a shorter one only when the relay says that it has it.
 func (v *Viewer) stretchLease(now units.Instant, l *failover.Line, flowing bool) {
@@ -80,12 +87,12 @@ func (v *Viewer) stretchLease(now units.Instant, l *failover.Line, flowing bool)
 	if v.lines.UploadBegins(now) && now.Sub(v.lease.stretch.stopped) > time.Second && !l.Terms.WebSocket {
 		queued, surging = true, true
 	}
+	trip := (v.transit.known + l.Grant.WayBack).Round(20 * time.Millisecond) // each change of the lease costs an epoch
 	if surging {
 		wait = max(2*wait, surgeWait) // an upload that starts doubles the queue in each round trip
-	} else if l.Terms.WebSocket {
+	} else if l.Terms.WebSocket && (queued || !onlyFar(l.Trip, trip)) {
 		wait *= 2 // a full queue drops a report, and the rest wait for it to be sent again
 	}
-	trip := (v.transit.known + l.Grant.WayBack).Round(20 * time.Millisecond) // each change of the lease costs an epoch
 	if v.lease.stretch.trips = tripsByUDP * trip; l.Terms.WebSocket {
 		v.lease.stretch.trips = tripsByWebSocket * trip
 	}

@@ -29,6 +29,7 @@ func (f *Feed) limitByTime(now units.Instant, slacks *slacks) {
 func (f *Feed) holdBack(now units.Instant) {
 	f.limitAtSeam(now)
 	f.limitRestart(now)
+	f.limitFarOpening(now)
 	f.limitBacklog(now)
 	if highest := f.view.Ceilings.Highest(now, selector.Brief); highest < f.decision.Layer {
 		f.decision.Layer, f.heldBack = highest, true

@@ -62,9 +62,15 @@ func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping) (cre
 	if f.mayCredit() {
 		credit = min(f.wayBack.Credit(arrived, ping.Sent), most)
 	}
-	f.credited = max(ping.WayBack, credit) // it may hold some from another relay
-	f.waning = f.mayCredit() && credit == 0 && ping.WayBack > 0
+	f.noteCredit(ping.WayBack, credit)
 	return credit
+}
+
+// noteCredit takes what the viewer holds, which may be from another relay, and what this one gives it.
+func (f *Feed) noteCredit(held, given time.Duration) {
+	f.credited = max(held, given)
+	f.waning = f.mayCredit() && given == 0 && held > 0
+	f.retesting = f.retesting && f.waning
 }
 
 // testWayBack sends the padding that earns a credit, where frames are short of
@@ -94,7 +100,9 @@ func (f *Feed) wantsCredit() bool {
 	return f.decision.Why != control.NoCamera && f.view.Room < ampleRoom && f.lacksCredit()
 }
 
-func (f *Feed) lacksCredit() bool { return f.Asymmetry.Back(f.Gauge.RTT)-f.credited >= leastCredit }
+func (f *Feed) lacksCredit() bool {
+	return f.retesting || f.Asymmetry.Back(f.Gauge.RTT)-f.credited >= leastCredit
+}
 
 // sending returns the rate of the video and its parity.
 func (f *Feed) sending() units.Bitrate {

@@ -103,6 +103,7 @@ type Feed struct {
 	wayBack    *wayback.Bound // nil unless the operator has stated an Asymmetry
 	credited   time.Duration  // what the viewer says that it holds of that
 	waning     bool           // and that this feed does not renew
+	retesting  bool           // and keeps a layer back until it has proved again
 	detour     detour
 	told       time.Duration // the Transit of its last Ping
 	carrier    carrier
@@ -289,7 +290,7 @@ func (f *Feed) decide(now units.Instant) {
 	v.Backlog, v.Missed, v.Deaf = f.backlog(now), f.stream.missed, f.lag.habitual()
 	v.Room = f.room()
 	v.Reserved = f.protection.reserves(v.Room)
-	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.Trains.Spent() || f.padding.scarce(now)
+	v.Hold = f.mayCredit() && f.wayBack.Testing() || f.resumesFromAfar() || f.Trains.Spent() || f.padding.scarce(now)
 	v.Fragile = f.connection.timeout.recent(now)
 	v.Rationed, v.Padding = f.padding.outgrown, f.Pacer.Train().ID != 0
 	v.Spare = v.Room - v.Backlog - f.Gauge.Queue

@@ -23,7 +23,7 @@ func (f *Feed) limitWaning(now units.Instant, slacks *slacks) {
 		f.limitAgeing(now, slacks)
 		return
 	}
-	if !f.waning || !f.lacksCredit() {
+	if f.resumeBelowTest(now); !f.waning || !f.lacksCredit() {
 		f.view.Ceilings.Lift(selector.WaningCredit)
 		return
 	}
