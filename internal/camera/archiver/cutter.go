@@ -194,7 +194,7 @@ func (c *cutter) admit(u unit) {
 	}
 	d.quickest, d.slowest = min(d.quickest, u.arrived-u.Behind-u.PTS), max(d.slowest, u.arrived-u.PTS)
 	// A connection's first frames may be old ones, and so may all those of a link with a queue. Yet no frame was taken after it came.
-	if d.settling = d.settling || c.closed == nil || c.offset-d.quickest > archive.MaxOverlap; d.settling {
+	if d.settling = d.settling || c.closed == nil || c.offset-d.quickest > archive.MaxOverlap; d.settling && !u.untimed {
 		c.offset = d.quickest
 	}
 	d.predicted = d.predicted || !key

@@ -133,6 +133,9 @@ func (a arrivals) firstBurst(first, last int, step time.Duration) int {
 
 // step returns their pace, leaving out pauses and rushes, or 0 if they are too few.
 func (a arrivals) step() time.Duration {
+	if len(a) == 0 {
+		return 0
+	}
 	var moments, bursts []flow
 	for from, at := -1, a[0]; at < a[len(a)-1]+leastQueue; at += leastQueue {
 		if to := a.after(at) - 1; from < 0 || to >= from+2 {

@@ -269,3 +269,23 @@ func TestFramesWithNoTimestampsHaveTheirTimesWhenOneFaultHidesAnother(t *testing
 		t.Errorf("%d flights of 112 are wrong, %d of them by far:\n%s", len(wrong), far, strings.Join(wrong, "\n"))
 	}
 }
+
+func TestAnyArrivalsGiveFramesTimesInOrderAndNoLaterThanTheyCame(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(450) {
+		f, at := newUntimedFlight(seed), time.Duration(0)
+		for f.came = nil; len(f.came) < int(seed)+1; {
+			step, spread := time.Duration(10_000<<f.IntN(22)), f.Int64N(3)
+			for range 1 + f.IntN(1+int(min(300, 8*second/step))) {
+				at += step + time.Duration(f.Int64N(1+spread*int64(step)))
+				f.came = append(f.came, at)
+			}
+		}
+		times, _ := f.record()
+		for n, at := range times {
+			if len(times) != len(f.came) || n > 0 && at < times[n-1]-ms || at > f.came[n]+time.Duration(n+1)*ms+20*ms || at < f.came[0]-time.Minute {
+				t.Fatalf("seed %d: frame %d came at %v, and is at %v, after %v", seed, n, f.came[n], at, times[max(0, n-1)])
+			}
+		}
+	}
+}
