@@ -65,6 +65,7 @@ type draft struct {
 	backlog           bool          // see mayBeBacklog
 	settling          bool          // its start still follows its quickest frame
 	ownStep           time.Duration // the shortest that its source has kept, if that has no timestamps
+	unrevised         time.Duration // then, the end of its frames as they were first written
 }
 
 func (d *draft) damage(from time.Duration) {
@@ -154,5 +155,19 @@ func (d *draft) encode(taken []archive.Frame) []byte {
 	for i, f := range d.frames[before:] {
 		taken[i].At, taken[i].Telemetry = f.At, f.Telemetry
 	}
-	return d.encoder.Fragment(d.Piece, taken)
+	if d.ownStep == 0 {
+		return d.encoder.Fragment(d.Piece, taken)
+	}
+	// A player knows no revisions, so these are first written after the last, even if that has proved too late.
+	squeezed := len(taken) > 0 && taken[0].At < d.unrevised
+	for i := range taken {
+		taken[i].At = max(taken[i].At, d.unrevised)
+		d.unrevised = taken[i].At + ms
+	}
+	data := d.encoder.Fragment(d.Piece, taken)
+	if squeezed {
+		d.encoder.Revise(d.frames)
+		data = append(data, d.encoder.Fragment(d.Piece, nil)...)
+	}
+	return data
 }

@@ -289,3 +289,21 @@ func TestAnyArrivalsGiveFramesTimesInOrderAndNoLaterThanTheyCame(t *testing.T) {
 		}
 	}
 }
+
+// A player, or a relay of the first version, knows no revisions.
+func TestAPieceWhoseFramesWereDatedAgainPlaysThemInOrderByItself(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units[:250], func(i int, u *unit) bool {
+		if u.untimed = true; i > 100 {
+			u.arrived = max(u.arrived, 6*second+time.Duration(min(i-101, 1))*second)
+		}
+		return true
+	})
+	r.stop()
+	pieces, _ := r.lists()
+	got, times := play(r.path(pieces[0].Key()))
+	if !slices.Equal(got, plain().pictures[:250]) || !slices.IsSorted(times) || len(slices.Compact(times)) != 250 {
+		t.Errorf("its %d frames are at %v", len(got), times)
+	}
+}
