@@ -24,6 +24,8 @@ var stillOpen = map[string]check.Promise{
 	"crowd-outlives-its-bottleneck":    check.RightLayer,
 	"crowd-on-a-starved-relay":         check.BaseFlows,
 	"edge-beside-a-thin-member":        check.RightLayer,
+	"full-relay-on-a-busy-host":        check.RightLayer,
+	"zone-lost-on-slow-hosts":          check.Failover,
 	"eight-with-no-address":            check.Steady,
 	"failover-at-a-fall":               check.Failover,
 	"far-and-dark":                     check.BaseFlows,

@@ -9,6 +9,8 @@ var worstKnown = map[string]int64{
 	"crowd-grows-fast-without-nats":    4,
 	"crowd-moves-without-nats":         6,
 	"edge-beside-a-thin-member":        4,
+	"full-relay-on-a-busy-host":        34,
+	"zone-lost-on-slow-hosts":          16,
 	"crowd-outlives-its-bottleneck":    14,
 	"crowd-with-no-address":            10,
 	"crowds-starved-relay-210":         24,
