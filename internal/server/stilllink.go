@@ -6,11 +6,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/still"
+	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/send/scavenge"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/tcp"
@@ -74,6 +76,7 @@ func (s *stills) sendAcross(ctx context.Context, w http.ResponseWriter, conn net
 		pace = func(body stillBody) io.Reader {
 			c := &crossing{server: s, ctx: ctx, link: l, carried: carried, conn: conn}
 			c.alone.Floor = units.Bitrate(8 * float64(body.Size) / slowestCrossing.Seconds())
+			c.alone.Unwatched = strings.HasPrefix(link, relay.EdgePrefix) // an edge asks where its video comes from, and anew once any does
 			return whip.Paced(body, c.await)
 		}
 	}
@@ -87,6 +90,9 @@ func (s *stills) sendAcross(ctx context.Context, w http.ResponseWriter, conn net
 
 // slowestCrossing leaves a still that gives way to others' traffic the time to arrive all the same.
 const slowestCrossing = still.Longest / 2
+
+// mostUnsentStill is what the kernel may hold back of one. That cannot be paced, if video begins.
+const mostUnsentStill = 16 << 10
 
 // crossing is one still on a farLink.
 type crossing struct {
@@ -119,6 +125,8 @@ func (c *crossing) take(ready units.Bytes) (n units.Bytes, wait time.Duration, e
 		return 0, 0, errors.New("the video has left this link")
 	case c.conn == nil || !transport.SeesIntoTCP:
 		return ready, 0, nil
+	case tcp.Unsent(c.conn) > mostUnsentStill:
+		return 0, 5 * time.Millisecond, nil
 	}
 	n, wait = c.alone.Take(transport.Now(), tcp.Written(c.conn), tcp.Acknowledged(c.conn), ready)
 	return n, wait, nil

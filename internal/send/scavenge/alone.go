@@ -20,6 +20,8 @@ const (
 type Alone struct {
 	// Floor is a rate that it takes whatever the queue, which may be a download's. It is at least the starting rate.
 	Floor units.Bitrate
+	// Unwatched says that the link is known to carry no video yet, so that no queue is a reason to give way.
+	Unwatched bool
 
 	pacer       Pacer
 	writes      []write // that are not yet acknowledged, the oldest first
@@ -37,7 +39,7 @@ type write struct {
 // Take is Pacer.Take, given how many bytes the connection has been given, and how many of those are acknowledged.
 func (a *Alone) Take(now units.Instant, written, acknowledged int64, ready units.Bytes) (n units.Bytes, wait time.Duration) {
 	room := Room{Most: Fastest}
-	if a.queue(now, written, acknowledged) <= ownQueue+mostJitter {
+	if a.Unwatched || a.queue(now, written, acknowledged) <= ownQueue+mostJitter {
 		a.queuedSince = now
 	} else {
 		room.Queued, room.Needed, room.Congested = true, true, now.Sub(a.queuedSince) >= standing

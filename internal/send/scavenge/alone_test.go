@@ -79,3 +79,10 @@ func TestATransferWithNoReportsKeepsItsFloorBesideADownload(t *testing.T) {
 		t.Errorf("it takes %v", took)
 	}
 }
+
+func TestATransferOnALinkWithNoVideoDoesNotGiveWayToADownload(t *testing.T) {
+	l := sharedLink{capacity: 2500 * units.Kbps, trip: 20 * time.Millisecond, others: func(at time.Duration) time.Duration { return at % (3 * time.Second) / 10 }}
+	if took, _ := l.cross(&Alone{Unwatched: true}, 650_000); took > 6*time.Second {
+		t.Errorf("it takes %v", took)
+	}
+}
