@@ -821,3 +821,21 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A frozen position stayed fresh if two packets were repeated in turn](klv-that-was-repeated-in-turn.md)
 - [Two takes passed for neighbours](two-takes-passed-for-neighbours.md)
 - [One wrong clock misdated a camera's webhooks for good](webhooks-were-dated-ahead.md)
+- [A closed reader or terminal killed `watch --save`](a-closed-reader-killed-a-saved-picture.md)
+- [The history called a dark picture good](a-dark-picture-was-called-good.md)
+- [A dead camera in focus kept a wall's small pictures paused](a-dead-camera-kept-a-wall-paused.md)
+- [A main that could not hear kept its spare off](a-deaf-main-kept-its-spare-off.md)
+- [With `--max-asymmetry`, a far viewer's failover took 3 to 8 s](a-failover-that-needs-a-credit.md)
+- [A forwarder's queue was given up after a minute](a-forwarders-queue-was-given-up.md)
+- [A flight's last frame was lost with exit status 0](a-last-frame-was-lost-with-status-0.md)
+- [A loss of power with a lost disk could list a false hole](a-loss-of-power-made-a-false-hole.md)
+- [A second lost relay, beside an upload, cost over 3 s](a-second-loss-beside-an-upload.md)
+- [A stream of under 4 kB that followed a container was not recorded](a-short-stream-after-a-container.md)
+- [A slow first queue had positions from after its frames were taken](a-slow-queue-had-later-positions.md)
+- [A still crawled beside a download, on a link with no video](a-still-crawled-beside-a-download.md)
+- [A namesake whose video could not cross darkened an edge's camera](a-thin-namesake-darkened-an-edge.md)
+- [A full gateway darkened a watched camera whose pictures grew](bug-a-full-gateway-darkened-a-camera-that-grew.md)
+- [A stream key in capitals was refused as an SRT passphrase](bug-a-passphrase-in-capitals.md)
+- [An answer that could not be encoded was an empty success](bug-an-answer-that-could-not-be-encoded.md)
+- [Six older plans of faults, run again](six-older-plans-run-again.md)
+- [Do packets leave a loaded relay over 400 ms old?](whether-packets-leave-late.md)
