@@ -26,6 +26,7 @@ type busyness struct {
 	looks   int
 	waiting uint32    // a bit for each
 	since   time.Time // it has had none, or zero
+	idledAt time.Time // it was last seen waiting
 	idled   bool      // it has ever had some
 }
 
@@ -33,7 +34,7 @@ func (b *busyness) look(now time.Time, waiting bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.looks, b.waiting = min(b.looks+1, mostLooks), b.waiting<<1&(1<<mostLooks-1); waiting {
-		b.waiting |= 1
+		b.waiting, b.idledAt = b.waiting|1, now
 	}
 	if b.looks < leastLooks || 10*bits.OnesCount32(b.waiting) > b.looks {
 		b.since, b.idled = time.Time{}, b.idled || b.looks >= leastLooks
@@ -50,6 +51,13 @@ func (b *busyness) until(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(b.since)
+}
+
+// sinceIdle returns how long ago it was last seen waiting.
+func (b *busyness) sinceIdle(now time.Time) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return now.Sub(b.idledAt)
 }
 
 // neverIdled reports whether it has yet to be seen with any.

@@ -63,6 +63,7 @@ type dater struct {
 	listed               time.Duration    // see picture
 	queued               [3]time.Duration // see countQueue
 	stays                stays
+	catchUp              catchUp
 
 	clockIsWrong   bool
 	said           verdict
@@ -114,6 +115,7 @@ func (d *dater) date(p *picture) (ok bool) {
 	d.source.source.observers.telemetry.Upstream(d.upstream(*p))
 	d.blame(*p)
 	d.countQueue(p)
+	d.countCatchUp(p)
 	d.followStay(p)
 	if followed && d.meter.OnTime() {
 		d.onTime = d.last

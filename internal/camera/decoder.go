@@ -36,9 +36,10 @@ type picture struct {
 	held     int           // how many more went into the decoder first, beyond what B-frames need
 	large    int           // the decoder's count of such packets, as it came
 
-	busy   time.Duration // for so long had the decoder had no time to spare
-	listed time.Duration // for so long had its segment of a playlist been, before ffmpeg asked for it
-	waited time.Duration // since the one before, if it is stamped by its arrival
+	busy      time.Duration // for so long had the decoder had no time to spare
+	listed    time.Duration // for so long had its segment of a playlist been, before ffmpeg asked for it
+	waited    time.Duration // since the one before, if it is stamped by its arrival
+	sinceIdle time.Duration // see busyness
 	// Where ffmpeg reads the source, only its waiting for more shows that no queue stands before it. Until then this is its whole life.
 	mayHaveQueued time.Duration
 
@@ -359,6 +360,7 @@ func (d *decoder) next() (picture, error) {
 	p.arrived, d.announced = time.Now(), nil
 	d.awaited.Store(false)
 	p.stalled, p.busy = d.stalls.until(p.arrived), d.busyness.until(p.arrived)
+	p.sinceIdle = d.busyness.sinceIdle(p.arrived)
 	if d.copies && d.busyness.neverIdled() {
 		p.mayHaveQueued = p.arrived.Sub(d.began)
 	}
