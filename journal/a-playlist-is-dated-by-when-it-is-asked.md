@@ -6,18 +6,24 @@
 
 **Cause.** ffmpeg asks for the list once in each segment's length, so a segment waits for up to that long, and nothing in it says so. The times of asking drift, and the error ends once one has come just after a segment.
 
-**Fix.** The tap repeats ffmpeg's request for the list ten times a second, and notes when each segment is first in it (`tap/playlist.go`). When ffmpeg asks for that segment, its wait is known. It is taken off the recorded frames' times, and counts toward the live picture's age.
-A wait that was not seen counts as none, so no frame is dated too early by this.
+**Fix.** Every two minutes the tap repeats ffmpeg's request for the list, up to twenty times in a segment's length, until it grows (`tap/playlist.go`). When ffmpeg asks for that segment, its wait is known.
+It is taken off the recorded frames' times, and counts toward the live picture's age. Timestamps carry it to the other segments. A wait that was not seen counts as none.
 
 | Segments | First frame, after its segment's listing allows: before | now |
 |--:|--:|--:|
-| 2 s | 0.17 s, by luck | 0.12 s |
-| 6 s | 8.7 s, and the next take 5.8 s | 0.44 s |
+| 6 s | 8.7 s, and the next take 5.8 s | 0.64 s |
 
 ffmpeg has no option to ask more often. To shorten the lengths in the list as it passes was weighed, but ffmpeg gives up on a list that it has read too often with no news.
 
+An independent test of the first fix found two new faults.
+
+| Fault | Cure | Test |
+|---|---|---|
+| It asked ten times a second, for ever. That spent a server's quota of 200 requests a minute, and half of the recording was lost | It asks only as above | `TestAListIsAskedForLittleMoreThanFFmpegDoes` |
+| A server listed each segment as it began, and frames were dated up to 4.9 s early | A wait counts only if the segment is whole while it is still the newest. That alone failed, since the next was listed a frame later, so a server that sends chunks is given 0.3 s | `TestASegmentThatWasListedBeforeItWasWholeHasNotWaited` |
+
 **Tests.** `TestASegmentIsNotDatedByHowLongItWaitedToBeAskedFor`, `TestASegmentsWaitToBeAskedForCountsTowardItsAge` and `TestASegmentHasWaitedOnlyForAsLongAsItWasSeenToBeListed`.
 
-**Cost.** One more connection to the server, and up to ten requests or 10 kB a second, so a long list is asked for less often. A server that fails or refuses one is asked no more on that connection.
+**Cost.** Up to about thirty more requests in two minutes. The segment that is timed waits for one of them, or if it comes in chunks up to 1.3 s more. A server that fails or refuses one is asked no more on that connection.
 
-**What is left.** Nothing shows how long a segment took to reach its server. DASH's manifests are not read.
+**What is left.** Nothing shows how long a segment took to reach its server. DASH's manifests are not read. A wait of nearly a whole segment is missed, since the next is listed before it is checked: `TestASegmentThatHasOnlyJustBeenFollowedHasWaited`.

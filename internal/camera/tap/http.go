@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,11 +33,12 @@ const (
 // The server is asked what ffmpeg would have asked it directly.
 type web struct {
 	*Tap
-	calls     chan struct{} // one for each that has been let in
-	key       string        // that ffmpeg gives, and others on this machine cannot
-	authority *authority
-	server    string // the last to answer, whose round trip stands. It is under the tap's lock
-	lists     listings
+	calls       chan struct{} // one for each that has been let in
+	key         string        // that ffmpeg gives, and others on this machine cannot
+	authority   *authority
+	server      string // the last to answer, whose round trip stands. It is under the tap's lock
+	listing     listing
+	chunksVideo atomic.Bool // so it may stream its segments
 }
 
 // OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. ffmpeg is to ask it for any path
@@ -57,7 +59,7 @@ func OpenProxy(u url.URL, access Access) (*Tap, error) {
 		return nil, err
 	}
 	t := &Tap{Inner: url.URL{Scheme: "http", Host: listener.Addr().String()}, Trusted: trusted, outer: u, access: access}
-	w := &web{Tap: t, calls: make(chan struct{}, mostCalls), authority: authority, lists: listings{all: map[segment]*listing{}}}
+	w := &web{Tap: t, calls: make(chan struct{}, mostCalls), authority: authority}
 	if next := anyProxy(); next != nil && next.User != nil { // ffmpeg answers only one challenge, so that must be this proxy's
 		t.Inner.User = next.User
 	} else {
@@ -123,29 +125,29 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	spare := context.AfterFunc(call, func() { source.Close() })
 
 	timed := &firstTurn{Conn: source, took: func(answering time.Duration) { w.answered(life, server, connecting, answering) }}
-	heard := &exchange{web: w, life: life, server: url.URL{Scheme: "http", Host: r.host}}
+	heard := &exchange{web: w, life: life, from: timed, server: url.URL{Scheme: "http", Host: r.host}}
 	if r.tunnel {
 		if near, far := w.tunnel(call, ffmpeg, timed, r, next); near != nil {
 			defer near.Close()
-			heard.server.Scheme = "https"
+			heard.from, heard.server.Scheme = far, "https"
 			go func() {
 				defer hangUp()
 				said := bufio.NewReader(near)
 				for r, err := readRequest(said); err == nil; r, err = readRequest(said) {
-					heard.asked(r.head)
+					heard.ask(r.head)
 					if _, err := io.WriteString(far, r.head); err != nil {
 						return
 					}
 				}
 			}()
-			w.answer(near, io.TeeReader(far, heard), source, spare)
+			w.answer(near, heard, source, spare)
 		}
 		return
 	}
 	go func() {
 		defer hangUp()
 		pass := func() error {
-			heard.asked(r.direct)
+			heard.ask(r.direct)
 			_, err := io.WriteString(timed, w.passOn(r, next))
 			return err
 		}
@@ -155,7 +157,7 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 			}
 		}
 	}()
-	w.answer(ffmpeg, io.TeeReader(timed, heard), source, spare)
+	w.answer(ffmpeg, heard, source, spare)
 }
 
 func basic(user *url.Userinfo) string {

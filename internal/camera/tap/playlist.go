@@ -10,17 +10,21 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// ffmpeg asks for a playlist (RFC 8216) once in each segment's length, so a segment waits for up to that long, and
-// nothing in it says so. The tap asks more often, to learn when each is listed. It changes nothing that ffmpeg gets.
+// ffmpeg asks for a playlist (RFC 8216) once in each segment's length, so a segment waits for up to that long, and nothing
+// in it says so. Now and then the tap asks in between, to learn when one is listed. Timestamps carry that to the others.
 
 const (
-	// A list is asked for so often, unless that would take over so many bytes a second, with its headers.
-	pollEvery, pollRate, pollHeaders = 100 * time.Millisecond, 10_000, 500
-	mostLists, longestList           = 8, 1 << 20
-	segmentTag                       = "#EXTINF"
+	// A list is asked for so many times in a segment's length, unless that is more often than shortestPoll, or over pollRate bytes a second.
+	pollsPerSegment, shortestPoll, pollRate = 20, 100 * time.Millisecond, 10_000
+	pollAgainAfter                          = 2 * time.Minute
+	mostLists, longestList, mostHeld        = 8, 1 << 20, 32 << 20
+	// A server that streams its segments lists the next so soon after one has ended.
+	listedWithin = 300 * time.Millisecond
+	segmentTag   = "#EXTINF"
 )
 
 // segment is a URL, and where in that it begins.
@@ -31,66 +35,58 @@ type segment struct {
 
 func segmentAt(u *url.URL, offset int64) segment { return segment{Address(*u), u.RequestURI(), offset} }
 
-// listing is what is known of one playlist.
+// listing is what is known of a source's playlist.
 type listing struct {
+	mu      sync.Mutex
+	at      segment
+	request *http.Request // ffmpeg's, for that
+	polled  time.Time     // when that last began
+	polling bool
+	reread  bool // by ffmpeg, which at first reads every variant's list
+	tried   int  // of those
 	newest  segment
 	since   time.Time // it has been that
-	asked   time.Time // by ffmpeg, last
-	watched bool
 }
 
-// listings are those of a source, by their URLs.
-type listings struct {
-	mu  sync.Mutex
-	all map[segment]*listing
-}
-
-// ask takes a request of ffmpeg's. Unless that is for a list, it returns how long what it wants is known to have waited.
-func (l *listings) ask(now time.Time, wanted segment) (waited time.Duration, isList bool) {
+func (l *listing) isAt(u *url.URL) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if list := l.all[wanted]; list != nil {
-		list.asked = now
-		return 0, true
-	}
-	for _, list := range l.all {
-		if list.newest == wanted {
-			return now.Sub(list.since), false
-		}
-	}
-	return 0, false
+	return l.at == segmentAt(u, 0)
 }
 
 // watch takes a list that ffmpeg has been given, and reports whether to begin asking for it.
-func (l *listings) watch(now time.Time, at segment) bool {
+func (l *listing) watch(now time.Time, r *http.Request) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if list := l.all[at]; list != nil && list.watched || list == nil && len(l.all) == mostLists {
+	at := segmentAt(r.URL, 0)
+	l.reread = l.reread || at == l.at
+	if l.polling || now.Sub(l.polled) < pollAgainAfter && (l.reread || l.tried >= mostLists) {
 		return false
 	}
-	l.all[at] = &listing{asked: now, watched: true}
+	l.reread, l.tried, l.newest = at == l.at, l.tried+1, segment{}
+	l.at, l.request, l.polled, l.polling = at, r, now, true
 	return true
 }
 
-// saw takes a list's newest segment and their greatest length, and reports whether ffmpeg still reads it.
-func (l *listings) saw(now time.Time, at, newest segment, length time.Duration) bool {
+// saw takes the list's newest segment and their greatest length, and reports whether to ask again.
+func (l *listing) saw(now time.Time, newest segment, length time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	list := l.all[at]
-	if list.watched = now.Sub(list.asked) < 2*length+time.Second; !list.watched {
-		newest = segment{}
+	l.polling = (l.newest == segment{} || l.newest == newest) && now.Sub(l.polled) < length*3/2
+	if newest != l.newest {
+		l.newest, l.since = newest, now
 	}
-	if newest != list.newest {
-		list.newest, list.since = newest, now
-	}
-	return list.watched
+	return l.polling
 }
 
-// giveUp leaves a list alone for good. A server may use its segments' names again.
-func (l *listings) giveUp(at segment) {
+// waited returns, once, how long a segment is known to have been listed, and how to ask for its list.
+func (l *listing) waited(now time.Time, wanted segment) (waited time.Duration, list *http.Request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.all[at].newest = segment{}
+	if wanted == l.newest && !l.since.IsZero() {
+		waited, l.since = now.Sub(l.since), time.Time{} // a server may use the name again
+	}
+	return waited, l.request
 }
 
 // newestSegment returns the last that a live playlist names, and the greatest length of any.
@@ -115,12 +111,11 @@ func newestSegment(list string, at *url.URL) (newest segment, length time.Durati
 	return segmentAt(u, offset), time.Duration(seconds) * time.Second, true
 }
 
-// poll repeats ffmpeg's request for a list. A server that fails or refuses one is asked no more.
+// poll asks for a list until it has grown. A server that fails or refuses is asked no more.
 func (w *web) poll(life context.Context, r *http.Request) {
-	at := segmentAt(r.URL, 0)
-	transport := &http.Transport{Proxy: http.ProxyURL(operatorsProxy(r.URL.Host)), TLSClientConfig: w.trust(r.URL.Hostname())}
+	transport := w.transportTo(r.URL)
 	defer transport.CloseIdleConnections()
-	for wait := pollEvery; ; {
+	for wait := shortestPoll; ; {
 		select {
 		case <-life.Done():
 			return
@@ -128,20 +123,21 @@ func (w *web) poll(life context.Context, r *http.Request) {
 		}
 		list := fetchList(life, transport, r)
 		newest, length, ok := newestSegment(list, r.URL)
-		if !ok {
-			w.lists.giveUp(at)
+		if !ok || !w.listing.saw(time.Now(), newest, length) {
 			return
 		}
-		if !w.lists.saw(time.Now(), at, newest, length) {
-			return
-		}
-		wait = max(pollEvery, time.Duration(len(list)+pollHeaders)*time.Second/pollRate)
+		wait = max(shortestPoll, length/pollsPerSegment, time.Duration(len(list))*time.Second/pollRate)
 	}
+}
+
+func (w *web) transportTo(u *url.URL) *http.Transport {
+	return &http.Transport{Proxy: http.ProxyURL(operatorsProxy(u.Host)), TLSClientConfig: w.trust(u.Hostname())}
 }
 
 // fetchList returns nothing unless it has the whole.
 func fetchList(life context.Context, by *http.Transport, r *http.Request) string {
-	life, hangUp := context.WithTimeout(life, dialPatience)
+	const patience = 2 * time.Second
+	life, hangUp := context.WithTimeout(life, patience)
 	defer hangUp()
 	answer, err := by.RoundTrip(r.WithContext(life))
 	if err != nil {
@@ -155,47 +151,98 @@ func fetchList(life context.Context, by *http.Transport, r *http.Request) string
 	return string(list)
 }
 
-// exchange follows the requests and answers on one of ffmpeg's connections, for those of playlists.
+// exchange passes on the answers on one of ffmpeg's connections, and follows those of playlists.
 type exchange struct {
 	*web
 	life   context.Context
 	server url.URL
+	from   io.Reader
 
-	mu     sync.Mutex
-	last   *http.Request // until its answer has shown what it is
-	answer []byte
+	asked atomic.Pointer[http.Request] // and not yet answered
+	last  *http.Request                // until its answer has shown whether it is a list
+	start []byte                       // of that
+	held  bytes.Buffer
 }
 
-// asked takes a request's head, as a server expects it.
-func (e *exchange) asked(head string) {
-	var wanted segment
+// ask takes a request's head, as a server expects it.
+func (e *exchange) ask(head string) {
 	r, err := http.ReadRequest(bufio.NewReader(strings.NewReader(head)))
 	if err == nil {
 		r.URL.Scheme, r.URL.Host, r.RequestURI, r.Close = e.server.Scheme, e.server.Host, "", false
-		wanted = segmentAt(r.URL, 0)
-		fmt.Sscanf(r.Header.Get("Range"), "bytes=%d", &wanted.offset) // or it has none
+		e.asked.Store(r)
 	}
-	if waited, isList := e.lists.ask(time.Now(), wanted); !isList {
-		e.Note(func(h *Heard) { h.Listed = waited })
+	if err != nil || !e.listing.isAt(r.URL) {
+		e.Note(func(h *Heard) { h.Listed = 0 })
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.last, e.answer = r, nil
 }
 
-// Write takes what the server says.
-func (e *exchange) Write(p []byte) (int, error) {
+func (e *exchange) Read(p []byte) (int, error) {
 	const telling = 8 << 10 // bytes
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.last == nil || len(e.answer) == telling {
-		return len(p), nil
+	if e.held.Len() > 0 {
+		return e.held.Read(p)
 	}
-	if e.answer = append(e.answer, p[:min(len(p), telling-len(e.answer))]...); bytes.Contains(e.answer, []byte(segmentTag)) {
-		if e.lists.watch(time.Now(), segmentAt(e.last.URL, 0)) {
+	n, err := e.from.Read(p)
+	if r := e.asked.Swap(nil); r != nil && err == nil {
+		e.last, e.start = r, nil
+		e.timeSegment(r, p[:n])
+	}
+	if e.last != nil {
+		e.start = append(e.start, p[:min(n, telling)]...)
+		isList := bytes.Contains(e.start, []byte(segmentTag))
+		if isList && e.listing.watch(time.Now(), e.last) {
 			go e.poll(e.life, e.last)
 		}
-		e.last = nil
+		if isList {
+			e.last = nil
+		} else if len(e.start) >= telling {
+			_, header, _ := readHead(bytes.NewReader(e.start))
+			if e.last = nil; isChunked(header) {
+				e.chunksVideo.Store(true)
+			}
+		}
 	}
-	return len(p), nil
+	return n, err
+}
+
+// timeSegment takes the start of an answer. Some servers list a segment as it begins, and the next as it ends.
+// So its wait counts only if it is whole while it is still the newest.
+func (e *exchange) timeSegment(r *http.Request, start []byte) {
+	wanted := segmentAt(r.URL, 0)
+	fmt.Sscanf(r.Header.Get("Range"), "bytes=%d", &wanted.offset) // or it has none
+	began := time.Now()
+	waited, list := e.listing.waited(began, wanted)
+	if waited < shortestPoll || !e.isWhole(start, began.Add(min(waited, time.Second))) {
+		return
+	}
+	if e.chunksVideo.Load() {
+		time.Sleep(listedWithin)
+	}
+	transport := e.transportTo(list.URL)
+	defer transport.CloseIdleConnections()
+	if newest, length, _ := newestSegment(fetchList(e.life, transport, list), list.URL); newest == wanted && waited < 2*length {
+		e.Note(func(h *Heard) { h.Listed = waited + time.Since(began) })
+	}
+}
+
+// isWhole reports whether an answer gives its length, or has ended by some time. What it reads meanwhile is held.
+func (e *exchange) isWhole(start []byte, by time.Time) bool {
+	body, header, good := readHead(io.MultiReader(bytes.NewReader(start), io.TeeReader(io.LimitReader(readerUntil{e.from, by}, mostHeld), &e.held)))
+	if isChunked(header) {
+		e.chunksVideo.Store(true)
+		return good && unchunk(io.Discard, body) == nil
+	}
+	return good && header.Get("Content-Length") != ""
+}
+
+// readerUntil begins no read after a time.
+type readerUntil struct {
+	io.Reader
+	end time.Time
+}
+
+func (r readerUntil) Read(p []byte) (int, error) {
+	if time.Now().After(r.end) {
+		return 0, context.DeadlineExceeded
+	}
+	return r.Reader.Read(p)
 }
