@@ -6,4 +6,6 @@
 
 **Fix.** A packet that goes back to the very time and values of a recent one is no news (`telemetry/misb.go`). To ignore every packet that has been seen would freeze a sender whose time stands still, and a recording that loops.
 
-**Test.** `TestPacketsThatAreRepeatedInTurnGoStale`.
+An independent test of that found the position still fresh if the other packet's time ran on. So a packet is no news either if it changes no value, and one of its values last came with the same time.
+
+**Tests.** `TestPacketsThatAreRepeatedInTurnGoStale` and `TestAPositionThatIsRepeatedBesideALivePacketIsDropped`.

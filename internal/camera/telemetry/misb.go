@@ -216,15 +216,18 @@ func (d *datalink) takeSet(now time.Time, set []byte) (news bool) {
 		values[timeTag] = binary.BigEndian.AppendUint64(nil, integer(stamp)+uint64(d.leapSeconds*1e6+d.correctionMicros))
 	}
 	of := microseconds(values[timeTag])
+	var echoed, changed bool // some value has come before with this time, or is another now
 	next, said := d.known, timedSet{micros: int64(integer(values[timeTag]))}
 	for i, item := range items {
 		if value, ok := values[item.tag]; ok {
 			next[i].value, next[i].told, next[i].of = item.read(value), now, of
-			said.values[i] = next[i].value
+			if said.values[i] = next[i].value; item.tag != timeTag {
+				echoed, changed = echoed || of == d.known[i].of, changed || next[i].value != d.known[i].value
+			}
 			news = news || of == nil || of != d.known[i].of || next[i].value != d.known[i].value
 		}
 	}
-	if news = news && (of == nil || !d.returnsTo(said)); news {
+	if news = news && (of == nil || (changed || !echoed) && !d.returnsTo(said)); news {
 		d.known = next
 	}
 	return news

@@ -137,6 +137,17 @@ func TestPacketsThatAreRepeatedInTurnGoStale(t *testing.T) {
 	}
 }
 
+func TestAPositionThatIsRepeatedBesideALivePacketIsDropped(t *testing.T) {
+	const mission = "030141"
+	var l Log
+	for at := time.Duration(0); at <= 3*time.Second; at += 100 * ms {
+		l.KLV(noon.Add(at), at, append(timed(0, mission+"0d045595b66d"), timed(at+33*ms, mission+"05020000")...))
+	}
+	if got := l.At(3*time.Second, noon.Add(3*time.Second)); got != (media.Telemetry{JSON: `{"heading_deg":0,"time":"2027-01-08T12:00:03.033Z","mission":"A"}`}) {
+		t.Errorf("it has %+v", got)
+	}
+}
+
 func TestAPostedNameHidesNoValueOfKLV(t *testing.T) {
 	var l Log
 	l.KLV(noon, 0, packet("05020000 0602ffff"))
