@@ -11,7 +11,9 @@ We had guessed that librist would then stay behind for good, by the age of the f
 
 **Test.** `TestARISTSourceOutlivesItsReceiver`.
 
-**Cost, and what is left.** Up to 32 MiB of memory. With `username=`, a password is proved only as a session begins, so the loss stands, and is told of.
+**Cost.** Up to 32 MiB of memory.
+
+**With `username=`** the loss stood at first, on a guess that a password is proved as a session begins. But ffmpeg 5.1 never asks librist to check one, and records a sender that has none. So the port is now lent to the next receiver, which is sent the same datagrams: `TestARISTSourceWithAPasswordOutlivesItsReceiver`.
 
 **A device** gives frames only to a process that has it open, so none exist between two. A second ffmpeg to hold it could die as well, and there was no device to try one on.
 `TestADeadDecoderOfADeviceCostsTheRecordingNothing` is expected to fail. A URL such as `ftp://` [has been mended since](a-url-that-only-ffmpeg-reads.md).

@@ -58,7 +58,7 @@ func (r *ristReceiver) replace() error {
 	if err := r.ended(); err != errCrashed {
 		return err
 	}
-	if r.anchor == nil || r.link.Replay == nil {
+	if r.anchor == nil {
 		return errCrashed
 	}
 	if r.link.Replay(); r.start() != nil {

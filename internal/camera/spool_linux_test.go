@@ -274,12 +274,18 @@ func stopInSilence(t *testing.T, carrier string, written func(io.Closer)) {
 
 func TestARISTSourceOutlivesItsDecoder(t *testing.T) {
 	t.Parallel()
-	ristOutlives(t, 1, killDecoder)
+	ristOutlives(t, "", 1, killDecoder)
 }
 
 // It runs alone, since nothing tells its receiver from another test's.
-func TestARISTSourceOutlivesItsReceiver(t *testing.T) {
-	frames := ristOutlives(t, 60, func(int) {
+func TestARISTSourceOutlivesItsReceiver(t *testing.T) { killRISTReceiver(t, "") }
+
+func TestARISTSourceWithAPasswordOutlivesItsReceiver(t *testing.T) {
+	killRISTReceiver(t, "&username=ada&password=hunter2")
+}
+
+func killRISTReceiver(t *testing.T, options string) {
+	frames := ristOutlives(t, options, 60, func(int) {
 		found := testkit.Must(exec.Command("pgrep", "-n", "-P", strconv.Itoa(os.Getpid()), "-f", "graph_file").Output())
 		syscall.Kill(testkit.Must(strconv.Atoi(strings.TrimSpace(string(found)))), syscall.SIGKILL)
 	})
@@ -291,10 +297,10 @@ func TestARISTSourceOutlivesItsReceiver(t *testing.T) {
 }
 
 // ristOutlives returns the frames from the last before the kill.
-func ristOutlives(t *testing.T, first int, kill func(lines int)) []Reencoded {
+func ristOutlives(t *testing.T, options string, first int, kill func(lines int)) []Reencoded {
 	needProtocol(t, "rist")
 	const lines = 916
-	address, kept := freeAddress()+"?aes-type=128&secret=it's:a,[secret]", new(tally)
+	address, kept := freeAddress()+"?aes-type=128&secret=it's:a,[secret]"+options, new(tally)
 	r := prepare(t, Source{Name: "rist://@" + address}, client.H264)
 	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
 	r.Recorder, r.LayerRecorder, r.Source.ladder = kept, kept, r.Ladder

@@ -43,8 +43,14 @@ func OpenRIST(b Binding, called *net.UDPAddr, ffmpegListens bool, buffer time.Du
 	replay := &ristReplay{buffer: buffer}
 	if source.Store(called); ffmpegListens {
 		t.Inner.Host = lent.LocalAddr().String()
-	} else { // a password is proved only as a session begins
-		t.Replay = func() { replay.owe(); ffmpeg.Store(nil) }
+	}
+	lentAgain := make(chan struct{}, 1)
+	t.Replay = func() {
+		replay.owe()
+		if ffmpeg.Store(nil); ffmpegListens && len(lentAgain) == 0 {
+			lendPort(lent) // if that fails, so does ffmpeg
+			lentAgain <- struct{}{}
+		}
 	}
 	send := func(datagram []byte) {
 		if to := ffmpeg.Load(); to != nil {
@@ -54,16 +60,23 @@ func OpenRIST(b Binding, called *net.UDPAddr, ffmpegListens bool, buffer time.Du
 	t.carry = func(life context.Context) {
 		context.AfterFunc(life, closeAll)
 		go func() {
-			if ffmpegListens && awaitBorrower(life, lent) {
+			for ffmpegListens && awaitBorrower(life, lent) {
 				ffmpeg.Store(lent.LocalAddr().(*net.UDPAddr))
+				replay.repay(send)
+				select {
+				case <-lentAgain:
+				case <-life.Done():
+				}
 			}
+		}()
+		go func() {
 			var callers ownCallers
 			for datagram := make([]byte, 1<<16); life.Err() == nil; {
 				n, from, err := inner.ReadFromUDP(datagram)
 				if err != nil {
 					continue
 				}
-				if ffmpeg.Load() == nil && callers.has(from) {
+				if !ffmpegListens && ffmpeg.Load() == nil && callers.has(from) {
 					ffmpeg.Store(from)
 					replay.repay(send)
 				}

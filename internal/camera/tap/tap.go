@@ -68,7 +68,7 @@ type Tap struct {
 	// Trusted is the file of the certificate that ffmpeg is to trust, if this is its proxy.
 	Trusted string
 
-	// Replay, if set, says that RIST's ffmpeg has died. The next to call is first sent what that one may have held.
+	// Replay says that RIST's ffmpeg has died. The next to call is first sent what that one may have held.
 	Replay func()
 	// Records has what ffmpeg has read of FLV.
 	Records Records
