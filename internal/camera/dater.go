@@ -117,6 +117,7 @@ func (d *dater) date(p *picture) (ok bool) {
 	d.countQueue(p)
 	d.countCatchUp(p)
 	d.followStay(p)
+	p.margin += d.unparsed()
 	if followed && d.meter.OnTime() {
 		d.onTime = d.last
 	}
@@ -145,7 +146,16 @@ func (d *dater) heldHere(p picture) time.Duration {
 	if d.source.untimed.Load() { // a reencoder goes by when each of those began
 		return held
 	}
-	return held + d.source.source.decoding(d.interval)
+	return held + d.source.source.decoding(d.interval) - d.unparsed()
+}
+
+// unparsed returns how much of the decoding in a picture's age is only a margin. ffmpeg waits for no
+// picture's end in a container that gives lengths, nor once the stream has ended.
+func (d *dater) unparsed() time.Duration {
+	if s := d.source.source; !d.source.untimed.Load() && (d.source.headed.Load() || s.spool != nil && s.spool.exhausted()) {
+		return s.decoding(d.interval) - s.decoding(0)
+	}
+	return 0
 }
 
 // mayHangUp reports whether a new connection would neither hide a backlog, nor cost the recording what is queued.

@@ -85,3 +85,24 @@ func TestNoSourceIsHungUpOnForAWaitOfOurOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrameIsRecordedAsEarlierOnlyByTheWaitThatItsContainerCauses(t *testing.T) {
+	const interval, work = 500 * time.Millisecond, 10 * time.Millisecond
+	for _, tc := range []struct {
+		rule           string
+		headed, cutOff bool
+		held           time.Duration
+	}{{"MPEG-TS", false, false, work + 2*interval}, {"at its end", false, true, work}, {"FLV", true, false, work}} {
+		source := Source{Name: "http://camera.example/video", spool: &spool{tape: &tape{cutOff: tc.cutOff}}}
+		d := dater{source: &decoder{source: source, tap: new(tap.Tap)}, interval: interval}
+		d.source.headed.Store(tc.headed)
+		var p picture
+		for at := time.Duration(0); at < 20*interval; at += interval {
+			p = picture{stamp: at, arrived: time.Unix(1e9, 0).Add(at)}
+			d.date(&p)
+		}
+		if located := p.arrived.Sub(p.captured) - p.margin; d.heldHere(p) != tc.held || located != tc.held || d.upstream(p) != 0 {
+			t.Errorf("%s: it is recorded as %v old, and has the position of %v ago", tc.rule, d.heldHere(p), located)
+		}
+	}
+}

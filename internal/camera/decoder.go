@@ -84,6 +84,7 @@ type decoder struct {
 	untimed       atomic.Bool           // its timestamps may only be a count
 	onlyNumbered  atomic.Bool           // they are one, at the rate that its header gives
 	uncounted     atomic.Bool           // its link can lose part of a picture with no sign
+	hidesGaps     atomic.Bool           // see readsAVI
 	mayThread     atomic.Bool           // see Source.threaded
 	headed        atomic.Bool           // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
 	setsOnce      atomic.Bool           // nor can this bare one, whose keyframes have no parameter sets

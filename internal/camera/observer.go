@@ -90,7 +90,9 @@ func (d *dater) postsFor(p picture, dated bool) *telemetry.Log {
 }
 
 // upstream returns how old even the quickest picture is as it reaches this machine.
-func (d *dater) upstream(p picture) time.Duration { return max(0, d.quickest()-d.heldHere(p)) }
+func (d *dater) upstream(p picture) time.Duration {
+	return max(0, d.quickest()-d.heldHere(p)-d.unparsed())
+}
 
 // observe shows the decoder's last picture.
 func (d *decoder) observe(p picture, dated, late bool) {

@@ -69,6 +69,9 @@ func (d *decoder) watchPackets(packets io.Reader) {
 		if predicted = predicted || !key; later && gaps.room(dts-last) > int(d.shows.Load()) && predicted {
 			d.lose(0, unexplainedGap)
 		}
+		if predicted && d.lossy && d.hidesGaps.Load() {
+			d.uncounted.Store(true)
+		}
 		own, last, lastRead = pts, dts, time.Now()
 		d.reordering.Store(int32(reordering.Observe(dts, pts)))
 		d.mu.Lock()

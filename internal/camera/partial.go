@@ -18,3 +18,6 @@ func hidesSplices(codec string) bool {
 
 // readsNUT is how ffmpeg's log names that container. Its timestamps build on one another, so a loss need leave no gap in them.
 const readsNUT = "Input #0, nut,"
+
+// readsAVI does the same for one whose timestamps only count the pictures that came. That matters if one is built on another.
+const readsAVI = "Input #0, avi,"

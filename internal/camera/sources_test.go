@@ -106,7 +106,8 @@ func TestAContainerInWhichALostDatagramWouldNotShowIsWithheld(t *testing.T) {
 	for _, tc := range []struct {
 		name, codec string
 		withheld    bool
-	}{{"flight.nut", "libx264", true}, {"flight.mkv", "ffv1", true}, {"flight.avi", "rawvideo", true}, {"flight.flv", "libx264", false}} {
+	}{{"flight.nut", "libx264", true}, {"flight.mkv", "ffv1", true}, {"flight.avi", "rawvideo", true}, {"flight.flv", "libx264", false},
+		{"flight.avi", "mpeg4", true}, {"flight.avi", "png", false}} {
 		file := testkit.Must(os.ReadFile(encodeTo(t, tc.name, "-s 160x96 -c:v "+tc.codec)))
 		source := Source{Name: "udp://127.0.0.1:1", standIn: "pipe:0", feed: func(_ *decoder, ffmpeg io.Writer) error {
 			ffmpeg.Write(file)

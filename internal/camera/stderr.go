@@ -51,6 +51,9 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 		if d.lossy && strings.Contains(line, readsNUT) {
 			d.uncounted.Store(true)
 		}
+		if strings.Contains(line, readsAVI) {
+			d.hidesGaps.Store(true)
+		}
 		if strings.Contains(line, "Input #0, yuv4mpegpipe,") {
 			d.onlyNumbered.Store(true)
 		}

@@ -193,6 +193,13 @@ func (r *tape) wasCut() bool {
 	return r.cutOff
 }
 
+// exhausted reports whether the decoder has been given all that it will be.
+func (r *tape) exhausted() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.cutOff || r.ended != nil && len(r.from(r.given)) == 0
+}
+
 // tapeReader gives a decoder the stream up to its next header, for as long as that lives.
 type tapeReader struct {
 	*tape
