@@ -20,7 +20,7 @@ func (d *dating) fillSilences() {
 	step := cmp.Or(t[:t.after(t[0]+pieceLength)].step(), t.step(), d.stated, time.Second/30)
 	if d.opening {
 		last := t.lowest(0, step*2/5)
-		if rush := t.flow(0, last); rush.took < paceShows && !rush.isUsual() || rush.step() < leastStep {
+		if rush := t.flow(0, last); rush.took < leastQueue || rush.took < paceShows && rush.step() < 2*leastStep || rush.step() < leastStep {
 			d.lower(0, last, paceThrough(last, t[last], min(step, longestStall/time.Duration(last+1))))
 		}
 	}
@@ -53,7 +53,9 @@ func (d *dating) fill(first int, step time.Duration) {
 	last := t.lowest(first, step*9/10)
 	overshot := -wait(last) > (t[last]-t[first-1])/16
 	for n := first; n < last; n++ {
-		if next := t[n+1] - t[n]; overshot && wait(n) <= 0 && next > step/3 || wait(n) <= slack(n) && next > step+leastQueue {
+		next := t[n+1] - t[n]
+		rushed := next <= min(leastStep, step/3) || next <= step/3 && t[last]-t[n] < leastQueue // a camera may have sped up by any factor
+		if overshot && wait(n) <= 0 && !rushed || wait(n) <= slack(n) && next > step+leastQueue {
 			last = n
 		}
 	}
@@ -70,6 +72,7 @@ func (d *dating) fill(first int, step time.Duration) {
 	switch {
 	case d.resumes(first, drain) && samePace(ending.step(), drain.step()) && !usual:
 	case samePace(drain.step(), nextStep) && samePace(ending.step(), nextStep) && t[len(t)-1]-t[last] > paceShows/2: // it has sped up
+	case wait(last) > slack(last) && drain.took > paceShows && camera.IsUsualRate(drain.frames, drain.took, touching/2): // or has most likely
 	case t[len(t)-1]-t[last] < leastQueue && (usual && last+1 == len(t) || gained): // it may still be catching up
 		d.lower(first, last, paceThrough(first-1, t[first-1], min(step, filled.step())))
 	case wait(last) <= slack(last), gained && filled.step() < nextStep*5/4 && (wait(last) < paceShows || filled.step() > nextStep*4/5) && !samePace(nextStep, step): // or has slowed
@@ -139,12 +142,15 @@ func (a arrivals) step() time.Duration {
 	var moments, bursts []flow
 	for from, at := -1, a[0]; at < a[len(a)-1]+leastQueue; at += leastQueue {
 		if to := a.after(at) - 1; from < 0 || to >= from+2 {
-			moments, from = append(moments, a.flow(max(0, from), to)), to
+			if !a[max(0, from) : to+1].pauses() {
+				moments = append(moments, a.flow(max(0, from), to))
+			}
+			from = to
 		}
 	}
 	for from, n := -1, 2; n+1 < len(a); n++ {
 		if silence := a[n+1] - a[n]; silence > leastQueue && silence > a[n]-a[n-2] {
-			if from >= 0 {
+			if snatch := silence >= leastJump-touching && a.flow(from+1, n).step() > 2*leastStep; from >= 0 && !snatch { // which comes as it is filmed
 				bursts = append(bursts, a.flow(from, n))
 			}
 			from = n
@@ -157,6 +163,15 @@ func (a arrivals) step() time.Duration {
 		return all.step()
 	}
 	return 0
+}
+
+// pauses reports whether a few frames have a silence among them, and no rush.
+func (a arrivals) pauses() bool {
+	shortest, longest := time.Hour, time.Duration(0)
+	for n := 1; n < len(a); n++ {
+		shortest, longest = min(shortest, a[n]-a[n-1]), max(longest, a[n]-a[n-1])
+	}
+	return shortest > 2*leastStep && longest > max(2*leastQueue, 4*shortest)
 }
 
 // commonFlow returns the sum of those that have about the median pace, and their number.

@@ -307,3 +307,59 @@ func TestAPieceWhoseFramesWereDatedAgainPlaysThemInOrderByItself(t *testing.T) {
 		t.Errorf("its %d frames are at %v", len(got), times)
 	}
 }
+
+// filmed returns a flight on a perfect link, given rates and for how many seconds each holds. A rate of 0 is a pause.
+func filmed(parts ...float64) *untimedFlight {
+	f := &untimedFlight{step: frame, within: 100 * ms, story: fmt.Sprint(parts)}
+	var from float64
+	for part := range slices.Chunk(parts, 2) {
+		for n := 0.0; n+0.5 < part[0]*part[1]; n++ {
+			f.taken = append(f.taken, time.Duration((from+n/part[0])*float64(second)))
+		}
+		if from += part[1]; part[0] == 0 {
+			f.pauses++
+		}
+	}
+	f.came = slices.Clone(f.taken)
+	return f
+}
+
+func wantRight(t *testing.T, flights ...*untimedFlight) {
+	for _, f := range flights {
+		if what, _ := f.fault(); what != "" {
+			t.Error(what)
+		}
+	}
+}
+
+func TestACameraThatComesBackFasterFromAPauseHadNoQueue(t *testing.T) {
+	t.Parallel()
+	wantRight(t, filmed(5, 12, 0, 2, 25, 25), filmed(7.5, 12, 0, 1, 30, 25), filmed(1, 12, 0, 3, 25, 30), filmed(2, 9, 0, 2, 87, 20), filmed(25, 7, 0, 8, 30, 32))
+}
+
+func TestSnatchesOfVideoAtAConnectionsStartAreNoBursts(t *testing.T) {
+	t.Parallel()
+	for _, snatch := range [][]float64{{25, 0.32, 0, 4.68}, {10, 0.3, 0, 2.7}, {18, 1.5, 0, 1.5}} {
+		wantRight(t, filmed(append(slices.Repeat(snatch, 5), snatch[0], 20)...))
+	}
+	wantRight(t, filmed(27, 1.8, 5, 25))
+}
+
+func TestAStallThatDrainsVerySlowlyIsNoPause(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it has 1 holes, and frames are out by 1\.5s`) {
+		return
+	}
+	f := filmed(25, 34)
+	for n := 200; n < len(f.came); n++ {
+		f.came[n] = max(f.came[n], 9500*ms, f.came[n-1]+37*ms)
+	}
+	wantRight(t, f)
+}
+
+// A piece's name has room for five, and it can end only at a keyframe.
+func TestManyPausesBetweenTwoKeyframesAreEachListed(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it has 5 holes, and frames are out by 0s`) {
+		return
+	}
+	wantRight(t, filmed(slices.Concat([]float64{25, 8}, slices.Repeat([]float64{0, 2.84, 25, 0.16}, 7), []float64{25, 5})...))
+}
