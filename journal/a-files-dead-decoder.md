@@ -7,9 +7,17 @@
 **Cause.** Each decoder opened the file at its start.
 
 **Fix.** The next seeks to 12 s before the last picture that was had, and passes over the rest unpaced (`camera/bookmark.go`). That picture's checksum must match. If it does not, or takes over 10 s to come, the file begins again and the loss is told of, as before.
-The same run now has all 600 once, in MP4, MPEG-TS and bare H.264. A file that has looped has lost nothing, and may begin again.
+The same run now has all 600 once, in MP4, MPEG-TS and bare H.264.
 
-**Tests.** `TestAFileGoesOnFromWhereItsDecoderDied`, `TestAFileIsResumedOnlyAtThePictureThatItWasLeftAt` and `TestAFileThatHasLoopedLosesNothingWithItsDecoder`.
+An independent test of the fix found three faults.
+
+| Fault | Cure | Test |
+|---|---|---|
+| A seek that found no picture was taken to prove a loop, and no loss. So it does in files that were joined | It is told of as a loss | `TestASeekThatFindsNoPictureIsToldOfAsALoss` |
+| Sharp stills were of a layer, since timestamps began at zero again | Each picture says how much was skipped | `TestAStillOfAResumedFileIsSoughtAtItsPlaceInTheFile` |
+| After a hang the file still began again | It is resumed too | `TestAFileIsResumedAfterItsDecoderHasHung` |
+
+**Tests.** `TestAFileGoesOnFromWhereItsDecoderDied` and `TestAFileIsResumedOnlyAtThePictureThatItWasLeftAt`.
 
 **Cost.** A checksum of each picture. After a seek, the end of that pass is one more break of 0.2 s.
 

@@ -27,3 +27,4 @@ An independent test of the first fix found two new faults.
 **Cost.** Up to about thirty more requests in two minutes. The segment that is timed waits for one of them, or if it comes in chunks up to 1.3 s more. A server that fails or refuses one is asked no more on that connection.
 
 **What is left.** Nothing shows how long a segment took to reach its server. DASH's manifests are not read. A wait of nearly a whole segment is missed, since the next is listed before it is checked: `TestASegmentThatHasOnlyJustBeenFollowedHasWaited`.
+With segments of 6 s, a connection's first 18 s were still up to 5.6 s late in five runs of seven, as a take of their own. Their piece is finished before any segment has been timed.

@@ -19,6 +19,8 @@ The URL must stay out of ffmpeg's arguments, which left few ways to ask for its 
 | `movie`, with rows of 188 bytes | Not tried here: only MPEG-TS always ends with a whole row |
 | `amovie`, as 8-bit sound | Every byte, in 5.1 and 9. Up to 255 wait for the next, or for the end |
 
+An independent test found that a stream of padding never times out, so that a stop took 30 s and failed. Its decoder is now given the end after a second: `TestAURLThatSendsOnlyPaddingIsRecordedToItsEndAtAStop`.
+
 **Tests.** `TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture`, `TestTheLastPicturesOfASilentURLThatFFmpegOpensAreRecordedAtAStop` and `TestARecordedURLIsReadWithItsPasswordWhichNoErrorShows`.
 
 **Cost.** A second ffmpeg while recording. A picture's last bytes may wait for the next picture. A stop in a silence takes up to 20 s.

@@ -33,7 +33,7 @@ func (d *decoder) mark(p picture) {
 	}
 }
 
-// want follows a crash, and reports whether the next decoder may make up for it.
+// want follows a crash or a hang, and reports whether the next decoder may make up for it.
 func (b *bookmark) want() bool {
 	b.crashes++
 	b.wanted = b.at > 0 && b.crashes <= mostCrashes
@@ -41,7 +41,6 @@ func (b *bookmark) want() bool {
 }
 
 // resumeFile returns a decoder that has just given the bookmark's picture again, or else errCrashed.
-// A file that ends before that has looped, so every picture of it has been had.
 func (s Source) resumeFile(ctx context.Context) (*decoder, error) {
 	b := s.line.bookmark
 	b.wanted, s.from = false, b.at
@@ -56,7 +55,7 @@ func (s Source) resumeFile(ctx context.Context) (*decoder, error) {
 	if err != errCrashed {
 		b = bookmark{}
 	}
-	if ctx.Err() != nil || err == errStreamEnded {
+	if ctx.Err() != nil {
 		return nil, err
 	}
 	return nil, errCrashed

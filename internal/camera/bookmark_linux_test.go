@@ -61,10 +61,25 @@ func TestAFileIsResumedOnlyAtThePictureThatItWasLeftAt(t *testing.T) {
 	}
 }
 
-func TestAFileThatHasLoopedLosesNothingWithItsDecoder(t *testing.T) {
+// It may have looped, or its timestamps may begin again.
+func TestASeekThatFindsNoPictureIsToldOfAsALoss(t *testing.T) {
 	t.Parallel()
 	l := &line{bookmark: bookmark{at: 100 * seekMargin, wanted: true}}
-	if _, err := (Source{Name: clip(t, "clip.mp4", ""), keeping: true, line: l}).open(t.Context()); err != errStreamEnded || l.resumes(nil, err) {
+	if _, err := (Source{Name: clip(t, "clip.mp4", ""), keeping: true, line: l}).open(t.Context()); err != errCrashed || l.resumes(nil, err) {
 		t.Error("it gives", err)
+	}
+}
+
+func TestAFileIsResumedAfterItsDecoderHasHung(t *testing.T) {
+	if l := (line{bookmark: bookmark{at: seekMargin}}); !l.resumes(nil, errSilent) || new(line).resumes(nil, errSilent) {
+		t.Error("it is not, or so is a source that is no file")
+	}
+}
+
+func TestAStillOfAResumedFileIsSoughtAtItsPlaceInTheFile(t *testing.T) {
+	t.Parallel()
+	p := keptPicture{skipped: 15 * frameTime, id: SourceID{1, ticks(6 * frameTime)}}
+	if r, ok := new(fileLoop).recipe(t.Context(), Source{Name: clip(t, "clip.mp4", "")}, p); !ok || r.input[1] != "0.698000" {
+		t.Error("picture 21 is sought by", r.input)
 	}
 }

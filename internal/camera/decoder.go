@@ -95,6 +95,7 @@ type decoder struct {
 	unmarked      atomic.Bool           // see ingest.Unit
 	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
 	feeding       atomic.Bool           // a unit waits for room in its pipe
+	flushed       atomic.Bool           // by us, at a stop
 	heldStill     atomic.Bool           // by us, while its pipe is silent
 	began         time.Time
 	askedAt       time.Time // for its last picture

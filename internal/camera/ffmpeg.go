@@ -72,11 +72,9 @@ func (c *child) close(err error) error {
 	}
 }
 
-var errStreamEnded = errors.New("it ended")
-
 func inWords(err error) error {
 	if isEnd(err) {
-		return errStreamEnded
+		return errors.New("it ended")
 	}
 	return err
 }

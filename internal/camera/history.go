@@ -39,6 +39,7 @@ type History struct {
 
 // keptPicture ties a time of capture to the source's frame.
 type keptPicture struct {
+	skipped   time.Duration // see Picture
 	captured  time.Time
 	id        SourceID
 	unit      int64 // its serial, or 0 if it has none
@@ -84,7 +85,7 @@ func (h *History) Picture(p Picture) {
 	if p.Captured.IsZero() || p.Damaged {
 		return
 	}
-	kept := keptPicture{captured: p.Captured, telemetry: p.Telemetry, id: p.ID, proof: proof{filter: p.Filter, interlaced: p.Interlaced}}
+	kept := keptPicture{skipped: p.Skipped, captured: p.Captured, telemetry: p.Telemetry, id: p.ID, proof: proof{filter: p.Filter, interlaced: p.Interlaced}}
 	for row := 0; row < p.Height; row += 2 {
 		kept.proof.sum = crc32.Update(kept.proof.sum, crc32.IEEETable, p.I420[row*p.Width:][:p.Width])
 	}

@@ -43,6 +43,8 @@ type Picture struct {
 	Malformed bool
 	// Unread says that it was neither decoded nor read to its end, for lack of time. It then has only an ID.
 	Unread bool
+	// Skipped is how much of a file was played before its connection, whose timestamps begin at zero.
+	Skipped time.Duration
 	// Bare says that its connection gives no units.
 	Bare bool
 	// I420 is the picture at the top layer's size, as ffmpeg's Filter made it. It lasts only for the call.
@@ -99,7 +101,7 @@ func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers
 	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, Filter: fit(d.source.ladder.top()), I420: p.pixels.i420, Width: d.width, Height: d.height}
 	shown.Malformed = p.damaged && (d.doubts(partMissing) || d.doubts(decodingFailed))
-	shown.Bare = d.source.units == nil
+	shown.Bare, shown.Skipped = d.source.units == nil, d.source.from
 	if shown.Interlaced = p.interlaced; dated {
 		shown.Captured, shown.Telemetry = p.captured, p.telemetry
 	}

@@ -283,7 +283,7 @@ func (sp *spool) finish() error {
 // resumes takes why a decoder has ended, and reports whether the next is to go on with its spool.
 func (l *line) resumes(d *decoder, why error) bool {
 	if l.spool == nil || l.spool.life.Err() != nil {
-		return l.hasSequel() || errors.Is(why, errCrashed) && l.bookmark.want()
+		return l.hasSequel() || (errors.Is(why, errCrashed) || why == errSilent) && l.bookmark.want()
 	}
 	if (errors.Is(why, errCrashed) || why == errOtherCodec) && (l.spool.rewind(d) || l.handOverPlaylist(d)) {
 		return true

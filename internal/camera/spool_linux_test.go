@@ -258,6 +258,17 @@ func TestTheLastPicturesOfASilentURLThatFFmpegOpensAreRecordedAtAStop(t *testing
 	stopInSilence(t, "a URL that ffmpeg opens", func(io.Closer) {})
 }
 
+func TestAURLThatSendsOnlyPaddingIsRecordedToItsEndAtAStop(t *testing.T) {
+	t.Parallel()
+	stopInSilence(t, "a URL that ffmpeg opens", func(link io.Closer) {
+		background(t, func(ctx context.Context) {
+			for padding := append([]byte{0x47, 0x1f, 0xff, 0x10}, make([]byte, tsLength-4)...); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				link.(io.Writer).Write(padding)
+			}
+		})
+	})
+}
+
 func stopInSilence(t *testing.T, carrier string, written func(io.Closer)) {
 	film, f := numberedFilm(t, "-c:v libx264 -bf 0 -muxrate 1M -f mpegts"), beginSortie(t, carrier)
 	for part := range slices.Chunk(film, len(film)/8+1) {

@@ -27,7 +27,7 @@ func (l *fileLoop) recipe(ctx context.Context, s Source, p keptPicture) (recipe,
 		return recipe{}, false
 	}
 	const rounding = 0.002
-	at := float64(p.id.Ticks) / ticksPerSecond
+	at := p.skipped.Seconds() + float64(p.id.Ticks)/ticksPerSecond
 	at -= l.period * float64(int((at-l.first+rounding)/l.period))
 	return recipe{input: []string{"-ss", fmt.Sprintf("%f", max(0, at-rounding)), "-i", "file:" + s.Name}, choose: "null", proof: &p.proof}, true
 }

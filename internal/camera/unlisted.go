@@ -44,7 +44,7 @@ func (s Source) spoolUnlisted(ctx context.Context, url address) (*decoder, error
 func (sp *spool) finishByDecoder() error {
 	for began := time.Now(); sp.life.Err() == nil; time.Sleep(time.Millisecond) {
 		if d := sp.decoder.Load(); d != nil && d.life.Err() == nil {
-			if err := d.finish(); err != nil || d.life.Err() == nil {
+			if err := d.finish(); err != nil || d.life.Err() == nil || d.flushed.Load() {
 				return err
 			}
 		} else if time.Since(began) > connectPatience+ingest.FinishPatience {
@@ -56,8 +56,14 @@ func (sp *spool) finishByDecoder() error {
 
 // awaitTimeout is flush for a URL that only ffmpeg reads. It ends sooner if that goes on.
 func (d *decoder) awaitTimeout() {
-	for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last && waited < connectPatience && d.pause(lookEvery); {
-		waited += lookEvery
+	var padded time.Duration // for so long have bytes come that make no picture
+	for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last && waited < connectPatience && d.pause(lookEvery); waited += lookEvery {
+		if sp := d.source.spool; sp != nil && sp.silence() < waited {
+			if padded += lookEvery; padded > time.Second {
+				d.flushed.Store(true)
+				sp.cut()
+			}
+		}
 	}
 	d.pause(sourcePatience)
 }
