@@ -23,4 +23,7 @@ Found by an independent study of edges in the simulator.
 
 **What is left.** Outward it goes by distance alone, so a thin member that is also the nearest still gets cameras. One name for all gives nothing to choose from.
 
+**Tried for that, in vain** ([the diff](an-edge-took-the-long-way.diff)). A camera whose layers were withheld for 4 s moved to its standby, up to three times. On ten seeds of `edge-beside-a-thin-member`, all 40 viewers stayed low as before, and were frozen for 2.4% of the time, against 2.0%.
+The standby is presumably the thin place's other relay, which was not traced. A fix must get the camera out of its region.
+
 **A rarer miss.** Of 100 fresh seeds of `edge-forwards-to-a-thin-member`, five left some viewers a layer low after 30 s. That had [another cause](two-cameras-voided-each-others-probes.md).

@@ -7,7 +7,7 @@ They come from a review of the design and two independent tests, all at `244ad1e
 | Admission and peers' messages have no guard, nor have four goroutines | Injected panics | [Contained](bug-a-panic-that-every-relay-would-meet.md), [both](bug-goroutines-with-no-containment.md). The cluster's timers stay fatal, [on purpose](containing-panics.md) |
 | The slot for signatures is not released after a panic | Read only | A token's check and a proof both release it by `defer`. No test shows the proof's |
 | `Settle` sleeps on the loop | Read only | Left. It waits 30 ms at most, and only for a worker that has lost its core. A Release must follow the video of other lanes, so a session's own would not do |
-| An event under a clock that is ahead misdates the camera's later ones | A ledger in virtual time | [Fixed](webhooks-were-dated-ahead.md) |
+| An event under a clock that is ahead misdates the camera's later ones | A ledger in virtual time | [Fixed](webhooks-were-dated-ahead.md) for three relays or more |
 | A gateway reads its certificates by a rule of its own | Real processes | [Fixed](bug-a-gateways-tls-files.md), and a stop does not wait for them |
 | Each recorded name keeps its goroutines and a descriptor | 200 folders, and a stalled disk | That ended the gateway, which is [fixed](bug-a-stalled-disk-took-every-thread.md). The descriptor stays, of the unit's 65,536 |
 | The directory's lock goes before the last saves | Read only | [Fixed](a-stop-that-waited-for-its-disk.md) |

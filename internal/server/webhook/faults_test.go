@@ -141,6 +141,25 @@ func TestAnEventUnderAClockThatWasAheadMisdatesNoLaterOne(t *testing.T) {
 	}
 }
 
+// With one or two relays, nobody outvotes the clock.
+func TestATimestampIsTrueAfterALoneRelaysClockWasAhead(t *testing.T) {
+	if testkit.KnownBug(t, `ahead of its time`) {
+		return
+	}
+	const day = 24 * 3600
+	l := NewLedger(1)
+	judgeFor(l, day, true, "")
+	up := l.Last()["drone"]
+	judgeFor(l, 60, false, "")
+	down := l.Last()["drone"]
+	if down.Type != Down || down.At <= up.At || down.At > up.At+1000 {
+		t.Fatalf("after %+v the last is %+v", up, down)
+	}
+	if down.At > at(75).UnixMilli() {
+		t.Error("it is dated ahead of its time")
+	}
+}
+
 func TestAnEventIsDatedByTheClocksOfMostRelays(t *testing.T) {
 	const day = 24 * 3600
 	for rule, tc := range map[string]struct {
