@@ -10,6 +10,6 @@
 
 **The first fixes** caused two faults, which an independent test of them found. The three lone frames waited for those after them, so a kill lost 7.5 s. And a sender that dropped all but its keyframes passed for a slow one.
 
-**Tests.** `TestACameraWithNoTimestampsThatSlowsIsDatedByItsArrivals`, `TestASenderThatDropsAllButItsKeyframesHasHoles`, `TestAPauseInTheFirstSecondsIsNoPartOfTheRate`, `TestACameraThatLowersItsRateHasNoHole`.
+**Tests.** `TestTheFirstPictureOfACameraThatHasSlowedIsDatedRightly`, `TestASenderThatDropsAllButItsKeyframesHasHoles`, `TestAPauseInTheFirstSecondsIsNoPartOfTheRate`, `TestACameraThatLowersItsRateHasNoHole`.
 
 **Not fixed.** That first picture is early by one interval. It must be on the disk before anything shows that no stall has let it through (`TestTheFirstPictureOfACameraThatHasSlowedIsDatedRightly`, expected to fail). A stall that lets several through passes for a thin link.

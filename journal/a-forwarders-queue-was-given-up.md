@@ -17,6 +17,6 @@
 **What cannot be had.** The last of those does just what a one-client camera does, and bare TCP has nothing to ask it. The log and the exit status now say from when video may be missing.
 A trial call while the source is healthy would show whether it serves two. That was rejected: a camera that gives its one place to the newest caller would lose video with no fault at all.
 
-**Cost.** A one-client camera that says nothing on either connection is unrecorded for ten minutes, not one. One on `tcp://` that has had to make way ends the run with status 1, though it may have had no queue.
+**Cost.** A one-client camera that says nothing on either connection is unrecorded for ten minutes, not one: `TestAOneClientCameraThatSaysNothingAtAllIsRecordedAgainAfterAMinute` is expected to fail. One on `tcp://` that has had to make way ends the run with status 1, though it may have had no queue.
 
 **Tests.** `TestAQueueBehindAForwarderOutlastsAnOutageOfMinutes` and `TestARunFailsIfAConnectionThatMadeWayMayHaveHadAQueue`. `TestAQueueBehindAForwarderOfBareTCPIsKeptThoughItDropsCalls` is expected to fail.

@@ -20,7 +20,7 @@ So a quick stretch at a rate that cameras have is left as it came, unless it mak
 
 **A backlog and then a stall, in the first six seconds,** gave an independent test false holes and times 8 s out. The rate had been measured in the rushes, as 116 a second.
 Steps quicker than any camera's now do not count toward it (`TestRushesInTheFirstSecondsAreNoPartOfTheRate`), and five frames are never too few to show a pace (`TestARateThatABacklogHasRaisedMakesNoHoles`).
-One run of two was then within 0.12 s. The other was still 4.7 s out, presumably since a busy machine decoded the rushes no faster than a camera films: `TestRushesThatAreNoFasterThanACameraAreNoPartOfTheRate` is expected to fail.
+One run of two was then within 0.12 s. The other was still 4.7 s out, presumably since a busy machine decoded the rushes no faster than a camera films. That [was mended later](untimed-sources-in-bursts.md).
 
 **Tests.** Those of `camera/counted_clip_test.go`, and `TestACountedPictureKeepsItsTimeThoughTheNextTimestampIsLongInComing`. Each goes through an Archiver and a clip.
 

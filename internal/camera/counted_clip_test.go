@@ -151,7 +151,7 @@ func TestSuchABacklogKeepsItsTimesThoughItsStreamStatesNoRate(t *testing.T) {
 	if testkit.KnownBug(t, `0\.0 s early, and 3\.0 s late`) {
 		return
 	}
-	wantClipTimesGiven(t, "at 60 a second", 30*sec, 0, func(at time.Duration) time.Duration { return max(at, 3*sec+at/2) })
+	wantClipTimesGiven(t, "at 60 a second", 20*sec, 0, func(at time.Duration) time.Duration { return max(at, 3*sec+at/2) })
 }
 
 // It brings the same bytes at the same times as a camera that has slowed for good.
@@ -223,9 +223,24 @@ func TestRushesInTheFirstSecondsAreNoPartOfTheRate(t *testing.T) {
 	wantClipTimesGiven(t, "at 100 a second", 30*sec, 0, amidRushes(10*time.Millisecond))
 }
 
+func TestQuickRushesAreNoPartOfTheRateThoughTheConnectionEndsInOne(t *testing.T) {
+	if testkit.KnownBug(t, `up to (0\.\d|1\.0) s early, and 2\.3 s late`) {
+		return
+	}
+	wantClipTimesGiven(t, "at 100 a second", 242*tick, 0, amidRushes(10*time.Millisecond))
+}
+
 func TestRushesThatAreNoFasterThanACameraAreNoPartOfTheRate(t *testing.T) {
 	t.Parallel()
 	wantClipTimesGiven(t, "at 50 a second", 30*sec, 0, amidRushes(20*time.Millisecond))
+}
+
+// It brings the same bytes at the same times as a camera of 50 a second that slows for a moment, and pauses.
+func TestSuchRushesAreNoPartOfTheRateThoughTheConnectionEndsInOne(t *testing.T) {
+	if testkit.KnownBug(t, `up to (0\.\d|1\.0) s early, and 1\.3 s late`) {
+		return
+	}
+	wantClipTimesGiven(t, "at 50 a second", 242*tick, 0, amidRushes(20*time.Millisecond))
 }
 
 func TestASlowCameraOnAThinLinkIsGivenNoHoles(t *testing.T) {

@@ -117,6 +117,7 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
 	f.Lost, f.Interval = r.dropping, d.counter.knownInterval(r.interval())
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file
+	f.Key = f.Key || f.counted && p.arrived.Sub(r.last.arrived) > time.Second                  // or need to, if its name has no room for more holes
 	if d.untimed.Load() && (!d.multipart.Load() || d.tap.Heard().Unsized) && !r.last.arrived.IsZero() {
 		f.Arrived = r.last.arrived // ffmpeg saw the last one end as this one began
 	}

@@ -145,3 +145,17 @@ func TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate(t *testing.T) {
 		last = p
 	}
 }
+
+func TestASourceWithNoTimestampsGoesOnFromAKeyframeAfterAPause(t *testing.T) {
+	t.Parallel()
+	r, kept, _ := reencoding(t, 104)
+	d, began := &decoder{width: 104, height: 64, tap: new(tap.Tap)}, time.Now()
+	d.onlyNumbered.Store(true)
+	for _, at := range []time.Duration{0, frameTime, 1500 * time.Millisecond} {
+		r.add(d, picture{pixels: d.buffers.free(d.width * d.height * 3 / 2), arrived: began.Add(at)}, 0)
+	}
+	r.close()
+	if _, frames := kept.got(); len(frames) != 3 || frames[1].Key || !frames[2].Key {
+		t.Error("it does not, so a piece whose name is full of holes cannot end")
+	}
+}

@@ -61,6 +61,16 @@ func TestCallsThatAreDroppedWithNoWordGetAMinute(t *testing.T) {
 	}
 }
 
+// It does just what a forwarder whose far link is out does.
+func TestAOneClientCameraThatSaysNothingAtAllIsRecordedAgainAfterAMinute(t *testing.T) {
+	if testkit.KnownBug(t, `it makes way after 10m0s`) {
+		return
+	}
+	if held := heldWhileCallsAreDropped(time.Hour); held != time.Minute {
+		t.Errorf("it makes way after %v", held)
+	}
+}
+
 func TestAQueueBehindAForwarderOutlastsAnOutageOfMinutes(t *testing.T) {
 	if held := heldWhileCallsAreDropped(0); held < recordedPatience {
 		t.Errorf("it is given up after %v", held)

@@ -363,3 +363,10 @@ func TestManyPausesBetweenTwoKeyframesAreEachListed(t *testing.T) {
 	}
 	wantRight(t, filmed(slices.Concat([]float64{25, 8}, slices.Repeat([]float64{0, 2.84, 25, 0.16}, 7), []float64{25, 5})...))
 }
+
+func TestALinkThatIsTooThinFromTheStartMakesNoHoles(t *testing.T) {
+	t.Parallel()
+	if _, holes := filmed(1/0.143, 40*0.143).record(); holes > 0 {
+		t.Errorf("it has %d", holes)
+	}
+}
