@@ -21,9 +21,12 @@ In simulation: eight viewers at 340 to 444 ms, on seeds 101-120, with a kill and
 | WebSocket | 55, now 1 | 5.0 s, now 3.0 |
 | WebSocket, with jitter | 76, now 7 | 6.5 s, now 4.9 |
 
+Those are the seeds that we worked on. On ten others, with the fault at 30 s in both builds, 26 WebSockets of 160 were late, and now 3 are.
+On real processes, with twelve viewers on UDP and one run each, the slowest of 64 failovers took 3.6 s, and now 2.3. WebSockets were not run there.
+
 **What failed.** A ceiling for the selector alone changed little, since it goes by the viewer's proof until the first report. The shorter lease alone took late WebSockets from 69 to 16 with no jitter, but only from 80 to 73 with it.
 
-**Cost.** Such a viewer is a layer lower for some seconds after a failover, and a WebSocket often two. Most would have dropped one in the next half minute.
+**Cost.** Such a viewer is a layer lower for some seconds after a failover, and a WebSocket often two. In those real runs 11 were not on their layer within 10 s, for 6. One at 440 ms, whose layer only just has time, stayed under it for over two minutes, for 46 s.
 
 **Tests.** `TestAViewerWhoNeedsACreditFailsOverWithTimeToSpare` and `TestNearlyAllWebSocketsThatNeedACreditFailOverInTime`.
 

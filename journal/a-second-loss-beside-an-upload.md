@@ -18,6 +18,7 @@ Two relays were killed 8 s apart, on seeds from 101. These are the second failov
 | | 1 s | 120 | 0 | 0 |
 
 The slowest took 8.4 s, and now takes 2.8. No more first failovers were late.
+In a drill on real processes, behind 500 ms, 8 failovers of 16 were late, and now the slowest takes 1.9 s.
 
 **Tests.** `TestASecondLossBesideAnUploadIsOverInTime` and `TestACrowdBesideAnUploadHasItsStandbysForASecondLoss`.
 

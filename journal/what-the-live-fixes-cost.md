@@ -36,9 +36,24 @@ b479c096 is set beside a build with the fixes for [thin links](repairs-kept-a-th
 | its `crowds` | 120 | 6 in both | 99.78%, now 99.75% | 0.03% in both | 4.7% in both |
 | `search/cluster`, 930001-930200 | 200 | 14.0% in both | 97.34%, now 97.33% | 2.58%, now 2.59% | 2.1% in both |
 
-`search/crowds` was not run to its end. The survey has few of the cases that were mended, so it shows their cost, and not their gain.
+The survey has few of the cases that were mended, so it shows their cost, and not their gain.
 
 Two of the gate's figures are all but at their limits, in both builds: the faults' good picture is 0.995003 against 0.995, and the links change layer 0.479 times a minute against 0.48.
+
+## Crowds, and two more failovers
+
+28d6edf0 also has the fixes for [a second loss beside an upload](a-second-loss-beside-an-upload.md) and [a far failover](a-failover-that-needs-a-credit.md).
+
+| `search --crowds --seeds 930001-930060` | broken | good picture | frozen |
+|---|--:|--:|--:|
+| 244ad1e0 | 14 | 97.03% | 1.12% |
+| 1d97320e | 14 | 96.93% | 1.06% |
+| 28d6edf0 | 14 | 96.93% | 1.06% |
+
+Since 244ad1e0, 930003 and 930057 are mended, and 930029 and 930039 newly break `base_flows`. The loss of good picture is that of 930040, from 52% to 44%. None of those was traced.
+At 28d6edf0 the survey and `search/cluster` have the figures above.
+
+The scenarios of the slow viewer in an office, and the four of edges, each keep every promise there on seeds 880001-880020.
 
 ## A lead that was not reproduced
 
