@@ -839,3 +839,6 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [An answer that could not be encoded was an empty success](bug-an-answer-that-could-not-be-encoded.md)
 - [Six older plans of faults, run again](six-older-plans-run-again.md)
 - [Do packets leave a loaded relay over 400 ms old?](whether-packets-leave-late.md)
+- [FLV by HTTP was recorded two frames early](a-margin-was-taken-off-a-recordings-times.md)
+- [AVI in datagrams hid lost pictures](avi-hid-lost-pictures.md)
+- [After a stall, pictures with no timestamps passed for fresh](pictures-dated-by-arrival-after-a-stall.md)
