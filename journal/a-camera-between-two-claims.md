@@ -29,7 +29,7 @@ Those that the list names as `unreached` are now left out: `TestAListDoesNotWait
 
 - A camera that has no session on this side of a cut gets 404 (`TestACameraThatIsWhollyBeyondACutGetsNo404`, expected to fail). No fix is possible: a relay that is cut off with a live camera, and one that died with its camera,
   send the others just the same, which is nothing. A 503 or a redirect would be given in both cases, so a missing camera would get no 404 for as long as any relay was dead. The 404 says that it speaks only for the relays that can be reached, and a list names the rest.
-- For 1.25 s after a relay has lost NATS, lists lack a camera that begins on it. Every list would have to ask every peer, in a healthy cluster too. [It now does](every-list-asks.md), up to 17 relays.
+- For 1.25 s after a relay has lost NATS, lists lack a camera that begins on it. Every list would have to ask every peer, in a healthy cluster too. [It now does](every-list-asks.md), up to 65 relays.
 - An older relay does not name its idle cameras, so during an upgrade without NATS the newer ones can list them. That was noticed while the mend above was made. It was never mended: its test was withdrawn, since it takes a relay from before `244ad1e0`.
   No fix was tried. An older relay's answer is the same for a camera that is idle and for one that is leaving it, and to drop both would bring back the short lists.
 

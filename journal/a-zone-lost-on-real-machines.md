@@ -70,6 +70,6 @@ Not tried: serving the newest handshake first, which would undo the fairness bet
 
 **Yes, on eight cores a relay: 2,100 to 2,200 viewers failed over in 2.5 s at most**, and there were as many standbys as viewers 15 s later. But six or seven promises broke in each run.
 Hundreds of bystanders froze, in the examples kept for 0.4 s at the median and 2.5 s at most, as their relays took the others in, and viewers of upper layers were slow to climb back. Frames that arrived over 400 ms old, 15 to 182 of 110 million packets,
-came from one to eight relays; only a tap at the relay could say whether they left late. No viewer was handed one. `one_feed` broke twice, by 2 and 6 ms, which is within what arrival times can tell there.
+came from one to eight relays; only [a tap at the relay](whether-packets-leave-late.md) could say whether they left late. No viewer was handed one. `one_feed` broke twice, by 2 and 6 ms, which is within what arrival times can tell there.
 
 One loop is not enough on such machines (run 7): it sat at 0.9, and refused 300 to 600 viewers for as long as the zone was away.
