@@ -28,6 +28,8 @@ The page took any answer with a `relay` and a `signature`. This was held to have
 
 A page that comes by `http://` from another machine has no WebCrypto. With each challenge it sends the next, and keeps the relay's digests of that. An impostor has not seen the word, and cannot work its digest out. If it asks another relay, the digest says that the address was not that one's own.
 
+**Faults of the fix,** found by an independent test of it. A relay that the page did not ask while the secret was changed was a stranger afterwards, and so was a lone relay that was given a secret. Addresses that have had a key in common now share their keys, a page with no WebCrypto asks its idle relays during a change, and `proof.key` endorses a first secret.
+
 **Tests.** `TestAPageWithNoWebCryptoTellsItsRelayFromAnImpostor`. `token.test.js` has six impostors, and `worker.test.js` one. `TestThePageTellsItsLoneRelayFromAnotherOnTheSamePort` puts a second real relay on the port, under Chromium.
 
 **Cost.** After a lone relay has lost its state directory, or a cluster's secret has been replaced all at once, open pages on `http://` say so and need a reload.

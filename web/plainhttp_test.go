@@ -92,6 +92,11 @@ func TestThePageTellsItsLoneRelayFromAnotherOnTheSamePort(t *testing.T) {
 	home, _ = startRelayWith(t, signer, disk, port)
 	home.publish("mast")
 	b.await(`liveHeight() && notice.hidden`)
+
+	kill(home)
+	b.await(`!notice.hidden`)
+	startRelayWith(t, signer, disk, port, "--secret=AAAAAAAAAAAAAAAAAAAAAAAAAA")
+	b.await(`notice.hidden`)
 }
 
 func TestAPageWithNoWebCryptoTellsItsRelayFromAnImpostor(t *testing.T) {

@@ -18,12 +18,12 @@ const ownSecretFile = "proof.key"
 
 // ownSecret returns one that outlasts a restart, since pages hold the relay to it. It is empty if the relay needs none, or can keep none.
 func (s *Server) ownSecret() token.Secret {
-	if s.config.Secret != "" || s.config.Open || s.state.dir == "" {
+	if s.config.Open || s.state.dir == "" {
 		return ""
 	}
 	path := filepath.Join(s.state.dir, ownSecretFile)
 	secret, _ := os.ReadFile(path) // one that cannot be read is replaced
-	if len(secret) == 0 {
+	if len(secret) == 0 && s.config.Secret == "" {
 		if s.state.former != "" {
 			secret, _ = os.ReadFile(filepath.Join(s.state.former, ownSecretFile))
 		}

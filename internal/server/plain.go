@@ -21,7 +21,12 @@ func (s *Server) prove() handler {
 	secrets := s.config.secrets()
 	shared := secrets.ProofKey()
 	own := shared
-	if secret := s.ownSecret(); secret != "" {
+	switch secret := s.ownSecret(); {
+	case secret == "" || len(secrets) > 1:
+	case s.config.Secret != "": // it was alone, and pages from then may be open
+		secrets = append(secrets, secret)
+		own = secrets.ProofKey()
+	default:
 		secrets, own = token.Secrets{secret}, token.Secrets{secret, ""}.ProofKey() // endorsed, for pages that were open before it had one
 	}
 	sign := func(r *http.Request) token.Proof {

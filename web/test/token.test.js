@@ -77,3 +77,24 @@ test("a page follows a change of the cluster's secret, and a balancer's choice o
   assert.deepEqual(await sentTo(t, old.prove, endorsed, old.prove, next.prove), [true, true, true, true]);
   assert.deepEqual(await sentTo(t, ...['http://a', 'http://b'].map((relay) => (url) => old.prove(url, relay))), [true, true]);
 });
+
+for (const subtle of [crypto.subtle, undefined]) {
+  test(`a relay that a page ${subtle ? 'with' : 'without'} WebCrypto did not need while the secret was changed is still its own`, async (t) => {
+    const [old, next] = [await newProver(), await newProver()];
+    const [busy, idle] = [`http://localhost:${++lastPort}`, `http://localhost:${++lastPort}`];
+    let secrets, answers = [];
+    const answer = async (url) => {
+      const marks = (name) => secrets.map(({ key }) => key + new URL(url).searchParams.get(name));
+      const proof = { ...await secrets[0].prove(url), endorsement: await secrets[1]?.endorse(secrets[0].key), marks: marks('challenge'), next_marks: marks('next') };
+      return { json: () => proof };
+    };
+    t.mock.method(globalThis, 'fetch', (url) => (answers = [...answers, answer(url)]).at(-1));
+    if (!subtle) t.mock.method(crypto.subtle, 'importKey', () => Promise.reject(new DOMException('', 'NotSupportedError')));
+    for (const [round, asked] of [[[old], [busy, idle]], [[old, next], [busy]], [[next, old], [busy]], [[next], [busy, idle]]]) {
+      secrets = round;
+      for (const relay of asked) await fetchWithToken(relay, 'token', {});
+      await Promise.all(answers);
+      await new Promise(setImmediate);
+    }
+  });
+}

@@ -58,7 +58,9 @@ async function verify(key, signature, message) {
  * @param {Pin} pin
  * @param {Proof} proof
  */
-async function vouchesFor({ keys }, { key, endorsement = '' }) {
+async function vouchesFor(pin, { key, endorsement = '' }) {
+  // The change of a cluster's secret may have been seen only at its other addresses.
+  const keys = [...new Set([...pins.values()].filter((other) => other.keys.some((held) => pin.keys.includes(held))).flatMap((other) => other.keys))];
   if (keys.includes(key)) return true;
   const endorsed = Uint8Array.of(...utf8('steadycast endorsement 1 '), ...fromBase64(key));
   return (await Promise.all(keys.map((held) => verify(held, endorsement, endorsed)))).includes(true);
@@ -91,6 +93,18 @@ const newChallenge = () => crypto.getRandomValues(new BigUint64Array(2)).join('-
  */
 export async function confirmRelay(url, signal) {
   const { origin } = new URL(url);
+  await challengeAt(origin, signal);
+  // Marks are of one address, so while there are two secrets, the idle ones are asked for theirs too.
+  for (const [other, { marks }] of foretold) {
+    if (marks.length < (foretold.get(origin)?.marks.length ?? 0)) challengeAt(other, AbortSignal.timeout(2000)).catch(() => {});
+  }
+}
+
+/**
+ * @param {string} origin
+ * @param {AbortSignal} [signal]
+ */
+async function challengeAt(origin, signal) {
   const [{ challenge, marks }, next] = [foretold.get(origin) ?? { challenge: newChallenge() }, newChallenge()];
   /** @type {Proof} */
   const proof = await (await fetch(`${origin}/api/proof?${new URLSearchParams({ challenge, next, origin, own_key: '1' })}`, { cache: 'no-store', signal })).json();
