@@ -10,4 +10,4 @@ Found by an independent test of the clients.
 
 **Test.** `TestAWatchedCameraWhosePicturesGrowOnAFullGatewayKeepsItsLowestLayer`.
 
-**Cost.** The gateway runs one small encoder more than it has counted. That camera's viewers drop to its lowest layer until there is room.
+**Cost.** The gateway runs one small encoder more than it has counted. That camera's viewers drop to its lowest layer until there is room, so `TestAWatchedCameraWhosePicturesGrowOnAFullGatewayKeepsAllItsLayers` is expected to fail.

@@ -36,4 +36,4 @@ Found by a review of the security page.
 
 **Tests.** `TestATokensCamerasNeverPutALoopBehind`, `TestCamerasThatSpeedUpAreShedBeforeOthersFreeze`, `TestCamerasDoNotKeepSaturatingALoopThatSeemsToHaveRoom`. `TestNoCameraIsShedForWhatPasses` guards the other side.
 
-**What is left.** A turn reads all that has come before it acts, so a sudden surge still costs one long turn. And the share that a token is sure of is a fifth of an ordinary loop, which on a quarter of a core is most of it. There, cameras that are still speeding up are shed in several steps.
+**What is left.** A turn reads all that has come before it acts, so a sudden surge still costs one long turn. And the share that a token is sure of is a fifth of an ordinary loop, which on a quarter of a core is most of it. There, cameras that are still speeding up are shed in several steps. `TestCamerasThatSpeedUpOnAStarvedHostFreezeNobody` is expected to fail.

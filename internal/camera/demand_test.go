@@ -1,6 +1,10 @@
 package camera
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
 
 func TestAWatchedCameraWhosePicturesGrowOnAFullGatewayKeepsItsLowestLayer(t *testing.T) {
 	var r Resting
@@ -23,5 +27,24 @@ func TestAWatchedCameraWhosePicturesGrowOnAFullGatewayKeepsItsLowestLayer(t *tes
 		if r.grant(step.wanted); r.demand.granted.Load() != step.made {
 			t.Errorf("%s: the layers %02b are made", step.rule, r.demand.granted.Load())
 		}
+	}
+}
+
+// Its larger decoder takes cores that nobody has kept for it.
+func TestAWatchedCameraWhosePicturesGrowOnAFullGatewayKeepsAllItsLayers(t *testing.T) {
+	if testkit.KnownBug(t, `its viewers have lost a layer`) {
+		return
+	}
+	var r Resting
+	r.Ladder = r.Ladder.orUsual()
+	small, large := shape{width: 1280, height: 720, rate: 30}, shape{width: 1920, height: 1080, rate: 30}
+	r.Reserve = func(cores float64) bool { return cores <= small.cores(r.Codec, r.Ladder[:2]) }
+	r.shape.Store(&small)
+	r.grant([]int{0, 1})
+	r.shape.Store(&large)
+	if made := r.grant([]int{0, 1}); made == 0 {
+		t.Fatal("it is dark")
+	} else if made == 1 {
+		t.Error("its viewers have lost a layer")
 	}
 }

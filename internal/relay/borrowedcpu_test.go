@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
@@ -163,5 +164,27 @@ func TestNoCameraIsShedForWhatPasses(t *testing.T) {
 		if b.counts.Refused > 0 {
 			t.Errorf("%s: cameras were put out or refused %d times", what, b.counts.Refused)
 		}
+	}
+}
+
+// A turn reads all that has come before it acts, which takes as much longer as the loop is overloaded.
+func TestCamerasThatSpeedUpOnAStarvedHostFreezeNobody(t *testing.T) {
+	if testkit.KnownBug(t, `others froze`) {
+		return
+	}
+	const carried = 3500 // packets in a tick, as on a quarter of a core
+	b, sessions, behind := newBench(10), make([]session.ID, 170), time.Duration(0)
+	for _, packets := range slices.Concat(slices.Repeat([]int{4}, 100), slices.Repeat([]int{105}, 20)) {
+		share := float64(b.sendForATick(sessions, packets)*packets) / carried
+		for range int(share) - 1 { // they go on sending while the turn lasts
+			b.now, behind = b.now.Add(100*ms), behind+100*ms
+			b.sendForATick(sessions, packets)
+		}
+		behind += b.workForATick(share)
+	}
+	if behind > 3600*ms {
+		t.Fatalf("it was behind for %v", behind)
+	} else if behind > 400*ms {
+		t.Errorf("others froze for %v", behind)
 	}
 }
