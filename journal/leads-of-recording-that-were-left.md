@@ -22,3 +22,5 @@ Independent tests of recording, of specifications and of plain use listed leads 
 | A clip over a change of parameter sets | A clip from Baseline into High played and sought rightly in Chromium and Firefox: within 0.4 of 255 of ffmpeg's pictures |
 | Pieces in Glacier | Shown against a stand-in. They are rightly listed, and stay on the disk. A clip said that nothing is known, and now says to restore them (`TestPiecesInAnArchiveClassAreListedAndKeptAndTheirClipSaysWhatToDo`) |
 | One post has times 47 ms apart | Not seen again. Of three posts beside RTMP, each had one time in the clip, to 1 ms, which was within 8 ms of the truth |
+| Firefox steps back a frame off, in intra-refresh with B-frames | Not seen again. With seven settings of x264, each of 590 steps showed the frame that its caption named |
+| A DASH source records nothing | So it is with ffmpeg 5.1, at `244ad1e0` too. The source never opens, and the log says so. DASH is no listed source, and the cause was not traced |
