@@ -27,6 +27,7 @@ On real processes, with twelve viewers on UDP and one run each, the slowest of 6
 **What failed.** A ceiling for the selector alone changed little, since it goes by the viewer's proof until the first report. The shorter lease alone took late WebSockets from 69 to 16 with no jitter, but only from 80 to 73 with it.
 
 **Cost.** Such a viewer is a layer lower for some seconds after a failover, and a WebSocket often two. In those real runs 11 were not on their layer within 10 s, for 6. One at 440 ms, whose layer only just has time, stayed under it for over two minutes, for 46 s.
+In simulation, through four faults in 150 s on 20 seeds, the good picture fell from 81.8% to 79.4%. Breaches of `failover` rose from 77 to 89, and those of `right_layer` fell from 127 to 69, and of `base_flows` from 133 to 117.
 
 **Tests.** `TestAViewerWhoNeedsACreditFailsOverWithTimeToSpare` and `TestNearlyAllWebSocketsThatNeedACreditFailOverInTime`.
 
