@@ -60,3 +60,4 @@ The scenarios of the slow viewer in an office, and the four of edges, each keep 
 Three viewers were once on the base layer for 0.7 s after a takeover, with a wrong reason. In six simulated takeovers a viewer kept the top layer, and was told for 1 to 2 s that frames were late or missing.
 
 On real sockets again, `244ad1e0` carried 437, 548 and 517 viewers for each core, and `5ac18e90` 417, 466 and 527: 10% lower at the median, with 6% more CPU.
+Later again, `244ad1e0` carried 412, 538 and 474, and `a1a0770b` 489, 469 and 512, with the same CPU at the median. So runs differ by more than the two do.
