@@ -17,17 +17,17 @@
 1. A silence is filled by the frames that made up for it, at the pace of those around it (`archiver/silences.go`). Each burst is tied to its own end, so no error grows.
 2. Frames that then still fall behind a steady pace, and catch up with it, queued for a thin link (`taken.go`, `paces.go`).
 
-Seeded flights at 5 to 90 frames a second, a hundred of each kind, on seeds that were not worked on. The old code was given the true rate, which flatters it. The figures are from before the mends below.
+Seeded flights at 5 to 90 frames a second, a hundred of each kind, on seeds that were not worked on. The old code was given the true rate, which flatters it. Of all 3,000, 1,091 were wrong, and 267 are.
 
 | Flights with a wrong count of holes, or a frame out by over 0.1 s and the link's own blur | Before | Now |
 |---|--:|--:|
 | Bursts; blocks; jitter | 19 of 300 | 0 |
 | A pause with one of those | 206 of 300 | 10 |
-| A thin link, with and without jitter | 52 of 200 | 7 |
+| A thin link, with and without jitter | 52 of 200 | 8 |
 | A rate that wanders, or skips frames, in blocks | 155 of 200 | 13 |
 | A rate that halves, in blocks | 100, by up to 19 s | 71, by up to 2.4 s |
 | Two stalls | 1 | 5 |
-| A stall among blocks | 13, by up to 1.7 s | 42, by up to 5.6 s |
+| A stall among blocks | 13, by up to 1.7 s | 46, by up to 5.6 s |
 
 **What failed.** The first design put every frame on the longest straight line beneath the arrivals. It suited steady cameras, and misdated 97 in 100 whose rate wandered. To leave rushes out of a connection's first pace misdated cameras of 90 frames a second.
 
