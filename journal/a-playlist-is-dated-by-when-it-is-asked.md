@@ -22,9 +22,10 @@ An independent test of the first fix found two new faults.
 | It asked ten times a second, for ever. That spent a server's quota of 200 requests a minute, and half of the recording was lost | It asks only as above | `TestAListIsAskedForLittleMoreThanFFmpegDoes` |
 | A server listed each segment as it began, and frames were dated up to 4.9 s early | A wait counts only if the segment is whole while it is still the newest. That alone failed, since the next was listed a frame later, so a server that sends chunks is given 0.3 s | `TestASegmentThatWasListedBeforeItWasWholeHasNotWaited` |
 
+It also found a connection's first 18 s still up to 5.6 s late, as a take of their own: their piece was finished before any segment had been timed. It now stays open for 30 s of video, which is enough for segments of up to about 7 s: `TestAPlaylistsFirstSegmentsAreDatedByTheFirstThatIsTimed`.
+
 **Tests.** `TestASegmentIsNotDatedByHowLongItWaitedToBeAskedFor`, `TestASegmentsWaitToBeAskedForCountsTowardItsAge` and `TestASegmentHasWaitedOnlyForAsLongAsItWasSeenToBeListed`.
 
 **Cost.** Up to about thirty more requests in two minutes. The segment that is timed waits for one of them, or if it comes in chunks up to 1.3 s more. A server that fails or refuses one is asked no more on that connection.
 
 **What is left.** Nothing shows how long a segment took to reach its server. DASH's manifests are not read. A wait of nearly a whole segment is missed, since the next is listed before it is checked: `TestASegmentThatHasOnlyJustBeenFollowedHasWaited`.
-With segments of 6 s, a connection's first 18 s were still up to 5.6 s late in five runs of seven, as a take of their own. Their piece is finished before any segment has been timed.

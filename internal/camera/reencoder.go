@@ -20,6 +20,8 @@ type Reencoded struct {
 	Connection int
 	// Damaged says that a loss may have garbled the picture that it was made of.
 	Damaged bool
+	// Segmented says that it is from a playlist, whose first segments can be dated only by a later one.
+	Segmented bool
 	// Called is set if the source has no timestamps. None of its pictures is from before then.
 	Called time.Time
 	// Interval is one at which such a source is known to take pictures, or 0.
@@ -114,6 +116,7 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load() || d.onlyNumbered.Load(), strained: p.busy > media.Deadline}
 	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
 	f.Connection, f.Telemetry = d.source.observers.connection, p.posts
+	f.Segmented = d.tap.Heard().Playlist
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
 	f.Lost, f.Interval = r.dropping, d.counter.knownInterval(r.interval())
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file

@@ -33,6 +33,7 @@ type unit struct {
 	basis      string        // unless it says when it was Captured
 	reencoded  bool
 	damaged    bool          // before it was reencoded
+	segmented  bool          // see camera.Reencoded
 	streamKey  string        // its ID, at a gateway
 	after      archive.Cause // if it does not follow on from the last
 	telemetry  media.Telemetry
@@ -65,11 +66,12 @@ type write struct {
 //
 // A frame's time is its timestamp plus an offset, which the quickest arrival sets. So a late frame keeps its place.
 type cutter struct {
-	last   archive.Piece // the one before, which may be an earlier run's. At first it may have only a Recorder
-	open   *draft
-	closed *draft        // the one before, if what comes next follows on from it
-	cause  archive.Cause // of the hole since then, if it does not
-	lost   bool          // a unit could not be read
+	last      archive.Piece // the one before, which may be an earlier run's. At first it may have only a Recorder
+	open      *draft
+	closed    *draft        // the one before, if what comes next follows on from it
+	cause     archive.Cause // of the hole since then, if it does not
+	lost      bool          // a unit could not be read
+	segmented bool          // the last unit was
 	// roaming says that between its connections the source may be at another recorder, so that time is not called a hole.
 	roaming bool
 	unkept  unkept
@@ -116,7 +118,7 @@ func (c *cutter) admit(u unit) {
 	if d := cmp.Or(c.open, c.closed); u.after != "" || d != nil && (d.Codec != string(u.Codec) || d.Reencoded != u.reencoded || u.untimed != (c.untimed != nil)) {
 		c.interrupt(cmp.Or(u.after, archive.Source))
 	}
-	c.ended = u.Ended
+	c.ended, c.segmented = u.Ended, u.segmented
 	lookup := telemetry.Lookup{Log: u.Telemetry, Stamp: u.PTS, Arrived: u.Arrived}
 	u.locate()
 	data := sample(u.Unit)
@@ -250,7 +252,7 @@ func (c *cutter) endsBefore(u unit, header parameters, key bool) bool {
 	if first || d.pause != nil || queueing {
 		flawed = max(len(d.Flaws), len(d.past)+1) >= archive.MaxFlaws-1
 	}
-	mayDrain := (first && (d.gain > 0 || c.rush.Draining()) || queueing) && soFar < telemetry.LongestDrain
+	mayDrain := (first && (d.gain > 0 || c.rush.Draining() || u.segmented) || queueing) && soFar < telemetry.LongestDrain
 	hurried := mayDrain && d.Reencoded && header.width == d.width && header.height == d.height // a backlog changes our own encoder's settings
 	return length >= pieceLength-d.step/2 && d.pause == nil && !mayDrain || d.bytes >= pieceBytes || flawed ||
 		!reflect.DeepEqual(header, d.parameters) && !hurried || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
@@ -363,7 +365,7 @@ func (c *cutter) patience() time.Duration {
 	if isOpen(c.ended) && (c.open.predicted || c.closed != nil && c.closed.predicted) {
 		return longestStall
 	}
-	if c.untimed != nil { // what comes next may date its last frames
+	if c.untimed != nil || c.segmented && c.closed == nil { // what comes next may date its last frames
 		return idle + pieceLength
 	}
 	return idle

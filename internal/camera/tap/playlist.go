@@ -115,7 +115,7 @@ func newestSegment(list string, at *url.URL) (newest segment, length time.Durati
 func (w *web) poll(life context.Context, r *http.Request) {
 	transport := w.transportTo(r.URL)
 	defer transport.CloseIdleConnections()
-	for wait := shortestPoll; ; {
+	for wait := time.Duration(0); ; {
 		select {
 		case <-life.Done():
 			return
@@ -190,6 +190,7 @@ func (e *exchange) Read(p []byte) (int, error) {
 		e.start = append(e.start, p[:min(n, telling)]...)
 		isList := bytes.Contains(e.start, []byte(segmentTag))
 		if isList && e.listing.watch(time.Now(), e.last) {
+			e.Note(func(h *Heard) { h.Playlist = true })
 			go e.poll(e.life, e.last)
 		}
 		if isList {

@@ -25,6 +25,8 @@ type Heard struct {
 	NewSender time.Time
 	// Latency is what SRT or RIST holds back.
 	Latency time.Duration
+	// Playlist says that ffmpeg has been given one of HLS.
+	Playlist bool
 	// Listed is for how long at least the last segment of a playlist had been, when ffmpeg asked for it.
 	Listed time.Duration
 	// Origin is the RTP timestamp from which the pictures' own are counted.
