@@ -91,3 +91,20 @@ func TestAViewerWhoIsSentOnlyTheStartsOfKeyframesIsNotSaidToHaveAPicture(t *test
 		}
 	}
 }
+
+func TestAFrameRateThatVariesIsNoBrokenPicture(t *testing.T) {
+	b := newBench(10)
+	camera := b.steered('c', 0)
+	b.shown(time.Second, camera)
+	viewer, _ := b.offer(insister)
+	for range 20 {
+		b.ping(viewer, 1, b.now)
+		b.shown(100*ms, camera)
+	}
+	ladder := control.Ladder{Serial: camera.serial + 1, Epoch: 1, Timeline: camera.timeline, Rungs: media.Ladder{{Live: true, Interval: 50 * ms}}}
+	b.Receive(b.now, b.now, camera.id, control.AppendJSON(nil, control.KindLadder, ladder))
+	b.ping(viewer, 1, b.now)
+	if b.run(400 * ms); b.ViewersAt(b.now)[0].Broken {
+		t.Errorf("450 ms after a frame, it is %+v", b.ViewersAt(b.now)[0])
+	}
+}

@@ -225,7 +225,7 @@ func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
 				v.Layer, v.Why = media.NoLayer, control.NoCamera
 			} else if v.Layer == media.NoLayer && v.Why == control.Starting && now.Sub(w.openedAt) > longestStart {
 				v.Why = control.Undelivered
-			} else if v.Broken = v.Layer != media.NoLayer && (w.feed.Broken(now) || w.feed.Starved(now)); v.Broken && !slices.Contains(explainBreaks, v.Why) {
+			} else if v.Broken = v.Layer != media.NoLayer && (w.feed.Broken(now) || w.feed.Starved(now, w.outlet.isLocal(now))); v.Broken && !slices.Contains(explainBreaks, v.Why) {
 				v.Why = control.Undelivered
 			} else if v.Layer != media.NoLayer && v.Why == control.Best && w.outlet.hasAbove(now, v.Layer) {
 				v.Why = control.Starting

@@ -8,7 +8,8 @@ import (
 )
 
 // Starved reports whether the feed keeps a layer of which it has lately had no whole frame to send, as when the camera's uplink is too thin.
-func (f *Feed) Starved(now units.Instant) bool {
+// padding says that the publisher is sending that in place of video. Without it, a gap may only be a frame rate that varies.
+func (f *Feed) Starved(now units.Instant, padding bool) bool {
 	const bunching = 300 * time.Millisecond
 	layer := f.Layer()
 	if layer == media.NoLayer {
@@ -18,5 +19,5 @@ func (f *Feed) Starved(now units.Instant) bool {
 	}
 	// A camera that its uplink holds back passes for a slow one, but its frames are late or unfinished.
 	waited, interval := now.Sub(f.stream.begunAt)-f.Grace, f.Camera.Tracks[layer].Rung(now).Interval
-	return waited > bunching && (interval > 0 && waited > 3*interval || f.stream.midFrame || f.Grace == 0 && f.Camera.Delay(now).Late())
+	return waited > bunching && (padding && interval > 0 && waited > 3*interval || f.stream.midFrame || f.Grace == 0 && f.Camera.Delay(now).Late())
 }
