@@ -16,3 +16,7 @@ With a wide link, a failover in the cluster changed no publisher.
 
 **What is left.** At 330 and 420 kbps a frame crossed every few seconds, so the cluster's kept the name with a picture that kept stopping. A stricter rule would swap publishers at each bad spell.
 `TestAnEdgeKeepsItsOwnCameraBesideOneThatCrossesOnlyNowAndThen` is expected to fail. A main that dials a relay itself, on too thin an uplink, keeps its spare off likewise.
+
+**A pair can still be dark,** as an independent test of the fix found: for 19 to 29 s of 32, on 60 to 150 kbps both ways, where it had been 26. The runs above thinned only the way in.
+The relay on which the camera stands by goes on waiting for the cluster's: `TestAnEdgesStandbyRelayShowsItsOwnCameraWhileTheClustersCannotCross` is expected to fail.
+To have that one judge too, and both remember for 4 s with no viewer, left 18 to 25 s. So there is another cause, which was not traced.

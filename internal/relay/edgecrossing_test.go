@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -95,5 +97,27 @@ func TestAnEdgeKeepsItsOwnCameraBesideOneThatCrossesOnlyNowAndThen(t *testing.T)
 	}
 	if len(shown) < 50 {
 		t.Errorf("there is a picture in %d tenths of a second, of 168", len(shown))
+	}
+}
+
+func TestAnEdgesStandbyRelayShowsItsOwnCameraWhileTheClustersCannotCross(t *testing.T) {
+	if testkit.KnownBug(t, `still waits for the cluster's`) {
+		return
+	}
+	b := edgeBench()
+	standby, began := b.steered('e', 0), b.now
+	viewer, _ := b.offer(insister)
+	for range 100 {
+		supply := b.supplyOf(began)
+		supply.Publishers.Holder.Rank = 5
+		b.hear(next, 100, cluster.Claim{Camera: "cam", Epoch: 1})
+		b.Receive(b.now, b.now, standby.id, control.Ping{Sent: control.StampAt(b.now)}.Append(nil))
+		b.ping(viewer, 1, b.now)
+		b.NamesakeUpstream(b.now, "cam")
+		b.supplyAll("shore", supply)
+		b.run(100 * ms)
+	}
+	if !b.cameras["cam"].inEdge(b.now) {
+		t.Error("its peer has had the edge's video for 10 s, and it still waits for the cluster's")
 	}
 }
