@@ -29,6 +29,7 @@ The page took any answer with a `relay` and a `signature`. This was held to have
 A page that comes by `http://` from another machine has no WebCrypto. With each challenge it sends the next, and keeps the relay's digests of that. An impostor has not seen the word, and cannot work its digest out. If it asks another relay, the digest says that the address was not that one's own.
 
 **Faults of the fix,** found by an independent test of it. A relay that the page did not ask while the secret was changed was a stranger afterwards, and so was a lone relay that was given a secret. Addresses that have had a key in common now share their keys, a page with no WebCrypto asks its idle relays during a change, and `proof.key` endorses a first secret.
+Another test found that a page with no WebCrypto refused its relay after a rollback, since that gave no digests. It now learns the next signature too. Behind one `http://` balancer, such a page still refuses the other relays that are not yet upgraded, and asks again. A lone relay's rollback needs a reload.
 
 **Tests.** `TestAPageWithNoWebCryptoTellsItsRelayFromAnImpostor`. `token.test.js` has six impostors, and `worker.test.js` one. `TestThePageTellsItsLoneRelayFromAnotherOnTheSamePort` puts a second real relay on the port, under Chromium.
 

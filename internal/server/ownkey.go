@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/url"
@@ -37,10 +38,12 @@ func (s *Server) ownSecret() token.Secret {
 }
 
 // withMarks adds those that a request asks for. They depend on whether the page has dialled this relay's own name, so no other relay can lend them.
-func withMarks(proof token.Proof, secrets token.Secrets, asked url.Values) token.Proof {
+func withMarks(proof token.Proof, key token.ProofKey, secrets token.Secrets, asked url.Values) token.Proof {
 	if asked.Has("next") {
 		at := fmt.Sprintf("page %q %t ", asked.Get("origin"), asked.Get("origin") == proof.Relay)
 		proof.Marks, proof.NextMarks = secrets.Marks(at+asked.Get("challenge")), secrets.Marks(at+asked.Get("next"))
+		// After a rollback this relay gives no marks, but the same signature.
+		proof.NextMarks = append(proof.NextMarks, base64.StdEncoding.EncodeToString(key.Prove(asked.Get("next"), proof.Relay, false).Signature))
 	}
 	return proof
 }

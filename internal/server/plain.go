@@ -36,10 +36,10 @@ func (s *Server) prove() handler {
 		}
 		s.door.checking <- struct{}{}
 		defer func() { <-s.door.checking }()
-		return whip.Prove(key, s.addrs.URL, r, connOf(r))
+		return withMarks(whip.Prove(key, s.addrs.URL, r, connOf(r)), key, secrets, r.URL.Query())
 	}
 	return func(w http.ResponseWriter, r *http.Request) *problem {
-		reply(w, http.StatusOK, withMarks(sign(r), secrets, r.URL.Query()))
+		reply(w, http.StatusOK, sign(r))
 		return nil
 	}
 }

@@ -98,3 +98,15 @@ for (const subtle of [crypto.subtle, undefined]) {
     }
   });
 }
+
+test('a page with no WebCrypto knows its relay by its signature, once that is of a release with no marks', async (t) => {
+  const [ours, theirs] = [await newProver(), await newProver()];
+  const address = `http://localhost:${++lastPort}`;
+  const foretelling = async (url) => ({ ...await ours.prove(url), next_marks: [(await ours.prove(`${address}?challenge=${new URL(url).searchParams.get('next')}`)).signature] });
+  t.mock.method(crypto.subtle, 'importKey', () => Promise.reject(new DOMException('', 'NotSupportedError')));
+  let prove;
+  t.mock.method(globalThis, 'fetch', async (url) => Response.json(await prove(url)));
+  const sent = [];
+  for (prove of [foretelling, ours.prove, theirs.prove]) sent.push(await fetchWithToken(address, 'token', {}).then(() => true, () => false));
+  assert.deepEqual(sent, [true, true, false]);
+});

@@ -110,7 +110,7 @@ async function challengeAt(origin, signal) {
   const proof = await (await fetch(`${origin}/api/proof?${new URLSearchParams({ challenge, next, origin, own_key: '1' })}`, { cache: 'no-store', signal })).json();
   const signed = await verify(proof.key, proof.signature, utf8(JSON.stringify(['steadycast proof 1', proof.relay, proof.direct]) + challenge));
   if (!proof.relay || !proof.signature || signed === false) throw new Error(`${origin} is no relay`);
-  const same = signed ? await hasKnownKey(origin, proof) : marks?.some((mark) => proof.marks?.includes(mark)) ?? true;
+  const same = signed ? await hasKnownKey(origin, proof) : marks?.some((mark) => mark === proof.signature || proof.marks?.includes(mark)) ?? true;
   if (!same) throw new ForeignRelay(`Another server answers at ${origin} now, so it is sent no token. If it is your new relay, reload this page.`);
   if (!signed && proof.next_marks) foretold.set(origin, { challenge: next, marks: proof.next_marks });
 }
