@@ -842,3 +842,4 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [FLV by HTTP was recorded two frames early](a-margin-was-taken-off-a-recordings-times.md)
 - [AVI in datagrams hid lost pictures](avi-hid-lost-pictures.md)
 - [After a stall, pictures with no timestamps passed for fresh](pictures-dated-by-arrival-after-a-stall.md)
+- [The history called a varying frame rate lost](a-varying-rate-was-called-lost.md)
