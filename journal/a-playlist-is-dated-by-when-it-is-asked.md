@@ -29,3 +29,5 @@ It also found a connection's first 18 s still up to 5.6 s late, as a take of the
 **Cost.** Up to about thirty more requests in two minutes. The segment that is timed waits for one of them, or if it comes in chunks up to 1.3 s more. A server that fails or refuses one is asked no more on that connection.
 
 **What is left.** Nothing shows how long a segment took to reach its server. DASH's manifests are not read. A wait of nearly a whole segment is missed, since the next is listed before it is checked: `TestASegmentThatHasOnlyJustBeenFollowedHasWaited`.
+
+An independent test then had a server list each segment as it began, and hold its answer until it was whole. Every frame was dated a segment early. So after any answer that took 100 ms, the tap gives the next segment 300 ms to be listed, as it does after chunks. `TestASegmentWhoseAnswerWasHeldUntilItWasWholeHasNotWaited` shows it. One that is asked for in its last 100 ms is not told apart.

@@ -158,10 +158,11 @@ type exchange struct {
 	server url.URL
 	from   io.Reader
 
-	asked atomic.Pointer[http.Request] // and not yet answered
-	last  *http.Request                // until its answer has shown whether it is a list
-	start []byte                       // of that
-	held  bytes.Buffer
+	asked   atomic.Pointer[http.Request] // and not yet answered
+	askedAt atomic.Pointer[time.Time]
+	last    *http.Request // until its answer has shown whether it is a list
+	start   []byte        // of that
+	held    bytes.Buffer
 }
 
 // ask takes a request's head, as a server expects it.
@@ -169,6 +170,7 @@ func (e *exchange) ask(head string) {
 	r, err := http.ReadRequest(bufio.NewReader(strings.NewReader(head)))
 	if err == nil {
 		r.URL.Scheme, r.URL.Host, r.RequestURI, r.Close = e.server.Scheme, e.server.Host, "", false
+		e.askedAt.Store(new(time.Now()))
 		e.asked.Store(r)
 	}
 	if err != nil || !e.listing.isAt(r.URL) {
@@ -215,7 +217,7 @@ func (e *exchange) timeSegment(r *http.Request, start []byte) {
 	if waited < shortestPoll || !e.isWhole(start, began.Add(min(waited, time.Second))) {
 		return
 	}
-	if e.chunksVideo.Load() {
+	if e.chunksVideo.Load() || began.Sub(*e.askedAt.Load()) >= shortestPoll { // a cache may hold the answer until it is whole
 		time.Sleep(listedWithin)
 	}
 	transport := e.transportTo(list.URL)

@@ -71,6 +71,10 @@ const sizedVideo, chunkOfVideo = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nvi
 
 // hasWaited takes the answer for a segment that has been listed for a second, and when the next is.
 func hasWaited(t *testing.T, answer string, followedIn time.Duration) bool {
+	return hasWaitedThoughHeld(t, answer, 0, followedIn)
+}
+
+func hasWaitedThoughHeld(t *testing.T, answer string, held, followedIn time.Duration) bool {
 	began := time.Now()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if io.WriteString(w, "#EXT-X-TARGETDURATION:60\n#EXTINF:60,\n1.ts\n"); time.Since(began) >= followedIn {
@@ -83,6 +87,7 @@ func hasWaited(t *testing.T, answer string, followedIn time.Duration) bool {
 	e.listing.watch(began, list)
 	e.listing.saw(began.Add(-time.Second), segment{host: list.URL.Host, path: "/1.ts"}, 0)
 	e.ask("GET /1.ts HTTP/1.1\r\n\r\n")
+	time.Sleep(held)
 	if passed, _ := io.ReadAll(e); string(passed) != answer {
 		t.Errorf("ffmpeg gets %q", passed)
 	}
@@ -112,5 +117,12 @@ func TestASegmentThatHasOnlyJustBeenFollowedHasWaited(t *testing.T) {
 	}
 	if !hasWaited(t, sizedVideo, 0) {
 		t.Error("its wait is not counted")
+	}
+}
+
+func TestASegmentWhoseAnswerWasHeldUntilItWasWholeHasNotWaited(t *testing.T) {
+	const held = 2 * shortestPoll
+	if hasWaitedThoughHeld(t, sizedVideo, held, held+listedWithin/2) {
+		t.Error("the time in which it was filmed is counted as a wait")
 	}
 }
