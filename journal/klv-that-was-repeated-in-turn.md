@@ -9,3 +9,5 @@
 An independent test of that found the position still fresh if the other packet's time ran on. So a packet is no news either if it changes no value, and one of its values last came with the same time.
 
 **Tests.** `TestPacketsThatAreRepeatedInTurnGoStale` and `TestAPositionThatIsRepeatedBesideALivePacketIsDropped`.
+
+That in turn dropped a standing drone's position, if it came in the second of two packets with one time and a tag in common. So the rule leaves out a packet with the time of the last that was taken. `TestAStandingPositionIsKeptThoughItSharesATagWithThePacketBefore` shows it.

@@ -227,7 +227,8 @@ func (d *datalink) takeSet(now time.Time, set []byte) (news bool) {
 			news = news || of == nil || of != d.known[i].of || next[i].value != d.known[i].value
 		}
 	}
-	if news = news && (of == nil || (changed || !echoed) && !d.returnsTo(said)); news {
+	sameMoment := len(d.lately) > 0 && d.lately[len(d.lately)-1].micros == said.micros // as the last packet, with which it may share a tag
+	if news = news && (of == nil || (changed || !echoed || sameMoment) && !d.returnsTo(said)); news {
 		d.known = next
 	}
 	return news

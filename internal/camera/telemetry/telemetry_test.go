@@ -215,3 +215,14 @@ func TestATimeIsCorrectedAsItsSenderSays(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandingPositionIsKeptThoughItSharesATagWithThePacketBefore(t *testing.T) {
+	const mission = "030141"
+	var l Log
+	for at := time.Duration(0); at <= 3*time.Second; at += 100 * ms {
+		l.KLV(noon.Add(at), at, append(timed(at, mission+"05020000"), timed(at, mission+"0d045595b66d")...))
+	}
+	if got := l.At(3*time.Second, noon.Add(3*time.Second)); !strings.Contains(got.JSON, `"latitude"`) || got != (media.Telemetry{JSON: got.JSON}) {
+		t.Errorf("it has %+v", got)
+	}
+}
