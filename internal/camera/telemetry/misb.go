@@ -256,8 +256,8 @@ func beside(klv, posted string) string {
 	var taken map[string]json.RawMessage
 	json.Unmarshal([]byte(posted), &taken) // it has been checked
 	for _, item := range items {
-		if taken[item.name] != nil {
-			klv = strings.Replace(klv, `"`+item.name+`":`, `"`+prefix+item.name+`":`, 1)
+		for name := item.name; taken[name] != nil; name = prefix + name {
+			klv = strings.Replace(klv, `"`+name+`":`, `"`+prefix+name+`":`, 1)
 		}
 	}
 	return klv[:len(klv)-1] + "," + posted[1:]

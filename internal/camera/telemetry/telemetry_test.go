@@ -226,3 +226,12 @@ func TestAStandingPositionIsKeptThoughItSharesATagWithThePacketBefore(t *testing
 		t.Errorf("it has %+v", got)
 	}
 }
+
+func TestAPostedNameWithKLVsPrefixHidesNoValueEither(t *testing.T) {
+	var l Log
+	l.KLV(noon, 0, packet("05020000"))
+	l.Post(noon, `{"heading_deg":77,"klv_heading_deg":78}`)
+	if got := l.At(0, noon).JSON; got != `{"klv_klv_heading_deg":0,"heading_deg":77,"klv_heading_deg":78}` {
+		t.Error("it has", got)
+	}
+}
