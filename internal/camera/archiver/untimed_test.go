@@ -17,6 +17,7 @@ import (
 type untimedFlight struct {
 	*rand.Rand
 	step        time.Duration
+	stated      time.Duration // the interval that its stream gives, if any
 	taken, came []time.Duration
 	pauses      int
 	within      time.Duration // of its true time is a frame dated rightly
@@ -177,7 +178,7 @@ func (f *untimedFlight) record() (times []time.Duration, holes int) {
 	var pieces []*draft
 	var flushed time.Duration
 	for n, at := range f.came {
-		u := unit{arrived: at}
+		u := unit{arrived: at, stated: f.stated}
 		for ; flushed+flushEvery <= u.arrived; flushed += flushEvery {
 			c.flush(flushed + flushEvery)
 		}
@@ -366,7 +367,10 @@ func TestManyPausesBetweenTwoKeyframesAreEachListed(t *testing.T) {
 
 func TestALinkThatIsTooThinFromTheStartMakesNoHoles(t *testing.T) {
 	t.Parallel()
-	if _, holes := filmed(1/0.143, 40*0.143).record(); holes > 0 {
-		t.Errorf("it has %d", holes)
+	f := filmed(1/0.143, 40*0.143)
+	for _, f.stated = range []time.Duration{0, 100 * ms} {
+		if _, holes := f.record(); holes > 0 {
+			t.Errorf("it has %d with a stated interval of %v", holes, f.stated)
+		}
 	}
 }

@@ -71,10 +71,10 @@ const sizedVideo, chunkOfVideo = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nvi
 
 // hasWaited takes the answer for a segment that has been listed for a second, and when the next is.
 func hasWaited(t *testing.T, answer string, followedIn time.Duration) bool {
-	return hasWaitedThoughHeld(t, answer, 0, followedIn)
+	return hasWaitedAfter(t, answer, time.Second, 0, followedIn)
 }
 
-func hasWaitedThoughHeld(t *testing.T, answer string, held, followedIn time.Duration) bool {
+func hasWaitedAfter(t *testing.T, answer string, listed, held, followedIn time.Duration) bool {
 	began := time.Now()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if io.WriteString(w, "#EXT-X-TARGETDURATION:60\n#EXTINF:60,\n1.ts\n"); time.Since(began) >= followedIn {
@@ -85,7 +85,7 @@ func hasWaitedThoughHeld(t *testing.T, answer string, held, followedIn time.Dura
 	list := testkit.Must(http.NewRequest("GET", server.URL+"/list", nil))
 	e := &exchange{web: &web{Tap: new(Tap)}, life: t.Context(), server: *list.URL, from: iotest.OneByteReader(strings.NewReader(answer))}
 	e.listing.watch(began, list)
-	e.listing.saw(began.Add(-time.Second), segment{host: list.URL.Host, path: "/1.ts"}, 0)
+	e.listing.saw(began.Add(-listed), segment{host: list.URL.Host, path: "/1.ts"}, 0)
 	e.ask("GET /1.ts HTTP/1.1\r\n\r\n")
 	time.Sleep(held)
 	if passed, _ := io.ReadAll(e); string(passed) != answer {
@@ -122,7 +122,13 @@ func TestASegmentThatHasOnlyJustBeenFollowedHasWaited(t *testing.T) {
 
 func TestASegmentWhoseAnswerWasHeldUntilItWasWholeHasNotWaited(t *testing.T) {
 	const held = 2 * shortestPoll
-	if hasWaitedThoughHeld(t, sizedVideo, held, held+listedWithin/2) {
+	if hasWaitedAfter(t, sizedVideo, time.Second, held, held+listedWithin/2) {
 		t.Error("the time in which it was filmed is counted as a wait")
+	}
+}
+
+func TestASegmentWhoseNameWasSeenLongAgoHasNotWaited(t *testing.T) {
+	if hasWaitedAfter(t, sizedVideo, 10*time.Minute, 0, time.Hour) {
+		t.Error("a name that is used again is given the wait of the first to have it")
 	}
 }
