@@ -83,7 +83,7 @@ func TestADeadEncoderCostsTheRecordingNothing(t *testing.T) {
 }
 
 func TestPicturesThatAnEncoderHasNoTimeForAreCountedAsLost(t *testing.T) {
-	kept, d := new(tally), new(decoder)
+	kept, d := new(tally), &decoder{tap: new(tap.Tap)}
 	r := &reencoder{recorder: kept, queue: make(chan *keptFrame, 1), begin: func() {}, waited: 2 * longestWait}
 	r.rate.Store(new(30.0))
 	for range 3 {
