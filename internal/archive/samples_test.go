@@ -12,7 +12,18 @@ import (
 // The samples were recorded, listed and cut by the program of commit 244ad1e0, and must never be made anew.
 // The gateway's has a piece with no keyframe, two connections, and the twin that uploading a backup has added since.
 func TestEachKindOfTheFirstVersionsRecordingsGivesTheSameListAndClips(t *testing.T) {
-	const store = Dir("testdata/v1-codecs")
+	wantSameListsAndClips(t, "testdata/v1-codecs")
+}
+
+// unarrived was recorded, listed and cut by the program of commit 5e48cfb0, which stored no arrivals. It must never be made anew.
+// One camera has no timestamps, a stall and a pause. The other has posted telemetry, a revision of that, an outage and a restart.
+const unarrived = Dir("testdata/v1-no-arrivals")
+
+func TestRecordingsWithNoArrivalsGiveTheSameListAndClips(t *testing.T) {
+	wantSameListsAndClips(t, unarrived)
+}
+
+func wantSameListsAndClips(t *testing.T, store Dir) {
 	var cameras []struct {
 		List  Listing
 		Clips []struct {
@@ -20,7 +31,7 @@ func TestEachKindOfTheFirstVersionsRecordingsGivesTheSameListAndClips(t *testing
 			SHA256 string
 		}
 	}
-	if err := json.Unmarshal(testkit.Must(os.ReadFile("testdata/v1-codecs.json")), &cameras); err != nil || len(cameras) != len(testkit.Must(store.Cameras(t.Context()))) {
+	if err := json.Unmarshal(testkit.Must(os.ReadFile(string(store)+".json")), &cameras); err != nil || len(cameras) != len(testkit.Must(store.Cameras(t.Context()))) {
 		t.Fatalf("%d cameras are described: %v", len(cameras), err)
 	}
 	for _, want := range cameras {
