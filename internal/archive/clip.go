@@ -57,7 +57,7 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 	origin, last := p.pieces[0].Start, p.pieces[len(p.pieces)-1]
 	from := later(p.From, origin)
 	for _, h := range account(p.pieces, from, from).Holes {
-		if h.Cause != Loss {
+		if !h.Cause.Damages() {
 			from = h.To.Time
 		}
 	}

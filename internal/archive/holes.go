@@ -26,7 +26,7 @@ func holesOf(p Piece, all []Piece) iter.Seq[Hole] {
 		if gap := p.gap(); p.Cause != None && (p.Gap > 0 || p.Cause != Clock) {
 			// Whoever has recorded some of the time between two takes may have more of it, so none of that is known to be a hole.
 			if p.Number != p.Take || !slices.ContainsFunc(near(all, gap), func(other Piece) bool { return other.disputes(gap) }) {
-				told = append(told, Hole{Period: gap, Cause: p.Cause, Empty: p.Cause == Loss})
+				told = append(told, Hole{Period: gap, Cause: p.Cause, Empty: p.Cause.Damages()})
 			}
 		}
 		for _, f := range p.Flaws {
@@ -43,7 +43,7 @@ func holesOf(p Piece, all []Piece) iter.Seq[Hole] {
 			switch {
 			case slices.Equal(parts, []Period{h.Period}):
 				own = nil
-			case h.Cause == Loss: // damage is told whole
+			case h.Cause.Damages(): // damage is told whole
 				parts, own = nil, []Period{h.Period}
 			case p.Number == p.Take && h.From.Before(p.Start): // that is before its take
 				own = nil
@@ -71,7 +71,7 @@ func near(pieces []Piece, when Period) []Piece {
 func (p Piece) filmed() []Period {
 	parts := []Period{period(p.begins(), p.End())}
 	for _, f := range p.Flaws {
-		if f.Cause != Loss {
+		if !f.Cause.Damages() {
 			parts = without(parts, p.timeOf(f))
 		}
 	}

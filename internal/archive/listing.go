@@ -52,7 +52,7 @@ type Hole struct {
 	Period
 	Cause Cause  `json:"cause,omitempty"`
 	Why   string `json:"why,omitempty"`
-	// Empty says that a Loss has no frames, as no other hole has.
+	// Empty says that a Loss or a Doubt has no frames, as no other hole has.
 	Empty bool `json:"empty,omitempty"`
 	// Take is set if it is true of that one alone, since another has frames of its time.
 	Take string `json:"take,omitempty"`
@@ -180,7 +180,7 @@ func account(pieces []Piece, from, to time.Time) Listing {
 		for h := range holesOf(p, pieces) {
 			switch h.Why = causes[h.Cause]; {
 			case !h.touches(from, to):
-			case h.Take != "" && h.Cause != Loss:
+			case h.Take != "" && !h.Cause.Damages():
 				l.TakeHoles = append(l.TakeHoles, h)
 			default:
 				l.Holes, known = append(l.Holes, h), append(known, h.Period)

@@ -27,7 +27,7 @@ func Held(clip io.ReadSeeker) []Period {
 	n := noteOf(clip)
 	held := []Period{{n.Start, n.End}}
 	for _, h := range append(n.Holes, n.Unknown...) {
-		if h.Cause != Loss {
+		if !h.Cause.Damages() {
 			held = without(held, h.Period)
 		}
 	}

@@ -31,6 +31,7 @@ const (
 	Restart Cause = "restart"
 	Source  Cause = "source"
 	Loss    Cause = "loss"
+	Doubt   Cause = "doubt"
 	Disk    Cause = "disk"
 	Clock   Cause = "clock"
 )
@@ -39,9 +40,13 @@ var causes = map[Cause]string{
 	Restart: "the agent was stopped, or had no keyframe from the source",
 	Source:  "the agent got no pictures from the source",
 	Loss:    "some of the source's video was lost on its way, so pictures are missing or may be damaged",
+	Doubt:   "a gap in the source's timestamps could have held a picture that these are built on, so they may be garbled; no loss is proved",
 	Disk:    "the agent's disk was full, or too slow",
 	Clock:   "the clock was set forward; no picture is known to be missing",
 }
+
+// Damages reports whether a hole with this cause has frames, which may be garbled.
+func (c Cause) Damages() bool { return c == Loss || c == Doubt }
 
 // Format is what must stay the same throughout a file.
 type Format struct {

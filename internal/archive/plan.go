@@ -115,7 +115,7 @@ func (p *Plan) needsParts(why string) error {
 // checkHole refuses a request that lies wholly where there are known to be no frames.
 func checkHole(pieces []Piece, r Request) error {
 	for _, h := range account(pieces, r.From, r.To).Holes {
-		if (h.Cause != Loss || h.Empty) && !h.From.After(r.From) && h.To.After(r.To) {
+		if (!h.Cause.Damages() || h.Empty) && !h.From.After(r.From) && h.To.After(r.To) {
 			return &Refusal{Status: http.StatusNotFound, Why: fmt.Sprintf("the agent recorded nothing from %s to %s: %s", h.From, h.To, h.Why)}
 		}
 	}

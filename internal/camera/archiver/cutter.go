@@ -162,7 +162,7 @@ func (c *cutter) admit(u unit) {
 	if d := c.open; d != nil && (u.Lost || garbled && !d.damaged) {
 		// A silence that is a hole by itself is listed as one with no frames.
 		if from := c.firstMissing(); u.Lost || from < c.newest-d.first || !isHole(u.PTS-c.newest, d.step) {
-			d.damage(from)
+			d.damage(from, archive.Loss)
 		}
 	}
 	if c.open != nil && (u.paused || c.endsBefore(u, header, key)) {
@@ -180,7 +180,7 @@ func (c *cutter) admit(u unit) {
 	}
 	c.sinceKey++
 	if garbled {
-		d.damage(u.PTS - d.first)
+		d.damage(u.PTS-d.first, archive.Loss)
 	} else if d.damaged && d.mended == 0 {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
@@ -224,7 +224,7 @@ func (c *cutter) soFar() archive.Piece {
 // condemn takes the timestamp of a picture that the live decoder has found to be malformed.
 func (c *cutter) condemn(stamp time.Duration) {
 	if d := c.open; d != nil && stamp+c.rebase >= d.first-ms && stamp+c.rebase <= c.newest+ms {
-		d.damage(stamp + c.rebase - d.first)
+		d.damage(stamp+c.rebase-d.first, archive.Loss)
 		c.continuity.Break()
 	}
 }
@@ -324,7 +324,7 @@ func (c *cutter) date() {
 		d.Cause = archive.None // B-frames have filled it, or the camera has slowed
 	}
 	if d.Cause == archive.None && d.written[0] < 0 && before.damaged && before.mended == 0 {
-		d.Cause = archive.Loss // those are built on the damage
+		d.Cause = before.blame // those are built on the damage
 	}
 	if d.Start.Sub(before.Start.Add(before.passed(d.first-before.first))).Abs() > archive.MaxOverlap {
 		if d.Take = d.Number; d.Cause == archive.None {

@@ -54,6 +54,7 @@ type draft struct {
 	quickest, slowest time.Duration // of its frames' arrivals, less their timestamps
 	predicted         bool          // some of its frames are no keyframes
 	damaged           bool
+	blame             archive.Cause  // for that
 	sound             time.Duration  // until when it is not
 	mended            time.Duration  // from when a refresh has made it whole again, or 0
 	past              []archive.Flaw // damage before that
@@ -68,9 +69,18 @@ type draft struct {
 	unrevised         time.Duration // then, the end of its frames as they were first written
 }
 
-func (d *draft) damage(from time.Duration) {
-	if d.mended > 0 && from > d.mended && len(d.past) < archive.MaxFlaws {
+// damage takes a time from which its frames may be garbled, and whether that is by a Loss or only a Doubt.
+func (d *draft) damage(from time.Duration, cause archive.Cause) {
+	endsDoubt := d.damaged && d.blame == archive.Doubt && cause == archive.Loss
+	if endsDoubt && d.mended == 0 && from > d.sound {
+		d.mended = from
+	}
+	over := d.mended > 0 && (from > d.mended || endsDoubt && from == d.mended)
+	if over && len(d.past) < archive.MaxFlaws {
 		d.past, d.damaged = append(d.past, d.loss()), false
+	}
+	if !d.damaged || cause == archive.Loss {
+		d.blame = cause
 	}
 	if d.mended = 0; !d.damaged || from < d.sound {
 		d.damaged, d.sound = true, from
@@ -79,7 +89,7 @@ func (d *draft) damage(from time.Duration) {
 
 // loss returns the last damage, which may be yet to end.
 func (d *draft) loss() archive.Flaw {
-	return archive.Flaw{Cause: archive.Loss, From: d.sound, To: cmp.Or(d.mended, archive.MaxPieceLength)}
+	return archive.Flaw{Cause: d.blame, From: d.sound, To: cmp.Or(d.mended, archive.MaxPieceLength)}
 }
 
 // knowsStep reports whether its step is its own frames', and no guess.

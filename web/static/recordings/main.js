@@ -9,7 +9,7 @@ import { address, bookmark, timeIn } from './address.js';
 import { Bar } from './bar.js';
 import { Clipper } from './clipper.js';
 import { Playback } from './playback.js';
-import { rivalTakes, seenIn } from './periods.js';
+import { isDamage, rivalTakes, seenIn } from './periods.js';
 import { telemetryAt } from './readings.js';
 import { livingRelay, newest } from './store.js';
 import { UNCHECKED, sentence, titleOf, utc, write } from './words.js';
@@ -54,7 +54,7 @@ function render() {
 function caption({ presented, take, clip: { basis } }) {
   const periods = seenIn(bar.at(presented + 1), take);
   const { late_ms: late, unchecked } = periods.find((period) => period.take === take) ?? {};
-  const damage = periods.find(({ cause }) => cause === 'loss');
+  const damage = periods.find(isDamage);
   const behind = basis === 'arrival' && late && late >= 1000 ? `Frames here came up to ${(late / 1000).toFixed(1)} s after their times.` : '';
   const doubts = unchecked ? `${UNCHECKED} ${behind}` : behind;
   return { when: `${basis === 'arrival' ? 'Received about' : VERBS[basis]} ${utc(presented)} UTC`, remark: damage ? `${titleOf(damage)}. ${sentence(damage.why)}` : doubts };

@@ -7,8 +7,11 @@
 // Times are given to the millisecond, so two that are this close may be one.
 export const ROUNDING = 3;
 
+/** @type {(period: Period) => boolean} Whether it is a hole that has frames, which may be garbled. */
+export const isDamage = ({ cause, empty }) => (cause === 'loss' || cause === 'doubt') && !empty;
+
 /** @type {(period: Period) => boolean} Whether it says that no take has frames. */
-export const isBlank = ({ kind, cause, empty = false, take }) => kind !== 'recorded' && !take && (cause !== 'loss' || empty);
+export const isBlank = (period) => period.kind !== 'recorded' && !period.take && !isDamage(period);
 
 /**
  * Returns the periods as one take has them: its own holes are plain ones, and another's are none.

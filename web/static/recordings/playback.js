@@ -1,7 +1,7 @@
 // @ts-check
 
 import { Part } from './part.js';
-import { ROUNDING, isBlank, nearestFrame, onward, seenIn, spansOf } from './periods.js';
+import { ROUNDING, isBlank, isDamage, nearestFrame, onward, seenIn, spansOf } from './periods.js';
 import { clip, nearest } from './store.js';
 
 /** @import { Bar } from './bar.js' */
@@ -166,7 +166,7 @@ export class Playback {
   /** Reports whether a part has failed that has damage which was not yet known to be undecodable. It closes each that has it. */
   #blameDamage() {
     const holds = (/** @type {Part} */ { clip, take }, /** @type {Period} */ { from, to, take: own = take }) => own === take && from < clip.end - ROUNDING && to > clip.start + ROUNDING;
-    const found = this.#bar.periods.filter((period) => period.cause === 'loss' && !this.#bar.at(period.from, this.#undecodable).length &&
+    const found = this.#bar.periods.filter((period) => isDamage(period) && !this.#bar.at(period.from, this.#undecodable).length &&
       this.#parts.some((part) => part.video.error && holds(part, period)));
     const spoilt = this.#parts.filter((part) => found.some((period) => holds(part, period)));
     for (const part of spoilt) part.close();

@@ -13,7 +13,7 @@ import { readingsIn } from './readings.js';
  * @property {number} from
  * @property {number} to
  * @property {string} [why]
- * @property {string} [cause] Of a hole. One whose cause is `loss` has frames, which may be damaged,
+ * @property {string} [cause] Of a hole. One whose cause is `loss` or `doubt` has frames, which may be damaged,
  * @property {boolean} [empty] unless it has this.
  * @property {string} [take] A hole has it if another take has frames of its time.
  * @property {string} [codec]

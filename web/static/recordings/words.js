@@ -1,11 +1,13 @@
 // @ts-check
 
+import { isDamage } from './periods.js';
+
 const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known', omitted: 'Left out' };
 
 export const UNCHECKED = 'Its gateway has yet to check that no picture lacks a part.';
 
 /** @param {import('./store.js').Period} period */
-export const titleOf = ({ kind, cause, empty, take }) => (cause === 'loss' && !empty ? 'May be damaged' : KINDS[kind]) + (kind === 'hole' && take ? ` in take ${take}` : '');
+export const titleOf = (period) => (isDamage(period) ? 'May be damaged' : KINDS[period.kind]) + (period.kind === 'hole' && period.take ? ` in take ${period.take}` : '');
 
 /** @type {(time: number, from?: number, to?: number) => string} Some of `2027-01-08 10:41:07.233`. */
 export const utc = (time, from = 0, to = 23) => new Date(time).toISOString().replace('T', ' ').slice(from, to);
