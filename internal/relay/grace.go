@@ -20,7 +20,7 @@ func (c *camera) reviewGrace(now units.Instant) {
 	}
 	var grace time.Duration
 	for _, w := range c.watchers {
-		grace = max(grace, w.feed.Grace)
+		grace = max(grace, w.feed.Grace())
 	}
 	for _, d := range c.downstreams {
 		if d.sender != nil && (d.need.Viewers > 0 || d.uplink != nil) { // or two relays that pull from each other would keep it up

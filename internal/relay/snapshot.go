@@ -201,7 +201,7 @@ func (w *watcher) viewerState() ViewerState {
 	if status.Why == control.Best && status.Layer != media.NoLayer {
 		wanted = status.Layer
 	}
-	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted, w.feed.Grace > 0, false}
+	return ViewerState{w.id, w.camera.name, w.terms.Remote, w.r.config.Sites.Find(w.terms.Remote.Addr()), status, media.MaxLayers - 1 - wanted, w.feed.Grace() > 0, false}
 }
 
 // A feed says Starting whenever it waits for a keyframe that it can send, as it also does on a link that is too thin

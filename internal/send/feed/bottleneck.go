@@ -26,19 +26,19 @@ func (b *bottleneck) sent(now units.Instant, size units.Bytes) {
 func (b *bottleneck) wait(now units.Instant) time.Duration { return max(0, b.free.Sub(now)) }
 
 // modelBottleneck starts the model from the newest report.
-func (f *Feed) modelBottleneck() {
-	b, g := &f.bottleneck, &f.Gauge
+func (pc *pacing) modelBottleneck() {
+	b, g := &pc.bottleneck, &pc.link.Gauge
 	switch *b = (bottleneck{}); {
-	case f.protection.byChance():
-		b.rate = f.protection.room.link
-	case f.decision.Bearable != 0 && f.linkIsLimit():
-		b.rate = f.capacity()
+	case pc.protection.byChance():
+		b.rate = pc.protection.room.link
+	case pc.plan.decision.Bearable != 0 && pc.plan.linkIsLimit():
+		b.rate = pc.link.capacity()
 	default:
 		return
 	}
 	const mostJitter = 8 * time.Millisecond // on a thin link the rest of what passes for jitter is our own queue
-	b.free = f.Ledger.Acked().Add(g.Queue - min(2*g.Held(), mostJitter))
-	for p := range f.Ledger.Pending() {
+	b.free = pc.link.Ledger.Acked().Add(g.Queue - min(2*g.Held(), mostJitter))
+	for p := range pc.link.Ledger.Pending() {
 		b.sent(p.At, units.Bytes(p.Size))
 	}
 }

@@ -20,18 +20,18 @@ func TestACameraThatHasReallyBeenFastDrawsADeeperBurstAndNoMore(t *testing.T) {
 		{80 * units.Mbps, 0, 16_000_000},
 		{80 * units.Mbps, time.Hour, 4_000_000},
 	} {
-		f, now := &Feed{Config: Config{Camera: new(media.Camera)}}, units.Instant(time.Hour)
+		ln, now := &link{Config: Config{Camera: new(media.Camera)}}, units.Instant(time.Hour)
 		for range 3 { // seconds
 			now = now.Add(time.Second)
 			for range tc.rate.In(time.Second) / packet {
-				f.Camera.Tracks[1].Append(now, media.Packet{Payload: make([]byte, packet)})
+				ln.Camera.Tracks[1].Append(now, media.Packet{Payload: make([]byte, packet)})
 			}
 		}
 		now = now.Add(tc.ago)
-		f.Camera.Tracks[1].Adopt(now, media.Rung{Live: true, Rate: units.Gbps})
+		ln.Camera.Tracks[1].Adopt(now, media.Rung{Live: true, Rate: units.Gbps})
 		var sent units.Bytes
-		for ; f.mayPad(now); sent += packet {
-			f.padding.sent(now, packet)
+		for ; ln.mayPad(now); sent += packet {
+			ln.padding.sent(now, packet)
 		}
 		if sent < tc.burst || sent > tc.burst+packet {
 			t.Errorf("%v after sending %v, it drew %d bytes, want %d", tc.ago, tc.rate, sent, tc.burst)
@@ -40,22 +40,22 @@ func TestACameraThatHasReallyBeenFastDrawsADeeperBurstAndNoMore(t *testing.T) {
 }
 
 func TestAProbeHasOutgrownTheCeilingOnlyIfItHadTheWholeBurst(t *testing.T) {
-	f, now := &Feed{Config: Config{Camera: new(media.Camera)}}, units.Instant(time.Hour)
+	ln, now := &link{Config: Config{Camera: new(media.Camera)}}, units.Instant(time.Hour)
 	exhaust := func() {
-		for f.mayPad(now) {
-			f.padding.sent(now, 1000)
+		for ln.mayPad(now) {
+			ln.padding.sent(now, 1000)
 		}
 	}
-	if exhaust(); f.padding.outgrown != 0 {
+	if exhaust(); ln.padding.outgrown != 0 {
 		t.Error("one cut was enough, though the camera may yet earn a deeper burst")
 	}
-	if now = now.Add(3 * time.Second); !f.padding.scarce(now) {
+	if now = now.Add(3 * time.Second); !ln.padding.scarce(now) {
 		t.Error("the next probe may start with part of the burst")
 	}
-	if now = now.Add(time.Second); f.padding.scarce(now) {
+	if now = now.Add(time.Second); ln.padding.scarce(now) {
 		t.Error("the next probe may not start with all of it")
 	}
-	if exhaust(); f.padding.outgrown != now {
+	if exhaust(); ln.padding.outgrown != now {
 		t.Error("a second cut was not enough")
 	}
 }

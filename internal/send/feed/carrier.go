@@ -39,40 +39,61 @@ type carrier interface {
 	erases(link parity.Path) (parity.Path, bool)
 	// lingers reports whether a packet may leave, or leave again, long after it was sent.
 	lingers() bool
+	// fragile reports whether it has lately stalled, and would again after a burst.
+	fragile(now units.Instant) bool
+}
+
+// carriers holds each carrier that a session may use, and gives the link the right one.
+type carriers struct {
+	link  *link
+	plan  *plan
+	track *track
+
+	connection connection
+	subflows   *subflows // nil unless the session may have some
+}
+
+// usedSubflows reports whether subflows carried some of what the report in hand tells of.
+func (cs *carriers) usedSubflows() bool {
+	s := cs.subflows
+	return s != nil && (s.inUse || s.trailing)
 }
 
 // chooseCarrier follows the shell: ICE may move a session to TCP and back, and subflows come and go.
-func (f *Feed) chooseCarrier() {
+func (cs *carriers) chooseCarrier() {
 	switch {
-	case f.TCP == nil || !f.TCP.OverTCP(f.Session):
-		f.carrier = datagrams{f}
-	case f.subflows != nil && f.subflows.suffice():
-		f.carrier = f.subflows
+	case cs.link.TCP == nil || !cs.link.TCP.OverTCP(cs.link.Session):
+		cs.link.carrier = datagrams{cs}
+	case cs.subflows != nil && cs.subflows.suffice():
+		cs.link.carrier = cs.subflows
 	default:
-		f.carrier = &f.connection
+		cs.link.carrier = &cs.connection
 	}
-	if f.Carrier = f.carrier; f.carrier != &f.connection {
-		f.connection.timeout = timeout{}
+	cs.link.Carrier = cs.link.carrier
+	if cs.link.carrier != &cs.connection {
+		cs.connection.timeout = timeout{}
 	}
 }
 
 // datagrams is UDP: a packet leaves at once, and a report says just what the link did to it.
-type datagrams struct{ f *Feed }
+type datagrams struct{ *carriers }
 
 func (datagrams) opens(now units.Instant) (window, stalled units.Instant) { return now, now }
 func (datagrams) takes(now units.Instant) units.Instant                   { return now }
 func (datagrams) backlog() time.Duration                                  { return 0 }
 func (datagrams) dips(units.Instant) bool                                 { return false }
 func (datagrams) growth() time.Duration                                   { return maxGrowth }
-func (d datagrams) Carry(head, body []byte)                               { d.f.Out.Send(d.f.Session, head, body) }
+func (d datagrams) Carry(head, body []byte)                               { d.link.Out.Send(d.link.Session, head, body) }
 func (datagrams) finish(units.Instant) bool                               { return true }
-func (d datagrams) read(units.Instant, *wire.Report)                      { d.f.Gauge.TCP, d.f.Gauge.Ordered = false, false }
-func (datagrams) learn(units.Instant, []path.Sample)                      {}
-func (datagrams) ordered() bool                                           { return false }
-func (datagrams) erases(link parity.Path) (parity.Path, bool)             { return link, true }
-func (datagrams) lingers() bool                                           { return false }
+func (d datagrams) read(units.Instant, *wire.Report) {
+	d.link.Gauge.TCP, d.link.Gauge.Ordered = false, false
+}
+func (datagrams) learn(units.Instant, []path.Sample)          {}
+func (datagrams) ordered() bool                               { return false }
+func (datagrams) erases(link parity.Path) (parity.Path, bool) { return link, true }
+func (datagrams) fragile(units.Instant) bool                  { return false }
+func (datagrams) lingers() bool                               { return false }
 
 func (d datagrams) nacked(arrived units.Instant, seq uint16) {
-	f := d.f
-	f.repairs.nacked(arrived.Add(-f.Ledger.Reordering()), seq, f.Gauge.RTT, f.Gauge.Queue)
+	d.track.repairs.nacked(arrived.Add(-d.link.Ledger.Reordering()), seq, d.link.Gauge.RTT, d.link.Gauge.Queue)
 }

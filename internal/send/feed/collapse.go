@@ -49,10 +49,10 @@ func (c *collapse) reported(now units.Instant, samples []path.Sample, inFlight u
 
 // watchForCollapse is for a layer above the base, whose frames have the time to wait.
 // Over TCP the window is a bound already, and on a link that others fill a lurch is their burst.
-func (f *Feed) watchForCollapse(now units.Instant, samples []path.Sample) {
-	inFlight, _ := f.Ledger.InFlight()
-	f.collapse.reported(now, samples, inFlight)
-	if f.collapse.until != 0 && (f.stream.layer <= media.Base || f.view.Room < ampleRoom || f.carrier.ordered() || f.decision.Shared || f.Gauge.Tide.Running) {
-		f.collapse.until = 0
+func (pc *pacing) watchForCollapse(now units.Instant, samples []path.Sample) {
+	inFlight, _ := pc.link.Ledger.InFlight()
+	pc.collapse.reported(now, samples, inFlight)
+	if pc.collapse.until != 0 && (pc.stream.layer <= media.Base || pc.plan.view.Room < ampleRoom || pc.link.carrier.ordered() || pc.plan.decision.Shared || pc.link.Gauge.Tide.Running) {
+		pc.collapse.until = 0
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/path"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/parity"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
@@ -28,7 +27,6 @@ const (
 // delay of all that follows it, and as a smaller window.
 type connection struct {
 	datagrams
-	state   session.Connection // as last read
 	timeout timeout
 	resends resends
 	awaited bool // the kernel, when a cramped connection was last asked
@@ -42,40 +40,27 @@ func (*connection) lingers() bool { return true }
 
 func (c *connection) erases(link parity.Path) (parity.Path, bool) { return link, false }
 
-func (c *connection) backlog() time.Duration { return c.f.TCP.Backlog(c.f.Session) }
+func (c *connection) backlog() time.Duration { return c.link.TCP.Backlog(c.link.Session) }
 
-func (c *connection) finish(units.Instant) bool { return !c.f.TCP.Unsent(c.f.Session) }
+func (c *connection) finish(units.Instant) bool { return !c.link.TCP.Unsent(c.link.Session) }
 
 // TCP is mending it already. What was never written, the reports show.
 func (*connection) nacked(units.Instant, uint16) {}
 
-// describe is the only reader of the state, since a shell tells of each wait once, and a test of the way back must hear of it.
-func (c *connection) describe(now units.Instant) *session.Connection {
-	f, before := c.f, c.state
-	switch c.state = f.TCP.Connection(f.Session); {
-	case f.wayBack == nil:
-	case c.state.Resent != before.Resent:
-		f.wayBack.Lost(now)
-	case c.state.Waiting:
-		f.wayBack.Held(now)
-	}
-	return &c.state
-}
-
 func (c *connection) read(now units.Instant, report *wire.Report) {
 	const drains = 3 * time.Second // what a higher layer has left in a fallen link and in the kernel
-	f, g := c.f, &c.f.Gauge
-	if l := max(f.stream.layer, f.decision.Layer); l > media.Base {
-		c.aloft, c.aloftRate = now, f.view.Ladder[l].Rate
+	g := &c.link.Gauge
+	if l := max(c.track.stream.layer, c.plan.decision.Layer); l > media.Base {
+		c.aloft, c.aloftRate = now, c.plan.view.Ladder[l].Rate
 	}
-	g.Ordered, g.Sheddable, g.Resent = true, c.aloft != 0 && now.Sub(c.aloft) < drains, c.describe(now).Resent
-	if f.subflows != nil {
-		f.subflows.readTrail(report)
+	g.Ordered, g.Sheddable, g.Resent = true, c.aloft != 0 && now.Sub(c.aloft) < drains, c.link.describeConnection(now).Resent
+	if c.subflows != nil {
+		c.subflows.readTrail(report)
 	}
 }
 
 func (c *connection) learn(now units.Instant, samples []path.Sample) {
-	if s := c.f.subflows; s != nil {
+	if s := c.subflows; s != nil {
 		s.watchFirst(now, len(samples))
 	}
 }
@@ -84,7 +69,7 @@ func (c *connection) learn(now units.Instant, samples []path.Sample) {
 // TCP's repairs too. Nothing is then delivered until the connection has to be reset.
 func (c *connection) growth() time.Duration {
 	const fallen = 30 * time.Millisecond
-	if g := &c.f.Gauge; g.Ordered && g.Sheddable && !g.ByChance() && g.Busy.Rate() < c.aloftRate {
+	if g := &c.link.Gauge; g.Ordered && g.Sheddable && !g.ByChance() && g.Busy.Rate() < c.aloftRate {
 		return fallen
 	}
 	return maxGrowth
@@ -93,10 +78,10 @@ func (c *connection) growth() time.Duration {
 // Reports would tell of a shrunken window a round trip later, and by then the queue would outlast the deadline.
 func (c *connection) opens(now units.Instant) (window, stalled units.Instant) {
 	window = now
-	allowed := c.f.allowedBacklog(now)
+	allowed := c.track.allowedBacklog(now)
 	if excess := c.backlog() - allowed; excess > 0 {
 		if allowed < burstBacklog { // no packet will be sent behind enough to say so
-			c.f.Gauge.Withheld = now
+			c.link.Gauge.Withheld = now
 		}
 		window = now.Add(max(excess/2, unsentRetry))
 	}
@@ -107,38 +92,37 @@ func (c *connection) opens(now units.Instant) (window, stalled units.Instant) {
 // loses one, which halves the window, so that more waits. So a connection that the gauge finds cramped is paced evenly,
 // and is given a packet only when it holds none.
 func (c *connection) takes(now units.Instant) units.Instant {
-	f := c.f
-	if !f.Gauge.Cramped {
+	if !c.link.Gauge.Cramped {
 		return now
 	}
 	if c.backlog() > 0 {
 		c.awaited = true
-		f.noteWithheld(now)
+		c.track.noteWithheld(now)
 		return now.Add(unsentRetry / 2)
 	}
 	if c.awaited {
 		c.awaited = false
-		f.Pacer.Resume(now)
+		c.link.Pacer.Resume(now)
 	}
 	return now
 }
 
 // noteWithheld tells the gauge that the carrier takes no packet, if that holds up a probe or the video.
-func (f *Feed) noteWithheld(now units.Instant) {
-	if f.Pacer.Train().Clocked || f.stream.backlog(now) > burstBacklog {
-		f.Gauge.Withheld = now
+func (tr *track) noteWithheld(now units.Instant) {
+	if tr.link.Pacer.Train().Clocked || tr.stream.backlog(now) > burstBacklog {
+		tr.link.Gauge.Withheld = now
 	}
 }
 
 // windowIsFull reports whether a probe's padding must wait for TCP.
-func (f *Feed) windowIsFull() bool {
-	return f.Pacer.Train().Clocked && f.carrier.backlog() > paddingBacklog
+func (ln *link) windowIsFull() bool {
+	return ln.Pacer.Train().Clocked && ln.carrier.backlog() > paddingBacklog
 }
 
 // excuseWindow keeps a packet's wait for TCP's window from being held against the link.
 // A probe that is clocked by the window never waits for long, so there any wait counts.
-func (f *Feed) excuseWindow(now units.Instant) {
-	if wait := f.carrier.backlog(); wait > burstBacklog || wait > 0 && f.Pacer.Train().Clocked {
-		f.Gauge.Withheld = now
+func (ln *link) excuseWindow(now units.Instant) {
+	if wait := ln.carrier.backlog(); wait > burstBacklog || wait > 0 && ln.Pacer.Train().Clocked {
+		ln.Gauge.Withheld = now
 	}
 }

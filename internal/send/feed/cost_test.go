@@ -25,6 +25,7 @@ type fleet struct {
 	order   []int    // in which the viewers report
 	reports [][]byte // in that order, side by side as they are in a read
 	frames  int
+	counts  feed.Counts
 }
 
 var fleetTerms = session.Terms{
@@ -38,7 +39,7 @@ func newFleet(viewers int) *fleet {
 		cameras: make([]media.Camera, viewers/6), far: make([]wire.Recorder, viewers), reports: make([][]byte, viewers),
 	}
 	f.order = f.random.Perm(viewers)
-	counts, beat := new(feed.Counts), new(beat.Clock)
+	counts, beat := &f.counts, new(beat.Clock)
 	for i := range viewers {
 		f.feeds = append(f.feeds, feed.New(f.now, feed.Config{
 			Session: session.ID(i + 1), Terms: fleetTerms, Out: f, Camera: &f.cameras[i/6], Rand: f.random, Beat: beat, Counts: counts,

@@ -39,45 +39,45 @@ type pledge struct {
 }
 
 // Pledge says what the feed's Pongs are to name from now on, which may be nil.
-func (f *Feed) Pledge(s *Surety) { f.pledge.offered = s }
+func (f *Feed) Pledge(s *Surety) { f.link.pledge.offered = s }
 
 // renewPledge returns the Bond for a Pong sent now. One pledge must run out
 // before another can be made. It is to stop within a quarter of a second, which
 // on TCP would break the connection at every retransmission timeout.
-func (f *Feed) renewPledge(now units.Instant, lasts time.Duration) control.Bond {
-	p := &f.pledge
-	if p.offered == nil || f.carrier.lingers() || now.Sub(p.needed) < reliant || lasts == 0 || lasts > MaxLease || p.offered != p.surety && f.pledged() {
+func (ln *link) renewPledge(now units.Instant, lasts time.Duration) control.Bond {
+	p := &ln.pledge
+	if p.offered == nil || ln.carrier.lingers() || now.Sub(p.needed) < reliant || lasts == 0 || lasts > MaxLease || p.offered != p.surety && ln.pledged() {
 		return 0
 	}
 	p.surety, p.until = p.offered, max(p.until, now.Add(lasts))
 	return p.surety.Bond
 }
 
-func (f *Feed) pledged() bool { return f.leaseBegins() < f.pledge.until }
+func (ln *link) pledged() bool { return ln.leaseBegins() < ln.pledge.until }
 
-func (f *Feed) onCredit(at units.Instant) bool {
-	return f.pledged() && at >= f.leaseEnds().Add(-control.Credit)
+func (ln *link) onCredit(at units.Instant) bool {
+	return ln.pledged() && at >= ln.leaseEnds().Add(-control.Credit)
 }
 
 // unvouched reports whether the pledge forbids what the lease would allow.
 // It asks in time to be vouched for.
-func (f *Feed) unvouched(now units.Instant) bool {
-	if f.onCredit(now.Add(creditNotice)) {
-		f.askSurety(now)
+func (ln *link) unvouched(now units.Instant) bool {
+	if ln.onCredit(now.Add(creditNotice)) {
+		ln.askSurety(now)
 	}
-	if now.Add(creditNotice) >= f.leaseEnds().Add(-control.Credit) && f.Ledger.Acked() != 0 {
-		f.pledge.needed = now
+	if now.Add(creditNotice) >= ln.leaseEnds().Add(-control.Credit) && ln.Ledger.Acked() != 0 {
+		ln.pledge.needed = now
 	}
-	return f.onCredit(now) && now >= f.pledge.surety.Until.Add(-session.StaleAfter)
+	return ln.onCredit(now) && now >= ln.pledge.surety.Until.Add(-session.StaleAfter)
 }
 
-func (f *Feed) askSurety(now units.Instant) {
-	if f.pledge.ask != nil {
-		f.pledge.ask(now, f.pledge.surety)
+func (ln *link) askSurety(now units.Instant) {
+	if ln.pledge.ask != nil {
+		ln.pledge.ask(now, ln.pledge.surety)
 	} else {
-		f.pledge.surety.Ask(now)
+		ln.pledge.surety.Ask(now)
 	}
 }
 
 // AskSuretiesBy has the feed call ask in place of a Surety's own Ask, which may belong to another goroutine.
-func (f *Feed) AskSuretiesBy(ask func(units.Instant, *Surety)) { f.pledge.ask = ask }
+func (f *Feed) AskSuretiesBy(ask func(units.Instant, *Surety)) { f.link.pledge.ask = ask }

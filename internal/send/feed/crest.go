@@ -23,16 +23,16 @@ type crest struct {
 }
 
 // noteCrest takes the time that a reported frame had to spare.
-func (f *Feed) noteCrest(now units.Instant, spare time.Duration) {
+func (tr *track) noteCrest(now units.Instant, spare time.Duration) {
 	late := -nearMiss < spare && spare < 0
-	if late && f.decision.Elastic && f.Gauge.Queue > leastCrest && now.Sub(f.crest.nudged) > nudgeEvery && !f.Gauge.Ordered {
-		f.crest = crest{now, min(f.capacity().In(nudgeLasts), mostNudge)}
+	if late && tr.plan.decision.Elastic && tr.link.Gauge.Queue > leastCrest && now.Sub(tr.crest.nudged) > nudgeEvery && !tr.link.Gauge.Ordered {
+		tr.crest = crest{now, min(tr.link.capacity().In(nudgeLasts), mostNudge)}
 	}
 }
 
 // nudge sends the burst, if one has just been called for.
-func (f *Feed) nudge(now units.Instant) {
-	for c := &f.crest; c.owed >= nudgePacket && now.Sub(c.nudged) < nudgeLasts; c.owed -= nudgePacket {
-		f.sendPadding(now, nudgePacket, false)
+func (tr *track) nudge(now units.Instant) {
+	for c := &tr.crest; c.owed >= nudgePacket && now.Sub(c.nudged) < nudgeLasts; c.owed -= nudgePacket {
+		tr.sendPadding(now, nudgePacket, false)
 	}
 }

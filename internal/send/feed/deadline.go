@@ -17,18 +17,18 @@ const (
 // oldestOnTime returns the capture time before which nothing is worth sending.
 // Our round trip is measured long, and the viewer has the last word, so the doubt
 // goes to the frame.
-func (f *Feed) oldestOnTime(now units.Instant) units.Instant {
-	transit := f.transit()*3/4 + f.queuedInDip(now)
-	if now.Sub(f.Gauge.Reported) > overdue {
+func (tr *track) oldestOnTime(now units.Instant) units.Instant {
+	transit := tr.link.transit()*3/4 + tr.queuedInDip(now)
+	if now.Sub(tr.link.Gauge.Reported) > overdue {
 		transit = 0
 	}
-	return now.Add(max(transit, writeSlack) - f.deadline())
+	return now.Add(max(transit, writeSlack) - tr.link.deadline())
 }
 
 // oldestKeyframe is oldestOnTime for a keyframe to start from. One that has waited
 // must be likely to make it, and sure to if a picture is given up for it.
-func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
-	s, margin := &f.stream, f.Gauge.Margin()
+func (tr *track) oldestKeyframe(now, oldest units.Instant) units.Instant {
+	s, margin := &tr.stream, tr.link.Gauge.Margin()
 	if !s.begun {
 		return oldest
 	}
@@ -36,39 +36,39 @@ func (f *Feed) oldestKeyframe(now, oldest units.Instant) units.Instant {
 	if s.layer == media.NoLayer && s.missed > 0 && now.Sub(s.begunAt) >= longDark {
 		return oldest
 	}
-	if s.layer == media.NoLayer && !f.opening.draining(now) { // that link has no room to catch up after one that is late
+	if s.layer == media.NoLayer && !tr.opening.draining(now) { // that link has no room to catch up after one that is late
 		margin = -margin
 	}
-	takes := max(f.decision.Pace, leastPace/10).TimeFor(onWire(f.view.Ladder[s.wanted].Keyframe))
-	inTime := now.Add(margin - f.spare(now, now.Add(f.queued(now)+takes)))
+	takes := max(tr.plan.decision.Pace, leastPace/10).TimeFor(onWire(tr.plan.view.Ladder[s.wanted].Keyframe))
+	inTime := now.Add(margin - tr.link.spare(now, now.Add(tr.link.queued(now)+takes)))
 	return max(oldest, min(inTime, now.Add(-s.age-2*stagger)))
 }
 
 // worthRepairing takes back the benefit of the doubt where parity needs the room.
-func (f *Feed) worthRepairing(now units.Instant, p *media.Packet) bool {
-	return !f.protection.byChance() || f.spare(p.Captured, now.Add(f.queued(now))) > -gateSlack
+func (tr *track) worthRepairing(now units.Instant, p *media.Packet) bool {
+	return !tr.protection.byChance() || tr.link.spare(p.Captured, now.Add(tr.link.queued(now))) > -gateSlack
 }
 
-func (f *Feed) dropLate(now, oldest units.Instant) {
-	if p := f.stream.pending(); f.stream.lost() || p != nil && p.Captured < oldest {
-		f.giveUp(now)
+func (tr *track) dropLate(now, oldest units.Instant) {
+	if p := tr.stream.pending(); tr.stream.lost() || p != nil && p.Captured < oldest {
+		tr.giveUp(now)
 	}
 	for {
-		n, lost := f.repairs.Pending()
+		n, lost := tr.repairs.Pending()
 		if lost == nil {
 			return
 		}
-		if p := f.Video(lost); p != nil && p.Captured >= oldest && f.worthRepairing(now, p) {
+		if p := tr.link.Video(lost); p != nil && p.Captured >= oldest && tr.worthRepairing(now, p) {
 			return
 		}
-		if f.repairs.Done(lost); !lost.Lost {
+		if tr.repairs.Done(lost); !lost.Lost {
 			continue // the picture may be whole, and a report will tell if it is not
 		}
 		lost.Tries = maxTries
-		f.Counts.LateRepairs++
+		tr.link.Counts.LateRepairs++
 		// Parity may have made up for it, which only the viewer can tell.
-		if lost.Sent >= f.stream.keyframeSent && f.protection.share == 0 && n >= f.cover.covered {
-			f.giveUp(now) // no keyframe since has made up for it
+		if lost.Sent >= tr.stream.keyframeSent && tr.protection.share == 0 && n >= tr.cover.covered {
+			tr.giveUp(now) // no keyframe since has made up for it
 		}
 	}
 }

@@ -43,12 +43,12 @@ func (r *resends) lossy(resent, sent int64) bool {
 }
 
 // allowedBacklog returns how much may wait for the window ahead of the pending packet.
-func (f *Feed) allowedBacklog(now units.Instant) time.Duration {
-	p := f.stream.pending()
+func (tr *track) allowedBacklog(now units.Instant) time.Duration {
+	p := tr.stream.pending()
 	if p == nil {
 		return maxBacklog
 	}
-	left := p.Captured.Add(f.deadline() - windowStands).Sub(now)
+	left := p.Captured.Add(tr.link.deadline() - windowStands).Sub(now)
 	return min(max(left/windowFall, leastBacklog), maxBacklog)
 }
 
@@ -56,34 +56,33 @@ func (f *Feed) allowedBacklog(now units.Instant) time.Duration {
 // keyframe to get through that in time. On a longer one it would only add to the wait.
 // On a lossy one the window will not grow back, and to ride that out only keeps a layer that is too high.
 func (c *connection) dips(now units.Instant) bool {
-	f := c.f
-	if f.Gauge.Withheld == 0 || !f.pathIsShort() {
+	if c.link.Gauge.Withheld == 0 || !c.track.pathIsShort() {
 		return false
 	}
-	if now.Sub(f.Gauge.Withheld) >= warning && c.backlog() <= burstBacklog {
+	if now.Sub(c.link.Gauge.Withheld) >= warning && c.backlog() <= burstBacklog {
 		return false
 	}
-	return !c.resends.lossy(int64(c.describe(now).Resent), f.repairs.Log.Head())
+	return !c.resends.lossy(int64(c.link.describeConnection(now).Resent), c.track.repairs.Log.Head())
 }
 
 // queuedInDip is queued, but in a dip no more than waits in the kernel now. The reports tell of the window at its
 // smallest, and would have a keyframe given up near its end, when no other is to be had for a while.
-func (f *Feed) queuedInDip(now units.Instant) time.Duration {
-	if f.carrier.dips(now) {
-		return min(f.queued(now), f.carrier.backlog())
+func (tr *track) queuedInDip(now units.Instant) time.Duration {
+	if tr.link.carrier.dips(now) {
+		return min(tr.link.queued(now), tr.link.carrier.backlog())
 	}
-	return f.queued(now)
+	return tr.link.queued(now)
 }
 
 // foreseeDip has a keyframe asked for if p, the pending packet, is nearly too late for the window as it is.
-func (f *Feed) foreseeDip(now units.Instant, p *media.Packet) {
-	if f.carrier.dips(now) && !p.Keyframe && f.stream.keyframeAhead() == nil && f.spare(p.Captured, now.Add(f.carrier.backlog())) < lastSpare {
-		f.outlook.doubt(p.Captured, now.Add(warning))
+func (tr *track) foreseeDip(now units.Instant, p *media.Packet) {
+	if tr.link.carrier.dips(now) && !p.Keyframe && tr.stream.keyframeAhead() == nil && tr.link.spare(p.Captured, now.Add(tr.link.carrier.backlog())) < lastSpare {
+		tr.outlook.doubt(p.Captured, now.Add(warning))
 	}
 }
 
 // sunkInDip reports whether a keyframe that waits should go at once. It has to go anyway,
 // and the frames before it would use up the time that it needs.
-func (f *Feed) sunkInDip(now units.Instant) bool {
-	return f.carrier.dips(now) && f.stream.backlog(now) > farBehind
+func (tr *track) sunkInDip(now units.Instant) bool {
+	return tr.link.carrier.dips(now) && tr.stream.backlog(now) > farBehind
 }

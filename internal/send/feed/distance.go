@@ -5,9 +5,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/bwe/selector"
 	"github.com/steadycast/steadycast/internal/protocol/control"
-	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 const (
@@ -23,13 +22,13 @@ const (
 // empty queues: the whole round trip (see media.Clock), less the credit that it holds.
 //
 // A stock player keeps no deadline, and marks nothing as live. So for it the operator's word needs no test.
-func (f *Feed) transit() time.Duration {
-	if !f.Steered {
-		return f.Gauge.RTT - f.Asymmetry.Back(f.Gauge.RTT)
+func (ln *link) transit() time.Duration {
+	if !ln.Steered {
+		return ln.Gauge.RTT - ln.Asymmetry.Back(ln.Gauge.RTT)
 	}
-	transit := f.Gauge.RTT - min(f.credited, f.Gauge.RTT/2)
-	if f.told > 0 { // its bound is from before the way back filled, and the round trip is all that this session has seen
-		return min(transit, f.told)
+	transit := ln.Gauge.RTT - min(ln.credited, ln.Gauge.RTT/2)
+	if ln.told > 0 { // its bound is from before the way back filled, and the round trip is all that this session has seen
+		return min(transit, ln.told)
 	}
 	return transit
 }
@@ -37,77 +36,60 @@ func (f *Feed) transit() time.Duration {
 // mayCredit reports whether the path's queue can be tested. Behind a proxy it cannot: the
 // proxy's window would spread a burst out, so that a full link could pass for a narrow one with room.
 // Nor can it on subflows, where some arrival times are guesses.
-func (f *Feed) mayCredit() bool {
-	return f.wayBack != nil && f.hasRTX() && !f.proxied() && f.carrier != f.subflows
+func (ln *link) mayCredit() bool {
+	if ln.wayBack == nil {
+		return false
+	}
+	onSubflows := ln.carrier.lingers() && !ln.carrier.ordered()
+	return ln.hasRTX() && !ln.proxied() && !onSubflows
 }
 
-func (f *Feed) proxied() bool {
-	return f.carrier.lingers() && f.Gauge.RTT > f.connection.state.RoundTrip+proxyGap
+func (ln *link) proxied() bool {
+	return ln.carrier.lingers() && ln.Gauge.RTT > ln.kernel.RoundTrip+proxyGap
 }
 
 // watchConnection keeps our own TCP from doing the same. A test counts only while each of its packets
 // leaves at once and only once, as a datagram would.
-func (f *Feed) watchConnection(now units.Instant) {
-	if f.wayBack != nil && f.wayBack.Testing() && f.carrier.lingers() {
-		f.connection.describe(now)
+func (ln *link) watchConnection(now units.Instant) {
+	if ln.wayBack != nil && ln.wayBack.Testing() && ln.carrier.lingers() {
+		ln.describeConnection(now)
 	}
 }
 
 // creditWayBack returns how long a Ping surely took to come, and notes what the viewer has been credited so far.
-func (f *Feed) creditWayBack(now, arrived units.Instant, ping control.Ping) (credit time.Duration) {
+func (ln *link) creditWayBack(now, arrived units.Instant, ping control.Ping) (credit time.Duration) {
 	most := time.Duration(math.MaxInt64)
-	if f.wayBack != nil && f.carrier.lingers() {
-		most = f.Asymmetry.Back(f.connection.describe(now).RoundTrip) // what lies beyond a near proxy is untested
+	if ln.wayBack != nil && ln.carrier.lingers() {
+		most = ln.Asymmetry.Back(ln.describeConnection(now).RoundTrip) // what lies beyond a near proxy is untested
 	}
-	if f.mayCredit() {
-		credit = min(f.wayBack.Credit(arrived, ping.Sent), most)
+	if ln.mayCredit() {
+		credit = min(ln.wayBack.Credit(arrived, ping.Sent), most)
 	}
-	f.noteCredit(ping.WayBack, credit)
+	ln.noteCredit(ping.WayBack, credit)
 	return credit
 }
 
 // noteCredit takes what the viewer holds, which may be from another relay, and what this one gives it.
-func (f *Feed) noteCredit(held, given time.Duration) {
-	f.credited = max(held, given)
-	f.waning = f.mayCredit() && given == 0 && held > 0
-	f.retesting = f.retesting && f.waning
+func (ln *link) noteCredit(held, given time.Duration) {
+	ln.credited = max(held, given)
+	ln.waning = ln.mayCredit() && given == 0 && held > 0
+	ln.retesting = ln.retesting && ln.waning
 }
 
-// testWayBack sends the padding that earns a credit, where frames are short of
-// time. It returns when to call it again.
-func (f *Feed) testWayBack(now units.Instant) units.Instant {
-	if !f.mayCredit() {
-		return units.Never
+func (ln *link) lacksCredit() bool {
+	return ln.retesting || ln.Asymmetry.Back(ln.Gauge.RTT)-ln.credited >= leastCredit
+}
+
+// describeConnection is the only reader of the kernel's state, since a shell tells of each wait once, and a test of the way back must hear of it.
+func (ln *link) describeConnection(now units.Instant) *session.Connection {
+	before := ln.kernel
+	ln.kernel = ln.TCP.Connection(ln.Session)
+	switch {
+	case ln.wayBack == nil:
+	case ln.kernel.Resent != before.Resent:
+		ln.wayBack.Lost(now)
+	case ln.kernel.Waiting:
+		ln.wayBack.Held(now)
 	}
-	if f.needsWayBack(now) && f.decision.Train.ID == 0 {
-		f.wayBack.Test(now, &f.Gauge, f.sending())
-	}
-	next := f.wayBack.Send(now, func(size units.Bytes) {
-		f.Counts.Padding += f.counted(now, f.SendPadding(now, &f.repairs.Stream, size, f.stream.last, false))
-	})
-	if next != units.Never && f.carrier.lingers() {
-		return min(next, now.Add(unsentRetry)) // for watchConnection
-	}
-	return next
-}
-
-// needsWayBack reports whether a credit would be of use, and the picture, if there is one, can bear the test.
-func (f *Feed) needsWayBack(now units.Instant) bool {
-	return f.wantsCredit() && f.bearsTest(now)
-}
-
-func (f *Feed) wantsCredit() bool {
-	return f.decision.Why != control.NoCamera && f.view.Room < ampleRoom && f.lacksCredit()
-}
-
-func (f *Feed) lacksCredit() bool {
-	return f.retesting || f.Asymmetry.Back(f.Gauge.RTT)-f.credited >= leastCredit
-}
-
-// sending returns the rate of the video and its parity.
-func (f *Feed) sending() units.Bitrate {
-	if f.decision.Layer == media.NoLayer {
-		return 0
-	}
-	return selector.Wire(f.view.Ladder[f.decision.Layer]) + f.protection.rate
+	return &ln.kernel
 }

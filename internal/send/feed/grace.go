@@ -8,39 +8,36 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// deadline returns the greatest age at which the viewer shows a frame.
-func (f *Feed) deadline() time.Duration { return media.Deadline + f.Grace }
-
 // room returns how long a frame may wait in queues. A delayed picture is given no more than a live one can have,
 // since the policy would fill it with probes, and live viewers may share the link.
-func (f *Feed) room() time.Duration {
-	return min(f.deadline()-f.stream.age-f.transit(), media.Deadline)
+func (tr *track) room() time.Duration {
+	return min(tr.link.deadline()-tr.stream.age-tr.link.transit(), media.Deadline)
 }
 
 // pathIsShort reports whether a frame has ample room, and not merely by its grace.
-func (f *Feed) pathIsShort() bool {
-	return f.view.Room >= ampleRoom && (f.Grace == 0 || f.transit() <= media.Deadline-ampleRoom)
+func (tr *track) pathIsShort() bool {
+	return tr.plan.view.Room >= ampleRoom && (tr.link.Grace == 0 || tr.link.transit() <= media.Deadline-ampleRoom)
 }
 
 // backlog returns how long the link has kept the next packet waiting. The frames of a source that is
 // behind come late, and then all at once. That is not the link's doing, and a delayed picture has time for it.
-func (f *Feed) backlog(now units.Instant) time.Duration {
-	p := f.stream.pending()
-	if f.Grace == 0 || p == nil {
-		return f.stream.backlog(now)
+func (tr *track) backlog(now units.Instant) time.Duration {
+	p := tr.stream.pending()
+	if tr.link.Grace == 0 || p == nil {
+		return tr.stream.backlog(now)
 	}
-	return min(f.stream.backlog(now), max(0, f.room()-f.spare(p.Captured, now)))
+	return min(tr.stream.backlog(now), max(0, tr.room()-tr.link.spare(p.Captured, now)))
 }
 
 // sourceIsLate reports whether the camera's own account of its delay leaves this viewer no picture.
-func (f *Feed) sourceIsLate() bool {
-	d := f.sourceDelay()
-	return d.Late() && (f.Grace == 0 || media.PastLive(d.Total()-f.Grace))
+func (ch *chooser) sourceIsLate() bool {
+	d := ch.link.sourceDelay()
+	return d.Late() && (ch.link.Grace == 0 || media.PastLive(d.Total()-ch.link.Grace))
 }
 
 // limitBacklog keeps a live viewer off a layer that is still catching up, while a lower one has.
-func (f *Feed) limitBacklog(now units.Instant) {
-	if f.Grace == 0 && f.Camera.Grace() > 0 {
-		f.view.Ceilings.Withhold(selector.Backlog, f.Camera.Behind(now), now.Add(knockEvery))
+func (ch *chooser) limitBacklog(now units.Instant) {
+	if ch.link.Grace == 0 && ch.link.Camera.Grace() > 0 {
+		ch.plan.view.Ceilings.Withhold(selector.Backlog, ch.link.Camera.Behind(now), now.Add(knockEvery))
 	}
 }

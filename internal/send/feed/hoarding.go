@@ -35,9 +35,9 @@ func (h *hoarding) reported(now units.Instant, gap time.Duration) {
 }
 
 // patience returns how long reports may be missing before the feed only knocks.
-func (f *Feed) patience(now units.Instant) time.Duration {
-	if !f.Steered && now < f.hoarding.until {
+func (ln *link) patience(now units.Instant) time.Duration {
+	if !ln.Steered && now < ln.hoarding.until {
 		return longestHoard
 	}
-	return f.silence.patience(now)
+	return ln.silence.patience(now)
 }

@@ -73,53 +73,50 @@ type Lateness = send.Lateness
 
 // discountLateness takes the relay's own share out of the delays. A probe fails on a
 // rise of two milliseconds, and at six the pacer gives up its clumps, which adds to the load.
-func (f *Feed) discountLateness(samples []path.Sample) {
-	if s := f.subflows; s != nil && (s.inUse || s.trailing) {
-		return // the shell times only what goes on the first connection
-	}
-	f.Lateness.Discount(f.Session, samples)
+func (ln *link) discountLateness(samples []path.Sample) {
+	ln.Lateness.Discount(ln.Session, samples)
 }
 
 // Doubt says that what was sent between from and until may have left a little late.
 // That happens all the time on a busy machine, and costs a probe only a few of its samples.
-func (f *Feed) Doubt(from, until units.Instant) { f.Ledger.Doubt(from, until) }
+func (f *Feed) Doubt(from, until units.Instant) { f.link.Ledger.Doubt(from, until) }
 
 // Delayed says that the relay was held up between from and until: the timing
 // of that span is not the link's doing, and probes can wait.
 func (f *Feed) Delayed(from, until units.Instant) {
-	f.lag.stalled(from, until)
-	f.Ledger.Doubt(from, until)
-	f.policy.Stalled(from, until)
+	f.link.lag.stalled(from, until)
+	f.link.Ledger.Doubt(from, until)
+	f.link.policy.Stalled(from, until)
 	f.heldUp(from, until)
 }
 
 func (f *Feed) heldUp(from, until units.Instant) {
-	f.Gauge.Tide.Ignore(until.Add(stallMemory))
-	if from > f.Gauge.Reported && f.LastSent > from { // it goes on sending, but has stopped reading
-		f.protection.waits(media.Deadline)
+	f.link.Gauge.Tide.Ignore(until.Add(stallMemory))
+	if from > f.link.Gauge.Reported && f.link.LastSent > from { // it goes on sending, but has stopped reading
+		f.track.protection.waits(media.Deadline)
 	}
-	f.lag.woke, f.decision.Next = until, 0
+	f.link.lag.woke, f.plan.decision.Next = until, 0
 }
 
 // Deaf is Delayed for a relay that went on sending, and was late only in reading.
 // The link has then had no idle time to make up.
 func (f *Feed) Deaf(from, until units.Instant) {
-	f.lag.awake = 1
-	if !f.lag.habitual() {
-		f.Ledger.Doubt(from, until)
+	f.link.lag.awake = 1
+	if !f.link.lag.habitual() {
+		f.link.Ledger.Doubt(from, until)
 	}
-	if !f.lag.habitual() || !f.seeking() {
-		f.policy.Interrupt(from, until)
+	if !f.link.lag.habitual() || !f.chooser.seeking() {
+		f.link.policy.Interrupt(from, until)
 	}
 	f.heldUp(from, until)
 }
 
 // seeking reports whether the viewer has yet to find its layer. Only that is worth
 // a probe on a deaf relay, which would stop it late and repair its losses later.
-func (f *Feed) seeking() bool {
-	switch f.decision.Why {
+func (ch *chooser) seeking() bool {
+	switch ch.plan.decision.Why {
 	case control.Starting, control.Link, control.Shared, control.MaybeShared, control.Unsteady:
-		return f.decision.Climbing || f.lag.firstLate.Sub(f.Opened) < foundAfter
+		return ch.plan.decision.Climbing || ch.link.lag.firstLate.Sub(ch.link.Opened) < foundAfter
 	}
 	return false
 }

@@ -59,27 +59,27 @@ func (l *lateLayer) update(now units.Instant, slacks *slacks, c *selector.Ceilin
 
 // limitLateLayer keeps that ceiling. On a link that has fallen under a layer its keyframes are
 // late for another reason, and were it withheld no probe would find the link's return.
-func (f *Feed) limitLateLayer(now units.Instant, slacks *slacks) {
-	l, c := &f.lateLayer, &f.view.Ceilings
-	if (now < l.forgiven || c.Holds(now, selector.LateKeyframes)) && f.decision.Tight && f.capacity() < f.view.Ladder[l.layer].Rate {
+func (ch *chooser) limitLateLayer(now units.Instant, slacks *slacks) {
+	l, c := &ch.lateLayer, &ch.plan.view.Ceilings
+	if (now < l.forgiven || c.Holds(now, selector.LateKeyframes)) && ch.plan.decision.Tight && ch.link.capacity() < ch.plan.view.Ladder[l.layer].Rate {
 		l.forgiven = now
 		c.Lift(selector.LateKeyframes)
 	}
-	if now < l.forgiven && l.layer == f.stream.layer && slacks[l.layer] < wobble {
-		f.view.Hold = true // a probe would put more frames in doubt, and each calls for a keyframe that has no time either
+	if now < l.forgiven && l.layer == ch.track.stream.layer && slacks[l.layer] < wobble {
+		ch.plan.view.Hold = true // a probe would put more frames in doubt, and each calls for a keyframe that has no time either
 	}
 	l.update(now, slacks, c)
 }
 
 // noteLate blames the layer for a picture that has stopped, unless the relay itself was held up.
 // A doubt is not enough: the viewer may have had a millisecond more than the relay reckons.
-func (f *Feed) noteLate(now units.Instant) {
-	if !f.lag.recent(now) {
-		if f.credited > 0 {
-			f.lateLayer.lateFromAfar(now.Add(-f.Gauge.RTT), f.stream.layer, f.stream.keyframeSent)
+func (ch *chooser) noteLate(now units.Instant) {
+	if !ch.link.lag.recent(now) {
+		if ch.link.credited > 0 {
+			ch.lateLayer.lateFromAfar(now.Add(-ch.link.Gauge.RTT), ch.track.stream.layer, ch.track.stream.keyframeSent)
 		} else {
-			f.lateLayer.late(now, f.stream.layer, f.stream.keyframeSent)
+			ch.lateLayer.late(now, ch.track.stream.layer, ch.track.stream.keyframeSent)
 		}
-		f.trial.doubt(now, f.stream.layer)
+		ch.track.trial.doubt(now, ch.track.stream.layer)
 	}
 }

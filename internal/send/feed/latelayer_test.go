@@ -48,14 +48,15 @@ func TestWhenALayerWithLateKeyframesIsWithheld(t *testing.T) {
 
 func TestAFarViewersSecondLateKeyframeWithholdsItsLayer(t *testing.T) {
 	const start, trip, top = units.Instant(time.Hour), 460 * time.Millisecond, media.Layer(2)
-	f := Feed{credited: trip / 3}
-	f.Gauge.RTT, f.stream.layer = trip, top
+	f := join()
+	f.link.credited = trip / 3
+	f.link.Gauge.RTT, f.track.stream.layer = trip, top
 	for i, want := range []media.Layer{0, top} {
-		f.stream.keyframeSent = start.Add(time.Duration(i) * time.Second)
-		complaint := f.stream.keyframeSent.Add(trip + 50*time.Millisecond)
-		f.noteLate(complaint)
-		f.lateLayer.update(complaint, new(slacks), &f.view.Ceilings)
-		if got := withheld(complaint, &f.view.Ceilings); got != want {
+		f.track.stream.keyframeSent = start.Add(time.Duration(i) * time.Second)
+		complaint := f.track.stream.keyframeSent.Add(trip + 50*time.Millisecond)
+		f.chooser.noteLate(complaint)
+		f.chooser.lateLayer.update(complaint, new(slacks), &f.plan.view.Ceilings)
+		if got := withheld(complaint, &f.plan.view.Ceilings); got != want {
 			t.Errorf("after complaint %d, layer %d is withheld, want %d", i+1, got, want)
 		}
 	}
@@ -80,14 +81,15 @@ func TestAWithheldLayerComesBackWithMoreTimeOrAfterLong(t *testing.T) {
 func TestALayerIsNotWithheldForALinkThatFellUnderIt(t *testing.T) {
 	const now, top = units.Instant(time.Hour), media.Layer(2)
 	for rate, want := range map[units.Bitrate]media.Layer{800 * units.Kbps: top, 3500 * units.Kbps: 0} {
-		f := Feed{policy: measured{}, lateLayer: lateLayer{layer: top, forgiven: now.Add(mostLate * lateEvery)}}
-		f.decision.Tight, f.view.Ladder[top].Rate = true, rate
-		f.limitLateLayer(now, &slacks{top: -time.Millisecond})
-		if got := withheld(now, &f.view.Ceilings); got != want {
+		f := withPolicy(measured{})
+		f.chooser.lateLayer = lateLayer{layer: top, forgiven: now.Add(mostLate * lateEvery)}
+		f.plan.decision.Tight, f.plan.view.Ladder[top].Rate = true, rate
+		f.chooser.limitLateLayer(now, &slacks{top: -time.Millisecond})
+		if got := withheld(now, &f.plan.view.Ceilings); got != want {
 			t.Errorf("a layer of %v on 1 Mbps: layer %d is withheld, want %d", rate, got, want)
 		}
-		f.view.Ladder[top].Rate = 3500 * units.Kbps
-		if f.limitLateLayer(now.Add(time.Second), &slacks{}); withheld(now.Add(time.Second), &f.view.Ceilings) != 0 {
+		f.plan.view.Ladder[top].Rate = 3500 * units.Kbps
+		if f.chooser.limitLateLayer(now.Add(time.Second), &slacks{}); withheld(now.Add(time.Second), &f.plan.view.Ceilings) != 0 {
 			t.Error("a layer that was withheld still is, on a link that has since fallen under it")
 		}
 	}

@@ -42,54 +42,37 @@ func (l *lease) ping(now units.Instant, p control.Ping) {
 	}
 }
 
-func (f *Feed) leaseBegins() units.Instant { return max(f.lease.echoed, f.Ledger.Acked()) }
+func (ln *link) leaseBegins() units.Instant { return max(ln.lease.echoed, ln.Ledger.Acked()) }
 
 // leaseEnds returns when the feed must stop deciding to send, so that a shell
 // that is short of CPU has started its last write by the time that the viewer counts on.
-func (f *Feed) leaseEnds() units.Instant {
-	return f.leaseBegins().Add(f.lease.length - session.StaleAfter)
+func (ln *link) leaseEnds() units.Instant {
+	return ln.leaseBegins().Add(ln.lease.length - session.StaleAfter)
 }
 
 // leased reports whether the feed may send now.
-func (f *Feed) leased(now units.Instant) bool {
-	switch l := &f.lease; {
-	case !f.Steered:
+func (ln *link) leased(now units.Instant) bool {
+	switch l := &ln.lease; {
+	case !ln.Steered:
 	case l.lapsed:
-		l.lapsed = l.echoed <= l.lapsedAt || now >= f.leaseEnds()
-	case now >= f.leaseEnds():
-		f.Surrender(now)
+		l.lapsed = l.echoed <= l.lapsedAt || now >= ln.leaseEnds()
+	case now >= ln.leaseEnds():
+		ln.surrender(now)
 	}
-	return !f.lease.lapsed
+	return !ln.lease.lapsed
 }
 
 // Heeded reports whether the viewer has lately shown that it takes its video from here.
 func (f *Feed) Heeded(now units.Instant) bool {
-	if f.Steered {
-		return !f.lease.lapsed && now < f.leaseEnds()
+	if f.link.Steered {
+		return !f.link.lease.lapsed && now < f.link.leaseEnds()
 	}
-	return now.Sub(f.Gauge.Reported) < MaxLease/2
+	return now.Sub(f.link.Gauge.Reported) < MaxLease/2
 }
 
 // Surrender ends the lease now, as if it had lapsed. Call Advance after it.
-func (f *Feed) Surrender(now units.Instant) {
-	f.lease.lapsed, f.lease.lapsedAt, f.lease.noticed = true, now, 0
-}
+func (f *Feed) Surrender(now units.Instant) { f.link.surrender(now) }
 
-// watchLease tells the viewer of a lapse, and returns when to call it again.
-func (f *Feed) watchLease(now units.Instant) units.Instant {
-	l := &f.lease
-	switch {
-	case !f.Steered:
-		return units.Never
-	case f.leased(now):
-		return f.leaseEnds()
-	}
-	for l.noticed < notices {
-		if due := l.lapsedAt.Add(time.Duration(l.noticed) * noticeEvery); due > now {
-			return due
-		}
-		l.noticed++
-		f.announce(now)
-	}
-	return units.Never
+func (ln *link) surrender(now units.Instant) {
+	ln.lease.lapsed, ln.lease.lapsedAt, ln.lease.noticed = true, now, 0
 }

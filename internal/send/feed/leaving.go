@@ -16,39 +16,47 @@ type leaving struct {
 }
 
 // Leaving says that the relay drains, and how much later frames will come by way of the viewer's next.
-func (f *Feed) Leaving(detour time.Duration) { f.leaving.on, f.leaving.detour = true, detour }
+func (f *Feed) Leaving(detour time.Duration) {
+	f.chooser.leaving.on, f.chooser.leaving.detour = true, detour
+}
 
 // limitForDrain takes the time that each layer's keyframes have to spare, and withholds one layer at most.
 // The sum has the benefit of the doubt, but not over TCP, where the next connection's window has carried no video.
-func (f *Feed) limitForDrain(now units.Instant, slacks *slacks) {
-	v, l := &f.leaving, f.stream.layer
-	if !v.on || f.view.Ceilings.Holds(now, selector.Drain) || l <= media.Base || !f.Steered {
+func (ch *chooser) limitForDrain(now units.Instant, slacks *slacks) {
+	v, l := &ch.leaving, ch.track.stream.layer
+	if !v.on || ch.plan.view.Ceilings.Holds(now, selector.Drain) || l <= media.Base || !ch.link.Steered {
 		return
 	}
 	needs := v.detour - wobble
-	if f.carrier.lingers() {
+	if ch.link.carrier.lingers() {
 		needs = v.detour
 	}
-	if f.tooFarFor(l, slacks[l], needs) {
-		f.view.Ceilings.Withhold(selector.Drain, l, units.Never)
+	if ch.tooFarFor(l, slacks[l], needs) {
+		ch.plan.view.Ceilings.Withhold(selector.Drain, l, units.Never)
 	}
 }
 
 // slowForHandover returns the lowest layer whose keyframes the camera's own uplink leaves no time to spare, or zero.
 // Around a handover they come close together, and would queue behind each other there.
-func (f *Feed) slowForHandover(now units.Instant, slacks *slacks) media.Layer {
-	if around := f.leaving.on && f.Steered || f.seam.began && now < f.trial.ends; !around {
+func (ch *chooser) slowForHandover(now units.Instant, slacks *slacks) media.Layer {
+	if around := ch.leaving.on && ch.link.Steered || ch.track.seam.began && now < ch.track.trial.ends; !around {
 		return 0
 	}
 	takes := func(l media.Layer) time.Duration {
-		arrival := f.Camera.Arrival(now, l)
+		arrival := ch.link.Camera.Arrival(now, l)
 		return arrival.Whole - arrival.First
 	}
 	slowBase := takes(media.Base) > media.Deadline/4 // a relay that pulls the camera may have timed no other layer
-	for l := f.view.Ladder.Above(media.Base); l != media.NoLayer; l = f.view.Ladder.Above(l) {
-		if takes(l) > media.Deadline/2 && slacks[l] < f.leaving.detour+takes(l)/4 || slowBase && l > max(f.stream.layer, f.seam.layer) {
+	for l := ch.plan.view.Ladder.Above(media.Base); l != media.NoLayer; l = ch.plan.view.Ladder.Above(l) {
+		if takes(l) > media.Deadline/2 && slacks[l] < ch.leaving.detour+takes(l)/4 || slowBase && l > max(ch.track.stream.layer, ch.track.seam.layer) {
 			return l
 		}
 	}
 	return 0
+}
+
+// Staying takes back Leaving, for a move that has been given up.
+func (f *Feed) Staying() {
+	f.chooser.leaving = leaving{}
+	f.plan.view.Ceilings.Lift(selector.Drain)
 }

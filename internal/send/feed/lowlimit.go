@@ -11,19 +11,19 @@ import (
 // and so no probe that would correct the reading.
 
 // refuteLimit is called when a picture is given up. If that is at a keyframe, on a link that shows neither queue nor loss, the pace was to blame.
-func (f *Feed) refuteLimit(now units.Instant) {
-	g := &f.Gauge
-	if f.lag.recent(now) || now.Sub(g.Reported) >= overdue {
+func (pc *pacing) refuteLimit(now units.Instant) {
+	g := &pc.link.Gauge
+	if pc.link.lag.recent(now) || now.Sub(g.Reported) >= overdue {
 		return
 	}
 	// The viewer's complaints are up to a second apart, and a loss fades but never quite goes.
 	const complaint, faded = time.Second, 0.005
-	atKeyframe := f.stream.layer == media.Base && now.Sub(f.stream.keyframeSent) < complaint
+	atKeyframe := pc.stream.layer == media.Base && now.Sub(pc.stream.keyframeSent) < complaint
 	idle := g.Queue < g.Margin() && g.Loss.Recent() < faded && g.Resent == 0
-	if atKeyframe && idle && f.linkIsLimit() {
-		f.refuted = f.capacity()
+	if atKeyframe && idle && pc.plan.linkIsLimit() {
+		pc.refuted = pc.link.capacity()
 	}
 }
 
 // limitIsRefuted reports whether the link's reading is still that one.
-func (f *Feed) limitIsRefuted() bool { return f.refuted != 0 && f.refuted == f.capacity() }
+func (pc *pacing) limitIsRefuted() bool { return pc.refuted != 0 && pc.refuted == pc.link.capacity() }

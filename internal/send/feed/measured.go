@@ -8,12 +8,30 @@ import (
 
 // AsMeasured makes a Status fit for people to read. Decisions go by cautious figures, which take minutes to
 // believe in a longer route, and know nothing of room that has not been probed.
-func (f *Feed) AsMeasured(s control.Status) control.Status {
-	if trip := f.Gauge.LatestRTT; trip.Known() {
+func (f *Feed) AsMeasured(s control.Status) control.Status { return f.signals.asMeasured(s) }
+
+func (sg *signals) asMeasured(s control.Status) control.Status {
+	if trip := sg.link.Gauge.LatestRTT; trip.Known() {
 		s.RTTMs = float32(trip.Value()) / float32(time.Millisecond)
 	}
 	if s.Capacity > 0 {
-		s.Capacity = max(s.Capacity, f.Gauge.Received())
+		s.Capacity = max(s.Capacity, sg.link.Gauge.Received())
 	}
+	return s
+}
+
+// Status returns the feed's view of the link.
+func (f *Feed) Status() control.Status { return f.signals.status() }
+
+func (sg *signals) status() control.Status {
+	const ms = float32(time.Millisecond)
+	s := control.Status{
+		Layer: sg.track.stream.layer, Why: sg.chooser.why(),
+		QueueMs: float32(sg.link.Gauge.Queue) / ms, RTTMs: float32(sg.link.Gauge.RTT) / ms, Loss: float32(sg.link.Gauge.Loss.Recent()),
+	}
+	if s.Why == control.LateSource {
+		s.Source = new(sg.link.sourceDelay())
+	}
+	sg.link.policy.Describe(&s)
 	return s
 }

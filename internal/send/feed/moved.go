@@ -27,72 +27,72 @@ type move struct {
 // Moving says that the viewer has been heard from an address not yet proved.
 // If what it has missed would come too late by then, a keyframe is asked for now.
 func (f *Feed) Moving(now units.Instant) {
-	if f.move.heldUntil != 0 && now.Sub(f.move.heldUntil) < wary {
+	if f.link.move.heldUntil != 0 && now.Sub(f.link.move.heldUntil) < wary {
 		return
 	}
-	f.move.heldUntil = now.Add(2*f.Gauge.RTT + proofTime)
-	f.Pacer.Cut()
+	f.link.move.heldUntil = now.Add(2*f.link.Gauge.RTT + proofTime)
+	f.link.Pacer.Cut()
 }
 
 // Moved says that the viewer's new address is proved. What is unacknowledged
 // went to the old one, and waiting to be told so would cost another round trip.
 func (f *Feed) Moved(now units.Instant) {
-	f.abandonMissed(now, now)
-	f.move = move{}
-	if f.Steered && f.stream.layer != media.NoLayer && f.Ledger.Acked() == 0 {
-		f.announce(now) // the viewer has not heard which layer its first keyframe is, and would refuse it
+	f.track.abandonMissed(now, now)
+	f.link.move = move{}
+	if f.link.Steered && f.track.stream.layer != media.NoLayer && f.link.Ledger.Acked() == 0 {
+		f.signals.announce(now) // the viewer has not heard which layer its first keyframe is, and would refuse it
 	}
 	f.Resend(0, units.Never)
-	f.Ledger.WriteOff()
-	f.policy.Interrupt(0, now)
+	f.link.Ledger.WriteOff()
+	f.link.policy.Interrupt(0, now)
 }
 
 // awaitMove returns until when the feed waits for a new address.
-func (f *Feed) awaitMove(now units.Instant) units.Instant {
-	if until := f.move.heldUntil; now < until {
-		f.abandonMissed(now, max(now, until.Add(-f.Gauge.RTT-proofTime)))
+func (tr *track) awaitMove(now units.Instant) units.Instant {
+	if until := tr.link.move.heldUntil; now < until {
+		tr.abandonMissed(now, max(now, until.Add(-tr.link.Gauge.RTT-proofTime)))
 	}
-	return f.move.heldUntil
+	return tr.link.move.heldUntil
 }
 
 // abandonMissed gives up what is unacknowledged, if it would be late when sent at resume.
-func (f *Feed) abandonMissed(now, resume units.Instant) {
-	r, late := &f.repairs, false
+func (tr *track) abandonMissed(now, resume units.Instant) {
+	r, late := &tr.repairs, false
 	for n := r.Log.Tail(); n < r.Log.Head(); n++ {
 		p := r.Log.At(n)
-		if p.Layer == media.NoLayer || !f.unheardOf(p) || p.Tries == maxTries {
+		if p.Layer == media.NoLayer || !tr.link.unheardOf(p) || p.Tries == maxTries {
 			continue
 		}
-		if !late && f.worthResending(resume, p.Layer, f.Camera.Tracks[p.Layer].At(p.Index)) {
+		if !late && tr.worthResending(resume, p.Layer, tr.link.Camera.Tracks[p.Layer].At(p.Index)) {
 			return
 		}
 		late, p.Tries = true, maxTries
 	}
-	if late && f.stream.layer != media.NoLayer {
-		f.stream.stop()
-		f.decision.Next = now
-		f.Counts.LateFrames++
+	if late && tr.stream.layer != media.NoLayer {
+		tr.stream.stop()
+		tr.plan.decision.Next = now
+		tr.link.Counts.LateFrames++
 	}
 }
 
 // worthResending reports whether the first packet that was missed, if it is still held, may be
 // in time when sent at resume. If it only just may, a keyframe is got ready as well.
-func (f *Feed) worthResending(resume units.Instant, layer media.Layer, first *media.Packet) bool {
+func (tr *track) worthResending(resume units.Instant, layer media.Layer, first *media.Packet) bool {
 	if first == nil {
 		return false
 	}
-	spare := f.deadline() - resume.Add(f.transit()+f.crossing(layer, first.Keyframe)).Sub(first.Captured)
+	spare := tr.link.deadline() - resume.Add(tr.link.transit()+tr.pacing.crossing(layer, first.Keyframe)).Sub(first.Captured)
 	if spare > leastRoom && spare <= sizeRoom {
-		f.outlook.doubt(first.Captured, first.Captured.Add(verdict))
+		tr.outlook.doubt(first.Captured, first.Captured.Add(verdict))
 	}
 	return spare > leastRoom
 }
 
 // crossing returns how long a frame takes to be paced out.
-func (f *Feed) crossing(layer media.Layer, keyframe bool) time.Duration {
-	rung := &f.view.Ladder[layer]
+func (pc *pacing) crossing(layer media.Layer, keyframe bool) time.Duration {
+	rung := &pc.plan.view.Ladder[layer]
 	if keyframe {
-		return f.linkRate().TimeFor(rung.Keyframe)
+		return pc.linkRate().TimeFor(rung.Keyframe)
 	}
-	return f.linkRate().TimeFor(rung.Rate.In(rung.Interval))
+	return pc.linkRate().TimeFor(rung.Rate.In(rung.Interval))
 }

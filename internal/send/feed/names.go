@@ -9,12 +9,13 @@ import (
 const namesRepeats = 8
 
 // sendNames goes before a Pong, and so before a new timeline's first frame.
-func (f *Feed) sendNames(now units.Instant, announcing bool) {
-	t, names := &f.timeline, control.NamesOf(now, f.Camera)
-	if names != t.names || announcing {
-		t.names, t.pongs = names, 0
+func (sg *signals) sendNames(now units.Instant, announcing bool) {
+	names := control.NamesOf(now, sg.link.Camera)
+	if names != sg.names || announcing {
+		sg.names, sg.pongs = names, 0
 	}
-	if t.pongs++; names != (control.Names{}) && (t.pongs < namesRepeats || t.pongs%namesRepeats == 0) {
-		f.sendControl(names.Append(f.head[:0]))
+	sg.pongs++
+	if names != (control.Names{}) && (sg.pongs < namesRepeats || sg.pongs%namesRepeats == 0) {
+		sg.link.sendControl(names.Append(sg.link.head[:0]))
 	}
 }

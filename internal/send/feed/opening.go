@@ -41,7 +41,6 @@ type opening struct {
 	fell     units.Instant // when one did
 	asked    units.Instant // for the first keyframe
 	probed   int           // packets of padding since
-	roomy    bool          // by the word of a newcomer, who has no proof
 }
 
 func (o *opening) over() bool { return o.trip <= 0 || o.reported >= telling }
@@ -62,33 +61,33 @@ func (o *opening) draining(now units.Instant) bool { return o.fell != 0 && now.S
 
 // openingUntil returns until when video waits for the first reports. Over TCP the window
 // is a bound already, and a handover's link has carried the layer up to the last frame.
-func (f *Feed) openingUntil(now units.Instant) units.Instant {
-	o := &f.opening
-	if o.over() || f.stream.layer <= media.Base || f.seam.began || f.carrier.ordered() {
+func (tr *track) openingUntil(now units.Instant) units.Instant {
+	o := &tr.opening
+	if o.over() || tr.stream.layer <= media.Base || tr.seam.began || tr.link.carrier.ordered() {
 		return now
 	}
 	if o.slow {
-		return f.Gauge.Reported.Add(nextReport)
+		return tr.link.Gauge.Reported.Add(nextReport)
 	}
-	p := f.stream.pending()
-	if inFlight, _ := f.Ledger.InFlight(); o.probed > 0 && p != nil && p.Keyframe && inFlight >= harmless { // the padding's reports are on their way
-		due := p.Captured.Add(f.deadline() - gateSlack - inHand - o.trip/2 - f.crossing(f.stream.layer, true))
+	p := tr.stream.pending()
+	if inFlight, _ := tr.link.Ledger.InFlight(); o.probed > 0 && p != nil && p.Keyframe && inFlight >= harmless { // the padding's reports are on their way
+		due := p.Captured.Add(tr.link.deadline() - gateSlack - inHand - o.trip/2 - tr.pacing.crossing(tr.stream.layer, true))
 		if due > o.asked.Add(usualWait+o.trip) { // or it would spend its time, and still leave before them
 			return due
 		}
 	}
-	if inFlight, _ := f.Ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
+	if inFlight, _ := tr.link.Ledger.InFlight(); inFlight < mostUntried || p == nil || !p.First || p.Keyframe {
 		return now
 	}
-	due := p.Captured.Add(f.deadline() - gateSlack - inHand - o.trip - f.crossing(f.stream.layer, false))
-	return min(due, f.restart.last.Add(longestGap))
+	due := p.Captured.Add(tr.link.deadline() - gateSlack - inHand - o.trip - tr.pacing.crossing(tr.stream.layer, false))
+	return min(due, tr.stream.sentAt.Add(longestGap))
 }
 
 // oldestToOpenWith returns the capture time before which a keyframe that was just missed will not do. The frames
 // that have queued behind it could not wait for the first reports, so a fresh one is asked for.
-func (f *Feed) oldestToOpenWith(now units.Instant) units.Instant {
-	o := &f.opening
-	if o.over() || f.stream.wanted <= media.Base || f.seam.began || f.carrier.ordered() {
+func (tr *track) oldestToOpenWith(now units.Instant) units.Instant {
+	o := &tr.opening
+	if o.over() || tr.stream.wanted <= media.Base || tr.seam.began || tr.link.carrier.ordered() {
 		return 0
 	}
 	return now.Add(2*o.trip - ageAndTrips)
@@ -96,16 +95,16 @@ func (f *Feed) oldestToOpenWith(now units.Instant) units.Instant {
 
 // behindOpening reports whether frames still wait in the queue that a first layer has left on a fallen link.
 // To go on through a doubt would keep that queue standing, and make the next keyframe late too.
-func (f *Feed) behindOpening(now units.Instant) bool {
-	return now < f.trial.ends && f.stream.layer < f.trial.layer && f.Gauge.Queue > maxGrowth && !f.carrier.ordered() &&
-		f.capacity() < f.view.Ladder[f.trial.layer].Rate/2
+func (tr *track) behindOpening(now units.Instant) bool {
+	return now < tr.trial.ends && tr.stream.layer < tr.trial.layer && tr.link.Gauge.Queue > maxGrowth && !tr.link.carrier.ordered() &&
+		tr.link.capacity() < tr.plan.view.Ladder[tr.trial.layer].Rate/2
 }
 
 // probeOpening draws those reports with padding, if the first keyframe is slow to come, and returns when to call it again.
 // That keyframe alone would hold a fallen link for longer than the failover has left.
-func (f *Feed) probeOpening(now units.Instant) units.Instant {
-	o, l := &f.opening, f.stream.wanted
-	if o.over() || o.probed > telling || f.stream.begun || l <= media.Base || f.view.Ladder[l].Keyframe < mostUntried || f.seam.began || f.carrier.ordered() {
+func (tr *track) probeOpening(now units.Instant) units.Instant {
+	o, l := &tr.opening, tr.stream.wanted
+	if o.over() || o.probed > telling || tr.stream.begun || l <= media.Base || tr.plan.view.Ladder[l].Keyframe < mostUntried || tr.seam.began || tr.link.carrier.ordered() {
 		return units.Never
 	}
 	if o.asked = cmp.Or(o.asked, now); now < o.asked.Add(usualWait) {
@@ -113,34 +112,26 @@ func (f *Feed) probeOpening(now units.Instant) units.Instant {
 	}
 	for ; o.probed <= telling; o.probed++ {
 		size := units.Bytes(min(o.probed, 1)) * wire.MaxPayload // the first shows the delay with no queue
-		if due := f.Pacer.Due(now, size, false); due > now {
+		if due := tr.link.Pacer.Due(now, size, false); due > now {
 			return due
 		}
-		f.sendPadding(now, size, false)
+		tr.sendPadding(now, size, false)
 	}
 	return units.Never
 }
 
 // takeOpening takes a report's samples. A fall that shows in that padding voids the proof.
-func (f *Feed) takeOpening(now units.Instant, samples []path.Sample) {
-	o := &f.opening
-	if p, ok := f.policy.(*bwe.Policy); ok && o.probed > 0 && !o.over() {
+func (tr *track) takeOpening(now units.Instant, samples []path.Sample) {
+	o := &tr.opening
+	if p, ok := tr.link.policy.(*bwe.Policy); ok && o.probed > 0 && !o.over() {
 		for i, s := range samples {
 			if ahead := o.reported + i; ahead > 1 && s.Queue > time.Duration(ahead)*lurch {
 				p.Disprove(now, (units.Bytes(ahead) * wire.MaxPayload).Over(s.Queue))
-				f.stream.stop()
+				tr.stream.stop()
 				o.reported = telling
 				return
 			}
 		}
 	}
 	o.take(now, samples)
-}
-
-// openingPace returns the least pace of a first keyframe. Unless the viewer has seen room for it, it goes as gently as on the thinnest link.
-func (f *Feed) openingPace(p *media.Packet) units.Bitrate {
-	if f.opening.roomy && p.Keyframe && f.Ledger.Acked() == 0 {
-		return units.Mbps
-	}
-	return 0
 }

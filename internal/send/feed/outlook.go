@@ -46,33 +46,27 @@ func (o *outlook) sent(p *media.Packet) {
 	}
 }
 
-// spare returns how much later a frame could leave the bottleneck, and still be
-// shown.
-func (f *Feed) spare(captured, leaves units.Instant) time.Duration {
-	return f.deadline() - gateSlack - f.transit() - leaves.Sub(captured)
-}
-
 // lookAhead does what can be done for a stream that has fallen behind.
-func (f *Feed) lookAhead(now units.Instant) {
-	s, o, g := &f.stream, &f.outlook, &f.Gauge
+func (tr *track) lookAhead(now units.Instant) {
+	s, o, g := &tr.stream, &tr.outlook, &tr.link.Gauge
 	if s.backlog(now) < behind {
 		return
 	}
-	rung, rate := &f.view.Ladder[s.layer], f.served(f.linkRate())
+	rung, rate := &tr.plan.view.Ladder[s.layer], tr.plan.served(tr.pacing.linkRate())
 	p, keyframeTakes := s.pending(), rate.TimeFor(onWire(rung.Keyframe))
-	linkFree := max(now.Add(f.queued(now)), f.drained)
+	linkFree := max(now.Add(tr.link.queued(now)), tr.pacing.drained)
 	whole := linkFree.Add(rate.TimeFor(onWire(s.restOfFrame(rung))))
-	spare := f.spare(p.Captured, whole)
+	spare := tr.link.spare(p.Captured, whole)
 
-	f.foreseeDip(now, p)
+	tr.foreseeDip(now, p)
 	if k := s.keyframeAhead(); k != nil {
 		// Each frame that goes before the keyframe is one fewer missed, so it
 		// jumps the queue only when it must.
-		atOnce, inTurn := f.spare(k.Captured, linkFree.Add(keyframeTakes)), f.spare(k.Captured, whole.Add(keyframeTakes))
-		needed := spare < 0 || !p.Keyframe && (o.inDoubt(now) || inTurn < g.Margin() || f.sunkInDip(now))
+		atOnce, inTurn := tr.link.spare(k.Captured, linkFree.Add(keyframeTakes)), tr.link.spare(k.Captured, whole.Add(keyframeTakes))
+		needed := spare < 0 || !p.Keyframe && (o.inDoubt(now) || inTurn < g.Margin() || tr.sunkInDip(now))
 		if needed && atOnce > -g.Margin() {
 			s.skipToKeyframe()
-			f.Counts.LateFrames++
+			tr.link.Counts.LateFrames++
 		}
 		p, spare = k, atOnce
 	}
@@ -82,31 +76,31 @@ func (f *Feed) lookAhead(now units.Instant) {
 	if g.Tide.Running {
 		others = g.Queue
 	}
-	anew := f.spare(now.Add(-s.age), now.Add(others+keyframeTakes))
+	anew := tr.link.spare(now.Add(-s.age), now.Add(others+keyframeTakes))
 	if spare >= 0 || anew < spare+behind {
 		return
 	}
-	o.doubt(p.Captured, p.Captured.Add(verdict+f.Grace))
+	o.doubt(p.Captured, p.Captured.Add(verdict+tr.link.Grace))
 }
 
 // lookBack learns from a report what the viewer is about to complain of. That is
 // sooner than its PLI, and surer, since it sends few.
-func (f *Feed) lookBack(now units.Instant, told news) {
+func (tr *track) lookBack(now units.Instant, told news) {
 	if told.losses {
-		f.countHoles(now)
+		tr.countHoles(now)
 	}
-	spare := f.spare(told.captured, told.captured.Add(told.age))
+	spare := tr.link.spare(told.captured, told.captured.Add(told.age))
 	if told.captured != 0 {
-		f.noteCrest(now, spare)
+		tr.noteCrest(now, spare)
 	}
 	switch {
 	case told.captured == 0 || spare > 0:
-	case spare < -f.Gauge.Margin(), f.behindOpening(now):
-		f.giveUp(now)
+	case spare < -tr.link.Gauge.Margin(), tr.behindOpening(now):
+		tr.giveUp(now)
 	default:
-		f.outlook.doubt(told.captured, now.Add(verdict))
-		if !f.seam.began { // a handover's keyframes are few, and no failover's clock is running
-			f.trial.doubt(now, f.stream.layer)
+		tr.outlook.doubt(told.captured, now.Add(verdict))
+		if !tr.seam.began { // a handover's keyframes are few, and no failover's clock is running
+			tr.trial.doubt(now, tr.stream.layer)
 		}
 	}
 }
@@ -115,21 +109,21 @@ func (f *Feed) lookBack(now units.Instant, told news) {
 //
 // Parity mends nothing until there is as much of it as there are holes. So a later hole
 // holds up an earlier frame too, unless its repair comes by that frame's deadline.
-func (f *Feed) countHoles(now units.Instant) {
-	log, holes := &f.repairs.Log, 0
+func (tr *track) countHoles(now units.Instant) {
+	log, holes := &tr.repairs.Log, 0
 	var oldest units.Instant // the capture of the first hole's frame
 	// A doubt that proves needless costs a keyframe. One that is left to the viewer costs a round trip more of the freeze.
-	crossing := f.queued(now) + f.Gauge.Margin()/2
-	if pace := f.decision.Pace; pace > 0 {
+	crossing := tr.link.queued(now) + tr.link.Gauge.Margin()/2
+	if pace := tr.plan.decision.Pace; pace > 0 {
 		crossing += pace.TimeFor(2 * wire.MaxPayload)
 	}
-	inTime := func(sent units.Instant) bool { return f.spare(oldest, sent.Add(crossing)) >= 0 }
-	for n := max(log.Tail(), f.repairs.Keyframe); n < log.Head(); n++ {
+	inTime := func(sent units.Instant) bool { return tr.link.spare(oldest, sent.Add(crossing)) >= 0 }
+	for n := max(log.Tail(), tr.repairs.Keyframe); n < log.Head(); n++ {
 		p := log.At(n)
-		if holes == 0 && (!p.Missed || p.Arrived) || f.Video(p) == nil {
+		if holes == 0 && (!p.Missed || p.Arrived) || tr.link.Video(p) == nil {
 			continue
 		}
-		if captured := f.Video(p).Captured; holes == 0 {
+		if captured := tr.link.Video(p).Captured; holes == 0 {
 			oldest = captured
 		} else if !inTime(captured.Add(time.Duration(p.Age) * time.Millisecond)) {
 			break // and so is the parity after it
@@ -140,7 +134,7 @@ func (f *Feed) countHoles(now units.Instant) {
 		holes = max(0, holes-int(p.Parity))
 	}
 	if holes > 0 {
-		f.outlook.doubt(oldest, now.Add(verdict))
+		tr.outlook.doubt(oldest, now.Add(verdict))
 	}
 }
 

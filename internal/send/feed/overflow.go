@@ -63,21 +63,21 @@ func (o *overflow) reported(now units.Instant, samples []path.Sample, received u
 }
 
 // overflows reports whether that holds now. A download would take whatever the feed left, and a radio is soon fast again.
-func (f *Feed) overflows(now units.Instant) bool {
-	if now >= f.overflow.until || f.stream.layer != media.Base || f.decision.Elastic || f.Gauge.Tide.Running || f.decision.Varying {
+func (pc *pacing) overflows(now units.Instant) bool {
+	if now >= pc.overflow.until || pc.stream.layer != media.Base || pc.plan.decision.Elastic || pc.link.Gauge.Tide.Running || pc.plan.decision.Varying {
 		return false
 	}
-	return max(f.capacity(), f.overflow.served) < selector.Wire(f.view.Ladder[media.Base]).Times(thinLink)
+	return max(pc.link.capacity(), pc.overflow.served) < selector.Wire(pc.plan.view.Ladder[media.Base]).Times(thinLink)
 }
 
 // underOverflow lowers a pace to what a link that overflows can take.
-func (f *Feed) underOverflow(now units.Instant, pace units.Bitrate) units.Bitrate {
-	if !f.overflows(now) {
+func (pc *pacing) underOverflow(now units.Instant, pace units.Bitrate) units.Bitrate {
+	if !pc.overflows(now) {
 		return pace
 	}
-	rung := &f.view.Ladder[media.Base]
-	most := max(f.overflow.served, selector.Wire(*rung).Times(barelyAhead)+f.protection.rate)
-	if p := f.stream.pending(); p != nil && p.Keyframe {
+	rung := &pc.plan.view.Ladder[media.Base]
+	most := max(pc.overflow.served, selector.Wire(*rung).Times(barelyAhead)+pc.protection.rate)
+	if p := pc.stream.pending(); p != nil && p.Keyframe {
 		most = max(most, rung.Keyframe.Over(slowestKeyframe))
 	}
 	return min(pace, most)

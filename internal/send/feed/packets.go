@@ -8,100 +8,89 @@ import (
 	"github.com/steadycast/steadycast/internal/send"
 )
 
-func (f *Feed) sendVideo(now units.Instant, p *media.Packet) {
-	if f.switched && p.Last {
+func (tr *track) sendVideo(now units.Instant, p *media.Packet) {
+	if tr.switched && p.Last {
 		// Once more, or one lost Pong would have the viewer misname the layer.
-		f.announce(now)
-		f.switched = false
+		tr.events.noteLayer(now)
+		tr.switched = false
 	}
-	f.outlook.sent(p)
-	f.tellDeadline(p)
-	f.cover.sent(f.repairs.Log.Head(), f.repairs.Keyframe, p, max(f.parityEarned(now), f.parityIfBelated(now, p)), f.protection.wanted)
-	f.excuseWindow(now)
-	f.Counts.Video += f.paced(now, f.SendVideo(now, &f.repairs.Stream, f.stream.layer, f.stream.next, p))
-	f.padding.earn(now, units.Bytes(len(p.Payload)))
-	f.restart.sent(now, f.acked(), f.stream.layer, f.view.Ladder[f.stream.layer].Interval)
-	if p.Last {
-		f.restart.frames = min(f.restart.frames+1, framesToTime)
-	}
-	f.trial.sent(now, f.stream.layer)
-	f.stream.advance(now, p)
+	tr.outlook.sent(p)
+	tr.tellDeadline(p)
+	tr.cover.sent(tr.repairs.Log.Head(), tr.repairs.Keyframe, p, max(tr.parityEarned(now), tr.parityIfBelated(now, p)), tr.protection.wanted)
+	tr.link.excuseWindow(now)
+	tr.link.Counts.Video += tr.paced(now, tr.link.SendVideo(now, &tr.repairs.Stream, tr.stream.layer, tr.stream.next, p))
+	tr.link.padding.earn(now, units.Bytes(len(p.Payload)))
+	tr.events.noteSent(now, p)
+	tr.trial.sent(now, tr.stream.layer)
+	tr.stream.advance(now, p)
 }
 
-func (f *Feed) sendRepair(now units.Instant, n int64, lost *send.Packet) {
-	if !f.hasRTX() {
-		f.Counts.Repair += f.SendRepair(now, &f.repairs.Stream)
+func (tr *track) sendRepair(now units.Instant, n int64, lost *send.Packet) {
+	if !tr.link.hasRTX() {
+		tr.link.Counts.Repair += tr.link.SendRepair(now, &tr.repairs.Stream)
 		return
 	}
-	f.excuseWindow(now)
-	f.Counts.Repair += f.paced(now, f.SendRepair(now, &f.repairs.Stream))
+	tr.link.excuseWindow(now)
+	tr.link.Counts.Repair += tr.paced(now, tr.link.SendRepair(now, &tr.repairs.Stream))
 
 	// A second loss would take a second round trip, and that is a freeze. So where
 	// the way is long, and the loss is chance and not an overflow, send two, far
 	// enough apart to miss the same burst. Parity does that better, since it mends any loss.
 	const long, apart = 40 * time.Millisecond, 15 * time.Millisecond
-	overflowing := f.Gauge.Loss.Overflowing() || f.Gauge.Loss.Recent() >= 0.3 || f.overflows(now)
-	if lost.Tries%2 == 1 && !f.protection.byChance() && !lost.Strayed && f.Gauge.RTT+f.Gauge.Queue > long && !overflowing {
-		f.repairs.echoes.Push(echo{n, now.Add(apart)})
+	overflowing := tr.link.Gauge.Loss.Overflowing() || tr.link.Gauge.Loss.Recent() >= 0.3 || tr.pacing.overflows(now)
+	if lost.Tries%2 == 1 && !tr.protection.byChance() && !lost.Strayed && tr.link.Gauge.RTT+tr.link.Gauge.Queue > long && !overflowing {
+		tr.repairs.echoes.Push(echo{n, now.Add(apart)})
 	}
 }
 
 // rescue sends again what is overdue on one of several paths, and returns when to call it again.
-func (f *Feed) rescue(now units.Instant) units.Instant {
-	if !f.leased(now) || f.unvouched(now) || f.mistakable() || f.seam.stopped {
+func (tr *track) rescue(now units.Instant) units.Instant {
+	if !tr.link.leased(now) || tr.link.unvouched(now) || tr.mistakable() || tr.seam.stopped {
 		return units.Never
 	}
-	before := f.Ledger.NextSeq()
-	video, padding, next := f.Rescue(now, f.oldestOnTime(now), &f.repairs.Stream, f.stream.last)
-	f.Counts.Repair, f.Counts.Padding = f.Counts.Repair+video, f.Counts.Padding+padding
-	f.Counts.Packets += int64(f.Ledger.NextSeq() - before)
+	before := tr.link.Ledger.NextSeq()
+	video, padding, next := tr.link.Rescue(now, tr.oldestOnTime(now), &tr.repairs.Stream, tr.stream.last)
+	tr.link.Counts.Repair, tr.link.Counts.Padding = tr.link.Counts.Repair+video, tr.link.Counts.Padding+padding
+	tr.link.Counts.Packets += int64(tr.link.Ledger.NextSeq() - before)
 	return next
 }
 
 // canPad reports whether padding may be sent. With no repair stream to carry
 // it, it takes the video's sequence numbers, and so must not split a frame.
-func (f *Feed) canPad() bool {
-	return (f.Terms.Extensions.TransportSeq != 0 || f.coarse()) && (f.hasRTX() || !f.stream.midFrame)
+func (tr *track) canPad() bool {
+	return (tr.link.Terms.Extensions.TransportSeq != 0 || tr.coarse()) && (tr.link.hasRTX() || !tr.stream.midFrame)
 }
 
-func (f *Feed) sendPadding(now units.Instant, size units.Bytes, marked bool) {
-	if f.canPad() {
-		f.excuseWindow(now)
-		f.Counts.Padding += f.paced(now, f.SendPadding(now, &f.repairs.Stream, size, f.stream.last, marked))
+func (tr *track) sendPadding(now units.Instant, size units.Bytes, marked bool) {
+	if tr.canPad() {
+		tr.link.excuseWindow(now)
+		tr.link.Counts.Padding += tr.paced(now, tr.link.SendPadding(now, &tr.repairs.Stream, size, tr.stream.last, marked))
 	}
 }
 
 // repeatPadding answers a NACK for padding that took one of the video's sequence
 // numbers. Left open, that hole would stop the picture like any other.
-func (f *Feed) repeatPadding(now units.Instant, seq uint16) {
-	n, p := f.repairs.Find(seq)
-	if p == nil || p.Layer != media.NoLayer || p.Tries == maxTries || !f.leased(now) || f.unvouched(now) || !f.mayPad(now) {
+func (tr *track) repeatPadding(now units.Instant, seq uint16) {
+	n, p := tr.repairs.Find(seq)
+	if p == nil || p.Layer != media.NoLayer || p.Tries == maxTries || !tr.link.leased(now) || tr.link.unvouched(now) || !tr.link.mayPad(now) {
 		return
 	}
-	size := f.RepeatPadding(&f.repairs.Stream, n)
-	f.Counts.Padding += size
-	f.padding.sent(now, size)
+	size := tr.link.RepeatPadding(&tr.repairs.Stream, n)
+	tr.link.Counts.Padding += size
+	tr.link.padding.sent(now, size)
 }
 
 // counted notes a packet of that size, which it returns.
-func (f *Feed) counted(now units.Instant, size units.Bytes) units.Bytes {
-	f.bottleneck.sent(now, size)
-	f.reception.sent += size
-	f.Counts.Packets++
+func (tr *track) counted(now units.Instant, size units.Bytes) units.Bytes {
+	tr.pacing.bottleneck.sent(now, size)
+	tr.reception.sent += size
+	tr.link.Counts.Packets++
 	return size
 }
 
 // paced is counted for a packet that the pacer has let go.
-func (f *Feed) paced(now units.Instant, size units.Bytes) units.Bytes {
-	f.counted(now, size)
-	rate := f.linkRate()
-	f.Pacer.Sent(now, size, f.underOverflow(now, f.pace(now, rate)))
-	// A guarded train follows scouts that met no queue at its rate. Charged at the old
-	// limit, it would seem to make frames late, and no link that had grown could show it.
-	if f.decision.Tight && f.Pacer.Train().Guard == 0 {
-		f.drained = min(max(f.drained, now).Add(f.served(rate).TimeFor(size)), now.Add(maxGrowth))
-	}
+func (tr *track) paced(now units.Instant, size units.Bytes) units.Bytes {
+	tr.counted(now, size)
+	tr.pacing.charge(now, size)
 	return size
 }
-
-func (f *Feed) hasRTX() bool { return f.HasRTX(&f.repairs.Stream) }

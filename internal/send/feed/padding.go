@@ -5,7 +5,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/budget"
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -47,21 +46,21 @@ func (p *padding) cutLately(now units.Instant) bool {
 }
 
 // mayPad reports whether anything is left under the ceiling.
-func (f *Feed) mayPad(now units.Instant) bool {
-	owed := f.padding.spent.Owes(now, paddingLimit)
-	if owed < paddingLimit.Burst || owed < min(burstSeconds*int64(f.Camera.BusiestSecond(now)), deepestBurst) {
+func (ln *link) mayPad(now units.Instant) bool {
+	owed := ln.padding.spent.Owes(now, paddingLimit)
+	if owed < paddingLimit.Burst || owed < min(burstSeconds*int64(ln.Camera.BusiestSecond(now)), deepestBurst) {
 		return true
 	}
-	f.padding.cut(now, owed)
+	ln.padding.cut(now, owed)
 	return false
 }
 
 // evidence returns the layers that must reach this relay, to show that they deserve a deeper burst.
-func (f *Feed) evidence(now units.Instant) (layers media.LayerSet) {
-	if cut := f.padding.cutAt; cut == 0 || now.Sub(cut) > lookAboveFor {
+func (ch *chooser) evidence(now units.Instant) (layers media.LayerSet) {
+	if cut := ch.link.padding.cutAt; cut == 0 || now.Sub(cut) > lookAboveFor {
 		return 0
 	}
-	for l := f.view.Ladder.Above(f.decision.Layer); l != media.NoLayer; l = f.view.Ladder.Above(l) {
+	for l := ch.plan.view.Ladder.Above(ch.plan.decision.Layer); l != media.NoLayer; l = ch.plan.view.Ladder.Above(l) {
 		layers = layers.With(l)
 	}
 	return layers
@@ -79,11 +78,4 @@ func (p *padding) sent(now units.Instant, size units.Bytes) {
 
 func (p *padding) earn(now units.Instant, video units.Bytes) {
 	p.spent.Spend(now, paddingLimit, -paddingPerVideo*int64(video))
-}
-
-// train returns the policy's order, within the ceiling.
-func (f *Feed) train() probe.Cluster {
-	order := f.decision.Train
-	order.Rate = min(order.Rate, probe.Fastest)
-	return order
 }

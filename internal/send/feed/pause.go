@@ -12,11 +12,11 @@ const pauseAfter = 20 * time.Millisecond
 
 // paused reports whether a layer above the base waits for such a report. What is sent into a stall must drain
 // before a keyframe can follow. If the stall is short, the frames that waited are younger than the one that met it.
-func (f *Feed) paused(now units.Instant) bool {
-	if !f.decision.Varying || f.stream.layer <= media.Base {
+func (pc *pacing) paused(now units.Instant) bool {
+	if !pc.plan.decision.Varying || pc.stream.layer <= media.Base {
 		return false
 	}
-	g := &f.Gauge
-	_, since := f.Ledger.InFlight()
+	g := &pc.link.Gauge
+	_, since := pc.link.Ledger.InFlight()
 	return since != units.Never && now.Sub(max(since.Add(g.RTT), g.Reported)) > g.Lag-g.RTT+pauseAfter
 }

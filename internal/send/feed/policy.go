@@ -35,7 +35,7 @@ type NewPolicy func(*rand.Rand) Policy
 
 // Member returns the viewer's part in sharing a bottleneck, or nil if its policy has none.
 func (f *Feed) Member() *share.Member {
-	if p, ok := f.policy.(*bwe.Policy); ok {
+	if p, ok := f.link.policy.(*bwe.Policy); ok {
 		return p.Member()
 	}
 	return nil

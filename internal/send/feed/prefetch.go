@@ -34,20 +34,20 @@ const frameful, reportful = 13, 26
 func (f *Feed) prefetchForReport() {
 	prefetch.Pages(f)
 	prefetch.Until(f, &f.near.ledger)
-	prefetch.Of(&f.Camera.Clock)
-	for l := range f.Camera.Tracks {
-		f.Camera.Tracks[l].Prefetch()
+	prefetch.Of(&f.link.Camera.Clock)
+	for l := range f.link.Camera.Tracks {
+		f.link.Camera.Tracks[l].Prefetch()
 	}
-	unreported := f.Ledger.Unreported()
-	f.Ledger.Prefetch(min(unreported, reportful), 0)
-	f.repairs.Log.Prefetch(f.repairs.Log.Head()-int64(unreported), min(unreported, reportful))
+	unreported := f.link.Ledger.Unreported()
+	f.link.Ledger.Prefetch(min(unreported, reportful), 0)
+	f.track.repairs.Log.Prefetch(f.track.repairs.Log.Head()-int64(unreported), min(unreported, reportful))
 }
 
 // Prefetch fetches what sending a frame will touch. A relay that calls it for
 // all of a camera's feeds, before it advances any, has them wait together.
 func (f *Feed) Prefetch() {
 	prefetch.Until(f, &f.near)
-	f.Ledger.Prefetch(0, frameful)
-	f.repairs.Log.Prefetch(f.repairs.Log.Head(), frameful)
-	f.repairs.Log.Prefetch(f.repairs.Log.Tail(), frameful)
+	f.link.Ledger.Prefetch(0, frameful)
+	f.track.repairs.Log.Prefetch(f.track.repairs.Log.Head(), frameful)
+	f.track.repairs.Log.Prefetch(f.track.repairs.Log.Tail(), frameful)
 }

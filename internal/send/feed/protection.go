@@ -27,6 +27,10 @@ const (
 // protection decides how much parity (forward error correction) to send, on a path that loses packets and is too
 // long, or too deeply queued, for a repair to be counted on.
 type protection struct {
+	link   *link
+	plan   *plan
+	stream *stream
+
 	share  float64       // of parity packets to video packets; zero on most paths
 	wanted float64       // if there were room
 	rate   units.Bitrate // that they take
@@ -65,61 +69,61 @@ func (g *protection) waits(d time.Duration) {
 }
 
 // planParity works out, a few times a second, how much parity the path calls for and how much of that fits.
-func (f *Feed) planParity(now units.Instant) {
-	g, layer := &f.protection, f.stream.layer
-	if !f.stream.begun {
-		layer = f.decision.Layer // the first keyframe is the worst to lose
+func (g *protection) planParity(now units.Instant, handedOverLow bool) {
+	layer := g.stream.layer
+	if !g.stream.begun {
+		layer = g.plan.decision.Layer // the first keyframe is the worst to lose
 	}
 	if layer == media.NoLayer || now.Sub(g.planned) < planEvery && layer == g.plannedAt {
 		return
 	}
-	g.haul = f.Camera.Haul
+	g.haul = g.link.Camera.Haul
 	g.fade(min(now.Sub(g.planned), planEvery))
 	g.share, g.wanted, g.belated, g.rate, g.planned, g.plannedAt = 0, 0, 0, 0, now, layer
 
-	rung, presumed := &f.view.Ladder[layer], f.presumesLoss()
-	if loses := g.known() || presumed || f.Gauge.Tide.Running; !loses || !f.canProtect(rung) {
+	rung, presumed := &g.plan.view.Ladder[layer], g.presumesLoss()
+	if loses := g.known() || presumed || g.link.Gauge.Tide.Running; !loses || !g.canProtect(rung) {
 		return
 	}
-	way := f.pathOf(rung)
+	way := g.pathOf(rung)
 	if g.known() || presumed {
 		way.Runs, way.Burst = g.estimate()
 	}
-	way, helps := f.carrier.erases(way)
+	way, helps := g.link.carrier.erases(way)
 	if !helps {
 		return
 	}
 	wanted, tcp := way.Share(), false
 	switch {
 	case wanted > 0 && g.runs > max(1, stuntsTCP*g.packets) && g.waited == 0:
-		f.Gauge.Tide.Forget() // it would be the parity's own
-	case f.Gauge.Tide.Running && !f.decision.Scarce:
-		way, tcp = g.besideTCP(now, way, &f.Gauge), true
+		g.link.Gauge.Tide.Forget() // it would be the parity's own
+	case g.link.Gauge.Tide.Running && !g.plan.decision.Scarce:
+		way, tcp = g.besideTCP(now, way, &g.link.Gauge), true
 		wanted = way.Share()
 	}
-	usuallyRepaired := f.reliesOnRepairs()
+	usuallyRepaired := g.reliesOnRepairs()
 	if g.spare = way.Spare; wanted == 0 && !usuallyRepaired {
 		return
 	}
-	if f.measureRoom(now, selector.Wire(*rung), tcp); presumed {
-		g.room.keepClearOf(cmp.Or(f.capacity(), g.room.link))
+	if g.measureRoom(now, selector.Wire(*rung), tcp, handedOverLow); presumed {
+		g.room.keepClearOf(cmp.Or(g.link.capacity(), g.room.link))
 	}
 	g.fit(rung, wanted, usuallyRepaired)
 	g.room.short = g.rate == g.room.rate && !presumed
 }
 
 // canProtect reports whether the viewer takes parity, and the layer has been measured.
-func (f *Feed) canProtect(rung *media.Rung) bool {
-	return f.Terms.Formats[f.Camera.Codec].Parity != 0 && f.hasRTX() && rung.Rate != 0 && rung.Interval != 0
+func (g *protection) canProtect(rung *media.Rung) bool {
+	return g.link.Terms.Formats[g.link.Camera.Codec].Parity != 0 && g.link.hasRTX() && rung.Rate != 0 && rung.Interval != 0
 }
 
 // pathOf describes the path that a layer takes, but for its losses.
-func (f *Feed) pathOf(rung *media.Rung) parity.Path {
+func (g *protection) pathOf(rung *media.Rung) parity.Path {
 	way := parity.Path{
 		Packets: packetRate(rung), Interval: rung.Interval,
-		RTT: f.Gauge.RTT + f.protection.waited, Spare: f.view.Room,
+		RTT: g.link.Gauge.RTT + g.waited, Spare: g.plan.view.Room,
 	}
-	if capacity := f.capacity(); capacity > 0 {
+	if capacity := g.link.capacity(); capacity > 0 {
 		// A loss shows when the next packet has crossed the link, and its repair must cross too.
 		way.RTT += capacity.TimeFor(2 * min(rung.Rate.In(rung.Interval), wire.MaxPayload))
 	}
@@ -153,22 +157,22 @@ func (g *protection) fit(rung *media.Rung, wanted float64, usuallyRepaired bool)
 
 // queueDrops reports whether the link's queue is dropping for TCP, for neighbours or for a
 // layer that is too much. Parity would then add to the cause.
-func (f *Feed) queueDrops() bool {
-	return f.Gauge.Tide.Running || f.decision.Scarce || f.decision.Shared
+func (g *protection) queueDrops() bool {
+	return g.link.Gauge.Tide.Running || g.plan.decision.Scarce || g.plan.decision.Shared
 }
 
 // reliesOnRepairs reports whether the path loses packets by chance, and most could be sent again in time.
-func (f *Feed) reliesOnRepairs() bool {
-	return f.protection.known() && parity.Repairable(f.view.Room, f.Gauge.RTT) && !f.queueDrops() && !f.decision.Even
+func (g *protection) reliesOnRepairs() bool {
+	return g.known() && parity.Repairable(g.plan.view.Room, g.link.Gauge.RTT) && !g.queueDrops() && !g.plan.decision.Even
 }
 
 // presumesLoss reports whether to protect a path that has lost nothing yet, because it is
 // too long for a repair and the first loss would be a freeze.
-func (f *Feed) presumesLoss() bool {
-	const noticed = 40 * time.Millisecond     // a loss at a frame's end shows only with the next
-	trip := f.Gauge.RTT + f.protection.waited // a request that waits to be read makes it longer
-	tooLong := f.view.Room < trip+max(trip/4, min(noticed, f.protection.haul))
-	return tooLong && f.protection.untried() && !f.queueDrops() && (f.capacity() > 0 || f.detour.viewer)
+func (g *protection) presumesLoss() bool {
+	const noticed = 40 * time.Millisecond // a loss at a frame's end shows only with the next
+	trip := g.link.Gauge.RTT + g.waited   // a request that waits to be read makes it longer
+	tooLong := g.plan.view.Room < trip+max(trip/4, min(noticed, g.haul))
+	return tooLong && g.untried() && !g.queueDrops() && (g.link.capacity() > 0 || g.link.abroad)
 }
 
 // besideTCP adds to a path the queue that a repair would meet, and the losses

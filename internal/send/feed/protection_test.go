@@ -21,10 +21,11 @@ func TestAProofCarriesThePathsLossesRoughly(t *testing.T) {
 
 func TestAPacketThatLeavesTooLateForARepairEarnsParity(t *testing.T) {
 	const now, ms = units.Instant(time.Hour), time.Millisecond
-	f := Feed{protection: protection{belated: belatedShare}}
-	f.Gauge.RTT = 110 * ms
+	f := join()
+	f.track.protection.belated = belatedShare
+	f.link.Gauge.RTT = 110 * ms
 	for age, want := range map[time.Duration]float64{90 * ms: 0, 190 * ms: belatedShare} {
-		if got := f.parityIfBelated(now, &media.Packet{Captured: now.Add(-age)}); got != want {
+		if got := f.track.parityIfBelated(now, &media.Packet{Captured: now.Add(-age)}); got != want {
 			t.Errorf("a packet %v old earned %v, want %v", age, got, want)
 		}
 	}
@@ -38,14 +39,14 @@ func TestOnlyChanceLossesEarnThatParity(t *testing.T) {
 		want   bool
 	}{
 		{"a lossy path with time for a repair", func(*Feed) {}, true},
-		{"one that has lost nothing", func(f *Feed) { f.protection.runs = 0 }, false},
-		{"one too long for any has a plan of its own", func(f *Feed) { f.Gauge.RTT = 200 * ms }, false},
-		{"CoDel would only drop more", func(f *Feed) { f.decision.Even = true }, false},
-		{"and so would a crowd's queue", func(f *Feed) { f.decision.Shared = true }, false},
+		{"one that has lost nothing", func(f *Feed) { f.track.protection.runs = 0 }, false},
+		{"one too long for any has a plan of its own", func(f *Feed) { f.link.Gauge.RTT = 200 * ms }, false},
+		{"CoDel would only drop more", func(f *Feed) { f.plan.decision.Even = true }, false},
+		{"and so would a crowd's queue", func(f *Feed) { f.plan.decision.Shared = true }, false},
 	} {
-		var f Feed
-		f.protection.runs, f.Gauge.RTT, f.view.Room = 3, 110*ms, 220*ms
-		if tc.change(&f); f.reliesOnRepairs() != tc.want {
+		f := join()
+		f.track.protection.runs, f.link.Gauge.RTT, f.plan.view.Room = 3, 110*ms, 220*ms
+		if tc.change(f); f.track.protection.reliesOnRepairs() != tc.want {
 			t.Errorf("%s: reliesOnRepairs = %v", tc.rule, !tc.want)
 		}
 	}
@@ -59,8 +60,9 @@ func (measured) Describe(s *control.Status) { s.Capacity = units.Mbps }
 func TestAShortPathIsProtectedWhileItsReportsAreReadTooLateForARepair(t *testing.T) {
 	const ms = time.Millisecond
 	for waited, want := range map[time.Duration]bool{0: false, 60 * ms: false, 250 * ms: true} {
-		f := Feed{policy: measured{}, protection: protection{waited: waited}}
-		if f.Gauge.RTT, f.view.Room = 50*ms, 280*ms; f.presumesLoss() != want {
+		f := withPolicy(measured{})
+		f.track.protection.waited = waited
+		if f.link.Gauge.RTT, f.plan.view.Room = 50*ms, 280*ms; f.track.protection.presumesLoss() != want {
 			t.Errorf("with reports read %v late, presumesLoss = %v", waited, !want)
 		}
 	}
@@ -155,24 +157,24 @@ func TestWhichHolesParityMendsInTime(t *testing.T) {
 		"xpxv":      false,
 		"xvvvvvvvp": true, // the parity itself is too late
 	} {
-		f, frames := Feed{}, 0
-		f.Camera, f.repairs.Memory = new(media.Camera), media.Deadline
-		f.Link = send.NewLink(nil, f.Camera, nil)
-		f.Gauge = path.Gauge{RTT: 200 * time.Millisecond}
-		log := &f.repairs.Log
+		f, frames := join(), 0
+		f.link.Camera, f.track.repairs.Memory = new(media.Camera), media.Deadline
+		f.link.Link = send.NewLink(nil, f.link.Camera, nil)
+		f.link.Gauge = path.Gauge{RTT: 200 * time.Millisecond}
+		log := &f.track.repairs.Log
 		for _, c := range sent {
 			if c == 'p' {
 				log.At(log.Head()-1).Parity++
 				continue
 			}
 			at := start.Add(time.Duration(frames) * interval)
-			track := &f.Camera.Tracks[media.Base]
-			f.repairs.Add(send.Packet{Index: track.Head(), Sent: at, Missed: c == 'x', Lost: c == 'x'})
+			track := &f.link.Camera.Tracks[media.Base]
+			f.track.repairs.Add(send.Packet{Index: track.Head(), Sent: at, Missed: c == 'x', Lost: c == 'x'})
 			track.Append(at, media.Packet{Captured: at, First: true, Last: true, Payload: []byte{0}})
 			frames++
 		}
 		now := start.Add(215 * time.Millisecond)
-		if f.countHoles(now); f.outlook.inDoubt(now) != doubted {
+		if f.track.countHoles(now); f.track.outlook.inDoubt(now) != doubted {
 			t.Errorf("%s: doubted = %v", sent, !doubted)
 		}
 	}
@@ -181,8 +183,9 @@ func TestWhichHolesParityMendsInTime(t *testing.T) {
 func TestAPathThatHasLongLostNothingIsProtectedWhileReportsAreReadLate(t *testing.T) {
 	const ms = time.Millisecond
 	for waited, want := range map[time.Duration]bool{0: false, 250 * ms: true} {
-		f := Feed{policy: measured{}, protection: protection{waited: waited, losses: losses{seen: 100 * trialPackets}}}
-		if f.Gauge.RTT, f.view.Room = 250*ms, 280*ms; f.presumesLoss() != want {
+		f := withPolicy(measured{})
+		f.track.protection.waited, f.track.protection.seen = waited, 100*trialPackets
+		if f.link.Gauge.RTT, f.plan.view.Room = 250*ms, 280*ms; f.track.protection.presumesLoss() != want {
 			t.Errorf("with reports read %v late, presumesLoss = %v", waited, !want)
 		}
 	}
@@ -191,8 +194,10 @@ func TestAPathThatHasLongLostNothingIsProtectedWhileReportsAreReadLate(t *testin
 func TestAnOverflowLongAgoDoesNotKeepParityFromAPathThatIsReadLate(t *testing.T) {
 	const ms, now = time.Millisecond, units.Instant(time.Hour)
 	for ago, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
-		f := Feed{policy: measured{}, protection: protection{waited: 250 * ms, planned: now, losses: losses{overflowed: now.Add(-ago)}}}
-		if f.Gauge.RTT, f.view.Room = 50*ms, 280*ms; f.presumesLoss() != want {
+		f := withPolicy(measured{})
+		g := &f.track.protection
+		g.waited, g.planned, g.overflowed = 250*ms, now, now.Add(-ago)
+		if f.link.Gauge.RTT, f.plan.view.Room = 50*ms, 280*ms; f.track.protection.presumesLoss() != want {
 			t.Errorf("%v after a queue overflowed, presumesLoss = %v", ago, !want)
 		}
 	}

@@ -27,25 +27,25 @@ type reception struct {
 }
 
 // coarse reports whether the feed goes by those.
-func (f *Feed) coarse() bool { return f.reception.acked != 0 && f.Gauge.Reported == 0 }
+func (tr *track) coarse() bool { return tr.reception.acked != 0 && tr.link.Gauge.Reported == 0 }
 
 // acked returns when the newest packet that is known to have arrived was sent.
-func (f *Feed) acked() units.Instant {
-	if f.coarse() {
-		return f.reception.acked
+func (tr *track) acked() units.Instant {
+	if tr.coarse() {
+		return tr.reception.acked
 	}
-	return f.Ledger.Acked()
+	return tr.link.Ledger.Acked()
 }
 
 // receiveReception takes a receiver report. The packet after the highest that it names had not
 // arrived when it was made, so that one's age, less the shortest round trip, was spent in a queue.
-func (f *Feed) receiveReception(now, arrived units.Instant, packet []byte) {
-	r, log := &f.reception, &f.repairs.Log
-	highest, loss, ok := wire.Reception(packet, f.repairs.SSRC)
-	if !ok || f.Steered || f.Gauge.Reported != 0 || log.Len() == 0 {
+func (tr *track) receiveReception(now, arrived units.Instant, packet []byte) {
+	r, log := &tr.reception, &tr.repairs.Log
+	highest, loss, ok := wire.Reception(packet, tr.repairs.SSRC)
+	if !ok || tr.link.Steered || tr.link.Gauge.Reported != 0 || log.Len() == 0 {
 		return
 	}
-	n, p := f.repairs.Find(highest)
+	n, p := tr.repairs.Find(highest)
 	if n >= log.Head() || n < 0 {
 		return
 	}
@@ -53,7 +53,7 @@ func (f *Feed) receiveReception(now, arrived units.Instant, packet []byte) {
 	if p != nil {
 		if trip := arrived.Sub(p.Sent); p.Tries == 0 && (r.trip == 0 || trip < r.trip) {
 			r.trip = trip
-		} else if p.Tries == 0 && f.stream.layer == media.Base && f.Pacer.Train().ID == 0 {
+		} else if p.Tries == 0 && tr.stream.layer == media.Base && tr.link.Pacer.Train().ID == 0 {
 			r.trip += (trip - r.trip) / 8 // the route may have grown
 		}
 		acked, queue = p.Sent, 0
@@ -63,27 +63,27 @@ func (f *Feed) receiveReception(now, arrived units.Instant, packet []byte) {
 	}
 	if now.Sub(r.began) >= awaitFeedback {
 		r.acked = acked
-		f.tellReception(now, queue, max(loss*min(1, float64(log.Head()-r.from)/lossWindow), float64(r.lost)/float64(max(log.Head()-r.from, lossWindow))))
+		tr.tellReception(now, queue, max(loss*min(1, float64(log.Head()-r.from)/lossWindow), float64(r.lost)/float64(max(log.Head()-r.from, lossWindow))))
 	}
 }
 
-func (f *Feed) countNACK(now units.Instant, seq uint16) {
-	r := &f.reception
-	n, p := f.repairs.Find(seq)
-	if p == nil || n <= r.newest || !f.coarse() {
+func (tr *track) countNACK(now units.Instant, seq uint16) {
+	r := &tr.reception
+	n, p := tr.repairs.Find(seq)
+	if p == nil || n <= r.newest || !tr.coarse() {
 		return
 	}
 	r.newest, r.lately[r.lost%manyLost] = n, n
 	if r.lost++; r.lost >= manyLost && n-r.lately[r.lost%manyLost] < lossWindow {
 		r.acked = max(r.acked, p.Sent)
-		f.tellReception(now, 0, float64(manyLost)/lossWindow)
+		tr.tellReception(now, 0, float64(manyLost)/lossWindow)
 	}
 }
 
-func (f *Feed) tellReception(now units.Instant, queue time.Duration, loss float64) {
-	r := &f.reception
-	if p, ok := f.policy.(*bwe.Policy); ok {
+func (tr *track) tellReception(now units.Instant, queue time.Duration, loss float64) {
+	r := &tr.reception
+	if p, ok := tr.link.policy.(*bwe.Policy); ok {
 		p.Received(now, bwe.Reception{Acked: r.acked, Queue: queue, Loss: loss, Sent: r.sent})
 	}
-	r.from, r.lost, f.decision.Next = f.repairs.Log.Head(), 0, now
+	r.from, r.lost, tr.plan.decision.Next = tr.repairs.Log.Head(), 0, now
 }

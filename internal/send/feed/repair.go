@@ -95,9 +95,9 @@ func (r *repairs) reported(samples []path.Sample) (told news) {
 // Resend repairs, unasked, what was sent from one time to another and has not
 // been acknowledged.
 func (f *Feed) Resend(from, until units.Instant) {
-	r := &f.repairs
+	r := &f.track.repairs
 	for n := r.Log.Head() - int64(r.Log.Len()); n < r.Log.Head(); n++ {
-		if p := r.Log.At(n); f.unheardOf(p) && from <= p.Sent && p.Sent <= until {
+		if p := r.Log.At(n); f.link.unheardOf(p) && from <= p.Sent && p.Sent <= until {
 			p.Strayed = true
 			r.enqueue(n, p)
 		}
@@ -106,7 +106,7 @@ func (f *Feed) Resend(from, until units.Instant) {
 
 // unheardOf reports whether no report has reached as far as p. A clump has one
 // send time, so the last report may have ended in the middle of it.
-func (f *Feed) unheardOf(p *send.Packet) bool { return !p.Arrived && p.Sent >= f.Ledger.Acked() }
+func (ln *link) unheardOf(p *send.Packet) bool { return !p.Arrived && p.Sent >= ln.Ledger.Acked() }
 
 func (r *repairs) enqueue(n int64, p *send.Packet) {
 	if p.Tries < maxTries {

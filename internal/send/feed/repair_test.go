@@ -10,7 +10,7 @@ func TestWhatAStallLeftUnwrittenIsRepairedUnasked(t *testing.T) {
 	for range 3 {
 		f.play()
 	}
-	feed, counts := f.feeds[0], f.feeds[0].Counts
+	feed, counts := f.feeds[0], &f.counts
 	resent := func(from, until time.Duration) bool {
 		before := counts.Repair
 		feed.Resend(f.now.Add(from), f.now.Add(until))

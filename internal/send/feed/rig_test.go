@@ -44,6 +44,8 @@ func link(capacity units.Bitrate, steps ...netem.Step) netem.Spec {
 // test if the feed sends anything late or undecodable, or would spin.
 type rig struct {
 	*feed.Feed
+	feed.Config
+
 	t   testing.TB
 	now units.Instant
 	due units.Instant
@@ -100,9 +102,15 @@ func newRig(t testing.TB, spec netem.Spec, options ...option) *rig {
 	for ; r.now < start.Add(second); r.now = r.now.Add(ms) {
 		r.capture(r.now) // so that the layers' rates are known
 	}
+	r.Config, c.Out = c, rigOut{r}
 	r.Feed = feed.New(r.now, c)
 	return r
 }
+
+// rigOut sends to the rig's Out, which a test may replace at any time.
+type rigOut struct{ r *rig }
+
+func (o rigOut) Send(id session.ID, head, body []byte) { o.r.Out.Send(id, head, body) }
 
 func (r *rig) run(d time.Duration) {
 	for end := r.now.Add(d); r.now < end; r.now = r.now.Add(ms) {

@@ -5,9 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
-	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
-	"github.com/steadycast/steadycast/internal/protocol/parity"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
@@ -46,18 +44,16 @@ type room struct {
 }
 
 // measureRoom works out how much parity the link will take beside the video.
-func (f *Feed) measureRoom(now units.Instant, video units.Bitrate, besideTCP bool) {
-	r := &f.protection.room
+func (g *protection) measureRoom(now units.Instant, video units.Bitrate, besideTCP, handedOverLow bool) {
+	r := &g.room
 	if r.video, r.besideTCP = video, besideTCP; besideTCP {
 		// Its queue shows nothing. An eighth fits wherever a layer above the base is allowed.
-		if r.rate = max(0, min(f.capacity().Times(parityFillBesideTCP)-video-misread, video/2)); f.stream.layer > media.Base {
+		if r.rate = max(0, min(g.link.capacity().Times(parityFillBesideTCP)-video-misread, video/2)); g.stream.layer > media.Base {
 			r.rate = max(r.rate, video/8)
 		}
 		return
 	}
-	// A viewer who is handed over on the base layer has shown no room beyond what its last relay read.
-	handedOverLow := f.seam.began && f.seam.layer == media.Base && (f.trial.ends == 0 || now < f.trial.ends)
-	r.measureLink(now, f.capacity(), f.decision.Tight || handedOverLow, &f.Gauge)
+	r.measureLink(now, g.link.capacity(), g.plan.decision.Tight || handedOverLow, &g.link.Gauge)
 	if r.rate = r.link.Times(parityFill) - video; r.rate < misread {
 		r.rate = 0 // it may be no room at all
 	}
@@ -108,38 +104,4 @@ func (r *room) feel(g *path.Gauge, capacity units.Bitrate) {
 	if headroom := max(1-float64(g.Standing)/float64(calm), -3); headroom < 0 || r.short || r.link < capacity {
 		r.link = r.link.Times(1 + step*headroom)
 	}
-}
-
-// parityEarned returns the parity that a packet of video earns, if it is sent now.
-//
-// Time that a packet spends waiting is time in which no parity can save it. So the
-// later the video is, the more of the room is left for catching up.
-func (f *Feed) parityEarned(now units.Instant) float64 {
-	const leastSpare, token = 50 * time.Millisecond, 0.001 // a token share still earns a keyframe its one packet
-	g := &f.protection
-	if !g.byChance() {
-		return g.share
-	}
-	room := g.room.rate.Times(firm)
-	if train := f.Pacer.Train(); train.ID != 0 {
-		room = min(room, train.Rate-g.room.video)
-	}
-	waiting := f.stream.backlog(now) + f.bottleneck.wait(now)
-	room = room.Times(max(0, 1-yielded*float64(waiting)/float64(max(g.spare, leastSpare))))
-	return max(token, g.share*min(1, float64(room)/float64(g.rate)))
-}
-
-// parityIfBelated returns the parity that a packet earns by leaving too late for a repair,
-// as the end of a keyframe does, and what has waited behind one or for a stalled relay.
-func (f *Feed) parityIfBelated(now units.Instant, p *media.Packet) float64 {
-	if f.protection.belated == 0 || parity.Repairable(f.spare(p.Captured, now.Add(f.queued(now))), f.Gauge.RTT) {
-		return 0
-	}
-	return f.protection.belated
-}
-
-func (f *Feed) capacity() units.Bitrate {
-	var link control.Status
-	f.policy.Describe(&link)
-	return link.Capacity
 }

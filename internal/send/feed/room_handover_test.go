@@ -17,11 +17,18 @@ type lowerBound struct {
 
 func (p lowerBound) Describe(s *control.Status) { s.Capacity = p.capacity }
 
+// withPolicy returns a feed that has nothing else yet.
+func withPolicy(p Policy) *Feed {
+	f := join()
+	f.link.policy = p
+	return f
+}
+
 func TestParityAfterAHandoverOnTheBaseLayerKeepsToWhatWasProved(t *testing.T) {
 	const video, proved = 325 * units.Kbps, 450 * units.Kbps
-	now, f := units.Instant(time.Hour), &Feed{policy: lowerBound{capacity: proved}}
+	now, f := units.Instant(time.Hour), withPolicy(lowerBound{capacity: proved})
 	f.StartAt(now, media.Base, 0)
-	if f.measureRoom(now, video, false); f.protection.room.rate == 0 || video+f.protection.room.rate > proved {
-		t.Errorf("parity may take %v", f.protection.room.rate)
+	if f.track.protection.measureRoom(now, video, false, f.track.handedOverLow(now)); f.track.protection.room.rate == 0 || video+f.track.protection.room.rate > proved {
+		t.Errorf("parity may take %v", f.track.protection.room.rate)
 	}
 }

@@ -48,21 +48,21 @@ func (s *silence) returned(excess time.Duration) {
 
 // filling returns how late the next report may be, if a queue has been growing on the way back. What is unreported has then arrived.
 // The viewer must have seen that queue too, and stretched the lease for it.
-func (f *Feed) filling() time.Duration {
+func (ln *link) filling() time.Duration {
 	const leastGrown, unstretched = 3, 1500 * time.Millisecond
-	if f.silence.grown < leastGrown || f.lease.length <= unstretched || f.Grace != 0 || f.lag.habitual() || f.carrier.ordered() {
+	if ln.silence.grown < leastGrown || ln.lease.length <= unstretched || ln.Grace != 0 || ln.lag.habitual() || ln.carrier.ordered() {
 		return 0
 	}
-	return f.silence.queued + overdue
+	return ln.silence.queued + overdue
 }
 
 // longestReturn bounds what is sent into a link that stalls just when its way back is full.
 const longestReturn = time.Second
 
 // returnWait is that wait, while a keyframe is being sent. To stop halfway through would waste the half that has gone.
-func (f *Feed) returnWait() time.Duration {
-	if p := f.stream.pending(); p != nil && p.Keyframe || f.stream.keyframeSent > f.Ledger.Acked() {
-		return f.silence.queued
+func (pc *pacing) returnWait() time.Duration {
+	if p := pc.stream.pending(); p != nil && p.Keyframe || pc.stream.keyframeSent > pc.link.Ledger.Acked() {
+		return pc.link.silence.queued
 	}
 	return 0
 }

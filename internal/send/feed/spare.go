@@ -9,12 +9,12 @@ import (
 
 // Spare returns what the viewer's link has to spare.
 func (f *Feed) Spare(now units.Instant) scavenge.Room {
-	l := scavenge.Link{Proved: f.capacity(), Backlog: f.stream.backlog(now), Occupied: f.demand.Urgent}
-	if layer := max(f.stream.layer, f.decision.Layer); layer != media.NoLayer {
-		l.Video = selector.Wire(f.view.Ladder[layer]) + f.protection.rate
+	l := scavenge.Link{Proved: f.link.capacity(), Backlog: f.track.stream.backlog(now), Occupied: f.demand.Urgent}
+	if layer := max(f.track.stream.layer, f.plan.decision.Layer); layer != media.NoLayer {
+		l.Video = selector.Wire(f.plan.view.Ladder[layer]) + f.track.protection.rate
 	}
-	if f.decision.Tight {
-		l.Limit = min(l.Proved, f.decision.Pace) // which on a shared link is this viewer's share
+	if f.plan.decision.Tight {
+		l.Limit = min(l.Proved, f.plan.decision.Pace) // which on a shared link is this viewer's share
 	}
-	return f.Leftover(now, l)
+	return f.link.Leftover(now, l)
 }

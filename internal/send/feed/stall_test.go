@@ -19,9 +19,9 @@ func TestWritesThatTrailMoreAndMoreAreNoQueueOnTheLink(t *testing.T) {
 		for at := start; at < start.Add(length); at = at.Add(every) {
 			samples = append(samples, path.Sample{Sent: path.Sent{At: at, Size: 1200, Train: 1}, Arrived: at.Sub(start) + trailing(0, at)})
 		}
-		f := Feed{Config: Config{Lateness: known}, Link: send.Link{Gauge: path.NewGauge()}}
-		f.discountLateness(samples)
-		f.Gauge.Take(start.Add(length), start.Add(length), samples)
+		ln := link{Config: Config{Lateness: known}, Link: send.Link{Gauge: path.NewGauge()}}
+		ln.discountLateness(samples)
+		ln.Gauge.Take(start.Add(length), start.Add(length), samples)
 		first, last := &samples[0], &samples[len(samples)-1]
 		return float64(last.Queue-first.Queue) / float64(last.At.Sub(first.At))
 	}

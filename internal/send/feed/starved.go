@@ -14,10 +14,10 @@ func (f *Feed) Starved(now units.Instant, padding bool) bool {
 	layer := f.Layer()
 	if layer == media.NoLayer {
 		return false
-	} else if f.stream.unfinished > 1 {
+	} else if f.track.stream.unfinished > 1 {
 		return true
 	}
 	// A camera that its uplink holds back passes for a slow one, but its frames are late or unfinished.
-	waited, interval := now.Sub(f.stream.begunAt)-f.Grace, f.Camera.Tracks[layer].Rung(now).Interval
-	return waited > bunching && (padding && interval > 0 && waited > 3*interval || f.stream.midFrame || f.Grace == 0 && f.Camera.Delay(now).Late())
+	waited, interval := now.Sub(f.track.stream.begunAt)-f.link.Grace, f.link.Camera.Tracks[layer].Rung(now).Interval
+	return waited > bunching && (padding && interval > 0 && waited > 3*interval || f.track.stream.midFrame || f.link.Grace == 0 && f.link.Camera.Delay(now).Late())
 }

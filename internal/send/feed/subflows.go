@@ -47,11 +47,11 @@ type subflows struct {
 
 // suffice reports whether they are to carry the video now.
 func (s *subflows) suffice() bool {
-	f, was := s.f, s.inUse
-	s.open = s.shell.Subflows(f.Session)
+	was := s.inUse
+	s.open = s.shell.Subflows(s.link.Session)
 	if s.inUse = s.open.Len() >= leastSubflows && !s.need.Harmful(); s.inUse && !was {
-		s.rtt, f.Gauge.Withheld = f.TCP.Connection(f.Session).RoundTrip, 0
-		f.protection.expect(s.losses.Share())
+		s.rtt, s.link.Gauge.Withheld = s.link.TCP.Connection(s.link.Session).RoundTrip, 0
+		s.track.protection.expect(s.losses.Share())
 	}
 	return s.inUse
 }
@@ -61,12 +61,12 @@ func (*subflows) lingers() bool { return true }
 func (s *subflows) takes(now units.Instant) units.Instant {
 	if s.readyAt != now && !s.find(now, s.open&s.usual) && !s.find(now, s.open&^s.usual) {
 		s.awaited = true
-		s.f.noteWithheld(now)
+		s.track.noteWithheld(now)
 		return now.Add(unsentRetry)
 	}
 	if s.awaited {
 		s.awaited = false
-		s.f.Pacer.Resume(now)
+		s.link.Pacer.Resume(now)
 	}
 	return now
 }
@@ -75,7 +75,7 @@ func (s *subflows) takes(now units.Instant) units.Instant {
 func (s *subflows) find(now units.Instant, set session.SubflowSet) bool {
 	s.next, s.readyAt = s.turn, 0
 	for range set.Len() {
-		if s.next = set.After(s.next); s.shell.Ready(s.f.Session, s.next) {
+		if s.next = set.After(s.next); s.shell.Ready(s.link.Session, s.next) {
 			s.readyAt = now
 			return true
 		}
@@ -88,39 +88,37 @@ func (s *subflows) Carry(head, body []byte) {
 		s.next = s.open.After(s.turn)
 	}
 	s.turn, s.readyAt = s.next, 0
-	s.reader.Sent(s.f.Ledger.NextSeq(), s.turn)
-	s.shell.SendOn(s.f.Session, s.turn, head, body)
+	s.reader.Sent(s.link.Ledger.NextSeq(), s.turn)
+	s.shell.SendOn(s.link.Session, s.turn, head, body)
 }
 
 // No packet follows the last ones to show TCP that they were lost, and its timer would make a freeze of a handover.
 // So they are followed by parity for all that one subflow may be holding up, and TCP sends nothing again.
 func (s *subflows) finish(now units.Instant) bool {
-	f := s.f
-	for n := min(f.Ledger.Unreported()/s.open.Len()+2, parity.Window); !s.finishing; n-- {
-		s.finishing = n == 0 || s.takes(now) > now || !f.sendParity(now)
+	for n := min(s.link.Ledger.Unreported()/s.open.Len()+2, parity.Window); !s.finishing; n-- {
+		s.finishing = n == 0 || s.takes(now) > now || !s.track.sendParity(now)
 	}
-	if f.TCP.Unsent(f.Session) {
+	if s.link.TCP.Unsent(s.link.Session) {
 		return false
 	}
-	s.shell.ResetSubflows(f.Session)
+	s.shell.ResetSubflows(s.link.Session)
 	return true
 }
 
 func (s *subflows) read(_ units.Instant, report *wire.Report) {
-	s.f.Gauge.TCP, s.f.Gauge.Ordered = true, false
-	s.reader.Read(report, &s.f.Ledger, s.f.Gauge.RTT)
+	s.link.Gauge.TCP, s.link.Gauge.Ordered = true, false
+	s.reader.Read(report, &s.link.Ledger, s.link.Gauge.RTT)
 }
 
 func (s *subflows) learn(now units.Instant, samples []path.Sample) {
-	f := s.f
-	f.repairs.forgo() // TCP is making them, and a second copy would only add to a congestion
-	s.losses.Take(now, samples, &f.Gauge)
+	s.track.repairs.forgo() // TCP is making them, and a second copy would only add to a congestion
+	s.losses.Take(now, samples, &s.link.Gauge)
 	s.narrow()
 	s.limit(now)
-	if s.need.Take(now, samples, &f.Gauge); s.need.Harmful() {
-		s.shell.ResetSubflows(f.Session) // or what they send again would keep the link full
-		f.giveUp(now)
-		f.chooseCarrier()
+	if s.need.Take(now, samples, &s.link.Gauge); s.need.Harmful() {
+		s.shell.ResetSubflows(s.link.Session) // or what they send again would keep the link full
+		s.track.giveUp(now)
+		s.chooseCarrier()
 	}
 	s.ask(now, s.need.Wanted(now))
 }
@@ -128,7 +126,7 @@ func (s *subflows) learn(now units.Instant, samples []path.Sample) {
 // If TCP's repair is lost too, a small window leaves it only its timer. What is that overdue goes again on another subflow.
 func (s *subflows) nacked(arrived units.Instant, seq uint16) {
 	const noticed, lightLoss = 30 * time.Millisecond, 0.08
-	r, g := &s.f.repairs, &s.f.Gauge
+	r, g := &s.track.repairs, &s.link.Gauge
 	calm := g.Loss.Recent() < lightLoss && g.Queue < 2*g.Margin()
 	if n, p := r.Find(seq); calm && p != nil && arrived.Sub(p.Sent) > 2*g.RTT+noticed {
 		p.Arrived, p.Strayed = false, true
@@ -139,7 +137,7 @@ func (s *subflows) nacked(arrived units.Instant, seq uint16) {
 // A loss takes with it what follows on its subflow, until TCP knows of it: in the mean, half of what parity waits for.
 func (s *subflows) erases(link parity.Path) (parity.Path, bool) {
 	const parityWaits = 150 * time.Millisecond
-	rtt := cmp.Or(s.rtt, s.f.Gauge.RTT) // TCP waits for no report
+	rtt := cmp.Or(s.rtt, s.link.Gauge.RTT) // TCP waits for no report
 	link.Burst *= 1 + min(rtt, parityWaits).Seconds()/2*link.Packets/float64(s.open.Len())
 	link.RTT = rtt * 5 / 4 // RFC 8985 §6.2
 	return link, true
@@ -148,29 +146,28 @@ func (s *subflows) erases(link parity.Path) (parity.Path, bool) {
 // narrow keeps a thin stream that has no parity to a few subflows. TCP learns of a loss from the next packet on the same one.
 func (s *subflows) narrow() {
 	const soon = 25 * time.Millisecond
-	f := s.f
-	if s.usual = s.open; f.protection.share > 0 || f.stream.layer == media.NoLayer {
+	if s.usual = s.open; s.track.protection.share > 0 || s.track.stream.layer == media.NoLayer {
 		return
 	}
-	for width := max(int(packetRate(&f.view.Ladder[f.stream.layer])*soon.Seconds()), 1); s.usual.Len() > width; {
+	for width := max(int(packetRate(&s.plan.view.Ladder[s.track.stream.layer])*soon.Seconds()), 1); s.usual.Len() > width; {
 		s.usual &= s.usual - 1
 	}
 }
 
 // limit withholds the layers whose packets the congestion windows would not let through. One that has ended is soon replaced.
 func (s *subflows) limit(now units.Instant) {
-	f, c := s.f, &s.f.view.Ceilings
-	most, was := s.losses.Packets(&f.Gauge, max(s.open.Len(), s.request.Expected(now))), c.Highest(now, selector.Windows)
-	if !parity.Repairable(f.view.Room, f.Gauge.RTT) {
+	c := &s.plan.view.Ceilings
+	most, was := s.losses.Packets(&s.link.Gauge, max(s.open.Len(), s.request.Expected(now))), c.Highest(now, selector.Windows)
+	if !parity.Repairable(s.plan.view.Room, s.link.Gauge.RTT) {
 		most /= unrepaired
 	}
 	measured := s.losses.Measured() // a guess keeps a viewer from climbing, but takes no layer away
 	if !measured {
-		was = min(was, f.decision.Layer)
+		was = min(was, s.plan.decision.Layer)
 	}
 	c.Lift(selector.Windows)
-	for l := f.view.Ladder.Above(media.Base); l != media.NoLayer; l = f.view.Ladder.Above(l) {
-		if needs := packetRate(&f.view.Ladder[l]); measured && needs > most || l > was && needs*toClimb > most {
+	for l := s.plan.view.Ladder.Above(media.Base); l != media.NoLayer; l = s.plan.view.Ladder.Above(l) {
+		if needs := packetRate(&s.plan.view.Ladder[l]); measured && needs > most || l > was && needs*toClimb > most {
 			c.Withhold(selector.Windows, l, units.Never)
 			return
 		}
@@ -179,53 +176,51 @@ func (s *subflows) limit(now units.Instant) {
 
 // readTrail reads what is still to be reported of subflows that are no longer in use.
 func (s *subflows) readTrail(report *wire.Report) {
-	if s.trailing = s.reader.Awaits(&s.f.Ledger); s.trailing {
-		s.reader.Read(report, &s.f.Ledger, s.f.Gauge.RTT)
+	if s.trailing = s.reader.Awaits(&s.link.Ledger); s.trailing {
+		s.reader.Read(report, &s.link.Ledger, s.link.Gauge.RTT)
 	}
 }
 
 // watchFirst takes a report of so many packets that the first connection has carried alone.
 func (s *subflows) watchFirst(now units.Instant, packets int) {
-	f := s.f
-	if f.view.Ceilings.Lift(selector.Windows); s.trailing {
-		f.repairs.forgo()
+	if s.plan.view.Ceilings.Lift(selector.Windows); s.trailing {
+		s.track.repairs.forgo()
 	}
 	// A connection that has lost nothing until it climbs may be emptying a policer's bucket. A sounding takes over by then.
 	const untilSounded = 3200 * time.Millisecond
-	if f.stream.layer > s.layer && f.Gauge.Resent == 0 {
+	if s.track.stream.layer > s.layer && s.link.Gauge.Resent == 0 {
 		s.climbed = now
 	}
-	if s.layer = max(f.stream.layer, media.Base); f.decision.Train.ID != 0 || s.climbed != 0 && now.Sub(s.climbed) < untilSounded {
+	if s.layer = max(s.track.stream.layer, media.Base); s.plan.decision.Train.ID != 0 || s.climbed != 0 && now.Sub(s.climbed) < untilSounded {
 		s.probed = now
 	}
-	s.losses.TakeFirst(now, packets, &f.Gauge)
-	if f.Grace > 0 && f.transit() > media.Deadline { // so far off, packets always wait for the window, and each loss passes for a queue's
+	s.losses.TakeFirst(now, packets, &s.link.Gauge)
+	if s.link.Grace > 0 && s.link.transit() > media.Deadline { // so far off, packets always wait for the window, and each loss passes for a queue's
 		s.need.Presume(now)
 	}
-	if s.need.TakeFirst(now, &f.Gauge, max(s.probed, f.stream.keyframeSent)); s.linkIsFull(now) {
+	if s.need.TakeFirst(now, &s.link.Gauge, max(s.probed, s.track.stream.keyframeSent)); s.linkIsFull(now) {
 		s.need.Full(now)
 	}
-	needsCredit := f.wayBack != nil && (f.credited > 0 || f.wantsCredit()) // which only one connection can earn
+	needsCredit := s.link.wayBack != nil && (s.link.credited > 0 || s.track.wantsCredit()) // which only one connection can earn
 	s.ask(now, s.need.Wanted(now) && !needsCredit)
 }
 
 // linkIsFull reports whether it is the link that holds the viewer down, and not TCP. On a long path the window passes for a thin link.
 func (s *subflows) linkIsFull(now units.Instant) bool {
-	f := s.f
-	thin := f.linkIsLimit() && f.capacity() < 2*selector.Wire(f.view.Ladder[media.Base]) && f.pathIsShort()
-	return thin || f.view.Ceilings.Holds(now, selector.Policer|selector.Crowd)
+	thin := s.plan.linkIsLimit() && s.link.capacity() < 2*selector.Wire(s.plan.view.Ladder[media.Base]) && s.track.pathIsShort()
+	return thin || s.plan.view.Ceilings.Holds(now, selector.Policer|selector.Crowd)
 }
 
 func (s *subflows) ask(now units.Instant, wanted bool) {
 	if count, due := s.request.Due(now, wanted, s.open.Len()); due && !s.finishing {
-		s.f.sendControl(control.AppendJSON(s.f.head[:0], control.KindSubflows, control.Subflows{Count: count}))
+		s.link.sendControl(control.AppendJSON(s.link.head[:0], control.KindSubflows, control.Subflows{Count: count}))
 	}
 }
 
 // Farewell takes back the video that subflows still hold. The answer to a farewell lets the next relay
 // begin, and on the first connection it would overtake what they have to send again.
 func (f *Feed) Farewell() {
-	if shell, ok := f.TCP.(session.SubflowSender); ok && f.Terms.WebSocket {
-		shell.ResetSubflows(f.Session)
+	if shell, ok := f.link.TCP.(session.SubflowSender); ok && f.link.Terms.WebSocket {
+		shell.ResetSubflows(f.link.Session)
 	}
 }

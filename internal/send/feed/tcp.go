@@ -36,24 +36,24 @@ type TCP interface {
 
 // tellExpiry passes each renewal of the lease on to the shell. A feed that gives its lease up, or
 // hands over, is taken at its word, so from then on its kernel may send nothing again either.
-func (f *Feed) tellExpiry() {
-	ends := f.leaseEnds()
-	if f.lease.lapsed {
-		ends = min(ends, f.lease.lapsedAt)
+func (tr *track) tellExpiry() {
+	ends := tr.link.leaseEnds()
+	if tr.link.lease.lapsed {
+		ends = min(ends, tr.link.lease.lapsedAt)
 	}
-	if f.seam.flushed != 0 {
-		ends = min(ends, f.seam.flushed)
+	if tr.seam.flushed != 0 {
+		ends = min(ends, tr.seam.flushed)
 	}
-	if f.TCP != nil && f.Steered && ends != f.lease.told {
-		f.lease.told = ends
-		f.TCP.Expire(f.Session, ends, f.lease.length, f.Gauge.RTT)
+	if tr.link.TCP != nil && tr.link.Steered && ends != tr.link.lease.told {
+		tr.link.lease.told = ends
+		tr.link.TCP.Expire(tr.link.Session, ends, tr.link.lease.length, tr.link.Gauge.RTT)
 	}
 }
 
 // tellDeadline tells the shell when a frame will be too old to leave. That matters most to a
 // plain player, which would show it.
-func (f *Feed) tellDeadline(p *media.Packet) {
-	if p.First && f.TCP != nil {
-		f.TCP.Perish(f.Session, p.Timestamp+f.timeline.offset, p.Captured.Add(f.deadline()-resetSlack))
+func (tr *track) tellDeadline(p *media.Packet) {
+	if p.First && tr.link.TCP != nil {
+		tr.link.TCP.Perish(tr.link.Session, p.Timestamp+tr.timeline.offset, p.Captured.Add(tr.link.deadline()-resetSlack))
 	}
 }

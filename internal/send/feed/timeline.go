@@ -19,9 +19,6 @@ type timeline struct {
 	asIs bool
 	// confusedAt is when a steered viewer's camera got a clock that reads much like the last.
 	confusedAt units.Instant
-
-	names control.Names
-	pongs int // since those changed
 }
 
 // follow keeps up with the camera, and reports whether its clock was replaced.
@@ -41,13 +38,13 @@ func (t *timeline) follow(now units.Instant, camera *media.Camera, grace time.Du
 
 // mistakable reports whether the viewer could take this timeline's frames for the last one's,
 // since it has echoed no Pong that told of the change. Clocks start at random, so that is rare.
-func (f *Feed) mistakable() bool {
-	return f.timeline.confusedAt != 0 && f.lease.echoed <= f.timeline.confusedAt
+func (tr *track) mistakable() bool {
+	return tr.timeline.confusedAt != 0 && tr.link.lease.echoed <= tr.timeline.confusedAt
 }
 
 // followTimeline starts the stream again if the camera has a new timeline.
-func (f *Feed) followTimeline(now units.Instant) {
-	if f.timeline.follow(now, f.Camera, f.Grace) {
-		f.stream, f.repairs.Offset = f.stream.anew(), f.timeline.offset
+func (tr *track) followTimeline(now units.Instant) {
+	if tr.timeline.follow(now, tr.link.Camera, tr.link.Grace) {
+		tr.stream, tr.repairs.Offset = tr.stream.anew(), tr.timeline.offset
 	}
 }

@@ -28,14 +28,14 @@ type timeout struct {
 
 // stalledUntil returns when TCP may be given more, if it may not be now.
 func (c *connection) stalledUntil(now units.Instant) units.Instant {
-	f, t := c.f, &c.timeout
-	if f.stream.layer > media.Base {
+	t := &c.timeout
+	if c.track.stream.layer > media.Base {
 		*t = timeout{}
 		return now
 	}
-	pace := max(f.decision.Pace, leastPace/10)
-	if s := c.describe(now); s.Waiting && s.Resent > 1 && s.RoundTrip > 0 && pace.In(s.RoundTrip) < segment {
-		t.since, f.Gauge.Withheld = cmp.Or(t.since, now), now
+	pace := max(c.plan.decision.Pace, leastPace/10)
+	if s := c.link.describeConnection(now); s.Waiting && s.Resent > 1 && s.RoundTrip > 0 && pace.In(s.RoundTrip) < segment {
+		t.since, c.link.Gauge.Withheld = cmp.Or(t.since, now), now
 		return now.Add(unsentRetry)
 	}
 	if t.since != 0 && now.Sub(t.since) > timedOut { // the kernel has just sent what it held, at one go
@@ -45,8 +45,8 @@ func (c *connection) stalledUntil(now units.Instant) units.Instant {
 	return max(t.resumes, now)
 }
 
-// recent reports whether there has lately been one. Video is then sent evenly, and no faster than it must be.
-func (t *timeout) recent(now units.Instant) bool {
+// fragile reports whether there has lately been one. Video is then sent evenly, and no faster than it must be.
+func (c *connection) fragile(now units.Instant) bool {
 	const memory = 20 * time.Second // outlasts the rest between two probes
-	return t.resumes != 0 && now.Sub(t.resumes) < memory
+	return c.timeout.resumes != 0 && now.Sub(c.timeout.resumes) < memory
 }

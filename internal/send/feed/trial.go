@@ -37,11 +37,11 @@ func (t *trial) doubt(now units.Instant, layer media.Layer) {
 }
 
 // limitFailedTrial withholds the layer, if a doubt has come and its keyframes have no time to spare.
-func (f *Feed) limitFailedTrial(now units.Instant, slacks *slacks) {
-	t := &f.trial
-	if t.doubted && f.tooFarFor(t.layer, slacks[t.layer], 0) {
+func (ch *chooser) limitFailedTrial(now units.Instant, slacks *slacks) {
+	t := &ch.track.trial
+	if t.doubted && ch.tooFarFor(t.layer, slacks[t.layer], 0) {
 		t.ends = now
-		f.view.Ceilings.Withhold(selector.FailedTrial, t.layer, now.Add(setAside))
+		ch.plan.view.Ceilings.Withhold(selector.FailedTrial, t.layer, now.Add(setAside))
 	}
 	t.doubted = false
 }

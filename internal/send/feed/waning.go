@@ -18,24 +18,24 @@ const outgrownFor = 20 * time.Second
 // It must, though the Pings show no drift: that could be hiding a way back that shortens.
 // It can be proved again only by a test, which a layer that is short of time cannot bear. Left
 // alone, the picture would freeze for seconds. A layer lower the test passes, and the viewer climbs back.
-func (f *Feed) limitWaning(now units.Instant, slacks *slacks) {
-	if f.ageing() {
-		f.limitAgeing(now, slacks)
+func (ch *chooser) limitWaning(now units.Instant, slacks *slacks) {
+	if ch.ageing() {
+		ch.limitAgeing(now, slacks)
 		return
 	}
-	if f.resumeBelowTest(now); !f.waning || !f.lacksCredit() {
-		f.view.Ceilings.Lift(selector.WaningCredit)
+	if ch.resumeBelowTest(now); !ch.link.waning || !ch.link.lacksCredit() {
+		ch.plan.view.Ceilings.Lift(selector.WaningCredit)
 		return
 	}
-	if r := &f.restart; f.stream.broken() && r.layer > r.proven { // it broke as soon as it was reached, and will have less time when it is again
-		f.view.Ceilings.Withhold(selector.WaningCredit, r.layer, now.Add(outgrownFor))
+	if r := &ch.restart; ch.track.stream.broken() && r.layer > r.proven { // it broke as soon as it was reached, and will have less time when it is again
+		ch.plan.view.Ceilings.Withhold(selector.WaningCredit, r.layer, now.Add(outgrownFor))
 	}
 	// A link that has fallen under the layer is the policy's affair. No overrun is allowed for:
 	// the room only shrinks, so keyframes that are late by a little would stay so.
-	if l := f.stream.layer; l > media.Base {
-		rung, capacity := &f.view.Ladder[l], f.capacity()
-		if capacity > rung.Rate && capacity.TimeFor(onWire(rung.Keyframe)) > f.view.KeyframeRoom[l] {
-			f.view.Ceilings.Withhold(selector.WaningCredit, l, now.Add(outgrownFor))
+	if l := ch.track.stream.layer; l > media.Base {
+		rung, capacity := &ch.plan.view.Ladder[l], ch.link.capacity()
+		if capacity > rung.Rate && capacity.TimeFor(onWire(rung.Keyframe)) > ch.plan.view.KeyframeRoom[l] {
+			ch.plan.view.Ceilings.Withhold(selector.WaningCredit, l, now.Add(outgrownFor))
 		}
 	}
 }
