@@ -104,6 +104,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	live.Persistent, source.Explain, source.Deadline = recorder != nil, live.Explain, live.Deadline
+	source.Connected = live.Connected
 	source.Wanted = func(layer int) bool { return live.Wanted(layer) || history.Wants(layer) }
 
 	ctx, stop := context.WithCancel(ctx)

@@ -42,6 +42,8 @@ type Config struct {
 	// Explain, if set, is told what the source's delay is made of: every second
 	// while pictures come, and at once when they become too old to send.
 	Explain func(media.SourceDelay)
+	// Connected, if set, is asked whether a relay is reached, before the log says that pictures are sent.
+	Connected func() bool
 	// WrongClock, if set, is called once a Synchronised source has shown that it is not, before any picture is dated by that.
 	WrongClock func()
 	// Options, if set, replaces our settings of the encoder with ffmpeg's options

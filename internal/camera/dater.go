@@ -68,6 +68,7 @@ type dater struct {
 	clockIsWrong   bool
 	said           verdict
 	saidOverloaded bool
+	untold         bool // the log has yet to be told of said, since no relay is reached
 	sureAt         time.Time
 	explainedAt    time.Time
 }
@@ -97,7 +98,7 @@ func (d *dater) connect(source *decoder, interval time.Duration, first []picture
 }
 
 func (d *dater) reconnect(now time.Time) {
-	d.said, d.sureAt, d.misfitted, d.stays = unsaid, now, 0, stays{}
+	d.said, d.untold, d.sureAt, d.misfitted, d.stays = unsaid, false, now, 0, stays{}
 	d.meter.Reconnect()
 	d.recovery.Reconnect()
 }
@@ -232,6 +233,10 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 	}
 	if verdict != d.said || verdict == late && delay.Overloaded != d.saidOverloaded {
 		d.said, d.saidOverloaded = verdict, delay.Overloaded
+		d.untold = true
+	}
+	if d.untold && !d.awaitsRelay(delay) {
+		d.untold = false
 		d.say(delay)
 	}
 	needsThreads := delay.Overloaded && d.Recorder == nil && d.Source.remote() && d.source.mayThread.Load() && !d.source.source.threaded
@@ -240,6 +245,12 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 		return errLate
 	}
 	return nil
+}
+
+// awaitsRelay reports whether the log would say that pictures are sent, while they can reach no relay.
+func (d *dater) awaitsRelay(delay media.SourceDelay) bool {
+	sent := d.said == live || d.said == late && !d.tooOld(delay.Total())
+	return sent && d.Connected != nil && !d.Connected()
 }
 
 func (d *dater) say(delay media.SourceDelay) {

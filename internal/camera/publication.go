@@ -86,6 +86,12 @@ func (p *Publication) Wanted(layer int) bool {
 	return publisher != nil && publisher.Wanted(layer)
 }
 
+// Connected reports whether there is a publisher, and it reaches a relay.
+func (p *Publication) Connected() bool {
+	publisher := p.Publisher()
+	return publisher != nil && publisher.Stats().Relay != ""
+}
+
 // Deadline is the publisher's.
 func (p *Publication) Deadline() time.Duration {
 	if publisher := p.Publisher(); publisher != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -39,13 +40,14 @@ type dialler struct {
 	poller *udp.Poller
 
 	// The rest belongs to the loop.
-	dialled    map[session.ID]*peer // those that send checks on a timer
-	nextCheck  units.Instant
-	fallback   fallback
-	picturedAt units.Instant
-	lostSize   int           // the last UDP path to be tried lost every packet of that size; zero if not
-	bestTrip   time.Duration // see session.Lag
-	modems     [session.MaxPaths]ModemStats
+	dialled     map[session.ID]*peer // those that send checks on a timer
+	nextCheck   units.Instant
+	fallback    fallback
+	tryingSince units.Instant // the first dial since a session last opened; zero if there has been none
+	picturedAt  units.Instant
+	lostSize    int           // the last UDP path to be tried lost every packet of that size; zero if not
+	bestTrip    time.Duration // see session.Lag
+	modems      [session.MaxPaths]ModemStats
 }
 
 // caller is what only the dialling end of a session has: it is ICE's
@@ -63,6 +65,7 @@ type caller struct {
 	triedTCP, triedWebSocket bool
 	stepped                  atomic.Int64 // the Instant of signalling's last step, which is taken off the loop
 	stepTook, tlsTook        atomic.Int64 // Durations
+	connected                atomic.Bool  // signalling has had a TCP connection
 	lag                      session.Lag
 	mtu                      [session.MaxPaths]pathMTU
 	plugs                    [session.MaxPaths]plug // in place of socket, if there are modems
@@ -74,7 +77,7 @@ func (d *dialler) dial(id session.ID, relay session.Address, request session.Req
 	c := &caller{relay: relay, request: request, lag: session.Lag{Best: &d.bestTrip}}
 	c.offer, c.withdraw = context.WithCancel(p.ctx)
 	c.stepped.Store(int64(d.engine.now)) // and no later, or to begin would pass for a step
-	p.caller = c
+	p.caller, d.tryingSince = c, cmp.Or(d.tryingSince, d.engine.now)
 	d.engine.allowFragments(p, request)
 	c.triedWebSocket = d.config.Upgrade != nil && (d.config.Signal == nil || d.fallback.skipsUDP(d.engine.now, request))
 	skipsUDP := c.triedWebSocket
@@ -107,8 +110,10 @@ func (c *caller) traced(ctx context.Context) context.Context {
 		ConnectDone: func(_, _ string, err error) {
 			if err == nil { // and not a spare attempt that was given up
 				c.step()
+				c.connected.Store(true)
 			}
 		},
+		GotConn: func(httptrace.GotConnInfo) { c.connected.Store(true) }, // it may be one that was kept
 		TLSHandshakeDone: func(tls.ConnectionState, error) {
 			c.step()
 			c.tlsTook.Store(c.stepTook.Load())

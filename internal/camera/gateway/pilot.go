@@ -54,6 +54,7 @@ func (p *pilot) run() {
 func (p *pilot) publish() {
 	live := p.gateway.config.Publish(p.key.camera, p.key.id, &p.camera.Camera)
 	p.camera.Wanted, p.camera.Explain, p.camera.Alive, p.camera.Deadline = live.Wanted, live.Explain, live.Alive, live.Deadline
+	p.camera.Connected = live.Connected
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { p.hangUp(p.attend(live)) })
@@ -105,8 +106,7 @@ func (p *pilot) attend(live *camera.Publication) (err error) {
 			return nil
 		}
 		p.gateway.counters.count(p.camera.TakeStats())
-		publisher := live.Publisher()
-		p.cutOff.Store(publisher == nil || publisher.Stats().Relay == "")
+		p.cutOff.Store(!live.Connected())
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/clients/failover"
@@ -159,6 +160,14 @@ func (p *Publisher) Stats() Stats {
 		stats.Standby = l.Relay
 	}
 	return stats
+}
+
+// Late returns how far overdue the active relay's answer to a Ping is, or zero if there is no such relay.
+func (p *Publisher) Late(now units.Instant) time.Duration {
+	if l := p.lines.Active; l != nil {
+		return l.Late(now)
+	}
+	return 0
 }
 
 // Informant returns a relay that may know of more than it has named, or "".
