@@ -25,7 +25,7 @@ udp: ":8189"
 
 # One or more public keys, from `steadycast token keygen`. A change applies within
 # two seconds, and removing a key ends the sessions that it let in.
-# It may also be a JWKS: a file, or an issuer's https:// URL.
+# It may also be a JWKS: a file, or an issuer's https:// URL. Give a list for several.
 keys: /etc/steadycast/steadycast.pub
 # In place of keys: let anybody watch, publish and operate.
 #open: true

@@ -173,7 +173,7 @@ paths:
   /api/recordings:
     get:
       operationId: listRecordedCameras
-      summary: The cameras in the store that the token may watch
+      summary: The cameras in the store of which the token opens some recording
       description: This and the paths under it are 501 on a relay with no --store.
       tags: [cameras]
       parameters: [{$ref: "#/components/parameters/find"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/after"}]
@@ -198,7 +198,7 @@ paths:
     get:
       operationId: getClip
       summary: A clip of a recording
-      description: It is 404 if all of that time is a known hole, and 409 with `next` or `takes` if it cannot be one file.
+      description: It is 403 if the token opens none of that time, 404 if all of it is a known hole, and 409 with `next` or `takes` if it cannot be one file.
       tags: [cameras]
       parameters:
         - $ref: "#/components/parameters/camera"
@@ -525,6 +525,7 @@ components:
             stale: {type: boolean}
             by_arrival: {type: boolean, description: Some were matched with the frame only by when they came.}
         offset_ms: {type: integer, description: "How much later it is, if not."}
+        age_ms: {type: integer, description: "How old the frame was when the camera's relay began to answer."}
         time: {type: string, format: date-time}
         basis: {$ref: "#/components/schemas/Basis"}
         of: {type: string, description: What it was made of.}
@@ -551,6 +552,7 @@ components:
         unknown: {type: array, items: {$ref: "#/components/schemas/Hole"}}
         take_holes: {type: array, items: {$ref: "#/components/schemas/Hole"}, description: "The times that one take lacks, and another has."}
         next: {type: string, format: date-time, description: Ask again from here.}
+        limited: {type: string, description: "Which time the token opens, in words, unless it opens all."}
     RecordedSpan:
       type: object
       required: [from, to, codec, basis, reencoded, take, late_ms, bytes]
@@ -576,6 +578,7 @@ components:
         why: {type: string}
         empty: {type: boolean, description: "It is a `loss` that has no frames, as no other hole has."}
         take: {type: string, description: "It is true of that take alone, since another has frames of its time."}
+        withheld: {type: boolean, description: It is unknown only because the token does not open that time.}
     Cluster:
       type: object
       required: [complete, knows_all, relays, cameras, uplinks, worst, total]

@@ -168,3 +168,13 @@ func TestAPhoneFindsTheNewestRecordingAndScrubsByTouch(t *testing.T) {
 	must(t, b.Do(chromedp.Navigate(r.url+"/recordings?#camera=mast&token="+r.token(token.Grant{Watch: []string{"other"}}, time.Hour))))
 	b.await(`$('#notice').textContent.includes('may not watch mast') && !$('video')`)
 }
+
+func TestThePageSaysWhyATokenOpensNoEarlierTime(t *testing.T) {
+	f := recordFlight(t)
+	t.Setenv("STEADYCAST_STORE", f.dir)
+	r := startRelay(t)
+	page := r.url + "/recordings#camera=mast&token=" + r.token(token.Grant{Watch: []string{"mast"}}, time.Hour)
+	openAfter(t, seeRecording, page).await(`$('#notice').textContent.includes('this token opens recordings only from') && !$('video')`)
+	openAfter(t, seeRecording, page+"&time="+f.at(30).UTC().Format(time.RFC3339)).
+		await(`$('#headline').textContent === 'Not open to this token' && $('#cause').textContent.includes('--recordings') && !$('video')`)
+}

@@ -61,11 +61,15 @@ func (c *clipCommand) Run(ctx context.Context) error {
 
 // unsaved fails if a list has video where the files have none.
 func (c *clipCommand) unsaved(l archive.Listing) (err error) {
+	why := "the keyframe that it needs is missing or too far back, or it has just been deleted"
+	if l.Limited != "" {
+		why += ", or it needs a frame of a time that the token does not open"
+	}
 	for _, span := range l.Of(c.Take).Spans {
 		l.Spans = []archive.Span{span}
 		for _, when := range l.Sound(l.Period, span.Take, slices.Concat(c.held[""], c.held[span.Take])...) {
 			if when.To.Sub(when.From.Time) > archive.MaxOverlap {
-				err = errors.Join(err, fmt.Errorf("the time from %s to %s is recorded, but is in no file: the keyframe that it needs is missing or too far back, or it has just been deleted", when.From, when.To))
+				err = errors.Join(err, fmt.Errorf("the time from %s to %s is recorded, but is in no file: %s", when.From, when.To, why))
 			}
 		}
 	}

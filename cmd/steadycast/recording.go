@@ -134,6 +134,12 @@ func (c *listCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			return json.NewEncoder(os.Stdout).Encode(l)
 		}
+		if c.From.at.IsZero() && l.Limited != "" {
+			if len(l.Spans) == 0 {
+				return fmt.Errorf("no recording of %s is listed, and %s", l.Camera, l.Limited)
+			}
+			fmt.Fprintf(os.Stderr, "There may be more: %s.\n", l.Limited)
+		}
 		if c.From.at.IsZero() && len(l.Spans) == 0 {
 			return fmt.Errorf("there is no recording of %s there until %s; check its name, or wait for its upload", l.Camera, l.To)
 		}
@@ -158,7 +164,7 @@ func printListing(w io.Writer, l archive.Listing) error {
 		row(h.Period, "HOLE", h.Why)
 	}
 	for _, h := range slices.Concat(l.Unknown, l.Unchecked()) {
-		row(h.Period, "not known", h.Why)
+		row(h.Period, map[bool]string{false: "not known", true: "withheld"}[h.Withheld], h.Why)
 	}
 	slices.Sort(rows)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)

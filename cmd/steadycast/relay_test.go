@@ -57,3 +57,16 @@ func TestARelayTakesNoValueForAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysThatAreGivenTwiceAreBothUsed(t *testing.T) {
+	const url = "https://login.example.com/keys?for=a,b"
+	list, one := t.TempDir()+"/list.yaml", t.TempDir()+"/one.yaml"
+	os.WriteFile(list, []byte("keys:\n- a.pub\n- "+url), 0o600)
+	os.WriteFile(one, []byte("keys: "+url), 0o600)
+	for line, want := range map[string]string{"--keys a.pub --keys " + url: "a.pub " + url, "--config " + list: "a.pub " + url, "--config " + one: url} {
+		var c commands
+		if _, err := kong.Must(&c).Parse(strings.Fields("relay " + line)); err != nil || strings.Join(c.Relay.Keys, " ") != want {
+			t.Errorf("%s gives %q: %v", line, c.Relay.Keys, err)
+		}
+	}
+}

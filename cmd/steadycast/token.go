@@ -31,14 +31,16 @@ func (tokenCommand) Help() string {
     steadycast token keygen
     steadycast token --publish drone-1 --for 720h
     steadycast token --watch 'drone-*' --name ada
+    steadycast token --watch drone-1 --recordings all
     steadycast token --operate
     steadycast token revoke --name ada`
 }
 
 type signCommand struct {
-	Key     string   `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
-	Watch   []string `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
-	Publish []string `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
+	Key        string   `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
+	Watch      []string `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
+	Publish    []string `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
+	Recordings *string  `placeholder:"SPAN" help:"The time of which it opens those cameras' recordings: all; FROM/TO, as in 2027-01-08T10:00:00Z/2027-01-08T12:00:00Z; FROM, with no end; or how far back, such as 48h. Without it, from now on."`
 	// Operate gains the operator's page and API, which has no figure. It is off because they show every camera and who
 	// watches it. Turn it on in the tokens of those who run the cluster. No journal entry weighs it;
 	// journal/relay-shell.md says how that API is served.
@@ -63,12 +65,29 @@ func (c *signCommand) Run() error {
 		return badInput(err)
 	}
 	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions, Rank: c.Rank, Edge: c.Edge, At: c.At}
+	if grant.Recordings, err = c.recordings(); err != nil {
+		return badInput(err)
+	}
 	text, err := signer.Sign(cmp.Or(c.Name, c.Edge), grant, time.Now().Add(c.For))
 	if err != nil {
 		return badInput(err)
 	}
 	_, err = fmt.Println(text) // a job that renews a token file must learn of a full disk
 	return err
+}
+
+func (c *signCommand) recordings() (*token.Span, error) {
+	if c.Recordings == nil {
+		return nil, nil
+	}
+	if len(c.Watch) == 0 {
+		return nil, errors.New("--recordings opens those of the cameras that may be watched; give --watch CAMERA too")
+	}
+	span, err := token.ParseSpan(*c.Recordings, time.Now())
+	if err != nil {
+		return nil, fmt.Errorf("--recordings: %w", err)
+	}
+	return &span, nil
 }
 
 func readSigner(file string) (*token.Signer, error) {

@@ -55,7 +55,9 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 	// Times are given out to the millisecond, and each must find its own frame again.
 	const rounding = time.Millisecond - 1
 	origin, last := p.pieces[0].Start, p.pieces[len(p.pieces)-1]
-	from := later(p.From, origin)
+	count := len(frames)
+	frames, allEnd := p.Within.sift(frames, origin, last.End().Sub(origin))
+	sifted, from := len(frames) < count, later(p.From, origin)
 	for _, h := range account(p.pieces, from, from).Holes {
 		if !h.Cause.Damages() {
 			from = h.To.Time
@@ -64,19 +66,22 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 	since, until := from.Sub(origin)+rounding, min(p.To.Sub(origin), 24*time.Hour)+rounding
 	first, whole := entry(last.Codec, frames, since, until)
 	unrefreshed := !whole && first >= 0 && frames[first].At <= since
-	if unrefreshed && p.reachBack() {
+	if unrefreshed && origin.After(p.Within.From) && p.reachBack() {
 		return p.Cut(ctx, s)
+	}
+	if sifted && (first < 0 || from.Sub(origin) >= allEnd) {
+		return nil, p.Within.needsOutside()
 	}
 	if first < 0 {
 		return nil, errNoKeyframe
 	}
-	frames, shown, end := trim(frames[first:], since, until, last.End().Sub(origin))
+	frames, shown, end := trim(frames[first:], since, until, allEnd)
 	at := func(d time.Duration) Time { return Time{origin.Add(d).Truncate(time.Millisecond)} }
 	clip := &Clip{Label: Label{Start: at(frames[0].At), End: at(end), Frame: at(shown), Basis: last.Basis, Next: Time{p.next}}}
 	if clip.Holes = p.holes(clip.Start.Time, from); unrefreshed {
 		clip.Holes = max(clip.Holes, 1)
 	}
-	within := account(p.pieces, clip.Start.Time, clip.End.Add(-time.Millisecond))
+	within := p.Within.cropListing(account(p.pieces, clip.Start.Time, clip.End.Add(-time.Millisecond)))
 	for _, holes := range [][]Hole{within.Holes, within.Unknown} {
 		for i := range holes {
 			holes[i].Why, holes[i].Empty, holes[i].Take = "", false, "" // new words must not change a checksum
@@ -117,9 +122,9 @@ func (p *Plan) holes(start, recorded time.Time) int {
 	if !p.next.IsZero() {
 		to = later(from, p.next.Add(-time.Millisecond))
 	}
-	l := account(p.near, from, to)
+	l := p.Within.cropListing(account(p.near, from, to))
 	count := len(l.Holes) + len(l.Unknown)
-	if p.unshown || start.Sub(recorded) > MaxOverlap {
+	if p.unshown || p.narrowed || start.Sub(recorded) > MaxOverlap {
 		count++
 	}
 	return count

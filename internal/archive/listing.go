@@ -56,6 +56,8 @@ type Hole struct {
 	Empty bool `json:"empty,omitempty"`
 	// Take is set if it is true of that one alone, since another has frames of its time.
 	Take string `json:"take,omitempty"`
+	// Withheld says that a time is unknown only because it is outside the asker's Window.
+	Withheld bool `json:"withheld,omitempty"`
 }
 
 // Listing accounts for every instant of its Period. Spans and holes may reach beyond that.
@@ -69,6 +71,8 @@ type Listing struct {
 	TakeHoles []Hole `json:"take_holes,omitempty"`
 	// Next is where to go on from, if the Period is less than was asked for.
 	Next Time `json:"next,omitzero"`
+	// Limited says in words which time the asker may open, unless that is all.
+	Limited string `json:"limited,omitempty"`
 }
 
 // Sound returns the parts of a period that a take has, or any if that is empty, and that lie in no hole, nor in except.

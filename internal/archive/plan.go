@@ -23,6 +23,8 @@ type Request struct {
 	Take string
 	// Part accepts the first part of what cannot be one file.
 	Part bool
+	// Within is the time that the asker may open.
+	Within Window
 }
 
 // Refusal says why there is no such clip.
@@ -40,10 +42,11 @@ type Plan struct {
 	Request
 	Bytes int64
 
-	pieces  []Piece
-	near    []Piece // all that tell of its time
-	next    time.Time
-	unshown bool // pieces before those are left out, for want of a keyframe
+	pieces   []Piece
+	near     []Piece // all that tell of its time
+	next     time.Time
+	unshown  bool // pieces before those are left out, for want of a keyframe
+	narrowed bool // some of what was asked for is outside its window
 }
 
 var errNoKeyframe = &Refusal{Status: http.StatusConflict, Why: "that time is recorded, but the keyframe that it needs is missing or too far back; ask for a later time too"}
@@ -54,6 +57,10 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 		return nil, &Refusal{Status: http.StatusBadRequest, Why: "a clip needs a time to go from, and one to go to that is no earlier"}
 	}
 	r.From, r.To = r.From.Truncate(time.Millisecond), r.To.Truncate(time.Millisecond) // as a relay is asked
+	narrowed, err := r.narrow()
+	if err != nil {
+		return nil, err
+	}
 	near, next, err := around(ctx, s, r.Camera, r.From, r.To)
 	if err != nil {
 		return nil, err
@@ -73,7 +80,7 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 	} else {
 		return nil, &Refusal{Status: http.StatusServiceUnavailable, Why: notKnown}
 	}
-	plan := &Plan{Request: r, near: near, next: next}
+	plan := &Plan{Request: r, near: near, next: next, narrowed: narrowed}
 	if plan.pieces, err = leadIn(ctx, s, r, near, wanted[0]); err != nil {
 		return nil, err
 	}
@@ -114,7 +121,7 @@ func (p *Plan) needsParts(why string) error {
 
 // checkHole refuses a request that lies wholly where there are known to be no frames.
 func checkHole(pieces []Piece, r Request) error {
-	for _, h := range account(pieces, r.From, r.To).Holes {
+	for _, h := range r.Within.cropListing(account(pieces, r.From, r.To)).Holes {
 		if (!h.Cause.Damages() || h.Empty) && !h.From.After(r.From) && h.To.After(r.To) {
 			return &Refusal{Status: http.StatusNotFound, Why: fmt.Sprintf("the agent recorded nothing from %s to %s: %s", h.From, h.To, h.Why)}
 		}

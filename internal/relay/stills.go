@@ -92,6 +92,15 @@ func (r *Relay) PursueStill(now units.Instant, call *StillCall) StillNews {
 	return StillNews{}
 }
 
+// FrameAge returns how long ago a frame of a camera that publishes here was captured, or zero if that is not known.
+func (r *Relay) FrameAge(now units.Instant, camera string, frame still.Frame) time.Duration {
+	c := r.cameras[camera]
+	if c == nil || c.video.Timeline != frame.Run {
+		return 0
+	}
+	return max(1, now.Sub(c.video.Clock.Captured(now, frame.Timestamp)))
+}
+
 // replaced reports whether a run is known to have given way to the publisher here. Or else it may be the later one, on another relay.
 func (c *camera) replaced(now units.Instant, s *source, run uint32) bool {
 	followed := slices.ContainsFunc(c.shown, func(e observation) bool { return uint32(e.run) == run && e.began < s.began && e.rank <= s.rank })

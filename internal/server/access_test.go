@@ -237,10 +237,10 @@ func TestBadSettingsSayWhatToDo(t *testing.T) {
 	peers := []string{"http://relay-2"}
 	for words, c := range map[string]server.Config{
 		"let anybody watch and publish with --open": {},
-		"give one of the two":                       {Open: true, Keys: f.keys},
-		"no such file":                              {Keys: f.keys + ".missing"},
-		"has no key":                                {Keys: os.DevNull},
-		"wants only public keys":                    {Keys: private},
+		"give one of the two":                       {Open: true, Keys: []string{f.keys}},
+		"no such file":                              {Keys: []string{f.keys + ".missing"}},
+		"has no key":                                {Keys: []string{os.DevNull}},
+		"wants only public keys":                    {Keys: []string{private}},
 		"need a --secret":                           {Open: true, BusListen: ":0"},
 		"needs 20":                                  {Open: true, Peers: peers, Secret: "password"},
 		"give --url":                                {Open: true, Peers: peers, Secret: f.secret, Listen: ":0"},

@@ -35,7 +35,7 @@ type Config struct {
 	// journal/a-crowded-relay.md shows what its traces found.
 	Admin string `group:"Addresses" env:"ADMIN" placeholder:"HOST:PORT" help:"For metrics and profiles, which ask for no token: keep it private."`
 
-	Keys string `group:"Access" env:"KEYS" placeholder:"FILE|URL" help:"The public keys that tokens are checked with, as PEM or a JWKS. Changes apply without a restart."`
+	Keys []string `group:"Access" env:"KEYS" sep:"none" placeholder:"FILE|URL" help:"The public keys that tokens are checked with, as PEM or a JWKS. Give it again for more. Changes apply without a restart."`
 	// StateDir lets tokens be revoked, which has no figure. It is off because only the operator knows a disk that
 	// lasts. Give every relay one of its own. See journal/revocation.md.
 	StateDir string `group:"Access" env:"STATE_DIR" placeholder:"DIRECTORY" help:"Where this relay keeps what must outlast it, such as revocations. Each relay needs its own."`
@@ -167,9 +167,9 @@ func (c Config) validate() error {
 		}
 	}
 	switch {
-	case c.Keys == "" && !c.Open:
+	case len(c.Keys) == 0 && !c.Open:
 		return mistake("there is no key to check tokens with; run `steadycast token keygen` and give --keys steadycast.pub, or let anybody watch and publish with --open")
-	case c.Keys != "" && c.Open:
+	case len(c.Keys) > 0 && c.Open:
 		return mistake("--open would let in those whom --keys keeps out; give one of the two")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return mistake("--tls-cert and --tls-key go together")

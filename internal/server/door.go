@@ -18,7 +18,7 @@ import (
 
 // door decides who may do what.
 type door struct {
-	keys   *watched[token.Keys] // nil if the relay runs open
+	keys   keySources // nil if the relay runs open
 	secret token.Secrets
 	// plainHTTP says that tokens may have crossed a network unencrypted.
 	plainHTTP bool
@@ -43,21 +43,23 @@ const reportScope = "report"
 
 func pullScope(camera string) string { return "pull/" + camera }
 
-func (s *Server) openDoor() (err error) {
+func (s *Server) openDoor() error {
 	s.door = &door{secret: s.config.secrets(), plainHTTP: s.config.plainHTTP(), checking: make(chan struct{}, max(1, transport.Cores()/4))}
 	if s.door.stateful = s.config.StateDir != ""; s.config.Open {
 		return nil
 	}
-	s.door.keys, err = s.watchKeys()
-	if errors.Is(err, token.ErrPassedOver) && !errors.Is(err, token.ErrTooManyKeys) && len(s.door.keys.current()) > 0 {
-		s.log.Warn("loaded in part", "error", err)
-	} else if err != nil {
-		return mistake("--keys: %w", err)
+	for _, place := range s.config.Keys {
+		source, err := watchKeys(place)
+		if errors.Is(err, token.ErrPassedOver) && !errors.Is(err, token.ErrTooManyKeys) && len(source.current()) > 0 {
+			s.log.Warn("loaded in part", "error", err)
+		} else if err != nil {
+			return mistake("--keys: %w", err)
+		}
+		s.door.keys, s.files = append(s.door.keys, source), append(s.files, source)
 	}
 	if len(s.door.keys.current()) == 0 {
-		return mistake("--keys: %s has no key, so nobody could be admitted; make one with: steadycast token keygen", s.config.Keys)
+		return mistake("--keys: %s has no key, so nobody could be admitted; make one with: steadycast token keygen", s.door.keys[0].paths[0])
 	}
-	s.files = append(s.files, s.door.keys)
 	return nil
 }
 

@@ -11,7 +11,7 @@ import (
 func TestAnEdgeThatCameThroughAnOpenDoorLapsesOnceThereAreKeys(t *testing.T) {
 	pass := token.Pass{Grant: token.Everything}
 	pass.Edge = "ship"
-	open, locked := &door{}, &door{keys: new(watched[token.Keys])}
+	open, locked := &door{}, &door{keys: keySources{new(watched[token.Keys])}}
 	if before, after := open.lapsed(pass, time.Now()), locked.lapsed(pass, time.Now()); before != nil || after == nil {
 		t.Errorf("while open: %v; with keys: %v", before, after)
 	}

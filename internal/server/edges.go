@@ -208,7 +208,10 @@ func (s *stills) serveStillToEdge(w http.ResponseWriter, r *http.Request) *probl
 	ctx, cancel := s.stillContext(w, r)
 	defer cancel()
 	defer s.abortIfRevoked(r, pass)()
-	return s.sendAcross(ctx, w, connOf(r), q.Holder, q, func(q stillQuery) (stillBody, *problem) { return s.tryStill(ctx, q, time.Now().Add(stillPatience)) })
+	bound := s.boundStills(pass, time.Now())
+	return s.sendAcross(ctx, w, connOf(r), q.Holder, q, func(q stillQuery) (stillBody, *problem) {
+		return bound.check(s.tryStill(ctx, q, time.Now().Add(stillPatience)))
+	})
 }
 
 func (m metrics) edges(edges []overview.Edge) {

@@ -19,7 +19,7 @@ import (
 func FuzzRequests(f *testing.F) {
 	signer, keys := token.NewSigner(), filepath.Join(f.TempDir(), "keys.pub")
 	os.WriteFile(keys, signer.PublicPEM(), 0o600)
-	s, err := Start(Config{Keys: keys, Secret: token.NewSecret()})
+	s, err := Start(Config{Keys: []string{keys}, Secret: token.NewSecret()})
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -15,13 +15,24 @@ import (
 // An issuer's keys are fetched this often, and may take so long and be so large.
 const fetchKeysEvery, fetchKeysPatience, mostKeyBytes = 10 * time.Second, 4 * time.Second, 1 << 20
 
-// watchKeys follows --keys, which is a file or a URL.
-func (s *Server) watchKeys() (*watched[token.Keys], error) {
+// keySources are what each --keys names. Each is followed by itself, so one that fails holds up no change to another.
+type keySources []*watched[token.Keys]
+
+func (sources keySources) current() token.Keys {
+	var all token.Keys
+	for _, source := range sources {
+		all = append(all, source.current()...)
+	}
+	return all
+}
+
+// watchKeys follows a file or a URL.
+func watchKeys(place string) (*watched[token.Keys], error) {
 	parse := func(files [][]byte) (token.Keys, error) { return token.ParseKeys(files[0]) }
-	u, err := url.Parse(s.config.Keys)
+	u, err := url.Parse(place)
 	switch {
 	case err != nil || u.Scheme != "https" && u.Scheme != "http":
-		return watch(parse, s.config.Keys)
+		return watch(parse, place)
 	case u.Scheme == "http" && !whip.IsLoopback(u.Hostname()):
 		return nil, errors.New("whoever is on the way to an http:// URL could add a key of their own; use https://")
 	}

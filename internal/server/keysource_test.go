@@ -46,7 +46,7 @@ func TestKeysFollowAnIssuersURLAndOutlastItsOutage(t *testing.T) {
 
 	// The mock's own port, by an address that is not loopback's.
 	plain := strings.Replace(issuer.URL, "127.0.0.1", "0.0.0.0", 1)
-	if _, err := server.Start(server.Config{Keys: plain}); !errors.Is(err, server.ErrConfig) || !strings.Contains(err.Error(), "https://") {
+	if _, err := server.Start(server.Config{Keys: []string{plain}}); !errors.Is(err, server.ErrConfig) || !strings.Contains(err.Error(), "https://") {
 		t.Errorf("keys by plain HTTP: %v", err)
 	}
 }

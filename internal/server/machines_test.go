@@ -51,7 +51,7 @@ func servedAsMachine(t *testing.T) bool {
 		return false
 	}
 	c := server.Config{
-		Listen: s.Listen, NATS: []string{s.NATS}, Peers: s.Peers, Secret: s.Secret, Keys: s.Keys, PlainHTTP: true, StateHome: stateHome(s.Disk),
+		Listen: s.Listen, NATS: []string{s.NATS}, Peers: s.Peers, Secret: s.Secret, Keys: []string{s.Keys}, PlainHTTP: true, StateHome: stateHome(s.Disk),
 		Webhook: s.Webhook, WebhookSecret: s.WebhookSecret, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("machine", s.Listen),
 	}
 	c.Lab.HTTP = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: s.Proxy})}

@@ -37,7 +37,7 @@ func TestARelayTakesNoTokenThatCrossedANetworkUnencrypted(t *testing.T) {
 		"/api/cameras": testkit.Must(signer.Sign("ada", token.Everything, time.Now().Add(time.Hour))),
 		"/peer/report": secret.Credential(reportScope, time.Now()),
 	}
-	for name, c := range map[string]Config{"default": {Keys: keys}, "--plain-http": {Keys: keys, PlainHTTP: true}, "--open": {Open: true}} {
+	for name, c := range map[string]Config{"default": {Keys: []string{keys}}, "--plain-http": {Keys: []string{keys}, PlainHTTP: true}, "--open": {Open: true}} {
 		c.Secret = secret
 		s := testkit.Must(Start(c))
 		defer s.Close()
@@ -80,7 +80,7 @@ func TestARenewalThatCameUnencryptedIsNotPassedOn(t *testing.T) {
 	os.WriteFile(keys, token.NewSigner().PublicPEM(), 0o600)
 	silent := httptest.NewServer(http.NotFoundHandler())
 	defer silent.Close()
-	s := testkit.Must(Start(Config{Keys: keys, Secret: token.NewSecret(), Peers: []string{silent.URL}}))
+	s := testkit.Must(Start(Config{Keys: []string{keys}, Secret: token.NewSecret(), Peers: []string{silent.URL}}))
 	defer s.Close()
 	request := testkit.Must(http.NewRequest(http.MethodPatch, string(s.addrs.URL)+"/session/"+s.marked("random", s.namedPeers[0]), nil))
 	request.Header = http.Header{"Authorization": {"Bearer T"}, "X-Forwarded-For": {"192.0.2.7"}, "X-Forwarded-Proto": {"http"}}

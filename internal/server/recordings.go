@@ -23,7 +23,7 @@ func (s *Server) routeRecordings(mux *router) {
 	mux.Handle("GET "+archive.Path+"{camera}/clip", s.crowd.paceDownloads(s.api(s.forRecordings((*recordings).clip))))
 }
 
-// forRecordings lets in whoever may watch the camera.
+// forRecordings lets in whoever may watch the camera, to the time that their token opens.
 func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *http.Request, archive.Request) error) handler {
 	return func(w http.ResponseWriter, r *http.Request) *problem {
 		camera := r.PathValue("camera")
@@ -41,6 +41,11 @@ func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *htt
 		if err != nil {
 			return refuse(http.StatusBadRequest, "%v", err)
 		}
+		span, err := pass.Opens()
+		if err != nil {
+			return refuse(http.StatusForbidden, "%v", err)
+		}
+		request.Within = archive.Window(span)
 		http.NewResponseController(w).SetWriteDeadline(time.Time{})
 		defer s.abortIfRevoked(r, pass)()
 		w = passWriter{w, func() error { return s.door.lapsed(pass, time.Now()) }}
@@ -70,7 +75,7 @@ func (s *Server) explainStore(w http.ResponseWriter, r *http.Request, err error)
 	return refuse(http.StatusServiceUnavailable, "what is recorded is not known, since the store cannot be read; the relay's log says why")
 }
 
-// recordedCameras lists those in the store that a token may watch, whether or not they are live.
+// recordedCameras lists those in the store of which a token opens some recording, whether or not they are live.
 func (s *Server) recordedCameras(w http.ResponseWriter, r *http.Request) *problem {
 	pass, no := s.door.check(r)
 	if no != nil {
@@ -78,6 +83,10 @@ func (s *Server) recordedCameras(w http.ResponseWriter, r *http.Request) *proble
 	}
 	if s.recordings == nil {
 		return noStore
+	}
+	span, err := pass.Opens()
+	if err != nil {
+		return refuse(http.StatusForbidden, "%v", err)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*requestLimit)
 	defer cancel()
@@ -94,8 +103,16 @@ func (s *Server) recordedCameras(w http.ResponseWriter, r *http.Request) *proble
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return name <= after || token.CheckCamera(name) != nil || !strings.Contains(strings.ToLower(name), find) || !pass.MayWatch(name)
 	})
-	if limit, _ := strconv.Atoi(query.Get("limit")); limit > 0 && limit < len(names) {
-		names, answer["next"] = names[:limit], names[limit-1]
+	limit, _ := strconv.Atoi(query.Get("limit"))
+	names, more, err := s.recordings.recordedIn(ctx, archive.Window(span), names, limit)
+	if err != nil {
+		return s.explainStore(w, r, err)
+	}
+	if limit > 0 && limit < len(names) {
+		names, more = names[:limit], true
+	}
+	if more {
+		answer["next"] = names[len(names)-1]
 	}
 	answer["cameras"] = append([]string{}, names...)
 	reply(w, http.StatusOK, answer)
@@ -107,7 +124,7 @@ func (r *recordings) list(w http.ResponseWriter, asked *http.Request, request ar
 	if err != nil {
 		return err
 	}
-	listing, err := archive.List(asked.Context(), r, request.Camera, request.From, request.To, time.Now())
+	listing, err := request.Within.List(asked.Context(), r, request.Camera, request.From, request.To, time.Now())
 	if release(); err == nil {
 		reply(w, http.StatusOK, listing)
 	}

@@ -22,7 +22,7 @@ func TestAnyRelayServesARecordingToWhoeverMayWatchItsCamera(t *testing.T) {
 	}
 	a, b := f.start(server.Config{Store: store.URL}).url+archive.Path, f.start(server.Config{Store: store.Dir}).url+archive.Path
 	const first = "drone-1/clip?from=2027-01-08T23:59:46.5Z&to=2027-01-08T23:59:58Z"
-	ada := f.token(watching("drone-*"))
+	ada := f.token(token.Grant{Watch: []string{"drone-*"}, Recordings: &token.Span{}})
 	if l := get[archive.Listing](a+"drone-1", ada); len(l.Spans) != 1 || len(l.Holes) != 1 {
 		t.Errorf("it lists %+v", l)
 	}

@@ -100,7 +100,7 @@ type relay struct {
 
 // start starts a relay with the firm's key and secret.
 func (f *firm) start(c server.Config) relay {
-	c.Keys, c.Secret, c.PlainHTTP = f.keys, f.secret, f.plainHTTP
+	c.Keys, c.Secret, c.PlainHTTP = append(c.Keys, f.keys), f.secret, f.plainHTTP
 	c.Log = slog.New(slog.NewTextHandler(&f.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	if os.Getenv("STEADYCAST_TEST_LOOPS") != "" && c.Loops == 0 { // every test then runs on several
 		c.Loops, c.Lab.Fill = 3, 1

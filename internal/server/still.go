@@ -96,10 +96,14 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 	defer s.abortIfRevoked(r, entitled.pass)()
 
 	link := &viewerLink{server: s, ctx: ctx, pass: entitled.pass}
+	admitted := time.Now()
 	if key != "" {
 		viewer, here := s.sessions.find(key)
 		if !here {
 			return s.passStillOn(ctx, w, r)
+		}
+		if viewer.request.Camera == camera {
+			admitted = viewer.began // perhaps with a token that has since been renewed
 		}
 		link.session = viewer.id
 		defer link.forget()
@@ -109,7 +113,7 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 		}
 		q.Rate = room.Likely()
 	}
-	body, no := s.fetchStill(ctx, q, false)
+	body, no := s.boundStills(entitled.pass, admitted).check(s.fetchStill(ctx, q, false))
 	if no != nil {
 		return no
 	}

@@ -18,12 +18,13 @@ func TestAStillIsPacedOnAnEdgesLinkWhileThatCarriesVideo(t *testing.T) {
 	f := newFirm(t)
 	shore := f.shore()
 	p := f.photograph(shore, 100_000)
-	_, path := f.frameOf(shore)
 	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"drone"}}, shore.url, 1)
+	ashore, crew := f.token(watching("drone")), ship.crew()
+	_, path := f.frameOf(shore)
 	ship.watch(ship.relays[0], "drone", client.WatchConfig{Token: ship.crew()}).awaitVideo()
-	call("GET", shore.url+path, f.token(watching("drone")), "")
+	call("GET", shore.url+path, ashore, "")
 	asked := time.Now()
-	if got := call("GET", ship.relays[0].url+path, ship.crew(), ""); got.StatusCode != http.StatusOK || got.body != string(*p.last.Load()) {
+	if got := call("GET", ship.relays[0].url+path, crew, ""); got.StatusCode != http.StatusOK || got.body != string(*p.last.Load()) {
 		t.Fatalf("%s, with %d bytes", got.Status, len(got.body))
 	}
 	if took := time.Since(asked); took < time.Second {
@@ -35,13 +36,14 @@ func TestAStillIsPacedOnAnEdgesLinkThoughItsRelaySendsNoVideoThere(t *testing.T)
 	f := newFirm(t)
 	shore := f.shore()
 	p := f.photograph(shore, 500_000)
-	_, path := f.frameOf(shore)
 	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"drone"}}, shore.url, 1)
+	ashore, crew := f.token(watching("drone")), ship.crew()
+	_, path := f.frameOf(shore)
 	ship.awaitList(true, "drone")
-	call("GET", shore.url+path, f.token(watching("drone")), "")
+	call("GET", shore.url+path, ashore, "")
 	for range 8 { // a busy host may slow some
 		asked := time.Now()
-		if got := call("GET", ship.relays[0].url+path, ship.crew(), ""); got.StatusCode != http.StatusOK || got.body != string(*p.last.Load()) {
+		if got := call("GET", ship.relays[0].url+path, crew, ""); got.StatusCode != http.StatusOK || got.body != string(*p.last.Load()) {
 			t.Fatalf("%s, with %d bytes", got.Status, len(got.body))
 		}
 		if took := time.Since(asked); took < 3*time.Second/2 {
@@ -55,8 +57,9 @@ func TestAStillAtAnEdgeLeavesARelayThatHasStoppedAnswering(t *testing.T) {
 	f := newFirm(t)
 	shore := f.shore()
 	f.photograph(shore, 1000)
-	_, path := f.frameOf(shore)
 	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"drone"}}, shore.url, 0)
+	crew := ship.crew()
+	_, path := f.frameOf(shore)
 	var paused atomic.Bool
 	network := new(http.Transport)
 	defer network.CloseIdleConnections()
@@ -72,7 +75,7 @@ func TestAStillAtAnEdgeLeavesARelayThatHasStoppedAnswering(t *testing.T) {
 		Upstream: []string{shore.url, strings.Replace(shore.url, "127.0.0.1", "localhost", 1)}, EdgeToken: ship.credential, StateDir: ship.disks, Lab: server.Lab{HTTP: pausing},
 	})
 	ship.awaitList(true, "drone")
-	if got := call("GET", aboard.url+path, ship.crew(), ""); got.StatusCode != http.StatusOK || !paused.Load() {
+	if got := call("GET", aboard.url+path, crew, ""); got.StatusCode != http.StatusOK || !paused.Load() {
 		t.Errorf("%s %.100s; the first was asked: %v", got.Status, got.body, paused.Load())
 	}
 }

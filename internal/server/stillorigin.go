@@ -71,7 +71,8 @@ func (s *stills) ownStill(ctx context.Context, q stillQuery) (stillBody, *proble
 		case news.Keyframe != nil:
 			d, data := still.OfKeyframe(news.Keyframe, time.Now().Add(-transport.Now().Sub(news.Keyframe.Captured)))
 			d.OffsetMs = news.Offset.Milliseconds()
-			return stillBody{Description: d, from: q.Start(d), Reader: bytes.NewReader(data[q.Start(d):])}, nil
+			no := s.date(ctx, q.Camera, &d)
+			return stillBody{Description: d, from: q.Start(d), Reader: bytes.NewReader(data[q.Start(d):])}, no
 		}
 		select {
 		case u := <-uploads:
@@ -83,7 +84,8 @@ func (s *stills) ownStill(ctx context.Context, q stillQuery) (stillBody, *proble
 			if u.Source == still.Keyframe || !q.answers(u.Description, length) {
 				return stillBody{}, refuse(http.StatusBadGateway, "the camera sent another still than was asked for")
 			}
-			return stillBody{Description: u.Description, from: q.Start(u.Description), Reader: u}, nil
+			no := s.date(ctx, q.Camera, &u.Description)
+			return stillBody{Description: u.Description, from: q.Start(u.Description), Reader: u}, no
 		case <-time.After(100 * time.Millisecond):
 		case <-ctx.Done():
 			return stillBody{}, cameraUnreached

@@ -20,10 +20,11 @@ func TestAStillComesInPartsThroughAProxyThatLimitsBodies(t *testing.T) {
 		return network.RoundTrip(r)
 	})
 	p := f.photographBy(client.Network{HTTP: proxy}, shore, 150_000)
-	_, path := f.frameOf(shore)
 	ship := f.edge(token.Grant{Edge: "ship", Watch: []string{"drone"}}, shore.url, 1)
+	ashore, crew := f.token(watching("drone")), ship.crew()
+	_, path := f.frameOf(shore)
 	ship.awaitList(true, "drone")
-	for url, bearer := range map[string]string{shore.url: f.token(watching("drone")), ship.relays[0].url: ship.crew()} {
+	for url, bearer := range map[string]string{shore.url: ashore, ship.relays[0].url: crew} {
 		if got := call("GET", url+path, bearer, ""); got.StatusCode != http.StatusOK || got.body != string(*p.last.Load()) {
 			t.Errorf("%s, with %d bytes: %.100q", got.Status, len(got.body), got.body)
 		}

@@ -43,10 +43,10 @@ func TestAChangedFileCountsOnceItHasSettled(t *testing.T) {
 
 func TestAKeySetThatParsesWithdrawsWhateverItLacks(t *testing.T) {
 	for _, left := range []string{`{"kty": "RSA", "use": "enc"}`, `{"kty": "RSA"}`} {
-		s := &Server{config: Config{Keys: filepath.Join(t.TempDir(), "keys")}}
-		os.WriteFile(s.config.Keys, token.NewSigner().PublicPEM(), 0o600)
-		w := testkit.Must(s.watchKeys())
-		os.WriteFile(s.config.Keys, []byte(`{"keys": [`+left+`]}`), 0o600)
+		path := filepath.Join(t.TempDir(), "keys")
+		os.WriteFile(path, token.NewSigner().PublicPEM(), 0o600)
+		w := testkit.Must(watchKeys(path))
+		os.WriteFile(path, []byte(`{"keys": [`+left+`]}`), 0o600)
 		w.reload(time.Now(), slog.New(slog.DiscardHandler))
 		w.reload(time.Now().Add(time.Second), slog.New(slog.DiscardHandler))
 		if len(w.current()) > 0 || !w.broken() {

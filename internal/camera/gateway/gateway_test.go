@@ -265,7 +265,7 @@ func TestAGatewayThatReachesNoRelayIsNotReady(t *testing.T) {
 func TestAPilotStaysWhileTheGatewaysTokenIsRefused(t *testing.T) {
 	r, signer, keys := newRig(t), token.NewSigner(), filepath.Join(t.TempDir(), "keys.pub")
 	os.WriteFile(keys, signer.PublicPEM(), 0o600)
-	relay := testkit.Must(server.Start(server.Config{Keys: keys, UDP: ":0"}))
+	relay := testkit.Must(server.Start(server.Config{Keys: []string{keys}, UDP: ":0"}))
 	t.Cleanup(relay.Close)
 	r.relays = []string{string(relay.Addrs().URL)}
 	key, _ := keyFor("drone")

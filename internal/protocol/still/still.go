@@ -102,6 +102,8 @@ type Description struct {
 	// Exact says that it is the frame that was asked for. Otherwise it is OffsetMs later.
 	Exact    bool  `json:"exact"`
 	OffsetMs int64 `json:"offset_ms"`
+	// AgeMs is how old the frame was when the camera's relay began to answer, by that relay's clock. A publisher leaves it out.
+	AgeMs int64 `json:"age_ms,omitempty"`
 	// Time is that of its Basis, by the clock of whoever kept it.
 	Time      time.Time   `json:"time"`
 	Basis     media.Basis `json:"basis"`

@@ -70,6 +70,8 @@ func (g Grant) validateEdge() error {
 		return errors.New("an edge shows its own token to the cluster, so that cannot be good only at an edge")
 	case g.Edge != "" && g.Operate:
 		return errors.New("an edge is not trusted, so its token may not operate the cluster")
+	case g.Edge != "" && g.Recordings != nil:
+		return errors.New("an edge is not trusted, so its token opens no recordings")
 	case g.Edge+g.At != "":
 		return CheckEdge(g.Edge + g.At)
 	}

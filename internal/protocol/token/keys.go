@@ -144,6 +144,8 @@ func parse(text string, into jwt.Claims, key any, now time.Time, audience string
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, ErrRecordings):
+		return ErrRecordings
 	case errors.Is(err, jwt.ErrTokenMalformed):
 		return ErrMalformed
 	case errors.Is(err, jwt.ErrTokenExpired):

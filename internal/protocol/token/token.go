@@ -23,6 +23,8 @@ type Grant struct {
 	Watch   []string `json:"watch,omitempty"`
 	Publish []string `json:"publish,omitempty"`
 	Operate bool     `json:"operate,omitempty"` // read the operator's API
+	// Recordings is the time of which it opens the recordings of what it may watch. With nil, Pass.Opens says what that is.
+	Recordings *Span `json:"steadycast_recordings,omitempty"`
 	// Sessions is the most that it may have on one relay at once, so that one
 	// holder cannot fill the relay. Zero is no limit.
 	Sessions int `json:"sessions,omitempty"`
@@ -36,7 +38,7 @@ type Grant struct {
 }
 
 // Everything is what a relay that runs open grants to anybody.
-var Everything = Grant{Watch: []string{"*"}, Publish: []string{"*"}, Operate: true}
+var Everything = Grant{Watch: []string{"*"}, Publish: []string{"*"}, Operate: true, Recordings: &Span{}}
 
 // MayWatch reports whether g allows watching the camera.
 func (g Grant) MayWatch(camera string) bool { return g.Edge == "" && matches(g.Watch, camera) }

@@ -133,10 +133,16 @@ func (a anchors) valueFor(flag *kong.Flag, node ast.Node) (any, error) {
 		}
 		words = append(words, word)
 	}
-	value := words[0]
-	if flag.IsSlice() {
+	var value any = words[0]
+	if flag.IsSlice() && flag.Tag.Sep == -1 { // no character parts its items
+		var list []any
+		for _, word := range words {
+			list = append(list, word)
+		}
+		value = list
+	} else if flag.IsSlice() {
 		if !isList { // commas part its items, as in a flag or a variable
-			words = kong.SplitEscaped(value, flag.Tag.Sep)
+			words = kong.SplitEscaped(words[0], flag.Tag.Sep)
 			for i := range words {
 				words[i] = strings.TrimSpace(words[i])
 			}
@@ -147,7 +153,7 @@ func (a anchors) valueFor(flag *kong.Flag, node ast.Node) (any, error) {
 	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, reflect.New(flag.Target.Type()).Elem()); err != nil {
 		return nil, err
 	}
-	if flag.Enum != "" && !flag.EnumMap()[value] {
+	if flag.Enum != "" && !flag.EnumMap()[fmt.Sprint(value)] {
 		return nil, fmt.Errorf("%q is not one of %s", value, strings.Join(flag.EnumSlice(), ", "))
 	}
 	return value, nil

@@ -16,6 +16,7 @@ import { readingsIn } from './readings.js';
  * @property {string} [cause] Of a hole. One whose cause is `loss` or `doubt` has frames, which may be damaged,
  * @property {boolean} [empty] unless it has this.
  * @property {string} [take] A hole has it if another take has frames of its time.
+ * @property {boolean} [withheld] It is unknown only because the token does not open that time.
  * @property {string} [codec]
  * @property {number} [late_ms]
  * @property {boolean} [unchecked] It is recorded, and may have damage that no hole tells of.
@@ -106,14 +107,18 @@ export async function list(camera, from, to) {
 }
 
 /**
- * Promises the last span that is recorded, if any is.
+ * Promises the last span that is recorded, if any is. It is rejected if the token may be why none is listed.
  * @param {string} camera
  */
 export async function newest(camera) {
+  let withheld;
   for (const reach of REACHES) {
-    const spans = spansOf(await list(camera, Math.max(0, Date.now() - reach), Infinity));
+    const periods = await list(camera, Math.max(0, Date.now() - reach), Infinity);
+    const spans = spansOf(periods);
     if (spans.length) return spans.reduce((a, b) => (b.to > a.to ? b : a));
+    withheld = periods.find((period) => period.withheld);
   }
+  if (withheld) throw new Error(`No recording of ${camera} can be shown: ${withheld.why}.`);
   return undefined;
 }
 
