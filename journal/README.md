@@ -502,6 +502,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A key that had left the JWKS stayed trusted](bug-a-withdrawn-key-stayed.md)
 - [A key that was pasted twice was logged whole](bug-a-key-pasted-twice.md)
 - [A keyframe was given parameter sets whose successors were lost](parameter-sets-that-were-lost.md)
+- [Parameter sets are asked for, and never lent across a loss](parameter-sets-by-fir.md)
 - [A kill on a full or slow disk cost many seconds](a-kill-on-a-full-or-slow-disk.md)
 - [A late main took the name from its spare at each move, and for a delayed viewer](a-late-main-took-the-name-at-each-move.md)
 - [A layer with one packet in a frame freezes at a run of losses (open)](a-layer-of-one-packet-a-frame.md)

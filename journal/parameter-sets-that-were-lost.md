@@ -14,3 +14,5 @@
 
 **What is left.** Of 306 changes among 18 settings of x264, 264 were refused, 12 made no difference to the keyframe, and 30 passed wrongly: the quantiser without CABAC, and a height of 368 for 360.
 Those leave a valid stream, so nothing in it can show them: `TestAKeyframeIsNotGivenAPPSWhoseSuccessorChangedOnlyTheQuantiser`.
+
+The reading was later [replaced by a request](parameter-sets-by-fir.md).

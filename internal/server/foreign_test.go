@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -30,11 +31,23 @@ import (
 
 var mayPublish = token.Grant{Publish: []string{"*"}}
 
-func TestGStreamerPublishes(t *testing.T) {
+// gstreamer publishes a pipeline as the camera "gst", and waits until it is listed.
+func (f *firm) gstreamer(r relay, pipeline string) *os.Process {
 	const python = "/usr/bin/python3" // the one that has Debian's bindings
 	if exec.Command(python, "-c", "import gi; gi.require_version('GstWebRTC', '1.0')").Run() != nil {
-		t.Skip("GStreamer's Python bindings are missing; on Debian, make tools installs them")
+		f.Skip("GStreamer's Python bindings are missing; on Debian, make tools installs them")
 	}
+	gstreamer := exec.CommandContext(f.Context(), python, "testdata/gstreamer.py", r.url+"/whip/gst?token="+f.token(mayPublish), pipeline)
+	gstreamer.Stderr = f.Output()
+	if err := gstreamer.Start(); err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(func() { gstreamer.Wait() })
+	f.awaitListed(r, "gst")
+	return gstreamer.Process
+}
+
+func TestGStreamerPublishes(t *testing.T) {
 	const (
 		video = "videotestsrc is-live=true pattern=ball ! video/x-raw,format=I420,width=640,height=360 ! "
 		whip  = " ! webrtcbin name=whip bundle-policy=max-bundle "
@@ -49,13 +62,7 @@ func TestGStreamerPublishes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFirm(t)
 			r := f.lone()
-			gstreamer := exec.CommandContext(t.Context(), python, "testdata/gstreamer.py", r.url+"/whip/gst?token="+f.token(mayPublish), pipeline)
-			gstreamer.Stderr = t.Output()
-			if err := gstreamer.Start(); err != nil {
-				t.Fatal(err)
-			}
-			t.Cleanup(func() { gstreamer.Wait() })
-			f.awaitListed(r, "gst")
+			f.gstreamer(r, pipeline)
 			f.watch(r, "gst", client.WatchConfig{}).awaitVideo()
 			latecomer := f.watch(r, "gst", client.WatchConfig{})
 			latecomer.awaitVideo()

@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/relay"
 )
 
 // identifyPublisher adds to a publisher's request what its verified token says of it.
@@ -65,4 +66,8 @@ func (s *Server) logPublisherChange(camera string, from, to control.Publisher) {
 		return slog.Group(key, "name", p.Name, "run", p.Run, "rank", p.Rank)
 	}
 	s.log.Info("a camera's publisher has changed", "camera", camera, group("from", from), group("to", to))
+}
+
+func (s *Server) logPublisherEnd(u relay.Unfit) {
+	s.log.Warn("an encoder's session was ended, since its video cannot be shown", "session", u.Session, "camera", u.Camera, "why", u.Why)
 }

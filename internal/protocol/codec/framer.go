@@ -26,7 +26,8 @@ type Piece struct {
 // In H.264 only a slice tells what kind of frame this is, so what comes before
 // the first one is held back. An access unit with no slice, which upsets
 // browsers, is never let out, and a keyframe that comes without its parameter
-// sets is given the last ones seen, so that a viewer can start on it.
+// sets is given the last ones seen, so that a viewer can start on it. After a
+// loss, which may have held newer ones, such a keyframe is left out.
 type Framer struct {
 	state   frameState
 	current Piece
@@ -42,7 +43,7 @@ type Framer struct {
 	preamble       [][]byte
 	sps, pps       []byte
 	hasSPS, hasPPS bool // in this access unit
-	oldSPS, oldPPS bool // packets have gone missing since it came
+	refused        bool // a keyframe, for want of them
 	pieces         []Piece
 	first          [1]Piece // where they start out, since most packets make one
 }
@@ -59,9 +60,11 @@ const (
 
 // Break says that packets are missing here.
 func (f *Framer) Break() {
-	f.state, f.whole, f.marked = adrift, false, Piece{}
-	f.oldSPS, f.oldPPS = len(f.sps) > 0, len(f.pps) > 0
+	f.drift()
+	f.sps, f.pps = f.sps[:0], f.pps[:0]
 }
+
+func (f *Framer) drift() { f.state, f.whole, f.marked = adrift, false, Piece{} }
 
 // Resume says that the next payload starts the frame after the one stamped t.
 func (f *Framer) Resume(t media.Timestamp) {
@@ -120,12 +123,7 @@ func (f *Framer) pushVP8(t media.Timestamp, payload []byte) {
 
 func (f *Framer) pushH264(t media.Timestamp, payload []byte) {
 	c := inspectH264(payload)
-	if c.sps != nil {
-		f.sps, f.oldSPS = append(f.sps[:0], c.sps...), false
-	}
-	if c.pps != nil {
-		f.pps, f.oldPPS = append(f.pps[:0], c.pps...), false
-	}
+	f.noteSets(c)
 	f.marksSlices = f.marksSlices || f.state == between && t == f.ended && c.slice && !c.top
 	boundary := f.state == between || f.state != adrift && t != f.current.Timestamp
 	if boundary || f.state <= skipping && (c.sps != nil || c.delimiter) {
@@ -143,7 +141,10 @@ func (f *Framer) pushH264(t media.Timestamp, payload []byte) {
 		f.skip()
 	case !c.slice && len(f.preamble) < maxPreamble:
 		f.hold(payload)
-	case !c.top || c.idr && !f.hasParameters():
+	case !c.top:
+		f.skip()
+	case c.idr && !f.hasParameters():
+		f.refused = !f.HasSets()
 		f.skip()
 	default:
 		f.begin(t, c.idr)
@@ -158,7 +159,7 @@ func (f *Framer) pushH264(t media.Timestamp, payload []byte) {
 }
 
 func (f *Framer) hasParameters() bool {
-	return f.hasSPS && f.hasPPS || len(f.sps) > 0 && len(f.pps) > 0 && len(f.sps)+len(f.pps) < wire.MaxPayload-5
+	return f.hasSPS && f.hasPPS || f.HasSets() && len(f.sps)+len(f.pps) < wire.MaxPayload-5
 }
 
 func (f *Framer) hold(payload []byte) {

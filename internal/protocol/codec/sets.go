@@ -2,23 +2,26 @@ package codec
 
 import "github.com/steadycast/steadycast/internal/protocol/media"
 
-// HasParameterSets reports whether a payload carries an SPS or a PPS.
-func HasParameterSets(c media.Codec, payload []byte) bool {
-	if c != media.H264 {
-		return false
+// Discard takes the next payload, which will not be used. Its parameter sets still hold for later keyframes.
+func (f *Framer) Discard(c media.Codec, payload []byte) {
+	if c == media.H264 {
+		f.noteSets(inspectH264(payload))
 	}
-	contents := inspectH264(payload)
-	return contents.sps != nil || contents.pps != nil
+	f.drift()
 }
 
-// Discard is a Break at an H.264 payload that will not be used. Its parameter sets still hold for later keyframes.
-func (f *Framer) Discard(payload []byte) {
-	f.Push(media.H264, f.current.Timestamp, false, payload)
-	f.Break()
+// HasSets reports whether an SPS and a PPS have come since the last Break.
+func (f *Framer) HasSets() bool { return len(f.sps) > 0 && len(f.pps) > 0 }
+
+// RefusedKeyframe reports whether a keyframe was left out for want of parameter sets that have still not come.
+func (f *Framer) RefusedKeyframe() bool { return f.refused }
+
+func (f *Framer) noteSets(c h264Contents) {
+	if c.sps != nil {
+		f.sps = append(f.sps[:0], c.sps...)
+	}
+	if c.pps != nil {
+		f.pps = append(f.pps[:0], c.pps...)
+	}
+	f.refused = f.refused && !f.HasSets()
 }
-
-// LentOldSets reports whether the keyframe that has just begun was given an SPS or a PPS from before a Break.
-func (f *Framer) LentOldSets() bool { return f.oldSPS || f.oldPPS }
-
-// TrustSets says that those have proved to be the stream's still.
-func (f *Framer) TrustSets() { f.oldSPS, f.oldPPS = false, false }

@@ -65,6 +65,11 @@ func AppendPLI(b []byte, ssrc uint32) []byte {
 	return finish(beginFeedback(b, KindPLI, ssrc), len(b))
 }
 
+// AppendFIR appends a request for a keyframe with its parameter sets. A sender may ignore one with the serial of the last.
+func AppendFIR(b []byte, ssrc uint32, serial uint8) []byte {
+	return finish(append(be.AppendUint32(beginFeedback(b, KindFIR, 0), ssrc), serial, 0, 0, 0), len(b))
+}
+
 // AppendNACK appends a request to repeat the packets numbered seqs, in rising order.
 func AppendNACK(b []byte, ssrc uint32, seqs []uint16) []byte {
 	start := len(b)

@@ -145,3 +145,13 @@ func FuzzParsers(f *testing.F) {
 		}
 	})
 }
+
+func TestPionReadsAFIR(t *testing.T) {
+	read, err := rtcp.Unmarshal(AppendPLI(AppendFIR(nil, 5, 9), 5))
+	if err != nil || len(read) != 2 {
+		t.Fatalf("Pion reads %v, %v", read, err)
+	}
+	if fir := read[0].(*rtcp.FullIntraRequest); fir.MediaSSRC != 0 || !slices.Equal(fir.FIR, []rtcp.FIREntry{{SSRC: 5, SequenceNumber: 9}}) {
+		t.Errorf("Pion reads %+v", fir)
+	}
+}

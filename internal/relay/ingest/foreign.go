@@ -42,6 +42,7 @@ type stranger struct {
 	doubted  time.Duration // the part of its backlog that will lapse
 	origin   origin
 	carried  carried
+	sets     setsRequest
 	wanted   units.Instant // since when a keyframe has been, or zero
 
 	stampedAt units.Instant // when a frame was last given a timestamp
@@ -145,7 +146,7 @@ func (s *Session) restamp(now, arrived units.Instant, st *stream, p *codec.Piece
 			x.timebase.last.Sub(f.read(arrived)) > time.Millisecond
 	}
 	if p.Timestamp = x.timebase.last; p.Keyframe && p.Last {
-		x.wanted = 0
+		x.wanted, x.sets.ignored = 0, 0
 	}
 	x.meter.Add(now, p.Timestamp, units.Bytes(len(p.Payload)), p.Keyframe)
 	if st.layer == media.NoLayer && len(s.streams) == 1 {

@@ -62,6 +62,7 @@ type encoding struct {
 	origin   media.Timestamp
 	seq      uint16
 	keyframe bool
+	firs     int
 	vp8      codecs.VP8Payloader
 	history  map[uint16]rtp.Packet
 }
@@ -118,6 +119,9 @@ func (b *browser) Send(_ session.ID, datagram, _ []byte) {
 					continue
 				}
 				e.keyframe = e.keyframe || kind == wire.KindPLI
+				if kind == wire.KindFIR {
+					e.firs++
+				}
 				for seq := range wire.NACKed(packet) {
 					if p, ok := e.history[seq]; ok && kind == wire.KindNACK {
 						p.PayloadType, p.SSRC, p.Payload = 97, e.ssrc+1, append([]byte{byte(seq >> 8), byte(seq)}, p.Payload...)

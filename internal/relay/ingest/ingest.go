@@ -190,11 +190,11 @@ func (s *Session) Broken(now units.Instant) (broken media.LayerSet) {
 	return broken
 }
 
-// RequestKeyframe sends one PLI for a layer.
+// RequestKeyframe sends one PLI for a layer, after a FIR if its parameter sets are needed too.
 func (s *Session) RequestKeyframe(layer media.Layer) {
 	for i := range s.streams {
 		if st := &s.streams[i]; st.layer == layer && st.ssrc != 0 {
-			s.send(wire.AppendPLI(s.datagram[:0], st.ssrc))
+			s.send(wire.AppendPLI(s.askForSets(s.datagram[:0], st), st.ssrc))
 			if x := st.stranger; x != nil && x.wanted == 0 {
 				x.wanted = st.heard
 			}

@@ -1,44 +1,52 @@
 package ingest
 
 import (
-	"bytes"
-	"slices"
+	"fmt"
+	"time"
 
-	"github.com/steadycast/steadycast/internal/protocol/codec"
-	"github.com/steadycast/steadycast/internal/protocol/reorder"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
-// maxSets bounds the packets of parameter sets that are kept. Only the last SPS and PPS matter.
-const maxSets = 8
+// Some H.264 encoders send their SPS and PPS only when those change. Any lost packet may have held new ones, so a loss
+// leaves a stream with none. A PLI brings such an encoder's keyframe without them, but a FIR asks for both (RFC 5104 §3.5.1).
 
-// parameterSets are copies, in order, of the packets with an SPS or a PPS that are in a stream's buffer.
-// Some encoders send those only when they change, so they must outlive the pictures that are dropped around them.
-type parameterSets []reorder.Packet
+var noParameterSets = fmt.Sprintf("its keyframes have no SPS and PPS, any earlier ones may have changed during a loss, "+
+	"and it has ignored requests for them (FIR) for %v; have it send them with each keyframe", keyframePatience)
 
-func (sets *parameterSets) note(p reorder.Packet) {
-	if codec.HasParameterSets(p.Codec, p.Payload) {
-		p.Payload = bytes.Clone(p.Payload)
-		all := slices.Insert(*sets, sets.before(p.Seq), p)
-		*sets = all[max(0, len(all)-maxSets):]
-	}
+// setsRequest is the asking of one stream's encoder for its parameter sets.
+type setsRequest struct {
+	serial  uint8 // of the last FIR
+	askedAt units.Instant
+	ignored time.Duration // for how long the encoder has been asked in vain, since its last usable keyframe
 }
 
-func (sets parameterSets) before(seq uint16) (n int) {
-	for n < len(sets) && int16(sets[n].Seq-seq) < 0 {
-		n++
+// append appends a FIR. heard is when the stream's last packet came, so that an outage does not count as ignoring it.
+// Nor does any time before a keyframe has come bare, since the encoder may only be slow to make one.
+func (r *setsRequest) append(b []byte, ssrc uint32, heard units.Instant, bare bool) []byte {
+	if bare {
+		r.ignored += min(heard.Sub(r.askedAt), quiet)
 	}
-	return n
+	r.serial++
+	r.askedAt = heard
+	return wire.AppendFIR(b, ssrc, r.serial)
 }
 
-func (sets *parameterSets) pass(f *codec.Framer, n int) {
-	for _, p := range (*sets)[:n] {
-		f.Discard(p.Payload)
+// askForSets appends a FIR if a stock encoder's stream needs one.
+func (s *Session) askForSets(b []byte, st *stream) []byte {
+	if s.Steered || s.codec != media.H264 || st.framer.HasSets() {
+		return b
 	}
-	*sets = (*sets)[n:]
+	return st.stranger.sets.append(b, st.ssrc, st.heard, st.framer.RefusedKeyframe())
 }
 
-// passTo gives a framer those before seq, which it has not been shown, and forgets them with that of seq itself.
-func (sets *parameterSets) passTo(f *codec.Framer, seq uint16) {
-	sets.pass(f, sets.before(seq))
-	*sets = (*sets)[sets.before(seq+1):]
+// Hopeless returns why the session must be ended, if it must. An encoder that dials again sends its parameter sets anew.
+func (s *Session) Hopeless() string {
+	for i := range s.streams {
+		if st := &s.streams[i]; !s.Steered && st.framer.RefusedKeyframe() && st.stranger.sets.ignored >= keyframePatience {
+			return noParameterSets
+		}
+	}
+	return ""
 }

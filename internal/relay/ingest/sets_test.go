@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/protocol/codec"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -88,14 +86,15 @@ func changesUnheard(t *testing.T, before, after string) *browser {
 	return b
 }
 
+// Without CABAC the quantiser has no part in how a slice is read, so nothing in small-finer's keyframes tells them from small's.
 func TestAKeyframeIsNotGivenParameterSetsWhoseSuccessorsWereLost(t *testing.T) {
-	files := []string{"small", "large", "small-cabac", "large-cabac"}
+	files := []string{"small", "small-finer", "large", "small-cabac", "large-cabac"}
 	for _, before := range files {
 		for _, after := range files {
 			b := changesUnheard(t, before, after)
 			b.RequestKeyframe(media.Base)
 			whole := b.sendH264(keyframePatience+2*second, x264Sends(after, false))
-			if why := b.Unfit(b.now); before == after && (whole < 13*25 || why != "") || before != after && (whole > 0 || why != noKeyframes) {
+			if why := b.Unfit(b.now); whole > 0 || why != noKeyframes {
 				t.Errorf("from %s to %s: %d frames are whole, and the operator is told %q", before, after, whole, why)
 			}
 			if b.sendH264(2*second, x264Sends(after, true)) < 25 {
@@ -105,31 +104,87 @@ func TestAKeyframeIsNotGivenParameterSetsWhoseSuccessorsWereLost(t *testing.T) {
 	}
 }
 
-// Without CABAC, the quantiser has no part in how a slice is read.
-func TestAKeyframeIsNotGivenAPPSWhoseSuccessorChangedOnlyTheQuantiser(t *testing.T) {
-	if testkit.KnownBug(t, `frames pass for whole, until the sets come again`) {
-		return
-	}
-	b := changesUnheard(t, "small", "small-finer")
-	if whole := b.sendH264(2*second, x264Sends("small-finer", false)); whole > 0 {
-		t.Errorf("%d frames pass for whole, until the sets come again", whole)
+func TestParameterSetsThatAWaitingEncoderMayHaveChangedInALossAreNotUsed(t *testing.T) {
+	b := publish(t, new(media.Camera), 1)
+	b.Attach(nil)
+	b.sendH264(4*second, setsOnce(30))
+	b.lose = func(int) bool { return true }
+	b.sendH264(frameTime, setsOnce(40))
+	b.lose = nil
+	b.sendH264(2*second, noSets)
+	b.Attach(b.camera)
+	if n := b.countSPS(30); n > 0 {
+		t.Errorf("%d keyframes were given the old ones", n)
 	}
 }
 
-func TestAPublisherCannotKeepARelayReadingKeyframes(t *testing.T) {
-	var l lentSets
-	var f codec.Framer
-	admitted := func(now units.Instant) bool {
-		f.Break()
-		f.Resume(0)
-		ok := true
-		for _, piece := range f.Push(media.H264, 1, true, x264Sends("large", false)(0)) {
-			ok = l.admits(now, &f, piece)
+// asking has the session ask for a keyframe twice a second while it needs one, as a relay does.
+func (b *browser) asking(frame func(int) []byte) func(int) []byte {
+	return func(n int) []byte {
+		if n%12 == 0 && b.Broken(b.now) != 0 {
+			b.RequestKeyframe(media.Base)
 		}
-		return ok
+		return frame(n)
 	}
-	f.Discard(x264Sends("large", true)(0))
-	if first, atOnce, later := admitted(1), admitted(2), admitted(units.Instant(0).Add(second)); !first || atOnce || !later {
-		t.Errorf("it is read at first: %v; again at once: %v; a second later: %v", first, atOnce, later)
+}
+
+func TestAnEncoderThatObeysAFIRIsShownAgainAtOnceAfterEachLoss(t *testing.T) {
+	b := publish(t, new(media.Camera), 1)
+	b.sendH264(4*second, x264Sends("small", true))
+	e := b.encodings[0]
+	obeys := b.asking(func(n int) []byte {
+		asked := e.firs > 0
+		if e.firs = 0; asked {
+			return x264Sends("large", true)(0)
+		}
+		return x264Sends("large", false)(n)
+	})
+	for loss := range 40 {
+		b.lose = func(int) bool { return true }
+		b.sendH264(frameTime, obeys)
+		b.lose = nil
+		if whole := b.sendH264(4*second, obeys); whole < 3*25 || b.Hopeless() != "" {
+			t.Fatalf("after loss %d, %d frames of 100 are whole, and the session is ended with %q", loss, whole, b.Hopeless())
+		}
+	}
+}
+
+func TestASessionIsEndedOnlyIfItsEncoderKeepsIgnoringFIRs(t *testing.T) {
+	bare, setsOnly := x264Sends("small", false), func(int) []byte { return picture(nonIDR, 300) }
+	for _, tc := range []struct {
+		rule     string
+		then     func(*browser)
+		hopeless bool
+	}{
+		{"bare keyframes for 14 s", func(b *browser) { b.sendH264(14*second, b.asking(bare)) }, true},
+		{"nothing else for 14 s", func(b *browser) { b.sendH264(14*second, b.asking(func(int) []byte { return bare(0) })) }, true},
+		{"bare keyframes for 10 s", func(b *browser) { b.sendH264(10*second, b.asking(bare)) }, false},
+		{"an outage does not count", func(b *browser) {
+			b.sendH264(2*second, b.asking(bare))
+			b.lose = func(int) bool { return true }
+			b.sendH264(30*second, b.asking(bare))
+			b.lose = nil
+			b.sendH264(2*second, b.asking(bare))
+		}, false},
+		{"sets that come by themselves will do", func(b *browser) {
+			b.sendH264(10*second, b.asking(bare))
+			b.sendH264(frameTime, setsOnly)
+			b.sendH264(10*second, b.asking(bare))
+		}, false},
+	} {
+		b := changesUnheard(t, "small", "small")
+		if tc.then(b); (b.Hopeless() != "") != tc.hopeless {
+			t.Errorf("%s: it is ended with %q", tc.rule, b.Hopeless())
+		}
+	}
+}
+
+func TestASessionIsNotEndedWhileItsEncodersNextKeyframeMayBringTheSets(t *testing.T) {
+	b := publish(t, new(media.Camera), 1)
+	b.sendH264(4*second, setsOnce(30))
+	b.encodings[0].seq++
+	b.sendH264(30*second, b.asking(func(int) []byte { return noSets(0) }))
+	if why := b.Hopeless(); why != "" || b.encodings[0].firs == 0 {
+		t.Errorf("it is ended with %q, after %d FIRs", why, b.encodings[0].firs)
 	}
 }

@@ -31,8 +31,6 @@ type stream struct {
 	buffer reorder.Buffer
 	parity parity.Decoder
 	framer codec.Framer
-	sets   parameterSets
-	lent   lentSets
 	splice splice
 	broken bool // something was dropped that the track needed
 
@@ -140,9 +138,7 @@ func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parit
 		return
 	case reorder.Jumped:
 		s.Counts.Overflow++
-		st.sets.pass(&st.framer, len(st.sets))
 	}
-	st.sets.note(packet)
 }
 
 // find returns a packet's stream. A simulcast offer names its streams only by
@@ -189,7 +185,6 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 		if p == nil {
 			return st.buffer.GivesUp(!st.splice.joined)
 		}
-		st.sets.passTo(&st.framer, p.Seq)
 		if gap {
 			st.framer.Break()
 			st.splice.joined, st.broken = false, true
@@ -218,13 +213,9 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 func (s *Session) frame(now units.Instant, st *stream, p *reorder.Packet, payload []byte, marker bool) {
 	if len(payload) <= maxPayload {
 		for _, piece := range st.framer.Push(p.Codec, p.Timestamp, marker, payload) {
-			if p.Codec != media.H264 || st.lent.admits(now, &st.framer, piece) {
-				s.write(now, p.Arrived, st, piece)
-			} else {
-				s.Counts.Undecodable++
-				st.splice.joined, st.broken = false, true
-			}
+			s.write(now, p.Arrived, st, piece)
 		}
+		st.broken = st.broken || st.framer.RefusedKeyframe()
 		return
 	}
 	parts := codec.Cut(p.Codec, payload, maxPayload)
@@ -270,18 +261,18 @@ func (s *Session) write(now, arrived units.Instant, st *stream, piece codec.Piec
 // expire drops what has waited too long for somewhere to go.
 func (s *Session) expire(now units.Instant, st *stream) units.Instant {
 	for {
-		p, _ := st.buffer.Peek(now, true)
+		p, gap := st.buffer.Peek(now, true)
 		if p == nil {
 			return st.buffer.GivesUp(true)
 		}
 		if now < p.Expires {
 			return p.Expires
 		}
-		if st.sets.passTo(&st.framer, p.Seq); p.Codec == media.H264 {
-			st.framer.Discard(p.Payload)
+		if gap {
+			st.framer.Break()
 		}
+		st.framer.Discard(p.Codec, p.Payload)
 		st.buffer.Pop(now)
-		st.framer.Break()
 		st.splice.joined, st.broken = false, false
 		s.Counts.Overflow++
 	}

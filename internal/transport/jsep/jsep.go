@@ -66,7 +66,7 @@ const (
 )
 
 // feedback is the RTCP feedback that relays and clients act on.
-var feedback = []string{"transport-cc", "nack", "nack pli"}
+var feedback = []string{"transport-cc", "nack", "nack pli", "ccm fir"}
 
 // newStreams draws the SSRCs of n streams.
 func newStreams(n int) []session.Stream {

@@ -3,7 +3,6 @@ package avc
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -13,14 +12,8 @@ import (
 
 type cabac = entropy.CABAC
 
-// ErrNoSuchSet is the errors.ErrUnsupported of a first slice that names a PPS which has not come.
-var ErrNoSuchSet = fmt.Errorf("a slice's parameter set is missing: %w", errors.ErrUnsupported)
-
 // Reader follows one stream. Its zero value is ready.
 type Reader struct {
-	// Macroblocks counts those of the pictures that were begun. None is read that takes it past MostMacroblocks, unless that is 0.
-	Macroblocks, MostMacroblocks int
-
 	cabac
 	spss    [32]*h264.SPS
 	ppss    [256]*pps
@@ -104,9 +97,7 @@ func (r *Reader) readSlice(idr, reference bool) error {
 	switch {
 	case r.sps != nil && (p == nil || !r.OK()):
 		return entropy.ErrBroken
-	case p == nil:
-		return ErrNoSuchSet
-	case p.unsupported || r.spss[p.sps] == nil || kind == sliceSI:
+	case p == nil || p.unsupported || r.spss[p.sps] == nil || kind == sliceSI:
 		return errors.ErrUnsupported
 	}
 	if r.pps = p; r.missing == 0 {
@@ -120,26 +111,22 @@ func (r *Reader) readSlice(idr, reference bool) error {
 	case h.redundant:
 		return nil
 	}
-	if r.header = h; r.missing == 0 && !r.beginPicture() {
-		return errors.ErrUnsupported
+	r.header = h
+	if r.missing == 0 {
+		r.beginPicture()
 	}
 	r.slice++
 	r.readData(first << count(r.paired))
 	return r.End()
 }
 
-func (r *Reader) beginPicture() bool {
+func (r *Reader) beginPicture() {
 	s := r.sps
 	r.width, r.paired, r.slice = int(s.PicWidthInMbsMinus1)+1, s.MbAdaptiveFrameFieldFlag && !r.field, 0
 	r.missing = r.width * (int(s.PicHeightInMapUnitsMinus1) + 1) << count(!s.FrameMbsOnlyFlag && !r.field)
-	if r.MostMacroblocks > 0 && r.Macroblocks+r.missing > r.MostMacroblocks {
-		return false
-	}
-	r.Macroblocks += r.missing
 	r.owners = slices.Grow(r.owners[:0], r.missing)[:r.missing]
 	clear(r.owners)
 	r.keepRows()
-	return true
 }
 
 // readData follows §7.3.4.
