@@ -145,6 +145,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			c.LayerRecorder.Lost(why)
 		}
 	}
+	source.lost = c.tellOfLoss
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		var decoder *decoder
 		var err error
@@ -187,6 +188,15 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 		return c.Source.discreet(err)
 	})
 	return failure
+}
+
+// tellOfLoss takes why some of the source's video will yield no unit. A recorder logs that, and fails as it is closed.
+func (c *Camera) tellOfLoss(why error) {
+	if why = c.Source.discreet(why); c.LayerRecorder != nil {
+		c.LayerRecorder.Lost(why)
+	} else {
+		c.Log.Warn("some of the source's video is lost", "because", why)
+	}
 }
 
 // ErrEnded says that the source was a pipe which can bring no more.

@@ -47,6 +47,12 @@ type Unit struct {
 	Behind time.Duration
 	// Awaited is how long the first unit of a source that we called took to reach us.
 	Awaited time.Duration
+	// Segmented says that it is from a playlist, whose units come in bursts.
+	Segmented bool
+	// Anew says that the source's timestamps begin again here, and do not tell how much time has passed since the last unit.
+	Anew bool
+	// Untimed says that its source has no timestamps. PTS and DTS are then only its arrival, counted from the first unit's.
+	Untimed bool
 	// Ended is closed once its connection has.
 	Ended <-chan struct{}
 	// Captured is when the source's reports say that it was taken. It is zero unless that clock is Synchronised.
@@ -74,6 +80,8 @@ type Config struct {
 	Observe func(Unit)
 	// Telemetry, if set, is given the source's KLV.
 	Telemetry *telemetry.Log
+	// Lost, if set, is told of video that the source has sent or offered, and that will yield no unit. It must not wait.
+	Lost func(why error)
 }
 
 const (
@@ -174,6 +182,13 @@ func (s *Stream) Close(why error) { s.end(why) }
 func (s *Stream) OnClose(f func()) { context.AfterFunc(s.life, f) }
 
 func (s *Stream) closesWithIt(c io.Closer) { s.OnClose(func() { c.Close() }) }
+
+// lost tells of video that will yield no unit.
+func (s *Stream) lost(why error) {
+	if s.config.Lost != nil {
+		s.config.Lost(why)
+	}
+}
 
 // silent reports whether the stream has stopped bringing units.
 func (s *Stream) silent() bool {
