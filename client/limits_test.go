@@ -13,7 +13,7 @@ import (
 )
 
 func TestAPublisherIsToldOfTheLimitThatItPasses(t *testing.T) {
-	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", Log: testkit.Logger(t)}))
 	defer relay.Close()
 	config := client.PublishConfig{Relays: []string{string(relay.Addrs().URL)}, Camera: "drone", Layers: 1}
 	publisher := testkit.Must(client.Publish(config))
@@ -34,7 +34,7 @@ func TestAPublisherIsToldOfTheLimitThatItPasses(t *testing.T) {
 }
 
 func TestNoFrameIsDeliveredThatIsBuiltOnOneThatWasTooLarge(t *testing.T) {
-	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", Log: testkit.Logger(t)}))
 	defer relay.Close()
 	relays := []string{string(relay.Addrs().URL)}
 	var asked atomic.Bool
@@ -65,7 +65,7 @@ func TestNoFrameIsDeliveredThatIsBuiltOnOneThatWasTooLarge(t *testing.T) {
 }
 
 func TestAViewerWithNoPictureIsNotToldThatItHasTheBest(t *testing.T) {
-	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", Log: testkit.Logger(t)}))
 	defer relay.Close()
 	viewer := testkit.Must(client.Watch(client.WatchConfig{Relays: []string{string(relay.Addrs().URL)}, Camera: "absent", OnFrame: func(client.Frame) {}}))
 	defer viewer.Close()

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAPanicOnAPublishersLoopStopsOnlyThatPublisher(t *testing.T) {
-	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", Log: testkit.Logger(t)}))
 	defer relay.Close()
 	relays := []string{string(relay.Addrs().URL)}
 	publisher := testkit.Must(client.Publish(client.PublishConfig{Relays: relays, Camera: "cam", Layers: 1, OnKeyframeRequest: func(int) { panic("a bug") }}))

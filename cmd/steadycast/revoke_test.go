@@ -50,7 +50,7 @@ func TestACamerasTokenInTheShellDoesNotHideTheSigningKey(t *testing.T) {
 	if err := (&keygenCommand{Name: name}).Run(); err != nil {
 		t.Fatal(err)
 	}
-	relay := testkit.Must(server.Start(server.Config{Keys: []string{name + ".pub"}, StateDir: t.TempDir()}))
+	relay := testkit.Must(server.Start(server.Config{Keys: []string{name + ".pub"}, StateDir: t.TempDir(), Log: testkit.Logger(t)}))
 	defer relay.Close()
 	cameras := testkit.Must(testkit.Must(readSigner(name+".key")).Sign("", token.Grant{Publish: []string{"drone"}}, time.Now().Add(time.Hour)))
 	c := revokeCommand{ID: "T", Operator: operatorAccess{Key: name + ".key", Access: access{Relay: []string{string(relay.Addrs().URL)}, Token: cameras}}}
@@ -80,7 +80,7 @@ func TestACheckDoesNotTakeANamesOlderRevocationForTheLast(t *testing.T) {
 	if err := (&keygenCommand{Name: name}).Run(); err != nil {
 		t.Fatal(err)
 	}
-	relay := testkit.Must(server.Start(server.Config{Keys: []string{name + ".pub"}, StateDir: t.TempDir()}))
+	relay := testkit.Must(server.Start(server.Config{Keys: []string{name + ".pub"}, StateDir: t.TempDir(), Log: testkit.Logger(t)}))
 	defer relay.Close()
 	lost := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
 	defer lost.Close()

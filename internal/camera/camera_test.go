@@ -251,7 +251,7 @@ func TestRealSourcesReachChromium(t *testing.T) {
 			if !tc.listen {
 				serveRTSP(t, free.Addr().String(), &ipCamera{})
 			}
-			relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0"})) // Chromium wants more than loopback
+			relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", Log: testkit.Logger(t)})) // Chromium wants more than loopback
 			t.Cleanup(relay.Close)
 			url := string(relay.Addrs().URL)
 			r := prepare(t, Source{Name: fmt.Sprintf(tc.source, free.Addr()), Listen: tc.listen}, tc.codec)

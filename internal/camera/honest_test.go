@@ -36,7 +36,7 @@ type inspection struct {
 }
 
 func inspect(t *testing.T, source Source, d *drone, output string) *inspection {
-	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", MaxDelay: 3 * time.Second}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", MaxDelay: 3 * time.Second, Log: testkit.Logger(t)}))
 	t.Cleanup(relay.Close)
 	i := &inspection{T: t, drone: d, relay: string(relay.Addrs().URL)}
 	agent := prepare(t, source, client.VP8)

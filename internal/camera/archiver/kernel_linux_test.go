@@ -108,7 +108,7 @@ func TestABacklogIsUploadedInTheRoomThatTheLivePictureLeaves(t *testing.T) {
 	r, s3 := newRig(t), s3test.Start(t)
 	r.send(padded(looped(20*int(lasts.Seconds())), 2500), nil)
 	r.stop()
-	relay := testkit.Must(server.Start(server.Config{Open: true}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, Log: testkit.Logger(t)}))
 	defer relay.Close()
 	for _, address := range []string{s3.Address, fmt.Sprint(relay.Addrs().UDP)} {
 		kernel(t, fmt.Sprintf("tc filter add dev lo parent ffff: protocol ip u32 match ip dport %d 0xffff action mirred egress redirect dev modem", netip.MustParseAddrPort(address).Port()))

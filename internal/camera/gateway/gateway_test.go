@@ -46,7 +46,7 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", StateDir: t.TempDir()}))
+	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", StateDir: t.TempDir(), Log: testkit.Logger(t)}))
 	t.Cleanup(relay.Close)
 	return &rig{T: t, first: relay.Addrs().URL, relays: []string{string(relay.Addrs().URL)}}
 }
@@ -265,7 +265,7 @@ func TestAGatewayThatReachesNoRelayIsNotReady(t *testing.T) {
 func TestAPilotStaysWhileTheGatewaysTokenIsRefused(t *testing.T) {
 	r, signer, keys := newRig(t), token.NewSigner(), filepath.Join(t.TempDir(), "keys.pub")
 	os.WriteFile(keys, signer.PublicPEM(), 0o600)
-	relay := testkit.Must(server.Start(server.Config{Keys: []string{keys}, UDP: ":0"}))
+	relay := testkit.Must(server.Start(server.Config{Keys: []string{keys}, UDP: ":0", Log: testkit.Logger(t)}))
 	t.Cleanup(relay.Close)
 	r.relays = []string{string(relay.Addrs().URL)}
 	key, _ := keyFor("drone")
