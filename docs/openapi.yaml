@@ -910,11 +910,11 @@ components:
         next_marks: {type: array, items: {type: string}}
     CameraEvent:
       type: object
-      required: [type, timestamp, data]
+      required: [type, timestamp, sequence, data]
       properties:
         type: {$ref: "#/components/schemas/CameraEventType"}
-        timestamp: {type: string, format: date-time, description: "Of a camera's events, the latest holds."}
-        observed: {type: string, format: date-time, description: "The true time, if the timestamp had to follow one from a clock that was ahead."}
+        timestamp: {type: string, format: date-time, description: When a relay judged it.}
+        sequence: {type: integer, format: int64, description: "Of a camera's events, the one with the highest holds."}
         data: {$ref: "#/components/schemas/CameraEventData"}
     CameraEventData:
       type: object

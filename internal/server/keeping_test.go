@@ -161,7 +161,7 @@ func TestAFirstRelayThatCannotAskTheOthersStopsNoEvent(t *testing.T) {
 func (h *receiver) latest(camera string) webhook.Type {
 	var latest webhook.Body
 	for _, e := range h.events {
-		if e.Data.Camera == camera && e.Timestamp > latest.Timestamp {
+		if e.Data.Camera == camera && e.Sequence > latest.Sequence {
 			latest = e
 		}
 	}

@@ -133,7 +133,7 @@ func TestAJudgeWhoseClockIsAheadDatesWebhooksByTheOthers(t *testing.T) {
 	f.publish(first, "drone", footage.Pipeline())
 	f.start(c)
 	up := h.await(t, "drone", webhook.Up)
-	if dated := testkit.Must(time.Parse(time.RFC3339, up.Timestamp)); time.Since(dated).Abs() > time.Hour || up.Observed != "" {
+	if dated := testkit.Must(time.Parse(time.RFC3339, up.Timestamp)); time.Since(dated).Abs() > time.Hour || up.Sequence != dated.UnixMilli() {
 		t.Errorf("it is sent as %+v", up)
 	}
 }

@@ -125,38 +125,44 @@ func TestAWrongReadingOfTheClockGivesUpNoEvent(t *testing.T) {
 	}
 }
 
-// Receivers go by the latest timestamp, so the next has its own time beside that.
-func TestAnEventUnderAClockThatWasAheadMisdatesNoLaterOne(t *testing.T) {
-	const day = 24 * 3600
-	l := NewLedger(1)
-	judgeFor(l, day, true, "")
-	up := l.Last()["drone"]
-	judgeFor(l, 60, false, "")
-	down := l.Last()["drone"]
-	if down.Type != Down || down.At <= up.At || down.At > up.At+1000 {
-		t.Fatalf("after %+v the last is %+v", up, down)
-	}
-	if observed, _ := time.Parse(time.RFC3339, down.body().Observed); observed.Before(at(60)) || observed.After(at(75)) || up.body().Observed != "" {
-		t.Errorf("after %+v it is sent as %+v", up.body(), down.body())
-	}
+func timestampOf(e Event) time.Time {
+	return testkit.Must(time.Parse(time.RFC3339, e.body().Timestamp))
 }
 
 // With one or two relays, nobody outvotes the clock.
 func TestATimestampIsTrueAfterALoneRelaysClockWasAhead(t *testing.T) {
-	if testkit.KnownBug(t, `ahead of its time`) {
-		return
-	}
 	const day = 24 * 3600
 	l := NewLedger(1)
 	judgeFor(l, day, true, "")
 	up := l.Last()["drone"]
 	judgeFor(l, 60, false, "")
 	down := l.Last()["drone"]
-	if down.Type != Down || down.At <= up.At || down.At > up.At+1000 {
-		t.Fatalf("after %+v the last is %+v", up, down)
+	if later := down.body().Sequence - up.body().Sequence; down.Type != Down || later <= 0 || later > 1000 {
+		t.Fatalf("after %+v the last is %+v", up.body(), down.body())
 	}
-	if down.At > at(75).UnixMilli() {
-		t.Error("it is dated ahead of its time")
+	if timestampOf(down).Before(at(60)) || timestampOf(down).After(at(75)) || timestampOf(up).UnixMilli() != up.At {
+		t.Errorf("after %+v it is sent as %+v", up.body(), down.body())
+	}
+}
+
+// A receiver that knows no sequence goes by the latest timestamp. While clocks are about right, both give one order.
+func TestATimestampFollowsTheLastUnlessAClockWasWrong(t *testing.T) {
+	up := Event{}.then(at(4), Up, 0, Data{Camera: "drone"})
+	if late := up.then(at(0), Late, 0, up.Data); !timestampOf(late).After(timestampOf(up)) || timestampOf(late).UnixMilli() != late.body().Sequence {
+		t.Errorf("after %+v it is sent as %+v", up.body(), late.body())
+	}
+}
+
+func TestAJudgeWhoseClockIsBehindStatesTheTimeOfMostRelays(t *testing.T) {
+	const day = 24 * 3600
+	up := Event{}.then(at(0), Up, 0, Data{Camera: "drone"})
+	for others, want := range map[int]int{1: 60 - day, 2: 60} {
+		round := Round{Began: at(60 - day), Sightings: []Sighting{{Camera: "drone", Relay: "a", State: Late}}}
+		round.Clocks = slices.Repeat([]Reading{{at(60).UnixMilli(), round.Began}}, others)
+		late := new(Judge).Consider(round.Began, round, map[string]Event{"drone": up})[0]
+		if !timestampOf(late).Equal(at(want)) || late.body().Sequence <= up.body().Sequence {
+			t.Errorf("beside %d whose clocks are right, it sends %+v", others, late.body())
+		}
 	}
 }
 

@@ -56,7 +56,8 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 	if j.absences, j.lastAt = map[string]absence{}, now; now.Sub(r.Began) > longestBreak { // this relay was paused, and what it heard may no longer hold
 		return nil
 	}
-	j.lead = lead(now, r.Clocks)
+	var behind time.Duration
+	j.lead, behind = lead(now, r.Clocks)
 	date, sighted := j.Date(now), map[string][]Sighting{}
 	for _, s := range r.Sightings {
 		sighted[s.Camera] = append(sighted[s.Camera], s)
@@ -92,6 +93,11 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 			events = append(events, e.then(date, Unknown, 0, Data{Camera: camera, Edge: e.Data.Edge, Reason: "no relay that answers has a picture from it, but " + doubt}))
 		}
 		j.absences[camera] = a
+	}
+	if behind > 0 {
+		for i := range events {
+			events[i].Observed = now.Add(behind).UnixMilli()
+		}
 	}
 	return events
 }

@@ -62,21 +62,17 @@ func NewSender(target, secret string) (*Sender, error) {
 type Body struct {
 	Type      Type   `json:"type"`
 	Timestamp string `json:"timestamp"`
-	Observed  string `json:"observed,omitempty"`
-	Data      Data   `json:"data"`
+	// Sequence orders a camera's events. It is what Timestamp would be if that could never go back.
+	Sequence int64 `json:"sequence"`
+	Data     Data  `json:"data"`
 }
 
 func (e Event) body() Body {
-	text := func(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
-	b := Body{Type: e.Type, Timestamp: text(e.At), Data: e.Data}
-	if e.Observed != 0 {
-		b.Observed = text(e.Observed)
-	}
-	return b
+	return Body{Type: e.Type, Timestamp: e.time().UTC().Format("2006-01-02T15:04:05.000Z"), Sequence: e.At, Data: e.Data}
 }
 
 func (s *Sender) post(ctx context.Context, e Event) error {
-	body, _ := json.Marshal(e.body()) // it is all strings
+	body, _ := json.Marshal(e.body()) // it is all strings and a number
 	now := time.Now()
 	signature, err := s.signer.Sign(e.ID, now, body)
 	if err != nil {
