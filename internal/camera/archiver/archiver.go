@@ -227,7 +227,7 @@ func (a *Archiver) enqueue(u unit) {
 func (a *Archiver) run(ctx context.Context) {
 	cutters := lanes{all: []*lane{{cutter: cutter{cause: archive.Restart, roaming: a.fleet != nil}}}}
 	a.recallKeys(ctx)
-	if a.meanwhile = a.vetStore; !a.persist(ctx, a.disk.claim) {
+	if a.meanwhile = a.readForStore; !a.persist(ctx, a.disk.claim) {
 		return
 	}
 	tending := sync.OnceFunc(func() { // even if recovery fails, since that may need the room which these make

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,6 +28,9 @@ import (
 // In a camera's directory, beside its recording.
 const notesFolder, asideFolder = "keys", "revoked"
 
+// sweptSuffix ends the name of an empty file in asideFolder, which says that the store has been searched for a Recorder's pieces.
+const sweptSuffix = ".swept"
+
 // heardList is a relay's word on which keys are revoked.
 type heardList struct {
 	*revocation.List
@@ -36,10 +40,33 @@ type heardList struct {
 // keyNote is the key that a Recorder's pieces came by.
 type keyNote struct {
 	id     string
-	goodAt time.Time // when it was last heard not to be revoked
 	usedAt time.Time
 	swept  int64 // the date of the revocation for which it was put in unswept
-	early  int64 // the same, before the disk had taken its marks
+	// searchedBefore says that an earlier run marked all that the store had of it.
+	searchedBefore bool
+
+	mu     sync.Mutex // for the storeJudge
+	goodAt time.Time  // when it was last heard not to be revoked
+}
+
+func (n *keyNote) heardGood(at time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if at.After(n.goodAt) {
+		n.goodAt = at
+	}
+}
+
+func (n *keyNote) lastGood() time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.goodAt
+}
+
+// badFrom returns the time from which its video is set aside. Should the gateway's clock differ from
+// the one that dated the revocation, that still leaves what was made while the key was known to be good.
+func (n *keyNote) badFrom(revokedAt int64) time.Time {
+	return slices.MaxFunc([]time.Time{time.Unix(revokedAt, 0), n.lastGood()}, time.Time.Compare)
 }
 
 // vetting is an Archiver's notes. Only those belong to run.
@@ -51,6 +78,12 @@ type vetting struct {
 	// unswept has the Recorders of revoked keys whose pieces have yet to be looked for in the store, and from when.
 	unswept sync.Map
 	marking sync.Mutex // held while marks are written
+	judge   storeJudge
+}
+
+func (v *vetting) addNote(recorder string, note *keyNote) {
+	v.notes[recorder] = note
+	v.judge.notes.Store(recorder, note)
 }
 
 // Heard takes the revocations, each time that a relay confirms them. Only a whole list shows that a key is still good. Calls must not overlap.
@@ -90,6 +123,7 @@ func (a *Archiver) recallKeys(ctx context.Context) {
 	a.readNotes()
 	if a.moved.Store(true); a.Store != nil && a.fleet != nil {
 		go a.keepStoreTold(ctx)
+		go a.keepStoreJudged(ctx)
 	}
 }
 
@@ -104,7 +138,8 @@ func (a *Archiver) readNotes() {
 		if text, err := os.ReadFile(a.beside(notesFolder, file.Name())); err == nil {
 			id, rest, _ := strings.Cut(string(text), " ")
 			goodAt, _ := time.Parse(time.RFC3339Nano, rest) // only a revoked key's has it
-			a.notes[file.Name()] = &keyNote{id: id, goodAt: goodAt, usedAt: time.Now()}
+			searches, _ := fs.Glob(os.DirFS(a.beside(asideFolder, "")), file.Name()+"-*"+sweptSuffix)
+			a.addNote(file.Name(), &keyNote{id: id, goodAt: goodAt, usedAt: time.Now(), searchedBefore: len(searches) > 0})
 			a.disk.outdated.Store(true)
 		}
 	}
@@ -117,7 +152,7 @@ func (a *Archiver) noteKey(ctx context.Context, c *cutter, id string) bool {
 	}
 	c.finish()
 	c.closed, c.last.Recorder = nil, archive.NewRecorder()
-	a.notes[c.last.Recorder] = &keyNote{id: id, usedAt: time.Now()}
+	a.addNote(c.last.Recorder, &keyNote{id: id, usedAt: time.Now()})
 	return a.persist(ctx, func() error { return a.writeNote(c.last.Recorder, false) })
 }
 
@@ -125,7 +160,7 @@ func (a *Archiver) noteKey(ctx context.Context, c *cutter, id string) bool {
 func (a *Archiver) writeNote(recorder string, revoked bool) error {
 	text := a.notes[recorder].id
 	if revoked {
-		text += " " + a.notes[recorder].goodAt.UTC().Format(time.RFC3339Nano)
+		text += " " + a.notes[recorder].lastGood().UTC().Format(time.RFC3339Nano)
 	}
 	return a.disk.withReserve(func() error { return a.disk.writeWhole(a.beside(notesFolder, recorder), []byte(text)) })
 }
@@ -170,62 +205,47 @@ func (a *Archiver) vet(cutters *lanes) {
 			}
 		}
 		if !revoked {
-			note.goodAt = heard.at
+			note.heardGood(heard.at)
 		} else if note.swept == e.At && time.Since(note.usedAt) > settled && !review {
 			continue
-		} else if err := a.setAside(recorder, time.Unix(e.At, 0), note.goodAt); err != nil {
+		} else if err := a.setAside(recorder, note.badFrom(e.At)); err != nil {
 			a.complain.Do(func() { a.Log.Error("a revoked key's video cannot be set aside", "key", note.id, "why", err) })
-			a.sweep(recorder, e.At, &note.early)
 			continue
 		}
 		if revoked && note.swept != e.At { // some may have been deleted from the disk
 			if a.writeNote(recorder, true) != nil {
-				a.sweep(recorder, e.At, &note.early)
 				continue
 			}
-			a.sweep(recorder, e.At, &note.swept)
+			note.swept = e.At
+			a.unswept.Store(recorder, note.badFrom(e.At))
+			a.moved.Store(true)
 		}
 		if !revoked && heard.at.Sub(note.usedAt) > settled && !a.disk.outdated.Load() {
 			os.Remove(a.beside(notesFolder, recorder)) // if it stays, the next run judges it again
 			delete(a.notes, recorder)
+			a.judge.notes.Delete(recorder)
 		}
 	}
 }
 
-// vetStore is vet for a disk that can only be read.
-func (a *Archiver) vetStore() {
-	if a.fleet == nil || a.fleet.heard.Load() == nil {
+// readForStore gives the storeJudge what it needs of a disk that can only be read.
+func (a *Archiver) readForStore() {
+	if a.fleet == nil {
 		return
 	}
 	if time.Since(a.readAt) > time.Minute {
 		a.polls.try(a.readNotes)
 	}
-	for recorder, note := range a.notes {
-		if e, revoked := a.fleet.heard.Load().Find(revocation.StreamKey, note.id); revoked {
-			if !a.disk.stocked.Load() { // for takenUp
-				a.disk.takeStock()
-			}
-			a.sweep(recorder, e.At, &note.early)
-		}
+	if len(a.notes) > 0 && !a.disk.everStocked.Load() {
+		a.disk.takeStock()
 	}
 }
 
-// sweep has the store searched for what a Recorder made once its key was revoked, unless done has that date already.
-func (a *Archiver) sweep(recorder string, revokedAt int64, done *int64) {
-	if *done != revokedAt {
-		*done = revokedAt
-		a.unswept.Store(recorder, slices.MaxFunc([]time.Time{time.Unix(revokedAt, 0), a.notes[recorder].goodAt}, time.Time.Compare))
-		a.moved.Store(true)
-	}
-}
-
-// setAside moves what a Recorder made once its key was revoked. Should the two clocks differ,
-// it still leaves what was made while the key was known to be good.
-func (a *Archiver) setAside(recorder string, revokedAt, goodAt time.Time) (failed error) {
-	from := slices.MaxFunc([]time.Time{revokedAt, goodAt}, time.Time.Compare)
+// setAside moves what a Recorder made from some time on.
+func (a *Archiver) setAside(recorder string, from time.Time) (failed error) {
 	all, _ := a.disk.lists()
 	taken := a.takenUp(recorder)
-	for _, p := range all {
+	for _, p := range slices.Concat(all, a.markedAround(from)) {
 		if p.Recorder != recorder || p.Number >= taken {
 			continue
 		}
@@ -264,39 +284,49 @@ func (a *Archiver) takenUp(recorder string) int {
 // mark takes out of the recording what a piece has from some time on, and reports whether there was any.
 // What came before stays, as a shorter piece. The marks keep the rest out, should a backup bring it back.
 func (a *Archiver) mark(p archive.Piece, from time.Time, read func() ([]byte, error)) (bool, error) {
-	// A revocation is dated in whole seconds, and a gateway that hears of it at once takes about as long again to hang up.
-	const rounding, hangUp = time.Second, 2 * time.Second
-	var head archive.Piece
-	var data []byte
-	if p.Start.Before(from) {
-		if p.End().Sub(from) <= rounding+hangUp {
-			return false, nil
-		}
-		whole, err := read()
-		if errors.Is(err, fs.ErrNotExist) { // it has just been deleted, so the store has it
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
-		head, data = archive.Head(whole, from.Add(rounding).Sub(p.Start))
-		if head.Length >= p.Length || head.Length < from.Sub(p.Start) { // no good frame goes for the sake of that
-			return false, nil
-		}
+	cut, err := cutAt(p, from, read)
+	if len(cut.marks) == 0 {
+		return false, err
 	}
 	a.marking.Lock()
 	defer a.marking.Unlock()
-	shortest := p
-	if shortest.Length = 0; len(data) > 0 {
-		if err := a.disk.writeWhole(a.disk.path(head.Key()), data); err != nil {
+	if len(cut.data) > 0 {
+		if err := a.disk.writeWhole(a.disk.path(cut.head.Key()), cut.data); err != nil {
+			if a.Store == nil { // relays then list this directory. The piece stays, so its head is made once there is room
+				a.writeMark(p)
+			}
 			return false, err
 		}
 		a.disk.outdated.Store(true)
-		shortest.Length = head.Length + ms
 	}
-	for _, marked := range []archive.Piece{p, shortest} {
-		if err := a.disk.writeWhole(a.disk.path(marked.AsideKey()), []byte(archive.AsideText)); err != nil {
+	for _, marked := range cut.marks {
+		if err := a.writeMark(marked); err != nil {
 			return false, err
 		}
 	}
 	return true, a.disk.makeDir(a.beside(asideFolder, ""))
+}
+
+// writeMark makes an empty file, which a full disk can still take.
+func (a *Archiver) writeMark(p archive.Piece) error {
+	return a.disk.writeWhole(a.disk.path(p.AsideKey()), nil)
+}
+
+// markedAround returns the pieces that may have been open at some time, and have a mark but have not been moved.
+// No list of the disk has them, so after a restart their heads would otherwise never be made.
+func (a *Archiver) markedAround(at time.Time) (pieces []*kept) {
+	hourOf := func(t time.Time) string { return path.Dir(archive.Piece{Start: t}.Key()) }
+	for _, hour := range slices.Compact([]string{hourOf(at.Add(-archive.MaxPieceLength)), hourOf(at)}) {
+		files, _ := os.ReadDir(a.disk.path(hour)) // there may be none
+		for _, file := range files {
+			p, isPiece := archive.ParseKey(path.Join(hour, file.Name()))
+			if !isPiece || !p.Start.Before(at) || !overruns(p, at) {
+				continue
+			}
+			if _, err := os.Stat(a.disk.path(p.AsideKey())); err == nil {
+				pieces = append(pieces, &kept{Piece: p})
+			}
+		}
+	}
+	return pieces
 }

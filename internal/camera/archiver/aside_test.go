@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -85,25 +87,89 @@ func TestADiskThatIsSwappedInIsToldWhichKeyItsPiecesCameBy(t *testing.T) {
 	})
 }
 
+// wantEndAt requires that a store lists a flight from its start until a revocation, and no more.
+func wantEndAt(t *testing.T, store archive.Store, start, revoked time.Time) {
+	t.Helper()
+	l := testkit.Must(archive.List(t.Context(), store, name, time.Time{}, time.Time{}, dusk))
+	if len(l.Spans) != 1 || !l.From.Equal(start) || l.To.Before(revoked) || l.To.Sub(revoked) > 2*second {
+		t.Errorf("revoked at %v, and %T lists %+v", revoked, store, l)
+	}
+}
+
 func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskTakesNoMark(t *testing.T) {
+	t.Parallel()
+	for _, into := range []time.Duration{0, 3 * second} {
+		r := newRig(t)
+		pieces, sound := r.flight()
+		a := &Archiver{Config: r.Config, disk: r.disk}
+		a.Store, a.fleet, a.notes = testkit.Must(archive.OpenS3(s3test.Start(t).URL)), &Fleet{}, map[string]*keyNote{}
+		a.addNote(pieces[0].Recorder, &keyNote{id: "stolen"})
+		for _, p := range pieces[:2] {
+			r.check(a.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
+		}
+		r.takeStock()
+		r.sync = func(*os.File) error { return syscall.ENOSPC }
+		revoked := pieces[1].Start.Add(into)
+		a.fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: revoked.Unix()}), true)
+		a.vet(&lanes{})
+		r.check(a.judgeStore(t.Context()))
+		r.check(a.Store.Put(t.Context(), name, pieces[2].Piece, sound[pieces[2].Key()])) // the uploader goes on
+		wantEndAt(t, a.Store, pieces[0].Start, revoked)
+		if l := testkit.Must(archive.List(t.Context(), a.Store, name, time.Time{}, time.Time{}, dusk)); into == 0 && l.To.After(revoked) {
+			t.Errorf("the store lists %+v", l)
+		}
+		r.sync = func(*os.File) error { return nil }
+		a.vet(&lanes{})
+		r.takeStock()
+		r.check(a.tellStore(t.Context(), true))
+		wantEndAt(t, r.store(), pieces[0].Start, revoked)
+		wantEndAt(t, a.Store, pieces[0].Start, revoked)
+	}
+}
+
+func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskHangs(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	pieces, sound := r.flight()
-	a := &Archiver{Config: r.Config, disk: r.disk}
-	a.Store, a.fleet, a.notes = testkit.Must(archive.OpenS3(s3test.Start(t).URL)), &Fleet{}, map[string]*keyNote{pieces[0].Recorder: {id: "stolen"}}
+	a := &Archiver{Config: r.Config, disk: r.disk, closing: make(chan struct{}), inAll: new(atomic.Int64)}
+	a.Store, a.fleet, a.Log = testkit.Must(archive.OpenS3(s3test.Start(t).URL)), &Fleet{}, slog.New(slog.DiscardHandler)
 	for _, p := range pieces {
 		r.check(a.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
 	}
-	r.stocked.Store(true)
-	r.sync = func(*os.File) error { return syscall.ENOSPC }
-	a.fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: pieces[1].Start.Unix()}), true)
-	a.vet(&lanes{})
-	if a.tellStore(t.Context(), true) == nil {
+	r.check(r.writeWhole(a.beside(notesFolder, pieces[0].Recorder), []byte("stolen")))
+	r.takeStock()
+	r.sync = func(*os.File) error { select {} }
+	go a.run(t.Context())
+	revoked := pieces[1].Start.Add(3 * second)
+	a.fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: revoked.Unix()}), true)
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * ms) {
+		if testkit.Must(archive.List(t.Context(), a.Store, name, time.Time{}, time.Time{}, dusk)).To.Before(pieces[1].End()) {
+			break
+		}
+	}
+	wantEndAt(t, a.Store, pieces[0].Start, revoked)
+}
+
+func TestAFullDiskListsNothingOfARevokedKeyAndItsGoodVideoComesBackAfterARestart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	pieces, _ := r.flight()
+	r.sync = func(f *os.File) error { // an empty file takes no room
+		if info := testkit.Must(f.Stat()); strings.HasSuffix(f.Name(), ".new") && info.Size() > 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	revoked := pieces[1].Start.Add(3 * second)
+	if (&Archiver{Config: r.Config, disk: r.disk}).setAside(pieces[0].Recorder, revoked) == nil {
 		t.Error("it would not try the disk again")
 	}
-	if l := testkit.Must(archive.List(t.Context(), a.Store, name, time.Time{}, time.Time{}, dusk)); len(l.Spans) != 1 || l.To.After(pieces[1].Start) {
-		t.Errorf("the store lists %+v", l)
-	}
+	wantEndAt(t, r.store(), pieces[0].Start, pieces[1].Start)
+	r.disk.close()
+	r.start(r.Dir)
+	r.takeStock()
+	r.check((&Archiver{Config: r.Config, disk: r.disk}).setAside(pieces[0].Recorder, revoked))
+	wantEndAt(t, r.store(), pieces[0].Start, revoked)
 }
 
 func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskCannotBeClaimed(t *testing.T) {
@@ -193,7 +259,7 @@ func TestAPieceThatIsSetAsideLeavesTheStoresListToo(t *testing.T) {
 		r.check(r.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
 	}
 	a := &Archiver{Config: r.Config, disk: r.disk}
-	r.check(a.setAside(pieces[1].Recorder, pieces[1].Start, time.Time{}))
+	r.check(a.setAside(pieces[1].Recorder, pieces[1].Start))
 	r.check(a.tellStore(t.Context(), true))
 	if stored, kept := told(t, r.Store, 0, time.Hour), told(t, r.store(), 0, time.Hour); stored != kept {
 		t.Errorf("the store lists %s, and the disk %s", stored, kept)
@@ -205,7 +271,7 @@ func TestNoBackupBringsBackAPieceThatWasSetAside(t *testing.T) {
 	r := newRig(t)
 	pieces, sound := r.flight()
 	a := &Archiver{Config: r.Config, disk: r.disk}
-	r.check(a.setAside(pieces[1].Recorder, pieces[1].Start, time.Time{}))
+	r.check(a.setAside(pieces[1].Recorder, pieces[1].Start))
 	want := told(t, r.store(), 0, time.Hour)
 	bucket := testkit.Must(archive.OpenS3(s3test.Start(t).URL))
 	for _, p := range pieces { // from a backup that was made before
@@ -260,7 +326,7 @@ func TestOfThePieceThatWasOpenAtARevocationOnlyWhatCameBeforeStays(t *testing.T)
 		if deleted {
 			r.check(r.remove(pieces[1]))
 		}
-		r.check(a.setAside(pieces[1].Recorder, revoked, time.Time{}))
+		r.check(a.setAside(pieces[1].Recorder, revoked))
 		a.unswept.Store(pieces[1].Recorder, revoked)
 		r.check(a.tellStore(t.Context(), true))
 		r.disk.close()

@@ -55,7 +55,7 @@ func (a *Archiver) tellStore(ctx context.Context, news bool) error {
 }
 
 // sendMarks sends each of the disk's once, and leaves an empty file to say so. Its piece may yet be on its way to the store.
-func (a *Archiver) sendMarks(ctx context.Context) error {
+func (a *Archiver) sendMarks(ctx context.Context) (unnoted error) {
 	for p := range archive.Marked(os.DirFS(a.disk.path(""))) {
 		told := a.beside(asideFolder, p.Key()+".told")
 		if _, err := os.Stat(told); err == nil {
@@ -64,36 +64,26 @@ func (a *Archiver) sendMarks(ctx context.Context) error {
 		if err := a.Store.SetAside(ctx, a.Camera, p); err != nil {
 			return err
 		}
-		if err := a.disk.writeWhole(told, nil); err != nil {
-			return err
-		}
+		unnoted = cmp.Or(unnoted, a.disk.writeWhole(told, nil)) // a failing disk holds up no other mark
 	}
-	return nil
+	return unnoted
 }
 
 // markDeleted marks on the disk what only the store still has of a Recorder's pieces.
 func (a *Archiver) markDeleted(ctx context.Context, recorder string, from time.Time) error {
-	done := a.beside(asideFolder, fmt.Sprintf("%s-%d.swept", recorder, from.Unix())) // since the list from then on only grows
+	done := a.beside(asideFolder, fmt.Sprintf("%s-%d%s", recorder, from.Unix(), sweptSuffix)) // since the list from then on only grows
 	if _, err := os.Stat(done); err == nil {
 		return nil
 	}
-	taken, unmarked := a.takenUp(recorder), error(nil)
-	for p, err := range a.Store.Pieces(ctx, a.Camera, from.Add(-archive.MaxPieceLength)) {
-		if err == nil && p.Recorder == recorder && (p.Cause == archive.Restart || p.Number >= taken) {
-			break
-		}
-		if err == nil && p.Recorder == recorder && !archive.Dir(a.Dir).IsAside(a.Camera, p) {
-			_, failed := a.mark(p, from, func() ([]byte, error) { return archive.Read(ctx, a.Store, a.Camera, p) })
-			if unmarked = cmp.Or(unmarked, failed); failed != nil && !p.Start.Before(from) { // the store does not wait for a disk that is full
-				err = a.Store.SetAside(ctx, a.Camera, p)
-			}
-		}
-		if err != nil {
-			return err
+	pieces, failed := a.storedOf(ctx, recorder, from)
+	for _, p := range pieces {
+		if !archive.Dir(a.Dir).IsAside(a.Camera, p) {
+			_, err := a.mark(p, from, func() ([]byte, error) { return archive.Read(ctx, a.Store, a.Camera, p) })
+			failed = cmp.Or(failed, err)
 		}
 	}
-	if unmarked != nil {
-		return unmarked
+	if failed != nil {
+		return failed
 	}
 	return a.disk.writeWhole(done, nil)
 }

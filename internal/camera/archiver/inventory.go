@@ -28,8 +28,9 @@ type kept struct {
 
 // inventory is those, oldest first. A slice that it has given out is never changed.
 type inventory struct {
-	outdated atomic.Bool // the folder may have pieces that it lacks
-	stocked  atomic.Bool // it has been filled
+	outdated    atomic.Bool // the folder may have pieces that it lacks
+	stocked     atomic.Bool // it has been filled
+	everStocked atomic.Bool // and stays set while it is filled again
 
 	mu     sync.Mutex
 	pieces []*kept
@@ -64,6 +65,7 @@ func (d *disk) takeStock() {
 		d.adoptMarks(found)
 	}
 	d.stocked.Store(true)
+	d.everStocked.Store(true)
 }
 
 func oldestFirst(a, b *kept) int {
