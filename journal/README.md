@@ -307,6 +307,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A bad token displaced a good one](a-bad-token-displaced-a-good-one.md)
 - [A credential goes only into a connection that has proved itself](proved-connections.md)
 - [Revocation without a leader](revocation.md)
+- [A starting relay takes no shortcut](no-shortcuts-at-a-start.md)
+- [A token opens recordings only of its own span](a-tokens-span.md)
 - [A key file that hung stopped sessions from expiring](a-key-file-that-hangs.md)
 - [A NATS password reached the log](a-nats-password-in-the-log.md)
 - [A relay with no keys ended clients that had others to try](a-relay-with-no-keys-ended-clients.md)

@@ -28,3 +28,5 @@ macOS and Windows have the same check, by their own file numbers. It has been co
 
 **What has no fix.** A snapshot of a volume, or a hard link, keeps both numbers, so there the proof holds. The revocation is back within 2 s of `c`'s return, and `TestBackupsOfMostRelaysUndoNothingThatOneWhichHadSaidGoodbyeKnows` holds it to that.
 That is the trade which the rule makes. The only way out is to await a relay that has said goodbye, and then a cluster that had shrunk would not come back from a power cut by itself.
+
+**Since then** this rule and its tests have been [replaced by waiting](no-shortcuts-at-a-start.md).

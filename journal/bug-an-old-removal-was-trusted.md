@@ -11,3 +11,5 @@ Found by an independent test of the operator's tools.
 **Tests.** `TestARemovalThatAnOldDiskMayHaveCountsOnlyAsAGoodbye`.
 
 **Cost.** The last relay of a cluster waits at each start until its settings name no other. If most relays are restored from backups made while the rest had said goodbye, and those are silent, a revocation is still undone. To await those would stop every restart of a cluster that has retired a relay.
+
+**Since then** this rule and its tests have been [replaced by waiting](no-shortcuts-at-a-start.md).

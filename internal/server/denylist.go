@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"net/http"
-	"net/url"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -200,9 +199,6 @@ func (d *denials) compare(peer session.Address) {
 	var m denylist.Message
 	d.with(func(r *denylist.Replica) { m = r.Summary() })
 	answer, err := d.tell(d.life, peer, m)
-	if errors.Is(err, errTooOld) { // it has no revocations, and can take none
-		answer, err = denylist.Message{Digest: m.Digest, Outdated: true}, nil
-	}
 	if err == nil && answer.Digest != m.Digest {
 		answer, err = d.fetch(peer)
 	}
@@ -227,13 +223,9 @@ func (d *denials) fetch(peer session.Address) (denylist.Message, error) {
 	return d.tell(d.life, peer, m)
 }
 
-var errTooOld = errors.New("it runs a release that cannot revoke; upgrade it")
-
 func (d *denials) tell(ctx context.Context, peer session.Address, m denylist.Message) (answer denylist.Message, err error) {
-	status, err := d.peers.CallUntilSilent(ctx, denyPatience, http.MethodPost, string(peer)+peerDenyPath, d.config.Secret.Credential(denyScope, time.Now()), m, &answer)
+	_, err = d.peers.CallUntilSilent(ctx, denyPatience, http.MethodPost, string(peer)+peerDenyPath, d.config.Secret.Credential(denyScope, time.Now()), m, &answer)
 	switch {
-	case status == http.StatusMethodNotAllowed && d.askPeer(ctx, peer, "/peer/report", url.Values{"limit": {"0"}}, &struct{}{}) == nil:
-		return answer, errTooOld
 	case errors.Is(err, context.DeadlineExceeded):
 		return answer, fmt.Errorf("it did not answer within %v", denyPatience)
 	case err == nil && answer.Digest == "":

@@ -41,8 +41,6 @@ type Message struct {
 	Starting bool `json:"starting,omitempty"`
 	// CaughtUp says that the sender keeps state, and has asked its peers since it started.
 	CaughtUp bool `json:"caught_up,omitempty"`
-	// Doubtful says that the sender's disk is empty or Restored, and so may lack what it once confirmed.
-	Doubtful bool `json:"doubtful,omitempty"`
 	// Followed is as in State.
 	Followed bool `json:"followed,omitempty"`
 	// Unsaved, in an answer, is why the List that it answers is not on disk.
@@ -52,8 +50,6 @@ type Message struct {
 	View  *View             `json:"view,omitempty"`
 	// Sightings are for the receiver to keep.
 	Sightings []Sighting `json:"sightings,omitempty"`
-	// Outdated stands in for the answer of a release that keeps no revocations, and cannot say who the members are.
-	Outdated bool `json:"-"`
 }
 
 // Sighting is of a token that was shown before its own iat. Its times are in seconds since 1970.
@@ -70,8 +66,6 @@ type State struct {
 	List *revocation.List `json:"list"`
 	// Founded says that the relay has caught up at least once. Until then it counts as empty, whatever it has been told.
 	Founded bool `json:"founded"`
-	// Restored says that this came from a copy of what the relay wrote, and that it has not caught up since.
-	Restored bool `json:"-"`
 	// Sorted says, on an edge, that List marks all that was revoked at the edge as to be kept by the cluster.
 	Sorted bool `json:"sorted,omitempty"`
 	// Followed says, on an edge, that List has had all of the cluster's at some time.
@@ -84,7 +78,7 @@ type State struct {
 
 // Equal reports whether two states are the same.
 func (s State) Equal(other State) bool {
-	return s.List.Digest() == other.List.Digest() && s.Founded == other.Founded && s.Followed == other.Followed && s.Restored == other.Restored &&
+	return s.List.Digest() == other.List.Digest() && s.Founded == other.Founded && s.Followed == other.Followed &&
 		s.Sorted == other.Sorted && slices.Equal(s.Members, other.Members) &&
 		slices.EqualFunc(s.Edges, other.Edges, func(a, b token.Pass) bool { return a.Edge == b.Edge && a.ID == b.ID })
 }
@@ -96,7 +90,6 @@ type Replica struct {
 	began     units.Instant
 	caughtUp  bool
 	asks      bool // Advance has been called, as it never is on a relay that keeps no state
-	following bool // an edge has had the cluster's list since the start
 	knowsAll  bool // of the members
 	expected  bool // as in Members
 	peers     map[session.Address]*peer
@@ -106,11 +99,9 @@ type Replica struct {
 type peer struct {
 	next     units.Instant // when it may be asked again
 	asking   bool
-	tried    bool // an exchange has ended, well or not
-	merged   bool // all that it had at some time since the start is in the list
-	caughtUp bool // and it had caught up by then
-	outdated bool
-	doubtful bool
+	tried    bool            // an exchange has ended, well or not
+	merged   bool            // all that it had at some time since the start is in the list
+	caughtUp bool            // and it had caught up by then
 	retired  bool            // it said goodbye
 	name     session.Address // by which it answers, since --peers may have another
 	digest   string          // as it last answered
@@ -128,11 +119,11 @@ func (r *Replica) State() State { return r.state }
 func (r *Replica) CaughtUp() bool { return r.caughtUp }
 
 // Start has the relay admit clients without waiting for its peers.
-func (r *Replica) Start() { r.caughtUp, r.state.Founded, r.state.Restored = true, true, false }
+func (r *Replica) Start() { r.caughtUp, r.state.Founded = true, true }
 
 // Follow takes the list of the cluster, on one of its edges.
 func (r *Replica) Follow(list *revocation.List) {
-	r.state.List, r.state.Followed, r.following = r.state.List.Merge(list), true, true
+	r.state.List, r.state.Followed = r.state.List.Merge(list), true
 }
 
 // Sort takes the entries that make an edge's list Sorted.
@@ -160,7 +151,7 @@ func (r *Replica) SetMembers(m Members) {
 		r.peers[address] = cmp.Or(known[address], &peer{next: r.began})
 		r.peers[address].retired = slices.Contains(m.Retired, address)
 	}
-	for _, address := range m.Removed { // word of that may be as old as the list, so at a start it counts only as a goodbye
+	for _, address := range m.Removed { // word of that may be as old as the list, so at a start these are awaited too
 		if !r.caughtUp {
 			r.peers[address] = cmp.Or(known[address], &peer{next: r.began})
 			r.peers[address].retired = true
@@ -202,12 +193,11 @@ func (r *Replica) Advance(now units.Instant) (due []session.Address) {
 	return due
 }
 
-// heardEnough is the rule for admitting clients after a start. A relay cannot always tell an old disk from a current one,
-// so its own list counts only as one member's. Where all are known to be old, so may be their word of a goodbye.
+// heardEnough is the rule for admitting clients after a start: a peer that has caught up has answered, or all members have.
+// A relay cannot tell an old disk from a current one, so its own list counts only as one member's. Nor does a goodbye
+// excuse a member, since that may be as old as the list. An edge's copy of its cluster's list lacks what was revoked with no link.
 func (r *Replica) heardEnough(now units.Instant) bool {
-	answered, silent := map[session.Address]bool{r.self: true}, 0
-	someCaughtUp, allOutdated, allSaidGoodbye := r.following, true, true
-	allDoubtful := r.doubtful()
+	answered, silent, someCaughtUp := map[session.Address]bool{r.self: true}, 0, false
 	for address, p := range r.peers {
 		switch {
 		case !p.tried:
@@ -215,19 +205,18 @@ func (r *Replica) heardEnough(now units.Instant) bool {
 		case p.name == r.self:
 			continue
 		case p.merged:
-			answered[cmp.Or(p.name, address)], allDoubtful = true, allDoubtful && p.doubtful
+			answered[cmp.Or(p.name, address)] = true
 		default:
-			silent, allSaidGoodbye = silent+1, allSaidGoodbye && p.retired
+			silent++
 		}
-		someCaughtUp, allOutdated = someCaughtUp || p.caughtUp, allOutdated && p.outdated
+		someCaughtUp = someCaughtUp || p.caughtUp
 	}
 	if alone := len(answered)+silent == 1; alone {
-		return r.following || r.state.Founded && (r.knowsAll || !r.expected) && now.Sub(r.began) >= Listen
+		noneToFind := r.knowsAll || !r.expected
+		return r.state.Founded && noneToFind && now.Sub(r.began) >= Listen
 	}
-	return someCaughtUp || allOutdated || r.knowsAll && allSaidGoodbye && len(answered) > silent && (silent == 0 || !allDoubtful)
+	return someCaughtUp || r.knowsAll && silent == 0
 }
-
-func (r *Replica) doubtful() bool { return r.state.Restored || !r.state.Founded }
 
 // Others returns the other members, by their own names where those are known.
 func (r *Replica) Others() (others []session.Address) {
@@ -262,7 +251,7 @@ func (r *Replica) Awaited() []session.Address {
 
 // Summary returns the Message that begins an exchange.
 func (r *Replica) Summary() Message {
-	return Message{Relay: r.self, Digest: r.state.List.Digest(), Brief: true, Starting: r.asks && !r.caughtUp, CaughtUp: r.caughtUp, Doubtful: r.doubtful(), Followed: r.state.Followed}
+	return Message{Relay: r.self, Digest: r.state.List.Digest(), Brief: true, Starting: r.asks && !r.caughtUp, CaughtUp: r.caughtUp, Followed: r.state.Followed}
 }
 
 // Fetch returns the Message that follows a Summary, if that was answered with another digest.
@@ -288,7 +277,7 @@ func (r *Replica) Answered(from session.Address, m Message) (rest Message, lacks
 	r.state.List, r.state.Followed = r.state.List.Merge(m.List), r.state.Followed || m.Followed
 	if p := r.peers[from]; p != nil {
 		p.asking, p.tried, p.merged, p.digest = false, true, true, m.Digest
-		p.caughtUp, p.outdated, p.doubtful, p.name = p.caughtUp || m.CaughtUp, m.Outdated, m.Doubtful, m.Relay
+		p.caughtUp, p.name = p.caughtUp || m.CaughtUp, m.Relay
 	}
 	if rest = r.Summary(); m.Digest == rest.Digest || m.List == nil || m.Starting {
 		return rest, false

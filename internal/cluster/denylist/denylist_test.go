@@ -74,16 +74,41 @@ func (w *world) exchange(r *Replica, to session.Address) {
 	}
 }
 
-func TestOneThatSaidGoodbyeIsNotAwaitedIfMostAreThere(t *testing.T) {
+// awaits runs a world in which the first relay must admit nobody until the last is back with a revocation, and then must.
+func (w *world) awaits(t *testing.T) {
+	t.Helper()
+	first := w.up[w.names[0]]
+	if w.run(time.Minute, nil); first.CaughtUp() {
+		t.Error("it admits clients, and lacks the revocation")
+	}
+	w.start(w.names[len(w.names)-1], current)
+	if w.run(2*time.Second, nil); !first.CaughtUp() || !first.State().List.RevokesStreamKey("k") {
+		t.Errorf("with all there, caught up is %v, with %v", first.CaughtUp(), first.State().List.Entries())
+	}
+}
+
+// An old disk may be a snapshot, which nothing tells from the relay's own.
+func TestBackupsOfMostRelaysUndoNothingThatOneWhichHadSaidGoodbyeKnows(t *testing.T) {
+	for _, disks := range [][]State{{old, old}, {old, empty}, {empty, old}, {empty, empty}} {
+		w := newWorld("a", "b", "c")
+		w.retired = w.names[2:]
+		w.start("a", disks[0])
+		w.start("b", disks[1])
+		w.awaits(t)
+	}
+}
+
+func TestOneThatSaidGoodbyeIsAwaitedUntilAPeerHasTheOperatorsWord(t *testing.T) {
 	w := newWorld("a", "b", "c")
 	w.retired = w.names
 	w.start("a", old)
-	if w.run(time.Minute, nil); w.up["a"].CaughtUp() {
-		t.Error("one of three has started")
-	}
 	w.start("b", current)
+	if w.run(time.Minute, nil); w.up["a"].CaughtUp() || w.up["b"].CaughtUp() {
+		t.Error("two of three have started")
+	}
+	w.up["b"].Start()
 	if w.run(2*time.Second, nil); !w.up["a"].CaughtUp() || !w.up["a"].State().List.RevokesStreamKey("k") {
-		t.Error("two of three wait")
+		t.Error("it waits, beside one that has caught up")
 	}
 }
 
@@ -108,14 +133,18 @@ func TestADiskFromBeforeThereWerePeersIsNotEnoughWhileTheBusLeadsToSome(t *testi
 	}
 }
 
-func TestARemovalThatAnOldDiskMayHaveCountsOnlyAsAGoodbye(t *testing.T) {
+func TestARemovalThatAnOldDiskMayHaveExcusesNoRelayThatTheSettingsName(t *testing.T) {
 	for _, others := range [][]session.Address{nil, {"b"}} {
 		r := New(0, "a", old)
 		r.SetMembers(Members{All: others, Removed: []session.Address{"gone"}, Complete: true})
 		r.Failed("gone")
 		r.Answered("b", Message{Relay: "b", Digest: old.List.Digest()})
-		if r.Advance(units.Instant(time.Hour)); r.CaughtUp() != (others != nil) {
-			t.Errorf("beside %v, caught up: %v", others, r.CaughtUp())
+		if r.Advance(units.Instant(time.Hour)); r.CaughtUp() {
+			t.Errorf("beside %v, it has started", others)
+		}
+		r.SetMembers(Members{All: others, Complete: true})
+		if r.Advance(units.Instant(time.Hour)); !r.CaughtUp() {
+			t.Errorf("beside %v, it waits for one that is removed and no longer named", others)
 		}
 	}
 }
@@ -136,12 +165,17 @@ func TestARelayKnowsWhenItMayLackARevocation(t *testing.T) {
 	}
 }
 
-func TestAnEdgesRelayMayHaveTheListFromTheCluster(t *testing.T) {
-	w := newWorld("a", "b")
-	w.start("a", old)
-	w.up["a"].Follow(current.List)
-	if w.run(time.Second, nil); !w.up["a"].CaughtUp() {
-		t.Error("it waits for its pair")
+func TestAnEdgesLostDiskUndoesNothingThatWasRevokedThereWithNoLink(t *testing.T) {
+	for _, disk := range []State{empty, old} {
+		w := newWorld("a", "b")
+		w.start("a", disk)
+		w.up["a"].Follow(empty.List)
+		w.awaits(t)
+	}
+	r := New(0, "a", empty)
+	r.Follow(empty.List)
+	if r.Advance(units.Instant(time.Hour)); r.CaughtUp() {
+		t.Error("it starts by the cluster's list, though the lost disk may have been all that named its partner")
 	}
 }
 
@@ -199,20 +233,6 @@ func TestWhenARelayThatHasStartedAdmitsClients(t *testing.T) {
 		if took < tc.after || took > tc.after+1500*time.Millisecond {
 			t.Errorf("%s: it took %v, want %v", tc.rule, took, tc.after)
 		}
-	}
-}
-
-func TestTheFirstRelayOfAnUpgradeStartsByItself(t *testing.T) {
-	r := New(0, "a", empty)
-	r.SetMembers(Members{All: []session.Address{"b", "c"}})
-	r.Answered("b", Message{Outdated: true})
-	r.Failed("c")
-	if r.Advance(0); r.CaughtUp() {
-		t.Error("it did not wait for a silent peer, which may have been upgraded before it")
-	}
-	r.Answered("c", Message{Outdated: true})
-	if r.Advance(0); !r.CaughtUp() {
-		t.Error("it waits for a list of members that no peer can give")
 	}
 }
 
@@ -295,29 +315,5 @@ func TestAMemberThatOnlyAPeerKnowsOfMustConfirmToo(t *testing.T) {
 	}
 	if r := p.Receipt(nil); r.Confirmed || len(r.Unreached) != 1 || r.Unreached[0].Relay != "new" {
 		t.Errorf("got %+v", r)
-	}
-}
-
-func TestAGoodbyeCountsOnlyBesideADiskThatWasNotRestored(t *testing.T) {
-	restored := State{List: old.List, Founded: true, Restored: true}
-	for _, tc := range []struct {
-		rule   string
-		disks  []State
-		starts bool
-	}{
-		{"two backups may be older than its return", []State{restored, restored}, false},
-		{"an empty disk adds nothing to one", []State{restored, empty}, false},
-		{"nor does one to an empty disk", []State{empty, restored}, false},
-		{"a relay's own disk has all that was confirmed", []State{restored, current}, true},
-		{"if all are there, nobody is left to ask", []State{restored, restored, restored}, true},
-	} {
-		w := newWorld("a", "b", "c")
-		w.retired = w.names[2:]
-		for i, disk := range tc.disks {
-			w.start(w.names[i], disk)
-		}
-		if w.run(time.Minute, nil); w.up["a"].CaughtUp() != tc.starts || tc.starts && w.up["a"].State().Restored {
-			t.Errorf("%s: caught up is %v, with %+v", tc.rule, w.up["a"].CaughtUp(), w.up["a"].State())
-		}
 	}
 }

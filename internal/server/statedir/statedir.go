@@ -23,7 +23,7 @@ import (
 const (
 	// File has the state.
 	File = "revocations.json"
-	// StartFile is made by an operator, as word that an empty relay need not wait for its peers.
+	// StartFile is made by an operator, as word that a relay need not wait for its peers.
 	StartFile = "start-empty"
 
 	version = 1
@@ -34,8 +34,6 @@ type stored struct {
 	Digest  string `json:"digest"` // of the list, against damage that still parses
 	// Rest is the same for all else. A file may lack it.
 	Rest string `json:"rest,omitempty"`
-	// Identity is that of the file which the relay wrote, so that a backup is known for one. It is left out of a State that is Restored.
-	Identity string `json:"identity,omitempty"`
 	denylist.State
 }
 
@@ -116,7 +114,6 @@ func decode(file *durable.File) (stored, error) {
 		case malformed != nil || s.List == nil || s.List.Digest() != s.Digest:
 			mistake = fmt.Errorf("%s is damaged; replace it with another relay's or a backup, or move it away, and this relay will ask its peers", file.Path)
 		}
-		s.Restored = s.Identity != identity(in)
 		return mistake
 	})
 	return s, cmp.Or(mistake, err)
@@ -138,11 +135,7 @@ func (d *Dir) read() (denylist.State, error) {
 // Save returns nil once a state would survive a loss of power. Calls must not overlap.
 func (d *Dir) Save(state denylist.State) error {
 	err := d.file.Replace(func(w io.Writer) error {
-		s := stored{Version: version, Digest: state.List.Digest(), Rest: digestOfRest(state), State: state}
-		if !state.Restored {
-			s.Identity = identity(w)
-		}
-		return json.NewEncoder(w).Encode(s)
+		return json.NewEncoder(w).Encode(stored{Version: version, Digest: state.List.Digest(), Rest: digestOfRest(state), State: state})
 	})
 	if d.has = nil; err == nil {
 		d.has = &state

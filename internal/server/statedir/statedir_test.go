@@ -18,6 +18,14 @@ import (
 // sample is on operators' disks, so every later release must read it.
 var sample = testkit.Must(os.ReadFile("testdata/version-1.json"))
 
+// The program of commit 5e48cfb0 wrote this sample, with a field that has since gone.
+func TestAFileThatNamesItsOwnInodeOpensWhole(t *testing.T) {
+	state, err := load(holding(t, testkit.Must(os.ReadFile("testdata/version-1-identity.json"))))
+	if _, found := state.List.Find(revocation.Name, "ada"); err != nil || !found || !state.Founded {
+		t.Errorf("it has %+v: %v", state, err)
+	}
+}
+
 func holding(t *testing.T, text []byte) string {
 	path := t.TempDir()
 	os.WriteFile(filepath.Join(path, File), text, 0o600)

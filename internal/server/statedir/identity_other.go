@@ -1,5 +1,0 @@
-//go:build !linux && !darwin && !windows
-
-package statedir
-
-func identity(any) string { return "" }
