@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release player-package test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-long test-fleet test-recovery test-survey survey-limits
+.PHONY: check same release player-package test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
@@ -87,6 +87,16 @@ test-real-time:
 test-floods:
 	STEADYCAST_FLOODS=1 go test -count 1 -parallel 1 -v ./internal/server -run 'Dear|Boasts|LiesAboutJitter|FetchingTheModule|TrickleOfJunk|FloodOfSTUN'
 	STEADYCAST_FLOODS=1 go test -count 1 -v ./lab/bench -run StormThatComesAllAtOnce
+
+# A zone lost at peak, on real processes: see docs/lab.md. It needs root and six idle cores, and takes 45 s for each fault and seed.
+FAULTS := kill pause cut
+SEEDS := 1
+LOAD := 0.5
+test-peak:
+	@dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && go build -o $$dir ./cmd/steadycast ./lab/peak && status=0 && \
+	for seed in $(SEEDS); do for fault in $(FAULTS); do \
+		echo "$$fault, seed $$seed"; $$dir/peak --binary $(or $(BINARY),$$dir/steadycast) --fault $$fault --seed $$seed --load $(LOAD) || status=1; \
+	done; done; exit $$status
 
 # The scenarios that are too large for make test, or need the traces that docs/scenarios.md names. They take an hour of CPU.
 TRACES := mahimahi/traces

@@ -23,6 +23,7 @@ import (
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/check"
+	"github.com/steadycast/steadycast/lab/crowd"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
@@ -242,15 +243,15 @@ func (b *bench) viewersWay(dialer *whip.Dialer) transport.Config {
 }
 
 // cast makes the clients, in crowds small enough for one core each.
-func (b *bench) cast() (publishing, watching []*crowd) {
+func (b *bench) cast() (publishing, watching []*crowd.Crowd) {
 	const camerasEach, viewersEach = 100, 160
-	publishing = make([]*crowd, (len(b.scenario.Cameras)-1)/camerasEach+1)
-	watching = make([]*crowd, (len(b.scenario.Viewers)-1)/viewersEach+1)
-	join := func(crowds []*crowd, i int, at time.Duration, begin func(*member) session.Machine) {
+	publishing = make([]*crowd.Crowd, (len(b.scenario.Cameras)-1)/camerasEach+1)
+	watching = make([]*crowd.Crowd, (len(b.scenario.Viewers)-1)/viewersEach+1)
+	join := func(crowds []*crowd.Crowd, i int, at time.Duration, begin func(*crowd.Member) session.Machine) {
 		if i < len(crowds) {
-			crowds[i] = &crowd{owners: map[session.ID]*member{}}
+			crowds[i] = new(crowd.Crowd)
 		}
-		crowds[i%len(crowds)].add(b.start.Add(at), begin)
+		crowds[i%len(crowds)].Add(b.start.Add(at), begin)
 	}
 	for i := range b.scenario.Cameras {
 		c := &camera{bench: b, index: i, spec: &b.scenario.Cameras[i]}
@@ -266,13 +267,8 @@ func (b *bench) cast() (publishing, watching []*crowd) {
 	return publishing, watching
 }
 
-func (b *bench) play(ctx context.Context, c *crowd, way transport.Config) {
-	endpoint, err := transport.Listen(way)
-	if err == nil {
-		c.shell = endpoint
-		err = endpoint.Run(ctx, c)
-	}
-	if err != nil {
+func (b *bench) play(ctx context.Context, c *crowd.Crowd, way transport.Config) {
+	if err := c.Run(ctx, way); err != nil {
 		b.fail(err)
 	}
 }
@@ -283,7 +279,9 @@ func (b *bench) timeOf(t units.Instant) (time.Duration, bool) {
 }
 
 // relayOf returns the number of the relay that a client's session is with.
-func (b *bench) relayOf(m *member, id session.ID) int { return slices.Index(b.relays, m.dialled[id]) }
+func (b *bench) relayOf(m *crowd.Member, id session.ID) int {
+	return slices.Index(b.relays, m.Dialled(id))
+}
 
 func (b *bench) measuring(t units.Instant) bool { return b.from <= t && t < b.until }
 

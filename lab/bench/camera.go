@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/lab/crowd"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/synthetic"
@@ -32,7 +33,7 @@ type camera struct {
 	*bench
 	session.Shell
 	sender
-	member  *member
+	member  *crowd.Member
 	index   int
 	spec    *scenario.Camera
 	encoder *synthetic.Camera
@@ -59,7 +60,7 @@ func markOf(payload []byte) uint64 {
 	return binary.BigEndian.Uint64(payload[len(payload)-8:])
 }
 
-func (c *camera) begin(shell *member) session.Machine {
+func (c *camera) begin(shell *crowd.Member) session.Machine {
 	c.Shell, c.member, c.encoder, c.terms = shell, shell, synthetic.New(c.spec), map[session.ID]*session.Terms{}
 	c.encoder.Advance(transport.Now().Sub(c.start), func(synthetic.Frame) {}) // from before it was switched on
 	if c.Foreign != nil {

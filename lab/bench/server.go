@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -10,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
-	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/cluster"
@@ -22,9 +22,9 @@ const cameraMark = "{camera}"
 type server struct {
 	pids        []int
 	started     cluster.Cluster
-	unpin       func()       // nil unless they have cores of their own
-	credentials *credentials // nil unless it is secure
-	dir         string       // that holds their files
+	unpin       func()               // nil unless they have cores of their own
+	credentials *cluster.Credentials // nil unless it is secure
+	dir         string               // that holds their files
 }
 
 // findServer starts our relays or finds the other server, and tells b how to reach them.
@@ -49,10 +49,10 @@ func (b *bench) findServer(ctx context.Context) (err error) {
 		if s.dir, err = os.MkdirTemp("", "steadycast-bench"); err != nil {
 			return err
 		}
-		if s.credentials, err = newCredentials(s.dir); err != nil {
+		if s.credentials, err = cluster.NewCredentials(s.dir, net.IPv4(127, 0, 0, 1)); err != nil {
 			return err
 		}
-		access = s.credentials.flags
+		access = s.credentials.Flags
 	}
 	capacity := cmp.Or(b.Capacity, max(2*len(b.scenario.Viewers)/b.Relays, 1)) // room for a dead neighbour's
 	ours := cluster.Options{
@@ -60,7 +60,7 @@ func (b *bench) findServer(ctx context.Context) (err error) {
 		Flags: append(access, "--log-level=error", "--capacity="+strconv.Itoa(capacity)),
 	}
 	if b.Secure {
-		ours.TLS = s.credentials.client
+		ours.TLS = s.credentials.Client
 	}
 	if b.Loops > 0 {
 		ours.Flags = append(ours.Flags, "--loops="+strconv.Itoa(b.Loops))
@@ -90,10 +90,10 @@ func (s *server) dialer(f *Foreign, forged bool) *whip.Dialer {
 		return whip.NewDialer(connections, func(session.Request) string { return "" })
 	}
 	issuer := s.credentials
-	if connections.TLSClientConfig = issuer.client; forged {
-		issuer = &credentials{signer: token.NewSigner()}
+	if connections.TLSClientConfig = issuer.Client; forged {
+		issuer = cluster.Forged()
 	}
-	return whip.NewDialer(connections, issuer.token)
+	return whip.NewDialer(connections, issuer.Token)
 }
 
 func (s *server) stop() {

@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 	"github.com/steadycast/steadycast/internal/transport"
+	"github.com/steadycast/steadycast/lab/crowd"
 	"github.com/steadycast/steadycast/lab/record"
 )
 
@@ -32,7 +33,7 @@ type viewer struct {
 	index  int
 	layer  media.Layer // that it asks for
 	camera *camera
-	shell  *member
+	shell  *crowd.Member
 	player session.Machine // nil once it has been turned away
 
 	terms           session.Terms
@@ -47,7 +48,7 @@ type viewer struct {
 	packets, topFrames int
 }
 
-func (v *viewer) begin(shell *member) session.Machine {
+func (v *viewer) begin(shell *crowd.Member) session.Machine {
 	v.shell, v.nextPing = shell, units.Never
 	v.watch(transport.Now(), v.camera.index)
 	if v.Foreign != nil {

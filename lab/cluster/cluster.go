@@ -41,6 +41,18 @@ type Relay struct {
 // Cluster is relays that are running.
 type Cluster []Relay
 
+// Join starts relays that each have a command and flags of their own, which must say where it listens and who its peers are.
+// It returns once all are ready. Stop must follow.
+func Join(ctx context.Context, each ...Options) (c Cluster, err error) {
+	for i := 0; err == nil && i < len(each); i++ {
+		var r Relay
+		if r, err = each[i].spawn(slices.Concat(each[i].Command[1:], []string{"relay", "--announce"}, each[i].Flags)); r.Process != nil {
+			c = append(c, r)
+		}
+	}
+	return c.whenReady(ctx, each[0].TLS, err)
+}
+
 // Start returns once all the relays are ready. Stop must follow.
 func Start(ctx context.Context, o Options) (c Cluster, err error) {
 	const anyPort = "127.0.0.1:0"
@@ -54,8 +66,13 @@ func Start(ctx context.Context, o Options) (c Cluster, err error) {
 			c, arguments = append(c, r), append(arguments, "--bus-routes="+r.Bus)
 		}
 	}
+	return c.whenReady(ctx, o.TLS, err)
+}
+
+// whenReady waits for the relays, unless starting them has failed. If they do not become ready, it stops them.
+func (c Cluster) whenReady(ctx context.Context, trust *tls.Config, err error) (Cluster, error) {
 	for i := 0; err == nil && i < len(c); i++ {
-		err = c[i].awaitReady(ctx, &http.Transport{TLSClientConfig: o.TLS})
+		err = c[i].awaitReady(ctx, &http.Transport{TLSClientConfig: trust})
 	}
 	if err != nil {
 		c.Stop()

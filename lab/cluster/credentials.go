@@ -1,4 +1,4 @@
-package bench
+package cluster
 
 import (
 	"crypto/ecdsa"
@@ -21,21 +21,22 @@ import (
 // lifetime is that of the certificate and of each token. It outlasts any run.
 const lifetime = 7 * 24 * time.Hour
 
-// credentials is what an operator sets up: a certificate, and a key that signs tokens.
-type credentials struct {
-	flags  []string // for the relay
-	client *tls.Config
-	signer *token.Signer
-	issued atomic.Int64
+// Credentials is what an operator sets up: a certificate, and a key that signs tokens.
+type Credentials struct {
+	Flags       []string // for the relay
+	Certificate string   // its file
+	Client      *tls.Config
+	signer      *token.Signer
+	issued      atomic.Int64
 }
 
-// newCredentials writes the relay's files in dir.
-func newCredentials(dir string) (*credentials, error) {
+// NewCredentials writes the relays' files in dir. The certificate is for those addresses.
+func NewCredentials(dir string, addresses ...net.IP) (*Credentials, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	template := &x509.Certificate{NotAfter: time.Now().Add(lifetime), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{NotAfter: time.Now().Add(lifetime), IPAddresses: addresses}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, err
@@ -44,26 +45,30 @@ func newCredentials(dir string) (*credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &credentials{signer: token.NewSigner(), client: &tls.Config{RootCAs: x509.NewCertPool()}}
+	c := &Credentials{signer: token.NewSigner(), Client: &tls.Config{RootCAs: x509.NewCertPool()}}
 	files := map[string][]byte{
 		"tls-cert": pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
 		"tls-key":  pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}),
 		"keys":     c.signer.PublicPEM(),
 	}
-	c.client.RootCAs.AppendCertsFromPEM(files["tls-cert"])
+	c.Client.RootCAs.AppendCertsFromPEM(files["tls-cert"])
 	for flag, content := range files {
 		path := filepath.Join(dir, flag+".pem")
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			return nil, err
 		}
-		c.flags = append(c.flags, "--"+flag+"="+path)
+		c.Flags = append(c.Flags, "--"+flag+"="+path)
 	}
+	c.Certificate = filepath.Join(dir, "tls-cert.pem")
 	return c, nil
 }
 
-// token returns one that the relay has not seen, so that no cache flatters it.
-func (c *credentials) token(session.Request) string {
+// Token returns one that the relay has not seen, so that no cache flatters it.
+func (c *Credentials) Token(session.Request) string {
 	all := []string{"*"}
 	signed, _ := c.signer.Sign(fmt.Sprint("client-", c.issued.Add(1)), token.Grant{Watch: all, Publish: all}, time.Now().Add(lifetime))
 	return signed // if that failed, the relay's refusal ends the run
 }
+
+// Forged returns credentials whose tokens no relay takes.
+func Forged() *Credentials { return &Credentials{signer: token.NewSigner()} }
