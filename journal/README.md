@@ -149,6 +149,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Keyframes that keep a rhythm kept a viewer low, or dark, for good](keyframes-that-keep-a-rhythm.md)
 - [Measuring a link: frame bursts or padded trains](probing.md)
 - [One pipeline, and a pair of bounds](one-pipeline.md)
+- [The parts of a feed](the-parts-of-a-feed.md)
 - [One van of the whole fleet is frozen 1.9% of the time (open)](bug-59-a-frozen-van.md)
 - [Other traffic on a viewer's link](other-traffic.md)
 - [Over UDP a bucket still hid a limit, in two ways](a-bucket-that-hides-a-limit.md)
