@@ -1,6 +1,7 @@
 // The inspector's page: a list of cameras, and a wall of their pictures.
 
 import { pressesButton } from './player.js';
+import { pointAt } from './links.js';
 import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token, writeHash } from './page.js';
 import { showTelemetry } from './player/telemetry.js';
 import { loading } from './player/watch.js';
@@ -74,7 +75,7 @@ function render() {
   // The address brings the same wall back.
   const choices = [['camera', focused], ...[...kept].map((name) => ['wall', name]), ['layout', even && 'grid'], ['max-layer', maxLayer], ...[...delayed].map((name) => ['delayed', name]), ['delay', delayed.size && delay]];
   const address = new URLSearchParams(choices.filter(([, value]) => value));
-  byId('recordings').href = `${knownRelays()[0]}/recordings#${new URLSearchParams({ camera: focused ?? '', token })}`;
+  pointAt(byId('recordings'), `${knownRelays()[0]}/recordings`, focused ?? '');
   writeHash(`#${address}`);
 }
 

@@ -185,14 +185,19 @@ export async function poll(interval, refresh) {
   }
 }
 
+/** Loads the page again with a token, at the same place. */
+export function signIn(text) {
+  const present = readSettings();
+  present.set('token', text);
+  history.replaceState(null, '', `${location.pathname}#${present}`);
+  location.reload();
+}
+
 function tokenForm() {
   const input = el('input', { type: 'password', placeholder: 'Paste your token', required: true, 'aria-label': 'Token' });
   const onsubmit = (event) => {
     event.preventDefault();
-    const present = readSettings();
-    present.set('token', tokenIn(input.value.trim()));
-    history.replaceState(null, '', `${location.pathname}#${present}`);
-    location.reload();
+    signIn(tokenIn(input.value.trim()));
   };
   return el('form', { onsubmit }, input, el('button', {}, 'Sign in'));
 }

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 
-import { isUnchecked, lacking, nearestFrame, onward, rivalTakes, takesToSave } from '../static/recordings/periods.js';
+import { isUnchecked, lacking, nearestFrame, onward, playFrom, rivalTakes, takesToSave } from '../static/recordings/periods.js';
 
 const recorded = (from, to, take = 'a') => ({ kind: 'recorded', from, to, take });
 const hole = (from, to, cause = 'stall') => ({ kind: 'hole', from, to, cause });
@@ -40,6 +40,21 @@ test('a step crosses a hole to the nearest frame, and stays in damage', () => {
   for (const [time, heading, want] of [[1001, 1, 2000], [1997, -1, 997], [3100, 1, 3500], [2550, 1, 2550], [8000, -1, 4997], [5001, 1, undefined]]) {
     assert.equal(nearestFrame(flight, time, heading), want, `from ${time}, by ${heading}`);
   }
+});
+
+test('Play goes on after a hole of any length, in a run or between two', () => {
+  const periods = [recorded(0, 90_000), { ...hole(1000, 60_000, 'loss'), empty: true }, hole(60_000, 61_000), hole(70_000, 80_000, 'loss'),
+    { ...hole(81_000, 89_000), take: 'a' }, recorded(81_000, 89_000, 'b'), recorded(200_000, 201_000)];
+  for (const [rule, time, want, take] of [
+    ['where there is video it stays', 500, 500],
+    ['two holes in a row are crossed', 1000, 61_000],
+    ['so they are from just short of the first', 998, 61_000],
+    ['damage is played', 75_000, 75_000],
+    ['a take’s own hole is crossed', 81_000, 89_000, 'a'],
+    ['and is none to another', 81_000, 81_000, 'b'],
+    ['the next run follows', 90_000, 200_000],
+    ['and nothing follows the last', 201_000, undefined],
+  ]) assert.equal(playFrom(periods, time, take), want, rule);
 });
 
 test('takes are offered where they claim one time, and not where one follows another', () => {

@@ -25,8 +25,8 @@ export const timeIn = (name) => Date.parse(settings.get(name)?.match(/^\d{4}-.*(
  * Puts a place in the address.
  * @param {Place} place
  */
-export function bookmark(place, { atOnce = false } = {}) {
-  pending = resting && !atOnce ? place : undefined;
+export function bookmark(place) {
+  pending = resting ? place : undefined;
   if (pending || location.hash === address(place)) return;
   writeHash(address(place));
   resting = true;

@@ -2,18 +2,17 @@
 
 import { el } from '../page.js';
 import { saveFile } from '../player/still.js';
-import { isUnchecked, lacking, takesToSave } from './periods.js';
+import { guardUnsaved } from '../player/unsaved.js';
+import { takesToSave } from './periods.js';
 import { clip, list } from './store.js';
-import { UNCHECKED, sentence, titleOf, utc, write } from './words.js';
+import { verdict } from './verdict.js';
+import { sentence, utc, write } from './words.js';
 
 // A relay takes at most two minutes to cut a clip, and as a rule under a thirtieth of its length.
 const patienceFor = (/** @type {number} */ length) => Math.min(130_000, 15_000 + length / 10);
 
-const MOST_LISTED = 20;
-
 // Chromium drops a page's downloads past ten in a second, and does not say so.
 const BETWEEN_FILES = 250;
-const SEVERAL = 'If the browser has asked whether this page may save several files, it has only the first until you allow that.';
 
 const TIMED_BY = { capture: 'Times are of capture.', arrival: 'Times are of arrival: the camera’s own delay is not known.', recorded: 'Times are those at which a file was played.' };
 
@@ -25,6 +24,10 @@ export class Clipper {
   #parts;
   /** @type {AbortController | undefined} */
   #downloading;
+  /** Names the clip that the receipts are of, in case another is chosen while it downloads. */
+  #heading = el('p', { className: 'faint' });
+  /** @type {HTMLElement[]} The receipts that stay when another clip is chosen. */
+  #lasting = [];
 
   /**
    * @param {string} camera
@@ -40,9 +43,16 @@ export class Clipper {
    * @param {number} time
    */
   mark(end, time) {
+    if (time !== this[end]) this.chooseAnew();
     this[end] = time;
     if (this.from > this.to) this[end === 'from' ? 'to' : 'from'] = NaN;
     this.#show();
+  }
+
+  /** Takes the receipts away, since they are of another clip than is now chosen. Word of what was not saved stays. */
+  chooseAnew() {
+    this.#heading.hidden = false;
+    if (!this.#downloading) this.#parts.receipts.replaceChildren(...this.#lasting);
   }
 
   /**
@@ -53,33 +63,46 @@ export class Clipper {
     if (this.#downloading || !(this.from <= this.to)) return this.#downloading?.abort();
     const { fetched, receipts } = this.#parts;
     const { signal } = this.#downloading = new AbortController();
-    const onProgress = (/** @type {number} */ share) => fetched.setAttribute('value', `${share}`);
+    const release = guardUnsaved();
     fetched.removeAttribute('value');
-    receipts.replaceChildren();
+    receipts.replaceChildren(Object.assign(this.#heading, { hidden: true, textContent: `Of the earlier clip, ${utc(this.from, 11)} – ${utc(this.to, 11)}:` }));
     this.#show();
     // A frame's time is known to a millisecond, and may be that much early.
     const marks = { from: Math.floor(this.from) + 1, to: Math.floor(this.to) + 1 };
-    let { from } = marks;
-    try {
-      const periods = await list(this.#camera, marks.from, marks.to + 1); // first, so that it has nothing which the files lack
-      const files = [];
-      for (const each of takesToSave(periods, marks, take)) {
-        for ({ from } = marks; from <= marks.to;) {
-          const part = await clip({ camera: this.#camera, from, to: marks.to, take: each }, { signal, onProgress, patience: patienceFor(marks.to - from) });
-          if (files.length) await new Promise((resolve) => { setTimeout(resolve, BETWEEN_FILES); });
-          saveFile(part.file);
-          receipts.append(...receipt(part));
-          files.push({ from: part.start, to: part.end });
-          from = part.next;
-        }
-      }
-      receipts.prepend(...account(lacking(periods, marks, files, take), isUnchecked(periods, marks, take)), ...files.length > 1 ? [el('p', {}, `It is in ${files.length} files. ${SEVERAL}`)] : []);
-    } catch (error) {
-      const why = signal.aborted ? 'You stopped it.' : sentence(/** @type {Error} */ (error).message);
-      receipts.append(el('p', { className: 'bad' }, `Nothing was saved from ${utc(from, 11, 19)} on. ${why}`));
-    }
+    /** @type {import('./verdict.js').Attempt} */
+    const attempt = { marks, take, periods: [], files: [], owed: [{ take, from: marks.from }] };
+    const failure = await this.#save(attempt, signal).catch(({ message }) => (signal.aborted ? 'You stopped it.' : sentence(message)));
+    const lines = verdict(attempt, failure).map(({ text, className = '' }) => el('p', { className }, text));
+    this.#heading.after(...lines);
+    if (!this.#heading.hidden) this.#lasting = /** @type {HTMLElement[]} */ ([...receipts.children]); // the next mark may follow too soon to read them
+    else this.#lasting = failure ? [this.#heading, lines[0]] : [];
     this.#downloading = undefined;
+    release();
     return this.#show();
+  }
+
+  /**
+   * Saves an attempt's files, and notes in it how far that has got.
+   * @param {import('./verdict.js').Attempt} attempt
+   * @param {AbortSignal} signal
+   * @returns {Promise<undefined>}
+   */
+  async #save(attempt, signal) {
+    const { fetched, receipts } = this.#parts;
+    const { marks, files } = attempt;
+    const onProgress = (/** @type {number} */ share) => fetched.setAttribute('value', `${share}`);
+    attempt.periods = await list(this.#camera, marks.from, marks.to + 1); // first, so that it has nothing which the files lack
+    attempt.owed = takesToSave(attempt.periods, marks, attempt.take).map((take) => ({ take, from: marks.from }));
+    while (attempt.owed.length) {
+      const [{ take, from }] = attempt.owed;
+      const part = await clip({ camera: this.#camera, from, to: marks.to, take }, { signal, onProgress, patience: patienceFor(marks.to - from) });
+      if (files.length) await new Promise((resolve) => { setTimeout(resolve, BETWEEN_FILES); });
+      saveFile(part.file);
+      receipts.append(...receipt(part));
+      files.push({ from: part.start, to: part.end, take });
+      if (part.next <= marks.to) attempt.owed[0].from = part.next;
+      else attempt.owed.shift();
+    }
   }
 
   #show() {
@@ -88,21 +111,6 @@ export class Clipper {
     this.#parts.download.toggleAttribute('disabled', !this.#downloading && !(this.from <= this.to));
     this.#parts.fetched.hidden = !this.#downloading;
   }
-}
-
-/**
- * @param {import('./store.js').Period[]} holes All that are known between the marks.
- * @param {boolean} unchecked
- */
-function account(holes, unchecked) {
-  const count = holes.length;
-  return [
-    ...count ? [el('p', { className: 'bad' }, `It has ${count} ${count > 1 ? 'holes' : 'hole'}.`)] : [],
-    ...unchecked ? [el('p', {}, UNCHECKED)] : [],
-    ...count || unchecked ? [] : [el('p', { className: 'good' }, 'It has no hole.')],
-    ...holes.slice(0, MOST_LISTED).map((hole) => el('p', {}, `${utc(hole.from, 11)} – ${utc(hole.to, 11)}: ${titleOf(hole)}. ${sentence(hole.why)}`)),
-    ...count > MOST_LISTED ? [el('p', {}, `And ${count - MOST_LISTED} more.`)] : [],
-  ];
 }
 
 /** @param {import('./store.js').Clip} clip */

@@ -1,6 +1,7 @@
 // @ts-check
 // The page of recordings. It has no live picture, so it can be taken for none, and its downloads crowd out none.
 
+import { pointAt } from '../links.js';
 import { api, el, learnAllRelays, poll, settings, token } from '../page.js';
 import { VERBS } from '../player/review/captions.js';
 import { Magnifier } from '../player/review/magnifier.js';
@@ -28,7 +29,6 @@ const bar = new Bar(camera, parts, (time) => void playback.goTo(time));
 /** @type {Playback} */
 const playback = new Playback(camera, parts.videos, bar, render);
 let picking = false; // a time, which must then be left as it is typed
-let leaving = false;
 const clipper = new Clipper(camera, parts);
 const magnifier = new Magnifier(parts, () => (playback.shown ? playback.shown.video.videoWidth / playback.shown.video.videoHeight : 16 / 9));
 
@@ -44,7 +44,7 @@ function render() {
   if (!picking) fields.time.valueAsNumber = 1000 * Math.floor(time / 1000);
   bar.point(time, clipper);
   offerTakes([...new Set([{ from: time, to: time }, clipper].flatMap((interval) => rivalTakes(bar.periods, interval)))]);
-  if (time && !leaving) bookmark({ camera, time, take: playback.take ?? (parts.takes.hidden ? undefined : playback.showing), from: clipper.from, to: clipper.to });
+  if (time) bookmark({ camera, time, take: playback.take ?? (parts.takes.hidden ? undefined : playback.showing), from: clipper.from, to: clipper.to });
 }
 
 /**
@@ -74,23 +74,14 @@ function offerTakes(takes) {
  * @param {import('./address.js').Place} place
  */
 async function leaveFor(page, place) {
-  const url = new URL(page + address({ ...place, token }), await livingRelay().then((relay) => `${relay}/`, () => location.href));
-  if (url.origin + url.pathname !== location.origin + location.pathname) return location.assign(url);
-  leaving = true;
-  bookmark(place, { atOnce: true });
-  return location.reload();
+  // Without the ?, a browser would load nothing for another camera of this page.
+  location.assign(new URL(`${page}?${address({ ...place, token })}`, await livingRelay().then((relay) => `${relay}/`, () => location.href)));
 }
 
 async function goToNewest() {
   const span = await newest(camera);
   if (!span) throw new Error(`The store has no recording of ${camera}. One may still be on its way there.`);
   return playback.goTo(Math.max(span.from, span.to - 2 * SKIP));
-}
-
-function playOrPause() {
-  if (playback.playing) return playback.pause();
-  const next = bar.periods.find(({ kind, to }) => kind === 'recorded' && to > playback.time);
-  return playback.goTo(Math.max(playback.time, next?.from ?? 0), true);
 }
 
 /**
@@ -103,7 +94,7 @@ function press(key, { shiftKey = false, repeat = false } = {}) {
   const zoom = (/** @type {number} */ factor) => () => magnifier.move(factor);
   const pan = (x = 0, y = 0) => () => magnifier.move(1, [x, y], [0, 0]);
   const action = playback.time && new Map(Object.entries({
-    ' ': () => repeat || playOrPause(),
+    ' ': () => repeat || (playback.playing ? playback.pause() : playback.play()),
     arrowleft: step(-1), ',': step(-1), arrowright: step(1), '.': step(1),
     j: skip(-SKIP), l: skip(SKIP), pageup: skip(-bar.length), pagedown: skip(bar.length),
     end: () => repeat || goToNewest().catch(({ message }) => write(parts, { remark: sentence(message) })),
@@ -142,6 +133,7 @@ parts.pick.onsubmit = (/** @type {Event} */ event) => {
   if (fields.camera.value === camera && time) {
     picking = false;
     parts.frame.focus();
+    history.pushState(history.state, ''); // so that Back returns to the time that is left
     playback.goTo(time);
   } else {
     leaveFor('recordings', { camera: fields.camera.value, time });
@@ -154,14 +146,24 @@ parts.length.onchange = () => {
   playback.goTo(playback.time);
 };
 
-parts.take.onchange = () => Object.assign(playback, { take: fields.take.value }).goTo(playback.time);
+parts.take.onchange = () => {
+  clipper.chooseAnew();
+  Object.assign(playback, { take: fields.take.value }).goTo(playback.time);
+};
 
-parts.live.setAttribute('href', `./${address({ camera, token })}`);
-parts.live.onclick = (/** @type {MouseEvent} */ event) => {
+// Back may bring this page as it was left, with the next camera's name in its form.
+addEventListener('pageshow', ({ persisted }) => {
+  if (!persisted) return;
+  [fields.camera.value, picking] = [camera, false];
+  if (playback.time) render();
+});
+
+pointAt(/** @type {HTMLAnchorElement} */ (parts.live), './', camera);
+parts.live.addEventListener('click', (event) => {
   if (event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
   leaveFor('./', { camera });
-};
+});
 playback.take = settings.get('take') ?? undefined;
 clipper.mark('from', timeIn('from'));
 clipper.mark('to', timeIn('to'));

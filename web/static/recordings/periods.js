@@ -49,6 +49,17 @@ export function nearestFrame(periods, time, heading) {
 }
 
 /**
+ * Returns where playing starts from a time: there, or else where a take next has frames, if it has.
+ * @param {Period[]} periods
+ * @param {number} time
+ * @param {string} [take]
+ */
+export function playFrom(periods, time, take) {
+  const next = nearestFrame(seenIn(periods, take), time + ROUNDING, 1); // a part may end just short of its hole
+  return next === time + ROUNDING ? time : next;
+}
+
+/**
  * Returns the takes that claim one time with another, somewhere in an interval.
  * @param {Period[]} periods
  * @param {Interval} interval

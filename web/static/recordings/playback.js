@@ -1,7 +1,7 @@
 // @ts-check
 
 import { Part } from './part.js';
-import { ROUNDING, isBlank, isDamage, nearestFrame, onward, seenIn, spansOf } from './periods.js';
+import { ROUNDING, isBlank, isDamage, nearestFrame, onward, playFrom, seenIn, spansOf } from './periods.js';
 import { clip, nearest } from './store.js';
 
 /** @import { Bar } from './bar.js' */
@@ -95,6 +95,18 @@ export class Playback {
     this.shown?.pause();
     Object.assign(this, { time, playing, loading: 0 });
     return this.#inTurn((signal) => this.#show(time, signal));
+  }
+
+  /** Plays on from where it stands, or from the next video, however long the hole before that. */
+  play() {
+    this.#wanted.abort();
+    this.#wanted = new AbortController();
+    Object.assign(this, { playing: true, loading: 0 });
+    return this.#inTurn(async (signal) => {
+      const { time } = this;
+      await this.#bar.ask(time);
+      await this.#show(playFrom(this.#bar.periods, time, this.showing) ?? await nearest(this.#camera, Math.max(time + ROUNDING, this.#bar.to), 1) ?? time, signal);
+    });
   }
 
   pause() {

@@ -1,0 +1,33 @@
+// @ts-check
+// Links between the pages. People copy and share them, so none holds the token, and yet each opens signed in.
+
+import { settings, signIn, token } from './page.js';
+
+/** Names this tab in its links. The name is of no use outside this browser, or once the tab is closed. */
+const tab = crypto.getRandomValues(new BigUint64Array(1))[0].toString(36);
+
+// A link that is opened from the browser's own menu fires no click. The new tab asks the one that the link names.
+const tabs = new BroadcastChannel('steadycast-tabs');
+const opener = token ? null : settings.get('tab');
+tabs.onmessage = (/** @type {MessageEvent} */ { data }) => {
+  if (data.ask === tab && token) tabs.postMessage({ from: tab, token });
+  else if (data.from === opener) signIn(data.token);
+};
+if (opener) tabs.postMessage({ ask: opener });
+
+/**
+ * Points a link at a page's view of a camera.
+ * @param {HTMLAnchorElement} link
+ * @param {string} page
+ * @param {string} camera
+ */
+export function pointAt(link, page, camera) {
+  const address = (/** @type {Record<string, string>} */ rest) => `${page}#${new URLSearchParams({ camera, ...token && rest })}`;
+  link.href = address({ tab });
+  // A click may lead to another relay, whose tabs cannot ask this one. So the link has the token while the browser follows it.
+  link.onclick = link.onauxclick = ({ button }) => {
+    if (button > 1) return; // the menu, which can copy it
+    link.href = address({ token });
+    setTimeout(() => { link.href = address({ tab }); });
+  };
+}
