@@ -54,7 +54,8 @@ type cameraCommand struct {
 	// pictures unnoticed: 2 of 20 did in H.264, and every cut that was tried in H.265. Turn it on only for a sender that
 	// cannot use MPEG-TS, on a link that loses nothing. See journal/a-picture-that-lost-a-part.md. It also gives a picture to VP8,
 	// VP9 and AV1, in which a loss before a media server is never noticed. Turn it on for those if they come straight from their encoder.
-	SourceLossless bool `help:"Nothing is lost unseen on the source's way here: show VP8, VP9, AV1, or a bare stream over UDP, SRT or RIST, though a loss could garble it unnoticed."`
+	// And it spares an encoder that skips one picture in seven from being dark for 19% of the time: journal/withholding-after-any-gap.md.
+	SourceLossless bool `help:"Nothing is lost unseen on the source's way here: show VP8, VP9, AV1, a bare stream over UDP, SRT or RIST, and what follows a skipped picture, though a loss could garble it unnoticed."`
 	// SourceUnchecked gives a picture to an encoder that breaks its standard in a way that ffmpeg forgives, and spares the check's CPU.
 	// It is off because a picture that lost a part can then be shown. Turn it on only if the log keeps saying that a picture lacks
 	// a part, on a link that loses nothing. See journal/reading-a-picture-to-its-end.md.

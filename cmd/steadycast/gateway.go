@@ -69,7 +69,7 @@ type serveGatewayCommand struct {
 	// SourceDelay is cameraCommand's, which says what it gains and why it is off.
 	SourceDelay time.Duration `placeholder:"TIME" help:"How old every pilot's pictures are when they are sent. It counts toward the 400 ms."`
 	// SourceLossless is cameraCommand's too.
-	SourceLossless bool   `help:"Nothing is lost unseen on any pilot's way here: show VP9 and AV1, though a loss could garble them unnoticed."`
+	SourceLossless bool   `help:"Nothing is lost unseen on any pilot's way here: show VP9, AV1 and what follows a skipped picture, though a loss could garble them unnoticed."`
 	LogFormat      string `default:"text" enum:"text,json" help:"text or json."`
 
 	Keep      recordFlags `embed:"" group:"Recording:"`

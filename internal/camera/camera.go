@@ -153,7 +153,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			if err != nil {
 				c.Log.Warn("another decoder goes on where the last left off", "source", c.Source, "after", err)
 			}
-			source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection()}
+			source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection(), source.Lossless}
 			decoder, err = source.open(life)
 			if lostIf(source.line.lost()); err == nil {
 				err = decoder.close(c.encode(life, decoder, dates, write))

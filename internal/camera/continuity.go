@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/ingest"
@@ -12,17 +13,17 @@ type Continuity struct {
 	headers headers
 	missing missing
 	order   decodingOrder
-	gaps    gaps
-	shows   int // how many lost pictures their numbers would
 	bFrames int
 	dts     time.Duration
+	lately  []time.Duration // when the last pictures are shown
 	begun   bool
 	unread  bool // the last picture's header
 
 	broken  bool
-	mending int // pictures, until a refresh is complete
-
-	proved, acquitted bool // some damage since the last IDR picture was more than a doubt; see Acquits
+	proved  bool // that is more than a doubt
+	mending int  // pictures, until a refresh is complete
+	spreads bool
+	back    time.Duration
 }
 
 // Break says that the last unit is damaged.
@@ -31,21 +32,28 @@ func (c *Continuity) Break() { c.broken, c.mending, c.proved = true, 0, true }
 // Moved says that the last unit's timestamps were out by so much.
 func (c *Continuity) Moved(by time.Duration) { c.dts += by }
 
-// Acquits reports whether the last unit was a keyframe which shows that those since the one before were whole after all.
-func (c *Continuity) Acquits() bool { return c.acquitted }
+// Doubts reports whether the last damage is only feared, and no loss is proved.
+func (c *Continuity) Doubts() bool { return !c.proved }
+
+// Spreads reports whether the last unit has put others in doubt than those from it on: earlier ones, or the B-frames that lead a keyframe.
+// The earliest of those that have come is shown so long before it.
+func (c *Continuity) Spreads() (back time.Duration, spreads bool) { return c.back, c.spreads }
 
 // Reorders reports whether the headers so far show or allow B-frames, or cannot be read.
 func (c *Continuity) Reorders() bool { return c.unread || c.bFrames > 0 || c.headers.Depth() > 0 }
 
 // Garbled takes the next unit in the order of decoding, and reports whether it may be.
 func (c *Continuity) Garbled(u ingest.Unit) bool {
-	if lost, doubted := c.lostBefore(u); lost || u.Lost || !c.begun {
+	found := c.lostBefore(u)
+	c.proved = c.proved && c.broken
+	if u.Lost || !c.begun || found.why != "" && found.why.proved() {
 		c.Break()
-	} else if doubted {
+	} else if found.why != "" {
 		c.broken, c.mending = true, 0
 	}
-	idr := isIDR(u)
-	c.acquitted, c.proved = idr && c.broken && !c.proved && !c.unread && c.missing.keys.follows, c.proved && !idr
+	c.lately = append(c.lately[max(0, len(c.lately)-mostReordered):], u.PTS)
+	c.back = u.PTS - slices.Min(c.lately[max(0, len(c.lately)-1-found.back):])
+	c.spreads = found.back > 0 || found.why != "" && u.Key && c.bFrames > 0
 	c.begun = true
 	if c.mending > 0 {
 		c.mending--
@@ -67,7 +75,7 @@ func (c *Continuity) Garbled(u ingest.Unit) bool {
 	return c.broken
 }
 
-func (c *Continuity) lostBefore(u ingest.Unit) (lost, doubted bool) {
+func (c *Continuity) lostBefore(u ingest.Unit) finding {
 	if u.PTS < c.dts-time.Second { // it may be another encoder
 		c.order = decodingOrder{}
 	}
@@ -75,19 +83,15 @@ func (c *Continuity) lostBefore(u ingest.Unit) (lost, doubted bool) {
 		c.order.forgetBefore(u.PTS, reorderedBy(c.bFrames, c.headers.Depth()))
 		u.DTS = c.order.next(u.PTS, c.bFrames > 0 || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
 	}
-	codec, step := string(u.Codec), u.DTS-c.dts
-	if c.dts = u.DTS; !c.begun {
-		step = 0
+	p := c.headers.clues(string(u.Codec), u.Data, u.Key)
+	p.step, p.guessed, c.dts = u.DTS-c.dts, u.NoDTS, u.DTS
+	c.missing.lossless = u.Lossless
+	found := c.missing.before(p)
+	c.unread = !p.numbered && (u.Codec == ingest.H264 || u.Codec == ingest.H265)
+	if p.numbered {
+		c.bFrames = c.missing.sequence.reorders(p.slice)
+	} else if u.Codec == ingest.MPEG4 && isBVOP(u.Data) {
+		c.bFrames = 1
 	}
-	gap := c.gaps.room(step) > c.shows
-	s, ok := c.headers.read(codec, u.Data, u.Key)
-	if c.unread = !ok && (u.Codec == ingest.H264 || u.Codec == ingest.H265); !ok {
-		if c.missing.unread(); u.Codec == ingest.MPEG4 && isBVOP(u.Data) {
-			c.bFrames = 1
-		}
-		return gap && !u.Key, false
-	}
-	lost = c.missing.before(codec, s, u.Key, step, false)
-	c.shows, c.bFrames = shownBy(codec, s), c.missing.sequence.reorders(s)
-	return lost && !c.missing.doubts || gap && !u.Key, c.missing.doubts
+	return found
 }

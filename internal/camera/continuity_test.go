@@ -10,47 +10,40 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
-// Both gaps are at the same place, and the numbers follow on across both.
-func TestTheNextKeyframeTellsAPauseFromALostKeyframe(t *testing.T) {
-	const gap, resumes = 3*30 + 2, 3*30 + 12
-	for keyframes, paused := range map[string]bool{"": true, `-force_key_frames expr:eq(n,100) -forced-idr 1 `: false} {
-		units := unitsIn(t, encodeTo(t, "flight.flv", "-vf tpad=stop=30 -s 96x64 -c:v libx264 -preset ultrafast -g 30 "+keyframes))
-		for n := gap; paused && n < len(units); n++ {
-			units[n].PTS, units[n].DTS = units[n].PTS+time.Second/3, units[n].DTS+time.Second/3
-		}
-		if !paused {
-			units = slices.Delete(units, gap, resumes)
+// The pause and the loss are at the same place, and the numbers follow on across both.
+func TestAPauseAndALostKeyframeAreBothDoubtedUntilTheNextKeyframe(t *testing.T) {
+	t.Parallel()
+	for _, tc := range []struct {
+		keyframes               string
+		gap, lost, pause, mends int
+	}{
+		{"0", 17, 0, 2, 30}, {"eq(n,17)", 17, 1, 0, 46}, {"eq(n,17)+eq(n,23)", 17, 7, 0, 46},
+		{"0", 62, 0, 10, 90}, {"eq(n,70)", 62, 10, 0, 90},
+		{"0", 31, 0, 1, 60}, {"eq(n,31)", 31, 1, 0, 60},
+	} {
+		units := unitsIn(t, encodeTo(t, "flight.flv", "-s 96x64 -c:v libx264 -preset ultrafast -g 30 -forced-idr 1 -force_key_frames expr:"+tc.keyframes))
+		for n, by := tc.gap, time.Duration(tc.pause)*frameTime; n < len(units); n++ {
+			units[n].PTS, units[n].DTS = units[n].PTS+by, units[n].DTS+by
 		}
 		var c Continuity
-		var doubted, acquitted bool
-		for _, u := range units {
-			doubted = c.Garbled(u) || doubted
-			acquitted = acquitted || c.Acquits()
-		}
-		if !doubted || acquitted != paused {
-			t.Errorf("paused %v: it is doubted: %v, and acquitted: %v", paused, doubted, acquitted)
+		for n, u := range slices.Delete(units, tc.gap, tc.gap+tc.lost) {
+			if garbled := c.Garbled(u); garbled != (tc.gap <= n && n < tc.mends) || garbled && !c.Doubts() {
+				t.Fatalf("%+v: picture %d may be garbled: %v, with no proof: %v", tc, n, garbled, c.Doubts())
+			}
 		}
 	}
 }
 
-func TestAKeyframesIDAloneTellsAShortPauseFromALostKeyframe(t *testing.T) {
-	const gap = 17 // in the first interval, whose count is not known
-	for rule, tc := range map[string]struct {
-		keyframes string
-		lost      int
-	}{"a pause": {"0", 0}, "one is lost": {"eq(n,17)", 1}, "two are": {"eq(n,17)+eq(n,23)", 7}} {
-		units := unitsIn(t, encodeTo(t, "flight.flv", "-s 96x64 -c:v libx264 -preset ultrafast -g 30 -forced-idr 1 -force_key_frames expr:"+tc.keyframes))
-		for n := gap; tc.lost == 0 && n < len(units); n++ {
-			units[n].PTS, units[n].DTS = units[n].PTS+2*frameTime, units[n].DTS+2*frameTime
-		}
-		var c Continuity
-		var doubted, acquitted bool
-		for _, u := range slices.Delete(units, gap, gap+tc.lost) {
-			doubted = c.Garbled(u) || doubted
-			acquitted = acquitted || c.Acquits()
-		}
-		if !doubted || acquitted != (tc.lost == 0) {
-			t.Errorf("%s: it is doubted: %v, and acquitted: %v", rule, doubted, acquitted)
+func TestADoubtDoesNotTakeThePlaceOfAProvedLoss(t *testing.T) {
+	t.Parallel()
+	units := unitsIn(t, encodeTo(t, "flight.flv", "-s 96x64 -c:v libx264 -preset ultrafast -g 30"))
+	for n := 47; n < len(units); n++ {
+		units[n].PTS, units[n].DTS = units[n].PTS+frameTime, units[n].DTS+frameTime
+	}
+	var c Continuity
+	for n, u := range slices.Delete(units, 40, 41) {
+		if garbled := c.Garbled(u); garbled != (40 <= n && n < 59) || garbled && c.Doubts() {
+			t.Fatalf("picture %d may be garbled: %v, with no proof: %v", n, garbled, c.Doubts())
 		}
 	}
 }

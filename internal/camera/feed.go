@@ -119,10 +119,8 @@ type vetting struct {
 	follower
 	reordering age.Reordering
 	order      decodingOrder
-	gaps       gaps
 	dts        time.Duration // the last
 	arrived    time.Time
-	predicted  bool // some picture has been built on another
 }
 
 func (v *vetting) tryVet(d *decoder, u ingest.Unit) (err error) {
@@ -140,14 +138,12 @@ func (v *vetting) vet(d *decoder, u ingest.Unit) {
 		v.order.forgetBefore(u.PTS, int(d.bFrames.Load()))
 		u.DTS = v.order.next(u.PTS, d.outOfOrder.Load() || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
 	}
-	v.predicted = v.predicted || !u.Key
-	switch gap := later && v.gaps.room(u.DTS-v.dts) > int(d.shows.Load()); {
+	v.guesses = u.NoDTS
+	switch {
 	case !later && !u.Key:
 		d.lose(0, joinedLate)
 	case u.Lost:
 		d.lose(0, packetsMissing)
-	case gap && v.predicted:
-		d.lose(0, unexplainedGap)
 	}
 	if u.Key {
 		d.heedKeyframe(v.codec, u.Data[:min(len(u.Data), 4096)])

@@ -27,10 +27,14 @@ const (
 	partMissing     doubt = "a picture lacks a part, or is malformed"
 	picturesMissing doubt = "some of its pictures are missing"
 	unexplainedGap  doubt = "its timestamps have a gap, in which pictures may be missing"
+	numbersLeftOut  doubt = "its pictures' numbers leave room for others, which may be missing"
 	unaccounted     doubt = "a picture came without its packet"
 	decodingFailed  doubt = "the decoder found an error"
 	unreadable      doubt = "nothing shows a lost part in its codec, or with its encoder's settings"
 )
+
+// proved reports whether something is known to be lost, and not only feared.
+func (why doubt) proved() bool { return why != unexplainedGap && why != numbersLeftOut }
 
 const (
 	keyframesHelp = "a keyframe every second at the source, and no intra-refresh"
@@ -79,6 +83,25 @@ func (d *decoder) lose(ahead int, why doubt) {
 	d.damage.Lost(ahead)
 }
 
+// lostBefore takes what has been found of the packet which is being read.
+func (d *decoder) lostBefore(found finding, key bool) {
+	nth := int(d.packets.Load()) + 1
+	first := nth - found.back
+	if key { // it may begin to mend what was lost before it
+		nth, first = nth-1, min(first, nth-1)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if found.why.proved() || !d.damage.Broken() {
+		d.doubt = found.why
+	}
+	d.damage.LostBefore(first)
+	d.damage.LostBefore(nth)
+}
+
+// onlyFears reports whether the last doubt proves no loss.
+func (d *decoder) onlyFears() bool { return d.doubts(unexplainedGap) || d.doubts(numbersLeftOut) }
+
 func (d *decoder) doubts(why doubt) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -119,6 +142,8 @@ func (d *dater) reviewLoss(p picture) error {
 		remedy := keyframesHelp
 		if why == packetsMissing {
 			remedy += "; a longer SRT latency, or RTMP or RTSP"
+		} else if (why == picturesMissing || !why.proved()) && !d.Source.Lossless {
+			remedy += "; a steady frame rate, and -refs 2 in x264; or --source-lossless, if you vouch that only its encoder leaves pictures out"
 		}
 		d.Log.Warn("the source's pictures are not known to be whole, so none is sent until its next keyframe", "because", why, "try", remedy)
 	}

@@ -1,102 +1,157 @@
 package camera
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 )
 
-// missing finds where whole pictures were lost before a stream's container was made, by their numbers and their timestamps.
+// missing finds where whole pictures may have been lost before a stream's container was made. It has two rules, and learns no exception to either:
+//
+//   - A number or a reference that is left out is a missing picture.
+//   - A gap in the timestamps is doubted if it has room for a loss that the numbers would not show.
 type missing struct {
+	// lossless is the operator's word that nothing is lost unseen. Numbers then count only at a gap, and no gap hides a keyframe.
+	lossless bool
+
 	sequence   sequence
 	references references
 	reaches    reaches
+	slots      slots
 	gaps       gaps
-	steps      []time.Duration // the last, of which jitter moves the mean less than it does the median of a few
-	keys       keyIntervals
-	habit      habit
-	doubts     bool // the last loss is only a gap that may have held a keyframe
+	since      int      // pictures since the last IDR picture, with it
+	predicted  bool     // some picture has been built on another
+	lately     []hiding // since the last keyframe
 }
 
-// before takes the next picture and the step of its decoding timestamp, and reports whether it may be built on one that did not come.
-// If the timestamps are only a count, they show no gap.
-func (m *missing) before(codec string, s slice, key bool, step time.Duration, counted bool) bool {
-	usual, sure := m.pace(step)
-	// The muxer steps by one while timestamps are behind where they were.
-	gap := step > usual*13/10 || step <= 1 || counted && !s.Sparse
-	believed := gap || !m.habit.expectsSkip() && !s.Sparse
-	if key { // one that is no IDR picture may start the numbers anew all the same
-		believed = gap || believed && (codec == "hevc" || s.Number != 0)
+// clues are what a picture's headers and timestamp say of its place in the stream.
+type clues struct {
+	codec string
+	slice
+	numbered bool // its slice could be read
+	slot     bitstream.Slot
+	key      bool
+	step     time.Duration // from the last decoding timestamp, in any unit
+	counted  bool          // the timestamps are only a count, and show no gap
+	guessed  bool          // they are made up from those of showing, so among B-frames a gap shows late
+}
+
+// hiding is the step before a picture, and the fewest pictures whose loss there its numbers would not show.
+type hiding struct {
+	step     time.Duration
+	pictures int
+}
+
+// finding says why a picture may be built on one that did not come. It is zero if none can be.
+type finding struct {
+	why  doubt
+	back int // so many pictures before it may be too
+}
+
+// before takes the next picture in the order of decoding.
+func (m *missing) before(p clues) finding {
+	numbered := m.follows(p)
+	m.predicted = m.predicted || !p.key
+	gap, hidden := m.gapBefore(p, numbered)
+	heeded := !m.lossless || gap || p.counted && !p.Sparse
+	found := m.numbersLack(p, heeded)
+	if found.why == "" {
+		found = hidden
 	}
-	suspicious := m.references
-	skips := m.sequence.skips(s, key) || key && m.references.keyLacks(s)
-	m.habit.note(key, !gap && (skips || suspicious.lacks(s, key, true)))
-	lost := m.references.lacks(s, key, believed) || skips && believed || m.reaches.restarted(s)
-	hidden := m.keys.hidden(codec, s, key, lost, step, usual, sure)
-	if step < time.Duration(s.Numbers)*usual && m.reaches.wrapped(s) { // in a longer gap they could have since a keyframe
-		hidden = false
+	if m.since++; p.IDR {
+		m.since = 1
 	}
-	m.reaches.note(s, key, lost || hidden || skips)
-	if m.doubts = hidden && !lost; lost { // a mere doubt does not keep an interval from being learnt, or each would be doubted
-		m.keys.begun = key
+	if p.numbered {
+		m.reaches.note(p.slice, p.key, found.why != "")
 	}
-	if lost = lost || hidden; lost {
+	if found.why != "" {
 		m.sequence.newest = slice{}
 	}
-	return lost
+	return found
 }
 
-// pace takes a step, and returns the usual one before it, and how many pictures it surely has room for.
-func (m *missing) pace(step time.Duration) (usual time.Duration, room int) {
-	const kept = 32
-	if usual = m.gaps.usual(); len(m.steps) >= leastSteps {
-		usual = usualStep(m.steps)
+// follows reports whether a picture's numbers can be compared with the last one's.
+func (m *missing) follows(p clues) bool {
+	if p.codec == "hevc" {
+		return p.numbered && p.Names && p.Orders == m.references.orders
 	}
-	if room = m.gaps.room(step); step > 0 {
-		m.steps = append(m.steps[max(0, len(m.steps)-kept+1):], step)
+	return p.numbered && p.Numbers > 0 && p.Numbers == m.sequence.last.Numbers
+}
+
+// numbersLack applies the first rule, if the numbers are heeded.
+func (m *missing) numbersLack(p clues, heeded bool) finding {
+	unfilled, back := m.slots.unfilled(p.slot)
+	var skips, lacks bool
+	if p.numbered {
+		skips = m.sequence.skips(p.slice, p.key) || p.key && m.references.keyLacks(p.slice)
+		lacks = m.references.lacks(p.slice, p.key, heeded) || m.reaches.restarted(p.slice)
+	} else {
+		m.sequence, m.references = sequence{longest: m.sequence.longest, run: m.sequence.run}, references{}
 	}
-	if step < usual*7/4 {
-		room = 0
+	switch {
+	case lacks, heeded && skips && !p.Sparse:
+		return finding{why: picturesMissing}
+	case heeded && (skips || unfilled): // an encoder may leave these numbers out
+		return finding{numbersLeftOut, back}
 	}
-	return usual, room
+	return finding{}
 }
 
-// unread says that the next picture's numbers cannot be read.
-func (m *missing) unread() {
-	m.sequence, m.references = sequence{longest: m.sequence.longest}, references{}
+// gapBefore applies the second rule. It also reports whether there is a gap at all.
+func (m *missing) gapBefore(p clues, numbered bool) (gap bool, found finding) {
+	if m.since == 0 || p.counted { // the stream's first picture has no step
+		return false, finding{}
+	}
+	opening := !m.gaps.known
+	room := m.gaps.room(p.step)
+	if !numbered && p.slot.Orders == 0 && !p.key && !m.lossless { // a steady loss would pass for a lower frame rate
+		room = max(room, m.gaps.roomAtFastest(p.step))
+	}
+	if p.key {
+		m.lately = nil
+	}
+	m.lately = append(m.lately[max(0, len(m.lately)-mostReordered):], hiding{p.step, m.unnoticed(p, numbered)})
+	suspects := m.lately[len(m.lately)-1:]
+	if p.guessed && m.sequence.longest > 0 {
+		const lag = 2 // B-frames are nested no deeper in practice
+		suspects = m.lately[max(0, len(m.lately)-1-lag):]
+	}
+	hides := func(h hiding) bool { return room >= h.pictures }
+	if opening && m.gaps.known && !m.reordersEarly(p) { // only now can the first steps be judged
+		suspects = m.lately
+		hides = func(h hiding) bool { return fits(h.step, m.gaps.pace()*(1+jitter)/(2-jitter)) >= h.pictures }
+	}
+	if at := slices.IndexFunc(suspects, hides); at >= 0 {
+		found = finding{unexplainedGap, len(suspects) - 1 - at}
+	}
+	return room > 0, found
 }
 
-// habit learns where a camera leaves numbers out and loses nothing, as some do: at every picture, or at the same places after each keyframe.
-// Those skips count only at a gap in the timestamps.
-type habit struct {
-	run    int      // of pictures that skipped
-	nth    int      // the next picture's place after its keyframe
-	places [5][]int // that skipped, in this interval and those before it
+// reordersEarly reports whether B-frames have made the first timestamps uneven.
+func (m *missing) reordersEarly(p clues) bool {
+	return p.guessed && (m.sequence.longest > 0 || slices.ContainsFunc(m.lately, func(h hiding) bool { return h.step <= 1 }))
 }
 
-func (h *habit) expectsSkip() bool {
-	const habitual = 3
-	times := 0
-	for _, places := range h.places[1:] {
-		if _, skipped := slices.BinarySearch(places, h.nth); skipped {
-			times++
+// unnoticed returns the fewest pictures whose loss before this one its numbers would not show. Those wrap, and an IDR picture starts them anew.
+func (m *missing) unnoticed(p clues, numbered bool) int {
+	wrap := shownBy(p.codec, p.slice) + 1
+	switch {
+	case !m.predicted:
+		return math.MaxInt
+	case p.IDR || m.lossless:
+		return wrap
+	case !numbered:
+		return 1
+	case p.codec == "hevc": // it names what a lost interval has too, or what a lost IDR picture began
+		var latest int
+		for _, named := range p.Named {
+			latest = max(latest, named.Order)
 		}
+		return min(wrap, m.since, max(1, latest+1-m.sequence.longest))
+	case m.reaches.wrapped(p.slice), p.Number == 0 && !p.Field:
+		return wrap
 	}
-	return max(times, h.run) >= habitual
-}
-
-// note takes the next picture, and whether it skipped numbers with no gap.
-func (h *habit) note(key, skips bool) {
-	const most = 1024
-	if skips && len(h.places[0]) < most {
-		h.places[0] = append(h.places[0], h.nth)
-	}
-	switch h.nth++; {
-	case key:
-		copy(h.places[1:], h.places[:])
-		h.places[0], h.nth = nil, 1
-	case skips:
-		h.run++
-	default:
-		h.run = 0
-	}
+	return min(wrap, max(1, p.Number))
 }

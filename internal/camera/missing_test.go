@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 // numberedSlice returns the header of the nth picture since an IDR picture, of a stream with no B-frames.
@@ -21,16 +19,22 @@ func numberedSlice(codec string, n int) slice {
 	return s
 }
 
+// suspects reports whether the next picture may be built on one that did not come.
+func (m *missing) suspects(codec string, s slice, key bool, step time.Duration) bool {
+	return m.before(clues{codec: codec, slice: s, numbered: true, key: key, step: step}).why != ""
+}
+
 // lossesFound returns the pictures before which one was, of those that are not lost.
-func lossesFound(codec string, interval, pictures int, stamp func(n int) time.Duration, lost func(n int) bool) (found []int) {
-	var m missing
-	var gaps gaps
+func lossesFound(codec string, interval, pictures int, stamp func(n int) time.Duration, lost func(n int) bool) []int {
+	return new(missing).among(codec, interval, pictures, stamp, lost)
+}
+
+func (m *missing) among(codec string, interval, pictures int, stamp func(n int) time.Duration, lost func(n int) bool) (found []int) {
 	last := -frameTime
 	for n := range pictures {
 		if at := stamp(n); !lost(n) {
 			s := numberedSlice(codec, n%interval)
-			tooLong := gaps.room(at-last) > shownBy(codec, s) && !s.IDR // for any numbers to rule out a loss
-			if m.before(codec, s, s.IDR, at-last, false) || tooLong {
+			if m.suspects(codec, s, s.IDR, at-last) && !s.IDR {
 				found = append(found, n)
 			}
 			last = at
@@ -39,7 +43,10 @@ func lossesFound(codec string, interval, pictures int, stamp func(n int) time.Du
 	return found
 }
 
-func TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone(t *testing.T) {
+func noneLost(int) bool { return false }
+
+func TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreSeldomDoubted(t *testing.T) {
+	var overcautious int
 	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 45))
 		codec, interval := []string{"h264", "hevc"}[seed%2], 8+random.IntN(120)
@@ -59,57 +66,94 @@ func TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreNone(t *testing.T)
 		if (from+length)%interval != 0 {
 			want = []int{from + length}
 		}
+		if jitter > frameTime/2 && len(found) > len(want) { // a long step is then as long as a short gap
+			overcautious++
+			found = slices.DeleteFunc(found, func(n int) bool { return !slices.Contains(want, n) })
+		}
 		if !slices.Equal(found, want) {
 			t.Fatalf("seed %d: %s with a keyframe every %d loses %d from %d, and losses are found before %v", seed, codec, interval, length, from, found)
 		}
 	}
+	if overcautious > 50 {
+		t.Errorf("%d of about 1,000 streams that jitter by 20 ms are doubted for nothing", overcautious)
+	}
 }
 
-// Its first pause may cost the rest of an interval, if the numbers wrap just there: a lost keyframe looks the same.
-func TestAnEncoderThatSkipsPicturesBetweenRegularKeyframesLosesNoneAfterItsFirstPause(t *testing.T) {
+// Where the numbers wrap or begin, they and the timestamps are just those of a lost keyframe, however often the encoder has paused there.
+func TestAPauseIsDoubtedJustWhereItCouldHideAKeyframe(t *testing.T) {
 	for _, codec := range []string{"h264", "hevc"} {
-		for skipped := 1; skipped < 55; skipped++ {
-			stamp := func(n int) time.Duration { return time.Duration(n+max(0, n-skipped)/60) * frameTime }
+		for skipped := 1; skipped < 60; skipped++ {
+			stamp := func(n int) time.Duration { return time.Duration(n+(n+60-skipped)/60) * frameTime }
 			var want []int
-			if codec == "h264" && skipped > 1 && skipped%16 == 1 {
-				want = []int{60 + skipped}
+			for n := skipped; n < 1200 && (skipped == 1 || codec == "h264" && skipped%16 == 1); n += 60 {
+				want = append(want, max(n, openingSteps))
 			}
-			if found := lossesFound(codec, 60, 1200, stamp, func(int) bool { return false }); !slices.Equal(found, want) {
+			if found := lossesFound(codec, 60, 1200, stamp, noneLost); !slices.Equal(found, want) {
 				t.Errorf("%s with a pause before picture %d of each interval: losses are found before %v", codec, skipped, found)
+			}
+			if found := (&missing{lossless: true}).among(codec, 60, 1200, stamp, noneLost); found != nil {
+				t.Errorf("%s that is vouched for, with a pause before picture %d: losses are found before %v", codec, skipped, found)
 			}
 		}
 	}
 }
 
-// Where the numbers wrap, they and the timestamps are just those of a lost keyframe that came out of turn.
-func TestAnEncodersFirstPauseIsNoLoss(t *testing.T) {
-	if testkit.KnownBug(t, `passes for a loss before \[137 153 169\]\n`) {
-		return
-	}
-	var found []int
-	for paused := 121; paused < 179; paused++ {
-		stamp := func(n int) time.Duration { return time.Duration(n+min(n/paused, 1)) * frameTime }
-		found = append(found, lossesFound("h264", 60, 240, stamp, func(int) bool { return false })...)
-	}
-	if found != nil {
-		t.Errorf("a pause of one picture passes for a loss before %v", found)
-	}
-}
-
-func TestAnEncoderThatSkipsPicturesAtRandomLosesNoneOnceItsIntervalIsKnown(t *testing.T) {
-	const interval, learnt = 60, 4 * 60
+func TestAnEncoderThatSkipsPicturesAtRandomIsDoubtedOnlyWhereAKeyframeFits(t *testing.T) {
+	const interval, lost = 60, 20 * 60
 	for seed := range uint64(50) {
 		random, at := rand.New(rand.NewPCG(seed, 47)), time.Duration(0)
-		stamp := func(int) time.Duration {
-			if at += frameTime; random.IntN(7) == 0 {
-				at += frameTime
+		var want []int
+		stamp := func(n int) time.Duration {
+			if at += frameTime; n > 2*openingSteps && n%4 == 1 && random.IntN(2) == 0 {
+				if at += frameTime; n%interval%16 == 1 && n < lost-11 {
+					want = append(want, n)
+				}
 			}
 			return at
 		}
-		const lost = 20 * interval
-		found := lossesFound("h264", interval, lost+interval, stamp, func(n int) bool { return lost-11 <= n && n <= lost })
-		if found = slices.DeleteFunc(found, func(n int) bool { return n < learnt || n > lost+1 }); !slices.Equal(found, []int{lost + 1}) {
-			t.Errorf("seed %d: losses are found before %v", seed, found)
+		found := lossesFound("h264", interval, lost+2, stamp, func(n int) bool { return lost-11 <= n && n <= lost })
+		if !slices.Equal(found, append(want, lost+1)) {
+			t.Errorf("seed %d: losses are found before %v, and not %v", seed, found, want)
+		}
+	}
+}
+
+func TestASteadyLossIsFoundAtEveryPicture(t *testing.T) {
+	for _, codec := range []string{"h264", "hevc"} {
+		for _, oneIn := range []int{2, 3, 5, 6, 10} {
+			stamp := func(n int) time.Duration { return time.Duration(n) * frameTime }
+			found := lossesFound(codec, 30, 600, stamp, func(n int) bool { return n%oneIn != 0 })
+			if want := 600/oneIn - 600/30; len(found) != want {
+				t.Errorf("%s, one picture in %d: %d losses are found, of %d", codec, oneIn, len(found), want)
+			}
+		}
+	}
+}
+
+func TestAGapAmongAStreamsFirstPicturesIsDoubtedOnceItsPaceIsKnown(t *testing.T) {
+	var m missing
+	for n, steps := range []int{0, 1, 4, 1, 1, 1, 1} {
+		found := m.before(clues{codec: "flv1", key: n == 0, step: time.Duration(steps) * frameTime})
+		if want := (finding{unexplainedGap, 3}); (found == want) != (n == openingSteps) {
+			t.Errorf("picture %d: got %+v", n, found)
+		}
+	}
+}
+
+func TestALowerFrameRateIsDoubtedOnlyIfThePicturesHaveNoNumbers(t *testing.T) {
+	for _, tc := range []struct {
+		codec             string
+		lossless, doubted bool
+	}{{"h264", false, false}, {"flv1", false, true}, {"flv1", true, false}} {
+		m := missing{lossless: tc.lossless}
+		for n := range 300 {
+			p := clues{codec: tc.codec, numbered: tc.codec == "h264", key: n%30 == 0, step: frameTime * time.Duration(1+2*min(1, n/100))}
+			if p.numbered {
+				p.slice = numberedSlice(tc.codec, n%30)
+			}
+			if found := m.before(p); n > 105 && !p.key && (found.why != "") != tc.doubted {
+				t.Fatalf("%+v, picture %d: got %+v", tc, n, found)
+			}
 		}
 	}
 }
@@ -136,14 +180,14 @@ func TestLossesThatLeaveNoGapAreStillFoundAfterASpellOfThem(t *testing.T) {
 	}
 }
 
-func TestACameraThatSkipsANumberAtOnePlaceInEachIntervalIsBelievedOnlyThere(t *testing.T) {
+func TestANumberThatIsLeftOutAtOnePlaceInEachIntervalIsALossEachTime(t *testing.T) {
 	var m missing
 	for n := range 300 {
 		skipped := min(n%30/4, 1)
 		if n >= 290 {
 			skipped++
 		}
-		if lost := m.before("h264", numberedSlice("h264", n%30+skipped), n%30 == 0, frameTime, false); n > 90 && lost != (n == 290) {
+		if lost := m.suspects("h264", numberedSlice("h264", n%30+skipped), n%30 == 0, frameTime); lost != (n%30 == 4 || n == 290) {
 			t.Fatalf("picture %d follows a loss: %v", n, lost)
 		}
 	}
@@ -159,7 +203,7 @@ func TestAKeyframeOutOfTurnCostsUnevenTimestampsNothing(t *testing.T) {
 				since = (n - 69) % 60
 			}
 			late = time.Duration(random.IntN(17)) * time.Millisecond
-			if m.before("h264", numberedSlice("h264", since), since == 0, frameTime+late-before, false) {
+			if m.suspects("h264", numberedSlice("h264", since), since == 0, frameTime+late-before) {
 				t.Fatalf("seed %d: picture %d is taken to follow a loss", seed, n)
 			}
 		}
@@ -170,29 +214,38 @@ func TestALossJustBeforeAKeyframeThatIsNoIDRPictureIsFound(t *testing.T) {
 	for lost := range 6 {
 		var m missing
 		for n := range 60 - lost {
-			m.before("h264", numberedSlice("h264", n), n%30 == 0, frameTime, false)
+			m.suspects("h264", numberedSlice("h264", n), n%30 == 0, frameTime)
 		}
-		if found := m.before("h264", numberedSlice("h264", 60), true, time.Duration(lost+1)*frameTime, false); found != (lost > 0) {
+		if found := m.suspects("h264", numberedSlice("h264", 60), true, time.Duration(lost+1)*frameTime); found != (lost > 0) {
 			t.Errorf("with %d lost, a loss is found: %v", lost, found)
 		}
 	}
 	var m missing
 	for n := range 28 {
-		m.before("hevc", numberedSlice("hevc", n), n == 0, frameTime, false)
+		m.suspects("hevc", numberedSlice("hevc", n), n == 0, frameTime)
 	}
 	for needed, want := range map[int]bool{27: false, 28: true} {
 		next := m
-		if found := next.before("hevc", slice{Order: 32, Orders: 256, Names: true, Named: []reference{{Order: needed, Used: false}}}, true, 2*frameTime, false); found != want {
+		if found := next.suspects("hevc", slice{Order: 32, Orders: 256, Names: true, Named: []reference{{Order: needed, Used: false}}}, true, 2*frameTime); found != want {
 			t.Errorf("before a CRA picture that names picture %d, a loss is found: %v", needed, found)
 		}
 	}
 }
 
-func TestACameraThatAlwaysSkipsNumbersIsSoonBelieved(t *testing.T) {
-	var m missing
-	for n := range 90 {
-		if m.before("h264", numberedSlice("h264", n%30*2), n%30 == 0, frameTime, false) && n > 5 {
-			t.Fatalf("picture %d is taken to follow a loss", n)
+func TestACameraThatAlwaysSkipsNumbersIsBelievedOnlyIfItIsVouchedFor(t *testing.T) {
+	for _, sparse := range []bool{false, true} {
+		for _, lossless := range []bool{false, true} {
+			m := missing{lossless: lossless}
+			for n := range 90 {
+				s := numberedSlice("h264", n%30*2)
+				s.Sparse = sparse
+				if lost := m.suspects("h264", s, s.IDR, frameTime); lost != (!lossless && !s.IDR) {
+					t.Fatalf("sparse %v, lossless %v: picture %d follows a loss: %v", sparse, lossless, n, lost)
+				}
+			}
+			if !m.suspects("h264", numberedSlice("h264", 62), false, 2*frameTime) {
+				t.Errorf("sparse %v, lossless %v: numbers that are left out at a gap pass", sparse, lossless)
+			}
 		}
 	}
 }
@@ -202,14 +255,14 @@ func keyframeOutOfTurnIsFound(codec string, into, after int, stamp func(n int) t
 	var m missing
 	key := 3*60 + into
 	for n := range key {
-		m.before(codec, numberedSlice(codec, n%60), n%60 == 0, stamp(n)-stamp(n-1), false)
+		m.suspects(codec, numberedSlice(codec, n%60), n%60 == 0, stamp(n)-stamp(n-1))
 	}
-	return m.before(codec, numberedSlice(codec, after+1), false, stamp(key+after+1)-stamp(key-1), false)
+	return m.suspects(codec, numberedSlice(codec, after+1), false, stamp(key+after+1)-stamp(key-1))
 }
 
 func TestTheLossOfAKeyframeThatCameOutOfTurnIsFound(t *testing.T) {
 	for _, codec := range []string{"h264", "hevc"} {
-		for into := 5; into < 60; into++ {
+		for into := 1; into < 60; into++ {
 			for _, after := range []int{0, 1, 11} {
 				uneven := func(n int) time.Duration {
 					return time.Duration(n)*frameTime + time.Duration(rand.New(rand.NewPCG(uint64(n), uint64(after))).IntN(10))*time.Millisecond
@@ -224,9 +277,6 @@ func TestTheLossOfAKeyframeThatCameOutOfTurnIsFound(t *testing.T) {
 
 // Where the numbers wrap, they and the timestamps are just those of one more skipped picture.
 func TestTheLossOfAKeyframeOutOfTurnIsFoundThoughItsEncoderSkipsPictures(t *testing.T) {
-	if testkit.KnownBug(t, `passes for whole at \[17 33 49\]\n`) {
-		return
-	}
 	var missed []int
 	for into := 5; into < 59; into++ {
 		if !keyframeOutOfTurnIsFound("h264", into, 0, func(n int) time.Duration { return time.Duration(n+(n+56)/60) * frameTime }) {

@@ -62,9 +62,11 @@ type observers struct {
 	all        []Observer
 	connection int
 	telemetry  *telemetry.Log
+	lossless   bool
 }
 
 func (o observers) unit(u ingest.Unit) {
+	u.Lossless = o.lossless
 	for _, each := range o.all {
 		each.Unit(SourceID{o.connection, ticks(u.PTS)}, u)
 	}

@@ -207,6 +207,7 @@ type follower struct {
 	keyed      bool // some picture has been a keyframe
 	refreshing int  // pictures, until the last refresh is complete
 	dts        int64
+	guesses    bool // its decoding timestamps are made up
 }
 
 func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
@@ -217,35 +218,26 @@ func (f *follower) follow(d *decoder, start []byte, key bool, dts int64) {
 	if f.codec == "h264" {
 		f.followRefresh(d, start, key)
 	}
-	if f.codec == "mpeg4" && d.headed.Load() { // elsewhere its timestamps show them, and a loss could join two runs
-		f.reordered(d, f.sequence.lasts(isBVOP(start)))
-		return
-	}
 	depth := f.headers.Depth()
-	s, ok := f.headers.read(f.codec, start, key)
+	p := f.headers.clues(f.codec, start, key)
+	p.step, p.counted, p.guessed = step, d.untimed.Load(), f.guesses || d.copies && d.headed.Load()
 	f.checkSyntax(d, start, key)
-	if key && s.Headless {
+	if key && p.Headless {
 		d.cut(packetsMissing)
 	}
 	if f.headers.Depth() != depth { // it is another encoder
 		f.sequence = sequence{}
 	}
-	if !ok {
-		f.unread()
-		return
+	f.lossless = d.source.Lossless
+	if found := f.before(p); found.why != "" {
+		d.lostBefore(found, key)
 	}
-	d.shows.Store(int32(shownBy(f.codec, s)))
-	if f.before(f.codec, s, key, step, d.untimed.Load()) {
-		nth := int(d.packets.Load()) + 1
-		if key { // it may begin to mend what was lost before it
-			nth--
-		}
-		d.mu.Lock()
-		d.damage.LostBefore(nth)
-		d.doubt = picturesMissing
-		d.mu.Unlock()
+	if p.numbered {
+		d.shows.Store(int32(shownBy(f.codec, p.slice)))
+		f.reordered(d, f.sequence.reorders(p.slice))
+	} else if f.codec == "mpeg4" && d.headed.Load() { // elsewhere its timestamps show them, and a loss could join two runs
+		f.reordered(d, f.sequence.lasts(isBVOP(start)))
 	}
-	f.reordered(d, f.sequence.reorders(s))
 }
 
 // reordered tells the decoder of the longest run of B-frames.

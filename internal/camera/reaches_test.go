@@ -35,7 +35,7 @@ func lossesAmong(all []slice, gaps ...int) (found []int) {
 		if slices.Contains(gaps, n) {
 			step *= 2
 		}
-		if m.before("h264", s, s.IDR, step, false) {
+		if m.suspects("h264", s, s.IDR, step) {
 			found = append(found, n)
 		}
 	}
@@ -62,7 +62,7 @@ func TestAListOfSeveralReferencesTellsAPauseFromALostKeyframe(t *testing.T) {
 	}
 }
 
-// So no rule can pass both TestAnEncodersFirstPauseIsNoLoss and TestTheLossOfAKeyframeThatCameOutOfTurnIsFound.
+// So both are doubted.
 func TestWithOneReferenceAPauseAndALostKeyframeHaveTheSameHeaders(t *testing.T) {
 	t.Parallel()
 	const into, key = 17, 197

@@ -18,8 +18,8 @@ import (
 type Reencoded struct {
 	ingest.Unit
 	Connection int
-	// Damaged says that a loss may have garbled the picture that it was made of.
-	Damaged bool
+	// Damaged says that a loss may have garbled the picture that it was made of, and Doubted that no loss is proved.
+	Damaged, Doubted bool
 	// Segmented says that it is from a playlist, whose first segments can be dated only by a later one.
 	Segmented bool
 	// Called is set if the source has no timestamps. None of its pictures is from before then.
@@ -118,6 +118,7 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	f.Connection, f.Telemetry = d.source.observers.connection, p.posts
 	f.Segmented = d.tap.Heard().Playlist
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
+	f.Doubted = f.Damaged && d.onlyFears()
 	f.Lost, f.Interval = r.dropping, d.counter.knownInterval(r.interval())
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file
 	f.Key = f.Key || f.counted && p.arrived.Sub(r.last.arrived) > time.Second                  // or need to, if its name has no room for more holes

@@ -9,38 +9,26 @@ import "slices"
 type references struct {
 	orders       int // as the last picture had it, or 0 if there is nothing to go by
 	held, absent []int
-	doubt        int // for how many more pictures a gap would show that one was built on a missing one
 }
 
-// lateGap is how many pictures later a gap may show. Matroska has no decoding timestamps, and ffmpeg's guesses lag by the B-frames.
-const lateGap = 4
-
-// lacks takes the next picture, and reports whether it is built on one that went missing at a gap in the timestamps.
-// Elsewhere a stream is believed, since some name pictures that they never sent.
-func (r *references) lacks(s slice, key, gap bool) (lacking bool) {
+// lacks takes the next picture, and reports whether it is built on one that did not come.
+// Unless it is heeded, one that it newly names is taken to be there.
+func (r *references) lacks(s slice, key, heeded bool) (lacking bool) {
 	was := *r
 	if *r = (references{}); !s.Names {
 		return false
 	}
 	known := !key && s.Orders == was.orders
-	if r.orders, r.held = s.Orders, []int{s.Order}; known {
-		lacking, r.doubt = gap && was.doubt > 0, max(was.doubt-1, 0)
-	}
+	r.orders, r.held = s.Orders, []int{s.Order}
 	for _, named := range s.Named {
 		unknown := known && !slices.Contains(was.held, named.Order)
-		switch missing := unknown && (gap || slices.Contains(was.absent, named.Order)); {
-		case missing && !named.Used:
+		missing := unknown && (heeded || slices.Contains(was.absent, named.Order))
+		if missing && !named.Used {
 			r.absent = append(r.absent, named.Order)
 			continue
-		case missing:
-			lacking = true
-		case unknown && named.Used:
-			r.doubt = lateGap
 		}
+		lacking = lacking || missing
 		r.held = append(r.held, named.Order)
-	}
-	if lacking {
-		r.doubt = 0
 	}
 	return lacking
 }

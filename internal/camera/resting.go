@@ -107,7 +107,7 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 		r.Observers = append(slices.Clip(r.Observers), r.Recorder)
 	}
 	call.Telemetry = cmp.Or(r.Past, new(Past)).telemetry.Connection()
-	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, call.Telemetry}
+	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, call.Telemetry, r.Source.Lossless}
 	if r.PassThrough { // which is chosen to save cores
 		r.Options = func(bitrate units.Bitrate) string {
 			rate := r.shape.Load().rate

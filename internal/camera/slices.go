@@ -18,6 +18,19 @@ type headers struct {
 	bitstream.Sets
 	prefixed bool // its units come after their lengths, and not after start codes
 	lowDelay bool // it is MPEG-2 that says it has no B-frames
+	layer    bitstream.Layer
+}
+
+// clues reads all that a packet says of its place in the stream.
+func (h *headers) clues(codec string, packet []byte, key bool) clues {
+	p := clues{codec: codec, key: key}
+	p.slice, p.numbered = h.read(codec, packet, key)
+	if isMPEG2(codec) {
+		p.slot = bitstream.MPEG2Slot(packet, h.lowDelay)
+	} else if codec == "mpeg4" {
+		p.slot = h.layer.Slot(packet)
+	}
+	return p
 }
 
 // read takes the start of a packet, which is a keyframe's if it has parameter sets.

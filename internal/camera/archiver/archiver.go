@@ -173,7 +173,7 @@ func (a *Archiver) Picture(p camera.Picture) {
 func (a *Archiver) Frame(f camera.Reencoded) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	next := unit{Unit: f.Unit, basis: string(a.Basis), reencoded: true, damaged: f.Damaged, segmented: f.Segmented, connection: f.Connection}
+	next := unit{Unit: f.Unit, basis: string(a.Basis), reencoded: true, damaged: f.Damaged, feared: f.Doubted, segmented: f.Segmented, connection: f.Connection}
 	next.untimed, next.called, next.stated = !f.Called.IsZero(), f.Called.Sub(a.began), f.Interval
 	if f.Connection > a.connection {
 		next.after, a.layerAfter = cmp.Or(a.layerAfter, archive.Source), ""

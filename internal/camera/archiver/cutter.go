@@ -33,6 +33,7 @@ type unit struct {
 	basis      string        // unless it says when it was Captured
 	reencoded  bool
 	damaged    bool          // before it was reencoded
+	feared     bool          // that is, and no loss is proved
 	segmented  bool          // see camera.Reencoded
 	streamKey  string        // its ID, at a gateway
 	after      archive.Cause // if it does not follow on from the last
@@ -147,9 +148,6 @@ func (c *cutter) admit(u unit) {
 		c.firstReported = c.reported
 	}
 	garbled := u.damaged || !u.reencoded && c.continuity.Garbled(u.Unit)
-	if c.open != nil && !u.reencoded && c.continuity.Acquits() {
-		c.open.damaged = false
-	}
 	c.reordered = c.reordered || c.continuity.Reorders() || !u.NoDTS && u.PTS != u.DTS
 	if d != nil && u.untimed {
 		u.PTS = c.stampByArrival(u)
@@ -159,10 +157,13 @@ func (c *cutter) admit(u unit) {
 			u.arrived = max(u.arrived, u.PTS+c.offset)
 		}
 	}
-	if d := c.open; d != nil && (u.Lost || garbled && !d.damaged) {
+	blame := c.blame(u)
+	if back, spreads := c.continuity.Spreads(); c.open != nil && back > 0 {
+		c.open.damage(min(c.firstMissing(), u.PTS-back-c.open.first), blame)
+	} else if d := c.open; d != nil && (u.Lost || (garbled || spreads) && !d.damaged) {
 		// A silence that is a hole by itself is listed as one with no frames.
 		if from := c.firstMissing(); u.Lost || from < c.newest-d.first || !isHole(u.PTS-c.newest, d.step) {
-			d.damage(from, archive.Loss)
+			d.damage(from, blame)
 		}
 	}
 	if c.open != nil && (u.paused || c.endsBefore(u, header, key)) {
@@ -180,7 +181,7 @@ func (c *cutter) admit(u unit) {
 	}
 	c.sinceKey++
 	if garbled {
-		d.damage(u.PTS-d.first, archive.Loss)
+		d.damage(u.PTS-d.first, blame)
 	} else if d.damaged && d.mended == 0 {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
@@ -204,6 +205,14 @@ func (c *cutter) admit(u unit) {
 		c.overtaken, c.newest = c.newest, u.PTS
 	}
 	c.heedReport(u)
+}
+
+// blame returns the cause of any damage to the last unit.
+func (c *cutter) blame(u unit) archive.Cause {
+	if !u.Lost && (u.feared || !u.reencoded && c.continuity.Doubts()) {
+		return archive.Doubt
+	}
+	return archive.Loss
 }
 
 // interrupt says that the next unit does not follow on from the last.

@@ -179,9 +179,10 @@ func TestALossBetweenTwoPiecesIsKnownToHaveNoFrames(t *testing.T) {
 	}
 }
 
+// Its first long steps could hide a keyframe, if its numbers wrap just there.
 func TestACameraThatLowersItsRateHasNoHole(t *testing.T) {
 	t.Parallel()
-	for _, from := range []int{110, 240, 310} {
+	for from, want := range map[int]string{110: "h264 0-34.4", 240: "h264 0-34.4, doubt 10.4-13.24", 310: "h264 0-34.4"} {
 		r := newRig(t)
 		r.send(plain().units[:500], func(i int, u *unit) bool {
 			slowed := time.Duration(min(max(0, i-from), 40)) * 9 * frame
@@ -189,7 +190,7 @@ func TestACameraThatLowersItsRateHasNoHole(t *testing.T) {
 			return true
 		})
 		r.stop()
-		r.wantListed(34400*ms, "h264 0-34.4")
+		r.wantListed(34400*ms, want)
 	}
 }
 

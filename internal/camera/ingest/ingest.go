@@ -34,6 +34,8 @@ type Unit struct {
 	Key bool
 	// Lost says that video may be missing between the last unit and this one.
 	Lost bool
+	// Lossless is the operator's word that nothing is lost unseen on its way. It is for a reader to set.
+	Lossless bool
 	// Arrived is when it was known to be complete. In a stream whose pictures end Unmarked, that is only as the next begins.
 	Arrived  time.Time
 	Unmarked bool
