@@ -126,7 +126,7 @@ func (c *serveGatewayCommand) publish(name, keyID string, source *camera.Camera)
 	if recorder, err := c.recorders.ConnectByKey(name, keyID, live.Publisher); err != nil {
 		source.Log.Error("this camera is not recorded", "why", err)
 	} else {
-		source.Recorder = recorder
+		source.Recorder, source.LayerRecorder = recorder, recorder
 	}
 	return live
 }

@@ -145,7 +145,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			c.LayerRecorder.Lost(why)
 		}
 	}
-	source.lost = c.tellOfLoss
+	source.lost, source.spare = c.tellOfLoss, sync.OnceFunc(c.tellOfSpare)
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		var decoder *decoder
 		var err error
@@ -197,6 +197,10 @@ func (c *Camera) tellOfLoss(why error) {
 	} else {
 		c.Log.Warn("some of the source's video is lost", "because", why)
 	}
+}
+
+func (c *Camera) tellOfSpare() {
+	c.Log.Warn("only the source's first video is shown and recorded, and not what it sends beside that", "try", "a stream and a camera for each video")
 }
 
 // ErrEnded says that the source was a pipe which can bring no more.

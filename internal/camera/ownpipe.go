@@ -55,7 +55,7 @@ func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
 }
 
 func (s Source) readPipe(ctx context.Context, pipe *os.File) (*decoder, error) {
-	stream, err := ingest.OpenPipe(ctx, ingest.Config{Observe: s.observers.unit, Telemetry: s.observers.telemetry, Lost: s.lost}, pipe)
+	stream, err := ingest.OpenPipe(ctx, ingest.Config{Observe: s.observers.unit, Telemetry: s.observers.telemetry, Lost: s.lost, Spare: s.spare}, pipe)
 	if err == nil {
 		s.line.present, err = s.take(ctx, stream)
 	}

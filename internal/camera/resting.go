@@ -80,6 +80,7 @@ const (
 
 var (
 	errTooLarge    = errors.New("its pictures are larger than 4096x2304; send smaller ones")
+	errNoMPEGTS    = errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
 	errStandsStill = errors.New("its timestamps stand still")
 )
 
@@ -107,6 +108,7 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 		r.Observers = append(slices.Clip(r.Observers), r.Recorder)
 	}
 	call.Telemetry = cmp.Or(r.Past, new(Past)).telemetry.Connection()
+	call.Lost, call.Spare = r.tellOfLoss, r.tellOfSpare
 	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, call.Telemetry, r.Source.Lossless}
 	if r.PassThrough { // which is chosen to save cores
 		r.Options = func(bitrate units.Bitrate) string {
@@ -130,7 +132,8 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 		}
 	}
 	if errors.As(err, new(ingest.OtherFormat)) {
-		return errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
+		r.tellOfLoss(errNoMPEGTS)
+		return errNoMPEGTS
 	}
 	return inWords(err)
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/archive"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 )
 
@@ -98,7 +97,7 @@ func (f *Fleet) Heard(list *revocation.List, whole bool) {
 }
 
 // ConnectByKey is Connect for a pilot whose stream key has that ID.
-func (f *Fleet) ConnectByKey(name, id string, publisher func() *client.Publisher) (camera.Observer, error) {
+func (f *Fleet) ConnectByKey(name, id string, publisher func() *client.Publisher) (Recorder, error) {
 	observer, err := f.Connect(name, publisher)
 	if c, ok := observer.(connection); ok {
 		c.mu.Lock()

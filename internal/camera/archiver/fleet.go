@@ -159,7 +159,7 @@ func (f *Fleet) room() (room client.Room) {
 }
 
 // Connect returns the observer for a camera's new connection, which takes the place of any before once it brings video.
-func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (camera.Observer, error) {
+func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (Recorder, error) {
 	m, a, err := f.started(name)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -169,6 +169,12 @@ func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (camera
 	}
 	m.publisher, m.connections = publisher, m.connections+1
 	return connection{a, m.connections}, nil
+}
+
+// Recorder takes one connection's video, and word of what that has lost.
+type Recorder interface {
+	camera.Observer
+	camera.LayerRecorder
 }
 
 type connection struct {

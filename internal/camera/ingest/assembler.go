@@ -8,7 +8,8 @@ import "time"
 // senders set that mark after every slice. So it is believed until a picture has gone on after one.
 type assembler struct {
 	track
-	emit func(Unit)
+	emit   func(Unit)
+	stream *Stream // which is told of omissions, if it is set
 
 	unit     Unit // being joined, or the last that was
 	open     bool
@@ -17,6 +18,10 @@ type assembler struct {
 	lost     bool // since the last that was emitted
 	misled   bool
 	unmarked int // units in a row
+	// Pictures in a row that have yielded no unit, and that were of another stream.
+	barren, strays int
+	turns          int            // how often the video has followed such others
+	unkeyedSince   *time.Duration // when the first came that no decoder could start on
 
 	stamper *stamper  // if its container need not stamp every picture
 	now     time.Time // when the present bytes came, if that is known
@@ -27,7 +32,7 @@ type assembler struct {
 func (a *assembler) setCodec(codec Codec, sets []byte) {
 	if codec != a.codec {
 		a.end()
-		*a = assembler{track: track{codec: codec}, emit: a.emit, now: a.now}
+		*a = assembler{track: track{codec: codec}, emit: a.emit, stream: a.stream, now: a.now}
 	}
 	a.learn(a.read(sets))
 }
@@ -36,6 +41,7 @@ func (a *assembler) setCodec(codec Codec, sets []byte) {
 func (a *assembler) begin(stamps Unit) {
 	if stamps.PTS != a.unit.PTS || !a.open && !a.released {
 		a.flush(false)
+		a.resume()
 		a.unit, a.open, a.released, a.spoiled = stamps, true, false, false
 	}
 	a.stamped = true
@@ -64,7 +70,7 @@ func (a *assembler) add(part []byte) {
 		return
 	}
 	if a.open = true; len(a.unit.Data)+len(part) > MaxUnit {
-		a.lose()
+		a.omit(tooLarge)
 	}
 	if !a.spoiled {
 		a.unit.Data = append(a.unit.Data, part...)
@@ -121,11 +127,22 @@ func (a *assembler) flush(marked bool) {
 func (a *assembler) pass(u Unit, c content) {
 	switch u.Lost = a.lost; {
 	case !a.finish(&u, c):
+		a.awaitStart(u)
 	case a.stamper != nil:
 		u.Arrived = a.now
 		a.stamper.take(u, a.stamped, a.emit)
 	default:
 		a.emit(u)
 	}
-	a.lost, a.stamped = false, false
+	a.lost, a.stamped, a.barren = false, false, 0
+}
+
+// awaitStart takes a picture from before any that a decoder could start on. After a join between keyframes, that is no loss.
+func (a *assembler) awaitStart(u Unit) {
+	if a.unkeyedSince == nil {
+		a.unkeyedSince = new(u.DTS)
+	}
+	if u.Key || u.DTS-*a.unkeyedSince > longestInterval {
+		a.tell(noSets)
+	}
 }

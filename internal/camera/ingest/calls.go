@@ -26,15 +26,17 @@ type Call struct {
 	Unlocks func(passphrase string) bool
 	// Refuse hangs up. SRT can also say whether that is for lack of room.
 	Refuse func(full bool)
-	// Telemetry may be set before it is answered, as in Config.
+	// These may be set before it is answered, as in Config.
 	Telemetry *telemetry.Log
+	Lost      func(why error)
+	Spare     func()
 
 	answer func(*Stream) (read func() error, err error)
 }
 
 // Answer lets the caller send, until ctx ends. Observe is as in Config.
 func (c *Call) Answer(ctx context.Context, observe func(Unit)) (*Stream, error) {
-	return open(ctx, Config{Observe: observe, Telemetry: c.Telemetry}, c.answer)
+	return open(ctx, Config{Observe: observe, Telemetry: c.Telemetry, Lost: c.Lost, Spare: c.Spare}, c.answer)
 }
 
 // mostUnnamed bounds the RTMP callers that are yet to give a key. A whole fleet calls at once when another gateway dies.

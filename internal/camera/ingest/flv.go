@@ -15,6 +15,9 @@ import (
 
 const flvVideoTag, flvAggregate = 9, 22
 
+// flvEncrypted is a bit of a tag's type, and flvCommand a type of frame that has no picture.
+const flvEncrypted, flvCommand = 0x20, 5
+
 var (
 	// 12 was never given out, but is what encoders sent before there was Enhanced RTMP.
 	flvCodecs = map[byte]Codec{2: Sorenson, 7: H264, 12: H265}
@@ -26,64 +29,126 @@ type flvVideo struct {
 	assembler
 	lengthSize int // before each NAL unit, if its record has said
 	clock      unwrapper
+	chosen     *byte // the track that is read
 }
 
 // take reads a message with a timestamp in milliseconds.
 func (v *flvVideo) take(kind uint8, stamp int64, body []byte) error {
 	const header, trailer = tagHeader, tagTrailer
-	if kind == flvVideoTag {
-		return v.tag(stamp, body)
+	if kind != flvAggregate {
+		return v.anyTag(kind, stamp, body)
 	}
-	for first := true; kind == flvAggregate && len(body) >= header; first = false {
+	for first := true; len(body) >= header; first = false {
 		size, own := int(binary.BigEndian.Uint32(body)&0xffffff), tagStamp(body)
 		if first {
 			stamp -= own
 		}
 		if len(body) < header+size {
-			v.lose()
+			v.omit(cutShortFLV)
 			break
 		}
-		if body[0] == flvVideoTag {
-			if err := v.tag(stamp+own, body[header:][:size]); err != nil {
-				return err
-			}
+		if err := v.anyTag(body[0], stamp+own, body[header:][:size]); err != nil {
+			return err
 		}
 		body = body[min(header+size+trailer, len(body)):]
 	}
 	return nil
 }
 
+// anyTag passes over those that are not of video.
+func (v *flvVideo) anyTag(kind uint8, stamp int64, body []byte) error {
+	switch kind {
+	case flvVideoTag:
+		return v.tag(stamp, body)
+	case flvVideoTag | flvEncrypted:
+		v.omit(encrypted)
+	}
+	return nil
+}
+
 func (v *flvVideo) tag(stamp int64, body []byte) error {
-	const enhanced, keyframe, command = 0x80, 1, 5
-	const settings, frames, framesInOrder, severalTracks = 0, 1, 3, 6
-	if len(body) < 5 || body[0]>>4&7 == command {
+	const enhanced, keyframe, header = 0x80, 1, 5
+	if len(body) == 0 {
 		return nil
 	}
-	codec, name, packet, data := flvCodecs[body[0]&0xf], fmt.Sprint("FLV's number ", body[0]&0xf), body[1], body[2:]
+	at := time.Duration(v.clock.unwrap(stamp, 32)) * time.Millisecond
 	if body[0]&enhanced != 0 {
-		codec, name, packet, data = fourCCs[string(body[1:5])], fmt.Sprintf("%q", body[1:5]), body[0]&0xf, body[5:]
-		if packet >= severalTracks { // the first track comes by itself
-			return nil
+		return v.enhancedTag(at, body)
+	}
+	v.reads(0)
+	switch codec := flvCodecs[body[0]&0xf]; {
+	case body[0]>>4 == flvCommand:
+	case len(body) < header: // it has no room for a picture
+	case codec == "":
+		return Unsupported(fmt.Sprint("FLV's number ", body[0]&0xf))
+	case codec == Sorenson:
+		return v.video(codec, flvFramesInOrder, Unit{DTS: at, Key: body[0]>>4 == keyframe}, body[1:])
+	case flvPacket(body[1]) > flvFramesInOrder:
+		v.omit(unknownFLV)
+	case flvPacket(body[1]) == flvSettings:
+		return v.video(codec, flvSettings, Unit{}, body[header:])
+	case flvPacket(body[1]) != flvEnd:
+		return v.video(codec, flvFrames, Unit{DTS: at}, body[2:])
+	}
+	return nil
+}
+
+// enhancedTag reads the track with the lowest number that has come. One that is not in a Multitrack header is the first.
+func (v *flvVideo) enhancedTag(at time.Duration, body []byte) error {
+	t, fault := readEnhanced(body)
+	if fault != "" {
+		v.omit(fault)
+		return nil
+	}
+	slices.SortFunc(t.tracks, func(a, b flvTrack) int { return cmp.Compare(a.id, b.id) })
+	for _, track := range t.tracks {
+		if !v.reads(track.id) {
+			if t.packet == flvFrames || t.packet == flvFramesInOrder {
+				v.stray(otherTrack)
+			}
+			continue
 		}
-	} else if codec == Sorenson {
-		packet, data = framesInOrder, body[1:]
+		codec := fourCCs[track.fourCC]
+		if codec == "" {
+			return Unsupported(fmt.Sprintf("%q", track.fourCC))
+		}
+		if err := v.video(codec, t.packet, Unit{DTS: at + t.later}, track.data); err != nil {
+			return err
+		}
 	}
-	if codec == "" {
-		return Unsupported(name)
+	return nil
+}
+
+// reads reports whether a track is the one to read.
+func (v *flvVideo) reads(id byte) bool {
+	if v.chosen == nil {
+		v.chosen = &id
 	}
+	if id != *v.chosen {
+		v.passOver()
+	}
+	if id < *v.chosen { // its pictures are not built on the other's, nor by its parameter sets
+		v.chosen, v.sets, v.lengthSize = &id, nil, 0
+		v.lose()
+	}
+	return id == *v.chosen
+}
+
+// video takes what follows the headers of the track that is read.
+func (v *flvVideo) video(codec Codec, packet flvPacket, u Unit, data []byte) error {
 	v.setCodec(codec, nil)
 	nal := codec == H264 || codec == H265
-	var offset int32
-	if nal && (packet == frames || body[0]&enhanced == 0) && len(data) >= 3 {
-		offset, data = int32(int8(data[0]))<<16|int32(binary.BigEndian.Uint16(data[1:])), data[3:]
+	u.PTS = u.DTS
+	if nal && packet == flvFrames && len(data) >= 3 {
+		u.PTS += time.Duration(int32(uint24(data))<<8>>8) * time.Millisecond
+		data = data[3:]
 	}
 	switch {
 	case len(data) == 0:
-	case packet == settings && nal:
+	case packet == flvSettings && nal:
 		return v.configure(data)
-	case packet == frames || packet == framesInOrder:
-		dts := time.Duration(v.clock.unwrap(stamp, 32)) * time.Millisecond
-		v.begin(Unit{PTS: dts + time.Duration(offset)*time.Millisecond, DTS: dts, Key: codec == Sorenson && body[0]>>4 == keyframe})
+	case packet == flvFrames || packet == flvFramesInOrder:
+		v.begin(u)
 		if nal {
 			v.addNALUnits(data)
 		} else {
@@ -108,7 +173,7 @@ func (v *flvVideo) addNALUnits(data []byte) {
 			v.add(data)
 			return
 		} else {
-			v.lose()
+			v.omit(cutShortFLV)
 			return
 		}
 	}
@@ -141,6 +206,7 @@ func (v *flvVideo) configure(record []byte) (err error) {
 		v.lengthSize = int(c.LengthSizeMinusOne) + 1
 	}
 	if err != nil && len(sets) == 0 { // what follows them is often wrong, and is not needed
+		v.tell(cutShortFLV)
 		return fmt.Errorf("its parameter sets cannot be read: %w", err)
 	}
 	v.setCodec(v.codec, annexB(sets...))

@@ -29,8 +29,8 @@ type flvFile struct {
 }
 
 func (s *Stream) readFLV(next pieces) error {
-	var f flvFile
-	for f.emit = s.emit; ; {
+	f := flvFile{flvVideo: flvVideo{assembler: s.assembler()}}
+	for {
 		p, err := next()
 		headers := f.headers
 		if p.lost {
@@ -66,7 +66,7 @@ func (f *flvFile) write(data []byte) error {
 		if f.headers++; len(f.rest) > tagTrailer {
 			f.lose()
 		}
-		f.rest, f.trailer, f.astray, f.clock, f.released = next, 0, false, unwrapper{}, false
+		f.rest, f.trailer, f.astray, f.clock, f.released, f.chosen = next, 0, false, unwrapper{}, false, nil
 	}
 }
 
@@ -86,10 +86,9 @@ func (f *flvFile) tags() error {
 		if len(tag) < size {
 			return nil
 		}
-		if f.rest, f.trailer = tag[size:], tagTrailer; kind == flvVideoTag {
-			if err := f.tag(tagStamp(tag), tag[tagHeader:size]); err != nil {
-				return err
-			}
+		f.rest, f.trailer = tag[size:], tagTrailer
+		if err := f.anyTag(kind, tagStamp(tag), tag[tagHeader:size]); err != nil {
+			return err
 		}
 	}
 	return nil

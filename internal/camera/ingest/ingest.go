@@ -84,6 +84,8 @@ type Config struct {
 	Telemetry *telemetry.Log
 	// Lost, if set, is told of video that the source has sent or offered, and that will yield no unit. It must not wait.
 	Lost func(why error)
+	// Spare, if set, is told once that the source has a further video, which is not read. It must not wait.
+	Spare func()
 }
 
 const (
@@ -125,6 +127,7 @@ type Stream struct {
 	lastAt   atomic.Pointer[time.Time] // when a unit came
 	draining atomic.Bool               // its sender has gone, and SRT still holds some of its video
 
+	omissions omissions
 	lastDTS   atomic.Int64
 	finishing atomic.Bool
 	hangUp    func() // if set, tells the sender so, and returns once what the link holds has been read
@@ -143,11 +146,16 @@ func open(ctx context.Context, c Config, connect func(*Stream) (func() error, er
 	s.life, s.end = context.WithCancelCause(ctx)
 	read, err := connect(s)
 	if err != nil {
+		s.loseIfUnsupported(err)
 		s.Close(err)
 		return nil, err
 	}
 	go func() {
 		defer close(s.ended)
+		defer func() {
+			s.sumUpOmissions()
+			s.loseIfUnsupported(s.failed)
+		}()
 		defer Contain(&s.failed)
 		if s.failed = read(); s.life.Err() != nil {
 			s.failed = context.Cause(s.life)

@@ -149,7 +149,7 @@ func FuzzWhatASourceSays(f *testing.F) {
 		s.Close(nil) // so that its units need no reader
 		pieces := slices.Collect(slices.Chunk(said, 1+int(size)))
 		demuxed(pieces...)
-		newRTMPReader(bytes.NewReader(said), func(message.Message) error { return nil }).readVideo(s.emit)
+		newRTMPReader(bytes.NewReader(said), func(message.Message) error { return nil }).readVideo(s.assembler())
 		flv := flvVideo{assembler: assembler{emit: s.emit}}
 		for _, piece := range pieces {
 			flv.take(flvVideoTag, 0, piece)

@@ -37,6 +37,7 @@ type demuxer struct {
 	last       [tsPacket]byte // of the video
 
 	tables          map[uint16][]byte // the packets of each, by PID
+	listed          bool              // some programme's table has come
 	program, video  uint16            // the PIDs of the chosen table, and of its video
 	header          []byte            // of a PES packet, while it is incomplete
 	inHeader, inPES bool
@@ -109,6 +110,7 @@ func (d *demuxer) hint() {
 // packet follows §2.4.3.2.
 func (d *demuxer) packet(p []byte) error {
 	const damaged, begins, adapted, hasPayload, restarts, stuffing, known = 0x80, 0x40, 0x20, 0x10, 0x80, 0x1fff, 0x80
+	const scrambled = 0xc0
 	pid, count, payload := binary.BigEndian.Uint16(p[1:])&0x1fff, p[3]&0xf, p[4:]
 	var adaptation []byte
 	if p[3]&adapted != 0 {
@@ -128,16 +130,31 @@ func (d *demuxer) packet(p []byte) error {
 		if skipped {
 			d.hint()
 		}
+		if p[1]&begins != 0 {
+			d.otherPES(payload)
+		}
 		d.takeKLV(pid, p[1]&begins != 0, p)
 		return d.table(pid, p[1]&begins != 0, p)
 	}
 	if d.last = [tsPacket]byte(p); skipped || p[1]&damaged != 0 {
 		d.losePES()
 	}
-	if p[1]&damaged == 0 {
+	if p[1]&damaged == 0 && p[3]&scrambled != 0 {
+		d.losePES()
+		d.tell(encrypted)
+	} else if p[1]&damaged == 0 {
 		d.pes(payload, p[1]&begins != 0, p[3]&adapted != 0 && padded(adaptation))
 	}
 	return nil
+}
+
+// otherPES takes the start of a PES packet that is not the video's. Its own header says whether it is video, whatever the tables do.
+func (d *demuxer) otherPES(start []byte) {
+	const videoStreams, streamMask = 0xe0, 0xf0
+	isVideo := len(start) > len(startCode) && bytes.HasPrefix(start, []byte(startCode)) && start[len(startCode)]&streamMask == videoStreams
+	if isVideo && d.listed { // after a join, the tables are yet to come
+		d.stray(otherStream)
+	}
 }
 
 // padded reports whether an adaptation field fills up its packet, as that which ends a PES packet must (§2.4.3.5).
@@ -193,6 +210,7 @@ func (d *demuxer) table(pid uint16, begins bool, p []byte) error {
 }
 
 func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
+	d.listed = true
 	for _, stream := range table.ElementaryStreams {
 		if codec := streamTypes[stream.StreamType]; codec != "" {
 			if d.setCodec(codec, nil); stream.ElementaryPID != d.video {
@@ -206,9 +224,15 @@ func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
 		}
 		if stream.StreamType.IsVideo() {
 			err = Unsupported(stream.StreamType.String())
+		} else if slices.ContainsFunc(stream.ElementaryStreamDescriptors, namesAV1) { // whose PES packets pass for private data
+			err = Unsupported("AV1 in MPEG-TS")
 		}
 	}
 	return err
+}
+
+func namesAV1(d *astits.Descriptor) bool {
+	return d.Registration != nil && d.Registration.FormatIdentifier == binary.BigEndian.Uint32([]byte("AV01"))
 }
 
 // pes takes a payload of the video (§2.4.3.6).

@@ -25,13 +25,15 @@ type payload struct {
 func payloadOf(f format.Format) (payload, error) {
 	switch f := f.(type) {
 	case *format.H264:
-		const fuA = 28
+		const stapB, mtap16, mtap24, fuA, fuB = 25, 26, 27, 28, 29
 		d, err := f.CreateDecoder()
-		return payload{H264, annexB(f.SPS, f.PPS), nalUnits(d.Decode, rtph264.ErrMorePacketsNeeded, func(p []byte) (bool, byte) { return p[0]&0x1f == fuA, p[1] })}, err
+		unpack := nalUnits(d.Decode, rtph264.ErrMorePacketsNeeded, func(p []byte) (bool, byte) { return p[0]&0x1f == fuA, p[1] })
+		return payload{H264, annexB(f.SPS, f.PPS), except(unpack, func(first byte) byte { return first & 0x1f }, stapB, mtap16, mtap24, fuB)}, err
 	case *format.H265:
-		const fu = 49
+		const fu, paci = 49, 50
 		d, err := f.CreateDecoder()
-		return payload{H265, annexB(f.VPS, f.SPS, f.PPS), nalUnits(d.Decode, rtph265.ErrMorePacketsNeeded, func(p []byte) (bool, byte) { return p[0]>>1&0x3f == fu, p[2] })}, err
+		unpack := nalUnits(d.Decode, rtph265.ErrMorePacketsNeeded, func(p []byte) (bool, byte) { return p[0]>>1&0x3f == fu, p[2] })
+		return payload{H265, annexB(f.VPS, f.SPS, f.PPS), except(unpack, func(first byte) byte { return first >> 1 & 0x3f }, paci)}, err
 	case *format.AV1:
 		d, err := f.CreateDecoder()
 		return payload{AV1, nil, patiently(func(p *rtp.Packet) ([]byte, error) {
@@ -67,9 +69,20 @@ func patiently(unpack func(*rtp.Packet) ([]byte, error), more error) func(*rtp.P
 }
 
 var (
-	errUnfinished = errors.New("the last NAL unit lacks its end")
-	errShort      = errors.New("a header is cut short")
+	errUnfinished  = errors.New("the last NAL unit lacks its end")
+	errInterleaved = errors.New("its type of packet is not read")
+	errShort       = errors.New("a header is cut short")
 )
+
+// except refuses the types of packet that carry pictures in a way that the library does not read.
+func except(unpack func(*rtp.Packet) ([]byte, error), typeOf func(first byte) byte, unread ...byte) func(*rtp.Packet) ([]byte, error) {
+	return func(p *rtp.Packet) ([]byte, error) {
+		if slices.Contains(unread, typeOf(p.Payload[0])) {
+			return nil, errInterleaved
+		}
+		return unpack(p)
+	}
+}
 
 // nalUnits unpacks H.264 or H.265. Their fragments show that a unit has lost its first or its last, even if a server has
 // numbered the rest without a gap. The library tells only of the first. With errUnfinished, this packet's bytes are still good.

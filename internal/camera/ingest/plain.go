@@ -128,7 +128,7 @@ func endsInRTP(read []piece) (kind uint8, run int) {
 }
 
 func (s *Stream) readMPEGTS(next pieces) error {
-	for d := (&demuxer{assembler: assembler{emit: s.emit}, klv: tsKLV{log: s.config.Telemetry}}); ; {
+	for d := (&demuxer{assembler: s.assembler(), klv: tsKLV{log: s.config.Telemetry}}); ; {
 		p, err := next()
 		if d.now = cmp.Or(p.arrived, time.Now()); p.lost {
 			d.interrupt()
@@ -144,10 +144,13 @@ func (s *Stream) readMPEGTS(next pieces) error {
 func (s *Stream) readRTP(next pieces, kind uint8) error {
 	f := staticFormats[kind]
 	var read []piece
-	for f == nil {
+	for began := time.Now(); f == nil; {
 		p, err := next()
 		if err != nil {
 			return err
+		}
+		if time.Since(began) > longestInterval {
+			s.omit(unnamedRTP)
 		}
 		read, f = append(read[max(0, len(read)-beforeSPS):], piece{data: bytes.Clone(p.data)}), formatOf(p.data)
 	}

@@ -42,7 +42,7 @@ func TestUnfinishedMessagesAreBounded(t *testing.T) {
 	for id := range 5 {
 		chunks += string(rune(4+id)) + "\x00\x00\x00\x80\x00\x00\x09\x01\x00\x00\x00" + strings.Repeat("a", 4<<20)
 	}
-	if err := readingChunks(chunks).readVideo(nil); err == io.EOF || !strings.Contains(err.Error(), "unfinished") {
+	if err := readingChunks(chunks).readVideo(assembler{}); err == io.EOF || !strings.Contains(err.Error(), "unfinished") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -37,7 +37,7 @@ func (s *Stream) pullRTMP() (func() error, error) {
 		s.closesWithIt(socket)
 		r, err := s.playRTMP(s.overhear(socket), proof)
 		if err == nil {
-			return func() error { return r.readVideo(s.emit) }, nil
+			return func() error { return r.readVideo(s.assembler()) }, nil
 		}
 		socket.Close()
 		var refusal rtmpRefusal

@@ -29,12 +29,14 @@ type rtpVideo struct {
 	clock   unwrapper
 	count   uint16 // of packets that have been unpacked
 	begun   bool
+	sender  uint32 // its SSRC
+	strayAt uint32 // the timestamp of the last packet that had another type
 }
 
 // newRTPVideo takes a format that videoOf would choose.
 func (s *Stream) newRTPVideo(f format.Format, reordered int) *rtpVideo {
 	v := &rtpVideo{stream: s, kind: f.PayloadType()}
-	v.numbers, v.ts.emit = numbering{room: reordered, pass: v.unpack}, s.emit
+	v.numbers, v.ts.assembler = numbering{room: reordered, pass: v.unpack}, s.assembler()
 	v.ts.klv.log = s.config.Telemetry
 	v.payload, _ = payloadOf(f) // MPEG-TS has none
 	v.ts.setCodec(v.payload.codec, v.payload.sets)
@@ -46,9 +48,15 @@ func (v *rtpVideo) take(p *rtp.Packet, ofVideo bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if ofVideo && p.PayloadType == v.kind {
+		v.sender = p.SSRC
 		v.numbers.take(p)
-	} else {
-		v.numbers.account(p.SequenceNumber)
+		return
+	}
+	v.numbers.account(p.SequenceNumber)
+	mayBeVideo := ofVideo && (v.media != nil || p.SSRC == v.sender) // with no SDP, sound may share its port
+	if mayBeVideo && p.Timestamp != v.strayAt {
+		v.strayAt = p.Timestamp
+		v.ts.stray(otherType)
 	}
 }
 
@@ -75,6 +83,13 @@ func (v *rtpVideo) takeBytes(packet []byte, m *description.Media) {
 	} else if p := new(rtp.Packet); p.Unmarshal(packet) == nil && p.Version == 2 {
 		v.takeFrom(m, p)
 	}
+}
+
+// hasType reports whether some bytes are a packet with the video's payload type.
+func (v *rtpVideo) hasType(packet []byte) bool {
+	var h rtp.Header
+	_, err := h.Unmarshal(packet)
+	return err == nil && !isRTCP(packet) && h.PayloadType == v.kind
 }
 
 func isRTCP(packet []byte) bool { return len(packet) > 1 && packet[1] >= 192 && packet[1] <= 223 }
@@ -116,6 +131,9 @@ func (v *rtpVideo) unpack(p *rtp.Packet, lost bool) {
 	}
 	if a.begin(Unit{PTS: stamp, DTS: stamp, NoDTS: true}); err != nil && err != errUnfinished {
 		a.lose()
+	}
+	if err == errInterleaved {
+		a.tell(interleaved)
 	}
 	if a.add(data); p.Marker {
 		a.mark()

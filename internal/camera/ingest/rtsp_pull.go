@@ -91,17 +91,17 @@ func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
 	if err != nil {
 		return err
 	}
+	s.passOverRest(session, chosen)
 	if avc, is := f.(*format.H264); is { // cameras leave the mode out and fragment all the same, which the library refuses over UDP
 		avc.PacketizationMode = 1
 	}
 	video, overTCP := s.newRTPVideo(f, reorderedOverTCP), *client.Protocol == gortsplib.ProtocolTCP
 	video.reporting, video.media, video.klv = true, chosen, klvOf(session, described.Body)
 	for _, m := range session.Medias {
-		if overTCP { // a server may number all its packets as one, so all are asked for
-			hearUnnamed(m)
-		} else if m != chosen && m != video.klv.media {
+		if !overTCP && m != chosen && m != video.klv.media { // over TCP a server may number all its packets as one, so all are asked for
 			continue
 		}
+		hearUnnamed(m)
 		var refusal liberrors.ErrClientBadStatusCode
 		switch _, err := client.Setup(session.BaseURL, m, 0, 0); {
 		case err == nil || m != chosen:
@@ -116,10 +116,12 @@ func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
 	return nil
 }
 
-// hearUnnamed has the library pass on packets of the dynamic types that a stream's description leaves out.
+// hearUnnamed has the library pass on packets of the types of video that a stream's description leaves out.
 func hearUnnamed(m *description.Media) {
-	for kind := uint8(96); kind < 128 && m.Type == description.MediaTypeVideo; kind++ {
-		if !slices.ContainsFunc(m.Formats, func(f format.Format) bool { return f.PayloadType() == kind }) {
+	const firstDynamic = 96
+	for kind := uint8(0); kind < 128 && m.Type == description.MediaTypeVideo; kind++ {
+		mayBeVideo := kind >= firstDynamic || staticFormats[kind] != nil
+		if mayBeVideo && !slices.ContainsFunc(m.Formats, func(f format.Format) bool { return f.PayloadType() == kind }) {
 			m.Formats = append(m.Formats, &format.Generic{PayloadTyp: kind, ClockRat: videoClock})
 		}
 	}

@@ -89,6 +89,8 @@ func (p *rtspPush) serve() (err error) {
 		case *base.InterleavedFrame:
 			if of, setUp := p.channels[m.Channel]; setUp {
 				p.video.takeBytes(bytes.Clone(m.Payload), of)
+			} else if p.video != nil && p.video.hasType(m.Payload) {
+				p.stream.omit(otherChan)
 			}
 		}
 	}
@@ -133,6 +135,7 @@ func (p *rtspPush) announce(sdp []byte) (err error) {
 	if err != nil {
 		return err
 	}
+	p.stream.passOverRest(&p.session, chosen)
 	p.chosen, p.video = chosen, p.stream.newRTPVideo(f, reorderedOverTCP)
 	p.video.reporting, p.video.media, p.video.klv = true, chosen, klvOf(&p.session, sdp)
 	return nil

@@ -51,6 +51,13 @@ func withoutFaults(sdp []byte) []byte {
 	return append(bytes.Join(slices.Concat(sections[:1], kept), next), '\n')
 }
 
+// passOverRest tells of any video in a description but the chosen.
+func (s *Stream) passOverRest(session *description.Session, chosen *description.Media) {
+	if slices.ContainsFunc(session.Medias, func(m *description.Media) bool { return m != chosen && m.Type == description.MediaTypeVideo }) {
+		s.passOver()
+	}
+}
+
 // videoOf returns a description's first video that can be read.
 func videoOf(session *description.Session) (*description.Media, format.Format, error) {
 	refusal := ErrNoVideo

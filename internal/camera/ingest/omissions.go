@@ -1,0 +1,129 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Video that arrives and yields no unit is told to Config.Lost. What a link loses is not: the next unit says that.
+
+// inARow is how many pictures may yield no unit before that cannot be put down to a join, or to a loss on the link.
+const inARow = 30
+
+// sideBySide is how often two streams take turns before they are known to run together.
+const sideBySide = 3
+
+// longestInterval is the most that a source is taken to leave between keyframes.
+const longestInterval = 15 * time.Second
+
+// omission is a kind of video that yields no unit.
+type omission string
+
+const (
+	unknownFLV  omission = "are of a kind that neither FLV nor Enhanced RTMP defines"
+	cutShortFLV omission = "are malformed in FLV or RTMP"
+	encrypted   omission = "are encrypted or scrambled; turn that off at the source"
+	interleaved omission = "use a form of RTP that is not read; set the source's packetization-mode to 1"
+	otherType   omission = "have another RTP payload type than the video that was described"
+	otherChan   omission = "came on an RTSP channel that was not set up"
+	otherTrack  omission = "are of another track than the first, which has stopped"
+	unnamedRTP  omission = "are RTP with no parameter sets that would name a codec; send H.264 or H.265, with those at each keyframe"
+	otherStream omission = "are video in MPEG-TS, but not the first that its table lists as H.264, H.265, MPEG-2 or MPEG-4"
+	noSets      omission = "came before any parameter sets or keyframe; have the source repeat those every second"
+	tooLarge    omission = "make a picture of over 8 MB; lower the source's bitrate"
+	noPicture   omission = "make no whole picture"
+)
+
+// omissions counts one connection's. It tells of each kind as that is first met, and again with its count at the end.
+type omissions struct {
+	mu     sync.Mutex
+	counts map[omission]int
+	spare  bool // a further video has been told of
+}
+
+// omit takes a packet of video that yields no unit.
+func (s *Stream) omit(why omission) {
+	o := &s.omissions
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.counts == nil {
+		o.counts = map[omission]int{}
+	}
+	if o.counts[why]++; o.counts[why] == 1 {
+		s.lost(fmt.Errorf("some of the source's packets %s", why))
+	}
+}
+
+func (s *Stream) sumUpOmissions() {
+	o := &s.omissions
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, why := range slices.Sorted(maps.Keys(o.counts)) {
+		if n := o.counts[why]; n > 1 {
+			s.lost(fmt.Errorf("at least %d of the source's packets %s", n, why))
+		}
+	}
+}
+
+// loseIfUnsupported takes why a connection has ended.
+func (s *Stream) loseIfUnsupported(why error) {
+	if codec, is := errors.AsType[Unsupported](why); is {
+		s.lost(codec)
+	}
+}
+
+// passOver says that the source has a further video, beside the one that is read.
+func (s *Stream) passOver() {
+	o := &s.omissions
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.spare && s.config.Spare != nil {
+		s.config.Spare()
+	}
+	o.spare = true
+}
+
+// assembler returns one whose units and omissions are the stream's.
+func (s *Stream) assembler() assembler { return assembler{emit: s.emit, stream: s} }
+
+// omit takes a packet that yields no unit, and on which later pictures may be built.
+func (a *assembler) omit(why omission) {
+	a.lose()
+	a.tell(why)
+}
+
+func (a *assembler) tell(why omission) {
+	if a.stream != nil {
+		a.stream.omit(why)
+	}
+}
+
+// stray takes the start of a picture that is not of the video which is read. Beside that it is a further video, and in its place it is lost.
+func (a *assembler) stray(why omission) {
+	if a.strays++; a.strays >= inARow && a.turns < sideBySide {
+		a.tell(why)
+	}
+}
+
+// resume takes the start of a picture of the video that is read.
+func (a *assembler) resume() {
+	if a.barren++; a.barren > inARow {
+		a.tell(noPicture)
+	}
+	if a.strays > 0 {
+		a.strays, a.turns = 0, a.turns+1
+	}
+	if a.turns == sideBySide {
+		a.passOver()
+	}
+}
+
+func (a *assembler) passOver() {
+	if a.stream != nil {
+		a.stream.passOver()
+	}
+}
