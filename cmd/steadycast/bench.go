@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -20,7 +21,7 @@ type benchCommand struct {
 	Zipf      float64 `placeholder:"S" help:"Spread viewers over cameras by Zipf's law, such as 1.1, and not evenly."`
 	Rush      int     `placeholder:"N" help:"This many more viewers arrive within one second, at full load."`
 	Storm     int     `placeholder:"N" help:"This many standbys join at once, at full load, and as many offers of each kind are refused."`
-	Mix       string  `enum:"top,fleet,base" default:"top" help:"The layers that viewers ask for: top, base, or fleet (70% base, 23% middle, 7% top)."`
+	Mix       string  `enum:"top,fleet,field,base" default:"top" help:"The layers that viewers ask for: top, base, or fleet (70% base, 23% middle, 7% top). With field they have those layers because their links are thin."`
 	WebSocket bool    `name:"websocket" help:"Viewers use a WebSocket, and not UDP."`
 	Secure    bool    `help:"The relay uses TLS and checks tokens."`
 	AllLayers bool    `help:"Cameras send every layer, and not only those that are watched."`
@@ -39,6 +40,8 @@ type benchCommand struct {
 	Capacity int    `group:"Our own relay" placeholder:"N" help:"Its --capacity (default: twice its share of the viewers)."`
 	Loops    int    `group:"Our own relay" placeholder:"N" help:"Its --loops (default: as many as it needs)."`
 	Profile  string `group:"Our own relay" placeholder:"FILE" help:"Write its CPU profile."`
+	Netns    string `group:"Our own relay" placeholder:"FILE" help:"A network namespace to run it in, by nsenter. scripts/bench-veth makes one."`
+	Address  net.IP `group:"Our own relay" placeholder:"IP" help:"Where it listens (default: 127.0.0.1). With --mix field, the upper half of that /8 must be routed to this machine."`
 	Binary   string `group:"Our own relay" placeholder:"FILE" help:"Another build of steadycast to run it from."`
 
 	WHIP  string `group:"Another server on this machine" name:"whip" placeholder:"URL" help:"Where to publish, with {camera} for the name."`
@@ -56,9 +59,12 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Viewers: c.Viewers, Cameras: cmp.Or(c.Cameras, (c.Viewers+5)/6), Zipf: c.Zipf, Rush: c.Rush, Native: c.Native,
 		Ramp: cmp.Or(c.Ramp, time.Duration(c.Viewers)*time.Second/100), Settle: c.Settle, Measure: c.Measure,
 		Command: []string{cmp.Or(c.Binary, self)}, Relays: c.Relays, Cores: c.Cores, Capacity: c.Capacity,
-		Loops: c.Loops, AllLayers: c.AllLayers,
+		Loops: c.Loops, Address: c.Address, AllLayers: c.AllLayers,
 		Storm: c.Storm, AtOnce: c.AtOnce, Mix: bench.Mix(c.Mix), WebSocket: c.WebSocket, Secure: c.Secure,
 		Profile: c.Profile, Progress: os.Stderr,
+	}
+	if c.Netns != "" {
+		options.Command = append([]string{"nsenter", "--net=" + c.Netns}, options.Command...)
 	}
 	if foreign := (bench.Foreign{WHIP: c.WHIP, WHEP: c.WHEP, PID: c.PID, Token: c.Token}); foreign != (bench.Foreign{Token: c.Token}) {
 		options.Foreign = &foreign

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -51,6 +52,8 @@ type Options struct {
 
 	// Command starts our own relay, when given `relay` and its flags.
 	Command []string
+	// Address is where it listens, if not on loopback.
+	Address net.IP
 	// Relays is how many to start, as one cluster. Their usage is added up.
 	Relays int
 	// Cores, if set, is how many they have to themselves. Capacity and Loops are their flags of those names.
@@ -83,6 +86,10 @@ func (o Options) Check() error {
 		return errors.New("a bench needs a viewer, a camera and a relay at least, and no number below zero")
 	case o.Ramp < 0 || o.Settle < 0 || o.Measure < time.Second:
 		return errors.New("a bench must measure for a second at least")
+	case o.Mix == Field && o.WebSocket:
+		return errors.New("--mix field emulates its links above the socket, which is right only for UDP")
+	case o.Address != nil && o.Address.To4() == nil:
+		return errors.New("--address must be of IPv4")
 	case o.Secure && o.Relays > 1:
 		return errors.New("--secure is for one relay")
 	case f != nil && (o.Secure || o.WebSocket || o.Storm > 0 || cmp.Or(o.Mix, Top) != Top):
@@ -98,7 +105,8 @@ func (o Options) scenario() (*scenario.Scenario, error) {
 	var text strings.Builder
 	settling := camerasFirst + o.Ramp
 	fmt.Fprintf(&text, "name: bench\nduration: %v\nrelays: %d\nrelay_capacity: %d\n", settling+o.Settle+o.Measure, o.Relays, o.Viewers+o.Rush)
-	fmt.Fprintf(&text, narrowLinks+"cameras: [{name: camera, count: %d, path: [], all_layers: %t}]\nviewers:\n", o.Cameras, o.AllLayers)
+	links, pathFor := o.Mix.links()
+	fmt.Fprintf(&text, "%scameras: [{name: camera, count: %d, path: [], all_layers: %t}]\nviewers:\n", links, o.Cameras, o.AllLayers)
 	group := func(name string, count int, at, over time.Duration) {
 		for layer, count := range o.Mix.split(count) {
 			if path := pathFor[layer]; count > 0 {
@@ -239,7 +247,20 @@ func (b *bench) viewersWay(dialer *whip.Dialer) transport.Config {
 	if b.WebSocket {
 		return transport.Config{Upgrade: dialer.Upgrade, Crowded: true}
 	}
-	return transport.Config{Signal: dialer.Signal, Crowded: true, AsPage: !b.Native && b.Foreign == nil}
+	way := transport.Config{Signal: dialer.Signal, Crowded: true, AsPage: !b.Native && b.Foreign == nil}
+	if b.Mix != Field {
+		return way
+	}
+	return way.WithSockets(func() (net.PacketConn, error) {
+		return net.ListenUDP("udp4", &net.UDPAddr{IP: crowd.NewAddress(b.address())})
+	})
+}
+
+func (o Options) address() net.IP {
+	if o.Address == nil {
+		return net.IPv4(127, 0, 0, 1)
+	}
+	return o.Address
 }
 
 // cast makes the clients, in crowds small enough for one core each.

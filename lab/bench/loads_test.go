@@ -45,6 +45,7 @@ func TestTheCheckerIsToldOfEachViewersLayer(t *testing.T) {
 		t.Fatal(err)
 	}
 	var counts [3]int
+	_, pathFor := o.Mix.links()
 	for i, layer := range o.layers() {
 		counts[layer]++
 		for other, path := range pathFor[:top] {
@@ -55,5 +56,19 @@ func TestTheCheckerIsToldOfEachViewersLayer(t *testing.T) {
 	}
 	if counts != [3]int{63, 21, 6} {
 		t.Errorf("got %v viewers on each layer", counts)
+	}
+}
+
+func TestInTheFieldOnlyItsLinkKeepsAViewerOnItsLayer(t *testing.T) {
+	t.Parallel()
+	o := small()
+	o.Command, o.Mix, o.Settle = built(t), Field, 4*time.Second
+	r, err := Run(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const top = 380 // packets a second. Two of the three have links for the base layer
+	if r.Viewers != 3 || r.OnTop < 0.5 || r.PacketsPerSecond >= 1.5*top || r.Promises["decodable"].Checked == 0 {
+		t.Errorf("got %+v", r)
 	}
 }

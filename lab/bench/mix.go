@@ -1,6 +1,9 @@
 package bench
 
-import "github.com/steadycast/steadycast/internal/protocol/media"
+import (
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/lab/crowd"
+)
 
 // Mix says which layers viewers ask for.
 type Mix string
@@ -10,6 +13,8 @@ const (
 	Top   Mix = "top"
 	Fleet Mix = "fleet" // of 30 viewers, 21 have the base layer, 7 the middle and 2 the top
 	Base  Mix = "base"
+	// Field has the layers of Fleet. Its viewers ask for none, but each has an address and a link of its own, which carries only that layer.
+	Field Mix = "field"
 )
 
 // split returns how many of n viewers ask for each layer.
@@ -17,7 +22,7 @@ func (m Mix) split(n int) [media.MaxLayers]int {
 	switch m {
 	case Base:
 		return [...]int{n, 0, 0}
-	case Fleet:
+	case Fleet, Field:
 		base, middle := n*21/30, n*7/30
 		return [...]int{base, middle, n - base - middle}
 	}
@@ -32,8 +37,11 @@ func (m Mix) frames() string {
 	return "their layers' frames"
 }
 
-// The checker knows links, and not wishes. So it is told that a viewer who asks
-// for a lower layer has a link on which that layer is the right one.
-const narrowLinks = "links: {base: {capacity: 1Mbps}, middle: {capacity: 3Mbps}}\n"
-
-var pathFor = [media.MaxLayers]string{"base", "middle", ""}
+// links returns a scenario's links, and which of them the viewers of each layer have. The checker knows links,
+// and not wishes. So it is told that a viewer who asks for a lower layer has a link on which that layer is the right one.
+func (m Mix) links() (text string, pathFor [media.MaxLayers]string) {
+	if m == Field {
+		return "links:" + crowd.FieldLinks, [...]string{"for-base", "for-middle", "for-top"}
+	}
+	return "links: {base: {capacity: 1Mbps}, middle: {capacity: 3Mbps}}\n", [...]string{"base", "middle", ""}
+}

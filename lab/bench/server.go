@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -49,14 +48,14 @@ func (b *bench) findServer(ctx context.Context) (err error) {
 		if s.dir, err = os.MkdirTemp("", "steadycast-bench"); err != nil {
 			return err
 		}
-		if s.credentials, err = cluster.NewCredentials(s.dir, net.IPv4(127, 0, 0, 1)); err != nil {
+		if s.credentials, err = cluster.NewCredentials(s.dir, b.address()); err != nil {
 			return err
 		}
 		access = s.credentials.Flags
 	}
 	capacity := cmp.Or(b.Capacity, max(2*len(b.scenario.Viewers)/b.Relays, 1)) // room for a dead neighbour's
 	ours := cluster.Options{
-		Command: b.Command, Relays: b.Relays, Log: b.Progress,
+		Command: b.Command, Relays: b.Relays, Host: b.address().String(), Log: b.Progress,
 		Flags: append(access, "--log-level=error", "--capacity="+strconv.Itoa(capacity)),
 	}
 	if b.Secure {

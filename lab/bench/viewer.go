@@ -14,6 +14,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/lab/crowd"
+	"github.com/steadycast/steadycast/lab/netem"
 	"github.com/steadycast/steadycast/lab/record"
 )
 
@@ -31,7 +32,7 @@ const (
 type viewer struct {
 	*bench
 	index  int
-	layer  media.Layer // that it asks for
+	layer  media.Layer // that it asks for, or that fits its link
 	camera *camera
 	shell  *crowd.Member
 	player session.Machine // nil once it has been turned away
@@ -55,13 +56,25 @@ func (v *viewer) begin(shell *crowd.Member) session.Machine {
 		v.player = newPlainViewer(shell, v.relays[0], v.camera.spec.Name)
 		return v
 	}
+	if v.Mix != Field {
+		v.player = v.steer(shell)
+		return v
+	}
+	spec := v.scenario.Links[v.scenario.Viewers[v.index].Path[0]]
+	link := netem.New(spec.Spec, v.start, spec.Seed)
+	v.player = crowd.Behind(shell, link.Forward, link.Reverse, v.steer)
+	return v
+}
+
+func (v *viewer) steer(shell session.Shell) session.Machine {
 	player := steered.New(steered.Config{
 		Camera: v.camera.spec.Name, Relays: v.relays, Deliver: v.deliver,
 		Rand: rand.New(rand.NewPCG(uint64(v.index), 0)),
 	}, shell)
-	player.Limit(v.layer)
-	v.player = player
-	return v
+	if v.Mix != Field {
+		player.Limit(v.layer)
+	}
+	return player
 }
 
 func (v *viewer) watch(now units.Instant, camera int) {

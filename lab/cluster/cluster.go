@@ -3,11 +3,13 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -24,6 +26,7 @@ type Options struct {
 	// Command starts a relay, when given `relay` and its flags.
 	Command []string
 	Relays  int
+	Host    string // at which they listen, if not loopback
 	// Flags and Env are for each relay, beside those that say where it listens.
 	Flags, Env []string
 	Log        io.Writer // nil discards
@@ -55,7 +58,7 @@ func Join(ctx context.Context, each ...Options) (c Cluster, err error) {
 
 // Start returns once all the relays are ready. Stop must follow.
 func Start(ctx context.Context, o Options) (c Cluster, err error) {
-	const anyPort = "127.0.0.1:0"
+	anyPort := net.JoinHostPort(cmp.Or(o.Host, "127.0.0.1"), "0")
 	arguments := slices.Concat(o.Command[1:], []string{"relay", "--announce", "--listen=" + anyPort, "--udp=" + anyPort, "--admin=" + anyPort}, o.Flags)
 	if o.Relays > 1 {
 		arguments = append(arguments, "--bus-listen="+anyPort, "--secret="+string(token.NewSecret()))

@@ -31,11 +31,7 @@ const (
 const mix = `
 duration: %[1]v
 links:
-  up: {capacity: [8Mbps, 30Mbps], delay: [10ms, 30ms]}
-  for-base: {capacity: [500kbps, 1.2Mbps], delay: [5ms, 35ms]}
-  for-middle: {capacity: [1.8Mbps, 3.5Mbps], delay: [5ms, 35ms]}
-  for-top: {capacity: [5Mbps, 50Mbps], delay: [5ms, 35ms]}
-cameras:
+  up: {capacity: [8Mbps, 30Mbps], delay: [10ms, 30ms]}` + crowd.FieldLinks + `cameras:
   - {name: three, count: %[3]d, path: [up]}
   - {name: two, count: %[4]d, path: [up], layers: [300kbps, 1.2Mbps]}
 viewers:
@@ -87,19 +83,29 @@ func newFleet(o options, relays []session.Address, credentials *cluster.Credenti
 
 // add puts a client in one of the crowds, behind its link.
 func (f *fleet) add(c *scenario.Client, at time.Duration, sends bool, credentials *cluster.Credentials, begin func(session.Shell) session.Machine) {
-	from, token := &net.Dialer{LocalAddr: &net.TCPAddr{IP: newClientIP()}}, credentials.Token(session.Request{})
+	from, token := &net.Dialer{LocalAddr: &net.TCPAddr{IP: crowd.NewAddress(relayIP(0))}}, credentials.Token(session.Request{})
 	connections := &http.Transport{DialContext: from.DialContext, IdleConnTimeout: whip.IdleFor, TLSClientConfig: credentials.Client.Clone()}
 	f.dialers[c.Name] = whip.NewDialer(connections, func(session.Request) string { return token })
 	f.crowds[len(f.dialers)%crowds].Add(f.start.Add(at), func(m *crowd.Member) session.Machine {
 		spec := f.scenario.Links[c.Path[0]]
 		link := netem.New(spec.Spec, f.start, spec.Seed)
-		l := &linked{Shell: m, name: c.Name, in: lane{pipe: link.Forward}, out: lane{pipe: link.Reverse}, open: map[session.ID]bool{}}
+		toward, away := link.Forward, link.Reverse
 		if sends {
-			l.in, l.out = l.out, l.in
+			toward, away = away, toward
 		}
-		l.client = begin(l)
-		return l
+		return crowd.Behind(named{m, c.Name}, toward, away, begin)
 	})
+}
+
+// named is a client's shell, whose offers carry its name, so that each goes on the client's own connections.
+type named struct {
+	session.Shell
+	name string
+}
+
+func (n named) Dial(relay session.Address, request session.Request) session.ID {
+	request.Viewing = n.name
+	return n.Shell.Dial(relay, request)
 }
 
 func (f *fleet) signal(ctx context.Context, relay session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
@@ -111,7 +117,7 @@ func (f *fleet) signal(ctx context.Context, relay session.Address, request sessi
 func (f *fleet) run(ctx context.Context, running *sync.WaitGroup, fail context.CancelCauseFunc) {
 	transport.Reserve(crowds + relays) // and a thread slows each relay's core
 	way := transport.Config{Signal: f.signal, Crowded: true}.WithSockets(func() (net.PacketConn, error) {
-		return net.ListenUDP("udp4", &net.UDPAddr{IP: newClientIP()})
+		return net.ListenUDP("udp4", &net.UDPAddr{IP: crowd.NewAddress(relayIP(0))})
 	})
 	for i := range f.crowds {
 		running.Go(func() {

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os/exec"
 	"strings"
-	"sync/atomic"
 	"syscall"
 )
 
@@ -23,14 +22,6 @@ func relayIPs() (all []net.IP) {
 }
 
 func namespaceOf(relay int) string { return fmt.Sprint("/run/netns/relay", relay) }
-
-var clientIPs atomic.Uint32
-
-// newClientIP returns an address in a /24 of its own, since relays group their viewers by address.
-func newClientIP() net.IP {
-	n := clientIPs.Add(1)
-	return net.IPv4(10, 128+byte(n>>8&127), byte(n), 1+byte(n>>15))
-}
 
 func buildNetwork() error {
 	script := `

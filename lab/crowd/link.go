@@ -1,6 +1,4 @@
-//go:build linux
-
-package main
+package crowd
 
 import (
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -55,16 +53,17 @@ func (l *lane) leave(now units.Instant, to func(packet)) bool {
 type linked struct {
 	session.Shell
 	client  session.Machine
-	name    string // which its offers carry, so that each goes on the client's own connections
 	in, out lane
 	open    map[session.ID]bool
 	now     units.Instant
 	due     units.Instant // of the client
 }
 
-func (l *linked) Dial(relay session.Address, request session.Request) session.ID {
-	request.Viewing = l.name
-	return l.Shell.Dial(relay, request)
+// Behind returns the client that begin makes, behind a link of which one pipe leads toward it and one away.
+func Behind(shell session.Shell, toward, away *netem.Pipe, begin func(session.Shell) session.Machine) session.Machine {
+	l := &linked{Shell: shell, in: lane{pipe: toward}, out: lane{pipe: away}, open: map[session.ID]bool{}}
+	l.client = begin(l)
+	return l
 }
 
 func (l *linked) Send(id session.ID, head, body []byte) { l.out.enter(l.now, id, head, body) }
