@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -40,6 +41,8 @@ type Still struct {
 	// OfLayer says that it was made of a published layer, for want of the source's own frame.
 	OfLayer   bool
 	Telemetry Telemetry // of that frame
+	// FilmedBy is when the frame had reached this program. Without it, the time of this answer is given.
+	FilmedBy time.Time
 }
 
 // ErrFrameGone is for a PublishConfig's Still to return, if it does not have the frame.
@@ -228,7 +231,7 @@ func (s *stills) describe(frame still.Frame, picture Still) (madeStill, error) {
 	shape, err := jpeg.DecodeConfig(bytes.NewReader(picture.JPEG))
 	d := still.Description{
 		Frame: frame, Time: picture.Captured, Basis: s.basis, Source: still.Original, Type: still.JPEG, Telemetry: still.TelemetryOf(picture.Telemetry),
-		Width: shape.Width, Height: shape.Height, Size: len(picture.JPEG), SHA256: fmt.Sprintf("%x", sha256.Sum256(picture.JPEG)),
+		FilmedBy: cmp.Or(picture.FilmedBy, time.Now()), Width: shape.Width, Height: shape.Height, Size: len(picture.JPEG), SHA256: fmt.Sprintf("%x", sha256.Sum256(picture.JPEG)),
 	}
 	if picture.OfLayer {
 		d.Source = still.Layer

@@ -457,6 +457,10 @@ components:
         Steadycast-Frame: {required: true, description: "The frame that shows at `from`, or else the first after it.", schema: {type: string, format: date-time}}
         Steadycast-Basis: {required: true, schema: {$ref: "#/components/schemas/Basis"}}
         Steadycast-Holes: {required: true, description: How many holes and unknown times lie within it., schema: {type: integer}}
+        Steadycast-Estimated: {description: "Its times are only estimates, as they are unless the basis is `capture`.", schema: {type: boolean}}
+        Steadycast-Filmed-By: {description: "When the last of its frames reached the agent, if that is stored.", schema: {type: string, format: date-time}}
+        Steadycast-Frame-Filmed-By: {description: The same for the frame of `Steadycast-Frame`., schema: {type: string, format: date-time}}
+        Steadycast-Late-Ms: {description: The `late_ms` of the pieces that it is cut from., schema: {type: integer}}
         Steadycast-Sha256: {required: true, description: Of the whole file., schema: {type: string}}
         Steadycast-Next: {description: The `from` of the next part., schema: {type: string, format: date-time}}
       content: {video/mp4: {}}
@@ -528,6 +532,8 @@ components:
         age_ms: {type: integer, description: "How old the frame was when the camera's relay began to answer."}
         time: {type: string, format: date-time}
         basis: {$ref: "#/components/schemas/Basis"}
+        estimated: {type: boolean, description: "`time` is only an estimate, as it is unless the basis is `capture`."}
+        filmed_by: {type: string, format: date-time, description: "By then the frame had reached the camera's agent, or for a keyframe the relay."}
         of: {type: string, description: What it was made of.}
         type: {type: string}
         width: {type: integer}
@@ -553,6 +559,15 @@ components:
         take_holes: {type: array, items: {$ref: "#/components/schemas/Hole"}, description: "The times that one take lacks, and another has."}
         next: {type: string, format: date-time, description: Ask again from here.}
         limited: {type: string, description: "Which time the token opens, in words, unless it opens all."}
+        silences: {type: array, items: {$ref: "#/components/schemas/Silence"}}
+    Silence:
+      type: object
+      description: A period in which no frame reached the agent. Its times are of arrival.
+      required: [from, to]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        take: {type: string, description: "It is true of that take alone, since another has frames of its time."}
     RecordedSpan:
       type: object
       required: [from, to, codec, basis, reencoded, take, late_ms, bytes]
@@ -565,7 +580,10 @@ components:
         basis: {$ref: "#/components/schemas/Basis"}
         reencoded: {type: boolean, description: "It is the agent's top layer, and not the source's own video."}
         take: {type: string}
-        late_ms: {type: integer}
+        late_ms: {type: integer, description: The longest after its stated time that a frame reached the agent.}
+        estimated: {type: boolean, description: "Its times are only estimates, as they are unless the basis is `capture`."}
+        filmed_by: {type: string, format: date-time, description: All its frames had reached the agent by then. It is left out if arrivals were not stored.}
+        silences_over_ms: {type: integer, description: Each of its silences that is longer than this is listed.}
         bytes: {type: integer, format: int64}
         unchecked: {type: boolean, description: "A gateway is yet to read its pictures, so it may have damage that no hole tells of."}
     Hole:
@@ -576,7 +594,7 @@ components:
         to: {type: string, format: date-time}
         cause: {type: string}
         why: {type: string}
-        empty: {type: boolean, description: "It is a `loss` that has no frames, as no other hole has."}
+        empty: {type: boolean, description: "It is a `loss` or a `doubt` that has no frames, as no other hole has."}
         take: {type: string, description: "It is true of that take alone, since another has frames of its time."}
         withheld: {type: boolean, description: It is unknown only because the token does not open that time.}
     Cluster:

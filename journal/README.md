@@ -849,3 +849,4 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [AVI in datagrams hid lost pictures](avi-hid-lost-pictures.md)
 - [After a stall, pictures with no timestamps passed for fresh](pictures-dated-by-arrival-after-a-stall.md)
 - [The history called a varying frame rate lost](a-varying-rate-was-called-lost.md)
+- [State when each frame arrived](when-each-frame-arrived.md)

@@ -100,7 +100,7 @@ func (c *clipCommand) saveParts(ctx context.Context, r archive.Request) error {
 			}
 			c.saved, next = append(c.saved, name), label.Next.Time
 			c.held[r.Take] = append(c.held[r.Take], heldBy(name)...)
-			fmt.Fprintf(os.Stderr, "%s is from %s to %s, timed by %s.\n", name, label.Start, label.End, timedBy(label.Basis))
+			fmt.Fprintf(os.Stderr, "%s is from %s to %s, timed by %s.%s\n", name, label.Start, label.End, timedBy(label.Basis), clipBound(label))
 			if err := errors.Join(printChecksum(label.SHA256, name), saveReadings(name, readingsIn(name))); err != nil {
 				return exitError{1, err} // which no other relay can mend
 			}
@@ -215,11 +215,12 @@ func (c *frameCommand) Run(ctx context.Context) error {
 		return errors.Join(errors.New("ffmpeg has not decoded the frame"), err)
 	}
 	name := cmp.Or(c.Save, r.Camera+"_"+label.Frame.Format(archive.FileTime)+".png")
+	picture = withTimes(picture, label)
 	sum := fmt.Sprintf("%x", sha256.Sum256(picture))
 	if err := saveNew(name, bytes.NewReader(picture), sum); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "%s is of %s, timed by %s.\n", name, label.Frame, timedBy(label.Basis))
-	return errors.Join(printChecksum(sum, name), saveReadings(name, readingAt(readingsIn(clip), label.Frame.Sub(label.Start.Time))),
+	fmt.Fprintf(os.Stderr, "%s is of %s, timed by %s.%s\n", name, label.Frame, timedBy(label.Basis), frameBound(label))
+	return errors.Join(printChecksum(sum, name), saveReadings(name, readingAt(readingsIn(clip), label)),
 		c.Shelf.list(ctx, r.From, r.To, func(l archive.Listing) error { return printHoles(l.Of(c.Take)) }))
 }

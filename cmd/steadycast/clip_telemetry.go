@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
 )
@@ -23,11 +22,15 @@ func readingsIn(clip string) []archive.Reading {
 	return archive.Readings(file)
 }
 
-// readingAt returns the one, if any, of a clip's frame at that time, as if the clip began there.
-func readingAt(readings []archive.Reading, at time.Duration) []archive.Reading {
+// readingAt returns the one, if any, of the frame that a clip was asked for, as if the clip began there.
+func readingAt(readings []archive.Reading, label archive.Label) []archive.Reading {
+	at := label.Frame.Sub(label.Start.Time)
 	for _, r := range slices.Backward(readings) {
 		if r.FromMs <= at.Milliseconds()+1 { // both are rounded
 			r.FromMs = 0
+			if r.BeforeArrivalMs > 0 {
+				r.BeforeArrivalMs = max(1, label.FrameFilmedBy.Sub(r.Measured.Time).Milliseconds())
+			}
 			return []archive.Reading{r}
 		}
 	}

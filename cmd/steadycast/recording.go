@@ -22,7 +22,7 @@ import (
 )
 
 type recordingCommand struct {
-	List   listCommand   `cmd:"" help:"Say what is recorded of a camera, what is missing, and what is not known."`
+	List   listCommand   `cmd:"" help:"Say what is recorded of a camera, what is missing, when no frame arrived, and what is not known."`
 	Clip   clipCommand   `cmd:"" help:"Save some of it as MP4, and print its checksum."`
 	Still  frameCommand  `cmd:"" help:"Save the frame that shows at a time, as PNG. Needs ffmpeg."`
 	Upload uploadCommand `cmd:"" help:"Send a store what it lacks from a directory whose agent has stopped."`
@@ -155,7 +155,10 @@ func printListing(w io.Writer, l archive.Listing) error {
 	for _, s := range l.Spans {
 		origin := map[bool]string{false: "the source's own", true: "encoded by the agent"}[s.Reencoded]
 		size := strings.TrimSuffix(fmt.Sprintf(" %dx%d", s.Width, s.Height), " 0x0")
-		row(s.Period, "recorded", fmt.Sprintf("%s%s, %s, %.1f MB, timed by %s, take %s", s.Codec, size, origin, float64(s.Bytes)/1e6, timedBy(s.Basis), s.Take))
+		row(s.Period, "recorded", fmt.Sprintf("%s%s, %s, %.1f MB, timed by %s, take %s", s.Codec, size, origin, float64(s.Bytes)/1e6, timedBy(s.Basis), s.Take)+boundOf(s))
+	}
+	for _, run := range runsOf(l.Silences) {
+		row(archive.Period{From: run[0].From, To: run[len(run)-1].To}, "silence", describeSilences(run))
 	}
 	for _, h := range l.HolesIn("") {
 		if h.Take != "" {

@@ -28,6 +28,10 @@ type Label struct {
 	// Frame is the time of the one that shows at the time asked for, or else of the first after it.
 	Frame Time
 	Basis string
+	// FilmedBy is when the last of its frames reached the agent, and FrameFilmedBy when that one did. Each is zero if that was not stored.
+	FilmedBy, FrameFilmedBy Time
+	// Late is the longest after its time that a frame of its pieces reached the agent.
+	Late time.Duration
 	// Holes counts the times that are missing, damaged or not known, in it or in what was asked for until Next.
 	Holes  int
 	SHA256 string
@@ -56,7 +60,7 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 	const rounding = time.Millisecond - 1
 	origin, last := p.pieces[0].Start, p.pieces[len(p.pieces)-1]
 	count := len(frames)
-	frames, allEnd := p.Within.sift(frames, origin, last.End().Sub(origin))
+	frames, allEnd := p.Within.sift(frames, origin, last.covers().To.Sub(origin))
 	sifted, from := len(frames) < count, later(p.From, origin)
 	for _, h := range account(p.pieces, from, from).Holes {
 		if !h.Cause.Damages() {
@@ -91,6 +95,7 @@ func (p *Plan) Cut(ctx context.Context, s Store) (*Clip, error) {
 		"steadycast": Version, "camera": p.Camera, "start": clip.Start, "end": clip.End, "basis": last.Basis, "reencoded": last.Reencoded,
 		"holes": within.Holes, "unknown": within.Unknown,
 	}
+	clip.stateArrivals(about, p, frames, shown)
 	if readings := readingsOf(frames, clip.Start.Time); readings != nil {
 		about["telemetry"] = readings
 	}

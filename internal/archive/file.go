@@ -37,6 +37,10 @@ type Frame struct {
 	Key       bool
 	Data      []byte
 	Telemetry media.Telemetry
+	// Received is when it reached the agent, to the millisecond. It is zero if that was not stored.
+	Received time.Time
+	// Lead is at most how long before that its Telemetry did, if that is matched by arrival. Otherwise it is zero.
+	Lead time.Duration
 }
 
 // decodingTimes returns the frames' own times in order, in ticks, but that each is later than the last and none is before least.
@@ -81,11 +85,11 @@ func (e *Encoder) Fragment(p Piece, frames []Frame) []byte {
 			track.Samples = append(track.Samples, &fmp4.Sample{
 				Duration: uint32(times[i+1] - times[i]), PTSOffset: int32(toTicks(f.At) - times[i]), IsNonSyncSample: !f.Key, Payload: f.Data,
 			})
-			e.frames = append(e.frames, Frame{At: f.At, Telemetry: f.Telemetry})
+			e.frames = append(e.frames, Frame{At: f.At, Telemetry: f.Telemetry, Lead: f.Lead})
 		}
 		fmp4.Part{SequenceNumber: e.fragments, Tracks: []*fmp4.PartTrack{track}}.Marshal(&body) // only its writer can fail
 	}
-	data := slices.Concat(e.ahead, body.Bytes(), telemetryBox(frames), freeBox([]byte(checkpointPrefix+p.Key()+"\x00\x00\x00\x00")))
+	data := slices.Concat(e.ahead, body.Bytes(), telemetryBox(frames), receivedBox(frames), freeBox([]byte(checkpointPrefix+p.Key()+"\x00\x00\x00\x00")))
 	covered, sum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
 	e.ahead, e.sum = nil, crc32.Update(e.sum, crc32.IEEETable, covered)
 	binary.BigEndian.PutUint32(sum, e.sum)

@@ -23,14 +23,21 @@ func (p Piece) disputes(gap Period) bool {
 func holesOf(p Piece, all []Piece) iter.Seq[Hole] {
 	return func(yield func(Hole) bool) {
 		var told []Hole
+		tell := func(h Hole) {
+			if h.Cause == Source {
+				told = append(told, p.proved(h.Period)...)
+			} else {
+				told = append(told, h)
+			}
+		}
 		if gap := p.gap(); p.Cause != None && (p.Gap > 0 || p.Cause != Clock) {
 			// Whoever has recorded some of the time between two takes may have more of it, so none of that is known to be a hole.
 			if p.Number != p.Take || !slices.ContainsFunc(near(all, gap), func(other Piece) bool { return other.disputes(gap) }) {
-				told = append(told, Hole{Period: gap, Cause: p.Cause, Empty: p.Cause.Damages()})
+				tell(Hole{Period: gap, Cause: p.Cause, Empty: p.Cause.Damages()})
 			}
 		}
 		for _, f := range p.Flaws {
-			told = append(told, Hole{Period: p.timeOf(f), Cause: f.Cause})
+			tell(Hole{Period: p.timeOf(f), Cause: f.Cause})
 		}
 		for _, h := range told {
 			parts := []Period{h.Period}

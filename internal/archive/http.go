@@ -17,10 +17,14 @@ import (
 const Path = "/api/recordings/"
 
 // LabelHeaders are those that a Label is sent in.
-const LabelHeaders = "Steadycast-Start, Steadycast-End, Steadycast-Frame, Steadycast-Next, Steadycast-Basis, Steadycast-Holes, Steadycast-Sha256"
+const LabelHeaders = "Steadycast-Start, Steadycast-End, Steadycast-Frame, Steadycast-Next, Steadycast-Basis, Steadycast-Holes, Steadycast-Sha256, " +
+	"Steadycast-Estimated, Steadycast-Filmed-By, Steadycast-Frame-Filmed-By, Steadycast-Late-Ms"
 
 func (l *Label) times() map[string]*Time {
-	return map[string]*Time{"Steadycast-Start": &l.Start, "Steadycast-End": &l.End, "Steadycast-Frame": &l.Frame, "Steadycast-Next": &l.Next}
+	return map[string]*Time{
+		"Steadycast-Start": &l.Start, "Steadycast-End": &l.End, "Steadycast-Frame": &l.Frame, "Steadycast-Next": &l.Next,
+		"Steadycast-Filmed-By": &l.FilmedBy, "Steadycast-Frame-Filmed-By": &l.FrameFilmedBy,
+	}
 }
 
 // AddTo writes the label in an answer's headers.
@@ -31,6 +35,8 @@ func (l Label) AddTo(h http.Header) {
 		}
 	}
 	h.Set("Steadycast-Basis", l.Basis)
+	h.Set("Steadycast-Estimated", strconv.FormatBool(Estimated(l.Basis)))
+	h.Set("Steadycast-Late-Ms", strconv.FormatInt(l.Late.Milliseconds(), 10))
 	h.Set("Steadycast-Holes", strconv.Itoa(l.Holes))
 	h.Set("Steadycast-Sha256", l.SHA256)
 }
@@ -40,6 +46,7 @@ func labelIn(h http.Header) (l Label) {
 		t.Time, _ = ParseTime(h.Get(name))
 	}
 	l.Holes, _ = strconv.Atoi(h.Get("Steadycast-Holes"))
+	l.Late, _ = time.ParseDuration(h.Get("Steadycast-Late-Ms") + "ms")
 	l.Basis, l.SHA256 = h.Get("Steadycast-Basis"), h.Get("Steadycast-Sha256")
 	return l
 }
@@ -87,6 +94,9 @@ func (r Relay) List(ctx context.Context, request Request) (l Listing, err error)
 	defer response.Body.Close()
 	if err = json.NewDecoder(response.Body).Decode(&l); err == nil && l.Camera != request.Camera {
 		err = fmt.Errorf("what answered at %s was no relay", r.URL)
+	}
+	for i, s := range l.Spans { // not every relay says so
+		l.Spans[i].Estimated = Estimated(s.Basis)
 	}
 	return l, err
 }

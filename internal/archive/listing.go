@@ -43,6 +43,12 @@ type Span struct {
 	Take   string `json:"take"`
 	LateMS int64  `json:"late_ms"`
 	Bytes  int64  `json:"bytes"`
+	// Estimated says that its times are not proved to be those of capture.
+	Estimated bool `json:"estimated"`
+	// FilmedBy is when its last frame reached the agent. It is zero, as SilencesOverMS is, if its recorder stored no arrivals.
+	FilmedBy Time `json:"filmed_by,omitzero"`
+	// SilencesOverMS is a length beyond which each of its silences is listed.
+	SilencesOverMS int64 `json:"silences_over_ms,omitempty"`
 	// Unchecked says that a gateway is yet to read its pictures, so it may have damage that no hole tells of.
 	Unchecked bool `json:"unchecked,omitempty"`
 }
@@ -68,7 +74,8 @@ type Listing struct {
 	Holes   []Hole `json:"holes"`
 	Unknown []Hole `json:"unknown"`
 	// TakeHoles are the times that one take lacks, and another has.
-	TakeHoles []Hole `json:"take_holes,omitempty"`
+	TakeHoles []Hole    `json:"take_holes,omitempty"`
+	Silences  []Silence `json:"silences,omitempty"`
 	// Next is where to go on from, if the Period is less than was asked for.
 	Next Time `json:"next,omitzero"`
 	// Limited says in words which time the asker may open, unless that is all.
@@ -101,6 +108,7 @@ func (l Listing) HolesIn(take string) []Hole {
 func (l Listing) Of(take string) Listing {
 	l.Holes, l.TakeHoles = l.HolesIn(take), nil
 	l.Spans = slices.DeleteFunc(slices.Clone(l.Spans), func(s Span) bool { return take != "" && s.Take != take })
+	l.Silences = slices.DeleteFunc(slices.Clone(l.Silences), func(s Silence) bool { return take != "" && s.Take != "" && s.Take != take })
 	rest := []Period{l.Period}
 	for _, h := range slices.Concat(l.Holes, l.Unknown) {
 		rest = without(rest, h.Period)
@@ -140,6 +148,15 @@ func List(ctx context.Context, s Store, camera string, from, to, now time.Time) 
 	}
 	l := account(pieces, from, to)
 	l.Camera, l.Next = camera, Time{next}
+	// A piece that is dated so much too early tells of silences that are later than any piece near it.
+	if len(pieces) > 0 && pieces[0].Late > MaxPieceLength-pieces[0].Length && !pieces[0].Start.After(from) {
+		earlier, _, err := around(ctx, s, camera, from.Add(-pieces[0].Late), pieces[0].Start)
+		if err != nil {
+			return Listing{}, err
+		}
+		pieces = append(slices.DeleteFunc(earlier, func(p Piece) bool { return !p.Start.Before(pieces[0].Start) }), pieces...)
+	}
+	l.Silences = silencesOf(pieces, from, to)
 	return l, nil
 }
 
@@ -165,7 +182,7 @@ func around(ctx context.Context, s Store, camera string, from, to time.Time) (pi
 	if err != nil {
 		return nil, next, unreadable(err)
 	}
-	return withForks(withoutTwins(append(earlier, pieces...))), next, nil
+	return withStays(withForks(withoutTwins(append(earlier, pieces...)))), next, nil
 }
 
 func unreadable(err error) error {
@@ -192,15 +209,17 @@ func account(pieces []Piece, from, to time.Time) Listing {
 		}
 		last, continues := tails[p.take()]
 		continues = continues && p.follows(last.Piece) && p.Format == last.Format && p.Unchecked == last.Unchecked
-		when := period(p.begins(), p.End())
+		continues = continues && p.Arrivals.stored() == last.Arrivals.stored()
+		when := p.covers()
 		if !when.touches(from, to) {
 			continue
 		}
 		if !continues {
-			l.Spans, last.span = append(l.Spans, Span{Period: when, Format: p.Format, Take: p.take(), Unchecked: p.Unchecked}), len(l.Spans)
+			l.Spans, last.span = append(l.Spans, Span{Period: when, Format: p.Format, Take: p.take(), Estimated: Estimated(p.Basis), Unchecked: p.Unchecked}), len(l.Spans)
 		}
 		span := &l.Spans[last.span]
 		span.To, span.Bytes, span.LateMS = when.To, span.Bytes+p.Size, max(span.LateMS, p.Late.Milliseconds())
+		span.FilmedBy, span.SilencesOverMS = Time{later(span.FilmedBy.Time, p.Arrivals.Last)}, max(span.SilencesOverMS, p.Arrivals.Over.Milliseconds())
 		tails[p.take()] = tail{p, last.span}
 	}
 	for _, span := range l.Spans {

@@ -30,6 +30,7 @@ const (
 	None    Cause = "none"
 	Restart Cause = "restart"
 	Source  Cause = "source"
+	Skipped Cause = "skipped"
 	Loss    Cause = "loss"
 	Doubt   Cause = "doubt"
 	Disk    Cause = "disk"
@@ -39,6 +40,7 @@ const (
 var causes = map[Cause]string{
 	Restart: "the agent was stopped, or had no keyframe from the source",
 	Source:  "the agent got no pictures from the source",
+	Skipped: "the video that reached the agent has no frame of this time that can be shown",
 	Loss:    "some of the source's video was lost on its way, so pictures are missing or may be damaged",
 	Doubt:   "a gap in the source's timestamps could have held a picture that these are built on, so they may be garbled; no loss is proved",
 	Disk:    "the agent's disk was full, or too slow",
@@ -65,7 +67,7 @@ type Flaw struct {
 	From, To time.Duration
 }
 
-// Piece describes one MP4 file. All up to its Flaws is in its name, so a listing opens no file.
+// Piece describes one MP4 file. All up to its Arrivals is in its name, so a listing opens no file.
 type Piece struct {
 	Format
 	Start  time.Time // of its first frame
@@ -81,14 +83,16 @@ type Piece struct {
 	Gap   time.Duration
 	Cause Cause
 	// Keyless says that it can be decoded only after the piece before.
-	Keyless bool
-	Flaws   []Flaw
+	Keyless  bool
+	Flaws    []Flaw
+	Arrivals Arrivals
 
 	Size int64
 	// Unchecked says that it may have damage which its Flaws lack.
 	Unchecked bool
-	open      bool // it is in the file that is being written
-	fork      int  // which of several agents made it, if copies of one directory gave them the same take
+	open      bool          // it is in the file that is being written
+	fork      int           // which of several agents made it, if copies of one directory gave them the same take
+	stays     time.Duration // for so long after its end is its last frame taken to show
 }
 
 // End returns when its last frame ends.
@@ -99,8 +103,14 @@ func (p Piece) begins() time.Time {
 	if p.Cause == None {
 		return p.Start.Add(-p.Gap)
 	}
+	if p.Cause == Source {
+		return p.provedGap().To.Time
+	}
 	return p.Start
 }
+
+// covers returns the time for which it is listed.
+func (p Piece) covers() Period { return period(p.begins(), p.End().Add(p.stays)) }
 
 func (p Piece) take() string {
 	if p.fork > 0 {
@@ -135,7 +145,10 @@ const (
 func keyAt(t time.Time) string { return t.UTC().Format(folderTime + FileTime) }
 
 // Key returns its path within its camera's folder. Keys sort by time.
-func (p Piece) Key() string {
+func (p Piece) Key() string { return p.Start.UTC().Format(folderTime) + p.stem() + ".mp4" }
+
+// fields returns all of its name that comes before its Arrivals.
+func (p Piece) fields() string {
 	origin, entry := "original", "key"
 	if p.Reencoded {
 		origin = "reencoded"
@@ -143,12 +156,12 @@ func (p Piece) Key() string {
 	if p.Keyless {
 		entry = "keyless"
 	}
-	key := fmt.Appendf(nil, "%s_%dms_%s-%dx%d-%s-%s_%s-%d_%s-%d-%d_%s-%d", keyAt(p.Start), p.Length.Milliseconds(),
+	key := fmt.Appendf(nil, "%s_%dms_%s-%dx%d-%s-%s_%s-%d_%s-%d-%d_%s-%d", p.Start.UTC().Format(FileTime), p.Length.Milliseconds(),
 		p.Codec, p.Width, p.Height, origin, entry, p.Basis, p.Late.Milliseconds(), p.Recorder, p.Take, p.Number, p.Cause, p.Gap.Milliseconds())
 	for _, f := range p.Flaws {
 		key = fmt.Appendf(key, "_%s-%d-%d", f.Cause, f.From.Milliseconds(), f.To.Milliseconds())
 	}
-	return string(key) + ".mp4"
+	return string(key)
 }
 
 var separators = strings.NewReplacer("_", " ", "-", " ", ".mp4", "")
@@ -165,6 +178,7 @@ func ParseKey(key string) (p Piece, ok bool) {
 	for {
 		var f Flaw
 		if _, err := fmt.Fscan(fields, &f.Cause, &f.From, &f.To); err != nil {
+			p.readArrivals()
 			return p, p.Key() == key
 		}
 		p.Flaws = append(p.Flaws, Flaw{f.Cause, f.From * ms, f.To * ms})

@@ -67,7 +67,7 @@ func PlanClip(ctx context.Context, s Store, r Request) (*Plan, error) {
 	}
 	all := slices.Clone(near)
 	near = slices.DeleteFunc(near, func(p Piece) bool { return r.Take != "" && p.take() != r.Take })
-	wanted := slices.DeleteFunc(slices.Clone(near), func(p Piece) bool { return !period(p.begins(), p.End()).touches(r.From, r.To) })
+	wanted := slices.DeleteFunc(slices.Clone(near), func(p Piece) bool { return !p.covers().touches(r.From, r.To) })
 	if err := checkOverlap(wanted, near); err != nil {
 		return nil, err
 	}

@@ -56,6 +56,7 @@ func (p Piece) from(frames []Frame) (Piece, []Frame) {
 			p.Flaws = append(p.Flaws, Flaw{f.Cause, max(0, f.From-cut), f.To - cut})
 		}
 	}
+	p.Arrivals.Silences = slices.DeleteFunc(slices.Clone(p.Arrivals.Silences), func(s Period) bool { return s.From.Before(frames[0].Received) })
 	return p, frames
 }
 

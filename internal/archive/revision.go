@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/abema/go-mp4"
-
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // Frames are written before all is known of them. A revision is a skip box, before a fragment or a checkpoint, that says
@@ -33,7 +32,7 @@ func (e *Encoder) Revise(frames []Frame) {
 		}
 		e.ahead = append(e.ahead, listBox(revisedTimes, ticks)...)
 	}
-	if changed := since(func(a, b Frame) bool { return a.Telemetry == b.Telemetry }); len(changed) > 0 {
+	if changed := since(func(a, b Frame) bool { return a.Telemetry == b.Telemetry && a.Lead == b.Lead }); len(changed) > 0 {
 		e.ahead = append(e.ahead, listBox(revisedTelemetry, store(changed))...)
 	}
 	copy(e.frames, frames)
@@ -62,8 +61,9 @@ func annotate(data []byte, fragments [][]Frame) (frames []Frame) {
 		}
 		content := data[b.Offset+b.HeaderSize : b.Offset+b.Size]
 		for _, prefix := range []string{telemetryPrefix, revisedTelemetry} {
-			giveLast(frames, restore(readList[storedTelemetry](prefix, content)), func(f *Frame, t media.Telemetry) { f.Telemetry = t })
+			giveLast(frames, restore(readList[storedTelemetry](prefix, content)), func(f *Frame, has Frame) { f.Telemetry, f.Lead = has.Telemetry, has.Lead })
 		}
+		giveLast(frames, restoreReceived(readList[int64](receivedPrefix, content)), func(f *Frame, at time.Time) { f.Received = at })
 		giveLast(frames, readList[int64](revisedTimes, content), func(f *Frame, ticks int64) { f.At = fromTicks(ticks) })
 	}
 	return append(frames, slices.Concat(fragments...)...)

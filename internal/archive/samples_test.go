@@ -36,6 +36,9 @@ func wantSameListsAndClips(t *testing.T, store Dir) {
 	}
 	for _, want := range cameras {
 		l := want.List
+		for i := range l.Spans {
+			l.Spans[i].Estimated = true // which their lists did not say
+		}
 		if got := testkit.Must(List(t.Context(), store, l.Camera, l.From.Time, l.To.Time, l.To.Time)); !reflect.DeepEqual(got, l) {
 			t.Errorf("it lists %+v\nwant     %+v", got, l)
 		}

@@ -18,6 +18,7 @@ type storedTelemetry struct {
 	Values    json.RawMessage `json:"values,omitempty"`
 	AgeMs     int64           `json:"age_ms,omitempty"`
 	ByArrival bool            `json:"by_arrival,omitempty"`
+	LeadMs    int64           `json:"lead_ms,omitempty"`
 }
 
 func valuesOf(t media.Telemetry) json.RawMessage {
@@ -38,7 +39,7 @@ func telemetryBox(frames []Frame) []byte {
 func store(frames []Frame) []storedTelemetry {
 	stored := make([]storedTelemetry, len(frames))
 	for i, f := range frames {
-		stored[i].ByArrival = f.Telemetry.ByArrival
+		stored[i].ByArrival, stored[i].LeadMs = f.Telemetry.ByArrival, f.Lead.Milliseconds()
 		if stored[i].AgeMs = f.Telemetry.Age.Milliseconds(); i == 0 || f.Telemetry.JSON != frames[i-1].Telemetry.JSON {
 			stored[i].Values = valuesOf(f.Telemetry)
 		}
@@ -46,14 +47,16 @@ func store(frames []Frame) []storedTelemetry {
 	return stored
 }
 
-func restore(stored []storedTelemetry) []media.Telemetry {
-	all, values := make([]media.Telemetry, len(stored)), "null"
+// restore returns frames that have only their Telemetry and its Lead.
+func restore(stored []storedTelemetry) []Frame {
+	all, values := make([]Frame, len(stored)), "null"
 	for i, s := range stored {
 		if s.Values != nil {
 			values = string(s.Values)
 		}
 		if values != "null" {
-			all[i] = media.Telemetry{JSON: values, Age: time.Duration(s.AgeMs) * time.Millisecond, ByArrival: s.ByArrival}
+			all[i].Lead = time.Duration(s.LeadMs) * time.Millisecond
+			all[i].Telemetry = media.Telemetry{JSON: values, Age: time.Duration(s.AgeMs) * time.Millisecond, ByArrival: s.ByArrival}
 		}
 	}
 	return all
@@ -61,11 +64,13 @@ func restore(stored []storedTelemetry) []media.Telemetry {
 
 // Reading is the telemetry of a clip's frames, from one on until the next Reading's.
 type Reading struct {
-	FromMs    int64           `json:"from_ms"` // that frame's time in the file
-	Measured  Time            `json:"measured,omitzero"`
-	Stale     bool            `json:"stale"`
-	ByArrival bool            `json:"by_arrival,omitempty"`
-	Values    json.RawMessage `json:"values"`
+	FromMs    int64 `json:"from_ms"` // that frame's time in the file
+	Measured  Time  `json:"measured,omitzero"`
+	Stale     bool  `json:"stale"`
+	ByArrival bool  `json:"by_arrival,omitempty"`
+	// BeforeArrivalMs is set if it is matched by arrival, and that is stored. Measured is then when the values reached the agent: so long before that frame.
+	BeforeArrivalMs int64           `json:"before_arrival_ms,omitempty"`
+	Values          json.RawMessage `json:"values"`
 }
 
 // readingsOf returns those of a clip whose first frame is of that time.
@@ -75,11 +80,15 @@ func readingsOf(frames []Frame, start time.Time) (readings []Reading) {
 	var lastMeasured time.Duration
 	for _, f := range slices.SortedStableFunc(slices.Values(frames), byTime) {
 		t, at := f.Telemetry, f.At-frames[0].At
-		if t.JSON == last.JSON && (t.JSON == "" || t.Stale() == last.Stale() && t.ByArrival == last.ByArrival && (at-t.Age-lastMeasured).Abs() < rounding) {
+		measured := at - t.Age
+		if f.Lead > 0 {
+			measured = f.Received.Sub(start) - f.Lead
+		}
+		if t.JSON == last.JSON && (t.JSON == "" || t.Stale() == last.Stale() && t.ByArrival == last.ByArrival && (measured-lastMeasured).Abs() < rounding) {
 			continue
 		}
-		r := Reading{FromMs: at.Milliseconds(), Stale: t.Stale(), ByArrival: t.ByArrival, Values: valuesOf(t)}
-		if last, lastMeasured = t, at-t.Age; t.JSON != "" {
+		r := Reading{FromMs: at.Milliseconds(), Stale: t.Stale(), ByArrival: t.ByArrival, BeforeArrivalMs: f.Lead.Milliseconds(), Values: valuesOf(t)}
+		if last, lastMeasured = t, measured; t.JSON != "" {
 			r.Measured = Time{start.Add(lastMeasured)}
 		}
 		readings = append(readings, r)

@@ -12,7 +12,7 @@ import (
 )
 
 // Window is the time that a token opens. No list or clip that is made through it has a frame, a reading or a time
-// from outside it. The zero Window is all time.
+// from outside it, but for when a frame that is inside arrived. The zero Window is all time.
 type Window token.Span
 
 // Why says what is withheld, and what to do about it.
@@ -49,6 +49,12 @@ func (w Window) cropListing(l Listing) Listing {
 	ofHole := func(h *Hole) *Period { return &h.Period }
 	l.Spans = cropAll(w, l.Spans, func(s *Span) *Period { return &s.Period })
 	l.Holes, l.Unknown, l.TakeHoles = cropAll(w, l.Holes, ofHole), cropAll(w, l.Unknown, ofHole), cropAll(w, l.TakeHoles, ofHole)
+	l.Silences = cropAll(w, l.Silences, func(s *Silence) *Period { return &s.Period })
+	for i, s := range l.Spans { // a frame that is inside may have arrived after it, but by no more than that
+		if by := s.To.Add(time.Duration(s.LateMS) * time.Millisecond); by.Before(s.FilmedBy.Time) {
+			l.Spans[i].FilmedBy.Time = by
+		}
+	}
 	return l
 }
 
@@ -142,8 +148,12 @@ func (w Window) sift(frames []Frame, origin time.Time, end time.Duration) ([]Fra
 		end = w.To.Sub(origin)
 	}
 	for i, f := range frames {
-		if origin.Add(f.At - f.Telemetry.Age).Before(w.From) { // a position may be one from an earlier flight
-			frames[i].Telemetry = media.Telemetry{}
+		came := origin.Add(f.At - f.Telemetry.Age)
+		if f.Lead > 0 {
+			came = f.Received.Add(-f.Lead)
+		}
+		if came.Before(w.From) { // a position may be one from an earlier flight
+			frames[i].Telemetry, frames[i].Lead = media.Telemetry{}, 0
 		}
 	}
 	return frames, end

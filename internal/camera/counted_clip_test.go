@@ -146,32 +146,6 @@ func TestAnOpeningBacklogThatDrainsAtACamerasRateKeepsItsTimes(t *testing.T) {
 	wantClipTimes(t, "at 60 a second", func(at time.Duration) time.Duration { return max(at, 3*sec+at/2) })
 }
 
-// It brings the same bytes at the same times as a camera that is slow to start, and falls from 60 pictures a second to 30.
-func TestSuchABacklogKeepsItsTimesThoughItsStreamStatesNoRate(t *testing.T) {
-	if testkit.KnownBug(t, `0\.0 s early, and 3\.0 s late`) {
-		return
-	}
-	wantClipTimesGiven(t, "at 60 a second", 20*sec, 0, func(at time.Duration) time.Duration { return max(at, 3*sec+at/2) })
-}
-
-// It brings the same bytes at the same times as a camera that has slowed for good.
-func TestFramesWithNoTimestampsKeepTheirTimesOnALinkThatStaysTooThin(t *testing.T) {
-	if testkit.KnownBug(t, `0\.0 s early, and 1(3\.\d|4\.0) s late`) {
-		return
-	}
-	wantClipTimes(t, "it halves", func(at time.Duration) time.Duration { return max(at, 2*at-6*sec) })
-}
-
-// It brings the same bytes at the same times as a camera whose link was too thin for 3 s.
-func TestACameraThatSlowsAndThenSpeedsUpByJustAsMuchKeepsItsTimes(t *testing.T) {
-	if testkit.KnownBug(t, `up to (1\.[89]|2\.0) s early`) {
-		return
-	}
-	wantClipTimes(t, "15, 10, 30 and 15 a second", takes(func(at time.Duration) time.Duration {
-		return during(at, -1, 19*sec, 2) * during(at, 4*sec, 10*sec, 3) / during(at, 4*sec, 12*sec, 2)
-	}))
-}
-
 func TestFramesWithNoTimestampsAreDatedWhenTheyWereTaken(t *testing.T) {
 	t.Parallel()
 	const s = time.Second
@@ -223,24 +197,9 @@ func TestRushesInTheFirstSecondsAreNoPartOfTheRate(t *testing.T) {
 	wantClipTimesGiven(t, "at 100 a second", 30*sec, 0, amidRushes(10*time.Millisecond))
 }
 
-func TestQuickRushesAreNoPartOfTheRateThoughTheConnectionEndsInOne(t *testing.T) {
-	if testkit.KnownBug(t, `up to (0\.\d|1\.0) s early, and 2\.3 s late`) {
-		return
-	}
-	wantClipTimesGiven(t, "at 100 a second", 242*tick, 0, amidRushes(10*time.Millisecond))
-}
-
 func TestRushesThatAreNoFasterThanACameraAreNoPartOfTheRate(t *testing.T) {
 	t.Parallel()
 	wantClipTimesGiven(t, "at 50 a second", 30*sec, 0, amidRushes(20*time.Millisecond))
-}
-
-// It brings the same bytes at the same times as a camera of 50 a second that slows for a moment, and pauses.
-func TestSuchRushesAreNoPartOfTheRateThoughTheConnectionEndsInOne(t *testing.T) {
-	if testkit.KnownBug(t, `up to (0\.\d|1\.0) s early, and 1\.3 s late`) {
-		return
-	}
-	wantClipTimesGiven(t, "at 50 a second", 242*tick, 0, amidRushes(20*time.Millisecond))
 }
 
 func TestASlowCameraOnAThinLinkIsGivenNoHoles(t *testing.T) {

@@ -41,6 +41,7 @@ type History struct {
 type keptPicture struct {
 	skipped   time.Duration // see Picture
 	captured  time.Time
+	received  time.Time
 	id        SourceID
 	unit      int64 // its serial, or 0 if it has none
 	proof     proof
@@ -85,7 +86,7 @@ func (h *History) Picture(p Picture) {
 	if p.Captured.IsZero() || p.Damaged {
 		return
 	}
-	kept := keptPicture{skipped: p.Skipped, captured: p.Captured, telemetry: p.Telemetry, id: p.ID, proof: proof{filter: p.Filter, interlaced: p.Interlaced}}
+	kept := keptPicture{skipped: p.Skipped, captured: p.Captured, received: time.Now(), telemetry: p.Telemetry, id: p.ID, proof: proof{filter: p.Filter, interlaced: p.Interlaced}}
 	for row := 0; row < p.Height; row += 2 {
 		kept.proof.sum = crc32.Update(kept.proof.sum, crc32.IEEETable, p.I420[row*p.Width:][:p.Width])
 	}
@@ -93,7 +94,7 @@ func (h *History) Picture(p Picture) {
 	defer h.mu.Unlock()
 	for _, u := range slices.Backward(h.units.frames) {
 		if u.id == p.ID {
-			kept.unit = u.serial
+			kept.unit, kept.received = u.serial, u.at
 			break
 		}
 	}

@@ -91,8 +91,8 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 	var nth int64
 	var header newRecord
 	for lines := bufio.NewScanner(lengths); lines.Scan(); {
-		var dts, other, size int64
-		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &dts, &other, &other, &size); err != nil {
+		var dts, pts, other, size int64
+		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &dts, &pts, &other, &size); err != nil {
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				follower.codec, join.codec = codec, codec
 				d.mayThread.Store(codec != "h264")
@@ -103,6 +103,7 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 		n, _ := io.ReadFull(packets, start[:min(size, int64(len(start)))])
 		key, _ := flagsOf(lines.Text())
 		d.source.track.packet(start[:n], size, dts, key)
+		d.source.track.arrived(pts)
 		header.heed(follower.codec, lines.Text(), d.tap)
 		if nth++; key {
 			d.keyframe.Store(&copiedPacket{nth, size, countSPS(follower.codec, start[:n])})

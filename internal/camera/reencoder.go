@@ -26,6 +26,9 @@ type Reencoded struct {
 	Called time.Time
 	// Interval is one at which such a source is known to take pictures, or 0.
 	Interval time.Duration
+	// Received is when its picture had reached the agent, with nothing estimated. Silences are those that have ended since the last one's.
+	Received time.Time
+	Silences []Silence
 }
 
 const (
@@ -53,6 +56,7 @@ type reencoder struct {
 	first            []*keptFrame // until it has settled
 	last             picture
 	pushedOut        pushedOut
+	decoded          bool          // it has had a picture
 	waited           time.Duration // lately, for room in the queue
 	dropping, broken bool
 }
@@ -128,6 +132,10 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	if !f.counted {
 		p.arrived = p.arrived.Add(-p.listed)
 		f.Arrived = r.pushedOut.arrival(p, r.last, d.reordered())
+	}
+	f.Received, f.Silences = r.receipt(d, p)
+	if f.counted && f.Received.Before(f.Arrived) { // as when it waited for ffmpeg's probe
+		f.Arrived = f.Received
 	}
 	r.last, r.broken = picture{stamp: p.stamp, arrived: p.arrived}, f.Damaged
 	if len(r.queue) >= cap(r.queue)/2 {

@@ -39,6 +39,8 @@ type track struct {
 	toldAt      time.Time // of the last packet
 	useful      int64     // how much had been given by the last packet
 
+	came []cameAt // the last packets, if they are not scattered
+
 	// Only the decoder's reader uses these.
 	firstStamp time.Duration
 	pictures   []trackedPicture

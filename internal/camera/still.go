@@ -55,7 +55,7 @@ func (h *History) Still(ctx context.Context, request client.StillRequest) (clien
 		}
 		var jpeg []byte
 		if jpeg, err = raw.compress(ctx, request.Size); err == nil {
-			return client.Still{Captured: picture.captured, JPEG: jpeg, OfLayer: r.proof == nil, Telemetry: picture.telemetry}, nil
+			return client.Still{Captured: picture.captured, FilmedBy: picture.received, JPEG: jpeg, OfLayer: r.proof == nil, Telemetry: picture.telemetry}, nil
 		}
 	}
 	if err != client.ErrFrameGone && ctx.Err() == nil {

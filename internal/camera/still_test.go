@@ -103,12 +103,15 @@ func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
 
 func wantOwnStills(t *testing.T, r *running, history *History) {
 	r.await(12)
-	frames := r.got()[0]
+	frames, asked := r.got()[0], time.Now()
 	numbers := numbersOf(frames)
 	for i := 8; i < 12; i++ {
 		got, err := history.Still(t.Context(), client.StillRequest{Captured: frames[i].Captured})
 		if err != nil {
 			t.Fatal(err)
+		}
+		if got.FilmedBy.IsZero() || got.FilmedBy.After(asked) {
+			t.Errorf("frame %d had been encoded by %v, and is said to be filmed by %v", numbers[i], asked, got.FilmedBy)
 		}
 		picture := testkit.Must(jpeg.Decode(bytes.NewReader(got.JPEG)))
 		if testcard.Number(picture) != numbers[i] || numbers[i] == numbers[i-1] || picture.Bounds().Dx() != 1408 || got.OfLayer {

@@ -32,6 +32,7 @@ type tape struct {
 	// Where it went on after a gap, as another writer's stream does, and where one begins.
 	gaps, headers []int64
 	frames        frames
+	reads         reads
 	cutOff        bool // the decoder is given no more
 }
 
@@ -73,6 +74,9 @@ func (r *tape) add(life context.Context, data []byte, ended error) {
 	}
 	r.head = append(r.head, data[:min(len(data), tapedHead-len(r.head))]...)
 	r.tail.Write(data)
+	if len(data) > 0 {
+		r.reads.add(r.base+int64(r.tail.Len()), time.Now())
+	}
 	r.findRepeats(r.base + int64(r.tail.Len()-len(data)))
 	r.follow(data, burst)
 	r.grewAt, r.ended = time.Now(), ended
@@ -147,6 +151,7 @@ func (r *tape) splice(header []byte, at int64) {
 	}
 	r.gaps, r.headers, r.cutOff = moved(r.gaps), moved(r.headers), false
 	r.frames.origin += int64(len(header)) - at
+	r.reads.origin += int64(len(header)) - at
 	stream := append(bytes.Clone(header), r.from(at)...)
 	r.head, r.tail, r.base, r.given = bytes.Clone(stream[:min(len(stream), tapedHead)]), *bytes.NewBuffer(stream), 0, 0
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/still"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/footage"
@@ -75,6 +76,9 @@ func TestAnyRelayGivesAStillAndItsRest(t *testing.T) {
 		d, err := still.Parse(whole.Header.Get(still.Header))
 		if err != nil || !d.Exact || d.Width != 64 || d.Source != still.Original || !strings.HasSuffix(whole.body, fmt.Sprint(" ", frame.Timestamp)) {
 			t.Fatalf("%s with %+v", whole.Status, d)
+		}
+		if d.FilmedBy.Before(d.Time) || d.Estimated == (d.Basis == media.FromCapture) {
+			t.Errorf("it is not said by when it was filmed: %+v", d)
 		}
 		next := relays[(i+1)%len(relays)].url + path
 		if rest := call("GET", next, pass, "", "Range", "bytes=700-", "If-Range", whole.Header.Get("ETag")); rest.StatusCode != http.StatusPartialContent || rest.body != whole.body[700:] {

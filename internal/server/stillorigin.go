@@ -70,6 +70,7 @@ func (s *stills) ownStill(ctx context.Context, q stillQuery) (stillBody, *proble
 			return stillBody{}, refuse(http.StatusBadGateway, "the camera could not make a still of that frame; its log says why")
 		case news.Keyframe != nil:
 			d, data := still.OfKeyframe(news.Keyframe, time.Now().Add(-transport.Now().Sub(news.Keyframe.Captured)))
+			d.FilmedBy = time.Now()
 			d.OffsetMs = news.Offset.Milliseconds()
 			no := s.date(ctx, q.Camera, &d)
 			return stillBody{Description: d, from: q.Start(d), Reader: bytes.NewReader(data[q.Start(d):])}, no

@@ -175,6 +175,7 @@ func (a *Archiver) Frame(f camera.Reencoded) {
 	defer a.mu.Unlock()
 	next := unit{Unit: f.Unit, basis: string(a.Basis), reencoded: true, damaged: f.Damaged, feared: f.Doubted, segmented: f.Segmented, connection: f.Connection}
 	next.untimed, next.called, next.stated = !f.Called.IsZero(), f.Called.Sub(a.began), f.Interval
+	next.receipt = receiptOf(f, a.began)
 	if f.Connection > a.connection {
 		next.after, a.layerAfter = cmp.Or(a.layerAfter, archive.Source), ""
 		a.connection, a.ended = f.Connection, nil

@@ -23,14 +23,17 @@ const (
 	longestStall = mostLength - pieceLength - idle
 	// A source's clock may be so slow or so fast, and be taken to drift, as it is for a live picture.
 	slowClock, fastClock = 0.0012, 0.0025
+	// mostSilences wait for a frame that can be kept. That is more than a name has room for.
+	mostSilences = 64
 )
 
 // unit is a picture, with all that is needed to date it.
 type unit struct {
 	ingest.Unit
 	arrived    time.Duration // by a clock that is never set, and before it was Held
-	epoch      time.Time     // what the wall clock now says that the zero of that was
-	basis      string        // unless it says when it was Captured
+	receipt    receipt
+	epoch      time.Time // what the wall clock now says that the zero of that was
+	basis      string    // unless it says when it was Captured
 	reencoded  bool
 	damaged    bool          // before it was reencoded
 	feared     bool          // that is, and no loss is proved
@@ -99,6 +102,9 @@ type cutter struct {
 	began                 time.Duration // when the connection's first keyframe came, or its queue last drained
 	reordered             bool          // it may have B-frames
 
+	heard    hearing
+	silences []silence // since the last unit that was kept
+
 	arrived time.Duration   // when the last was handed to us
 	held    time.Duration   // for so long before that
 	ended   <-chan struct{} // its connection's
@@ -120,6 +126,7 @@ func (c *cutter) admit(u unit) {
 		c.interrupt(cmp.Or(u.after, archive.Source))
 	}
 	c.ended, c.segmented = u.Ended, u.segmented
+	c.silences = append(c.silences[max(0, len(c.silences)-mostSilences):], u.receipt.silences...)
 	lookup := telemetry.Lookup{Log: u.Telemetry, Stamp: u.PTS, Arrived: u.Arrived}
 	u.locate()
 	data := sample(u.Unit)
@@ -162,7 +169,8 @@ func (c *cutter) admit(u unit) {
 		c.open.damage(min(c.firstMissing(), u.PTS-back-c.open.first), blame)
 	} else if d := c.open; d != nil && (u.Lost || (garbled || spreads) && !d.damaged) {
 		// A silence that is a hole by itself is listed as one with no frames.
-		if from := c.firstMissing(); u.Lost || from < c.newest-d.first || !isHole(u.PTS-c.newest, d.step) {
+		lost := u.Lost && !c.mayHaveBeenOff(u)
+		if from := c.firstMissing(); lost || from < c.newest-d.first || !isHole(u.PTS-c.newest, d.step) {
 			d.damage(from, blame)
 		}
 	}
@@ -186,7 +194,8 @@ func (c *cutter) admit(u unit) {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
 	d.lookups, d.arrivals, d.sizes = append(d.lookups, lookup), append(d.arrivals, u.arrived), append(d.sizes, len(u.Data))
-	d.pending, d.bytes = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry}), d.bytes+len(data)+unitOverhead
+	d.pending = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry, Received: d.receive(u, c.silences)})
+	d.bytes, c.silences = d.bytes+len(data)+unitOverhead, nil
 	if min(c.offset, d.quickest)-(u.arrived-u.PTS) > d.step/4 {
 		c.began = u.arrived // a queue is draining, in which a true pause comes as quickly as a step would
 	}
@@ -253,7 +262,7 @@ func (c *cutter) endsBefore(u unit, header parameters, key bool) bool {
 		soFar = length
 	}
 	if !key {
-		return length >= mostLength || d.bytes >= mostBytes && newest || d.bytes >= mostBytes+ingest.MaxUnit
+		return length >= mostLength || d.bytes >= mostBytes && newest || d.bytes >= mostBytes+ingest.MaxUnit || c.outgrowsName(u)
 	}
 	// A finished piece keeps its date. So while that may still prove wrong, it goes on for as long as its name has room for its flaws.
 	flawed := d.Keyless || d.damaged || len(d.Flaws) > 0 && d.knowsStep()
@@ -285,11 +294,7 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 		if elapsed := float64(u.PTS - before.first); before.quickest < c.offset || float64(before.slowest-before.quickest) < elapsed/2 {
 			c.offset += min(max(before.quickest-c.offset, -time.Duration(fastClock*elapsed)), time.Duration(slowClock*elapsed))
 		}
-		if u.Lost {
-			d.Cause = archive.Loss
-		} else if isHole(u.PTS-c.newest, d.step) {
-			d.Cause = archive.Source
-		}
+		d.Cause, d.followsLoss = cmp.Or(c.causeBefore(u, d.step), d.Cause), u.Lost
 		if !key {
 			d.parameters, d.Format, d.epoch, d.fixed = before.parameters, before.Format, before.epoch, before.Start.Add(before.passed(u.PTS-before.first))
 		}
@@ -325,12 +330,18 @@ func (c *cutter) date() {
 	if before != nil || d.Cause != archive.None {
 		d.Gap = max(0, d.Start.Sub(c.last.End()))
 	}
+	if d.Cause == archive.Restart || d.Cause == archive.Disk {
+		d.Gap = max(0, d.Start.Sub(resumedAfter(c.last)))
+	}
 	if before == nil {
 		return
 	}
 	since := d.first + d.written[0] - before.first - before.written[len(before.written)-1]
 	if d.Cause == archive.Source && (!isHole(since, d.step) || isPace(slices.Concat(before.steps, []time.Duration{since}, d.steps), len(before.steps))) {
 		d.Cause = archive.None // B-frames have filled it, or the camera has slowed
+	}
+	if d.Cause == archive.None && d.followsLoss {
+		d.Cause = archive.Loss
 	}
 	if d.Cause == archive.None && d.written[0] < 0 && before.damaged && before.mended == 0 {
 		d.Cause = before.blame // those are built on the damage
@@ -347,6 +358,7 @@ func (c *cutter) emit(frames int, last bool) {
 	c.mendUntimed()
 	taken := d.take(frames)
 	c.date()
+	d.stateArrivals(c.untimed != nil)
 	d.locate(c.rush.Draining(), last)
 	data := d.encode(taken)
 	d.Size, d.waited = d.Size+int64(len(data)), len(d.pending)

@@ -48,11 +48,13 @@ type draft struct {
 	lookups  []telemetry.Lookup // of both
 	arrivals []time.Duration    // likewise
 	sizes    []int
+	log      arrivalLog
 	bytes    int
 	step     time.Duration // the usual one between frames
 
 	quickest, slowest time.Duration // of its frames' arrivals, less their timestamps
 	predicted         bool          // some of its frames are no keyframes
+	followsLoss       bool          // of packets, just before it
 	damaged           bool
 	blame             archive.Cause  // for that
 	sound             time.Duration  // until when it is not
@@ -137,24 +139,8 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 	if d.knowsStep() {
 		d.step = min(max(ms, slices.Sorted(slices.Values(steps))[(len(steps)-1)/2]), longestStep)
 	}
-	d.Length, d.Flaws = (d.written[len(d.written)-1] + d.step).Round(ms), nil
-	losses := d.past
-	if d.damaged {
-		losses = append(slices.Clip(losses), d.loss())
-	}
-	for i, step := range steps {
-		lost := func(f archive.Flaw) bool { return d.written[i+1] > f.From && d.written[i] < f.To }
-		if isHole(step, d.step) && !isPace(d.steps, i) && d.written[i] >= 0 && !slices.ContainsFunc(losses, lost) {
-			d.Flaws = append(d.Flaws, archive.Flaw{Cause: archive.Source, From: (d.written[i] + d.step).Truncate(ms), To: d.written[i+1].Truncate(ms)})
-		}
-	}
-	d.Flaws = d.passOverSlowness(d.Flaws)
-	for _, f := range losses {
-		if f.From < d.Length {
-			d.Flaws = append(d.Flaws, archive.Flaw{Cause: f.Cause, From: max(0, f.From).Truncate(ms), To: min(f.To.Round(ms), d.Length)})
-		}
-	}
-	d.Flaws = archive.FitFlaws(d.Flaws)
+	d.Length = (d.written[len(d.written)-1] + d.step).Round(ms)
+	d.Flaws = d.gapsAndDamage(steps)
 	return frames
 }
 
@@ -163,7 +149,7 @@ func (d *draft) encode(taken []archive.Frame) []byte {
 	before := len(d.frames) - len(taken)
 	d.encoder.Revise(d.frames[:before])
 	for i, f := range d.frames[before:] {
-		taken[i].At, taken[i].Telemetry = f.At, f.Telemetry
+		taken[i].At, taken[i].Telemetry, taken[i].Lead = f.At, f.Telemetry, f.Lead
 	}
 	if d.ownStep == 0 {
 		return d.encoder.Fragment(d.Piece, taken)

@@ -21,12 +21,22 @@ type lane struct {
 type lanes struct {
 	all    []*lane // the last is the newest
 	unkept int     // by those that are gone
+	latest *cutter // to be given a unit
 }
 
 func (ls *lanes) newest() *lane { return ls.all[len(ls.all)-1] }
 
 // of returns the cutter for a unit.
 func (ls *lanes) of(u unit) *cutter {
+	c := ls.cutterOf(u)
+	if ls.latest != nil {
+		c.heard = c.heard.or(ls.latest.heard)
+	}
+	ls.latest = c
+	return c
+}
+
+func (ls *lanes) cutterOf(u unit) *cutter {
 	if u.after == archive.Disk {
 		for _, l := range ls.all {
 			l.interrupt(archive.Disk)

@@ -14,5 +14,10 @@ func (d *draft) locate(draining, final bool) {
 	for i := range d.frames {
 		by := telemetry.Recorded{At: d.zero.Add(d.passed(d.frames[i].At)), Fitted: d.gain > 0, Draining: draining && d.settling && d.gain == 0 || d.backlog}
 		d.lookups[i].Renew(&d.frames[i].Telemetry, by, near)
+		if came := d.lookups[i].Came; d.frames[i].Telemetry.ByArrival && !came.IsZero() {
+			d.frames[i].Lead = max(ms, d.origin.Add(d.log.received[i]).Sub(came).Round(ms))
+		} else {
+			d.frames[i].Lead = 0
+		}
 	}
 }

@@ -19,6 +19,9 @@ const (
 
 // add takes the next unit in the order of decoding.
 func (c *cutter) add(u unit) {
+	if !u.verdict {
+		u.receipt = c.heard.receive(u, c.roaming)
+	}
 	if u.after != "" || u.Lost {
 		c.resolve()
 	}

@@ -169,13 +169,15 @@ func TestATimeIsCutToItsMillisecondAsItIsForARelay(t *testing.T) {
 
 func TestALossBetweenTwoPiecesIsKnownToHaveNoFrames(t *testing.T) {
 	t.Parallel()
-	r := newRig(t)
-	r.send(plain().units[:400], func(i int, u *unit) bool { u.Lost = i == 300; return i < 175 || i >= 300 })
-	r.stop()
-	r.wantListed(16*second, "h264 0-16, loss 7-12")
-	_, _, err := cut(t, r.store(), between(8*second, 9*second))
-	if no, _ := errors.AsType[*archive.Refusal](err); no == nil || no.Status != http.StatusNotFound {
-		t.Errorf("a clip of it gets %v", err)
+	for from, want := range map[int]string{280: "loss 11.2-12", 175: "source 7-12"} { // the second may be a camera that was off
+		r := newRig(t)
+		r.send(plain().units[:400], func(i int, u *unit) bool { u.Lost = i == 300; return i < from || i >= 300 })
+		r.stop()
+		r.wantListed(16*second, "h264 0-16, "+want)
+		_, _, err := cut(t, r.store(), between(time.Duration(from+5)*frame, 295*frame))
+		if no, _ := errors.AsType[*archive.Refusal](err); no == nil || no.Status != http.StatusNotFound {
+			t.Errorf("a clip of it gets %v", err)
+		}
 	}
 }
 

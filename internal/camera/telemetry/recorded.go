@@ -50,6 +50,8 @@ type Lookup struct {
 	Log     *Log
 	Stamp   time.Duration
 	Arrived time.Time
+	// Came is the earliest that what Renew has found can have reached the agent, if that is matched by its arrival.
+	Came time.Time
 
 	by       Recorded      // as it last was
 	upstream time.Duration // which is not known until its source has been decoded for a while
@@ -65,13 +67,13 @@ func (k *Lookup) Renew(has *media.Telemetry, by Recorded, near time.Duration) {
 		return
 	}
 	k.by, k.upstream = by, upstream
-	if found, known := k.Log.atRecorded(k.Stamp, k.Arrived, by); known && (found.JSON != "" || has.ByArrival) {
-		*has = found
+	if found, came, known := k.Log.atRecorded(k.Stamp, k.Arrived, by); known && (found.JSON != "" || has.ByArrival) {
+		*has, k.Came = found, came
 	}
 }
 
 // atRecorded is At for a picture that is recorded. It returns false once it has forgotten.
-func (l *Log) atRecorded(stamp time.Duration, arrived time.Time, r Recorded) (media.Telemetry, bool) {
+func (l *Log) atRecorded(stamp time.Duration, arrived time.Time, r Recorded) (found media.Telemetry, came time.Time, known bool) {
 	l.mu.Lock()
 	t, hasKLV := l.timelines.at(arrived), reaches(l.klv, mostReadings, arrived.Add(-media.TelemetryLasts))
 	l.mu.Unlock()
@@ -89,13 +91,14 @@ func (l *Log) atRecorded(stamp time.Duration, arrived time.Time, r Recorded) (me
 		doubt = max(0, captured.Sub(live)-time.Duration(camera.leftOut.Load()))
 		captured = captured.Add(-doubt)
 	}
-	found := l.at(stamp, arrived, captured, true)
+	found = l.at(stamp, arrived, captured, true)
 	if found.ByArrival {
+		came = captured.Add(-found.Age)
 		found.Age += doubt
 	}
 	camera.mu.Lock()
 	defer camera.mu.Unlock()
-	return found, hasKLV && reaches(camera.posted, mostPosts, cmp.Or(captured, arrived))
+	return found, came, hasKLV && reaches(camera.posted, mostPosts, cmp.Or(captured, arrived))
 }
 
 // reaches reports whether none of some readings since a time has been forgotten.

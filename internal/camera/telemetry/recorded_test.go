@@ -35,7 +35,7 @@ func TestARecordedFramesReadingIsAsOldAsItsRecordingSays(t *testing.T) {
 			l = l.Picture(radio)
 		}
 		recorded := zero.Add(5*time.Second + tc.later)
-		if got, _ := l.atRecorded(5*time.Second, zero.Add(9*time.Second), Recorded{At: recorded}); got.JSON != fmt.Sprintf(`{"at":%q}`, tc.want) || got.Age != tc.age || !got.ByArrival {
+		if got, _, _ := l.atRecorded(5*time.Second, zero.Add(9*time.Second), Recorded{At: recorded}); got.JSON != fmt.Sprintf(`{"at":%q}`, tc.want) || got.Age != tc.age || !got.ByArrival {
 			t.Errorf("%s: %+v", rule, got)
 		}
 	}
@@ -48,7 +48,7 @@ func TestVideoThatIsAMinuteBehindGetsWhatWasPostedAsItWasTaken(t *testing.T) {
 		l.Post(zero.Add(at), fmt.Sprintf(`{"at":%q}`, at))
 		l.Video(zero.Add(at), at/2)
 	}
-	if got, _ := l.atRecorded(time.Minute, zero.Add(2*time.Minute), Recorded{At: zero.Add(time.Minute)}); got.JSON != `{"at":"1m0s"}` || got.Age != 0 {
+	if got, _, _ := l.atRecorded(time.Minute, zero.Add(2*time.Minute), Recorded{At: zero.Add(time.Minute)}); got.JSON != `{"at":"1m0s"}` || got.Age != 0 {
 		t.Errorf("it gets %+v", got)
 	}
 }
@@ -58,7 +58,7 @@ func TestALogSaysWhenItHasForgottenAFramesPost(t *testing.T) {
 	zero := time.Unix(1e9, 0)
 	for n := range time.Duration(mostPosts + 1) {
 		l.Post(zero.Add(n*time.Millisecond), `{"a":1}`)
-		if _, known := l.atRecorded(0, zero, Recorded{At: zero}); known != (n < mostPosts) {
+		if _, _, known := l.atRecorded(0, zero, Recorded{At: zero}); known != (n < mostPosts) {
 			t.Fatalf("after %d more, known is %v", n, known)
 		}
 	}

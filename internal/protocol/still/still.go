@@ -105,10 +105,14 @@ type Description struct {
 	// AgeMs is how old the frame was when the camera's relay began to answer, by that relay's clock. A publisher leaves it out.
 	AgeMs int64 `json:"age_ms,omitempty"`
 	// Time is that of its Basis, by the clock of whoever kept it.
-	Time      time.Time   `json:"time"`
-	Basis     media.Basis `json:"basis"`
-	Source    Source      `json:"of"`
-	Telemetry *Telemetry  `json:"telemetry,omitempty"`
+	Time  time.Time   `json:"time"`
+	Basis media.Basis `json:"basis"`
+	// Estimated says that Time is not proved to be its capture. String sets it.
+	Estimated bool `json:"estimated"`
+	// FilmedBy is a time by which the frame had reached whoever kept it.
+	FilmedBy  time.Time  `json:"filmed_by,omitzero"`
+	Source    Source     `json:"of"`
+	Telemetry *Telemetry `json:"telemetry,omitempty"`
 
 	Type   string `json:"type"`
 	Width  int    `json:"width"`
@@ -131,6 +135,8 @@ func (d Description) Extension() string { return extensions[d.Type] }
 
 func (d Description) String() string {
 	d.Time = d.Time.UTC().Truncate(time.Millisecond)
+	d.FilmedBy = d.FilmedBy.UTC().Add(time.Millisecond - 1).Truncate(time.Millisecond)
+	d.Estimated = d.Basis != media.FromCapture
 	text, _ := json.Marshal(d) // only a year past 9999 fails, and is then not parsed
 	return inASCII(string(text))
 }
