@@ -17,4 +17,6 @@ test('what is no flat object is no telemetry', () => {
 
 test('a still says when its telemetry was matched only by arrival', () => {
   assert.deepEqual(captions(parseTelemetry('{"distance_m":38.6}', 0, true)), ['distance 38.6 m', 'matched only by arrival']);
+  assert.deepEqual(captions(parseTelemetry('{"a":1}', 80, true)), ['a 1', 'matched only by arrival']);
+  assert.equal(captions(parseTelemetry('{"a":1}', 3000, true))[0], 'STALE: it came 3 s before this frame’s estimated time');
 });

@@ -39,14 +39,14 @@ const rows = ({ values, byArrival }) => Object.entries(values).map(([name, value
 }).concat(byArrival ? [['matched', 'only by arrival']] : []);
 
 /** @param {Telemetry} telemetry */
-const staleness = ({ stale, age }) => (stale ? `STALE: measured ${age < 120_000 ? `${Math.floor(age / 1000)} s` : `over ${Math.floor(age / 60_000)} min`} before this frame` : '');
+const staleness = ({ stale, age, byArrival }) => (stale ? `STALE: ${byArrival ? 'it came' : 'measured'} ${age < 120_000 ? `${Math.floor(age / 1000)} s` : `over ${Math.floor(age / 60_000)} min`} before this frame${byArrival ? '’s estimated time' : ''}` : '');
 
 /**
  * Returns what a still says of it.
  * @param {Telemetry} telemetry
  */
 export function captions(telemetry) {
-  const age = staleness(telemetry) || telemetry.age && `measured up to ${telemetry.age} ms earlier:`;
+  const age = staleness(telemetry) || !telemetry.byArrival && telemetry.age && `measured up to ${telemetry.age} ms earlier:`;
   return [...age ? [age] : [], ...rows(telemetry).map((row) => row.join(' '))];
 }
 

@@ -1,6 +1,7 @@
 // @ts-check
 
 import { el, refill } from '../page.js';
+import { SILENT, notable } from './arrivals.js';
 import { list } from './store.js';
 import { sentence, titleOf, utc } from './words.js';
 
@@ -113,6 +114,9 @@ export class Bar {
       el('button', { 'data-key': `${period.kind} ${period.from}`, onclick: () => this.#goTo(Math.max(period.from, this.from)) },
         el('i', { className: period.kind }), `${clock(period.from)} – ${clock(period.to)}`,
         el('small', {}, period.kind === 'hole' ? `${titleOf(period)}. ${sentence(period.why)}` : titleOf(period)))));
+    const { longest, more } = notable(this.periods.flatMap(({ silences = [] }) => silences).filter(({ from, to }) => to >= this.from && from < this.to));
+    items.push(...longest.map(({ from, to }) => el('li', {}, `${clock(from)} – ${clock(to)}`, el('small', {}, `${SILENT}.`))));
+    if (more) items.push(el('li', {}, `And ${more} shorter ${more > 1 ? 'silences' : 'silence'}.`));
     refill(periods, [...items, ...within.length > MOST_LISTED ? [el('li', {}, `And ${within.length - MOST_LISTED} more. Choose a shorter bar.`)] : []]);
   }
 }

@@ -3,6 +3,7 @@
 import { el } from '../page.js';
 import { saveFile } from '../player/still.js';
 import { guardUnsaved } from '../player/unsaved.js';
+import { timesOf } from './arrivals.js';
 import { takesToSave } from './periods.js';
 import { clip, list } from './store.js';
 import { verdict } from './verdict.js';
@@ -13,8 +14,6 @@ const patienceFor = (/** @type {number} */ length) => Math.min(130_000, 15_000 +
 
 // Chromium drops a page's downloads past ten in a second, and does not say so.
 const BETWEEN_FILES = 250;
-
-const TIMED_BY = { capture: 'Times are of capture.', arrival: 'Times are of arrival: the camera’s own delay is not known.', recorded: 'Times are those at which a file was played.' };
 
 /** The clip that is being chosen, and its download. */
 export class Clipper {
@@ -113,11 +112,12 @@ export class Clipper {
   }
 }
 
-/** @param {import('./store.js').Clip} clip */
-function receipt({ file, start, end, basis, sha256, checked }) {
+/** @param {import('./store.js').Clip} saved */
+function receipt(saved) {
+  const { file, start, end, sha256, checked } = saved;
   const sum = new File([`${sha256}  ${file.name}\n`], `${file.name}.sha256`);
   return [
-    el('p', {}, 'Saved ', el('b', {}, file.name), `, from ${utc(start)} to ${utc(end)} UTC. ${TIMED_BY[basis]}`),
+    el('p', {}, 'Saved ', el('b', {}, file.name), `, from ${utc(start)} to ${utc(end)} UTC. ${timesOf(saved)}`),
     el('p', {}, checked ? 'SHA-256, checked here: ' : 'SHA-256, which only a page on HTTPS can check: ', el('code', {}, sha256)),
     el('p', {}, el('button', { onclick: () => saveFile(sum) }, 'Save the checksum')),
   ];

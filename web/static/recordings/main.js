@@ -3,10 +3,10 @@
 
 import { pointAt } from '../links.js';
 import { api, el, learnAllRelays, poll, settings, token } from '../page.js';
-import { VERBS } from '../player/review/captions.js';
 import { Magnifier } from '../player/review/magnifier.js';
 import { showTelemetry } from '../player/telemetry.js';
 import { address, bookmark, timeIn } from './address.js';
+import { filmedBy, lateness, lead, whenFilmed } from './arrivals.js';
 import { Bar } from './bar.js';
 import { Clipper } from './clipper.js';
 import { Playback } from './playback.js';
@@ -39,8 +39,10 @@ function render() {
   if (missing) [headline, cause] = [titleOf(missing), sentence(missing.why)];
   else if (failure) [headline, cause] = ['No picture', sentence(failure)];
   parts.cover.ariaBusy = `${busy}`;
-  write(parts, { headline, cause, play: playing ? 'Pause' : 'Play', ...shown?.presented && !missing ? caption(shown) : { when: `${utc(time)} UTC`, remark: '' } });
-  showTelemetry(parts.telemetry, shown?.presented && !missing ? telemetryAt(shown.clip, shown.presented) : undefined);
+  write(parts, { headline, cause, play: playing ? 'Pause' : 'Play', ...shown?.presented && !missing ? caption(shown) : { when: `${utc(time)} UTC`, by: '', remark: '' } });
+  const position = shown?.presented && !missing ? telemetryAt(shown.clip, shown.presented) : undefined;
+  showTelemetry(parts.telemetry, position);
+  write(parts, { lead: shown && position ? lead(position.came, filmedBy(shown)) : '' });
   if (!picking) fields.time.valueAsNumber = 1000 * Math.floor(time / 1000);
   bar.point(time, clipper);
   offerTakes([...new Set([{ from: time, to: time }, clipper].flatMap((interval) => rivalTakes(bar.periods, interval)))]);
@@ -51,13 +53,15 @@ function render() {
  * Says what the frame on the screen is, which while another loads is not the one at the bar's thumb.
  * @param {import('./part.js').Part} part
  */
-function caption({ presented, take, clip: { basis } }) {
+function caption(part) {
+  const { presented, take, clip } = part;
   const periods = seenIn(bar.at(presented + 1), take);
-  const { late_ms: late, unchecked } = periods.find((period) => period.take === take) ?? {};
+  const { unchecked } = periods.find((period) => period.take === take) ?? {};
   const damage = periods.find(isDamage);
-  const behind = basis === 'arrival' && late && late >= 1000 ? `Frames here came up to ${(late / 1000).toFixed(1)} s after their times.` : '';
+  const by = filmedBy(part);
+  const behind = lateness(clip, presented, by);
   const doubts = unchecked ? `${UNCHECKED} ${behind}` : behind;
-  return { when: `${basis === 'arrival' ? 'Received about' : VERBS[basis]} ${utc(presented)} UTC`, remark: damage ? `${titleOf(damage)}. ${sentence(damage.why)}` : doubts };
+  return { ...whenFilmed(clip.basis, presented, by), remark: damage ? `${titleOf(damage)}. ${sentence(damage.why)}` : doubts };
 }
 
 /** @param {string[]} takes */

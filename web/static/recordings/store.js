@@ -4,8 +4,9 @@
 import { knownRelays, passOver, token } from '../page.js';
 import { sha256 } from '../player/digest.js';
 import { fetchWithToken } from '../player/http.js';
+import { parseSilences } from './arrivals.js';
 import { nearestFrame, spansOf } from './periods.js';
-import { readingsIn } from './readings.js';
+import { noteIn } from './readings.js';
 
 /**
  * @typedef {object} Period
@@ -18,7 +19,7 @@ import { readingsIn } from './readings.js';
  * @property {string} [take] A hole has it if another take has frames of its time.
  * @property {boolean} [withheld] It is unknown only because the token does not open that time.
  * @property {string} [codec]
- * @property {number} [late_ms]
+ * @property {import('./periods.js').Interval[]} [silences] Those that were listed with it. Only the first span of a list has them.
  * @property {boolean} [unchecked] It is recorded, and may have damage that no hole tells of.
  *
  * @typedef {object} Clip
@@ -28,6 +29,10 @@ import { readingsIn } from './readings.js';
  * @property {number} next Where a further part begins, or NaN.
  * @property {'capture' | 'arrival' | 'recorded'} basis
  * @property {import('./readings.js').Reading[]} readings
+ * @property {(number | null)[]} received How long after its start each frame reached the agent, in the order of showing. It may be empty.
+ * @property {import('./periods.js').Interval[]} silences
+ * @property {number} filmedBy Or NaN.
+ * @property {number} late
  * @property {string} sha256
  * @property {boolean} checked A page on plain HTTP has no way to.
  *
@@ -98,6 +103,7 @@ export async function list(camera, from, to) {
   const periods = [];
   for (;;) {
     const listing = JSON.parse(await (await get(`/api/recordings/${camera}?${between(from, to)}`, {})).body.text());
+    Object.assign(listing.spans[0] ?? {}, { silences: parseSilences(listing.silences) });
     for (const [kind, all] of Object.entries({ unknown: listing.unknown, recorded: listing.spans, hole: [...listing.holes, ...listing.take_holes ?? []] })) {
       for (const period of all) periods.push({ ...period, kind, from: Date.parse(period.from), to: Date.parse(period.to) });
     }
@@ -146,8 +152,10 @@ export async function clip({ camera, from, to, take }, options) {
   const { headers, body } = await get(`/api/recordings/${camera}/clip?${between(from, to)}&part=1${take ? `&take=${encodeURIComponent(take)}` : ''}`, options);
   const label = (/** @type {string} */ name) => headers.get(`Steadycast-${name}`) ?? '';
   if (isSecureContext && await sha256(await body.arrayBuffer()) !== label('Sha256')) throw new Error('The clip was damaged on the way.');
-  const [start, end, next] = ['Start', 'End', 'Next'].map((name) => Date.parse(label(name)));
+  const [start, end, next, filmedBy] = ['Start', 'End', 'Next', 'Filmed-By'].map((name) => Date.parse(label(name)));
   const name = /filename="?([^"]+)/.exec(headers.get('Content-Disposition') ?? '')?.[1] ?? `${camera}.mp4`;
   const basis = /** @type {Clip['basis']} */ (label('Basis'));
-  return { file: new File([body], name, { type: 'video/mp4' }), start, end, next, basis, sha256: label('Sha256'), checked: isSecureContext, readings: await readingsIn(body) };
+  const { telemetry: readings = [], arrivals } = await noteIn(body);
+  const arrived = { filmedBy, late: Number(label('Late-Ms')), received: arrivals?.received_ms ?? [], silences: parseSilences(arrivals?.silences) };
+  return { file: new File([body], name, { type: 'video/mp4' }), start, end, next, basis, sha256: label('Sha256'), checked: isSecureContext, readings, ...arrived };
 }
