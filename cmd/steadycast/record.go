@@ -60,6 +60,7 @@ func (f recordFlags) start(name string, source *camera.Camera, publisher func() 
 		return nil, fmt.Errorf("--record: %w", archiver.ErrNeedsH264)
 	}
 	c.Camera, c.Basis, c.Codec, c.Publisher = name, source.Source.Basis(), source.Codec, publisher
+	c.Unchecked = source.Source.Unchecked
 	recorder, err := archiver.Start(c)
 	if err != nil {
 		return nil, fmt.Errorf("--record: %w", err)

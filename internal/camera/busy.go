@@ -103,7 +103,7 @@ func (d *dater) countQueue(p *picture) {
 // delay returns what the age of recent pictures is made of.
 func (d *dater) delay() media.SourceDelay {
 	delay := d.meter.Delay()
-	delay.Backlog += d.unseen + d.listed
+	delay.Backlog += d.unseen + d.listed + d.segments.polled
 	delay.Overloaded = d.own+d.unseen > max(delay.Backlog/2, 2*backlog.Noise)
 	return delay
 }

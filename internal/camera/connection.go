@@ -25,7 +25,8 @@ type connection struct {
 	stream    *ingest.Stream
 	url       Source // where redirects have led
 	observers observers
-	other     io.Reader // in place of units, if ffmpeg must read its format
+	other     io.Reader      // in place of units, if ffmpeg must read its format
+	web       ingest.WebBody // if that is a server's answer
 	replay    replay
 	sequel    io.Reader     // the same, of a writer who followed its units. It is set before it has ended
 	decoded   bool          // it has had a decoder
@@ -53,9 +54,13 @@ func (s Source) take(ctx context.Context, stream *ingest.Stream) (*connection, e
 	switch {
 	case err == nil:
 		c.replay.add(datedUnit{Unit: first}, false)
-		go c.read(ctx, s.remote())
+		go c.read(ctx, s.remote() && !first.Segmented)
+	case errors.As(err, &other) && s.Synchronised:
+		stream.Close(errTellsNoTime)
+		return nil, errTellsNoTime
 	case errors.As(err, &other):
 		c.other = stream.Link.Records.Watch(other)
+		c.web, _ = other.Reader.(ingest.WebBody)
 	default:
 		stream.Close(err)
 		return nil, inWords(err)
@@ -63,9 +68,9 @@ func (s Source) take(ctx context.Context, stream *ingest.Stream) (*connection, e
 	return c, nil
 }
 
-func (c *connection) read(ctx context.Context, remote bool) {
+func (c *connection) read(ctx context.Context, replaceable bool) {
 	watchdog := newWatchdog(recordedPatience, func() {
-		if remote { // a pipe's writer cannot call again
+		if replaceable { // a pipe's writer cannot call again, and a playlist would bring its last segments twice
 			c.stream.Close(errSilent)
 		}
 	})
@@ -90,6 +95,10 @@ func (c *connection) read(ctx context.Context, remote bool) {
 func (c *connection) hangUp() { c.stream.Close(nil) }
 
 func (c *connection) drain() {
+	if c.web.Drain != nil {
+		c.web.Drain()
+		return
+	}
 	_ = c.stream.Finish() // the intake is told the same
 	c.hangUp()
 }
@@ -106,7 +115,7 @@ func (c *connection) decode(ctx context.Context, s Source) (*decoder, error) {
 		s.stalledAt = c.stalledAt
 	}
 	if c.other != nil && s.keeping {
-		d, err := s.decodeSpooled(ctx, spooled{Reader: c.other, link: c.stream.Link, hangUp: func(error) { c.hangUp() }, drain: c.drain, piped: !s.remote()})
+		d, err := s.decodeSpooled(ctx, spooled{Reader: c.other, link: c.stream.Link, hangUp: func(error) { c.hangUp() }, drain: c.drain, piped: !s.remote(), called: c.web.Asked})
 		return d, c.url.discreet(err)
 	} else if c.other != nil {
 		s.feed = func(_ *decoder, ffmpeg io.Writer) error {

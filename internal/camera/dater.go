@@ -60,7 +60,8 @@ type dater struct {
 
 	// The last picture's backlog, the part that our decoder caused, and what it may have added that no timestamp shows.
 	backlog, own, unseen time.Duration
-	listed               time.Duration    // see picture
+	listed               time.Duration // see ingest.Unit
+	segments             segments
 	queued               [3]time.Duration // see countQueue
 	stays                stays
 	catchUp              catchUp
@@ -107,22 +108,28 @@ func (d *dater) reconnect(now time.Time) {
 func (d *dater) date(p *picture) (ok bool) {
 	followed := d.follow(*p)
 	heard := d.source.tap.Heard()
-	d.meter.Reporting, d.meter.Large, d.listed = heard.Reporting, p.large, p.listed
-	p.captured, ok = d.meter.Date(p.arrived.Add(-p.listed), p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
+	arrived := d.segments.arrival(*p)
+	d.meter.Reporting, d.meter.Large, d.listed = heard.Reporting, p.large, d.listedFor(*p)
+	p.captured, ok = d.meter.Date(arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.decoding(*p), Waited: 2*p.held > d.held(*p),
 	})
+	p.captured, heard.Report = p.captured.Add(-d.listed), d.reportFor(*p, arrived, heard)
 	d.source.source.observers.telemetry.Link(heard.RoundTrip + heard.Latency)
 	d.source.source.observers.telemetry.Upstream(d.upstream(*p))
-	d.blame(*p)
-	d.countQueue(p)
-	d.countCatchUp(p)
-	d.followStay(p)
+	if d.segments.are {
+		d.own, d.unseen = 0, p.arrived.Sub(p.unit.Arrived)
+	} else {
+		d.blame(*p)
+		d.countQueue(p)
+		d.countCatchUp(p)
+		d.followStay(p)
+	}
 	p.margin += d.unparsed()
 	if followed && d.meter.OnTime() {
 		d.onTime = d.last
 	}
-	if ok = ok && !heard.Pending; heard.Report != d.report && d.meter.Steady() {
+	if ok = ok && !heard.Pending; heard.Report != d.report && !heard.Report.Arrived.IsZero() && d.meter.Steady() {
 		before := d.meter.Delay().Total()
 		if date := heard.Date; !date.Says.IsZero() {
 			d.meter.Dated(date.Arrived.Sub(date.Says))
@@ -136,6 +143,26 @@ func (d *dater) date(p *picture) (ok bool) {
 	}
 	d.newest = p.captured
 	return true
+}
+
+// listedFor returns how long a picture may have waited in a playlist, unless its source's clock shows that.
+func (d *dater) listedFor(p picture) time.Duration {
+	if d.Source.Synchronised {
+		return 0
+	}
+	return p.unit.Listed
+}
+
+// reportFor returns the report by which a picture is dated. By HTTP each picture has its own time, which
+// is taken as a report that came when the picture would have, had it not been behind.
+func (d *dater) reportFor(p picture, arrived time.Time, heard tap.Heard) tap.Report {
+	if heard.Reporting || p.unit.Reported.IsZero() {
+		return heard.Report
+	}
+	if arrived = arrived.Add(-d.meter.Backlog()); d.Source.Synchronised { // only its true arrival can disprove a clock
+		arrived = p.unit.Arrived
+	}
+	return tap.Report{Arrived: arrived, RTP: heard.Origin.Add(p.stamp), Wall: p.unit.Reported}
 }
 
 // quickest returns the age of a picture with no backlog.
@@ -165,8 +192,11 @@ func (d *dater) mayHangUp() bool {
 	if d.source != nil && d.source.spared() && d.source.busyness.neverIdled() { // the next decoder would lack its header
 		return false
 	}
+	if d.segments.are { // a playlist keeps no queue that a new connection would drop
+		return false
+	}
 	if d.Recorder != nil && d.Source.streamed() {
-		return d.meter.MayHangUp() && d.Source.remote() && !d.Source.listens() && d.source.source.line != nil && d.source.source.codec != ""
+		return d.meter.MayHangUp() && d.Source.remote() && !d.Source.listens() && d.source.source.line != nil && d.source.source.codec != "" && !d.source.untimed.Load()
 	}
 	return d.meter.MayHangUp()
 }
@@ -237,7 +267,9 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 	}
 	if d.untold && !d.awaitsRelay(delay) {
 		d.untold = false
-		d.say(delay)
+		if d.segments.mayLog(now) {
+			d.say(delay)
+		}
 	}
 	needsThreads := delay.Overloaded && d.Recorder == nil && d.Source.remote() && d.source.mayThread.Load() && !d.source.source.threaded
 	if (d.mayHangUp() || needsThreads || !d.Source.streamed()) && d.recovery.HangUp(now, d.curable(delay), encoded) {
@@ -267,7 +299,7 @@ func (d *dater) say(delay media.SourceDelay) {
 	case d.said == live:
 		d.Log.Info("the source's pictures are sent", "age", total, "basis", d.Source.Basis())
 	case d.meter.Steady():
-		d.Log.Warn("the source has not told the time, so its pictures are not sent", "try", "send RTSP over TCP, or leave out --source-clock")
+		d.Log.Warn("the source has not told the time, so its pictures are not sent", "try", "send RTSP over TCP, HLS with EXT-X-PROGRAM-DATE-TIME, or MJPEG with X-Timestamp; or leave out --source-clock")
 	default:
 		d.Log.Warn("the source is not running in real time, so its pictures are not sent", "try", "send in real time, as with ffmpeg's -re")
 	}

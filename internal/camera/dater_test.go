@@ -62,7 +62,8 @@ func TestASegmentsWaitToBeAskedForCountsTowardItsAge(t *testing.T) {
 	var p picture
 	var dated bool
 	for at := time.Duration(0); at < 3*time.Second; at += frameTime {
-		p = picture{stamp: at, arrived: time.Unix(1e9, 0).Add(at), listed: waited}
+		p = picture{stamp: at, arrived: time.Unix(1e9, 0).Add(at)}
+		p.unit.Listed = waited
 		dated = d.date(&p)
 	}
 	if age := p.arrived.Sub(p.captured); !dated || age < waited || age > waited+frameTime || !d.delay().Late() {

@@ -2,6 +2,7 @@ package camera
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,6 @@ type picture struct {
 	large    int           // the decoder's count of such packets, as it came
 
 	busy      time.Duration // for so long had the decoder had no time to spare
-	listed    time.Duration // for so long had its segment of a playlist been, before ffmpeg asked for it
 	waited    time.Duration // since the one before, if it is stamped by its arrival
 	sinceIdle time.Duration // see busyness
 	// Where ffmpeg reads the source, only its waiting for more shows that no queue stands before it. Until then this is its whole life.
@@ -90,7 +90,7 @@ type decoder struct {
 	setsOnce      atomic.Bool           // nor can this bare one, whose keyframes have no parameter sets
 	gradual       atomic.Bool           // its last keyframe only began a refresh
 	accompanied   atomic.Bool           // by sound or data
-	multipart     atomic.Bool           // it is MJPEG as HTTP brings it
+	multipart     atomic.Bool           // it is MJPEG whose pictures are known to end before the next begins
 	awaited       atomic.Bool           // its next picture is
 	unmarked      atomic.Bool           // see ingest.Unit
 	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
@@ -142,12 +142,13 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		input, skip = s.skipping(input)
 		s.before += skip
 	}
+	video := strings.NewReplacer(firstVideo, cmp.Or(s.video, bestVideoOfFile(s.Name)))
 	// Each picture keeps its own size, and threads to write it would hold it back.
 	args := slices.Concat(strings.Fields(logWarnings), options, input, []string{"-vf", s.filters() + printStamps},
-		strings.Fields("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1"))
+		strings.Fields(video.Replace("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1")))
 	copies := s.streamed() && s.codec == ""
 	if copies {
-		args = append(args, strings.Fields(packetOutputs)...)
+		args = append(args, strings.Fields(video.Replace(packetOutputs))...)
 	}
 	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: copies, lossy: s.lossy(), began: time.Now()}
 	if again != nil {
@@ -275,6 +276,9 @@ func (d *decoder) close(err error) error {
 		return errNotTS
 	case err == errSilent && d.fifo == nil:
 		err = d.whySilent()
+		if failed := d.tap.Heard().Failed; failed != nil {
+			err = fmt.Errorf("%w, and %v", err, d.source.discreet(failed))
+		}
 	}
 	return d.source.discreet(err)
 }
@@ -292,7 +296,7 @@ func (d *decoder) settle(uneven bool) (first []picture, rate float64, err error)
 			return nil, 0, err
 		}
 	}
-	if d.untimed.Load() && math.Abs(s.rate()-assumedRate) < 0.01 {
+	if d.untimed.Load() && (d.source.units != nil || math.Abs(s.rate()-assumedRate) < 0.01) {
 		return d.count(s.first, uneven)
 	}
 	return s.first, s.rate(), nil
@@ -358,7 +362,6 @@ func (d *decoder) next() (picture, error) {
 		return picture{}, err
 	}
 	p := *d.announced
-	p.listed = d.tap.Heard().Listed
 	p.arrived, d.announced = time.Now(), nil
 	d.awaited.Store(false)
 	p.stalled, p.busy = d.stalls.until(p.arrived), d.busyness.until(p.arrived)
@@ -398,7 +401,7 @@ func (d *decoder) next() (picture, error) {
 	d.awaitTold(p.stamp)
 	p.damaged, p.large = d.judge(p.stamp), int(d.large.Load())
 	d.mu.Lock()
-	if d.queued(p) {
+	if p.unit.Segmented || d.queued(p) {
 		p.held = d.holding.Pass(p.stamp)
 	} else {
 		p.held = d.holding.Picture(p.stamp, packets)

@@ -152,6 +152,8 @@ func (v *vetting) vet(d *decoder, u ingest.Unit) {
 	v.dts, v.arrived = u.DTS, u.Arrived
 	d.reordering.Store(int32(v.reordering.Observe(u.DTS, u.PTS)))
 	d.unmarked.Store(u.Unmarked)
+	d.untimed.Store(u.Untimed)
+	d.multipart.Store(u.Untimed && !u.Unmarked)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.damage.Held = d.reordered()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -24,11 +25,12 @@ const (
 
 // History keeps a camera's last minute, still encoded, and makes sharp stills of it. It is an Observer, and is given each Frame too.
 type History struct {
-	source Source
-	codec  ingest.Codec // of the layers
-	log    *slog.Logger
-	wanted int
-	loop   fileLoop
+	source   Source
+	codec    ingest.Codec // of the layers
+	log      *slog.Logger
+	wanted   int
+	hasUnits atomic.Bool // of a source by HTTP, which only its pictures show
+	loop     fileLoop
 
 	mu          sync.Mutex
 	units       reel
@@ -58,14 +60,15 @@ type proof struct {
 // NewHistory returns one for a camera with that Config.
 func NewHistory(c Config) *History {
 	h := &History{source: c.Source, codec: map[client.Codec]ingest.Codec{client.VP8: ingest.VP8, client.H264: ingest.H264}[c.Codec], log: c.Log, wanted: -1}
-	if !c.Source.HasUnits() && c.Source.recording() == nil {
+	h.hasUnits.Store(c.Source.web())
+	if (c.Source.web() || !c.Source.HasUnits()) && c.Source.recording() == nil {
 		h.wanted = len(c.Ladder) - 1
 	}
 	return h
 }
 
 // Wants reports whether a layer is the best copy of the source that can be kept, and so should be encoded though nobody watches it.
-func (h *History) Wants(layer int) bool { return layer == h.wanted }
+func (h *History) Wants(layer int) bool { return layer == h.wanted && !h.hasUnits.Load() }
 
 // Unit implements Observer.
 func (h *History) Unit(id SourceID, u ingest.Unit) {
@@ -83,6 +86,7 @@ func (h *History) Unit(id SourceID, u ingest.Unit) {
 
 // Picture implements Observer.
 func (h *History) Picture(p Picture) {
+	h.hasUnits.Store(h.source.web() && !p.Bare)
 	if p.Captured.IsZero() || p.Damaged {
 		return
 	}

@@ -3,6 +3,7 @@ package camera
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io/fs"
 	"sync"
 	"time"
@@ -40,6 +41,14 @@ func (l *line) orHangUp(c *connection) {
 	}
 }
 
+// hangUp ends the present connection, if there is one.
+func (l *line) hangUp() {
+	if l != nil && l.present != nil {
+		l.present.hangUp()
+		l.present = nil
+	}
+}
+
 // review takes why a decoder has ended, and whether it had given any picture.
 func (l *line) review(s Source, why error, worked bool) {
 	c := l.present
@@ -50,8 +59,11 @@ func (l *line) review(s Source, why error, worked bool) {
 		return
 	}
 	if c.other != nil || c.over() {
-		c.hangUp()
-		l.present = nil
+		l.hangUp()
+		return
+	}
+	if c.replay.newest().Segmented { // its reader calls again by itself, and keeps its place
+		l.wanted = newDecoder
 		return
 	}
 	silent := c.silence() > sourcePatience*2/3
@@ -60,14 +72,13 @@ func (l *line) review(s Source, why error, worked bool) {
 	if c.stalledAt = (datedUnit{}); silent && (worked || stillStalled) && s.remote() && (s.pushed() || !s.listens()) {
 		c.stalledAt = c.replay.newest()
 	}
-	unfit := !worked || why == errLate || why == errUnmended || why == errOtherCodec || why == errStandsStill
+	unfit := !worked || why == errLate || why == errUnmended || why == errOtherCodec || why == errStandsStill || errors.Is(why, errRecount)
 	switch l.wanted = newDecoder; {
 	case !silent && !unfit:
 	case c.stalledAt.nth > 0 && s.delayed != nil && s.delayed(c.silence()):
 		l.wanted = eitherOne
 	case !s.keeping && s.remote(): // a pipe's writer cannot call again
-		c.hangUp()
-		l.present = nil
+		l.hangUp()
 	case silent:
 		l.wanted = eitherOne
 	case !s.listens() && why != errOtherCodec && !l.changeover.underWay():

@@ -54,7 +54,7 @@ type Picture struct {
 	Interlaced    bool // it was, and its odd rows have been filtered since
 }
 
-// HasUnits reports whether package ingest reads the source. Even so it gives no units if its link brings an ingest.OtherFormat.
+// HasUnits reports whether package ingest reads the source. Even so it gives no units if its link brings an ingest.OtherFormat, or its URL is an ingest.OtherSource.
 func (s Source) HasUnits() bool { return s.remote() && ingest.Reads(parseAddress(s.Name).scheme) }
 
 // observers are those of one connection.
@@ -77,6 +77,8 @@ func (d *decoder) locate(p *picture, dated bool) {
 	log, arrived := d.source.observers.telemetry, p.unit.Arrived
 	if d.source.units == nil {
 		log.Video(p.arrived, p.stamp)
+	} else if p.unit.Untimed { // a date that rests on a count is of no use to its recording
+		log = log.Picture(0)
 	}
 	if dated {
 		log.Date(p.stamp, p.captured.Add(p.margin))
@@ -102,6 +104,9 @@ func (d *dater) upstream(p picture) time.Duration {
 func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers
 	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, Filter: fit(d.source.ladder.top()), I420: p.pixels.i420, Width: d.width, Height: d.height}
+	if p.unit.Untimed { // whose picture has been stamped anew
+		shown.ID.Ticks = ticks(p.unit.PTS)
+	}
 	shown.Malformed = p.damaged && (d.doubts(partMissing) || d.doubts(decodingFailed))
 	shown.Bare, shown.Skipped = d.source.units == nil, d.source.from
 	if shown.Interlaced = p.interlaced; dated {

@@ -154,9 +154,16 @@ func TestOnlyWhatIsReadJustAfterAStallMayHaveWaitedThroughIt(t *testing.T) {
 	}
 }
 
-func TestJPEGWithNoLengthIsChargedItsWaitForTheNext(t *testing.T) {
-	jpeg := testkit.Must(os.ReadFile(encodeTo(t, "picture.jpg", "-s 160x96 -frames:v 1")))
-	for _, length := range []string{"", fmt.Sprintf("Content-Length: %d\r\n", len(jpeg))} {
+func TestJPEGIsChargedItsWaitForTheNextOnlyIfNothingElseShowsItsEnd(t *testing.T) {
+	whole := testkit.Must(os.ReadFile(encodeTo(t, "picture.jpg", "-s 160x96 -frames:v 1")))
+	for _, tc := range []struct{ sized, ended bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		jpeg, length := whole, ""
+		if !tc.ended {
+			jpeg = whole[:len(whole)-len("\xff\xd9")]
+		}
+		if tc.sized {
+			length = fmt.Sprintf("Content-Length: %d\r\n", len(jpeg))
+		}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Type", "multipart/x-mixed-replace; boundary=frame")
 			for range 100 {
@@ -170,8 +177,8 @@ func TestJPEGWithNoLengthIsChargedItsWaitForTheNext(t *testing.T) {
 		for range leastSteps {
 			testkit.Must(d.source.next())
 		}
-		if got := d.decoding(picture{waited: time.Second}); (got > time.Second) != (length == "") {
-			t.Errorf("with %q, it is charged %v", length, got)
+		if got := d.decoding(picture{waited: time.Second}); (got > time.Second) != (!tc.sized && !tc.ended) {
+			t.Errorf("%+v: it is charged %v", tc, got)
 		}
 	}
 }

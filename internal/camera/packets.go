@@ -39,7 +39,7 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				start.codec = codec
 				d.untimed.Store(untimed(codec, int(seconds), int(ticks)))
-				d.multipart.Store(d.untimed.Load() && ticks == assumedRate)
+				d.multipart.Store(d.untimed.Load() && ticks == assumedRate && !d.source.web()) // by HTTP, its parts may give no lengths
 				if !d.untimed.Load() && (ticks != ticksPerSecond || needsHeader(codec)) {
 					d.headed.Store(true)
 				}

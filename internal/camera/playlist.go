@@ -6,6 +6,8 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
+// These lists are those that ffmpeg reads: DASH, its own, and HLS with what package hls does not know.
+//
 // A playlist's video is not on its spool's tape. But its server keeps the last segments, and each ffmpeg begins some way back in those.
 
 // isList reports whether ffmpeg's name for a format is that of one.

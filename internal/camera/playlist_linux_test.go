@@ -56,14 +56,13 @@ func TestADeadDecoderOfAPlaylistCostsTheRecordingNothing(t *testing.T) {
 		listed.Store(segments)
 		eventually(t, "all is fetched", fetched[segments].Load)
 		f.awaitDecoded(t)
-		time.Sleep(time.Second) // none of a decoder's pictures is recorded until they have come for half a second
 		listed.Store(segments + 1)
 		eventually(t, "nearly all is recorded", func() bool { _, frames := f.got(); return len(frames) > 30*int(segments)+20 })
 	}
 	f.wantEveryNumber(t)
 }
 
-// ffmpeg asks for the list once for each segment's length. Here the fourth is listed just after it has first asked.
+// The fourth is listed just after the list has first been asked for.
 func TestASegmentIsNotDatedByHowLongItWaitedToBeAskedFor(t *testing.T) {
 	t.Parallel()
 	var listedAt atomic.Pointer[time.Time]

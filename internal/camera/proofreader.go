@@ -47,6 +47,12 @@ func (p *proofreader) broken(codec string, data []byte, key bool) bool {
 	return p.parts.broken(codec, data, key) || p.parts.checker.Tainted()
 }
 
+// UnitChecker reads one connection's pictures to their ends. Its zero value is ready.
+type UnitChecker struct{ proofreader }
+
+// Broken takes the next unit, and reports whether it lacks a part.
+func (c *UnitChecker) Broken(u ingest.Unit) bool { return c.broken(string(u.Codec), u.Data, u.Key) }
+
 // Proofreader returns what takes each of an MP4 file's samples, and reports whether it lacks a part. It waits for the allowance, until ctx ends.
 func (a *Allowance) Proofreader(ctx context.Context, codec string) func(sample []byte, key bool) bool {
 	p := proofreader{parts: parts{lengthSize: 4}}

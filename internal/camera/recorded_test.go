@@ -37,6 +37,13 @@ func (k *tally) Unit(id SourceID, _ ingest.Unit) {
 	k.units = append(k.units, id)
 }
 
+// unitsAsFrames keeps a source's own video where a tally keeps what is encoded again, for the tests of sources that may give either.
+type unitsAsFrames struct{ *tally }
+
+func (k unitsAsFrames) Unit(id SourceID, u ingest.Unit) {
+	k.Frame(Reencoded{Unit: u, Connection: id.Connection})
+}
+
 func (k *tally) Lost(error) { k.losses.Add(1) }
 
 func (*tally) Picture(Picture) {}

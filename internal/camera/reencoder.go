@@ -20,8 +20,6 @@ type Reencoded struct {
 	Connection int
 	// Damaged says that a loss may have garbled the picture that it was made of, and Doubted that no loss is proved.
 	Damaged, Doubted bool
-	// Segmented says that it is from a playlist, whose first segments can be dated only by a later one.
-	Segmented bool
 	// Called is set if the source has no timestamps. None of its pictures is from before then.
 	Called time.Time
 	// Interval is one at which such a source is known to take pictures, or 0.
@@ -120,17 +118,15 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load() || d.onlyNumbered.Load(), strained: p.busy > media.Deadline}
 	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
 	f.Connection, f.Telemetry = d.source.observers.connection, p.posts
-	f.Segmented = d.tap.Heard().Playlist
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
 	f.Doubted = f.Damaged && d.onlyFears()
 	f.Lost, f.Interval = r.dropping, d.counter.knownInterval(r.interval())
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file
 	f.Key = f.Key || f.counted && p.arrived.Sub(r.last.arrived) > time.Second                  // or need to, if its name has no room for more holes
-	if d.untimed.Load() && (!d.multipart.Load() || d.tap.Heard().Unsized) && !r.last.arrived.IsZero() {
+	if d.untimed.Load() && !d.multipart.Load() && !r.last.arrived.IsZero() {
 		f.Arrived = r.last.arrived // ffmpeg saw the last one end as this one began
 	}
 	if !f.counted {
-		p.arrived = p.arrived.Add(-p.listed)
 		f.Arrived = r.pushedOut.arrival(p, r.last, d.reordered())
 	}
 	f.Received, f.Silences = r.receipt(d, p)

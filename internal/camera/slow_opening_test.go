@@ -11,14 +11,10 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
-// ffmpeg's probe holds what it takes for half a second of them, and their arrivals are noted only after that.
 func TestTheFirstPicturesOfASlowSourceWithNoTimestampsKeepTheirArrivals(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `they are said to have come together`) {
-		return
-	}
+	t.Parallel()
 	var picture bytes.Buffer
 	jpeg.Encode(&picture, image.NewYCbCr(image.Rect(0, 0, 160, 96), image.YCbCrSubsampleRatio420), nil)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -33,7 +29,7 @@ func TestTheFirstPicturesOfASlowSourceWithNoTimestampsKeepTheirArrivals(t *testi
 	}))
 	t.Cleanup(server.Close)
 	r, kept := prepare(t, Source{Name: server.URL + "/v.mjpg"}, client.H264), new(tally)
-	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
+	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], unitsAsFrames{kept}, kept
 	r.start(func(client.Frame) {})
 	eventually(t, "they are recorded", func() bool { _, frames := kept.got(); return len(frames) > 5 })
 	_, frames := kept.got()

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -50,6 +51,7 @@ type spooled struct {
 	drain   func()
 	holds   time.Duration // for so long may the link keep that from us
 	piped   bool          // its writer cannot call again, so it is waited for however long it is silent
+	called  time.Time     // if it is a web server. Any other may have been waited for long before it began
 	listens bool          // it may be hours before anything is sent
 	// first, if set, starts the first decoder, which gets the stream by another way. Only if that is all it got can another take over.
 	first    func(Source, func(*child)) (*decoder, error)
@@ -61,13 +63,7 @@ type spooled struct {
 // decodeSpooled starts the first decoder of a stream.
 func (s Source) decodeSpooled(ctx context.Context, from spooled) (*decoder, error) {
 	sp := &spool{spooled: from}
-	called := time.Now()
-	sp.counted.called = func() time.Time {
-		if from.all == nil { // it is no web server, and may have been waited for long before it began
-			return sp.begun()
-		}
-		return called
-	}
+	sp.counted.called = func() time.Time { return cmp.Or(from.called, sp.begun()) }
 	if w := s.line.handedOver; w != nil {
 		sp.writing, s.line.handedOver = *w, nil
 	}

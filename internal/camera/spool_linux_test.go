@@ -37,7 +37,10 @@ func recordedNumbers(t *testing.T, frames []Reencoded) (numbers []int) {
 	for _, f := range frames {
 		stream.Write(f.Data)
 	}
-	ffmpeg := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f h264 -i - -fps_mode passthrough -f rawvideo -")...)
+	if len(frames) == 0 {
+		return nil
+	}
+	ffmpeg := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f "+string(frames[0].Codec)+" -i - -fps_mode passthrough -pix_fmt yuv420p -f rawvideo -")...)
 	ffmpeg.Stdin = &stream
 	pictures, _ := ffmpeg.Output()
 	for p := range slices.Chunk(pictures, 64*64*3/2) {
@@ -129,6 +132,9 @@ func sortieOf(t *testing.T, source Source, connect func() io.Writer) sortie {
 	r, f := prepare(t, source, client.H264), sortie{tally: new(tally), lines: 500 + int(spooledLines.Add(1))%100}
 	r.Ladder = Ladder{{lines: f.lines, bitrate: 20 * leastBitrate}}
 	r.Recorder, r.LayerRecorder, r.Source.ladder, r.Wanted = f.tally, f.tally, r.Ladder, func(int) bool { return false }
+	if source.web() {
+		r.Recorder = unitsAsFrames{f.tally}
+	}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
 	background(t, func(context.Context) { ended <- r.Run(ctx, func(client.Frame) {}) })
@@ -162,7 +168,10 @@ func (f sortie) wantEveryNumber(t *testing.T) {
 		}
 	}
 	for n, frame := range frames[1:] {
-		if frame.PTS <= frames[n].PTS || frame.Damaged || frame.Connection != frames[0].Connection {
+		if frame.Segmented { // the source's own video is in the order of decoding
+			frame.PTS, frames[n].PTS = frame.DTS, frames[n].DTS
+		}
+		if frame.PTS <= frames[n].PTS || frame.Damaged || frame.Segmented && frame.Lost || frame.Connection != frames[0].Connection {
 			t.Fatalf("frame %d is %v after the last, on connection %d, and is damaged: %v", n+1, frame.PTS-frames[n].PTS, frame.Connection, frame.Damaged)
 		}
 	}

@@ -81,5 +81,5 @@ func (s Source) spoolWeb(ctx context.Context, t *tap.Tap, cutCalls func(), first
 		return first(s, func(*child) {})
 	}
 	body := t.KeepBody()
-	return s.decodeSpooled(ctx, spooled{Reader: body, link: t, hangUp: func(error) { body.Close() }, drain: body.Drain, first: first, all: body.Last, detach: body.Detach, cutCalls: cutCalls})
+	return s.decodeSpooled(ctx, spooled{Reader: body, link: t, hangUp: func(error) { body.Close() }, drain: body.Drain, called: time.Now(), first: first, all: body.Last, detach: body.Detach, cutCalls: cutCalls})
 }

@@ -2,6 +2,7 @@ package camera
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ const (
 type recipe struct {
 	input  []string // ffmpeg's arguments
 	stdin  func(io.Writer)
+	video  string // the stream to read, if not the first
 	choose string // a filter that passes the picture first
 	proof  *proof // nil for a layer, whose frames are our own
 }
@@ -131,9 +133,10 @@ type rawPicture struct {
 }
 
 func (r recipe) run(ctx context.Context) (raw rawPicture, err error) {
-	graph, check := "[0:v:0]"+r.choose+","+squareAndFull+"[still]", ""
+	video := cmp.Or(r.video, firstVideo)
+	graph, check := "["+video+"]"+r.choose+","+squareAndFull+"[still]", ""
 	if r.proof != nil {
-		graph = fmt.Sprintf("[0:v:0]%s,split[a][b];[a]%s[still];[b]%s,limiter=min=1:planes=1,field=top,extractplanes=y[proof]", r.choose, squareAndFull, r.proof.filter)
+		graph = fmt.Sprintf("[%s]%s,split[a][b];[a]%s[still];[b]%s,limiter=min=1:planes=1,field=top,extractplanes=y[proof]", video, r.choose, squareAndFull, r.proof.filter)
 		check = "-map [proof] -frames:v 1 -fps_mode passthrough -f hash -hash crc32 pipe:2"
 	}
 	var out bytes.Buffer

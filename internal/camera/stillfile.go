@@ -29,13 +29,13 @@ func (l *fileLoop) recipe(ctx context.Context, s Source, p keptPicture) (recipe,
 	const rounding = 0.002
 	at := p.skipped.Seconds() + float64(p.id.Ticks)/ticksPerSecond
 	at -= l.period * float64(int((at-l.first+rounding)/l.period))
-	return recipe{input: []string{"-ss", fmt.Sprintf("%f", max(0, at-rounding)), "-i", "file:" + s.Name}, choose: "null", proof: &p.proof}, true
+	return recipe{input: []string{"-ss", fmt.Sprintf("%f", max(0, at-rounding)), "-i", "file:" + s.Name}, video: bestVideoOfFile(s.Name), choose: "null", proof: &p.proof}, true
 }
 
 // measureLoop returns a file's first timestamp, and what ffmpeg adds to them at each turn, which no header gives exactly.
 func measureLoop(ctx context.Context, name string) (first, period float64) {
 	var packets bytes.Buffer
-	if _, err := runAside(ctx, nil, &packets, "-stream_loop", "1", "-i", "file:"+name, "-map", "0:v:0", "-c:v", "copy", "-f", "framecrc", "pipe:1"); err != nil {
+	if _, err := runAside(ctx, nil, &packets, "-stream_loop", "1", "-i", "file:"+name, "-map", bestVideoOfFile(name), "-c:v", "copy", "-f", "framecrc", "pipe:1"); err != nil {
 		return 0, 0
 	}
 	var seconds, ticks, pts float64

@@ -11,8 +11,8 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/backlog"
 )
 
-// MJPEG over HTTP and bare streams have no timestamps, so ffmpeg counts their pictures, at 25 a second unless the stream
-// says otherwise. While they come evenly at a usual rate they are counted at that, so that a stall shows as backlog. But a count
+// Most MJPEG over HTTP has no timestamps, and nor have bare streams. ffmpeg counts the pictures of those that it reads, at 25 a second unless
+// the stream says otherwise. While they come evenly at a usual rate they are counted at that, so that a stall shows as backlog. But a count
 // proves nothing, since a camera may leave pictures out or slow down. So once it stops fitting, they are dated by their arrival.
 
 const (
@@ -76,6 +76,7 @@ func (d *decoder) count(first []picture, uneven bool) (_ []picture, rate float64
 		d.counter.countAt(rate)
 	} else if rate = float64(len(first)-before) / time.Since(began).Seconds(); rate > fastestRate {
 		rate = assumedRate
+		d.counter.countAt(rate)
 	} else {
 		d.counter.byArrival = true
 	}
@@ -150,14 +151,14 @@ func (s Source) redials() bool {
 // MJPEG may say where, and that wait is then counted only as a margin, which must not darken a slow camera.
 func (d *dater) decoding(p picture) time.Duration {
 	const margin = 100 * time.Millisecond
-	if d.source.unmarked.Load() {
+	if d.source.unmarked.Load() && !d.source.untimed.Load() {
 		return d.source.source.decoding(0) + d.interval
 	}
 	if !d.source.untimed.Load() {
 		return d.source.source.decoding(d.interval)
 	}
 	wait := cmp.Or(p.waited, d.source.counter.interval, d.interval)
-	if d.source.multipart.Load() && !d.source.tap.Heard().Unsized {
+	if d.source.multipart.Load() {
 		wait = min(wait, margin)
 	}
 	return d.source.source.decoding(0) + wait

@@ -28,6 +28,8 @@ type Config struct {
 	Basis  client.Basis // the source's
 	Codec  client.Codec // the layers'
 	Store  *archive.S3  // nil for none
+	// Unchecked is the source's: see camera.Source.
+	Unchecked bool
 	// Keep, if set, is the age at which a piece is deleted from Dir. With a Store, it also waits until that has it.
 	Keep time.Duration
 	// Notes, if set, is a folder of this machine that stays when Dir is swapped for another.
@@ -75,6 +77,7 @@ type Archiver struct {
 	located    int  // of the queue's units
 	limit      int
 	malformed  bool // the last picture was
+	untimed    bool // the last unit was, so that proofreading alone judges it
 	passedOver bool // a picture has been, unread, since the last flush
 	dropping   bool
 	dropped    int
@@ -142,6 +145,12 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 			next.after = archive.Source
 		}
 	}
+	if a.untimed = u.Untimed; u.Untimed {
+		next.untimed, next.called = true, u.Arrived.Add(-u.Awaited).Sub(a.began)
+	}
+	if u.Anew {
+		next.after = archive.Source
+	}
 	if id.Connection >= a.connection {
 		a.connection, a.ended = id.Connection, u.Ended
 	}
@@ -156,7 +165,7 @@ func (a *Archiver) Picture(p camera.Picture) {
 		a.passedOver = true
 		return
 	}
-	if p.Malformed && !p.Bare && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
+	if p.Malformed && !p.Bare && !a.untimed && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
 		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true, connection: a.connection})
 	}
 	a.malformed = p.Malformed
@@ -173,7 +182,7 @@ func (a *Archiver) Picture(p camera.Picture) {
 func (a *Archiver) Frame(f camera.Reencoded) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	next := unit{Unit: f.Unit, basis: string(a.Basis), reencoded: true, damaged: f.Damaged, feared: f.Doubted, segmented: f.Segmented, connection: f.Connection}
+	next := unit{Unit: f.Unit, basis: string(a.Basis), reencoded: true, damaged: f.Damaged, feared: f.Doubted, connection: f.Connection}
 	next.untimed, next.called, next.stated = !f.Called.IsZero(), f.Called.Sub(a.began), f.Interval
 	next.receipt = receiptOf(f, a.began)
 	if f.Connection > a.connection {
@@ -250,6 +259,7 @@ func (a *Archiver) run(ctx context.Context) {
 	a.onDisk, a.meanwhile = a.disk.claims, func() { a.vet(&cutters) }
 	var unread unreadPieces
 	var counts recount
+	var proofs proofreading
 	for tick, closing := time.Tick(flushEvery), false; !closing; {
 		select {
 		case <-tick:
@@ -261,6 +271,9 @@ func (a *Archiver) run(ctx context.Context) {
 		units, size, now, passedOver := a.queue, a.queued, time.Since(a.began), a.passedOver
 		a.queue, a.located, a.passedOver = nil, 0, false
 		a.mu.Unlock()
+		if !a.Unchecked {
+			units = proofs.pass(units)
+		}
 		units = counts.pass(units, now, closing)
 		for i, u := range units {
 			c := cutters.of(u)

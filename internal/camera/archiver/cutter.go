@@ -37,7 +37,6 @@ type unit struct {
 	reencoded  bool
 	damaged    bool          // before it was reencoded
 	feared     bool          // that is, and no loss is proved
-	segmented  bool          // see camera.Reencoded
 	streamKey  string        // its ID, at a gateway
 	after      archive.Cause // if it does not follow on from the last
 	telemetry  media.Telemetry
@@ -125,7 +124,7 @@ func (c *cutter) admit(u unit) {
 	if d := cmp.Or(c.open, c.closed); u.after != "" || d != nil && (d.Codec != string(u.Codec) || d.Reencoded != u.reencoded || u.untimed != (c.untimed != nil)) {
 		c.interrupt(cmp.Or(u.after, archive.Source))
 	}
-	c.ended, c.segmented = u.Ended, u.segmented
+	c.ended, c.segmented = u.Ended, u.Segmented
 	c.silences = append(c.silences[max(0, len(c.silences)-mostSilences):], u.receipt.silences...)
 	lookup := telemetry.Lookup{Log: u.Telemetry, Stamp: u.PTS, Arrived: u.Arrived}
 	u.locate()
@@ -270,7 +269,7 @@ func (c *cutter) endsBefore(u unit, header parameters, key bool) bool {
 	if first || d.pause != nil || queueing {
 		flawed = max(len(d.Flaws), len(d.past)+1) >= archive.MaxFlaws-1
 	}
-	mayDrain := (first && (d.gain > 0 || c.rush.Draining() || u.segmented) || queueing) && soFar < telemetry.LongestDrain
+	mayDrain := (first && (d.gain > 0 || c.rush.Draining() || u.Segmented) || queueing) && soFar < telemetry.LongestDrain
 	hurried := mayDrain && d.Reencoded && header.width == d.width && header.height == d.height // a backlog changes our own encoder's settings
 	return length >= pieceLength-d.step/2 && d.pause == nil && !mayDrain || d.bytes >= pieceBytes || flawed ||
 		!reflect.DeepEqual(header, d.parameters) && !hurried || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap

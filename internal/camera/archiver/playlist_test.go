@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,12 +23,53 @@ func TestAPlaylistsFirstSegmentsAreDatedByTheFirstThatIsTimed(t *testing.T) {
 				time.Sleep(length)
 				held = wait
 			}
-			if u.Arrived, u.Held = time.Now(), held; n%25 == 0 {
+			if u.Arrived, u.Held, u.Segmented = time.Now(), held, true; n%25 == 0 {
 				synctest.Wait()
 			}
-			a.Frame(camera.Reencoded{Unit: u, Connection: 1, Segmented: true})
+			a.Unit(camera.SourceID{Connection: 1}, u)
 		}
 		r.check(a.Close())
 		r.wantListed(4*length, "h264 0-24")
+	})
+}
+
+// inSegments gives some units in bursts of two seconds, each as its last picture is taken.
+func inSegments(a *Archiver, units []ingest.Unit) {
+	const frames = 50
+	for segment := range slices.Chunk(units, frames) {
+		time.Sleep(frames * frame)
+		for _, u := range segment {
+			u.Arrived, u.Segmented, u.Ended = time.Now(), true, make(chan struct{})
+			a.Unit(camera.SourceID{Connection: 1}, u)
+		}
+	}
+}
+
+func TestAPackagersRestartMovesNoFrameOfARecording(t *testing.T) {
+	t.Parallel()
+	v := encode(ingest.H264, "96x64", 6, "-c:v libx264 -preset ultrafast -g 25 -f mpegts")
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		inSegments(a, v.units)
+		time.Sleep(3 * second)
+		again := slices.Clone(v.units)
+		again[0].Anew = true
+		inSegments(a, again)
+		r.check(a.Close())
+		r.wantListed(16*second, "h264 0.04-6.04, h264 9.04-15.04, source 6.04-9.04, unknown 0-0.04, unknown 15.04-16")
+	})
+}
+
+// No decoder says so here. Its verdict would come after the whole segment, by when the picture's piece may be finished.
+func TestAPictureOfASegmentThatLacksAPartIsListed(t *testing.T) {
+	t.Parallel()
+	v := encode(ingest.H264, "96x64", 6, "-c:v libx264 -preset ultrafast -g 25 -f mpegts")
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		units := slices.Clone(v.units)
+		units[60].Data = units[60].Data[:len(units[60].Data)/2]
+		inSegments(a, units)
+		r.check(a.Close())
+		r.wantListed(7*second, "h264 0.04-6.04, loss 2.44-3.04, unknown 0-0.04, unknown 6.04-7")
 	})
 }

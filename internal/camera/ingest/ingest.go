@@ -1,4 +1,4 @@
-// Package ingest reads a live source's own video, as access units, by RTSP, RTMP, SRT, RTP, or MPEG-TS over UDP or TCP.
+// Package ingest reads a live source's own video, as access units, by RTSP, RTMP, SRT, RTP, HLS, MJPEG over HTTP, or MPEG-TS over UDP or TCP.
 // It decodes nothing. journal/reading-cameras-with-libraries.md says which library does what, and why.
 package ingest
 
@@ -51,6 +51,9 @@ type Unit struct {
 	Awaited time.Duration
 	// Segmented says that it is from a playlist, whose units come in bursts.
 	Segmented bool
+	// Polled is then how much sooner it could have come, had its playlist been watched with no pause. Listed is
+	// the most that even the quickest can have waited beyond that, which no timestamp shows.
+	Polled, Listed time.Duration
 	// Anew says that the source's timestamps begin again here, and do not tell how much time has passed since the last unit.
 	Anew bool
 	// Untimed says that its source has no timestamps. PTS and DTS are then only its arrival, counted from the first unit's.
@@ -103,6 +106,7 @@ const (
 var protocols = map[string]func(*Stream) (read func() error, err error){
 	"rtsp": (*Stream).openRTSP, "rtsps": (*Stream).openRTSP, "rtmp": (*Stream).openRTMP, "rtmps": (*Stream).openRTMP,
 	"srt": (*Stream).openSRT, "udp": (*Stream).openUDP, "rtp": (*Stream).openUDP, "tcp": (*Stream).openTCP,
+	"http": (*Stream).openWeb, "https": (*Stream).openWeb,
 }
 
 // Reads reports whether Open takes a URL's scheme.
@@ -167,7 +171,7 @@ func open(ctx context.Context, c Config, connect func(*Stream) (func() error, er
 // Contain is deferred by code that parses what a source sends. It makes an error of a panic, which would end every other stream.
 var Contain = contain.AsError
 
-// Read returns the next unit in the order of decoding. Its error may be an OtherFormat, at first or after a change of writer.
+// Read returns the next unit in the order of decoding. Its error may be an OtherFormat, at first or after a change of writer, or at first an OtherSource.
 func (s *Stream) Read() (Unit, error) { return s.ReadUntil(context.Background()) }
 
 // ReadUntil is Read, but gives up as ctx ends. The stream goes on.

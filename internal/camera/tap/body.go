@@ -65,7 +65,7 @@ func (w *web) answer(ffmpeg io.WriteCloser, server io.Reader, source net.Conn, s
 	defer source.Close()
 	records := bodyTo(&w.Records)
 	defer records.Close()
-	server = &partsWatch{Reader: io.TeeReader(server, records), tap: w.Tap}
+	server = io.TeeReader(server, records)
 	b := w.body
 	if b != nil && b.source.Load() != nil {
 		b.more.Store(true)

@@ -13,12 +13,8 @@ import (
 	"net/url"
 	"os"
 	"strings"
-	"sync/atomic"
 	"time"
 )
-
-// Door is the host that stands for an http:// or https:// source in ffmpeg's arguments.
-const Door = "source.invalid:80"
 
 const (
 	// mostCalls bounds the connections that ffmpeg has at once. A playlist takes three for each rendition.
@@ -33,16 +29,13 @@ const (
 // The server is asked what ffmpeg would have asked it directly.
 type web struct {
 	*Tap
-	calls       chan struct{} // one for each that has been let in
-	key         string        // that ffmpeg gives, and others on this machine cannot
-	authority   *authority
-	server      string // the last to answer, whose round trip stands. It is under the tap's lock
-	listing     listing
-	chunksVideo atomic.Bool // so it may stream its segments
+	calls     chan struct{} // one for each that has been let in
+	key       string        // that ffmpeg gives, and others on this machine cannot
+	authority *authority
 }
 
-// OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. ffmpeg is to ask it for any path
-// at Door, and is redirected to the source at u. The caller must go on to Carry.
+// OpenProxy returns a tap whose Inner is for ffmpeg's http_proxy. ffmpeg is to ask it for its
+// StandIn, and is redirected to the source at u. The caller must go on to Carry.
 func OpenProxy(u url.URL, access Access) (*Tap, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -99,7 +92,7 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 		return
 	}
 	if r.host == Door {
-		io.WriteString(ffmpeg, "HTTP/1.1 302 Found\r\nLocation: "+w.outer.Scheme+"://"+w.access.User+w.outer.Host+w.access.Rest+"\r\nConnection: close\r\n\r\n")
+		io.WriteString(ffmpeg, "HTTP/1.1 302 Found\r\nLocation: "+w.outer.Scheme+"://"+w.access.User+w.outer.Host+w.access.behindDoor(strings.Fields(r.direct)[1])+"\r\nConnection: close\r\n\r\n")
 		return
 	}
 	if Secure(w.outer.Scheme) && !r.tunnel {
@@ -125,29 +118,20 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	spare := context.AfterFunc(call, func() { source.Close() })
 
 	timed := &firstTurn{Conn: source, took: func(answering time.Duration) { w.answered(life, server, connecting, answering) }}
-	heard := &exchange{web: w, life: life, from: timed, server: url.URL{Scheme: "http", Host: r.host}}
 	if r.tunnel {
 		if near, far := w.tunnel(call, ffmpeg, timed, r, next); near != nil {
 			defer near.Close()
-			heard.from, heard.server.Scheme = far, "https"
 			go func() {
 				defer hangUp()
-				said := bufio.NewReader(near)
-				for r, err := readRequest(said); err == nil; r, err = readRequest(said) {
-					heard.ask(r.head)
-					if _, err := io.WriteString(far, r.head); err != nil {
-						return
-					}
-				}
+				io.Copy(far, near)
 			}()
-			w.answer(near, heard, source, spare)
+			w.answer(near, far, source, spare)
 		}
 		return
 	}
 	go func() {
 		defer hangUp()
 		pass := func() error {
-			heard.ask(r.direct)
 			_, err := io.WriteString(timed, w.passOn(r, next))
 			return err
 		}
@@ -157,7 +141,7 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 			}
 		}
 	}()
-	w.answer(ffmpeg, heard, source, spare)
+	w.answer(ffmpeg, timed, source, spare)
 }
 
 func basic(user *url.Userinfo) string {
@@ -167,20 +151,20 @@ func basic(user *url.Userinfo) string {
 
 // answered takes how long a server took to connect, and to answer. The first ends at the nearest
 // proxy, and the second may be a camera's time to start, so where they differ it is asked again.
-func (w *web) answered(life context.Context, server string, connecting, answering time.Duration) {
-	w.Note(func(h *Heard) {
-		if server == w.server {
+func (t *Tap) answered(life context.Context, server string, connecting, answering time.Duration) {
+	t.Note(func(h *Heard) {
+		if server == t.server {
 			h.RoundTrip = min(h.RoundTrip, answering)
 			return
 		}
-		if w.server, h.RoundTrip, h.Pending = server, answering, answering > connecting+prompt; !h.Pending {
+		if t.server, h.RoundTrip, h.Pending = server, answering, answering > connecting+prompt; !h.Pending {
 			return
 		}
 		h.RoundTrip = connecting
 		go func() {
 			roundTrip := min(cmp.Or(ping(life, server, answering), connecting), answering)
-			w.Note(func(h *Heard) {
-				if server == w.server {
+			t.Note(func(h *Heard) {
+				if server == t.server {
 					h.RoundTrip, h.Pending = roundTrip, false
 				}
 			})

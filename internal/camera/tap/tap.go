@@ -1,5 +1,5 @@
 // Package tap is the link to a source: it calls or listens, checks who is at the far end, and times the round trip.
-// Package ingest speaks the usual protocols over it. For HTTP and RIST, which ffmpeg speaks, it stands
+// Package ingest speaks the usual protocols over it. For RIST, and for DASH and files by HTTP, which ffmpeg reads, it stands
 // between the two, and keeps the URL's secrets out of ffmpeg's arguments.
 package tap
 
@@ -25,17 +25,11 @@ type Heard struct {
 	NewSender time.Time
 	// Latency is what SRT or RIST holds back.
 	Latency time.Duration
-	// Playlist says that ffmpeg has been given one of HLS.
-	Playlist bool
-	// Listed is for how long at least the last segment of a playlist had been, when ffmpeg asked for it.
-	Listed time.Duration
 	// Origin is the RTP timestamp from which the pictures' own are counted.
 	Origin media.Timestamp
 	// Reporting says that the video comes by RTSP, which can bring reports.
 	Reporting bool
-	// Unsized says that multipart JPEG gives no lengths, so that ffmpeg sees a picture end only when the next begins.
-	Unsized bool
-	// Failed is why the last call that ffmpeg made through its proxy did, which it is not told.
+	// Failed is why the last call that ffmpeg made through its proxy did, which it is not told, or a playlist's last request.
 	Failed error
 	// Report is the newest sender report for the video, if there has been one.
 	Report Report
@@ -82,6 +76,7 @@ type Tap struct {
 	doubted atomic.Bool // the round trip
 	mu      sync.Mutex
 	heard   Heard
+	server  string // of HTTP, the last to answer, whose round trip stands
 }
 
 // KeyframeRoom is how many bytes may wait in a UDP socket.

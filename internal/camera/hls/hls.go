@@ -1,0 +1,273 @@
+// Package hls follows a playlist of HTTP Live Streaming (RFC 8216), and gives the bytes of its best rendition's segments, each once and in order.
+// It asks again for a segment that fails, follows a packager that restarts, and outlives a server that is down. It parses no video.
+//
+// playlist.go and variant.go read the lists, position.go says which segments are new, and schedule.go when to ask for more.
+// fetch.go makes one request, and segment.go makes it again. journal/reading-hls-in-go.md has the reasons.
+package hls
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// Config says where a playlist is.
+type Config struct {
+	Get Getter
+	URL *url.URL
+	// Lost is told of video that the playlist has had, and that will never be given.
+	Lost func(why error)
+	// Failed is told why a request has, and nil once a segment has come again.
+	Failed func(why error)
+}
+
+// Follower is one reader's place in a playlist.
+type Follower struct {
+	config   Config
+	fetcher  fetcher
+	media    resource // the playlist that has the segments
+	rank     int      // of that among the variants
+	resolved time.Time
+	position position
+	schedule schedule
+	lastPoll time.Duration // took so long, up to half of mostPatience
+	failing  bool          // the playlist is
+	begun    bool          // a segment has been given
+	// What the next segment is to be told of those that were passed over.
+	afterLoss, afterGap bool
+
+	init     resource
+	initData []byte
+}
+
+var errEmpty = fmt.Errorf("its playlist has no segment yet: %w", io.EOF)
+
+// Follow takes the text that a URL has brought, and the URL to which redirects had led.
+// A live playlist is joined three segments from its end, and one that has ended at its start.
+func Follow(ctx context.Context, c Config, text []byte, at *url.URL) (*Follower, error) {
+	f := &Follower{config: c, fetcher: fetcher{get: c.Get}, resolved: time.Now()}
+	f.position.lost = c.Lost
+	list, err := f.resolve(ctx, text, at, mostPatience)
+	if err != nil {
+		return nil, err
+	}
+	f.position.begin(f.resolved, list)
+	f.schedule.seek(f.resolved, list.target)
+	return f, nil
+}
+
+// Target returns the longest that a segment should last.
+func (f *Follower) Target() time.Duration { return f.position.list.target }
+
+// patience returns how long a server may be silent before it is asked again.
+func (f *Follower) patience() time.Duration { return max(leastPatience, f.Target()*3/2, 2*f.lastPoll) }
+
+// resolve takes the source's own playlist, and returns the one that has the segments.
+// Only at the start does a variant that does not exist give way to the next best.
+func (f *Follower) resolve(ctx context.Context, text []byte, at *url.URL, patience time.Duration) (*playlist, error) {
+	list, err := parse(text, at)
+	if err != nil {
+		return nil, err
+	}
+	if len(list.variants) == 0 {
+		f.media = resource{base: at, uri: at.String()}
+		return withSegments(list)
+	}
+	for ranked := list.ranked(); ; f.rank++ {
+		f.media = resource{base: at, uri: list.variants[ranked[min(f.rank, len(ranked)-1)]].uri}
+		media, err := f.load(ctx, patience)
+		if absent := errors.Is(err, tap.Status(http.StatusNotFound)); !absent || f.position.list != nil || f.rank == len(ranked)-1 {
+			return media, err
+		}
+	}
+}
+
+func (f *Follower) load(ctx context.Context, patience time.Duration) (*playlist, error) {
+	text, at, err := f.fetcher.whole(ctx, f.media, patience)
+	if err != nil {
+		return nil, err
+	}
+	list, err := parse(text, at)
+	if err != nil {
+		return nil, err
+	}
+	if len(list.variants) > 0 {
+		return nil, errors.New("its master playlist names another")
+	}
+	return withSegments(list)
+}
+
+func withSegments(list *playlist) (*playlist, error) {
+	if len(list.segments) == 0 {
+		return nil, errEmpty
+	}
+	return list, nil
+}
+
+// reload begins at the source's own URL if the playlist has failed or stands still, since the session that a server gave it may have ended.
+func (f *Follower) reload(ctx context.Context, now time.Time) (*playlist, error) {
+	const stale = 3 // target durations
+	standsStill := now.Sub(f.position.grewAt) > stale*f.Target()
+	f.position.stalled = f.position.stalled || standsStill
+	if due := now.Sub(f.resolved) > f.Target(); !due || !f.failing && !standsStill {
+		return f.load(ctx, f.patience())
+	}
+	f.resolved = now
+	text, at, err := f.fetcher.whole(ctx, resource{base: f.config.URL, uri: f.config.URL.String()}, f.patience())
+	if err != nil {
+		return nil, err
+	}
+	return f.resolve(ctx, text, at, f.patience())
+}
+
+// poll asks for the playlist once.
+func (f *Follower) poll(ctx context.Context) {
+	asked := time.Now()
+	list, err := f.reload(ctx, asked)
+	f.lastPoll = min(time.Since(asked), mostPatience/2)
+	var added []wanted
+	if err == nil {
+		added, err = f.place(ctx, asked, list)
+	}
+	if f.failing = err != nil; f.failing {
+		f.position.stalled = true
+		f.config.Failed(err)
+	}
+	if len(added) == 0 {
+		f.schedule.unchanged(asked, f.Target(), err == nil && f.position.list == list)
+		return
+	}
+	newest := &added[len(added)-1]
+	newest.unlisted = f.schedule.grown(asked, newest.duration, f.Target())
+}
+
+// place returns the segments of a playlist that are new.
+func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (added []wanted, err error) {
+	witness, was, doubted := f.position.witness(list)
+	if !doubted {
+		return f.position.follow(now, list), nil
+	}
+	f.fetcher.forgetKey()
+	sum, err := f.checksumOf(ctx, witness)
+	switch {
+	case errors.Is(err, tap.Status(http.StatusNotFound)): // it has just been deleted, and proves nothing
+	case err != nil:
+		return nil, err
+	case sum != was.sum:
+		return f.position.restart(now, list), nil
+	default:
+		f.position.confirm(witness, was)
+	}
+	return f.position.follow(now, list), nil
+}
+
+func (f *Follower) checksumOf(ctx context.Context, e entry) (sum checksum, err error) {
+	a, err := f.fetcher.open(ctx, e.resource, f.patience())
+	if err != nil {
+		return sum, err
+	}
+	defer a.close()
+	_, err = io.Copy(&sum, a)
+	return sum, err
+}
+
+// pollUntil returns at a time, and asks for the playlist whenever that is due before.
+func (f *Follower) pollUntil(ctx context.Context, end time.Time) error {
+	for !f.schedule.due.After(end) {
+		if err := sleepUntil(ctx, f.schedule.due); err != nil {
+			return err
+		}
+		f.poll(ctx)
+	}
+	return sleepUntil(ctx, end)
+}
+
+func sleepUntil(ctx context.Context, end time.Time) error {
+	select {
+	case <-time.After(time.Until(end)):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// Next returns the next segment, once the last has been read to its end. It waits for one for as long as ctx lasts, even
+// after the playlist has ended, since its packager may begin again. Only before the first does it fail for another reason.
+func (f *Follower) Next(ctx context.Context) (*Segment, error) {
+	for {
+		end := time.Now()
+		if len(f.position.wanted) == 0 {
+			end = f.schedule.due
+		}
+		if err := f.pollUntil(ctx, end); err != nil {
+			return nil, err
+		}
+		if len(f.position.wanted) == 0 {
+			continue
+		}
+		if s, err := f.openFirst(ctx); err != ErrLost {
+			return s, err
+		}
+	}
+}
+
+// openFirst returns ErrLost if the first segment that is wanted brings nothing.
+func (f *Follower) openFirst(ctx context.Context) (*Segment, error) {
+	w := f.position.wanted[0]
+	f.afterLoss, f.afterGap = f.afterLoss || w.afterLoss, f.afterGap || w.gap || w.restarts || w.discontinuous
+	if w.gap {
+		f.position.done(checksum{}, false)
+		return nil, ErrLost
+	}
+	if f.afterGap {
+		f.forget()
+	}
+	s := &Segment{Date: w.date, Discontinuous: f.afterGap, AfterLoss: f.afterLoss, follower: f, ctx: ctx, patience: f.patience()}
+	if err := s.open(); err != nil {
+		return nil, err
+	}
+	f.begun, f.afterLoss, f.afterGap = true, false, false
+	return s, nil
+}
+
+// initOf returns a segment's initialization section, if it has one.
+func (f *Follower) initOf(ctx context.Context, e entry, patience time.Duration) ([]byte, error) {
+	if e.init.uri == "" {
+		return nil, nil
+	}
+	if f.initData == nil || e.init.uri != f.init.uri || e.init.offset != f.init.offset {
+		data, _, err := f.fetcher.whole(ctx, e.init, patience)
+		if err != nil {
+			return nil, err
+		}
+		f.init, f.initData = e.init, data
+	}
+	return f.initData, nil
+}
+
+// forget has the key and the initialization section asked for again, since a packager may put others under the same names.
+func (f *Follower) forget() {
+	f.fetcher.forgetKey()
+	f.initData = nil
+}
+
+// fail takes why a segment has, or nil if it has come.
+func (f *Follower) fail(why error) {
+	if f.config.Failed(why); why != nil {
+		f.forget()
+	}
+}
+
+// giveUp passes over the first segment that is wanted. Before any has been given that is no loss, but a later start.
+func (f *Follower) giveUp(why error) {
+	if f.begun {
+		f.config.Lost(fmt.Errorf("one of its segments could not be had: %w", why))
+	}
+	f.position.done(checksum{}, false)
+	f.afterLoss = true
+}

@@ -1,0 +1,227 @@
+package hls
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bluenviron/gohlslib/v2/pkg/playlist/primitives"
+)
+
+// Sections are those of RFC 8216. The tags' values are parsed by gohlslib. Its whole playlists are of no use here: they keep
+// only the last EXT-X-MAP, and refuse what ffmpeg writes, such as a sequence number of over 31 bits or a target duration of 0.
+
+const (
+	header, byteOrderMark = "#EXTM3U", "\ufeff"
+	// longestList is in bytes: a day of segments of one second.
+	longestList = 16 << 20
+	// A target duration is taken to be between these, whatever a playlist says.
+	leastTarget, mostTarget = 200 * time.Millisecond, 2 * time.Minute
+)
+
+var errNoPlaylist = errors.New("its answer is no playlist")
+
+// IsPlaylist reports whether some bytes begin one.
+func IsPlaylist(start []byte) bool {
+	return bytes.HasPrefix(bytes.TrimSpace(bytes.TrimPrefix(start, []byte(byteOrderMark))), []byte(header))
+}
+
+// resource is a URL or a range of its bytes, which may be encrypted.
+type resource struct {
+	base           *url.URL // the playlist's
+	uri            string
+	offset, length uint64 // or all of it, if the length is 0
+	key            key
+}
+
+// name leaves out the query, in which a server may put a new token each time.
+func (r resource) name() string {
+	path, _, _ := strings.Cut(r.uri, "?")
+	return path + "@" + strconv.FormatUint(r.offset, 10)
+}
+
+// key is EXT-X-KEY (§4.3.2.4). The zero key is none.
+type key struct {
+	method, uri string
+	iv          [16]byte
+	hasIV       bool
+}
+
+// entry is a segment as a playlist names it.
+type entry struct {
+	resource
+	number        int64
+	duration      time.Duration
+	init          resource  // EXT-X-MAP, if it has a URI
+	date          time.Time // of its first picture, or zero
+	discontinuous bool
+	gap           bool // it has no video, and is not to be asked for
+}
+
+// playlist has variants or segments.
+type playlist struct {
+	variants []variant
+	segments []entry
+	target   time.Duration
+	ended    bool
+}
+
+func (p *playlist) first() int64 { return p.segments[0].number }
+func (p *playlist) last() int64  { return p.segments[len(p.segments)-1].number }
+
+// at returns the segment with a number, if it is listed.
+func (p *playlist) at(number int64) (entry, bool) {
+	if len(p.segments) == 0 || number < p.first() || number > p.last() {
+		return entry{}, false
+	}
+	return p.segments[number-p.first()], true
+}
+
+// parser has what the tags so far say of the next URI.
+type parser struct {
+	playlist
+	next    entry
+	variant *variant
+}
+
+// parse passes over tags that it does not know, and dates that it cannot read.
+func parse(text []byte, base *url.URL) (*playlist, error) {
+	if !IsPlaylist(text) {
+		return nil, errNoPlaylist
+	}
+	p := parser{next: entry{resource: resource{base: base}}}
+	for line := range strings.Lines(strings.TrimPrefix(string(text), byteOrderMark)) {
+		switch line = strings.TrimSpace(line); {
+		case strings.HasPrefix(line, "#"):
+			tag, value, _ := strings.Cut(line, ":")
+			if err := p.tag(tag, strings.TrimSpace(value)); err != nil {
+				return nil, fmt.Errorf("its playlist has a malformed %s", tag)
+			}
+		case line != "":
+			p.uri(line)
+		}
+	}
+	p.target = min(max(p.target, leastTarget), mostTarget)
+	return &p.playlist, nil
+}
+
+func (p *parser) tag(tag, value string) (err error) {
+	switch tag {
+	case "#EXT-X-STREAM-INF":
+		p.variant = new(variantOf(value))
+	case "#EXT-X-TARGETDURATION":
+		p.target = max(p.target, seconds(value))
+	case "#EXT-X-MEDIA-SEQUENCE":
+		var number uint64
+		if number, err = strconv.ParseUint(value, 10, 62); len(p.segments) == 0 {
+			p.next.number = int64(number)
+		}
+	case "#EXTINF":
+		p.next.duration = seconds(value)
+	case "#EXT-X-BYTERANGE":
+		err = p.next.setRange(value)
+	case "#EXT-X-KEY":
+		err = p.setKey(value)
+	case "#EXT-X-MAP":
+		err = p.setMap(value)
+	case "#EXT-X-PROGRAM-DATE-TIME":
+		p.next.date = dateOf(value)
+	case "#EXT-X-DISCONTINUITY":
+		p.next.discontinuous = true
+	case "#EXT-X-GAP":
+		p.next.gap = true
+	case "#EXT-X-ENDLIST":
+		p.ended = true
+	}
+	return err
+}
+
+func (p *parser) uri(uri string) {
+	if v := p.variant; v != nil {
+		v.uri = uri
+		p.variants, p.variant = append(p.variants, *v), nil
+		return
+	}
+	e := p.next
+	if e.uri = uri; e.length == 0 {
+		e.offset = 0
+	}
+	if !e.key.hasIV { // §5.2
+		binary.BigEndian.PutUint64(e.key.iv[8:], uint64(e.number))
+	}
+	if n := len(p.segments); n > 0 && e.date.IsZero() {
+		e.date = p.segments[n-1].dateAfter(e)
+	}
+	p.segments, p.target = append(p.segments, e), max(p.target, e.duration)
+	p.next = entry{resource: resource{base: e.base, offset: e.offset + e.length, key: p.next.key}, number: e.number + 1, init: e.init}
+}
+
+// dateAfter returns that of the next segment, which has none of its own (§6.3.3). None carries over a discontinuity.
+func (e entry) dateAfter(next entry) time.Time {
+	if e.date.IsZero() || next.discontinuous {
+		return time.Time{}
+	}
+	return e.date.Add(e.duration)
+}
+
+// setRange keeps the offset, if the value has none (§4.3.2.2).
+func (r *resource) setRange(value string) error {
+	var bytes primitives.ByteRange
+	err := bytes.Unmarshal(value)
+	if r.length = bytes.Length; bytes.Start != nil {
+		r.offset = *bytes.Start
+	}
+	return err
+}
+
+func (p *parser) setKey(value string) error {
+	var says primitives.Attributes
+	if err := says.Unmarshal(value); err != nil || cmp.Or(says["KEYFORMAT"], "identity") != "identity" && p.next.key.method != "" {
+		return err
+	}
+	k := key{method: says["METHOD"], uri: says["URI"], hasIV: says["IV"] != ""}
+	digits := strings.TrimPrefix(strings.ToLower(says["IV"]), "0x")
+	iv, err := hex.DecodeString(fmt.Sprintf("%032s", digits))
+	if copy(k.iv[:], iv); k.method == "NONE" {
+		k = key{}
+	}
+	p.next.key = k
+	return err
+}
+
+func (p *parser) setMap(value string) error {
+	var says primitives.Attributes
+	err := says.Unmarshal(value)
+	p.next.init = resource{base: p.next.base, uri: says["URI"], key: p.next.key}
+	if err == nil && says["BYTERANGE"] != "" {
+		err = p.next.init.setRange(says["BYTERANGE"])
+	}
+	return err
+}
+
+// seconds reads the duration before a title, or returns 0.
+func seconds(value string) time.Duration {
+	var d primitives.Duration
+	number, _, _ := strings.Cut(value, ",")
+	if d.Unmarshal(strings.TrimSpace(number)) != nil {
+		return 0
+	}
+	return min(max(time.Duration(d), 0), mostTarget)
+}
+
+// dateOf takes ISO 8601's zones, with or without a colon. A date with no zone says nothing.
+func dateOf(value string) time.Time {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"} {
+		if date, err := time.Parse(layout, value); err == nil {
+			return date
+		}
+	}
+	return time.Time{}
+}

@@ -1,0 +1,234 @@
+package hls
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+const (
+	readSize           = 64 << 10
+	tsPacket, syncByte = 188, 0x47
+	// A server may be silent for leastPatience, or for longer than a segment, before it is asked again. That doubles with each stall.
+	leastPatience, mostPatience = 3 * time.Second, time.Minute
+	// mostRetried is how long a segment that stays listed may fail, while the playlist goes on growing.
+	mostRetried = 30 * time.Second
+	// leastTries are made for one that is no longer listed, since its server must keep it for a while (§6.2.2).
+	leastTries = 3
+)
+
+var (
+	// ErrLost says that the rest of a segment cannot be had. The follower's Lost has been told why.
+	ErrLost = errors.New("a segment is lost")
+
+	errFormat   = errors.New("a segment is neither MPEG-TS nor fragmented MP4")
+	errReplaced = errors.New("a segment was written over while it was read")
+	errCutShort = fmt.Errorf("a segment ends within a packet: %w", io.ErrUnexpectedEOF)
+)
+
+// checksum stands for a segment's bytes so far.
+type checksum struct {
+	size int64
+	crc  uint32
+}
+
+func (c *checksum) Write(p []byte) (int, error) {
+	c.size, c.crc = c.size+int64(len(p)), crc32.Update(c.crc, crc32.IEEETable, p)
+	return len(p), nil
+}
+
+// Segment is one that has begun to come. Read gives its bytes once each, however often it has to be asked for, and ends with io.EOF or ErrLost.
+type Segment struct {
+	// MP4 says that it is fragmented MP4, and not MPEG-TS.
+	MP4 bool
+	// Init is the bytes that a reader needs before it (EXT-X-MAP), if any.
+	Init []byte
+	// Date is when the playlist says that its first picture was taken, or zero.
+	Date time.Time
+	// Discontinuous says that it need not follow on from the last, and AfterLoss that video is missing between the two.
+	Discontinuous, AfterLoss bool
+	// Waited is the most by which its last byte came later than it could have, were the playlist watched without a pause and the link
+	// infinitely wide. It is known once it has been read, and is zero if it was not seen as it was listed.
+	Waited time.Duration
+
+	follower *Follower
+	ctx      context.Context
+	answer   *answer
+	given    checksum
+	answered time.Time
+	patience time.Duration
+	pause    time.Duration
+	failing  time.Time // since when it has been, while the playlist was not
+	tries    int       // that have failed
+	cutAt    int64     // where an unmarked answer last ended within a packet
+	ended    error
+}
+
+// open asks for it until an answer has begun, and has brought all that was given before.
+func (s *Segment) open() error {
+	for {
+		err := s.ask()
+		if err == nil {
+			return nil
+		}
+		if err = s.wait(err); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Segment) ask() (err error) {
+	f := s.follower
+	e := f.position.wanted[0].entry
+	if s.Init, err = f.initOf(s.ctx, e, s.patience); err != nil {
+		return err
+	}
+	if s.answer, err = f.fetcher.open(s.ctx, e.resource, s.patience); err != nil {
+		return err
+	}
+	s.answered = time.Now()
+	if s.given.size == 0 {
+		err = s.sniff()
+	} else {
+		err = s.passOverGiven()
+	}
+	if err != nil {
+		s.answer.close()
+	}
+	return err
+}
+
+// sniff finds its format. A server may answer with a page that tells of an error, and call that a success.
+func (s *Segment) sniff() error {
+	body := bufio.NewReaderSize(s.answer.Reader, readSize)
+	s.answer.Reader = body
+	start, err := body.Peek(3 * tsPacket)
+	if err != nil && (err != io.EOF || len(start) == 0) {
+		return err
+	}
+	boxes := []string{"ftyp", "styp", "moov", "moof", "sidx", "emsg", "prft", "free", "skip", "uuid"}
+	s.MP4 = len(start) >= 8 && slices.Contains(boxes, string(start[4:8]))
+	if s.MP4 || isMPEGTS(start) {
+		return nil
+	}
+	return errFormat
+}
+
+// isMPEGTS allows for a tag before the first packet, or for the end of the last segment's.
+func isMPEGTS(start []byte) bool {
+	for at := range min(tsPacket, len(start)-2*tsPacket) {
+		if start[at] == syncByte && start[at+tsPacket] == syncByte && start[at+2*tsPacket] == syncByte {
+			return true
+		}
+	}
+	return bytes.HasPrefix(start, []byte("ID3")) || start[0] == syncByte && len(start)%tsPacket == 0
+}
+
+func (s *Segment) passOverGiven() error {
+	var again checksum
+	if _, err := io.CopyN(&again, s.answer, s.given.size); err != nil {
+		return err
+	}
+	if again != s.given {
+		return errReplaced
+	}
+	return nil
+}
+
+// wait takes why a try has failed. It returns nil when it is time for another.
+func (s *Segment) wait(why error) error {
+	f := s.follower
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
+	if !f.begun && !tap.Passing(why) {
+		return why
+	}
+	f.fail(why)
+	s.tries++
+	if errors.Is(why, errStalled) {
+		s.patience = min(2*s.patience, mostPatience)
+	}
+	if s.failing.IsZero() || f.failing {
+		s.failing = time.Now()
+	}
+	w := f.position.wanted[0]
+	followed := w.number < f.position.list.last() || f.position.list.ended
+	gone := !f.position.listed(w) && s.tries >= leastTries
+	if overdue := followed && time.Since(s.failing) > mostRetried; why == errReplaced || gone || overdue {
+		f.giveUp(why)
+		return ErrLost
+	}
+	s.pause = min(max(2*s.pause, shortestPoll), max(shortestPoll, f.position.list.target/2))
+	if err := f.pollUntil(s.ctx, time.Now().Add(s.pause)); err != nil {
+		return err
+	}
+	if f.position.wanted[0].serial != w.serial { // the playlist has dropped it, and has said why
+		f.afterLoss = true
+		return ErrLost
+	}
+	return nil
+}
+
+func (s *Segment) Read(p []byte) (n int, err error) {
+	for n == 0 && s.ended == nil {
+		n, err = s.answer.Read(p)
+		if s.given.Write(p[:n]); err == nil {
+			continue
+		}
+		s.answer.close()
+		if err == io.EOF && s.mayBeCutShort() {
+			err, s.cutAt = errCutShort, s.given.size
+		}
+		if err == io.EOF {
+			s.finish()
+		} else {
+			s.answer.Reader, s.answer.close = broken{err}, func() {}
+		}
+		if n == 0 && s.ended == nil {
+			s.resume(err)
+		}
+	}
+	if n > 0 {
+		return n, nil
+	}
+	return 0, s.ended
+}
+
+// broken keeps an error for the next read, so that the bytes which came with it are not held up.
+type broken struct{ err error }
+
+func (b broken) Read([]byte) (int, error) { return 0, b.err }
+
+func (s *Segment) resume(why error) {
+	if s.ended = s.wait(why); s.ended == nil {
+		s.ended = s.open()
+	}
+}
+
+// mayBeCutShort reports whether an answer that has ended should be asked for once more.
+func (s *Segment) mayBeCutShort() bool {
+	withinPacket := !s.MP4 && s.given.size%tsPacket != 0
+	return withinPacket && s.answer.endsUnmarked() && s.given.size != s.cutAt
+}
+
+func (s *Segment) finish() {
+	f := s.follower
+	if s.answer.sized() { // or it may have been sent as it was filmed
+		s.answered = time.Now()
+	}
+	if unlisted := f.position.wanted[0].unlisted; !unlisted.IsZero() {
+		s.Waited = s.answered.Sub(unlisted)
+	}
+	f.position.done(s.given, true)
+	f.fail(nil)
+	s.ended = io.EOF
+}

@@ -1,0 +1,163 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/hls"
+	"github.com/steadycast/steadycast/internal/camera/tap"
+)
+
+// segments makes units of a playlist's.
+type segments struct {
+	stream *Stream
+	ts     demuxer
+	mp4    fragments
+	buffer []byte
+
+	present   *hls.Segment
+	target    time.Duration
+	first     bool          // the next unit is the present segment's first
+	heldOver  bool          // but for one of the last's
+	zero      time.Time     // the date of a timestamp of zero, if the present segment has one
+	lost      bool          // since the last unit
+	begun     bool          // there has been a unit
+	dts, step time.Duration // the last unit's, and since the one before
+	newest    time.Duration // of the present segment's timestamps
+	listing   listing
+}
+
+// readHLS ends only with the stream, once it has brought a unit.
+func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
+	c.Lost, c.Failed = s.lost, func(why error) { s.Link.Note(func(h *tap.Heard) { h.Failed = why }) }
+	follower, err := hls.Follow(s.life, c, text, at)
+	if err != nil {
+		return err
+	}
+	r := &segments{stream: s, buffer: make([]byte, maxDatagram)}
+	r.ts.emit, r.ts.klv.log, r.mp4.emit = r.emit, s.config.Telemetry, r.emit
+	defer r.ts.end()
+	for !s.finishing.Load() {
+		segment, err := follower.Next(s.life)
+		if err != nil {
+			return err
+		}
+		r.target = follower.Target()
+		if err := r.read(segment); err != nil {
+			return err
+		}
+	}
+	return io.EOF
+}
+
+// read takes a segment to its end. Once the playlist has brought a unit, one that cannot be read is only a loss.
+func (r *segments) read(segment *hls.Segment) error {
+	r.present, r.first, r.heldOver = segment, true, false
+	r.lost = r.lost || segment.AfterLoss
+	body, read := heardReader{segment, r.stream}, r.readMPEGTS
+	if segment.MP4 {
+		read = r.readMP4
+	}
+	err := read(body)
+	if _, rest := io.Copy(io.Discard, segment); rest != nil { // of which the follower has told, if it is a loss
+		r.lost = true
+		return context.Cause(r.stream.life)
+	}
+	if err == nil && !r.first {
+		r.listing.segment(r.stream.LastHeard(), r.newest, segment.Waited)
+	}
+	if err == nil {
+		return nil
+	}
+	if !r.begun {
+		return errors.Join(errNoPicture, errors.New(err.Error())) // it is no fault of the link's, whatever it looks like
+	}
+	r.lost = true
+	r.stream.lost(fmt.Errorf("one of its segments cannot be read: %w", err))
+	return nil
+}
+
+func (r *segments) readMP4(body io.Reader) error {
+	if err := r.mp4.read(bytes.NewReader(r.present.Init)); err != nil {
+		return err
+	}
+	return r.mp4.read(body)
+}
+
+func (r *segments) readMPEGTS(body io.Reader) error {
+	d := &r.ts
+	n, err := io.ReadAtLeast(body, r.buffer, 4)
+	byPackager := beginsWithTables(r.buffer[:n])
+	ownStart := byPackager || len(r.present.Init) > 0 || r.present.Discontinuous
+	if r.lost || ownStart && len(d.rest) > 0 {
+		d.interrupt()
+	}
+	if ownStart { // a packager may count each segment's packets from zero
+		clear(d.counts[:])
+	}
+	r.heldOver = d.open && !d.spoiled
+	for failed := d.write(r.present.Init); ; n, err = body.Read(r.buffer) {
+		d.now = r.stream.LastHeard()
+		if failed = cmp.Or(failed, d.write(r.buffer[:n])); failed != nil {
+			return failed
+		}
+		if err != nil {
+			break
+		}
+	}
+	if d.codec == "" {
+		return ErrNoVideo
+	}
+	// Or the last picture might wait for the next segment. One that was cut from a stream at any byte does not begin with tables.
+	if whole := err == io.EOF && len(d.rest) == 0 && d.left <= 0; whole && byPackager {
+		d.flush(true)
+	}
+	return nil
+}
+
+func beginsWithTables(start []byte) bool {
+	const firstOfStreams = 0x20 // ETSI EN 300 468 §5.1.3
+	return len(start) >= 3 && start[0] == syncByte && binary.BigEndian.Uint16(start[1:])&0x1fff < firstOfStreams
+}
+
+func (r *segments) emit(u Unit) {
+	step := u.DTS - r.dts
+	if r.first && !r.heldOver {
+		if u.Anew = r.begun && r.beginsAnew(step); u.Anew {
+			r.listing = listing{}
+		}
+		r.first, r.zero, r.newest = false, time.Time{}, u.PTS
+		if date := r.present.Date; !date.IsZero() {
+			r.zero = date.Add(-u.PTS)
+		}
+	}
+	arrived := r.stream.LastHeard()
+	u.Lost, u.Segmented, r.newest = (u.Lost || r.lost) && r.begun, true, max(r.newest, u.PTS)
+	u.Polled, u.Listed = r.listing.waits(arrived, u.PTS, r.target)
+	// Until now, what could not be read would have been left to another reader, and so was no loss.
+	r.ts.stream, r.mp4.stream = r.stream, r.stream
+	r.lost, r.begun, r.heldOver, r.dts, r.step = false, true, false, u.DTS, step
+	var taken time.Time
+	if !r.zero.IsZero() {
+		taken = r.zero.Add(u.PTS)
+	}
+	r.stream.emitDated(u, arrived, taken)
+}
+
+// beginsAnew takes the step to a segment's first timestamp. Not every packager marks its restart, and some mark what is none.
+func (r *segments) beginsAnew(step time.Duration) bool {
+	switch {
+	case step < 0:
+		return true
+	case r.present.Discontinuous:
+		return step > 2*r.step
+	}
+	return !r.lost && step > 2*r.target
+}

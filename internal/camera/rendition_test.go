@@ -1,0 +1,37 @@
+package camera
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+func TestTheBestRenditionOfAnyListIsRead(t *testing.T) {
+	t.Parallel()
+	const three = "-f lavfi -i testsrc2=s=160x96:d=2 -f lavfi -i sine=d=2 -map 1 -map 0 -map 0 -map 0 -s:v:0 80x48 -s:v:2 96x64 -b:v 100k -c:v libx264 -preset ultrafast -g 25 "
+	folder := t.TempDir()
+	for _, output := range [][]string{
+		{"-f", "hls", "-master_pl_name", "master.m3u8", "-var_stream_map", "a:0,agroup:a v:0,agroup:a v:1,agroup:a v:2,agroup:a", "%v.m3u8"},
+		{"-f", "dash", "-adaptation_sets", "id=0,streams=a id=1,streams=1,2 id=2,streams=3", "manifest.mpd"},
+	} {
+		packager := exec.Command("ffmpeg", append(strings.Fields(three), output...)...)
+		packager.Dir = folder
+		testkit.Must(packager.Output())
+	}
+	server := httptest.NewServer(http.FileServer(http.Dir(folder)))
+	defer server.Close()
+	for _, name := range []string{server.URL + "/master.m3u8", server.URL + "/manifest.mpd", filepath.Join(folder, "master.m3u8")} {
+		d, err := Source{Name: name}.open(t.Context())
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if d.close(nil); d.width != 160 {
+			t.Errorf("%s is read at %dx%d", name, d.width, d.height)
+		}
+	}
+}
