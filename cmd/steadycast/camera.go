@@ -44,7 +44,7 @@ type cameraCommand struct {
 	// behind showed no frame over 219 ms old; that case was not measured without it. It is off because a clock that is
 	// 3 s slow looks like a backlog of 3 s, and would leave a healthy camera dark. Turn it on where NTP keeps both
 	// clocks. See journal/source-age.md and journal/bug-18-sender-reports.md.
-	SourceClock bool `help:"The RTSP source's clock is synchronised with this machine's: date its pictures by it."`
+	SourceClock bool `help:"The clock of an RTSP, HLS or MJPEG source is synchronised with this machine's: date its pictures by it."`
 	// SourceRecorded gives a picture to a recording whose stream names its encoder's lookahead: 492 ms at x264's
 	// veryfast, and 1,158 ms at medium. It is off because a live encoder's lookahead is real delay, which then passes
 	// for fresh: 1.2 s did as 40 ms. Turn it on only for a file that is pushed with -c copy. See journal/source-age.md
