@@ -17,6 +17,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -42,13 +43,14 @@ func (s *Server) offer(role session.Role) handler {
 		if role == session.Publish {
 			s.identifyPublisher(&want, r, accepted.pass)
 		}
+		ctx := transport.WithCall(r.Context(), callOf(r))
 		var answer string
 		var missing bool
 		admit := func() (id session.ID, refusal *session.Refusal) {
-			id, answer, refusal = s.endpoint.Accept(r.Context(), want, offer)
+			id, answer, refusal = s.endpoint.Accept(ctx, want, offer)
 			if !want.Steered && refusal != nil && refusal.Reason == session.Elsewhere && (!s.mayRedirect(r, refusal.Relay) || s.leadsNowhere(r, want, refusal.Relay)) {
 				want.Insist = true
-				id, answer, refusal = s.endpoint.Accept(r.Context(), want, offer)
+				id, answer, refusal = s.endpoint.Accept(ctx, want, offer)
 			}
 			missing = role == session.Watch && refusal != nil && (refusal.Reason == session.NoCamera || refusal.Reason == session.NotKnown)
 			return id, refusal

@@ -25,6 +25,7 @@ type Config struct {
 	// Advertise lists the addresses that answers name, best first: the public
 	// ones, behind a NAT. A zero port stands for the port listened on. Empty
 	// means the address listened on, or all of this machine's if that is unspecified.
+	// The address that a client called is added, or put first: see [Call].
 	Advertise []netip.AddrPort
 	// Crowded suits an endpoint with many sessions. Its loop gets a thread to
 	// itself, and lets work gather for a millisecond where it would otherwise be
@@ -74,4 +75,6 @@ type Answer struct {
 	Hangup func(ctx context.Context)
 	// Name is what the relay calls itself, if it said.
 	Name session.Address
+	// Reached is the address at which the relay took the offer. It is zero if that is not known, as through a proxy.
+	Reached netip.Addr
 }

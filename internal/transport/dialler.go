@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http/httptrace"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +57,8 @@ type caller struct {
 	offer    context.Context // ends with the WebRTC session, which a WebSocket may replace
 	withdraw context.CancelFunc
 
-	socket                   link.Link // its own, since two sessions to one relay must differ in address
+	socket                   link.Link  // its own, since two sessions to one relay must differ in address
+	reached                  netip.Addr // as in its Answer
 	answered                 units.Instant
 	checked                  units.Instant
 	video                    units.Instant // when some last came
@@ -170,7 +170,9 @@ func (d *dialler) call(p *peer, relay session.Address, request session.Request) 
 	if err != nil {
 		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
 	}
-	if agreed.Terms.Name = answer.Name; conn == nil {
+	agreed.Terms.Name, agreed.Remote.Candidates = answer.Name, withReached(agreed.Remote.Candidates, answer.Reached)
+	p.caller.reached = answer.Reached
+	if conn == nil {
 		d.engine.inbox.put(func(units.Instant) { d.connectModems(p, local, agreed) })
 		return nil
 	}
@@ -266,9 +268,7 @@ func (d *dialler) keepChecking(p *peer, now units.Instant) units.Instant {
 	}
 	if !c.triedTCP && now.Sub(c.answered) >= udpHeadStart {
 		c.triedTCP = true
-		if i := slices.IndexFunc(p.Remote.Candidates, func(c jsep.Candidate) bool { return c.TCP }); i >= 0 {
-			go d.dialTCP(p, p.Remote.Candidates[i].Addr)
-		}
+		d.tryTCP(p)
 	}
 	for _, path := range p.paths {
 		d.engine.check(path)
@@ -295,6 +295,17 @@ func (c *caller) due(p *peer) units.Instant {
 		return c.checked.Add(min(max(c.checked.Sub(p.heard)/2, videoGap), 4*checkInterval))
 	default:
 		return c.checked.Add(consentInterval)
+	}
+}
+
+// tryTCP dials the best of a session's TCP candidates, and the one at the address that took its offer.
+func (d *dialler) tryTCP(p *peer) {
+	best := true
+	for _, c := range p.Remote.Candidates {
+		if c.TCP && (best || c.Addr.Addr() == p.caller.reached) {
+			best = false
+			go d.dialTCP(p, c.Addr)
+		}
 	}
 }
 

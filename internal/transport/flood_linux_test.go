@@ -20,7 +20,7 @@ func TestTheSievePassesSessionsAndStopsStrangers(t *testing.T) {
 		trial.Close()
 		relay := start(t, Config{Listen: ":0", Advertise: []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr(host), 0)}})
 		s := connect(t, relay, Config{})
-		stranger := testkit.Must(net.Dial("udp", relay.candidates[0].Addr.String()))
+		stranger := testkit.Must(net.Dial("udp", relay.candidates(t.Context())[0].Addr.String()))
 		defer stranger.Close()
 		key := uint32(0x9e3779b9)
 		for udp.SieveHash(link.AddrPort(stranger.LocalAddr()), key) == udp.SieveHash(s.atRelay.Remote, key) {

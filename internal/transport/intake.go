@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"net/netip"
-
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/transport/link"
 )
@@ -15,9 +13,9 @@ func (in intake) Arrive(from link.Route, data []byte) {
 	in.e.tenant(from).enqueue(from, data, Now())
 }
 
-func (in intake) Prepare(on link.Link, from []netip.AddrPort) {
+func (in intake) Prepare(from []link.Route) {
 	if in.e.tick(); len(from) > 1 {
-		in.e.prefetch(on, from)
+		in.e.prefetch(from)
 	}
 }
 

@@ -22,12 +22,11 @@ type listener struct {
 	engine *engine
 	poller *udp.Poller
 
-	addr       netip.AddrPort
-	udp        link.Link        // nil unless listening
-	tcp        *tcp.Port        // nil unless listening with Config.TCP
-	candidates []jsep.Candidate // replaced under lookup, and never changed
-	lookup     lookup
-	flood      flood // belongs to the loop
+	addr   netip.AddrPort
+	udp    link.Link // nil unless listening
+	tcp    *tcp.Port // nil unless listening with Config.TCP
+	lookup lookup
+	flood  flood // belongs to the loop
 }
 
 // Addr returns the UDP address listened on.
@@ -35,7 +34,7 @@ func (l *listener) Addr() netip.AddrPort { return l.addr }
 
 // Accept judges an SDP offer whose token was good, and answers it. It fills in
 // request's Codec and Layers from the offer before it asks Server.Admit. An
-// unusable offer is refused as Denied, with what is wrong in the Detail.
+// unusable offer is refused as Denied, with what is wrong in the Detail. See also [WithCall].
 func (l *listener) Accept(ctx context.Context, request session.Request, sdp string) (id session.ID, answer string, refusal *session.Refusal) {
 	offer, err := jsep.ParseOffer(sdp, request.Role)
 	if err != nil {
@@ -48,7 +47,7 @@ func (l *listener) Accept(ctx context.Context, request session.Request, sdp stri
 		request.Codec, request.Layers = offer.Codec, len(offer.Terms.Streams)
 	}
 	local, agreed := newParty(), offer.Agreement
-	local.Candidates = l.currentCandidates()
+	local.Candidates = l.candidates(ctx)
 	agreed.Terms.Streams = slices.Clone(agreed.Terms.Streams) // the machine may change them
 	if id, refusal = l.admitOnLoop(ctx, request, agreed, &local); refusal != nil {
 		return 0, "", refusal
@@ -106,7 +105,7 @@ func (l *listener) Expect(addr netip.Addr) {
 	}
 }
 
-// listen opens the port, and works out what answers will say of it.
+// listen opens the port.
 func (l *listener) listen() error {
 	conn, err := l.bind()
 	if err != nil {
@@ -116,7 +115,7 @@ func (l *listener) listen() error {
 	if l.udp, err = l.poller.Adopt(conn, udp.PortBuffer); err != nil {
 		return fmt.Errorf("cannot use the media port: %w", err)
 	}
-	if err = l.findCandidates(); err != nil {
+	if _, err = l.lookup.ownAddresses(); err != nil && l.mediaPort().listsOwn() {
 		return fmt.Errorf("cannot list this machine's addresses: %w; say which to advertise", err)
 	}
 	if l.tcp != nil {

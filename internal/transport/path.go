@@ -161,6 +161,6 @@ func (e *engine) write(path *path, data []byte) {
 		}
 		path.credit -= len(data)
 	}
-	e.lone[0], e.loneTrain[0] = data, link.Train{To: path.Addr, Datagrams: e.lone[:]}
+	e.lone[0], e.loneTrain[0] = data, path.Train(e.lone[:])
 	path.Link.Write(e.loneTrain[:], units.Never)
 }

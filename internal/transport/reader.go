@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +23,7 @@ type reader struct {
 	reads   atomic.Uint64
 	crew    *crew
 	socket  udp.Shared
-	senders []netip.AddrPort
+	senders []link.Route
 	owners  []*Endpoint // of those, in the read under way
 }
 
@@ -67,19 +66,19 @@ func (p *sharedPort) takeReader(began units.Instant) *reader {
 	return &p.reader
 }
 
-func (r *reader) Prepare(on link.Link, from []netip.AddrPort) {
+func (r *reader) Prepare(from []link.Route) {
 	p := &r.crew.port
 	r.reads.Add(1)
 	r.senders, r.owners = from, r.owners[:0]
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	for _, addr := range from {
-		r.owners = append(r.owners, r.crew.loops[p.routes[link.Route{Link: on, Addr: addr}].loop])
+	for _, route := range from {
+		r.owners = append(r.owners, r.crew.loops[p.routes[route].loop])
 	}
 }
 
 func (r *reader) Receive(from link.Route, data []byte, arrived units.Instant) {
-	for r.senders[0] != from.Addr {
+	for r.senders[0] != from {
 		r.senders = r.senders[1:]
 	}
 	r.owners[len(r.owners)-len(r.senders)].enqueue(from, data, arrived)

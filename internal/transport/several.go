@@ -57,7 +57,7 @@ func (c *copies) Write(trains []link.Train, expires units.Instant) {
 	for _, route := range c {
 		if route.Link != nil {
 			for i := range trains {
-				trains[i].To = route.Addr
+				trains[i] = route.Train(trains[i].Datagrams)
 			}
 			route.Link.Write(trains, expires)
 		}

@@ -27,14 +27,21 @@ type Link interface {
 // Train is datagrams to one address, all of one size but that the last may be
 // shorter: what UDP segmentation offload can send as one.
 type Train struct {
+	From      Local
 	To        netip.AddrPort
 	Datagrams [][]byte
 }
 
 // Route is where a datagram came from, or goes to.
 type Route struct {
-	Link Link
-	Addr netip.AddrPort
+	Link  Link
+	Local Local // zero unless the link has several addresses
+	Addr  netip.AddrPort
+}
+
+// Train returns datagrams as a train on the route.
+func (r *Route) Train(datagrams [][]byte) Train {
+	return Train{From: r.Local, To: r.Addr, Datagrams: datagrams}
 }
 
 // AddrPort returns a UDP or TCP address in the one form that routes use.

@@ -133,7 +133,7 @@ func (b *batch) write(expires units.Instant, count *link.Counters) {
 			datagrams = append(datagrams, sealed)
 		}
 		if len(datagrams) > from {
-			b.trains = append(b.trains, link.Train{To: r.to.Addr, Datagrams: datagrams[from:]})
+			b.trains = append(b.trains, r.to.Train(datagrams[from:]))
 		}
 		if i+1 == len(b.runs) || b.runs[i+1].to.Link != r.to.Link {
 			for leaving := link.Now(); unwritten <= i; unwritten++ {

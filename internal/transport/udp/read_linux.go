@@ -3,7 +3,6 @@ package udp
 import (
 	"cmp"
 	"encoding/binary"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -19,12 +18,20 @@ import (
 type readVectors struct {
 	messages [MaxRead]mmsghdr
 	slots    [MaxRead]struct {
-		control [12]uint64 // aligned for a cmsghdr
+		control [16]uint64 // aligned for a cmsghdr
 		iovec   unix.Iovec
 		from    sockaddr
 		data    []byte
+		told
 	}
-	senders [MaxRead]netip.AddrPort // each slot's from, decoded
+	senders [MaxRead]link.Route // each slot's addresses, decoded
+}
+
+// told is what the kernel says of a message. Any of it may be zero.
+type told struct {
+	stamp   int64 // of its arrival, in Unix nanoseconds
+	segment int   // the size of its datagrams
+	local   link.Local
 }
 
 func newReadVectors(size int) *readVectors {
@@ -76,20 +83,21 @@ func (s *socket) DrainTo(began units.Instant, to Receiver) {
 		wall := time.Now()
 		read, datagrams, bytes := link.InstantOf(wall), 0, 0
 		for i := range n {
-			v.senders[i] = v.slots[i].from.get()
+			m, slot := &v.messages[i], &v.slots[i]
+			slot.told = s.readControl(unsafe.Slice(m.Control, m.Controllen))
+			v.senders[i] = link.Route{Link: own, Local: slot.local, Addr: slot.from.get()}
 		}
-		to.Prepare(own, v.senders[:n])
+		to.Prepare(v.senders[:n])
 		for i := range n {
 			m, slot := &v.messages[i], &v.slots[i]
-			stamp, segment := s.readControl(unsafe.Slice(m.Control, m.Controllen))
-			arrived = s.stamps.arrival(stamp, wall.UnixNano(), read)
+			arrived = s.stamps.arrival(slot.stamp, wall.UnixNano(), read)
 			train := slot.data[:m.size]
 			if m.Flags&unix.MSG_TRUNC != 0 || len(train) == 0 {
 				count.Drop(link.Garbage, 1)
 				train = nil
 			}
-			for data := range slices.Chunk(train, cmp.Or(segment, len(slot.data))) {
-				to.Receive(link.Route{Link: own, Addr: v.senders[i]}, data, arrived)
+			for data := range slices.Chunk(train, cmp.Or(slot.segment, len(slot.data))) {
+				to.Receive(v.senders[i], data, arrived)
 				datagrams++
 			}
 			bytes += len(train)
@@ -102,23 +110,25 @@ func (s *socket) DrainTo(began units.Instant, to Receiver) {
 	}
 }
 
-// readControl returns a message's time of arrival in Unix nanoseconds, and the
-// size of its datagrams; either may be zero. It counts those that the kernel had
-// no room for.
-func (s *socket) readControl(control []byte) (stamp int64, segment int) {
+// readControl reads a message's control messages. It counts the datagrams that the kernel had no room for.
+func (s *socket) readControl(control []byte) (t told) {
 	for len(control) >= unix.CmsgLen(0) {
 		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
 		if err != nil {
 			break
 		}
-		if control = rest; s.first != nil && header.Type != unix.UDP_GRO {
+		if control = rest; s.first != nil && header.Level == unix.SOL_SOCKET {
 			continue
 		}
-		switch header.Type {
+		switch header.Type { // those that are asked for differ, whatever their level
+		case unix.IP_PKTINFO:
+			t.local = s.locals.of4((*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])))
+		case unix.IPV6_PKTINFO:
+			t.local = s.locals.of6((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])))
 		case unix.SO_TIMESTAMPNS:
-			stamp = (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
+			t.stamp = (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
 		case unix.UDP_GRO:
-			segment = int(binary.NativeEndian.Uint32(data))
+			t.segment = int(binary.NativeEndian.Uint32(data))
 		case unix.SO_RXQ_OVFL:
 			total := binary.NativeEndian.Uint32(data)
 			why := link.Overflow
@@ -129,5 +139,5 @@ func (s *socket) readControl(control []byte) (stamp int64, segment int) {
 			s.overflow = total
 		}
 	}
-	return stamp, segment
+	return t
 }

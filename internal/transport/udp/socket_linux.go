@@ -26,6 +26,7 @@ type socket struct {
 	overflow uint32       // the kernel's count of drops, as last seen
 	first    *socket      // set if this is Another of that, which reads too seldom to keep that count, or to know whether the wall clock was set
 	stamps   stamps
+	locals   lastLocal
 
 	mu sync.RWMutex // keeps a worker from writing to a number that has been reused
 	fd int          // -1 once closed
@@ -58,6 +59,12 @@ func newSocket(p *Poller, conn *net.UDPConn, buffer int) (*socket, error) {
 	set(unix.SO_RXQ_OVFL, 1)
 	if buffer == PortBuffer {
 		s.coalesce()
+	}
+	if buffer == PortBuffer && link.AddrPort(conn.LocalAddr()).Addr().IsUnspecified() {
+		if err := s.askForLocals(); err != nil {
+			unix.Close(s.fd)
+			return nil, err
+		}
 	}
 	return s, nil
 }

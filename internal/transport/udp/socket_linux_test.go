@@ -2,7 +2,6 @@ package udp
 
 import (
 	"net"
-	"net/netip"
 	"slices"
 	"testing"
 
@@ -20,7 +19,7 @@ type collector struct {
 	got [][]byte
 }
 
-func (*collector) Prepare(link.Link, []netip.AddrPort) {}
+func (*collector) Prepare([]link.Route) {}
 
 func (c *collector) Receive(_ link.Route, data []byte, _ units.Instant) {
 	c.got = append(c.got, slices.Clone(data))

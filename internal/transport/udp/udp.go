@@ -26,7 +26,7 @@ const MaxRead = 32
 // Receiver takes what a Poller's sockets read. It must copy any data that it keeps.
 type Receiver interface {
 	// Prepare says, on the loop, where the messages of one read are from. Receive follows.
-	Prepare(on link.Link, from []netip.AddrPort)
+	Prepare(from []link.Route)
 	// Receive takes a datagram on the loop. It is counted by the socket.
 	Receive(from link.Route, data []byte, arrived units.Instant)
 	// Arrive takes, and counts, a datagram that was read off the loop.

@@ -15,10 +15,9 @@ type writeVectors struct {
 	messages [link.MaxWrite]mmsghdr
 	iovecs   [link.MaxWrite]unix.Iovec
 	slots    [link.MaxWrite]struct {
-		header  unix.Cmsghdr
-		segment uint16 // its data
-		to      sockaddr
-		train   link.Train
+		controls controls
+		to       sockaddr
+		train    link.Train
 	}
 	nMessages, nIovecs int
 }
@@ -41,12 +40,16 @@ func (v *writeVectors) add(t link.Train, ipv6 bool) {
 	slot.train = t
 	m.Msghdr = unix.Msghdr{Name: &slot.to[0], Namelen: slot.to.set(t.To, ipv6), Iov: &v.iovecs[first]}
 	m.SetIovlen(v.nIovecs - first)
+	c := &slot.controls
+	c.size = 0
 	if len(t.Datagrams) > 1 {
-		slot.header.Level, slot.header.Type, slot.segment = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(len(t.Datagrams[0]))
-		slot.header.SetLen(unix.CmsgLen(2))
-		m.Control = (*byte)(unsafe.Pointer(&slot.header))
-		m.SetControllen(unix.CmsgSpace(2))
+		*(*uint16)(c.add(unix.SOL_UDP, unix.UDP_SEGMENT, 2)) = uint16(len(t.Datagrams[0]))
 	}
+	if t.From != (link.Local{}) {
+		c.leaveFrom(t.From)
+	}
+	m.Control = (*byte)(unsafe.Pointer(&c.room))
+	m.SetControllen(c.size)
 }
 
 // adjoins reports whether data lies just after a piece, so that the kernel can copy both at one go.
@@ -70,7 +73,7 @@ func (s *socket) send(trains []link.Train, offload bool, expires units.Instant) 
 			continue
 		}
 		for i := range t.Datagrams {
-			v.add(link.Train{To: t.To, Datagrams: t.Datagrams[i : i+1]}, s.ipv6)
+			v.add(link.Train{From: t.From, To: t.To, Datagrams: t.Datagrams[i : i+1]}, s.ipv6)
 		}
 	}
 	count := s.poller.count

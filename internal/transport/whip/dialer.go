@@ -89,7 +89,8 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 		ctx, done = lingering(ctx)
 		defer done()
 	}
-	response, body, err := d.do(ctx, http.MethodPost, d.named(URL(relay, request), request), d.tokenFor(ctx, request), offer, MaxSDP)
+	way := wayTo(relay)
+	response, body, err := d.do(way.traced(ctx), http.MethodPost, d.named(URL(relay, request), request), d.tokenFor(ctx, request), offer, MaxSDP)
 	if err != nil {
 		return transport.Answer{}, unreachable(relay, err)
 	}
@@ -99,9 +100,9 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 	resource, forget := d.remember(response.Request.URL, response.Header.Get("Location"), request, renewals)
 	name, _ := ParseAddress(response.Header.Get(NameHeader))
 	if resource == "" {
-		return transport.Answer{SDP: string(body), Name: name}, nil
+		return transport.Answer{SDP: string(body), Name: name, Reached: way.reached()}, nil
 	}
-	return transport.Answer{SDP: string(body), Name: name, Hangup: func(ctx context.Context) {
+	return transport.Answer{SDP: string(body), Name: name, Reached: way.reached(), Hangup: func(ctx context.Context) {
 		if forget(); request.Role == session.Watch {
 			time.Sleep(offerFirst)
 		}
