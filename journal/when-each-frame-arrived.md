@@ -51,11 +51,24 @@ A hole is timed by estimates and a silence by arrivals, so they differ by the la
 A picture leaves ffmpeg after its probe, after the next picture's first bytes, or after a stopped decoder has gone on. The tape already found each packet in the stream, in order to replace a dead decoder, so it now notes when each byte came.
 A picture is tied to its packet by its timestamp. Bare H.264 and H.265 are left out of that, since ffmpeg only counts their pictures, and one that is dropped would make every later bound too early. They go by the last byte that ffmpeg had been given.
 
+Nine formats were written to a pipe picture by picture, with a pause of 2 s, under ffmpeg 5.1 and 9, with and without a kill of the decoder. No frame of those 36 flights was received before it was written, and each pause was one silence.
+
+| Format | Received after it was written: median | Worst |
+|---|--:|--:|
+| Matroska, NUT, IVF, Y4M, H.264 in MPEG-TS | 1 ms | 136 ms |
+| MPEG-4 with B-frames in AVI | 1 ms | 2.1 s, for those that the pause held in ffmpeg |
+| Bare H.264, and MPEG-2 in MPEG-TS | 41 to 84 ms | 2.2 s, likewise |
+
+## What it costs
+
+A list of ten hours from a directory took 0.21 to 0.22 s with `5e48cfb0`. It takes 0.26 to 0.29 s with arrivals in the names, and 0.37 to 0.42 s for a playlist with 18,000 silences, whose JSON is 1.2 MB (three runs each, on a busy machine).
+
 ## What was wrong at first
 
 - Arrival less SRT's latency would be a closer bound, but it rests on the two clocks not drifting. The raw moment is stored.
 - Two silences that meet at one burst were taken together, which gave a hole in which frames had arrived. The test of generated flights found it.
 - The silences were to be written in base 36, in which 29,416 ms reads `mp4`. A name's reader takes that for its ending.
+- A camera with B-frames that was killed still had 80 ms of `loss`, for the B-frames that it never sent. A run of the real programs found it.
 - Raw video in a pipe was taken for a stream whose pictures are only counted, so all that had waited for a stopped decoder had one arrival.
 
 ## Checks

@@ -432,3 +432,22 @@ func TestASilenceIsListedThoughItsFramesAreDatedMinutesEarlier(t *testing.T) {
 		t.Errorf("it lists %+v", l)
 	}
 }
+
+// Its last B-frames were never sent, and no frame that came is built on them.
+func TestACameraThatIsKilledAmongItsBFramesHasLostNothingOnItsWay(t *testing.T) {
+	t.Parallel()
+	v := encode(ingest.H264, "96x64", 5, "-c:v libx264 -g 25 -bf 2 -x264-params b-adapt=0:scenecut=0 -f mpegts")
+	for _, sent := range []int{110, 111, 112} {
+		r := newRig(t)
+		r.send(slices.Concat(v.units[:sent], v.units), func(i int, u *unit) bool {
+			if u.Lost, u.Unqueued = i == sent, true; i >= sent {
+				u.arrived += 3 * second
+			}
+			return true
+		})
+		r.stop()
+		if listed := told(t, r.store(), 0, 10*second); strings.Contains(listed, "loss") || !strings.Contains(listed, "source") {
+			t.Errorf("after %d frames, it lists %s", sent, listed)
+		}
+	}
+}

@@ -168,8 +168,9 @@ func (c *cutter) admit(u unit) {
 		c.open.damage(min(c.firstMissing(), u.PTS-back-c.open.first), blame)
 	} else if d := c.open; d != nil && (u.Lost || (garbled || spreads) && !d.damaged) {
 		// A silence that is a hole by itself is listed as one with no frames.
-		lost := u.Lost && !c.mayHaveBeenOff(u)
-		if from := c.firstMissing(); lost || from < c.newest-d.first || !isHole(u.PTS-c.newest, d.step) {
+		from, off := c.firstMissing(), u.Lost && c.mayHaveBeenOff(u)
+		lacksBFrames := from < c.newest-d.first && !(off && key) // a camera that is switched off never sends its last
+		if u.Lost && !off || lacksBFrames || !isHole(u.PTS-c.newest, d.step) {
 			d.damage(from, blame)
 		}
 	}
