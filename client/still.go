@@ -69,7 +69,7 @@ type stills struct {
 
 	written []written
 	asks    map[string]*ask // by ticket
-	made    []madeStill     // the last few, for transfers that are resumed
+	made    []madeStill     // the last ones, for transfers that are resumed, or were reserved
 	pacer   scavenge.Pacer
 
 	making, sending sync.Mutex
@@ -224,7 +224,20 @@ func (s *stills) find(ctx context.Context, a *ask) (made madeStill, err error) {
 	if made, err = s.describe(frame, picture); err != nil {
 		return made, err
 	}
-	return made, s.shell.do(func(units.Instant) { s.made = append(slices.Delete(s.made, 0, len(s.made)/(2*still.AtOnce)), made) })
+	return made, s.shell.do(func(units.Instant) { s.made = lastMade(append(s.made, made)) })
+}
+
+// lastMade drops the oldest stills that are over the limits.
+func lastMade(made []madeStill) []madeStill {
+	const fewest, most, mostBytes = 2 * still.AtOnce, 64, 32 << 20
+	size := 0
+	for i, m := range slices.Backward(made) {
+		size += len(m.data)
+		if n := len(made) - i; n > most || n > fewest && size > mostBytes {
+			return slices.Delete(made, 0, i+1)
+		}
+	}
+	return made
 }
 
 func (s *stills) describe(frame still.Frame, picture Still) (madeStill, error) {

@@ -83,7 +83,8 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 	w.Header().Add("Access-Control-Expose-Headers", still.Header+", ETag, Content-Range, Content-Disposition")
 	q, key := stillQuery{Camera: camera, Holder: stillHolder(r, entitled.pass), Request: request}, query.Get("session")
 	limits := map[string]int{"relay": stillsPerRelay, "token " + q.Holder: stillsPerToken}
-	if key != "" {
+	reserving := r.Method == http.MethodHead // the camera makes the still now, and keeps it for a later request
+	if key != "" && !reserving {
 		limits["session "+key] = 1 // or each would take all its room
 	}
 	release, ok := s.reserve(limits)
@@ -125,7 +126,9 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 	}
 	w.Header().Set("Content-Disposition", fmt.Sprintf(`inline; filename="%s_%d_%d%s"`, camera, body.Run, body.Timestamp, body.Extension()))
 	body.writeHeader(w)
-	stream(w, whip.Paced(rest, link.await))
+	if !reserving {
+		stream(w, whip.Paced(rest, link.await))
+	}
 	return nil
 }
 
@@ -199,7 +202,7 @@ func (s *stills) passStillOn(ctx context.Context, w http.ResponseWriter, r *http
 	query.Set("passed", "1")
 	query.Del("token")
 	target := url.URL{Path: r.URL.Path, RawQuery: query.Encode()}
-	response, err := s.peers.Transfer(ctx, http.MethodGet, string(owner)+target.String(), bearer(r), http.Header{"Range": r.Header["Range"], "If-Range": r.Header["If-Range"]}, nil, 0)
+	response, err := s.peers.Transfer(ctx, r.Method, string(owner)+target.String(), bearer(r), http.Header{"Range": r.Header["Range"], "If-Range": r.Header["If-Range"]}, nil, 0)
 	if err != nil {
 		return noVideo
 	}

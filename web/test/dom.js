@@ -21,13 +21,17 @@ class Element extends EventTarget {
   }
 
   #insert(at, nodes) {
-    for (const node of nodes) if (node instanceof Element) node.#parent = this;
+    for (const node of nodes.filter((one) => one instanceof Element)) {
+      node.remove();
+      node.#parent = this;
+    }
     this.children.splice(at, 0, ...nodes);
   }
 
   append(...nodes) { this.#insert(this.children.length, nodes); }
+  prepend(...nodes) { this.#insert(0, nodes); }
   after(...nodes) { this.#parent.#insert(this.#parent.children.indexOf(this) + 1, nodes); }
-  remove() { this.#parent?.replaceChildren(...this.#parent.children.filter((child) => child !== this)); }
+  remove() { if (this.#parent) this.#parent.children = this.#parent.children.filter((child) => child !== this); }
 
   replaceChildren(...nodes) {
     this.children = [];
@@ -38,6 +42,8 @@ class Element extends EventTarget {
   removeAttribute(name) { this.attributes.delete(name); }
   toggleAttribute(name, on) { this.attributes[on ? 'set' : 'delete'](name, ''); }
   focus() {}
+  getContext() { return { fillRect() {}, drawImage() {}, fillText() {} }; }
+  toBlob(take) { take(new Blob()); }
 
   click() {
     if (this.download) downloads.push(this.download);
@@ -60,9 +66,11 @@ Object.assign(globalThis, {
   location: new URL('https://one.example/'),
   history: { replaceState() {} },
   isSecureContext: true,
-  document: { createElement: (tag) => new Element(tag) },
+  document: Object.assign(new EventTarget(), { body: new Element('body'), adoptedStyleSheets: [], createElement: (tag) => new Element(tag) }),
+  CSSStyleSheet: class { replaceSync() {} },
   addEventListener: window.addEventListener.bind(window),
   removeEventListener: window.removeEventListener.bind(window),
   dispatchEvent: window.dispatchEvent.bind(window),
-  setTimeout: (action, time) => (time > 5000 ? setTimeout(action, time).unref() : setTimeout(action, time)), // or a test would end only after them
+  // Rests and retries are hurried, and nothing that is seconds away keeps a test from ending.
+  setTimeout: (action, time = 0) => (time > 5000 ? setTimeout(action, time).unref() : setTimeout(action, time / 50)),
 });

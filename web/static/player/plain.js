@@ -93,7 +93,7 @@ export class PlainWatch {
   async snapshot() {
     const image = await createImageBitmap(this.element);
     const frame = { at: 0, basis: 'arrival', drawn: Date.now(), publisher: '', run: 0, width: image.width, height: image.height };
-    return { image, frames: [frame], coded: [], limit: `Only this frame can be held. ${this.#options.remedy} to step back.` };
+    return { ...frame, image, frames: [frame], coded: [], limit: `Only this frame can be held. ${this.#options.remedy} to step back.` };
   }
 
   close() {

@@ -21,6 +21,7 @@ export async function still(camera, { image, basis = 'arrival', delayed = false,
   pen.fillText(`${camera}   ${words}${time}${late}${publisher ? `   from ${publisher}` : ''}${remark && `   ${remark}`}`, strip / 2, height + strip / 2, width - strip);
   lines.forEach((line, i) => pen.fillText(line, strip / 2, height + strip * (i + 1.5), width - strip));
   const png = await new Promise((resolve) => canvas.toBlob(resolve));
+  if (!png) throw new Error('This browser could not make its file.');
   return new File([png], `${camera}_${prefix}${time.replaceAll(':', '')}${delayed ? '_delayed' : ''}${suffix}.png`, { type: 'image/png' });
 }
 
@@ -32,10 +33,4 @@ function wrap(pen, texts, width) {
     else lines.push(text);
   }
   return lines;
-}
-
-export function saveFile(file) {
-  const href = URL.createObjectURL(file);
-  Object.assign(document.createElement('a'), { href, download: file.name }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

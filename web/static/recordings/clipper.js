@@ -1,8 +1,7 @@
 // @ts-check
 
 import { el } from '../page.js';
-import { saveFile } from '../player/still.js';
-import { guardUnsaved } from '../player/unsaved.js';
+import { guardUnsaved, saveFile } from '../player/saving.js';
 import { timesOf } from './arrivals.js';
 import { takesToSave } from './periods.js';
 import { clip, list } from './store.js';
@@ -11,9 +10,6 @@ import { sentence, utc, write } from './words.js';
 
 // A relay takes at most two minutes to cut a clip, and as a rule under a thirtieth of its length.
 const patienceFor = (/** @type {number} */ length) => Math.min(130_000, 15_000 + length / 10);
-
-// Chromium drops a page's downloads past ten in a second, and does not say so.
-const BETWEEN_FILES = 250;
 
 /** The clip that is being chosen, and its download. */
 export class Clipper {
@@ -95,8 +91,7 @@ export class Clipper {
     while (attempt.owed.length) {
       const [{ take, from }] = attempt.owed;
       const part = await clip({ camera: this.#camera, from, to: marks.to, take }, { signal, onProgress, patience: patienceFor(marks.to - from) });
-      if (files.length) await new Promise((resolve) => { setTimeout(resolve, BETWEEN_FILES); });
-      saveFile(part.file);
+      await saveFile(part.file);
       receipts.append(...receipt(part));
       files.push({ from: part.start, to: part.end, take });
       if (part.next <= marks.to) attempt.owed[0].from = part.next;

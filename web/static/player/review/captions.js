@@ -4,6 +4,9 @@
 /** @import { Frame } from '../replay.js' */
 /** @import { Timeline } from './timeline.js' */
 
+const KEPT = 60_000; // still.Kept
+const NOTICE = 20_000;
+
 export const VERBS = { capture: 'Captured', arrival: 'Captured before', recorded: 'Recording, played' };
 
 /**
@@ -26,6 +29,17 @@ export function ago(frame, now) {
   const seconds = Math.max(0, Math.floor((now - timeOf(frame)) / 1000));
   if (!seconds) return '';
   return `${frame.basis === 'arrival' ? 'over ' : ''}${seconds < 120 ? `${seconds} s` : `${Math.floor(seconds / 60)} min`} ago`;
+}
+
+/**
+ * Warns that a frame's camera will soon have let it go, or has.
+ * @param {Frame} frame
+ * @param {number} now
+ */
+export function fading({ run, earliest, drawn }, now) {
+  if (!run) return '';
+  if (now - drawn > KEPT) return 'This frame is too old to sharpen: its camera keeps only a minute.';
+  return now - earliest > KEPT - NOTICE ? 'Sharpen or save this frame now: its camera keeps only a minute.' : '';
 }
 
 /**

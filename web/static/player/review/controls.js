@@ -14,7 +14,7 @@ export const PIECES = [
   ['top', 'beforeend', `
     <div id="sharpening" hidden><span id="outcome" role="status"></span><progress id="fetched" aria-label="The sharp still"></progress><button id="enough">Stop</button></div>`],
   ['bottom', 'afterbegin', `
-    <div id="remarks"><span id="remark" role="status"></span></div>
+    <div id="remarks"><span id="fading" role="status"></span> <span id="remark" role="status"></span></div>
     <div id="track"><div id="marks"></div><input id="scrub" type="range" step="any" aria-label="The last 30 seconds"></div>`],
   ['quality', 'beforebegin', [
     button('rewind', 'Back 5 s', 'J', 'M11 7l-7 5 7 5zM20 7l-7 5 7 5z'),
@@ -52,7 +52,7 @@ export const STYLE = `
 .held #bottom { flex-wrap: wrap; background: linear-gradient(transparent, #000a); }
 #bottom :is(#remarks, #track) { position: relative; width: 100%; padding: 0; background: none; }
 #bottom #remarks { position: absolute; bottom: 100%; left: 0; text-align: center; pointer-events: none; }
-#remark { display: inline-block; max-width: 88%; padding: 5px 9px; border-radius: 6px; background: #ffd58a; color: #2b1d00; }
+#fading, #remark { display: inline-block; max-width: 88%; padding: 5px 9px; border-radius: 6px; background: #ffd58a; color: #2b1d00; }
 
 #top #sharpening:not([hidden]) { position: absolute; top: 100%; right: clamp(6px, 1.2cqw, 12px); z-index: 1; display: flex; align-items: center; gap: 8px; max-width: 88%; background: #0d1117ee; white-space: normal; }
 #fetched { flex: none; width: min(140px, 22cqw); accent-color: var(--held); }

@@ -42,6 +42,9 @@ const KNOCK_AFTER = 2000;
 
 class Refusal extends Error {}
 
+/** @type {(response: Response) => Description} */
+const descriptionIn = (response) => JSON.parse(response.headers.get('Steadycast-Still') ?? '');
+
 /** One still, which outlasts failovers: each relay is asked for the rest. */
 export class Download {
   #order;
@@ -56,16 +59,34 @@ export class Download {
     this.#order = order;
   }
 
+  /**
+   * Has the camera make the still now, and fetches none of it. The camera keeps a still for longer than its frame.
+   * A failure is left for `finish` to meet.
+   * @param {() => boolean} wanted Whether it is worth asking again.
+   */
+  async reserve(wanted) {
+    await this.#persist('HEAD', wanted).catch(() => {});
+  }
+
   /** Promises the still, or nothing if it would be no sharper than the frame that the page has. */
-  async finish() {
+  finish() {
+    return this.#persist('GET', () => true);
+  }
+
+  /**
+   * @param {'HEAD' | 'GET'} method
+   * @param {() => boolean} wanted
+   */
+  async #persist(method, wanted) {
     const { line, signal } = this.#order;
     let trouble = 'no relay answers';
-    for (let tries = 0; !this.#stalled();) {
+    this.#movedAt = performance.now();
+    for (let tries = 0; wanted() && !this.#stalled();) {
       signal?.throwIfAborted();
       const { session, token, relays } = line();
       const relay = session?.split('/session/')[0] ?? relays?.[tries++ % relays.length];
       try {
-        if (relay) return await this.#ask(relay, session, token);
+        if (relay) return await this.#ask(method, relay, session, token);
       } catch (error) {
         if (error instanceof Refusal && ![429, 503].includes(Number(error.cause))) throw error;
         if (error instanceof Refusal) trouble = error.message;
@@ -80,11 +101,12 @@ export class Download {
   }
 
   /**
+   * @param {'HEAD' | 'GET'} method
    * @param {string} relay
    * @param {string | undefined} session
    * @param {string} token
    */
-  async #ask(relay, session, token) {
+  async #ask(method, relay, session, token) {
     const { camera, frame: { run, timestamp, height }, line, best, signal, onProgress } = this.#order;
     const beside = session ? `&session=${session.split('/session/')[1]}` : '';
     const [asking, alone] = [new AbortController(), line().relays?.length === 1];
@@ -102,8 +124,9 @@ export class Download {
     }, KNOCK_AFTER);
     try {
       const url = `${relay}/api/still/${camera}?run=${run}&timestamp=${timestamp}${beside}${best ? '&quality=best' : ''}`;
-      const headers = this.#loaded ? { Range: `bytes=${this.#loaded}-`, 'If-Range': `"${this.#description?.sha256}"` } : {};
-      const response = await fetchWithToken(url, token, { headers, signal: asking.signal, cache: 'no-store' });
+      const headers = this.#description ? { Range: `bytes=${this.#loaded}-`, 'If-Range': `"${this.#description.sha256}"` } : {};
+      const response = await fetchWithToken(url, token, { method, headers, signal: asking.signal, cache: 'no-store' });
+      if (method === 'HEAD') return this.#reserved(response);
       if (!response.ok || !response.body) throw new Refusal((await response.json()).error, { cause: response.status });
       const description = this.#begin(response);
       if (description.of !== 'source' && description.height <= height) return undefined;
@@ -123,9 +146,15 @@ export class Download {
   }
 
   /** @param {Response} response */
+  #reserved(response) {
+    if (!response.ok) throw new Refusal(response.statusText, { cause: response.status });
+    this.#description = descriptionIn(response);
+    return undefined;
+  }
+
+  /** @param {Response} response */
   #begin(response) {
-    /** @type {Description} */
-    const description = JSON.parse(response.headers.get('Steadycast-Still') ?? '');
+    const description = descriptionIn(response);
     if (response.status !== 206) [this.#bytes, this.#loaded] = [new Uint8Array(description.size), 0];
     return this.#description = description;
   }

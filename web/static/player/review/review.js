@@ -1,12 +1,13 @@
 // @ts-check
 // Looking again: holding the picture, stepping through its last 30 s, and zooming. It is loaded after the first picture.
 
-import { ago, breaks, timeOf, when } from './captions.js';
+import { ago, breaks, fading, timeOf, when } from './captions.js';
 import { PIECES, STYLE } from './controls.js';
 import { Cursor } from './cursor.js';
 import { Magnifier } from './magnifier.js';
 import { Pictures } from './pictures.js';
 import { Stills } from './sharp.js';
+import { Sharpened } from './sharpened.js';
 import { Timeline } from './timeline.js';
 
 /** @import { Coded, Frame } from '../replay.js' */
@@ -33,9 +34,10 @@ export class Review {
   #canvas;
   #scrub;
   #source;
+  #line;
   #onChange;
   #host;
-  /** @type {{timeline: Timeline, cursor: Cursor, limit: string, timer: number, sharp?: import('./sharp.js').Shot} | undefined} */
+  /** @type {{timeline: Timeline, cursor: Cursor, limit: string, timer: number, sharpened: Sharpened} | undefined} */
   #hold;
   /** @type {Promise<void> | undefined} From when a hold is asked for until it ends. */
   #holding;
@@ -43,7 +45,7 @@ export class Review {
   /**
    * @param {ShadowRoot} root
    * @param {() => Promise<Past>} source
-   * @param {(camera: string) => () => import('./download.js').Line} line
+   * @param {() => () => import('./download.js').Line} line Returns the way to the camera that is being watched.
    * @param {() => void} onChange Is called in the task that changes which frame is held, if any.
    */
   constructor(root, source, line, onChange) {
@@ -53,9 +55,10 @@ export class Review {
     this.#canvas = /** @type {HTMLCanvasElement} */ (parts.past);
     this.#scrub = /** @type {HTMLInputElement} */ (parts.scrub);
     this.#source = source;
+    this.#line = line;
     this.#onChange = onChange;
     this.#host = root.host;
-    this.stills = new Stills(parts, line, (shot) => this.#sharpened(shot));
+    this.stills = new Stills(parts, (shot) => this.#sharpened(shot));
     this.magnifier = new Magnifier(parts, () => {
       const shown = this.#hold ? this.#canvas : /** @type {HTMLCanvasElement | HTMLVideoElement} */ (parts.picture.firstChild ?? this.#canvas);
       return 'videoWidth' in shown ? shown.videoWidth / shown.videoHeight : shown.width / shown.height;
@@ -156,7 +159,7 @@ export class Review {
       if (holding !== this.#holding) return image.close();
       const timeline = new Timeline(frames);
       const cursor = new Cursor(new Pictures(coded, frames, image), timeline.last, (picture) => this.#paint(picture));
-      this.#hold = { timeline, cursor, limit, timer: setInterval(() => this.#caption(), 500) };
+      this.#hold = { timeline, cursor, limit, sharpened: new Sharpened(), timer: setInterval(() => this.#caption(), 500) };
       this.#markTrack(timeline);
       return this.#paint(image);
     }, (error) => {
@@ -166,22 +169,21 @@ export class Review {
     return holding;
   }
 
-  /** The last sharp still, if it is of the frame that is held. */
+  /** The sharp still of the frame that is held, if that has been fetched. */
   get #sharp() {
-    const sharp = this.#hold?.sharp;
-    return sharp?.run === this.held?.run && sharp?.timestamp === this.held?.timestamp ? sharp : undefined;
+    return this.#hold?.sharpened.of(this.#hold.timeline.frames[this.#hold.cursor.shown]);
   }
 
   async #sharpen() {
-    if (this.#hold) await this.stills.take(this.#host.getAttribute('camera') ?? '', /** @type {import('./sharp.js').Shot} */ (await this.snapshot()), false);
+    if (!this.#hold) return;
+    const [camera, line] = [this.#host.getAttribute('camera') ?? '', this.#line()];
+    await this.stills.show({ camera, line, shot: /** @type {import('./sharp.js').Shot} */ (await this.snapshot()) });
   }
 
   /** @param {import('./sharp.js').Shot} shot */
   #sharpened(shot) {
-    const shown = this.#sharp;
-    if (!this.#hold || shown) return;
-    this.#hold.sharp = shot;
-    if (this.#sharp) this.#paint(shot.image);
+    this.#hold?.sharpened.keep(shot);
+    if (this.#sharp === shot) this.#paint(shot.image);
   }
 
   /** @param {import('./pictures.js').Picture} picture Of the frame that the cursor has just moved to. */
@@ -221,6 +223,7 @@ export class Review {
     const texts = {
       when: when(frame),
       ago: [ago(frame, Date.now()), this.#sharp ? `sharp ${this.#sharp.image.height}p` : `${frame.height}p`].filter(Boolean).join(' · '),
+      fading: this.#sharp || this.stills.awaits(frame) ? '' : fading(frame, Date.now()),
       remark: failed ? 'That frame could not be decoded, so this one stays.' : !shown && limit || breaks(timeline, shown),
     };
     for (const [id, text] of Object.entries(texts)) if (this.#parts[id].textContent !== text) this.#parts[id].textContent = text;

@@ -1,32 +1,34 @@
 // @ts-check
 // Sharp stills: a frame as its camera took it, in place of the layer that the link allowed.
 
-import { saveFile, still } from '../still.js';
+import { saveFile, warnUnsaved } from '../saving.js';
+import { still } from '../still.js';
 import { parseTelemetry } from '../telemetry.js';
-import { Download } from './download.js';
+import { when } from './captions.js';
+import { Queue } from './queue.js';
+import { nameOf } from './sharpened.js';
 
 /** @import { Frame } from '../replay.js' */
 /** @import { Description, Line, Order } from './download.js' */
 
 /** @typedef {Frame & {image: ImageBitmap, offset?: number, of?: Description['of']}} Shot A frame and its picture. One that is not the frame wanted is `offset` ms after it. */
 
-const MOST_WAITING = 4;
+/** @typedef {{camera: string, line: () => Line, shot: Shot}} Choice A frame as it was shown, and the way to its camera. */
+
 const SAID_FOR = 8000;
+const TOP_LAYER = 2;
 
 /**
- * Promises a sharper shot of a frame, or the same one if there is none.
+ * Promises the shot that a still makes of a frame.
  * @param {Shot} shot
- * @param {Omit<Order, 'frame'>} order
+ * @param {{description: Description, bytes: Uint8Array<ArrayBuffer>}} got
  * @returns {Promise<Shot>}
  */
-async function sharpen(shot, order) {
-  if (!shot.run || shot.timestamp === undefined) throw new Error('this player cannot tell which frame it is');
-  const got = await new Download({ ...order, frame: { ...shot, height: shot.image.height } }).finish();
-  if (!got) return shot;
+async function sharpen(shot, got) {
   const { type, run, timestamp, of, telemetry: told } = got.description;
   if (run !== shot.run) throw new Error('it is of another stream');
   const image = await (type === 'video/h264' ? decodeKeyframe(got.bytes) : createImageBitmap(new Blob([got.bytes], { type })));
-  const offset = (timestamp - shot.timestamp | 0) / 90;
+  const offset = (timestamp - Number(shot.timestamp) | 0) / 90;
   const telemetry = told ? parseTelemetry(JSON.stringify(told.values), told.age_ms, told.by_arrival) : offset ? undefined : shot.telemetry;
   return { ...shot, image, of, offset, telemetry, timestamp, earliest: shot.earliest + offset, drawn: shot.drawn + offset };
 }
@@ -53,38 +55,39 @@ const apart = ({ offset = 0 }) => `${Math.abs(offset / 1000).toFixed(2)} s ${off
  */
 const fileOf = (camera, shot) => still(camera, { ...shot, remark: shot.offset ? `nearest keyframe, ${apart(shot)} the frame chosen` : '' });
 
-/**
- * Names a frame, on whichever layer.
- * @param {Pick<Frame, 'run' | 'timestamp'>} frame
- */
-const nameOf = ({ run, timestamp }) => `${run} ${timestamp}`;
+/** @param {Shot} shot */
+const sizeOf = ({ image }) => `${image.width}×${image.height}`;
 
-/** One player's stills: it fetches them in turn, and says how that goes. */
+/** @param {Shot} shot */
+const merit = (shot) => `${sizeOf(shot)}, ${shot.of === 'source' ? 'the camera’s own size' : 'the sharpest that is kept of that frame'}`;
+
+/** @param {Shot} shot */
+const instead = (shot) => `This camera keeps no stills. Saved its nearest keyframe, ${sizeOf(shot)}, which is ${apart(shot)} the frame you chose.`;
+
+/** @param {Choice} choice Another frame may be on the screen by the time that this is read. */
+const labelOf = ({ camera, shot }) => `${camera}, ${when(shot).replace(/^./, (first) => first.toLowerCase())}`;
+
+/** One player's stills: it fetches them, and says how that goes. */
 export class Stills {
   #parts;
-  #line;
   #onSharp;
-  /** @type {Promise<unknown>} */
-  #turn = Promise.resolve();
-  #waiting = 0;
+  #queue = new Queue();
   #stop = new AbortController();
   /** @type {number | undefined} */
   #timer;
   /** @type {Set<string>} The frames whose files are on their way. */
   #saving = new Set();
-  /** @type {{frame: string, sharp: Shot} | undefined} The last that came, while others wait their turn. */
-  #last;
+  /** @type {Map<string, Promise<Shot>>} The inspector's stills that are on their way, by frame. */
+  #awaited = new Map();
   #held = '';
   #claimed = ''; // the frame that is said to be shown
 
   /**
    * @param {Record<string, HTMLElement>} parts
-   * @param {(camera: string) => () => Line} line
    * @param {(shot: Shot) => void} onSharp Is given each that is of the very frame.
    */
-  constructor(parts, line, onSharp) {
+  constructor(parts, onSharp) {
     this.#parts = parts;
-    this.#line = line;
     this.#onSharp = onSharp;
     parts.enough.onclick = () => {
       parts.frame.focus({ preventScroll: true });
@@ -102,74 +105,123 @@ export class Stills {
     if (this.#claimed && this.#claimed !== this.#held) this.#say('');
   }
 
+  /** @param {Pick<Frame, 'run' | 'timestamp'>} frame */
+  awaits(frame) {
+    return this.#awaited.has(nameOf(frame));
+  }
+
   /**
-   * Fetches a sharp shot in its turn, and says nothing.
-   * @param {string} camera
-   * @param {Shot} shot
+   * Promises a sharper shot of a frame, or the same one if there is none, and says nothing.
+   * @param {Choice} choice
    * @param {Pick<Order, 'best' | 'signal' | 'onProgress'>} options
    */
-  async #fetch(camera, shot, options, onStart = () => {}) {
+  async #fetch({ camera, line, shot }, options, onStart = () => {}) {
     if (shot.of && !options.best) return shot;
-    if (this.#waiting >= MOST_WAITING) throw new Error(`${MOST_WAITING} are on their way already`);
-    this.#waiting++;
-    const [frame, line] = [nameOf(shot), this.#line(camera)];
-    const sharp = this.#turn.then(async () => {
-      onStart();
-      if (options.best || this.#last?.frame !== frame) this.#last = { frame, sharp: await sharpen(shot, { ...options, camera, line }) };
-      return this.#last.sharp;
-    });
-    this.#turn = sharp.catch(() => {}).finally(() => {
-      if (!--this.#waiting) this.#last = undefined;
-    });
-    return sharp;
+    if (!shot.run || shot.timestamp === undefined) throw new Error('this player cannot tell which frame it is');
+    const got = await this.#queue.fetch({ ...options, camera, line, frame: { ...shot, height: shot.image.height } }, onStart);
+    return got ? sharpen(shot, got) : shot;
   }
 
   /**
    * Promises a sharp still to a portal, as docs/stills.md describes it.
-   * @param {string} camera
-   * @param {Shot} shot
+   * @param {Choice} choice
    * @param {Pick<Order, 'best' | 'signal' | 'onProgress'>} options
    */
-  async give(camera, shot, options) {
-    const sharp = await this.#fetch(camera, shot, options);
+  async give(choice, options) {
+    const sharp = await this.#fetch(choice, options);
     const { image: { width, height }, run, timestamp, offset = 0, of = 'screen', telemetry } = sharp;
-    return { file: await fileOf(camera, sharp), width, height, run, timestamp, offset, of, telemetry };
+    return { file: await fileOf(choice.camera, sharp), width, height, run, timestamp, offset, of, telemetry };
   }
 
   /**
-   * Sharpens a frame, and may save it. An inspector who asked for a file always gets one.
-   * @param {string} camera
-   * @param {Shot} shot
-   * @param {boolean} save
+   * Fetches a frame's still once, however often the inspector asks, and shows the progress.
+   * @param {Choice} choice
    */
-  async take(camera, shot, save) {
-    const frame = nameOf(shot);
-    if (save && this.#saving.has(frame)) return;
-    if (save) this.#saving.add(frame);
+  #await(choice) {
+    const frame = nameOf(choice.shot);
     const fetching = (/** @type {number | undefined} */ share) => {
-      const more = this.#waiting > 1 ? ` (${this.#waiting - 1} more to come)` : '';
+      const more = this.#queue.length > 1 ? ` (${this.#queue.length - 1} more to come)` : '';
       this.#say(`${share === undefined ? 'Asking the camera for' : 'Fetching'} a sharp still${more}`, true, share);
     };
-    let [sharp, failure] = [shot, ''];
+    const fetch = async () => {
+      const sharp = await this.#fetch(choice, { signal: this.#stop.signal, onProgress: (loaded, total) => fetching(loaded / total) }, () => fetching(undefined));
+      if (sharp.of && !sharp.offset) this.#onSharp(sharp);
+      return sharp;
+    };
+    const awaited = this.#awaited.get(frame) ?? fetch().finally(() => this.#awaited.delete(frame));
+    this.#awaited.set(frame, awaited);
+    return awaited;
+  }
+
+  /**
+   * Sharpens a frame that is held. Another frame cannot take its place, and is saved.
+   * @param {Choice} choice
+   */
+  async show(choice) {
+    const frame = nameOf(choice.shot);
     try {
-      sharp = await this.#fetch(camera, shot, { signal: this.#stop.signal, onProgress: (loaded, total) => fetching(loaded / total) }, () => fetching(undefined));
+      const awaited = this.#await(choice);
+      const sharp = await awaited;
+      if (sharp.offset) {
+        await this.save(choice, awaited);
+      } else if (frame === this.#held) {
+        this.#conclude(`Shown at ${merit(sharp)}.`, frame);
+      } else {
+        this.#conclude('The sharp still is of the frame that you left, not of this one.');
+      }
     } catch (error) {
-      failure = `No sharp still: ${/** @type {Error} */ (error).message}.`;
+      this.#conclude(`No sharp still: ${/** @type {Error} */ (error).message} (${labelOf(choice)}).`);
     }
-    if (sharp.of && !sharp.offset) this.#onSharp(sharp);
-    if (save) this.#saving.delete(frame);
-    if (save && failure) saveFile(await still(camera, { ...shot, suffix: '_as_shown' })); // its player may be gone, and the message with it
-    else if (save || sharp.offset) saveFile(await fileOf(camera, sharp));
-    const size = `${sharp.image.width}×${sharp.image.height}`;
-    const merit = sharp.of === 'source' ? 'the camera’s own size' : 'the sharpest that is kept of this frame';
-    if (failure) this.#say(save ? `${failure} Saved as shown, ${size}.` : failure);
-    else if (sharp.offset) this.#say(`This camera keeps no stills. Saved its nearest keyframe, ${size}, which is ${apart(sharp)} the frame you chose.`);
-    else if (save) this.#say(`Saved at ${size}, ${merit}.`);
-    else if (frame !== this.#held) this.#say('The sharp still is of the frame that you left, not of this one.');
-    else {
-      this.#say(`Shown at ${size}, ${merit}.`);
-      this.#claimed = frame;
+  }
+
+  /**
+   * Saves a frame. It ends in a sharp file of that very frame, or in another file and a warning that stays, or is rejected.
+   * @param {Choice} choice
+   * @param {Promise<Shot>} awaited
+   */
+  async save(choice, awaited = this.#await(choice)) {
+    const frame = nameOf(choice.shot);
+    if (choice.shot.run && this.#saving.has(frame)) return void await awaited.catch(() => {}); // the first save tells of it
+    this.#saving.add(frame);
+    let said = '';
+    try {
+      const { file, words, lacking } = await this.#fileFor(choice, awaited);
+      await saveFile(file);
+      said = `${words} (${labelOf(choice)})`;
+      if (lacking) warnUnsaved(said);
+    } finally {
+      this.#saving.delete(frame);
+      this.#conclude(said);
     }
+  }
+
+  /**
+   * Promises the best file that can be had of a frame, what to say of it, and whether it is less than was asked for.
+   * @param {Choice} choice
+   * @param {Promise<Shot>} awaited
+   */
+  async #fileFor({ camera, shot }, awaited) {
+    let sharp;
+    try {
+      sharp = await awaited;
+    } catch (error) {
+      const words = `No sharp still: ${/** @type {Error} */ (error).message}. Saved as shown, ${sizeOf(shot)}.`;
+      return { file: await still(camera, { ...shot, suffix: '_as_shown' }), words, lacking: true };
+    }
+    const file = await fileOf(camera, sharp);
+    if (sharp.offset) return { file, words: instead(sharp), lacking: true };
+    return { file, words: `Saved at ${merit(sharp)}.`, lacking: !sharp.of && sharp.layer !== TOP_LAYER };
+  }
+
+  /**
+   * Says how a still has ended, unless that would hide the progress of another, and its Stop.
+   * @param {string} text
+   * @param {string} claimed The frame that it is true of, if it is only of that.
+   */
+  #conclude(text, claimed = '') {
+    if (this.#awaited.size) return;
+    this.#say(text);
+    this.#claimed = claimed;
   }
 
   /**
