@@ -145,7 +145,7 @@ paths:
     get:
       operationId: getStill
       summary: One frame at the source's size, by default the newest
-      description: It is 410 if the frame is over a minute old, or was never sent.
+      description: It is 410 if the frame is over a minute old, or was never sent. HEAD has the camera make the still and keep it, to be fetched later with `Range` and `If-Range`.
       tags: [cameras]
       parameters:
         - {name: run, in: query, schema: {type: integer, format: int64}}
@@ -497,6 +497,7 @@ components:
         unreached: {type: array, items: {type: string}, description: "Relays that are dead, or cut off from this one. Ask them too."}
         knows_all: {type: boolean, description: False if this relay may not know all the others.}
         removed: {type: integer, description: How many relays an operator has removed.}
+        also_allowed: {type: array, items: {type: boolean}, description: "For each `also`, whether the token may watch it. Absent if it may watch all."}
         may_watch: {type: boolean, description: False if the token may watch nothing.}
         recordings: {type: boolean, description: The relay has a store.}
         max_delay_ms: {type: integer, description: The relay's --max-delay.}

@@ -288,6 +288,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Firefox stayed dark long after an outage](firefox-after-an-outage.md)
 - [Looking again](looking-again.md)
 - [Sharp stills](sharp-stills.md)
+- [No save is lost in silence](no-save-is-lost-in-silence.md)
 - [A delayed picture](a-delayed-picture.md)
 - [Telemetry inside the frame](telemetry.md)
 - [Playing recordings on the page](playing-recordings.md)

@@ -84,9 +84,15 @@ func TestAViewingIsOneRowAfterItsRelayHasDiedAndItsViewerHasLeft(t *testing.T) {
 			eventually(t, "the dead relay is removed", func() bool {
 				return call("DELETE", other.url+"/api/relay?relay="+home.url, f.token(token.Everything), "").StatusCode == http.StatusOK
 			})
+			removed := time.Now().Add(time.Millisecond)
 			eventually(t, "the time since then is complete", func() bool { return f.past(other, time.Now().Add(-2*time.Second)).Complete })
 			if answer := f.past(other, began); answer.Complete || videoFrom(answer, home.url) == 0 {
 				t.Errorf("of the time before, it now has %+v", answer)
+			}
+			for _, g := range f.past(other, began).Gaps {
+				if string(g.Relay) == home.url && g.To > removed.UnixMilli() {
+					t.Errorf("a gap runs on for %d ms after its relay's removal", g.To-removed.UnixMilli())
+				}
 			}
 			if answer := get[history.Answer](other.url+"/api/viewings?to=1000", f.token(token.Everything)); !strings.Contains(fmt.Sprint(answer.Caveats), home.url) {
 				t.Errorf("for a time of which it has no copy, the caveats are %q", answer.Caveats)

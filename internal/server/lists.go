@@ -66,6 +66,13 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if s.config.MaxDelay > 0 {
 		answer["max_delay_ms"] = s.config.MaxDelay.Milliseconds()
 	}
+	var allowed []bool
+	for _, name := range query["also"] {
+		allowed = append(allowed, pass.MayWatch(name))
+	}
+	if slices.Contains(allowed, false) {
+		answer["also_allowed"] = allowed
+	}
 	if len(pass.Watch) == 0 {
 		answer["may_watch"] = false
 	}

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/steadycast/steadycast/internal/base/lookup"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -119,20 +120,25 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	if no != nil {
 		return answer, no
 	}
-	camera := strings.ToLower(q.Camera)
+	camera := lookup.For(q.Camera)
 	if q.Name != "" { // that person's other cameras show where each viewing ends
 		q.Camera = ""
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*requestLimit)
 	defer cancel()
+	asked := time.Now() // no later than the ages are counted from
 	records, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record { return r.Cluster().Records(now) })
 	if err != nil {
 		return answer, stuck
 	}
+	removedAt := map[session.Address]int64{}
+	for _, r := range records {
+		if r.Standing == cluster.Removed {
+			removedAt[r.Address] = asked.UnixMilli() - r.AgeMs
+		}
+	}
 	// One that was removed before the time in question had no part in it, on its operator's word.
-	removed := slices.DeleteFunc(records, func(r cluster.Record) bool {
-		return r.Standing != cluster.Removed || time.Now().UnixMilli()-r.AgeMs < q.From
-	})
+	removed := slices.DeleteFunc(records, func(r cluster.Record) bool { return removedAt[r.Address] < max(q.From, 1) })
 	holdings, fragments, got, edges, knowsAll := s.askForHoldings(ctx)
 	select {
 	case s.searching <- struct{}{}:
@@ -169,16 +175,15 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 		return answer, no
 	}
 	answer.Interval = q.Interval
-	answer.Gaps = got.Gaps(q.Interval, func(relay session.Address) bool { return holdings[relay] != nil })
+	answer.Gaps = history.UntilRemoval(got.Gaps(q.Interval, func(relay session.Address) bool { return holdings[relay] != nil }), removedAt)
 	answer.Caveats = append(s.historyCaveats(got, removed, edges, knowsAll), answer.Caveats...)
 	answer.Complete = len(answer.Gaps)+len(answer.Caveats) == 0
+	parts = append(parts, s.partsAtOtherAddresses(ctx, plan, q, parts)...)
 	viewings := history.Viewings(parts, q.Interval, answer.Doubted())
 	if elsewhere := s.partsOnOtherCameras(ctx, plan, q.Camera, viewings); len(elsewhere) > 0 {
 		viewings = history.Viewings(append(parts, elsewhere...), q.Interval, answer.Doubted())
 	}
-	answer.Viewings = slices.DeleteFunc(viewings, func(v history.Viewing) bool {
-		return !strings.Contains(strings.ToLower(v.Camera), camera)
-	})
+	answer.Viewings = slices.DeleteFunc(viewings, func(v history.Viewing) bool { return !camera.In(v.Camera) })
 	return answer, nil
 }
 

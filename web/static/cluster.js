@@ -1,5 +1,6 @@
 // The operator's page: the JSON API, in tables.
 
+import { REMOVAL, noViewers } from './cluster/words.js';
 import { api, byId, el, formatRate, learnRelays, poll, refill, settings } from './page.js';
 import { LAYER_NAMES } from './player/words.js';
 import { linkPlots } from './plots.js';
@@ -39,7 +40,7 @@ function table(id, items, whenEmpty, columns, total = items?.length) {
 }
 
 async function remove({ address }) {
-  if (!confirm(`Remove ${host(address)} from the cluster? Do so only if it is down: if it is just cut off, its cameras will be said not to exist.`)) return;
+  if (!confirm(`Remove ${host(address)} from the cluster? ${REMOVAL}`)) return;
   try {
     await api(`/api/relay?${new URLSearchParams({ relay: address })}`, undefined, 'DELETE');
   } catch (error) {
@@ -160,17 +161,17 @@ function showCluster({ relays, zones, edges, links, cameras, uplinks, fleet, omi
 
 const nameOf = (viewer) => viewer.name || viewer.remote;
 
-function showViewers({ viewers, total }) {
+function showViewers({ viewers, total }, whenEmpty) {
   const isChosen = (v) => v.relay === chosen?.relay && v.session === chosen?.session;
   const choose = async (viewer) => {
     chosen = { ...viewer, history: [] };
     byId('why').replaceChildren();
     drawPlots([], 0);
-    showViewers({ viewers, total });
+    showViewers({ viewers, total }, whenEmpty);
     await showChosen();
     byId('viewer').scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   };
-  table('viewers', viewers, `No viewers${reach}.`, {
+  table('viewers', viewers, whenEmpty, {
     Viewer: (v) => el('button', { 'data-key': `${v.relay} ${v.session}`, 'aria-pressed': isChosen(v), onclick: () => choose(v) }, nameOf(v)),
     Camera: (v) => v.camera,
     Relay: (v) => host(v.relay),
@@ -246,7 +247,7 @@ async function refresh() {
   api('/api/relays').then(({ relays }) => learnRelays(relays), () => {});
   showCluster(cluster);
   showPages(cluster);
-  showViewers(viewers);
+  showViewers(viewers, noViewers(viewers, { filtered: Boolean(name || camera), paged: Boolean(cluster.fleet) }));
 }
 
 poll(2000, refresh);

@@ -13,6 +13,7 @@ const FULL_WALL = 16;
 
 let cameras = []; // [{name, relays}]
 let complete = true; // no relay's cameras are missing from them
+let forbidden = []; // those on the wall that the token may not watch
 let searched; // what that list was asked to match, once there has been one
 let even = settings.get('layout') === 'grid';
 let focused = settings.get('camera');
@@ -34,6 +35,7 @@ const listed = () => cameras.map(({ name }) => name).filter(matches);
 const onWall = () => [...new Set([focused, ...kept])].filter(Boolean);
 /** Returns those on the wall that the list lacks. */
 const absent = () => (searched === undefined ? [] : onWall().filter((name) => !cameras.some((camera) => camera.name === name)));
+const whyAbsent = (name) => (forbidden.includes(name) ? 'not allowed' : complete ? 'not sending' : 'not found yet');
 
 const liveState = ({ state }) => state.beneath ?? state; // a picture that is held has not stopped
 
@@ -66,7 +68,7 @@ function step(by) {
 
 function render() {
   const stopped = absent().filter((name) => kept.has(name) && matches(name));
-  const items = [...listed().slice(0, MAX_LISTED).map((name) => listItem(name)), ...stopped.map((name) => listItem(name, complete ? 'not sending' : 'not found yet'))];
+  const items = [...listed().slice(0, MAX_LISTED).map((name) => listItem(name)), ...stopped.map((name) => listItem(name, whyAbsent(name)))];
   refill(byId('cameras'), items);
   const unmatched = sought() && sought() === searched && !items.length ? `No camera was found with “${sought()}” in its name.` : '';
   if (byId('unmatched').textContent !== unmatched) Object.assign(byId('unmatched'), { hidden: !unmatched, textContent: unmatched });
@@ -142,11 +144,11 @@ for (const type of ['frame', 'stopped', 'held', 'resumed']) byId('wall').addEven
 async function fetchCameras() {
   const find = sought();
   const query = new URLSearchParams([['find', find], ['limit', MAX_LISTED], ...[focused ?? '', ...kept].map((name) => ['also', name])]);
-  await listCameras(query, (found, whole, recordings, allowed) => {
+  await listCameras(query, (found, whole, recordings, allowed, refused) => {
     maxDelay = allowed;
     byId('recordings').hidden = !recordings;
     if (find !== sought()) return; // a later search has overtaken it
-    [cameras, complete, searched] = [found, whole, find];
+    [cameras, complete, searched, forbidden] = [found, whole, find, refused];
     byId('incomplete').hidden = complete;
     render();
   });

@@ -3,6 +3,7 @@
 import aliases from './player/aliases.js';
 import { fetchWithToken, isMisnamed } from './player/http.js';
 import { ForeignRelay } from './player/proof.js';
+import { plainly } from './player/tokenwords.js';
 
 /** Makes an element. A property with a dash in its name is an attribute. */
 export function el(tag, properties = {}, ...children) {
@@ -138,17 +139,20 @@ const beyond = new Map(); // what each relay that it names as unreached last lis
 /**
  * Gets a list of cameras, with those of the relays that the one asked cannot reach. They are
  * dead as a rule, so none is waited for: show is called at once, and again when one answers.
- * It is given the cameras, whether every relay's are among them, and whether there are recordings.
+ * It is given the cameras, whether every relay's are among them, whether there are recordings, the longest delay, and which names the token may not watch.
  */
 export async function listCameras(query, show) {
   const path = `/api/cameras?${query}`;
+  let allowed; // of this query's names, though a later list may have come
   const merge = () => {
     const all = [...(near.unreached ?? []).flatMap((relay) => beyond.get(relay) ?? []), ...near.cameras];
     const complete = near.complete !== false || (near.knows_all !== false && (near.unreached?.every((relay) => beyond.has(relay)) ?? false));
-    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete, Boolean(near.recordings), near.max_delay_ms ?? 0);
+    const forbidden = new URLSearchParams(query).getAll('also').filter((_, i) => allowed?.[i] === false);
+    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete, Boolean(near.recordings), near.max_delay_ms ?? 0, forbidden);
   };
   near = await api(path);
-  if (near.may_watch === false) throw Object.assign(new Error('This token may not watch any camera. Ask for one made with --watch.'), { status: 403 });
+  allowed = near.also_allowed;
+  if (near.may_watch === false) throw Object.assign(new Error('this token may not watch any camera; ask for one made with --watch'), { status: 403 });
   for (const relay of beyond.keys()) if (!near.unreached?.includes(relay)) beyond.delete(relay);
   merge();
   const askFurther = async (rest) => {
@@ -175,7 +179,9 @@ export async function poll(interval, refresh) {
       notice.hidden = true;
     } catch (error) {
       notice.hidden = false;
-      notice.textContent = error.status === 401 && !token ? SIGN_IN : error.message.replace(/^./, (first) => first.toUpperCase());
+      const [said, plain] = [error.message, plainly(error.message)].map((text) => text.replace(/^./, (first) => first.toUpperCase()));
+      notice.textContent = error.status === 401 && !token ? SIGN_IN : plain;
+      if (token && plain !== said) notice.append(el('details', {}, el('summary', {}, 'For whoever makes the tokens'), said));
       if (error.status === 401 || error.status === 403) {
         if (document.fullscreenElement) document.exitFullscreen(); // all else is inert meanwhile
         return notice.append(tokenForm());

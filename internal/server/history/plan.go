@@ -65,6 +65,16 @@ func (h Holdings) Gaps(during Interval, answered func(session.Address) bool) []G
 	return gaps
 }
 
+// UntilRemoval ends each Gap when its relay was removed, if it was. The operator's word is that it has had no viewers since.
+func UntilRemoval(gaps []Gap, removedAt map[session.Address]int64) []Gap {
+	for i, g := range gaps {
+		if at, removed := removedAt[g.Relay]; removed {
+			gaps[i].To = min(g.To, at)
+		}
+	}
+	return slices.DeleteFunc(gaps, func(g Gap) bool { return g.length() <= 0 })
+}
+
 // Answer is what operators are told.
 type Answer struct {
 	Interval

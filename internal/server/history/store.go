@@ -5,7 +5,6 @@ import (
 	"container/list"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -212,13 +211,6 @@ func (s *Store) Relays() []session.Address {
 	return slices.Compact(all)
 }
 
-// Query picks the viewings of a time whose name and camera contain its own, in either case.
-type Query struct {
-	Interval
-	Name, Camera string
-	Players      []string // if any, only the Parts with one of these as their Viewing. They are sorted
-}
-
 // Found is one relay's Parts that match a Query, and the times for which there are no others.
 type Found struct {
 	Parts   []Part `json:"parts"`
@@ -228,15 +220,12 @@ type Found struct {
 
 // Find returns what one relay recorded, if its Weight is within a limit.
 func (s *Store) Find(relay session.Address, q Query, limit int) (found Found) {
-	name, camera := strings.ToLower(q.Name), strings.ToLower(q.Camera)
+	picks := q.Picks()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for element := s.changes.Front(); element != nil; element = element.Next() {
 		e := element.Value.(*entry)
-		if e.Relay != relay || e.during().within(q.Interval).length() < 0 || !strings.Contains(strings.ToLower(e.Name), name) || !strings.Contains(strings.ToLower(e.Camera), camera) {
-			continue
-		}
-		if _, wanted := slices.BinarySearch(q.Players, e.Viewing); !wanted && len(q.Players) > 0 {
+		if e.Relay != relay || e.during().within(q.Interval).length() < 0 || !picks(&e.Part) {
 			continue
 		}
 		if limit -= e.weight(); limit < 0 {

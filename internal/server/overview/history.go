@@ -7,9 +7,9 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/lookup"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/site"
 	"github.com/steadycast/steadycast/internal/protocol/control"
@@ -144,7 +144,7 @@ func (vs Viewers) One(id session.ID) (Viewer, bool) {
 	return v, ok
 }
 
-// Filter picks the viewers whose camera and name contain its own, in either case. One with no name goes by its address.
+// Filter picks the viewers whose camera and name contain its own, as a lookup.Term. One with no name goes by its address.
 type Filter struct {
 	Camera, Name string
 	Limit        int
@@ -173,11 +173,7 @@ func (vs Viewers) Count(f Filter) (n int) {
 }
 
 func (f Filter) matches(v Viewer) bool {
-	return contains(v.Camera, f.Camera) && contains(cmp.Or(v.Name, v.Remote.String()), f.Name)
-}
-
-func contains(text, part string) bool {
-	return strings.Contains(strings.ToLower(text), strings.ToLower(part))
+	return lookup.For(f.Camera).In(v.Camera) && lookup.For(f.Name).In(cmp.Or(v.Name, v.Remote.String()))
 }
 
 func worstOf(viewers []Viewer, limit int) []Viewer {

@@ -1,8 +1,9 @@
 // @ts-check
 // The operator's search of past viewings: by name and time, and as CSV.
 
-import { fetchWithToken } from '../player/http.js';
-import { el, knownRelays, token } from '../page.js';
+import { el } from '../page.js';
+import { saveFile } from '../player/saving.js';
+import { askAnyRelay } from './asking.js';
 import { showTimeline } from './timeline.js';
 import { PICTURES, clock, duration, host, table } from './words.js';
 
@@ -19,25 +20,22 @@ const field = (id) => /** @type {HTMLInputElement} */ (part(id));
 const asking = new Map();
 
 /**
- * Asks the relay that the page last heard from, and shows the answer or the failure. Only the last question for each path is answered.
+ * Asks the relays, and shows the answer or the failure. Only the last question for each path is answered.
  * @param {string} path
  * @param {Record<string, string>} query
- * @param {(response: Response) => Promise<void>} show
+ * @param {(answer: Blob) => Promise<void>} show
  */
 async function ask(path, query, show) {
   const question = new AbortController();
   const { signal } = question;
   asking.get(path)?.abort();
   asking.set(path, question);
-  const [relay] = knownRelays();
   Object.assign(part('status'), { className: 'faint', textContent: 'Asking…' });
   let failure = '';
   try {
-    const response = await fetchWithToken(`${relay}${path}?${new URLSearchParams(query)}`, token, { signal: AbortSignal.any([signal, AbortSignal.timeout(30_000)]) });
-    if (response.ok) await show(response);
-    else failure = `${(await response.json()).error}.`;
-  } catch {
-    failure = `No answer from ${relay}. Try again.`;
+    await show(await askAnyRelay(`${path}?${new URLSearchParams(query)}`, signal));
+  } catch (error) {
+    failure = /** @type {Error} */ (error).message;
   }
   if (!signal.aborted) Object.assign(part('status'), { className: 'bad', textContent: failure.replace(/^./, (first) => first.toUpperCase()) });
 }
@@ -77,19 +75,20 @@ function search(event) {
   event.preventDefault();
   const { at, query } = wanted();
   /** @param {Viewing} chosen */
-  const choose = ({ id, name, camera }) => ask('/api/viewings', { ...query, id, name, camera }, async (response) => {
-    const viewing = /** @type {Answer} */ (await response.json()).viewings.find((v) => v.name === name && v.camera === camera);
+  const choose = ({ id, name, camera }) => ask('/api/viewings', { ...query, id, name, camera }, async (body) => {
+    const viewing = /** @type {Answer} */ (JSON.parse(await body.text())).viewings.find((v) => v.name === name && v.camera === camera);
     if (viewing) showTimeline(part('viewing'), viewing, at);
     else part('viewing').replaceChildren(el('p', { className: 'fair' }, 'No relay that answers has that viewing now. Search again.'));
     part('viewing').scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   });
   for (const id of ['gaps', 'viewings', 'viewing']) part(id).replaceChildren();
-  ask('/api/viewings', { ...query, limit: String(LISTED) }, async (response) => {
-    const answer = /** @type {Answer} */ (await response.json());
+  ask('/api/viewings', { ...query, limit: String(LISTED) }, async (body) => {
+    const answer = /** @type {Answer} */ (JSON.parse(await body.text()));
     const { viewings, total } = answer;
     const found = total > viewings.length ? `The latest ${viewings.length} of ${total} viewings` : total === 1 ? 'One viewing' : `${total || 'No'} viewings`;
+    const matching = !total && (query.name || query.camera) ? ' that match are' : '';
     showGaps(answer);
-    part('viewings').replaceChildren(el('p', { className: 'faint' }, `${found} on record from ${clock(answer.from)} to ${clock(answer.to)}.`));
+    part('viewings').replaceChildren(el('p', { className: 'faint' }, `${found}${matching} on record from ${clock(answer.from)} to ${clock(answer.to)}.`));
     if (!total) return;
     part('viewings').append(table(viewings, {
       Viewer: (v) => el('button', { onclick: () => choose(v) }, v.name || v.addresses[0]),
@@ -107,11 +106,7 @@ function search(event) {
 
 function exportCSV() {
   if (!field('form').reportValidity()) return;
-  ask('/api/viewings.csv', wanted().query, async (response) => {
-    const href = URL.createObjectURL(await response.blob());
-    el('a', { href, download: 'viewings.csv' }).click();
-    setTimeout(() => URL.revokeObjectURL(href), 60_000);
-  });
+  ask('/api/viewings.csv', wanted().query, (body) => saveFile(new File([body], 'viewings.csv', { type: body.type })));
 }
 
 part('form').addEventListener('submit', search);

@@ -4,8 +4,9 @@
 // Chromium drops a page's downloads past ten in a second, and does not say so.
 const BETWEEN_FILES = 250;
 
+// The box keeps clear of a player's controls, which may be at the bottom of the screen.
 const STYLE = `
-:where(.steadycast-unsaved) { position: fixed; inset: auto 10px 10px auto; z-index: 2147483647; display: flex; align-items: start; gap: 10px; box-sizing: border-box; max-width: min(560px, 100% - 20px); padding: 10px 12px; border-radius: 10px; background: #ffd58a; color: #2b1d00; font: 13px/1.35 system-ui, sans-serif; cursor: auto; }
+:where(.steadycast-unsaved) { position: fixed; inset: auto 10px min(100px, 26vh) auto; z-index: 2147483647; display: flex; align-items: start; gap: 10px; box-sizing: border-box; max-width: min(560px, 100% - 20px); padding: 10px 12px; border-radius: 10px; background: #ffd58a; color: #2b1d00; font: 13px/1.35 system-ui, sans-serif; cursor: auto; }
 :where(.steadycast-unsaved) > div { display: grid; gap: 6px; max-height: 22vh; overflow: auto; overflow-wrap: anywhere; }
 :where(.steadycast-unsaved) > button { flex: none; padding: 6px 10px; border: 0; border-radius: 6px; background: #2b1d00; color: #fff; font: inherit; cursor: pointer; }`;
 

@@ -1,5 +1,7 @@
 // @ts-check
 
+import { plainly } from '../player/tokenwords.js';
+
 import { isDamage } from './periods.js';
 
 const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known', omitted: 'Left out', withheld: 'Not open to this token' };
@@ -13,7 +15,7 @@ export const titleOf = (period) => (isDamage(period) ? 'May be damaged' : KINDS[
 export const utc = (time, from = 0, to = 23) => new Date(time).toISOString().replace('T', ' ').slice(from, to);
 
 /** Makes a sentence of the API's words. */
-export const sentence = (text = '') => text.replace(/^./, (first) => first.toUpperCase()).replace(/[^.]$/, '$&.');
+export const sentence = (text = '') => plainly(text).replace(/^./, (first) => first.toUpperCase()).replace(/[^.]$/, '$&.');
 
 /**
  * Sets elements' texts. One that has not changed is left alone, or a screen reader would repeat it.

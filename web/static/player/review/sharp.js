@@ -4,6 +4,7 @@
 import { saveFile, warnUnsaved } from '../saving.js';
 import { still } from '../still.js';
 import { parseTelemetry } from '../telemetry.js';
+import { plainly } from '../tokenwords.js';
 import { when } from './captions.js';
 import { Queue } from './queue.js';
 import { nameOf } from './sharpened.js';
@@ -63,6 +64,9 @@ const merit = (shot) => `${sizeOf(shot)}, ${shot.of === 'source' ? 'the cameraâ€
 
 /** @param {Shot} shot */
 const instead = (shot) => `This camera keeps no stills. Saved its nearest keyframe, ${sizeOf(shot)}, which is ${apart(shot)} the frame you chose.`;
+
+/** @param {unknown} error */
+const failureOf = (error) => `No sharp still: ${plainly(/** @type {Error} */ (error).message).replace(/\.$/, '')}.`;
 
 /** @param {Choice} choice Another frame may be on the screen by the time that this is read. */
 const labelOf = ({ camera, shot }) => `${camera}, ${when(shot).replace(/^./, (first) => first.toLowerCase())}`;
@@ -170,7 +174,7 @@ export class Stills {
         this.#conclude('The sharp still is of the frame that you left, not of this one.');
       }
     } catch (error) {
-      this.#conclude(`No sharp still: ${/** @type {Error} */ (error).message} (${labelOf(choice)}).`);
+      this.#conclude(`${failureOf(error)} (${labelOf(choice)})`);
     }
   }
 
@@ -205,7 +209,7 @@ export class Stills {
     try {
       sharp = await awaited;
     } catch (error) {
-      const words = `No sharp still: ${/** @type {Error} */ (error).message}. Saved as shown, ${sizeOf(shot)}.`;
+      const words = `${failureOf(error)} Saved as shown, ${sizeOf(shot)}.`;
       return { file: await still(camera, { ...shot, suffix: '_as_shown' }), words, lacking: true };
     }
     const file = await fileOf(camera, sharp);
