@@ -237,6 +237,13 @@ func TestLookingAgainByTouch(t *testing.T) {
 	b.await(framesBack + ` === 0`)
 	tap("earlier")
 	b.await(framesBack + ` === 1`)
+	const unreachable = `['rewind', 'earlier', 'later', 'resume', 'sharpen', 'further', 'whole', 'closer', 'save'].filter((id) => {
+		const { x, y, width, height } = part(id).getBoundingClientRect();
+		return players()[0].shadowRoot.elementFromPoint(x + width / 2, y + height / 2)?.closest('button') !== part(id);
+	}).join()`
+	if ids := eval[string](b, unreachable); ids != "" {
+		t.Errorf("these buttons cannot be tapped: %s", ids)
+	}
 	x, y = b.point(`part('frame')`, 0.5)
 	b.touch(y, [2]float64{x, x - 100})
 	b.await(`players()[0].zoom().then(({ x }) => x > 0.55)`)
@@ -244,7 +251,7 @@ func TestLookingAgainByTouch(t *testing.T) {
 	b.touch(y, [2]float64{x, 1})
 	b.await(`players()[0].state.held.index === 0 && document.documentElement.scrollWidth === 360`)
 	tap("resume")
-	b.await(`liveHeight()`)
+	b.await(`liveHeight() && part('rewind').offsetWidth && part('closer').offsetWidth`)
 }
 
 func TestPlainWHEPHoldsOneFrameAndSaysSo(t *testing.T) {

@@ -84,7 +84,7 @@ function draw(canvas, chart, series, samples, along) {
   const x = (at) => MARGIN.left + along(at) * (width - MARGIN.left - MARGIN.right);
   const y = (value) => MARGIN.top + ((high - value) / (high - low)) * (height - MARGIN.top - MARGIN.bottom);
 
-  Object.assign(pen, { font: '11px system-ui, sans-serif', textAlign: 'right', textBaseline: 'middle', lineWidth: 1.6, lineJoin: 'round' });
+  Object.assign(pen, { font: '12px system-ui, sans-serif', textAlign: 'right', textBaseline: 'middle', lineWidth: 1.6, lineJoin: 'round' });
   for (const tick of ticks) {
     pen.fillStyle = colour('line');
     pen.fillRect(MARGIN.left, Math.round(y(tick)), width, 1);

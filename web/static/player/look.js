@@ -30,7 +30,7 @@ export const STYLE = `
 #frame[class=""] #picture { opacity: 0; }
 #stopped { display: grid; place-content: center; gap: 4px; padding: 0 8%; text-align: center; }
 #stopped b { font-size: clamp(13px, 2.6cqw, 24px); }
-#cause { color: #d5dbe3; font-size: clamp(11px, 1.7cqw, 15px); }
+#cause { color: #d5dbe3; font-size: clamp(12px, 1.7cqw, 15px); }
 #progress { justify-self: center; width: min(240px, 60cqw); margin-top: 6px; accent-color: #4cc2ff; }
 :is(.live, .near, .unchecked, .streaming, .recording, .delayed) #stopped { visibility: hidden; }
 .stale #stopped { border: 3px solid #ff6b6b; border-radius: 10px; }
@@ -41,7 +41,7 @@ export const STYLE = `
 #top > * { white-space: nowrap; }
 #frame span:empty { display: none; }
 #badge, #signs > * { z-index: 1; } /* in a narrow player a caption may reach them */
-#badge { font-size: 11px; font-weight: 700; letter-spacing: .06em; line-height: 17px; }
+#badge { font-size: 12px; font-weight: 700; letter-spacing: .02em; line-height: 17px; }
 .live #badge { background: #3fcf8e; color: #06210f; }
 :is(.near, .unchecked) #badge { background: #ffd58a; color: #2b1d00; }
 :is(.streaming, .recording) #badge { background: #d5dbe3; color: #0d1117; }
@@ -53,7 +53,7 @@ export const STYLE = `
 .stale #badge { background: #ff6b6b; color: #2b0505; }
 #signs > * { position: absolute; top: clamp(6px, 1.2cqw, 12px); left: clamp(6px, 1.2cqw, 12px); width: 96px; height: 27px; pointer-events: none; }
 #frame:not(.live) .near-sign, #frame:not(.live, .near) .unproved-sign, #frame:not(.live, .near, .streaming, .recording, .delayed) .stale-sign { opacity: 0; }
-#signs > .doubt-sign { width: 140px; border-radius: 6px; background: #ff6b6b; color: #2b0505; font-size: 11px; font-weight: 700; line-height: 27px; text-align: center; }
+#signs > .doubt-sign { width: 140px; border-radius: 6px; background: #ff6b6b; color: #2b0505; font-size: 12px; font-weight: 700; line-height: 27px; text-align: center; }
 #frame:not(.unchecked) .doubt-sign { visibility: hidden; }
 #name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
 #publisher { flex-shrink: 1000; overflow: hidden; text-overflow: ellipsis; }
@@ -68,8 +68,9 @@ button:focus-visible { outline: 2px solid #4cc2ff; }
 svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
 :host([thumbnail]) :is(#bottom, #figures, #publisher, #offer) { display: none; }
 :host([thumbnail]) #top #notice { overflow: hidden; white-space: nowrap; text-overflow: ellipsis; }
-@container (max-width: 480px) { #top, #bottom { font-size: 11px; } #badge { font-size: 9px; line-height: 14px; } #publisher { display: none; } }
-@container (max-width: 480px) { #bottom #reduced { position: absolute; bottom: 100%; left: 6px; max-width: 85%; } }
+@container (max-width: 480px) { #top, #bottom { gap: 3px; font-size: 12px; } #top > *, #bottom > * { padding-inline: 6px; } #badge { letter-spacing: 0; line-height: 15px; } #publisher { display: none; } }
+@container (max-width: 480px) { #bottom { flex-wrap: wrap; } #bottom #reduced { position: absolute; bottom: 100%; left: 6px; max-width: 85%; } }
 @container (max-width: 290px) { #frame:not(.held) :is(#figures, #reduced, #quality, #full) { display: none; } } /* a tile of an even grid */
-@container (max-width: 240px) { #cause { display: -webkit-box; overflow: hidden; -webkit-box-orient: vertical; -webkit-line-clamp: 2; font-size: 10px; line-height: 11px; } #stopped { gap: 0; padding: 24px 6px 2px; } #stopped b { font-size: 11px; } #top { gap: 3px; } #top > * { padding: 3px 5px; } }
-@media (pointer: coarse) { #bottom button { height: 40px; min-width: 40px; } }`;
+@container (max-width: 240px) { #cause { display: -webkit-box; overflow: hidden; -webkit-box-orient: vertical; -webkit-line-clamp: 2; line-height: 13px; } #stopped { gap: 0; padding: 28px 6px 2px; } #stopped b { font-size: 12px; } :host([thumbnail]) #stopped { padding-right: 32px; } #top > * { padding: 3px 5px; } }
+#bottom button > svg { margin: auto; }
+@media (pointer: coarse) { #bottom button { height: 40px; min-width: min(40px, 11.5cqw); } }`;

@@ -71,11 +71,13 @@ export const STYLE = `
 @keyframes seeking { to { opacity: .4; } }
 
 @container (max-width: 640px) { .held #publisher { display: none; } }
+/* A narrow player has one row of buttons while it moves. While it is held it has two: moving in time, and then the rest. */
 @container (max-width: 480px) {
-  #further, #frame[data-zoomed] #closer, #frame:not(.held) :is(#rewind, #closer) { display: none; }
-  .held :is(#rewind, #closer), .held[data-zoomed] #full { display: none; }
+  #frame:not(.held) #further, #frame[data-zoomed]:not(.held) #quality, .held #delay { display: none; }
   .held #top { flex-wrap: wrap; }
   .held #bottom { gap: 4px; }
+  .held #bottom #resume { flex: 1 0 calc(100% - 150px); margin: 0; }
+  .held #bottom #sharpen { flex: auto; }
 }
-@container (max-width: 360px) { #rewind, #closer, .held #full { display: none; } }
+@container (max-width: 290px) { #frame:not(.held) :is(#rewind, #closer) { display: none; } } /* a tile of an even grid */
 @media (pointer: coarse) { #scrub { height: 36px; } }`;
