@@ -792,6 +792,9 @@ components:
         mean_layer: {type: number}
         shortfall: {type: number, description: How far that was below the layer asked for.}
         changes: {type: integer, description: Of layer.}
+        shown_s: {type: integer, description: The seconds that `mean_layer` and `shortfall` are of.}
+        wanted: {$ref: "#/components/schemas/Layer"}
+        since: {type: integer, format: int64, description: "The Unix milliseconds at which this relay's own samples begin. In a list, the figures also count earlier time on other relays."}
         history: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: Only from /api/viewer.}
     Sample:
       type: object

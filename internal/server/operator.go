@@ -77,11 +77,12 @@ func filterOf(parameters url.Values) overview.Filter {
 }
 
 func (s *Server) ownReport(_ context.Context, parameters url.Values) (any, *problem) {
-	return s.sample.Load().reportFor(parameters), nil
+	return s.reportFor(s.sample.Load(), parameters), nil
 }
 
-func (sm *sample) reportFor(parameters url.Values) overview.Report {
+func (s *Server) reportFor(sm *sample, parameters url.Values) overview.Report {
 	report := sm.report(filterOf(parameters))
+	report.Earlier = overview.EarlierIn(s.history, sm.at, filterOf(parameters))
 	report.Hears = sm.hears(parameters)
 	if parameters.Get("only") == "viewers" {
 		report.Sources, report.Uplinks, report.Links = nil, nil, nil
@@ -177,7 +178,7 @@ func (s *Server) askForReports(ctx context.Context, own *sample, peers []relay.L
 	var asking sync.WaitGroup
 	for i, peer := range peers {
 		if peer.Address == s.addrs.URL {
-			reports[i] = own.reportFor(parameters)
+			reports[i] = s.reportFor(own, parameters)
 			continue
 		}
 		if i >= askedAtOnce && ctx.Err() == nil {

@@ -237,4 +237,16 @@ func (s *Store) Find(relay session.Address, q Query, limit int) (found Found) {
 	return found
 }
 
+// Ended returns the Parts, of any relay, that ended within a time.
+func (s *Store) Ended(within Interval) (parts []Part) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for element := s.changes.Front(); element != nil; element = element.Next() {
+		if e := element.Value.(*entry); within.From < e.during().To && e.during().To <= within.To {
+			parts = append(parts, e.copy())
+		}
+	}
+	return parts
+}
+
 func (e *entry) copy() Part { return Part{e.Relay, e.Viewer, slices.Clone(e.Spans)} }

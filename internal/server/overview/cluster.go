@@ -35,6 +35,7 @@ type Report struct {
 	Worst   []Viewer            `json:"worst"`
 	Total   int                 `json:"total"` // of the viewers that Worst was cut from
 	Moves
+	Earlier Earlier `json:"earlier,omitempty"`
 	// Omitted is what has been cut from Sources, and MostOmitted the most viewers that any of that has.
 	Omitted     Omitted `json:"omitted,omitzero"`
 	MostOmitted int     `json:"most_omitted,omitempty"`
@@ -106,6 +107,7 @@ func Merge(reports []Report, limit int) Cluster {
 	all.Uplinks = slices.DeleteFunc(append([]Uplink{}, addUp(all.Uplinks)...), func(u Uplink) bool { return total(u.Viewers) < 2 && u.Site == "" })
 	slices.SortStableFunc(all.Uplinks, func(a, b Uplink) int { return total(b.Viewers) - total(a.Viewers) })
 	all.allowForMoves(reports)
+	all.countEarlier(reports)
 	all.Worst = worstOf(all.Worst, limit)
 	return all
 }

@@ -5,6 +5,7 @@ package overview
 import (
 	"cmp"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -40,22 +41,43 @@ type Viewer struct {
 	Camera  string          `json:"camera"`
 	Remote  netip.AddrPort  `json:"remote"`
 	control.Status
-	Reason string `json:"reason"` // Why, in words
+	Reason string      `json:"reason"` // Why, in words
+	Wanted media.Layer `json:"wanted"`
+	Since  int64       `json:"since"` // the Unix milliseconds of its first Sample on this relay
 
 	Stopped     int      `json:"stopped_s"`     // seconds in which it was sent no video
 	Undelivered int      `json:"undelivered_s"` // and the others in which the Why was that frames were late or missing
 	MeanLayer   float64  `json:"mean_layer"`
 	Shortfall   float64  `json:"shortfall"` // the mean number of layers below the one asked for
 	Changes     int      `json:"changes"`   // of layer
+	Shown       int      `json:"shown_s"`   // the seconds that those means are of
 	History     []Sample `json:"history,omitempty"`
 
 	site   *site.Site
 	player player
 }
 
+// dark is the seconds in which it had no picture.
+func (v Viewer) dark() int { return v.Stopped + v.Undelivered }
+
+// outage is dark, if it has no picture now and that is more than a hiccup.
+func (v Viewer) outage() int {
+	const hiccup = 3
+	if lacking := v.Layer == media.NoLayer || v.Why == control.Undelivered; lacking && v.dark() > hiccup {
+		return v.dark()
+	}
+	return 0
+}
+
+// missed adds up each second's layers below the one asked for. A second with no picture counts as four on the lowest of three.
+func (v Viewer) missed() int {
+	const darkness = 8
+	return darkness*v.dark() + int(math.Round(v.Shortfall*float64(v.Shown)))
+}
+
 // worse orders viewers, the worst off first.
 func worse(a, b Viewer) int {
-	return cmp.Or(cmp.Compare(b.Stopped+b.Undelivered, a.Stopped+a.Undelivered), cmp.Compare(b.Shortfall, a.Shortfall), cmp.Compare(b.Changes, a.Changes),
+	return cmp.Or(cmp.Compare(b.outage(), a.outage()), cmp.Compare(b.missed(), a.missed()), cmp.Compare(b.dark(), a.dark()), cmp.Compare(b.Changes, a.Changes),
 		cmp.Compare(a.Relay, b.Relay), cmp.Compare(a.Session, b.Session))
 }
 
@@ -112,16 +134,18 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 			Relay: self, Session: s.Session, Name: p.name, Camera: s.Camera, Remote: s.Remote, site: s.Site, player: p,
 			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
 		}
-		v.summarise()
+		v.Wanted, v.Since = history[len(history)-1].wanted, v.History[0].At
+		v.count(v.History)
 		next.bySession[s.Session] = v
 	}
 	next.moves = vs.movesTo(at, next)
 	return next
 }
 
-func (v *Viewer) summarise() {
-	shown, layers, short, last := 0, 0, 0, media.NoLayer
-	for i, s := range v.History {
+// count adds some Samples to the figures.
+func (v *Viewer) count(samples []Sample) {
+	layers, short, last := v.MeanLayer*float64(v.Shown), v.Shortfall*float64(v.Shown), media.NoLayer
+	for i, s := range samples {
 		if s.Layer == media.NoLayer {
 			v.Stopped += min(i, 1) // any newcomer may be caught before its first keyframe
 			continue
@@ -132,10 +156,10 @@ func (v *Viewer) summarise() {
 		if last != media.NoLayer && s.Layer != last {
 			v.Changes++
 		}
-		shown, layers, last = shown+1, layers+int(s.Layer), s.Layer
-		short += int(max(0, s.wanted-s.Layer))
+		v.Shown, layers, last = v.Shown+1, layers+float64(s.Layer), s.Layer
+		short += float64(max(0, s.wanted-s.Layer))
 	}
-	v.MeanLayer, v.Shortfall = float64(layers)/float64(max(1, shown)), float64(short)/float64(max(1, shown))
+	v.MeanLayer, v.Shortfall = layers/float64(max(1, v.Shown)), short/float64(max(1, v.Shown))
 }
 
 // One returns a viewer with its History.
