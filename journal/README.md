@@ -289,6 +289,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Looking again](looking-again.md)
 - [Sharp stills](sharp-stills.md)
 - [No save is lost in silence](no-save-is-lost-in-silence.md)
+- [Who is worst off, and why](who-is-worst-off.md)
 - [A delayed picture](a-delayed-picture.md)
 - [Telemetry inside the frame](telemetry.md)
 - [Playing recordings on the page](playing-recordings.md)

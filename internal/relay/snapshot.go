@@ -230,6 +230,9 @@ func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
 			} else if v.Layer != media.NoLayer && v.Why == control.Best && w.outlet.hasAbove(now, v.Layer) {
 				v.Why = control.Starting
 			}
+			if v.Why == control.Undelivered && w.feed.Overfull() {
+				v.Why = control.TooSlow
+			}
 			viewers = append(viewers, v)
 		}
 	}

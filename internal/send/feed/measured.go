@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/control"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
 // AsMeasured makes a Status fit for people to read. Decisions go by cautious figures, which take minutes to
@@ -34,4 +36,17 @@ func (sg *signals) status() control.Status {
 	}
 	sg.link.policy.Describe(&s)
 	return s
+}
+
+// Overfull reports whether the link queues or drops packets though it brings less than the lowest layer takes, and has not been found to bring more.
+// It is for people to read. The policy goes on sending long after that, since a frame now and then is better than none.
+func (f *Feed) Overfull() bool {
+	const heavyLoss = 0.05
+	ladder, gauge := &f.plan.view.Ladder, &f.link.Gauge
+	lowest := slices.IndexFunc(ladder[:], func(r media.Rung) bool { return r.Live })
+	if lowest < 0 {
+		return false
+	}
+	strained := gauge.Queue > gauge.Margin() || gauge.Loss.Recent() > heavyLoss
+	return strained && max(f.link.capacity(), gauge.Received()) < ladder[lowest].Rate-ladder[lowest].Unused
 }

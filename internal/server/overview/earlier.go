@@ -31,7 +31,7 @@ func EarlierIn(store *history.Store, now time.Time, f Filter) Earlier {
 		}
 		for _, s := range part.Spans {
 			if s.To > from {
-				all[digest] = append(all[digest], history.Span{Interval: history.Interval{From: max(s.From, from), To: s.To}, Layer: s.Layer, Why: s.Why})
+				all[digest] = append(all[digest], history.Span{Interval: history.Interval{From: max(s.From, from), To: s.To}, Layer: s.Layer, Why: s.Why, Broken: s.Broken})
 			}
 		}
 	}
@@ -56,7 +56,7 @@ func (e Earlier) worst(n int) Earlier {
 func samplesOf(spans []history.Span, wanted media.Layer) []Sample {
 	bySecond := map[int64]Sample{}
 	for _, s := range spans {
-		sample := Sample{Status: control.Status{Layer: s.Layer, Why: s.Why}, wanted: wanted}
+		sample := Sample{Status: control.Status{Layer: s.Layer, Why: s.Why}, wanted: wanted, broken: s.Broken}
 		if s.Why == control.Best || s.Why == control.Capped {
 			sample.wanted = s.Layer
 		}

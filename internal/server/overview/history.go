@@ -31,6 +31,7 @@ type Sample struct {
 	control.Status
 
 	wanted media.Layer
+	broken bool // frames were late or missing, whatever the Why
 }
 
 // Viewer is one viewer now, and how the remembered time went.
@@ -46,7 +47,7 @@ type Viewer struct {
 	Since  int64       `json:"since"` // the Unix milliseconds of its first Sample on this relay
 
 	Stopped     int      `json:"stopped_s"`     // seconds in which it was sent no video
-	Undelivered int      `json:"undelivered_s"` // and the others in which the Why was that frames were late or missing
+	Undelivered int      `json:"undelivered_s"` // and the others in which frames were late or missing
 	MeanLayer   float64  `json:"mean_layer"`
 	Shortfall   float64  `json:"shortfall"` // the mean number of layers below the one asked for
 	Changes     int      `json:"changes"`   // of layer
@@ -63,7 +64,7 @@ func (v Viewer) dark() int { return v.Stopped + v.Undelivered }
 // outage is dark, if it has no picture now and that is more than a hiccup.
 func (v Viewer) outage() int {
 	const hiccup = 3
-	if lacking := v.Layer == media.NoLayer || v.Why == control.Undelivered; lacking && v.dark() > hiccup {
+	if lacking := v.Layer == media.NoLayer || v.Why == control.Undelivered || v.Why == control.TooSlow; lacking && v.dark() > hiccup {
 		return v.dark()
 	}
 	return 0
@@ -129,7 +130,7 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 			history = resumed(next.unheard[p], at)
 		}
 		delete(next.unheard, p)
-		history = append(history, Sample{at.UnixMilli(), s.Status, media.MaxLayers - 1 - s.Forgone})
+		history = append(history, Sample{at.UnixMilli(), s.Status, media.MaxLayers - 1 - s.Forgone, s.Broken})
 		v := Viewer{
 			Relay: self, Session: s.Session, Name: p.name, Camera: s.Camera, Remote: s.Remote, site: s.Site, player: p,
 			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
@@ -150,7 +151,7 @@ func (v *Viewer) count(samples []Sample) {
 			v.Stopped += min(i, 1) // any newcomer may be caught before its first keyframe
 			continue
 		}
-		if s.Why == control.Undelivered {
+		if s.broken || s.Why == control.Undelivered {
 			v.Undelivered++
 		}
 		if last != media.NoLayer && s.Layer != last {
