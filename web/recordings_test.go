@@ -176,5 +176,5 @@ func TestThePageSaysWhyATokenOpensNoEarlierTime(t *testing.T) {
 	page := r.url + "/recordings#camera=mast&token=" + r.token(token.Grant{Watch: []string{"mast"}}, time.Hour)
 	openAfter(t, seeRecording, page).await(`$('#notice').textContent.includes('this token opens recordings only from') && !$('video')`)
 	openAfter(t, seeRecording, page+"&time="+f.at(30).UTC().Format(time.RFC3339)).
-		await(`$('#headline').textContent === 'Not open to this token' && $('#cause').textContent.includes('--recordings') && !$('video')`)
+		await(`$('#headline').textContent === 'Not open to this token' && /opens recordings only from \d.* Ask whoever sent you the link/.test($('#cause').textContent) && !$('video')`)
 }
