@@ -29,6 +29,8 @@ The claim that this could not be mended assumed that one field must be both the 
 
 A first version made one case worse. A judge whose clock was a day behind used to state the last event's time, and would now have stated yesterday, which such a receiver ignores. So most relays now outvote a clock that is behind too, but only in the stated time: events are still kept by the judge's own clock, since a time that is taken ahead would give them up.
 
+It also broke such receivers after an ordinary cut, which only a run of the real programs showed. A correction that had to follow another side's event by over 5 s had always had `observed`, with its own event's earlier time, and that became its `timestamp`. A correction is now dated just after the event that it corrects, unless that is still to come (`TestACorrectionHasTheLatestTimestampUnlessThatIsStillToCome`).
+
 **Cost.** After a wrong clock that nobody outvoted, a receiver that ignores `sequence` keeps the older state until that time comes.
 
 **Tests.** `TestATimestampIsTrueAfterALoneRelaysClockWasAhead` now passes, and has taken in `TestAnEventUnderAClockThatWasAheadMisdatesNoLaterOne`. Also `TestATimestampFollowsTheLastUnlessAClockWasWrong` and `TestAJudgeWhoseClockIsBehindStatesTheTimeOfMostRelays`.

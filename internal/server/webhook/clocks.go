@@ -40,3 +40,6 @@ func (j *Judge) Date(now time.Time) time.Time {
 	}
 	return now.Add(-j.lead)
 }
+
+// Time returns the time by the clocks of most relays, which Events state.
+func (j *Judge) Time(now time.Time) time.Time { return j.Date(now).Add(j.lag) }

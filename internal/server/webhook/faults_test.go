@@ -24,7 +24,7 @@ import (
 	"github.com/steadycast/steadycast/internal/server/overview"
 )
 
-// portal is a receiver that follows the guide: it ignores an id that it has had, and goes by the latest time.
+// portal is a receiver that follows the guide: it ignores an id that it has had, and goes by the latest.
 type portal map[string]Event
 
 func (p portal) takeFrom(l *Ledger) {
@@ -37,7 +37,15 @@ func (p portal) takeFrom(l *Ledger) {
 	}
 }
 
-func (p portal) state() Type { return slices.MaxFunc(slices.Collect(maps.Values(p)), inOrder).Type }
+// state is that by sequence, which must also be that by timestamp, since no clock is wrong here.
+func (p portal) state() Type {
+	events := slices.Collect(maps.Values(p))
+	bySequence := slices.MaxFunc(events, inOrder)
+	if byTime := slices.MaxFunc(events, func(a, b Event) int { return timestampOf(a).Compare(timestampOf(b)) }); byTime.Type != bySequence.Type {
+		panic("the latest timestamp says " + byTime.Type + ", and the highest sequence " + bySequence.Type)
+	}
+	return bySequence.Type
+}
 
 // judgeFor judges the same Round for 15 s. The camera is up since then, or nowhere.
 func judgeFor(l *Ledger, from int, up bool, doubt string) {
@@ -48,7 +56,7 @@ func judgeFor(l *Ledger, from int, up bool, doubt string) {
 			round.Sightings = []Sighting{{Camera: "drone", Relay: "a", State: Up, Since: int64(from)}}
 		}
 		l.Merge(j.Consider(at(second), round, l.Last())...)
-		l.Merge(l.Corrections()...)
+		l.Merge(l.Corrections(j.Time(at(second)))...)
 	}
 }
 
@@ -150,6 +158,20 @@ func TestATimestampFollowsTheLastUnlessAClockWasWrong(t *testing.T) {
 	up := Event{}.then(at(4), Up, 0, Data{Camera: "drone"})
 	if late := up.then(at(0), Late, 0, up.Data); !timestampOf(late).After(timestampOf(up)) || timestampOf(late).UnixMilli() != late.body().Sequence {
 		t.Errorf("after %+v it is sent as %+v", up.body(), late.body())
+	}
+}
+
+// Two sides of a cut judged one event at different times, and one side has judged another between those.
+func TestACorrectionHasTheLatestTimestampUnlessThatIsStillToCome(t *testing.T) {
+	const day = 24 * 3600
+	for other, want := range map[int]time.Time{42: at(42).Add(time.Millisecond), day: at(60)} {
+		l, data := NewLedger(1), Data{Camera: "drone"}
+		unknown := Event{}.then(at(24), Unknown, 0, data)
+		l.Merge(unknown, unknown.then(at(34), Up, 0, data), Event{}.then(at(other), Unknown, 0, data))
+		again := l.Corrections(at(60))
+		if len(again) != 1 || again[0].Type != Up || !timestampOf(again[0]).Equal(want) || again[0].body().Sequence <= at(other).UnixMilli() {
+			t.Errorf("after one of %v, the corrections are %+v", at(other), again)
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ type Judge struct {
 	absences map[string]absence
 	lastAt   time.Time
 	lead     time.Duration // of its clock, in the last Round
+	lag      time.Duration // likewise
 }
 
 // absence is Rounds in a row without a camera: any, and those with no Doubt.
@@ -56,8 +57,7 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 	if j.absences, j.lastAt = map[string]absence{}, now; now.Sub(r.Began) > longestBreak { // this relay was paused, and what it heard may no longer hold
 		return nil
 	}
-	var behind time.Duration
-	j.lead, behind = lead(now, r.Clocks)
+	j.lead, j.lag = lead(now, r.Clocks)
 	date, sighted := j.Date(now), map[string][]Sighting{}
 	for _, s := range r.Sightings {
 		sighted[s.Camera] = append(sighted[s.Camera], s)
@@ -94,9 +94,9 @@ func (j *Judge) Consider(now time.Time, r Round, last map[string]Event) (events 
 		}
 		j.absences[camera] = a
 	}
-	if behind > 0 {
+	if j.lag > 0 {
 		for i := range events {
-			events[i].Observed = now.Add(behind).UnixMilli()
+			events[i].Observed = j.Time(now).UnixMilli()
 		}
 	}
 	return events

@@ -68,7 +68,8 @@ type Body struct {
 }
 
 func (e Event) body() Body {
-	return Body{Type: e.Type, Timestamp: e.time().UTC().Format("2006-01-02T15:04:05.000Z"), Sequence: e.At, Data: e.Data}
+	judged := time.UnixMilli(cmp.Or(e.Observed, e.At))
+	return Body{Type: e.Type, Timestamp: judged.UTC().Format("2006-01-02T15:04:05.000Z"), Sequence: e.At, Data: e.Data}
 }
 
 func (s *Sender) post(ctx context.Context, e Event) error {
