@@ -39,6 +39,7 @@ type camera struct {
 	wireMu   sync.Mutex
 	hops     []hop
 	lateHops []hop         // of frames that only a delayed viewer may be sent
+	pulls    []hop         // the times in which a relay, to, asked another, from, for it
 	losses   map[int]Times // as a viewer's, by the Drop's To
 	stale    staleWrites
 	bytes    Bytes
@@ -131,6 +132,10 @@ func (c *capture) layerOf(size units.Bytes, digest uint32) int {
 func (c *camera) carry(e record.Carry, betweenRegions bool) {
 	c.wireMu.Lock()
 	defer c.wireMu.Unlock()
+	if e.Kind == record.Ask {
+		extend(&c.pulls, e)
+		return
+	}
 	if e.From == record.NoRelay {
 		c.bytes.Uplink += e.Size
 	} else {

@@ -48,14 +48,21 @@ func delayedOf(viewers []*viewer) (d *Delayed) {
 }
 
 // judgeLateHops holds that relays pass on a frame that is too old to be live only toward a delayed viewer.
-// Each spell of such frames is looked at once a second. While viewers fail over or are handed on, the record does not show which way they are trying.
+// A search may take them off its way for as long as a failover. Each spell of such frames is looked at five times a second.
+// A drill's record has no Ask, and so does not show which way viewers are trying while they fail over or are handed on.
 func (c *camera) judgeLateHops(viewers []*viewer, faults *faults) {
 	for _, h := range c.lateHops {
-		for at := h.first; at <= h.last; at += time.Second {
-			seeking := slices.ContainsFunc(faults.joined, func(f Fault) bool { return f.From <= at && at <= f.From+failoverLimit })
-			if !slices.ContainsFunc(viewers, func(v *viewer) bool {
-				return v.delayed() && v.watchesAround(c, at) && (seeking || v.isFedThrough(h.to, c, at))
-			}) {
+		onTheWayAt := h.first
+		for at := h.first; at <= h.last; at += silence {
+			seeking := len(c.pulls) == 0 && slices.ContainsFunc(faults.joined, func(f Fault) bool { return f.From <= at && at <= f.From+failoverLimit })
+			some := func(test func(v *viewer, relay int, c *camera, t time.Duration) bool) bool {
+				return slices.ContainsFunc(viewers, func(v *viewer) bool {
+					return v.delayed() && v.watchesAround(c, at) && (seeking || test(v, h.to, c, at))
+				})
+			}
+			if some((*viewer).isFedThrough) {
+				onTheWayAt = at
+			} else if at-onTheWayAt >= failoverLimit || !some((*viewer).isSoughtThrough) {
 				c.tallies[Fresh].fail(at, "relay %d sent a late frame to relay %d, by which no delayed viewer was watching", h.from, h.to)
 				break
 			}
@@ -72,9 +79,21 @@ func (v *viewer) watchesAround(c *camera, t time.Duration) bool {
 	return slices.ContainsFunc(v.watches, func(w watch) bool { return w.camera == c && around(t, w.Span) })
 }
 
-// isFedThrough reports whether, around t, a camera's video passed through relay on its way to the viewer.
+// isFedThrough reports whether, around t, a camera's video passed through relay on its way to one that was sending to the viewer, or that it was asking.
 func (v *viewer) isFedThrough(relay int, c *camera, t time.Duration) bool {
-	return slices.ContainsFunc(v.wire.stints, func(s stint) bool { return around(t, Span{s.first, s.last}) && c.feeds(relay, s.relay, t) })
+	return slices.ContainsFunc(v.wire.stints, func(s stint) bool { return around(t, Span{s.first, s.last}) && c.feeds(relay, s.relay, t) }) ||
+		slices.ContainsFunc(v.wire.asks, func(a hop) bool { return a.first <= t && around(t, Span{a.first, a.last}) && c.feeds(relay, a.from, t) })
+}
+
+// fetchEnds is how long a relay may go on fetching a camera for another that has stopped asking.
+const fetchEnds = time.Second
+
+// isSoughtThrough reports whether a relay on the viewer's way was asking relay for the camera at t.
+// One that lacks a camera asks several others, and each of them fetches it, since none can know which will be first.
+func (v *viewer) isSoughtThrough(relay int, c *camera, t time.Duration) bool {
+	return slices.ContainsFunc(c.pulls, func(p hop) bool {
+		return p.from == relay && p.first <= t && t <= p.last+fetchEnds && v.isFedThrough(p.to, c, t)
+	})
 }
 
 // Broken returns the promises that did not hold, for a live picture or a delayed one.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
 )
 
@@ -164,6 +165,42 @@ func TestADelayedViewerExcusesOnlyLateFramesOnItsOwnWay(t *testing.T) {
 		}}
 	}
 	holdRules(t, []rule{{"to its relay", lateTo(1), ""}, {"to another", lateTo(2), "fresh"}})
+}
+
+func TestADelayedViewerExcusesLateFramesToARelayThatItsOwnIsAsking(t *testing.T) {
+	delayed := world("in: eu", "in: eu, deadline: 1500ms", "", "", 0)
+	// Relay 2 is sent late frames from 21 s on. Another relay asks it for the camera.
+	sought := func(lateUntil time.Duration, asker int, asking check.Span) script {
+		return script{scenario: delayed, homes: plan{0: 0}, relays: plan{0: 1}, damage: func(e *events) {
+			for at := 21 * s; at <= lateUntil; at += 100 * ms {
+				e.carries = append(e.carries, record.Carry{At: at, From: 0, To: 2, Stamp: stamp(at - s)})
+			}
+			for at := asking.From; at <= asking.To; at += 100 * ms {
+				e.carries = append(e.carries, record.Carry{At: at, From: 2, To: asker, Kind: record.Ask})
+			}
+		}}
+	}
+	with := func(base script, more func(*events)) script {
+		damage := base.damage
+		base.damage = func(e *events) { damage(e); more(e) }
+		return base
+	}
+	unasked := sought(22*s, 1, check.Span{From: 5 * s, To: 6 * s})
+	asked := func(at time.Duration) script {
+		return with(unasked, func(e *events) { e.sends = append(e.sends, record.Send{At: at, Relay: 2, Kind: record.Ask}) })
+	}
+	killed := unasked
+	killed.faults = fault(record.Kill, 4, 20*s, 5*s)
+	holdRules(t, []rule{
+		{"while its relay asks", sought(22*s, 1, check.Span{From: 20 * s, To: 22 * s}), ""},
+		{"before it asks", sought(22*s, 1, check.Span{From: 21500 * ms, To: 22 * s}), "fresh"},
+		{"after it has stopped asking", sought(22*s, 1, check.Span{From: 20 * s, To: 20500 * ms}), "fresh"},
+		{"to a relay that the viewer itself asks", asked(20 * s), ""},
+		{"to one that it asked long ago", asked(10 * s), "fresh"},
+		{"during a failover, to a relay that nobody asks", killed, "fresh"},
+		{"for longer than a search may take", sought(25*s, 1, check.Span{From: 20 * s, To: 25 * s}), "fresh"},
+		{"while a relay asks that is not on its way", sought(22*s, 3, check.Span{From: 20 * s, To: 22 * s}), "fresh"},
+	})
 }
 
 func TestADelayedViewerIsOwedOneFeed(t *testing.T) {

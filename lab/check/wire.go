@@ -19,6 +19,7 @@ const (
 // wire is what relays sent to one viewer.
 type wire struct {
 	stints []stint
+	asks   []hop  // the times in which a delayed viewer asked a relay, from, for video
 	latest source // of the last packet
 	stale  staleWrites
 	bytes  Bytes

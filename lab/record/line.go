@@ -51,7 +51,7 @@ func (f *fields) any(name string) int64     { return f.number(name, math.MinInt6
 func (f *fields) uint32(name string) uint32 { return uint32(f.number(name, 0, math.MaxUint32)) }
 func (f *fields) flag(name string) bool     { return f.number(name, 0, 1) == 1 }
 func (f *fields) size() units.Bytes         { return units.Bytes(f.uint32("size")) }
-func (f *fields) kind() Kind                { return Kind(f.number("kind", int64(Video), int64(Resent))) }
+func (f *fields) kind() Kind                { return Kind(f.number("kind", int64(Video), int64(Ask))) }
 
 func oneOf[T ~string](f *fields, name string, choices ...T) T {
 	word := T(f.word())

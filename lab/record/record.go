@@ -57,7 +57,7 @@ func Digest(frame []byte) uint32 { return crc32.Checksum(frame, castagnoli) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Kind is what an RTP packet is for. RTCP and handshakes are not recorded.
+// Kind is what a packet is for. Handshakes are not recorded, nor any RTCP but an Ask.
 type Kind uint8
 
 // The kinds of packet.
@@ -67,6 +67,7 @@ const (
 	Padding             // a probe, with no frame in it
 	Sealed              // any of those, inside a carrier that hides which, and of what frame
 	Resent              // TCP sending again, or only now, some of those that were recorded when written
+	Ask                 // it goes the other way, and asks for the camera: from a delayed viewer, or from a relay that has viewers
 )
 
 // Carry is one RTP packet on its way to a relay, from a camera or from another

@@ -152,6 +152,7 @@ func (h *host) Send(id session.ID, head, body []byte) {
 	if e == nil || e.state != open {
 		return
 	}
+	h.tapAsk(e, head)
 	if e.socket != nil {
 		e.sendOnSocket(head, body)
 		return

@@ -31,6 +31,7 @@ type site struct {
 
 // lay builds every client's host and routes: the cameras, and then the viewers.
 func (m *sim) lay() []*host {
+	m.hasDelayed = slices.ContainsFunc(m.scenario.Viewers, func(v scenario.Viewer) bool { return v.Deadline > 0 })
 	s, clients := m.scenario, m.scenario.Clients()
 	sites := m.sites(clients)
 	shared := map[int][2]*pipe{}

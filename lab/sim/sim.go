@@ -66,6 +66,8 @@ type sim struct {
 	stocks   []stock // by worker
 	window   time.Duration
 
+	hasDelayed bool // some viewer has a delayed picture
+
 	relays    []*relay
 	addresses []session.Address // of the relays
 	byAddress map[session.Address]*relay
