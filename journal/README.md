@@ -291,6 +291,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [No save is lost in silence](no-save-is-lost-in-silence.md)
 - [Who is worst off, and why](who-is-worst-off.md)
 - [A delayed picture](a-delayed-picture.md)
+- [Late frames went to a relay with no delayed viewer](late-frames-while-a-relay-searches.md)
 - [Telemetry inside the frame](telemetry.md)
 - [Playing recordings on the page](playing-recordings.md)
 - [On plain WHEP, a dead camera in focus kept the wall's others paused](a-dead-camera-paused-a-plain-wall.md)
@@ -356,6 +357,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A relay whose machine changed its address took no camera again](a-machine-that-changed-its-address.md)
 - [A site whose link had died raised no alert](a-dead-site-raised-no-alert.md)
 - [Four wrong answers to operators](what-operators-were-told.md)
+- [Operators were told of a picture in the middle of an outage](an-outage-was-called-a-picture.md)
 - [NoRoomForAFailure counted seats that nobody could take](seats-that-nobody-could-take.md)
 - [The alert for a wrong `--advertise` could not fire](handshakes-that-were-given-up.md)
 - [The operator's API left out relays without a word](relays-that-the-operator-did-not-see.md)

@@ -209,7 +209,7 @@ func (w *watcher) viewerState() ViewerState {
 const longestStart = 3 * time.Second
 
 // explainBreaks are the reasons that say more than why there is no higher layer.
-var explainBreaks = []control.Why{control.TooSlow, control.NoLease, control.LateSource}
+var explainBreaks = []control.Why{control.TooSlow, control.LateSource}
 
 // ViewersAt is Viewers for operators, but only this loop's, in no order. It needs no Control.
 // A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
@@ -221,6 +221,9 @@ func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
 				continue
 			}
 			v := w.viewerState()
+			if v.Why == control.NoLease { // its feed may have chosen a keyframe, but sends nothing
+				v.Layer = media.NoLayer
+			}
 			if v.Layer != media.NoLayer && w.outlet.silent(now) {
 				v.Layer, v.Why = media.NoLayer, control.NoCamera
 			} else if v.Layer == media.NoLayer && v.Why == control.Starting && now.Sub(w.openedAt) > longestStart {

@@ -54,13 +54,6 @@ func (ch *chooser) why() control.Why {
 	return control.Starting
 }
 
-// Broken reports whether the picture has lately broken off, or waits too long in a queue.
-// A viewer that has none asks for a keyframe about once a second.
-func (f *Feed) Broken(now units.Instant) bool {
-	const lately = 1500 * time.Millisecond
-	return f.plan.view.Broken != 0 && now.Sub(f.plan.view.Broken) < lately || f.link.Gauge.Queue > f.link.deadline()
-}
-
 // Measuring reports whether the feed has yet to find its layer.
 func (f *Feed) Measuring() bool { return f.chooser.reason() == control.Starting }
 

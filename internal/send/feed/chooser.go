@@ -18,6 +18,7 @@ type chooser struct {
 
 	heldBack  bool // a Brief ceiling has lowered its layer
 	restart   restart
+	outage    outage
 	shortage  shortage
 	lateLayer lateLayer
 	leaving   leaving
@@ -49,6 +50,9 @@ func (ch *chooser) decide(now units.Instant) bool {
 		ch.link.Trains.Take()
 	}
 	ch.checkTime(now)
+	if d := &ch.plan.decision; d.Layer == media.NoLayer && d.Why == control.TooSlow {
+		ch.outage.stopped()
+	}
 	ch.link.Pacer.Even = ch.plan.decision.Even
 	ch.track.protection.planParity(now, ch.track.handedOverLow(now))
 	ch.track.pacing.modelBottleneck()

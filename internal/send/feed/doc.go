@@ -32,6 +32,7 @@
 //	chooser: which layer, and why no higher?
 //	  chooser.go     asking the Policy, and what the camera must supply; asks.go rations keyframes
 //	  ceilings.go    all other limits on the layer, and the reason that people are told
+//	  outage.go      whether operators are told that the viewer has no picture
 //	  timely.go      a layer whose keyframes cannot be on time; latelayer.go, one whose keyframes were not
 //	  restart.go     no restart above the proven layer
 //	  waning.go      a far viewer's credit that runs out, with retest.go and detour.go

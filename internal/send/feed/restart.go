@@ -110,6 +110,7 @@ func (ch *chooser) limitRestart(now units.Instant) {
 // noteSent takes a packet of video that the track is sending.
 func (ch *chooser) noteSent(now units.Instant, p *media.Packet) {
 	r, layer := &ch.restart, ch.track.stream.layer
+	ch.outage.sent(now, p)
 	r.sent(now, ch.track.stream.sentAt, ch.track.acked(), layer, ch.plan.view.Ladder[layer].Interval)
 	if p.Last {
 		r.frames = min(r.frames+1, framesToTime)
@@ -119,6 +120,8 @@ func (ch *chooser) noteSent(now units.Instant, p *media.Packet) {
 // noteBreak takes the news that the track is about to give its picture up.
 func (ch *chooser) noteBreak(now units.Instant) {
 	ch.noteLate(now)
+	ch.outage.broke(now)
+	ch.outage.stopped()
 	ch.plan.decision.Next, ch.restart.since = now, 0
 	if !ch.link.lag.recent(now) && ch.link.leased(now) {
 		ch.plan.view.Broken = now
