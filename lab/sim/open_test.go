@@ -53,6 +53,7 @@ var stillOpen = map[string]check.Promise{
 	"policer-on-a-lossy-websocket":     check.RightLayer,
 	"policer-widens-with-no-address":   check.RightLayer,
 	"redial-collapse":                  check.BaseFlows,
+	"restart-in-a-crowd":               check.RightLayer,
 	"site-grows-after-a-failover":      check.RightLayer,
 	"slow-vans":                        check.BaseFlows,
 	"starved-relay":                    check.BaseFlows,

@@ -49,6 +49,7 @@ var worstKnown = map[string]int64{
 	"policer-widens-with-no-address":   10,
 	"pulls-from-several-relays-flap":   164,
 	"redial-collapse":                  62,
+	"restart-in-a-crowd":               50,
 	"region-split-on-a-lossy-way":      4,
 	"rolling-upgrade":                  126,
 	"site-grows-after-a-failover":      14,
