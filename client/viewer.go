@@ -113,6 +113,8 @@ type ViewerStats struct {
 	// is not shown. Rival is the name in its token, if that is known.
 	Contested bool
 	Rival     string
+	// ContestedUnknown says that Contested is false only for want of word: a relay or an edge that could have such a publisher is silent.
+	ContestedUnknown bool
 	// Notice says that in plain words, and for 10 s that the publisher has changed. It is usually empty.
 	Notice string
 }
@@ -130,6 +132,6 @@ func (v *Viewer) Stats() ViewerStats {
 	return ViewerStats{
 		Relay: string(s.Relay), Standby: string(s.Standby), Layer: int(s.Layer), Why: reason(s),
 		RTT: s.RTT, Frames: s.Frames, Bytes: int64(s.Bytes), Failovers: s.Failovers, Delay: delay,
-		Contested: s.Rival.Sending, Rival: s.Rival.Name, Notice: s.Notice(),
+		Contested: s.Rival.Sending, Rival: s.Rival.Name, ContestedUnknown: s.Rival.Unknown, Notice: s.Notice(),
 	}
 }

@@ -188,6 +188,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A crowd whose link was halved in a ramp had no picture for over 2 s](a-crowd-whose-link-falls-in-a-ramp.md)
 - [A crowd with no common address oscillated, and its latecomers froze everybody](bug-45-a-crowd-with-no-address.md)
 - [Every relay follows every rate group](every-relay-follows-every-rate-group.md)
+- [A restart on a forbidden layer, in a crowd that had overfilled its link](a-restart-in-an-overfilled-crowd.md)
 - [A crowd's redials fill its own way back (nobody stays dark; the 2 s are missed)](bug-35-redials-fill-the-way-back.md)
 - [A far crowd stayed low for good after a dip or an outage](a-far-crowd-after-a-dip.md)
 - [A lone viewer was taken for a crowd after a failover](a-viewer-that-is-its-own-neighbour.md)
@@ -796,6 +797,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Uploads were slow, and out of order, after refused keys](uploads-were-slow-after-refused-keys.md)
 - [Valid video was not recorded](valid-video-was-not-recorded.md)
 - [Viewers as the messengers of a split (not taken)](viewers-as-the-messengers-of-a-split.md)
+- [Saying that it is not known whether a name is contested](contested-is-not-known.md)
+- [The large segments that a waking relay sent to viewers who had left](large-segments-on-waking.md)
 - [Viewers who share a policer but no address freeze each other: still open](a-shared-policer-with-no-address.md)
 - [Webhooks fell ever later while the first relay could not reach the receiver](webhooks-fell-ever-later.md)
 - [What an edge had revoked before its upgrade had no copy](bug-an-edges-older-revocations-had-no-copy.md)

@@ -28,6 +28,8 @@ type Catalogue struct {
 	Removed int
 	// SilentEdges may have other cameras, which Complete does not allow for.
 	SilentEdges []token.Pass
+	// Silence is who may have a second publisher of a camera that is listed.
+	Silence Silence
 	// Edges are the last word of all, which Age does not allow for.
 	Edges []EdgeWord
 }
@@ -110,6 +112,7 @@ func (d *Directory) everyListAsks(now units.Instant, p *peer) bool {
 // Catalogue returns the cameras that are known. own is this relay's Statement.
 func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
 	c := Catalogue{Relays: []session.Address{n.self}, Partial: !n.KnowsAllMembers() || !n.caughtUp, SilentEdges: n.SilentEdges(now), Edges: n.KnownEdges(now)}
+	c.Silence = n.Silence(now)
 	c.rosters = append(make([]roster, 0, len(n.list)+4), roster{n.self, byOldClaim, n.roster()})
 	mine := own.kept(now)
 	for i, claim := range mine.here {

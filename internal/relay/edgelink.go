@@ -41,6 +41,8 @@ type edgeLink struct {
 	peers map[session.Address]linkWord
 	ways  [2]control.SharedLink
 	turns [2]turnOnLink
+
+	clusterWholeUntil units.Instant // see ClusterHearsAll
 }
 
 type turnOnLink struct {

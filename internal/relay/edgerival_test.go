@@ -178,3 +178,26 @@ func TestANameIsNotDeniedWhileItsPublishersOnAnEdgeChangePlaces(t *testing.T) {
 		t.Error("it is expected for good")
 	}
 }
+
+func TestAnOutrankedCameraIsContestedThoughItsEdgePullsFromAnotherRelay(t *testing.T) {
+	displaced := control.Need{Contender: control.Contender{Run: 'e', YieldsTo: 'c'}}
+	for mayPublish, contested := range map[string]bool{"cam": true, "deck": false} {
+		between := newBench(10)
+		between.cluster.HeardEdge(between.now, token.Pass{Grant: token.Grant{Edge: "ship", Publish: []string{mayPublish}}}, false)
+		pull, _ := between.offer(session.Request{Role: session.Pull, Camera: "cam", Steered: true, Edge: "ship"})
+		between.Receive(between.now, between.now, pull, control.AppendJSON(nil, control.KindNeed, displaced))
+		passedOn := control.Need{From: next, OutrankedOnEdge: between.cameras["cam"].outrankedOnEdge(between.now)}
+
+		origin := newBench(10)
+		camera := origin.steered('c', 0)
+		origin.shown(time.Second, camera)
+		pull, _ = origin.offer(session.Request{Role: session.Pull, Camera: "cam", Steered: true})
+		origin.Receive(origin.now, origin.now, pull, control.AppendJSON(nil, control.KindNeed, passedOn))
+		if origin.shown(200*ms, camera); origin.cameras["cam"].claim.Video.Contested != contested {
+			t.Errorf("beside an edge that may publish %s, it claims %+v", mayPublish, origin.cameras["cam"].claim)
+		}
+		if origin.shown(2*time.Second, camera); origin.cameras["cam"].claim.Video.Contested {
+			t.Error("it stays contested once the pull has ended")
+		}
+	}
+}

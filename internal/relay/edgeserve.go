@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -96,7 +97,8 @@ func (s *source) expectEdgesNext(now units.Instant) {
 // withEdgesRivals names, for want of any other rival, one that an edge would forward had it not given way to the holder.
 // It also says whether the holder has one on its own edge.
 func (c *camera) withEdgesRivals(now units.Instant, all control.Publishers) control.Publishers {
-	all.ContestedOnEdge = now < c.edgeContestUntil && c.edgeContestFor == all.Holder.Run
+	all.ContestedOnEdge = now < c.edgeContestUntil && c.edgeContestFor == all.Holder.Run ||
+		slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.need.OutrankedOnEdge })
 	for _, d := range c.downstreams {
 		if e := d.edge; e.displaced != 0 && e.displacedBy == all.Holder.Run && len(all.Others) == 0 {
 			if pass, ok := c.passToForward(e.name); ok {
@@ -105,6 +107,18 @@ func (c *camera) withEdgesRivals(now units.Instant, all control.Publishers) cont
 		}
 	}
 	return all
+}
+
+// outrankedOnEdge is for the Need of a relay that only pulls the camera, since the camera's own relay does not hear that edge.
+// Each such relay has a pull of its own to the camera's, so the word need not be passed on.
+func (c *camera) outrankedOnEdge(now units.Instant) bool {
+	return !c.local(now) && slices.ContainsFunc(c.downstreams, func(d *downstream) bool {
+		if d.edge.displaced == 0 || d.edge.displacedBy == 0 {
+			return false
+		}
+		_, ok := c.passToForward(d.edge.name)
+		return ok
+	})
 }
 
 func (r *Relay) judgeEdgePull(camera string) *session.Refusal {

@@ -13,6 +13,8 @@ type Listing struct {
 	Name   string            `json:"name"`
 	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes, unless it is hot or in another region
 	media.Description
+	// ContestedUnknown says that a silent relay or edge may have a second publisher. It is never set beside Contested.
+	ContestedUnknown bool `json:"contested_unknown,omitempty"`
 }
 
 // Catalogue is the cameras of the whole cluster, and where to send their viewers. Any goroutine may read it.
@@ -21,7 +23,8 @@ type Catalogue struct {
 	lister session.Address
 	fleet  placement.Fleet // the Relays, if they have zones
 	// outranked names an edge's publishers of which the cluster's list knows nothing, by camera.
-	outranked map[string]string
+	outranked      map[string]string
+	clusterInDoubt bool // it is an edge's
 }
 
 // Catalogue returns the cameras that the relay knows of. It knows more once cluster.Node.Refresh is done.
@@ -31,7 +34,7 @@ func (r *Relay) Catalogue(now units.Instant) Catalogue {
 		c.fleet = r.fleet(now, c.Relays)
 	}
 	if r.isEdge() {
-		c.outranked = r.outrankedCameras(now)
+		c.outranked, c.clusterInDoubt = r.outrankedCameras(now), r.clusterInDoubt(now)
 	}
 	return c
 }
@@ -45,7 +48,8 @@ func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) 
 		if rival, ok := c.outranked[at.Camera]; ok {
 			at.Video.Contested, at.Video.Rival = true, rival
 		}
-		listings[i] = Listing{at.Camera, route(at), at.Video}
+		hidden := c.Silence.MayHide(at.Camera) || c.clusterInDoubt
+		listings[i] = Listing{at.Camera, route(at), at.Video, hidden && !at.Video.Contested}
 	}
 	return listings, more
 }

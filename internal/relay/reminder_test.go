@@ -1,11 +1,11 @@
 package relay
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -132,16 +132,36 @@ func TestATwinThatBeginsJustAfterTheBusHasFailedIsNew(t *testing.T) {
 	}
 }
 
-// Nothing tells its relay that the first is still sending.
-func TestATwinThatBeginsBehindATotalCutIsNew(t *testing.T) {
-	if testkit.KnownBug(t, `it was taken for the first`) {
-		return
+// The encoder that dials here is either the first, which has lost its own relay, or a twin of it, beside which the first sends on.
+// The bench gives both the same address, clock and frames at the same times, and the cut lets nothing else through.
+func TestBehindATotalCutATwinIsTheSameAsAnEncoderThatHasDialledAgain(t *testing.T) {
+	var stories [2]string
+	for twin := range stories {
+		p := newPair()
+		first := []*rival{p.there.stockFrom("192.0.2.1", 'e')}
+		p.shown(5*time.Second, nil, first)
+		if listed := p.here.list().List(anyCamera); len(listed) != 1 || listed[0].ContestedUnknown {
+			t.Fatalf("before the cut the list is %+v", listed)
+		}
+		p.busDown = true
+		if twin == 0 {
+			first = nil
+		}
+		dialled := []*rival{p.here.stockFrom("192.0.2.1", 'e')}
+		for range 50 {
+			shown, _ := p.shown(100*ms, dialled, first)
+			stories[twin] += fmt.Sprintln(shown, p.here.named(), p.here.Catalogue(p.here.now).List(anyCamera), p.here.Snapshot(p.here.now).Counts)
+		}
+		listed := p.here.list().List(anyCamera)
+		if len(listed) != 1 || listed[0].Contested || !listed[0].ContestedUnknown {
+			t.Errorf("twin %d: in the cut the list is %+v", twin, listed)
+		}
+		if shown, _ := p.shown(time.Second, dialled, first); shown != "e" {
+			t.Errorf("twin %d: %q is shown", twin, shown)
+		}
 	}
-	p := newPair()
-	first := []*rival{p.there.stockFrom("192.0.2.1", 'e')}
-	p.shown(5*time.Second, nil, first)
-	if p.busDown = true; !p.twinIsNew(p.here, first, time.Second) {
-		t.Error("it was taken for the first")
+	if stories[0] != stories[1] {
+		t.Errorf("the relay could tell\n%s\nfrom\n%s", stories[0], stories[1])
 	}
 }
 

@@ -82,6 +82,8 @@ type CameraState struct {
 	Delay media.SourceDelay `json:"delay"`
 	Run   uint32            `json:"run"` // as its frames have it
 	media.Description
+	// ContestedUnknown is as in a Listing.
+	ContestedUnknown bool `json:"contested_unknown,omitempty"`
 }
 
 // Live reports whether any of its layers is.
@@ -149,6 +151,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		}
 		state := CameraState{Name: c.name, Ladder: c.video.Ladder(now), Pulls: len(c.downstreams), Delay: c.video.Delay(now)}
 		state.Run, state.Description = c.video.Timeline, c.video.Description(now)
+		state.ContestedUnknown = c.video.Rival(now).Unknown
 		if c.flowing(now) {
 			state.Age = c.video.ArrivalAge
 		}

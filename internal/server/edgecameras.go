@@ -84,6 +84,17 @@ func (u *upstream) whenListed(look func(cluster.Upstream)) {
 	}()
 }
 
+// tellOfSilence follows each report. While the link is down, or a relay of the cluster is silent, any camera may have a namesake there.
+func (u *upstream) tellOfSilence(hearsAll bool) {
+	u.endpoint.Post(func(now units.Instant) {
+		until := now
+		if hearsAll {
+			until = now.Add(upstreamSilence)
+		}
+		u.relay.ClusterHearsAll(until)
+	})
+}
+
 // tellOfNamesakes finds the edge's cameras for whose names the cluster has other publishers.
 func (u *upstream) tellOfNamesakes() {
 	grant := u.token.current().Grant

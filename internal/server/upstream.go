@@ -158,6 +158,7 @@ func (u *upstream) keep() {
 		} else {
 			u.seekSpares(report)
 		}
+		u.tellOfSilence(no == nil && side.Silent == 0)
 		u.tellOfNamesakes()
 		if latest := u.token.current(); no == nil && latest.Text != shown.Text && u.dialer.Renew(u.life) == nil {
 			shown = latest

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -97,27 +97,50 @@ func (c confined) Stalled(id session.ID) time.Duration {
 	return c.host.Stalled(id)
 }
 
-// The viewers reach both sides, but nothing sends them to look, and they carry no word.
-func TestASplitThatOnlyViewersCrossShowsOnePublisher(t *testing.T) {
-	if testkit.KnownBug(t, `showed viewer \d publisher 0, not 1`) {
-		return
+// The viewers reach both sides, but nothing sends them to look.
+func TestASplitIsTheSameWithOrWithoutAPublisherBeyondItAndViewersAreToldSo(t *testing.T) {
+	var heard [2][]string
+	for twin := range heard {
+		r := newRivalry(t, 1, 4)
+		r.shells = map[int]session.Shell{}
+		for i := range 2 {
+			r.hosts[i].side = i
+			r.shells[i] = confined{r.hosts[i], map[session.ID]time.Duration{}}
+		}
+		told := func(when string, want media.Rival) {
+			for i, v := range r.clients.viewers {
+				if stats := v.Stats(); stats.Rival != want {
+					t.Errorf("twin %d, %s: viewer %d is told %+v, not %+v", twin, when, i, stats.Rival, want)
+				}
+			}
+		}
+		r.film(0)
+		r.until(8 * time.Second)
+		told("before the split", media.Rival{})
+		far := r.split(0)
+		for i, relay := range r.relays {
+			if !slices.Contains(far, r.addresses[i]) {
+				relay.noteInput(&heard[twin])
+			}
+		}
+		r.until(12 * time.Second)
+		if twin == 1 {
+			r.film(1, far[0])
+		}
+		for at := 12 * time.Second; at <= 24*time.Second; at += time.Second {
+			r.until(at)
+			told("in the split", media.Rival{Unknown: true})
+		}
+		if twin == 1 && !slices.Contains(far, r.encoders[1].Stats().Relay) {
+			t.Fatalf("the later is not sending beyond the split: %+v", r.encoders[1].Stats())
+		}
+		inSplit := len(heard[twin])
+		r.heal()
+		r.shows(twin, 5*time.Second, 10*time.Second)
+		told("after it", media.Rival{Sending: twin == 1})
+		heard[twin] = heard[twin][:inSplit]
 	}
-	r := newRivalry(t, 1, 4)
-	r.shells = map[int]session.Shell{}
-	for i := range 2 {
-		r.hosts[i].side = i
-		r.shells[i] = confined{r.hosts[i], map[session.ID]time.Duration{}}
-	}
-	r.film(0)
-	r.until(8 * time.Second)
-	far := r.split(0)
-	r.until(12 * time.Second)
-	r.film(1, far[0])
-	r.until(14 * time.Second)
-	if stats := r.encoders[1].Stats(); !slices.Contains(far, stats.Relay) {
-		t.Fatalf("the later is not sending beyond the split: %+v", stats)
-	}
-	r.shows(1, time.Second, 10*time.Second)
+	requireSameInput(t, heard)
 }
 
 // It knows only a relay that is cut off. It takes a second to get in there, and must then flee to another.

@@ -139,7 +139,10 @@ function showCluster({ relays, zones, edges, links, cameras, uplinks, fleet, omi
     Camera: (c) => c.name,
     Relay: (c) => host(c.relay) + (c.copies?.length ? ` +${c.copies.length}` : ''),
     'Layers, kbps': (c) => c.ladder.map(({ live, resting, rate }) => (live ? Math.round(rate / 1e3) + (resting ? ' resting' : '') : '–')).join(' / '),
-    Publisher: (c) => (c.contested ? tinted('fair', `${c.publisher ?? 'One'}; ${c.rival ?? 'another'} is also sending`) : c.publisher ?? ''),
+    Publisher: (c) => {
+      if (c.contested) return tinted('fair', `${c.publisher ?? 'One'}; ${c.rival ?? 'another'} is also sending`);
+      return c.contested_unknown ? `${c.publisher ?? 'One'}; not known if another is sending` : c.publisher ?? '';
+    },
     'Age on arrival': (c) => tinted(c.late ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms) + (c.relay ? SINCE[c.basis] : '')),
     'Viewers on each': (c) => layerBar(c.viewers),
   }, omitted && cameras.length + omitted.cameras);

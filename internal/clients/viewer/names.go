@@ -15,6 +15,7 @@ type publishers struct {
 	// The names of the timeline before are kept for its last frame, which may still be held back.
 	names, before control.Names
 	contested     uint32 // the timeline that has a rival, or zero
+	unknown       bool   // the relay cannot tell whether its timeline has
 
 	shown         uint32 // the last timeline that a frame was known to be of
 	announceUntil units.Instant
@@ -46,7 +47,11 @@ func (p *publishers) hearNames(body []byte) {
 
 // hearPong takes the newest from the active relay.
 func (p *publishers) hearPong(message []byte) {
-	if pong, _ := control.ParseVideoPong(message); pong.Contested {
+	pong, _ := control.ParseVideoPong(message)
+	if pong.HasClock {
+		p.unknown = pong.ContestedUnknown
+	}
+	if pong.Contested {
 		p.contested = pong.Timeline
 	} else if pong.HasClock || pong.Timeline != p.contested {
 		p.contested = 0
@@ -65,7 +70,7 @@ func (p *publishers) of(timeline uint32) control.Names {
 // rival returns who is sending beside a timeline's publisher.
 func (p *publishers) rival(timeline uint32) media.Rival {
 	if timeline == 0 || timeline != p.contested {
-		return media.Rival{}
+		return media.Rival{Unknown: p.unknown}
 	}
 	return media.Rival{Sending: true, Name: p.of(timeline).Rival}
 }

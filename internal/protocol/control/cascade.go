@@ -23,6 +23,8 @@ type Need struct {
 	RTTMs int `json:"rtt_ms,omitempty"`
 	// Contender is the puller's own publisher, if it may have a rival. It asks for the other's.
 	Contender Contender `json:"contender,omitzero"`
+	// OutrankedOnEdge says that an edge behind the puller has a publisher of that name, which it would forward had it not given way.
+	OutrankedOnEdge bool `json:"outranked_on_edge,omitempty"`
 }
 
 // SharedLink is all the video that crosses an edge's link in one direction.

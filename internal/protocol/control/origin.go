@@ -10,7 +10,8 @@ import (
 
 // Describe has a Pong say whose video its session carries.
 func (p *Pong) Describe(now units.Instant, camera *media.Camera) {
-	p.Timeline, p.Basis, p.Contested = camera.Timeline, camera.Basis, camera.Rival(now).Sending
+	rival := camera.Rival(now)
+	p.Timeline, p.Basis, p.Contested, p.ContestedUnknown = camera.Timeline, camera.Basis, rival.Sending, rival.Unknown
 }
 
 // HeldAfter is the least wait in a relay that a viewer could take for a queue on its own way.
@@ -23,6 +24,7 @@ const (
 	playbackBit
 	contestedBit
 	heldBit
+	contestedUnknownBit
 )
 
 func (p Pong) clockFlags() byte {
@@ -30,11 +32,12 @@ func (p Pong) clockFlags() byte {
 		return 0
 	}
 	return clockBit | captureBit*flag(p.Basis == media.FromCapture) | playbackBit*flag(p.Basis == media.FromPlayback) |
-		contestedBit*flag(p.Contested) | heldBit*flag(p.Held)
+		contestedBit*flag(p.Contested) | heldBit*flag(p.Held) | contestedUnknownBit*flag(p.ContestedUnknown)
 }
 
 func (p *Pong) setClockFlags(flags byte) {
 	p.HasClock, p.Contested, p.Held = flags != 0, flags&contestedBit != 0, flags&heldBit != 0
+	p.ContestedUnknown = flags&contestedUnknownBit != 0
 	switch flags & (captureBit | playbackBit) {
 	case captureBit:
 		p.Basis = media.FromCapture

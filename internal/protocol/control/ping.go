@@ -70,14 +70,15 @@ type Pong struct {
 	Clock    media.Timestamp
 	HasClock bool
 	// Timeline names the camera's clock, or is zero. Basis and Contested are said of it, and only with HasClock.
-	Timeline  uint32
-	Basis     media.Basis
-	Contested bool        // another publisher is sending under the camera's name
-	Layer     media.Layer // being sent to a viewer
-	Why       Why
-	CutOff    bool // on a standby: the relay can reach no other
-	Held      bool // with HasClock: the Ping waited in the relay for HeldAfter or more
-	Bond      Bond // what the relay pledges
+	Timeline         uint32
+	Basis            media.Basis
+	Contested        bool        // another publisher is sending under the camera's name
+	ContestedUnknown bool        // one may be, on a relay or an edge that is silent
+	Layer            media.Layer // being sent to a viewer
+	Why              Why
+	CutOff           bool // on a standby: the relay can reach no other
+	Held             bool // with HasClock: the Ping waited in the relay for HeldAfter or more
+	Bond             Bond // what the relay pledges
 	// WayBack is how long the Ping surely took to come, by the operator's word: see
 	// package wayback. It is true only for a client that stamps its Pings and its
 	// transport-wide reports from one clock.

@@ -46,6 +46,7 @@ const MaxName = 255
 type Rival struct {
 	Sending bool
 	Name    string // in its token, if that is known
+	Unknown bool   // none is known to be, but a silent relay or edge may have one
 }
 
 // AdoptRival takes word of a second publisher, or of none. It stands for toldFor unless told again.
@@ -53,8 +54,8 @@ func (c *Camera) AdoptRival(now units.Instant, r Rival) { c.rival, c.rivalAt = r
 
 // Rival returns what is known of a second publisher.
 func (c *Camera) Rival(now units.Instant) Rival {
-	if !c.rival.Sending || now.Sub(c.rivalAt) >= toldFor {
-		return Rival{}
+	if now.Sub(c.rivalAt) >= toldFor || !c.rival.Sending {
+		return Rival{Unknown: c.rival.Unknown}
 	}
 	return c.rival
 }

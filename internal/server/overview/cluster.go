@@ -50,6 +50,8 @@ type Camera struct {
 	Copies  []session.Address    `json:"copies"`  // the relays that pull it
 	Run     uint32               `json:"run,omitempty"`
 	media.Description
+	// ContestedUnknown is as in a relay.Listing.
+	ContestedUnknown bool `json:"contested_unknown,omitempty"`
 	// AgeMs is how old its pictures are, from that Basis, when they reach its relay, or when its publisher drops them as late.
 	AgeMs int64             `json:"age_ms"`
 	Late  bool              `json:"late"` // too old to be sent
@@ -114,9 +116,13 @@ func Merge(reports []Report, limit int) Cluster {
 
 func (c Camera) with(on session.Address, source relay.CameraState) Camera {
 	c.Name, c.Viewers, c.Copies = source.Name, add(c.Viewers, source.Viewers), append([]session.Address{}, c.Copies...)
+	c.ContestedUnknown = c.ContestedUnknown || source.ContestedUnknown
 	switch {
 	case source.Upstream != "":
 		c.Copies = append(c.Copies, on)
+		if c.Relay == "" && source.Contested { // as on an edge, whose own camera the cluster's outranks
+			c.Publisher, c.Contested, c.Rival = source.Publisher, true, source.Rival
+		}
 	case source.Live() || source.Delay.Late(): // a relay where only standbys wait has none of these
 		c.Relay, c.Ladder, c.Delay = on, source.Ladder, source.Delay
 		c.Run, c.Description = source.Run, source.Description

@@ -17,6 +17,10 @@ func (c *Cluster) Cover(knowsAll bool) {
 		}
 	}
 	c.KnowsAll, c.Complete = knowsAll, knowsAll && len(c.Unreached) == 0
+	for i := range c.Cameras {
+		camera := &c.Cameras[i]
+		camera.ContestedUnknown = !camera.Contested && (camera.ContestedUnknown || !c.Complete)
+	}
 }
 
 // ViewerList is those who are watching now.

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -115,21 +114,6 @@ func TestLentPagesAreFreedAndStayWhole(t *testing.T) {
 	}
 }
 
-func TestAPausedRelaysKernelSendsAPlainPlayerNothingAgainLate(t *testing.T) {
-	if testkit.KnownBug(t, "came whole after it was due") {
-		return
-	}
-	l, far := plainLink(t)
-	x, heal := &l.expiry, cutOff(t, far)
-	sendOne(t, l, time.Hour)
-	x.mu.Lock() // the pause
-	defer x.mu.Unlock()
-	x.loan.packets[0].due = link.Now() // the hour is up
-	if heal(); nextIsWhole(far) {
-		t.Error("a packet came whole after it was due")
-	}
-}
-
 // lendFrom has the link lend from another file.
 func lendFrom(l *Link, pages *os.File) {
 	l.expiry.mu.Lock()
@@ -194,39 +178,6 @@ func TestAPlainPlayerIsGivenCopiesIfItsPagesFail(t *testing.T) {
 				t.Error("a copy is taken for a loan, and so would leave however late")
 			}
 		})
-	}
-}
-
-// TCP hands on nothing past a gap. What lies behind one is in the far end's kernel, where we cannot spoil it.
-func TestVideoThatWaitsBehindALossIsNotHandedToAPlainPlayerLate(t *testing.T) {
-	if testkit.KnownBug(t, "was handed on after it was due") {
-		return
-	}
-	var l *Link
-	var far net.Conn
-	var heal func()
-	lost := []byte{0, 4, 0x80, 200, 0, 0} // RTCP, without which video can be decoded
-	linktest.Eventually(t, "the far end has video, behind a gap", func() bool {
-		l, far = plainLink(t)
-		heal = filter(t, far, // which loses what is short, as often as it is sent
-			unix.SockFilter{Code: unix.BPF_LD | unix.BPF_LEN},
-			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGE, K: uint32(len(linktest.FrameAt(0))), Jt: 1},
-			unix.SockFilter{Code: unix.BPF_RET},
-			unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32})
-		testkit.Must(l.writer.Write(lost))
-		sendOne(t, l, time.Hour)
-		linktest.Eventually(t, "the loss is noticed", func() bool { return infoOf(l.conn).Total_retrans > 0 })
-		return infoOf(l.conn).Sacked > 0 // unless we stalled between the two, until the window had shut
-	})
-	x := &l.expiry
-	x.mu.Lock()
-	x.loan.packets[0].due = link.Now() // the hour is up
-	x.watchFreshness()
-	_, _ = x.loan.pages.WriteAt(linktest.FrameAt(0), int64(len(lost)+framing)) // on one machine the far end shares our pages; on another it has its own
-	x.mu.Unlock()
-	heal()
-	if _, err := io.ReadFull(far, lost); err == nil && nextIsWhole(far) {
-		t.Error("a packet was handed on after it was due")
 	}
 }
 

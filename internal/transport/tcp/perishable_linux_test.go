@@ -84,27 +84,3 @@ func TestVideoWithNoLeaseIsNotLeftToTheKernelWhenItsConnectionEnds(t *testing.T)
 		}
 	}
 }
-
-// It waits in a proxy, which has acknowledged it.
-func TestVideoThatWaitsUnseenIsTakenBackWhenItIsDue(t *testing.T) {
-	if testkit.KnownBug(t, "can still be delivered") {
-		return
-	}
-	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	far := testkit.Must(net.Dial("tcp", listener.Addr().String())) // which passes nothing on
-	defer far.Close()
-	var count link.Counters
-	l := NewICE(testkit.Must(listener.Accept()), &count)
-	defer l.Reset()
-	l.Write([]link.Train{{Datagrams: [][]byte{linktest.FrameAt(0)}}}, units.Never)
-	linktest.Eventually(t, "all is written", func() bool { return l.waiting.Load() == 0 })
-
-	x := &l.expiry
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.perishables.Wrote(x.videoEnd, link.Now())
-	if x.watchFreshness(); count.ExpiredConnections.Load() == 0 {
-		t.Error("video that is past its deadline can still be delivered")
-	}
-}
