@@ -60,6 +60,9 @@ type cameraCommand struct {
 	// It is off because a picture that lost a part can then be shown. Turn it on only if the log keeps saying that a picture lacks
 	// a part, on a link that loses nothing. See journal/reading-a-picture-to-its-end.md.
 	SourceUnchecked bool `help:"Do not check that each picture is well formed, though one that lost a part could then be shown."`
+	// SourceClients settles whether a silent connection that is recorded keeps its camera from serving another. A camera that serves
+	// one looks like a forwarder whose far link is out, so there is no default. See journal/how-many-clients-a-camera-serves.md.
+	SourceClients string `enum:",1,many" default:"" placeholder:"1|many" help:"How many clients a pulled camera serves at once. With 1, a silent connection soon makes way for a new call. With many, it is kept for what a forwarder may have queued."`
 }
 
 const sourceVariable = "STEADYCAST_SOURCE"
@@ -78,6 +81,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		Source: camera.Source{
 			Name: name, Listen: c.Listen, Open: c.Open, Pins: c.SourceFingerprint,
 			Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded, Lossless: c.SourceLossless, Unchecked: c.SourceUnchecked,
+			Clients: camera.Clients(c.SourceClients),
 		},
 		Codec: codec, Ladder: c.Encoding.Layers, Log: log,
 	})

@@ -134,6 +134,9 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	life, finish := intake.outlive(ctx)
 	source.port = ingest.NewPort(life)
 	source.line, source.keeping = &line{changeover: changeover{Observer: c.Recorder}}, c.Recorder != nil
+	if source.held() { // nothing can be lost between a device and its receiver
+		source.Lossless, source.Unchecked = true, true
+	}
 	source.delayed = func(silence time.Duration) bool { return !c.tooOld(silence) }
 	if source.keeping {
 		all, source.intake = append(slices.Clip(all), &source.line.changeover), intake

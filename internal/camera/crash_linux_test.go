@@ -48,37 +48,44 @@ func killPipesDecoder(t *testing.T, lines int, pictures [][]byte) (kept *tally, 
 	return kept, written
 }
 
-// ffmpeg opens a device as it does the pattern, and there are no bytes to stand between.
-func killPatternsDecoder(t *testing.T, lines int) (losses int32) {
+// recordedPattern returns once some of it has been. It is held as a device is.
+func recordedPattern(t *testing.T, lines int) (kept *tally, awaitMore func(frames int)) {
 	r, kept := prepare(t, Source{Name: "test"}, client.H264), new(tally)
 	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
 	r.Recorder, r.LayerRecorder, r.Source.ladder, r.Wanted = kept, kept, r.Ladder, func(int) bool { return false }
 	r.start(func(client.Frame) {})
-	for connection := 1; ; connection++ {
-		eventually(t, "it is recorded", func() bool {
-			_, frames := kept.got()
-			return len(frames) > 0 && frames[len(frames)-1].Connection >= connection
-		})
-		if connection == 2 {
-			return kept.losses.Load()
-		}
-		killDecoder(lines)
+	awaitMore = func(more int) {
+		_, had := kept.got()
+		eventually(t, "it is recorded", func() bool { _, frames := kept.got(); return len(frames) >= len(had)+more })
 	}
+	awaitMore(40)
+	return kept, awaitMore
 }
 
-func TestTheRecorderIsToldOfWhatADeadDecoderCosts(t *testing.T) {
-	if t.Parallel(); killPatternsDecoder(t, 91) != 1 {
-		t.Error("it is not told once")
+// receiverOfPattern returns the newest ffmpeg that holds one.
+func receiverOfPattern() int {
+	found, _ := exec.Command("pgrep", "-n", "-P", strconv.Itoa(os.Getpid()), "-f", "testsrc2.*-write_index").Output()
+	return testkit.Must(strconv.Atoi(strings.TrimSpace(string(found))))
+}
+
+// It does not run beside others, whose receivers would look the same.
+func TestTheRecorderIsToldOfWhatADeadReceiverOfADeviceCosts(t *testing.T) {
+	kept, _ := recordedPattern(t, 91)
+	syscall.Kill(receiverOfPattern(), syscall.SIGKILL)
+	eventually(t, "the next is recorded", func() bool { _, frames := kept.got(); return frames[len(frames)-1].Connection > 1 })
+	if losses := kept.losses.Load(); losses != 1 {
+		t.Errorf("it is told of %d losses", losses)
 	}
 }
 
 func TestADeadDecoderOfADeviceCostsTheRecordingNothing(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it is told of 1 losses`) {
-		return
+	t.Parallel()
+	kept, awaitMore := recordedPattern(t, 92)
+	for range 2 {
+		killDecoder(92)
+		awaitMore(40)
 	}
-	if losses := killPatternsDecoder(t, 92); losses != 0 {
-		t.Errorf("it is told of %d losses", losses)
-	}
+	wantEachOnce(t, kept, 0)
 }
 
 func TestAnAgentKeepsABareStreamsParameterSetsThroughASilenceAndAKill(t *testing.T) {

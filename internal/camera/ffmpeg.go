@@ -8,6 +8,7 @@ import (
 	"io"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,6 +36,7 @@ type child struct {
 	kill      context.CancelCauseFunc
 	watchdog  *watchdog
 	lastWords tail
+	exit      atomic.Pointer[exit] // if crashed has waited for it
 	tie       func(life context.Context) (*syscall.SysProcAttr, error)
 }
 
@@ -59,7 +61,7 @@ func (c *child) Start() (err error) {
 func (c *child) close(err error) error {
 	c.watchdog.Stop()
 	c.kill(err)
-	c.Wait()
+	c.reap()
 	switch words := c.lastWords.String(); {
 	case context.Cause(c.life) == errSilent, context.Cause(c.life) == errOtherCodec, context.Cause(c.life) == errUnreadable, context.Cause(c.life) == ErrHung:
 		return context.Cause(c.life)

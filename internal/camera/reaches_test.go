@@ -47,10 +47,13 @@ func TestAListOfSeveralReferencesTellsAPauseFromALostKeyframe(t *testing.T) {
 	for n, options := range []string{"", "-preset faster", "-preset slow", "-profile:v baseline", "-preset ultrafast -refs 2"} {
 		into := 17 + 16*(n%3)
 		all, key := x264Headers(t, options, into), 180+into
-		for paused := 121; paused < 179; paused++ {
+		for paused := 122; paused < 179; paused++ {
 			if found := lossesAmong(all, paused); found != nil {
 				t.Errorf("%q: a first pause before picture %d passes for a loss before %v", options, paused, found)
 			}
+		}
+		if found := lossesAmong(all, 121); !slices.Equal(found, []int{121}) { // which lists one reference after either keyframe
+			t.Errorf("%q: with a pause just after a keyframe, losses are found before %v", options, found)
 		}
 		all = slices.Delete(all, key, key+1)
 		if found := lossesAmong(all, 4, 64, 124, 184, key); !slices.Equal(found, []int{key}) {

@@ -14,6 +14,7 @@ import (
 type receiver struct {
 	life, hungUp context.Context       // what it has written is still read between the two
 	graph        string                // only a filter graph can both keep a URL out of ffmpeg's arguments and name its format
+	args         []string              // in place of that, if it has no URL
 	failed       atomic.Pointer[error] // by ffmpeg's own account
 
 	ffmpeg *child
@@ -27,7 +28,11 @@ func movie(filter string, url address, format, options string) string {
 }
 
 func (r *receiver) start() error {
-	ffmpeg := newChild(r.life, connectPatience, strings.Fields("-probesize 32 -f lavfi -graph_file pipe:0 -i receiver -c copy -flush_packets 1 -f data -map 0 pipe:1")...)
+	args := r.args
+	if args == nil {
+		args = strings.Fields("-probesize 32 -f lavfi -graph_file pipe:0 -i receiver -c copy -flush_packets 1 -f data -map 0 pipe:1")
+	}
+	ffmpeg := newChild(r.life, connectPatience, args...)
 	ffmpeg.watchdog.Stop()
 	ffmpeg.Stdin = strings.NewReader(r.graph)
 	output, err := ffmpeg.StdoutPipe()

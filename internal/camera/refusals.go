@@ -3,6 +3,7 @@ package camera
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,15 @@ const (
 	refusedWithin = 2 * time.Second
 	// unservedPatience is for calls that are only left waiting, or dropped with no word.
 	unservedPatience = time.Minute
+)
+
+// Clients is the operator's word on how many a camera serves at once. With none, its calls are judged by how they fail.
+type Clients string
+
+// A silent connection makes way for a camera that serves one, however it turns calls away, and never for one that serves many.
+const (
+	OneClient   Clients = "1"
+	ManyClients Clients = "many"
 )
 
 // failedCall is one that brought no video.
@@ -49,8 +59,9 @@ func (s Source) bareTCP() bool { return parseAddress(s.Name).scheme == "tcp" }
 
 // refusals follows the calls that fail while a connection is silent.
 type refusals struct {
-	since time.Time // each has reached its host
-	spoke time.Time // when the silent connection was first found to bring something else meanwhile
+	clients Clients
+	since   time.Time // each has reached its host
+	spoke   time.Time // when the silent connection was first found to bring something else meanwhile
 
 	// The last connection to make way with no word from its camera, and its last unit.
 	doubted *connection
@@ -72,6 +83,9 @@ func (r *refusals) inTheWay(call failedCall, heard time.Time) bool {
 		return false
 	}
 	hadItsChance := call.reached.Sub(r.since) >= retransmitsWithin(r.since.Sub(heard))
+	if r.clients != "" {
+		return r.clients == OneClient && hadItsChance
+	}
 	if call.wordless && (r.spoke.IsZero() || call.ended.Sub(r.spoke) < calledPatience) { // those bytes may begin a picture
 		return false
 	}
@@ -81,20 +95,34 @@ func (r *refusals) inTheWay(call failedCall, heard time.Time) bool {
 // review takes a call that has failed, and has the silent connection make way if it should. It returns an error if that may cost video.
 func (r *refusals) review(s Source, silent *connection, call failedCall) error {
 	last := silent.replay.newest()
+	r.clients = s.Clients
 	if r.overhear(call.ended, silent.stream.LastHeard()); !r.inTheWay(call, last.Arrived) || silent.over() {
-		return nil
+		return r.advice(s, silent, call)
 	}
 	silent.stream.MakeWay(silent.silence() >= unservedPatience)
-	if !s.keeping || !s.bareTCP() || !r.spoke.IsZero() {
+	cameraSpoke := !r.spoke.IsZero() || !s.bareTCP() && !call.wordless
+	if !s.keeping || cameraSpoke {
 		return nil
 	}
 	r.lost, r.doubted, r.last = r.mayHaveLost(), silent, last
 	return r.doubt()
 }
 
+// advice returns why a connection is kept, if only the operator can know that it should not be.
+func (r *refusals) advice(s Source, silent *connection, call failedCall) error {
+	undecided := r.clients == "" && call.wordless && !call.reached.IsZero()
+	if !undecided || !s.keeping || silent.over() || silent.silence() < unservedPatience {
+		return nil
+	}
+	return errKeptForItsQueue
+}
+
+var errKeptForItsQueue = errors.New("the source is silent and new calls get no answer, so its connection is kept for ten minutes, " +
+	"in case a forwarder has a queue; if the camera serves only one client, give --source-clients 1")
+
 func (r *refusals) doubt() error {
 	return fmt.Errorf("the recording may lack video from %s on: the source fell silent and turned other calls away, "+
-		"so its connection made way, and a forwarder would then drop what it had queued", r.last.Arrived.UTC().Format(time.RFC3339))
+		"so its connection made way, and a forwarder would then drop what it had queued; if the camera serves several clients, give --source-clients many", r.last.Arrived.UTC().Format(time.RFC3339))
 }
 
 // mayHaveLost returns an error if such a connection has ended with no more video.

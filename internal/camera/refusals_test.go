@@ -3,6 +3,7 @@ package camera
 import (
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,8 +46,11 @@ func TestASilentConnectionMakesWayOnlyOnceItsQueueHasHadItsChance(t *testing.T) 
 }
 
 // heldWhileCallsAreDropped returns for how long a silent connection is, if its camera answers a keepalive then.
-func heldWhileCallsAreDropped(answers time.Duration) (at time.Duration) {
-	var r refusals
+func heldWhileCallsAreDropped(answers time.Duration) time.Duration {
+	return new(refusals).heldWhileCallsAreDropped(answers)
+}
+
+func (r *refusals) heldWhileCallsAreDropped(answers time.Duration) (at time.Duration) {
 	for at = sourcePatience; at < recordedPatience && !r.inTheWay(failedCall{takeOff.Add(at), takeOff.Add(at), true}, takeOff); {
 		if at += time.Second; at >= answers {
 			r.overhear(takeOff.Add(at), takeOff.Add(answers))
@@ -61,12 +65,8 @@ func TestCallsThatAreDroppedWithNoWordGetAMinute(t *testing.T) {
 	}
 }
 
-// It does just what a forwarder whose far link is out does.
-func TestAOneClientCameraThatSaysNothingAtAllIsRecordedAgainAfterAMinute(t *testing.T) {
-	if testkit.KnownBug(t, `it makes way after 10m0s`) {
-		return
-	}
-	if held := heldWhileCallsAreDropped(time.Hour); held != time.Minute {
+func TestAOneClientCameraThatSaysNothingAtAllIsRecordedAgainIfTheOperatorHasSaidSo(t *testing.T) {
+	if held := (&refusals{clients: OneClient}).heldWhileCallsAreDropped(time.Hour); held != 7*time.Second {
 		t.Errorf("it makes way after %v", held)
 	}
 }
@@ -80,12 +80,8 @@ func TestAQueueBehindAForwarderOutlastsAnOutageOfMinutes(t *testing.T) {
 	}
 }
 
-// It does just what a camera that serves one client does. The queue is lost if it takes the half-close for the end.
-func TestAQueueBehindAForwarderOfBareTCPIsKeptThoughItDropsCalls(t *testing.T) {
-	if testkit.KnownBug(t, `it makes way after 7s`) {
-		return
-	}
-	var r refusals
+func TestAQueueBehindAForwarderOfBareTCPIsKeptThoughItDropsCallsIfItsCameraServesMany(t *testing.T) {
+	r := refusals{clients: ManyClients}
 	for at := sourcePatience; at < recordedPatience; at += time.Second {
 		if r.inTheWay(failedCall{takeOff.Add(at), takeOff.Add(at), false}, takeOff) {
 			t.Fatalf("it makes way after %v", at)
@@ -145,4 +141,52 @@ func TestASilentSessionIsGivenUpIfItsCameraTurnsOtherCallsAway(t *testing.T) {
 			eventually(t, "what it sends after all is recorded", func() bool { units, _ := kept.got(); return len(units) == sent+1 })
 		})
 	}
+}
+
+// Each pair fails the agent's calls in one way, and sends nothing on the old connection. Only what would come later differs.
+func TestACameraThatServesOneClientAndAForwarderWhoseLinkIsOutAreToldTheSameTruth(t *testing.T) {
+	for _, tc := range []struct {
+		source string
+		said   string
+	}{{"tcp://camera", "may lack video"}, {"rtmp://camera/live", "--source-clients 1"}} {
+		var logs [2][]string
+		for twin, forwarder := range []bool{false, true} {
+			camera := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+			defer camera.Close()
+			far := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+			far.Close()
+			go func() {
+				for call, err := camera.Accept(); err == nil; call, err = camera.Accept() {
+					if forwarder {
+						net.Dial("tcp", far.Addr().String()) // which fails
+					}
+					call.Close()
+				}
+			}()
+			s := Source{Name: strings.Replace(tc.source, "camera", camera.Addr().String(), 1), keeping: true}
+			_, call, err := s.dialAgain(t.Context())
+			if err == nil || call.reached.IsZero() {
+				t.Fatalf("%s: the call gives %v, and %+v", tc.source, err, call)
+			}
+			logs[twin] = logWhileCallsFail(t, s, call.wordless && !s.bareTCP())
+		}
+		if !slices.Equal(logs[0], logs[1]) || len(logs[0]) != 1 || !strings.Contains(logs[0][0], tc.said) {
+			t.Errorf("%s: the log says %q of the camera, and %q of the forwarder", tc.source, logs[0], logs[1])
+		}
+	}
+}
+
+// logWhileCallsFail returns each thing that is said of a connection in its first two minutes of silence.
+func logWhileCallsFail(t *testing.T, s Source, wordless bool) (said []string) {
+	c := &connection{replay: replay{waits: decoderQueue, start: 1}, ended: make(chan struct{})}
+	c.stream = testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(strings.NewReader(""))))
+	silentFrom := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+	c.replay.add(datedUnit{Unit: ingest.Unit{Arrived: silentFrom}}, false)
+	var r refusals
+	for at := silentFrom.Add(sourcePatience); at.Sub(silentFrom) < 2*time.Minute; at = at.Add(time.Second) {
+		if err := r.review(s, c, failedCall{at, at, wordless}); err != nil {
+			said = append(said, err.Error())
+		}
+	}
+	return slices.Compact(said)
 }

@@ -1,0 +1,48 @@
+package camera
+
+import (
+	"os"
+	"time"
+)
+
+// exit is how a child has ended, once done is closed.
+type exit struct {
+	done  chan struct{}
+	state *os.ProcessState
+}
+
+// crashed reports whether a signal has ended a child that has closed its output. What is left in its pipes can still be read.
+func (c *child) crashed() bool { return c.crashedWithin(3 * time.Second) } // which a busy machine may take to finish it
+
+func (c *child) crashedWithin(patience time.Duration) bool {
+	const bySignal = -1
+	if c.Process == nil || c.life.Err() != nil {
+		return false
+	}
+	e := &exit{done: make(chan struct{})}
+	if c.exit.CompareAndSwap(nil, e) {
+		go func() {
+			defer close(e.done)
+			e.state, _ = c.Process.Wait() // the command's own would close the pipes
+		}()
+	}
+	e = c.exit.Load()
+	select {
+	case <-e.done:
+		return e.state != nil && e.state.ExitCode() == bySignal && c.life.Err() == nil
+	case <-time.After(patience):
+		return false
+	}
+}
+
+// reap is Wait, whether or not crashed has waited first.
+func (c *child) reap() {
+	e := c.exit.Load()
+	if e == nil {
+		c.Wait()
+		return
+	}
+	<-e.done
+	c.Wait() // which finds no process, and closes the pipes
+	c.ProcessState = e.state
+}

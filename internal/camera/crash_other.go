@@ -1,6 +1,0 @@
-//go:build !linux
-
-package camera
-
-// crashed is never known here.
-func (*child) crashed() bool { return false }
