@@ -22,9 +22,6 @@ import (
 // mostKLV is the most bytes that are gathered for one unit.
 const mostKLV = 8 << 10
 
-// sensorSilence is how long a stream of KLV must be silent before another is read in its place.
-const sensorSilence = time.Minute
-
 // smpteKey begins every key.
 var smpteKey = []byte("\x06\x0e\x2b\x34")
 
@@ -33,13 +30,15 @@ var smpteKey = []byte("\x06\x0e\x2b\x34")
 type tsKLV struct {
 	log     *telemetry.Log
 	packets map[uint16][]byte // of each such stream's unfinished PES packet, by PID
+	sensors sensors
 }
 
 func (k *tsKLV) follow(table *astits.PMTData) {
 	before := k.packets
 	k.packets = map[uint16][]byte{}
+	k.sensors.follow(table)
 	for _, stream := range table.ElementaryStreams {
-		if stream.StreamType == astits.StreamTypePrivateData || stream.StreamType == astits.StreamTypeMetadata {
+		if carriesData(stream) {
 			k.packets[stream.ElementaryPID] = before[stream.ElementaryPID]
 		}
 	}
@@ -53,7 +52,10 @@ func (d *demuxer) takeKLV(pid uint16, begins bool, p []byte) {
 		return
 	case begins && (bytes.Contains(p, smpteKey) || len(d.unfinished[pid]) > 0):
 		packets = nil
-	case begins, len(packets) == 0, len(packets) > mostKLV: // sound may be of the same type
+	case begins: // sound may be of the same type
+		d.klv.sensors.hear(time.Now(), pid, false)
+		fallthrough
+	case len(packets) == 0, len(packets) > mostKLV:
 		d.klv.packets[pid] = nil
 		return
 	}
@@ -63,7 +65,7 @@ func (d *demuxer) takeKLV(pid uint16, begins bool, p []byte) {
 		return
 	}
 	klv, header := d.joinKLV(pid, withoutCells(parsed.PES.Data)), parsed.PES.Header.OptionalHeader
-	if !d.sensor.is(time.Now(), pid, klv) {
+	if len(klv) == 0 || !d.klv.sensors.hear(time.Now(), pid, telemetry.HasDatalink(klv)) {
 		return
 	}
 	if clock := d.clock; header != nil && header.PTS != nil {
@@ -71,21 +73,6 @@ func (d *demuxer) takeKLV(pid uint16, begins bool, p []byte) {
 	} else {
 		d.klv.log.KLVAfter(time.Now(), d.unit.PTS, klv)
 	}
-}
-
-// sensor picks one of a programme's streams of KLV, since each may be of another camera on the same platform.
-// As with the video, that is the first, for as long as it speaks.
-type sensor struct {
-	pid   uint16
-	heard time.Time
-}
-
-func (s *sensor) is(now time.Time, pid uint16, klv []byte) bool {
-	if !telemetry.HasDatalink(klv) || pid > s.pid && now.Sub(s.heard) < sensorSilence {
-		return false
-	}
-	s.pid, s.heard = pid, now
-	return true
 }
 
 // joinKLV returns the packets that some bytes complete, since a packet may go on in the next PES (ISO/IEC 13818-1 §2.12.4).

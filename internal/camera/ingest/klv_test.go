@@ -63,6 +63,40 @@ func TestASecondSensorsKLVIsNotTakenForTheFirsts(t *testing.T) {
 	}
 }
 
+func TestASecondSensorsKLVIsNotUsedWhileTheFirstIsSilent(t *testing.T) {
+	for _, synchronous := range []bool{true, false} {
+		var sent bytes.Buffer
+		track := func() *mpegts.Track { return &mpegts.Track{Codec: &codecs.KLV{Synchronous: synchronous}} }
+		video, sound, first, second := &mpegts.Track{Codec: &codecs.H264{}}, &mpegts.Track{Codec: &codecs.Opus{ChannelCount: 2}}, track(), track()
+		w := &mpegts.Writer{W: &sent, Tracks: []*mpegts.Track{video, sound, first, second}}
+		testkit.Must(0, w.Initialize())
+		d := demuxer{assembler: assembler{emit: func(Unit) {}}, klv: tsKLV{log: new(telemetry.Log)}}
+		testkit.Must(0, w.WriteH264(video, 0, 0, [][]byte{{0x65, 0x88}}))
+		testkit.Must(0, w.WriteKLV(second, 0, testcard.NumberedKLV(50)))
+		d.write(sent.Next(sent.Len()))
+		if got := d.klv.log.At(0, time.Now()); got.JSON != "" {
+			t.Errorf("before the first has spoken it has %+v", got)
+		}
+		testkit.Must(0, w.WriteKLV(first, 0, testcard.NumberedKLV(1)))
+		d.write(sent.Next(sent.Len()))
+		wantMission(t, d.klv.log, 0, 1, 0)
+	}
+}
+
+func TestAStreamIsPassedOverOnlyOnceItHasBroughtNothingButOtherData(t *testing.T) {
+	const first, second = 1, 2
+	for _, sensor := range []bool{false, true} {
+		s := sensors{first: {}, second: {}}
+		s.hear(noon, first, false)
+		s.hear(noon.Add(time.Second), first, sensor)
+		for after, want := range map[time.Duration]bool{2 * time.Second: false, time.Hour: !sensor} {
+			if got := s.hear(noon.Add(after), second, true); got != want {
+				t.Errorf("the first is a sensor: %v. After %v the second is read: %v", sensor, after, got)
+			}
+		}
+	}
+}
+
 func TestKLVInAStreamOfItsOwnGoesWithThePictureBeforeIt(t *testing.T) {
 	s := bench(t)
 	s.config.Telemetry = new(telemetry.Log)
@@ -83,7 +117,7 @@ func TestKLVInAStreamOfItsOwnGoesWithThePictureBeforeIt(t *testing.T) {
 func FuzzKLVInMPEGTS(f *testing.F) {
 	f.Add([]byte("\x41\x01\x10\x00\x00\x01\xfc\x00\x20\x80\x80\x05\x21\x00\x01\x00\x01\x00\x00\xdf\x00\x13\x06\x0e\x2b\x34"))
 	f.Fuzz(func(t *testing.T, said []byte) {
-		d := demuxer{klv: tsKLV{new(telemetry.Log), map[uint16][]byte{0x101: nil}}}
+		d := demuxer{klv: tsKLV{new(telemetry.Log), map[uint16][]byte{0x101: nil}, sensors{}}}
 		for piece := range slices.Chunk(said, tsPacket-1) {
 			p := [tsPacket]byte{syncByte}
 			copy(p[1:], piece)

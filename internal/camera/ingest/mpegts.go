@@ -31,10 +31,9 @@ type demuxer struct {
 	assembler
 	klv        tsKLV
 	unfinished map[uint16][]byte // KLV packets, by PID
-	sensor     sensor
-	rest       []byte         // of a packet that is yet to be completed
-	counts     [1 << 13]uint8 // the next of each PID, with a high bit once it is known
-	last       [tsPacket]byte // of the video
+	rest       []byte            // of a packet that is yet to be completed
+	counts     [1 << 13]uint8    // the next of each PID, with a high bit once it is known
+	last       [tsPacket]byte    // of the video
 
 	tables          map[uint16][]byte // the packets of each, by PID
 	listed          bool              // some programme's table has come

@@ -38,7 +38,6 @@ type Log struct {
 	highest     time.Duration // of those, since B-frames take them back
 	highestAt   time.Time     // on that clock
 	link        time.Duration // see Link
-	latest      *Log          // its last connection's
 	klv, posted []reading
 	timelines   timelines
 	order       order // of the KLV that said something new
@@ -62,22 +61,7 @@ func keep(readings []reading, r reading, most int) []reading {
 }
 
 // Connection returns the Log for a new connection to the source. It has what is posted to l, and timestamps and KLV of its own.
-// Of the last one's KLV it knows only enough to tell a repeat.
-func (l *Log) Connection() *Log {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	next := &Log{camera: l}
-	if last := l.latest; last != nil {
-		last.mu.Lock()
-		defer last.mu.Unlock()
-		next.datalink.lately = slices.Clone(last.datalink.lately)
-		for i, known := range last.datalink.known {
-			next.datalink.known[i].value, next.datalink.known[i].of = known.value, known.of
-		}
-	}
-	l.latest = next
-	return next
-}
+func (l *Log) Connection() *Log { return &Log{camera: l} }
 
 // Link says how much of its pictures' age is their link's, which their KLV has crossed with them.
 func (l *Log) Link(delay time.Duration) {

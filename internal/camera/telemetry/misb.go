@@ -159,9 +159,11 @@ type datalink struct {
 	known [len(items)]struct {
 		value any
 		told  time.Time
-		of    any // the time in the packet that told it, if that had one
+		of    any  // the time in the packet that told it, if that had one
+		live  bool // it is known to be no old repeat
 	}
-	lately []timedSet // that were news, with times near the last
+	lately  []timedSet // that were news, with times near the last
+	movedOn *int64     // the time of the last packet to renew a value
 	// What the sender last said is to be added to its time, to give UTC.
 	leapSeconds, correctionMicros int64
 }
@@ -217,28 +219,47 @@ func (d *datalink) takeSet(now time.Time, set []byte) (news bool) {
 	}
 	of := microseconds(values[timeTag])
 	var echoed, changed bool // some value has come before with this time, or is another now
+	var renews bool          // one that this connection has told before has another time, or is another
 	next, said := d.known, timedSet{micros: int64(integer(values[timeTag]))}
 	for i, item := range items {
 		if value, ok := values[item.tag]; ok {
 			next[i].value, next[i].told, next[i].of = item.read(value), now, of
 			if said.values[i] = next[i].value; item.tag != timeTag {
 				echoed, changed = echoed || of == d.known[i].of, changed || next[i].value != d.known[i].value
+				earlier := !d.known[i].told.IsZero() && d.known[i].told.Before(now)
+				renews = renews || earlier && (of != d.known[i].of || next[i].value != d.known[i].value)
 			}
 			news = news || of == nil || of != d.known[i].of || next[i].value != d.known[i].value
 		}
 	}
 	sameMoment := len(d.lately) > 0 && d.lately[len(d.lately)-1].micros == said.micros // as the last packet, with which it may share a tag
-	if news = news && (of == nil || (changed || !echoed || sameMoment) && !d.returnsTo(said)); news {
-		d.known = next
+	if news = news && (of == nil || (changed || !echoed || sameMoment) && !d.returnsTo(said)); !news {
+		return false
 	}
-	return news
+	live := of == nil || d.isLive(said.micros, renews && (changed || !sameMoment))
+	for i, item := range items {
+		if _, ok := values[item.tag]; ok {
+			next[i].live = live
+		}
+	}
+	d.known = next
+	return true
+}
+
+// isLive takes the time of a packet that is news, and whether it renews a value. It reports whether the packet can be no old repeat.
+// A connection's first may be one, and so may any from before the sender was seen to move on.
+func (d *datalink) isLive(micros int64, renews bool) bool {
+	if renews {
+		d.movedOn = &micros
+	}
+	return d.movedOn != nil && micros >= *d.movedOn-repeatedWithin.Microseconds()
 }
 
 // json returns the values that are known, and how long ago the oldest of them was told.
 func (d *datalink) json(now time.Time) (_ string, carried time.Duration) {
 	var pairs []string
 	for i, known := range d.known {
-		if known.value != nil && now.Sub(known.told) <= repeatedWithin {
+		if known.value != nil && known.live && now.Sub(known.told) <= repeatedWithin {
 			carried = max(carried, now.Sub(known.told))
 			var value strings.Builder
 			encoder := json.NewEncoder(&value)

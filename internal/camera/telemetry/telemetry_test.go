@@ -45,6 +45,9 @@ func TestKLVIsReadInItsUnits(t *testing.T) {
 		{"a packet that is cut short", packet(everyItem)[:60], ""},
 	} {
 		var l Log
+		if tc.want != "" {
+			l.KLV(noon.Add(-2*time.Second), -2*time.Second, timed(0, "05020000"))
+		}
 		if l.KLV(noon, 0, tc.klv); l.At(0, noon).JSON != tc.want {
 			t.Errorf("%s: got %s", tc.rule, l.At(0, noon).JSON)
 		}
@@ -95,6 +98,7 @@ func TestAPictureGetsTheNewestReadingThatIsNoLater(t *testing.T) {
 func TestAPacketThatIsRepeatedWithItsOldTimeGoesStale(t *testing.T) {
 	for items, stale := range map[string]bool{everyItem: true, "050271c2": false} {
 		var l Log
+		l.KLV(noon.Add(-ms), -ms, timed(0, "05020000"))
 		for at := time.Duration(0); at <= 3*time.Second; at += 100 * ms {
 			l.KLV(noon.Add(at), at, packet(items))
 		}
@@ -122,6 +126,7 @@ func TestPacketsThatAreRepeatedInTurnGoStale(t *testing.T) {
 	} {
 		var camera Log
 		l := camera.Connection()
+		l.KLV(noon.Add(-ms), -ms, timed(-100*ms, position+north))
 		for n := range 31 {
 			at := time.Duration(n) * 100 * ms
 			l.KLV(noon.Add(at), at, tc.units[n%len(tc.units)])
@@ -145,6 +150,28 @@ func TestAPositionThatIsRepeatedBesideALivePacketIsDropped(t *testing.T) {
 	}
 	if got := l.At(3*time.Second, noon.Add(3*time.Second)); got != (media.Telemetry{JSON: `{"heading_deg":0,"time":"2027-01-08T12:00:03.033Z","mission":"A"}`}) {
 		t.Errorf("it has %+v", got)
+	}
+}
+
+func TestAConnectionsFirstPositionIsNotGivenUntilItsSenderMovesOn(t *testing.T) {
+	const position, mission, north = "0d045595b66d", "030141", "05020000"
+	for _, tc := range []struct {
+		rule  string
+		unit  func(at time.Duration) []byte
+		given bool
+	}{
+		{"a drone that hovers", func(at time.Duration) []byte { return timed(at, position) }, true},
+		{"an old packet that is repeated", func(time.Duration) []byte { return timed(0, position) }, false},
+		{"two that are", func(time.Duration) []byte { return append(timed(0, mission+north), timed(33*ms, mission+position)...) }, false},
+		{"one beside a live packet", func(at time.Duration) []byte { return append(timed(at, north), timed(-time.Minute, position)...) }, false},
+	} {
+		l := new(Log).Connection()
+		for at := time.Duration(0); at < time.Second; at += 100 * ms {
+			l.KLV(noon.Add(at), at, tc.unit(at))
+			if got := l.At(at, noon.Add(at)); strings.Contains(got.JSON, "latitude") != (tc.given && at > 0) {
+				t.Fatalf("%s: after %v it has %+v", tc.rule, at, got)
+			}
+		}
 	}
 }
 
@@ -207,7 +234,7 @@ func TestStrangersCanPostOnlyByTheOperatorsLeave(t *testing.T) {
 
 func TestATimeIsCorrectedAsItsSenderSays(t *testing.T) {
 	const noon = "0208" + "0000000a0eebb000"
-	var d datalink
+	d := datalink{movedOn: new(int64)}
 	for _, tc := range [][2]string{{"", "12:00:00.000"}, {"810801e3", "11:59:31.000"}, {"", "11:59:31.000"}, {"81090307a120", "11:59:31.500"}} {
 		d.take(time.Time{}, packet(noon+tc[0]))
 		if got, _ := d.json(time.Time{}); got != `{"time":"1970-01-01T`+tc[1]+`Z"}` {
