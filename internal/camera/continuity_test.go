@@ -56,3 +56,15 @@ func unitsIn(t *testing.T, file string) (units []ingest.Unit) {
 	}
 	return units
 }
+
+// RTP has no decoding timestamps, and those that are made up for the first B-frames are uneven.
+func TestTimestampsThatBeginAgainAmongBFramesAreNoGap(t *testing.T) {
+	t.Parallel()
+	units := unitsIn(t, encodeTo(t, "flight.flv", "-s 96x64 -c:v libx264 -preset veryfast -g 30 -bf 3 -x264-params b-adapt=0:scenecut=0"))
+	var c Continuity
+	for n, u := range slices.Concat(units, units) {
+		if u.DTS, u.NoDTS = u.PTS, true; c.Garbled(u) {
+			t.Fatalf("picture %d may be garbled", n)
+		}
+	}
+}

@@ -112,6 +112,10 @@ func (m *missing) gapBefore(p clues, numbered bool) (gap bool, found finding) {
 	if p.key {
 		m.lately = nil
 	}
+	jumped := p.step < 0 || room > mostReordered
+	if jumped && p.IDR && m.reordersEarly(p) { // the guesses begin again, and are as uneven as at first
+		m.gaps = gaps{}
+	}
 	m.lately = append(m.lately[max(0, len(m.lately)-mostReordered):], hiding{p.step, m.unnoticed(p, numbered)})
 	suspects := m.lately[len(m.lately)-1:]
 	if p.guessed && m.sequence.longest > 0 {
