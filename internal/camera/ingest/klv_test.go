@@ -11,6 +11,7 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpklv"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
@@ -67,7 +68,7 @@ func TestASecondSensorsKLVIsNotUsedWhileTheFirstIsSilent(t *testing.T) {
 	for _, synchronous := range []bool{true, false} {
 		var sent bytes.Buffer
 		track := func() *mpegts.Track { return &mpegts.Track{Codec: &codecs.KLV{Synchronous: synchronous}} }
-		video, sound, first, second := &mpegts.Track{Codec: &codecs.H264{}}, &mpegts.Track{Codec: &codecs.Opus{ChannelCount: 2}}, track(), track()
+		video, sound, first, second := &mpegts.Track{Codec: &codecs.H264{}}, &mpegts.Track{Codec: &codecs.Opus{Desc: &substructs.OpusAudioDescriptor{ChannelConfigCode: 2}}}, track(), track()
 		w := &mpegts.Writer{W: &sent, Tracks: []*mpegts.Track{video, sound, first, second}}
 		testkit.Must(0, w.Initialize())
 		d := demuxer{assembler: assembler{emit: func(Unit) {}}, klv: tsKLV{log: new(telemetry.Log)}}
