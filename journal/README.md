@@ -781,6 +781,9 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Three complete lists of viewers that were false](answers-from-samples.md)
 - [Three faults that kept an agent from starting to record](an-agent-would-not-start-to-record.md)
 - [Three losses switched the check for missing pictures off](three-losses-switched-a-check-off.md)
+- [How many clients a camera serves](how-many-clients-a-camera-serves.md)
+- [A device's dead decoder](a-devices-dead-decoder.md)
+- [KLV that is not proved to be this camera's, or new](klv-that-is-not-proved.md)
 - [Video that was dropped in silence](video-that-was-dropped-in-silence.md)
 - [Withholding after any gap that could have held a reference picture](withholding-after-any-gap.md)
 - [Three untruths of a recording that had been copied](copies-of-a-recording-told-untruths.md)
