@@ -16,10 +16,10 @@ import (
 // Earlier is how some players fared in sessions that have ended, within the remembered time. It goes by their digests.
 type Earlier map[uint64][]history.Span
 
-// EarlierIn returns what a Store has of the players that match. It has twice the Filter's Limit at most, since many will have left for good.
+// EarlierIn returns what a Store, if there is one, has of the players that match. It has twice the Filter's Limit at most, since many will have left for good.
 func EarlierIn(store *history.Store, now time.Time, f Filter) Earlier {
 	const copied = 3 * time.Second // by when a session that goes on has been heard of again
-	if f.Limit == 0 {
+	if store == nil || f.Limit == 0 {
 		return nil
 	}
 	from, all := now.Add(-remembered*time.Second).UnixMilli(), Earlier{}
