@@ -39,3 +39,5 @@ Seconds of 120 with "the link cannot bring even the base layer in time", over th
 
 The first guess was to ask whether the estimator had found the link's limit. On such a link it does not say so, and paces at twice the base layer's rate. The second is used.
 In the last row, frames of the base layer are indeed late for the link's delay. The capacity alone would not do: it read 66 kbps there.
+
+The table is of a first version, which counted a queue only beyond the gauge's margin for noise. Its test failed on 8 of 20 fresh salts: after a fall to 120 kbps that margin grows to 220 ms, since a packet's own time on the link passes for noise. Counting any queue of 100 ms still failed on 9 of 60, where each sample fell between two bursts. So the recent mean of the queue counts too, and 140 salts pass, of which 80 were new.

@@ -42,11 +42,12 @@ func (sg *signals) status() control.Status {
 // It is for people to read. The policy goes on sending long after that, since a frame now and then is better than none.
 func (f *Feed) Overfull() bool {
 	const heavyLoss = 0.05
+	const longQueue = media.Deadline / 4 // a slow link's own time for a packet passes for noise, and widens the margin
 	ladder, gauge := &f.plan.view.Ladder, &f.link.Gauge
 	lowest := slices.IndexFunc(ladder[:], func(r media.Rung) bool { return r.Live })
 	if lowest < 0 {
 		return false
 	}
-	strained := gauge.Queue > gauge.Margin() || gauge.Loss.Recent() > heavyLoss
+	strained := max(gauge.Queue, gauge.Standing) > min(gauge.Margin(), longQueue) || gauge.Loss.Recent() > heavyLoss
 	return strained && max(f.link.capacity(), gauge.Received()) < ladder[lowest].Rate-ladder[lowest].Unused
 }
