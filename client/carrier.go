@@ -6,7 +6,7 @@ import (
 	"github.com/steadycast/steadycast/internal/transport"
 )
 
-// Carrier is how video reaches a Viewer. The zero value is Auto.
+// Carrier is how video reaches a Viewer, or leaves a Publisher. The zero value is Auto.
 type Carrier string
 
 // The carriers.

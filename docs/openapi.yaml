@@ -86,6 +86,19 @@ paths:
       responses:
         "101": {description: The first message says whether the session was accepted.}
         4XX: {$ref: "#/components/responses/Refused"}
+  /publish/{camera}:
+    get:
+      operationId: publishOnWebSocket
+      summary: Publish on a WebSocket, as protocol.md describes
+      tags: [sessions]
+      parameters:
+        - $ref: "#/components/parameters/camera"
+        - $ref: "#/components/parameters/insist"
+        - {name: codec, in: query, required: true, schema: {type: string, enum: [vp8, h264]}}
+        - {name: layers, in: query, required: true, schema: {type: integer, minimum: 1, maximum: 3}}
+      responses:
+        "101": {description: The first message says whether the session was accepted.}
+        4XX: {$ref: "#/components/responses/Refused"}
   /session/{key}:
     parameters:
       - {name: key, in: path, required: true, description: From an answer's Location., schema: {type: string}}

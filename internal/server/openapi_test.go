@@ -221,7 +221,7 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	for _, path := range []string{"/whip/drone", "/whep/drone", "/healthz", "/readyz", "/api/proof?challenge=x"} {
 		e.until("", "GET", r.url+path, "", "")
 	}
-	for _, path := range []string{clip, "/watch/drone", "/api/viewings?from=noon", "/api/still/nobody"} {
+	for _, path := range []string{clip, "/watch/drone", "/publish/drone", "/api/viewings?from=noon", "/api/still/nobody"} {
 		e.call("GET", r.url+path, all, "")
 	}
 	e.call("GET", r.url+clip+"&part=1", all, "", "Range", "bytes=10-")
@@ -247,8 +247,8 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	e.until("unreached", "GET", r.url+"/api/cameras", all, "")
 	e.until("untold", "DELETE", r.url+"/api/relay?relay="+other.url, all, "")
 
-	// Only a client that speaks the control protocol can succeed with these two, and their answers have no body.
-	if untried := notIn(operations(spec), append(e.succeeded, "GET /watch/{camera}", "PUT /api/still/{camera}")); len(untried) > 0 {
+	// Only a client that speaks the control protocol can succeed with these three, and their answers have no body.
+	if untried := notIn(operations(spec), append(e.succeeded, "GET /watch/{camera}", "GET /publish/{camera}", "PUT /api/still/{camera}")); len(untried) > 0 {
 		t.Errorf("this test has had no good answer from %q", untried)
 	}
 }

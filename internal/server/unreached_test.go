@@ -51,7 +51,8 @@ func TestAPublisherThatReachesNoRelaySaysWhyWithinFiveSeconds(t *testing.T) {
 
 	cut.Store(true)
 	publishers["block UDP"] = f.idlePublisher(r.url, noUpgrades{f.network(true)})
-	publishers["DTLS"] = f.idlePublisher(r.url, f.smallMTU(400))
+	publishers["takes no WebSockets"] = publishers["block UDP"]
+	publishers["DTLS"] = f.idlePublisher(r.url, noUpgrades{f.smallMTU(400)})
 	publishers["paused"] = f.idlePublisher("http://"+paused.Addr().String(), nil)
 	publishers["no connection"] = f.idlePublisher(r.url, dropping)
 	said := map[string]client.PublisherStats{}

@@ -24,13 +24,25 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// upgrade serves a viewer whose session is to be on a WebSocket.
-func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) *problem {
+// admission judges a request for a session on a WebSocket, and returns the session's key.
+type admission func(http.ResponseWriter, *http.Request) (accepted resource, key string, no *problem)
+
+// upgradeViewer serves a viewer whose session is to be on a WebSocket.
+func (s *Server) upgradeViewer(w http.ResponseWriter, r *http.Request) *problem {
+	return s.upgrade(w, r, s.admitViewer)
+}
+
+// upgradePublisher serves such a publisher.
+func (s *Server) upgradePublisher(w http.ResponseWriter, r *http.Request) *problem {
+	return s.upgrade(w, r, s.admitPublisher)
+}
+
+func (s *Server) upgrade(w http.ResponseWriter, r *http.Request, admit admission) *problem {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 		return refuse(http.StatusUpgradeRequired, "this path is for WebSockets; a proxy in front of the relay must pass on the Upgrade header")
 	}
 	// The session is judged first, while the connection still counts against its address.
-	accepted, key, no := s.admitToWebSocket(w, r)
+	accepted, key, no := admit(w, r)
 	greeting := whip.Greeting{Status: http.StatusCreated, Session: "/session/" + key, Name: string(s.addrs.URL)}
 	if no != nil {
 		s.refusals.note(r, no)
@@ -47,7 +59,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) *problem {
 	return nil
 }
 
-func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accepted resource, key string, no *problem) {
+func (s *Server) admitViewer(w http.ResponseWriter, r *http.Request) (accepted resource, key string, no *problem) {
 	if !s.config.carriesTCP() {
 		return accepted, "", refuse(http.StatusServiceUnavailable, "on this system a relay sends no video over TCP; allow UDP, or run it on Linux")
 	}
@@ -55,16 +67,38 @@ func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request) (accep
 	want := whip.Request(session.Watch, r.PathValue("camera"), query)
 	want.Steered = true
 	terms, no := termsFor(query.Get("codecs"))
-	if terms.Remote = forwardedFor(r); no == nil {
-		accepted, no = s.entitle(r, want)
-		accepted.viewing = viewingOf(query, "")
-		want.Holder, want.Viewing = s.asHolder(accepted.pass), accepted.viewing
+	if no != nil {
+		return accepted, "", no
 	}
+	return s.admitToWebSocket(w, r, want, terms)
+}
+
+func (s *Server) admitPublisher(w http.ResponseWriter, r *http.Request) (accepted resource, key string, no *problem) {
+	want, err := whip.PublishRequest(r.PathValue("camera"), r.URL.Query())
+	if err != nil {
+		return accepted, "", refuse(http.StatusBadRequest, "%v", err)
+	}
+	accepted, key, no = s.admitToWebSocket(w, r, want, session.PublishTerms(want.Codec, want.Layers))
 	if no == nil {
-		key, no = s.enrol(w, r, &accepted, func() (session.ID, *session.Refusal) {
-			return s.endpoint.Admit(r.Context(), want, terms)
-		})
+		s.upstream.lookForNamesake(r.Context(), want.Camera)
 	}
+	return accepted, key, no
+}
+
+func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request, want session.Request, terms session.Terms) (accepted resource, key string, no *problem) {
+	accepted, no = s.entitle(r, want)
+	if no != nil {
+		return accepted, "", no
+	}
+	accepted.viewing = viewingOf(r.URL.Query(), "")
+	want.Holder, want.Viewing = s.asHolder(accepted.pass), accepted.viewing
+	if want.Role == session.Publish {
+		s.identifyPublisher(&want, r, accepted.pass)
+	}
+	terms.Remote = forwardedFor(r)
+	key, no = s.enrol(w, r, &accepted, func() (session.ID, *session.Refusal) {
+		return s.endpoint.Admit(r.Context(), want, terms)
+	})
 	return accepted, key, no
 }
 

@@ -43,6 +43,7 @@ type dialler struct {
 	nextCheck   units.Instant
 	fallback    fallback
 	tryingSince units.Instant // the first dial since a session last opened; zero if there has been none
+	noWebSocket string        // why one has failed, since a session last opened
 	picturedAt  units.Instant
 	lostSize    int           // the last UDP path to be tried lost every packet of that size; zero if not
 	bestTrip    time.Duration // see session.Lag
@@ -96,7 +97,7 @@ func (d *dialler) reach(p *peer, skipsUDP bool) *session.Refusal {
 			return refusal
 		}
 	}
-	return d.call(p, p.caller.relay, p.caller.request)
+	return d.call(p, p.caller.relay, p.aged(p.caller.request))
 }
 
 func (c *caller) step() {

@@ -72,10 +72,19 @@ func (d *dialler) hearsByUDP() bool {
 	return false
 }
 
+// aged returns a publisher's request with its Age as it is now, some while into the dial.
+func (p *peer) aged(request session.Request) session.Request {
+	if request.Run != 0 {
+		request.Age += Now().Sub(p.began)
+	}
+	return request
+}
+
 // dialWebSocket runs off the loop. The WebSocket is taken unless UDP has answered first.
 func (d *dialler) dialWebSocket(p *peer, request session.Request) *session.Refusal {
-	socket, refusal := d.config.Upgrade(p.caller.traced(p.ctx), p.caller.relay, request)
+	socket, refusal := d.config.Upgrade(p.caller.traced(p.ctx), p.caller.relay, p.aged(request))
 	if refusal != nil {
+		d.noteWebSocketRefusal(p, refusal)
 		return refusal
 	}
 	if socket.Hangup != nil {
@@ -91,6 +100,9 @@ func (d *dialler) dialWebSocket(p *peer, request session.Request) *session.Refus
 		}
 		p.caller.withdraw()
 		p.Terms = session.WebSocketTerms()
+		if request.Role == session.Publish {
+			p.Terms = session.PublishTerms(request.Codec, request.Layers)
+		}
 		p.Terms.Name = socket.Name
 		d.engine.openOn(p, socket)
 	})
@@ -111,8 +123,15 @@ func (d *dialler) raceWebSocket(p *peer, now units.Instant) units.Instant {
 	if d.fallback.udpWorked {
 		wait = c.lag.Spacing(wait/2) * 2 // its answer may be in a queue, which a second handshake would lengthen
 	}
+	publishes := c.request.Role == session.Publish
+	if publishes { // it keeps its carrier for hours, and every viewer pays for a poor one
+		wait = max(wait, udpHeadStart)
+	}
 	if due := c.answered.Add(wait); now < due {
 		return due
+	}
+	if publishes && d.hearsByUDP() { // the fault is this relay's, and another may take UDP
+		return now.Add(checkInterval)
 	}
 	c.triedWebSocket = true
 	request := c.request

@@ -10,7 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
-// A publisher has no carrier but UDP, and cuts its own packets. So it finds how large a datagram its
+// A publisher keeps to UDP where it can, and cuts its own packets. So it finds how large a datagram its
 // path passes, as in RFC 8899. A probe is an ICE check with filler, which any relay answers.
 // An ordinary check follows each, and a probe counts as lost only if that one is answered.
 

@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A machine in a hurry gives up each dial before that times out, and so is never told why none opens.
@@ -40,7 +42,20 @@ func (d *dialler) Obstacle() Obstacle {
 	if furthest == nil {
 		return Obstacle{}
 	}
-	return Obstacle{Cause: furthest.obstacle(now), Accepted: furthest.stage(now) >= awaitingChecks}
+	obstacle := Obstacle{Cause: furthest.obstacle(now), Accepted: furthest.stage(now) >= awaitingChecks}
+	if obstacle.Accepted && d.noWebSocket != "" {
+		obstacle.Cause += " A WebSocket fails too; does a proxy refuse it, or is the relay older than this client? It says: " + d.noWebSocket
+	}
+	return obstacle
+}
+
+// noteWebSocketRefusal runs off the loop. It keeps the first, which a log then says once.
+func (d *dialler) noteWebSocketRefusal(p *peer, refusal *session.Refusal) {
+	d.engine.inbox.put(func(units.Instant) {
+		if p.state == connecting { // and was not given up
+			d.noWebSocket = cmp.Or(d.noWebSocket, refusal.Detail)
+		}
+	})
 }
 
 // stage is what a dial is waiting for.

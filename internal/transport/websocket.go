@@ -15,9 +15,10 @@ import (
 
 // A relay reads so many bytes a second from a WebSocket: ten times the feedback on the fastest
 // video. This bounds the frames that make no message, such as pings and empty fragments.
+// A publisher's datagrams are not counted, and are bounded by their number alone.
 const webSocketRate, webSocketBurst = 128 << 10, 256 << 10
 
-// WebSocket carries a viewer's session where UDP cannot go. Its messages are
+// WebSocket carries a viewer's or a publisher's session where UDP cannot go. Its messages are
 // plain RTP and RTCP: the connection is the path, and TLS is the encryption, so
 // the session has no ICE, DTLS or SRTP.
 type WebSocket struct {
@@ -70,8 +71,14 @@ func (e *engine) openOn(p *peer, socket WebSocket) {
 	if p.caller == nil {
 		pace = rate.NewLimiter(webSocketRate, webSocketBurst)
 	}
-	l := e.linkOn(socket, pace)
-	p.paths, p.subflows = nil, &subflows{bytes: pace, dial: socket.Subflow}
+	var l *tcp.Link
+	if p.role == session.Publish { // its video is too much for the loop to read, and it has no subflows
+		l = tcp.NewWebSocket(socket.Messages, socket.Conn, pace, &e.count)
+		l.ExemptDatagrams()
+	} else {
+		l, p.subflows = e.linkOn(socket, pace), &subflows{bytes: pace, dial: socket.Subflow}
+	}
+	p.paths = nil
 	p.path = e.pathOf(p, link.Route{Link: l, Addr: l.Remote()})
 	p.Route = p.path.Route
 	e.open(p, keys{})

@@ -13,7 +13,7 @@ const MaxUnsent units.Bytes = 64 << 10
 // webSocketOverhead is what IPv4, TCP with timestamps, TLS 1.3 and a WebSocket's frame add to an RTP packet.
 const webSocketOverhead units.Bytes = 20 + 32 + 22 + 4
 
-// WebSocketTerms returns the terms of every session that a WebSocket carries.
+// WebSocketTerms returns the terms of every viewer's session that a WebSocket carries.
 // They are fixed, so that opening one takes no offer and no answer. The repair
 // stream carries padding, and on subflows also repairs and parity.
 func WebSocketTerms() Terms {
@@ -24,6 +24,19 @@ func WebSocketTerms() Terms {
 		Framing:    webSocketOverhead - Overhead,
 		WebSocket:  true,
 	}
+}
+
+// PublishTerms returns the terms of a publisher's session on a WebSocket, which are as fixed. Each layer's streams
+// follow those of the layer below. There is no parity, since TCP would hold it up behind the loss that it is for.
+func PublishTerms(codec media.Codec, layers int) Terms {
+	terms := WebSocketTerms()
+	format, base := terms.Formats[codec], terms.Streams[0]
+	terms.Formats = [media.Codecs]Format{}
+	terms.Formats[codec] = Format{Media: format.Media, RTX: format.RTX}
+	for l := 1; l < layers; l++ {
+		terms.Streams = append(terms.Streams, Stream{SSRC: base.SSRC + 2*uint32(l), RTX: base.RTX + 2*uint32(l)})
+	}
+	return terms
 }
 
 // Connection is what a shell knows of the TCP connection that carries a session.

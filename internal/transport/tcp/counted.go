@@ -15,6 +15,7 @@ type countedConn struct {
 	accepted bool // by Counted, so that nothing is written past it
 	written  atomic.Int64
 	pace     atomic.Pointer[rate.Limiter] // of reading, in bytes; nil for none
+	exempt   int                          // bytes that are not to count against that; the reader's own
 	sluiced  atomic.Pointer[expiry]       // that takes its writes, and counts them; nil for none
 	polled   atomic.Pointer[polled]       // that has taken Conn's place; nil for none
 }
@@ -28,7 +29,9 @@ func (c *countedConn) Read(b []byte) (int, error) {
 		return conn.Read(b)
 	}
 	n, err := conn.Read(b[:min(len(b), pace.Burst())])
-	c.sleep(pace.ReserveN(time.Now(), n).Delay())
+	free := min(n, c.exempt)
+	c.exempt -= free
+	c.sleep(pace.ReserveN(time.Now(), n-free).Delay())
 	return n, err
 }
 

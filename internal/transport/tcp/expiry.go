@@ -144,7 +144,7 @@ func (x *expiry) admit(datagram []byte) bool {
 	if len(x.sluice.held) >= int(session.MaxUnsent) {
 		return false
 	}
-	if !link.IsRTPOrRTCP(datagram) || link.IsRTCP(datagram) {
+	if !isRTP(datagram) {
 		return true
 	}
 	now := link.Now()

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport/link"
 )
 
@@ -57,6 +58,8 @@ type Link struct {
 	dawdled atomic.Bool                  // over some datagram, since this was last read
 	pace    atomic.Pointer[rate.Limiter] // of reading, once an accepted session has claimed it
 	expiry  expiry
+	uplink  uplink
+	exempts bool // see ExemptDatagrams
 
 	strangers *strangers  // that it was among at first; nil unless a Port accepted it
 	unclaimed *time.Timer // closes a stranger's
@@ -144,6 +147,12 @@ func (l *Link) Pace(datagrams *rate.Limiter) { l.pace.CompareAndSwap(nil, datagr
 // PaceWith has the connection share another's limit.
 func (l *Link) PaceWith(other *Link) { l.Pace(other.pace.Load()) }
 
+// ExemptDatagrams has a WebSocket's limit on bytes count only those that make no datagram. Call it before Serve.
+func (l *Link) ExemptDatagrams() { l.exempts = true }
+
+// messageOverhead is the most that a client's frame and a TLS record add to a datagram.
+const messageOverhead = 8 + 69
+
 func (l *Link) readAll(to Receiver, from link.Route) {
 	buffer := make([]byte, link.MaxDatagram+1)
 	for read := 0; read < MaxStrangerDatagrams || l.claimed.Load(); read++ {
@@ -156,6 +165,9 @@ func (l *Link) readAll(to Receiver, from link.Route) {
 		}
 		if err != nil {
 			return
+		}
+		if l.exempts { // it has been counted already, so as much of what follows is not
+			l.writer.exempt = min(l.writer.exempt+len(data)+messageOverhead, int(session.MaxUnsent))
 		}
 		if to.Arrive(from, data); !l.claimed.Load() {
 			// Once the loop has seen this, it has been claimed if it is going to be.
@@ -171,12 +183,11 @@ func (l *Link) Write(trains []link.Train, expires units.Instant) {
 		return
 	}
 	now := link.Now()
-	expires = min(expires, now.Add(maxTCPWait))
 	for _, t := range trains {
 		for _, data := range t.Datagrams {
 			l.waiting.Add(1)
 			select {
-			case l.queue <- waiting{slices.Clone(data), now, expires}:
+			case l.queue <- waiting{slices.Clone(data), now, min(expires, l.uplink.lastChance(now, data))}:
 			default:
 				l.waiting.Add(-1)
 				l.count.Drop(link.Overflow, 1)
@@ -198,6 +209,7 @@ func (l *Link) writeAll() {
 				return
 			}
 		}
+		l.awaitRoom(f.expires)
 		if !l.write(f.data, f.expires) {
 			return
 		}
@@ -224,6 +236,7 @@ func (l *Link) write(data []byte, expires units.Instant) bool {
 
 // finish follows the last write. It may wait for as long as a lease.
 func (l *Link) finish() {
+	l.discardBacklog()
 	l.expiry.close()
 	l.framer.close()
 }

@@ -4,13 +4,17 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"github.com/coder/websocket"
 
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/transport"
 )
@@ -18,7 +22,9 @@ import (
 const (
 	// WebSocketPrefix is the path under which a viewer asks for a WebSocket, before the camera's name.
 	WebSocketPrefix = "/watch/"
-	// Subprotocol names the framing, and session.WebSocketTerms.
+	// PublishPrefix is the same for a publisher.
+	PublishPrefix = "/publish/"
+	// Subprotocol names the framing, and session.WebSocketTerms or session.PublishTerms.
 	Subprotocol = "steadycast.1"
 	// A page can set no header but the list of subprotocols, so its token goes
 	// there. In the URL it would be written to every proxy's log.
@@ -44,16 +50,44 @@ func WebSocketToken(r *http.Request) string {
 	return ""
 }
 
+// webSocketURL returns where a relay takes a request for a session on a WebSocket.
+func webSocketURL(relay session.Address, request session.Request) string {
+	request.Steered, request.Starts, request.FalseStart = false, 0, false // the first goes without saying, and the others are for a handshake
+	prefix, query := WebSocketPrefix, queryOf(request)
+	if request.Role == session.Publish {
+		prefix = PublishPrefix
+		query.Set("codec", strings.ToLower(request.Codec.String()))
+		query.Set("layers", strconv.Itoa(request.Layers))
+	}
+	return withQuery(string(relay)+prefix+url.PathEscape(request.Camera), query)
+}
+
+// PublishRequest reads a publisher's request for a WebSocket, whose query says what an offer would have.
+func PublishRequest(camera string, query url.Values) (session.Request, error) {
+	query = maps.Clone(query)
+	query.Set("steered", "1")
+	request := Request(session.Publish, camera, query)
+	if request.Edge != "" {
+		return request, errors.New("an edge cannot publish on a WebSocket; let UDP pass between it and the cluster")
+	}
+	request.Layers, _ = strconv.Atoi(query.Get("layers"))
+	if request.Layers < 1 || request.Layers > media.MaxLayers {
+		return request, fmt.Errorf("layers is %.20q; give from 1 to %d", query.Get("layers"), media.MaxLayers)
+	}
+	for codec := range media.Codec(media.Codecs) {
+		if strings.EqualFold(query.Get("codec"), codec.String()) {
+			request.Codec = codec
+			return request, nil
+		}
+	}
+	return request, fmt.Errorf("codec is %.20q; give vp8 or h264", query.Get("codec"))
+}
+
 // Upgrade is a transport.Upgrade.
 func (d *Dialer) Upgrade(ctx context.Context, relay session.Address, request session.Request) (transport.WebSocket, *session.Refusal) {
-	target, err := url.Parse(string(relay) + WebSocketPrefix + url.PathEscape(request.Camera))
+	target, err := url.Parse(webSocketURL(relay, request))
 	if err != nil {
 		return transport.WebSocket{}, unreachable(relay, err)
-	}
-	if request.Insist {
-		if target.RawQuery = "insist=1"; request.Purpose == session.Standby {
-			target.RawQuery += "&standby=1"
-		}
 	}
 	renewals := d.renewals.Load()
 	socket, greeting, err := d.dialWebSocket(context.WithValue(ctx, joining{}, request.Purpose == session.Join), d.named(target.String(), request), request)

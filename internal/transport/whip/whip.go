@@ -27,7 +27,11 @@ func Prefix(role session.Role) string {
 
 // URL returns where a relay takes the offer for a request.
 func URL(relay session.Address, request session.Request) string {
-	target, query := string(relay)+Prefix(request.Role)+url.PathEscape(request.Camera), url.Values{}
+	return withQuery(string(relay)+Prefix(request.Role)+url.PathEscape(request.Camera), queryOf(request))
+}
+
+func queryOf(request session.Request) url.Values {
+	query := url.Values{}
 	if request.Steered {
 		query.Set("steered", "1")
 	}
@@ -50,6 +54,10 @@ func URL(relay session.Address, request session.Request) string {
 		query.Set("run", strconv.FormatUint(uint64(request.Run), 10))
 		query.Set("age", strconv.FormatInt(request.Age.Milliseconds(), 10))
 	}
+	return query
+}
+
+func withQuery(target string, query url.Values) string {
 	if len(query) == 0 {
 		return target
 	}
