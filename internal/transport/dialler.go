@@ -61,6 +61,7 @@ type caller struct {
 	socket                   link.Link  // its own, since two sessions to one relay must differ in address
 	reached                  netip.Addr // as in its Answer
 	answered                 units.Instant
+	chosen                   units.Instant // when it got its first path
 	checked                  units.Instant
 	video                    units.Instant // when some last came
 	triedTCP, triedWebSocket bool

@@ -76,7 +76,7 @@ func (p *peer) stage(now units.Instant) stage {
 		return awaitingConnection
 	case c.answered == 0, now.Sub(c.answered) < mediaSilence:
 		return awaitingAnswer
-	case p.path == nil:
+	case p.path == nil, now.Sub(c.chosen) < mediaSilence:
 		return awaitingChecks
 	default:
 		return awaitingDTLS

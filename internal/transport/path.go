@@ -144,6 +144,9 @@ func (e *engine) evict(holder *path) {
 func (e *engine) choose(path *path) {
 	p := path.peer
 	p.path, p.Route = path, path.Route
+	if p.caller != nil {
+		p.caller.chosen = e.now
+	}
 	if p.Active {
 		path.credit += helloCredit
 	}
