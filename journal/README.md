@@ -99,6 +99,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 ## Publishers and their uplinks
 
+- [The agent said that pictures were sent, and reached no relay](sent-to-no-relay.md)
 - [A camera's uplink on the viewers' estimator](one-estimator-for-uplinks.md)
 - [A far camera stays dark after a flood on its uplink (open)](a-far-camera-after-a-flood.md)
 - [A publisher and its uplink](uplink-shedding.md)
@@ -164,6 +165,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 ## Video over TCP
 
+- [Publishing on a WebSocket](publishing-on-a-websocket.md)
 - [A far WebSocket never had a picture](a-window-too-small-for-a-keyframe.md)
 - [A sounding that ran out of time counted as cleared](a-sounding-that-ran-out-of-time.md)
 - [A viewer's own proxy runs BBR (open)](a-proxy-that-runs-bbr.md)
@@ -349,6 +351,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 ## Running a relay
 
+- [A relay answers from the address that was called](the-address-that-was-called.md)
 - [`kill -9` of the demo left its relays running](a-killed-demo-left-its-relays.md)
 - [A comma in the config file was altered](commas-in-the-config-file.md)
 - [A dead relay raised HandshakesFail on all the others](a-dead-peer-failed-our-handshakes.md)

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -62,14 +63,14 @@ func TestAPublishersLateVideoIsDroppedAndItsConnectionKept(t *testing.T) {
 	}
 }
 
-func TestAConnectionThatAPublisherHasLeftDeliversNothingWhenACutHeals(t *testing.T) {
-	l, far, heal := stalledUplink(t)
+func TestAConnectionThatAPublisherLeavesInACutIsReset(t *testing.T) {
+	l, _, _ := stalledUplink(t)
+	socket := testkit.Must(l.conn.(*net.TCPConn).File())
+	defer socket.Close()
 	l.Close()
 	linktest.Eventually(t, "it is closed", func() bool { return l.conn.SetReadDeadline(time.Time{}) != nil })
-	heal()
-	far.Write([]byte("hello")) // which draws the reset that was lost
-	if n, err := far.Read(make([]byte, 1)); n > 0 || err == nil {
-		t.Errorf("the far end read %d bytes: %v", n, err)
+	if linger := testkit.Must(unix.GetsockoptLinger(int(socket.Fd()), unix.SOL_SOCKET, unix.SO_LINGER)); *linger != (unix.Linger{Onoff: 1}) {
+		t.Error("its kernel would deliver the video when the cut heals")
 	}
 }
 
