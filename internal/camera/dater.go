@@ -288,6 +288,9 @@ func (d *dater) awaitsRelay(delay media.SourceDelay) bool {
 func (d *dater) say(delay media.SourceDelay) {
 	total := delay.Total().Round(time.Millisecond)
 	cause, remedy := delay.Explain()
+	if d.segments.are && !delay.Overloaded {
+		cause, remedy = "a playlist's pictures wait until their segment is complete", "a delayed picture, shorter segments, or RTSP, RTMP or SRT"
+	}
 	switch {
 	case d.source != nil && (d.source.uncounted.Load() || d.source.doubts(unreadable)): // none is sent whatever its age, as reviewLoss says
 	case d.said == late && !d.tooOld(delay.Total()):

@@ -230,11 +230,18 @@ func TestASourceThatSlowsDownLosesNoMorePictures(t *testing.T) {
 
 // ffmpeg's long probe waits for the sound as well as for the keyframe.
 func TestSoundThatNeverComesDoesNotDelayAJoinOverAConnection(t *testing.T) {
-	if testkit.KnownBug(t, `no picture, though its keyframe has come`) {
-		return
+	joinWithNoSound(t, "mpegts")
+}
+
+func TestSoundThatNeverComesDoesNotDelayAJoinThatFFmpegMakes(t *testing.T) {
+	if !testkit.KnownBug(t, `no picture, though its keyframe has come`) {
+		joinWithNoSound(t, "mpegts -c:v mpeg2video")
 	}
+}
+
+func joinWithNoSound(t *testing.T, format string) {
 	video := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=size=320x180:duration=9 -f lavfi -i sine=duration=9 -c:v libx264 -preset ultrafast -g 200
-		-bsf:v noise=amount=0:drop=eq(n\,0) -c:a aac -bsf:a noise=amount=0:drop=1 -f mpegts -`)...).Output())
+		-bsf:v noise=amount=0:drop=eq(n\,0) -c:a aac -bsf:a noise=amount=0:drop=1 -f `+format+" -")...).Output())
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Write(video)
 		w.(http.Flusher).Flush()

@@ -168,10 +168,10 @@ func (f sortie) wantEveryNumber(t *testing.T) {
 		}
 	}
 	for n, frame := range frames[1:] {
-		if frame.Segmented { // the source's own video is in the order of decoding
+		if !frame.NoDTS { // the source's own video is in the order of decoding
 			frame.PTS, frames[n].PTS = frame.DTS, frames[n].DTS
 		}
-		if frame.PTS <= frames[n].PTS || frame.Damaged || frame.Segmented && frame.Lost || frame.Connection != frames[0].Connection {
+		if frame.PTS <= frames[n].PTS || frame.Damaged || !frame.NoDTS && frame.Lost || frame.Connection != frames[0].Connection {
 			t.Fatalf("frame %d is %v after the last, on connection %d, and is damaged: %v", n+1, frame.PTS-frames[n].PTS, frame.Connection, frame.Damaged)
 		}
 	}
@@ -198,6 +198,7 @@ func TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture(t *testing.T) 
 		{"HTTP", "-f mpjpeg"},
 		{"HTTP", "-g 15 -c:v libx264 -f flv"},
 		{"HTTPS", "-g 15 -c:v libx264 -f mpegts"},
+		{"HTTPS", "-g 15 -c:v libx264 -f matroska"},
 		{"a URL that ffmpeg opens", "-g 15 -c:v libx264 -f mpegts"},
 		{"a URL that ffmpeg opens", "-g 15 -c:v libx264 -f flv"},
 	} {

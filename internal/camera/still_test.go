@@ -174,12 +174,17 @@ func TestHistoryKeepsAMinuteWithinItsMemory(t *testing.T) {
 	}
 }
 
-func TestAStillOfAWebSourceIsItsOwnFrame(t *testing.T) {
-	if testkit.KnownBug(t, `the still of frame \d+ shows \d+, at`) {
-		return
+func TestAStillOfAWebSourceIsItsOwnFrame(t *testing.T) { wantOwnStillsByHTTP(t, "mpegts") }
+
+func TestAStillOfASourceThatFFmpegReadsIsItsOwnFrame(t *testing.T) {
+	if !testkit.KnownBug(t, `the still of frame \d+ shows \d+, at`) {
+		wantOwnStillsByHTTP(t, "nut")
 	}
+}
+
+func wantOwnStillsByHTTP(t *testing.T, format string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		camera := exec.CommandContext(r.Context(), "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=size=1408x264:rate=15,"+testcard.Numbering()+" -pix_fmt yuv420p "+quickH264+"-f mpegts -")...)
+		camera := exec.CommandContext(r.Context(), "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=size=1408x264:rate=15,"+testcard.Numbering()+" -pix_fmt yuv420p "+quickH264+"-f "+format+" -")...)
 		camera.Stdout = w
 		camera.Run()
 	}))

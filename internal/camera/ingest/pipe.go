@@ -9,13 +9,16 @@ import (
 func OpenPipe(ctx context.Context, c Config, pipe io.ReadCloser) (*Stream, error) {
 	return open(ctx, c, func(s *Stream) (func() error, error) {
 		s.closesWithIt(pipe)
-		buffer := make([]byte, maxDatagram)
-		next := pieces(func() (piece, error) {
-			n, err := pipe.Read(buffer)
-			return piece{data: buffer[:n]}, err
-		})
-		return func() error { return s.readPlain(next, false) }, nil
+		return func() error { return s.readPlain(piecesOf(pipe), false) }, nil
 	})
+}
+
+func piecesOf(r io.Reader) pieces {
+	buffer := make([]byte, maxDatagram)
+	return func() (piece, error) {
+		n, err := r.Read(buffer)
+		return piece{data: buffer[:n]}, err
+	}
 }
 
 // CodecAt returns that of the video in MPEG-TS or FLV, from its first bytes. It reports whether more of them could say.

@@ -19,7 +19,7 @@ type OtherSource struct {
 }
 
 func (OtherSource) Error() string {
-	return "it is neither HLS nor MJPEG that the agent reads by itself"
+	return "it is nothing that the agent reads by itself"
 }
 
 // WebBody is the reader of an OtherFormat that is a server's answer.
@@ -75,8 +75,24 @@ func (s *Stream) readWeb() error {
 		return OtherSource{text}
 	case answer.ContentLength >= 0:
 		return OtherSource{}
+	case hasOwnCodec(body):
+		return s.readPlain(piecesOf(body), false)
 	}
 	return OtherFormat{WebBody{body, s.called, client.Drain}}
+}
+
+// hasOwnCodec reports whether an answer is H.264 or H.265, in MPEG-TS or FLV. It waits for as many bytes as it takes to tell.
+func hasOwnCodec(body *bufio.Reader) bool {
+	for {
+		start, _ := body.Peek(body.Buffered())
+		codec, undecided := CodecAt(start)
+		if !undecided {
+			return codec == H264 || codec == H265
+		}
+		if _, err := body.Peek(len(start) + 1); err != nil { // or it has filled the buffer
+			return false
+		}
+	}
 }
 
 // isOtherList reports whether some bytes begin DASH's manifest, or a list of ffmpeg's own.

@@ -129,7 +129,8 @@ func (c *Client) dial(ctx context.Context, _, address string) (net.Conn, error) 
 	}
 	c.conns.Store(conn, nil)
 	unbind := context.AfterFunc(c.life, func() { conn.Close() })
-	timed := TimeFirstTurn(conn, func(answering time.Duration) { c.tap.answered(c.life, address, connecting, answering) })
+	// Pictures are still decoded after their stream has ended, so the link is timed even then.
+	timed := TimeFirstTurn(conn, func(answering time.Duration) { c.tap.answered(context.WithoutCancel(c.life), address, connecting, answering) })
 	return boundConn{timed, func() { unbind(); c.conns.Delete(conn) }}, nil
 }
 
