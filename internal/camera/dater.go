@@ -138,6 +138,9 @@ func (d *dater) date(p *picture) (ok bool) {
 		// It is not just dropped: a clock that drifts makes each report say a little more.
 		p.captured = p.captured.Add(-max(0, d.meter.Delay().Total()-before))
 	}
+	if unproved := d.Source.Synchronised && d.Source.web() && p.unit.Reported.IsZero(); unproved { // as after a discontinuity with no date
+		return false
+	}
 	if !ok || !followed || d.stays.unsettled() || p.mayHaveQueued > 0 || !p.captured.After(d.newest) {
 		return false
 	}

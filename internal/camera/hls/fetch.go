@@ -52,7 +52,7 @@ func (f *fetcher) open(ctx context.Context, r resource, patience time.Duration) 
 	if err != nil {
 		return nil, err
 	}
-	u, err := r.base.Parse(r.uri)
+	u, err := r.url()
 	if err != nil {
 		return nil, err
 	}

@@ -263,9 +263,9 @@ func (f *Follower) fail(why error) {
 	}
 }
 
-// giveUp passes over the first segment that is wanted. Before any has been given that is no loss, but a later start.
+// giveUp passes over the first segment that is wanted. At the start of a live playlist that is no loss, but a later start.
 func (f *Follower) giveUp(why error) {
-	if f.begun {
+	if f.begun || f.position.list.ended {
 		f.config.Lost(fmt.Errorf("one of its segments could not be had: %w", why))
 	}
 	f.position.done(checksum{}, false)

@@ -87,6 +87,21 @@ func TestASegmentThatNeverComesIsToldAsLostAndCostsNoOther(t *testing.T) {
 	}
 }
 
+func TestAFinishedPlaylistIsReadThoughItsFirstSegmentIsMissing(t *testing.T) {
+	inVirtualTime(t, "", func(t *testing.T, p *packager) {
+		p.name = func(n int) string { return fmt.Sprintf("%s10:40:%02d.ts", []string{"", "at"}[n%2], n) }
+		p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+			if path == "live.m3u8" {
+				return whole(p.list(3) + "#EXT-X-ENDLIST"), nil
+			} else if path == p.name(0) {
+				return nil, tap.Status(http.StatusNotFound)
+			}
+			return nil, nil
+		}
+		p.follow(t, 6).want(t, 3, 0)
+	})
+}
+
 func TestAnOutageLosesOnlyWhatThePlaylistHasDropped(t *testing.T) {
 	for back, lost := range map[int][]int{14: nil, 16: nil, 19: {10, 11, 12}} {
 		inVirtualTime(t, fmt.Sprint(back), func(t *testing.T, p *packager) {

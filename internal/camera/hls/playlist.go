@@ -47,6 +47,18 @@ func (r resource) name() string {
 	return path + "@" + strconv.FormatUint(r.offset, 10)
 }
 
+// url allows for a name with a colon, such as one made of the time of day, which would pass for a scheme.
+func (r resource) url() (*url.URL, error) {
+	u, err := r.base.Parse(r.uri)
+	if relative := !strings.Contains(r.uri, "://") && !strings.HasPrefix(r.uri, "data:"); relative && (err != nil || u.Opaque != "") {
+		u, err = r.base.Parse("./" + r.uri)
+	}
+	if err != nil {
+		return nil, errors.New("its playlist names something that is no URL") // the parser's error would quote it
+	}
+	return u, nil
+}
+
 // key is EXT-X-KEY (§4.3.2.4). The zero key is none.
 type key struct {
 	method, uri string

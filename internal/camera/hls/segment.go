@@ -20,7 +20,8 @@ const (
 	// A server may be silent for leastPatience, or for longer than a segment, before it is asked again. That doubles with each stall.
 	leastPatience, mostPatience = 3 * time.Second, time.Minute
 	// mostRetried is how long a segment that stays listed may fail, while the playlist goes on growing.
-	mostRetried = 30 * time.Second
+	// The first has less, since a source must soon bring a picture.
+	mostRetried, mostRetriedFirst = 30 * time.Second, 5 * time.Second
 	// leastTries are made for one that is no longer listed, since its server must keep it for a while (§6.2.2).
 	leastTries = 3
 )
@@ -163,7 +164,11 @@ func (s *Segment) wait(why error) error {
 	w := f.position.wanted[0]
 	followed := w.number < f.position.list.last() || f.position.list.ended
 	gone := !f.position.listed(w) && s.tries >= leastTries
-	if overdue := followed && time.Since(s.failing) > mostRetried; why == errReplaced || gone || overdue {
+	longest := mostRetried
+	if !f.begun {
+		longest = mostRetriedFirst
+	}
+	if overdue := followed && time.Since(s.failing) > longest; why == errReplaced || gone || overdue {
 		f.giveUp(why)
 		return ErrLost
 	}
