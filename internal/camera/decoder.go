@@ -101,6 +101,7 @@ type decoder struct {
 	askedAt       time.Time // for its last picture
 	reencoder     *reencoder
 	counter       counter
+	repeats       repeats
 	busyness      busyness
 	stalls        stalls
 
@@ -351,6 +352,24 @@ func (d *decoder) announce() error {
 }
 
 func (d *decoder) next() (picture, error) {
+	for {
+		p, err := d.read()
+		if err != nil {
+			return picture{}, err
+		}
+		if d.source.isManifest && d.repeats.has(p) {
+			continue
+		}
+		d.source.track.picture(p)
+		d.mark(p)
+		d.counter.restamp(&p)
+		d.reencoder.addFirst(d, p)
+		return p, nil
+	}
+}
+
+// read returns the next picture that ffmpeg gives, with what is known of it.
+func (d *decoder) read() (picture, error) {
 	d.turns.Add(1)
 	defer d.turns.Add(1)
 	d.awaited.Store(true)
@@ -408,10 +427,6 @@ func (d *decoder) next() (picture, error) {
 	}
 	d.mu.Unlock()
 	p.held = max(p.held, d.source.frameThreads-1)
-	d.source.track.picture(p)
-	d.mark(p)
-	d.counter.restamp(&p)
-	d.reencoder.addFirst(d, p)
 	return p, nil
 }
 

@@ -3,10 +3,13 @@ package camera
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
@@ -33,5 +36,28 @@ func TestTheBestRenditionOfAnyListIsRead(t *testing.T) {
 		if d.close(nil); d.width != 160 {
 			t.Errorf("%s is read at %dx%d", name, d.width, d.height)
 		}
+	}
+}
+
+func TestASegmentThatFFmpegReadsTwiceGivesItsPicturesOnce(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=64x64:d=3 -c:v libx264 -preset ultrafast -g 25 -f dash -seg_duration 1 "+filepath.Join(folder, "m.mpd"))...).Output())
+	manifest := `<MPD profiles="urn:mpeg:dash:profile:isoff-live:2011" type="static" mediaPresentationDuration="PT4S"><Period><AdaptationSet contentType="video">
+		<Representation id="0" mimeType="video/mp4"><SegmentList duration="1"><Initialization sourceURL="init-stream0.m4s"/>`
+	for _, n := range "1223" {
+		manifest += `<SegmentURL media="chunk-stream0-0000` + string(n) + `.m4s"/>`
+	}
+	os.WriteFile(filepath.Join(folder, "m.mpd"), []byte(manifest+"</SegmentList></Representation></AdaptationSet></Period></MPD>"), 0o600)
+	server := httptest.NewServer(http.FileServer(http.Dir(folder)))
+	defer server.Close()
+	d := testkit.Must(Source{Name: server.URL + "/m.mpd"}.open(t.Context()))
+	defer d.close(nil)
+	var stamps []time.Duration
+	for p, err := d.next(); err == nil; p, err = d.next() {
+		stamps = append(stamps, p.stamp)
+	}
+	if len(stamps) != 75 || !slices.IsSorted(stamps) {
+		t.Errorf("it gives %d pictures: %v", len(stamps), stamps)
 	}
 }

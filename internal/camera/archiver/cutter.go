@@ -218,7 +218,7 @@ func (c *cutter) admit(u unit) {
 
 // blame returns the cause of any damage to the last unit.
 func (c *cutter) blame(u unit) archive.Cause {
-	if !u.Lost && (u.feared || !u.reencoded && c.continuity.Doubts()) {
+	if own := !u.reencoded && !u.damaged; !u.Lost && (u.feared || own && c.continuity.Doubts()) {
 		return archive.Doubt
 	}
 	return archive.Loss

@@ -1,11 +1,14 @@
 package archiver
 
 import (
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
@@ -71,5 +74,23 @@ func TestAPictureOfASegmentThatLacksAPartIsListed(t *testing.T) {
 		inSegments(a, units)
 		r.check(a.Close())
 		r.wantListed(7*second, "h264 0.04-6.04, loss 2.44-3.04, unknown 0-0.04, unknown 6.04-7")
+	})
+}
+
+func TestAJPEGWithNoTimestampThatLacksAPartIsListed(t *testing.T) {
+	t.Parallel()
+	whole := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=96x64 -frames:v 1 -f mjpeg -")...).Output())
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		for n := range 100 {
+			u := ingest.Unit{Codec: ingest.MJPEG, Data: whole, Key: true, Untimed: true, Arrived: time.Now(), PTS: time.Duration(n) * frame}
+			if u.DTS = u.PTS; n == 50 {
+				u.Data = whole[:len(whole)*3/4]
+			}
+			a.Unit(camera.SourceID{Connection: 1}, u)
+			time.Sleep(frame)
+		}
+		r.check(a.Close())
+		r.wantListed(4*second, "mjpeg 0-4, loss 2-2.04")
 	})
 }

@@ -12,18 +12,21 @@ type proofreading struct {
 	reader     camera.UnitChecker
 }
 
-// pass returns the units, with a verdict after each that lacks a part and that others may be built on.
+// pass returns the units. A JPEG that lacks a part is marked, and any other picture is followed by a verdict, since later ones may be built on it.
 func (p *proofreading) pass(units []unit) (out []unit) {
 	for _, u := range units {
-		if u.Segmented || u.Untimed {
-			if u.connection != p.connection {
-				*p = proofreading{connection: u.connection}
-			}
-			u.damaged = p.reader.Broken(u.Unit)
-		}
-		if out = append(out, u); u.damaged && u.Segmented {
+		broken := (u.Segmented || u.Untimed) && p.broken(u)
+		u.damaged = u.damaged || broken && u.Untimed
+		if out = append(out, u); broken && u.Segmented {
 			out = append(out, unit{Unit: ingest.Unit{PTS: u.PTS}, verdict: true, connection: u.connection})
 		}
 	}
 	return out
+}
+
+func (p *proofreading) broken(u unit) bool {
+	if u.connection != p.connection {
+		*p = proofreading{connection: u.connection}
+	}
+	return p.reader.Broken(u.Unit)
 }

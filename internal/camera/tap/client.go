@@ -130,7 +130,9 @@ func (c *Client) dial(ctx context.Context, _, address string) (net.Conn, error) 
 	c.conns.Store(conn, nil)
 	unbind := context.AfterFunc(c.life, func() { conn.Close() })
 	// Pictures are still decoded after their stream has ended, so the link is timed even then.
-	timed := TimeFirstTurn(conn, func(answering time.Duration) { c.tap.answered(context.WithoutCancel(c.life), address, connecting, answering) })
+	timed := TimeFirstTurn(conn, func(answering time.Duration) {
+		c.tap.answered(context.WithoutCancel(c.life), address, connecting, answering)
+	})
 	return boundConn{timed, func() { unbind(); c.conns.Delete(conn) }}, nil
 }
 
