@@ -101,7 +101,6 @@ type decoder struct {
 	askedAt       time.Time // for its last picture
 	reencoder     *reencoder
 	counter       counter
-	repeats       repeats
 	busyness      busyness
 	stalls        stalls
 
@@ -357,7 +356,7 @@ func (d *decoder) next() (picture, error) {
 		if err != nil {
 			return picture{}, err
 		}
-		if d.source.isManifest && d.repeats.has(p) {
+		if d.isRepeat(p) {
 			continue
 		}
 		d.source.track.picture(p)

@@ -20,6 +20,7 @@ type line struct {
 	wanted     remedy
 	changeover changeover
 	refusals   refusals
+	repeats    repeats
 
 	pipe fs.FileInfo // that the present one reads
 	sets *bareSets   // of the last decoder

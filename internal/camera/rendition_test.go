@@ -51,11 +51,13 @@ func TestASegmentThatFFmpegReadsTwiceGivesItsPicturesOnce(t *testing.T) {
 	os.WriteFile(filepath.Join(folder, "m.mpd"), []byte(manifest+"</SegmentList></Representation></AdaptationSet></Period></MPD>"), 0o600)
 	server := httptest.NewServer(http.FileServer(http.Dir(folder)))
 	defer server.Close()
-	d := testkit.Must(Source{Name: server.URL + "/m.mpd"}.open(t.Context()))
-	defer d.close(nil)
 	var stamps []time.Duration
-	for p, err := d.next(); err == nil; p, err = d.next() {
-		stamps = append(stamps, p.stamp)
+	for source, calls := (Source{Name: server.URL + "/m.mpd", line: new(line)}), 0; calls < 2; calls++ {
+		d := testkit.Must(source.open(t.Context()))
+		for p, err := d.next(); err == nil; p, err = d.next() {
+			stamps = append(stamps, p.stamp)
+		}
+		d.close(nil)
 	}
 	if len(stamps) != 75 || !slices.IsSorted(stamps) {
 		t.Errorf("it gives %d pictures: %v", len(stamps), stamps)
