@@ -20,12 +20,12 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
-// The first two callers miss the keyframe. The stream then stalls, so a probe that waits for 15 s of it never ends.
+// The first two callers miss the keyframe. The stream then stalls, so a probe that waits for 15 s of it never ends. Its codec is one that ffmpeg reads.
 func TestAStreamThatNamesSoundAndSendsNoneIsJoinedWithShortProbes(t *testing.T) {
 	t.Parallel()
 	stream := func(options string) (mute []byte) {
 		all := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=size=320x180:duration=4 -f lavfi -i sine=duration=4
-			-c:v libx264 -preset ultrafast -g 200 `+options+" -f mpegts -")...).Output())
+			-c:v mpeg2video -g 200 `+options+" -f mpegts -")...).Output())
 		for packet := range slices.Chunk(all, 188) {
 			if pid := int(packet[1]&31)<<8 | int(packet[2]); pid != 0x101 {
 				mute = append(mute, packet...)
