@@ -63,6 +63,15 @@ func (ch *chooser) inPlaceOf(proven media.Layer) media.Layer {
 	return layer
 }
 
+// holdToLive holds the picture to a layer or, if the camera has stopped that one, to the layer that stands in for it.
+// A ceiling on a stopped layer would never lift, since only that layer's frames could prove anything.
+func (ch *chooser) holdToLive(now units.Instant, layer media.Layer) {
+	if !ch.plan.view.Ladder[layer].Live {
+		layer = ch.inPlaceOf(layer)
+	}
+	ch.holdTo(now, selector.Unproven, layer)
+}
+
 // limitRestart sets a ceiling while the picture is stopped. One that was
 // only held up, and goes on with the next frame, is not restarted.
 func (ch *chooser) limitRestart(now units.Instant) {
@@ -79,16 +88,14 @@ func (ch *chooser) limitRestart(now units.Instant) {
 		r.haul = haul
 	}
 	if ch.track.stream.layer != media.NoLayer && now.Sub(r.unheard) < media.Deadline {
-		ch.holdTo(now, selector.Unproven, max(ch.track.stream.layer, r.proven)) // a climb's keyframe may be the one that restarts it
+		ch.holdToLive(now, max(ch.track.stream.layer, r.proven)) // a climb's keyframe may be the one that restarts it
 	}
 	// Until a viewer knows that its camera is so slow, it takes each wait for a freeze, and would refuse a climb.
 	if l := ch.track.stream.layer; ch.link.Steered && l != media.NoLayer && ladder[l].Interval > broken && r.frames < framesToTime {
-		ch.holdTo(now, selector.Unproven, max(l, r.proven))
+		ch.holdToLive(now, max(l, r.proven))
 	}
-	if now < r.firmAt && ladder[r.proven].Live {
-		ch.holdTo(now, selector.Unproven, r.proven)
-	} else if now < r.firmAt && r.refused {
-		ch.holdTo(now, selector.Unproven, ch.inPlaceOf(r.proven))
+	if now < r.firmAt && (ladder[r.proven].Live || r.refused) {
+		ch.holdToLive(now, r.proven)
 	}
 	if last == 0 || max(ch.plan.decision.Layer, ch.track.stream.layer) <= r.proven || !ladder[r.proven].Live {
 		return

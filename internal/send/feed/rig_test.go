@@ -177,6 +177,8 @@ type camera struct {
 	asked   [media.MaxLayers]units.Instant
 	owed    media.LayerSet // keyframes
 	stopped media.LayerSet
+	slow    media.LayerSet // these have only one frame in slowBy
+	ticks   int
 	outsize int           // of the next frame, on every layer
 	late    time.Duration // how old frames are when they reach the relay
 	swollen float64       // the share by which all layers exceed their usual rates
@@ -187,6 +189,15 @@ const first, key, described = 1, 2, 10
 
 func captured(payload []byte) units.Instant {
 	return units.Instant(binary.BigEndian.Uint64(payload[2:]))
+}
+
+const slowBy = 15
+
+func (c *camera) intervalOf(l media.Layer) time.Duration {
+	if c.slow.Has(l) {
+		return slowBy * interval
+	}
+	return interval
 }
 
 // restart starts the encoder afresh, with a clock that reads origin.
@@ -215,7 +226,13 @@ func (c *camera) capture(now units.Instant) bool {
 	}
 	c.next = now.Add(interval)
 	c.source.Clock.Learn(now, c.stamp(now))
+	c.ticks++
+	var skipped media.LayerSet
 	for l := range media.Layer(media.MaxLayers) {
+		if c.slow.Has(l) && c.ticks%slowBy != 0 {
+			skipped = skipped.With(l)
+			continue
+		}
 		size, flags := int(rates[l].Times(1+c.swollen).In(interval)), byte(first)
 		if c.owed.Has(l) {
 			size, flags = 2*size, first|key
@@ -231,7 +248,7 @@ func (c *camera) capture(now units.Instant) bool {
 			})
 		}
 	}
-	c.owed, c.outsize = 0, 0
+	c.owed, c.outsize = c.owed&skipped, 0
 	return true
 }
 
@@ -351,7 +368,7 @@ func (r *rig) decode(p wire.Packet) {
 		r.adrift = false
 	case r.adrift:
 		return
-	case starts && last.whole && f.layer == last.layer && f.captured == last.captured.Add(interval), !starts && f == last:
+	case starts && last.whole && f.layer == last.layer && f.captured == last.captured.Add(r.intervalOf(f.layer)), !starts && f == last:
 	default:
 		r.t.Fatalf("%v: %+v does not decode after %+v", r.now.Sub(start), f, last)
 	}
