@@ -93,6 +93,9 @@ func (s *Session) observe(st *stream, p *reorder.Packet) units.Instant {
 		}
 		if newest {
 			x.seq = p.Seq
+			if x.timebase.resumes(p.Timestamp) {
+				f.trip.abandon(st)
+			}
 			x.timebase.sawFrame(p.Arrived, p.Timestamp)
 			if first {
 				x.origin = origin{timestamp: x.timebase.newest().timestamp, baseline: x.timebase.clock.Baseline()}
@@ -179,14 +182,23 @@ func (s *Session) survey(now units.Instant) units.Instant {
 		s.rank(now)
 		s.camera.AdoptDelay(now, s.lateness(now))
 	}
-	for i := range s.streams {
-		st := &s.streams[i]
-		if st.layer == media.Base && now.Sub(f.trip.askedAt) >= echoEvery && now.Sub(st.heard) < quiet {
-			f.trip.ask(now, st, st.stranger.seq)
-			s.send(wire.AppendNACK(s.datagram[:0], st.ssrc, []uint16{st.stranger.seq}))
-		}
+	if st := s.lowestArriving(now); st != nil && now.Sub(f.trip.askedAt) >= echoEvery {
+		f.trip.ask(now, st, st.stranger.seq)
+		s.send(wire.AppendNACK(s.datagram[:0], st.ssrc, []uint16{st.stranger.seq}))
 	}
 	return f.surveyAt
+}
+
+// lowestArriving returns the stream of the lowest layer that is being sent, or nil.
+func (s *Session) lowestArriving(now units.Instant) (lowest *stream) {
+	for i := range s.streams {
+		st := &s.streams[i]
+		arriving := st.layer != media.NoLayer && now.Sub(st.heard) < quiet
+		if arriving && (lowest == nil || st.layer < lowest.layer) {
+			lowest = st
+		}
+	}
+	return lowest
 }
 
 // lateness returns what the frames' age is made of, if none can be on time. The sender

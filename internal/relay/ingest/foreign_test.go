@@ -124,13 +124,18 @@ func (b *browser) Send(_ session.ID, datagram, _ []byte) {
 				}
 				for seq := range wire.NACKed(packet) {
 					if p, ok := e.history[seq]; ok && kind == wire.KindNACK {
-						p.PayloadType, p.SSRC, p.Payload = 97, e.ssrc+1, append([]byte{byte(seq >> 8), byte(seq)}, p.Payload...)
-						b.transmitRTP(p, 11, e.rid)
+						b.repeat(e, p)
 					}
 				}
 			}
 		}
 	})
+}
+
+// repeat sends a packet again, on the repair stream.
+func (b *browser) repeat(e *encoding, p rtp.Packet) {
+	p.PayloadType, p.SSRC, p.Payload = 97, e.ssrc+1, append([]byte{byte(p.SequenceNumber >> 8), byte(p.SequenceNumber)}, p.Payload...)
+	b.transmitRTP(p, 11, e.rid)
 }
 
 func (b *browser) stamp(e *encoding, at units.Instant) media.Timestamp {

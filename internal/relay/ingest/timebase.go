@@ -61,6 +61,11 @@ type frame struct {
 
 func (b *timebase) newest() frame { return b.frames[(b.seen+framesKept-1)%framesKept] }
 
+// resumes reports whether the next frame, stamped t, shows that its sender had paused a stream of quick frames.
+func (b *timebase) resumes(t media.Timestamp) bool {
+	return b.quick && t.Sub(b.newest().timestamp).Abs() > quiet
+}
+
 func (b *timebase) sawFrame(arrived units.Instant, t media.Timestamp) {
 	if b.seen == 0 {
 		b.clock.Proof = backlog.Proof{Length: probation, Jittery: true}

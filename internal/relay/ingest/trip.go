@@ -41,6 +41,12 @@ func (t *trip) ask(now units.Instant, st *stream, seq uint16) {
 	t.askedAt, t.awaited = now, append(t.awaited[max(0, len(t.awaited)+1-mostEchoes):], echo{st, seq, now})
 }
 
+// abandon stops waiting for the echoes of a stream that its sender has paused. Chromium repeats nothing of a
+// layer that is off, and may repeat its last packets unasked once it is on again. That would time the pause.
+func (t *trip) abandon(st *stream) {
+	t.awaited = slices.DeleteFunc(t.awaited, func(e echo) bool { return e.of == st })
+}
+
 // hear reports whether a packet is one that was asked for.
 func (t *trip) hear(arrived units.Instant, st *stream, seq uint16, standing time.Duration) bool {
 	i := slices.IndexFunc(t.awaited, func(e echo) bool { return e.of == st && e.seq == seq })
@@ -50,6 +56,9 @@ func (t *trip) hear(arrived units.Instant, st *stream, seq uint16, standing time
 	rtt := arrived.Sub(t.awaited[i].asked)
 	if b := &st.stranger.timebase; b.seen > 1 && !b.quick {
 		rtt = min(rtt, max(t.handshake, leastTrip))
+	} else if rtt > quiet && arrived.Sub(b.arrived) > quiet { // on a slow way, the frames that were sent before it would have come first
+		t.abandon(st)
+		return false
 	}
 	t.awaited = slices.Delete(t.awaited, 0, i+1)
 	// A browser also repeats packets unasked, as padding. So it takes two in a row to show a short way.
