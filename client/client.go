@@ -41,6 +41,9 @@ type Frame struct {
 	// Data is a VP8 frame, or an H.264 access unit in Annex B form, whose
 	// keyframes carry their SPS and PPS.
 	Data []byte
+	// Rotation is by how many degrees clockwise the decoded picture must be turned to be upright: 0, 90, 180 or 270.
+	// A phone's changes as it is turned, at any frame.
+	Rotation int
 	// Telemetry travels with the frame. A thin layer carries fewer of its changes, so a viewer may be given earlier values, with their true Age.
 	Telemetry Telemetry
 

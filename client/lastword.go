@@ -44,7 +44,7 @@ func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) b
 	}
 	captured := w.clock.actual(f.Captured)
 	frame := Frame{
-		Layer: int(f.Layer), Keyframe: f.Keyframe, Data: f.Data,
+		Layer: int(f.Layer), Keyframe: f.Keyframe, Data: f.Data, Rotation: f.Rotation.Degrees(),
 		Codec: f.Codec, Timestamp: uint32(f.Timestamp),
 		Camera: from.Camera, Relay: string(from.Relay), Session: uint64(from.Session),
 		Basis: Basis(f.Origin.Basis.String()), Publisher: f.Origin.Name, Run: f.Origin.Run, Delayed: f.Grace > 0,

@@ -75,7 +75,10 @@ type streamClock struct {
 
 func looksOf(terms session.Terms) uint32 {
 	digest := fnv.New32a()
-	fmt.Fprint(digest, terms.Remote.Addr().Unmap(), terms.Formats, terms.Extensions, len(terms.Streams))
+	// Relays of different versions compare these, so the IDs are those that every version agrees to.
+	e := terms.Extensions
+	extensions := struct{ TransportSeq, MID, RID, RepairedRID uint8 }{e.TransportSeq, e.MID, e.RID, e.RepairedRID}
+	fmt.Fprint(digest, terms.Remote.Addr().Unmap(), terms.Formats, extensions, len(terms.Streams))
 	return digest.Sum32()
 }
 

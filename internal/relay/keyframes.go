@@ -92,6 +92,7 @@ func (c *camera) lastKeyframe(l media.Layer) *media.Frame {
 			break
 		}
 		if p.Last {
+			frame.Rotation = p.Rotation
 			return frame
 		}
 	}

@@ -33,6 +33,7 @@ type Packet struct {
 type Stream struct {
 	ID        uint8 // among its Link's, from 1
 	Ranked    bool  // its keyframes say their layer
+	turned    bool  // it has sent a frame that was not upright
 	rtxSeq    uint16
 	SSRC, RTX uint32
 	Offset    media.Timestamp // is added to every timestamp
@@ -42,6 +43,7 @@ type Stream struct {
 
 	Log      ring.Ring[Packet] // numbered by RTP sequence number
 	Keyframe int64             // the number that the last one began at
+	turnedAt int64             // the number of the first packet that was turned
 	queue    ring.Ring[int64]  // holds each at most once, so the log bounds it
 	encoder  parity.Encoder
 }

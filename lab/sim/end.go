@@ -177,7 +177,7 @@ var vp8 = session.Format{Media: 96, RTX: 97, Parity: 98}
 
 // terms returns what an offer and its answer would agree.
 func (e *end) terms() session.Terms {
-	t := session.Terms{Remote: e.remote, Extensions: session.Extensions{TransportSeq: 1}}
+	t := session.Terms{Remote: e.remote, Extensions: session.Extensions{TransportSeq: 1, Orientation: 2}}
 	if e.dialled {
 		t.Remote = e.peer.address
 	}

@@ -57,12 +57,12 @@ func hangUp(id, connection uint32)
 func (b browser) Close(connection session.ID) { hangUp(uint32(b), uint32(connection)) }
 
 //go:wasmimport browser decode
-func decode(id uint32, data, lines string, keyframe bool, layer int32, captured, credit float64, run, timestamp uint32, delayed bool, telemetry string, measured float64, byArrival bool) bool
+func decode(id uint32, data, lines string, keyframe bool, layer int32, captured, credit float64, run, timestamp uint32, delayed bool, telemetry string, measured float64, byArrival bool, rotation int32) bool
 
 func (b browser) Decode(f media.Frame) bool {
 	lines := lendLines(f.Codec.String(), f.Origin.Basis.String(), f.Origin.Name)
 	return decode(uint32(b), lend(f.Data), lines, f.Keyframe, int32(f.Layer), milliseconds(f.Captured), float64(f.Credit)/1e6, f.Origin.Run, uint32(f.Timestamp), f.Grace > 0,
-		f.Telemetry.JSON, float64(f.Telemetry.Age.Milliseconds()), f.Telemetry.ByArrival)
+		f.Telemetry.JSON, float64(f.Telemetry.Age.Milliseconds()), f.Telemetry.ByArrival, int32(f.Rotation.Degrees()))
 }
 
 //go:wasmimport browser tell

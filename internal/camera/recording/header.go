@@ -2,6 +2,7 @@ package recording
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/at-wat/ebml-go"
@@ -29,8 +30,12 @@ type track struct {
 
 // size has a fixed length, so that another can be written over it.
 type size struct {
-	PixelWidth, PixelHeight uint32 `ebml:",size=4"`
+	PixelWidth, PixelHeight uint32      `ebml:",size=4"`
+	Projection              *projection `ebml:",omitempty"`
 }
+
+// projection turns the picture, by degrees counter-clockwise from -180 to 180 (RFC 9559 §5.1.4.1.28.46).
+type projection struct{ ProjectionPoseRoll float64 }
 
 // rewriter is an output whose first bytes can be replaced.
 type rewriter interface{ rewrite(header []byte) error }
@@ -41,6 +46,10 @@ func (w *Writer) begin(first client.Frame) error {
 		return err
 	}
 	entry.Name, entry.TrackNumber, entry.TrackUID, entry.TrackType = first.Camera, 1, 1, 1
+	if first.Rotation != 0 && entry.Video != nil {
+		entry.Video.Projection = &projection{math.Remainder(-float64(first.Rotation), 360)}
+	}
+	w.rotation = first.Rotation
 	w.header.EBML = webm.EBMLHeader{
 		EBMLVersion: 1, EBMLReadVersion: 1, EBMLMaxIDLength: 4, EBMLMaxSizeLength: 8,
 		DocType: "matroska", DocTypeVersion: 4, DocTypeReadVersion: 2,
@@ -63,7 +72,7 @@ func (w *Writer) enlarge(f client.Frame) error {
 	if entry.Video == nil || entry.Video.pixels() <= declared.pixels() {
 		return nil
 	}
-	*declared = *entry.Video
+	declared.PixelWidth, declared.PixelHeight = entry.Video.PixelWidth, entry.Video.PixelHeight
 	var text bytes.Buffer
 	if err := ebml.Marshal(&w.header, &text); err != nil {
 		return err

@@ -29,10 +29,12 @@ type Recorder struct {
 // Start starts recording to out.
 func Start(out io.Writer) *Recorder { return StartInParts(out, nil) }
 
-// StartInParts is Start for a recording that outlives a change of codec. A file
-// holds only one, so next is then called to turn out to a new file.
+// StartInParts is Start for a recording that outlives a change of codec or of rotation. A file
+// holds only one of each, so next is then called to turn out to a new file. A pipe keeps its first rotation.
 func StartInParts(out io.Writer, next func() error) *Recorder {
 	r := &Recorder{frames: make(chan client.Frame, backlog), done: make(chan struct{}), pipe: asPipe(out)}
+	files, _ := out.(*Files)
+	inFiles := next != nil && files != nil && files.made
 	if r.pipe != nil {
 		out = r.pipe
 	}
@@ -41,7 +43,7 @@ func StartInParts(out io.Writer, next func() error) *Recorder {
 		w := NewWriter(out)
 		for f := range r.frames {
 			r.queued.Add(-int64(len(f.Data)))
-			if next != nil && !w.holds(f.Codec) {
+			if next != nil && !w.holds(f.Codec) || inFiles && w.turnsAt(f) {
 				if r.err = w.Flush(); r.err != nil {
 					return
 				}

@@ -21,12 +21,13 @@ const clusterLength = time.Second
 
 // Writer writes one file, front to back, so that it may be a pipe.
 type Writer struct {
-	out     *bufio.Writer
-	last    client.Frame  // without its Data; zero before the first
-	at      time.Duration // of last, in the file
-	cluster webm.Cluster
-	header  header
-	file    rewriter // nil unless the header can be put right later
+	out      *bufio.Writer
+	last     client.Frame  // without its Data; zero before the first
+	at       time.Duration // of last, in the file
+	cluster  webm.Cluster
+	header   header
+	rotation int      // that the header states
+	file     rewriter // nil unless the header can be put right later
 }
 
 // NewWriter returns a Writer. Flush must follow the last frame.
@@ -69,6 +70,11 @@ func (w *Writer) Write(f client.Frame) error {
 
 func (w *Writer) holds(codec client.Codec) bool {
 	return w.last.Reached.IsZero() || codec == w.last.Codec
+}
+
+// turnsAt reports whether a frame could begin a file, and has another rotation than this one.
+func (w *Writer) turnsAt(f client.Frame) bool {
+	return !w.last.Reached.IsZero() && f.Keyframe && f.Rotation != w.rotation
 }
 
 // between returns the time from one frame to the next. The camera's timestamps

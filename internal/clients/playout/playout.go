@@ -132,7 +132,9 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) {
 	if p.HasTransportSeq {
 		s.feedback.arrivals.Record(p.TransportSeq, arrived)
 	}
-	rebuilt := func(video parity.Packet) { s.add(arrived, video, true, s.likeness.rebuilt(video.Seq)) }
+	// A relay states every rotation but zero. Parity does not cover that, so a rebuilt packet takes that of the one that completed it.
+	orientation := wire.Orientation{Rotation: p.Orientation.Rotation, Stated: true}
+	rebuilt := func(video parity.Packet) { s.add(arrived, video, true, s.likeness.rebuilt(video.Seq), orientation) }
 	c, repair, ok := codec.Identify(s.Terms.Formats, p.PayloadType)
 	switch {
 	case !ok && slices.ContainsFunc(s.Terms.Formats[:], func(f session.Format) bool { return f.Parity == p.PayloadType }):
@@ -149,15 +151,15 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) {
 	video := parity.Packet{
 		Seq: p.Seq, PayloadType: s.Terms.Formats[c].Media, Marker: p.Marker, Timestamp: p.Timestamp, Payload: p.Payload,
 	}
-	s.add(arrived, video, repair, p.Rank)
+	s.add(arrived, video, repair, p.Rank, orientation)
 	s.parity.Video(video, rebuilt)
 }
 
-func (s *Session) add(arrived units.Instant, p parity.Packet, repair bool, rank uint8) {
+func (s *Session) add(arrived units.Instant, p parity.Packet, repair bool, rank uint8, orientation wire.Orientation) {
 	if c, _, ok := codec.Identify(s.Terms.Formats, p.PayloadType); ok {
 		s.buffer.Add(reorder.Packet{
 			Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker, Codec: c, Payload: p.Payload,
-			Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair, Rank: rank,
+			Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair, Rank: rank, Orientation: orientation,
 			Arrived: arrived, Expires: s.Gate.time.Expiry(arrived, p.Timestamp),
 		})
 	}
@@ -175,6 +177,7 @@ func (s *Session) drain(now units.Instant) {
 			s.framer.Break()
 			s.miss()
 		}
+		s.framer.Orient(p.Orientation)
 		for _, piece := range s.framer.Push(p.Codec, p.Timestamp, p.Marker, p.Payload) {
 			s.label(p, piece)
 			s.assemble(now, p.Codec, piece)
@@ -219,7 +222,7 @@ func (s *Session) assemble(now units.Instant, c media.Codec, piece codec.Piece) 
 		return
 	}
 	s.feedback.plis = 0
-	frame := media.Frame{Codec: c, Layer: s.layer, Keyframe: piece.Keyframe, Timestamp: piece.Timestamp, Captured: captured, Data: s.frame}
+	frame := media.Frame{Codec: c, Layer: s.layer, Keyframe: piece.Keyframe, Rotation: piece.Rotation, Timestamp: piece.Timestamp, Captured: captured, Data: s.frame}
 	frame.Origin, frame.Credit, frame.Grace = origin, s.Gate.WayBack(now), s.Gate.grace
 	s.telemetry.Extract(&frame)
 	if frame.Keyframe && !s.unnamed {

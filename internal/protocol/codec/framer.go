@@ -29,8 +29,9 @@ type Piece struct {
 // sets is given the last ones seen, so that a viewer can start on it. After a
 // loss, which may have held newer ones, such a keyframe is left out.
 type Framer struct {
-	state   frameState
-	current Piece
+	state    frameState
+	current  Piece
+	rotation media.Rotation
 	// whole says that the last frame, stamped ended, had no packet missing at
 	// its end or since.
 	whole bool
@@ -69,6 +70,16 @@ func (f *Framer) drift() { f.state, f.whole, f.marked = adrift, false, Piece{} }
 // Resume says that the next payload starts the frame after the one stamped t.
 func (f *Framer) Resume(t media.Timestamp) {
 	f.state, f.whole, f.ended, f.marked = between, true, t, Piece{}
+}
+
+// Orient takes what the next payload's packet says of the rotation, and reports whether that has changed.
+// Senders state it on a frame's last packet, and need not repeat it.
+func (f *Framer) Orient(o wire.Orientation) (turned bool) {
+	if !o.Stated || o.Rotation == f.rotation {
+		return false
+	}
+	f.rotation = o.Rotation
+	return true
 }
 
 // Push takes the next payload, which it may alter, and returns the pieces that
@@ -179,7 +190,7 @@ func (f *Framer) begin(t media.Timestamp, keyframe bool) {
 }
 
 func (f *Framer) emit(payload []byte) {
-	f.current.Payload = payload
+	f.current.Payload, f.current.Rotation = payload, f.rotation
 	f.pieces = append(f.pieces, f.current)
 	f.current.First = false
 	f.current.Nth++

@@ -58,6 +58,7 @@ type Frame struct {
 	Codec     Codec
 	Layer     Layer
 	Keyframe  bool
+	Rotation  Rotation
 	Timestamp Timestamp
 	// Captured is on the holder's clock: exact at the camera, and downstream
 	// no later than the truth. What it is the time of is the Origin's Basis.

@@ -34,10 +34,12 @@ type Packet struct {
 	Marker    bool
 	Codec     media.Codec
 	// Entry says that the stream can be taken up here: a keyframe starts.
-	Entry   bool
-	Repair  bool  // it came as a retransmission
-	Rank    uint8 // as in its header
-	Arrived units.Instant
+	Entry  bool
+	Repair bool  // it came as a retransmission
+	Rank   uint8 // as in its header
+	// Orientation is not Stated if the stream's last one stands.
+	Orientation wire.Orientation
+	Arrived     units.Instant
 	// Expires is when its frame becomes useless, and with it all earlier ones.
 	Expires units.Instant
 	Payload []byte

@@ -20,7 +20,7 @@ func WebSocketTerms() Terms {
 	return Terms{
 		Formats:    [media.Codecs]Format{media.VP8: {Media: 96, RTX: 97, Parity: 98}, media.H264: {Media: 102, RTX: 103, Parity: 104}},
 		Streams:    []Stream{{SSRC: 1 << 30, RTX: 1<<30 + 1}},
-		Extensions: Extensions{TransportSeq: 3},
+		Extensions: Extensions{TransportSeq: 3, Orientation: 4},
 		Framing:    webSocketOverhead - Overhead,
 		WebSocket:  true,
 	}

@@ -27,6 +27,7 @@ func OfKeyframe(f *media.Frame, at time.Time) (Description, []byte) {
 		d.Width, d.Height = sizeOfVP8(data)
 		data = asWebP(data)
 	}
+	d.Rotation = f.Rotation.Degrees()
 	d.Size, d.SHA256 = len(data), fmt.Sprintf("%x", sha256.Sum256(data))
 	return d, data
 }

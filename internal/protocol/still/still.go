@@ -117,8 +117,10 @@ type Description struct {
 	Type   string `json:"type"`
 	Width  int    `json:"width"`
 	Height int    `json:"height"`
-	Size   int    `json:"size"`
-	SHA256 string `json:"sha256"`
+	// Rotation is by how many degrees clockwise those pixels must be turned to be upright.
+	Rotation int    `json:"rotation,omitempty"`
+	Size     int    `json:"size"`
+	SHA256   string `json:"sha256"`
 }
 
 // The types of a still.

@@ -49,11 +49,22 @@ type Header struct {
 	// the byte of padding that follows TransportSeq in the one-byte form, and is left out if there is none.
 	// Parity has that of the first packet that it covers.
 	Rank uint8
+	// Orientation is left out unless it is Stated, and the session has an ID for it.
+	Orientation Orientation
 }
+
+// Orientation is what a packet says of its frame's rotation, in the extension of 3GPP TS 26.114 §7.4.5.
+type Orientation struct {
+	Rotation media.Rotation
+	Stated   bool
+}
+
+// rotationBits are the extension's R1 and R0. The others tell of the camera's side and of a mirror, and no browser sets them.
+const rotationBits = 0x03
 
 // Append appends the header to b, with TransportSeq if ext has an ID for it.
 func (h Header) Append(b []byte, ext session.Extensions) []byte {
-	return h.append(b, ext.TransportSeq, 0)
+	return h.append(b, ext, 0)
 }
 
 // AppendRTX appends the head of a retransmission (RFC 4588 §4): h, which names
@@ -70,31 +81,38 @@ func IsPadded(datagram []byte) bool { return len(datagram) > 0 && datagram[0]&pa
 // stops at 255 bytes, so the bulk is blank space among the header extensions.
 func (h Header) AppendPadding(b []byte, ext session.Extensions, size int) []byte {
 	start := len(b)
-	b = h.append(b, ext.TransportSeq, (size-1)&^3)
+	b = h.append(b, ext, (size-1)&^3)
 	b[start] |= paddingBit
 	padding := max(1, size-(len(b)-start))
 	return append(appendZeros(b, padding-1), byte(padding))
 }
 
 // append writes a header, stretched to atLeast bytes, a multiple of four.
-func (h Header) append(b []byte, seqID uint8, atLeast int) []byte {
+func (h Header) append(b []byte, ext session.Extensions, atLeast int) []byte {
+	seqID, orientationID := ext.TransportSeq, ext.Orientation
+	if !h.Orientation.Stated {
+		orientationID = 0
+	}
 	start, second := len(b), h.PayloadType
 	if h.Marker {
 		second |= markerBit
 	}
 	b = append(b, version2, second, byte(h.Seq>>8), byte(h.Seq))
 	b = be.AppendUint32(be.AppendUint32(b, uint32(h.Timestamp)), h.SSRC)
-	if seqID == 0 && atLeast <= fixedHeader {
+	if seqID == 0 && orientationID == 0 && atLeast <= fixedHeader {
 		return b
 	}
 
 	b[start] |= extensionBit
 	profile := uint16(oneByteProfile)
-	if seqID > maxOneByteID {
+	if max(seqID, orientationID) > maxOneByteID {
 		profile = twoByteProfile
 	}
 	b = append(be.AppendUint16(b, profile), 0, 0)
 	elements := len(b)
+	if orientationID != 0 {
+		b = append(appendElementHead(b, profile, orientationID, 1), byte(h.Orientation.Rotation))
+	}
 	if seqID != 0 {
 		b = be.AppendUint16(appendElementHead(b, profile, seqID, 2), h.TransportSeq)
 		if h.Rank != 0 && profile == oneByteProfile {
@@ -185,6 +203,10 @@ func (p *Packet) readExtensions(profile uint16, b []byte, ext session.Extensions
 		case ext.TransportSeq:
 			if len(value) >= 2 {
 				p.TransportSeq, p.HasTransportSeq = be.Uint16(value), true
+			}
+		case ext.Orientation:
+			if len(value) >= 1 {
+				p.Orientation = Orientation{media.Rotation(value[0] & rotationBits), true}
 			}
 		case ext.MID:
 			p.MID = value

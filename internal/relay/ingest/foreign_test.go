@@ -26,7 +26,7 @@ const (
 func terms(rids ...string) session.Terms {
 	t := session.Terms{
 		Formats:    [media.Codecs]session.Format{media.VP8: {Media: 96, RTX: 97}, media.H264: {Media: 102}},
-		Extensions: session.Extensions{TransportSeq: 3, RID: 10, RepairedRID: 11},
+		Extensions: session.Extensions{TransportSeq: 3, RID: 10, RepairedRID: 11, Orientation: 13},
 	}
 	for _, rid := range rids {
 		t.Streams = append(t.Streams, session.Stream{RID: rid})
@@ -45,6 +45,7 @@ type browser struct {
 
 	delay, encoding time.Duration // each way; from capture to sending
 	speed           float64       // of its clock
+	rotation        media.Rotation
 	lose            func(n int) bool
 	sent            int
 	flying          []func()
@@ -63,6 +64,7 @@ type encoding struct {
 	seq      uint16
 	keyframe bool
 	firs     int
+	stated   media.Rotation
 	vp8      codecs.VP8Payloader
 	history  map[uint16]rtp.Packet
 }
@@ -144,6 +146,8 @@ func (b *browser) stamp(e *encoding, at units.Instant) media.Timestamp {
 
 func (b *browser) encode(e *encoding, captured units.Instant) {
 	frame := bytes.Repeat([]byte{1}, max(e.size, 4))
+	states := e.keyframe || e.stated != b.rotation // which is all that 3GPP TS 26.114 asks for
+	e.stated = b.rotation
 	if e.keyframe {
 		frame[0], e.keyframe = 0, false
 	}
@@ -157,6 +161,10 @@ func (b *browser) encode(e *encoding, captured units.Instant) {
 			Version: 2, PayloadType: 96, SSRC: e.ssrc, SequenceNumber: e.seq,
 			Timestamp: uint32(b.stamp(e, captured)), Marker: i == len(payloads)-1,
 		}}
+		if p := e.history[e.seq]; states && p.Marker {
+			_ = p.SetExtension(13, []byte{byte(b.rotation)})
+			e.history[e.seq] = p
+		}
 		b.transmitRTP(e.history[e.seq], 10, e.rid)
 	}
 }

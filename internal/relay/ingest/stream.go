@@ -80,7 +80,9 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 	if ok || isParity {
 		st = s.find(&p, repair || isParity)
 	}
-	rebuilt := func(video parity.Packet) { s.file(arrived, st, s.codec, video, true) }
+	// Our own senders state every rotation but zero, on each packet. One that is rebuilt takes that of the one that completed it.
+	p.Orientation.Stated = p.Orientation.Stated || s.Steered
+	rebuilt := func(video parity.Packet) { s.file(arrived, st, s.codec, video, true, p.Orientation) }
 	switch {
 	case st == nil:
 		s.Counts.UnknownStream++
@@ -92,7 +94,7 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 		video := parity.Packet{
 			Seq: p.Seq, PayloadType: s.Terms.Formats[c].Media, Marker: p.Marker, Timestamp: p.Timestamp, Payload: p.Payload,
 		}
-		s.file(arrived, st, c, video, repair)
+		s.file(arrived, st, c, video, repair, p.Orientation)
 		st.parity.Video(video, rebuilt)
 	}
 	return st
@@ -107,7 +109,7 @@ func (s *Session) Skipped() (n int64) {
 }
 
 // file puts a packet of video in its stream's buffer.
-func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parity.Packet, repair bool) {
+func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parity.Packet, repair bool, orientation wire.Orientation) {
 	if len(p.Payload) > maxStockPayload || len(p.Payload) > maxPayload && s.Steered {
 		s.Counts.Malformed++
 		s.unfit = tooLarge
@@ -115,7 +117,7 @@ func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parit
 	}
 	packet := reorder.Packet{
 		Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker, Codec: c, Payload: p.Payload,
-		Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair, Arrived: arrived,
+		Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair, Orientation: orientation, Arrived: arrived,
 	}
 	if s.Steered {
 		packet.Entry = packet.Entry || s.isSeam(&packet)
@@ -198,6 +200,7 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 			st.framer.Resume(p.Timestamp)
 			st.splice.resume(p.Timestamp)
 		} else if p.Codec == s.codec {
+			s.orient(st, p)
 			s.frame(now, st, p, p.Payload, p.Marker)
 		}
 		st.buffer.Pop(now)
@@ -207,6 +210,17 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 		return t.askAt
 	}
 	return units.Never
+}
+
+// orient takes a packet's rotation. A phone that is turned makes no keyframe, so it is asked
+// for one: a saved file has one rotation, and the next can only begin at a keyframe.
+func (s *Session) orient(st *stream, p *reorder.Packet) {
+	if len(p.Payload) == 0 || !st.framer.Orient(p.Orientation) {
+		return
+	}
+	if x := st.stranger; x != nil && x.wanted == 0 && st.layer != media.NoLayer {
+		s.RequestKeyframe(st.layer)
+	}
 }
 
 // frame writes the pieces that a payload, which is p's or a part of it, makes ready.
@@ -271,6 +285,7 @@ func (s *Session) expire(now units.Instant, st *stream) units.Instant {
 		if gap {
 			st.framer.Break()
 		}
+		st.framer.Orient(p.Orientation)
 		st.framer.Discard(p.Codec, p.Payload)
 		st.buffer.Pop(now)
 		st.splice.joined, st.broken = false, false

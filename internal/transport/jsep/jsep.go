@@ -63,6 +63,8 @@ const (
 	uriMID          = "urn:ietf:params:rtp-hdrext:sdes:mid"
 	uriRID          = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
 	uriRepairedRID  = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
+	// Chromium sends no frame that is turned unless this is agreed.
+	uriOrientation = "urn:3gpp:video-orientation"
 )
 
 // feedback is the RTCP feedback that relays and clients act on.

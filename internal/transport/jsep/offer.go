@@ -58,6 +58,7 @@ func ParseOffer(text string, role session.Role) (*Offer, error) {
 	}
 	o.formats = best(video.formats())
 	o.Terms.Extensions.TransportSeq = video.extension(uriTransportSeq)
+	o.Terms.Extensions.Orientation = video.extension(uriOrientation)
 	if role == session.Publish {
 		err = o.agreeToReceive(video)
 	} else {

@@ -39,7 +39,7 @@ func (p Proposal) SDP(local Party) string {
 	var w writer
 	w.begin([]string{"0"})
 	w.section("video", "UDP/TLS/RTP/SAVPF", payloadTypes(p.formats), "0", local, "actpass")
-	extensions := session.Extensions{TransportSeq: 3}
+	extensions := session.Extensions{TransportSeq: 3, Orientation: 4}
 	if p.sending == nil {
 		w.video("recvonly", p.formats, extensions)
 	} else {
@@ -84,6 +84,7 @@ func (p Proposal) ParseAnswer(text string) (a Agreement, err error) {
 	}
 	a.Terms.Formats = byCodec(formats)
 	a.Terms.Extensions.TransportSeq = video.extension(uriTransportSeq)
+	a.Terms.Extensions.Orientation = video.extension(uriOrientation)
 	if a.Terms.Streams = p.sending; p.sending == nil {
 		a.Terms.Streams = video.streams()
 	}

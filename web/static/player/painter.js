@@ -1,4 +1,6 @@
-// Two ways to put a decoded frame on a canvas. Each takes the frame, and gives a function that draws it at once.
+// Two ways to put a decoded frame on a canvas. Each takes the frame, and gives a function that draws it at once, turned by so many degrees.
+
+import { put, upright } from './upright.js';
 
 // Without a GPU, as on a virtual desktop, Chromium asks the page's main thread for one at every frame that it
 // is to convert, and waits. A busy page would then stop the worker: the picture, and its reports too.
@@ -13,7 +15,7 @@ function hasGPU() {
 
 /** Returns the painter that suits this computer. */
 export function painterFor(pen) {
-  const byBrowser = (image) => () => pen.drawImage(image, 0, 0);
+  const byBrowser = (image) => (rotation) => put(pen, upright(image, rotation));
   const byHand = converter(pen);
   return drawingWaitsForPage ? (image) => (isPlain(image) ? byHand : byBrowser)(image) : byBrowser;
 }
@@ -28,7 +30,7 @@ export function converter(pen) {
     const { width, height } = image.visibleRect;
     if (pixels?.width !== width || pixels.height !== height) [planes, pixels] = [new Uint8Array(image.allocationSize()), new ImageData(width, height)];
     toRGB(planes, await image.copyTo(planes), image.colorSpace, pixels);
-    return () => pen.putImageData(pixels, 0, 0);
+    return (rotation) => put(pen, upright(pixels, rotation));
   };
 }
 

@@ -27,6 +27,7 @@ const DEADLINE = 400;
  * @property {import('./telemetry.js').Telemetry} [telemetry]
  * @property {number} [layer]
  * @property {string} [codec]
+ * @property {number} [rotation] The degrees clockwise by which its decoded picture was turned, which gave it this size.
  * @property {number} width
  * @property {number} height
  *

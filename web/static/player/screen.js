@@ -1,4 +1,5 @@
 import { painterFor } from './painter.js';
+import { uprightSize } from './upright.js';
 
 // H.264 names a profile, but browsers go by the stream's own, and take it as Annex B.
 const CODECS = { VP8: 'vp8', H264: 'avc1.42e01f' };
@@ -78,9 +79,9 @@ export class Screen {
     if (!frame) return;
     this.#onDecoded(frame, () => {
       const { canvas } = this.#pen;
-      const { displayWidth: width, displayHeight: height } = image;
+      const { width, height } = uprightSize(image, frame.rotation);
       if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
-      paint();
+      paint(frame.rotation);
       this.#inColour?.then((kept) => kept.close(), () => {});
       this.#inColour = undefined;
       this.shown = { ...frame, width, height, number: image.timestamp };

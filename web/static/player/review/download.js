@@ -21,6 +21,7 @@ import { knock } from '../knock.js';
  * @property {string} type
  * @property {number} width
  * @property {number} height
+ * @property {number} [rotation]
  * @property {number} size
  * @property {string} sha256
  *
@@ -129,7 +130,7 @@ export class Download {
       if (method === 'HEAD') return this.#reserved(response);
       if (!response.ok || !response.body) throw new Refusal((await response.json()).error, { cause: response.status });
       const description = this.#begin(response);
-      if (description.of !== 'source' && description.height <= height) return undefined;
+      if (description.of !== 'source' && ((description.rotation ?? 0) % 180 ? description.width : description.height) <= height) return undefined;
       const reader = response.body.getReader();
       for (let part; (part = (await reader.read()).value);) {
         this.#bytes.set(part, this.#loaded);

@@ -1,12 +1,14 @@
 // @ts-check
 
+import { upright } from '../upright.js';
+
 /** @import { Coded, Frame } from '../replay.js' */
 
 // That is 43 pictures at 720p, and 60 MB as most decoders lay them out.
 const CACHE_PIXELS = 40e6;
 const MOST_CACHED = 90;
 
-/** @typedef {CanvasImageSource | ImageData} Picture */
+/** @typedef {import('../upright.js').Picture} Picture */
 /** @typedef {{planes: ArrayBuffer, init: VideoFrameBufferInit} | {bitmap: ImageBitmap}} Copy */
 
 /** Decodes held frames again, with a decoder of its own, so the live picture waits for none of them. */
@@ -41,16 +43,16 @@ export class Pictures {
    */
   async lend(index, heading, use) {
     if (index === this.#frames.length - 1) return use(this.#newest);
-    const { number } = this.#frames[index];
+    const { number, rotation } = this.#frames[index];
     const copy = await (this.#pass?.copies.get(number) ?? this.#decodeAround(index, heading).copies.get(number));
     if (!copy) {
       this.#pass?.copies.delete(number); // so it can be tried again
       throw new Error('The decoder gave no picture.');
     }
-    if ('bitmap' in copy) return use(copy.bitmap);
+    if ('bitmap' in copy) return use(upright(copy.bitmap, rotation));
     const picture = new VideoFrame(copy.planes, copy.init);
     try {
-      return use(await this.#toPixels(picture).catch(() => picture));
+      return use(upright(await this.#toPixels(picture).catch(() => picture), rotation));
     } finally {
       picture.close();
     }

@@ -1,6 +1,7 @@
 // @ts-check
 // Looking again: holding the picture, stepping through its last 30 s, and zooming. It is loaded after the first picture.
 
+import { put } from '../upright.js';
 import { ago, breaks, fading, timeOf, when } from './captions.js';
 import { PIECES, STYLE } from './controls.js';
 import { Cursor } from './cursor.js';
@@ -192,8 +193,7 @@ export class Review {
     picture = this.#sharp?.image ?? picture;
     if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
     const pen = this.#canvas.getContext('2d', { alpha: false });
-    if (picture instanceof ImageData) pen?.putImageData(picture, 0, 0);
-    else pen?.drawImage(picture, 0, 0);
+    if (pen) put(pen, picture);
     this.stills.follow(this.held);
     this.#caption();
     this.#onChange();

@@ -5,6 +5,7 @@ import { saveFile, warnUnsaved } from '../saving.js';
 import { still } from '../still.js';
 import { parseTelemetry } from '../telemetry.js';
 import { plainly } from '../tokenwords.js';
+import { upright } from '../upright.js';
 import { when } from './captions.js';
 import { Queue } from './queue.js';
 import { nameOf } from './sharpened.js';
@@ -26,9 +27,10 @@ const TOP_LAYER = 2;
  * @returns {Promise<Shot>}
  */
 async function sharpen(shot, got) {
-  const { type, run, timestamp, of, telemetry: told } = got.description;
+  const { type, run, timestamp, of, rotation, telemetry: told } = got.description;
   if (run !== shot.run) throw new Error('it is of another stream');
-  const image = await (type === 'video/h264' ? decodeKeyframe(got.bytes) : createImageBitmap(new Blob([got.bytes], { type })));
+  const decoded = await (type === 'video/h264' ? decodeKeyframe(got.bytes) : createImageBitmap(new Blob([got.bytes], { type })));
+  const image = rotation ? await createImageBitmap(upright(decoded, rotation)).finally(() => decoded.close()) : decoded;
   const offset = (timestamp - Number(shot.timestamp) | 0) / 90;
   const telemetry = told ? parseTelemetry(JSON.stringify(told.values), told.age_ms, told.by_arrival) : offset ? undefined : shot.telemetry;
   return { ...shot, image, of, offset, telemetry, timestamp, earliest: shot.earliest + offset, drawn: shot.drawn + offset };
