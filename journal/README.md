@@ -60,6 +60,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A picture that outran word of its packet](a-picture-that-outran-its-packet.md)
 - [A pipe was taken for a recording](a-pipe-was-taken-for-a-recording.md)
 - [Reading cameras with libraries](reading-cameras-with-libraries.md)
+- [Reading HLS in Go](reading-hls-in-go.md)
+- [Reading MJPEG over HTTP in Go](reading-mjpeg-in-go.md)
 - [Which picture is ffmpeg complaining of?](which-picture-a-complaint-is-about.md)
 - [A restarted sender was taken for a loss](a-restart-taken-for-a-loss.md)
 - [A sender that came back as MPEG-2 stayed dark](mpeg2-in-a-decoder-of-h264.md)

@@ -1,0 +1,40 @@
+# Reading MJPEG over HTTP in Go
+
+## The problem
+
+ffmpeg read multipart MJPEG, and that had four costs.
+
+- Its probe held the first pictures, so five that came over 5 s were recorded as if they had come together.
+- It saw a part with no length end only when the next began, so such a camera was dark below three pictures a second.
+- It ignored `X-Timestamp`, with which many cameras would show their own backlog.
+- Each picture was encoded again to be recorded.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| `mime/multipart` | It ends a part only at the next boundary, and needs the boundary that the header declares. ffmpeg needs no such header, so cameras that work today would stop |
+| **A reader that looks for JPEG's own start**, and ends a picture by its length or its last marker | Chosen. It also reads bare JPEGs in a row |
+
+## Decisions
+
+**Timestamps.** `X-Timestamp` has no standard. It is used only if it is seconds with a fraction, and if the first two pictures' values move on by no more than the time between them and 10 s.
+A constant, or milliseconds, would otherwise darken a camera that works without them. A value from before 2001 is taken for a clock that counts from its own start, and states no date.
+With no timestamps, a unit is stamped with its arrival, and the live picture is counted as before.
+
+**The JPEGs are recorded as they come,** as by RTSP. To go on encoding them would keep recordings small, and playable in a browser. But that is a second generation, it costs over half a core,
+and a decoder that dies or falls behind would then cost the recording pictures.
+
+## What it gains
+
+Measured on three cores of a busy machine, at 720p and 30 frames a second, with `--codec h264` and one viewer who leaves at the first picture. Cores are the agent's and its children's.
+
+| | With ffmpeg reading | Now |
+|---|--:|--:|
+| Cores, recorded (three runs) | 1.23 to 1.48 | 0.56 to 0.61 |
+| Cores, not recorded (two runs) | 0.79 to 0.91 | 0.52 to 0.55 |
+| First picture (four runs) | 4.2 to 4.9 s | 4.1 to 4.4 s |
+| First picture, with `X-Timestamp` (one run) | 4.6 s | 1.6 s |
+| A recording of 35 s | 14 MB | **50 MB** |
+
+Unrecorded, the agent no longer needs the top layer encoded for stills.
