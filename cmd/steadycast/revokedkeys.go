@@ -49,6 +49,8 @@ func (k *revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 	dialer, relays := k.access.dialer()
 	defer dialer.Close()
 	bearer, complain := "", rate.Sometimes{Interval: time.Minute}
+	silence := newSilenceLog(k.log)
+	defer silence.timer.Stop()
 	whip.Follower{
 		Dialer: dialer, Relays: relays, Known: k.saved.Load(),
 		Parameters: func() url.Values { return url.Values{"kind": {string(revocation.StreamKey)}} },
@@ -64,7 +66,10 @@ func (k *revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 			bearer = cmp.Or(text, bearer)
 			return bearer
 		},
+		Answered: func(session.Address) { silence.answered() },
+		Fetching: silence.fetching,
 		Failed: func(relay session.Address, err error) {
+			silence.failed(err)
 			complain.Do(func() { k.log.Warn("a relay has not said which stream keys are revoked", "relay", relay, "why", err) })
 		},
 	}.Run(ctx)
