@@ -29,8 +29,13 @@ type Continuity struct {
 // Break says that the last unit is damaged.
 func (c *Continuity) Break() { c.broken, c.mending, c.proved = true, 0, true }
 
-// Moved says that the last unit's timestamps were out by so much.
-func (c *Continuity) Moved(by time.Duration) { c.dts += by }
+// Moved says that the last unit's timestamps were out by so much, and gives the true ones of the units up to it.
+func (c *Continuity) Moved(by time.Duration, stamps []time.Duration) {
+	c.dts += by
+	if !c.Reorders() {
+		c.missing.gaps.revise(stamps)
+	}
+}
 
 // Doubts reports whether the last damage is only feared, and no loss is proved.
 func (c *Continuity) Doubts() bool { return !c.proved }

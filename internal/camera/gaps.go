@@ -53,6 +53,18 @@ func (g *gaps) roomAtFastest(step time.Duration) int {
 	return fits(step, g.fastest)
 }
 
+// revise takes the true timestamps of the last pictures, which came with counted ones. A change of rate among them is then known for one.
+func (g *gaps) revise(stamps []time.Duration) {
+	for back := 1; back <= len(g.lately) && back < len(stamps); back++ {
+		if step := stamps[len(stamps)-back] - stamps[len(stamps)-back-1]; step > 0 {
+			g.lately[len(g.lately)-back] = step
+		}
+	}
+	if g.known {
+		g.followRate(g.pace())
+	}
+}
+
 // open sets the pace once there are steps enough.
 func (g *gaps) open() {
 	if len(g.lately) < openingSteps {

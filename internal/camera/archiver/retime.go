@@ -64,7 +64,7 @@ func (c *cutter) move(stamp, by time.Duration) {
 		if lookup.Stamp == stamp {
 			stamps := c.open.stamps()
 			if stamps[n] += by; n == len(stamps)-1 {
-				c.continuity.Moved(by)
+				c.continuity.Moved(by, stamps)
 			}
 			c.retime(stamps)
 			return
