@@ -31,6 +31,8 @@ ffmpeg's way recorded a finished playlist again and again. It is now read once.
 
 **A restart or an old copy?** Both make the numbers go back, and ffmpeg uses the same names again. Within the last list's numbers, the follower fetches one segment that it has had, and compares checksums.
 That cannot tell a packager that plays the same film again, so a list that is wholly before the last counts as a restart once it grows, which a cached copy never does. That costs one segment of delay, and no video.
+A trial with random faults, a killed decoder and a paused agent then recorded 234 pictures twice in one run of six: a cache gave a list from before the restart, which passed for a second restart.
+The last list of the old sequence is now remembered for thirty segments. In ten more runs no picture was recorded twice.
 
 **When to ask.** A client that asks once in a segment's length lets each segment wait for up to that long. The follower finds the moment by asking twenty times in the first length, and then asks just after it.
 Each hit moves the next request a little earlier, so the moment is followed. In virtual time that is under 1.5 requests for each segment, with no wait over 100 ms.
@@ -67,5 +69,6 @@ Measured on three cores of a busy machine, at 720p and 30 frames a second, with 
 ## What is left
 
 - A restart that has passed the old numbers during an outage, and whose list no longer has any segment that was read, passes for segments that were missed. They are told as lost.
+- A segment that no list ever showed us, such as the last before a restart while the playlist was failing, is a hole, but the exit status does not tell of it. Two of those ten runs had one.
 - A link too thin for the best rendition falls behind and loses segments. The agent does not step down.
 - A segment that breaks off is fetched again from its first byte.

@@ -149,6 +149,9 @@ func (f *Follower) poll(ctx context.Context) {
 
 // place returns the segments of a playlist that are new.
 func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (added []wanted, err error) {
+	if f.position.isFormer(now, list) {
+		return nil, nil
+	}
 	witness, was, doubted := f.position.witness(list)
 	if !doubted {
 		return f.position.follow(now, list), nil

@@ -342,3 +342,21 @@ func FuzzPosition(f *testing.F) {
 		}
 	})
 }
+
+func TestAnOldCopyFromBeforeARestartIsNotTakenForAnother(t *testing.T) {
+	const at = 20
+	for name, by := range map[string]int{"numbers begin again": -1000 - at, "numbers leap": 1e12} {
+		for _, ago := range []time.Duration{2 * length, 4 * length} {
+			inVirtualTime(t, fmt.Sprint(name, ago), func(t *testing.T, p *packager) {
+				p.restarts, p.number = []int{at}, func(n int) int { return 1000 + n + by*min(1, n/at) }
+				p.fault = func(_ context.Context, path string, nth int) (*http.Response, error) {
+					if path == "live.m3u8" && nth%3 > 0 && p.made(0) > at+1 && p.made(ago) <= at+1 {
+						return whole(p.list(p.made(ago + time.Duration(2-nth%3)*length))), nil
+					}
+					return nil, nil
+				}
+				p.follow(t, 40).want(t, 40)
+			})
+		}
+	}
+}

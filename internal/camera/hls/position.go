@@ -35,15 +35,18 @@ type had struct {
 // A playlist whose numbers go back may be from a packager that has restarted, or be an old copy from a cache.
 // Within the last list's numbers, the bytes of a segment that has been read tell which. Below them, only a restart grows.
 type position struct {
-	list    *playlist // the last that was believed
-	grewAt  time.Time
-	wanted  []wanted
-	serial  int
-	had     []had     // oldest first
-	behind  *playlist // the first of those in a row that are wholly before list
-	stalled bool      // so a restart may have gone unseen
-	renames bool      // the server gives a segment another name each time
-	lost    func(error)
+	list        *playlist // the last that was believed
+	grewAt      time.Time
+	wanted      []wanted
+	serial      int
+	had         []had     // oldest first
+	behind      *playlist // the first of those in a row that are wholly before list
+	former      *playlist // the last of the sequence before, while a cache may have it
+	restartedAt time.Time
+	leapt       bool // its numbers did then, forward
+	stalled     bool // so a restart may have gone unseen
+	renames     bool // the server gives a segment another name each time
+	lost        func(error)
 }
 
 func (p *position) begin(now time.Time, list *playlist) {
@@ -65,10 +68,27 @@ func (p *position) want(now time.Time, list *playlist, from int64) (added []want
 	return p.wanted[before:]
 }
 
+// isFormer reports whether a playlist is an old copy from before the last restart, which the present sequence cannot have become.
+func (p *position) isFormer(now time.Time, list *playlist) bool {
+	const cachedFor = 30 // target durations
+	old := p.former
+	if old == nil || now.Sub(p.restartedAt) > cachedFor*old.target {
+		return false
+	}
+	near := list.first() <= old.last() && list.last() >= old.first()-int64(len(old.segments))
+	if !near || !old.agrees(list) {
+		return false
+	}
+	if ahead := list.last() - p.list.last() - 1; ahead > 0 {
+		return !p.couldHaveFilmed(now, ahead)
+	}
+	return p.leapt
+}
+
 // witness returns a segment of a playlist whose bytes would show whether that follows on from the last, if its names and numbers leave that in doubt.
 func (p *position) witness(list *playlist) (e entry, was had, doubted bool) {
 	wentBack, grown := list.last() < p.list.last(), list.last() > p.list.last()
-	renamed := !p.renames && !p.agrees(list)
+	renamed := !p.renames && !p.list.agrees(list)
 	if settled := !wentBack && !renamed; settled && !(p.stalled && grown) {
 		return entry{}, had{}, false
 	}
@@ -86,10 +106,10 @@ func (p *position) witness(list *playlist) (e entry, was had, doubted bool) {
 	return entry{}, had{}, false
 }
 
-// agrees reports whether a playlist gives the same names as the last to the numbers that both have.
-func (p *position) agrees(list *playlist) bool {
+// agrees reports whether a playlist gives the same names as another to the numbers that both have.
+func (p *playlist) agrees(list *playlist) bool {
 	return !slices.ContainsFunc(list.segments, func(e entry) bool {
-		old, listed := p.list.at(e.number)
+		old, listed := p.at(e.number)
 		return listed && (e.uri != old.uri || e.offset != old.offset) && e.name() != old.name()
 	})
 }
@@ -174,6 +194,7 @@ func (p *position) restart(now time.Time, list *playlist) (added []wanted) {
 		p.wanted[i].number = -1 // no list has them now
 	}
 	p.had, p.renames = nil, false
+	p.former, p.restartedAt, p.leapt = p.list, now, list.first() > p.list.last()
 	added = p.want(now, list, list.first())
 	added[0].restarts, added[0].afterLoss = true, overwritten > 0
 	return added
