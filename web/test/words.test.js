@@ -1,10 +1,11 @@
 // What the pages say of tokens and of empty lists, and whom History asks.
 
 import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
 import test from 'node:test';
 
 import './dom.js';
-import { noViewers } from '../static/cluster/words.js';
+import { REMOVAL, noViewers } from '../static/cluster/words.js';
 import { askAnyRelay } from '../static/history/asking.js';
 import { knownRelays, learnRelays, listCameras } from '../static/page.js';
 import { plainly } from '../static/player/tokenwords.js';
@@ -36,6 +37,12 @@ test('an empty list of viewers claims no more than was asked and answered', () =
     [{ unreached: ['a'] }, { filtered: true }, 'No viewers match on the relays that answer.'],
     [{ edges: ['ship'] }, {}, 'No viewers. Those on an edge are listed only by its own relays.'],
   ]) assert.equal(noViewers(list, asked), want);
+});
+
+test('a removal warns of the wait at the next start, and names its way out as the guide does', () => {
+  const [file] = /start-[a-z]+/.exec(REMOVAL);
+  assert.match(REMOVAL, /--peers.*admit nobody/);
+  assert.ok(readFileSync(new URL('../../docs/revoking.md', import.meta.url), 'utf8').includes(file));
 });
 
 test('a search leaves a relay that is paused or has failed, and waits for one that is slow', async (t) => {
