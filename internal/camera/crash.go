@@ -19,14 +19,14 @@ func (c *child) crashedWithin(patience time.Duration) bool {
 	if c.Process == nil || c.life.Err() != nil {
 		return false
 	}
-	e := &exit{done: make(chan struct{})}
-	if c.exit.CompareAndSwap(nil, e) {
+	first := &exit{done: make(chan struct{})}
+	if c.exit.CompareAndSwap(nil, first) {
 		go func() {
-			defer close(e.done)
-			e.state, _ = c.Process.Wait() // the command's own would close the pipes
+			defer close(first.done)
+			first.state, _ = c.Process.Wait() // the command's own would close the pipes
 		}()
 	}
-	e = c.exit.Load()
+	e := c.exit.Load()
 	select {
 	case <-e.done:
 		return e.state != nil && e.state.ExitCode() == bySignal && c.life.Err() == nil
