@@ -14,6 +14,9 @@ const (
 	burst = 5 * time.Millisecond
 	// lateTimer is how much of a late wake an even pace makes up.
 	lateTimer = 2 * time.Millisecond
+	// A pressed relay's loop comes round seldom, and one burst in each turn may be less than the layer's rate.
+	// So it makes up as much of a late wake as longestTurn.
+	longestTurn = 40 * time.Millisecond
 	// refill is how long a policer needs, beside the video, to save up for a burst.
 	refill = 150 * time.Millisecond
 	// catchUp is how far a train that a late timer has set back makes it up.
@@ -52,6 +55,9 @@ type Pacer struct {
 	lastSent  units.Instant
 	together  units.Bytes   // that left then
 	refilled  units.Instant // the pace is even until then
+	pressed   bool          // the relay is
+	awaited   units.Instant // when the packet that had to wait was due; zero if none did
+	overslept time.Duration // of that, what the packets that leave at lastSent make up
 	coarse    bool          // its packets leave a few at a time
 	framed    bool          // and its padding with the video, where it can
 	ended     path.TrainID  // was cut short by the sender
@@ -59,6 +65,7 @@ type Pacer struct {
 
 // Follow takes up the order in force, and reports whether a train is running.
 func (p *Pacer) Follow(now units.Instant, order probe.Cluster, pressed bool) bool {
+	p.pressed = pressed
 	if order.ID == 0 || order.ID == p.ended || now >= order.Until {
 		p.leave()
 		return false
@@ -101,6 +108,14 @@ func (p *Pacer) leave() {
 
 // Due returns when a packet of that size may leave.
 func (p *Pacer) Due(now units.Instant, size units.Bytes, video bool) units.Instant {
+	due := p.due(now, size, video)
+	if due > now && p.pressed {
+		p.awaited = due
+	}
+	return due
+}
+
+func (p *Pacer) due(now units.Instant, size units.Bytes, video bool) units.Instant {
 	if p.train.ID == 0 {
 		if p.free.Sub(now) < max(burst, p.lead) && !p.Even && now >= p.refilled {
 			return now
@@ -149,13 +164,16 @@ func (p *Pacer) grain() time.Duration {
 // Sent records a packet, which outside a train is paced at rate.
 func (p *Pacer) Sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 	if p.lastSent != now {
-		p.together = 0
+		p.together, p.overslept = 0, 0
+	}
+	if p.awaited != 0 {
+		p.awaited, p.overslept = 0, min(max(now.Sub(p.awaited), 0), longestTurn)
 	}
 	p.lastSent, p.together, p.trainSent = now, p.together+size, p.trainSent+size
 	if p.train.ID == 0 {
-		from := now
+		from := now.Add(-p.overslept)
 		if p.Even {
-			from = now.Add(-lateTimer) // or each late wake would come off the rate
+			from = min(from, now.Add(-lateTimer)) // or each late wake would come off the rate
 		}
 		p.free = max(p.free, from).Add(rate.TimeFor(size))
 		p.lead = rate.TimeFor(p.clump.Bytes() - size)
@@ -164,6 +182,8 @@ func (p *Pacer) Sent(now units.Instant, size units.Bytes, rate units.Bitrate) {
 	owed := catchUp + p.grain()
 	if p.train.Guard != 0 {
 		owed += p.train.Guard.TimeFor(1500)
+	} else {
+		owed = max(owed, p.overslept)
 	}
 	p.slot = max(p.slot.Add(p.train.Rate.TimeFor(size)), now.Add(-owed))
 	if p.train.Drain == 0 {

@@ -59,7 +59,7 @@ func (l *losses) known() bool { return l.runs >= forgotten }
 // While reports wait to be read no time is long enough, since even a rare loss would then be a freeze,
 // and a queue's losses count only while they are recent.
 func (g *protection) untried() bool {
-	if g.waited > 0 {
+	if g.presumedWait() > 0 {
 		return !g.known() && (g.overflowed == 0 || g.planned.Sub(g.overflowed) > limitMemory)
 	}
 	return !g.known() && g.overflowed == 0 && g.seen < trialPackets

@@ -169,10 +169,19 @@ func (g *protection) reliesOnRepairs() bool {
 // presumesLoss reports whether to protect a path that has lost nothing yet, because it is
 // too long for a repair and the first loss would be a freeze.
 func (g *protection) presumesLoss() bool {
-	const noticed = 40 * time.Millisecond // a loss at a frame's end shows only with the next
-	trip := g.link.Gauge.RTT + g.waited   // a request that waits to be read makes it longer
+	const noticed = 40 * time.Millisecond       // a loss at a frame's end shows only with the next
+	trip := g.link.Gauge.RTT + g.presumedWait() // a request that waits to be read makes it longer
 	tooLong := g.plan.view.Room < trip+max(trip/4, min(noticed, g.haul))
 	return tooLong && g.untried() && !g.queueDrops() && (g.link.capacity() > 0 || g.link.abroad)
+}
+
+// presumedWait returns how much of the reports' wait is a reason for parity on a path that has lost nothing. On a strained
+// relay none is: they wait for want of CPU, and parity would take half as much again, and so make them wait longer.
+func (g *protection) presumedWait() time.Duration {
+	if strained, _ := g.link.Trains.Strained(); strained {
+		return 0
+	}
+	return g.waited
 }
 
 // besideTCP adds to a path the queue that a repair would meet, and the losses

@@ -6,6 +6,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/bwe/probe"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/send"
@@ -188,6 +189,17 @@ func TestAPathThatHasLongLostNothingIsProtectedWhileReportsAreReadLate(t *testin
 		if f.link.Gauge.RTT, f.plan.view.Room = 250*ms, 280*ms; f.track.protection.presumesLoss() != want {
 			t.Errorf("with reports read %v late, presumesLoss = %v", waited, !want)
 		}
+	}
+}
+
+func TestReportsThatWaitForAStrainedRelayEarnNoParity(t *testing.T) {
+	const ms = time.Millisecond
+	f := withPolicy(measured{})
+	f.link.Trains = new(probe.Quota)
+	f.link.Trains.Strain(true, false)
+	f.track.protection.waited, f.track.protection.seen = 250*ms, 100*trialPackets
+	if f.link.Gauge.RTT, f.plan.view.Room = 250*ms, 280*ms; f.track.protection.presumesLoss() {
+		t.Error("it adds to the load that made them wait")
 	}
 }
 
