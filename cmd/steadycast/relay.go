@@ -76,9 +76,6 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	c.Log = log
 	hugePages := prefetch.HugePages(min(c.Capacity, 1<<15) * viewerHeap)
 	go hugePages.Keep(ctx)
-	if os.Getenv("GOGC") == "" {
-		go headroom.Govern(ctx)
-	}
 	transport.Reserve(1)
 	if cache, err := os.UserCacheDir(); err == nil {
 		c.CacheDir = filepath.Join(cache, "steadycast")
@@ -89,6 +86,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		return badInput(c.File.Locate(err))
 	} else if err != nil {
 		return c.File.Locate(err)
+	}
+	if os.Getenv("GOGC") == "" {
+		go headroom.Govern(ctx, relay.VideoLoad)
 	}
 	if c.Announce {
 		json.NewEncoder(os.Stdout).Encode(relay.Addrs())

@@ -30,8 +30,11 @@ const patientFor = 50 * time.Millisecond
 // So many pulls a second go ahead of those who wait.
 const firstPullRate, firstPullBurst = 25, 250
 
-// offerWork is about what it takes to make an offer, or to judge and answer one.
-const offerWork = 500 * time.Microsecond
+// No picture waits for a standby or a list, so those go after the handshakes that come up to yieldFor later.
+const yieldFor = time.Second
+
+// offerWork is about what it takes to make an offer, or to judge and answer one. listingWork is that to encode and compress one camera of a list.
+const offerWork, listingWork = 500 * time.Microsecond, 2 * time.Microsecond
 
 // throttledListener goes beneath TLS.
 type throttledListener struct{ net.Listener }
@@ -97,6 +100,11 @@ func (n *network) nextRank() time.Time {
 	return n.ranked
 }
 
+// queueList has a list of so many cameras wait among the handshakes. It returns early if the client has gone.
+func (c *crowd) queueList(ctx context.Context, cameras int) {
+	c.handshakes.Pass(ctx, time.Now().Add(yieldFor), time.Duration(cameras)*listingWork)
+}
+
 // queue has a request for a session wait among the handshakes. It reports false if the client has gone meanwhile.
 // Pulls wait at the relay that makes them.
 func (c *crowd) queue(r *http.Request) bool {
@@ -113,6 +121,9 @@ func (c *crowd) queue(r *http.Request) bool {
 		rank = c.sender(r).nextRank()
 	}
 	c.mu.Unlock()
+	if whip.Request(session.Watch, "", r.URL.Query()).Purpose == session.Standby {
+		rank = rank.Add(yieldFor)
+	}
 	return c.handshakes.Pass(r.Context(), rank, offerWork)
 }
 

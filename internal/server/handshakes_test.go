@@ -125,3 +125,30 @@ func TestOffersWaitAmongHandshakesAndOtherRequestsDoNot(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandbyAndAListGoAfterAViewerWhoHasNoPicture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd()
+		c.handshakes = throttle.New(2)
+		others := c.handshakes.Begin(time.Now())
+		others.Step()
+		passed := make(chan string, 2)
+		go func() {
+			c.queue(httptest.NewRequest("POST", "/whep/a?steered=1&insist=1&standby=1", nil))
+			passed <- "a standby"
+		}()
+		go func() {
+			c.queueList(t.Context(), 100)
+			passed <- "a list"
+		}()
+		time.Sleep(yieldFor / 2)
+		viewer := c.handshakes.Begin(time.Now())
+		go viewer.Step()
+		synctest.Wait()
+		others.End()
+		if synctest.Wait(); len(passed) > 0 {
+			t.Errorf("%s went first", <-passed)
+		}
+		viewer.End()
+	})
+}

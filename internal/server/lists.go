@@ -48,6 +48,7 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 		slices.SortFunc(listings, func(a, b relay.Listing) int { return cmp.Compare(a.Name, b.Name) })
 		listings = slices.CompactFunc(listings, func(a, b relay.Listing) bool { return a.Name == b.Name })
 	}
+	s.crowd.queueList(r.Context(), len(listings))
 	if s.config.nameless() {
 		for i := range listings {
 			listings[i].Relays = []session.Address{calledAs(r)}

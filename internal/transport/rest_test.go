@@ -43,3 +43,23 @@ func TestTheFirstLoopAnswersForAllWhileNoneHasVideo(t *testing.T) {
 		await(t, s.viewer.closed) // a loop that has lent its turns still says goodbye
 	}
 }
+
+func TestALoopThatIsNearlyFullLetsMoreGatherUntilItHasRoom(t *testing.T) {
+	var r resting
+	for _, step := range []struct {
+		rule  string
+		share float64
+		want  time.Duration // after a second
+	}{
+		{"one that takes newcomers adds no delay", 0.72, 0},
+		{"a full one adds no more than the most", 1, mostPatience},
+		{"and none once it has room", 0.6, 0},
+	} {
+		for range time.Second / workPeriod {
+			r.adapt(step.share)
+		}
+		if r.patience != step.want {
+			t.Errorf("%s: it waits %v longer", step.rule, r.patience)
+		}
+	}
+}

@@ -3,6 +3,7 @@
 // Forwarding makes no garbage, so Go's habit of letting the heap double would only waste memory.
 // But a handshake makes a quarter of a megabyte, and in a storm of them a small heap is collected
 // dozens of times a second. So the room follows the garbage, and is given back after a storm.
+// A collection competes with video as an equal, so a relay whose video leaves little time has more room.
 package headroom
 
 import (
@@ -20,16 +21,22 @@ const (
 	// keep their pages. So it is for half a second's, but in a storm. That begins at stormRate bytes a
 	// second, which is about 300 handshakes, and ends at a quarter of it.
 	stormRate, stormRoom = 64 << 20, 64 << 20
-	looks                = 10 // a second
+	// Once video takes pressedShare of the CPU, and for pressedFor after, there is room for pressedSeconds of
+	// garbage, up to pressedRoom. That outlasts the handshakes of a lost zone's standbys.
+	pressedShare, pressedFor    = 0.6, 15 * looks
+	pressedSeconds, pressedRoom = 32, 128 << 20
+	looks                       = 10 // a second
 )
 
 // Govern sets the collector's pace until ctx ends. It is for a program's main.
-func Govern(ctx context.Context) {
+// load returns the share of the CPU that video takes.
+func Govern(ctx context.Context, load func() float64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
 	g, before, set := governor{}, samples[0].Value.Uint64(), 0
 	for tick := time.Tick(time.Second / looks); ctx.Err() == nil; <-tick {
 		metrics.Read(samples)
+		g.weigh(load())
 		percent, giveBack := g.look(samples[0].Value.Uint64()-before, samples[1].Value.Uint64()+samples[2].Value.Uint64())
 		if percent = max(percent, forMarking(samples[3].Value.Uint64(), samples[1].Value.Uint64())); percent != set {
 			debug.SetGCPercent(percent)
@@ -51,19 +58,36 @@ type governor struct {
 	allocated      [looks]uint64 // at each look of the last second
 	oldest         int
 	storm, swollen bool
+	load           float64 // smoothed
+	pressed        int     // for so many more looks
+	peak           float64 // of the bytes allocated in a second, fading over pressedFor
+}
+
+// weigh takes video's share of the CPU, at each look.
+func (g *governor) weigh(load float64) {
+	g.load += (load - g.load) / 4
+	g.pressed = max(g.pressed-1, 0)
+	if g.load >= pressedShare {
+		g.pressed = pressedFor
+	}
 }
 
 // look returns GOGC, given the bytes that were ever allocated and those in use, and whether there is room to give back.
 func (g *governor) look(allocated, live uint64) (percent int, giveBack bool) {
 	rate := allocated - g.allocated[g.oldest]
 	g.allocated[g.oldest], g.oldest = allocated, (g.oldest+1)%looks
-	room := uint64(1) << bits.Len64(rate/2) / 2 // a power of two, since each change stops the world
+	g.peak = max(float64(rate), g.peak*(1-1.0/pressedFor))
+	room := min(rate/2, stormRoom)
+	if g.pressed > 0 {
+		room = min(uint64(g.peak*pressedSeconds), pressedRoom)
+	}
+	room = uint64(1) << bits.Len64(room) / 2 // a power of two, since each change stops the world
 	if g.storm = rate >= stormRate || g.storm && rate >= stormRate/4; g.storm {
-		room = stormRoom
+		room = max(room, stormRoom)
 	}
 	const leastHeap = 4 << 20 // that Go reckons with
 	percent = max(leastPercent, int(100*room/max(live, leastHeap)))
-	giveBack = g.swollen && percent == leastPercent
+	giveBack = g.swollen && percent == leastPercent && g.pressed == 0 // which takes two collections
 	g.swollen = percent >= 2*leastPercent || g.swollen && !giveBack
 	return percent, giveBack
 }

@@ -39,3 +39,34 @@ func TestAHeapOfSessionsHasMoreRoomThanOneOfVideo(t *testing.T) {
 		t.Errorf("video asks for %d%%, and sessions for %d%%", video, sessions)
 	}
 }
+
+func TestARelayThatIsPressedPutsOffCollecting(t *testing.T) {
+	const mib, live = 1 << 20, 32 << 20
+	var g governor
+	var allocated uint64
+	for _, step := range []struct {
+		rule        string
+		seconds     int
+		load        float64
+		garbage     uint64 // MiB a second
+		least, most uint64 // of room, in MiB
+		givenBack   bool
+	}{
+		{"one that is half busy has no more room than ever", 5, 0.5, 3, 4, 5, false},
+		{"a zone's standbys fit between two collections", 1, 0.8, 8, 128, 128, false},
+		{"a lull changes nothing", 5, 0.4, 8, 128, 128, false},
+		{"without garbage it needs no room, but is not stopped to give any back", 120, 0.8, 0, 4, 5, false},
+		{"that waits for a calm", 16, 0.4, 0, 4, 5, true},
+	} {
+		room, givenBack := uint64(0), false
+		for range step.seconds * looks {
+			allocated += step.garbage * mib / looks
+			g.weigh(step.load)
+			percent, giveBack := g.look(allocated, live)
+			room, givenBack = live*uint64(percent)/100/mib, givenBack || giveBack
+		}
+		if room < step.least || room > step.most || givenBack != step.givenBack {
+			t.Errorf("%s: it has %d MiB, and has given some back: %v", step.rule, room, givenBack)
+		}
+	}
+}

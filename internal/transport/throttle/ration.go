@@ -46,9 +46,17 @@ func (s *Slots) Lagged(by time.Duration) {
 	}
 }
 
-// heldBack reports whether the ration is used up, and then sees to it that those who wait go on later. Hold s.mu.
+// spend counts work against both budgets. Hold s.mu.
+func (s *Slots) spend(work time.Duration) {
+	now := time.Now()
+	s.ration.spend(now, work)
+	s.leftover.spend(now, work)
+}
+
+// heldBack reports whether either budget is used up, and then sees to it that those who wait go on later. Hold s.mu.
 func (s *Slots) heldBack() bool {
-	wait := s.ration.wait(time.Now())
+	now := time.Now()
+	wait := max(s.ration.wait(now), s.leftover.wait(now))
 	if wait > 0 && !s.resuming {
 		s.resuming = true
 		time.AfterFunc(wait, func() {

@@ -27,13 +27,14 @@ type Slots struct {
 	waiting []*Handshake  // by rank
 
 	ration   ration
+	leftover leftover
 	resuming bool // a timer is set for when it allows more
 }
 
 // New returns the slots for half of so many cores.
 func New(cores int) *Slots {
 	slots := max(cores/2, 1)
-	return &Slots{free: slots, rests: cores == 1, ration: ration{slots: slots}}
+	return &Slots{free: slots, rests: cores == 1, ration: ration{slots: slots}, leftover: leftover{cores: cores}}
 }
 
 // Pass waits for a turn, for work that cannot hold a slot and takes about so long. It reports false if ctx ends first.
@@ -46,7 +47,7 @@ func (s *Slots) Pass(ctx context.Context, rank time.Time, work time.Duration) bo
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ration.spend(time.Now(), work)
+	s.spend(work)
 	return true
 }
 
@@ -130,7 +131,7 @@ func (s *Slots) takeBack(h *Handshake) {
 		return
 	}
 	work := min(time.Since(h.since), longestStep)
-	if s.ration.spend(time.Now(), work); s.rests {
+	if s.spend(work); s.rests {
 		s.worked += work
 	}
 	if h.since = (time.Time{}); s.worked < shortestRest {
