@@ -191,7 +191,7 @@ func (s *Server) turnAway(w http.ResponseWriter, r *http.Request, want session.R
 		w.Header().Set("Location", string(refusal.Relay)+r.URL.EscapedPath()+"?"+query.Encode())
 	}
 	status := whip.Status(refusal.Reason, want.Steered)
-	return &problem{status, whip.Problem{Error: cmp.Or(refusal.Detail, http.StatusText(status)), Relay: refusal.Relay}}
+	return &problem{status, whip.Problem{Error: cmp.Or(refusal.Detail, http.StatusText(status)), Relay: refusal.Relay, RetryAfterMs: refusal.RetryAfter.Milliseconds()}}
 }
 
 // describe answers the GET and HEAD with which players ask what a URL is (RFC 9725 §4.1).

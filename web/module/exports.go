@@ -79,9 +79,9 @@ func named(id, connection, size uint32) {
 // ended takes a refusal's HTTP status, or else zero, and reads a better relay and an error.
 //
 //go:wasmexport ended
-func ended(id uint32, now float64, connection, status, size uint32) {
+func ended(id uint32, now float64, connection, status, size, retryAfterMs uint32) {
 	if text := lines(size); status != 0 {
-		players[id].Refused(instant(now), session.ID(connection), int(status), text[len(text)-1], session.Address(text[0]))
+		players[id].Refused(instant(now), session.ID(connection), int(status), text[len(text)-1], session.Address(text[0]), time.Duration(retryAfterMs)*time.Millisecond)
 	} else {
 		players[id].Ended(instant(now), session.ID(connection))
 	}

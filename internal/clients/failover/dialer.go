@@ -25,6 +25,8 @@ const (
 	maxDials = 5
 	// afterRefusal is how soon a relay that said no is asked again, at first.
 	afterRefusal = 150 * time.Millisecond
+	// longestRetry bounds how long a relay can ask to be left alone.
+	longestRetry = 5 * time.Second
 	// A join that one relay has refused more often than this may have long to wait, and
 	// goes on at the pace of one offer at a time, however many relays there are.
 	hopefulRefusals = 4
@@ -84,7 +86,7 @@ type pending struct {
 
 // dialer chooses which relays to offer sessions to, and when.
 type dialer struct {
-	patient bool // the client may be so far away that every handshake outlasts standbyTimeout
+	patient bool // the client may be so far away, or the relays so busy, that a handshake outlasts standbyTimeout
 	contest bool // see Lines.Contest; it ends with the first answer
 
 	shell    session.Shell
@@ -407,7 +409,7 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 	} else if why.Reason != session.Unreachable {
 		d.deniedAt = 0
 	}
-	c.notBefore = now.Add(min(afterRefusal<<min(c.refusals, 8), slowestHedge))
+	c.notBefore = now.Add(max(min(afterRefusal<<min(c.refusals, 8), slowestHedge), min(why.RetryAfter, longestRetry)))
 	c.refusals++
 	d.nextDial, d.turnedAway = 0, d.turnedAway || why.Reason != session.Unreachable
 	if d.joining && why.Reason != session.Unreachable && c.refusals > hopefulRefusals {

@@ -24,15 +24,13 @@ const (
 	// after the standby has been late too, since the link is then at fault.
 	lead, shaken = 2 * probeEvery, 3 * time.Second
 	// When every line's Pings are this late, further relays are dialled.
-	// On a link that has not stumbled for calm, there is less reason to wait.
+	// On a link that has not stumbled for calm, there is less reason to wait. But a relay that says
+	// that it is busy may only be behind, and dials by all its clients would leave the others behind too.
 	allLate, allLateIfCalm, calm = 350 * time.Millisecond, 130 * time.Millisecond, 30 * time.Second
 	// For this long after the active relay is cut off, a refuge is looked for.
 	refugeSearch = 3 * time.Second
 	// A standby this late, while the active line answers, is replaced.
 	standbyDead = 1500 * time.Millisecond
-	// A standby is dialled at a random time in this span, which keeps its
-	// handshake clear of the first keyframe, and a crowd's from coming at once.
-	standbyAfter, standbySpread = 300 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // Lines is all of a client's sessions. Its owner decides when to leave the
@@ -57,7 +55,7 @@ type Lines struct {
 	home      home
 	scattered bool
 	stale     bool // the active line is for an earlier request
-	standbyAt units.Instant
+	turn      standbyTurn
 	lostAt    units.Instant // when an active line last failed, until a queue has followed
 	cutOffAt  units.Instant // when the active relay said that it was cut off
 	stumbled  units.Instant // when a spare line last answered late
@@ -154,7 +152,7 @@ func (ls *Lines) silent(now units.Instant, l *Line) bool {
 	if ls.Jammed(now) && (now.Sub(l.PongAt) < allLate+activeEvery || l.answered == 0 && now.Sub(l.Opened) < leastWait) {
 		return false // its answers only wait in the queue, as those of any other line would
 	}
-	return l.Late(now) >= allLate || l.Late(now) >= allLateIfCalm && now.Sub(ls.stumbled) > calm
+	return l.Late(now) >= allLate || l.Late(now) >= allLateIfCalm && now.Sub(ls.stumbled) > calm && l.Route.SpreadMs == 0
 }
 
 // mayNeed reports whether the client may be about to ask a line's relay for a seat. A Route shows that it has been given one.
@@ -167,7 +165,8 @@ func (ls *Lines) mayNeed(now units.Instant, l *Line) bool {
 // or is left for the owner to close.
 func (ls *Lines) Activate(l *Line) {
 	ls.spares = slices.DeleteFunc(ls.spares, func(s *Line) bool { return s == l })
-	ls.Active, ls.stale, ls.standbyAt = l, false, 0
+	ls.Active, ls.stale = l, false
+	ls.turn.cancel()
 	ls.dialer.settled()
 	ls.reviewHome()
 	l.PingNow()
@@ -175,6 +174,7 @@ func (ls *Lines) Activate(l *Line) {
 
 // Shun keeps standbys off a relay for a while, because it failed or is leaving.
 func (ls *Lines) Shun(now units.Instant, relay session.Address) {
+	ls.turn.faulted = ls.Active == nil || !ls.Active.Route.Leaving
 	if l := ls.Active; l != nil && l.Relay == relay {
 		ls.dialer.jam.outlive(now, l)
 		if !l.Route.Leaving {
@@ -240,6 +240,7 @@ func (ls *Lines) Closed(now units.Instant, id session.ID, why session.Refusal) {
 			ls.dialer.jam.waste(now)
 		}
 		ls.Shun(now, l.Relay)
+		ls.turn.faulted = ls.turn.faulted && now.Sub(l.Opened) >= standbyTimeout // or it was refused a seat, and has had its turn
 		ls.remove(l)
 		return
 	}
@@ -276,12 +277,16 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 		if route.CutOff && !l.Route.CutOff {
 			ls.cutOffAt = now
 		}
+		if route.Dry && !l.Route.Dry {
+			l.driedAt = now
+		}
 		before := l.Route
 		l.Route, ls.dialer.regional = route, route.Regional
 		ls.sendStanding(l)
 		if l == ls.Active && !ls.stale {
 			ls.dialer.prefer(route.Relays)
 			ls.rank()
+			ls.checkSpares(route)
 			if route.Adrift && !route.CutOff || !route.Dry && len(before.Relays) > 0 && before.Relays[0] != ls.dialer.order[0].relay {
 				ls.dialer.pardon() // whatever it did before, the camera is there, or now stands by there
 			}

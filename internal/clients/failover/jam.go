@@ -151,12 +151,14 @@ func (ls *Lines) yield(now units.Instant) {
 	switch {
 	case now >= j.until:
 	case !queued && !j.felt:
-		j.until, ls.standbyAt = 0, 0
+		j.until = 0
+		ls.turn.cancel()
 	case j.inherited:
-		if ls.standbyAt == 0 {
-			ls.standbyAt = now.Add(standbyAfter + time.Duration(ls.random.Int64N(int64(lastingSpread))))
-		}
-	case queued && now.Sub(j.since) < jamLasts, ls.standbyAt == 0:
-		ls.standbyAt = now.Add(standbyAfter + time.Duration(ls.random.Int64N(int64(jamSpread))))
+		ls.turn.draw(now, ls.random, lastingSpread)
+	case queued && now.Sub(j.since) < jamLasts:
+		ls.turn.cancel()
+		fallthrough
+	default:
+		ls.turn.draw(now, ls.random, jamSpread)
 	}
 }

@@ -50,6 +50,7 @@ type Line struct {
 	answered, runStart units.Instant
 	waiting            units.Instant // when the first Ping after answered was sent, or zero
 	returned           units.Instant // when it opened, if its relay had failed before that
+	driedAt            units.Instant // when its Route last turned Dry
 	standing           control.Standing
 	untold             int // how many more times to send Standing
 

@@ -57,7 +57,8 @@ func (ls *Lines) gauge(now units.Instant, l *Line, before units.Instant, pong co
 	own := now.Sub(sent) - l.quickest - queueDown // the next relay may only be further away
 	if own >= stampedeQueue && !pong.Held && ls.lostAt != 0 && now.Sub(ls.lostAt) < stampede {
 		ls.dialer.jam.confirm(now)
-		ls.lostAt, ls.standbyAt = 0, 0
+		ls.lostAt = 0
+		ls.turn.cancel()
 	}
 	switch l.onset.observe(now, queue, pong.Held); {
 	case queue < limit:

@@ -1,8 +1,6 @@
 package failover
 
 import (
-	"time"
-
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -96,19 +94,19 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 		ls.closeSpares(ls.spares[0])
 	}
 	ls.yield(now)
-	ls.dialer.patient = ls.Grace > 0
+	ls.dialer.patient = ls.Grace > 0 || ls.Active.Route.SpreadMs > 0
 	want := ls.dialer.standbyFor(now, ls.Active, ls.Spare(func(*Line) bool { return true }))
+	dialling := ls.dialer.keepOnly(now, want)
 	if want == "" {
-		ls.standbyAt = 0
-	} else if ls.standbyAt == 0 {
-		ls.standbyAt = now.Add(standbyAfter + time.Duration(ls.random.Int64N(int64(standbySpread))))
+		ls.turn.cancel()
+		return units.Never
 	}
-	urgent := ls.Active.Route.Leaving || ls.Active.Route.Dry
-	if !ls.dialer.keepOnly(now, want) && want != "" && (now >= ls.standbyAt || urgent) {
+	ls.turn.draw(now, ls.random, standbySpread)
+	if due := ls.standbyDue(now); now < due {
+		return due
+	}
+	if !dialling {
 		ls.dialer.dialStandby(now, want)
-	}
-	if ls.standbyAt > now {
-		return ls.standbyAt
 	}
 	return units.Never
 }

@@ -114,10 +114,10 @@ func (p *Player) Ended(now units.Instant, connection session.ID) {
 	p.carriers.ended(now, connection, session.Refusal{Reason: session.Ended}, false)
 }
 
-// Refused says that a relay has answered with an HTTP status, an error, and perhaps a better relay.
-func (p *Player) Refused(now units.Instant, connection session.ID, status int, detail string, better session.Address) {
+// Refused says that a relay has answered with an HTTP status, an error, and perhaps a better relay or a time to wait.
+func (p *Player) Refused(now units.Instant, connection session.ID, status int, detail string, better session.Address, retryAfter time.Duration) {
 	const badRequest = 400 // as a relay of another version says of a carrier that it does not know
-	p.carriers.ended(now, connection, session.Refusal{Reason: session.ReasonOf(status), Relay: better, Detail: detail}, status == badRequest)
+	p.carriers.ended(now, connection, session.Refusal{Reason: session.ReasonOf(status), Relay: better, Detail: detail, RetryAfter: retryAfter}, status == badRequest)
 }
 
 // Receive takes a datagram, which is valid until it returns.

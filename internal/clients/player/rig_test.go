@@ -104,7 +104,7 @@ func (r *rig) Dial(carrier Carrier, _ session.Address, _ session.Request) sessio
 	}
 	switch step(ms, Offered); {
 	case r.status != 0:
-		r.after(roundTrip, func() { r.Refused(r.now, id, r.status, r.detail, "") })
+		r.after(roundTrip, func() { r.Refused(r.now, id, r.status, r.detail, "", 0) })
 	case carrier == WebSocket:
 		step(2*roundTrip, Ready)
 	default:

@@ -212,7 +212,7 @@ func (b *browser) Dial(_ player.Carrier, name session.Address, request session.R
 	if status := l.refusal; status != 0 {
 		w.cross(l, oneWay, func() {
 			w.Stepped(w.now, l.id, player.Offered)
-			w.Refused(w.now, l.id, status, "no", l.better)
+			w.Refused(w.now, l.id, status, "no", l.better, 0)
 		})
 		return l.id
 	}

@@ -72,6 +72,7 @@ func ParseRoute(body []byte) (r Route, err error) {
 		tinyjson.Bool("leaving", &r.Leaving),
 		tinyjson.Bool("cut_off", &r.CutOff),
 		tinyjson.Bool("regional", &r.Regional),
+		tinyjson.Int("spread_ms", &r.SpreadMs),
 	})
 	return r, err
 }

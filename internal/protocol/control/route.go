@@ -26,6 +26,9 @@ type Route struct {
 	CutOff bool `json:"cut_off,omitempty"`
 	// Regional says that some relays are in other regions, and would keep a viewer who came to them first.
 	Regional bool `json:"regional,omitempty"`
+	// SpreadMs says that the relay is busy. A client that has lost a line to a fault then dials its next standby
+	// at a random time within so many milliseconds, since a whole zone's clients may need one.
+	SpreadMs int `json:"spread_ms,omitempty"`
 }
 
 // Standing tells a relay where a client's other session is. A standby's relay

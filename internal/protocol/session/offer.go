@@ -119,6 +119,8 @@ type Refusal struct {
 	Reason Reason
 	Relay  Address // where to go instead, if the relay knows
 	Detail string  // for a person
+	// RetryAfter, if set, is how long a relay that is short of CPU asks to be left alone.
+	RetryAfter time.Duration
 }
 
 // Terms is what the offer and its answer agreed.

@@ -300,5 +300,5 @@ func refusal(response *http.Response, body []byte) *session.Refusal {
 
 func (p Problem) refusal(status int) *session.Refusal {
 	better, _ := ParseAddress(string(p.Relay))
-	return &session.Refusal{Reason: session.ReasonOf(status), Relay: better, Detail: p.Error}
+	return &session.Refusal{Reason: session.ReasonOf(status), Relay: better, Detail: p.Error, RetryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond}
 }

@@ -89,6 +89,8 @@ func Request(role session.Role, camera string, query url.Values) session.Request
 type Problem struct {
 	Error string          `json:"error"`
 	Relay session.Address `json:"relay,omitempty"` // a better one to ask
+	// RetryAfterMs is a session.Refusal's RetryAfter.
+	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
 }
 
 // Status returns the HTTP status that tells a client of a refusal.
