@@ -12,6 +12,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -40,12 +41,18 @@ type Load struct {
 	Room int `json:"room"`
 	// ShortOfCPU says that it refuses every viewer's offer, whatever seats it has.
 	ShortOfCPU bool `json:"short_of_cpu,omitempty"`
+	// CPUUsed is how many cores its video takes, and CPULimit how many that may take. Both are zero if it does not measure them.
+	CPUUsed  float64 `json:"cpu_used,omitempty"`
+	CPULimit float64 `json:"cpu_limit,omitempty"`
 	// CutOff says that it can reach no other relay, though the Bus may still hear it.
 	CutOff bool `json:"cut_off,omitempty"`
 	// Zone is where it is, if it has been told. Weight is then its share of the region's cameras: the seats of all its loops.
 	Zone   placement.Zone `json:"zone,omitempty"`
 	Weight int            `json:"weight,omitempty"`
 }
+
+// RoundCores rounds a number of cores to hundredths, which keeps beats and reports short.
+func RoundCores(cores float64) float64 { return math.Round(cores*100) / 100 }
 
 // announcement is the one message on the Bus.
 type announcement struct {

@@ -25,6 +25,9 @@ const (
 	// If they saturate a loop again, they are kept relapseMargin short of as many. That margin shrinks to nothing over relapseFor.
 	relapseMargin, relapseFor = 0.3, time.Minute
 
+	// Unless they surge, cameras are shed once the loop has been overloaded for so long. That is before any viewer is sent away.
+	shedCamerasAfter = dropAfter
+
 	meterWindow, firstWindow = 250 * time.Millisecond, 100 * time.Millisecond
 )
 
@@ -84,7 +87,7 @@ func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration, share floa
 	surged := r.surged(now, elapsed, share)
 	if surged >= surgeAfter {
 		kept = math.Pow(surgeKept, surged.Seconds()/surgeAfter.Seconds())
-	} else if now.Sub(o.copedAt) < collapsedAfter && now.Sub(o.calmAt) < shedAfter || now.Sub(r.lag.stalledAt) > caughtUp {
+	} else if now.Sub(o.calmAt) < shedCamerasAfter {
 		return
 	}
 	h, load, sources := r.dearestPublisher(now)
@@ -102,7 +105,7 @@ func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration, share floa
 		}
 	}
 	if load > enough && surged >= media.Deadline && o.depth < deepest {
-		o.depth, o.shedAt, o.pressedAt = deepest, now, now
+		o.depth, o.shedAt = deepest, now
 	}
 	r.closeCondemned(now)
 }
@@ -123,7 +126,7 @@ func (r *Relay) giveBack(now units.Instant, h *holder, s *source, surging bool) 
 	if surging {
 		surge.waryUntil = now.Add(2 * relapseFor)
 	}
-	g.at, g.load, r.strain.overload.regainedUntil = now, max(g.load, s.intake.packets.load(now), cameraLoop), now.Add(easyFor)
+	g.at, g.load = now, max(g.load, s.intake.packets.load(now), cameraLoop)
 	r.counts.Refused++
 	r.condemn(s.id)
 }

@@ -46,10 +46,24 @@ type lag struct {
 	viewerHeard units.Instant
 	usualGap    time.Duration // between datagrams from any viewer
 
-	stalled   time.Duration // a decaying sum
-	stalledAt units.Instant
-	wokeAt    units.Instant // from a stall so long that others may have given the relay up
-	now       units.Instant
+	stalled       time.Duration // a decaying sum
+	stalledAt     units.Instant
+	lost, longest time.Duration // see takeStalls
+	wokeAt        units.Instant // from a stall so long that others may have given the relay up
+	now           units.Instant
+}
+
+// stalls is what a loop has lost to them since it was last asked.
+type stalls struct {
+	total   time.Duration
+	longest time.Duration // of them, or of the waits of its datagrams
+	last    units.Instant // when the newest ended, however long ago
+}
+
+func (l *lag) takeStalls() stalls {
+	taken := stalls{l.lost, l.longest, l.stalledAt}
+	l.lost, l.longest = 0, 0
+	return taken
 }
 
 type span struct{ from, until units.Instant }
@@ -106,6 +120,7 @@ func (r *Relay) noteLag(now, arrived units.Instant) {
 	}
 	if now.Sub(arrived) >= stall {
 		l.note(arrived, now)
+		l.longest = max(l.longest, now.Sub(arrived))
 	}
 	if r.feeds >= chorus && l.hushed(now) && now.Sub(l.until) >= stall {
 		l.note(now.Add(-stall), now)
@@ -142,8 +157,10 @@ func (r *Relay) stalled(from, until units.Instant) {
 	if r.counts.Stalls++; until.Sub(from) > goneAfter {
 		l.wokeAt = until
 	}
+	lost := until.Sub(max(from, l.stalledAt))
+	l.lost, l.longest = l.lost+lost, max(l.longest, until.Sub(from))
 	// One long pause says little about the load that follows it.
-	l.stalled = l.decayed(until) + min(until.Sub(max(from, l.stalledAt)), lagMemory/4)
+	l.stalled = l.decayed(until) + min(lost, lagMemory/4)
 	l.stalledAt = until
 }
 
@@ -152,8 +169,6 @@ func (l *lag) decayed(now units.Instant) time.Duration {
 }
 
 func (l *lag) behind() bool { return l.decayed(l.now).Seconds() > behindShare*lagMemory.Seconds() }
-
-func (l *lag) swamped() bool { return l.decayed(l.now).Seconds() > swampedShare*lagMemory.Seconds() }
 
 // recent returns the length of the newest span, unless it is long past.
 func (l *lag) recent(now units.Instant) time.Duration {

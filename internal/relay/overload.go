@@ -1,84 +1,134 @@
 package relay
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// Admission cannot help a relay whose host takes CPU away from the viewers that it has. All their pictures
-// would stop, so a loop that stays saturated lowers some to the middle layer, then to the base, and at last
-// sends them to their standbys, or just away. It gives the layers back far more slowly.
+// Admission cannot help a relay whose host takes CPU away, or that a lost zone has left with too many viewers. All their
+// pictures would stop, so a loop that falls behind lowers some to the middle layer, then to the base, and at last
+// sends them to their standbys, or just away. It takes layers by how late it is, and gives them back by how much room it has.
 const (
-	// A loop is saturated over one share of its time or of the cores, if it is behind too, and at ease under the other.
-	saturated, atEase = 0.88, 0.78
-	// It waits so long in either state before it acts. A crowd that climbs saturates it too, and that passes.
-	shedAfter, restoreAfter = 2 * time.Second, 5 * time.Second
-	// It then changes so many layers a second, for each of its viewers.
-	shedRate, restoreRate = 0.25, 0.05
-	// handOnRate is the share of its viewers that it sends away in a second, once they have had no more than the base for handOnAfter.
-	handOnRate, handOnAfter = 0.1, 3 * time.Second
-	// One that has been swamped for collapsedAfter has next to no pictures left to spare. It takes all layers at collapseRate, and
-	// dropAfter later, when the base layer's keyframes have come, drops that share of its viewers a second, with a standby or without.
-	collapsedAfter, collapseRate = 400 * time.Millisecond, 5.0
-	dropAfter, dropRate          = 1200 * time.Millisecond, 0.3
-	// The collapse is over as soon as it has not stalled for caughtUp. Its means are seconds behind that.
-	caughtUp = 150 * time.Millisecond
-	// A loop's share leaves out its wait for a core before each turn. So one that is swamped sheds from this share on.
+	// Stalls are averaged over stallMemory. A loop keeps up while they take under steadyShare of its time.
+	stallMemory, steadyShare = 500 * time.Millisecond, 0.15
+	// A loop is overloaded if it is behind while it works for this share of its time or of the cores.
+	saturated = 0.88
+	// That share leaves out its wait for a core before each turn. So one that is swamped is overloaded from this share on.
 	involved = 0.5
-	// One that has kept up for idleAfter, at under this share, has its CPU back. It admits those who insist, and restores as fast as it sheds.
-	// It must not have stalled for unstalled either: a scheduler favours a thread that mostly sleeps, but only while it does.
-	idle, idleAfter, unstalled = 0.3, 500 * time.Millisecond, time.Second
+	// Turns grow longer and cheaper as a loop fills, so it may stay a little late for good. That costs no frame, and lower layers would cost keyframes.
+	harmless = 40 * time.Millisecond
+	// It takes one layer a second from each of its viewers for each lateForALayer that it is late, up to fastestShed.
+	lateForALayer, fastestShed = 40 * time.Millisecond, 5.0
+	// dropAfter the last layer has gone, the base layer's keyframes have come. It then sends dropRate of its viewers
+	// a second to standbys that have room. If it is swamped, it drops those who have none too.
+	dropAfter, dropRate = 1200 * time.Millisecond, 0.3
+	// For shutFor after that it takes nobody, or those whom it has sent away would come straight back.
+	shutFor = 5 * time.Second
+	// An overload is over as soon as the loop has not stalled for caughtUp. Its means are a second behind that.
+	caughtUp = 150 * time.Millisecond
+	// Once it has kept up for unstalled, it gives back restoreGain layers a second for each unit of its time that is left, up to fastestRestore.
+	// A viewer's climb takes a second or two to show in the load, so any faster would overshoot.
+	unstalled, restoreGain, fastestRestore = time.Second, 1.7, 0.4
+	// Those two rates suit viewers of the top layer. Where most have less, a layer saves less, and both are up to mostHaste times as fast.
+	mostHaste = 3.0
+	// A loop that is overloaded again within relapseWithin had less room than it measured. Each time, it leaves
+	// cautionStep more of its time unused, up to mostCaution. A step is forgotten over cautionLasts.
+	relapseWithin, cautionStep, mostCaution, cautionLasts = 5 * time.Second, 0.1, 0.3, time.Minute
+	// One that has kept up for idleAfter, at under this share, has its CPU back. It must not have stalled for
+	// unstalled either: a scheduler favours a thread that mostly sleeps, but only while it does.
+	idle, idleAfter = 0.3, 500 * time.Millisecond
 
 	deepest = media.MaxLayers - 1
 )
 
 // overload is how far a loop has lowered its viewers' layers.
 type overload struct {
-	depth             float64       // layers, on average
-	calmAt, pressedAt units.Instant // when it was last not saturated, and last not at ease
-	shedAt            units.Instant // when it last had more to shed, or no need to
-	copedAt           units.Instant // when it was last not swamped
-	owed              float64       // viewers to send away
-	busyAt            units.Instant // when it was last not idle
-	relieved          bool          // it has been idle for idleAfter
-	regainedUntil     units.Instant // it has shed cameras, which do not come back with the layers, and so restores as fast
+	depth      float64       // layers, on average
+	stalled    float64       // the share of its time, over stallMemory
+	caution    float64       // the share that it leaves unused when it gives layers back
+	haste      float64       // see mostHaste; as of when none was lowered
+	calmAt     units.Instant // when it was last not overloaded
+	unsteadyAt units.Instant // when it last did not keep up
+	shedAt     units.Instant // when it last had more to shed, or no need to
+	restoredAt units.Instant // when it last gave some back, until it is next overloaded
+	owed       float64       // viewers to send away
+	shutUntil  units.Instant
+	busyAt     units.Instant // when it was last not idle
+	relieved   bool          // it has been idle for idleAfter
 }
 
-// shed acts on the share of its loop or of the cores that the relay has used in the last second.
-func (r *Relay) shed(now units.Instant, elapsed time.Duration, share float64) {
-	o, seconds := &r.strain.overload, min(elapsed, time.Second).Seconds()
-	if share < saturated && (share < involved || !r.lag.swamped()) || !r.lag.behind() || now.Sub(r.lag.stalledAt) > lagMemory/4 {
-		o.calmAt, o.shedAt = now, now
+// period is what a loop has measured since the shell's last report.
+type period struct {
+	elapsed       time.Duration
+	share, lately float64 // of its time or of the cores: in this period, and over the last second
+	sent          float64 // to each viewer, as a share of the top layer
+	stalls
+}
+
+// weigh takes a period, and reports whether the loop is overloaded.
+func (o *overload) weigh(now units.Instant, p period) bool {
+	if o.depth == 0 {
+		o.haste = 1 / min(max(cmp.Or(p.sent, 1), 1/mostHaste), 1)
 	}
-	if share > atEase || o.calmAt != now {
-		o.pressedAt = now
+	// One long pause says little about the load that follows it.
+	weight := min(p.elapsed, caughtUp).Seconds() / stallMemory.Seconds()
+	o.stalled += weight * (min(p.total.Seconds()/p.elapsed.Seconds(), 1) - o.stalled)
+	if o.stalled >= steadyShare && p.total > 0 {
+		o.unsteadyAt = now
 	}
-	if o.calmAt == now || !r.lag.swamped() || now.Sub(r.lag.stalledAt) > caughtUp {
-		o.copedAt = now
-	}
-	if share >= idle || r.lag.behind() {
+	if p.lately >= idle || o.stalled >= behindShare {
 		o.busyAt = now
 	}
-	before, collapsed := o.depth, now.Sub(o.copedAt) >= collapsedAfter
-	switch o.relieved = now.Sub(o.busyAt) >= idleAfter && now.Sub(r.lag.stalledAt) >= unstalled; {
-	case o.relieved, now < o.regainedUntil && now.Sub(o.pressedAt) >= unstalled:
-		o.depth = max(o.depth-shedRate*seconds, 0)
-	case now.Sub(o.pressedAt) >= restoreAfter:
-		o.depth = max(o.depth-restoreRate*seconds, 0)
-	case collapsed && o.depth < deepest:
-		o.depth, o.shedAt = min(o.depth+collapseRate*seconds, deepest), now
-	case collapsed && now.Sub(o.shedAt) >= dropAfter:
-		o.owed = min(o.owed, 1) + dropRate*seconds*float64(r.feeds)
-		r.handOn(now)
-		r.dropViewers()
-	case now.Sub(o.calmAt) < shedAfter:
+	o.relieved = now.Sub(o.busyAt) >= idleAfter && now.Sub(p.last) >= unstalled
+
+	behind := p.total > 0 && p.longest >= harmless && p.lately >= involved && o.stalled >= behindShare
+	if behind && (p.share >= saturated || o.swamped()) {
+		return true
+	}
+	o.calmAt, o.shedAt = now, now
+	return false
+}
+
+// swamped reports whether few frames leave in time.
+func (o *overload) swamped() bool { return o.stalled >= swampedShare }
+
+// lower takes layers, by how late the loop has been.
+func (o *overload) lower(now units.Instant, p period) {
+	if o.restoredAt != 0 && now.Sub(o.restoredAt) < relapseWithin {
+		o.caution = min(o.caution+cautionStep, mostCaution)
+	}
+	rate := min(o.haste*p.longest.Seconds()/lateForALayer.Seconds(), fastestShed)
+	o.depth, o.shedAt, o.restoredAt = min(o.depth+rate*p.seconds(), deepest), now, 0
+}
+
+// restore gives layers back, by how much room the loop has.
+func (o *overload) restore(now units.Instant, p period) {
+	o.caution = max(o.caution-cautionStep*p.seconds()/cautionLasts.Seconds(), 0)
+	left := full.loop - o.caution - p.lately
+	if o.depth > 0 && left > 0 && now.Sub(o.unsteadyAt) >= unstalled {
+		o.depth, o.restoredAt = max(o.depth-min(o.haste*restoreGain*left, fastestRestore)*p.seconds(), 0), now
+	}
+}
+
+func (p period) seconds() float64 { return min(p.elapsed, time.Second/3).Seconds() }
+
+// shed acts on a period.
+func (r *Relay) shed(now units.Instant, p period) {
+	o := &r.strain.overload
+	before := o.depth
+	switch {
+	case !o.weigh(now, p):
+		o.restore(now, p)
 	case o.depth < deepest:
-		o.depth, o.shedAt = min(o.depth+shedRate*seconds, deepest), now
-	case now.Sub(o.shedAt) >= handOnAfter:
-		o.owed = min(o.owed, 1) + handOnRate*seconds*float64(r.feeds)
-		r.handOn(now)
+		o.lower(now, p)
+	case now.Sub(o.shedAt) >= dropAfter:
+		o.owed, o.shutUntil = min(o.owed, 1)+dropRate*p.seconds()*float64(r.feeds), now.Add(shutFor)
+		if r.handOn(now); o.swamped() {
+			r.dropViewers()
+		}
 	}
 	if before == 0 && o.depth == 0 {
 		return

@@ -1,10 +1,10 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -18,10 +18,11 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 		needs              float64 // of the loop, with all on the top layer
 		lasts              time.Duration
 		room               int    // at their standby
-		onTop, stay, later [2]int // least and most; later is those on top after a minute at ease
+		onTop, stay, later [2]int // least and most; later is those on top after 10 s at ease
 	}{
 		{"a full loop that keeps up lowers nobody", 0.95, 20 * time.Second, 100, [2]int{100, 100}, [2]int{100, 100}, [2]int{100, 100}},
-		{"nor does a moment's overload", 1.2, 3 * time.Second, 100, [2]int{100, 100}, [2]int{100, 100}, [2]int{100, 100}},
+		{"nor does a moment's overload", 1.2, 300 * ms, 100, [2]int{100, 100}, [2]int{100, 100}, [2]int{100, 100}},
+		{"one that would cost frames lowers layers within a second", 1.2, time.Second, 100, [2]int{0, 50}, [2]int{100, 100}, [2]int{100, 100}},
 		{"one that lasts lowers layers, and sends nobody away", 1.2, 20 * time.Second, 100, [2]int{0, 50}, [2]int{100, 100}, [2]int{100, 100}},
 		{"if the base is too much, some go to their standbys", 2.6, 25 * time.Second, 100, [2]int{0, 0}, [2]int{50, 76}, [2]int{50, 76}},
 		{"if those have no room, as many are dropped, so that the rest have a picture", 2.6, 25 * time.Second, 0, [2]int{0, 0}, [2]int{50, 76}, [2]int{50, 76}},
@@ -46,6 +47,9 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 				}
 				b.hear(next, tc.room)
 				b.Worked(b.now, session.Work{Loop: min(share, 1)})
+				if lowered := func(w *watcher) bool { return o.ceiling(w) < deepest }; b.room() > 0 && slices.ContainsFunc(c.watchers, lowered) {
+					t.Fatalf("%s: it has room for newcomers while its viewers are lowered", tc.rule)
+				}
 			}
 			return onTop
 		}
@@ -60,11 +64,72 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 				t.Errorf("%s: it takes back those whom it has just sent away", tc.rule)
 			}
 		}
-		if work(3*time.Second, 0.5); onTop < viewers && b.room() > 0 {
-			t.Errorf("%s: it has room for newcomers while its viewers are lowered", tc.rule)
+		if later := work(10*time.Second, 0.5); later < tc.later[0] || later > tc.later[1] {
+			t.Errorf("%s: 10 s after it, %d are on the top layer", tc.rule, later)
 		}
-		if later := work(time.Minute, 0.5); later < tc.later[0] || later > tc.later[1] || b.room() <= 0 {
-			t.Errorf("%s: a minute after it, %d are on the top layer, and there is room for %d", tc.rule, later, b.room())
+		if work(53*time.Second, 0.5); b.room() <= 0 {
+			t.Errorf("%s: a minute after it, there is no room", tc.rule)
+		}
+	}
+}
+
+// laden is a loop whose work follows its viewers' layers as a real one's does: a fall shows once a keyframe
+// has come, and a climb once it has been probed for. What it cannot do in time waits.
+type laden struct {
+	*bench
+	saves   float64 // the share of its work that the base layer would
+	hidden  float64 // the share of its time that the host takes without its measuring that
+	depths  []float64
+	backlog time.Duration
+	worst   time.Duration
+	swings  int // from giving layers back to taking them
+	rising  bool
+}
+
+// work has the loop need a share of its time while nobody is lowered.
+func (l *laden) work(d time.Duration, needs float64) {
+	const fall, climb = 2, 15 // periods
+	for range d / (100 * ms) {
+		depth := l.lowered()
+		if n := len(l.depths); n > 0 && depth != l.depths[n-1] {
+			if depth > l.depths[n-1] && l.rising {
+				l.swings++
+			}
+			l.rising = depth < l.depths[n-1]
+		}
+		l.depths = append(l.depths, depth)
+		n := len(l.depths)
+		share := needs * (1 - slices.Max(l.depths[max(n-climb, 0):max(n-fall, 1)])*l.saves/deepest)
+		l.counts.Feeds.Video += viewerRate.Times(4 * l.saves * l.saves).In(100 * ms) // a quarter of the top layer saves a quarter
+		l.backlog = max(l.backlog+time.Duration((share+l.hidden-1)*float64(100*ms)), 0)
+		if l.run(100 * ms); l.backlog > 0 {
+			l.worst, share = max(l.worst, l.backlog), 1-l.hidden
+			for i := range 5 {
+				until := l.now.Add(-time.Duration(4-i) * 20 * ms)
+				l.Delayed(until.Add(-l.backlog), until)
+			}
+		}
+		l.Worked(l.now, session.Work{Loop: share})
+	}
+}
+
+func TestLayersGoBeforeFramesWithoutSwingingAndAreSoonBack(t *testing.T) {
+	for _, tc := range []struct {
+		needs, saves, hidden float64
+		swings               int // in the first minute; the second may have one
+	}{{1.05, 0.5, 0, 0}, {1.2, 0.5, 0, 0}, {1.4, 0.5, 0, 0}, {1.05, 0.25, 0, 0}, {1, 0.5, 0.3, 3}} {
+		l := &laden{bench: newBench(1000), saves: tc.saves, hidden: tc.hidden}
+		l.work(30*time.Second, 0.6)
+		if l.work(time.Minute, tc.needs); l.worst > 300*ms || l.swings > tc.swings || l.backlog > 0 {
+			t.Errorf("%+v: it was %v behind, is %v behind, and swung %d times", tc, l.worst, l.backlog, l.swings)
+		}
+		l.swings = 0
+		if l.work(time.Minute, tc.needs); l.swings > 1 || l.lowered() == deepest {
+			t.Errorf("%+v: it swung %d times more, and takes %v layers", tc, l.swings, l.lowered())
+		}
+		l.hidden = 0
+		if l.work(8500*ms, 0.55-tc.hidden/2); l.lowered() > 0 { // which leaves time for the last to climb
+			t.Errorf("%+v: with room again, it still takes %v layers", tc, l.lowered())
 		}
 	}
 }
@@ -133,9 +198,6 @@ func TestASwampedLoopSoonDropsViewers(t *testing.T) {
 
 // All its viewers are dark meanwhile. Had it died, they would have a picture by then.
 func TestASwampedLoopDropsViewersWithinAFailoversTime(t *testing.T) {
-	if testkit.KnownBug(t, `it kept all for [345]`) {
-		return
-	}
 	if took := timeToDropAViewer(t); took > 3*time.Second {
 		t.Errorf("it kept all for %v", took)
 	}

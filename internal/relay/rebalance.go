@@ -52,6 +52,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	if failing || !self.Open || r.reach.cutOff || r.lag.behind() {
 		r.calm.troubled = now
 	}
+	r.keepCPU(now)
 	cameras, standbys := r.camerasByName(), fleet.Near(self.Zone).Standbys(self)
 	for _, c := range cameras {
 		c.reviewExposure(now, standbys)
@@ -59,6 +60,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	quiet := now.Sub(max(r.calm.troubled, r.calm.changedAt(now, r.cluster.Version())))
 	if quiet >= reseatAfter {
 		r.reseatStandbys(now, standbys, cameras)
+		r.evenOutStandbys(now, standbys, cameras)
 	}
 	if quiet < urgentAfter {
 		return next
@@ -220,7 +222,7 @@ func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, came
 	given := map[session.Address]int{}
 	for _, c := range cameras {
 		from := r.describe(now, c.standby)
-		if from.Room >= 0 || c.seated == 0 || now < c.reseatUntil || c.move.to != "" || !c.flowing(now) || c.moving(now) {
+		if from.Room >= 0 || !c.mayReseat(now) {
 			continue
 		}
 		unseated := float64(-from.Room) / float64(max(from.Free-from.Room, 1))
@@ -230,6 +232,12 @@ func (r *Relay) reseatStandbys(now units.Instant, standbys placement.Fleet, came
 			given[c.standby] += c.seated
 		}
 	}
+}
+
+// mayReseat reports whether the camera has viewers, and nothing else is deciding where they stand by.
+func (c *camera) mayReseat(now units.Instant) bool {
+	settled := now >= c.reseatUntil && c.move.to == "" && !c.moving(now)
+	return c.seated > 0 && c.flowing(now) && settled
 }
 
 // reviewExposure names another standby to each viewer that has long stood by in this zone. One that the first relay of its Route

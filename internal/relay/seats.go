@@ -40,7 +40,7 @@ func (r *Relay) room() int {
 	if r.lag.behind() || r.reach.cutOff {
 		return 0
 	}
-	return min(r.free()-r.seats.backing.most(), r.spare(roomy))
+	return min(r.free()-r.seats.backing.most(), r.spare(roomy), r.roomBesideKeptCPU())
 }
 
 // sit gives the viewer a seat in place of the promise of one, and reports whether there was one.

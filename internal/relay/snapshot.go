@@ -113,6 +113,7 @@ func (r *Relay) Load() Load {
 		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(), CutOff: r.reach.cutOff,
 		ShortOfCPU: r.short(true),
 	}
+	load.CPUUsed, load.CPULimit = r.cpu()
 	if r.zoned() {
 		load.Zone, load.Weight = r.config.Zone, r.config.Capacity
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -41,12 +42,13 @@ const (
 // strain is how near the relay is to having no time left. A shell that has no such
 // limit never calls Worked, and then nothing is held back.
 //
-// Every viewer is provided for as if on the top layer, since any link may come to
-// carry it, and a climb sends about as much.
+// A viewer costs what it is measured to. Only a newcomer is provided for as if on the top layer,
+// since its link may turn out to carry that, and a climb sends about as much.
 type strain struct {
 	at       units.Instant
 	sent     feed.Counts // by then
 	means    [len(memories)]mean
+	settled  settled
 	trains   probe.Quota
 	overload overload
 	surge    surge
@@ -61,6 +63,25 @@ type mean struct {
 	session.Work
 	seated, video, padding float64
 }
+
+// settled counts the viewers who have had time to climb, as the fewest that were seated in any of the last settleSeconds.
+type settled struct {
+	fewest [settleSeconds]int // in each second, by its number
+	second int64
+}
+
+// settleSeconds is how long a viewer may take to find its layer, with a second or two for the measure to show that.
+const settleSeconds = 12
+
+func (s *settled) note(now units.Instant, seated int) {
+	second := int64(time.Duration(now) / time.Second)
+	if second != s.second {
+		s.second, s.fewest[second%settleSeconds] = second, seated
+	}
+	s.fewest[second%settleSeconds] = min(s.fewest[second%settleSeconds], seated)
+}
+
+func (s *settled) count() float64 { return float64(slices.Min(s.fewest[:])) }
 
 // meanWeight returns how much a period counts in a mean. One long pause says little about the load that follows it.
 func meanWeight(elapsed, memory time.Duration) float64 {
@@ -89,6 +110,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 		m.padding += weight * (padding - m.padding)
 	}
 	s.at, s.sent = now, sent
+	s.settled.note(now, r.seated)
 
 	share, lately, used := work.Loop, s.means[0].Loop, 0.0
 	for _, l := range r.loops {
@@ -99,20 +121,23 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 			share = max(share, (used-s.means[0].Cores+work.Cores)/cores)
 		}
 	}
-	if r.shed(now, elapsed, lately); s.overload.relieved && s.overload.depth > 0 {
+	r.shed(now, period{elapsed, share, lately, s.means[0].video / max(s.means[0].seated, 1), r.lag.takeStalls()})
+	if s.overload.relieved && s.overload.depth > 0 {
 		s.means[1] = s.means[0] // what it measured while it waited for its core says nothing of the load now
 	}
 	r.shedCameras(now, elapsed, share)
+	r.pressure.note(now, lately)
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
 	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0, share >= full.loop || r.loopsOnMost() && work.Cores >= noRest)
 }
 
-// expected returns the load once all who are let in are sent the top layer.
+// expected returns the load once all newcomers are sent the top layer.
 func (r *Relay) expected() (w session.Work) {
 	seated := float64(r.seated)
+	newcomers := max(seated-r.strain.settled.count(), 0)
 	for _, m := range r.strain.means {
 		// Only those who have left make it less than it has been.
-		more := max(seated-m.video-m.padding, min(seated-m.seated, 0))
+		more := max(min(seated-m.video-m.padding, newcomers), min(seated-m.seated, 0))
 		w = session.Work{Loop: max(w.Loop, m.Loop+more*viewerLoop), Cores: max(w.Cores, m.Cores+more*viewerCores)}
 	}
 	return w
@@ -137,7 +162,15 @@ func (r *Relay) spare(l limit) int {
 			viewers = min(viewers, 0)
 		}
 	}
+	if r.sheddingViewers() {
+		viewers = min(viewers, 0)
+	}
 	return int(viewers)
+}
+
+// sheddingViewers reports whether some loop has lately sent viewers away.
+func (m *machine) sheddingViewers() bool {
+	return slices.ContainsFunc(m.loops, func(l *Relay) bool { return l.strain.at < l.strain.overload.shutUntil && !l.strain.overload.relieved })
 }
 
 // loopsOnMost reports whether most of the relay's cores have a loop at work.

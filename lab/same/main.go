@@ -81,7 +81,7 @@ func (b build) report(file string) (report any, err error) {
 	if err != nil {
 		return nil, err
 	}
-	key := sha256.Sum256(fmt.Appendf(nil, "%x %q %q %s", b.digest, os.Getenv("STEADYCAST_SALT"), file, text))
+	key := sha256.Sum256(fmt.Appendf(nil, "%x %q %q %s", b.digest, []string{os.Getenv("STEADYCAST_SALT"), os.Getenv("STEADYCAST_BUSY")}, file, text))
 	kept := filepath.Join(b.cache, fmt.Sprintf("%x.json", key))
 	if _, err := os.Stat(kept); err != nil {
 		if err := b.simulate(file, kept); err != nil {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -119,12 +120,28 @@ func (r *relay) setWallClock() {
 	r.process.SetWallClock(r.now(), wallZero.Add(r.Now()+r.wallError))
 }
 
+// reportWork has the relay measure what Options.Busy and Options.Overloaded say.
+func (r *relay) reportWork(now units.Instant) {
+	const turn = observeEvery / 5
+	share := 0.35
+	if overloaded := r.sim.Overloaded; overloaded != nil && overloaded(r.Now()) {
+		share = 1
+		for began := now.Add(-observeEvery); began < now; began = began.Add(turn) {
+			r.process.Delayed(began, began.Add(turn))
+		}
+	}
+	r.process.Worked(now, session.Work{Loop: share, Cores: share})
+}
+
 func (r *relay) observe() {
 	r.After(observeEvery, r.observe)
 	if r.process == nil || r.freezes > 0 {
 		return
 	}
 	r.setWallClock()
+	if r.sim.Busy {
+		r.control(r.reportWork)
+	}
 	milliseconds := func(ms float32) time.Duration { return time.Duration(ms * float32(time.Millisecond)) }
 	for _, v := range r.process.Viewers() {
 		e := r.ends[v.Session]

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"runtime"
 	"time"
 
@@ -30,6 +31,10 @@ type Options struct {
 	Asymmetry wayback.Asymmetry
 	// Behind has [synthetic.Camera.Behind] for some groups of cameras.
 	Behind map[string]func(at time.Duration) time.Duration
+	// Busy has every relay measure a load at which it acts as a busy one, though nothing is late. STEADYCAST_BUSY=1 sets it for all runs.
+	Busy bool
+	// Overloaded, if set, says when busy relays measure that they are saturated and behind, though still nothing is late.
+	Overloaded func(at time.Duration) bool
 	// Workers is the most cores to use. It changes nothing but the speed. Zero
 	// picks a number that suits the scenario's size.
 	Workers int
@@ -89,6 +94,7 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 		return err
 	}
 	s = s.Redrawn(salt)
+	o.Busy = o.Busy || os.Getenv("STEADYCAST_BUSY") == "1"
 	workers := cmp.Or(o.Workers, workersFor(s))
 	m := &sim{
 		Options: o, scenario: s, sink: sink, window: longestNotice,

@@ -21,12 +21,15 @@ type placed struct {
 	zones map[session.Address]scenario.Place
 }
 
-func runPlaced(t *testing.T, s *scenario.Scenario) placed {
+func runPlaced(t *testing.T, s *scenario.Scenario) placed { return runPlacedWith(t, s, sim.Options{}) }
+
+func runPlacedWith(t *testing.T, s *scenario.Scenario, o sim.Options) placed {
 	p, checker := placed{T: t, at: map[int]sim.Census{}, zones: map[session.Address]scenario.Place{}}, check.New(s)
 	for i := range s.Relays {
 		p.zones[session.Address(scenario.RelayURL(i))] = s.ZoneOf(i).Name
 	}
-	if err := sim.Run(t.Context(), s, checker, sim.Options{Workers: 1, Census: func(c sim.Census) { p.at[int(c.At/time.Second)] = c }}); err != nil {
+	o.Workers, o.Census = 1, func(c sim.Census) { p.at[int(c.At/time.Second)] = c }
+	if err := sim.Run(t.Context(), s, checker, o); err != nil {
 		t.Fatal(err)
 	}
 	p.Result = checker.Finish()
@@ -34,14 +37,16 @@ func runPlaced(t *testing.T, s *scenario.Scenario) placed {
 }
 
 // place runs a scenario on two seeds, in which every promise must hold, and has each run looked at.
-func place(t *testing.T, text string, look func(placed)) {
+func place(t *testing.T, text string, look func(placed)) { placeWith(t, sim.Options{}, text, look) }
+
+func placeWith(t *testing.T, o sim.Options, text string, look func(placed)) {
 	for seed := 1; seed <= 2; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			if t.Parallel(); testing.Short() {
 				t.Skip("it takes some seconds")
 			}
 			s := parse(t, fmt.Sprint("seed: ", seed, "\nbackbone: {delay: 2ms}\nlinks: {line: {capacity: 5Mbps, delay: [5ms, 30ms]}}", text))
-			p := runPlaced(t, s)
+			p := runPlacedWith(t, s, o)
 			for _, broken := range p.Broken() {
 				t.Errorf("%s broke: %v", broken, p.Promises[broken.String()].Examples)
 			}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -96,4 +97,24 @@ func (f Fleet) Fallbacks(primary, standby Relay) []session.Address {
 	}
 	abroad := f.Where(func(r Relay) bool { return !r.Zone.Near(primary.Zone) }).First(hasRoom, hasSeat)
 	return slices.Concat(first, Fleet{abroad}, spares.Where(hasRoom), spares.Where(hasSeat), spares, f).Addresses()
+}
+
+// Imbalance takes what each relay would get of one that is lost. If one would get over tolerance times its fair part, by Weight,
+// it returns that one, the one with room that would get least, and the most that can move between them before they are level.
+func (f Fleet) Imbalance(shares map[session.Address]float64, tolerance float64) (from, to Relay, most float64) {
+	total, weights := 0.0, 0.0
+	for _, r := range f {
+		total, weights = total+shares[r.Address], weights+float64(r.Weight)
+	}
+	perSeat := func(r Relay) float64 { return shares[r.Address] / float64(max(r.Weight, 1)) }
+	byShare := func(a, b Relay) int { return cmp.Compare(perSeat(a), perSeat(b)) }
+	roomy := f.Where(hasRoom)
+	if len(roomy) == 0 {
+		return Relay{}, Relay{}, 0
+	}
+	from, to = slices.MaxFunc(f, byShare), slices.MinFunc(roomy, byShare)
+	if perSeat(from)*weights <= tolerance*total {
+		return Relay{}, Relay{}, 0
+	}
+	return from, to, (perSeat(from) - perSeat(to)) * float64(from.Weight*to.Weight) / float64(max(from.Weight+to.Weight, 1))
 }
