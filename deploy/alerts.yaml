@@ -89,6 +89,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "If zone {{ $labels.zone }} fails, {{ $value }} of its viewers find no seat. Add relays to the other zones."}
 
+      - alert: NoCPUForAZone
+        expr: max by (zone) (steadycast_zone_loss_cores_short) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "If zone {{ $labels.zone }} fails, the others lack {{ $value }} cores for its video, and viewers lose layers. Add relays to the other zones."}
+
       - alert: RelayLinkFull
         expr: steadycast_pulls{state="shedding"} > 0
         for: 5m

@@ -77,6 +77,20 @@ tests:
           - exp_labels: {severity: critical, zone: eu/a}
             exp_annotations: {summary: "If zone eu/a fails, 42 of its viewers find no seat. Add relays to the other zones."}
 
+  - name: one zone's video would take more CPU than the others have left
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_zone_loss_cores_short{instance="a",zone="eu/a"}', values: 1.5x30}
+      - {series: 'steadycast_zone_loss_cores_short{instance="b",zone="eu/b"}', values: 0x22 2 2 2 0x5}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoCPUForAZone"}', value: 1}]}
+    alert_rule_test:
+      - alertname: NoCPUForAZone
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical, zone: eu/a}
+            exp_annotations: {summary: "If zone eu/a fails, the others lack 1.5 cores for its video, and viewers lose layers. Add relays to the other zones."}
+
   - name: a link between relays is full
     interval: 1m
     input_series:

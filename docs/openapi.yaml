@@ -491,6 +491,7 @@ components:
       properties:
         error: {type: string, description: In words that are fit to show.}
         relay: {type: string, description: A better one to ask.}
+        retry_after_ms: {type: integer, description: How long a relay that is short of CPU asks to be left alone.}
         next: {type: string, format: date-time, description: Where a clip's second file would have to begin.}
         takes: {type: array, items: {type: string}, description: "A recording's takes, to choose from."}
     RelayList:
@@ -661,6 +662,8 @@ components:
         standbys: {type: integer}
         room: {type: integer, description: How many more viewers it welcomes.}
         short_of_cpu: {type: boolean}
+        cpu_used: {type: number, description: How many cores its video takes.}
+        cpu_limit: {type: number, description: How many cores its video may take.}
         cameras: {type: integer}
         loops: {type: integer}
         busy: {type: number, description: Its busiest loop's share of a core.}
@@ -680,6 +683,9 @@ components:
         cameras: {type: integer}
         falls_back_on: {type: array, items: {type: string}}
         unseated: {type: integer, description: How many of its viewers would find no seat if it failed.}
+        cpu_used: {type: number, description: How many cores its video takes.}
+        cpu_limit: {type: number, description: How many cores video may take on its relays that are ready.}
+        cores_short: {type: number, description: "How many more cores the zones that it falls back on would need if it failed. It is 0 unless all their relays report their CPU."}
     EdgeRelay:
       type: object
       required: [name, relay, viewers, capacity, pulled, cameras, forwarded, shedding, rate, heard_ms]

@@ -120,14 +120,15 @@ func (m metrics) relay(latest *sample) {
 
 // zone gives the figures of the relay's own zone.
 func (m metrics) zone(state relay.Snapshot) {
-	name, unseated := cmp.Or(string(state.Zone), "none"), 0
+	name, own := cmp.Or(string(state.Zone), "none"), overview.Zone{}
 	for _, z := range overview.Zones(append([]relay.Load{state.Load}, state.Peers...)) {
 		if z.Name == state.Zone {
-			unseated = z.Unseated
+			own = z
 		}
 	}
 	m.family(prometheus.GaugeValue, "zone_info", "1, with the relay's --zone.", "zone", map[string]float64{name: 1})
-	m.family(prometheus.GaugeValue, "zone_loss_unseated_viewers", "Viewers who would find no seat if the relay's zone failed.", "zone", map[string]float64{name: float64(unseated)})
+	m.family(prometheus.GaugeValue, "zone_loss_unseated_viewers", "Viewers who would find no seat if the relay's zone failed.", "zone", map[string]float64{name: float64(own.Unseated)})
+	m.family(prometheus.GaugeValue, "zone_loss_cores_short", "Cores that the other zones would lack if the relay's zone failed.", "zone", map[string]float64{name: own.CoresShort})
 }
 
 func (m metrics) pulls(links []relay.Link) {

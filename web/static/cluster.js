@@ -61,6 +61,7 @@ function ifLost(zone) {
   if (!zone.seats) return '';
   if (!zone.falls_back_on) return tinted('fair', 'No other zone is up');
   if (zone.unseated) return tinted('bad', `${zone.unseated} would find no seat in ${zone.falls_back_on.join(', ')}`);
+  if (zone.cores_short) return tinted('bad', `${zone.falls_back_on.join(', ')} would be ${zone.cores_short} cores short`);
   return tinted('good', `All fit in ${zone.falls_back_on.join(', ')}`);
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/relay"
 )
@@ -20,6 +21,13 @@ type Zone struct {
 	FallsBackOn []placement.Zone `json:"falls_back_on,omitempty"`
 	// Unseated is how many of its viewers those have no seat for. It is zero if there are none to ask.
 	Unseated int `json:"unseated"`
+	// CPUUsed is how many cores its video takes, and CPULimit how many it may take on the relays that are ready.
+	CPUUsed  float64 `json:"cpu_used"`
+	CPULimit float64 `json:"cpu_limit"`
+	// CoresShort is how many more cores those zones would need for its video. It is zero unless all their relays report their CPU.
+	CoresShort float64 `json:"cores_short"`
+
+	unmeasured bool // some ready relay does not report its CPU
 }
 
 // Zones adds up relays by zone, in order of name. It leaves out those that have none.
@@ -28,8 +36,10 @@ func Zones(relays []relay.Load) (zones []Zone) {
 	for _, r := range relays {
 		z := byName[r.Zone]
 		z.Name, z.Relays, z.Viewers, z.Cameras = r.Zone, z.Relays+1, z.Viewers+r.Viewers, z.Cameras+r.Cameras
+		z.CPUUsed = cluster.RoundCores(z.CPUUsed + r.CPUUsed)
 		if r.Ready {
 			z.Ready, z.Seats = z.Ready+1, z.Seats+r.Weight
+			z.CPULimit, z.unmeasured = cluster.RoundCores(z.CPULimit+r.CPULimit), z.unmeasured || r.CPULimit == 0
 		}
 		byName[r.Zone] = z
 	}
@@ -41,9 +51,14 @@ func Zones(relays []relay.Load) (zones []Zone) {
 		if slices.ContainsFunc(z.FallsBackOn, name.Near) {
 			z.FallsBackOn = slices.DeleteFunc(z.FallsBackOn, func(other placement.Zone) bool { return !name.Near(other) })
 		}
-		free := 0
+		free, freeCores, measured := 0, 0.0, len(z.FallsBackOn) > 0
 		for _, other := range z.FallsBackOn {
 			free += byName[other].Seats - byName[other].Viewers
+			freeCores += byName[other].CPULimit - byName[other].CPUUsed
+			measured = measured && !byName[other].unmeasured
+		}
+		if measured {
+			z.CoresShort = cluster.RoundCores(max(0, z.CPUUsed-max(freeCores, 0)))
 		}
 		if len(z.FallsBackOn) > 0 {
 			z.Unseated = max(0, z.Viewers-max(free, 0))

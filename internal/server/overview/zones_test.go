@@ -29,3 +29,24 @@ func TestWhetherAZonesLossWouldFit(t *testing.T) {
 		}
 	}
 }
+
+func TestWhetherTheOthersHaveTheCPUForAZonesLoss(t *testing.T) {
+	up := func(zone placement.Zone, used float64) relay.Load {
+		return relay.Load{Zone: zone, Ready: true, Weight: 100, CPUUsed: used, CPULimit: 8}
+	}
+	for _, tc := range []struct {
+		rule   string
+		others []relay.Load
+		want   float64
+	}{
+		{"two others have room for it", []relay.Load{up("eu/b", 5), up("eu/c", 5)}, 0},
+		{"one has not, though it has the seats", []relay.Load{up("eu/b", 5.5)}, 2.5},
+		{"a relay that drains has video, and no room", []relay.Load{up("eu/b", 3), {Zone: "eu/b", CPUUsed: 1, CPULimit: 8}}, 1},
+		{"nothing is said of relays that do not measure", []relay.Load{up("eu/b", 7), {Zone: "eu/c", Ready: true, Weight: 100}}, 0},
+		{"a lone zone raises no alert", nil, 0},
+	} {
+		if got := Zones(append(tc.others, up("eu/a", 5)))[0]; got.CoresShort != tc.want {
+			t.Errorf("%s: got %+v, want %v cores short", tc.rule, got, tc.want)
+		}
+	}
+}
