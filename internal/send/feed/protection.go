@@ -178,6 +178,9 @@ func (g *protection) presumesLoss() bool {
 // presumedWait returns how much of the reports' wait is a reason for parity on a path that has lost nothing. On a strained
 // relay none is: they wait for want of CPU, and parity would take half as much again, and so make them wait longer.
 func (g *protection) presumedWait() time.Duration {
+	if g.waited == 0 {
+		return 0
+	}
 	if strained, _ := g.link.Trains.Strained(); strained {
 		return 0
 	}
