@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 )
