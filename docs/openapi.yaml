@@ -554,6 +554,7 @@ components:
         type: {type: string}
         width: {type: integer}
         height: {type: integer}
+        rotation: {type: integer, enum: [90, 180, 270], description: By how many degrees clockwise those pixels must be turned to be upright.}
         size: {type: integer, description: In bytes.}
         sha256: {type: string}
     RecordedCameras:
