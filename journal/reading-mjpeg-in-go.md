@@ -2,12 +2,11 @@
 
 ## The problem
 
-ffmpeg read multipart MJPEG, and that had four costs.
+ffmpeg read multipart MJPEG, and that had three costs.
 
 - Its probe held the first pictures, so five that came over 5 s were recorded as if they had come together.
 - It saw a part with no length end only when the next began, so such a camera was dark below three pictures a second.
 - It ignored `X-Timestamp`, with which many cameras would show their own backlog.
-- Each picture was encoded again to be recorded.
 
 ## The options
 
@@ -22,8 +21,13 @@ ffmpeg read multipart MJPEG, and that had four costs.
 A constant, or milliseconds, would otherwise darken a camera that works without them. A value from before 2001 is taken for a clock that counts from its own start, and states no date.
 With no timestamps, a unit is stamped with its arrival, and the live picture is counted as before.
 
-**The JPEGs are recorded as they come,** as by RTSP. To go on encoding them would keep recordings small, and playable in a browser. But that is a second generation, it costs over half a core,
-and a decoder that dies or falls behind would then cost the recording pictures.
+**The recording is still H.264.** The first version kept the JPEGs, as by RTSP. That took half the CPU, but 3.6 times the disk, and the recordings page could no longer play such a camera.
+
+| Option | Verdict |
+|---|---|
+| Keep the JPEGs, and teach the page to show them | It mends the page, but not the disk or the upload |
+| Encode the live decoder's pictures, as before | That decoder now skips to the newest picture when it dies or falls behind, which would cost the recording frames |
+| **An ffmpeg of its own, between the units and the recorder** (`transcoder.go`) | Chosen. Each frame keeps its unit's arrival and timestamp. Each JPEG is decoded twice |
 
 ## What it gains
 
@@ -31,10 +35,11 @@ Measured on three cores of a busy machine, at 720p and 30 frames a second, with 
 
 | | With ffmpeg reading | Now |
 |---|--:|--:|
-| Cores, recorded (three runs) | 1.23 to 1.48 | 0.56 to 0.61 |
+| Cores, recorded, with no viewer (three runs) | 1.06 to 1.28 | 0.94 to 1.03 |
+| Cores, recorded as JPEGs, which was given up (three runs) | 1.23 to 1.48 | 0.56 to 0.61 |
 | Cores, not recorded (two runs) | 0.79 to 0.91 | 0.52 to 0.55 |
 | First picture (four runs) | 4.2 to 4.9 s | 4.1 to 4.4 s |
 | First picture, with `X-Timestamp` (one run) | 4.6 s | 1.6 s |
-| A recording of 35 s | 14 MB | **50 MB** |
+| A recording of 35 s as JPEGs | 14 MB, in H.264 | 50 MB |
 
 Unrecorded, the agent no longer needs the top layer encoded for stills.

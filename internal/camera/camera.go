@@ -130,10 +130,12 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	var swapped time.Time // when the source's file last was
 	source, all := c.Source, c.Observers
+	recorder, finishTranscoding := c.startTranscoder()
+	defer finishTranscoding()
 	intake := new(Intake)
 	life, finish := intake.outlive(ctx)
 	source.port = ingest.NewPort(life)
-	source.line, source.keeping = &line{changeover: changeover{Observer: c.Recorder}}, c.Recorder != nil
+	source.line, source.keeping = &line{changeover: changeover{Observer: recorder}}, c.Recorder != nil
 	if source.held() { // nothing can be lost between a device and its receiver
 		source.Lossless, source.Unchecked = true, true
 	}

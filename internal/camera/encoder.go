@@ -39,6 +39,7 @@ type encoder struct {
 	options       func(units.Bitrate) string // nil for our own
 	width, height int                        // of the pictures
 	rate          float64
+	fromJPEG      bool // its pictures are the source's own, and not the decoder's
 
 	in             chan picture
 	keyframeWanted *atomic.Bool
@@ -97,11 +98,15 @@ func (e *encoder) args() []string {
 	if e.options != nil {
 		options = e.options(bitrate)
 	}
+	input, scale := "", fmt.Sprintf("scale=%d:%d:flags=area", width, height)
+	if e.fromJPEG {
+		input, scale = "-threads 1 -fpsprobesize 0 -fflags +noparse", fit(e.Layer)
+	}
 	return strings.Fields(fmt.Sprintf(`
-		-probesize 32 -analyzeduration 0 -f ivf -i pipe:0 -fps_mode passthrough -enc_time_base 1:%[1]d
-		-filter_threads 1 -vf scale=%[2]d:%[3]d:flags=area,`+nameColours+` -c:v %[4]s -b:v %[5]d -maxrate %[5]d
+		%[2]s -probesize 32 -analyzeduration 0 -f ivf -i pipe:0 -fps_mode passthrough -enc_time_base 1:%[1]d
+		-filter_threads 1 -vf %[3]s,`+nameColours+` -c:v %[4]s -b:v %[5]d -maxrate %[5]d
 		-g %[6]d -force_key_frames expr:mod(round(t*%[1]d),2) %[7]s -flush_packets 1 pipe:1`,
-		ticksPerSecond, width, height, codecs[e.codec].library, bitrate,
+		ticksPerSecond, input, scale, codecs[e.codec].library, bitrate,
 		int(e.rate*keyframeEvery.Seconds()), options))
 }
 

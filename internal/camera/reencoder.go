@@ -63,6 +63,7 @@ type reencoder struct {
 type keptFrame struct {
 	Reencoded
 	pixels        *pixels
+	jpeg          []byte // in their place, on its way through a transcoder
 	width, height int
 	counted       bool // its timestamp is only ffmpeg's count
 	strained      bool // its decoder has no time to spare

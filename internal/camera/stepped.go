@@ -11,6 +11,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // steppedEncoder has one picture inside its ffmpeg at a time, so that none dies with it.
@@ -42,11 +43,13 @@ func (e *steppedEncoder) keepUp(behind bool) {
 
 func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, f *keptFrame) error {
 	var header []byte
+	fourCC, picture := f.input()
 	if e.ffmpeg == nil || e.width != f.width || e.height != f.height || e.rate != rate {
 		e.close(nil)
 		layer.bitrate = layer.bitrate.Times(math.Ceil(rate / maxRate)) // each frame gets what one of the live layer does
 		e.Layer, e.codec, e.width, e.height, e.rate, e.stamp = layer, client.H264, f.width, f.height, rate, 0
-		e.ffmpeg, header = newChild(ctx, encoderPatience, e.args()...), ivfHeader("I420", f.width, f.height)
+		e.fromJPEG = f.jpeg != nil
+		e.ffmpeg, header = newChild(ctx, encoderPatience, e.args()...), ivfHeader(fourCC, f.width, f.height)
 		stdin, inErr := e.ffmpeg.StdinPipe()
 		stdout, outErr := e.ffmpeg.StdoutPipe()
 		if err := errors.Join(inErr, outErr, e.ffmpeg.Start()); err != nil {
@@ -59,7 +62,7 @@ func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, 
 		marked++
 	}
 	e.ffmpeg.watchdog.Reset(encoderPatience)
-	writeIVF(e.stdin, header, marked, f.pixels.i420) // if that fails, so does the read
+	writeIVF(e.stdin, header, marked, picture) // if that fails, so does the read
 	frame, err := codecs[e.codec].read(e.frames)
 	if err != nil {
 		return e.close(err)
@@ -67,6 +70,14 @@ func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, 
 	e.ffmpeg.watchdog.Stop()
 	f.Data, f.Key, e.stamp = frame.Data, frame.Keyframe, e.stamp+int64(e.step())
 	return nil
+}
+
+// input returns what an encoder is fed of it.
+func (f *keptFrame) input() (fourCC string, picture []byte) {
+	if f.jpeg != nil {
+		return fourCCs[ingest.MJPEG], f.jpeg
+	}
+	return "I420", f.pixels.i420
 }
 
 func (e *steppedEncoder) close(err error) error {

@@ -77,7 +77,7 @@ type Archiver struct {
 	located    int  // of the queue's units
 	limit      int
 	malformed  bool // the last picture was
-	untimed    bool // the last unit was, so that proofreading alone judges it
+	judged     bool // the last unit is, with no word from the live decoder
 	passedOver bool // a picture has been, unread, since the last flush
 	dropping   bool
 	dropped    int
@@ -145,7 +145,8 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 			next.after = archive.Source
 		}
 	}
-	if a.untimed = u.Untimed; u.Untimed {
+	next.reencoded, next.damaged, a.judged = u.Transcoded, u.Garbled, u.Untimed || u.Transcoded
+	if u.Untimed {
 		next.untimed, next.called = true, u.Arrived.Add(-u.Awaited).Sub(a.began)
 	}
 	if u.Anew {
@@ -165,7 +166,7 @@ func (a *Archiver) Picture(p camera.Picture) {
 		a.passedOver = true
 		return
 	}
-	if p.Malformed && !p.Bare && !a.untimed && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
+	if p.Malformed && !p.Bare && !a.judged && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
 		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true, connection: a.connection})
 	}
 	a.malformed = p.Malformed

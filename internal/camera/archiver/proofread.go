@@ -15,7 +15,7 @@ type proofreading struct {
 // pass returns the units. A JPEG that lacks a part is marked, and any other picture is followed by a verdict, since later ones may be built on it.
 func (p *proofreading) pass(units []unit) (out []unit) {
 	for _, u := range units {
-		broken := (u.Segmented || u.Untimed) && p.broken(u)
+		broken := (u.Segmented || u.Untimed && !u.Transcoded) && p.broken(u)
 		u.damaged = u.damaged || broken && u.Untimed
 		if out = append(out, u); broken && u.Segmented {
 			out = append(out, unit{Unit: ingest.Unit{PTS: u.PTS}, verdict: true, connection: u.connection})

@@ -58,6 +58,8 @@ type Unit struct {
 	Anew bool
 	// Untimed says that its source has no timestamps. PTS and DTS are then only its arrival, counted from the first unit's.
 	Untimed bool
+	// Transcoded says that it is not the source's own, but was made of one for a recording, and Garbled that the source's lacked a part. No reader sets them.
+	Transcoded, Garbled bool
 	// Ended is closed once its connection has.
 	Ended <-chan struct{}
 	// Captured is when the source's reports say that it was taken. It is zero unless that clock is Synchronised.
