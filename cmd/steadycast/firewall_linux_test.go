@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -70,24 +71,25 @@ func outliveRelaysBehind(t *testing.T, proxied bool) {
 	}}))
 	defer a.Close()
 
-	// settle returns the agent's relay, once there is a picture and neither client needs the one that has failed.
+	// settle returns the agent's relay, once there has been a picture for a while and neither client needs the one that has failed.
+	// The agent may move home meanwhile, so its log must name the same relay before and after.
 	settle := func(failed string) (relay string) {
 		t.Helper()
-		patiently.Until(t, "both have two relays other than "+failed, func() bool {
+		frames := a.Stats().Frames
+		patiently.Until(t, "there is a picture, and both have two relays other than "+failed, func() bool {
 			said := regexp.MustCompile(`msg=connected relay=(\S+) standby=(\S+)`).FindAllStringSubmatch(string(testkit.Must(os.ReadFile(filepath.Join(v.dir, "log")))), -1)
 			if len(said) == 0 {
 				return false
 			}
 			last, viewer := said[len(said)-1], a.Stats()
-			relay = last[1]
-			works := func(url string) bool { return relays[url] != nil && url != failed }
-			return works(relay) && works(last[2]) && works(viewer.Relay) && works(viewer.Standby)
+			lacking := func(url string) bool { return relays[url] == nil || url == failed }
+			if last[1] != relay || slices.ContainsFunc([]string{last[1], last[2], viewer.Relay, viewer.Standby}, lacking) {
+				relay, frames = last[1], viewer.Frames
+			}
+			return viewer.Frames > frames+60
 		})
-		frames := a.Stats().Frames
-		patiently.Until(t, "there is a picture", func() bool { return a.Stats().Frames > frames+45 })
 		return relay
 	}
-	settle("")
 	for _, fault := range []struct {
 		name     string
 		do, undo func(relay string)
