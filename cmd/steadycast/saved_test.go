@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,5 +70,15 @@ func TestANumberWithALeadingZeroIsDecimal(t *testing.T) {
 	testkit.Must(newParser(&sign).Parse([]string{"token", "--sessions", "010"}))
 	if got := [...]int{relay.Relay.Capacity, relay.Relay.Loops, sign.Token.Sign.Sessions}; got != [...]int{600, 8, 10} {
 		t.Errorf("0600, 08 and 010 were read as %v", got)
+	}
+}
+
+func TestASecondSpanOfRecordingsIsRefusedAndNotDropped(t *testing.T) {
+	for spans, refused := range map[int]bool{1: false, 2: true} {
+		var sign commands
+		testkit.Must(newParser(&sign).Parse(append([]string{"token", "--watch", "mast"}, slices.Repeat([]string{"--recordings", "48h"}, spans)...)))
+		if span, err := sign.Token.Sign.recordings(); (err != nil) != refused || (span == nil) != refused {
+			t.Errorf("%d spans gave %v and %v", spans, span, err)
+		}
 	}
 }

@@ -40,7 +40,7 @@ type signCommand struct {
 	Key        string   `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
 	Watch      []string `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
 	Publish    []string `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
-	Recordings *string  `placeholder:"SPAN" help:"The time of which it opens those cameras' recordings: all; FROM/TO, as in 2027-01-08T10:00:00Z/2027-01-08T12:00:00Z; FROM, with no end; or how far back, such as 48h. Without it, from now on."`
+	Recordings []string `sep:"none" placeholder:"SPAN" help:"The time of which it opens those cameras' recordings: all; FROM/TO, as in 2027-01-08T10:00:00Z/2027-01-08T12:00:00Z; FROM, with no end; or how far back, such as 48h. Without it, from now on."`
 	// Operate gains the operator's page and API, which has no figure. It is off because they show every camera and who
 	// watches it. Turn it on in the tokens of those who run the cluster. No journal entry weighs it;
 	// journal/relay-shell.md says how that API is served.
@@ -77,13 +77,16 @@ func (c *signCommand) Run() error {
 }
 
 func (c *signCommand) recordings() (*token.Span, error) {
-	if c.Recordings == nil {
+	if len(c.Recordings) == 0 {
 		return nil, nil
+	}
+	if len(c.Recordings) > 1 {
+		return nil, errors.New("a token opens one span; give --recordings once, and make a token for each flight")
 	}
 	if len(c.Watch) == 0 {
 		return nil, errors.New("--recordings opens those of the cameras that may be watched; give --watch CAMERA too")
 	}
-	span, err := token.ParseSpan(*c.Recordings, time.Now())
+	span, err := token.ParseSpan(c.Recordings[0], time.Now())
 	if err != nil {
 		return nil, fmt.Errorf("--recordings: %w", err)
 	}
