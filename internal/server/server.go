@@ -89,6 +89,7 @@ type Server struct {
 
 // Start starts a relay. Wait or Close must follow.
 func Start(c Config) (*Server, error) {
+	c.Keys = slices.DeleteFunc(slices.Clone(c.Keys), func(place string) bool { return place == "" }) // as an unset variable gives
 	if err := c.validate(); err != nil {
 		return nil, err
 	}

@@ -188,6 +188,20 @@ func (ss *sessions) openedBy(matches func(token.Pass) bool) (found []resource) {
 	return found
 }
 
+// pullingSince returns when an edge's oldest pull of a camera began, perhaps with a token that it has since renewed. With none, that is now.
+func (ss *sessions) pullingSince(edge token.Pass, camera string, now time.Time) time.Time {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	since := now
+	for _, r := range ss.byID {
+		pulls := r.request.Role == session.Pull && r.request.Camera == camera
+		if pulls && r.pass.Edge == edge.Edge && r.began.Before(since) {
+			since = r.began
+		}
+	}
+	return since
+}
+
 // expire ends the sessions whose tokens have lapsed.
 func (s *Server) expire(now time.Time) {
 	s.expireSubflows(now)

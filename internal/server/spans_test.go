@@ -6,14 +6,18 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/still"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/lab/footage"
 )
 
 // portalToken may watch every camera, and has whatever other claims a firm's own issuer gave it.
@@ -117,4 +121,61 @@ func TestEachKeysIsUsedAndFollowedByItself(t *testing.T) {
 	if !admitted(own) {
 		t.Error("a key of another file went too")
 	}
+}
+
+func TestANewestStillThatIsOlderThanItsTokenGivesWayToTheNext(t *testing.T) {
+	f := newFirm(t)
+	r, older := f.lone(), f.token(watching("drone"))
+	p := testkit.Must(client.Publish(client.PublishConfig{Relays: []string{r.url}, Camera: "drone", Token: f.token(token.Everything), Codec: footage.Pipeline().Codec, Layers: 1}))
+	defer p.Close()
+	var stalled atomic.Bool
+	keyframe := footage.Pipeline().Camera(0).Next()[0].Data // it makes no stills, so the newest is the last of these
+	repeat(t, 200*time.Millisecond, func(now time.Time) {
+		if !stalled.Load() {
+			p.Write(client.Frame{Keyframe: true, Captured: now, Data: keyframe})
+		}
+	})
+	f.watch(r, "drone", client.WatchConfig{})
+	newest := func(bearer string) (response, still.Description) {
+		got := call("GET", r.url+"/api/still/drone", bearer, "")
+		d, _ := still.Parse(got.Header.Get(still.Header))
+		return got, d
+	}
+	var old still.Description
+	eventually(t, "the last keyframe is old", func() bool {
+		_, old = newest(older)
+		stalled.Store(old.AgeMs > 0)
+		return old.AgeMs > 700
+	})
+	time.AfterFunc(5*time.Second, func() { stalled.Store(false) }) // longer than a relay waits for a keyframe
+	if got, d := newest(f.portalToken(jwt.MapClaims{})); got.StatusCode != http.StatusOK || d.Frame == old.Frame {
+		t.Errorf("%s %.200q with %+v, want a later frame than %+v", got.Status, got.body, d.Frame, old.Frame)
+	}
+}
+
+func TestAnEdgeThatRenewsItsTokenKeepsTheStillsOfWhatItWasShowing(t *testing.T) {
+	f := newFirm(t)
+	shore, grant := f.shore(), token.Grant{Edge: "ship", Watch: []string{"drone"}}
+	ship := f.edge(grant, shore.url, 1)
+	f.photograph(shore, 500)
+	ship.awaitList(true, "drone")
+	crew := ship.crew()
+	v := ship.watch(ship.relays[0], "drone", client.WatchConfig{Token: crew})
+	v.awaitVideo()
+	frame := v.got()[20]
+	eventually(t, "the frame is old", func() bool { return time.Since(frame.Captured) > 3*time.Second })
+	ship.write(ship.credential, []byte(f.token(grant)))
+	eventually(t, "the edge has its new token", func() bool { return strings.Contains(ship.log.String(), "msg=reloaded") })
+	path := fmt.Sprintf("/api/still/drone?run=%d&timestamp=%d", frame.Run, frame.Timestamp)
+	if got := call("GET", ship.relays[0].url+path, crew, ""); got.StatusCode != http.StatusOK {
+		t.Errorf("%s %.200q", got.Status, got.body)
+	}
+}
+
+func TestAnEmptyKeysNamesNone(t *testing.T) {
+	s, err := server.Start(server.Config{Open: true, Keys: []string{""}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Close()
 }

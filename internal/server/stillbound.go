@@ -12,6 +12,9 @@ import (
 	"github.com/steadycast/steadycast/internal/relay"
 )
 
+// A newer frame is awaited for so long, and asked for so often, since each try may have the camera make a still.
+const newerPatience, newerEvery = stillPatience / 2, time.Second
+
 // stillBound says which frames of a camera's last minute a token may have stills of:
 // those that its holder could have watched live, and those that it opens as recordings.
 type stillBound struct {
@@ -27,23 +30,35 @@ func (s *stills) boundStills(pass token.Pass, admitted time.Time) stillBound {
 	return stillBound{pass, admitted.Add(-max(media.Deadline, s.config.MaxDelay))} // so old a frame is still shown
 }
 
-// check passes on what a fetch returned, unless that is of a frame which is out of bounds.
-func (b stillBound) check(body stillBody, no *problem) (stillBody, *problem) {
-	if no != nil {
-		return body, no
+// fetch passes on a still that is within bounds. A camera's newest may be older than a new token, as a keyframe or
+// a slow camera's frame often is. Whoever may watch will soon be shown a later one, so that is awaited.
+func (b stillBound) fetch(ctx context.Context, q stillQuery, fetch func() (stillBody, *problem)) (stillBody, *problem) {
+	for end := time.Now().Add(newerPatience); ; time.Sleep(newerEvery) {
+		body, no := fetch()
+		if no != nil || b.allows(body.Description) {
+			return body, no
+		}
+		body.close()
+		if q.Run != 0 || ctx.Err() != nil || time.Now().After(end) {
+			return stillBody{}, b.refusal()
+		}
 	}
-	filmed := time.Now().Add(-time.Duration(body.AgeMs) * time.Millisecond)
-	if body.AgeMs == 0 { // the camera's relay is yet to be upgraded, so there is only the camera's clock
-		filmed = body.Time
+}
+
+func (b stillBound) allows(d still.Description) bool {
+	filmed := time.Now().Add(-time.Duration(d.AgeMs) * time.Millisecond)
+	if d.AgeMs == 0 { // the camera's relay is yet to be upgraded, so there is only the camera's clock
+		filmed = d.Time
 	}
-	if span, err := b.pass.Opens(); !filmed.Before(b.liveFrom) || err == nil && span.Has(filmed) {
-		return body, nil
-	}
-	body.close()
+	span, err := b.pass.Opens()
+	return !filmed.Before(b.liveFrom) || err == nil && span.Has(filmed)
+}
+
+func (b stillBound) refusal() *problem {
 	if b.pass.Edge != "" { // to an edge, a 403 means that its token is no good at all
-		return stillBody{}, refuse(http.StatusGone, `that frame is from before the edge's own token was made, or that token has no "iat"`)
+		return refuse(http.StatusGone, `that frame is from before the edge's own token was made, or that token has no "iat"`)
 	}
-	return stillBody{}, refuse(http.StatusForbidden, "that frame is from before this token was made, or the token does not say when that was; for such a frame, ask for one made with --recordings")
+	return refuse(http.StatusForbidden, "that frame is from before this token was made, or the token does not say when that was; for such a frame, ask for one made with --recordings")
 }
 
 // date gives a still the age of its frame by this relay's clock, since a camera's may be wrong.
