@@ -1,8 +1,8 @@
 // The operator's page: the JSON API, in tables.
 
-import { REMOVAL, noViewers } from './cluster/words.js';
+import { REMOVAL, noViewers, solePublisher } from './cluster/words.js';
 import { api, byId, el, formatRate, learnRelays, poll, refill, settings } from './page.js';
-import { LAYER_NAMES } from './player/words.js';
+import { LAYER_NAMES, Why } from './player/words.js';
 import { linkPlots } from './plots.js';
 
 const MAX_ROWS = 200;
@@ -142,7 +142,7 @@ function showCluster({ relays, zones, edges, links, cameras, uplinks, fleet, omi
     'Layers, kbps': (c) => c.ladder.map(({ live, resting, rate }) => (live ? Math.round(rate / 1e3) + (resting ? ' resting' : '') : '–')).join(' / '),
     Publisher: (c) => {
       if (c.contested) return tinted('fair', `${c.publisher ?? 'One'}; ${c.rival ?? 'another'} is also sending`);
-      return c.contested_unknown ? `${c.publisher ?? 'One'}; not known if another is sending` : c.publisher ?? '';
+      return solePublisher(c);
     },
     'Age on arrival': (c) => tinted(c.late ? 'bad' : c.cause ? 'fair' : '', formatAge(c.age_ms) + (c.relay ? SINCE[c.basis] : '')),
     'Viewers on each': (c) => layerBar(c.viewers),
@@ -155,7 +155,7 @@ function showCluster({ relays, zones, edges, links, cameras, uplinks, fleet, omi
     Because: (c) => tinted('prose', c.cause),
     'What would help': (c) => tinted('prose', c.remedy),
   });
-  table('uplinks', uplinks, `No two viewers${reach} come from one address.`, {
+  table('uplinks', uplinks, `No two viewers${reach} who are sent video come from one address.`, {
     From: (u) => u.site ?? u.address,
     Capacity: (u) => (u.capacity ? `${u.capacity / 1e6} Mbps` : ''),
     'Viewers on each layer': (u) => layerBar(u.viewers),
@@ -185,7 +185,7 @@ function showViewers({ viewers, total }, whenEmpty) {
     'Late or lost': (v) => tinted('bad', v.undelivered_s ? `${v.undelivered_s} s` : ''),
     Changes: (v) => v.changes,
     Capacity: (v) => formatRate(v.capacity),
-    'Round trip': (v) => `${Math.round(v.rtt_ms)} ms`,
+    'Round trip': (v) => (v.why === Why.NO_CAMERA ? '–' : `${Math.round(v.rtt_ms)} ms`), // it is measured by video
     Loss: (v) => percent(v.loss),
   }, total);
 }

@@ -5,7 +5,7 @@ import { readFileSync } from 'node:fs';
 import test from 'node:test';
 
 import './dom.js';
-import { REMOVAL, noViewers } from '../static/cluster/words.js';
+import { REMOVAL, noViewers, solePublisher } from '../static/cluster/words.js';
 import { askAnyRelay } from '../static/history/asking.js';
 import { knownRelays, learnRelays, listCameras } from '../static/page.js';
 import { plainly } from '../static/player/tokenwords.js';
@@ -69,4 +69,10 @@ test('a search leaves a relay that is paused or has failed, and waits for one th
     const body = await askAnyRelay('/api/viewings', new AbortController().signal);
     assert.equal(await body.text(), condition === 'slow' ? 'first' : 'second', condition);
   }
+});
+
+test('a camera that is only waited for is not said to have a publisher', () => {
+  assert.equal(solePublisher({ relay: '', contested_unknown: true }), 'Not known');
+  assert.equal(solePublisher({ relay: 'https://a.example', contested_unknown: true }), 'One; not known if another is sending');
+  assert.equal(solePublisher({ relay: 'https://a.example', publisher: 'main' }), 'main');
 });

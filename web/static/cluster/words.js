@@ -14,3 +14,12 @@ export function noViewers({ unreached, knows_all: knowsAll, edges }, { filtered,
   const where = `${unreached?.length || knowsAll === false ? ' on the relays that answer' : ''}${paged && !filtered ? ' on this page' : ''}`;
   return `${filtered ? 'No viewers match' : 'No viewers'}${where}.${edges?.length ? ' Those on an edge are listed only by its own relays.' : ''}`;
 }
+
+/**
+ * Names the publisher of a camera that is not known to be contested. One that is only waited for has none.
+ * @param {{relay?: string, publisher?: string, contested_unknown?: boolean}} camera
+ */
+export function solePublisher({ relay, publisher, contested_unknown: unknown }) {
+  if (!unknown) return publisher ?? '';
+  return relay || publisher ? `${publisher ?? 'One'}; not known if another is sending` : 'Not known';
+}

@@ -85,7 +85,7 @@ async function leaveFor(page, place) {
 async function goToNewest() {
   const span = await newest(camera);
   if (!span) throw new Error(`The store has no recording of ${camera}. One may still be on its way there.`);
-  return playback.goTo(Math.max(span.from, span.to - 2 * SKIP));
+  return playback.goTo(Math.max(span.from, span.to - 2 * SKIP), playback.playing, 1);
 }
 
 /**

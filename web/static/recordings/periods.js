@@ -60,6 +60,17 @@ export function playFrom(periods, time, take) {
 }
 
 /**
+ * Returns the damage at a time, if the frame that a browser gives for that time is from before a hole. The browser has then dropped the damaged frames.
+ * @param {Period[]} periods
+ * @param {number} frame
+ * @param {number} time
+ */
+export function damageBeyondHole(periods, frame, time) {
+  const crossed = periods.some((period) => isBlank(period) && frame < period.from && period.to <= time + 1);
+  return crossed ? periods.find((period) => isDamage(period) && period.from <= time + 1 && time + 1 < period.to) : undefined;
+}
+
+/**
  * Returns the takes that claim one time with another, somewhere in an interval.
  * @param {Period[]} periods
  * @param {Interval} interval

@@ -1,7 +1,7 @@
 // @ts-check
 
 import { Part } from './part.js';
-import { ROUNDING, isBlank, isDamage, nearestFrame, onward, playFrom, seenIn, spansOf } from './periods.js';
+import { ROUNDING, damageBeyondHole, isBlank, isDamage, nearestFrame, onward, playFrom, seenIn, spansOf } from './periods.js';
 import { clip, nearest } from './store.js';
 
 /** @import { Bar } from './bar.js' */
@@ -12,6 +12,7 @@ const STANDING = 500;
 const PLAYING = 6000;
 const MOST_PARTS = 4;
 const MOST_STEPS = 100; // that wait for their turn
+const WITHOUT_KEYFRAME = [403, 409]; // a clip of a listed time is refused so if its keyframe is withheld, or missing
 const UNDECODABLE = 'This browser cannot show these damaged pictures. Step or play past them, or download a clip.';
 const UNREFRESHED = 'The picture is not whole yet, since its camera refreshes it gradually. Go a little further on.';
 
@@ -88,13 +89,16 @@ export class Playback {
     return this.take ? { time: end, take } : onward(this.#bar.periods, end, take);
   }
 
-  /** @param {number} time */
-  goTo(time, playing = this.playing) {
+  /**
+   * @param {number} time
+   * @param {number} heading 1 goes on past frames that cannot be shown.
+   */
+  goTo(time, playing = this.playing, heading = Number(playing)) {
     this.#wanted.abort();
     this.#wanted = new AbortController();
     this.shown?.pause();
     Object.assign(this, { time, playing, loading: 0 });
-    return this.#inTurn((signal) => this.#show(time, signal));
+    return this.#inTurn((signal) => this.#show(time, signal, heading));
   }
 
   /** Plays on from where it stands, or from the next video, however long the hole before that. */
@@ -169,9 +173,12 @@ export class Playback {
     const [damage] = this.#bar.at(time + 1, seenIn(this.#undecodable, this.showing)); // a frame's time may be that much early
     if (damage && !heading) throw new Error(UNDECODABLE);
     if (damage) return this.#show(heading > 0 ? damage.to + ROUNDING : damage.from - ROUNDING, signal, heading);
-    return this.#seek(time, signal).catch((error) => {
-      if (!this.#blameDamage()) throw error;
-      return this.#show(time, signal, heading);
+    return this.#seek(time, signal, heading).catch((error) => {
+      if (this.#blameDamage()) return this.#show(time, signal, heading);
+      const later = time + (this.playing ? PLAYING : STANDING);
+      const mayFindKeyframe = WITHOUT_KEYFRAME.includes(error.status) && spansOf(this.#bar.at(later)).length;
+      if (heading > 0 && mayFindKeyframe) return this.#show(later, signal, heading);
+      throw error;
     });
   }
 
@@ -190,14 +197,21 @@ export class Playback {
   /**
    * @param {number} time
    * @param {AbortSignal} signal
+   * @param {number} heading
    */
-  async #seek(time, signal) {
+  async #seek(time, signal, heading) {
     const part = await this.#find({ time, take: this.#followed }, signal, (share) => {
       this.loading = share;
       this.#onChange();
     });
     await part?.seek(time);
     signal.throwIfAborted();
+    const unshown = part && damageBeyondHole(seenIn(this.#bar.periods, part.take), part.presented, time);
+    if (unshown) {
+      this.#undecodable.push(unshown);
+      await this.#show(time, signal, heading);
+      return;
+    }
     this.playing &&= time < (part?.clip.end ?? 0); // a video that is played at its end starts again
     this.#put(part);
     if (!part || !this.playing) return;
