@@ -19,7 +19,8 @@ const (
 	// That share leaves out its wait for a core before each turn. So one that is swamped is overloaded from this share on.
 	involved = 0.5
 	// Turns grow longer and cheaper as a loop fills, so it may stay a little late for good. That costs no frame, and lower layers would cost keyframes.
-	harmless = 40 * time.Millisecond
+	// It is overloaded only if it is later than that in two periods running, since one collection of garbage can explain one.
+	harmless = 80 * time.Millisecond
 	// It takes one layer a second from each of its viewers for each lateForALayer that it is late, up to fastestShed.
 	lateForALayer, fastestShed = 40 * time.Millisecond, 5.0
 	// dropAfter the last layer has gone, the base layer's keyframes have come. It then sends dropRate of its viewers
@@ -57,6 +58,7 @@ type overload struct {
 	owed       float64       // viewers to send away
 	shutUntil  units.Instant
 	busyAt     units.Instant // when it was last not idle
+	late       bool          // by harmless or more, in the last period
 	relieved   bool          // it has been idle for idleAfter
 }
 
@@ -84,7 +86,9 @@ func (o *overload) weigh(now units.Instant, p period) bool {
 	}
 	o.relieved = now.Sub(o.busyAt) >= idleAfter && now.Sub(p.last) >= unstalled
 
-	behind := p.total > 0 && p.longest >= harmless && p.lately >= involved && o.stalled >= behindShare
+	wasLate := o.late
+	o.late = p.total > 0 && p.longest >= harmless
+	behind := wasLate && o.late && p.lately >= involved && o.stalled >= behindShare
 	if behind && (p.share >= saturated || o.swamped()) {
 		return true
 	}

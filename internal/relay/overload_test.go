@@ -134,6 +134,21 @@ func TestLayersGoBeforeFramesWithoutSwingingAndAreSoonBack(t *testing.T) {
 	}
 }
 
+func TestAFullLoopThatIsALittleLateLowersNobody(t *testing.T) {
+	b := newBench(1000)
+	for period := range 100 {
+		late := 60 * ms
+		if period%10 == 9 {
+			late = 100 * ms // as when it collects its garbage
+		}
+		b.run(100 * ms)
+		b.Delayed(b.now.Add(-late), b.now)
+		if b.Worked(b.now, session.Work{Loop: 1}); b.lowered() > 0 {
+			t.Fatalf("it lowers layers in period %d", period)
+		}
+	}
+}
+
 func TestALoopThatWaitsForItsCoreShedsUnlessItIsAllButIdle(t *testing.T) {
 	for share, sheds := range map[float64]bool{0.7: true, 0.1: false} {
 		b := newBench(1000)

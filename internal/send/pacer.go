@@ -16,7 +16,7 @@ const (
 	lateTimer = 2 * time.Millisecond
 	// A pressed relay's loop comes round seldom, and one burst in each turn may be less than the layer's rate.
 	// So it makes up as much of a late wake as longestTurn.
-	longestTurn = 40 * time.Millisecond
+	longestTurn = 80 * time.Millisecond
 	// refill is how long a policer needs, beside the video, to save up for a burst.
 	refill = 150 * time.Millisecond
 	// catchUp is how far a train that a late timer has set back makes it up.

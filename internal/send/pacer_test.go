@@ -112,7 +112,7 @@ func TestAStrainedRelaysRampLeavesWithTheFramesAndKeepsItsRate(t *testing.T) {
 
 func TestAPressedRelayKeepsThePaceThoughItsLoopComesRoundSeldom(t *testing.T) {
 	const rate, size = 2 * units.Mbps, 1200
-	for _, turn := range []time.Duration{time.Millisecond, 8 * time.Millisecond, 30 * time.Millisecond} {
+	for _, turn := range []time.Duration{time.Millisecond, 8 * time.Millisecond, 30 * time.Millisecond, 75 * time.Millisecond} {
 		for _, even := range []bool{false, true} {
 			p, now, sent := Pacer{Even: even}, units.Instant(time.Hour), units.Bytes(0)
 			// wake sends what is due of an endless backlog.
@@ -125,7 +125,7 @@ func TestAPressedRelayKeepsThePaceThoughItsLoopComesRoundSeldom(t *testing.T) {
 			for range 3 * time.Second / turn {
 				sent, now = sent+wake(), now.Add(turn)
 			}
-			if got := sent.Over(3 * time.Second); got < rate.Times(0.98) || got > rate.Times(1.02) {
+			if got := sent.Over(3*time.Second - turn); got < rate.Times(0.98) || got > rate.Times(1.02) {
 				t.Errorf("with turns of %v, and even %v, it sent %v", turn, even, got)
 			}
 			now = now.Add(time.Second)

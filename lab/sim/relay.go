@@ -122,7 +122,7 @@ func (r *relay) setWallClock() {
 
 // reportWork has the relay measure what Options.Busy and Options.Overloaded say.
 func (r *relay) reportWork(now units.Instant) {
-	const turn = observeEvery / 5
+	const turn = observeEvery / 2
 	share := 0.35
 	if overloaded := r.sim.Overloaded; overloaded != nil && overloaded(r.Now()) {
 		share = 1
