@@ -1,10 +1,34 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/lab/record"
 )
+
+// Bystanders counts the viewers who were watching at a kill, a pause, a cut or a split, and had none of those on their path.
+type Bystanders struct {
+	Count int `json:"count"`
+	// Frozen is how many of them froze at any time from then on, for whatever reason.
+	Frozen int `json:"frozen"`
+}
+
+func (b *Bystanders) add(other Bystanders) {
+	b.Count, b.Frozen = b.Count+other.Count, b.Frozen+other.Frozen
+}
+
+// asBystander counts the viewer, if it was one.
+func (v *viewer) asBystander(faults *faults) Bystanders {
+	first := slices.IndexFunc(faults.breaking, func(f Fault) bool { return v.watching.has(f.From) })
+	if first < 0 || slices.ContainsFunc(faults.breaking, func(f Fault) bool { return v.meets(f, f.From) }) {
+		return Bystanders{}
+	}
+	if slices.ContainsFunc(v.freezes, func(fz freeze) bool { return fz.before != nil && fz.To > faults.breaking[first].From }) {
+		return Bystanders{Count: 1, Frozen: 1}
+	}
+	return Bystanders{Count: 1}
+}
 
 // judgeBystanding holds that drains, control_down and other people's failovers
 // freeze nobody. A cause cannot be seen in a record, so a freeze is put down to

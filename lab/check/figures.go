@@ -28,6 +28,7 @@ type Figures struct {
 	FirstFrame       Spread             `json:"first_frame_ms"`
 	ToTarget         Spread             `json:"to_target_ms"`
 	Failover         Spread             `json:"failover_ms"`
+	Bystanders       Bystanders         `json:"bystanders"`
 	Latency          Spread             `json:"latency_ms"`
 	Bytes            Bytes              `json:"bytes"`
 	Laggards         []Laggard          `json:"worst_viewers"`

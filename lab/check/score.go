@@ -16,12 +16,14 @@ type score struct {
 	firstFrames      []time.Duration
 	toTargets        []time.Duration
 	failovers        []time.Duration
+	bystanders       Bystanders
 }
 
 // judge holds every promise that concerns one viewer alone, and scores it.
 func (v *viewer) judge(faults *faults) score {
 	v.findFailovers(faults)
 	s := score{viewer: v, watched: v.watching.length(), counted: v.counted.length(), failovers: v.judgeFailovers()}
+	s.bystanders = v.asBystander(faults)
 	v.judgeDeliveredFeed()
 	v.judgeSentFeed(faults)
 	v.judgeRestarts(faults)

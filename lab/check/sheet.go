@@ -20,6 +20,8 @@ type Sheet struct {
 	AllTime  allTimeSums
 	LeftOut  [Causes]time.Duration
 
+	Bystanders Bystanders
+
 	FirstFrames, ToTargets, Failovers []time.Duration
 }
 
@@ -33,7 +35,7 @@ func sheetOf(scores []score, cameras []*camera) *Sheet {
 		sheet.Add(&Sheet{
 			Rows: []Row{{s.watched, s.counted, s.good, s.frozen, s.smooth}}, Tallies: v.tallies, Laggards: laggardsOf(scores[i : i+1]),
 			Ages: v.ages, Bytes: v.wire.bytes, Payload: v.payload, Changes: len(v.changes), AllTime: v.allTime(), LeftOut: v.leftOut(),
-			FirstFrames: s.firstFrames, ToTargets: s.toTargets, Failovers: s.failovers,
+			FirstFrames: s.firstFrames, ToTargets: s.toTargets, Failovers: s.failovers, Bystanders: s.bystanders,
 		})
 	}
 	for _, c := range cameras {
@@ -52,6 +54,7 @@ func (s *Sheet) Add(other *Sheet) {
 	s.Ages.merge(&other.Ages)
 	s.Bytes.add(other.Bytes)
 	s.AllTime.add(other.AllTime)
+	s.Bystanders.add(other.Bystanders)
 	for cause, length := range other.LeftOut {
 		s.LeftOut[cause] += length
 	}
@@ -63,7 +66,7 @@ func (s *Sheet) Add(other *Sheet) {
 
 // Figures sums the sheet up.
 func (s *Sheet) Figures() Figures {
-	f := Figures{Viewers: len(s.Rows), Promises: map[string]Tally{}, Bytes: s.Bytes, Laggards: append([]Laggard{}, s.Laggards...), Sheet: s}
+	f := Figures{Viewers: len(s.Rows), Promises: map[string]Tally{}, Bytes: s.Bytes, Bystanders: s.Bystanders, Laggards: append([]Laggard{}, s.Laggards...), Sheet: s}
 	for p, t := range s.Tallies {
 		t.Examples = append([]Violation{}, t.Examples...) // [] in JSON, and not null
 		f.Promises[Promise(p).String()] = t

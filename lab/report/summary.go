@@ -39,6 +39,9 @@ func (r *Report) Summary(out io.Writer) {
 	if r.Failover.Count > 0 {
 		fmt.Fprintf(out, "  %d failovers: %s\n", r.Failover.Count, spread(r.Failover))
 	}
+	if b := r.Bystanders; b.Count > 0 {
+		fmt.Fprintf(out, "  %s of %s ever froze: %s\n", count(int64(b.Frozen)), plural(b.Count, "bystander"), percent(float64(b.Frozen)/float64(b.Count)))
+	}
 	fmt.Fprintf(out, "  beside the video sent: padding %s, repair %s, late %s, backbone %s\n",
 		r.ofVideo(r.Bytes.Padding), r.ofVideo(r.Bytes.Repair), r.ofVideo(r.Bytes.Late), r.ofVideo(r.Bytes.Backbone))
 	if len(r.Laggards) > 0 {
