@@ -7,16 +7,14 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/transport/throttle"
 )
 
 // Being woken costs a crowded loop as much as forwarding several packets, or answering a standby.
 // So it rests between turns, and lets datagrams gather.
 const (
 	// gather is the least time from one turn to the next.
-	gather = time.Millisecond
-	// A loop that turns so often is never idle, and cannot tell how much time it has left. Each turn has a cost of its own, and packets
-	// that gather leave in one system call. So past gatherShare of its time it waits longer, by gatherStep at each report, up to mostPatience.
-	gatherShare, gatherStep, mostPatience = 0.75, time.Millisecond, 7 * time.Millisecond
+	gather = throttle.LeastGather
 	// A loop is idle once it has had neither video nor a handshake for idleAfter.
 	idleAfter = time.Second
 	// If all are, and the relay has manyStandbys, the first takes all their turns, every idleGather.
@@ -27,16 +25,10 @@ const (
 // resting is a loop's part in that.
 type resting struct {
 	activeAt units.Instant
-	patience time.Duration // beyond gather
+	gather   throttle.Gather
 	idle     atomic.Bool
 	turning  sync.Mutex    // held by the goroutine that takes its turns
 	recall   chan struct{} // tells its own to take them again
-}
-
-// adapt takes the share of its time that the loop has worked since the last call.
-func (r *resting) adapt(share float64) {
-	change := time.Duration(float64(gatherStep) * min(10*(share-gatherShare), 2))
-	r.patience = min(max(r.patience+change, 0), mostPatience)
 }
 
 // rest follows a turn, and returns when the next is due.
@@ -47,7 +39,7 @@ func (e *Endpoint) rest(ctx context.Context, began, next units.Instant) units.In
 	}
 	switch {
 	case !idle:
-		e.poller.Rest(began.Add(gather + e.patience))
+		e.poller.Rest(began.Add(e.gather.For()))
 		return next
 	case e.index == 0:
 		for until := began.Add(idleGather); until.Sub(Now()) > gather; { // Go's scheduler ends a rest about so often

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"testing"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 )
@@ -42,25 +41,5 @@ func TestTheFirstLoopAnswersForAllWhileNoneHasVideo(t *testing.T) {
 	relay.stop()
 	for _, s := range standbys {
 		await(t, s.viewer.closed) // a loop that has lent its turns still says goodbye
-	}
-}
-
-func TestALoopThatIsNearlyFullLetsMoreGatherUntilItHasRoom(t *testing.T) {
-	var r resting
-	for _, step := range []struct {
-		rule  string
-		share float64
-		want  time.Duration // after a second
-	}{
-		{"one that takes newcomers adds no delay", 0.72, 0},
-		{"a full one adds no more than the most", 1, mostPatience},
-		{"and none once it has room", 0.6, 0},
-	} {
-		for range time.Second / workPeriod {
-			r.adapt(step.share)
-		}
-		if r.patience != step.want {
-			t.Errorf("%s: it waits %v longer", step.rule, r.patience)
-		}
 	}
 }

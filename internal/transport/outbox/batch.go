@@ -43,7 +43,7 @@ type packet struct {
 type run struct {
 	to          link.Route
 	sealer      seal.Sealer
-	departures  *departures   // nil if all were sealed already
+	departures  *Departures   // nil if all were sealed already
 	decided     units.Instant // of the last that was not
 	first, last int32
 	size        int // of each when sealed, but that the last may be shorter
@@ -138,7 +138,7 @@ func (b *batch) write(expires units.Instant, count *link.Counters) {
 		if i+1 == len(b.runs) || b.runs[i+1].to.Link != r.to.Link {
 			for leaving := link.Now(); unwritten <= i; unwritten++ {
 				if r := &b.runs[unwritten]; r.departures != nil {
-					r.departures.add(r.decided, leaving)
+					r.departures.Add(r.decided, leaving)
 				}
 			}
 			r.to.Link.Write(b.trains, expires)

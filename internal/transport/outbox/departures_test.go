@@ -10,9 +10,9 @@ import (
 func TestAPacketIsNeverSaidToHaveLeftLaterThanItDid(t *testing.T) {
 	const ms = time.Millisecond
 	at := units.Instant(1<<32*time.Microsecond - 15*ms).Add // the microseconds wrap meanwhile
-	var d departures
+	var d Departures
 	for _, train := range [][2]time.Duration{{0, ms}, {10 * ms, 13 * ms}, {10 * ms, 17 * ms}, {21 * ms, 22 * ms}} {
-		d.add(at(train[0]), at(train[1]))
+		d.Add(at(train[0]), at(train[1]))
 	}
 	for _, tc := range []struct {
 		rule          string
@@ -23,7 +23,7 @@ func TestAPacketIsNeverSaidToHaveLeftLaterThanItDid(t *testing.T) {
 		{"nothing is known of one that has not left", 30 * ms, 0},
 		{"nor of one from before all that are remembered", -ms, 0},
 	} {
-		if got := d.lateness(at(tc.decided)); got != tc.want {
+		if got := d.Lateness(at(tc.decided)); got != tc.want {
 			t.Errorf("%s: %v late, want %v", tc.rule, got, tc.want)
 		}
 	}

@@ -18,9 +18,9 @@ import (
 const (
 	// maxHold is how long a datagram may wait in a long turn for others to join it.
 	maxHold = time.Millisecond
-	// tolerableLag is what a write may trail the machine's now by before the
+	// TolerableLag is what a write may trail the machine's now by before the
 	// machine is told. Less is no worse than the jitter of an ordinary link.
-	tolerableLag = 5 * time.Millisecond
+	TolerableLag = 5 * time.Millisecond
 )
 
 // Outbox collects what the machine sends during a turn, and gets it written.
@@ -239,7 +239,7 @@ func (o *Outbox) write(l *lane, b *batch) {
 		return
 	}
 	b.write(b.decided.Add(session.StaleAfter), o.count)
-	if now := link.Now(); now.Sub(b.decided) > tolerableLag {
+	if now := link.Now(); now.Sub(b.decided) > TolerableLag {
 		o.lag.add(b.decided, now)
 	}
 }

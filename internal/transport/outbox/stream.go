@@ -14,7 +14,7 @@ type Stream struct {
 	// Route is where its packets go from now on.
 	Route      link.Route
 	Sealer     seal.Sealer
-	departures departures
+	departures Departures
 }
 
 // place is where a session's newest packets are.
@@ -28,4 +28,4 @@ type place struct {
 func (s *Stream) Unwritten() bool { return s.place.lane != nil && s.place.lane.holds(s.place.serial) }
 
 // Lateness returns how much later than decided a packet left, at the least.
-func (s *Stream) Lateness(decided units.Instant) time.Duration { return s.departures.lateness(decided) }
+func (s *Stream) Lateness(decided units.Instant) time.Duration { return s.departures.Lateness(decided) }

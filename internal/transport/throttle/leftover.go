@@ -43,7 +43,7 @@ func (s *Slots) Worked(loop int, work session.Work) {
 	if s != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.leftover.note(time.Now(), loop, work)
+		s.budget.Worked(time.Now(), loop, work)
 	}
 }
 
@@ -51,7 +51,7 @@ func (s *Slots) Worked(loop int, work session.Work) {
 func (s *Slots) VideoLoad() float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.leftover.load
+	return s.budget.leftover.load
 }
 
 func (l *leftover) note(now time.Time, loop int, work session.Work) {

@@ -42,21 +42,13 @@ func (s *Slots) Lagged(by time.Duration) {
 	if s != nil && by >= lagging {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.ration.until = time.Now().Add(rationedFor + min(by, time.Second)) // its next turn may take as long
+		s.budget.Lagged(time.Now(), by)
 	}
 }
 
-// spend counts work against both budgets. Hold s.mu.
-func (s *Slots) spend(work time.Duration) {
-	now := time.Now()
-	s.ration.spend(now, work)
-	s.leftover.spend(now, work)
-}
-
-// heldBack reports whether either budget is used up, and then sees to it that those who wait go on later. Hold s.mu.
+// heldBack reports whether the budget is used up, and then sees to it that those who wait go on later. Hold s.mu.
 func (s *Slots) heldBack() bool {
-	now := time.Now()
-	wait := max(s.ration.wait(now), s.leftover.wait(now))
+	wait := s.budget.Wait(time.Now())
 	if wait > 0 && !s.resuming {
 		s.resuming = true
 		time.AfterFunc(wait, func() {

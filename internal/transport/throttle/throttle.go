@@ -26,15 +26,13 @@ type Slots struct {
 	worked  time.Duration // since the last rest
 	waiting []*Handshake  // by rank
 
-	ration   ration
-	leftover leftover
+	budget   Budget
 	resuming bool // a timer is set for when it allows more
 }
 
 // New returns the slots for half of so many cores.
 func New(cores int) *Slots {
-	slots := max(cores/2, 1)
-	return &Slots{free: slots, rests: cores == 1, ration: ration{slots: slots}, leftover: leftover{cores: cores}}
+	return &Slots{free: slotsFor(cores), rests: cores == 1, budget: NewBudget(cores)}
 }
 
 // Pass waits for a turn, for work that cannot hold a slot and takes about so long. It reports false if ctx ends first.
@@ -47,7 +45,7 @@ func (s *Slots) Pass(ctx context.Context, rank time.Time, work time.Duration) bo
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.spend(work)
+	s.budget.Spend(time.Now(), work)
 	return true
 }
 
@@ -131,7 +129,7 @@ func (s *Slots) takeBack(h *Handshake) {
 		return
 	}
 	work := min(time.Since(h.since), longestStep)
-	if s.spend(work); s.rests {
+	if s.budget.Spend(time.Now(), work); s.rests {
 		s.worked += work
 	}
 	if h.since = (time.Time{}); s.worked < shortestRest {

@@ -1,0 +1,41 @@
+package throttle
+
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Budget is how much work handshakes may do beside the video. It reads no clock, so a simulated relay has one too.
+type Budget struct {
+	ration   ration
+	leftover leftover
+}
+
+// NewBudget returns that of a process with so many cores.
+func NewBudget(cores int) Budget {
+	return Budget{ration{slots: slotsFor(cores)}, leftover{cores: cores}}
+}
+
+func slotsFor(cores int) int { return max(cores/2, 1) }
+
+// Worked says how busy one of the loops that carry video has lately been.
+func (b *Budget) Worked(now time.Time, loop int, work session.Work) { b.leftover.note(now, loop, work) }
+
+// Lagged says how long after it was due such a loop has finished its turn.
+func (b *Budget) Lagged(now time.Time, by time.Duration) {
+	if by >= lagging {
+		b.ration.until = now.Add(rationedFor + min(by, time.Second)) // its next turn may take as long
+	}
+}
+
+// Spend counts a handshake's work.
+func (b *Budget) Spend(now time.Time, work time.Duration) {
+	b.ration.spend(now, work)
+	b.leftover.spend(now, work)
+}
+
+// Wait returns how long it is until a step may begin, if that is over zero.
+func (b *Budget) Wait(now time.Time) time.Duration {
+	return max(b.ration.wait(now), b.leftover.wait(now))
+}
