@@ -69,7 +69,7 @@ type resolver struct {
 
 func (r *resolver) resolve(root node) {
 	root.keys("name", "seed", "duration", "relays", "relay_capacity", "relay_loops", "backbone", "links", "cameras", "viewers", "faults",
-		"sites", "relay_clock_error", "zones", "distances", "one_name")
+		"sites", "relay_clock_error", "zones", "distances", "one_name", "relay_cpu")
 	s := r.Scenario
 	s.Name = root.get("name").word(strings.TrimSuffix(filepath.Base(root.doc.file), filepath.Ext(root.doc.file)))
 	seed, err := strconv.ParseUint(root.get("seed").word("1"), 10, 64)
@@ -80,6 +80,8 @@ func (r *resolver) resolve(root node) {
 	s.Relays = root.get("relays").integer(1, maxRelays, 1)
 	s.RelayCapacity = root.get("relay_capacity").integer(1, maxClients, 600)
 	s.RelayLoops = root.get("relay_loops").integer(1, 16, 0)
+	s.RelayCPU = coreShare.read(root.get("relay_cpu"), 0)
+	root.get("relay_cpu").require(s.RelayCPU == 0 || s.RelayLoops <= 1, "is for relays of one loop; leave out relay_loops, and write 200%% for a core that is twice as fast")
 	s.Backbone = r.backbone(root.get("backbone"))
 
 	r.links = root.get("links")

@@ -149,12 +149,14 @@ func TestAnchorsAndMergesWork(t *testing.T) {
 func TestMistakesNameTheFileLineAndKey(t *testing.T) {
 	const good = "duration: 1m\ncameras: [{name: cam}]\n"
 	for text, want := range map[string]string{
-		"":                      "test.yaml:1: duration: is missing",
-		good + "relay: 2":       "test.yaml:3: relay: unknown key",
-		good + "relays: 1.5":    `test.yaml:3: relays: "1.5" is not a whole number`,
-		good + "duration: 2m":   "test.yaml:3: this is not valid YAML",
-		good + "links: [":       "test.yaml:3: this is not valid YAML",
-		good + "links: &a [*a]": "does an alias refer to itself?",
+		"":                                      "test.yaml:1: duration: is missing",
+		good + "relay: 2":                       "test.yaml:3: relay: unknown key",
+		good + "relays: 1.5":                    `test.yaml:3: relays: "1.5" is not a whole number`,
+		good + "relay_cpu: 0%":                  "test.yaml:3: relay_cpu:",
+		good + "relay_cpu: 40%\nrelay_loops: 2": "relay_cpu: is for relays of one loop",
+		good + "duration: 2m":                   "test.yaml:3: this is not valid YAML",
+		good + "links: [":                       "test.yaml:3: this is not valid YAML",
+		good + "links: &a [*a]":                 "does an alias refer to itself?",
 		good + "links:\n  wifi:\n    capacity: 20":           `test.yaml:5: links.wifi.capacity: "20" has no unit`,
 		good + "links: {a: {capacity: 20ms}}":                `links.a.capacity: "20ms" is not a rate`,
 		good + "links: {a: {delay: [9ms, 1ms]}}":             "links.a.delay: the range runs backward; write [1ms, 9ms]",

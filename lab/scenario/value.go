@@ -37,6 +37,7 @@ var (
 	offset     = quantity{span.example, timeUnits, -month, month, "from -720h to 720h"}
 	deadline   = quantity{span.example, timeUnits, float64(liveDeadline), float64(LongestDeadline), "from 400ms to 30s"}
 	share      = quantity{"a share such as 0.5%", map[string]float64{"%": 0.01}, 0, 1, "from 0% to 100%"}
+	coreShare  = quantity{"a share of a core, such as 40%", share.units, 0.05, 10, "from 5% to 1000%"}
 	drift      = number(-1e5, 1e5)
 	frameRate  = number(0.35, 240)
 	multiplier = number(1, 1000)

@@ -43,6 +43,7 @@ type end struct {
 	paths       *paths    // nil unless it has several
 	modem       *host     // at the dialler: the one that its handshake is on, if not the first
 	consent
+	account   account
 	roundTrip time.Duration    // at the dialler: as its SYN found
 	refusal   *session.Refusal // at the relay: what it said to the offer
 	checks    int              // at the relay: how many came during the handshake

@@ -17,6 +17,7 @@ type exchange struct {
 	patience       time.Duration // before a request that is one packet is repeated
 	// serve runs on the relay's end.
 	serve func(e *end, client netip.AddrPort) (answers bool, no *session.Refusal)
+	work  step
 }
 
 type carrier uint8
@@ -29,19 +30,19 @@ const (
 )
 
 var (
-	iceCheck = exchange{128, 92, ice, 80 * time.Millisecond, (*end).serveCheck}
+	iceCheck = exchange{128, 92, ice, 80 * time.Millisecond, (*end).serveCheck, freeStep}
 
 	// Every session pays for a new HTTPS connection, but for a hop: see idle.
 	handshake = []exchange{
-		{60, 60, syn, time.Second, (*end).serveTCP},
-		{1650, 3900, overTCP, 0, (*end).serveTCP},   // TLS 1.3, ML-KEM, two certificates
-		{1900, 1500, overTCP, 0, (*end).serveOffer}, // POST
+		{60, 60, syn, time.Second, (*end).serveTCP, freeStep},
+		{1650, 3900, overTCP, 0, (*end).serveTCP, tlsStep},     // TLS 1.3, ML-KEM, two certificates
+		{1900, 1500, overTCP, 0, (*end).serveOffer, offerStep}, // POST
 		iceCheck,
-		{220, 760, dtls, 120 * time.Millisecond, (*end).serveHello},
-		{620, 110, dtls, 120 * time.Millisecond, (*end).serveFinished},
+		{220, 760, dtls, 120 * time.Millisecond, (*end).serveHello, helloStep},
+		{620, 110, dtls, 120 * time.Millisecond, (*end).serveFinished, finishedStep},
 	}
 
-	httpDelete = exchange{600, 200, overTCP, 0, (*end).serveDelete}
+	httpDelete = exchange{600, 200, overTCP, 0, (*end).serveDelete, requestStep}
 )
 
 const (
@@ -112,7 +113,7 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 			return
 		}
 		sent := e.host.Now()
-		send(e, x.request, from, func(client netip.AddrPort) {
+		reply := func(client netip.AddrPort) {
 			answers, no := x.serve(far, client)
 			if !answers {
 				return
@@ -133,7 +134,8 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 				}
 				done(no)
 			})
-		})
+		}
+		send(e, x.request, from, func(client netip.AddrPort) { far.afterStep(x.work, func() { reply(client) }) })
 	}
 	ask := func(life time.Duration) {
 		if x.by == overTCP || e.onWebSocket {
@@ -144,7 +146,8 @@ func (e *end) exchange(x exchange, done func(no *session.Refusal)) {
 			askFrom(e.host.modem(on).address, life)
 		}
 	}
-	lag := e.lag // which a SYN has yet to learn
+	e.afterStep(x.work, func() {}) // a relay that dials has as much to do
+	lag := e.lag                   // which a SYN has yet to learn
 	patience := lag.Spacing(x.patience)
 	var try func()
 	try = func() {
@@ -240,5 +243,7 @@ func (e *end) hangUp() {
 	}
 	if e.answered {
 		e.exchange(httpDelete, func(*session.Refusal) {})
+	} else if e.dialled && was == connecting {
+		e.abandon()
 	}
 }

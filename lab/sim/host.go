@@ -54,6 +54,7 @@ type host struct {
 	audible  bool              // it is confined one way only: the others still hear it
 	shut     bool              // it is a relay whose HTTP side is dead
 	onlyUDP  bool              // all TCP to and from it is lost
+	core     *core             // a relay's process has one if the scenario charges for its work
 	backlog
 }
 
@@ -73,18 +74,28 @@ func (h *host) now() units.Instant { return h.instant(h.Now()) }
 func (h *host) stock() *stock { return &h.sim.stocks[h.Worker()] }
 
 // touch has Advance called, after whatever else happens at this instant.
-func (h *host) touch() { h.timer.Set(h.Now()) }
+func (h *host) touch() {
+	if h.core != nil {
+		h.core.loop.due = h.Now()
+		h.core.wake()
+	} else {
+		h.timer.Set(h.Now())
+	}
+}
 
 func (h *host) advance() {
 	if h.machine == nil || h.freezes > 0 {
 		return
 	}
-	next := h.machine.Advance(h.now())
-	if next == units.Never {
-		h.timer.Set(vtime.Never)
-	} else {
-		h.timer.Set(max(h.clock.When(max(next, 0).Sub(boot)), h.Now()+turn))
+	h.timer.Set(h.nextAdvance(h.machine.Advance(h.now())))
+}
+
+// nextAdvance returns the true time for an Advance that the machine has asked for.
+func (h *host) nextAdvance(asked units.Instant) time.Duration {
+	if asked == units.Never {
+		return vtime.Never
 	}
+	return max(h.clock.When(max(asked, 0).Sub(boot)), h.Now()+turn)
 }
 
 // arrive takes a packet from the network.
@@ -101,8 +112,17 @@ func (h *host) arrive(p *packet) {
 	}
 }
 
-// take hands a packet to the process.
+// take hands a packet to the process, which reads it at once unless it pays for its work.
 func (h *host) take(p *packet) {
+	if h.core != nil && !p.kernel {
+		h.core.loop.receive(p)
+		h.core.wake()
+	} else {
+		h.handle(p)
+	}
+}
+
+func (h *host) handle(p *packet) {
 	switch e := p.end; {
 	case p.effect != nil:
 		p.effect(p.client)

@@ -16,7 +16,7 @@ type idle struct {
 	roundTrip time.Duration
 }
 
-var httpHead = exchange{700, 400, overTCP, 0, (*end).serveTCP}
+var httpHead = exchange{700, 400, overTCP, 0, (*end).serveTCP, requestStep}
 
 // reset is a kernel's answer on a connection that it does not know.
 var reset = &session.Refusal{Reason: session.Unreachable, Detail: "connection reset"}

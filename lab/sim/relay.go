@@ -63,6 +63,11 @@ func (r *relay) start() {
 	}
 	if loops := m.scenario.RelayLoops; loops > 1 {
 		r.startCrew(config, loops)
+	} else if share := m.scenario.RelayCPU; share > 0 {
+		r.core = newCore(r.host, share)
+		config.Cores, config.Lateness = 1, r.core.loop.outbox.lateness
+		r.process = relays.New(r.now(), config, &r.core.loop, busClient{m.bus, r})
+		r.machine = r.process
 	} else {
 		r.process = relays.New(r.now(), config, r.host, busClient{m.bus, r})
 		r.machine = r.process
@@ -82,6 +87,10 @@ func (r *relay) kill() {
 		s.reset()
 	}
 	r.process, r.machine, r.draining = nil, nil, false
+	if c := r.core; c != nil {
+		r.core = nil
+		c.handshakes.reset()
+	}
 	unread := r.overdue
 	r.backlog = backlog{reader: r.reader}
 	for _, f := range unread {

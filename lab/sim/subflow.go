@@ -11,7 +11,7 @@ var (
 	_ session.SubflowSender = (*host)(nil)
 	_ session.SubflowDialer = (*host)(nil)
 
-	subflowUpgrade = []exchange{handshake[0], handshake[1], {900, 450, overTCP, 0, (*end).serveSubflow}}
+	subflowUpgrade = []exchange{handshake[0], handshake[1], {900, 450, overTCP, 0, (*end).serveSubflow, offerStep}}
 )
 
 // subflows is an end's further connections. Each is an end too, of which no machine is told.
