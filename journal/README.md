@@ -424,6 +424,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The checker gave two false verdicts](bug-67-two-false-verdicts.md)
 - [The checks, side by side](checks-side-by-side.md)
 - [The drill, and how far it agrees with the simulator](drill.md)
+- [Crowds in a drill](crowds-in-a-drill.md)
+- [Charging a simulated relay for its CPU](charging-for-cpu.md)
 - [The fixes up to `b42cf987`, and what each cost](fixes-and-their-costs.md)
 - [The link model beside the kernel](links-beside-the-kernel.md)
 - [The link model](link-model.md)

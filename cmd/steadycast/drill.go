@@ -39,6 +39,8 @@ type drillCommand struct {
 	// off because it needs a network namespace. Turn it on, by the script, to check a change to how TCP is fed. See
 	// journal/tcp-window.md.
 	KernelTCP bool `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`
+	// Crowds is drill.Options', which says what it gains and why it is off.
+	Crowds bool `help:"Run cameras and viewers many to a loop, for far less CPU. Every frame is still checked."`
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`
@@ -71,7 +73,7 @@ func (c *drillCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := drill.Options{
-		Command: []string{self, "drill-relay", c.Policy}, Logs: c.Out, Progress: os.Stderr, KernelTCP: c.KernelTCP, Asymmetry: c.MaxAsymmetry,
+		Command: []string{self, "drill-relay", c.Policy}, Logs: c.Out, Progress: os.Stderr, KernelTCP: c.KernelTCP, Asymmetry: c.MaxAsymmetry, Crowds: c.Crowds,
 		Relays: c.Relays, Token: c.Token, PlainHTTP: c.PlainHTTP, Part: c.Part, Start: c.Start,
 	}
 	if err := options.Check(s); err != nil {
@@ -94,6 +96,9 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	}
 	judge.Notes = append(append(s.Caveats(), browserNotes(s)...), timing.String())
 	judge.Notes = append(judge.Notes, s.ModelCaveats()...)
+	if c.Crowds {
+		judge.Notes = append(judge.Notes, fmt.Sprintf("%d of %d cameras and viewers ran in crowds.", drill.Crowded(s), len(s.Clients())))
+	}
 	verdict, err := judge.Finish()
 	if err != nil {
 		return err

@@ -60,7 +60,8 @@ type Config struct {
 	AsPage bool
 
 	// socket stands in for the UDP socket of each dialled session, in tests.
-	socket func() (net.PacketConn, error)
+	socket    func() (net.PacketConn, error)
+	socketFor func(session.Request) (net.PacketConn, error)
 }
 
 // Signal takes an offer to a relay, as WHIP and WHEP do, and returns its answer

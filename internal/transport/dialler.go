@@ -167,7 +167,7 @@ func (d *dialler) call(p *peer, relay session.Address, request session.Request) 
 	agreed, err := proposal.ParseAnswer(answer.SDP)
 	var conn net.PacketConn
 	if err == nil && len(d.config.Modems) == 0 {
-		conn, err = d.newConn()
+		conn, err = d.newConn(request)
 	}
 	if err != nil {
 		return &session.Refusal{Reason: session.Unreachable, Detail: err.Error()}
@@ -184,7 +184,10 @@ func (d *dialler) call(p *peer, relay session.Address, request session.Request) 
 	return nil
 }
 
-func (d *dialler) newConn() (net.PacketConn, error) {
+func (d *dialler) newConn(request session.Request) (net.PacketConn, error) {
+	if d.config.socketFor != nil {
+		return d.config.socketFor(request)
+	}
 	if d.config.socket != nil {
 		return d.config.socket()
 	}

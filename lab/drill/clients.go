@@ -99,11 +99,7 @@ func (c *camera) run(ctx context.Context) {
 	}
 	g := c.gateway(&c.spec.Client, scenario.Cameras, c.index)
 	g.Watch = func(request *http.Request, answer string) link.Tap {
-		to := c.relayAt(request.URL.Host).index
-		return c.tap(link.Up, answer, func(p packet) {
-			c.seen.note(to, p.at)
-			c.sink.Carry(p.carry(c.index, record.NoRelay, to))
-		})
+		return c.tapUplink(c.relayAt(request.URL.Host).index, answer, 0)
 	}
 	var mu sync.Mutex
 	var requested []media.Layer
@@ -163,6 +159,15 @@ func (c *camera) run(ctx context.Context) {
 		next = encoder.Advance(next, publish)
 	}
 	<-ctx.Done()
+}
+
+// tapUplink records what the camera sends a relay. Each datagram will grow by a tag.
+func (c *camera) tapUplink(relay int, answer string, tag units.Bytes) link.Tap {
+	return c.tap(link.Up, answer, func(p packet) {
+		p.size += tag
+		c.seen.note(relay, p.at)
+		c.sink.Carry(p.carry(c.index, record.NoRelay, relay))
+	})
 }
 
 // decoded reports whether a browser will watch the camera, whose frames must then hold a picture.

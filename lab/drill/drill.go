@@ -38,6 +38,10 @@ type Options struct {
 	// the kernel's TCP, and not the model's. It needs a network namespace of its own.
 	KernelTCP bool
 
+	// Crowds runs most clients many to a loop, for a third of the CPU. It is off because those are not the programs of package
+	// client, and their ICE and DTLS cross no link. Turn it on for hundreds of clients. See journal/crowds-in-a-drill.md.
+	Crowds bool
+
 	// Relays, if set, are the URLs of relays that are already up, and Token is
 	// what clients show them. The drill then starts none and harms none: it
 	// records the scenario's faults on the word of whoever inflicts them.
@@ -60,7 +64,8 @@ type drill struct {
 	fail     context.CancelCauseFunc
 
 	start      time.Time
-	playing    atomic.Bool // start is set; relays talk to each other before that
+	zero       units.Instant // the same
+	playing    atomic.Bool   // start is set; relays talk to each other before that
 	network    *link.Network
 	mirror     *link.Mirror // nil without KernelTCP
 	links      []*link.Link
@@ -120,6 +125,7 @@ func (d *drill) setStart() {
 	if !d.Start.IsZero() {
 		d.start = d.start.Add(d.Start.Sub(d.start)) // the same time, on the monotonic clock
 	}
+	d.zero = transport.InstantOf(d.start)
 	d.playing.Store(true)
 }
 
@@ -132,16 +138,18 @@ func (d *drill) play(ctx context.Context) {
 	ctx, end := context.WithDeadline(ctx, d.start.Add(s.Duration))
 	defer end()
 	var actors sync.WaitGroup
+	crowds := &crowds{drill: d}
 	for _, c := range d.cameras {
-		if c != nil {
+		if c != nil && !crowds.takeCamera(c) {
 			actors.Go(func() { c.run(ctx) })
 		}
 	}
 	for _, v := range d.viewers {
-		if v != nil {
+		if v != nil && !crowds.takeViewer(v) {
 			actors.Go(func() { v.run(ctx) })
 		}
 	}
+	actors.Go(func() { crowds.run(ctx) })
 	for _, n := range d.relays {
 		actors.Go(func() { n.arrive(ctx) })
 	}
@@ -163,7 +171,7 @@ func (d *drill) play(ctx context.Context) {
 // now returns the scenario's time.
 func (d *drill) now() time.Duration { return time.Since(d.start) }
 
-func (d *drill) timeOf(t units.Instant) time.Duration { return t.Sub(transport.InstantOf(d.start)) }
+func (d *drill) timeOf(t units.Instant) time.Duration { return t.Sub(d.zero) }
 
 // running reports whether an event belongs in the record.
 func (d *drill) running(at time.Duration) bool { return 0 <= at && at < d.scenario.Duration }

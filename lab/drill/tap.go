@@ -28,6 +28,8 @@ func (p packet) carry(camera, from, to int) record.Carry {
 	return record.Carry{At: p.at, Camera: camera, From: from, To: to, Kind: p.kind, Stamp: p.stamp, Size: p.size}
 }
 
+const ipAndUDP units.Bytes = 20 + 8
+
 // tap returns a Tap that shows see a session's RTP in one heading.
 func (d *drill) tap(video link.Heading, answer string, see func(packet)) link.Tap {
 	repairs := repairTypes(answer)
@@ -76,11 +78,11 @@ func payloadTypes(answer string, test func(encoding string) bool) *[128]bool {
 
 // classify reports false for STUN and DTLS (RFC 7983), and RTCP (RFC 5761 §4).
 func classify(datagram []byte, repairs *[128]bool) (packet, bool) {
-	const version2, padded, headers = 0x80, 0x20, 20 + 8
+	const version2, padded = 0x80, 0x20
 	if len(datagram) < 12 || datagram[0]&0xc0 != version2 || 192 <= datagram[1] && datagram[1] <= 223 {
 		return packet{}, false
 	}
-	p := packet{kind: record.Video, stamp: binary.BigEndian.Uint32(datagram[4:]), size: headers + units.Bytes(len(datagram))}
+	p := packet{kind: record.Video, stamp: binary.BigEndian.Uint32(datagram[4:]), size: ipAndUDP + units.Bytes(len(datagram))}
 	if datagram[0]&padded != 0 {
 		p.kind = record.Padding
 	} else if repairs[datagram[1]&0x7f] {

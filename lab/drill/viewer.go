@@ -58,8 +58,7 @@ func (v *viewer) run(ctx context.Context) {
 	if len(watches) == 0 || !v.until(ctx, watches[0].At) {
 		return
 	}
-	g := v.gateway(&v.spec.Client, scenario.Viewers, v.index)
-	g.Bound = func(address netip.AddrPort) { v.public.Store(address, v) }
+	g := v.gatewayOfViewer()
 	g.Watch, g.WatchUpgrade = v.tapSession, v.tapWebSocket
 	if v.spec.OverTCP() {
 		g.BlocksUDP, g.Mirror = true, v.mirror
@@ -91,12 +90,24 @@ func (v *viewer) run(ctx context.Context) {
 	}
 }
 
+func (v *viewer) gatewayOfViewer() *link.Gateway {
+	g := v.gateway(&v.spec.Client, scenario.Viewers, v.index)
+	g.Bound = func(address netip.AddrPort) { v.public.Store(address, v) }
+	return g
+}
+
+// tapVideo records what a relay sends on a session. Each datagram has lost a tag.
+func (v *viewer) tapVideo(on record.Send, answer string, tag units.Bytes) link.Tap {
+	return v.tap(link.Down, answer, func(p packet) {
+		on.At, on.Kind, on.Stamp, on.Size = p.at, p.kind, p.stamp, p.size+tag
+		v.sent(on)
+	})
+}
+
 // tapSession is a Gateway's Watch.
 func (v *viewer) tapSession(request *http.Request, answer string) link.Tap {
 	relay, session, camera := v.relayAt(request.URL.Host).index, v.sessions.Add(1), v.cameraAsked(request)
-	plain := v.tap(link.Down, answer, func(p packet) {
-		v.sent(record.Send{At: p.at, Relay: relay, Session: session, Camera: camera, Kind: p.kind, Stamp: p.stamp, Size: p.size})
-	})
+	plain := v.tapVideo(record.Send{Relay: relay, Session: session, Camera: camera}, answer, 0)
 	isSealed, sealed := sealedDatagrams(answer), v.tapSealed(relay, session, camera)
 	return func(at units.Instant, heading link.Heading, datagram []byte) {
 		if v.inspector != nil && isSealed(datagram) {
@@ -124,18 +135,20 @@ func (v *viewer) ask(camera int) {
 	}
 }
 
-func (v *viewer) deliver(f client.Frame) {
+func (v *viewer) deliver(f client.Frame) { v.show(f.Relay, f.Session, f.Timestamp, f.Data) }
+
+func (v *viewer) show(from string, session uint64, stamp uint32, frame []byte) {
 	at := v.now() // before the lock, which would add the drill's own waits to the frame's age
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if !v.watching || !v.running(at) {
 		return
 	}
-	relay := v.relayAt(f.Relay).index
+	relay := v.relayAt(from).index
 	v.seen.note(relay, at)
 	v.sink.Deliver(record.Delivery{
-		At: at, Viewer: v.index, Relay: relay, Session: f.Session,
-		Stamp: f.Timestamp, Size: units.Bytes(len(f.Data)), Digest: record.Digest(f.Data),
+		At: at, Viewer: v.index, Relay: relay, Session: session,
+		Stamp: stamp, Size: units.Bytes(len(frame)), Digest: record.Digest(frame),
 	})
 }
 

@@ -22,11 +22,15 @@ func (c captures) Capture(e record.Capture) {
 	c.also.Capture(e)
 }
 
-func TestViewersOutliveAZoneThatIsKilledPausedOrCutOff(t *testing.T) {
+func TestViewersOutliveAZoneThatIsKilledPausedOrCutOff(t *testing.T) { outliveZones(t, false) }
+
+func TestCrowdsOutliveAZoneThatIsKilledPausedOrCutOff(t *testing.T) { outliveZones(t, true) }
+
+func outliveZones(t *testing.T, crowds bool) {
 	s := testkit.Must(scenario.Load("testdata/zone-lost.yaml", scenario.Options{}))
 	checker, cameras := check.New(s), check.New(s)
 	seen := &witness{Sink: captures{checker, cameras}}
-	timing, err := Run(t.Context(), s, seen, Options{Command: asRelay, Logs: t.ArtifactDir(), Progress: t.Output()})
+	timing, err := Run(t.Context(), s, seen, Options{Command: asRelay, Logs: t.ArtifactDir(), Progress: t.Output(), Crowds: crowds})
 	if err != nil {
 		t.Fatal(err)
 	}

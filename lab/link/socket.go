@@ -21,8 +21,10 @@ const (
 // listen opens a UDP socket on which the kernel stamps each datagram as it
 // arrives. On loopback that is within the sender's own system call, so the
 // stamp is the true send time however late this process reads it.
-func listen(ip netip.Addr) (*net.UDPConn, error) {
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: ip.AsSlice()})
+func listen(ip netip.Addr) (*net.UDPConn, error) { return listenAt(netip.AddrPortFrom(ip, 0)) }
+
+func listenAt(address netip.AddrPort) (*net.UDPConn, error) {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: address.Addr().AsSlice(), Port: int(address.Port())})
 	if err != nil {
 		return nil, err
 	}
