@@ -21,3 +21,10 @@ A picture's stated age allows 10 ms more for the further pipe. A device that is 
 **What is left.** The ffmpeg that holds the device can be killed too: see [the limits](../docs/limits.md#frames-that-no-process-is-there-to-take).
 
 **Test.** `TestADeadDecoderOfADeviceCostsTheRecordingNothing`.
+
+## A stop that outran a receiver
+
+Found while testing this, and as old as the receiver of a URL such as `ftp://`. On busy cores, a stop left up to 43 of 240 pictures unrecorded with no word, in 7 runs of 30.
+A decoder that waited, and then gave three more pictures, was taken to have caught up with a live source. It had only been ahead of its receiver or its own pipes.
+Waiting for the receiver to be idle changed nothing by itself: 7 of 30 again. The stop now also goes on while pictures come and the source has sent nothing more, and none of 42 runs lost any.
+The test is `TestNeitherADeadDecoderNorAStopCostsAReencodedSourceAPicture`, ten at once on three cores with the race detector.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ type receiver struct {
 	failed       atomic.Pointer[error] // by ffmpeg's own account
 
 	ffmpeg *child
+	pipe   *os.File
 	output *bufio.Reader
 	close  func() error
 }
@@ -41,6 +43,7 @@ func (r *receiver) start() error {
 	}
 	ended := sync.OnceValue(func() error { return ffmpeg.close(io.EOF) })
 	context.AfterFunc(r.hungUp, func() { ended() })
+	r.pipe, _ = output.(*os.File)
 	r.ffmpeg, r.output, r.close = ffmpeg, bufio.NewReaderSize(output, 64<<10), ended
 	return nil
 }
@@ -51,6 +54,12 @@ func (r *receiver) Read(p []byte) (int, error) {
 		err = r.ended()
 	}
 	return n, err
+}
+
+// idle reports whether it waits for its source, and all that it has written has been read. Only Linux can tell that it does not.
+func (r *receiver) idle() bool {
+	unread, _ := peekAt(r.pipe, 1)
+	return len(unread) == 0 && allAsleep(r.ffmpeg.Process.Pid)
 }
 
 // ended follows the end of its output, and returns io.EOF or errCrashed.

@@ -49,6 +49,7 @@ type spooled struct {
 	hangUp func(why error) // ends any Read
 	// drain, if set, ends the stream after what has reached this machine. Only then does ffmpeg give the pictures whose end it has not seen.
 	drain   func()
+	idle    func() bool   // if it has no drain, reports whether a receiver has passed on all that has reached it
 	holds   time.Duration // for so long may the link keep that from us
 	piped   bool          // its writer cannot call again, so it is waited for however long it is silent
 	called  time.Time     // if it is a web server. Any other may have been waited for long before it began

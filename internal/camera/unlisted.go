@@ -32,7 +32,7 @@ func (s Source) spoolUnlisted(ctx context.Context, url address) (*decoder, error
 			end()
 			return nil, err
 		}
-		d, err := s.decodeSpooled(ctx, spooled{Reader: r, link: new(tap.Tap), hangUp: func(error) { end() }})
+		d, err := s.decodeSpooled(ctx, spooled{Reader: r, link: new(tap.Tap), hangUp: func(error) { end() }, idle: r.idle})
 		if sp := s.line.spool; sp.life.Err() == nil || !sp.mayNeedSeeks() {
 			return d, r.explain(s, err)
 		}
@@ -44,7 +44,14 @@ func (s Source) spoolUnlisted(ctx context.Context, url address) (*decoder, error
 func (sp *spool) finishByDecoder() error {
 	for began := time.Now(); sp.life.Err() == nil; time.Sleep(time.Millisecond) {
 		if d := sp.decoder.Load(); d != nil && d.life.Err() == nil {
-			if err := d.finish(); err != nil || d.life.Err() == nil || d.flushed.Load() {
+			if !sp.awaitPassedOn() {
+				return ingest.ErrUnread
+			}
+			passedOn := time.Now()
+			err := d.finish()
+			// With nothing more from the source, the pictures that came meanwhile were a backlog, and more of that may follow.
+			behind := sp.idle != nil && time.Since(passedOn) <= sp.silence() && time.Since(began) < connectPatience
+			if err != nil || d.life.Err() == nil && !behind || d.flushed.Load() {
 				return err
 			}
 		} else if time.Since(began) > connectPatience+ingest.FinishPatience {
@@ -52,6 +59,23 @@ func (sp *spool) finishByDecoder() error {
 		}
 	}
 	return nil
+}
+
+// awaitPassedOn reports whether a receiver has soon passed on what had reached it. Until then, a decoder that waits may only be ahead of it.
+func (sp *spool) awaitPassedOn() bool {
+	const look, looks = 2 * time.Millisecond, 3
+	for idle, began := 0, time.Now(); sp.idle != nil && idle < looks && sp.life.Err() == nil; time.Sleep(look) {
+		sp.mu.Lock()
+		given := len(sp.from(sp.given)) == 0
+		sp.mu.Unlock()
+		if idle++; !given || !sp.idle() {
+			idle = 0
+		}
+		if time.Since(began) > ingest.FinishPatience {
+			return false
+		}
+	}
+	return true
 }
 
 // awaitTimeout is flush for a URL that only ffmpeg reads. It ends sooner if that goes on.
