@@ -53,10 +53,10 @@ func TestThePageGoesOnToTheFirstKeyframeThatATokenOpens(t *testing.T) {
 }
 
 func TestNoFrameFromBeforeAHoleStandsForTheDamageAfterIt(t *testing.T) {
-	f := recordLongGroups(t, 100, 470)
-	b := openAfter(t, seeRecording, f.link(startRelay(t), 474))
+	f := recordLongGroups(t, 111, 467) // the pictures' numbers then go back, so Chromium drops them
+	b := openAfter(t, seeRecording, f.link(startRelay(t), 469))
 	b.await(`settled() || $('#headline').textContent === 'No picture'`)
-	if eval[bool](b, `Boolean(settled()) && !`+f.showingFrom(470)) {
+	if eval[bool](b, `Boolean(settled()) && !`+f.showingFrom(467)) {
 		t.Fatalf("it shows the frame of %s", eval[string](b, `$('#when').textContent`))
 	}
 	b.run(`$('#play').click()`)
