@@ -48,8 +48,11 @@ The clients are the rig's: 330 viewers, 55 cameras and three relays. "Before" is
 The model has the rig's two faults, but its bystanders begin to freeze at a load that is about 0.2 higher. It lacks the pauses of garbage collection, which came three times a second on the old relay, and the host's noise. We did not add a price to close that gap, since none was measured.
 So the scenario in CI has 32%, which we chose after these runs, as the most CPU at which the old code failed in every one. It is a harder load than real relays get through.
 
+With the model put on `5e48cfb0` itself, the test fails for each fault: 90, 43 and 33 of 213 bystanders freeze after the kill, the pause and the cut.
+On six fresh seeds of the new code, with each fault, no bystander froze, no failover took over 1.25 s, and the worst 1% had 95.1 to 98.9%.
+
 ## What it still shows
 
-- At 32%, on one seed of eight, three viewers waited 2.3 s for a first picture, while 40 joined each second. That was before the fault. At 30% it happened on the one seed that was run.
+- At 32%, `base_flows` broke on two seeds of fourteen. In the one that we read, viewers waited 2.3 s for a first picture before the fault, while 40 joined each second. At 30% it happened on the one seed that was run.
 - A relay's load hardly rose when its viewers went from 116 to 168: from 0.75 to 0.80. Past 0.75 a loop waits longer between turns, which makes them cheaper. So the load says little there of how much room is left.
 - In the model, a kill, a pause and a cut come out nearly alike. On the rig they do not, but neither do two runs of one fault.

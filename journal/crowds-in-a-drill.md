@@ -41,3 +41,5 @@ By the last row, five of the six runs were too busy for their timings to count. 
 
 **We hoped for a fifth of the CPU, and have a third.** In the crowds' profile, system calls are 24%, opening SRTP 8%, the clients' own machines about 30%, the emulated links about 12%, and the record's tap 3%. No one part is worth removing.
 First frames are later probably because the relay asks for a keyframe at the first ICE check, which here leaves only after the answer's wait.
+
+**Not shown: `zone-lost.yaml` itself.** A sixtieth of its clients all ran in crowds, twice, but beside its 20 relays on the same three cores. The relays took nearly all of those, the drill said that it was too busy, and the pictures collapsed. It needs separate machines.
