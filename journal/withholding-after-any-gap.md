@@ -35,6 +35,19 @@ A jitter of 10 ms costs nothing, before or after.
 | Call any step of over 1.3 frames a gap | By arithmetic, one step in eight is then a gap at a jitter of 20 ms |
 | That, unless the picture is on time by the clock of one of the last eight | Taken. A missing picture makes all later ones late, and jitter does not add up. No loss is missed in 3,000 streams, and 45 of the 1,000 that jitter by 20 ms have one needless doubt |
 
+## A pace that fell by itself
+
+On the real programs, x264 with timestamps that spread over 30 ms was dark for a third of the time. The long step to a late timestamp was left out of the pace as a gap, and the short one after it was counted.
+So the pace fell, and more steps were gaps. The table has the doubts in a minute at `-g 30`, over 300 made-up streams, and how many of 300 single lost pictures made no gap.
+
+| Spread of timestamps | 20 ms | 24 ms | 27 ms | 30 ms |
+|---|--:|--:|--:|--:|
+| The short step counts alone | 0.10, 0 | 0.76, 2 | 6.5, 7 | 17, 15 |
+| The gap counts too, if the next step makes it up | 0.09, 0 | 0.59, 2 | 2.8, 11 | 7.6, 16 |
+| **That, and otherwise neither counts** | 0.08, 0 | 0.54, 2 | 2.4, 11 | 5.9, 17 |
+
+What is left at 30 ms is mostly steps that are as long as a lost picture's. A loss that makes no gap is still found by its numbers, unless it is a keyframe's that they hide.
+
 ## Other codecs
 
 A steady loss passed in each of these too.

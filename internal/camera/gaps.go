@@ -16,6 +16,7 @@ const (
 type gaps struct {
 	steady  []time.Duration // the last steps that were no gaps
 	lately  []time.Duration // the last steps of any kind
+	gap     time.Duration   // the last step, if it was one
 	known   bool            // the pace
 	fastest float64         // the shortest pace that it has kept up
 }
@@ -35,14 +36,28 @@ func (g *gaps) room(step time.Duration) (pictures int) {
 	if !onTime(g.lately, pace) {
 		pictures = fits(step, pace)
 	}
-	if pictures == 0 {
-		g.steady = append(g.steady[max(0, len(g.steady)-pacedSteps+1):], step)
-	}
+	g.keep(step, pictures > 0, pace)
 	if len(g.steady) == pacedSteps && (g.fastest == 0 || pace < g.fastest) {
 		g.fastest = pace
 	}
 	g.followRate(pace)
 	return pictures
+}
+
+// keep counts a step toward the pace. A gap and the step after it count together, if they show only a late timestamp, or not at all.
+// Were the short step after a late timestamp to count alone, the pace would fall until every long step was a gap.
+func (g *gaps) keep(step time.Duration, gap bool, pace float64) {
+	before := g.gap
+	g.gap = 0
+	switch {
+	case gap:
+		g.gap = step
+	case before == 0:
+		g.steady = append(g.steady, step)
+	case float64(before+step) < pace*(3-jitter):
+		g.steady = append(g.steady, before, step)
+	}
+	g.steady = g.steady[max(0, len(g.steady)-pacedSteps):]
 }
 
 // roomAtFastest is for a step that room has taken. It counts every fall in the frame rate as a gap.

@@ -79,6 +79,25 @@ func TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreSeldomDoubted(t *t
 	}
 }
 
+// One step in 40 of these is as long as a gap.
+func TestLateTimestampsDoNotMakeTheirStreamsPaceShorter(t *testing.T) {
+	const streams, pictures, spread = 20, 1800, 30 * time.Millisecond
+	var found int
+	for seed := range uint64(streams) {
+		random := rand.New(rand.NewPCG(seed, 46))
+		var g gaps
+		var late time.Duration
+		for range pictures {
+			before := late
+			late = time.Duration(random.Int64N(int64(spread)))
+			found += min(1, g.room(frameTime+late-before))
+		}
+	}
+	if found > streams*pictures/16 {
+		t.Errorf("%d of %d steps are taken for gaps", found, streams*pictures)
+	}
+}
+
 // Where the numbers wrap or begin, they and the timestamps are just those of a lost keyframe, however often the encoder has paused there.
 func TestAPauseIsDoubtedJustWhereItCouldHideAKeyframe(t *testing.T) {
 	for _, codec := range []string{"h264", "hevc"} {
