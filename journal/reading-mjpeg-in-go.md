@@ -21,6 +21,9 @@ ffmpeg read multipart MJPEG, and that had three costs.
 A constant, or milliseconds, would otherwise darken a camera that works without them. A value from before 2001 is taken for a clock that counts from its own start, and states no date.
 With no timestamps, a unit is stamped with its arrival, and the live picture is counted as before.
 
+**Headers that are wrong.** A `Content-Length` 100 bytes too long swallowed every second picture, with no word and an exit status of 0, and one too short garbled them all. The markers are now followed within the stated length too, and the length stands unless the part is seen to end elsewhere.
+A JPEG that was called `text/plain` was dropped in silence, though no text begins as a JPEG does. An `X-Timestamp` that stopped made the camera dark, and dated its pictures 11 s early after 11 s: only the same bytes are now taken for the same picture.
+
 **The recording is still H.264.** The first version kept the JPEGs, as by RTSP. That took half the CPU, but 3.6 times the disk, and the recordings page could no longer play such a camera.
 
 | Option | Verdict |

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bufio"
 	"bytes"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"strings"
@@ -47,6 +48,7 @@ type jpegClock struct {
 	lost   bool
 
 	last arrivedJPEG // without its bytes
+	sum  uint32      // of those
 	pts  time.Duration
 }
 
@@ -91,19 +93,22 @@ func (c *jpegClock) release(second arrivedJPEG) {
 func (c *jpegClock) emit(p arrivedJPEG) {
 	const leastDate = 1e9 * time.Second // in 2001. A clock that says less counts from its own start
 	var taken time.Time
+	sum := crc32.ChecksumIEEE(p.JPEG)
+	stuck := p.Stamp == c.last.Stamp && sum != c.sum // another picture was not taken at the same time
+	stamped := c.timed && p.Stamp > 0 && !stuck
 	switch {
-	case c.timed && p.Stamp > 0 && p.Stamp != c.last.Stamp:
+	case stamped && p.Stamp != c.last.Stamp:
 		c.pts = p.Stamp - c.origin
-	case c.timed && p.Stamp > 0: // it is the same picture again, and no newer
+	case stamped: // it is the same picture again, and no newer
 		c.pts += time.Millisecond
 	case c.begun:
 		c.pts += max(p.at.Sub(c.last.at), time.Millisecond)
 	}
-	if c.timed && p.Stamp >= leastDate {
+	if stamped && p.Stamp >= leastDate {
 		taken = time.Unix(0, int64(p.Stamp))
 	}
 	u := Unit{Codec: MJPEG, Data: p.JPEG, PTS: c.pts, DTS: c.pts, Key: true, Lost: c.lost && c.begun, Unmarked: p.Unmarked, Untimed: !c.timed}
 	p.JPEG = nil
-	c.begun, c.lost, c.last = true, false, p
+	c.begun, c.lost, c.last, c.sum = true, false, p, sum
 	c.stream.emitDated(u, p.at, taken)
 }

@@ -288,6 +288,25 @@ func TestAJPEGWithNoTimestampIsStampedWithItsArrival(t *testing.T) {
 	}
 }
 
+func TestAnotherJPEGWithTheLastOnesTimestampGoesByItsArrival(t *testing.T) {
+	t.Parallel()
+	const later = 50 * time.Millisecond
+	c := at("/")
+	c.Synchronised = true
+	s := openWeb(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for n, stamp := range []string{"1700006401.00", "1700006401.04", "1700006401.04"} {
+			fmt.Fprintf(w, "--b\r\nX-Timestamp: %s\r\n\r\n%s\xe0\x00\x03%d\xff\xd9", stamp, mjpeg.Start, n)
+			w.(http.Flusher).Flush()
+			time.Sleep(later)
+		}
+	}), c)
+	units := s.take(t, 3)
+	before, u := units[1], units[2]
+	if (u.PTS-before.PTS-u.Arrived.Sub(before.Arrived)).Abs() > 2*time.Millisecond || !u.Captured.IsZero() || before.Captured.IsZero() {
+		t.Errorf("it gives %+v after %+v", u, before)
+	}
+}
+
 func TestAJPEGsTimestampIsUsedOnlyIfItKeepsTime(t *testing.T) {
 	t.Parallel()
 	always := make(chan bool)

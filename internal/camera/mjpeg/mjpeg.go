@@ -18,6 +18,8 @@ import (
 const (
 	// Start is how a picture does: its first marker, and the first byte of the next.
 	Start = "\xff\xd8\xff"
+	// between may come between a picture and the next part, which so many bytes of text show.
+	between, telling = " \t\r\n\x00", 6
 	// longestLine is kept of what is between pictures.
 	longestLine = 1 << 10
 	readSize    = 64 << 10
@@ -51,8 +53,11 @@ type part struct {
 
 // other reports whether it says that it is no picture, as sound or a camera's events do.
 func (p part) other() bool {
-	return slices.ContainsFunc([]string{"text/", "audio/", "application/json", "application/xml"}, func(kind string) bool { return strings.HasPrefix(p.kind, kind) })
+	return p.sound() || slices.ContainsFunc([]string{"text/", "application/json", "application/xml"}, func(kind string) bool { return strings.HasPrefix(p.kind, kind) })
 }
+
+// sound reports whether it may begin as a picture does and be none. No text does, whatever a part is called.
+func (p part) sound() bool { return strings.HasPrefix(p.kind, "audio/") }
 
 // Reader reads one stream.
 type Reader struct {
@@ -72,7 +77,7 @@ func (r *Reader) Next() (Picture, error) {
 		if err := r.need(1); err != nil {
 			return Picture{}, err
 		}
-		if r.unread[0] == Start[0] && !r.part.other() {
+		if r.unread[0] == Start[0] && !r.part.sound() {
 			if err := r.need(len(Start)); err != nil {
 				return Picture{}, err
 			}
@@ -126,7 +131,7 @@ func (r *Reader) line() ([]byte, error) {
 
 // heed takes a line from between pictures.
 func (r *Reader) heed(line []byte) error {
-	text := strings.Trim(string(line), " \t\r\n\x00")
+	text := strings.Trim(string(line), between)
 	name, value, _ := strings.Cut(text, ":")
 	name, value = strings.ToLower(strings.TrimSpace(name)), strings.TrimSpace(value)
 	switch {
@@ -134,7 +139,7 @@ func (r *Reader) heed(line []byte) error {
 		return r.endPart()
 	case text == "":
 		r.part.inBody = r.part.headed
-		return r.passOverOther()
+		return r.passOverSound()
 	case name == "content-type" || name == "content-length" || name == "x-timestamp":
 		var err error
 		if r.part.inBody { // its boundary is not known as one
@@ -162,9 +167,9 @@ func (r *Reader) endPart() error {
 	return nil
 }
 
-// passOverOther takes the body of a part that is no picture, if its length is known, since that may have any bytes.
-func (r *Reader) passOverOther() error {
-	if !r.part.other() || r.part.length == 0 || r.part.length > r.most {
+// passOverSound takes the body of such a part, if its length is known, since that may have any bytes.
+func (r *Reader) passOverSound() error {
+	if !r.part.sound() || r.part.length == 0 || r.part.length > r.most {
 		return nil
 	}
 	if err := r.need(r.part.length); err != nil {
@@ -194,9 +199,9 @@ func (r *Reader) picture() (p Picture, err error) {
 	size := r.part.length
 	p.Stamp, r.part = r.part.stamp, part{}
 	if size < len(Start) || size > r.most {
-		size, p.Unmarked, err = r.findEnd()
+		size, p.Unmarked, err = r.findEnd(r.most + 1)
 	} else {
-		err = r.need(size)
+		size, p.Unmarked, err = r.checkLength(size)
 	}
 	if err != nil {
 		return Picture{}, err
@@ -208,11 +213,41 @@ func (r *Reader) picture() (p Picture, err error) {
 	return p, nil
 }
 
-// findEnd follows a picture's markers (ITU-T T.81 §B.1.1), and so passes over any thumbnail within it.
-func (r *Reader) findEnd() (size int, unmarked bool, err error) {
+// checkLength returns a picture's size, which is the one that its part states unless the part ends elsewhere.
+func (r *Reader) checkLength(stated int) (size int, unmarked bool, err error) {
+	size, unmarked, err = r.findEnd(stated)
+	if err != nil || unmarked {
+		return size, unmarked, err
+	}
+	if size < stated { // what follows is the next part, or else the picture's own, such as padding
+		if err := r.need(min(stated, size+2*telling)); err != nil {
+			return 0, false, err
+		}
+		if beginsPart(r.unread[size:min(stated, len(r.unread))]) {
+			return size, true, nil
+		}
+	}
+	if err := r.need(stated); err != nil {
+		return 0, false, err
+	}
+	if rest := bytes.TrimLeft(r.unread[stated:], between); len(rest) > 0 && !beginsPart(rest) { // more of it has come
+		return r.findEnd(r.most + 1)
+	}
+	return stated, false, nil
+}
+
+// beginsPart reports whether the bytes after a picture begin with text, as a boundary and headers do.
+func beginsPart(rest []byte) bool {
+	rest = bytes.TrimLeft(rest, between)
+	binary := func(b byte) bool { return b > '~' || b < ' ' && b != '\r' && b != '\n' }
+	return len(rest) > 0 && !slices.ContainsFunc(rest[:min(len(rest), telling)], binary)
+}
+
+// findEnd follows a picture's markers (ITU-T T.81 §B.1.1), and so passes over any thumbnail within it. It reads no further than a limit, which it then returns.
+func (r *Reader) findEnd(limit int) (size int, unmarked bool, err error) {
 	const stuffed, temporary, firstRestart, startOfImage, endOfImage, fill = 0x00, 0x01, 0xd0, 0xd8, 0xd9, 0xff
 	at := 2
-	for at <= r.most {
+	for at+2 <= limit {
 		if err := r.need(at + 2); err != nil {
 			return 0, false, err
 		}
@@ -234,13 +269,16 @@ func (r *Reader) findEnd() (size int, unmarked bool, err error) {
 		case marker == stuffed, marker == temporary, marker >= firstRestart && marker < startOfImage:
 			at += 2
 		default:
+			if at+4 > limit {
+				return limit, false, r.need(limit)
+			}
 			if err := r.need(at + 4); err != nil {
 				return 0, false, err
 			}
 			at += 2 + int(r.unread[at+2])<<8 + int(r.unread[at+3])
 		}
 	}
-	return at, false, r.need(at)
+	return limit, false, r.need(limit)
 }
 
 // beforeBoundary takes where the next picture begins, and returns where the last one's part ends.

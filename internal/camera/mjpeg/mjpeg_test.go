@@ -47,6 +47,7 @@ func TestEachPictureIsGivenAsItsLastByteComes(t *testing.T) {
 		"between sound":        "\r\n--b\r\nContent-Type: audio/basic\r\nContent-Length: 5\r\n\r\n\xff\xd8\xff--\r\n" + sized,
 		"between events":       "\r\n--b\r\nContent-Type: text/plain\r\n\r\nmotion\r\n" + sized,
 		"between empty parts":  "\r\n--b\r\nContent-Type: image/jpeg\r\nContent-Length: 0\r\n\r\n\r\n" + sized,
+		"called text":          strings.Replace("\r\n"+sized, "image/jpeg", "text/plain", 1),
 		"of no stated picture": "\r\n--b\r\nContent-Type: application/octet-stream\r\n\r\n" + picture,
 	} {
 		for _, cut := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.DataErrReader} {
@@ -74,6 +75,29 @@ func TestAPartThatCannotBeReadIsToldOfAndCostsNoOther(t *testing.T) {
 	} {
 		if got, lost := read(iotest.OneByteReader(strings.NewReader(sized + "\r\n" + part + sized))); len(got) != 2 || lost != 1 {
 			t.Errorf("%s: it gives %d, and loses %d", name, len(got), lost)
+		}
+	}
+}
+
+func TestAWrongLengthCostsNoPicture(t *testing.T) {
+	for _, boundary := range []string{"--b", "boundary"} {
+		for length := range 3 * len(sized) {
+			part := fmt.Sprintf("%s\r\nContent-Length: %d\r\n\r\n%s\r\n", boundary, length, picture)
+			got, lost := read(strings.NewReader(strings.Repeat(part, 9)))
+			damaged := func(p Picture) bool { return !strings.HasPrefix(string(p.JPEG), picture) }
+			if len(got) < 8 || lost > 0 || slices.ContainsFunc(got, damaged) { // the last may be waiting for its length
+				t.Errorf("with %q and a length of %d for %d, it gives %d and loses %d", boundary, length, len(picture), len(got), lost)
+			}
+		}
+	}
+}
+
+func TestWhatFollowsAPictureWithinItsLengthIsNoOther(t *testing.T) {
+	for _, body := range []string{picture + picture, picture + strings.Repeat("\x00", 50), unended} {
+		part := fmt.Sprintf("--b\r\nContent-Length: %d\r\n\r\n%s\r\n", len(body), body)
+		got, lost := read(strings.NewReader(strings.Repeat(part, 3)))
+		if len(got) != 3 || lost > 0 || slices.ContainsFunc(got, func(p Picture) bool { return string(p.JPEG) != body || p.Unmarked }) {
+			t.Errorf("of %q it gives %+v, and loses %d", body, got, lost)
 		}
 	}
 }
