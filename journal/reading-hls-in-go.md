@@ -54,6 +54,13 @@ Live DASH then showed a fault of ffmpeg's own: it gave 1,350 packets of which 75
 
 **MPEG-TS and FLV over HTTP** are read as they are from a pipe, if they have H.264 or H.265. That took a dozen lines, once the agent held the answer.
 
+**A best rendition that is dead.** At first only a 404 at the start gave way to the next best. With a 503, a 403, a refused call, an empty list, an error page, or sound alone with no `CODECS`, nothing was recorded, where ffmpeg had taken another.
+A rendition that died later, stood still or had no segments was waited for without end. One rule now covers these (`choice.go`): a rendition that has brought no segment for two target durations gives way to the best whose list grows and whose newest segment is there.
+The first version took one longer list for growth. After a stall of the whole packager it then stepped down for nothing, so growth must be seen at two looks. Better renditions are looked at every ten segments, or one 503 at the start would cost the whole flight its quality.
+
+**Files that are read as they are written.** A list that ended within its last name cost that segment, which was asked for by half its name. Such a line is now left out, if the server's last list ended its own.
+A segment that ends within a packet or a box is asked for once more, even if its length was stated. One that ends between two packets cannot be told from a whole one, and its hole is listed.
+
 ## What it gains
 
 Measured on three cores of a busy machine, at 720p and 30 frames a second, with `--codec h264` and one viewer who leaves at the first picture. Cores are the agent's and its children's.

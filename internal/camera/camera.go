@@ -150,7 +150,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			c.LayerRecorder.Lost(why)
 		}
 	}
-	source.lost, source.spare = c.tellOfLoss, sync.OnceFunc(c.tellOfSpare)
+	source.lost, source.spare, source.rendition = c.tellOfLoss, sync.OnceFunc(c.tellOfSpare), c.tellOfRendition
 	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
 		var decoder *decoder
 		var err error
@@ -206,6 +206,14 @@ func (c *Camera) tellOfLoss(why error) {
 
 func (c *Camera) tellOfSpare() {
 	c.Log.Warn("only the source's first video is shown and recorded, and not what it sends beside that", "try", "a stream and a camera for each video")
+}
+
+func (c *Camera) tellOfRendition(rank int) {
+	if rank == 0 {
+		c.Log.Info("the source's best rendition is taken again")
+	} else {
+		c.Log.Warn("a lesser rendition of the source is taken, since the better ones bring no video", "better", rank)
+	}
 }
 
 // ErrEnded says that the source was a pipe which can bring no more.

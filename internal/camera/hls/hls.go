@@ -1,11 +1,12 @@
 // Package hls follows a playlist of HTTP Live Streaming (RFC 8216), and gives the bytes of its best rendition's segments, each once and in order.
 // It asks again for a segment that fails, follows a packager that restarts, and outlives a server that is down. It parses no video.
 //
-// playlist.go and variant.go read the lists, position.go says which segments are new, and schedule.go when to ask for more.
+// playlist.go and variant.go read the lists, choice.go says which rendition to read, position.go which segments are new, and schedule.go when to ask for more.
 // fetch.go makes one request, and segment.go makes it again. journal/reading-hls-in-go.md has the reasons.
 package hls
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,20 +26,23 @@ type Config struct {
 	Lost func(why error)
 	// Failed is told why a request has, and nil once a segment has come again.
 	Failed func(why error)
+	// Chosen, if set, is told of each change of rendition. The best has the rank 0.
+	Chosen func(rank int)
 }
 
 // Follower is one reader's place in a playlist.
 type Follower struct {
-	config   Config
-	fetcher  fetcher
-	media    resource // the playlist that has the segments
-	rank     int      // of that among the variants
-	resolved time.Time
-	position position
-	schedule schedule
-	lastPoll time.Duration // took so long, up to half of mostPatience
-	failing  bool          // the playlist is
-	begun    bool          // a segment has been given
+	config    Config
+	fetcher   fetcher
+	media     resource // the playlist that has the segments
+	choice    choice
+	resolved  time.Time
+	position  position
+	schedule  schedule
+	lastPoll  time.Duration // took so long, up to half of mostPatience
+	failing   bool          // the playlist is
+	begun     bool          // a segment has been given
+	endsLines bool          // the last playlist ended its last line
 	// What the next segment is to be told of those that were passed over.
 	afterLoss, afterGap bool
 
@@ -52,14 +56,21 @@ var errEmpty = fmt.Errorf("its playlist has no segment yet: %w", io.EOF)
 // A live playlist is joined three segments from its end, and one that has ended at its start.
 func Follow(ctx context.Context, c Config, text []byte, at *url.URL) (*Follower, error) {
 	f := &Follower{config: c, fetcher: fetcher{get: c.Get}, resolved: time.Now()}
-	f.position.lost = c.Lost
+	f.choice.noVideo = map[int]bool{}
 	list, err := f.resolve(ctx, text, at, mostPatience)
 	if err != nil {
 		return nil, err
 	}
+	f.begin(list)
+	return f, nil
+}
+
+// begin takes the first playlist that has segments.
+func (f *Follower) begin(list *playlist) {
+	f.position, f.begun = position{lost: f.config.Lost}, false
 	f.position.begin(f.resolved, list)
 	f.schedule.seek(f.resolved, list.target)
-	return f, nil
+	f.forget()
 }
 
 // Target returns the longest that a segment should last.
@@ -69,31 +80,44 @@ func (f *Follower) Target() time.Duration { return f.position.list.target }
 func (f *Follower) patience() time.Duration { return max(leastPatience, f.Target()*3/2, 2*f.lastPoll) }
 
 // resolve takes the source's own playlist, and returns the one that has the segments.
-// Only at the start does a variant that does not exist give way to the next best.
 func (f *Follower) resolve(ctx context.Context, text []byte, at *url.URL, patience time.Duration) (*playlist, error) {
-	list, err := parse(text, at)
+	list, err := f.parse(text, at)
 	if err != nil {
 		return nil, err
 	}
 	if len(list.variants) == 0 {
-		f.media = resource{base: at, uri: at.String()}
+		f.media, f.choice.all, f.choice.rank = resource{base: at, uri: at.String()}, nil, 0
 		return withSegments(list)
 	}
-	for ranked := list.ranked(); ; f.rank++ {
-		f.media = resource{base: at, uri: list.variants[ranked[min(f.rank, len(ranked)-1)]].uri}
-		media, err := f.load(ctx, patience)
-		if absent := errors.Is(err, tap.Status(http.StatusNotFound)); !absent || f.position.list != nil || f.rank == len(ranked)-1 {
-			return media, err
-		}
+	wasMaster := f.choice.all != nil
+	f.choice.offer(list, at)
+	if !wasMaster {
+		return f.chooseFirst(ctx, patience)
 	}
+	f.media = f.choice.all[f.choice.rank]
+	return f.load(ctx, f.media, patience)
 }
 
-func (f *Follower) load(ctx context.Context, patience time.Duration) (*playlist, error) {
-	text, at, err := f.fetcher.whole(ctx, f.media, patience)
+// parse leaves out a last line that has no end, if the server ended the last line before. The playlist was read as it was written, or broke off.
+func (f *Follower) parse(text []byte, at *url.URL) (*playlist, error) {
+	list, err := parse(text, at)
+	if err != nil || len(list.variants) > 0 {
+		return list, err
+	}
+	end, expected := bytes.LastIndexByte(text, '\n')+1, f.endsLines
+	f.endsLines = end == len(text)
+	if expected && !f.endsLines {
+		return parse(text[:end], at)
+	}
+	return list, nil
+}
+
+func (f *Follower) load(ctx context.Context, media resource, patience time.Duration) (*playlist, error) {
+	text, at, err := f.fetcher.whole(ctx, media, patience)
 	if err != nil {
 		return nil, err
 	}
-	list, err := parse(text, at)
+	list, err := f.parse(text, at)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +140,7 @@ func (f *Follower) reload(ctx context.Context, now time.Time) (*playlist, error)
 	standsStill := now.Sub(f.position.grewAt) > stale*f.Target()
 	f.position.stalled = f.position.stalled || standsStill
 	if due := now.Sub(f.resolved) > f.Target(); !due || !f.failing && !standsStill {
-		return f.load(ctx, f.patience())
+		return f.load(ctx, f.media, f.patience())
 	}
 	f.resolved = now
 	text, at, err := f.fetcher.whole(ctx, resource{base: f.config.URL, uri: f.config.URL.String()}, f.patience())
@@ -128,6 +152,7 @@ func (f *Follower) reload(ctx context.Context, now time.Time) (*playlist, error)
 
 // poll asks for the playlist once.
 func (f *Follower) poll(ctx context.Context) {
+	defer f.lookAround(ctx)
 	asked := time.Now()
 	list, err := f.reload(ctx, asked)
 	f.lastPoll = min(time.Since(asked), mostPatience/2)

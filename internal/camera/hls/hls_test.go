@@ -360,3 +360,55 @@ func TestAnOldCopyFromBeforeARestartIsNotTakenForAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesThatAreReadAsTheyAreWrittenCostNoSegment(t *testing.T) {
+	for cut := range len("#EXTINF:2.0,\ns12.ts\n") {
+		inVirtualTime(t, fmt.Sprint("a list lacks ", cut), func(t *testing.T, p *packager) {
+			once := true
+			p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+				if list := p.list(13); path == "live.m3u8" && p.made(0) == 13 && once {
+					once = false
+					return whole(list[:len(list)-cut]), nil
+				}
+				return nil, nil
+			}
+			p.follow(t, 40).want(t, 40)
+		})
+	}
+	inVirtualTime(t, "a segment", func(t *testing.T, p *packager) {
+		p.fault = func(_ context.Context, path string, nth int) (*http.Response, error) {
+			if path == "s9.ts" && nth == 1 {
+				return whole(string(video(9)[:1000])), nil
+			}
+			return nil, nil
+		}
+		p.follow(t, 20).want(t, 20)
+	})
+	box := func(kind string) string { return "\x00\x00\x00\x0c" + kind + "body" }
+	fragment := box("moof") + box("mdat")
+	for size := 8; size <= len(fragment); size++ {
+		inVirtualTime(t, fmt.Sprint("MP4 has ", size), func(t *testing.T, p *packager) {
+			p.fault = func(_ context.Context, path string, nth int) (*http.Response, error) {
+				if nth == 1 {
+					return whole(fragment[:size]), nil
+				}
+				return whole(fragment), nil
+			}
+			c := Config{Get: p.get, URL: &url.URL{Path: "/"}, Failed: func(error) {}}
+			f := testkit.Must(Follow(t.Context(), c, []byte(p.list(3)+"#EXT-X-ENDLIST\n"), c.URL))
+			got, err := io.ReadAll(testkit.Must(f.Next(t.Context())))
+			if again := p.asked["s0.ts"] > 1; err != nil || string(got) != fragment || again != (size < len(fragment)) {
+				t.Errorf("it gives %q after %d requests: %v", got, p.asked["s0.ts"], err)
+			}
+		})
+	}
+	inVirtualTime(t, "no list ends its last line", func(t *testing.T, p *packager) {
+		p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+			if path == "live.m3u8" {
+				return whole(strings.TrimSpace(p.list(p.made(0)))), nil
+			}
+			return nil, nil
+		}
+		p.follow(t, 20).want(t, 20)
+	})
+}

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -198,6 +199,40 @@ func (p *position) restart(now time.Time, list *playlist) (added []wanted) {
 	added = p.want(now, list, list.first())
 	added[0].restarts, added[0].afterLoss = true, overwritten > 0
 	return added
+}
+
+// next returns the number of the first segment that is yet to be read.
+func (p *position) next() int64 {
+	if len(p.wanted) > 0 {
+		return p.wanted[0].number
+	}
+	return p.list.last() + 1
+}
+
+// leadsInto reports whether another rendition's playlist has the next segment, or will have it next.
+// Packagers number their renditions alike, though only their timestamps must match (§6.2.4).
+func (p *position) leadsInto(list *playlist) bool {
+	return list.first() <= p.next() && p.next() <= list.last()+1
+}
+
+// changeTo takes another rendition's playlist, and one that it had before. Nothing is lost before a segment has been given.
+func (p *position) changeTo(now time.Time, before, list *playlist, begun bool) {
+	from, first := p.next(), list
+	if !p.leadsInto(list) {
+		first = before
+	}
+	afterLoss := !p.leadsInto(first)
+	if afterLoss {
+		from = first.last()
+	}
+	*p = position{serial: p.serial, lost: p.lost, grewAt: now}
+	if p.want(now, first, from); first != list {
+		p.follow(now, list)
+	}
+	if afterLoss && begun {
+		p.lost(errors.New("one of its renditions failed, and the next has not the segments that were missed"))
+		p.wanted[0].afterLoss = true
+	}
 }
 
 // listed reports whether a segment may still be asked for.

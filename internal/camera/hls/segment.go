@@ -32,7 +32,7 @@ var (
 
 	errFormat   = errors.New("a segment is neither MPEG-TS nor fragmented MP4")
 	errReplaced = errors.New("a segment was written over while it was read")
-	errCutShort = fmt.Errorf("a segment ends within a packet: %w", io.ErrUnexpectedEOF)
+	errCutShort = fmt.Errorf("a segment ends within a packet or a box: %w", io.ErrUnexpectedEOF)
 )
 
 // checksum stands for a segment's bytes so far.
@@ -64,12 +64,14 @@ type Segment struct {
 	ctx      context.Context
 	answer   *answer
 	given    checksum
+	boxes    boxes
 	answered time.Time
 	patience time.Duration
 	pause    time.Duration
 	failing  time.Time // since when it has been, while the playlist was not
 	tries    int       // that have failed
-	cutAt    int64     // where an unmarked answer last ended within a packet
+	aligned  bool      // it begins with a packet of MPEG-TS
+	cutAt    int64     // where an answer last ended within a packet or a box
 	ended    error
 }
 
@@ -117,6 +119,7 @@ func (s *Segment) sniff() error {
 	}
 	boxes := []string{"ftyp", "styp", "moov", "moof", "sidx", "emsg", "prft", "free", "skip", "uuid"}
 	s.MP4 = len(start) >= 8 && slices.Contains(boxes, string(start[4:8]))
+	s.aligned = start[0] == syncByte
 	if s.MP4 || isMPEGTS(start) {
 		return nil
 	}
@@ -173,19 +176,24 @@ func (s *Segment) wait(why error) error {
 		return ErrLost
 	}
 	s.pause = min(max(2*s.pause, shortestPoll), max(shortestPoll, f.position.list.target/2))
+	rank := f.choice.rank
 	if err := f.pollUntil(s.ctx, time.Now().Add(s.pause)); err != nil {
 		return err
 	}
-	if f.position.wanted[0].serial != w.serial { // the playlist has dropped it, and has said why
-		f.afterLoss = true
-		return ErrLost
+	if len(f.position.wanted) > 0 && f.position.wanted[0].serial == w.serial {
+		return nil
 	}
-	return nil
+	// The playlist has dropped it and has said why, or another rendition's is wanted in its place.
+	f.afterLoss = f.afterLoss || f.choice.rank == rank || s.given.size > 0
+	return ErrLost
 }
 
 func (s *Segment) Read(p []byte) (n int, err error) {
 	for n == 0 && s.ended == nil {
 		n, err = s.answer.Read(p)
+		if s.MP4 {
+			s.boxes.pass(p[:n])
+		}
 		if s.given.Write(p[:n]); err == nil {
 			continue
 		}
@@ -219,10 +227,13 @@ func (s *Segment) resume(why error) {
 	}
 }
 
-// mayBeCutShort reports whether an answer that has ended should be asked for once more.
+// mayBeCutShort reports whether an answer that has ended should be asked for once more. A server may give a file that is still being written.
 func (s *Segment) mayBeCutShort() bool {
-	withinPacket := !s.MP4 && s.given.size%tsPacket != 0
-	return withinPacket && s.answer.endsUnmarked() && s.given.size != s.cutAt
+	within := s.given.size%tsPacket != 0 && (s.aligned || s.answer.endsUnmarked())
+	if s.MP4 {
+		within = s.boxes.unfinished()
+	}
+	return within && s.given.size != s.cutAt
 }
 
 func (s *Segment) finish() {
@@ -234,6 +245,7 @@ func (s *Segment) finish() {
 		s.Waited = s.answered.Sub(unlisted)
 	}
 	f.position.done(s.given, true)
+	f.choice.served(time.Now())
 	f.fail(nil)
 	s.ended = io.EOF
 }

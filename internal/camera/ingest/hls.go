@@ -37,10 +37,20 @@ type segments struct {
 // readHLS ends only with the stream, once it has brought a unit.
 func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
 	c.Lost, c.Failed = s.lost, func(why error) { s.Link.Note(func(h *tap.Heard) { h.Failed = why }) }
+	c.Chosen = s.config.Rendition
 	follower, err := hls.Follow(s.life, c, text, at)
 	if err != nil {
 		return err
 	}
+	for {
+		err := s.readRendition(follower)
+		if !errors.Is(err, ErrNoVideo) || !follower.PassOver(s.life) {
+			return err
+		}
+	}
+}
+
+func (s *Stream) readRendition(follower *hls.Follower) error {
 	r := &segments{stream: s, buffer: make([]byte, maxDatagram)}
 	r.ts.emit, r.ts.klv.log, r.mp4.emit = r.emit, s.config.Telemetry, r.emit
 	defer r.ts.end()
@@ -75,6 +85,9 @@ func (r *segments) read(segment *hls.Segment) error {
 	}
 	if err == nil {
 		return nil
+	}
+	if !r.begun && err == ErrNoVideo {
+		return err
 	}
 	if !r.begun {
 		return errors.Join(errNoPicture, errors.New(err.Error())) // it is no fault of the link's, whatever it looks like

@@ -91,6 +91,8 @@ type Config struct {
 	Lost func(why error)
 	// Spare, if set, is told once that the source has a further video, which is not read. It must not wait.
 	Spare func()
+	// Rendition, if set, is told of each change among those of a master playlist. The best has the rank 0. It must not wait.
+	Rendition func(rank int)
 }
 
 const (
