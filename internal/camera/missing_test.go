@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,13 +30,19 @@ func lossesFound(codec string, interval, pictures int, stamp func(n int) time.Du
 	return new(missing).among(codec, interval, pictures, stamp, lost)
 }
 
-func (m *missing) among(codec string, interval, pictures int, stamp func(n int) time.Duration, lost func(n int) bool) (found []int) {
-	last := -frameTime
+func (m *missing) among(codec string, interval, pictures int, stamp func(n int) time.Duration, lost func(n int) bool) []int {
+	return slices.Sorted(maps.Keys(m.findingsAmong(codec, interval, pictures, stamp, lost)))
+}
+
+// findingsAmong leaves out a true loss just before an IDR picture, which withholds nothing.
+func (m *missing) findingsAmong(codec string, interval, pictures int, stamp func(n int) time.Duration, lost func(n int) bool) map[int]finding {
+	last, found := -frameTime, map[int]finding{}
 	for n := range pictures {
 		if at := stamp(n); !lost(n) {
 			s := numberedSlice(codec, n%interval)
-			if m.suspects(codec, s, s.IDR, at-last) && !s.IDR {
-				found = append(found, n)
+			f := m.before(clues{codec: codec, slice: s, numbered: true, key: s.IDR, step: at - last})
+			if mended := s.IDR && lost(n-1) && f.back == 0; f.why != "" && !mended {
+				found[n] = f
 			}
 			last = at
 		}
@@ -55,26 +62,35 @@ func TestEveryLossOfWholePicturesIsFoundAndUnevenTimestampsAreSeldomDoubted(t *t
 			length = interval
 		}
 		from, jitter := 3*interval-random.IntN(min(length+2, interval)), 1+time.Duration(random.IntN(3))*10*time.Millisecond
-		found := lossesFound(codec, interval, 6*interval,
-			func(n int) time.Duration {
-				return time.Duration(n)*frameTime + time.Duration(random.Int64N(int64(jitter)))
-			},
+		stamps := make([]time.Duration, 6*interval)
+		for n := range stamps {
+			stamps[n] = time.Duration(n)*frameTime + time.Duration(random.Int64N(int64(jitter)))
+		}
+		findings := new(missing).findingsAmong(codec, interval, len(stamps),
+			func(n int) time.Duration { return stamps[n] },
 			func(n int) bool { return from <= n && n < from+length })
 		mended := (from + length + interval - 1) / interval * interval
-		found = slices.DeleteFunc(found, func(n int) bool { return from+length < n && n < mended }) // which are withheld anyway
+		found := slices.DeleteFunc(slices.Sorted(maps.Keys(findings)), func(n int) bool { return from+length < n && n < mended }) // which are withheld anyway
 		var want []int
 		if (from+length)%interval != 0 {
 			want = []int{from + length}
 		}
-		if jitter > frameTime/2 && len(found) > len(want) { // a long step is then as long as a short gap
-			overcautious++
-			found = slices.DeleteFunc(found, func(n int) bool { return !slices.Contains(want, n) })
+		// With such jitter a long step is as long as a short gap. It may be doubted only where a lost keyframe would have left the same numbers.
+		mayBeDoubted := func(n int) bool {
+			at := n - findings[n].back
+			keyframeFits := at%interval == 1 || codec == "h264" && at%interval%16 == 1
+			return jitter > frameTime/2 && keyframeFits && stamps[at]-stamps[at-1] > frameTime
 		}
+		all := len(found)
+		found = slices.DeleteFunc(found, func(n int) bool {
+			return !slices.Contains(want, n) && findings[n].why == unexplainedGap && mayBeDoubted(n)
+		})
+		overcautious += min(1, all-len(found))
 		if !slices.Equal(found, want) {
 			t.Fatalf("seed %d: %s with a keyframe every %d loses %d from %d, and losses are found before %v", seed, codec, interval, length, from, found)
 		}
 	}
-	if overcautious > 50 {
+	if overcautious > 45 {
 		t.Errorf("%d of about 1,000 streams that jitter by 20 ms are doubted for nothing", overcautious)
 	}
 }
