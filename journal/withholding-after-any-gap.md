@@ -57,7 +57,8 @@ A steady loss passed in each of these too.
 | H.265 | A reference that did not come. That used to count only at a gap |
 | MPEG-1 and -2 | The temporal reference, which was not checked at all. A place between two reference pictures that no B-frame fills is doubted (`camera/slots.go`) |
 | MPEG-4 | The same, by its time increment, if its rate is fixed or its clock ticks no more than 60 times a second |
-| Sorenson, H.263, other MPEG-4 | Nothing, if it is there from the start: see [the limits](../docs/limits.md#a-loss-that-leaves-a-valid-stream). If it begins later, the fastest pace that the connection has kept |
+| AV1 | The order hint of each picture that is shown (`bitstream/hints.go`). It was at first left unread, as a limit. But libaom's stream fails to decode with two pictures in three gone, and its recording listed no hole. Live AV1 needs `--source-lossless`, so only recordings go by it |
+| Sorenson, H.263, VP8, VP9, other MPEG-4 | Nothing, if it is there from the start: see [the limits](../docs/limits.md#a-loss-that-leaves-a-valid-stream). If it begins later, the fastest pace that the connection has kept |
 
 A gap among a stream's first five pictures was never looked at, since its pace was not known yet. It is now judged once that is.
 

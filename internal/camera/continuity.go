@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
+
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -11,6 +14,7 @@ import (
 // It needs no decoder, so it does for a camera that nobody watches.
 type Continuity struct {
 	headers headers
+	hints   bitstream.Hints
 	missing missing
 	order   decodingOrder
 	bFrames int
@@ -89,6 +93,9 @@ func (c *Continuity) lostBefore(u ingest.Unit) finding {
 		u.DTS = c.order.next(u.PTS, c.bFrames > 0 || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
 	}
 	p := c.headers.clues(string(u.Codec), u.Data, u.Key)
+	if u.Codec == ingest.AV1 {
+		p.slot = c.slotOfAV1(u.Data)
+	}
 	p.step, p.guessed, c.dts = u.DTS-c.dts, u.NoDTS, u.DTS
 	c.missing.lossless = u.Lossless
 	found := c.missing.before(p)
@@ -99,4 +106,19 @@ func (c *Continuity) lostBefore(u ingest.Unit) finding {
 		c.bFrames = 1
 	}
 	return found
+}
+
+// slotOfAV1 returns the place of the picture that a temporal unit shows.
+func (c *Continuity) slotOfAV1(data []byte) (last bitstream.Slot) {
+	for _, unit := range ingest.OBUs(data) {
+		if unit.Kind == av1.OBUTypeSequenceHeader {
+			c.hints.Learn(unit.Payload)
+		} else if unit.BeginsFrame() {
+			temporal, spatial := unit.Layers()
+			if slot, shown := c.hints.Slot(unit.Payload, temporal, spatial); shown {
+				last = slot
+			}
+		}
+	}
+	return last
 }

@@ -2,7 +2,7 @@ package camera
 
 import "github.com/steadycast/steadycast/internal/camera/bitstream"
 
-// slots follows the pictures of MPEG-1, -2 and -4 by their places in the order of showing.
+// slots follows the pictures of AV1 and MPEG-1, -2 and -4 by their places in the order of showing.
 // The B-frames that come after a reference picture fill the places between it and the one before. A place that none fills may have been another's.
 type slots struct {
 	anchor, last bitstream.Slot // the last reference picture, and the last of any kind

@@ -10,6 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -98,85 +99,11 @@ func rawH265(vps, sps, pps []byte) (parameters, bool) {
 	return rawParameters("hvc1", width, height, "hvcC", config), true
 }
 
-// rawAV1 follows AV1 §5.5, and §2.3 of its binding to ISO media files.
+// rawAV1 follows §2.3 of AV1's binding to ISO media files.
 func rawAV1(header ingest.OBU) (parameters, bool) {
-	f := fields{data: header.Payload}
-	profile, _, reduced := f.fixed(3), f.flag(), f.flag()
-	var level, tier int
-	if reduced {
-		level = f.fixed(5)
-	} else {
-		level, tier = f.operatingPoints()
-	}
-	widthBits, heightBits := f.fixed(4)+1, f.fixed(4)+1
-	width, height := f.fixed(widthBits)+1, f.fixed(heightBits)+1
-	f.skipIf(!reduced && f.flag(), 4+3) // frames' IDs
-	if f.fixed(3); !reduced {           // the tools that it uses
-		f.fixed(4)
-		orderHints := f.flag()
-		f.skipIf(orderHints, 2)
-		if chosen := f.flag(); chosen || f.flag() { // for screen content
-			f.skipIf(!f.flag(), 1)
-		}
-		f.skipIf(orderHints, 3)
-	}
-	f.fixed(3)
-	config := append([]byte{0x81, byte(profile<<5 | level), byte(tier<<7 | f.colour(profile)), 0}, header.Whole...)
-	return rawParameters("av01", width, height, "av1C", config), !f.short
-}
-
-// operatingPoints returns the level and the tier of the first.
-func (f *fields) operatingPoints() (level, tier int) {
-	var delayBits int // if there is a decoder model
-	if timed := f.flag(); timed {
-		if f.skipIf(true, 32+32); f.flag() {
-			f.golomb()
-		}
-		if f.flag() {
-			delayBits = f.fixed(5) + 1
-			f.skipIf(true, 32+5+5)
-		}
-	}
-	displayDelay := f.flag()
-	for i := range f.fixed(5) + 1 {
-		f.fixed(12)
-		itsLevel, itsTier := f.fixed(5), 0
-		if itsLevel > 7 {
-			itsTier = f.fixed(1)
-		}
-		f.skipIf(delayBits > 0 && f.flag(), 2*delayBits+1)
-		if f.skipIf(displayDelay && f.flag(), 4); i == 0 {
-			level, tier = itsLevel, itsTier
-		}
-	}
-	return level, tier
-}
-
-// colour reads AV1's color_config, and returns the seven bits that MP4 has of it.
-func (f *fields) colour(profile int) int {
-	const sRGB = 1<<16 | 13<<8
-	var twelve, mono, subsampling, position int
-	high := f.fixed(1)
-	if profile == 2 && high == 1 {
-		twelve = f.fixed(1)
-	}
-	if profile != 1 {
-		mono = f.fixed(1)
-	}
-	rgb := f.flag() && f.fixed(24) == sRGB
-	switch f.skipIf(mono == 1 || !rgb, 1); {
-	case mono == 1 || profile == 0:
-		subsampling = 0b11
-	case rgb || profile == 1:
-	case twelve == 0:
-		subsampling = 0b10
-	case f.flag():
-		subsampling = 0b10 | f.fixed(1)
-	}
-	if mono == 0 && subsampling == 0b11 {
-		position = f.fixed(2)
-	}
-	return high<<6 | twelve<<5 | mono<<4 | subsampling<<2 | position
+	s, ok := bitstream.ReadSequence(header.Payload)
+	config := append([]byte{0x81, byte(s.Profile<<5 | s.Level), byte(s.Tier<<7 | s.Colour), 0}, header.Whole...)
+	return rawParameters("av01", s.Width, s.Height, "av1C", config), ok
 }
 
 // rawVP8 follows RFC 6386 §9.1, and the binding of the VP codecs to ISO media files.

@@ -1,4 +1,4 @@
-// Package bitstream reads a picture's place in its stream from its headers, in H.264, H.265 and MPEG-2.
+// Package bitstream reads a picture's place in its stream from its headers, in H.264, H.265, AV1 and MPEG-1, -2 and -4.
 package bitstream
 
 import (

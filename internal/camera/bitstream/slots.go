@@ -5,7 +5,7 @@ import (
 	mathbits "math/bits"
 )
 
-// Kind says what a picture of MPEG-1, -2 or -4 is built on.
+// Kind says what a picture of AV1, or of MPEG-1, -2 or -4, is built on.
 type Kind int
 
 // The kinds, in the order of their codes.

@@ -16,6 +16,20 @@ type OBU struct {
 // Flags in an OBU's first byte.
 const obuExtended, obuSized = 0b100, 0b10
 
+// BeginsFrame reports whether its payload begins with a frame's header.
+func (u OBU) BeginsFrame() bool {
+	const frameHeader, frame av1.OBUType = 3, 6
+	return u.Kind == frameHeader || u.Kind == frame
+}
+
+// Layers returns those that it belongs to (§5.3.3).
+func (u OBU) Layers() (temporal, spatial int) {
+	if u.Whole[0]&obuExtended == 0 {
+		return 0, 0
+	}
+	return int(u.Whole[1] >> 5), int(u.Whole[1] >> 3 & 3)
+}
+
 func obuHeaderLength(data []byte) int { return 1 + int(data[0]&obuExtended)/obuExtended }
 
 // withSize returns a single OBU with its size in it.
@@ -62,8 +76,6 @@ func OBUs(data []byte) (units []OBU) {
 // The header alone may be repeated before any frame.
 func isAV1Keyframe(data []byte) bool {
 	const (
-		frameHeader, frame av1.OBUType = 3, 6
-
 		reducedStillPicture = 0b1000 // §5.5.1: its frames do not say their type
 		shownKeyFrame       = 0b0001 // §5.9.2: show_existing_frame, frame_type and show_frame
 	)
@@ -73,7 +85,7 @@ func isAV1Keyframe(data []byte) bool {
 		case len(unit.Payload) == 0:
 		case unit.Kind == av1.OBUTypeSequenceHeader:
 			sequence = unit.Payload
-		case unit.Kind == frameHeader || unit.Kind == frame:
+		case unit.BeginsFrame():
 			return sequence != nil && (sequence[0]&reducedStillPicture != 0 || unit.Payload[0]>>4 == shownKeyFrame)
 		}
 	}
