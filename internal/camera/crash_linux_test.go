@@ -132,6 +132,9 @@ func TestADeadDecoderThatReadsItsOwnSourceCostsTheRecordingNothing(t *testing.T)
 func TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing(t *testing.T) {
 	t.Parallel()
 	kept, written := killPipesDecoder(t, 914, barePictures(t))
+	if losses := kept.losses.Load(); losses > 0 {
+		t.Fatalf("it is told of %d losses", losses)
+	}
 	eventually(t, "every picture is recorded", func() bool { _, frames := kept.got(); return len(frames) >= written-4 })
 	if _, frames := kept.got(); len(frames) > written || kept.losses.Load() != 0 {
 		t.Errorf("%d of %d are recorded, and it is told of %d losses", len(frames), written, kept.losses.Load())

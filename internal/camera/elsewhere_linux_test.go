@@ -46,6 +46,13 @@ func TestOffLinuxAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testin
 	offLinux(t, "ended peek", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
 }
 
+func TestOffLinuxADeadDecoderOfAPipeCostsTheRecordingNothing(t *testing.T) {
+	if testkit.KnownBug(t, `it is told of [1-9] losses`) {
+		return
+	}
+	offLinux(t, "ended peek", ".", "TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing")
+}
+
 func TestAPipeWithNoNameEndsWithItsWriter(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
