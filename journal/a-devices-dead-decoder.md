@@ -20,6 +20,8 @@ A picture's stated age allows 10 ms more for the further pipe. A device that is 
 
 **What is left.** The ffmpeg that holds the device can be killed too: see [the limits](../docs/limits.md#frames-that-no-process-is-there-to-take).
 
+Off Linux a pipe is still held by its decoder. The spool's reader looks into a pipe and sets deadlines on it, and a named pipe on macOS allows neither. That can be mended, so it is [a known issue](../docs/known-issues.md).
+
 **Test.** `TestADeadDecoderOfADeviceCostsTheRecordingNothing`.
 
 ## A stop that outran a receiver
