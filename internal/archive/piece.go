@@ -42,7 +42,7 @@ var causes = map[Cause]string{
 	Source:  "the agent got no pictures from the source",
 	Skipped: "the video that reached the agent has no frame of this time that can be shown",
 	Loss:    "some of the source's video was lost on its way, so pictures are missing or may be damaged",
-	Doubt:   "a gap in the source's timestamps could have held a picture that these are built on, so they may be garbled; no loss is proved",
+	Doubt:   "a gap in the source's timestamps or numbers could have held a picture that these are built on, so they may be garbled; no loss is proved",
 	Disk:    "the agent's disk was full, or too slow",
 	Clock:   "the clock was set forward; no picture is known to be missing",
 }
