@@ -57,8 +57,12 @@ lint: node_modules
 	GOOS=windows go build -o /dev/null ./cmd/steadycast
 	go tool staticcheck ./...
 
+# The recorder's slowest tests compute in virtual time, so they run with the units and take up no lane.
+CLOCKLESS := ^Test($(shell paste -sd'|' scripts/clockless-tests))
+
 test-units:
 	@go test -race $(UNITS)
+	@go test -race -timeout 30m ./internal/camera/archiver -run '$(CLOCKLESS)'
 
 test-player:
 	node --test --test-reporter=dot web/test/*.test.js
@@ -80,7 +84,7 @@ test-drills:
 	@scripts/test-real-time --alone $(DRILLS)
 
 test-real-time:
-	@scripts/test-real-time $(REAL_TIME)
+	@SKIP='$(CLOCKLESS)' scripts/test-real-time $(REAL_TIME)
 
 # The floods at full length, in which a bystander must get 98% of its frames. They
 # need four idle cores, so make test runs them briefly and judges by counts.
