@@ -33,7 +33,9 @@ const (
 	// Once it has kept up for unstalled, it gives back restoreGain layers a second for each unit of its time that is left, up to fastestRestore.
 	// A viewer's climb takes a second or two to show in the load, so any faster would overshoot.
 	unstalled, restoreGain, fastestRestore = time.Second, 1.7, 0.4
-	// Those two rates suit viewers of the top layer. Where most have less, a layer saves less, and both are up to mostHaste times as fast.
+	// A full loop's turns only grow longer, so one that keeps up has more room than it measures. It gives back at least slowestRestore.
+	slowestRestore = 0.1
+	// Those rates suit viewers of the top layer. Where most have less, a layer saves less, and they are up to mostHaste times as fast.
 	mostHaste = 3.0
 	// A loop that is overloaded again within relapseWithin had less room than it measured. Each time, it leaves
 	// cautionStep more of its time unused, up to mostCaution. A step is forgotten over cautionLasts.
@@ -113,7 +115,8 @@ func (o *overload) restore(now units.Instant, p period) {
 	o.caution = max(o.caution-cautionStep*p.seconds()/cautionLasts.Seconds(), 0)
 	left := full.loop - o.caution - p.lately
 	if o.depth > 0 && left > 0 && now.Sub(o.unsteadyAt) >= unstalled {
-		o.depth, o.restoredAt = max(o.depth-min(o.haste*restoreGain*left, fastestRestore)*p.seconds(), 0), now
+		rate := min(o.haste*max(restoreGain*left, slowestRestore), fastestRestore)
+		o.depth, o.restoredAt = max(o.depth-rate*p.seconds(), 0), now
 	}
 }
 

@@ -149,6 +149,15 @@ func TestAFullLoopThatIsALittleLateLowersNobody(t *testing.T) {
 	}
 }
 
+func TestALoopThatKeepsUpWithLittleToSpareGivesTheLastLayersBack(t *testing.T) {
+	l := &laden{bench: newBench(1000), saves: 0.25}
+	l.work(30*time.Second, 0.84)
+	l.strain.overload.depth = 1
+	if l.work(5*time.Second, 0.84); l.lowered() > 0 {
+		t.Errorf("it still takes %v layers", l.lowered())
+	}
+}
+
 func TestALoopThatWaitsForItsCoreShedsUnlessItIsAllButIdle(t *testing.T) {
 	for share, sheds := range map[float64]bool{0.7: true, 0.1: false} {
 		b := newBench(1000)
