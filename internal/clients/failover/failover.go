@@ -166,7 +166,7 @@ func (ls *Lines) mayNeed(now units.Instant, l *Line) bool {
 func (ls *Lines) Activate(l *Line) {
 	ls.spares = slices.DeleteFunc(ls.spares, func(s *Line) bool { return s == l })
 	ls.Active, ls.stale = l, false
-	ls.turn.cancel()
+	ls.turn.reset()
 	ls.dialer.settled()
 	ls.reviewHome()
 	l.PingNow()

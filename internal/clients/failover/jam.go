@@ -157,6 +157,9 @@ func (ls *Lines) yield(now units.Instant) {
 		ls.turn.draw(now, ls.random, lastingSpread)
 	case queued && now.Sub(j.since) < jamLasts:
 		ls.turn.cancel()
+		if l := ls.Active; l.rtt >= slowStep || l.queued != 0 && now.Sub(l.queued) >= realJam {
+			ls.turn.reset()
+		}
 		fallthrough
 	default:
 		ls.turn.draw(now, ls.random, jamSpread)

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -16,33 +17,39 @@ const (
 	settleFor, widestSpread = 2 * time.Second, 10 * time.Second
 	// A busy relay that has been dry for dryPatience is not just waiting for its camera to fail over.
 	dryPatience = time.Second
+	// A queue that has stood for realJam is not a busy relay's lateness.
+	realJam = time.Second
 )
 
 // standbyTurn is a client's place among all those who need a standby.
 type standbyTurn struct {
 	wantedAt    units.Instant // zero while it needs none
 	place, span time.Duration // how far into that span its turn is
+	since       units.Instant // when it first drew a place for this standby, however often it has drawn again
 	faulted     bool          // the last line was lost to a fault
 }
 
 // draw gives the client a place in a span, unless it has one.
 func (t *standbyTurn) draw(now units.Instant, random *rand.Rand, span time.Duration) {
+	t.since = cmp.Or(t.since, now)
 	if t.wantedAt == 0 {
 		t.wantedAt, t.place, t.span = now, time.Duration(random.Int64N(int64(span))), span
 	}
 }
 
+// cancel gives up the client's place.
 func (t *standbyTurn) cancel() { t.wantedAt = 0 }
+
+// reset also forgets how long it has waited.
+func (t *standbyTurn) reset() { t.wantedAt, t.since = 0, 0 }
 
 // soon returns the client's turn in the span that it has drawn from.
 func (t *standbyTurn) soon() units.Instant { return t.wantedAt.Add(standbyAfter + t.place) }
 
-// within returns its turn in a span that a busy relay has asked for, unless a jam has spread the turns more widely.
+// within returns its turn in a span that a busy relay has asked for. That relay's own lateness
+// looks like a brief jam, which draws a new place, so the span begins when the first was drawn.
 func (t *standbyTurn) within(spread time.Duration) units.Instant {
-	if spread = min(spread, widestSpread); spread < t.span {
-		return t.soon()
-	}
-	return t.wantedAt.Add(settleFor + time.Duration(float64(spread)*t.place.Seconds()/t.span.Seconds()))
+	return t.since.Add(settleFor + time.Duration(float64(min(spread, widestSpread))*t.place.Seconds()/t.span.Seconds()))
 }
 
 // standbyDue returns when to dial the standby that is wanted.

@@ -96,3 +96,20 @@ func TestARelayThatSaysWhenToComeBackIsLeftAloneTillThen(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyRelaysLatenessDoesNotPutOffAStandby(t *testing.T) {
+	for seed := range uint64(30) {
+		w := settled(20 * ms)
+		w.random = rand.New(rand.NewPCG(seed, 0))
+		w.dead[relays[1]] = true
+		w.route(control.Route{SpreadMs: 9000}, relays[2])
+		for range 5 { // each looks like a jam
+			w.run(2 * time.Second)
+			w.dialer.jam.confirm(w.now)
+			w.Active.queued = w.now
+		}
+		if w.run(1500 * ms); w.Standby() == nil || w.Standby().Relay != relays[2] {
+			t.Errorf("seed %d: it has no standby after 11.5 s", seed)
+		}
+	}
+}

@@ -98,7 +98,9 @@ func (ls *Lines) keepStandby(now units.Instant) units.Instant {
 	want := ls.dialer.standbyFor(now, ls.Active, ls.Spare(func(*Line) bool { return true }))
 	dialling := ls.dialer.keepOnly(now, want)
 	if want == "" {
-		ls.turn.cancel()
+		if ls.turn.cancel(); !ls.bereft(now) {
+			ls.turn.reset()
+		}
 		return units.Never
 	}
 	ls.turn.draw(now, ls.random, standbySpread)
