@@ -140,8 +140,13 @@ func TestCPUIsKeptForTheBusiestOtherZone(t *testing.T) {
 		if b.keepCPU(b.now); b.room() < tc.least || b.room() > tc.most {
 			t.Errorf("%s: there is room for %d", tc.rule, b.room())
 		}
-		if id, why := b.offer(newcomer); id == 0 {
-			t.Errorf("%s: it refuses a viewer that no other has room for: %+v", tc.rule, why)
+		for range 100 {
+			if id, why := b.offer(newcomer); id == 0 {
+				t.Fatalf("%s: it refuses a viewer that no other has room for: %+v", tc.rule, why)
+			}
+		}
+		if b.room() > 0 != (tc.least > 0) {
+			t.Errorf("%s: with newcomers who cost nothing yet, there is room for %d", tc.rule, b.room())
 		}
 	}
 }

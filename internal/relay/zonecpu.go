@@ -53,11 +53,13 @@ func (r *Relay) keepCPU(now units.Instant) {
 
 // roomBesideKeptCPU returns how many more viewers leave the kept cores free. Like kept seats, those are used
 // rather than refuse anybody. It is never under zero, which would send standbys away, and so change nothing.
+// It goes by the measure alone: a viewer that a forecast sent to another relay would cost a pull, and have two relays to lose.
 func (r *Relay) roomBesideKeptCPU() int {
 	if r.keptCores == 0 {
 		return math.MaxInt
 	}
-	return max(r.spare(limit{roomy.loop, roomy.cores - r.keptCores/float64(r.config.Cores)}), 0)
+	used, limit := r.cpu()
+	return max(int((limit-used-r.keptCores)/viewerCores), 0)
 }
 
 // cost returns what the camera's clients on this relay would cost their standby.
