@@ -299,6 +299,8 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A delayed picture](a-delayed-picture.md)
 - [Late frames went to a relay with no delayed viewer](late-frames-while-a-relay-searches.md)
 - [Telemetry inside the frame](telemetry.md)
+- [A browser on a poor uplink](a-browser-on-a-poor-uplink.md)
+- [A phone that is turned](a-phone-that-is-turned.md)
 - [Playing recordings on the page](playing-recordings.md)
 - [On plain WHEP, a dead camera in focus kept the wall's others paused](a-dead-camera-paused-a-plain-wall.md)
 - [One list of ceilings](one-list-of-ceilings.md)

@@ -47,11 +47,20 @@ type Proof struct {
 	Large int
 }
 
-type picture struct{ arrived, stamp time.Duration }
+type picture struct {
+	arrived, stamp time.Duration
+	sent           time.Duration // by the source's own clock, or always zero
+}
 
 // Observe takes a picture and returns its backlog. That is only a lower bound unless Steady.
 func (c *Clock) Observe(arrived, stamp time.Duration) time.Duration {
-	p := picture{arrived, stamp}
+	return c.ObserveSent(arrived, stamp, 0)
+}
+
+// ObserveSent is Observe for a source that says when it sent each picture, by a clock with any origin.
+// A network can bunch pictures that were far apart, and that time shows that their timestamps have not leapt.
+func (c *Clock) ObserveSent(arrived, stamp, sent time.Duration) time.Duration {
+	p := picture{arrived, stamp, sent}
 	if !c.started {
 		c.started, c.last, c.seep.began = true, p, arrived
 		c.drift.restart(arrived, c.offset(p))
@@ -106,7 +115,7 @@ func (c *Clock) CarryOn(arrived, stamp time.Duration) bool {
 	gap := arrived - c.last.arrived
 	wraps := (c.last.stamp + gap - stamp).Round(Wrap)
 	stamp += wraps
-	backlog, unseen := c.offset(picture{arrived, stamp})-c.drift.baselineAt(arrived), c.drift.unseen(gap)
+	backlog, unseen := c.offset(picture{arrived: arrived, stamp: stamp})-c.drift.baselineAt(arrived), c.drift.unseen(gap)
 	if !c.started || stamp <= c.last.stamp || backlog <= -leap-unseen || backlog >= c.backlog+outage+unseen {
 		return false
 	}

@@ -41,9 +41,11 @@ func (j *jumps) slack() time.Duration {
 }
 
 // odd reports whether a timestamp went back, or further ahead than a frame and the time that passed.
-func (j *jumps) odd(from, to picture) bool {
-	step := to.stamp - from.stamp
-	return step < -j.slack() || j.usual() > 0 && step > j.usual()*3/2 && step > to.arrived-from.arrived+Noise
+// More passed at the source if it says so, as far as the earlier picture was held up on its way.
+func (c *Clock) odd(from, to picture) bool {
+	j, step, passed := &c.jumps, to.stamp-from.stamp, to.arrived-from.arrived
+	passed = max(passed, min(to.sent-from.sent, passed+c.offset(from)-c.drift.baseline))
+	return step < -j.slack() || j.usual() > 0 && step > j.usual()*3/2 && step > passed+Noise
 }
 
 // follow returns whether p's timestamp is to be believed, and if so its step.
@@ -52,13 +54,13 @@ func (c *Clock) follow(p picture) (step time.Duration, believed bool) {
 	size, back := j.first.stamp-c.last.stamp-j.usual(), j.usual()-(p.stamp-j.last.stamp)
 	returned := size < 0 && back < size/2 || size > 0 && back > size/2
 	switch {
-	case j.agreeing > 0 && !returned && !j.odd(j.last, p):
+	case j.agreeing > 0 && !returned && !c.odd(j.last, p):
 		step = p.stamp - j.last.stamp
 		if j.agreeing++; j.agreeing == borneOut {
 			c.join(p)
 			believed = true
 		}
-	case j.odd(c.last, p):
+	case c.odd(c.last, p):
 		j.first, j.agreeing = p, 1
 	default:
 		step, believed = (p.stamp-c.last.stamp)/time.Duration(j.passed+1), true

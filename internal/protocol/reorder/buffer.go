@@ -157,6 +157,18 @@ func (b *Buffer) Pop(now units.Instant) {
 	b.tail.since = max(b.tail.since, now)
 }
 
+// Abandon stops waiting for the packets that are missing so far.
+func (b *Buffer) Abandon() {
+	if b.holes == 0 {
+		return
+	}
+	for _, s := range b.held() {
+		if s.packet != nil {
+			s.packet.Expires = min(s.packet.Expires, s.packet.Arrived)
+		}
+	}
+}
+
 // HasHoles reports whether a packet is missing before one that is held.
 func (b *Buffer) HasHoles() bool { return b.holes > 0 }
 

@@ -168,5 +168,5 @@ type Stream struct {
 
 // Extensions are the IDs of RTP header extensions. Zero means not agreed.
 type Extensions struct {
-	TransportSeq, MID, RID, RepairedRID, Orientation uint8
+	TransportSeq, MID, RID, RepairedRID, Orientation, SendTime uint8
 }

@@ -6,6 +6,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -139,8 +140,22 @@ func appendZeros(b []byte, n int) []byte { return append(b, zeros[:min(n, len(ze
 type Packet struct {
 	Header
 	HasTransportSeq       bool
+	SendTime              SendTime
 	MID, RID, RepairedRID []byte
 	Payload               []byte // without RTP's padding; empty in a padding packet
+}
+
+// SendTime is when a packet left, by its sender's clock, from libwebrtc's extension abs-send-time. It wraps every 64 s.
+type SendTime struct {
+	ticks  uint32 // of 2⁻²⁶ s
+	Stated bool
+}
+
+// Since returns how long after an earlier packet this one left: of all that the two can mean, the nearest to about.
+func (t SendTime) Since(earlier SendTime, about time.Duration) time.Duration {
+	const wrap = 64 * time.Second
+	since := time.Duration(t.ticks-earlier.ticks) * time.Second >> 26
+	return since + (about - since).Round(wrap)
 }
 
 // Parse reads datagram into p, with the header extensions that ext names.
@@ -207,6 +222,10 @@ func (p *Packet) readExtensions(profile uint16, b []byte, ext session.Extensions
 		case ext.Orientation:
 			if len(value) >= 1 {
 				p.Orientation = Orientation{media.Rotation(value[0] & rotationBits), true}
+			}
+		case ext.SendTime:
+			if len(value) >= 3 {
+				p.SendTime = SendTime{uint32(be.Uint16(value))<<16 | uint32(value[2])<<8, true}
 			}
 		case ext.MID:
 			p.MID = value

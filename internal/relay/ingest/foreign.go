@@ -27,6 +27,7 @@ type foreign struct {
 	surveyAt units.Instant
 	ranking  ranking
 	trip     trip
+	discount discount
 
 	debts    []debt        // of the sessions before
 	lapsesAt units.Instant // when those that are doubted do
@@ -43,6 +44,7 @@ type stranger struct {
 	origin   origin
 	carried  carried
 	sets     setsRequest
+	stall    stall
 	wanted   units.Instant // since when a keyframe has been, or zero
 
 	stampedAt units.Instant // when a frame was last given a timestamp
@@ -75,6 +77,15 @@ func (f *foreign) read(at units.Instant) media.Timestamp {
 	return f.zero.Add(at.Sub(f.epoch))
 }
 
+// sawPacket takes any RTP packet, and returns the arrival time to report for it.
+func (f *foreign) sawPacket(arrived units.Instant, p *wire.Packet, size units.Bytes) units.Instant {
+	if !p.SendTime.Stated {
+		return arrived
+	}
+	f.trip.departures.sawPacket(arrived, p.SendTime)
+	return f.discount.reported(arrived, f.trip.departures.left, size)
+}
+
 // observe learns from a packet's arrival, and returns when it expires.
 func (s *Session) observe(st *stream, p *reorder.Packet) units.Instant {
 	f, x := s.foreign, st.stranger
@@ -96,13 +107,16 @@ func (s *Session) observe(st *stream, p *reorder.Packet) units.Instant {
 			if x.timebase.resumes(p.Timestamp) {
 				f.trip.abandon(st)
 			}
-			x.timebase.sawFrame(p.Arrived, p.Timestamp)
+			if behind, isNew := x.timebase.sawFrame(p.Arrived, p.Timestamp, f.trip.departures.left); isNew {
+				f.trip.departures.sawFrame(p.Arrived, behind)
+			}
 			if first {
 				x.origin = origin{timestamp: x.timebase.newest().timestamp, baseline: x.timebase.clock.Baseline()}
 				f.carryOn(x)
 			}
 			f.allowForTrip(p.Arrived, x)
 			f.lapse(p.Arrived, x)
+			x.stall.sawFrame(p.Arrived, x.timebase.captured(p.Timestamp, f.trip.least()))
 			if !x.compared && x.timebase.clock.Steady() {
 				s.inheritBacklog(p.Arrived, x)
 			}
@@ -164,6 +178,9 @@ func (s *Session) survey(now units.Instant) units.Instant {
 	if !s.described {
 		return units.Never
 	}
+	if f.trip.departures.known() { // a browser forgets a packet once it has been told of its arrival
+		s.askForEcho(now, s.reported)
+	}
 	if now < f.surveyAt {
 		return f.surveyAt
 	}
@@ -182,11 +199,22 @@ func (s *Session) survey(now units.Instant) units.Instant {
 		s.rank(now)
 		s.camera.AdoptDelay(now, s.lateness(now))
 	}
-	if st := s.lowestArriving(now); st != nil && now.Sub(f.trip.askedAt) >= echoEvery {
-		f.trip.ask(now, st, st.stranger.seq)
-		s.send(wire.AppendNACK(s.datagram[:0], st.ssrc, []uint16{st.stranger.seq}))
+	if !f.trip.departures.known() {
+		s.askForEcho(now, 0)
 	}
 	return f.surveyAt
+}
+
+// askForEcho asks for the newest packet again, if that is due and its frame began to arrive after since.
+func (s *Session) askForEcho(now, since units.Instant) {
+	t := &s.foreign.trip
+	if now.Sub(t.askedAt) < echoEvery {
+		return
+	}
+	if st := s.lowestArriving(now); st != nil && st.stranger.timebase.arrived > since {
+		t.ask(now, st, st.stranger.seq)
+		s.send(wire.AppendNACK(s.datagram[:0], st.ssrc, []uint16{st.stranger.seq}))
+	}
 }
 
 // lowestArriving returns the stream of the lowest layer that is being sent, or nil.
@@ -225,6 +253,15 @@ func (s *Session) lateness(now units.Instant) (least media.SourceDelay) {
 	return least
 }
 
+// settableTime returns a report's time of day if setting that could move its timestamp, and otherwise zero.
+// A browser's timestamps do not follow its time of day, so a report of its own that seems to show a setting was only held up.
+func (f *foreign) settableTime(report wire.SenderReport) uint64 {
+	if f.trip.departures.known() {
+		return 0
+	}
+	return report.NTP
+}
+
 // receiveSenderReports learns each stream's clock, and answers so that the
 // sender learns the round trip, by which it times its repairs.
 func (s *Session) receiveSenderReports(now, arrived units.Instant, datagram []byte) {
@@ -237,7 +274,7 @@ func (s *Session) receiveSenderReports(now, arrived units.Instant, datagram []by
 			if st := &s.streams[i]; err == nil && st.ssrc == report.SSRC && st.stranger.since != 0 {
 				b := &st.stranger.timebase
 				b.standstill.sawReport(&b.clock, arrived.Sub(0), report)
-				b.sawClock(arrived, report.Timestamp, report.NTP)
+				b.sawClock(arrived, report.Timestamp, s.foreign.settableTime(report))
 				s.send(wire.ReceiverReport{
 					SSRC: st.ssrc, HighestSeq: uint32(st.stranger.seq),
 					LastSR: uint32(report.NTP >> 16), SinceLastSR: uint32(now.Sub(arrived) << 16 / time.Second),

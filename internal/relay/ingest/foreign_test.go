@@ -26,7 +26,7 @@ const (
 func terms(rids ...string) session.Terms {
 	t := session.Terms{
 		Formats:    [media.Codecs]session.Format{media.VP8: {Media: 96, RTX: 97}, media.H264: {Media: 102}},
-		Extensions: session.Extensions{TransportSeq: 3, RID: 10, RepairedRID: 11, Orientation: 13},
+		Extensions: session.Extensions{TransportSeq: 3, RID: 10, RepairedRID: 11, Orientation: 13, SendTime: 2},
 	}
 	for _, rid := range rids {
 		t.Streams = append(t.Streams, session.Stream{RID: rid})
@@ -46,10 +46,14 @@ type browser struct {
 	delay, encoding time.Duration // each way; from capture to sending
 	speed           float64       // of its clock
 	rotation        media.Rotation
-	lose            func(n int) bool
-	sent            int
-	flying          []func()
-	flyingUntil     []units.Instant
+	// It states when packets leave, and forgets those that are reported. Those that would arrive before outUntil wait until then.
+	chromium    bool
+	outUntil    units.Instant
+	repeats     int
+	lose        func(n int) bool
+	sent        int
+	flying      []func()
+	flyingUntil []units.Instant
 
 	read     [media.MaxLayers]media.Index
 	received [media.MaxLayers][]received
@@ -100,7 +104,7 @@ func (b *browser) later(d time.Duration, f func()) {
 
 func (b *browser) transmit(datagram []byte) {
 	if b.sent++; b.lose == nil || !b.lose(b.sent) {
-		b.later(b.delay, func() { b.Receive(b.now, b.now, datagram); b.due = 0 })
+		b.later(max(b.delay, b.outUntil.Sub(b.now)), func() { b.Receive(b.now, b.now, datagram); b.due = 0 })
 	}
 }
 
@@ -108,15 +112,26 @@ func (b *browser) transmitRTP(p rtp.Packet, ridID uint8, rid string) {
 	if _ = p.SetExtension(3, []byte{byte(b.sent >> 8), byte(b.sent)}); b.sent < 2000 {
 		_ = p.SetExtension(ridID, []byte(rid))
 	}
+	if b.chromium {
+		sendTime, _ := rtp.NewAbsSendTimeExtension(time.Unix(1e9, int64(float64(b.now.Sub(start))*b.speed))).Marshal()
+		_ = p.SetExtension(2, sendTime)
+	}
 	datagram, _ := p.Marshal()
 	b.transmit(datagram)
 }
 
 func (b *browser) Send(_ session.ID, datagram, _ []byte) {
 	datagram = slices.Clone(datagram)
+	var newest []uint16
+	for _, st := range b.streams {
+		newest = append(newest, st.stranger.seq)
+	}
 	b.later(b.delay, func() {
 		for kind, packet := range wire.Compound(datagram) {
-			for _, e := range b.encodings {
+			for i, e := range b.encodings {
+				if b.chromium && kind == wire.KindReport {
+					delete(e.history, newest[i])
+				}
 				if wire.MediaSSRC(packet) != e.ssrc {
 					continue
 				}
@@ -136,8 +151,16 @@ func (b *browser) Send(_ session.ID, datagram, _ []byte) {
 
 // repeat sends a packet again, on the repair stream.
 func (b *browser) repeat(e *encoding, p rtp.Packet) {
+	b.repeats++
 	p.PayloadType, p.SSRC, p.Payload = 97, e.ssrc+1, append([]byte{byte(p.SequenceNumber >> 8), byte(p.SequenceNumber)}, p.Payload...)
 	b.transmitRTP(p, 11, e.rid)
+}
+
+func (b *browser) timeOfDay() uint64 {
+	if !b.chromium {
+		return 0
+	}
+	return uint64(b.now.Sub(0).Seconds() * b.speed * (1 << 32))
 }
 
 func (b *browser) stamp(e *encoding, at units.Instant) media.Timestamp {
@@ -178,7 +201,7 @@ func (b *browser) run(d time.Duration) [media.MaxLayers][]received {
 				b.later(b.encoding, func() { b.encode(e, captured) })
 			}
 			if b.now.Sub(start)%second == 200*ms {
-				b.transmit(wire.SenderReport{SSRC: e.ssrc, Timestamp: b.stamp(e, b.now)}.Append(nil))
+				b.transmit(wire.SenderReport{SSRC: e.ssrc, Timestamp: b.stamp(e, b.now), NTP: b.timeOfDay()}.Append(nil))
 			}
 		}
 		for len(b.flying) > 0 && b.flyingUntil[0] <= b.now {

@@ -63,8 +63,12 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 		s.Counts.Malformed++
 		return nil
 	}
+	reported := arrived
+	if !s.Steered {
+		reported = s.foreign.sawPacket(arrived, &p, units.Bytes(len(datagram)))
+	}
 	if p.HasTransportSeq { // audio and padding too, or the sender takes them for lost
-		if s.arrivals.Record(p.TransportSeq, arrived) {
+		if s.arrivals.Record(p.TransportSeq, reported) {
 			s.reportAt = min(s.reportAt, s.reported.Add(lossReportAfter))
 		}
 		if s.midFrame != 0 && arrived.Sub(s.midFrame) > stretched {
@@ -119,6 +123,7 @@ func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parit
 		Seq: p.Seq, Timestamp: p.Timestamp, Marker: p.Marker, Codec: c, Payload: p.Payload,
 		Entry: codec.StartsKeyframe(c, p.Payload), Repair: repair, Orientation: orientation, Arrived: arrived,
 	}
+	stalled := s.stalled(arrived, st)
 	if s.Steered {
 		packet.Entry = packet.Entry || s.isSeam(&packet)
 		packet.Expires = s.time.Expiry(arrived, p.Timestamp)
@@ -140,6 +145,9 @@ func (s *Session) file(arrived units.Instant, st *stream, c media.Codec, p parit
 		return
 	case reorder.Jumped:
 		s.Counts.Overflow++
+	}
+	if stalled || s.stalled(arrived, st) { // what overflowed the uplink's queue is older than what came after it
+		st.buffer.Abandon()
 	}
 }
 

@@ -42,6 +42,7 @@ type timebase struct {
 
 	// The offsets of sender reports, as the clock counts those of frames: the least lately, and the last.
 	byReports     units.Least
+	byUnqueued    units.Least // of those that met no backlog
 	report        time.Duration
 	reportedAt    units.Instant
 	owned         time.Duration // the time to encode on which two have agreed
@@ -66,21 +67,23 @@ func (b *timebase) resumes(t media.Timestamp) bool {
 	return b.quick && t.Sub(b.newest().timestamp).Abs() > quiet
 }
 
-func (b *timebase) sawFrame(arrived units.Instant, t media.Timestamp) {
+// sawFrame takes a packet of the newest frame, and when it was sent if its sender says. It returns the backlog of a frame that is new.
+func (b *timebase) sawFrame(arrived units.Instant, t media.Timestamp, sent time.Duration) (behind time.Duration, isNew bool) {
 	if b.seen == 0 {
 		b.clock.Proof = backlog.Proof{Length: probation, Jittery: true}
 	} else if before := b.newest().timestamp; t == before {
-		return
+		return 0, false
 	} else { // a stream may pause for longer than its timestamps take to wrap
 		b.quick = b.quick || t.Sub(before).Abs() < slowFrames
 		passed := int64(arrived.Sub(b.arrived) / 100_000 * 9)
 		b.ticks += passed + int64(int32(t-before-media.Timestamp(passed)))
 	}
 	b.standstill.beforeFrame(&b.clock, arrived.Sub(0))
-	behind := b.clock.Observe(arrived.Sub(0), time.Duration(b.ticks/9*100_000+b.ticks%9*100_000/9))
+	behind = b.clock.ObserveSent(arrived.Sub(0), time.Duration(b.ticks/9*100_000+b.ticks%9*100_000/9), sent)
 	b.frames[b.seen%framesKept] = frame{t, arrived.Sub(0) - behind - b.clock.Baseline()}
 	b.seen, b.arrived = b.seen+1, arrived
 	b.standstill.afterFrame(&b.clock, arrived.Sub(0), behind)
+	return behind, true
 }
 
 // place goes by the nearest frame that was seen in its turn.
@@ -107,9 +110,11 @@ func (b *timebase) sawClock(arrived units.Instant, t media.Timestamp, ntp uint64
 		b.compare(arrived, offset)
 	}
 	// All layers forget at the same instants, or a clock that drifts would set their timestamps apart.
-	b.byReports.Add(arrived.Add(reportMemory-arrived.Sub(0)%reportMemory), offset, reportMemory*3/4)
-	if !queued { // fed back into itself, it would gather all of the clock's drift
-		b.unqueued = min(b.encoding(), usualEncoding)
+	at := arrived.Add(reportMemory - arrived.Sub(0)%reportMemory)
+	b.byReports.Add(at, offset, reportMemory*3/4)
+	if !queued { // fed back into itself, it would gather all of the clock's drift, and outlast any report that bore it out
+		b.byUnqueued.Add(at, offset, reportMemory*3/4)
+		b.unqueued = min(b.encodingBy(&b.byUnqueued), usualEncoding)
 	}
 }
 
@@ -123,14 +128,16 @@ func (b *timebase) compare(arrived units.Instant, offset time.Duration) {
 }
 
 // encoding returns how long the quickest frame took to leave.
-func (b *timebase) encoding() time.Duration {
-	if !b.byReports.Known() {
+func (b *timebase) encoding() time.Duration { return b.encodingBy(&b.byReports) }
+
+func (b *timebase) encodingBy(reports *units.Least) time.Duration {
+	if !reports.Known() {
 		return leastEncoding
 	}
 	if b.owned > usualEncoding && b.owned < absurd {
 		return b.owned
 	}
-	return min(max(b.clock.Baseline()-b.byReports.Value(), leastEncoding), usualEncoding)
+	return min(max(b.clock.Baseline()-reports.Value(), leastEncoding), usualEncoding)
 }
 
 // captured returns when a frame was captured, at the earliest that we can tell.

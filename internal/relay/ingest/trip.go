@@ -29,6 +29,8 @@ type trip struct {
 	last, ever time.Duration
 	lately     units.Least
 	rtt        units.Least // as they came
+
+	departures departures
 }
 
 type echo struct {
@@ -60,6 +62,7 @@ func (t *trip) hear(arrived units.Instant, st *stream, seq uint16, standing time
 		t.abandon(st)
 		return false
 	}
+	t.departures.sawEcho(arrived, t.awaited[i].asked)
 	t.awaited = slices.Delete(t.awaited, 0, i+1)
 	// A browser also repeats packets unasked, as padding. So it takes two in a row to show a short way.
 	if !t.lately.Known() {
@@ -76,7 +79,11 @@ func (t *trip) most() time.Duration {
 	if !t.lately.Known() {
 		return max(t.handshake, leastTrip)
 	}
-	return max(t.ever, t.lately.Value())
+	lately := t.lately.Value()
+	if unqueued, ok := t.departures.trip(); ok {
+		lately = min(lately, unqueued)
+	}
+	return max(t.ever, lately)
 }
 
 // least returns the shortest round trip that has been borne out. No queue is part of it.

@@ -13,7 +13,7 @@ func TestASlowEncodersLateEchoesAreNotItsRoundTrip(t *testing.T) {
 		way, st := trip{handshake: ms}, &stream{stranger: new(stranger)}
 		for n := range time.Duration(30) {
 			now := start.Add(n * apart)
-			st.stranger.timebase.sawFrame(now, media.Timestamp(0).Add(n*apart))
+			st.stranger.timebase.sawFrame(now, media.Timestamp(0).Add(n*apart), 0)
 			way.ask(now.Add(-late), st, uint16(n))
 			way.hear(now, st, uint16(n), 0)
 		}

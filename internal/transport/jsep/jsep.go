@@ -63,6 +63,7 @@ const (
 	uriMID          = "urn:ietf:params:rtp-hdrext:sdes:mid"
 	uriRID          = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
 	uriRepairedRID  = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
+	uriSendTime     = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	// Chromium sends no frame that is turned unless this is agreed.
 	uriOrientation = "urn:3gpp:video-orientation"
 )

@@ -82,6 +82,7 @@ func (o *Offer) agreeToReceive(video section) error {
 	chosen := &o.formats[0]
 	o.Codec = chosen.codec
 	o.Terms.Streams = video.streams()
+	o.Terms.Extensions.SendTime = video.extension(uriSendTime)
 	switch layers := len(o.Terms.Streams); {
 	case layers > media.MaxLayers:
 		return fmt.Errorf("the offer has %d simulcast layers; send %d at most", layers, media.MaxLayers)

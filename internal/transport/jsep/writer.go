@@ -74,6 +74,7 @@ func (w *writer) video(direction string, formats []format, extensions session.Ex
 	w.extension(extensions.RID, uriRID)
 	w.extension(extensions.RepairedRID, uriRepairedRID)
 	w.extension(extensions.Orientation, uriOrientation)
+	w.extension(extensions.SendTime, uriSendTime)
 	for _, f := range formats {
 		w.line("a=rtpmap:%d %s/90000", f.Media, f.codec)
 		for _, kind := range f.feedback {
