@@ -38,7 +38,8 @@ type arrivedJPEG struct {
 	at time.Time
 }
 
-// jpegClock gives a connection's pictures their timestamps: the camera's if its first two show that it has any, or else their arrivals.
+// jpegClock gives a connection's pictures their timestamps: the camera's if its clock is vouched for and its first two show
+// that it has any, or else their arrivals. A clock that runs slow looks just like a backlog, so one that nobody vouches for is not read.
 type jpegClock struct {
 	stream *Stream
 	first  *arrivedJPEG // while it waits for the second
@@ -69,6 +70,9 @@ func (s *Stream) readMJPEG(body io.Reader) error {
 }
 
 func (c *jpegClock) take(p arrivedJPEG) {
+	if !c.stream.config.Synchronised {
+		p.Stamp = 0
+	}
 	if !c.begun && c.first == nil && p.Stamp > 0 {
 		c.first = &p
 		return

@@ -288,6 +288,25 @@ func TestAJPEGWithNoTimestampIsStampedWithItsArrival(t *testing.T) {
 	}
 }
 
+func TestAJPEGsTimestampChangesNothingUnlessItsClockIsVouchedFor(t *testing.T) {
+	t.Parallel()
+	always := make(chan bool)
+	close(always)
+	for name, stamps := range map[string]string{
+		"true":     "1700006401.0 1700006401.1 1700006401.2",
+		"fast":     "1700006401.0 1700006402.0 1700006403.0",
+		"slow":     "1700006401.00 1700006401.01 1700006401.02",
+		"unpadded": "7.900000 7.950000 8.50000",
+	} {
+		units := openWeb(t, camera(always, strings.Fields(stamps)...), at("/")).take(t, 3)
+		for n, u := range units {
+			if byArrival := u.Arrived.Sub(units[0].Arrived); !u.Untimed || !u.Reported.IsZero() || (u.PTS-byArrival).Abs() > 2*time.Millisecond {
+				t.Errorf("%s: picture %d came after %v, and is %+v", name, n, byArrival, u)
+			}
+		}
+	}
+}
+
 func TestAnotherJPEGWithTheLastOnesTimestampGoesByItsArrival(t *testing.T) {
 	t.Parallel()
 	const later = 50 * time.Millisecond
