@@ -20,7 +20,8 @@ type assembler struct {
 	unmarked int // units in a row
 	// Pictures in a row that have yielded no unit, and that were of another stream.
 	barren, strays int
-	turns          int            // how often the video has followed such others
+	turns          int            // how often the video has gone on beside such others
+	lastStep       time.Duration  // between its last two timestamps
 	unkeyedSince   *time.Duration // when the first came that no decoder could start on
 
 	stamper *stamper  // if its container need not stamp every picture
@@ -41,7 +42,7 @@ func (a *assembler) setCodec(codec Codec, sets []byte) {
 func (a *assembler) begin(stamps Unit) {
 	if stamps.PTS != a.unit.PTS || !a.open && !a.released {
 		a.flush(false)
-		a.resume()
+		a.resume(stamps.DTS)
 		a.unit, a.open, a.released, a.spoiled = stamps, true, false, false
 	}
 	a.stamped = true

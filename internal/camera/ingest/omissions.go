@@ -14,8 +14,11 @@ import (
 // inARow is how many pictures may yield no unit before that cannot be put down to a join, or to a loss on the link.
 const inARow = 30
 
-// sideBySide is how often two streams take turns before they are known to run together.
+// sideBySide is how often another stream must come between pictures that leave no gap for it, before the two are known to run together.
 const sideBySide = 3
+
+// mostUnsettled pictures of another stream may come before that is known.
+const mostUnsettled = (sideBySide + 1) * inARow
 
 // longestInterval is the most that a source is taken to leave between keyframes.
 const longestInterval = 15 * time.Second
@@ -43,6 +46,8 @@ type omissions struct {
 	mu     sync.Mutex
 	counts map[omission]int
 	spare  bool // a further video has been told of
+	// unsettled are pictures of another stream, which are lost unless that proves to run beside the video that is read.
+	unsettled []omission
 }
 
 // omit takes a packet of video that yields no unit.
@@ -58,7 +63,33 @@ func (s *Stream) omit(why omission) {
 	}
 }
 
+// putAside takes a picture of another stream, until it is known whether that is a further video. It returns how many wait so.
+func (s *Stream) putAside(why omission) int {
+	s.omissions.mu.Lock()
+	defer s.omissions.mu.Unlock()
+	s.omissions.unsettled = append(s.omissions.unsettled, why)
+	return len(s.omissions.unsettled)
+}
+
+// loseUnsettled counts what has been put aside as lost.
+func (s *Stream) loseUnsettled() {
+	for _, why := range s.takeUnsettled(mostUnsettled) {
+		s.omit(why)
+	}
+}
+
+// takeUnsettled removes up to so many, from the last.
+func (s *Stream) takeUnsettled(most int) (taken []omission) {
+	o := &s.omissions
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	kept := max(0, len(o.unsettled)-most)
+	o.unsettled, taken = o.unsettled[:kept:kept], o.unsettled[kept:]
+	return taken
+}
+
 func (s *Stream) sumUpOmissions() {
+	s.loseUnsettled()
 	o := &s.omissions
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -104,22 +135,30 @@ func (a *assembler) tell(why omission) {
 
 // stray takes the start of a picture that is not of the video which is read. Beside that it is a further video, and in its place it is lost.
 func (a *assembler) stray(why omission) {
-	if a.strays++; a.strays >= inARow && a.turns < sideBySide {
-		a.tell(why)
+	if a.strays++; a.stream == nil || a.turns >= sideBySide {
+		return
+	}
+	if a.stream.putAside(why) >= mostUnsettled || a.strays >= inARow {
+		a.stream.loseUnsettled()
 	}
 }
 
-// resume takes the start of a picture of the video that is read.
-func (a *assembler) resume() {
+// resume takes the timestamp that starts a picture of the video that is read. If that video has paused for the strays, they came in its place.
+func (a *assembler) resume(dts time.Duration) {
 	if a.barren++; a.barren > inARow {
 		a.tell(noPicture)
 	}
-	if a.strays > 0 {
-		a.strays, a.turns = 0, a.turns+1
+	step := (dts - a.unit.DTS).Abs()
+	spare, beside := a.strays, step <= a.lastStep*3/2
+	a.strays, a.lastStep = 0, step
+	if spare == 0 || !beside || a.stream == nil {
+		return
 	}
-	if a.turns == sideBySide {
-		a.passOver()
+	if a.turns++; a.turns == sideBySide {
+		spare = mostUnsettled
 	}
+	a.stream.takeUnsettled(spare)
+	a.passOver()
 }
 
 func (a *assembler) passOver() {

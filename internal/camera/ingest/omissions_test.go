@@ -69,6 +69,38 @@ func TestEachFormOfEnhancedRTMPIsReadOrCountedAsLost(t *testing.T) {
 	}
 }
 
+func TestPicturesOfAnotherTrackAreLostUnlessItRunsBesideTheFirst(t *testing.T) {
+	// Each letter is a picture's time: a has one on the first track, b on the second, and + on both.
+	for film, lost := range map[string]string{
+		"aaaaaaab":                         "some of",
+		"aaaaaaaabbbbbbbbbbbbbbbbbbbb":     "at least 20 of",
+		"aaaabbbbbbbbbbaaaa":               "at least 10 of",
+		"aaabaaabaaabaaabaaabaaa":          "at least 5 of",
+		"aaaa+aaaa":                        "",
+		"aaaa+aabbaa":                      "at least 2 of",
+		"++++++++":                         "",
+		"aaaa+aaaaaaaaa+aaaaaaaaa+aaaaaa+": "",
+		"++b++++++++bbbb":                  "",
+	} {
+		s, w := bench(t), new(told)
+		w.heed(&s.config)
+		v := flvVideo{assembler: s.assembler()}
+		testkit.Must(0, v.take(flvVideoTag, 0, []byte("\x90hvc1"+hevcRecord)))
+		for n, tracks := range film {
+			if tracks != 'b' {
+				testkit.Must(0, v.take(flvVideoTag, int64(n)*40, []byte("\x93hvc1"+hevcKeyframe)))
+			}
+			if tracks != 'a' {
+				testkit.Must(0, v.take(flvVideoTag, int64(n)*40, []byte("\x96\x03hvc1\x01"+hevcKeyframe)))
+			}
+			waiting(s)
+		}
+		if s.sumUpOmissions(); !w.says(lost) || w.spares != 1 {
+			t.Errorf("%s: it was told %+v", film, w)
+		}
+	}
+}
+
 // readAll returns how many units a pipe of such bytes yields, and what it tells.
 func readAll(t *testing.T, stream []byte) (units int, w *told) {
 	var c Config
@@ -106,7 +138,7 @@ func TestVideoInAContainerIsReadOrCountedAsLost(t *testing.T) {
 		{"a whole stream", ts, "", 0},
 		{"one that is joined", ts[len(ts)/tsPacket/3*tsPacket:], "", 0},
 		{"a second video", encoded("-map 0 -map 0 " + x264 + film + "-f mpegts"), "", 1},
-		{"a codec that passes for private data", encoded("-c:v mjpeg" + film + "-f mpegts"), "at least 71 of the source's packets are video in MPEG-TS", 0},
+		{"a codec that passes for private data", encoded("-c:v mjpeg" + film + "-f mpegts"), "at least 100 of the source's packets are video in MPEG-TS", 0},
 		{"a PID that no table lists", edited(ts, func(n int, p []byte) { p[2] = byte(n / 51) }), "are video in MPEG-TS", 0},
 		{"scrambling", edited(ts, func(n int, p []byte) { p[3] |= byte(n/51) << 7 }), "scrambled", 0},
 		{"no parameter sets", encoded(x264 + film + "-bsf:v filter_units=remove_types=7|8 -f mpegts"), "at least 10 of the source's packets came before any parameter sets", 0},
