@@ -155,3 +155,14 @@ func TestWhatRemainsOfADamagedPieceKeepsItsArrivals(t *testing.T) {
 		t.Errorf("its frames came at %v, with the silences %v", received, silences)
 	}
 }
+
+func TestAClipOfOldAndNewPiecesIsBoundedJustIfItsLastFramesArrivalIsStored(t *testing.T) {
+	came := dusk.Add(3 * time.Second)
+	for _, received := range [][2]time.Time{{{}, came}, {came, {}}} {
+		label, about := Label{Start: Time{dusk}}, map[string]any{}
+		label.stateArrivals(about, &Plan{}, []Frame{{Received: received[0]}, {At: time.Second, Received: received[1]}}, 0)
+		if stated, _ := about["filmed_by"].(Time); !label.FilmedBy.Equal(received[1]) || stated != label.FilmedBy {
+			t.Errorf("frames that came at %v were filmed by %v, and the clip says %v", received, label.FilmedBy, stated)
+		}
+	}
+}

@@ -63,7 +63,7 @@ func (l *Label) stateArrivals(about map[string]any, plan *Plan, frames []Frame, 
 	silences := silencesOf(plan.pieces, l.Start.Time, last.Add(-time.Millisecond))
 	received.Silences = append([]Silence{}, plan.Within.cropListing(Listing{Silences: silences}).Silences...)
 	about["estimated"], about["arrivals"] = Estimated(l.Basis), received
-	if !slices.Contains(received.Ms, nil) {
+	if received.Ms[len(received.Ms)-1] != nil { // the others were filmed before it, whether or not their arrivals are stored
 		l.FilmedBy = Time{last}
 		about["filmed_by"] = l.FilmedBy
 	}
