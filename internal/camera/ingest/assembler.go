@@ -16,6 +16,7 @@ type assembler struct {
 	released bool // unit went at its mark
 	spoiled  bool // unit lacks a part
 	lost     bool // since the last that was emitted
+	needsKey bool // the next picture is of another encoder than the last
 	misled   bool
 	unmarked int // units in a row
 	// Pictures in a row that have yielded no unit, and that were of another stream.
@@ -126,7 +127,7 @@ func (a *assembler) flush(marked bool) {
 }
 
 func (a *assembler) pass(u Unit, c content) {
-	switch u.Lost = a.lost; {
+	switch u.Lost = a.lost || a.needsKey && !c.key; {
 	case !a.finish(&u, c):
 		a.awaitStart(u)
 	case a.stamper != nil:
@@ -135,7 +136,7 @@ func (a *assembler) pass(u Unit, c content) {
 	default:
 		a.emit(u)
 	}
-	a.lost, a.stamped, a.barren = false, false, 0
+	a.lost, a.needsKey, a.stamped, a.barren = false, false, false, 0
 }
 
 // awaitStart takes a picture from before any that a decoder could start on. After a join between keyframes, that is no loss.

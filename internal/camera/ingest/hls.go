@@ -131,6 +131,7 @@ func (r *segments) readMPEGTS(body io.Reader) error {
 	// Or the last picture might wait for the next segment. One that was cut from a stream at any byte does not begin with tables.
 	if whole := err == io.EOF && len(d.rest) == 0 && d.left <= 0; whole && byPackager {
 		d.flush(true)
+		d.atSeam = !d.open && !d.inHeader
 	}
 	return nil
 }

@@ -40,7 +40,8 @@ type demuxer struct {
 	program, video  uint16            // the PIDs of the chosen table, and of its video
 	header          []byte            // of a PES packet, while it is incomplete
 	inHeader, inPES bool
-	left            int // of its bytes, if it says
+	left            int  // of its bytes, if it says
+	atSeam          bool // a playlist's segment has ended with a whole picture, and no video has come since
 	clock           unwrapper
 	dts, step       time.Duration
 	// A count has four bits, and misses one loss in sixteen. But a dropout skips other streams' too, and leaves a gap in
@@ -135,6 +136,7 @@ func (d *demuxer) packet(p []byte) error {
 		d.takeKLV(pid, p[1]&begins != 0, p)
 		return d.table(pid, p[1]&begins != 0, p)
 	}
+	d.atSeam = false
 	if d.last = [tsPacket]byte(p); skipped || p[1]&damaged != 0 {
 		d.losePES()
 	}
@@ -213,7 +215,7 @@ func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
 	for _, stream := range table.ElementaryStreams {
 		if codec := streamTypes[stream.StreamType]; codec != "" {
 			if d.setCodec(codec, nil); stream.ElementaryPID != d.video {
-				d.losePES()
+				d.leaveVideo()
 			}
 			if d.klv.follow(table); d.stamper == nil {
 				d.stamper = new(stamper)
@@ -228,6 +230,15 @@ func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
 		}
 	}
 	return err
+}
+
+// leaveVideo is for a change of PID. Between two whole segments that loses nothing, if the new video begins with a keyframe.
+func (d *demuxer) leaveVideo() {
+	if !d.atSeam {
+		d.losePES()
+		return
+	}
+	d.inPES, d.released, d.needsKey = false, false, true
 }
 
 func namesAV1(d *astits.Descriptor) bool {

@@ -160,6 +160,19 @@ func TestSegmentsThatAreCutAtAnyByteLoseNothing(t *testing.T) {
 	}
 }
 
+func TestAChangeOfPIDBetweenSegmentsIsALossOnlyWithNoKeyframe(t *testing.T) {
+	t.Parallel()
+	const otherPIDs = " -hls_segment_options mpegts_start_pid=300"
+	for options, want := range map[string][]int{x264: nil, x264 + " -g 25 -hls_flags split_by_time": {10}} {
+		folder := packaged(t, options)
+		testkit.Must(0, os.Rename(filepath.Join(packaged(t, options+otherPIDs), "v1.ts"), filepath.Join(folder, "other.ts")))
+		units := openWeb(t, listOf(folder, "v0.ts other.ts"), at("/list")).take(t, 20)
+		if lost := marked(units, func(u Unit) bool { return u.Lost }); !slices.Equal(lost, want) {
+			t.Errorf("%s: units %v follow a loss", options, lost)
+		}
+	}
+}
+
 func TestASegmentThatCannotBeReadIsToldAsLost(t *testing.T) {
 	t.Parallel()
 	folder := packaged(t, x264+" -hls_segment_type fmp4")
