@@ -24,10 +24,15 @@ The machine's other 26 cores were busy throughout, and the same traffic took fro
 
 ## What each gains
 
-One kill each, at a setting of 55%, with only that change on. The new control of layers is in all of them. Admission, parity and even standbys were not tried alone.
+One kill each, at a setting of 55%, with only that change on. The new control of layers is in all of them. The changes that the table leaves out were not tried alone.
 
 | only | |
 |---|---|
+| none of them | 51%: 191, 11, 21, 130 **fails** |
+| spreading the standbys | 52%: 6, 16, 0, 131 **fails** |
+| the pacer makes up a late wake | 51%: 176, 0, 11, 157 **fails** |
+| room for garbage | 56%: 31, 0, 0, 4 **fails** |
+| handshakes get what is left | 54%: 16, 17, 1, 98 **fails** |
 
 The changes were also added one after another, at a setting of 50% unless it says otherwise:
 
@@ -79,6 +84,7 @@ At a setting of 60%:
 | build | seed | kill | pause | cut |
 |---|---|---|---|---|
 | C, and the fix for jams | 401 | 56%: 0, 0, 44, 0 **fails** | 59%: 0, 0, 0, 0 | 61%: 0, 0, 0, 0 |
+| D | 506 |  |  | 50%: 0, 0, 0, 0 |
 
 ## What failed, and wrong guesses
 
