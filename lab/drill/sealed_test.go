@@ -28,9 +28,9 @@ func (s sends) Send(e record.Send) { s.seen <- e }
 // tappedBrowser returns a browser's viewer in a drill with one relay, and what is recorded as sent to it.
 func tappedBrowser(t *testing.T) (*viewer, chan record.Send) {
 	sink := sends{seen: make(chan record.Send, 10)}
-	d := &drill{scenario: parse(t, "cameras: [{name: cam}]"), sink: sink, start: time.Now().Add(-time.Second), named: map[string]*node{}}
+	d := &drill{scenario: parse(t, "cameras: [{name: cam}]"), sink: sink, Options: Options{Start: time.Now().Add(-time.Second)}, named: map[string]*node{}}
 	d.addRelay(0, "http://relay.example")
-	d.playing.Store(true)
+	d.setStart()
 	return &viewer{drill: d, inspector: new(inspector)}, sink.seen
 }
 
