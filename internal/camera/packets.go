@@ -38,11 +38,8 @@ func (d *decoder) watchPackets(packets io.Reader) {
 			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				start.codec = codec
-				d.untimed.Store(untimed(codec, int(seconds), int(ticks)))
+				d.heedTimeBase(codec, int(seconds), int(ticks))
 				d.multipart.Store(d.untimed.Load() && ticks == assumedRate && !d.source.web()) // by HTTP, its parts may give no lengths
-				if !d.untimed.Load() && (ticks != ticksPerSecond || needsHeader(codec)) {
-					d.headed.Store(true)
-				}
 				if d.lossy && (d.untimed.Load() || codec == "hevc" && d.headed.Load() || hidesSplices(codec)) {
 					d.uncounted.Store(true)
 				}
@@ -81,6 +78,14 @@ func (d *decoder) watchPackets(packets io.Reader) {
 	}
 }
 
+// heedTimeBase notes what a stream's time base says of its container. Each reader of the packets calls it, since either may be first.
+func (d *decoder) heedTimeBase(codec string, seconds, ticks int) {
+	d.untimed.Store(untimed(codec, seconds, ticks))
+	if !d.untimed.Load() && (ticks != ticksPerSecond || needsHeader(codec)) {
+		d.headed.Store(true)
+	}
+}
+
 // watchKeyframes reads what each says of its encoder, since that can be replaced within a connection.
 // Of the packets between it reads only their place in the stream.
 func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
@@ -90,11 +95,14 @@ func (d *decoder) watchKeyframes(lengths, packets io.Reader) {
 	var join joining
 	var nth int64
 	var header newRecord
+	var seconds, ticks int
 	for lines := bufio.NewScanner(lengths); lines.Scan(); {
 		var dts, pts, other, size int64
 		if _, err := fmt.Sscanf(lines.Text(), "0, %d, %d, %d, %d,", &dts, &pts, &other, &size); err != nil {
+			fmt.Sscanf(lines.Text(), "#tb 0: %d/%d", &seconds, &ticks) // or another line of the header
 			if codec, ok := strings.CutPrefix(lines.Text(), "#codec_id 0: "); ok {
 				follower.codec, join.codec = codec, codec
+				d.heedTimeBase(codec, seconds, ticks)
 				d.mayThread.Store(codec != "h264")
 			}
 			d.source.track.header(lines.Text())
