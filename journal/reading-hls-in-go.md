@@ -59,7 +59,7 @@ A rendition that died later, stood still or had no segments was waited for witho
 The first version took one longer list for growth. After a stall of the whole packager it then stepped down for nothing, so growth must be seen at two looks. Better renditions are looked at every ten segments, or one 503 at the start would cost the whole flight its quality.
 
 **Files that are read as they are written.** A list that ended within its last name cost that segment, which was asked for by half its name. Such a line is now left out, if the server's last list ended its own.
-A segment that ends within a packet or a box is asked for once more, even if its length was stated. One that ends between two packets cannot be told from a whole one, and its hole is listed.
+A segment that ends within a packet or a box is asked for once more, even if its length was stated. One that ends between two packets is [the subject of a later section](#a-segment-that-is-cut-between-two-packets).
 
 ## What it gains
 
@@ -73,8 +73,20 @@ Measured on three cores of a busy machine, at 720p and 30 frames a second, with 
 | A recording of about 40 s | 33 to 35 MB | 15 MB |
 | Requests for the playlist in the first 35 s | 32 to 39 | 33 to 39 |
 
+## A segment that is cut between two packets
+
+A server that gave half of a segment, in whole packets, cost 16 pictures, and the exit status was 0. No length shows such a cut.
+
+| Option | Verdict |
+|---|---|
+| Call a segment lost if it is shorter than its `EXTINF` | A camera's pause and a rounded length look the same |
+| Ask for every segment twice | It doubles the traffic |
+| **Ask once more if it is short, or ends within a picture** | Chosen (`ingest/seams.go`). The real programs then lose no picture. A length that was overstated with no gap after it is allowed for from then on, so rounding costs few requests. About one whole segment in 184 ends with a full packet, and is asked for twice |
+| **Tell a loss if the next segment's continuity counter skips too** | Chosen for a segment that does not grow. The counter must have run on at the last seam, since many packagers count each segment from zero |
+
 ## What is left
 
+- A segment that stays cut between two packets is a hole, but the exit status does not tell of it if nothing proves the cut: if its packager counts each segment from zero, if it is the first or the last that is read, or if it lacks a multiple of 16 packets.
 - A restart that has passed the old numbers during an outage, and whose list no longer has any segment that was read, passes for segments that were missed. They are told as lost.
 - A segment that no list ever showed us, such as the last before a restart while the playlist was failing, is a hole, but the exit status does not tell of it. Two of those ten runs had one.
 - A link too thin for the best rendition falls behind and loses segments. The agent does not step down.

@@ -54,6 +54,11 @@ type Segment struct {
 	Init []byte
 	// Date is when the playlist says that its first picture was taken, or zero.
 	Date time.Time
+	// Length is how long the playlist says that it lasts, or zero. Rank is its rendition's.
+	Length time.Duration
+	Rank   int
+	// MayBeCut is for its reader to set. It is called at the end of an answer, and reports whether what has been read seems to lack its end.
+	MayBeCut func() bool
 	// Discontinuous says that it need not follow on from the last, and AfterLoss that video is missing between the two.
 	Discontinuous, AfterLoss bool
 	// Waited is the most by which its last byte came later than it could have, were the playlist watched without a pause and the link
@@ -71,7 +76,7 @@ type Segment struct {
 	failing  time.Time // since when it has been, while the playlist was not
 	tries    int       // that have failed
 	aligned  bool      // it begins with a packet of MPEG-TS
-	cutAt    int64     // where an answer last ended within a packet or a box
+	cutAt    int64     // where an answer last seemed to be cut short
 	ended    error
 }
 
@@ -191,6 +196,9 @@ func (s *Segment) wait(why error) error {
 func (s *Segment) Read(p []byte) (n int, err error) {
 	for n == 0 && s.ended == nil {
 		n, err = s.answer.Read(p)
+		if n > 0 && s.answer.sized() { // or it may have been sent as it was filmed
+			s.answered = time.Now()
+		}
 		if s.MP4 {
 			s.boxes.pass(p[:n])
 		}
@@ -201,7 +209,10 @@ func (s *Segment) Read(p []byte) (n int, err error) {
 		if err == io.EOF && s.mayBeCutShort() {
 			err, s.cutAt = errCutShort, s.given.size
 		}
-		if err == io.EOF {
+		if err == io.EOF && n == 0 && s.askOnceMore() {
+			continue
+		}
+		if err == io.EOF && n == 0 {
 			s.finish()
 		} else {
 			s.answer.Reader, s.answer.close = broken{err}, func() {}
@@ -236,11 +247,20 @@ func (s *Segment) mayBeCutShort() bool {
 	return within && s.given.size != s.cutAt
 }
 
+// askOnceMore reports whether another answer has begun, for a segment whose reader doubts its end. It may well be whole, so a failure is no loss.
+func (s *Segment) askOnceMore() bool {
+	if s.MayBeCut == nil || s.given.size == s.cutAt || !s.MayBeCut() {
+		return false
+	}
+	answered := s.answered
+	s.cutAt = s.given.size
+	asked := sleepUntil(s.ctx, time.Now().Add(shortestPoll)) == nil && s.ask() == nil
+	s.answered = answered
+	return asked
+}
+
 func (s *Segment) finish() {
 	f := s.follower
-	if s.answer.sized() { // or it may have been sent as it was filmed
-		s.answered = time.Now()
-	}
 	if unlisted := f.position.wanted[0].unlisted; !unlisted.IsZero() {
 		s.Waited = s.answered.Sub(unlisted)
 	}

@@ -32,6 +32,7 @@ type segments struct {
 	dts, step time.Duration // the last unit's, and since the one before
 	newest    time.Duration // of the present segment's timestamps
 	listing   listing
+	seam      seam
 }
 
 // readHLS ends only with the stream, once it has brought a unit.
@@ -98,6 +99,7 @@ func (r *segments) read(segment *hls.Segment) error {
 }
 
 func (r *segments) readMP4(body io.Reader) error {
+	r.seam = seam{}
 	if err := r.mp4.read(bytes.NewReader(r.present.Init)); err != nil {
 		return err
 	}
@@ -115,7 +117,13 @@ func (r *segments) readMPEGTS(body io.Reader) error {
 	if ownStart { // a packager may count each segment's packets from zero
 		clear(d.counts[:])
 	}
-	r.heldOver = d.open && !d.spoiled
+	r.heldOver, r.seam.pictures = d.open && !d.spoiled, 0
+	if r.lost || !byPackager {
+		r.seam.before = ending{}
+	}
+	if byPackager {
+		r.present.MayBeCut = func() bool { return r.begun && r.seam.mayBeCut(r.present, d) }
+	}
 	for failed := d.write(r.present.Init); ; n, err = body.Read(r.buffer) {
 		d.now = r.stream.LastHeard()
 		if failed = cmp.Or(failed, d.write(r.buffer[:n])); failed != nil {
@@ -128,11 +136,16 @@ func (r *segments) readMPEGTS(body io.Reader) error {
 	if d.codec == "" {
 		return ErrNoVideo
 	}
+	var end ending
+	if err == io.EOF && byPackager {
+		end = r.seam.endOf(r.present, d)
+	}
 	// Or the last picture might wait for the next segment. One that was cut from a stream at any byte does not begin with tables.
 	if whole := err == io.EOF && len(d.rest) == 0 && d.left <= 0; whole && byPackager {
 		d.flush(true)
 		d.atSeam = !d.open && !d.inHeader
 	}
+	r.seam.before = end
 	return nil
 }
 
@@ -147,10 +160,17 @@ func (r *segments) emit(u Unit) {
 		if u.Anew = r.begun && r.beginsAnew(step); u.Anew {
 			r.listing = listing{}
 		}
+		if !u.Anew && r.seam.begin(r.present, &r.ts, step > r.step*3/2) {
+			r.lost = true
+			r.stream.lost(errCutShort)
+		}
 		r.first, r.zero, r.newest = false, time.Time{}, u.PTS
 		if date := r.present.Date; !date.IsZero() {
 			r.zero = date.Add(-u.PTS)
 		}
+	}
+	if !r.heldOver {
+		r.seam.picture(u.DTS)
 	}
 	arrived := r.stream.LastHeard()
 	u.Lost, u.Segmented, r.newest = (u.Lost || r.lost) && r.begun, true, max(r.newest, u.PTS)

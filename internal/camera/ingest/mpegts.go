@@ -33,6 +33,7 @@ type demuxer struct {
 	unfinished map[uint16][]byte // KLV packets, by PID
 	rest       []byte            // of a packet that is yet to be completed
 	counts     [1 << 13]uint8    // the next of each PID, with a high bit once it is known
+	firstCount uint8             // of the video, since its count was last not known
 	last       [tsPacket]byte    // of the video
 
 	tables          map[uint16][]byte // the packets of each, by PID
@@ -125,6 +126,9 @@ func (d *demuxer) packet(p []byte) error {
 		return nil
 	}
 	skipped := d.counts[pid] != 0 && d.counts[pid] != known|count
+	if isVideo && d.counts[pid] == 0 {
+		d.firstCount = count
+	}
 	d.counts[pid] = known | (count+1)&0xf
 	if !isVideo {
 		if skipped {

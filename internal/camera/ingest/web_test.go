@@ -173,6 +173,69 @@ func TestAChangeOfPIDBetweenSegmentsIsALossOnlyWithNoKeyframe(t *testing.T) {
 	}
 }
 
+func TestASegmentThatIsCutBetweenTwoPacketsIsAskedForAgainOrToldAsLost(t *testing.T) {
+	t.Parallel()
+	folder := packaged(t, x264)
+	whole := testkit.Must(os.ReadFile(filepath.Join(folder, "v2.ts")))
+	var cuts []int // before each picture but the first, and within each that has several packets
+	for at := 4 * tsPacket; at < len(whole); at += tsPacket {
+		if begins := whole[at+1]&0x40 != 0; (begins || len(cuts) == 0 || at == len(whole)-tsPacket) && (len(whole)-at)/tsPacket%16 != 0 {
+			cuts = append(cuts, at)
+		}
+	}
+	for _, cut := range cuts {
+		for _, times := range []int32{1, 100} {
+			t.Run(fmt.Sprint(cut, " bytes, ", times, " times"), func(t *testing.T) {
+				t.Parallel()
+				var asked atomic.Int32
+				s := openWeb(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == "/v2.ts" && asked.Add(1) <= times {
+						w.Write(whole[:cut])
+					} else {
+						filesOf(folder).ServeHTTP(w, r)
+					}
+				}), at("/v.m3u8"))
+				units := s.take(t, 1)
+				for units[len(units)-1].DTS-units[0].DTS < (pictures-1)*interval {
+					units = append(units, s.take(t, 1)...)
+				}
+				lost := marked(units, func(u Unit) bool { return u.Lost })
+				mended := len(units) == pictures && lost == nil && s.losses.Load() == 0
+				if told := len(lost) == 1 && s.losses.Load() == 1; mended != (times == 1) || told == mended {
+					t.Errorf("%d losses are told of %s", s.losses.Load(), outline(units))
+				}
+			})
+		}
+	}
+}
+
+func TestAWholeSegmentIsNeverToldAsCutAndSeldomAskedForAgain(t *testing.T) {
+	t.Parallel()
+	const paused = " -vf select=not(between(n\\,25\\,29)) -fps_mode passthrough -force_key_frames 0.4,0.8,1.2,1.6"
+	for name, tc := range map[string]struct {
+		options, length string
+		units, again    int
+	}{
+		"as it is made":         {x264, "0.4", pictures, 0},
+		"with B-frames":         {x264 + " -bf 2", "0.4", pictures, 0},
+		"its length rounded up": {x264, "1", pictures, 1},
+		"a camera's pause":      {x264 + paused, "0.4", pictures - 5, 1},
+	} {
+		var asked atomic.Int32
+		list := listOf(packaged(t, tc.options), strings.ReplaceAll("@v0.ts @v1.ts @v2.ts @v3.ts @v4.ts", "@", "#EXTINF:"+tc.length+", "))
+		s := openWeb(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, ".ts") {
+				asked.Add(1)
+			}
+			list.ServeHTTP(w, r)
+		}), at("/list"))
+		lost := marked(s.take(t, tc.units), func(u Unit) bool { return u.Lost })
+		if again := int(asked.Load()) - 5; lost != nil || s.losses.Load() > 0 || again > tc.again {
+			t.Errorf("%s: units %v follow a loss, %d are told of, and %d segments are asked for again", name, lost, s.losses.Load(), again)
+		}
+	}
+}
+
 func TestASegmentThatCannotBeReadIsToldAsLost(t *testing.T) {
 	t.Parallel()
 	folder := packaged(t, x264+" -hls_segment_type fmp4")
