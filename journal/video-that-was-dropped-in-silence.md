@@ -18,6 +18,8 @@ A list of kinds is never complete, so there is also one rule for all: over 30 pi
 **What is not counted.** What a link loses is listed as a hole, as before, and so is not the reader's fault. Nor are the pictures between a join and the next keyframe.
 A second video that runs beside the first is named in the log and leaves the status alone, since it is usually another size of the same picture.
 
+**Short runs on another track.** Under 30 pictures in a row on a second track of Enhanced RTMP were not counted, and three such runs passed for a further video. Another stream now runs beside the first only where the first's timestamps leave no gap for it. Its other pictures are put aside, and count as lost unless that is seen three times before the connection ends.
+
 **An option that was not taken.** To treat a stray stream's packets as a loss in the first one would darken a slow camera beside a fast second stream. They are only counted.
 
 **Tests.** `TestEachFormOfEnhancedRTMPIsReadOrCountedAsLost`, `TestVideoInAContainerIsReadOrCountedAsLost` and `TestVideoInRTPIsReadOrCountedAsLost`.

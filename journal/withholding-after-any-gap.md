@@ -48,6 +48,9 @@ So the pace fell, and more steps were gaps. The table has the doubts in a minute
 
 What is left at 30 ms is mostly steps that are as long as a lost picture's. A loss that makes no gap is still found by its numbers, unless it is a keyframe's that they hide.
 
+**The numbers prove no more.** On the real programs, a spread of 30 ms was dark for 19% of 14 s, in three doubts. Two were before the picture after a keyframe, and one before the 17th, where `frame_num` has wrapped to 1.
+Those pictures have the number that follows a lost IDR picture, and every other gap of one picture is already cleared by its number. With no B-frames x264 sends no order count (`pic_order_cnt_type` 2), and with one reference every list is alike. So the headers are the same in both cases, as `TestWithOneReferenceAPauseAndALostKeyframeHaveTheSameHeaders` shows.
+
 ## Other codecs
 
 A steady loss passed in each of these too.
