@@ -58,7 +58,7 @@ lint: node_modules
 	go tool staticcheck ./...
 
 # The recorder's slowest tests compute in virtual time, so they run with the units and take up no lane.
-CLOCKLESS := ^Test($(shell paste -sd'|' scripts/clockless-tests))
+CLOCKLESS := ^Test(ACameraWithFastTimestampsHasItsPosts|AnOddTimestampMovesNoFrameForLong|AnyArrivalsGiveFramesTimesInOrder|ASourcesClockMayDrift|EachFrameThatArrivesIsInAClipAtItsTrueTime|FramesWithNoTimestampsHaveTheirTimes|NoFrameIsDatedLongAfterItArrived|NothingFalseIsSaidOf|TimestampsThatRunFastStayInOneTake)
 
 test-units:
 	@go test -race $(UNITS)
