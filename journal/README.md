@@ -591,6 +591,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A revoked key wrote into its camera's recording](bug-a-revoked-key-was-recorded.md)
 - [A revoked key's video stayed in the store](bug-revoked-video-stayed-in-the-store.md)
 - [A revoked key's video stayed, on a disk that was new or full](bug-revoked-video-on-a-failing-disk.md)
+- [Relays served a revoked key's video until its gateway marked it](bug-relays-served-revoked-video.md)
 - [A revoked key's video stayed, or came back](bug-revoked-video-stayed.md)
 - [A revoked name and rank kept a camera](bug-a-revoked-name-kept-its-camera.md)
 - [A rollback hid pieces](a-rollback-hid-pieces.md)

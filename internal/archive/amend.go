@@ -61,10 +61,12 @@ func withLoss(flaws []Flaw, loss Flaw) []Flaw {
 }
 
 // FitFlaws puts some in order. Those for which a name has no room become one, of the kind that may have frames.
-func FitFlaws(flaws []Flaw) []Flaw {
+func FitFlaws(flaws []Flaw) []Flaw { return fitFlaws(flaws, MaxFlaws) }
+
+func fitFlaws(flaws []Flaw, most int) []Flaw {
 	slices.SortStableFunc(flaws, func(a, b Flaw) int { return cmp.Compare(a.From, b.From) })
-	if len(flaws) > MaxFlaws {
-		flaws[MaxFlaws-1].Cause, flaws[MaxFlaws-1].To = Loss, flaws[len(flaws)-1].To
+	if len(flaws) > most {
+		flaws[most-1].Cause, flaws[most-1].To = Loss, flaws[len(flaws)-1].To
 	}
-	return flaws[:min(len(flaws), MaxFlaws)]
+	return flaws[:min(len(flaws), most)]
 }

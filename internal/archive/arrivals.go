@@ -64,16 +64,16 @@ const (
 // stem returns its name with no ending. Where that would be too long, it leaves out the shortest silences, and says so by Over.
 func (p Piece) stem() string {
 	if !p.Arrivals.stored() {
-		return p.fields()
+		return p.stemWithoutArrivals()
 	}
 	plain, flags := p.doubtsAsLosses()
-	fields, a := plain.fields(), p.Arrivals
+	fields, a := plain.fields()+"_"+p.keyPrefix(), p.Arrivals
 	for {
 		if stem := fields + a.field(flags); len(stem) <= longestStem {
 			return stem
 		}
 		if len(a.Silences) == 0 {
-			return p.fields()
+			return p.stemWithoutArrivals()
 		}
 		worth := func(s Period) time.Duration {
 			if p.hasHoleIn(s) {
@@ -92,7 +92,7 @@ func (p Piece) HasRoomFor(flaws int) bool {
 	const flaw, silence = len("_source-10000-10000"), len(".ffff.ffff")
 	p.KeepSilences(1<<63 - 1)
 	p.Arrivals.Over = MaxPieceLength
-	return len(p.Flaws)+flaws <= MaxFlaws && len(p.fields()+p.Arrivals.field(timed))+flaws*flaw+silence <= longestStem
+	return len(p.Flaws)+flaws <= MaxFlaws && len(p.fields()+"_"+p.keyPrefix()+p.Arrivals.field(timed))+flaws*flaw+silence <= longestStem
 }
 
 func (p Piece) doubtsAsLosses() (plain Piece, flags string) {
@@ -119,7 +119,7 @@ func (p *Piece) causes() []*Cause {
 
 // field has the silences from the last to the first, in hexadecimal milliseconds: how long before the next each ended, and its length.
 func (a Arrivals) field(flags string) string {
-	text, next := fmt.Appendf(nil, "_%s.%s", arrivalsField, flags), a.Last
+	text, next := fmt.Appendf(nil, "%s.%s", arrivalsField, flags), a.Last
 	for _, s := range slices.Backward(a.Silences) {
 		text = fmt.Appendf(text, ".%x.%x", next.Sub(s.To.Time).Milliseconds(), s.Length().Milliseconds())
 		next = s.From.Time

@@ -67,7 +67,7 @@ type Flaw struct {
 	From, To time.Duration
 }
 
-// Piece describes one MP4 file. All up to its Arrivals is in its name, so a listing opens no file.
+// Piece describes one MP4 file. All up to its StreamKey is in its name, so a listing opens no file.
 type Piece struct {
 	Format
 	Start  time.Time // of its first frame
@@ -83,14 +83,16 @@ type Piece struct {
 	Gap   time.Duration
 	Cause Cause
 	// Keyless says that it can be decoded only after the piece before.
-	Keyless  bool
-	Flaws    []Flaw
-	Arrivals Arrivals
+	Keyless   bool
+	Flaws     []Flaw
+	Arrivals  Arrivals
+	StreamKey StreamKey
 
 	Size int64
 	// Unchecked says that it may have damage which its Flaws lack.
 	Unchecked bool
 	open      bool          // it is in the file that is being written
+	within    *Piece        // the one whose file it is the start of, if it has none of its own
 	fork      int           // which of several agents made it, if copies of one directory gave them the same take
 	stays     time.Duration // for so long after its end is its last frame taken to show
 }
@@ -178,6 +180,7 @@ func ParseKey(key string) (p Piece, ok bool) {
 	for {
 		var f Flaw
 		if _, err := fmt.Fscan(fields, &f.Cause, &f.From, &f.To); err != nil {
+			p.readStreamKey()
 			p.readArrivals()
 			return p, p.Key() == key
 		}

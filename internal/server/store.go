@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 )
 
 // What a relay spends on recordings is bounded, so that live video keeps its cores and its memory.
@@ -43,7 +44,8 @@ func (s *Server) openRecordings() error {
 		return mistake("--store: %w", err)
 	}
 	s.recordings = &recordings{
-		store: store, complain: rate.Sometimes{Interval: 10 * time.Second}, pace: rate.NewLimiter(storeRate, storeRate/16),
+		store:    archive.Unrevoked(store, func() *revocation.List { return s.door.revoked.Load() }),
+		complain: rate.Sometimes{Interval: 10 * time.Second}, pace: rate.NewLimiter(storeRate, storeRate/16),
 		listing: semaphore.NewWeighted(listers), small: semaphore.NewWeighted(smallClipMemory), large: semaphore.NewWeighted(largeClipMemory),
 	}
 	return nil

@@ -23,6 +23,7 @@ import (
 
 // A gateway that cannot ask a relay records whoever has a genuine key. So each key's pieces have a Recorder of their own, and a
 // note on the disk says whose they are. If the key proves to have been revoked, those made since then leave the recording.
+// Each piece's name has its key too, so that relays need not wait for that.
 
 // In a camera's directory, beside its recording.
 const notesFolder, asideFolder = "keys", "revoked"
@@ -62,10 +63,8 @@ func (n *keyNote) lastGood() time.Time {
 	return n.goodAt
 }
 
-// badFrom returns the time from which its video is set aside. Should the gateway's clock differ from
-// the one that dated the revocation, that still leaves what was made while the key was known to be good.
 func (n *keyNote) badFrom(revokedAt int64) time.Time {
-	return slices.MaxFunc([]time.Time{time.Unix(revokedAt, 0), n.lastGood()}, time.Time.Compare)
+	return archive.BadFrom(revokedAt, n.lastGood())
 }
 
 // vetting is an Archiver's notes. Only those belong to run.
@@ -147,11 +146,13 @@ func (a *Archiver) readNotes() {
 // noteKey gives the cutter a new Recorder, unless its own is that key's. It returns false if ctx has ended.
 func (a *Archiver) noteKey(ctx context.Context, c *cutter, id string) bool {
 	if note := a.notes[c.last.Recorder]; id == "" || note != nil && note.id == id {
+		c.note = note
 		return true
 	}
 	c.finish()
 	c.closed, c.last.Recorder = nil, archive.NewRecorder()
-	a.addNote(c.last.Recorder, &keyNote{id: id, usedAt: time.Now()})
+	c.note = &keyNote{id: id, usedAt: time.Now()}
+	a.addNote(c.last.Recorder, c.note)
 	return a.persist(ctx, func() error { return a.writeNote(c.last.Recorder, false) })
 }
 
@@ -283,14 +284,14 @@ func (a *Archiver) takenUp(recorder string) int {
 // mark takes out of the recording what a piece has from some time on, and reports whether there was any.
 // What came before stays, as a shorter piece. The marks keep the rest out, should a backup bring it back.
 func (a *Archiver) mark(p archive.Piece, from time.Time, read func() ([]byte, error)) (bool, error) {
-	cut, err := cutAt(p, from, read)
-	if len(cut.marks) == 0 {
+	cut, err := archive.CutAt(p, from, read)
+	if len(cut.Marks) == 0 {
 		return false, err
 	}
 	a.marking.Lock()
 	defer a.marking.Unlock()
-	if len(cut.data) > 0 {
-		if err := a.disk.writeWhole(a.disk.path(cut.head.Key()), cut.data); err != nil {
+	if len(cut.Data) > 0 {
+		if err := a.disk.writeWhole(a.disk.path(cut.Head.Key()), cut.Data); err != nil {
 			if a.Store == nil { // relays then list this directory. The piece stays, so its head is made once there is room
 				a.writeMark(p)
 			}
@@ -298,7 +299,7 @@ func (a *Archiver) mark(p archive.Piece, from time.Time, read func() ([]byte, er
 		}
 		a.disk.outdated.Store(true)
 	}
-	for _, marked := range cut.marks {
+	for _, marked := range cut.Marks {
 		if err := a.writeMark(marked); err != nil {
 			return false, err
 		}
@@ -319,7 +320,7 @@ func (a *Archiver) markedAround(at time.Time) (pieces []*kept) {
 		files, _ := os.ReadDir(a.disk.path(hour)) // there may be none
 		for _, file := range files {
 			p, isPiece := archive.ParseKey(path.Join(hour, file.Name()))
-			if !isPiece || !p.Start.Before(at) || !overruns(p, at) {
+			if !isPiece || !p.Start.Before(at) || !p.Overruns(at) {
 				continue
 			}
 			if _, err := os.Stat(a.disk.path(p.AsideKey())); err == nil {

@@ -78,6 +78,7 @@ type cutter struct {
 	// roaming says that between its connections the source may be at another recorder, so that time is not called a hole.
 	roaming bool
 	unkept  unkept
+	note    *keyNote // of the stream key that its pieces come by, if any
 
 	continuity camera.Continuity
 	rush       telemetry.Rush
@@ -355,6 +356,9 @@ func (c *cutter) date() {
 
 func (c *cutter) emit(frames int, last bool) {
 	d := c.open
+	if c.note != nil {
+		d.StreamKey = archive.StreamKeyOf(c.note.id, c.note.lastGood())
+	}
 	c.mendUntimed()
 	taken := d.take(frames)
 	c.date()

@@ -72,7 +72,7 @@ func (a *Archiver) markInStore(ctx context.Context, recorder string, from time.T
 	// The piece that was open at the revocation comes last, since its good part has to be sent first.
 	slices.SortFunc(pieces, func(a, b archive.Piece) int { return b.Start.Compare(a.Start) })
 	for _, p := range pieces {
-		if a.judge.marked[p.Key()] || !overruns(p, from) {
+		if a.judge.marked[p.Key()] || !p.Overruns(from) {
 			continue
 		}
 		if err := a.markOneInStore(ctx, p, from); err != nil {
@@ -88,20 +88,20 @@ func (a *Archiver) markInStore(ctx context.Context, recorder string, from time.T
 }
 
 func (a *Archiver) markOneInStore(ctx context.Context, p archive.Piece, from time.Time) error {
-	cut, err := cutAt(p, from, func() ([]byte, error) { return archive.Read(ctx, a.Store, a.Camera, p) })
-	if err == nil && len(cut.data) > 0 {
+	cut, err := archive.CutAt(p, from, func() ([]byte, error) { return archive.Read(ctx, a.Store, a.Camera, p) })
+	if err == nil && len(cut.Data) > 0 {
 		var paced bucket = a.Store
 		if a.uploader != nil {
 			paced = a.uploader.store
 		}
 		if p.Unchecked {
-			err = paced.MarkUnchecked(ctx, a.Camera, cut.head, true)
+			err = paced.MarkUnchecked(ctx, a.Camera, cut.Head, true)
 		}
 		if err == nil {
-			err = paced.Put(ctx, a.Camera, cut.head, cut.data)
+			err = paced.Put(ctx, a.Camera, cut.Head, cut.Data)
 		}
 	}
-	for _, mark := range cut.marks {
+	for _, mark := range cut.Marks {
 		if err == nil {
 			err = a.Store.SetAside(ctx, a.Camera, mark)
 		}
