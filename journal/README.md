@@ -405,6 +405,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 
 ## The lab and the tests
 
+- [Tests on the real clock that say why they failed](failures-that-say-why.md)
 - [A camera for the demo that needs no encoder](demo-footage.md)
 - [A check that owes nothing to our emulator](kernel-check.md)
 - [A checker that keeps almost nothing](checker-that-streams.md)

@@ -6,7 +6,7 @@ The simulator charged nothing for CPU, so the promises held there. On three real
 A rig showed this on six cores: 330 viewers, 55 cameras, and each relay's core slowed until it is about half busy. `make test-peak` is that rig, rewritten. The runs below are of its prototype, which passes a run without regard to standbys.
 
 Each entry is one run: **the load before the fault, then the bystanders who froze (of about 204), the viewers frozen after 3 s, those off their layer after 10 s, and those with no standby at 15 s**.
-The machine's other 26 cores were busy throughout, and the same traffic took from 30% to 68% of a core from one second to the next. So trust only large differences.
+Unless it says otherwise, the machine's other 26 cores were busy, and the same traffic took from 30% to 68% of a core from one second to the next. So trust only large differences.
 
 ## The causes, in the order in which they were found
 
@@ -78,6 +78,29 @@ Each build had seeds of its own, since each of the last three mends what the one
 - B left one viewer low while the load stayed near its limit. In its failed cut the host took 3% of the cores.
 - In C's failed kill, the forecast for newcomers had sent viewers away from their camera's relay, which was then killed. D keeps CPU by the measure alone.
 - In C's first kill one viewer had no standby. We take it that the relay's lateness looked like a jam, which drew a new turn. That is shown only by a unit test, and D mends it.
+
+D then ran on an otherwise idle machine, five rigs at a time, alternating with `5e48cfb0` on the same fresh seeds. In the kills that machine's CPUs waited for their host for 32 s in all with the old build, and 6 s with D.
+
+| fault | seeds | `5e48cfb0` | D |
+|---|---|---|---|
+| kill | 701 | 47%: 126, 0, 0, 16 **fails** | 47%: 0, 0, 7, 0 **fails** |
+| | 702 | 49%: 124, 0, 0, 25 **fails** | 47%: 1, 1, 1, 0 **fails** |
+| | 703 | 47%: 87, 0, 0, 1 **fails** | 47%: 0, 0, 0, 0 |
+| | 704 | 47%: 105, 4, 0, 17 **fails** | 49%: 0, 0, 8, 0 **fails** |
+| | 705 | 49%: 80, 0, 0, 6 **fails** | 48%: 0, 0, 0, 0 |
+| pause | 711 | 48%: 0, 0, 0, 10 | 47%: 0, 0, 0, 0 |
+| | 712 | 45%: 13, 0, 0, 7 **fails** | 48%: 0, 0, 0, 0 |
+| | 713 | 49%: 43, 36, 1, 70 **fails** | 46%: 0, 0, 0, 0 |
+| | 714 | 48%: 12, 0, 0, 34 **fails** | 49%: 0, 0, 0, 0 |
+| | 715 | 49%: 0, 0, 0, 18 | 48%: 0, 0, 0, 0 |
+| cut | 721 | 46%: 3, 4, 0, 17 **fails** | 46%: 0, 0, 0, 0 |
+| | 722 | 47%: 0, 0, 0, 33 | 48%: 0, 0, 0, 0 |
+| | 723 | 48%: 0, 0, 0, 40 | 48%: 0, 0, 0, 0 |
+| | 724 | 49%: 0, 0, 0, 37 | 47%: 0, 0, 0, 0 |
+| | 725 | 48%: 2, 0, 0, 33 | 51%: 0, 0, 0, 0 |
+
+D's worst 1% had a good picture for 94 to 95% of the 16 s, but for 78, 45 and 80% on seeds 701, 704 and 725, where a few viewers were lowered. The old build's had 88 to 95%.
+So three kills of five still fail, two of them on layers. We have not traced why those viewers were lowered.
 
 At a setting of 60%:
 
