@@ -66,6 +66,11 @@ func (f *firm) frameOf(r relay) (client.Frame, string) {
 	return frame, fmt.Sprintf("/api/still/drone?run=%d&timestamp=%d", frame.Run, frame.Timestamp)
 }
 
+// watchingBack is for a token that is made after the frame that it asks for.
+func watchingBack(camera string) token.Grant {
+	return token.Grant{Watch: []string{camera}, Recordings: &token.Span{}}
+}
+
 func TestAnyRelayGivesAStillAndItsRest(t *testing.T) {
 	f := newFirm(t)
 	relays, pass := f.cluster(), f.token(watching("drone"))
@@ -122,7 +127,7 @@ func TestAStillOutlivesItsCamerasRelay(t *testing.T) {
 			_, path := f.frameOf(relays[0])
 			eventually(t, "the camera has a standby", func() bool { return p.Stats().Standby != "" })
 			home, other := around(relays, p.Stats().Relay)
-			answer := testkit.Must(http.Get(other.url + path + "&token=" + f.token(watching("drone"))))
+			answer := testkit.Must(http.Get(other.url + path + "&token=" + f.token(watchingBack("drone"))))
 			defer answer.Body.Close()
 			first := testkit.Must(io.ReadAll(io.LimitReader(answer.Body, 1000)))
 			stop(home)
@@ -142,7 +147,7 @@ func TestNoTokenTakesAllOfACamerasStills(t *testing.T) {
 	p.busy.Lock()
 	statuses := make(chan int)
 	for _, refused := range []int{4, 4, 6} { // of each token's six
-		pass := f.token(watching("drone"))
+		pass := f.token(watchingBack("drone"))
 		for i := range 6 {
 			go func() { statuses <- call("GET", relays[i%len(relays)].url+path, pass, "").StatusCode }()
 		}
@@ -162,7 +167,7 @@ func TestNoTokenTakesAllOfACamerasStills(t *testing.T) {
 		t.Errorf("the camera made %d", made)
 	}
 	eventually(t, "their places are free", func() bool {
-		return call("GET", relays[0].url+path, f.token(watching("drone")), "").StatusCode == http.StatusOK
+		return call("GET", relays[0].url+path, f.token(watchingBack("drone")), "").StatusCode == http.StatusOK
 	})
 }
 
@@ -187,7 +192,7 @@ func TestAStillEndsWithItsToken(t *testing.T) {
 	r := f.lone()
 	p := f.photograph(r, 1000)
 	_, path := f.frameOf(r)
-	brief := testkit.Must(f.signer.Sign("tester", watching("drone"), time.Now().Add(2*time.Second)))
+	brief := testkit.Must(f.signer.Sign("tester", watchingBack("drone"), time.Now().Add(2*time.Second)))
 	p.busy.Lock()
 	time.AfterFunc(3*time.Second, p.busy.Unlock)
 	answer := testkit.Must(http.Get(r.url + path + "&token=" + brief))

@@ -38,7 +38,7 @@ func TestAStillThatAProxyRefusesSaysSo(t *testing.T) {
 		},
 	})).Close)
 	_, path := f.frameOf(r)
-	if got := call("GET", r.url+path, f.token(watching("drone")), ""); got.StatusCode != http.StatusBadGateway || !strings.Contains(got.body, "too large") {
+	if got := call("GET", r.url+path, f.token(watchingBack("drone")), ""); got.StatusCode != http.StatusBadGateway || !strings.Contains(got.body, "too large") {
 		t.Errorf("%s: %s", got.Status, got.body)
 	}
 }
@@ -63,7 +63,7 @@ func TestCloseWaitsForAStillThatIsBeingMade(t *testing.T) {
 	}))
 	f.Cleanup(p.Close)
 	_, path := f.frameOf(r)
-	go http.DefaultClient.Do(testkit.Must(http.NewRequestWithContext(t.Context(), "GET", r.url+path+"&token="+f.token(watching("drone")), nil)))
+	go http.DefaultClient.Do(testkit.Must(http.NewRequestWithContext(t.Context(), "GET", r.url+path+"&token="+f.token(watchingBack("drone")), nil)))
 	making <- p
 	if p.Close(); <-outlived {
 		t.Error("Still ran after Close had returned")
