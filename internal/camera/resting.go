@@ -56,12 +56,24 @@ type Resting struct {
 
 // Past is what a camera's calls have shown of its lateness, which a redial does not cure. The zero Past is ready to use.
 type Past struct {
-	mu    sync.Mutex // held for a whole call
+	open  sync.Once
+	turn  chan struct{} // full while a call is being followed
 	dates dater
 	late  atomic.Bool
 
 	drained   drained
 	telemetry telemetry.Log
+}
+
+// take waits until no other call has it. A call that was replaced before it got this far must not wait out its successor's flight.
+func (p *Past) take(ctx context.Context) (release func(), err error) {
+	p.open.Do(func() { p.turn = make(chan struct{}, 1) })
+	select {
+	case p.turn <- struct{}{}:
+		return func() { <-p.turn }, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // Lapses reports whether it is of no more use after so long an absence.
@@ -148,6 +160,12 @@ func (r *Resting) startAnew() {
 }
 
 func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
+	past := cmp.Or(r.Past, new(Past))
+	release, err := past.take(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	patience := calledPatience
 	if r.Recorder != nil {
 		patience = recordedPatience
@@ -156,9 +174,6 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	defer watchdog.Stop()
 	r.link = &decoder{source: r.Source, tap: stream.Link}
 	r.link.source.Unchecked = true // its pictures are read to their ends only when they are decoded
-	past := cmp.Or(r.Past, new(Past))
-	past.mu.Lock()
-	defer past.mu.Unlock()
 	dates := &past.dates
 	dates.Config, dates.recovery.Patience = r.Config, pushedPatience
 	defer func() { dates.Config, dates.source = Config{}, nil }() // which would keep all of this call in memory
