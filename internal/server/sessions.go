@@ -21,6 +21,8 @@ type resource struct {
 	holder  string // whose count of sessions it is in
 	viewing string // a viewer's own name for all its sessions
 	began   time.Time
+	// carried is closed once a session on a WebSocket has been given its connection, or has failed to be. It is nil for others.
+	carried chan struct{}
 }
 
 // sessions is the relay's resources. The loops take its lock, so nothing slow

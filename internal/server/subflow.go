@@ -36,6 +36,9 @@ func (s *Server) getSession(w http.ResponseWriter, r *http.Request) *problem {
 	case no != nil:
 		socket.Close()
 	default:
+		if found.carried != nil { // the client has its greeting before the loop has its first connection
+			<-found.carried
+		}
 		socket.Hangup = s.crowd.countSubflow(socket.Conn, pass)
 		s.endpoint.AddSubflow(found.id, socket)
 	}

@@ -47,6 +47,8 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request, admit admission
 	if no != nil {
 		s.refusals.note(r, no)
 		greeting = whip.Greeting{Status: no.status, Problem: &no.Problem}
+	} else {
+		defer close(accepted.carried)
 	}
 	switch socket, err := greet(w, r, greeting); {
 	case err == nil && no == nil:
@@ -90,7 +92,7 @@ func (s *Server) admitToWebSocket(w http.ResponseWriter, r *http.Request, want s
 	if no != nil {
 		return accepted, "", no
 	}
-	accepted.viewing = viewingOf(r.URL.Query(), "")
+	accepted.viewing, accepted.carried = viewingOf(r.URL.Query(), ""), make(chan struct{})
 	want.Holder, want.Viewing = s.asHolder(accepted.pass), accepted.viewing
 	if want.Role == session.Publish {
 		s.identifyPublisher(&want, r, accepted.pass)
