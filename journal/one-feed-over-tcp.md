@@ -25,6 +25,10 @@ at least 200 ms, so to honour that would be to break the connection at every tim
 probe off, by up to a whole timeout. At 40 ms a paused relay's second retransmission left 935 ms after the cut, which only the wait for a keyframe made harmless.
 With a timeout allowed for (`1e421f6`) it was 459 ms.
 
+**Another.** The timeout then still allowed a second retransmission at round trips under about 25 ms, where it just fitted if the write came as the lease began.
+But an idle subflow is first written to when the others have stalled, 50 to 100 ms later, and the kernel's timers ran 7% late. In 6 of 14 runs on loopback such a
+subflow sent again 894 to 932 ms after the cut, and the new relay began after 909 to 1,211. That overlap failed a test now and then. No second retransmission is allowed now.
+
 ## What the wire shows
 
 Milliseconds from the cut to the old relay's last segment, and to the new one's first. One run each, on loopback:

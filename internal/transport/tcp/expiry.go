@@ -52,8 +52,11 @@ type Lease struct {
 // It counts from the first retransmission timeout. By then the lease may have lost
 // a round trip to the last acknowledgement, an RTO to the tail loss probe, and
 // another to that timeout. It is at least one RTO, which lets the retransmission
-// be answered, and is too short for a second.
-func UserTimeout(lease, rtt, rto time.Duration) time.Duration { return max(lease-rtt-2*rto, rto) }
+// be answered. It is always too short for a second one, which comes two RTOs later:
+// an idle subflow may be written to late in the lease, and the kernel's timers run late.
+func UserTimeout(lease, rtt, rto time.Duration) time.Duration {
+	return min(max(lease-rtt-2*rto, rto), 2*rto-time.Millisecond)
+}
 
 // Expire moves the time after which no video may leave.
 func (l *Link) Expire(lease Lease) { l.expiry.set(lease) }
@@ -112,7 +115,7 @@ func (x *expiry) set(lease Lease) {
 // therefore outlive a few losses of a control message while the video goes by subflows.
 func (x *expiry) retime(spared bool) {
 	if x.spared = spared; spared {
-		limitRetransmission(x.conn, controlPatience)
+		GiveUpAfter(x.conn, controlPatience)
 	} else {
 		limitRetransmission(x.conn, x.lease.Length)
 	}

@@ -40,3 +40,14 @@ func TestTheKernelGivesUpWithTheLeaseUnlessTheVideoGoesBySubflows(t *testing.T) 
 	l.Expire(lease)
 	expect("and for as long as that is unacknowledged", true)
 }
+
+func TestTheKernelIsNeverLeftTimeForASecondRetransmission(t *testing.T) {
+	for rtt := time.Duration(0); rtt < 400*time.Millisecond; rtt += time.Millisecond {
+		for _, lease := range []time.Duration{850*time.Millisecond + rtt, 900*time.Millisecond + rtt, 3 * time.Second} {
+			rto := 204*time.Millisecond + rtt
+			if timeout := UserTimeout(lease, rtt, rto); timeout < rto || timeout >= 2*rto {
+				t.Fatalf("at a round trip of %v and a lease of %v, the timeout is %v", rtt, lease, timeout)
+			}
+		}
+	}
+}
