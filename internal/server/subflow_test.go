@@ -14,10 +14,23 @@ import (
 )
 
 // pingOn reports whether a Ping on a subflow is answered, which it is on the session's first connection.
+// It is repeated as a viewer's is, since a relay that is held up for session.StaleAfter drops its Pong.
 func (f *firm) pingOn(subflow, first *websocket.Conn, stamp control.Stamp) bool {
 	ctx, cancel := context.WithTimeout(f.Context(), 10*time.Second)
 	defer cancel()
-	err := subflow.Write(ctx, websocket.MessageBinary, control.Ping{Sent: stamp}.Append(nil))
+	ping := func() error {
+		return subflow.Write(f.Context(), websocket.MessageBinary, control.Ping{Sent: stamp}.Append(nil))
+	}
+	go func() {
+		for tick := time.Tick(time.Second); ctx.Err() == nil; {
+			select {
+			case <-tick:
+				_ = ping()
+			case <-ctx.Done():
+			}
+		}
+	}()
+	err := ping()
 	for err == nil {
 		var datagram []byte
 		_, datagram, err = first.Read(ctx)
