@@ -113,7 +113,7 @@ type ViewerStats struct {
 	// is not shown. Rival is the name in its token, if that is known.
 	Contested bool
 	Rival     string
-	// ContestedUnknown says that Contested is false only for want of word: a relay or an edge that could have such a publisher is silent.
+	// ContestedUnknown says that Contested is false only for want of word: a relay or an edge that could have such a publisher is silent, or there was one a moment ago.
 	ContestedUnknown bool
 	// Notice says that in plain words, and for 10 s that the publisher has changed. It is usually empty.
 	Notice string

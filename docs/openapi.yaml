@@ -525,7 +525,7 @@ components:
         basis: {$ref: "#/components/schemas/Basis"}
         publisher: {type: string, description: The name in its token.}
         contested: {type: boolean, description: A second publisher is known to be sending under this name.}
-        contested_unknown: {type: boolean, description: "None is known to be, but a relay or an edge that could have one is silent. If both are absent, there is none."}
+        contested_unknown: {type: boolean, description: "None is known to be, but a relay or an edge that could have one is silent, or the relays are still finding out. If both are absent, there is none."}
         rival: {type: string, description: The name in that one's token.}
         resting: {type: boolean, description: It sends no video until somebody watches.}
     StillDescription:
@@ -715,7 +715,7 @@ components:
         basis: {$ref: "#/components/schemas/Basis"}
         publisher: {type: string, description: The name in its token.}
         contested: {type: boolean, description: A second publisher is known to be sending under this name.}
-        contested_unknown: {type: boolean, description: "None is known to be, but a relay or an edge that could have one is silent. If both are absent, there is none."}
+        contested_unknown: {type: boolean, description: "None is known to be, but a relay or an edge that could have one is silent, or the relays are still finding out. If both are absent, there is none."}
         rival: {type: string, description: The name in that one's token.}
         resting: {type: boolean, description: It sends no video until somebody watches.}
         age_ms: {type: integer, format: int64, description: How old its pictures are on arrival.}

@@ -192,6 +192,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A crowd whose link was halved in a ramp had no picture for over 2 s](a-crowd-whose-link-falls-in-a-ramp.md)
 - [A crowd with no common address oscillated, and its latecomers froze everybody](bug-45-a-crowd-with-no-address.md)
 - [Every relay follows every rate group](every-relay-follows-every-rate-group.md)
+- [Lists denied a second publisher after a failover](a-rival-after-a-failover.md)
 - [A restart on a forbidden layer, in a crowd that had overfilled its link](a-restart-in-an-overfilled-crowd.md)
 - [A crowd's redials fill its own way back (nobody stays dark; the 2 s are missed)](bug-35-redials-fill-the-way-back.md)
 - [A far crowd stayed low for good after a dip or an outage](a-far-crowd-after-a-dip.md)

@@ -14,7 +14,8 @@ import (
 // Catalogue is the cameras of the whole cluster as of one instant, and what it may lack. It is made of each relay's
 // list as that is kept, which never changes. So taking one costs nothing for each camera, and any goroutine may read it.
 type Catalogue struct {
-	rosters []roster
+	rosters  []roster
+	disputes disputes
 	// Relays are those that clients may fall back on.
 	Relays []session.Address
 	// Unreached are the relays that may have cameras which only a client can find. Those that last had most come first.
@@ -112,7 +113,7 @@ func (d *Directory) everyListAsks(now units.Instant, p *peer) bool {
 // Catalogue returns the cameras that are known. own is this relay's Statement.
 func (n *Node) Catalogue(now units.Instant, own Statement) Catalogue {
 	c := Catalogue{Relays: []session.Address{n.self}, Partial: !n.KnowsAllMembers() || !n.caughtUp, SilentEdges: n.SilentEdges(now), Edges: n.KnownEdges(now)}
-	c.Silence = n.Silence(now)
+	c.Silence, c.disputes = n.Silence(now), maps.Clone(n.disputes)
 	c.rosters = append(make([]roster, 0, len(n.list)+4), roster{n.self, byOldClaim, n.roster()})
 	mine := own.kept(now)
 	for i, claim := range mine.here {

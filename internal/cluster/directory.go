@@ -54,6 +54,7 @@ type Directory struct {
 	faded      map[string]units.Instant // when a peer last said of each camera that it had stopped sending
 	orphanedAt units.Instant            // when a relay that is starting or leaving last withdrew a camera's only claim
 	missedAt   units.Instant            // when a claim was last withdrawn after a long silence
+	disputes   disputes
 	draining   bool
 	// Moved, if set, is called when a peer claims a camera that was elsewhere.
 	Moved func(now units.Instant, camera string)
@@ -67,9 +68,11 @@ const ExpectedFor = 5 * time.Second
 
 // Claim says that a camera publishes to this relay. Only changes are announced.
 func (n *Node) Claim(now units.Instant, claim Claim) {
-	if n.own[claim.Camera] == claim {
+	was, had := n.own[claim.Camera]
+	if was == claim {
 		return
 	}
+	n.noteDispute(now, n.self, claim, !had)
 	if location, ok := n.locations[claim.Camera]; ok {
 		location.Overtaken = true
 		n.locations[claim.Camera] = location
@@ -122,6 +125,7 @@ func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 	for _, claim := range a.Claims {
 		if _, ok := d.locations[claim.Camera]; ok || len(d.locations) < maxCameras {
 			taken = append(taken, claim)
+			d.noteDispute(now, p.Address, claim, !before.has(claim.Camera))
 			d.weigh(now, p, claim)
 		}
 		if claim.Dry && len(d.faded) < maxCameras {

@@ -169,6 +169,7 @@ func (ps *Peers) patience() time.Duration { return time.Duration(missedBeats * f
 func (d *Directory) expire(now units.Instant) {
 	maps.DeleteFunc(d.vanished, func(_ string, until units.Instant) bool { return now >= until })
 	maps.DeleteFunc(d.faded, func(_ string, at units.Instant) bool { return now.Sub(at) >= still.Kept })
+	d.expireDisputes(now)
 	patience := d.patience()
 	for _, p := range d.list {
 		p.promised /= 2

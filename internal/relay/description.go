@@ -17,12 +17,12 @@ func (c *camera) tellOfRival(now units.Instant) {
 	c.video.AdoptRival(now, rival)
 }
 
-// mayHaveHiddenRival goes by who is silent to this relay, and to the camera's own.
+// mayHaveHiddenRival goes by who is silent to this relay, and to the camera's own, and by what other relays have lately claimed.
 func (c *camera) mayHaveHiddenRival(now units.Instant) bool {
 	if u := c.direct(now); u != nil && u.contestedUnknown && !c.local(now) {
 		return true
 	}
-	return c.r.silence.of(now, c.r.cluster).MayHide(c.name) || c.r.clusterInDoubt(now)
+	return c.r.silence.of(now, c.r.cluster).MayHide(c.name) || c.r.cluster.Disputed(c.name) || c.r.clusterInDoubt(now)
 }
 
 // ClusterHearsAll tells an edge's relay until when to believe that no relay of its cluster is silent.

@@ -13,7 +13,7 @@ type Listing struct {
 	Name   string            `json:"name"`
 	Relays []session.Address `json:"relays"` // to try in order; the first is where it publishes, unless it is hot or in another region
 	media.Description
-	// ContestedUnknown says that a silent relay or edge may have a second publisher. It is never set beside Contested.
+	// ContestedUnknown says that a silent relay or edge may have a second publisher, or that there lately was one. It is never set beside Contested.
 	ContestedUnknown bool `json:"contested_unknown,omitempty"`
 }
 
@@ -48,7 +48,7 @@ func (c Catalogue) Page(after string, limit int, wanted func(name string) bool) 
 		if rival, ok := c.outranked[at.Camera]; ok {
 			at.Video.Contested, at.Video.Rival = true, rival
 		}
-		hidden := c.Silence.MayHide(at.Camera) || c.clusterInDoubt
+		hidden := c.Silence.MayHide(at.Camera) || c.Disputed(at.Camera) || c.clusterInDoubt
 		listings[i] = Listing{at.Camera, route(at), at.Video, hidden && !at.Video.Contested}
 	}
 	return listings, more

@@ -46,16 +46,19 @@ const MaxName = 255
 type Rival struct {
 	Sending bool
 	Name    string // in its token, if that is known
-	Unknown bool   // none is known to be, but a silent relay or edge may have one
+	Unknown bool   // none is known to be, but there lately was one, or a silent relay or edge may have one
 }
 
 // AdoptRival takes word of a second publisher, or of none. It stands for toldFor unless told again.
 func (c *Camera) AdoptRival(now units.Instant, r Rival) { c.rival, c.rivalAt = r, now }
 
+// DoubtRival is for a change of publisher. What was known of a second no longer is.
+func (c *Camera) DoubtRival() { c.rival = Rival{Unknown: c.rival.Unknown || c.rival.Sending} }
+
 // Rival returns what is known of a second publisher.
 func (c *Camera) Rival(now units.Instant) Rival {
 	if now.Sub(c.rivalAt) >= toldFor || !c.rival.Sending {
-		return Rival{Unknown: c.rival.Unknown}
+		return Rival{Unknown: c.rival.Unknown || c.rival.Sending}
 	}
 	return c.rival
 }

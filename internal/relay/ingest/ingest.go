@@ -229,7 +229,7 @@ func (s *Session) claim(now units.Instant) {
 		c.Timeline, c.Codec = s.timeline, s.codec
 		c.Readings = media.Readings{Wanted: c.Readings.Wanted}
 		c.Basis, c.Publisher = media.FromArrival, ""
-		c.AdoptRival(now, media.Rival{})
+		c.DoubtRival()
 		for l := range c.Tracks {
 			c.Tracks[l].Clear()
 		}
