@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/framing"
@@ -49,17 +48,23 @@ func goesOn(start []byte) bool {
 	return !framing.BeginsContainer(start) && countSPS("h264", start)+countSPS("hevc", start) == 0
 }
 
+// prefix returns what a decoder is given before the rest of the stream.
+func (b *bareSets) prefix() []byte {
+	const unspecified = startCode + "\x78\x01" // a unit that both codecs skip, to take what is left of the one that was being read
+	return slices.Concat(b.units, []byte(unspecified))
+}
+
+// after returns the source for a decoder that is given them.
+func (s Source) after(sets *bareSets) Source {
+	s.standIn, s.probe = "pipe:0", slices.Concat(s.probing(), []string{"-f", sets.codec})
+	return s
+}
+
 // decodeAfter has ffmpeg read the sets, and then the pipe, which it closes.
 func (s Source) decodeAfter(ctx context.Context, sets *bareSets, pipe *os.File) (*decoder, error) {
-	const unspecified = startCode + "\x78\x01" // a unit that both codecs skip, to take what is left of the one that was being read
-	s.standIn, s.probe = "pipe:0", slices.Concat(s.probing(), []string{"-f", sets.codec})
-	if s.keeping {
-		d, err := s.spoolPipe(ctx, slices.Concat(sets.units, []byte(unspecified)), pipe)
-		sets.failed = err != nil
-		return d, err
-	}
+	s = s.after(sets)
 	s.feed = func(_ *decoder, ffmpeg io.Writer) error {
-		io.Copy(ffmpeg, io.MultiReader(bytes.NewReader(sets.units), strings.NewReader(unspecified), pipe)) // ffmpeg has the better account of why it ends
+		io.Copy(ffmpeg, io.MultiReader(bytes.NewReader(sets.prefix()), pipe)) // ffmpeg has the better account of why it ends
 		return nil
 	}
 	d, err := s.decode(ctx, new(tap.Tap), func(ffmpeg *child) {

@@ -47,10 +47,7 @@ func TestOffLinuxAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testin
 }
 
 func TestOffLinuxADeadDecoderOfAPipeCostsTheRecordingNothing(t *testing.T) {
-	if testkit.KnownBug(t, `it is told of [1-9] losses`) {
-		return
-	}
-	offLinux(t, "ended peek", ".", "TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing")
+	offLinux(t, "ended peek", ".", "(TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing|TestAPipeOfH264LosesNothingWithItsDecoder)")
 }
 
 func TestAPipeWithNoNameEndsWithItsWriter(t *testing.T) {

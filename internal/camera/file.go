@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/pipe"
 )
 
 // A recording is paced from its first picture, so anything live that passed for one would be shown as old as that is.
@@ -34,7 +36,7 @@ func (s Source) piped() string {
 	return "file:" + s.Name
 }
 
-func (s Source) standardInput() bool { return s.Name == "/dev/stdin" || s.Name == "/dev/fd/0" }
+func (s Source) standardInput() bool { return pipe.IsStandardInput(s.Name) }
 
 // recording returns the source's file as it is now, or nil if it is not one.
 func (s Source) recording() fs.FileInfo {

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"sync"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/pipe"
 )
 
 // line keeps the agent's connection to a source from one decoder to the next, and decides when it takes another.
@@ -23,6 +25,7 @@ type line struct {
 	repeats    repeats
 
 	pipe fs.FileInfo // that the present one reads
+	held *pipe.Pipe  // if it is recorded
 	sets *bareSets   // of the last decoder
 }
 

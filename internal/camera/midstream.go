@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"os"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/framing"
@@ -51,10 +50,10 @@ func bareSlices(data []byte) (slices int) {
 }
 
 // skipToSets does that, if a pipe brings such a stream. It gives up if no sets come, so that the log can say so.
-func skipToSets(ctx context.Context, pipe *os.File) error {
+func skipToSets(ctx context.Context, peek func(most int) []byte, pipe io.Reader) error {
 	const look, mostBytes, mostLooks, proof, longestStart = 10 * time.Millisecond, 16 << 10, 100, 3, 5
 	for began, looks, skipping := time.Now(), 0, false; ctx.Err() == nil; looks++ {
-		next, _ := peekAt(pipe, mostBytes)
+		next := peek(mostBytes)
 		switch at, slices := firstSet(next), bareSlices(next); {
 		case at >= 0 && (skipping || bareSlices(next[:at]) >= proof):
 			_, err := io.CopyN(io.Discard, pipe, int64(at))

@@ -6,58 +6,21 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/pipe"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // spoolPipe is decodeSpooled for some bytes, and then what one writer puts in a pipe.
-func (s Source) spoolPipe(ctx context.Context, first []byte, pipe *os.File) (*decoder, error) {
-	w := &oneWriter{pipe: pipe, name: s.Name}
-	return s.decodeSpooled(ctx, spooled{Reader: io.MultiReader(bytes.NewReader(first), w), link: new(tap.Tap), hangUp: w.hangUp, drain: func() { w.draining.Store(true) }, piped: true})
-}
-
-// oneWriter reads a pipe until its writer has closed it, or another pipe has its name.
-type oneWriter struct {
-	pipe            *os.File
-	name            string
-	ended, draining atomic.Bool
-}
-
-func (w *oneWriter) Read(p []byte) (n int, err error) {
-	const look = 200 * time.Millisecond
-	for waits := true; waits; waits = os.IsTimeout(err) && !w.replaced() {
-		if w.pipe.SetReadDeadline(time.Now().Add(look)); w.ended.Load() || w.draining.Load() && w.empty() {
-			break
-		}
-		if n, err = w.pipe.Read(p); err == nil {
-			return n, nil
+func (s Source) spoolPipe(ctx context.Context, first []byte, p *pipe.Pipe) (*decoder, error) {
+	r := p.Reader()
+	hangUp := func(why error) {
+		if r.Close(); why == errUnreadable && !r.Ended() { // its writer should know
+			p.Close()
 		}
 	}
-	w.ended.Store(true)
-	return 0, io.EOF
-}
-
-func (w *oneWriter) empty() bool {
-	_, silent := peekAt(w.pipe, 1)
-	return silent
-}
-
-func (w *oneWriter) replaced() bool {
-	held, _ := w.pipe.Stat()
-	named, err := os.Stat(w.name)
-	return err == nil && !os.SameFile(named, held) && w.empty()
-}
-
-// hangUp keeps the pipe open for its next reader, unless that could make nothing of it. Then its writer should know.
-func (w *oneWriter) hangUp(why error) {
-	if !w.ended.Swap(true) && why == errUnreadable {
-		w.pipe.Close()
-		return
-	}
-	w.pipe.SetReadDeadline(time.Now())
-	time.AfterFunc(handover, func() { w.pipe.Close() })
+	return s.decodeSpooled(ctx, spooled{Reader: io.MultiReader(bytes.NewReader(first), r), link: new(tap.Tap), hangUp: hangUp, drain: r.Drain, piped: true})
 }
 
 // spoolSocket is decodeSpooled for a Unix socket, which may be standard input.
