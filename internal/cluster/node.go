@@ -65,8 +65,7 @@ type announcement struct {
 	// Call asks everyone to send their roster to the caller's inbox.
 	Call bool `json:"call,omitempty"`
 	// News says that this is no beat, and counts against the fleet's budget.
-	News     bool     `json:"news,omitempty"`
-	Revision Revision `json:"rev,omitempty"`
+	News bool `json:"news,omitempty"`
 }
 
 const (
@@ -94,8 +93,6 @@ type Config struct {
 	Hearing func() Hearing
 	// Ask has the shell put a Question to a peer, and later call Answered. It is nil for a relay that is in no cluster.
 	Ask func(Question)
-	// Revision is the shell's.
-	Revision Revision
 }
 
 // Node is one relay's part in its cluster.
@@ -149,7 +146,6 @@ func (n *Node) Heard(now units.Instant, message []byte) error {
 	if p == nil {
 		return errors.New("cluster: too many relays")
 	}
-	p.revision = a.Revision
 	n.learn(now, p, a)
 	for _, word := range a.Edges {
 		n.learnOfEdge(now, word)
@@ -232,7 +228,8 @@ func (n *Node) speak() {
 }
 
 func (n *Node) say(subject string, a announcement) {
-	if a.Load, a.Revision = n.config.Load(), n.config.Revision; a.Roster {
+	a.Load = n.config.Load()
+	if a.Roster {
 		a.Claims = n.roster()
 	}
 	message, err := json.Marshal(a)

@@ -22,7 +22,6 @@ const (
 type peer struct {
 	standing   Standing
 	standingAt units.Instant
-	revision   Revision
 	beats
 	contact  Contact
 	aliasOf  session.Address // the relay that answered at its address when asked at aliasAt, if that was another

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -42,19 +41,15 @@ func (s *Server) seal() func(string) string {
 		return nil
 	}
 	return func(text string) string {
-		return sealAt(time.Now(), s.config.secrets(), text, !s.relay.Cluster().AllHave(cluster.ExpiringSeals))
+		return sealAt(time.Now(), s.config.secrets(), text)
 	}
 }
 
 // sealAt has marks for this period and the next, and two seals agree if they have a mark in common. So
 // relays' clocks may differ by a period, and a publisher cannot repeat a rival's seal for more than two.
-// During an upgrade it also has the mark with no time, which is all that an older relay makes or takes.
-func sealAt(now time.Time, secrets token.Secrets, text string, upgrading bool) string {
+func sealAt(now time.Time, secrets token.Secrets, text string) string {
 	const period = 5 * time.Minute
 	var marks []string
-	if upgrading {
-		marks = secrets.Marks(text)
-	}
 	for _, at := range []time.Time{now, now.Add(period)} {
 		marks = append(marks, secrets.Marks(fmt.Sprint(at.Truncate(period).Unix(), " ", text))...)
 	}
