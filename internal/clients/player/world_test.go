@@ -135,12 +135,12 @@ func (w *world) feed(l *line) {
 		return
 	}
 	w.frames, l.seq = append(w.frames, frame{w.now, l.relay}), l.seq+1
-	header := wire.Header{PayloadType: 96, Marker: true, Seq: l.seq, Timestamp: w.clock()}
+	header := wire.Header{PayloadType: 96, Marker: true, Seq: l.seq, TransportSeq: l.seq, Timestamp: w.clock()}
 	vp8 := append([]byte{0x10, 1}, make([]byte, 1000)...)
 	if l.seq%10 == 1 {
-		vp8[1] = 0 // a keyframe
+		vp8[1], header.Rank = 0, uint8(w.layer)+1 // a keyframe
 	}
-	w.reply(l, append(header.Append(nil, session.Extensions{}), vp8...))
+	w.reply(l, append(header.Append(nil, session.TunnelTerms().Extensions), vp8...))
 }
 
 func (w *world) hear(l *line, m message) {

@@ -19,35 +19,6 @@ func keyframeOf(c media.Codec, label media.Layer, size byte, at time.Duration) m
 	return media.Frame{Codec: c, Layer: label, Keyframe: true, Captured: start.Add(at), Data: data}
 }
 
-func TestAKeyframeOfAnotherSizeIsDoubtedUnlessItWasAnnounced(t *testing.T) {
-	for _, c := range []media.Codec{media.VP8, media.H264} {
-		var l likeness
-		for i, step := range []struct {
-			what      string
-			label     media.Layer
-			size      byte
-			announced bool
-			doubted   bool
-		}{
-			{"the first", 0, 1, false, false},
-			{"another like it", 0, 1, false, false},
-			{"a larger one", 0, 2, false, true},
-			{"a second larger one", 0, 2, false, true},
-			{"a larger one that was announced", 0, 2, true, false},
-			{"another like that", 0, 2, false, false},
-			{"one on a layer that a Pong has named since", 1, 3, false, false},
-		} {
-			keyframe := keyframeOf(c, step.label, step.size, time.Duration(i)*time.Second)
-			if step.announced {
-				l.announced = keyframe.Captured.Add(50 * ms)
-			}
-			if doubted := l.doubts(keyframe); doubted != step.doubted {
-				t.Errorf("%v: %s: doubted = %v", c, step.what, doubted)
-			}
-		}
-	}
-}
-
 func TestAClimbBetweenLayersOfOneSizeDoesNotPassForTheLayerBefore(t *testing.T) {
 	r := watching()
 	r.give(control.Pong{Sent: 1, Layer: 0}.Append(nil)) // and all later ones are lost

@@ -91,9 +91,6 @@ func (s *Session) Receive(now, arrived units.Instant, datagram []byte) {
 			if pong.Layer != media.NoLayer && pong.Layer != s.told {
 				s.told, s.toldAt = pong.Layer, arrived
 			}
-			if pong.Echo == 0 && pong.Layer != media.NoLayer {
-				s.likeness.announced = arrived
-			}
 			if s.newest == 0 || int32(pong.Sent-s.newest) > 0 || pong.Sent == s.newest && pong.Layer != media.NoLayer {
 				s.newest, s.running = pong.Sent, pong.Layer != media.NoLayer
 				s.attribution.named = cmp.Or(pong.Timeline, s.attribution.named)
