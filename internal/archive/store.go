@@ -58,7 +58,7 @@ func Read(ctx context.Context, s Store, camera string, p Piece) ([]byte, error) 
 // Dir is a directory that agents record into. It may be read while they do, and as a crash has left it.
 type Dir string
 
-// OpenKey has a copy of the piece that is being written. The first version wrote it nowhere else.
+// OpenKey is where the first version wrote the open piece, and later ones a copy of it. It is only read now.
 const OpenKey = "open.mp4"
 
 const unfinishedPrefix = "open-"

@@ -80,7 +80,7 @@ func TestTheNextRunFinishesAPieceThatACrashHasTorn(t *testing.T) {
 		r := newRig(t)
 		r.send(plain().units[:330], nil)
 		r.close()
-		r.spoilOpen(tear(testkit.Must(os.ReadFile(r.path(archive.OpenKey)))))
+		r.spoilOpen(tear(r.openPiece()))
 		r.wantListed(20*second, "h264 0-12.76, unknown 12.76-20")
 		r.wantClip(between(0, 20*second), plain().pictures[:319])
 		r.start(r.Dir)

@@ -49,13 +49,13 @@ func (d *disk) findStrays() {
 	sizes := map[string]int64{}
 	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
 		info, err := os.Stat(d.path(key))
-		if err != nil || key == archive.OpenKey && d.openCopy.of != nil || slices.Contains(d.stranded, key) ||
+		if err != nil || slices.Contains(d.stranded, key) ||
 			slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.key() == key }) {
 			continue
 		}
 		if size, seen := d.strays[key]; !seen || size != info.Size() {
 			sizes[key] = info.Size()
-		} else if key == archive.OpenKey { // which the next piece will want
+		} else if key == archive.OpenKey { // a later restore may put another there
 			_ = d.strand(key) // it is tried again
 		} else {
 			d.stranded = append(d.stranded, key)

@@ -20,7 +20,7 @@ func TestRecoveryKeepsWhatFollowsABadBit(t *testing.T) {
 	r := newRig(t)
 	r.send(plain().units[:230], nil)
 	r.close()
-	data := testkit.Must(os.ReadFile(r.path(archive.OpenKey)))
+	data := r.openPiece()
 	data[bytes.Index(data, sample(plain().units[85]))+20] ^= 1
 	r.spoilOpen(data)
 	r.start(r.Dir)

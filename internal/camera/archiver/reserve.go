@@ -72,7 +72,7 @@ func (d *disk) spendReserve() bool {
 // withReserve repeats a step for as long as it lacks room, and the reserve has some.
 func (d *disk) withReserve(step func() error) error {
 	err := step()
-	for isFull(err) && (d.giveUpCopy() || d.spendReserve()) {
+	for isFull(err) && d.spendReserve() {
 		err = step()
 	}
 	return err

@@ -104,7 +104,6 @@ func (d *disk) trySave() error {
 // put writes what a piece's file lacks. If that is its end, it makes its folder.
 func (d *disk) put(u *unsaved) error {
 	if !d.isIntact(u) {
-		d.dropCopy(u)
 		if err := d.makeWay(u); err != nil {
 			return err
 		}
@@ -123,11 +122,10 @@ func (d *disk) put(u *unsaved) error {
 	if err = cmp.Or(err, file.Close()); err != nil {
 		return err
 	}
-	if u.written = len(u.data); !u.last {
-		d.extendCopy(u)
+	u.written = len(u.data)
+	if !u.last {
 		return nil
 	}
-	d.dropCopy(u)
 	hour := filepath.Dir(d.path(u.piece.Key()))
 	if _, err := os.Stat(hour); err != nil {
 		if err := os.MkdirAll(hour, 0o750); isFull(err) { // for any other fault, the piece is stranded

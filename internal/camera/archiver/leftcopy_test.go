@@ -9,10 +9,22 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
-// spoilOpen replaces the piece that was being written, and its copy.
+// openPiece returns the bytes of the one piece that was being written.
+func (r *rig) openPiece() (data []byte) {
+	for key := range archive.Dir(r.Dir).UnfinishedKeys(name) {
+		if key != archive.OpenKey {
+			data = testkit.Must(os.ReadFile(r.path(key)))
+		}
+	}
+	return data
+}
+
+// spoilOpen replaces that piece.
 func (r *rig) spoilOpen(data []byte) {
 	for key := range archive.Dir(r.Dir).UnfinishedKeys(name) {
-		r.check(os.WriteFile(r.path(key), data, 0))
+		if _, err := os.Stat(r.path(key)); err == nil {
+			r.check(os.WriteFile(r.path(key), data, 0))
+		}
 	}
 }
 
@@ -33,9 +45,11 @@ func TestTwoCardsThatLostPowerAreMergedWhole(t *testing.T) {
 	}
 }
 
+// Earlier versions wrote each open piece twice.
 func TestWhatALossOfPowerLeavesOfTheCopyChangesNothing(t *testing.T) {
 	t.Parallel()
 	for how, leave := range map[string]func([]byte) []byte{
+		"all":          func(b []byte) []byte { return b },
 		"nothing":      func([]byte) []byte { return nil },
 		"half":         func(b []byte) []byte { return b[:len(b)/2] },
 		"zeros":        func(b []byte) []byte { clear(b[len(b)/2:]); return b },
@@ -47,7 +61,7 @@ func TestWhatALossOfPowerLeavesOfTheCopyChangesNothing(t *testing.T) {
 		r := newRig(t)
 		r.send(plain().units[:230], nil)
 		r.close()
-		r.check(os.WriteFile(r.path(archive.OpenKey), leave(testkit.Must(os.ReadFile(r.path(archive.OpenKey)))), 0))
+		r.check(os.WriteFile(r.path(archive.OpenKey), leave(r.openPiece()), 0o640))
 		for range 2 {
 			r.wantListed(9*second, "h264 0-9.16")
 			r.wantClip(between(0, 9*second), plain().pictures[:226])
