@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -26,44 +27,44 @@ var (
 
 // guarded returns an error if a stranger could pass for the source, unless the operator has allowed that.
 func (s Source) guarded() error {
-	a := parseAddress(s.Name)
-	srt, badSRT := ingest.SRTConfig(a.rest)
+	a := address.Parse(s.Name)
+	srt, badSRT := ingest.SRTConfig(a.Rest)
 	switch {
-	case len(s.Pins) > 0 && !tap.Secure(a.scheme):
+	case len(s.Pins) > 0 && !tap.Secure(a.Scheme):
 		return errors.New("--source-fingerprint takes an rtsps://, rtmps:// or https:// source, since no other shows a certificate")
 	case !s.remote():
-	case slices.Contains([]string{"tls", "dtls", "rtmpts", "gophers"}, a.scheme) || strings.HasSuffix(a.scheme, "https") && a.scheme != "https":
+	case slices.Contains([]string{"tls", "dtls", "rtmpts", "gophers"}, a.Scheme) || strings.HasSuffix(a.Scheme, "https") && a.Scheme != "https":
 		return errors.New("the certificate of such a URL cannot be checked; use rtsps://, rtmps:// or https://")
-	case a.scheme == "srt" && badSRT != nil:
+	case a.Scheme == "srt" && badSRT != nil:
 		return badSRT
-	case s.Listen && a.user != "" && a.user != "@":
+	case s.Listen && a.User != "" && a.User != "@":
 		return errors.New("--listen checks no user or password; put a secret in the path instead, or for SRT in ?passphrase=")
-	case s.Open || !s.listens() || a.onLoopback():
-	case a.scheme == "rtmp" || a.scheme == "rtsp":
-		if !streamKey.MatchString(a.rest) {
-			return fmt.Errorf("anybody could push to that address; end it with a secret of %d characters or more (openssl rand -hex 8), as in %s://%s/live/SECRET, or give --open", leastKey, a.scheme, a.shown())
+	case s.Open || !s.listens() || onLoopback(a):
+	case a.Scheme == "rtmp" || a.Scheme == "rtsp":
+		if !streamKey.MatchString(a.Rest) {
+			return fmt.Errorf("anybody could push to that address; end it with a secret of %d characters or more (openssl rand -hex 8), as in %s://%s/live/SECRET, or give --open", leastKey, a.Scheme, a.Shown())
 		}
-	case a.scheme == "srt":
+	case a.Scheme == "srt":
 		if srt.Passphrase == "" {
 			return errors.New("anybody could push to that address; add ?passphrase=SECRET (openssl rand -hex 8) at both ends, or give --open")
 		}
 	default:
-		return fmt.Errorf("anybody could send to that address, since no key is checked for %s://; use SRT with a passphrase, listen on 127.0.0.1, or give --open", a.scheme)
+		return fmt.Errorf("anybody could send to that address, since no key is checked for %s://; use SRT with a passphrase, listen on 127.0.0.1, or give --open", a.Scheme)
 	}
 	return nil
 }
 
 // listens reports whether video is taken at a port of ours that others can know.
 func (s Source) listens() bool {
-	a := parseAddress(s.Name)
-	return s.pushed() || slices.Contains([]string{"udp", "udplite", "rtp", "srtp"}, a.scheme) || a.scheme == "rist" && a.user != "" ||
-		!timed(a.scheme) && listenOption.MatchString(a.rest)
+	a := address.Parse(s.Name)
+	return s.pushed() || slices.Contains([]string{"udp", "udplite", "rtp", "srtp"}, a.Scheme) || a.Scheme == "rist" && a.User != "" ||
+		!timed(a.Scheme) && listenOption.MatchString(a.Rest)
 }
 
 // onLoopback reports whether only this machine can reach a tap that listens there. ffmpeg's own sockets take every address.
-func (a address) onLoopback() bool {
-	place, _ := a.place()
-	return timed(a.scheme) && loopback(place.Hostname()) && !slices.ContainsFunc(strings.FieldsFunc(a.rest, func(r rune) bool { return r == '?' || r == '&' }), func(option string) bool {
+func onLoopback(a address.URL) bool {
+	place, _ := a.Place()
+	return timed(a.Scheme) && loopback(place.Hostname()) && !slices.ContainsFunc(strings.FieldsFunc(a.Rest, func(r rune) bool { return r == '?' || r == '&' }), func(option string) bool {
 		host, names := strings.CutPrefix(option, "localaddr=")
 		return names && !loopback(host)
 	})
@@ -72,8 +73,8 @@ func (a address) onLoopback() bool {
 func loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // access returns what a tap is to know of the source at a, where a redirect may have led.
-func (s Source) access(a address) tap.Access {
-	return tap.Access{User: a.user, Rest: a.rest, Pins: s.Pins, OnlyTCP: !s.Open && !a.onLoopback(), Refused: s.refused, Reached: s.reached, Answered: s.answered}
+func (s Source) access(a address.URL) tap.Access {
+	return tap.Access{User: a.User, Rest: a.Rest, Pins: s.Pins, OnlyTCP: !s.Open && !onLoopback(a), Refused: s.refused, Reached: s.reached, Answered: s.answered}
 }
 
 // logRefusals returns a Source's refused. Strangers cannot fill the log through it.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -98,7 +99,7 @@ func TestAPushWithAnotherKeyIsRefusedAndKeepsNobodyOut(t *testing.T) {
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
-			needProtocol(t, strings.Replace(parseAddress(tc.right).scheme, "rtsp", "rtp", 1))
+			needProtocol(t, strings.Replace(address.Parse(tc.right).Scheme, "rtsp", "rtp", 1))
 			at := strings.NewReplacer("AT", freeAddress())
 			r, log := startLogged(t, Source{Name: at.Replace(tc.right), Listen: true})
 			push := func(options, to string) {
@@ -159,7 +160,7 @@ func TestAnRTSPCallerMayAskForOptionsBeforeItGivesItsKey(t *testing.T) {
 	listened, called := everywhere()
 	startLogged(t, Source{Name: listened, Listen: true})
 	var conn net.Conn
-	eventually(t, "it listens", func() bool { conn, _ = net.Dial("tcp", parseAddress(called).host); return conn != nil })
+	eventually(t, "it listens", func() bool { conn, _ = net.Dial("tcp", address.Parse(called).Host); return conn != nil })
 	defer conn.Close()
 	answers := bufio.NewScanner(conn)
 	for n, url := range []string{"*", called, called} {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -63,7 +64,7 @@ func (r *Resting) drain(life context.Context, stream *ingest.Stream) {
 	if !r.filming.last.IsZero() {
 		silence = time.Since(r.filming.last)
 	}
-	watchdog := newWatchdog(max(calledPatience, retransmitsWithin(silence)), func() { stream.Close(errSilent) })
+	watchdog := ffmpeg.NewWatchdog(max(calledPatience, retransmitsWithin(silence)), func() { stream.Close(ffmpeg.ErrSilent) })
 	defer watchdog.Stop()
 	for throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit); time.Since(replaced) < recordedPatience; {
 		u, err := stream.Read()

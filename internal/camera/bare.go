@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/framing"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -63,12 +64,12 @@ func (s Source) after(sets *bareSets) Source {
 // decodeAfter has ffmpeg read the sets, and then the pipe, which it closes.
 func (s Source) decodeAfter(ctx context.Context, sets *bareSets, pipe *os.File) (*decoder, error) {
 	s = s.after(sets)
-	s.feed = func(_ *decoder, ffmpeg io.Writer) error {
-		io.Copy(ffmpeg, io.MultiReader(bytes.NewReader(sets.prefix()), pipe)) // ffmpeg has the better account of why it ends
+	s.feed = func(_ *decoder, child io.Writer) error {
+		io.Copy(child, io.MultiReader(bytes.NewReader(sets.prefix()), pipe)) // ffmpeg has the better account of why it ends
 		return nil
 	}
-	d, err := s.decode(ctx, new(tap.Tap), func(ffmpeg *child) {
-		context.AfterFunc(ffmpeg.life, func() {
+	d, err := s.decode(ctx, new(tap.Tap), func(child *ffmpeg.Child) {
+		context.AfterFunc(child.Life, func() {
 			pipe.SetReadDeadline(time.Now())
 			time.AfterFunc(handover, func() { pipe.Close() })
 		})

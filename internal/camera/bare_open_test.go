@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -22,14 +23,14 @@ func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
 	each := bytes.Split(encodedBy("-vf loop=2:50 -r 25 -c:v mpeg2video -g 1 -q 31 -f mpeg2video"), header)
 	source, pipe := standingPipe(t)
 	go pipe.Write(bytes.Repeat(bytes.Join(slices.Delete(each, 1+before, 1+before+lost), header), 10))
-	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*child) {}))
+	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*ffmpeg.Child) {}))
 	defer d.close(nil)
 	agent, sent := countedSource(source, 25), false
 	agent.source.counter.interval = 0 // ffmpeg's count is left as it is
 	for taken := range time.Duration(before + lost + after) {
 		if taken < before || taken >= before+lost {
 			stamp := testkit.Must(d.next()).stamp
-			d.watchdog.Stop()
+			d.Watchdog.Stop()
 			sent, _ = agent.take(picture{stamp: stamp, arrived: takeOff.Add(taken * time.Second / 25)})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/framing"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -45,7 +46,7 @@ func (s Source) resumeFile(ctx context.Context) (*decoder, error) {
 	b := s.line.bookmark
 	b.wanted, s.from = false, b.at
 	defer func() { s.line.bookmark = b }()
-	d, err := s.decode(ctx, new(tap.Tap), func(ffmpeg *child) { ffmpeg.watchdog.Reset(resumePatience) })
+	d, err := s.decode(ctx, new(tap.Tap), func(child *ffmpeg.Child) { child.Watchdog.Reset(resumePatience) })
 	if err == nil {
 		if _, err = d.next(); err == nil && s.line.bookmark.checksum == b.checksum {
 			return d, nil

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 func TestAFileGoesOnFromWhereItsDecoderDied(t *testing.T) {
@@ -71,7 +72,7 @@ func TestASeekThatFindsNoPictureIsToldOfAsALoss(t *testing.T) {
 }
 
 func TestAFileIsResumedAfterItsDecoderHasHung(t *testing.T) {
-	if l := (line{bookmark: bookmark{at: seekMargin}}); !l.resumes(nil, errSilent) || new(line).resumes(nil, errSilent) {
+	if l := (line{bookmark: bookmark{at: seekMargin}}); !l.resumes(nil, ffmpeg.ErrSilent) || new(line).resumes(nil, ffmpeg.ErrSilent) {
 		t.Error("it is not, or so is a source that is no file")
 	}
 }

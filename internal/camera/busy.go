@@ -68,7 +68,7 @@ func (b *busyness) neverIdled() bool {
 }
 
 func (d *decoder) watchBusyness() {
-	for d.pause(lookEvery/2 + rand.N(lookEvery)) { // or the looks could keep time with the pictures
+	for d.Pause(lookEvery/2 + rand.N(lookEvery)) { // or the looks could keep time with the pictures
 		d.busyness.look(time.Now(), d.awaited.Load() && (d.heldStill.Load() || allAsleep(d.Process.Pid)))
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -171,7 +172,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			lostIf(lost)
 		}
 		if c := source.line.present; c != nil && c.other == nil {
-			source.mayBeSlow = errors.Is(err, errSilent) && c.replay.newest().nth < showsInterval
+			source.mayBeSlow = errors.Is(err, ffmpeg.ErrSilent) && c.replay.newest().nth < showsInterval
 		}
 		source.line.review(source, err, decoder != nil)
 		if ctx.Err() == nil && c.Source.ended() {
@@ -305,10 +306,9 @@ func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
 }
 
 var (
-	errSilent = errors.New("it gave no picture for too long")
-	errLate   = errors.New("it stayed late")
+	errLate error = ffmpeg.Verdict("it stayed late")
 
-	errRecount = errors.New("fewer pictures came than before, so some may have been waiting in the connection")
+	errRecount error = ffmpeg.Verdict("fewer pictures came than before, so some may have been waiting in the connection")
 
 	errNoKeyframe = errors.New("it sent no keyframe")
 	errNotTS      = errors.New("it is not MPEG-TS")

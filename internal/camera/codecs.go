@@ -10,6 +10,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -87,3 +88,6 @@ func readFLV(r *bufio.Reader) (client.Frame, error) {
 		return client.Frame{Data: data, Keyframe: h264.IsRandomAccess(nalus)}, err
 	}
 }
+
+// CheckFFmpeg says what this machine lacks for encoding with the codec.
+func CheckFFmpeg(codec client.Codec) error { return ffmpeg.Has(codecs[codec].library) }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 // From version 7 ffmpeg's decoder, its filters and each of its outputs have a thread, so any may be ahead of another.
@@ -26,7 +27,7 @@ func TestAComplaintIsHeldAgainstItsPictureWhicheverThreadIsAhead(t *testing.T) {
 				}
 				stamps, stamped := io.Pipe()
 				warnings, warned := io.Pipe()
-				d := &decoder{copies: true, stamps: bufio.NewReader(stamps), mute: watchWarnings(warnings), child: new(child)}
+				d := &decoder{copies: true, stamps: bufio.NewReader(stamps), mute: watchWarnings(warnings), Child: new(ffmpeg.Child)}
 				d.decoded.Store(1)
 				go d.sortStderr(strings.NewReader(log.String()), stamped, warned)
 				for n, told := 0, 0; n < 3*group; n, d.announced = n+1, nil {

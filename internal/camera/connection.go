@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -46,7 +47,7 @@ func (s Source) call(ctx context.Context, config ingest.Config) (*connection, er
 // take is call for a stream that is open.
 func (s Source) take(ctx context.Context, stream *ingest.Stream) (*connection, error) {
 	stream.OnClose(s.intake.hold(stream.Finish))
-	watchdog := newWatchdog(connectPatience, func() { stream.Close(errNoStart) })
+	watchdog := ffmpeg.NewWatchdog(connectPatience, func() { stream.Close(errNoStart) })
 	first, err := stream.Read()
 	watchdog.Stop()
 	c := &connection{stream: stream, observers: s.observers, replay: replay{waits: decoderQueue, start: 1}, ended: make(chan struct{})}
@@ -63,15 +64,15 @@ func (s Source) take(ctx context.Context, stream *ingest.Stream) (*connection, e
 		c.web, _ = other.Reader.(ingest.WebBody)
 	default:
 		stream.Close(err)
-		return nil, inWords(err)
+		return nil, ffmpeg.InWords(err)
 	}
 	return c, nil
 }
 
 func (c *connection) read(ctx context.Context, replaceable bool) {
-	watchdog := newWatchdog(recordedPatience, func() {
+	watchdog := ffmpeg.NewWatchdog(recordedPatience, func() {
 		if replaceable { // a pipe's writer cannot call again, and a playlist would bring its last segments twice
-			c.stream.Close(errSilent)
+			c.stream.Close(ffmpeg.ErrSilent)
 		}
 	})
 	defer watchdog.Stop()
@@ -118,14 +119,14 @@ func (c *connection) decode(ctx context.Context, s Source) (*decoder, error) {
 		d, err := s.decodeSpooled(ctx, spooled{Reader: c.other, link: c.stream.Link, hangUp: func(error) { c.hangUp() }, drain: c.drain, piped: !s.remote(), called: c.web.Asked})
 		return d, c.url.discreet(err)
 	} else if c.other != nil {
-		s.feed = func(_ *decoder, ffmpeg io.Writer) error {
-			io.Copy(ffmpeg, c.other) // ffmpeg has the better account of why it ends
+		s.feed = func(_ *decoder, child io.Writer) error {
+			io.Copy(child, c.other) // ffmpeg has the better account of why it ends
 			return nil
 		}
 	} else if err := s.replayFrom(ctx, &c.replay, connectPatience, maxRate); err != nil {
 		s.line.orHangUp(c)
-		return nil, c.url.discreet(inWords(err))
+		return nil, c.url.discreet(ffmpeg.InWords(err))
 	}
-	d, err := s.decode(ctx, c.stream.Link, func(ffmpeg *child) { context.AfterFunc(ffmpeg.life, func() { s.line.orHangUp(c) }) })
+	d, err := s.decode(ctx, c.stream.Link, func(child *ffmpeg.Child) { context.AfterFunc(child.Life, func() { s.line.orHangUp(c) }) })
 	return d, c.url.discreet(err)
 }

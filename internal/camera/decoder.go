@@ -20,6 +20,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
@@ -50,7 +51,7 @@ type picture struct {
 
 // decoder is one connection to a source.
 type decoder struct {
-	*child
+	*ffmpeg.Child
 	source        Source      // where redirects have led
 	file          fs.FileInfo // as it was at first, if the source is one
 	fifo          *os.File    // held open, if the source is a named pipe
@@ -125,7 +126,7 @@ const (
 )
 
 // decode starts ffmpeg, once prepare has seen it.
-func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), options ...string) (*decoder, error) {
+func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Child), options ...string) (*decoder, error) {
 	s.wasPiped = s.piped() != ""
 	input, err := s.input()
 	if err != nil {
@@ -150,10 +151,10 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	if copies {
 		args = append(args, strings.Fields(video.Replace(packetOutputs))...)
 	}
-	d := &decoder{child: newChild(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: copies, lossy: s.lossy(), began: time.Now()}
+	d := &decoder{Child: ffmpeg.New(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: copies, lossy: s.lossy(), began: time.Now()}
 	if again != nil {
 		d.Stdin = again
-		context.AfterFunc(d.life, func() { again.Close() })
+		context.AfterFunc(d.Life, func() { again.Close() })
 	} else if s.standardInput() && s.feed == nil {
 		d.Stdin = os.Stdin
 	}
@@ -161,7 +162,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 		d.lose(0, joinedLate)
 	}
 	d.holdPipe()
-	prepare(d.child)
+	prepare(d.Child)
 	pictures, picturesErr := d.StdoutPipe()
 	d.Stderr = nil // its last words are picked out of the rest
 	stderr, stderrErr := d.StderrPipe()
@@ -188,11 +189,11 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	warnings, warned := io.Pipe()
 	d.mute = watchWarnings(warnings)
 	go d.sortStderr(stderr, stamped, warned)
-	go d.stalls.watch(d.life)
+	go d.stalls.watch(d.Life)
 	if stdin != nil {
 		go func() {
 			defer stdin.Close()
-			if err := s.feed(d, stdin); err != nil && d.life.Err() == nil {
+			if err := s.feed(d, stdin); err != nil && d.Life.Err() == nil {
 				d.hungUp.Store(&err)
 			}
 		}()
@@ -206,7 +207,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*child), op
 	}
 	go d.watchBusyness()
 	if copies || s.device() && s.codec == "" {
-		context.AfterFunc(d.life, s.intake.hold(d.finish))
+		context.AfterFunc(d.Life, s.intake.hold(d.finish))
 	}
 	if d.fifo != nil {
 		go d.watchPipe()
@@ -248,12 +249,12 @@ var errCrashed = errors.New("its decoder was killed or has crashed, with the vid
 
 func (d *decoder) close(err error) error {
 	hungUp := d.hungUp.Load()
-	if !isEnd(err) {
+	if !ffmpeg.IsEnd(err) {
 		hungUp = nil
 	}
-	read := (d.source.keeping || d.fifo != nil) && d.source.units == nil && isEnd(err)
-	crashed := read && d.crashed()
-	d.kill(err)
+	read := (d.source.keeping || d.fifo != nil) && d.source.units == nil && ffmpeg.IsEnd(err)
+	crashed := read && d.Crashed()
+	d.Kill(err)
 	for _, t := range d.tellings {
 		t.theirs.Close()
 	}
@@ -261,20 +262,20 @@ func (d *decoder) close(err error) error {
 		pipe.Close()
 	}
 	mute := d.mute != nil && <-d.mute // by when its last words have been read
-	if err = d.child.close(err); crashed || read && (d.source.spool != nil || d.file != nil) && d.ProcessState.ExitCode() == askedToEnd {
+	if err = d.Child.Close(err); crashed || read && (d.source.spool != nil || d.file != nil) && d.ProcessState.ExitCode() == askedToEnd {
 		err = errCrashed
 	}
 	d.letGo(err)
-	switch words := d.lastWords.String(); {
+	switch words := d.LastWords.String(); {
 	case hungUp != nil:
-		err = inWords(*hungUp)
+		err = ffmpeg.InWords(*hungUp)
 	case strings.Contains(words, "dimensions not set") && mute:
 		return errMute
 	case strings.Contains(words, "dimensions not set"):
 		return errNoKeyframe
 	case strings.Contains(words, "scan_all_pmts"):
 		return errNotTS
-	case err == errSilent && d.fifo == nil:
+	case err == ffmpeg.ErrSilent && d.fifo == nil:
 		err = d.whySilent()
 		if failed := d.tap.Heard().Failed; failed != nil {
 			err = fmt.Errorf("%w, and %v", err, d.source.discreet(failed))
@@ -388,9 +389,9 @@ func (d *decoder) read() (picture, error) {
 		p.mayHaveQueued = p.arrived.Sub(d.began)
 	}
 	if d.spared() {
-		d.watchdog.Stop()
+		d.Watchdog.Stop()
 	} else {
-		d.watchdog.Reset(d.source.patience())
+		d.Watchdog.Reset(d.source.patience())
 	}
 	if d.source.written(d.file) {
 		return picture{}, errGrowing

@@ -53,8 +53,8 @@ type deviceReceiver struct {
 }
 
 func (r *deviceReceiver) Read(p []byte) (int, error) {
-	r.ffmpeg.watchdog.Reset(r.patience)
-	defer r.ffmpeg.watchdog.Stop()
+	r.ffmpeg.Watchdog.Reset(r.patience)
+	defer r.ffmpeg.Watchdog.Stop()
 	n, err := r.receiver.Read(p)
 	if n >= usualHeader { // a picture has come
 		r.patience = sourcePatience

@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -27,7 +28,6 @@ const (
 	// pictures are skipped before it, which breaks nothing.
 	inFlight        = 2
 	encoderPatience = 5 * time.Second
-	ticksPerSecond  = 90_000
 	// pixelsPerThread is what one core encodes in about half the time between pictures.
 	pixelsPerThread = 1_500_000
 )
@@ -113,29 +113,29 @@ func (e *encoder) args() []string {
 // run runs one ffmpeg until it fails. The encoders are set to give one frame
 // for each picture, in order, so a queue carries the capture times and telemetry round them.
 func (e *encoder) run(ctx context.Context) error {
-	ffmpeg := newChild(ctx, encoderPatience, e.args()...)
-	stdin, inErr := ffmpeg.StdinPipe()
-	stdout, outErr := ffmpeg.StdoutPipe()
-	if err := errors.Join(inErr, outErr, ffmpeg.Start()); err != nil {
-		return ffmpeg.close(err)
+	child := ffmpeg.New(ctx, encoderPatience, e.args()...)
+	stdin, inErr := child.StdinPipe()
+	stdout, outErr := child.StdoutPipe()
+	if err := errors.Join(inErr, outErr, child.Start()); err != nil {
+		return child.Close(err)
 	}
 	captures := make(chan capture, inFlight)
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
-	feeding.Go(func() { e.feed(ffmpeg, stdin, captures) })
+	feeding.Go(func() { e.feed(child, stdin, captures) })
 
 	for frames := bufio.NewReader(stdout); ; {
 		frame, err := codecs[e.codec].read(frames)
 		if err != nil {
-			return ffmpeg.close(err)
+			return child.Close(err)
 		}
-		ffmpeg.watchdog.Reset(encoderPatience)
+		child.Watchdog.Reset(encoderPatience)
 		select {
 		case of := <-captures:
 			frame.Captured, frame.Telemetry = of.at, of.telemetry
 			e.out(frame)
 		default:
-			return ffmpeg.close(errors.New("it made a frame from no picture"))
+			return child.Close(errors.New("it made a frame from no picture"))
 		}
 	}
 }
@@ -153,18 +153,18 @@ func (e *encoder) halvings() (n int) {
 }
 
 // feed writes pictures as IVF, until the encoder has gone.
-func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- capture) {
+func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- capture) {
 	halvings := e.halvings()
 	header := ivfHeader("I420", e.width>>halvings, e.height>>halvings)
 	halved := make([]byte, min(halvings, 1)*e.width*e.height*3/8)
 	for stamp := uint64(0); ; stamp += e.step() {
-		p, ok := e.await(ffmpeg, captures)
+		p, ok := e.await(child, captures)
 		if !ok {
 			return
 		}
 		select {
 		case captures <- capture{p.captured, p.telemetry}:
-		case <-ffmpeg.life.Done():
+		case <-child.Life.Done():
 			p.pixels.release()
 			return
 		}
@@ -186,16 +186,16 @@ func (e *encoder) feed(ffmpeg *child, stdin io.Writer, captures chan<- capture) 
 
 // await returns the next picture, or false if the encoder has gone. One that owes
 // no frame is not hanging, however long a late source keeps it waiting.
-func (e *encoder) await(ffmpeg *child, owed chan<- capture) (picture, bool) {
+func (e *encoder) await(child *ffmpeg.Child, owed chan<- capture) (picture, bool) {
 	for {
 		select {
 		case p := <-e.in:
 			return p, true
 		case <-time.After(encoderPatience / 5):
 			if len(owed) == 0 {
-				ffmpeg.watchdog.Reset(encoderPatience)
+				child.Watchdog.Reset(encoderPatience)
 			}
-		case <-ffmpeg.life.Done():
+		case <-child.Life.Done():
 			return picture{}, false
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -27,7 +28,7 @@ var blanks = map[ingest.Codec]string{ingest.H264: startCode + "\x0a\x80\x80", in
 
 func ticks(stamp time.Duration) int64 { return int64(math.Round(stamp.Seconds() * ticksPerSecond)) }
 
-var errNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s", errSilent, keyframesHelp)
+var errNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s", ffmpeg.ErrSilent, keyframesHelp)
 
 // replayFrom makes s the source for a decoder that starts where a replay does, which it waits for.
 func (s *Source) replayFrom(ctx context.Context, r *replay, patience time.Duration, rate float64) error {
@@ -68,22 +69,22 @@ func (s Source) fedWith(first ingest.Unit, rate float64, next func(context.Conte
 		}
 		s.frameThreads = max(s.frameThreads, shape.frameThreads())
 	}
-	s.feed = func(d *decoder, ffmpeg io.Writer) error { return d.feed(ffmpeg, first, next) }
+	s.feed = func(d *decoder, child io.Writer) error { return d.feed(child, first, next) }
 	return s
 }
 
 // feed returns why the stream ended, or nil if ffmpeg did.
-func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, next func(context.Context) (ingest.Unit, error)) (err error) {
+func (d *decoder) feed(child io.Writer, u ingest.Unit, next func(context.Context) (ingest.Unit, error)) (err error) {
 	v := vetting{follower: follower{codec: string(u.Codec)}}
 	d.mayThread.Store(u.Codec != ingest.H264)
 	header := ivfHeader(fourCCs[u.Codec], 0, 0)
 	if blank := blanks[u.Codec]; blank != "" {
-		writeIVF(ffmpeg, header, ticks(u.PTS), []byte(strings.Repeat(blank, 10))) // if that fails, so does the next
+		writeIVF(child, header, ticks(u.PTS), []byte(strings.Repeat(blank, 10))) // if that fails, so does the next
 		header = nil
 	}
-	for ; err == nil; u, err = next(d.life) {
+	for ; err == nil; u, err = next(d.Life) {
 		if string(u.Codec) != v.codec {
-			d.kill(errOtherCodec)
+			d.Kill(errOtherCodec)
 			return nil
 		}
 		if d.awaitVetted(); u.Key {
@@ -95,11 +96,11 @@ func (d *decoder) feed(ffmpeg io.Writer, u ingest.Unit, next func(context.Contex
 			if err := v.tryVet(d, u); err != nil {
 				d.uncounted.Store(true)
 				d.hungUp.Store(&err)
-				d.kill(err)
+				d.Kill(err)
 			}
 		}(u)
 		d.feeding.Store(true)
-		if writeIVF(ffmpeg, header, ticks(u.PTS), u.Data) != nil {
+		if writeIVF(child, header, ticks(u.PTS), u.Data) != nil {
 			return nil
 		}
 		d.feeding.Store(false)
@@ -174,7 +175,7 @@ func (d *decoder) drainDamaged() {
 		if now := d.turns.Load(); now != turns || now > 0 && now%2 == 0 { // pictures come, or none is being asked for
 			turns, since = now, time.Now()
 		}
-		if idle := time.Since(since); drained || idle > starting || turns > 0 && idle > decoding || !d.pause(time.Millisecond) {
+		if idle := time.Since(since); drained || idle > starting || turns > 0 && idle > decoding || !d.Pause(time.Millisecond) {
 			return
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -142,7 +143,7 @@ func TestADecoderThatStartsLateSkipsNothingThatWaitedForIt(t *testing.T) {
 		for _, u := range units {
 			c.replay.add(u, false)
 		}
-		c.replay.end(errSilent)
+		c.replay.end(ffmpeg.ErrSilent)
 		d := testkit.Must(c.decode(t.Context(), source))
 		if p, want := testkit.Must(d.next()), units[max(0, stalledAt.nth-1)].PTS; p.stamp != want || p.damaged {
 			t.Errorf("it begins at %v, not %v; damaged: %v", p.stamp, want, p.damaged)
@@ -172,10 +173,10 @@ func TestAV1sDecoderHoldsNoPictureBack(t *testing.T) {
 			return ingest.Unit{}, ctx.Err()
 		}
 	})
-	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*child) {}))
+	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*ffmpeg.Child) {}))
 	defer d.close(nil)
 	for n := range sent {
-		d.watchdog.Reset(connectPatience)
+		d.Watchdog.Reset(connectPatience)
 		if _, err := d.next(); err != nil {
 			t.Fatalf("only %d pictures of %d came out: %v", n, sent, err)
 		}

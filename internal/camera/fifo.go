@@ -1,12 +1,12 @@
 package camera
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/framing"
 )
 
@@ -28,12 +28,12 @@ func (d *decoder) spared() bool {
 	return (d.source.standardInput() && d.source.feed == nil || d.fifo != nil && mayPeek) && (d.headed.Load() || d.setsOnce.Load())
 }
 
-var errUnreadable = errors.New("what is written to the pipe makes no picture")
+var errUnreadable error = ffmpeg.Verdict("what is written to the pipe makes no picture")
 
 // watchPipe stands in for the watchdog of a named pipe that is spared.
 func (d *decoder) watchPipe() {
 	const tick, silence, useless = 100 * time.Millisecond, 400 * time.Millisecond, 4 * time.Second
-	for idle, turns, tries := time.Duration(0), d.turns.Load(), d.tries(); d.pause(tick); {
+	for idle, turns, tries := time.Duration(0), d.turns.Load(), d.tries(); d.Pause(tick); {
 		if now := d.turns.Load(); now != turns || now%2 == 0 || !d.spared() {
 			idle, turns = 0, now
 			continue
@@ -46,7 +46,7 @@ func (d *decoder) watchPipe() {
 		switch idle += tick; { // a silence counts as one tick
 		case idle >= useless:
 			d.fifo.Close() // first, so that its writer is hung up on with nothing left in the pipe, and starts again with a header
-			d.kill(errUnreadable)
+			d.Kill(errUnreadable)
 		case idle >= silence && asleep(d.Process.Pid):
 			d.outwaitSilence()
 		}
@@ -57,17 +57,17 @@ func (d *decoder) watchPipe() {
 func (d *decoder) tries() int64 { return d.packets.Load() + d.warnings.Load() }
 
 // ErrHung says that standard input's decoder has stopped. No other could read on without the stream's header.
-var ErrHung = errors.New("the decoder has hung, and another would need the stream's header; start the agent and its source again")
+var ErrHung error = ffmpeg.Verdict("the decoder has hung, and another would need the stream's header; start the agent and its source again")
 
 // watchInput stands in for the watchdog of standard input. A decoder has hung if it neither gives a picture nor reads what waits.
 func (d *decoder) watchInput(unread func() int, patience time.Duration) {
-	for idle, turns, waiting := 0, int64(0), 0; d.pause(patience / watchdogSteps); {
+	for idle, turns, waiting := 0, int64(0), 0; d.Pause(patience / ffmpeg.WatchdogSteps); {
 		now, waits := d.turns.Load(), unread()
 		if idle++; now != turns || now%2 == 0 || waits == 0 || waits < waiting || !d.spared() {
 			idle = 0
 		}
-		if turns, waiting = now, waits; idle == watchdogSteps {
-			d.kill(ErrHung)
+		if turns, waiting = now, waits; idle == ffmpeg.WatchdogSteps {
+			d.Kill(ErrHung)
 		}
 	}
 }
@@ -80,10 +80,10 @@ func (d *decoder) outwaitSilence() {
 	d.Process.Signal(holdStill)
 	defer d.Process.Signal(goOn)
 	held, _ := d.fifo.Stat()
-	for d.pause(20 * time.Millisecond) {
+	for d.Pause(20 * time.Millisecond) {
 		start, silent := peekAt(d.fifo, 16)
 		if named, err := os.Stat(d.source.Name); framing.BeginsContainer(start) || silent && err == nil && !os.SameFile(named, held) {
-			d.kill(errSilent)
+			d.Kill(ffmpeg.ErrSilent)
 			d.Process.Kill() // before it runs again
 		}
 		if !silent {
@@ -92,21 +92,11 @@ func (d *decoder) outwaitSilence() {
 	}
 }
 
-// pause reports whether the child is still wanted after so long.
-func (c *child) pause(d time.Duration) bool {
-	select {
-	case <-c.life.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // letGo closes the pipe. Unless the next ffmpeg may well do better, that is at once, since a writer that is hung up on should know.
 func (d *decoder) letGo(err error) {
 	switch {
 	case d.fifo == nil:
-	case err == errSilent, err == errOtherCodec, d.source.hasty, err == errCrashed && !d.headed.Load():
+	case err == ffmpeg.ErrSilent, err == errOtherCodec, d.source.hasty, err == errCrashed && !d.headed.Load():
 		time.AfterFunc(handover, func() { d.fifo.Close() })
 	default:
 		d.fifo.Close()

@@ -13,18 +13,19 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 func TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced(t *testing.T) {
 	t.Parallel()
 	d, writer := silentPipe(t, "flv")
 	eventually(t, "its header is heard of", d.headed.Load)
-	if testkit.Must(d.next()); d.watchdog.Stop() {
+	if testkit.Must(d.next()); d.Watchdog.Stop() {
 		t.Error("it would be given up, and the next decoder would have no header")
 	}
 	os.Remove(writer.Name())
 	syscall.Mkfifo(writer.Name(), 0o600)
-	if err := drain(d); err != errSilent {
+	if err := drain(d); err != ffmpeg.ErrSilent {
 		t.Errorf("it ended with %v", err)
 	}
 }
@@ -42,7 +43,7 @@ func TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader(t *testing.T)
 				return strings.Contains(string(state), ") T ")
 			})
 			go writer.Write(video)
-			if err := <-ended; err != errSilent {
+			if err := <-ended; err != ffmpeg.ErrSilent {
 				t.Fatalf("it ended with %v", err)
 			}
 			testkit.Must(Source{Name: writer.Name()}.open(t.Context())).close(nil)

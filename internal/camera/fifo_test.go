@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 func twoSeconds(format string) []byte {
@@ -52,7 +53,7 @@ func drain(d *decoder) error {
 func TestTheWriterOfANamedPipeOutlivesItsSilence(t *testing.T) {
 	t.Parallel()
 	d, writer := silentPipe(t, "mpegts")
-	if err := drain(d); err != errSilent {
+	if err := drain(d); err != ffmpeg.ErrSilent {
 		t.Fatalf("it ended with %v", err)
 	}
 	if _, err := writer.Write([]byte{0x47}); err != nil {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/pipe"
 )
 
@@ -19,7 +20,7 @@ import (
 // finishedAfter is how long a file that has grown must be left alone. A playlist grows only with each segment.
 const finishedAfter = 15 * time.Second
 
-var errGrowing = errors.New("the file is still being written, so it is neither live nor a recording; send live video through a named pipe")
+var errGrowing error = ffmpeg.Verdict("the file is still being written, so it is neither live nor a recording; send live video through a named pipe")
 
 var errSwapped = errors.New("another file has taken its name")
 

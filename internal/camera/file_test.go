@@ -129,7 +129,7 @@ func TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain(t *testing.T)
 			return d.holding.Packets() > 0
 		})
 		testkit.Must(d.next())
-		if got := d.watchdog.Stop(); got != want {
+		if got := d.Watchdog.Stop(); got != want {
 			t.Errorf("%s: it would be given up: %v", format, got)
 		}
 		d.close(nil)
@@ -165,7 +165,7 @@ func outlivesASilence(t *testing.T, encoder string) {
 		defer d.mu.Unlock()
 		return d.holding.Packets() > 0
 	})
-	if testkit.Must(d.next()); d.watchdog.Stop() {
+	if testkit.Must(d.next()); d.Watchdog.Stop() {
 		t.Error("it would be given up, and the next decoder would have no header")
 	}
 }

@@ -51,7 +51,7 @@ func (in *Intake) outlive(ctx context.Context) (life context.Context, end func()
 // The link and ffmpeg may then still hold some pictures, which those that follow push out.
 func (d *decoder) finish() error {
 	const look, parsed, silence = 2 * time.Millisecond, 3, time.Second
-	for idle, waited := 0, time.Duration(0); idle < 2 && d.pause(look); waited += look {
+	for idle, waited := 0, time.Duration(0); idle < 2 && d.Pause(look); waited += look {
 		if idle++; !d.awaited.Load() || !d.heldStill.Load() && !allAsleep(d.Process.Pid) {
 			idle = 0
 		}
@@ -59,10 +59,10 @@ func (d *decoder) finish() error {
 			return ingest.ErrUnread
 		}
 	}
-	d.pause(d.tap.Heard().Latency)
+	d.Pause(d.tap.Heard().Latency)
 	for range parsed + d.reordered() {
 		for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last; waited += look {
-			if waited > silence || !d.pause(look) {
+			if waited > silence || !d.Pause(look) {
 				return d.flush()
 			}
 		}

@@ -5,6 +5,9 @@ import (
 	"io"
 )
 
+// ticksPerSecond is the clock of what ffmpeg is fed.
+const ticksPerSecond = 90_000
+
 // ivfHeader begins a stream whose timestamps are in ticksPerSecond.
 func ivfHeader(fourCC string, width, height int) []byte {
 	le := binary.LittleEndian

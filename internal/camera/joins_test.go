@@ -38,7 +38,7 @@ func TestADecoderOfH264IsEndedWhenMPEG2Comes(t *testing.T) {
 	if err == nil {
 		for err == nil {
 			_, err = d.next()
-			d.watchdog.Reset(30 * time.Second) // as its chance pictures would
+			d.Watchdog.Reset(30 * time.Second) // as its chance pictures would
 		}
 		err = d.close(err)
 	}

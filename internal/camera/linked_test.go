@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -18,7 +19,7 @@ func TestTheLinkOfATCPCallerAndOfRTPAndRISTIsTimed(t *testing.T) {
 	} {
 		t.Run(strings.NewReplacer("/", "", "AT", "").Replace(source), func(t *testing.T) {
 			t.Parallel()
-			needProtocol(t, parseAddress(source).scheme)
+			needProtocol(t, address.Parse(source).Scheme)
 			at := strings.NewReplacer("AT", freeAddress())
 			i := inspect(t, Source{Name: at.Replace(source)}, newDrone(), at.Replace(output))
 			defer i.judge()

@@ -2,10 +2,11 @@ package camera
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 // Package ingest says where a source's link has lost something. In MPEG-TS that ffmpeg reads, it flags the video where the count skips.
@@ -41,10 +42,10 @@ const (
 	neverWhole    = "the source's pictures can never be known to be whole, so none is sent"
 )
 
-var errUnmended = errors.New("its pictures need a keyframe, and it sent none")
+var errUnmended error = ffmpeg.Verdict("its pictures need a keyframe, and it sent none")
 
 // ErrNewHeader says that a pipe's keyframes do not fit its header. FLV may send another, which ffmpeg keeps to itself.
-var ErrNewHeader = errors.New("no keyframe fits the stream's header, as when its encoder's settings have changed; start its source again, or have it repeat them at each keyframe")
+var ErrNewHeader error = ffmpeg.Verdict("no keyframe fits the stream's header, as when its encoder's settings have changed; start its source again, or have it repeat them at each keyframe")
 
 // flagsOf reads a line of the framecrc muxer, which names a packet's flags unless it is just a keyframe.
 func flagsOf(line string) (key, corrupt bool) {
@@ -167,7 +168,7 @@ func (d *decoder) whySilent() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.damage.Broken() {
-		return errSilent
+		return ffmpeg.ErrSilent
 	}
-	return fmt.Errorf("%w, while a keyframe was awaited because %s; try %s", errSilent, d.doubt, keyframesHelp)
+	return fmt.Errorf("%w, while a keyframe was awaited because %s; try %s", ffmpeg.ErrSilent, d.doubt, keyframesHelp)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -55,7 +56,7 @@ type Picture struct {
 }
 
 // HasUnits reports whether package ingest reads the source. Even so it gives no units if its link brings an ingest.OtherFormat, or its URL is an ingest.OtherSource.
-func (s Source) HasUnits() bool { return s.remote() && ingest.Reads(parseAddress(s.Name).scheme) }
+func (s Source) HasUnits() bool { return s.remote() && ingest.Reads(address.Parse(s.Name).Scheme) }
 
 // observers are those of one connection.
 type observers struct {

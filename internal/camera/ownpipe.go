@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/pipe"
 	"github.com/steadycast/steadycast/internal/camera/tap"
@@ -31,7 +32,7 @@ func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
 	}
 	pipe, err := os.OpenFile(s.Name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return s.decode(ctx, new(tap.Tap), func(*child) {})
+		return s.decode(ctx, new(tap.Tap), func(*ffmpeg.Child) {})
 	}
 	peek := func(most int) []byte {
 		start, _ := peekAt(pipe, most)
@@ -57,7 +58,7 @@ func (s Source) decodePipe(ctx context.Context) (*decoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.decode(ctx, new(tap.Tap), func(*child) {})
+	return s.decode(ctx, new(tap.Tap), func(*ffmpeg.Child) {})
 }
 
 // recordPipe is decodePipe for one that is recorded. No ffmpeg opens that, on any system.
@@ -78,7 +79,7 @@ func (s Source) recordPipe(ctx context.Context) (*decoder, error) {
 	codec, start, err := s.awaitCodec(ctx, l.held.Peek)
 	switch {
 	case len(start) == 0:
-		return nil, cmp.Or(err, inWords(io.EOF))
+		return nil, cmp.Or(err, ffmpeg.InWords(io.EOF))
 	case codec == ingest.H264 || codec == ingest.H265:
 		l.pipe, _ = os.Stat(s.Name)
 		return s.readPipe(ctx, l.held.Reader())
@@ -117,7 +118,7 @@ func (s Source) awaitCodec(ctx context.Context, peek func(most int) []byte) (ing
 		} else if s.ended() {
 			return "", nil, nil
 		} else if waited > connectPatience {
-			return "", nil, errSilent
+			return "", nil, ffmpeg.ErrSilent
 		}
 		if codec, undecided := ingest.CodecAt(start); !undecided || looks > mostLooks || len(start) == mostBytes {
 			return codec, start, nil

@@ -7,16 +7,6 @@ import (
 	"testing"
 )
 
-func TestPasswordsAndStreamKeysStayOutOfLogs(t *testing.T) {
-	var words tail
-	for range 100 {
-		words.Write([]byte("rtsp://admin:hunter2@x@gimbal:554/main?key=hunter2: 401 Unauthorized\nrtmp://dock/live/hunter2 failed\n"))
-		if got := words.String(); strings.Contains(got, "hunter2") || !strings.Contains(got, "rtsp://gimbal:554 401") {
-			t.Fatal(got)
-		}
-	}
-}
-
 func TestWhatIsMissingIsNamed(t *testing.T) {
 	for want, source := range map[string]Source{
 		"a source is a file":   {Name: "nothing.mp4"},

@@ -3,6 +3,7 @@ package camera
 import (
 	"slices"
 
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -28,7 +29,7 @@ func (l *line) handOverPlaylist(d *decoder) bool {
 
 // flush has ffmpeg find the end of a playlist that is silent, and so give the pictures that it holds. It does when it next asks for the list.
 func (d *decoder) flush() error {
-	if s := d.source; s.remote() && !timed(parseAddress(s.Name).scheme) {
+	if s := d.source; s.remote() && !timed(address.Parse(s.Name).Scheme) {
 		d.awaitTimeout()
 		return nil
 	}
@@ -36,7 +37,7 @@ func (d *decoder) flush() error {
 	if sp == nil || sp.whole() {
 		return nil
 	}
-	if sp.cutCalls(); d.pause(ingest.FinishPatience) {
+	if sp.cutCalls(); d.Pause(ingest.FinishPatience) {
 		return ingest.ErrUnread
 	}
 	return nil

@@ -9,6 +9,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/steadycast/steadycast/internal/camera/address"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 // receiver is an ffmpeg that holds a recorded source and decodes none of its video, so that no picture can end the connection.
@@ -18,15 +21,15 @@ type receiver struct {
 	args         []string              // in place of that, if it has no URL
 	failed       atomic.Pointer[error] // by ffmpeg's own account
 
-	ffmpeg *child
+	ffmpeg *ffmpeg.Child
 	pipe   *os.File
 	output *bufio.Reader
 	close  func() error
 }
 
 // movie returns a graph whose filter reads a URL as a format with some options.
-func movie(filter string, url address, format, options string) string {
-	return filter + "=" + quote("filename="+quote(url.String())+":f="+format+":dec_threads=1:format_opts="+quote(options+":probesize=32"))
+func movie(filter string, url address.URL, format, options string) string {
+	return filter + "=" + ffmpeg.Quote("filename="+ffmpeg.Quote(url.String())+":f="+format+":dec_threads=1:format_opts="+ffmpeg.Quote(options+":probesize=32"))
 }
 
 func (r *receiver) start() error {
@@ -34,17 +37,17 @@ func (r *receiver) start() error {
 	if args == nil {
 		args = strings.Fields("-probesize 32 -f lavfi -graph_file pipe:0 -i receiver -c copy -flush_packets 1 -f data -map 0 pipe:1")
 	}
-	ffmpeg := newChild(r.life, connectPatience, args...)
-	ffmpeg.watchdog.Stop()
-	ffmpeg.Stdin = strings.NewReader(r.graph)
-	output, err := ffmpeg.StdoutPipe()
-	if err = errors.Join(err, ffmpeg.Start()); err != nil {
-		return ffmpeg.close(err)
+	child := ffmpeg.New(r.life, connectPatience, args...)
+	child.Watchdog.Stop()
+	child.Stdin = strings.NewReader(r.graph)
+	output, err := child.StdoutPipe()
+	if err = errors.Join(err, child.Start()); err != nil {
+		return child.Close(err)
 	}
-	ended := sync.OnceValue(func() error { return ffmpeg.close(io.EOF) })
+	ended := sync.OnceValue(func() error { return child.Close(io.EOF) })
 	context.AfterFunc(r.hungUp, func() { ended() })
 	r.pipe, _ = output.(*os.File)
-	r.ffmpeg, r.output, r.close = ffmpeg, bufio.NewReaderSize(output, 64<<10), ended
+	r.ffmpeg, r.output, r.close = child, bufio.NewReaderSize(output, 64<<10), ended
 	return nil
 }
 
@@ -64,7 +67,7 @@ func (r *receiver) idle() bool {
 
 // ended follows the end of its output, and returns io.EOF or errCrashed.
 func (r *receiver) ended() error {
-	crashed := r.ffmpeg.crashed()
+	crashed := r.ffmpeg.Crashed()
 	why := r.close()
 	status := r.ffmpeg.ProcessState.ExitCode()
 	if crashed || status == askedToEnd {

@@ -265,23 +265,6 @@ func replaceLate(t *testing.T, behind int) {
 	}
 }
 
-func TestAPauseOfOursIsNotTakenForASilence(t *testing.T) {
-	t.Parallel()
-	const patience = 300 * time.Millisecond
-	expired := make(chan time.Time, 2)
-	w := newWatchdog(time.Hour, func() { expired <- time.Now() })
-	began := time.Now()
-	w.Reset(patience)
-	w.mu.Lock() // which keeps it from running, as a pause does
-	paused := time.Now()
-	time.Sleep(2 * patience)
-	woke := time.Now()
-	w.mu.Unlock()
-	if awake := paused.Sub(began) + max(0, (<-expired).Sub(woke)); awake < patience*8/10 {
-		t.Errorf("it expired after %v in which we ran", awake)
-	}
-}
-
 func TestWhatAStalledServerHadQueuedIsRecordedThoughAnotherCallHasTakenOver(t *testing.T) {
 	t.Parallel()
 	pictures, kept, server := pictureByPicture(t, 60), new(tally), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -193,7 +194,7 @@ func (r *reencoder) close() {
 	r.settle()
 	close(r.queue)
 	defer r.giveUp()
-	defer newWatchdog(2*ingest.FinishPatience, r.giveUp).Stop()
+	defer ffmpeg.NewWatchdog(2*ingest.FinishPatience, r.giveUp).Stop()
 	r.running.Wait()
 }
 
@@ -208,7 +209,7 @@ func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
 	for f := range r.queue {
 		f.Lost = f.Lost || failed != nil
 		e.keepUp(r.cramped.hurries(time.Now(), f.strained || len(r.queue) > cap(r.queue)*3/4, r.interval()))
-		err := errSilent
+		err := ffmpeg.ErrSilent
 		for n := 0; n < tries && err != nil; n++ {
 			err = e.encode(ctx, r.layer, *r.rate.Load(), f)
 		}

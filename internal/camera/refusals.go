@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/address"
 )
 
 // A camera that serves one client at a time gives no new call any video while it has our silent connection.
@@ -43,7 +45,7 @@ func (s Source) dialAgain(ctx context.Context) (*connection, failedCall, error) 
 	s.reached = func() { reached.Store(new(time.Now())) }
 	var answered atomic.Bool
 	s.answered = func() { answered.Store(true) }
-	if parseAddress(s.Name).scheme == "srt" && !s.pushed() { // that one would have ended, had its keepalives not come
+	if address.Parse(s.Name).Scheme == "srt" && !s.pushed() { // that one would have ended, had its keepalives not come
 		s.reached()
 		s.answered()
 	}
@@ -55,7 +57,7 @@ func (s Source) dialAgain(ctx context.Context) (*connection, failedCall, error) 
 	return c, call, err
 }
 
-func (s Source) bareTCP() bool { return parseAddress(s.Name).scheme == "tcp" }
+func (s Source) bareTCP() bool { return address.Parse(s.Name).Scheme == "tcp" }
 
 // refusals follows the calls that fail while a connection is silent.
 type refusals struct {

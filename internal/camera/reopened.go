@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/abema/go-mp4"
+
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 // Some files loop whole neither by a seek nor joined end to end. ffmpeg is given a list that names such a one again and again, and so opens it afresh.
@@ -17,7 +19,7 @@ const passes = 10_000
 var listInput = strings.Fields("-f concat -safe 0 -auto_convert 0 -protocol_whitelist pipe,file -i pipe:0")
 
 func listOf(file string) io.ReadCloser {
-	return io.NopCloser(strings.NewReader(strings.Repeat("file "+quote("file:"+file)+"\n", passes)))
+	return io.NopCloser(strings.NewReader(strings.Repeat("file "+ffmpeg.Quote("file:"+file)+"\n", passes)))
 }
 
 // hidesPictures reports whether MP4's edit list skips more of its start than B-frames or a sound's priming account for. ffmpeg counts that in a loop's length.

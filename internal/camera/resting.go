@@ -16,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
@@ -147,7 +148,7 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 		r.tellOfLoss(errNoMPEGTS)
 		return errNoMPEGTS
 	}
-	return inWords(err)
+	return ffmpeg.InWords(err)
 }
 
 // startAnew forgets the stream so far, in place of hanging up on one that is recorded.
@@ -170,7 +171,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	if r.Recorder != nil {
 		patience = recordedPatience
 	}
-	watchdog := newWatchdog(connectPatience, func() { stream.Close(errSilent) })
+	watchdog := ffmpeg.NewWatchdog(connectPatience, func() { stream.Close(ffmpeg.ErrSilent) })
 	defer watchdog.Stop()
 	r.link = &decoder{source: r.Source, tap: stream.Link}
 	r.link.source.Unchecked = true // its pictures are read to their ends only when they are decoded

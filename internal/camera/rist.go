@@ -11,20 +11,22 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/address"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // decodeRIST has ffmpeg read a rist:// source by way of a tap. With an @ before its host, the source calls us.
-func (s Source) decodeRIST(ctx context.Context, a address) (*decoder, error) {
-	if strings.Contains(a.rest, "miface=") {
+func (s Source) decodeRIST(ctx context.Context, a address.URL) (*decoder, error) {
+	if strings.Contains(a.Rest, "miface=") {
 		return nil, errors.New("name the interface by its address: as the URL's host, or for a multicast group as localaddr=")
 	}
-	b, rest, err := a.binding(ctx, net.DefaultResolver.LookupNetIP)
+	b, rest, err := a.Binding(ctx, net.DefaultResolver.LookupNetIP)
 	if err != nil {
 		return nil, s.discreet(err)
 	}
 	var called *net.UDPAddr
-	if place, _ := a.place(); a.user == "" {
+	if place, _ := a.Place(); a.User == "" {
 		if called, err = net.ResolveUDPAddr("udp", place.Host); err != nil {
 			return nil, s.discreet(err)
 		}
@@ -33,17 +35,17 @@ func (s Source) decodeRIST(ctx context.Context, a address) (*decoder, error) {
 		b.Host = cmp.Or(b.Host, place.Hostname())
 	}
 	if !strings.Contains(rest, "username=") {
-		a.user = ""
+		a.User = ""
 	}
-	t, err := tap.OpenRIST(b, called, a.user != "", ristBuffer(rest))
+	t, err := tap.OpenRIST(b, called, a.User != "", ristBuffer(rest))
 	if err != nil {
 		return nil, err
 	}
-	inner := address{"rist", a.user, t.Inner.Host, strings.TrimSuffix(rest, "?")}
+	inner := address.URL{Scheme: "rist", User: a.User, Host: t.Inner.Host, Rest: strings.TrimSuffix(rest, "?")}
 	if s.keeping {
 		return s.spoolRIST(ctx, inner, t)
 	}
-	return s.decodeUnlisted(ctx, inner, t, func(ffmpeg *child) { go t.Carry(ffmpeg.life) })
+	return s.decodeUnlisted(ctx, inner, t, func(child *ffmpeg.Child) { go t.Carry(child.Life) })
 }
 
 // ristBuffer returns the longest that librist may hold packets back, given a URL's options. The sender has no say in it.

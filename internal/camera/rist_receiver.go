@@ -6,11 +6,12 @@ import (
 	"io"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // spoolRIST is decodeSpooled for what an ffmpeg receives that decodes nothing.
-func (s Source) spoolRIST(ctx context.Context, url address, t *tap.Tap) (*decoder, error) {
+func (s Source) spoolRIST(ctx context.Context, url address.URL, t *tap.Tap) (*decoder, error) {
 	hungUp, end := context.WithCancel(ctx)
 	life, drain := context.WithCancel(hungUp)
 	go t.Carry(life)
@@ -64,10 +65,10 @@ func (r *ristReceiver) replace() error {
 	if r.link.Replay(); r.start() != nil {
 		return errCrashed
 	}
-	defer r.ffmpeg.watchdog.Stop()
-	r.ffmpeg.watchdog.Reset(connectPatience / 2)
+	defer r.ffmpeg.Watchdog.Stop()
+	r.ffmpeg.Watchdog.Reset(connectPatience / 2)
 	r.output.Peek(1) // if that fails, so does the next
-	r.ffmpeg.watchdog.Reset(sourcePatience + r.link.Heard().Latency)
+	r.ffmpeg.Watchdog.Reset(sourcePatience + r.link.Heard().Latency)
 	for packet := make([]byte, tsLength); !bytes.Equal(packet, r.anchor); {
 		if _, err := io.ReadFull(r.output, packet); err != nil {
 			return errCrashed

@@ -17,6 +17,7 @@ import (
 	srt "github.com/datarhei/gosrt"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -109,18 +110,18 @@ func TestNoSecretIsInFFmpegsArguments(t *testing.T) {
 	} {
 		var source Source
 		source.Name, source.Listen = strings.CutPrefix(name, "--listen ")
-		scheme := parseAddress(source.Name).scheme
+		scheme := address.Parse(source.Name).Scheme
 		t.Run(strings.Split(name, ":")[0], func(t *testing.T) {
 			t.Parallel()
-			address := freeAddress()
+			place := freeAddress()
 			if scheme != "rtsp" {
 				needProtocol(t, scheme)
 			} else if !source.Listen {
-				serveRTSP(t, address, &ipCamera{password: "hunter2"})
+				serveRTSP(t, place, &ipCamera{password: "hunter2"})
 			}
-			source.Name = strings.Replace(source.Name, "AT", address, 1)
+			source.Name = strings.Replace(source.Name, "AT", place, 1)
 			background(t, func(ctx context.Context) {
-				newDrone().fly(ctx, "-s 320x180 "+strings.Replace(output, "AT", address, 1))
+				newDrone().fly(ctx, "-s 320x180 "+strings.Replace(output, "AT", place, 1))
 			})
 			readsUnseen(t, source)
 		})

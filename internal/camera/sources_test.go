@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -53,12 +54,12 @@ func TestADecoderOfStandardInputHasHungOnlyIfItLeavesThatUnread(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()
-			d := &decoder{child: new(child), source: Source{Name: "/dev/stdin"}}
-			d.life, d.kill = context.WithCancelCause(ctx)
+			d := &decoder{Child: new(ffmpeg.Child), source: Source{Name: "/dev/stdin"}}
+			d.Life, d.Kill = context.WithCancelCause(ctx)
 			d.headed.Store(true)
 			d.turns.Store(1)
-			if d.watchInput(func() int { return waiting }, calledPatience); context.Cause(d.life) != want {
-				t.Errorf("with %d bytes waiting: %v", waiting, context.Cause(d.life))
+			if d.watchInput(func() int { return waiting }, calledPatience); context.Cause(d.Life) != want {
+				t.Errorf("with %d bytes waiting: %v", waiting, context.Cause(d.Life))
 			}
 		})
 	}
@@ -92,7 +93,7 @@ func TestOnlyTheReplayedPicturesAreSkipped(t *testing.T) {
 	testkit.Must(0, source.replayFrom(t.Context(), r, patience, maxRate))
 	bring()
 	r.end(io.EOF)
-	d, shown := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*child) {})), 0
+	d, shown := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*ffmpeg.Child) {})), 0
 	defer d.close(nil)
 	for _, err := d.next(); err == nil; _, err = d.next() {
 		shown++
@@ -109,11 +110,11 @@ func TestAContainerInWhichALostDatagramWouldNotShowIsWithheld(t *testing.T) {
 	}{{"flight.nut", "libx264", true}, {"flight.mkv", "ffv1", true}, {"flight.avi", "rawvideo", true}, {"flight.flv", "libx264", false},
 		{"flight.avi", "mpeg4", true}, {"flight.avi", "png", false}} {
 		file := testkit.Must(os.ReadFile(encodeTo(t, tc.name, "-s 160x96 -c:v "+tc.codec)))
-		source := Source{Name: "udp://127.0.0.1:1", standIn: "pipe:0", feed: func(_ *decoder, ffmpeg io.Writer) error {
-			ffmpeg.Write(file)
+		source := Source{Name: "udp://127.0.0.1:1", standIn: "pipe:0", feed: func(_ *decoder, child io.Writer) error {
+			child.Write(file)
 			return nil
 		}}
-		d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*child) {}))
+		d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*ffmpeg.Child) {}))
 		for range leastSteps {
 			testkit.Must(d.next())
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -55,7 +56,7 @@ type spooled struct {
 	called  time.Time     // if it is a web server. Any other may have been waited for long before it began
 	listens bool          // it may be hours before anything is sent
 	// first, if set, starts the first decoder, which gets the stream by another way. Only if that is all it got can another take over.
-	first    func(Source, func(*child)) (*decoder, error)
+	first    func(Source, func(*ffmpeg.Child)) (*decoder, error)
 	all      func() bool
 	detach   func() // ends its stream
 	cutCalls func() // ends all that it has, and refuses it more
@@ -103,10 +104,10 @@ func (sp *spool) start(ctx context.Context, s Source) (*decoder, error) {
 	s.observers, s.spool, s.track = *sp.observers, sp, &track{tape: sp.tape}
 	if first := sp.first; first != nil {
 		sp.first = nil
-		return first(s, func(ffmpeg *child) {
-			sp.watch(ffmpeg, s)
+		return first(s, func(child *ffmpeg.Child) {
+			sp.watch(child, s)
 			go func() {
-				io.Copy(io.Discard, sp.reader(ffmpeg.life))
+				io.Copy(io.Discard, sp.reader(child.Life))
 				sp.detach()
 			}()
 		})
@@ -117,15 +118,15 @@ func (sp *spool) start(ctx context.Context, s Source) (*decoder, error) {
 		s.probe, options = sp.probe, []string{"-f", sp.format}
 	}
 	fragmented, removed := sp.format == "mov", sp.removed
-	s.standIn, s.feed = "pipe:0", func(d *decoder, ffmpeg io.Writer) error {
+	s.standIn, s.feed = "pipe:0", func(d *decoder, child io.Writer) error {
 		if sp.fed.Store(d); fragmented {
-			copyFragments(ffmpeg, sp.reader(d.life), removed)
+			copyFragments(child, sp.reader(d.Life), removed)
 		} else {
-			io.Copy(ffmpeg, sp.reader(d.life)) // ffmpeg has the better account of why it ends
+			io.Copy(child, sp.reader(d.Life)) // ffmpeg has the better account of why it ends
 		}
 		return nil
 	}
-	return s.decode(ctx, sp.link, func(ffmpeg *child) { sp.watch(ffmpeg, s) }, options...)
+	return s.decode(ctx, sp.link, func(child *ffmpeg.Child) { sp.watch(child, s) }, options...)
 }
 
 // catchUp passes over the pictures that have been had. If the last does not come, it gives up once the decoder waits for the source.
@@ -148,36 +149,35 @@ func (sp *spool) catchUp(d *decoder) error {
 }
 
 // watch replaces a decoder's watchdog by one that loses nothing.
-func (sp *spool) watch(ffmpeg *child, s Source) {
-	ffmpeg.watchdog.Stop()
-	ffmpeg.watchdog = &watchdog{expired: func() {
+func (sp *spool) watch(child *ffmpeg.Child, s Source) {
+	child.Watchdog.Stop()
+	child.Watchdog = ffmpeg.NewWatchdog(connectPatience, func() {
 		d, fed := sp.decoder.Load(), sp.fed.Load()
-		running := d != nil && d.child == ffmpeg
+		running := d != nil && d.Child == child
 		switch {
-		case fed != nil && fed.child == ffmpeg && fed.hung():
+		case fed != nil && fed.Child == child && fed.hung():
 			fed.Process.Kill()
 		case running && sp.whole() && d.headed.Load() && sp.strayed(d.accompanied.Load()):
-			sp.endDecoder(ffmpeg, true)
+			sp.endDecoder(child, true)
 		case running && d.headed.Load() && sp.silence() < connectPatience/2 && time.Since(d.source.track.lastPacket()) < recordedPatience:
-			ffmpeg.watchdog.Reset(sourcePatience) // its sound may go on, and another decoder would lack its header
+			child.Watchdog.Reset(sourcePatience) // its sound may go on, and another decoder would lack its header
 		case !running && sp.mayBeginYet():
-			ffmpeg.watchdog.Reset(sourcePatience)
+			child.Watchdog.Reset(sourcePatience)
 		case sp.piped && (sp.silence() > connectPatience/2 || running && s.standardInput() && (d.headed.Load() || d.setsOnce.Load())):
-			ffmpeg.watchdog.Reset(connectPatience)
+			child.Watchdog.Reset(connectPatience)
 		default:
-			sp.endDecoder(ffmpeg, running && sp.whole())
+			sp.endDecoder(child, running && sp.whole())
 		}
-	}}
-	ffmpeg.watchdog.Reset(connectPatience)
-	context.AfterFunc(ffmpeg.life, func() { ffmpeg.watchdog.Stop() })
+	})
+	context.AfterFunc(child.Life, func() { child.Watchdog.Stop() })
 }
 
-func (sp *spool) endDecoder(ffmpeg *child, holdsPictures bool) {
+func (sp *spool) endDecoder(child *ffmpeg.Child, holdsPictures bool) {
 	if holdsPictures {
 		sp.cut()
-		ffmpeg.pause(sourcePatience)
+		child.Pause(sourcePatience)
 	}
-	ffmpeg.kill(errSilent)
+	child.Kill(ffmpeg.ErrSilent)
 }
 
 // mayBeginYet reports whether a source has yet to have its time for a first picture.
@@ -189,7 +189,7 @@ func (sp *spool) mayBeginYet() bool {
 // hung reports whether a decoder that gives no picture is not waiting for its source either.
 func (d *decoder) hung() bool {
 	for range mostLooks {
-		if allAsleep(d.Process.Pid) || !d.pause(lookEvery) {
+		if allAsleep(d.Process.Pid) || !d.Pause(lookEvery) {
 			return false
 		}
 	}
@@ -242,7 +242,7 @@ func (sp *spool) skipToNext(d *decoder) (skips bool) {
 
 // giveUp ends the spool, given why its last decoder did.
 func (sp *spool) giveUp(d *decoder, why error) {
-	if joinable := d != nil && !d.headed.Load() || errors.Is(why, errSilent) || errors.Is(why, errNoKeyframe); !joinable {
+	if joinable := d != nil && !d.headed.Load() || errors.Is(why, ffmpeg.ErrSilent) || errors.Is(why, errNoKeyframe); !joinable {
 		why = errUnreadable
 	}
 	sp.mu.Lock()
@@ -280,7 +280,7 @@ func (sp *spool) finish() error {
 // resumes takes why a decoder has ended, and reports whether the next is to go on with its spool.
 func (l *line) resumes(d *decoder, why error) bool {
 	if l.spool == nil || l.spool.life.Err() != nil {
-		return l.hasSequel() || (errors.Is(why, errCrashed) || why == errSilent) && l.bookmark.want()
+		return l.hasSequel() || (errors.Is(why, errCrashed) || why == ffmpeg.ErrSilent) && l.bookmark.want()
 	}
 	if (errors.Is(why, errCrashed) || why == errOtherCodec) && (l.spool.rewind(d) || l.handOverPlaylist(d)) {
 		return true

@@ -22,6 +22,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 // Each picture of a numbered film has its number in eight stripes.
@@ -40,9 +41,9 @@ func recordedNumbers(t *testing.T, frames []Reencoded) (numbers []int) {
 	if len(frames) == 0 {
 		return nil
 	}
-	ffmpeg := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f "+string(frames[0].Codec)+" -i - -fps_mode passthrough -pix_fmt yuv420p -f rawvideo -")...)
-	ffmpeg.Stdin = &stream
-	pictures, _ := ffmpeg.Output()
+	child := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f "+string(frames[0].Codec)+" -i - -fps_mode passthrough -pix_fmt yuv420p -f rawvideo -")...)
+	child.Stdin = &stream
+	pictures, _ := child.Output()
 	for p := range slices.Chunk(pictures, 64*64*3/2) {
 		n := 0
 		for bit := range 8 {
@@ -343,12 +344,12 @@ func TestAFlightThatBeginsLateHasItsWholeTimeForAFirstPicture(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, sender := io.Pipe()
 		defer sender.Close()
-		sp, ffmpeg := &spool{spooled: spooled{listens: true}, tape: newTape(t.Context(), from, false)}, newChild(t.Context(), connectPatience)
-		sp.watch(ffmpeg, Source{})
+		sp, child := &spool{spooled: spooled{listens: true}, tape: newTape(t.Context(), from, false)}, ffmpeg.New(t.Context(), connectPatience)
+		sp.watch(child, Source{})
 		time.Sleep(time.Hour)
 		sender.Write([]byte{0})
 		for _, ended := range []bool{false, true} {
-			if time.Sleep(connectPatience * 3 / 4); ffmpeg.life.Err() != nil != ended {
+			if time.Sleep(connectPatience * 3 / 4); child.Life.Err() != nil != ended {
 				t.Fatalf("its decoder has ended: %v", !ended)
 			}
 		}
@@ -375,17 +376,17 @@ func TestADecoderIsKeptWhileOnlyItsSourcesSoundGoesOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, sender := io.Pipe()
 		defer sender.Close()
-		sp, d := &spool{tape: newTape(t.Context(), from, false)}, &decoder{child: newChild(t.Context(), connectPatience)}
+		sp, d := &spool{tape: newTape(t.Context(), from, false)}, &decoder{Child: ffmpeg.New(t.Context(), connectPatience)}
 		d.source.track = &track{tape: sp.tape, toldAt: time.Now()}
 		d.headed.Store(true)
 		d.accompanied.Store(true)
 		sp.decoder.Store(d)
-		sp.watch(d.child, Source{})
+		sp.watch(d.Child, Source{})
 		for range 60 {
 			sender.Write([]byte{0})
 			time.Sleep(time.Second)
 		}
-		if d.life.Err() != nil {
+		if d.Life.Err() != nil {
 			t.Error("it is ended")
 		}
 	})
@@ -393,17 +394,17 @@ func TestADecoderIsKeptWhileOnlyItsSourcesSoundGoesOn(t *testing.T) {
 
 func TestADecoderThatHangsBeforeItsFirstPictureIsTakenToHaveCrashed(t *testing.T) {
 	t.Parallel()
-	d := &decoder{child: newChild(t.Context(), connectPatience, "-i", "pipe:0")}
+	d := &decoder{Child: ffmpeg.New(t.Context(), connectPatience, "-i", "pipe:0")}
 	testkit.Must(d.StdinPipe())
 	sp := &spool{tape: new(tape)}
-	sp.watch(d.child, Source{})
+	sp.watch(d.Child, Source{})
 	testkit.Must(0, d.Start())
-	defer d.child.close(nil)
+	defer d.Child.Close(nil)
 	d.Process.Signal(syscall.SIGSTOP)
 	testkit.Must(syscall.Wait4(d.Process.Pid, nil, syscall.WUNTRACED, nil))
 	sp.fed.Store(d)
-	d.watchdog.expired()
-	eventually(t, "it has crashed", d.crashed)
+	d.Watchdog.Reset(time.Millisecond)
+	eventually(t, "it has crashed", d.Crashed)
 }
 
 func TestAStreamThatBeginsAgainWithNoGapEndsItsDecoders(t *testing.T) {
@@ -439,19 +440,19 @@ func TestAStreamWhoseStartCannotBeFoundIsToldOfAsALoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, sender := io.Pipe()
 		defer sender.Close()
-		sp, d := &spool{tape: newTape(t.Context(), from, false)}, &decoder{child: newChild(t.Context(), connectPatience)}
+		sp, d := &spool{tape: newTape(t.Context(), from, false)}, &decoder{Child: ffmpeg.New(t.Context(), connectPatience)}
 		d.source.track = &track{tape: sp.tape, toldAt: time.Now()}
 		d.headed.Store(true)
 		d.accompanied.Store(true)
 		sp.decoder.Store(d)
-		sp.watch(d.child, Source{})
+		sp.watch(d.Child, Source{})
 		sender.Write(flv)
 		for range 30 {
 			time.Sleep(time.Second)
 			sender.Write(bytes.Repeat([]byte("x"), 1000))
 		}
-		if synctest.Wait(); d.life.Err() == nil || !sp.skipToNext(d) || sp.lost != errForeign || sp.tail.Len() != 30_000 {
-			t.Errorf("its decoder has %v, the loss is %v, and %d bytes are left for the next", d.life.Err(), sp.lost, sp.tail.Len())
+		if synctest.Wait(); d.Life.Err() == nil || !sp.skipToNext(d) || sp.lost != errForeign || sp.tail.Len() != 30_000 {
+			t.Errorf("its decoder has %v, the loss is %v, and %d bytes are left for the next", d.Life.Err(), sp.lost, sp.tail.Len())
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/pipe"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -33,15 +34,15 @@ func (s Source) spoolSocket(ctx context.Context) (*decoder, error) {
 		conn, err = new(net.Dialer).DialContext(ctx, "unix", s.Name)
 	}
 	if err != nil {
-		return s.decode(ctx, new(tap.Tap), func(*child) {}) // it may be a pipe that we cannot open again
+		return s.decode(ctx, new(tap.Tap), func(*ffmpeg.Child) {}) // it may be a pipe that we cannot open again
 	}
 	return s.decodeSpooled(ctx, spooled{Reader: conn, link: new(tap.Tap), hangUp: func(error) { conn.Close() }, drain: func() { tap.Drain(conn) }, piped: s.standardInput()})
 }
 
 // spoolWeb is decodeSpooled for what a server answers the first decoder, which asks by way of the tap. One that is not recorded needs none.
-func (s Source) spoolWeb(ctx context.Context, t *tap.Tap, cutCalls func(), first func(Source, func(*child)) (*decoder, error)) (*decoder, error) {
+func (s Source) spoolWeb(ctx context.Context, t *tap.Tap, cutCalls func(), first func(Source, func(*ffmpeg.Child)) (*decoder, error)) (*decoder, error) {
 	if !s.keeping {
-		return first(s, func(*child) {})
+		return first(s, func(*ffmpeg.Child) {})
 	}
 	body := t.KeepBody()
 	return s.decodeSpooled(ctx, spooled{Reader: body, link: t, hangUp: func(error) { body.Close() }, drain: body.Drain, called: time.Now(), first: first, all: body.Last, detach: body.Detach, cutCalls: cutCalls})

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -66,7 +67,7 @@ func TestADelayedViewersDecoderGoesOnFromWhereItsSourceStalled(t *testing.T) {
 			u.Arrived = u.Arrived.Add(time.Duration(min(n/15, 1)) * 8 * time.Second)
 			c.replay.add(u, false)
 		}
-		c.replay.end(errSilent)
+		c.replay.end(ffmpeg.ErrSilent)
 		source.delayed = func(time.Duration) bool { return delayed }
 		d := testkit.Must(c.decode(t.Context(), source))
 		if p := testkit.Must(d.next()); p.stamp != want.PTS || p.damaged || p.held > 0 {
@@ -112,7 +113,7 @@ func TestAStalledSourceIsKeptForADelayedViewerThoughNothingRecordsIt(t *testing.
 			old.replay.units[n].Arrived = time.Now().Add(-sourcePatience)
 		}
 		old.replay.mu.Unlock()
-		source.line.review(source, errSilent, true)
+		source.line.review(source, ffmpeg.ErrSilent, true)
 		source.line.review(source, io.EOF, false) // as after a call that has failed
 		if kept := source.line.present == old; kept != tc.delayed {
 			t.Fatalf("%+v: its connection is kept: %v", tc, kept)

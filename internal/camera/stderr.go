@@ -70,7 +70,7 @@ func (d *decoder) sortStderr(stderr io.Reader, stamps, warnings io.WriteCloser) 
 			d.warnings.Add(1)
 		}
 		if level := errorLevel.FindString(line); level != "" {
-			d.lastWords.Write([]byte(strings.Replace(line, level, "", 1)))
+			d.LastWords.Write([]byte(strings.Replace(line, level, "", 1)))
 		}
 	}
 }

@@ -11,13 +11,14 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // steppedEncoder has one picture inside its ffmpeg at a time, so that none dies with it.
 type steppedEncoder struct {
 	encoder
-	ffmpeg   *child
+	ffmpeg   *ffmpeg.Child
 	stdin    io.Writer
 	frames   *bufio.Reader
 	stamp    int64
@@ -49,7 +50,7 @@ func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, 
 		layer.bitrate = layer.bitrate.Times(math.Ceil(rate / maxRate)) // each frame gets what one of the live layer does
 		e.Layer, e.codec, e.width, e.height, e.rate, e.stamp = layer, client.H264, f.width, f.height, rate, 0
 		e.fromJPEG = f.jpeg != nil
-		e.ffmpeg, header = newChild(ctx, encoderPatience, e.args()...), ivfHeader(fourCC, f.width, f.height)
+		e.ffmpeg, header = ffmpeg.New(ctx, encoderPatience, e.args()...), ivfHeader(fourCC, f.width, f.height)
 		stdin, inErr := e.ffmpeg.StdinPipe()
 		stdout, outErr := e.ffmpeg.StdoutPipe()
 		if err := errors.Join(inErr, outErr, e.ffmpeg.Start()); err != nil {
@@ -61,13 +62,13 @@ func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, 
 	if f.Key && marked > 0 {
 		marked++
 	}
-	e.ffmpeg.watchdog.Reset(encoderPatience)
+	e.ffmpeg.Watchdog.Reset(encoderPatience)
 	writeIVF(e.stdin, header, marked, picture) // if that fails, so does the read
 	frame, err := codecs[e.codec].read(e.frames)
 	if err != nil {
 		return e.close(err)
 	}
-	e.ffmpeg.watchdog.Stop()
+	e.ffmpeg.Watchdog.Stop()
 	f.Data, f.Key, e.stamp = frame.Data, frame.Keyframe, e.stamp+int64(e.step())
 	return nil
 }
@@ -82,7 +83,7 @@ func (f *keptFrame) input() (fourCC string, picture []byte) {
 
 func (e *steppedEncoder) close(err error) error {
 	if e.ffmpeg != nil {
-		err, e.ffmpeg = e.ffmpeg.close(err), nil
+		err, e.ffmpeg = e.ffmpeg.Close(err), nil
 	}
 	return err
 }

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/protocol/still"
 )
 
 const (
-	stillPatience = 25 * time.Second
 	// However thin the link, a still may take a byte for so many pixels. With less it is no longer sharp.
 	pixelsPerByte = 32
 	// ffmpeg's quantisers for JPEG.
@@ -140,7 +140,7 @@ func (r recipe) run(ctx context.Context) (raw rawPicture, err error) {
 		check = "-map [proof] -frames:v 1 -fps_mode passthrough -f hash -hash crc32 pipe:2"
 	}
 	var out bytes.Buffer
-	said, err := runAside(ctx, r.stdin, &out, slices.Concat([]string{"-threads", "2"}, r.input, []string{"-filter_complex_threads", "1", "-filter_complex", graph},
+	said, err := ffmpeg.RunAside(ctx, r.stdin, &out, slices.Concat([]string{"-threads", "2"}, r.input, []string{"-filter_complex_threads", "1", "-filter_complex", graph},
 		strings.Fields("-map [still] -frames:v 1 -fps_mode passthrough -f yuv4mpegpipe pipe:1 "+check))...)
 	if err != nil {
 		return raw, err
@@ -168,7 +168,7 @@ func (raw rawPicture) compress(ctx context.Context, size int) (best []byte, err 
 	usual := min(max(raw.width*raw.height/size/2, finest), coarsest)
 	for tooFine, fits, q := finest-1, coarsest+1, usual; fits-tooFine > 1 && len(best) < size*4/5; {
 		var out bytes.Buffer
-		if _, err := runAside(ctx, func(w io.Writer) { w.Write(raw.y4m) }, &out,
+		if _, err := ffmpeg.RunAside(ctx, func(w io.Writer) { w.Write(raw.y4m) }, &out,
 			strings.Fields(fmt.Sprintf("-f yuv4mpegpipe -i pipe:0 -threads 1 -q:v %d -bitexact -f mjpeg pipe:1", q))...); err != nil {
 			return nil, err
 		}
@@ -182,23 +182,4 @@ func (raw rawPicture) compress(ctx context.Context, size int) (best []byte, err 
 		q = max(tooFine+1, min(fits-1, int(math.Round(float64(q)*math.Pow(ratio, 1.3)))))
 	}
 	return best, nil
-}
-
-// runAside runs ffmpeg to its end, on what the live picture leaves of the cores. It returns its last words.
-func runAside(ctx context.Context, stdin func(io.Writer), stdout io.Writer, args ...string) (string, error) {
-	ffmpeg := newChild(ctx, stillPatience, args...)
-	ffmpeg.Stdout = stdout
-	in, err := ffmpeg.StdinPipe()
-	if err := errors.Join(err, ffmpeg.Start()); err != nil {
-		return "", ffmpeg.close(err)
-	}
-	if giveWay(ffmpeg.Process.Pid); stdin != nil {
-		stdin(in)
-	}
-	in.Close()
-	if err := ffmpeg.Wait(); err != nil {
-		return "", ffmpeg.close(err)
-	}
-	ffmpeg.close(nil)
-	return ffmpeg.lastWords.String(), nil
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 // fileLoop finds a picture again in a file that is being looped. Only Still uses it, one call at a time.
@@ -35,7 +37,7 @@ func (l *fileLoop) recipe(ctx context.Context, s Source, p keptPicture) (recipe,
 // measureLoop returns a file's first timestamp, and what ffmpeg adds to them at each turn, which no header gives exactly.
 func measureLoop(ctx context.Context, name string) (first, period float64) {
 	var packets bytes.Buffer
-	if _, err := runAside(ctx, nil, &packets, "-stream_loop", "1", "-i", "file:"+name, "-map", bestVideoOfFile(name), "-c:v", "copy", "-f", "framecrc", "pipe:1"); err != nil {
+	if _, err := ffmpeg.RunAside(ctx, nil, &packets, "-stream_loop", "1", "-i", "file:"+name, "-map", bestVideoOfFile(name), "-c:v", "copy", "-f", "framecrc", "pipe:1"); err != nil {
 		return 0, 0
 	}
 	var seconds, ticks, pts float64

@@ -2,13 +2,14 @@ package camera
 
 import (
 	"bytes"
-	"errors"
+
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 // ffmpeg keeps its first decoder when a sender is replaced by one with another codec. As a rule that gives no
 // picture, and the watchdog starts anew. But H.264's makes a picture of MPEG-2 now and then, which keeps the watchdog quiet.
 
-var errOtherCodec = errors.New("it has changed its codec")
+var errOtherCodec error = ffmpeg.Verdict("it has changed its codec")
 
 // mpeg2Sequence begins each of MPEG-2's keyframes. H.264 between start codes cannot have it, since it sets a forbidden bit.
 const mpeg2Sequence = startCode + "\xb3"
@@ -18,7 +19,7 @@ type swapWatch struct{ *decoder }
 
 func (w swapWatch) Write(p []byte) (int, error) {
 	if bytes.Contains(p, []byte(mpeg2Sequence)) {
-		w.kill(errOtherCodec)
+		w.Kill(errOtherCodec)
 	}
 	return len(p), nil
 }

@@ -51,7 +51,7 @@ func (d *decoder) awaitTold(stamp time.Duration) {
 		t.theirs.Write([]byte{0}) // it fails only once ffmpeg has ended
 		select {
 		case <-t.reached:
-		case <-d.life.Done():
+		case <-d.Life.Done():
 		}
 	}
 	// From version 7, ffmpeg writes each pipe from a thread of its own, which may be behind.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -100,7 +101,7 @@ func (t *transcoder) close() {
 	close(t.queue)
 	t.mu.Unlock()
 	defer t.giveUp()
-	defer newWatchdog(2*ingest.FinishPatience, t.giveUp).Stop()
+	defer ffmpeg.NewWatchdog(2*ingest.FinishPatience, t.giveUp).Stop()
 	<-t.done
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -58,13 +59,13 @@ func TestUDPHidesNoDelayOfAPushedRTSPSource(t *testing.T) {
 	t.Run("one that owns up to a second is late", func(t *testing.T) {
 		t.Parallel()
 		const radio = time.Second
-		address, pusher := freeAddress(), &udpPusher{ipCamera{rtpLag: radio}, "rtsp://" + freeAddress() + "/main"}
-		pusher.server = gortsplib.Server{Handler: pusher, RTSPAddress: address}
+		place, pusher := freeAddress(), &udpPusher{ipCamera{rtpLag: radio}, "rtsp://" + freeAddress() + "/main"}
+		pusher.server = gortsplib.Server{Handler: pusher, RTSPAddress: place}
 		if err := pusher.server.Start(); err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(pusher.server.Close)
-		inspect(t, Source{Name: pusher.to, Listen: true}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main").awaitDarkness("low-latency mode")
+		inspect(t, Source{Name: pusher.to, Listen: true}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+place+"/main").awaitDarkness("low-latency mode")
 	})
 	t.Run("and one that is on time is shown", func(t *testing.T) {
 		t.Parallel()
@@ -77,8 +78,8 @@ func TestUDPHidesNoDelayOfAPushedRTSPSource(t *testing.T) {
 func TestTheLinkOfAUDPSourceThatSendsDirectlyIsCounted(t *testing.T) {
 	t.Parallel()
 	const host, way = "127.0.0.31", 500 * time.Millisecond
-	listen := func(address string) *udpEnd {
-		conn, err := net.ListenPacket("udp", address)
+	listen := func(place string) *udpEnd {
+		conn, err := net.ListenPacket("udp", place)
 		if err != nil {
 			t.Skip("the sender cannot have its address:", err)
 		}
@@ -153,7 +154,7 @@ func TestATapBindsAsAUDPSourcesOptionsSay(t *testing.T) {
 		"udp://nobody.example:1234":                   {},
 		"udp://10.0.0.1":                              {},
 	} {
-		b, rest, err := parseAddress(name).binding(t.Context(), exampleHosts)
+		b, rest, err := address.Parse(name).Binding(t.Context(), exampleHosts)
 		if err != nil {
 			b, rest = tap.Binding{}, ""
 		}
@@ -181,8 +182,8 @@ func TestTheSenderOfAnyUDPSourceIsTimed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			socket := func(address string) (net.PacketConn, string) {
-				conn := testkit.Must(net.ListenPacket("udp4", address))
+			socket := func(place string) (net.PacketConn, string) {
+				conn := testkit.Must(net.ListenPacket("udp4", place))
 				t.Cleanup(func() { conn.Close() })
 				return conn, fmt.Sprint(conn.LocalAddr().(*net.UDPAddr).Port)
 			}
@@ -190,7 +191,7 @@ func TestTheSenderOfAnyUDPSourceIsTimed(t *testing.T) {
 			stranger, _ := socket("127.0.0.1:0")
 			_, port, _ := net.SplitHostPort(freeAddress())
 			open := func(name string) (*tap.Tap, lines) {
-				b, _, err := parseAddress(strings.NewReplacer("PORT", port, "FROM", from).Replace(name)).binding(t.Context(), exampleHosts)
+				b, _, err := address.Parse(strings.NewReplacer("PORT", port, "FROM", from).Replace(name)).Binding(t.Context(), exampleHosts)
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
+	"github.com/steadycast/steadycast/internal/camera/address"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -23,8 +26,8 @@ const carriers = "pipe,tcp,udp,rtp,http,httpproxy,ffrtmphttp,ffrtmpcrypt,crypto,
 var readTimeout = fmt.Sprint((connectPatience - time.Second/2).Microseconds())
 
 // spoolUnlisted is decodeSpooled for the bytes at a URL. It leaves to decodeUnlisted what has none, or cannot be read straight through.
-func (s Source) spoolUnlisted(ctx context.Context, url address) (*decoder, error) {
-	if s.keeping && url.scheme != "sap" && url.scheme != "satip" {
+func (s Source) spoolUnlisted(ctx context.Context, url address.URL) (*decoder, error) {
+	if s.keeping && url.Scheme != "sap" && url.Scheme != "satip" {
 		life, end := context.WithCancel(ctx)
 		// They pass untouched as sound, 188 or 256 at a time.
 		r := &receiver{life: life, hungUp: life, graph: movie("amovie", url, "u8", "sample_rate=4700:rw_timeout="+readTimeout)}
@@ -37,13 +40,13 @@ func (s Source) spoolUnlisted(ctx context.Context, url address) (*decoder, error
 			return d, r.explain(s, err)
 		}
 	}
-	return s.decodeUnlisted(ctx, url, new(tap.Tap), func(*child) {})
+	return s.decodeUnlisted(ctx, url, new(tap.Tap), func(*ffmpeg.Child) {})
 }
 
 // finishByDecoder is finish for a stream that cannot be made to end. It outlasts a decoder that crashes.
 func (sp *spool) finishByDecoder() error {
 	for began := time.Now(); sp.life.Err() == nil; time.Sleep(time.Millisecond) {
-		if d := sp.decoder.Load(); d != nil && d.life.Err() == nil {
+		if d := sp.decoder.Load(); d != nil && d.Life.Err() == nil {
 			if !sp.awaitPassedOn() {
 				return ingest.ErrUnread
 			}
@@ -51,7 +54,7 @@ func (sp *spool) finishByDecoder() error {
 			err := d.finish()
 			// With nothing more from the source, the pictures that came meanwhile were a backlog, and more of that may follow.
 			behind := sp.idle != nil && time.Since(passedOn) <= sp.silence() && time.Since(began) < connectPatience
-			if err != nil || d.life.Err() == nil && !behind || d.flushed.Load() {
+			if err != nil || d.Life.Err() == nil && !behind || d.flushed.Load() {
 				return err
 			}
 		} else if time.Since(began) > connectPatience+ingest.FinishPatience {
@@ -81,7 +84,7 @@ func (sp *spool) awaitPassedOn() bool {
 // awaitTimeout is flush for a URL that only ffmpeg reads. It ends sooner if that goes on.
 func (d *decoder) awaitTimeout() {
 	var padded time.Duration // for so long have bytes come that make no picture
-	for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last && waited < connectPatience && d.pause(lookEvery); waited += lookEvery {
+	for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last && waited < connectPatience && d.Pause(lookEvery); waited += lookEvery {
 		if sp := d.source.spool; sp != nil && sp.silence() < waited {
 			if padded += lookEvery; padded > time.Second {
 				d.flushed.Store(true)
@@ -89,7 +92,7 @@ func (d *decoder) awaitTimeout() {
 			}
 		}
 	}
-	d.pause(sourcePatience)
+	d.Pause(sourcePatience)
 }
 
 // mayNeedSeeks reports whether a stream is MP4, whose index may come last, or the text of a list of other URLs.
@@ -100,8 +103,8 @@ func (r *tape) mayNeedSeeks() bool {
 }
 
 // decodeUnlisted has ffmpeg open url, which is kept out of its arguments.
-func (s Source) decodeUnlisted(ctx context.Context, url address, t *tap.Tap, prepare func(*child)) (*decoder, error) {
-	list := "file " + quote(url.String()) + "\n"
+func (s Source) decodeUnlisted(ctx context.Context, url address.URL, t *tap.Tap, prepare func(*ffmpeg.Child)) (*decoder, error) {
+	list := "file " + ffmpeg.Quote(url.String()) + "\n"
 	// With nofillin the file has no start, to which its timestamps would be moved. They must be compared across connections.
 	for option := range slices.Chunk(slices.Concat(s.probing(), []string{"-fpsprobesize", "0", "-fflags", "+nofillin"}), 2) {
 		list += fmt.Sprintf("option %s %s\n", option[0][1:], option[1])
@@ -110,13 +113,10 @@ func (s Source) decodeUnlisted(ctx context.Context, url address, t *tap.Tap, pre
 		list += "option rw_timeout " + readTimeout + "\n"
 	}
 	s.standIn = "pipe:0"
-	s.feed = func(_ *decoder, ffmpeg io.Writer) error {
-		io.WriteString(ffmpeg, list) // ffmpeg has the better account of why it ends
+	s.feed = func(_ *decoder, child io.Writer) error {
+		io.WriteString(child, list) // ffmpeg has the better account of why it ends
 		return nil
 	}
-	allowed := strings.Join(append(word.FindAllString(url.scheme, -1), carriers), ",")
+	allowed := strings.Join(append(strings.FieldsFunc(url.Scheme, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }), carriers), ",")
 	return s.decode(ctx, t, prepare, "-f", "concat", "-safe", "0", "-auto_convert", "0", "-protocol_whitelist", allowed)
 }
-
-// quote does so as ffmpeg's lists and filter graphs want it.
-func quote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

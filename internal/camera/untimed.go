@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/backlog"
@@ -144,7 +145,7 @@ func (d *dater) reviewCount(now time.Time) error {
 
 // redials reports whether we call the source, over a connection in which pictures can queue.
 func (s Source) redials() bool {
-	return s.remote() && !s.pushed() && tap.Knows(parseAddress(s.Name).scheme)
+	return s.remote() && !s.pushed() && tap.Knows(address.Parse(s.Name).Scheme)
 }
 
 // decoding returns how long ffmpeg kept a picture. In a bare stream it sees one end when the next begins. Multipart

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -26,7 +27,7 @@ func (r *Resting) decode(ctx context.Context, source Source) (err error) {
 		return err
 	}
 	source.ladder, source.probe = r.encoded(*r.shape.Load()), append(source.probe, "-max_pixels", "10M")
-	d, err := source.decode(ctx, r.link.tap, func(*child) {})
+	d, err := source.decode(ctx, r.link.tap, func(*ffmpeg.Child) {})
 	if err != nil {
 		return err
 	}

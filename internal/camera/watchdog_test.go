@@ -4,12 +4,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 func TestASilentCamerasDecoderIsGivenUpInThreeSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		expired := make(chan struct{})
-		w := newWatchdog(connectPatience, func() { close(expired) })
+		w := ffmpeg.NewWatchdog(connectPatience, func() { close(expired) })
 		time.Sleep(time.Second)
 		lastPicture := time.Now()
 		w.Reset(Source{Name: "rtsp://camera/main"}.patience())

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 // pan is a scene that moves against a refresh, which is the hardest for one.
@@ -133,7 +134,7 @@ func TestTheLogSaysWhyPicturesAreWithheldAndNamesTheSetting(t *testing.T) {
 	if d.reviewLoss(picture{damaged: true, arrived: time.Now()}); !strings.Contains(log.String(), string(joinedLate)) || !strings.Contains(log.String(), "intra-refresh") {
 		t.Errorf("it says: %s", &log)
 	}
-	if err := d.source.whySilent(); !errors.Is(err, errSilent) || !strings.Contains(err.Error(), "intra-refresh") {
+	if err := d.source.whySilent(); !errors.Is(err, ffmpeg.ErrSilent) || !strings.Contains(err.Error(), "intra-refresh") {
 		t.Errorf("if the decoder gives no picture at all, it says: %v", err)
 	}
 }

@@ -1,6 +1,6 @@
 //go:build unix
 
-package camera
+package ffmpeg
 
 import "syscall"
 

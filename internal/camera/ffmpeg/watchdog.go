@@ -1,34 +1,35 @@
-package camera
+package ffmpeg
 
 import (
 	"sync"
 	"time"
 )
 
-// watchdog calls a function unless it is reset in time. It counts that time in steps, and a pause of our own
+// Watchdog calls a function unless it is reset in time. It counts that time in steps, and a pause of our own
 // is only one of them: what arrived during the pause is read before anybody is called silent.
-type watchdog struct {
+type Watchdog struct {
 	expired func()
 
 	mu    sync.Mutex
 	timer *time.Timer // nil unless it is running
 }
 
-const watchdogSteps = 10
+const WatchdogSteps = 10
 
-func newWatchdog(patience time.Duration, expired func()) *watchdog {
-	w := &watchdog{expired: expired}
+// NewWatchdog returns one that is running.
+func NewWatchdog(patience time.Duration, expired func()) *Watchdog {
+	w := &Watchdog{expired: expired}
 	w.Reset(patience)
 	return w
 }
 
 // Reset starts the wait again.
-func (w *watchdog) Reset(patience time.Duration) {
+func (w *Watchdog) Reset(patience time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.stop()
 	var timer *time.Timer
-	step, left := patience/watchdogSteps, watchdogSteps
+	step, left := patience/WatchdogSteps, WatchdogSteps
 	timer = time.AfterFunc(step, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -45,13 +46,13 @@ func (w *watchdog) Reset(patience time.Duration) {
 }
 
 // Stop reports whether it was running.
-func (w *watchdog) Stop() bool {
+func (w *Watchdog) Stop() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.stop()
 }
 
-func (w *watchdog) stop() (running bool) {
+func (w *Watchdog) stop() (running bool) {
 	if running = w.timer != nil; running {
 		w.timer.Stop()
 		w.timer = nil

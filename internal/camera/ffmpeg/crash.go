@@ -1,4 +1,4 @@
-package camera
+package ffmpeg
 
 import (
 	"os"
@@ -11,12 +11,12 @@ type exit struct {
 	state *os.ProcessState
 }
 
-// crashed reports whether a signal has ended a child that has closed its output. What is left in its pipes can still be read.
-func (c *child) crashed() bool { return c.crashedWithin(3 * time.Second) } // which a busy machine may take to finish it
+// Crashed reports whether a signal has ended a child that has closed its output. What is left in its pipes can still be read.
+func (c *Child) Crashed() bool { return c.crashedWithin(3 * time.Second) } // which a busy machine may take to finish it
 
-func (c *child) crashedWithin(patience time.Duration) bool {
+func (c *Child) crashedWithin(patience time.Duration) bool {
 	const bySignal = -1
-	if c.Process == nil || c.life.Err() != nil {
+	if c.Process == nil || c.Life.Err() != nil {
 		return false
 	}
 	first := &exit{done: make(chan struct{})}
@@ -29,14 +29,14 @@ func (c *child) crashedWithin(patience time.Duration) bool {
 	e := c.exit.Load()
 	select {
 	case <-e.done:
-		return e.state != nil && e.state.ExitCode() == bySignal && c.life.Err() == nil
+		return e.state != nil && e.state.ExitCode() == bySignal && c.Life.Err() == nil
 	case <-time.After(patience):
 		return false
 	}
 }
 
 // reap is Wait, whether or not crashed has waited first.
-func (c *child) reap() {
+func (c *Child) reap() {
 	e := c.exit.Load()
 	if e == nil {
 		c.Wait()

@@ -1,4 +1,4 @@
-package camera
+package ffmpeg
 
 import (
 	"fmt"
@@ -13,30 +13,35 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
-func TestAnAgentThatIsKilledLeavesNoFFmpeg(t *testing.T) { killAgent(t, func(*child) {}) }
+const longPatience = time.Minute
+
+// waiting has ffmpeg run for good, and write nothing.
+var waiting = strings.Fields("-re -f lavfi -i nullsrc=s=16x16:r=1 -f null -")
+
+func TestAnAgentThatIsKilledLeavesNoFFmpeg(t *testing.T) { killAgent(t, func(*Child) {}) }
 
 // That is how macOS does it.
 func TestAKeeperEndsTheFFmpegOfAnAgentThatIsKilled(t *testing.T) {
-	killAgent(t, func(c *child) { c.tie = orphan.UnderKeeper })
+	killAgent(t, func(c *Child) { c.tie = orphan.UnderKeeper })
 }
 
 func TestAKeeperEndsWithItsFFmpeg(t *testing.T) {
-	ffmpeg := newChild(t.Context(), patience, "-i", "udp://"+freeAddress())
+	ffmpeg := New(t.Context(), longPatience, waiting...)
 	ffmpeg.tie = orphan.UnderKeeper
 	if err := ffmpeg.Start(); err != nil {
 		t.Fatal(err)
 	}
-	ffmpeg.close(io.EOF)
+	ffmpeg.Close(io.EOF)
 	testkit.Poll{Every: 10 * time.Millisecond, Patience: 10 * time.Second}.Until(t, "the keeper has gone", func() bool {
 		_, err := os.Stat(fmt.Sprint("/proc/", ffmpeg.SysProcAttr.Pgid))
 		return err != nil
 	})
 }
 
-func killAgent(t *testing.T, prepare func(*child)) {
+func killAgent(t *testing.T, prepare func(*Child)) {
 	const role = "STEADYCAST_TEST_AGENT"
 	if os.Getenv(role) != "" {
-		ffmpeg := newChild(t.Context(), patience, "-i", "udp://"+freeAddress())
+		ffmpeg := New(t.Context(), longPatience, waiting...)
 		prepare(ffmpeg)
 		ffmpeg.Start()
 		fmt.Println(ffmpeg.Process.Pid)
@@ -59,4 +64,17 @@ func killAgent(t *testing.T, prepare func(*child)) {
 		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 		return err != nil || strings.Contains(string(stat), ") Z ")
 	})
+}
+
+func TestADecoderThatIsSlowToDieIsStillKnownToHaveCrashed(t *testing.T) {
+	t.Parallel()
+	c := &Child{Cmd: exec.Command("sh", "-c", "exec >&-; read x; kill -9 $$"), Life: t.Context()}
+	input, output := testkit.Must(c.StdinPipe()), testkit.Must(c.StdoutPipe())
+	testkit.Must(0, c.Cmd.Start())
+	defer c.Wait()
+	io.ReadAll(output)
+	began := time.Now()
+	if time.AfterFunc(300*time.Millisecond, func() { input.Close() }); !c.Crashed() && (time.Since(began) < 3*time.Second || !c.crashedWithin(time.Minute)) { // the host may have stalled
+		t.Error("it passes for one whose source has ended")
+	}
 }

@@ -1,5 +1,5 @@
 //go:build !unix
 
-package camera
+package ffmpeg
 
 func giveWay(int) {}

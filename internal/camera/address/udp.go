@@ -1,4 +1,4 @@
-package camera
+package address
 
 import (
 	"cmp"
@@ -16,8 +16,8 @@ import (
 // resolver is net.Resolver's LookupNetIP.
 type resolver func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
-// binding returns how a tap must listen for a source over UDP in ffmpeg's place, and the options that are left for ffmpeg.
-func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, rest string, err error) {
+// Binding returns how a tap must listen for a source over UDP in ffmpeg's place, and the options that are left for ffmpeg.
+func (a URL) Binding(ctx context.Context, resolve resolver) (b tap.Binding, rest string, err error) {
 	hosts := func(list string) (all []netip.Addr) {
 		for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
 			if host, notOne := netip.ParseAddr(name); notOne == nil {
@@ -32,7 +32,7 @@ func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, 
 		}
 		return all
 	}
-	u, _ := a.place()
+	u, _ := a.Place()
 	named := hosts(u.Hostname())
 	if i := slices.IndexFunc(named, netip.Addr.IsMulticast); i >= 0 {
 		b.Group, b.Shared = named[i], true
@@ -40,7 +40,7 @@ func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, 
 	b.Port = u.Port()
 	var left []string
 	var connected bool
-	_, options, _ := strings.Cut(a.rest, "?")
+	_, options, _ := strings.Cut(a.Rest, "?")
 	for option := range strings.SplitSeq(options, "&") {
 		key, value, _ := strings.Cut(option, "=")
 		switch on := value != "0" && value != "false"; key {
@@ -68,13 +68,13 @@ func (a address) binding(ctx context.Context, resolve resolver) (b tap.Binding, 
 		}
 	}
 	if b.Port == "" {
-		err = fmt.Errorf("the source needs a port, as in %s://:1234", a.scheme)
+		err = fmt.Errorf("the source needs a port, as in %s://:1234", a.Scheme)
 	}
 	return b, "?" + strings.Join(left, "&"), err
 }
 
-// isOurs reports whether a host is one address of this machine. What is sent to another is another camera's.
-func isOurs(ctx context.Context, host string) bool {
+// IsOurs reports whether a host is one address of this machine. What is sent to another is another camera's.
+func IsOurs(ctx context.Context, host string) bool {
 	named, _ := net.DefaultResolver.LookupIP(ctx, "ip", host)
 	own, _ := net.InterfaceAddrs()
 	return slices.ContainsFunc(named, func(ip net.IP) bool {
