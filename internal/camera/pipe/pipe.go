@@ -69,8 +69,8 @@ func (p *Pipe) Peek(most int) []byte {
 	return p.ahead[:min(most, len(p.ahead))]
 }
 
-// read waits for one look at most.
-func (p *Pipe) read(b []byte) (int, error) {
+// read waits for so long at most.
+func (p *Pipe) read(b []byte, wait time.Duration) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.ahead) > 0 {
@@ -81,7 +81,7 @@ func (p *Pipe) read(b []byte) (int, error) {
 	if p.closed {
 		return 0, os.ErrClosed
 	}
-	p.fd.await(look)
+	p.fd.await(wait)
 	return p.fd.read(b)
 }
 
@@ -95,9 +95,12 @@ type Reader struct {
 func (p *Pipe) Reader() *Reader { return &Reader{pipe: p} }
 
 func (r *Reader) Read(b []byte) (int, error) {
-	for !r.closed.Load() {
-		last := r.draining.Load()
-		if n, err := r.pipe.read(b); n > 0 || err != nil {
+	for !r.closed.Load() && !r.ended.Load() {
+		last, wait := r.draining.Load(), look
+		if last {
+			wait = 0
+		}
+		if n, err := r.pipe.read(b, wait); n > 0 || err != nil {
 			r.ended.Store(err != nil)
 			return n, err
 		}
