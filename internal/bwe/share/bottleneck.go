@@ -66,7 +66,7 @@ func (g *Group) conclude(number int64) {
 		return // other neighbours may have sat it out
 	}
 	if g.found = (part{}); f.full() && f.carried() {
-		g.found = part{number: number, Reading: ramp.Reading{Level: f.Level, Full: true}}
+		g.found = part{number: number, weight: g.heaviest(), Reading: ramp.Reading{Level: f.Level, Full: true}}
 	}
 	g.judged, g.jolted = number, g.joltedIn(number)
 	f.majority, f.conclusive = g.isMajority(&f), f.full() || !g.bounded

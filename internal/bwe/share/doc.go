@@ -16,6 +16,7 @@
 //	  single.go      the part in a ramp of a viewer who knows of no neighbours
 //	  repeat.go      the test: a shared link has more room when a ramp is repeated alone
 //	  rategroup.go   where neighbours meet who have no address in common
+//	  fairqueue.go   how they find each other behind a fair queue, which delays only the largest flows
 //	  latecomer.go   how a newcomer finds them, before it has harmed them
 //	  membership.go  who counts as behind a group's bottleneck
 //
