@@ -164,6 +164,19 @@ func TestAFailoverAtAFallIsInTimeOnTheSeedsThatWereMended(t *testing.T) {
 	holdsOnTwentySeeds(t, "testdata/open/failover-at-a-fall.yaml", check.Failover)
 }
 
+// The scenario is still open on other seeds, on which the link is overfilled for some seconds. On these it was for so long that a restart met it.
+func TestACrowdBehindAFairQueueRestartsOnLayersThatFit(t *testing.T) {
+	wholeScenarios(t)
+	for _, seed := range []uint64{900052, 900053, 900060, 7040} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := testkit.Must(sweep.Judge(t.Context(), load("testdata/open/restart-in-a-crowd.yaml", scenario.Options{Seed: &seed}), nil))
+			heldOnSeed(t, seed, result, check.SafeRestart)
+			heldOnSeed(t, seed, result, check.RightLayer)
+		})
+	}
+}
+
 // The scenario is also pinned on seeds 1 to 20.
 func TestNewcomersAtASiteHaveTheirShareInTimeWithoutNATSOnAnySeed(t *testing.T) {
 	if testing.Short() {

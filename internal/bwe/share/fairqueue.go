@@ -35,3 +35,27 @@ func (m *Member) readAsHeavyMember(g *Group, read *part) bool {
 	}
 	return Crowd{g, g.total.Near, g.total.Far}.asFarAs(m) && ramp.Same(read.Level.Times(read.weight), g.found.Level.Times(g.found.weight))
 }
+
+// KeepStep tells a member of the crowds that there are now. It may be behind the fair queue of one that is as far away, and never be delayed.
+func (m *Member) KeepStep(crowds []Crowd) {
+	m.stepEdge = 0
+	for _, crowd := range crowds {
+		if crowd.group.heaviest() > 1 && crowd.asFarAs(m) {
+			m.stepEdge = crowd.group.unevenMean()
+			return
+		}
+	}
+}
+
+// inStep brings the check of a viewer's layer forward, to when that crowd's members pass their edges.
+// The crowd then reads the room that is left beside this viewer's edge, and not beside its video alone.
+func (m *Member) inStep(now units.Instant, r ramp.Ramp, from units.Bitrate) ramp.Ramp {
+	edge := m.edge(m.layer)
+	if m.stepEdge == 0 || edge <= m.stepEdge {
+		return r
+	}
+	if sooner := r.Times(float64(edge) / float64(m.stepEdge)); now <= sooner.Reaches(from) {
+		return sooner
+	}
+	return r
+}

@@ -53,6 +53,7 @@ func (m *Member) planAsSingle(now units.Instant, r ramp.Ramp, in *Input, random 
 	default:
 		until = m.needs[m.layer].Stay.From.Times(1 / selector.Share)
 		pads, queue = max(video, until.Times(1/ramp.Margin)), queue-shallow+ramp.LeastQueue+time.Millisecond
+		r = m.inStep(now, r, from)
 	}
 	m.part = part{number: r.Number, video: video, weight: 1}
 	m.sweep.Begin(r, video, from, pads, until, queue)
