@@ -15,6 +15,7 @@ security:
 tags:
   - {name: sessions, description: Publishing by WHIP and watching by WHEP.}
   - {name: cameras, description: "Lists, stills and recordings."}
+  - {name: people, description: "Signing in, and links. An ID token of the relay's --oidc-issuer is taken wherever a token is."}
   - {name: operators, description: These need a token with `operate`.}
   - {name: health, description: These need no token.}
 
@@ -130,6 +131,30 @@ paths:
         4XX: {$ref: "#/components/responses/Refused"}
         5XX: {$ref: "#/components/responses/Unavailable"}
 
+  /api/signin:
+    get:
+      operationId: describeSignIn
+      summary: Learn where a page signs in
+      description: 501 without --oidc-issuer. 503 if the relay has not been able to read the provider since it started; it waits 3 s for that at most.
+      tags: [people]
+      security: []
+      responses:
+        "200":
+          description: A public client of OpenID Connect, which uses PKCE.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignIn"}}}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/me:
+    get:
+      operationId: describeHolder
+      summary: Learn what the relay makes of a token
+      description: A token has 20 KB at most, and a person's name 256 bytes. 403 is for a person with no name, or in no group that has rights.
+      tags: [people]
+      responses:
+        "200":
+          description: Its holder.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
   /api/relays:
     get:
       operationId: listRelays
@@ -479,6 +504,27 @@ components:
       content: {video/mp4: {}}
 
   schemas:
+    SignIn:
+      type: object
+      required: [issuer, client_id, scope, authorization_endpoint, token_endpoint]
+      properties:
+        issuer: {type: string}
+        client_id: {type: string}
+        scope: {type: string}
+        authorization_endpoint: {type: string}
+        token_endpoint: {type: string}
+        revocation_endpoint: {type: string}
+    Holder:
+      type: object
+      required: [name, id]
+      properties:
+        name: {type: string, description: By which the holder is listed and revoked.}
+        id: {type: string, description: The token's. All the tokens of one sign-in have the same.}
+        expires: {type: string, format: date-time}
+        groups: {type: array, items: {type: string}, description: Those of a person that have rights here.}
+        watch: {type: array, items: {type: string}}
+        publish: {type: array, items: {type: string}}
+        operate: {type: boolean}
     CameraName: {type: string, pattern: '^[\w-]{1,64}$'}
     Basis: {type: string, enum: [capture, arrival, recorded], description: What ages and times are measured from.}
     Layer: {type: integer, minimum: -1, maximum: 2}

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/send/feed"
 	"github.com/steadycast/steadycast/internal/send/wayback"
+	"github.com/steadycast/steadycast/internal/server/signin"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
@@ -52,6 +53,10 @@ type Config struct {
 	// tokens are then only as safe as the network. Turn it on behind a proxy on another machine that adds HTTPS, or in a
 	// network that you trust. See journal/proved-connections.md.
 	PlainHTTP bool `group:"Access" env:"PLAIN_HTTP" name:"plain-http" help:"Take and send tokens over plain HTTP between machines, as from a proxy that adds HTTPS. They are then only as safe as that network."`
+
+	// SignIn spares people pasting tokens, which has no figure. It is off because only the operator has a provider.
+	// Give every relay the same. See journal/signing-in.md.
+	SignIn signin.Config `embed:"" group:"Signing in"`
 
 	Secret token.Secret `group:"Cluster" env:"SECRET" placeholder:"TEXT" help:"What the cluster's relays know each other by, from: steadycast token secret."`
 	// OtherSecret lets the secret be changed with no split, which has no figure. It is off because whoever has either is let in.
@@ -179,6 +184,10 @@ func (c Config) validate() error {
 		return mistake("an edge needs a --state-dir, to know what is revoked if it starts while its link is down")
 	case len(c.Upstream) > 0 && c.Zone != "":
 		return mistake("an edge is in none of the cluster's zones; leave out --zone")
+	case c.SignIn.Issuer != "" && c.Open:
+		return mistake("--open would let in those whom --oidc-issuer keeps out; give --keys instead")
+	case c.SignIn.Issuer != "" && len(c.Upstream) > 0:
+		return mistake("an edge is not trusted with sign-ins, which the cluster takes too; leave out --oidc-issuer, and make tokens with --at")
 	case c.Capacity < 0:
 		return mistake("--capacity is %d; give a number of viewers", c.Capacity)
 	case c.HistoryMB < 0 || c.HistoryMB > mostHistoryMB:
@@ -199,6 +208,9 @@ func (c Config) validate() error {
 		return mistake("--other-secret: %w", c.OtherSecret.Validate())
 	case c.clustered() && c.nameless():
 		return mistake("a relay in a cluster needs a name that others can reach it by; give --url, such as https://relay-1.example.com")
+	}
+	if err := c.SignIn.Validate(); err != nil {
+		return mistake("%w", err)
 	}
 	if _, err := placement.ParseZone(c.Zone); err != nil {
 		return mistake("--zone: %w", err)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,13 +13,15 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server/signin"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // door decides who may do what.
 type door struct {
-	keys   keySources // nil if the relay runs open
+	keys   keySources       // nil if the relay runs open
+	people *signin.Provider // nil if nobody signs in
 	secret token.Secrets
 	// plainHTTP says that tokens may have crossed a network unencrypted.
 	plainHTTP bool
@@ -60,7 +63,7 @@ func (s *Server) openDoor() error {
 	if len(s.door.keys.current()) == 0 {
 		return mistake("--keys: %s has no key, so nobody could be admitted; make one with: steadycast token keygen", s.door.keys[0].paths[0])
 	}
-	return nil
+	return openSignIn(s)
 }
 
 // bearer returns a request's token. Some cameras have no setting but a URL.
@@ -98,7 +101,7 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	if no != nil {
 		return token.Pass{}, no
 	}
-	pass, err := d.verify(text, time.Now())
+	pass, err := d.identify(r.Context(), text)
 	if err == token.ErrMissing && d.edge != "" {
 		err = fmt.Errorf("%w; %s%s", err, token.ThisIsTheEdge, d.edge)
 	}
@@ -107,9 +110,29 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 		err = token.ErrRevoked
 	}
 	if err != nil {
-		return pass, refuse(http.StatusUnauthorized, "%v", err)
+		return pass, refuse(statusOf(err), "%v", err)
 	}
 	return pass, nil
+}
+
+// identify returns the Pass of a token or of a sign-in. An issuer may make both, with one key.
+func (d *door) identify(ctx context.Context, text string) (token.Pass, error) {
+	pass, err := d.verify(text, time.Now())
+	if pass.Grant.Empty() && d.people.MayHaveMade(text) {
+		return d.people.Check(ctx, text)
+	}
+	return pass, err
+}
+
+// statusOf returns that of a refusal at the door. With 503, a client tries again and elsewhere.
+func statusOf(err error) int {
+	switch {
+	case errors.Is(err, signin.ErrUnreached):
+		return http.StatusServiceUnavailable
+	case errors.Is(err, signin.ErrNoRights):
+		return http.StatusForbidden
+	}
+	return http.StatusUnauthorized
 }
 
 func (d *door) verify(text string, now time.Time) (token.Pass, error) {
@@ -151,6 +174,9 @@ func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *proble
 		return pass, no
 	}
 	if want.Role == session.Watch && !pass.MayWatch(want.Camera) || want.Role == session.Publish && !pass.MayPublish(want.Camera) {
+		if pass.Person != nil {
+			return pass, refuse(http.StatusForbidden, "none of your groups may %s %s", verb(want.Role), want.Camera)
+		}
 		return pass, refuse(http.StatusForbidden, "this token may not %[1]s %[2]s; ask for one made with --%[1]s %[2]s", verb(want.Role), want.Camera)
 	}
 	return pass, nil
@@ -167,6 +193,8 @@ func (d *door) lapsed(pass token.Pass, now time.Time) error {
 		return token.ErrExpired
 	case d.revoked.Load().Revokes(pass):
 		return token.ErrRevoked
+	case pass.Person != nil:
+		return d.people.Lapsed(pass)
 	case pass.KeyID != "" && !d.keys.current().Has(pass.KeyID):
 		return fmt.Errorf("key %s, which signed the token, has been withdrawn", pass.KeyID)
 	default:

@@ -177,6 +177,8 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	e, hook := &examiner{T: t, spec: spec, router: testkit.Must(gorillamux.NewRouter(spec))}, f.receiver()
 	c := hook.Config
 	c.MaxDelay = 3 * time.Second
+	provider := f.provider()
+	c.SignIn = provider.config
 	f.plainHTTP, c.BusListen, c.Zone, c.Store, c.StateDir = true, "127.0.0.1:0", "eu/a", t.TempDir(), t.TempDir()
 	if err := os.CopyFS(c.Store, os.DirFS("../archive/testdata/v1")); err != nil {
 		t.Fatal(err)
@@ -205,6 +207,9 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	e.until("entries", "GET", r.url+"/api/revocations", all, "")
 	e.until(`"confirmed":true`, "POST", r.url+"/api/revocations", all, `{"kind": "name", "id": "bo"}`, "Content-Type", "application/json")
 	e.until(`"confirmed":true`, "GET", r.url+"/api/revocations/check?kind=name&id=bo", all, "")
+
+	e.until("token_endpoint", "GET", r.url+"/api/signin", "", "")
+	e.until("turbines", "GET", r.url+"/api/me", provider.signIn("ada", "turbines"), "")
 
 	const clip = "/api/recordings/drone-1/clip?from=2027-01-08T23:59:46.5Z&to=2027-01-10T00:00:00Z"
 	for path, text := range map[string]string{

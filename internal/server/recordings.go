@@ -41,7 +41,7 @@ func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *htt
 		if err != nil {
 			return refuse(http.StatusBadRequest, "%v", err)
 		}
-		span, err := pass.Opens()
+		span, err := pass.OpensOf(camera)
 		if err != nil {
 			return refuse(http.StatusForbidden, "%v", err)
 		}
@@ -84,8 +84,7 @@ func (s *Server) recordedCameras(w http.ResponseWriter, r *http.Request) *proble
 	if s.recordings == nil {
 		return noStore
 	}
-	span, err := pass.Opens()
-	if err != nil {
+	if _, err := pass.Opens(); err == token.ErrUndated {
 		return refuse(http.StatusForbidden, "%v", err)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*requestLimit)
@@ -101,10 +100,10 @@ func (s *Server) recordedCameras(w http.ResponseWriter, r *http.Request) *proble
 	query, answer := r.URL.Query(), map[string]any{}
 	find, after := strings.ToLower(query.Get("find")), query.Get("after")
 	names = slices.DeleteFunc(names, func(name string) bool {
-		return name <= after || token.CheckCamera(name) != nil || !strings.Contains(strings.ToLower(name), find) || !pass.MayWatch(name)
+		return name <= after || !strings.Contains(strings.ToLower(name), find) || !opensSome(pass, name)
 	})
 	limit, _ := strconv.Atoi(query.Get("limit"))
-	names, more, err := s.recordings.recordedIn(ctx, archive.Window(span), names, limit)
+	names, more, err := s.recordings.recordedIn(ctx, pass, names, limit)
 	if err != nil {
 		return s.explainStore(w, r, err)
 	}

@@ -114,7 +114,7 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 		}
 		q.Rate = room.Likely()
 	}
-	body, no := s.boundStills(entitled.pass, admitted).fetch(ctx, q, func() (stillBody, *problem) { return s.fetchStill(ctx, q, false) })
+	body, no := s.boundStills(entitled.pass, camera, admitted).fetch(ctx, q, func() (stillBody, *problem) { return s.fetchStill(ctx, q, false) })
 	if no != nil {
 		return no
 	}

@@ -19,15 +19,16 @@ const newerPatience, newerEvery = stillPatience / 2, time.Second
 // those that its holder could have watched live, and those that it opens as recordings.
 type stillBound struct {
 	pass     token.Pass
+	camera   string
 	liveFrom time.Time
 }
 
 // boundStills takes the time since which the holder is known to have been let in, which may be now.
-func (s *stills) boundStills(pass token.Pass, admitted time.Time) stillBound {
+func (s *stills) boundStills(pass token.Pass, camera string, admitted time.Time) stillBound {
 	if pass.Issued.Unix() > 0 && pass.Issued.Before(admitted) {
 		admitted = pass.Issued
 	}
-	return stillBound{pass, admitted.Add(-max(media.Deadline, s.config.MaxDelay))} // so old a frame is still shown
+	return stillBound{pass, camera, admitted.Add(-max(media.Deadline, s.config.MaxDelay))} // so old a frame is still shown
 }
 
 // fetch passes on a still that is within bounds. A camera's newest may be older than a new token, as a keyframe or
@@ -50,7 +51,7 @@ func (b stillBound) allows(d still.Description) bool {
 	if d.AgeMs == 0 { // the camera's relay is yet to be upgraded, so there is only the camera's clock
 		filmed = d.Time
 	}
-	span, err := b.pass.Opens()
+	span, err := b.pass.OpensOf(b.camera)
 	return !filmed.Before(b.liveFrom) || err == nil && span.Has(filmed)
 }
 

@@ -2,7 +2,7 @@
 
 import { pressesButton } from './player.js';
 import { pointAt } from './links.js';
-import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, settings, token, writeHash } from './page.js';
+import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, renewals, settings, token, writeHash } from './page.js';
 import { showTelemetry } from './player/telemetry.js';
 import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
@@ -28,6 +28,7 @@ const thrift = new Thrift();
 let lastUsed = []; // the relays of the last picture that moved
 
 loading.addEventListener('change', () => loading.outdated && location.reload());
+renewals.addEventListener('change', () => players.forEach((player) => { player.token = token; }));
 
 const sought = () => byId('filter').value.trim();
 const matches = (name) => name.toLowerCase().includes(sought().toLowerCase());

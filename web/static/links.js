@@ -1,7 +1,7 @@
 // @ts-check
 // Links between the pages. People copy and share them, so none holds the token, and yet each opens signed in.
 
-import { settings, signIn, token } from './page.js';
+import { handOver, settings, signedIn, signIn, token } from './page.js';
 
 /** Names this tab in its links. The name is of no use outside this browser, or once the tab is closed. */
 const tab = crypto.getRandomValues(new BigUint64Array(1))[0].toString(36);
@@ -23,7 +23,8 @@ if (opener) tabs.postMessage({ ask: opener });
  */
 export function pointAt(link, page, camera) {
   const address = (/** @type {Record<string, string>} */ rest) => `${page}#${new URLSearchParams({ camera, ...token && rest })}`;
-  link.href = address({ tab });
+  link.href = address(signedIn ? handOver() : { tab });
+  if (signedIn) return;
   // A click may lead to another relay, whose tabs cannot ask this one. So the link has the token while the browser follows it.
   link.onclick = link.onauxclick = ({ button }) => {
     if (button > 1) return; // the menu, which can copy it

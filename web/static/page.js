@@ -61,12 +61,54 @@ function takeToken() {
 const tokenIn = (text) => /[#?&]token=([^&#>]*)/.exec(text)?.[1] ?? text;
 
 // Mail and chat put quotes around a token, and invisible characters or line breaks in it. None is ever part of one.
-export const token = tokenIn(takeToken().replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, ''));
+export let token = tokenIn(takeToken().replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, ''));
 
 // A browser loads nothing for a link that differs only after the #, such as one with a new token.
 addEventListener('hashchange', () => location.reload());
 
 let ownHash = location.hash;
+
+/** Fires `change` when a renewal has replaced the token. */
+export const renewals = new EventTarget();
+
+function hasSignedIn() {
+  try {
+    return localStorage.getItem('steadycast-signin') !== null;
+  } catch { return false; } // storage may be blocked
+}
+
+/** Whether the token is that of a sign-in at the provider. One that a link has brought comes first. */
+export const signedIn = !token && hasSignedIn();
+
+if (signedIn) {
+  // A relay that has died or been upgraded since it served this page has no such file.
+  const { follow } = await import('./signin/session.js').catch(() => new Promise(() => setTimeout(() => location.reload(), 1000)));
+  await follow((next) => {
+    if (next === token) return;
+    token = next;
+    renewals.dispatchEvent(new Event('change'));
+  });
+}
+
+/** Returns what signs in another of our pages, in its address. A sign-in is not handed over: another relay's page gets its own. */
+export const handOver = () => (signedIn ? { signin: '1' } : { ...token && { token } });
+
+/** Returns the address that signs in at the provider, and comes back to this place. With `afresh`, the provider asks who it is. */
+export function signInAddress({ at = '.', afresh = false } = {}) {
+  const place = readSettings();
+  place.delete('signin');
+  const next = `${location.pathname.split('/').at(-1) || './'}#${place}`;
+  return `${at}/signin#${new URLSearchParams({ next, ...afresh && { afresh } })}`;
+}
+
+if (!token && settings.has('signin')) location.replace(signInAddress());
+
+/** Loads what no picture needs. */
+function loadExtras() {
+  if (signedIn) import('./signin/account.js').catch(() => {}); // renewals go on without it
+}
+
+addEventListener('frame', loadExtras, { capture: true, once: true });
 
 /** Puts a hash in the address, unless a link has been opened there. That is known at once, and `hashchange` comes later. */
 export function writeHash(hash) {
@@ -152,7 +194,7 @@ export async function listCameras(query, show) {
   };
   near = await api(path);
   allowed = near.also_allowed;
-  if (near.may_watch === false) throw Object.assign(new Error('this token may not watch any camera; ask for one made with --watch'), { status: 403 });
+  if (near.may_watch === false) throw Object.assign(new Error(signedIn ? 'none of your groups may watch any camera' : 'this token may not watch any camera; ask for one made with --watch'), { status: 403 });
   for (const relay of beyond.keys()) if (!near.unreached?.includes(relay)) beyond.delete(relay);
   merge();
   const askFurther = async (rest) => {
@@ -170,24 +212,47 @@ export async function listCameras(query, show) {
 
 const SIGN_IN = 'To sign in, open the link that you were sent, or paste your token here.';
 
-/** Calls refresh for ever, and shows in #notice what it throws. It stops for a bad token. */
+/** Calls refresh for ever, and shows in #notice what it throws. It stops for a bad token, until that is renewed. */
 export async function poll(interval, refresh) {
   const notice = byId('notice');
-  for (;;) {
+  for (let round = 0; ; round++) {
+    const shown = token;
     try {
       await refresh();
       notice.hidden = true;
     } catch (error) {
+      if (shown !== token) continue;
       notice.hidden = false;
       const [said, plain] = [error.message, plainly(error.message)].map((text) => text.replace(/^./, (first) => first.toUpperCase()));
       notice.textContent = error.status === 401 && !token ? SIGN_IN : plain;
-      if (token && plain !== said) notice.append(el('details', {}, el('summary', {}, 'For whoever makes the tokens'), said));
+      if (signedIn && error.status === 401) notice.textContent = /revoked/.test(said) ? 'Your sign-in has been revoked.' : `Your sign-in has ended. ${said.split(';')[0]}.`;
+      else if (token && plain !== said) notice.append(el('details', {}, el('summary', {}, 'For whoever makes the tokens'), said));
       if (error.status === 401 || error.status === 403) {
         if (document.fullscreenElement) document.exitFullscreen(); // all else is inert meanwhile
-        return notice.append(tokenForm());
+        notice.append(tokenForm());
+        offerProvider(notice, { afresh: signedIn && !/expired/.test(said) });
+        loadExtras();
+        await new Promise((resolve) => renewals.addEventListener('change', resolve, { once: true }));
+        continue;
       }
     }
+    if (round > 1 || !document.querySelector('steadycast-player')) loadExtras(); // no picture may ever come
     await new Promise((resolve) => setTimeout(resolve, notice.hidden ? interval : Math.min(interval, 1000)));
+  }
+}
+
+/** Adds the provider to the ways of signing in, if the relays have one. */
+async function offerProvider(notice, { afresh }) {
+  const form = notice.querySelector('form');
+  for (let tried = 0; form.isConnected; await new Promise((resolve) => setTimeout(resolve, 1000))) {
+    const relay = ['.', ...relays][tried++ % (relays.length + 1)];
+    const { status } = await fetch(`${relay}/api/signin`, { signal: AbortSignal.timeout(4000) }).catch(() => ({}));
+    if (status === 404 || status === 501) return;
+    if (status !== 200 && status !== 503) continue; // the page that signs in says what is wrong with the provider
+    if (!token) notice.firstChild.textContent = 'Sign in to see your cameras.';
+    form.querySelector('button').textContent = 'Use it';
+    form.querySelector('input').placeholder = 'Or paste a token';
+    return form.before(el('a', { id: 'sign-in', className: 'primary', href: signInAddress({ at: relay, afresh }) }, 'Sign in'));
   }
 }
 

@@ -26,7 +26,11 @@ func Inspect(text string) (Pass, error) {
 	if err != nil {
 		return Pass{}, ErrMalformed
 	}
-	return describe(text, c), nil
+	pass := describe(text, c)
+	if id, ok := signInID(text); ok {
+		pass.ID = id
+	}
+	return pass, nil
 }
 
 func unverified(pasted string) (text string, c jwt.RegisteredClaims, err error) {

@@ -20,9 +20,38 @@ var (
 	ErrRecordings = errors.New(`the token's "steadycast_recordings" must be "all", or {"from": SECONDS} with perhaps a later "to", in seconds since 1970`)
 )
 
-// Opens returns the time of which p opens recordings. That is what it was granted, or else all since it was made.
+// ErrNoGroupOpens is why a person opens no recording of a camera.
+var ErrNoGroupOpens = errors.New("none of your groups may open this camera's recordings")
+
+// Opening is a time of which the recordings of some cameras may be opened.
+type Opening struct {
+	Cameras []string // patterns
+	From    time.Time
+}
+
+func (p *Person) opens(camera string) (span Span, err error) {
+	err = ErrNoGroupOpens
+	for _, o := range p.Openings {
+		if matches(o.Cameras, camera) && (err != nil || o.From.Before(span.From)) {
+			span, err = Span{From: o.From}, nil
+		}
+	}
+	return span, err
+}
+
+// OpensOf is Opens for one camera that p may watch.
+func (p Pass) OpensOf(camera string) (Span, error) {
+	if p.Person != nil {
+		return p.Person.opens(camera)
+	}
+	return p.Opens()
+}
+
+// Opens returns the time of which a token opens recordings. That is what it was granted, or else all since it was made.
 func (p Pass) Opens() (Span, error) {
 	switch {
+	case p.Person != nil: // only OpensOf can say
+		return Span{}, ErrNoGroupOpens
 	case p.Recordings != nil:
 		return *p.Recordings, nil
 	case p.Issued.Unix() <= 0: // an issuer's unset field may come out as 0

@@ -50,7 +50,7 @@ func (s *Signer) PublicPEM() []byte {
 
 // Sign returns a token that gives the grant to subject until it expires.
 func (s *Signer) Sign(subject string, grant Grant, expires time.Time) (string, error) {
-	if err := grant.validate(); err != nil {
+	if err := grant.Validate(); err != nil {
 		return "", err
 	}
 	text, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{

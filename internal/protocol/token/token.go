@@ -40,6 +40,9 @@ type Grant struct {
 // Everything is what a relay that runs open grants to anybody.
 var Everything = Grant{Watch: []string{"*"}, Publish: []string{"*"}, Operate: true, Recordings: &Span{}}
 
+// Empty reports whether g allows nothing.
+func (g Grant) Empty() bool { return len(g.Watch)+len(g.Publish) == 0 && !g.Operate }
+
 // MayWatch reports whether g allows watching the camera.
 func (g Grant) MayWatch(camera string) bool { return g.Edge == "" && matches(g.Watch, camera) }
 
@@ -53,7 +56,8 @@ func matches(patterns []string, camera string) bool {
 	})
 }
 
-func (g Grant) validate() error {
+// Validate returns an error for a Grant that no token should have.
+func (g Grant) Validate() error {
 	for _, pattern := range slices.Concat(g.Watch, g.Publish) {
 		if _, err := path.Match(pattern, ""); err != nil || !cameraPattern.MatchString(pattern) {
 			return fmt.Errorf("%q is no camera pattern; write a name, or one with wildcards such as turbine-*", pattern)
@@ -87,6 +91,15 @@ type Pass struct {
 	// BadRank says that it has a "rank" which is no whole number in Rank's range, and so counts as 0.
 	// A firm's own issuer may mean something else by that claim.
 	BadRank bool
+	// Person is set if its holder has signed in, and so has the rights of their groups.
+	Person *Person
+}
+
+// Person is what a Pass has beyond its Grant when that comes from groups.
+type Person struct {
+	Groups []string // those that the relay knows
+	// Openings stand in for Grant.Recordings, since each group opens its own time of its own cameras.
+	Openings []Opening
 }
 
 type claims struct {

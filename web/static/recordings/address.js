@@ -3,7 +3,7 @@
 
 import { settings, writeHash } from '../page.js';
 
-/** @typedef {{camera: string, time?: number, take?: string, from?: number, to?: number, token?: string}} Place */
+/** @typedef {{camera: string, time?: number, take?: string, from?: number, to?: number, token?: string, signin?: string}} Place */
 
 // Safari allows 100 changes of the address in 10 s.
 const REST = 120;

@@ -2,7 +2,7 @@
 // The page of recordings. It has no live picture, so it can be taken for none, and its downloads crowd out none.
 
 import { pointAt } from '../links.js';
-import { api, el, learnAllRelays, poll, settings, token } from '../page.js';
+import { api, el, handOver, learnAllRelays, poll, settings } from '../page.js';
 import { Magnifier } from '../player/review/magnifier.js';
 import { showTelemetry } from '../player/telemetry.js';
 import { address, bookmark, timeIn } from './address.js';
@@ -79,7 +79,7 @@ function offerTakes(takes) {
  */
 async function leaveFor(page, place) {
   // Without the ?, a browser would load nothing for another camera of this page.
-  location.assign(new URL(`${page}?${address({ ...place, token })}`, await livingRelay().then((relay) => `${relay}/`, () => location.href)));
+  location.assign(new URL(`${page}?${address({ ...place, ...handOver() })}`, await livingRelay().then((relay) => `${relay}/`, () => location.href)));
 }
 
 async function goToNewest() {

@@ -1,0 +1,73 @@
+package signin
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/goccy/go-yaml"
+
+	"github.com/steadycast/steadycast/internal/protocol/token"
+)
+
+// Groups says what each of the provider's groups may do.
+type Groups map[string]Group
+
+// Group is one entry of the file.
+type Group struct {
+	Watch   []string `yaml:"watch"`
+	Publish []string `yaml:"publish"`
+	Operate bool     `yaml:"operate"`
+	// Recordings is how far back it opens those of what it may watch: "all", a length or a time. Empty is not at all.
+	Recordings string `yaml:"recordings"`
+}
+
+// ParseGroups reads the file. A blank one gives nobody any right.
+func ParseGroups(text []byte) (Groups, error) {
+	var groups Groups
+	if err := yaml.UnmarshalWithOptions(text, &groups, yaml.DisallowUnknownField()); err != nil {
+		return nil, fmt.Errorf(`%s; write each group as in "inspectors: {watch: [turbine-*], recordings: 720h}"`, yaml.FormatError(err, false, false))
+	}
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		if err := groups[name].validate(); err != nil {
+			return nil, fmt.Errorf("the group %q: %w", name, err)
+		}
+	}
+	return groups, nil
+}
+
+func (g Group) grant() token.Grant {
+	return token.Grant{Watch: g.Watch, Publish: g.Publish, Operate: g.Operate}
+}
+
+func (g Group) validate() error {
+	switch span, err := token.ParseSpan(g.Recordings, time.Now()); {
+	case g.grant().Empty():
+		return errors.New("it may do nothing; give it watch, publish or operate")
+	case g.Recordings != "" && (err != nil || !span.To.IsZero()):
+		return fmt.Errorf("recordings is %.70q; write all, a length such as 720h, or a time such as 2027-01-08T10:00:00Z", g.Recordings)
+	case g.Recordings != "" && len(g.Watch) == 0:
+		return errors.New("it opens the recordings of the cameras that it may watch, and has none; give it watch")
+	}
+	return g.grant().Validate()
+}
+
+// Entitle gives a Pass all that any of some groups may do at a time. Groups that the file lacks are passed over.
+func (gs Groups) Entitle(pass token.Pass, groups []string, now time.Time) token.Pass {
+	pass.Grant, pass.Person = token.Grant{}, &token.Person{}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(groups))) {
+		g, known := gs[name]
+		if !known {
+			continue
+		}
+		pass.Person.Groups = append(pass.Person.Groups, name)
+		pass.Watch, pass.Publish = append(pass.Watch, g.Watch...), append(pass.Publish, g.Publish...)
+		pass.Operate = pass.Operate || g.Operate
+		if span, err := token.ParseSpan(g.Recordings, now); err == nil {
+			pass.Person.Openings = append(pass.Person.Openings, token.Opening{Cameras: g.Watch, From: span.From})
+		}
+	}
+	return pass
+}
