@@ -40,6 +40,18 @@ keys: /etc/steadycast/steadycast.pub
 # adds HTTPS. They are then only as safe as that network.
 #plain-http: true
 
+### Signing in
+
+# Let people sign in to the pages by OpenID Connect, as a public client. See docs/signing-in.md.
+#oidc-issuer: https://login.example.com
+#oidc-client-id: steadycast-pages
+# What each of the provider's groups may do. A change applies within two seconds.
+#oidc-groups: /etc/steadycast/groups.yaml
+# Only if the provider needs other scopes, or has names or groups in other claims.
+#oidc-scope: openid email offline_access groups
+#oidc-name-claim: email
+#oidc-groups-claim: groups
+
 ### Cluster
 
 # From `steadycast token secret`, and the same on all relays. Whoever has it can

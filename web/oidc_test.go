@@ -193,11 +193,11 @@ func TestASignInAndItsRenewalsOutliveRelaysAndNeverStopThePicture(t *testing.T) 
 	testkit.Poll{Every: 200 * time.Millisecond, Patience: patience}.Until(t, "the first token expires", func() bool {
 		return status(t, "GET", w.url+"/api/me", first, "") == http.StatusUnauthorized
 	})
-	b.await(`movingHeight()`)
+	b.await(`movingHeight() && (globalThis.serving = players()[0].state.relay)`)
 
 	b.run(`globalThis.holding = true`)
-	b.await(`globalThis.release && movingHeight()`)
-	serving, second := eval[string](b, `players()[0].state.relay`), eval[string](b, storedToken)
+	b.await(`globalThis.release`)
+	serving, second := eval[string](b, `serving`), eval[string](b, storedToken)
 	w.kill(cmp.Or(map[string]string{w.url: w.relays[1].url}[serving], serving))
 	b.run(`holding = false; release()`)
 	testkit.Poll{Every: 200 * time.Millisecond, Patience: patience}.Until(t, "the second token expires", func() bool {
