@@ -26,7 +26,7 @@ type surveyCommand struct {
 	Kinds   []string    `arg:"" optional:"" name:"kind" help:"Populations, such as links, or kinds, such as links/far. By default links, crowds, faults and cameras."`
 	Seeds   sweep.Seeds `default:"1-40" help:"Make up a case of each kind for each of these."`
 	Policy  string      `default:"steadycast" help:"What chooses layers, as for sim."`
-	Against string      `placeholder:"OTHER" xor:"against" help:"Compare, on the same cases, with another policy, the path of another steadycast, an earlier survey.json, or chance: the same design with other luck."`
+	Against string      `placeholder:"OTHER" xor:"against" help:"Compare, on the same cases, with another policy, the path of another steadycast, an earlier survey.json, chance (the same design with other luck) or detail (the same with 15 frames a second on the lower layers)."`
 	Out     string      `placeholder:"DIR" help:"Where to write survey.html, survey.json and each case's scenario."`
 	Workers int         `placeholder:"N" help:"The most cores to use. The result is the same with any number."`
 	// List and Print are off because they run nothing, and have no gain to measure. Turn them on to find a kind's
@@ -119,6 +119,8 @@ func (c *surveyCommand) contenders() ([]survey.Contender, error) {
 	switch {
 	case c.Tighten || c.Against == "chance":
 		theirs = survey.Chance("chance", options)
+	case c.Against == "detail":
+		theirs = survey.Detail("detail", options)
 	case c.Against == "":
 		return []survey.Contender{ours}, nil
 	case filepath.Ext(c.Against) == ".json":

@@ -20,6 +20,7 @@ func TestGoodPictureTime(t *testing.T) {
 	// Each run lasts 102 s, of which the first 2 are left out.
 	const rise = "capacity: 2Mbps, steps: [{at: 50s, capacity: 6Mbps}]"
 	const fall = "capacity: 6Mbps, steps: [{at: 50s, capacity: 2Mbps}]"
+	const halved = "keep_every: [2, 2, 1]"
 	for _, tc := range []struct {
 		rule                   string
 		script                 script
@@ -30,6 +31,9 @@ func TestGoodPictureTime(t *testing.T) {
 		{"base is good for the first 30 s", script{layers: plan{0: low}}, 0.28, 0, 2},
 		{"a freeze costs its whole gap", script{layers: plan{50 * s: none, 51*s - frameTime: top}}, 0.99, 0.01, 2},
 		{"a missed frame costs its time", script{layers: plan{50 * s: none, 50*s + frameTime: top}}, 0.9996, 0, 2},
+		{"a picture that its layer leaves out is not missed", script{camera: halved, layers: plan{0: low, 10 * s: mid, 20 * s: top}}, 1, 0, 2},
+		{"a missed frame of such a layer costs both", script{camera: halved, link: "capacity: 2Mbps", layers: plan{0: mid, 50 * s: none, 50*s + frameTime: mid}}, 0.9992, 0, 2},
+		{"one of the layer above it costs as before", script{camera: halved, layers: plan{50 * s: none, 50*s + frameTime: top}}, 0.9996, 0, 2},
 		{"a relay's death excuses nothing", killed(2 * s), 0.98, 0.02, 2},
 		{"a higher target is owed after 30 s", script{link: rise, layers: plan{0: mid}}, 0.78, 0, 2},
 		{"a forbidden layer is bad once steady", script{link: fall}, 76.0 / 98, 0, 4},

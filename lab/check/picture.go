@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"sort"
 	"time"
 )
@@ -107,11 +108,16 @@ func (v *viewer) bridge(w *watch, before, after *run, faults *faults) {
 	}
 	v.show(w, before.layer, gap.Span)
 	if after != nil {
-		frameTime := w.camera.FrameTime()
-		if skipped := (after.first.captured - before.last.captured - frameTime).Round(frameTime); skipped > 0 {
+		if skipped := w.camera.skipped(before, after); skipped > 0 {
 			v.misses = append(v.misses, miss{gap.From, skipped})
 		}
 	}
+}
+
+// skipped returns how much video is missing between two runs. A picture that the slower of their layers leaves out is not missing.
+func (c *camera) skipped(before, after *run) time.Duration {
+	step := max(c.LayerTime(before.layer), c.LayerTime(after.layer))
+	return (after.first.captured - before.last.captured - step).Round(c.FrameTime())
 }
 
 // gapLimit returns how long a gap may be: 200 ms, or where no sender could
@@ -131,7 +137,7 @@ func (v *viewer) gapLimit(gap *freeze, faults *faults) time.Duration {
 		from, to := max(f.From, left), min(f.To, gap.To)
 		stalled.addIf(from < to && v.meets(f, max(from, gap.From)), Span{from, to})
 	}
-	least := camera.FrameTime() + stalled.length()
+	least := camera.LayerTime(cmp.Or(gap.after, gap.before).layer) + stalled.length()
 	if r := gap.after; r != nil && !v.forbidden[r.layer].has(gap.To) && v.feasible.has(gap.To) {
 		size, best := r.first.bytes(), v.offerAt(gap.watch, gap.To)
 		least += best.up.crossing(size) + best.down.crossing(size)

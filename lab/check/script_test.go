@@ -151,6 +151,9 @@ func (sc script) play(resolved *scenario.Scenario) *events {
 			if sc.hops.at(at+toViewer, 0) != camera {
 				layer = none
 			}
+			if layer != none && int(stamp(at))%resolved.Cameras[camera].Stride(layer) != 0 {
+				continue
+			}
 			fresh := at == join || last != [3]int{camera, layer, relay}
 			if last = [3]int{camera, layer, relay}; layer == none {
 				continue
@@ -172,6 +175,7 @@ func (sc script) judge(t *testing.T) *check.Result {
 	if sc.damage != nil {
 		sc.damage(e)
 	}
+	e.captures = slices.DeleteFunc(e.captures, func(c record.Capture) bool { return int(c.Stamp)%resolved.Cameras[c.Camera].Stride(c.Layer) != 0 })
 	checker := check.New(resolved)
 	var all []timed
 	all = schedule(all, e.captures, func(e record.Capture) time.Duration { return e.At }, checker.Capture)

@@ -94,8 +94,8 @@ func (v *viewer) meets(f Fault, t time.Duration) bool {
 // plannedMove reports whether a change of relay left no gap in the frames, and had no fault on the path.
 func (v *viewer) plannedMove(before, after *run, faults *faults) bool {
 	w, gap := &v.watches[after.watch], Span{before.last.delivered, after.first.delivered}
-	frameTime := w.camera.FrameTime()
-	if !v.seamless(before, after) || (after.first.captured-before.last.captured).Round(frameTime) != frameTime {
+	later := (after.first.captured - before.last.captured).Round(w.camera.FrameTime()) > 0
+	if !v.seamless(before, after) || !later || w.camera.skipped(before, after) > 0 {
 		return false
 	}
 	_, caused := v.causeOf(gap, w, faults)

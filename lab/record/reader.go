@@ -78,6 +78,9 @@ func validate(s *scenario.Scenario) error {
 		if slices.ContainsFunc(slices.Concat(c.Paths()...), stray) || len(c.Layers) < 1 || len(c.Layers) > 3 || c.FPS < 0.01 || c.FPS > 1000 {
 			return fmt.Errorf("camera %q has an impossible path, layers or frame rate", c.Name)
 		}
+		if slices.ContainsFunc(c.KeepEvery, func(n int) bool { return n < 1 || n > scenario.MaxStride }) {
+			return fmt.Errorf("camera %q has an impossible keep_every", c.Name)
+		}
 	}
 	unknown := func(w scenario.Watch) bool { return w.Camera < 0 || w.Camera >= len(s.Cameras) }
 	for _, v := range s.Viewers {

@@ -92,7 +92,7 @@ func (r *resolver) nat(nearest []int) string {
 }
 
 func (r *resolver) cameras(group node) {
-	group.keys("name", "count", "path", "layers", "fps", "encoder", "scene", "frame_spread", "keyframe_ratio", "keyframe_every",
+	group.keys("name", "count", "path", "layers", "fps", "keep_every", "encoder", "scene", "frame_spread", "keyframe_ratio", "keyframe_every",
 		"keyframes_on_request", "encode_delay", "still", "declares_layers", "all_layers", "clock", "in", "paths", "metered")
 	s, in := r.Scenario, r.home(group)
 	count := r.members(group)
@@ -113,6 +113,7 @@ func (r *resolver) cameras(group node) {
 			DeclaresLayers:     group.get("declares_layers").boolean(false),
 			AllLayers:          group.get("all_layers").boolean(false),
 		}
+		camera.KeepEvery = stridesOf(group.get("keep_every"), len(camera.Layers))
 		camera.useEncoder(group, s.Duration)
 		s.Cameras = append(s.Cameras, camera)
 	}
@@ -130,6 +131,18 @@ func layersOf(n node, d dice) []units.Bitrate {
 	}
 	n.require(len(layers) >= 1 && len(layers) <= media.MaxLayers, "has %d rates; give one to %d", len(layers), media.MaxLayers)
 	return layers
+}
+
+// MaxStride is the most pictures that a camera may capture for each frame of a layer.
+const MaxStride = 8
+
+func stridesOf(n node, layers int) (strides []int) {
+	for i, item := range n.items() {
+		strides = append(strides, item.integer(1, MaxStride, 1))
+		item.require(i == 0 || strides[i] <= strides[i-1], "must be no more than the layer before; a higher layer has no fewer frames")
+	}
+	n.require(!n.present() || len(strides) == layers, "has %d numbers; give one for each of the %d layers", len(strides), layers)
+	return strides
 }
 
 func (r *resolver) viewers(group node) {

@@ -55,6 +55,8 @@ func TestKeysThatContradictAnEncoderOrSceneAreMistakes(t *testing.T) {
 	for keys, want := range map[string]string{
 		"encoder: vp9":                                         `cameras[0].encoder: "vp9" is not one of`,
 		"encoder: x264, layers: []":                            "cameras[0].layers: has 0 rates",
+		"keep_every: [2, 1]":                                   "give one for each of the 3 layers",
+		"keep_every: [1, 2, 1]":                                "a higher layer has no fewer frames",
 		"encoder: x264, keyframe_ratio: 4":                     "cameras[0].keyframe_ratio: is for the ideal encoder",
 		"encoder: x264, frame_spread: 9%":                      "cameras[0].frame_spread: is for the ideal encoder",
 		"encoder: x264, still: [{at: 1s, for: 2s, share: 5%}]": "cameras[0].still[0].share: is for the ideal encoder",

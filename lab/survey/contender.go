@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/sim"
@@ -34,6 +35,19 @@ func Local(name string, o sim.Options) Contender { return local(name, o, func(*s
 func Chance(name string, o sim.Options) Contender { return local(name, o, changeLuck) }
 
 func changeLuck(s *scenario.Scenario) { *s = *s.Redrawn(1) }
+
+// Detail is the same design as Local in the same cases, but each camera's two lower layers have
+// about 15 frames a second, as those of the agent's ladder for detail do.
+func Detail(name string, o sim.Options) Contender { return local(name, o, thinLowerLayers) }
+
+func thinLowerLayers(s *scenario.Scenario) {
+	const fps = 15
+	for i := range s.Cameras {
+		c := &s.Cameras[i]
+		stride := media.Stride(c.FPS, fps)
+		c.KeepEvery = []int{stride, stride, 1}[:len(c.Layers)]
+	}
+}
 
 func local(name string, o sim.Options, alter func(*scenario.Scenario)) Contender {
 	return Contender{name, func(ctx context.Context, c *Case) (_ Outcome, err error) {

@@ -40,6 +40,7 @@ func keyframes(frames []record.Capture) []record.Capture {
 func TestTheRateIsNominalHoweverManyKeyframesAreMade(t *testing.T) {
 	for name, change := range map[string]func(*scenario.Camera){
 		"as usual":             func(*scenario.Camera) {},
+		"every other picture":  func(c *scenario.Camera) { c.KeepEvery = []int{2, 1} },
 		"two a second":         func(c *scenario.Camera) { c.KeyframeEvery = 500 * time.Millisecond },
 		"wildly uneven frames": func(c *scenario.Camera) { c.FrameSpread = 0.6 },
 		"a keyframe that takes over a second to pay for": func(c *scenario.Camera) { c.FPS, c.KeyframeRatio = 10, 15 },
@@ -53,6 +54,21 @@ func TestTheRateIsNominalHoweverManyKeyframesAreMade(t *testing.T) {
 		if got := total.Over(time.Hour); math.Abs(float64(got)/float64(spec.Layers[0])-1) > 0.005 {
 			t.Errorf("%s: the rate is %v, want %v", name, got, spec.Layers[0])
 		}
+	}
+}
+
+func TestALayerThatLeavesPicturesOutHasKeyframesOfTheSameSizeAndPeriod(t *testing.T) {
+	spec := usual()
+	spec.KeepEvery = []int{2, 1}
+	layers := film(spec, time.Minute)
+	for i, f := range layers[0] {
+		if same := layers[1][2*i]; f.At != same.At || f.Stamp != same.Stamp {
+			t.Fatalf("frame %d is of %v, and every other picture is of %v", i, f.At, same.At)
+		}
+	}
+	last := keyframes(layers[0])[2:]
+	if period := last[1].At - last[0].At; last[0].Size != 5000 || period.Round(time.Millisecond) != spec.KeyframeEvery {
+		t.Errorf("a keyframe of %d bytes comes every %v", last[0].Size, period)
 	}
 }
 

@@ -19,10 +19,10 @@ type ideal struct {
 	arrears     float64
 }
 
-func newIdeal(spec *scenario.Camera, mean float64, random *rand.Rand) *ideal {
+func newIdeal(spec *scenario.Camera, mean, stride float64, random *rand.Rand) *ideal {
 	return &ideal{
-		random: random, mean: mean, keyframe: mean * spec.KeyframeRatio, spread: spec.FrameSpread,
-		instalments: make([]float64, max(1, int(math.Round(spec.FPS)))),
+		random: random, mean: mean, keyframe: mean * spec.KeyframeRatio / stride, spread: spec.FrameSpread,
+		instalments: make([]float64, max(1, int(math.Round(spec.FPS/stride)))),
 	}
 }
 

@@ -14,12 +14,13 @@ type recorded struct {
 	replay      *encoder.Replay
 	random      *rand.Rand
 	mean        float64 // bytes a frame
+	stride      float64 // pictures a frame. Leaving pictures out makes a keyframe no larger
 	frameTime   time.Duration
 	sinceHeeded time.Duration
 }
 
-func newRecorded(model *encoder.Model, mean float64, frameTime time.Duration, random *rand.Rand) *recorded {
-	return &recorded{model: model, replay: model.Replay(random), random: random, mean: mean, frameTime: frameTime, sinceHeeded: time.Hour}
+func newRecorded(model *encoder.Model, mean, stride float64, frameTime time.Duration, random *rand.Rand) *recorded {
+	return &recorded{model: model, replay: model.Replay(random), random: random, mean: mean, stride: stride, frameTime: frameTime, sinceHeeded: time.Hour}
 }
 
 // answer takes a request to come halfway between two captures, so that the
@@ -37,6 +38,9 @@ func (e *recorded) size(motion float64, keyframe bool) int {
 	frames := e.replay.Next(motion < 1, keyframe)
 	if frames == 0 {
 		return 0
+	}
+	if keyframe {
+		frames /= e.stride
 	}
 	return max(int(math.Round(frames*e.mean)), smallestFrame)
 }
