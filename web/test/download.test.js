@@ -29,3 +29,9 @@ test('a paused relay is left for the next, and one that waits for a slow camera 
   const stills = await Promise.all([fetchFrom('https://paused', 'https://next'), fetchFrom('https://slow', 'https://spare')]);
   assert.deepEqual([stills.map(({ bytes }) => bytes.length), asked], [[body.length, body.length], ['paused', 'slow', 'next']]);
 });
+
+test('the top layer is fetched for a frame of a middle layer that is as large', async (t) => {
+  t.mock.method(globalThis, 'fetch', async () => new Response(body, { headers: { 'Steadycast-Still': JSON.stringify({ ...description, of: 'layer', height: 720 }) } }));
+  const fetchFor = (layer) => new Download({ camera: 'mast', frame: { run: 1, timestamp: 2, height: 720, layer }, line: () => ({ token: '', relays: ['https://relay'] }) }).finish();
+  assert.deepEqual([(await fetchFor(1))?.bytes.length, await fetchFor(2)], [body.length, undefined]);
+});

@@ -27,12 +27,25 @@ import { knock } from '../knock.js';
  *
  * @typedef {object} Order
  * @property {string} camera
- * @property {{run: number, timestamp?: number, height: number}} frame
+ * @property {{run: number, timestamp?: number, height: number, layer?: number}} frame
  * @property {() => Line} line Throws if there is no use in going on.
  * @property {boolean} [best]
  * @property {AbortSignal} [signal]
  * @property {(loaded: number, total: number) => void} [onProgress]
  */
+
+const MIDDLE_LAYER = 1;
+
+/**
+ * Reports whether a still shows more than the frame does. A middle layer may be as large as the top one, and have fewer bits.
+ * @param {Description} still
+ * @param {Order['frame']} frame
+ */
+function isSharper({ of, rotation = 0, width, height }, frame) {
+  const lines = rotation % 180 ? width : height;
+  if (of === 'layer' && frame.layer === MIDDLE_LAYER) return lines >= frame.height;
+  return of === 'source' || lines > frame.height;
+}
 
 // It is given up when nothing has come for so long, which is a little more than a relay waits for a camera.
 const PATIENCE = 35_000;
@@ -108,7 +121,8 @@ export class Download {
    * @param {string} token
    */
   async #ask(method, relay, session, token) {
-    const { camera, frame: { run, timestamp, height }, line, best, signal, onProgress } = this.#order;
+    const { camera, frame, line, best, signal, onProgress } = this.#order;
+    const { run, timestamp } = frame;
     const beside = session ? `&session=${session.split('/session/')[1]}` : '';
     const [asking, alone] = [new AbortController(), line().relays?.length === 1];
     const watch = setInterval(() => { // a relay that is paused or cut off closes no connection
@@ -130,7 +144,7 @@ export class Download {
       if (method === 'HEAD') return this.#reserved(response);
       if (!response.ok || !response.body) throw new Refusal((await response.json()).error, { cause: response.status });
       const description = this.#begin(response);
-      if (description.of !== 'source' && ((description.rotation ?? 0) % 180 ? description.width : description.height) <= height) return undefined;
+      if (!isSharper(description, frame)) return undefined;
       const reader = response.body.getReader();
       for (let part; (part = (await reader.read()).value);) {
         this.#bytes.set(part, this.#loaded);
