@@ -95,7 +95,7 @@ func TestASharpStillIsTheHeldFrameThoughItsRelayDies(t *testing.T) {
 	first.startAgent(first.url, film, "--codec=h264")
 	b := openAfter(t, keepSaved, first.page("/")+"&camera=mast&max-layer=0")
 	must(t, b.Do(chromedp.EmulateViewport(390, 800, chromedp.EmulateMobile, chromedp.EmulateTouch)))
-	b.await(`movingHeight() === 180 && players()[0].state.standby && part('hold')`)
+	b.await(`movingHeight() === 360 && players()[0].state.standby && part('hold')`)
 	b.run(`framesLater(10)`)
 	held := eval[heldFrame](b, `players()[0].step(-7).then(seen)`)
 	if eval[string](b, `players()[0].state.relay`) == second.url {
@@ -121,14 +121,14 @@ func TestASharpStillIsTheHeldFrameThoughItsRelayDies(t *testing.T) {
 		!strings.HasSuffix(file.Name, time.UnixMilli(next.Time).UTC().Format("150405.000Z.png")) {
 		t.Errorf("the still of frame %d is %s, %d wide, and shows %d", want, file.Name, file.Width, numberOf(t, file.PNG))
 	}
-	if width := eval[int](b, `part('past').width`); width != 320 {
+	if width := eval[int](b, `part('past').width`); width != 640 {
 		t.Errorf("the frame after it is now %d wide", width)
 	}
 
 	b.press("s")
 	b.await(`part('enough').offsetWidth`)
 	b.run(`part('enough').click()`)
-	b.await(`saved.length === 2 && part('outcome').textContent.includes('Saved as shown, 320×180')`)
+	b.await(`saved.length === 2 && part('outcome').textContent.includes('Saved as shown, 640×360')`)
 }
 
 func TestAStillOfAPublisherThatKeepsNoneSaysWhichFrameItIs(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 // layering is what camera and gateway make of a source.
 type layering struct {
-	Layers camera.Ladder `default:"180p:300kbps,360p:1.2Mbps,720p:3.5Mbps" placeholder:"SIZE:RATE" help:"One to three layers, from the lowest, up to 2160p and 20Mbps (default: ${default})."`
+	Layers camera.Ladder `default:"detail" placeholder:"LADDER" help:"The layers: detail, motion, or one to three such as 360p15:300kbps,1080p:6Mbps, from the lowest, up to 2160p and 20Mbps (default: ${default})."`
 	// AllLayers spares the first viewer of a layer the camera's round trip. It is off because an unwatched camera then uploads
 	// 5 Mbps, and runs every encoder. Turn it on where neither matters. See journal/the-gateway.md.
 	AllLayers bool `help:"Encode and send every layer even while nobody wants it."`

@@ -76,7 +76,7 @@ func TestASmallerPictureOfTheSameShapeKeepsItsEncoders(t *testing.T) {
 		if b == ladder[0].bitrate {
 			started.Add(1)
 		}
-		return codecs[client.VP8].options(b, 10)
+		return codecs[client.VP8].options(tuning{bitrate: b, fps: 10, keyframe: keyframeRatio})
 	}
 	r.start(func(client.Frame) {})
 	eventually(t, "each size has been played", func() bool { return len(r.got()[0]) > 40 })

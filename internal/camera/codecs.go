@@ -19,19 +19,49 @@ import (
 // ends only when the next begins.
 var codecs = [media.Codecs]struct {
 	library string
-	options func(bitrate units.Bitrate, fps float64) string
+	options func(tuning) string
 	read    func(*bufio.Reader) (client.Frame, error)
 }{
-	client.H264: {"libx264", func(bitrate units.Bitrate, fps float64) string {
+	client.H264: {"libx264", func(t tuning) string {
 		return fmt.Sprintf(`-preset veryfast -tune zerolatency -profile:v baseline -threads 2 -forced-idr 1 -sc_threshold 0
-			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, bitrate.Times(keyframeRatio/fps), fps)
+			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, t.bitrate.Times(t.keyframe/t.fps), t.fps)
 	}, readFLV},
-	client.VP8: {"libvpx", func(bitrate units.Bitrate, _ float64) string {
-		// Its threads wait for each other by spinning, which a busy machine cannot afford. And below
-		// that least quantiser, a still picture is polished until the first movement costs ten frames.
-		return fmt.Sprintf(`-deadline realtime -cpu-used -12 -threads 1 -lag-in-frames 0 -auto-alt-ref 0 -error-resilient 1
-			-minrate %d -bufsize %d -max-intra-rate %d -qmin 6 -qmax 63 -f ivf`, bitrate, bitrate/2, 100*keyframeRatio)
+	client.VP8: {"libvpx", func(t tuning) string {
+		// Its threads wait for each other by spinning, which a busy machine cannot afford.
+		return fmt.Sprintf(`-deadline realtime -cpu-used -%d -threads 1 -lag-in-frames 0 -auto-alt-ref 0 -error-resilient 1
+			-minrate %d -bufsize %d -max-intra-rate %d -qmin %d -qmax 63 -f ivf`, t.vp8Speed(), t.bitrate, t.bitrate/2, int(100*t.keyframe), t.vp8Finest())
 	}, readIVF},
+}
+
+// tuning is what an encoder's options depend on.
+type tuning struct {
+	bitrate  units.Bitrate
+	fps      float64
+	pixels   int     // in a frame
+	keyframe float64 // the most that one may be, in mean frames
+}
+
+// vp8Speed returns libvpx's, of which a higher one is quicker and coarser. Above 6 it loses track of
+// motion once it is short of bits, and may then take twice its rate. journal/sharp-layers.md has the figures.
+func (t tuning) vp8Speed() int {
+	const (
+		ampleBits    = 0.11      // for each pixel
+		small, large = 5e6, 20e6 // pixels a second
+	)
+	switch load := float64(t.pixels) * t.fps; {
+	case float64(t.bitrate) >= ampleBits*load || load > large:
+		return 12
+	case load > small:
+		return 8
+	}
+	return 6
+}
+
+// vp8Finest returns the least quantiser. libvpx polishes a still picture down to it, and encodes the first frame of a movement
+// with it. That frame takes about 300 ms of the bitrate, by a line fitted to the measurements in journal/sharp-layers.md.
+func (t tuning) vp8Finest() int {
+	const slope, intercept, least, most = 51, -7.5, 6, 32
+	return min(max(int(slope*float64(t.pixels)/float64(t.bitrate)+intercept+0.5), least), most)
 }
 
 // maxFrame is far beyond any real frame, and is all that an FLV tag can hold.

@@ -21,7 +21,8 @@ import (
 const (
 	// keyframeRatio bounds a keyframe, in mean frames. A larger one could not
 	// cross a link that just carries its layer before the deadline.
-	keyframeRatio = 4
+	// A layer that leaves pictures out has larger frames, and so a lower ratio, down to the least that makes a picture.
+	keyframeRatio, leastKeyframeRatio = 4, 2
 	// keyframeEvery is for players that ask for none.
 	keyframeEvery = 10 * time.Second
 	// inFlight bounds the pictures inside an encoder. When it falls behind,
@@ -38,8 +39,10 @@ type encoder struct {
 	codec         client.Codec
 	options       func(units.Bitrate) string // nil for our own
 	width, height int                        // of the pictures
-	rate          float64
-	fromJPEG      bool // its pictures are the source's own, and not the decoder's
+	rate          float64                    // of its frames
+	stride        int                        // how many of the camera's pictures go to each frame
+	thrifty       bool                       // it gives up some sharpness to save cores. Only H.264 can
+	fromJPEG      bool                       // its pictures are the source's own, and not the decoder's
 
 	in             chan picture
 	keyframeWanted *atomic.Bool
@@ -86,14 +89,24 @@ func (e *encoder) drop() {
 	}
 }
 
+// tuning returns how it is set for a bitrate.
+func (e *encoder) tuning(bitrate units.Bitrate) tuning {
+	width, height := e.size(e.width, e.height)
+	keyframe := max(leastKeyframeRatio, keyframeRatio/float64(max(1, e.stride)))
+	return tuning{bitrate: bitrate, fps: e.rate, pixels: width * height, keyframe: keyframe}
+}
+
 // args returns ffmpeg's arguments. It has no command for a keyframe, so the
 // request rides in the picture's timestamp: an odd one is a keyframe.
 func (e *encoder) args() []string {
 	width, height := e.size(e.width, e.height)
 	bitrate := e.bitrate
-	options := codecs[e.codec].options(bitrate, e.rate)
+	options := codecs[e.codec].options(e.tuning(bitrate))
 	if threads := width*height/pixelsPerThread + 1; threads > 1 {
 		options += fmt.Sprintf(" -threads %d -slices %[1]d", threads)
+	}
+	if e.thrifty {
+		options += " -preset superfast -threads 1"
 	}
 	if e.options != nil {
 		options = e.options(bitrate)

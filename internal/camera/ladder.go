@@ -1,8 +1,10 @@
 package camera
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -10,40 +12,61 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// Layer is the largest picture of one layer, and its rate.
+// Layer is the largest picture of one layer, and its rates.
 type Layer struct {
 	lines   int // the short side of a 16:9 box, which is turned for an upright picture
+	fps     int // about, for a picture that fills the box. Zero stands for mostFPS
 	bitrate units.Bitrate
 }
 
-// Ladder is the layers from Base upward. An empty one means the usual three.
+// Ladder is the layers from Base upward. An empty one means the default.
 type Ladder []Layer
 
-var ladder = Ladder{{180, 300 * units.Kbps}, {360, 1200 * units.Kbps}, {720, 3500 * units.Kbps}}
+// The named ladders have the same bitrates and top layer. journal/sharp-layers.md compares them.
+var (
+	// detail spends the lower layers' bits on pixels, which is what shows a crack.
+	detail = Ladder{{360, 15, 300 * units.Kbps}, {720, 15, 1200 * units.Kbps}, {720, mostFPS, 3500 * units.Kbps}}
+	// motion keeps every frame on every layer.
+	motion = Ladder{{270, mostFPS, 300 * units.Kbps}, {540, mostFPS, 1200 * units.Kbps}, {720, mostFPS, 3500 * units.Kbps}}
+
+	namedLadders  = map[string]Ladder{"detail": detail, "motion": motion}
+	defaultLadder = detail
+)
 
 const (
 	leastLines, mostLines = 72, 2160
+	// With fewer frames a second, one that is left out would be a freeze.
+	leastFPS, mostFPS = 12, 30
 	// Above that rate, viewers may not be able to prove that their links carry a layer.
 	leastBitrate, mostBitrate = 50 * units.Kbps, 20 * units.Mbps
 )
 
-var layerText = regexp.MustCompile(`^(\d{1,5})p:(\d+(?:\.\d+)?)([km])bps$`)
+var layerText = regexp.MustCompile(`^(\d{1,5})p(\d{0,3}):(\d+(?:\.\d+)?)([km])bps$`)
 
-// UnmarshalText reads a list such as 180p:300kbps,1080p:6Mbps.
+// UnmarshalText reads a ladder's name, or a list such as 360p15:300kbps,1080p:6Mbps.
 func (l *Ladder) UnmarshalText(text []byte) error {
+	if named, ok := namedLadders[strings.ToLower(strings.TrimSpace(string(text)))]; ok {
+		*l = slices.Clone(named)
+		return nil
+	}
 	var read Ladder
 	var below Layer
 	for item := range strings.SplitSeq(string(text), ",") {
 		parts := layerText.FindStringSubmatch(strings.ToLower(strings.TrimSpace(item)))
 		if parts == nil {
-			return fmt.Errorf("%q is no layer; write a size and a rate, as in 180p:300kbps,360p:1.2Mbps,1080p:6Mbps", item)
+			return fmt.Errorf("%q is no layer; write detail, motion, or sizes and rates as in 180p:300kbps,720p15:1.2Mbps,1080p:6Mbps", item)
 		}
 		lines, _ := strconv.Atoi(parts[1])
-		rate, _ := strconv.ParseFloat(parts[2], 64)
-		layer := Layer{lines, map[string]units.Bitrate{"k": units.Kbps, "m": units.Mbps}[parts[3]].Times(min(rate, 1e6))}
+		fps, _ := strconv.Atoi(cmp.Or(parts[2], strconv.Itoa(mostFPS)))
+		rate, _ := strconv.ParseFloat(parts[3], 64)
+		layer := Layer{lines, fps, map[string]units.Bitrate{"k": units.Kbps, "m": units.Mbps}[parts[4]].Times(min(rate, 1e6))}
 		switch {
 		case lines < leastLines || lines > mostLines:
 			return fmt.Errorf("%s: a layer's size is from %dp to %dp", item, leastLines, mostLines)
+		case fps < leastFPS || fps > mostFPS:
+			return fmt.Errorf("%s: a layer has from %d to %d frames a second", item, leastFPS, mostFPS)
+		case fps < below.fps:
+			return fmt.Errorf("%s: a layer has no fewer frames a second than the one below it, which has %d", item, below.fps)
 		case layer.bitrate < leastBitrate || layer.bitrate > mostBitrate:
 			return fmt.Errorf("%s: a layer's rate is from 50kbps to 20Mbps", item)
 		case lines < below.lines || layer.bitrate <= below.bitrate:
@@ -59,7 +82,7 @@ func (l *Ladder) UnmarshalText(text []byte) error {
 
 func (l Ladder) orUsual() Ladder {
 	if len(l) == 0 {
-		return ladder
+		return defaultLadder
 	}
 	return l
 }
@@ -73,7 +96,7 @@ func (l Ladder) Bitrates() (rates []int) {
 }
 
 // Bitrates returns those of the usual layers.
-func Bitrates() []int { return ladder.Bitrates() }
+func Bitrates() []int { return defaultLadder.Bitrates() }
 
 func (l Ladder) top() Layer { return l.orUsual()[len(l.orUsual())-1] }
 
@@ -84,4 +107,12 @@ func (l Layer) size(width, height int) (int, int) {
 	scale := min(1, float64(l.longSide())/float64(max(width, height)), float64(l.lines)/float64(min(width, height)))
 	even := func(side int) int { return max(2, int(float64(side)*scale+0.5)&^1) }
 	return even(width), even(height)
+}
+
+// stride returns how many pictures of that size and rate go to each of the layer's frames. Frames are given up
+// only for pixels, so a picture that fills no more than half of the layer's box keeps twice as many.
+func (l Layer) stride(width, height int, rate float64) int {
+	width, height = l.size(width, height)
+	room := max(1, l.longSide()*l.lines/(width*height))
+	return media.Stride(rate, float64(cmp.Or(l.fps, mostFPS)*room))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -15,12 +16,19 @@ import (
 type layers struct {
 	camera        *Camera
 	width, height int
-	encoders      []*encoder
+	encoders      []*layerEncoder
 	thin          thinning
 	enlarged      buffers
 	ages          []time.Duration // of the last pictures
 	stop          context.CancelFunc
 	running       sync.WaitGroup
+}
+
+// layerEncoder is an encoder, and what chooses its pictures from those that the camera keeps.
+type layerEncoder struct {
+	encoder
+	thin      thinning
+	overshoot overshoot
 }
 
 // startLayers starts the encoders of a ladder, which may leave out the camera's top layer.
@@ -30,14 +38,20 @@ func (c *Camera) startLayers(ctx context.Context, ladder Ladder, width, height i
 	l := &layers{camera: c, width: width, height: height, thin: thinning{every: int(keepEvery), interval: time.Duration(float64(time.Second) / rate)}}
 	ctx, l.stop = context.WithCancel(ctx)
 	for n, layer := range ladder {
-		e := &encoder{
-			codec: c.Codec, options: c.Options, Layer: layer, width: width, height: height, rate: rate,
-			in: make(chan picture, 1), keyframeWanted: &c.keyframeWanted[n],
-			out: func(f client.Frame) {
-				f.Layer = n
-				c.made(f)
-				write(f)
+		stride := layer.stride(width, height, rate)
+		e := &layerEncoder{
+			encoder: encoder{
+				codec: c.Codec, options: c.Options, thrifty: c.thrifty, Layer: layer, width: width, height: height,
+				rate: rate / float64(stride), stride: stride, in: make(chan picture, 1), keyframeWanted: &c.keyframeWanted[n],
 			},
+			thin:      thinning{every: stride, interval: time.Duration(stride) * l.thin.interval},
+			overshoot: overshoot{bitrate: layer.bitrate},
+		}
+		e.out = func(f client.Frame) {
+			f.Layer = n
+			e.overshoot.add(units.Bytes(len(f.Data)))
+			c.made(f)
+			write(f)
 		}
 		l.encoders = append(l.encoders, e)
 		l.running.Go(func() { keepRunning(ctx, c.Log.With("encoder", n), func() error { return e.run(ctx) }) })
@@ -67,13 +81,22 @@ func (l *layers) offer(p picture, width, height int, live bool) {
 	}
 	rushes := l.catchingUp(age)
 	for n, e := range l.encoders {
-		switch {
+		switch due := e.thin.keeps(p.stamp); { // wanted or not, so that layers of one frame rate have the same pictures
 		case !l.camera.wants(n):
 			e.keyframeWanted.Store(true) // nobody has what its next frame would be built on
-		case !live || !e.offer(p) && (!rushes || !e.offerLate(p)):
+		case !due:
+		case !live || !e.take(p, rushes):
 			l.camera.count(func(s *Stats) { s.Skipped++ })
 		}
 	}
+}
+
+// take reports whether the encoder was given the picture. It waits a moment for room if the picture is of a backlog.
+func (e *layerEncoder) take(p picture, backlog bool) bool {
+	if !e.overshoot.admits(e.thin.interval) {
+		return false
+	}
+	return e.offer(p) || backlog && e.offerLate(p)
 }
 
 // catchingUp reports whether a picture is of a backlog that shrinks. Encoders that are too slow for that must leave pictures out.

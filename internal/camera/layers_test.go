@@ -14,6 +14,9 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
+// ladder is for tests that want small layers, each with every picture.
+var ladder = Ladder{{180, 30, 300 * units.Kbps}, {360, 30, 1200 * units.Kbps}, {720, 30, 3500 * units.Kbps}}
+
 func TestALayerIsEncodedOnlyWhileItIsWantedAndResumesWithAKeyframe(t *testing.T) {
 	t.Parallel()
 	r := prepare(t, Source{Name: film(t, small)}, client.VP8)
@@ -22,7 +25,7 @@ func TestALayerIsEncodedOnlyWhileItIsWantedAndResumesWithAKeyframe(t *testing.T)
 	r.Wanted = func(layer int) bool { return layer == 0 || layer == 2 && top.Load() }
 	r.Options = func(b units.Bitrate) string {
 		started.Add(1)
-		return codecs[client.VP8].options(b, 30)
+		return codecs[client.VP8].options(tuning{bitrate: b, fps: 30, keyframe: keyframeRatio})
 	}
 	r.start(func(client.Frame) {})
 	more := func(layer int) {
@@ -64,12 +67,16 @@ func TestLayersHaveTheSizesThatWereSet(t *testing.T) {
 
 func TestAWrongListOfLayersIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                      "as in 180p",
-		"720p":                  "as in 180p",
-		"720p:3500":             "as in 180p",
-		"4320p:20Mbps":          "to 2160p",
-		"2160p:99999999999Mbps": "to 20Mbps",
-		"720p:3Mbps,180p:1Mbps": "from the lowest",
+		"":                        "as in 180p",
+		"720p":                    "as in 180p",
+		"720p:3500":               "as in 180p",
+		"4320p:20Mbps":            "to 2160p",
+		"2160p:99999999999Mbps":   "to 20Mbps",
+		"720p:3Mbps,180p:1Mbps":   "from the lowest",
+		"sharp":                   "write detail, motion",
+		"720p5:1Mbps":             "from 12 to 30 frames",
+		"720p60:1Mbps":            "from 12 to 30 frames",
+		"180p:1Mbps,720p15:2Mbps": "no fewer frames",
 		"72p:1Mbps,72p:2Mbps,72p:3Mbps,72p:4Mbps": "at most 3",
 	} {
 		if err := new(Ladder).UnmarshalText([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {

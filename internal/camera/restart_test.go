@@ -290,7 +290,7 @@ func TestAChangeOfSizeDoesNotStopThePicture(t *testing.T) {
 	r := prepare(t, Source{Name: file}, client.VP8)
 	r.Options = func(bitrate units.Bitrate) string {
 		time.Sleep(start)
-		return codecs[client.VP8].options(bitrate, 25)
+		return codecs[client.VP8].options(tuning{bitrate: bitrate, fps: 25, keyframe: keyframeRatio})
 	}
 	r.start(func(client.Frame) {})
 	for n := 1; ; n++ {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
@@ -123,12 +122,7 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	call.Telemetry = cmp.Or(r.Past, new(Past)).telemetry.Connection()
 	call.Lost, call.Spare = r.tellOfLoss, r.tellOfSpare
 	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, call.Telemetry, r.Source.Lossless}
-	if r.PassThrough { // which is chosen to save cores
-		r.Options = func(bitrate units.Bitrate) string {
-			rate := r.shape.Load().rate
-			return codecs[r.Codec].options(bitrate, rate/math.Ceil(rate/maxRate)) + " -preset superfast -threads 1"
-		}
-	}
+	r.thrifty = r.PassThrough && r.Codec == client.H264 // which is chosen to save cores
 	r.demand.asked, r.Wanted = r.Wanted, r.demand.grants
 	life, end := r.lifeOfCall(ctx)
 	defer end()

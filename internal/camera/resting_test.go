@@ -138,7 +138,7 @@ func TestACameraMakesTheLowestLayersThatThereAreCoresFor(t *testing.T) {
 	t.Parallel()
 	var room, blamed atomic.Bool
 	c := answer(t, "rtmp", func(c *called) {
-		base := shape{width: 640, height: 360, rate: 31}.cores(client.H264, ladder[:1])
+		base := shape{width: 640, height: 360, rate: 31}.cores(client.H264, defaultLadder[:1])
 		c.Reserve = func(cores float64) bool { return cores == 0 || room.Load() && cores <= base }
 		c.Explain = func(delay media.SourceDelay) { blamed.Store(delay.Overloaded) }
 	})

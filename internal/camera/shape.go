@@ -52,7 +52,8 @@ func (s shape) cores(codec client.Codec, layers Ladder) float64 {
 	cores := decoding * s.load()
 	for _, layer := range layers {
 		width, height := layer.size(cmp.Or(s.width, 1920), cmp.Or(s.height, 1080))
-		cores += encoding * shape{width: width, height: height, rate: s.rate / math.Ceil(s.rate/maxRate)}.load()
+		rate := s.rate / math.Ceil(s.rate/maxRate)
+		cores += encoding * shape{width: width, height: height, rate: rate / float64(layer.stride(width, height, rate))}.load()
 	}
 	return max(cores, 0.1)
 }

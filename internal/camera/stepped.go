@@ -37,7 +37,7 @@ func (e *steppedEncoder) keepUp(behind bool) {
 	e.close(nil)
 	if e.options = nil; hurried {
 		e.options = func(bitrate units.Bitrate) string {
-			return fmt.Sprintf("%s -preset ultrafast -threads 1 -b:v %d -maxrate %[2]d", codecs[e.codec].options(2*bitrate, e.rate), 2*bitrate)
+			return fmt.Sprintf("%s -preset ultrafast -threads 1 -b:v %d -maxrate %[2]d", codecs[e.codec].options(e.tuning(2*bitrate)), 2*bitrate)
 		}
 	}
 }

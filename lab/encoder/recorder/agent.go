@@ -10,10 +10,17 @@ import (
 	"github.com/steadycast/steadycast/internal/camera"
 )
 
+// layers have Chromium's sizes, and every picture, as a recording must.
+const layers = "180p:300kbps,360p:1.2Mbps,720p:3.5Mbps"
+
 // throughAgent runs ffmpeg as steadycast camera does, with other options unless they are nil.
 func throughAgent(codec client.Codec, options func(units.Bitrate) string) publisher {
 	return func(ctx context.Context, video string, t *take) error {
-		agent, err := camera.New(camera.Config{Source: camera.Source{Name: video}, Codec: codec, Options: options, Log: slog.Default()})
+		var ladder camera.Ladder
+		if err := ladder.UnmarshalText([]byte(layers)); err != nil {
+			return err
+		}
+		agent, err := camera.New(camera.Config{Source: camera.Source{Name: video}, Codec: codec, Ladder: ladder, Options: options, Log: slog.Default()})
 		if err != nil {
 			return err
 		}
