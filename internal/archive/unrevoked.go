@@ -72,13 +72,15 @@ func (u *unrevoked) keptOf(ctx context.Context, camera string, p Piece, from tim
 	} else if err != nil {
 		return Piece{}, err
 	}
+	if Verify(p, data) != nil { // it may be sent again, so its sound start is not remembered
+		sound, _ := Head(data, from.Add(revokedRounding).Sub(p.Start))
+		return p.shortenedTo(sound), nil
+	}
 	kept := p
 	if cut, _ := CutAt(p, from, func() ([]byte, error) { return data, nil }); len(cut.Marks) > 0 {
 		kept = cut.Head
 	}
-	if Verify(p, data) == nil { // a damaged one may be sent again
-		u.kept.Store(id, kept)
-	}
+	u.kept.Store(id, kept)
 	return p.shortenedTo(kept), nil
 }
 

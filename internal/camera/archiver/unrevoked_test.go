@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"bytes"
 	"os"
 	"reflect"
 	"testing"
@@ -68,4 +69,46 @@ func TestAReaderLeavesOutJustWhatAGatewayThatIsCutOffAndLostWouldHaveSetAside(t 
 			}
 		})
 	}
+}
+
+func TestOfADamagedPieceThatWasOpenAtItsRevocationOnlyWhatPlaysIsListed(t *testing.T) {
+	t.Parallel()
+	const stolen = name + "-1a7k3m9qx"
+	v := plain()
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		a.Close()
+		fleet := testkit.Must(StartFleet(r.Config))
+		pilot := testkit.Must(fleet.ConnectByKey(name, stolen, nil))
+		for _, u := range v.units {
+			u.Arrived = time.Now()
+			pilot.Unit(camera.SourceID{Connection: 1}, u)
+			time.Sleep(frame)
+		}
+		r.check(fleet.Close())
+		store := archive.Dir(r.Dir)
+		var open archive.Piece
+		for p := range store.Pieces(t.Context(), name, dusk) {
+			if p.Start.Before(dusk.Add(15 * second)) {
+				open = p
+			}
+		}
+		list := revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: stolen, At: dusk.Add(15 * second).Unix()})
+		file := store.Path(name, open.Key())
+		whole := testkit.Must(os.ReadFile(file))
+		for tenths := range 10 {
+			damaged := bytes.Clone(whole)
+			damaged[len(whole)*tenths/10+100] ^= 1
+			r.check(os.WriteFile(file, damaged, 0o600))
+			reader := archive.Unrevoked(store, func() *revocation.List { return list })
+			listed := testkit.Must(archive.List(t.Context(), reader, name, dusk, dusk.Add(time.Minute), dusk)).Spans
+			end, sound := listed[len(listed)-1].To.Sub(dusk), archive.Salvage(damaged).Length
+			if want := min(open.Start.Sub(dusk)+sound, 16*second); (end - want).Abs() > second {
+				t.Errorf("with damage %d tenths into it, video is listed until %v; want %v", tenths, end, want)
+			}
+			if _, _, err := cut(t, reader, between(0, end)); err != nil {
+				t.Errorf("with damage %d tenths into it, what is listed gives %v", tenths, err)
+			}
+		}
+	})
 }
