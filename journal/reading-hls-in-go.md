@@ -22,7 +22,7 @@ ffmpeg's pictures also had to be encoded again to be recorded, and their arrival
 | **A follower of our own**, on `net/http`, gohlslib's parsers of values, go-mp4 and our MPEG-TS reader | Chosen |
 
 The first answer's bytes say what a URL is. An endless answer in another format goes to ffmpeg's standard input, since `ffmpeg -listen 1` and some cameras serve only one call.
-For a file, DASH, SAMPLE-AES, or HTTP that `net/http` refuses, ffmpeg asks again through the proxy.
+For a file, or HTTP that `net/http` refuses, ffmpeg asks again through the proxy. So it did for [DASH and SAMPLE-AES](reading-dash-in-go.md).
 
 ## Decisions
 
@@ -86,7 +86,7 @@ A server that gave half of a segment, in whole packets, cost 16 pictures, and th
 
 ## What is left
 
-- A segment that stays cut between two packets is a hole, but the exit status does not tell of it if nothing proves the cut: if its packager counts each segment from zero, if it is the first or the last that is read, or if it lacks a multiple of 16 packets.
+- A segment that stayed cut went untold where nothing proved the cut. [That rule has been turned round](reading-dash-in-go.md#a-segment-that-stays-cut).
 - A restart that has passed the old numbers during an outage, and whose list no longer has any segment that was read, passes for segments that were missed. They are told as lost.
 - A segment that no list ever showed us, such as the last before a restart while the playlist was failing, is a hole, but the exit status does not tell of it. Two of those ten runs had one.
 - A link too thin for the best rendition falls behind and loses segments. The agent does not step down.

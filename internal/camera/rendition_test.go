@@ -41,8 +41,8 @@ func TestTheBestRenditionOfAnyListIsRead(t *testing.T) {
 
 func TestASegmentThatFFmpegReadsTwiceGivesItsPicturesOnce(t *testing.T) {
 	t.Parallel()
-	folder := t.TempDir()
-	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=64x64:d=3 -c:v libx264 -preset ultrafast -g 25 -f dash -seg_duration 1 "+filepath.Join(folder, "m.mpd"))...).Output())
+	folder := t.TempDir() // for a codec that only ffmpeg reads
+	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=64x64:d=3 -c:v png -f dash -seg_duration 1 "+filepath.Join(folder, "m.mpd"))...).Output())
 	manifest := `<MPD profiles="urn:mpeg:dash:profile:isoff-live:2011" type="static" mediaPresentationDuration="PT4S"><Period><AdaptationSet contentType="video">
 		<Representation id="0" mimeType="video/mp4"><SegmentList duration="1"><Initialization sourceURL="init-stream0.m4s"/>`
 	for _, n := range "1223" {

@@ -38,8 +38,8 @@ type growth struct {
 // offer takes a master playlist.
 func (c *choice) offer(master *playlist, at *url.URL) {
 	c.all = nil
-	for _, place := range master.ranked() {
-		c.all = append(c.all, resource{base: at, uri: master.variants[place].uri})
+	for rank, place := range master.ranked() {
+		c.all = append(c.all, resource{base: at, uri: master.variants[place].uri, rank: rank})
 	}
 	c.rank = min(c.rank, len(c.all)-1)
 }

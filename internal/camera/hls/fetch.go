@@ -6,12 +6,14 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -24,11 +26,20 @@ var (
 	errTooLong = errors.New("its playlist, key or initialization section is too long")
 )
 
+const sampleAES = "SAMPLE-AES"
+
+// SampleKey decrypts the pictures of a segment whose container is in clear (§4.3.2.4).
+type SampleKey struct {
+	cipher.Block
+	IV [aes.BlockSize]byte
+}
+
 // answer is the bytes of a resource, as they come.
 type answer struct {
 	io.Reader
 	head  *http.Response
 	close func()
+	key   *SampleKey // if its pictures are encrypted, and not its file
 }
 
 // sized reports whether the server had all of it when it answered.
@@ -71,21 +82,23 @@ func (f *fetcher) open(ctx context.Context, r resource, patience time.Duration) 
 	if r.length > 0 {
 		a.Reader = rangeOf(a.Reader, r, head.StatusCode != http.StatusPartialContent)
 	}
-	if block != nil {
+	if r.key.method == sampleAES {
+		a.key = &SampleKey{block, r.key.iv}
+	} else if block != nil {
 		a.Reader = &decrypter{from: bufio.NewReaderSize(a.Reader, readSize), mode: cipher.NewCBCDecrypter(block, r.key.iv[:])}
 	}
 	return a, nil
 }
 
-// whole returns all of a small resource, and the URL to which redirects have led.
-func (f *fetcher) whole(ctx context.Context, r resource, patience time.Duration) ([]byte, *url.URL, error) {
+// whole returns all of a small resource, and the head of its answer.
+func (f *fetcher) whole(ctx context.Context, r resource, patience time.Duration) ([]byte, *http.Response, error) {
 	a, err := f.open(ctx, r, patience)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer a.close()
 	data, err := ReadList(a)
-	return data, a.head.Request.URL, err
+	return data, a.head, err
 }
 
 // ReadList returns all of a playlist or the like, unless it is longer than any should be.
@@ -102,20 +115,29 @@ func (f *fetcher) keyOf(ctx context.Context, r resource, patience time.Duration)
 	switch r.key.method {
 	case "":
 		return nil, nil
-	case "AES-128":
+	case "AES-128", sampleAES:
 	default:
-		return nil, errors.New("its segments are encrypted by another method than AES-128")
+		return nil, errors.New("its segments are encrypted by another method than AES-128 or SAMPLE-AES")
 	}
 	if r.key.uri == f.keyURL && f.block != nil {
 		return f.block, nil
 	}
-	secret, _, err := f.whole(ctx, resource{base: r.base, uri: r.key.uri}, patience)
+	secret, err := f.secretOf(ctx, r, patience)
 	if err != nil {
 		return nil, err
 	}
 	f.keyURL = r.key.uri
 	f.block, err = aes.NewCipher(secret[:min(len(secret), aes.BlockSize)])
 	return f.block, err
+}
+
+// secretOf returns the bytes of a resource's key, which its playlist may have in place of a name (RFC 2397).
+func (f *fetcher) secretOf(ctx context.Context, r resource, patience time.Duration) ([]byte, error) {
+	if _, encoded, found := strings.Cut(r.key.uri, ";base64,"); found && strings.HasPrefix(r.key.uri, "data:") {
+		return base64.StdEncoding.DecodeString(encoded)
+	}
+	secret, _, err := f.whole(ctx, resource{base: r.base, uri: r.key.uri}, patience)
+	return secret, err
 }
 
 // forgetKey has it asked for again, since a packager may put another under the same name.

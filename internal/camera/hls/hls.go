@@ -1,7 +1,7 @@
-// Package hls follows a playlist of HTTP Live Streaming (RFC 8216), and gives the bytes of its best rendition's segments, each once and in order.
+// Package hls follows a playlist of HTTP Live Streaming (RFC 8216) or a manifest of DASH, and gives the bytes of its best rendition's segments, each once and in order.
 // It asks again for a segment that fails, follows a packager that restarts, and outlives a server that is down. It parses no video.
 //
-// playlist.go and variant.go read the lists, choice.go says which rendition to read, position.go which segments are new, and schedule.go when to ask for more.
+// playlist.go, variant.go and manifest.go read the lists, choice.go says which rendition to read, position.go which segments are new, and schedule.go when to ask for more.
 // fetch.go makes one request, and segment.go makes it again. journal/reading-hls-in-go.md has the reasons.
 package hls
 
@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/dash"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -45,6 +46,7 @@ type Follower struct {
 	endsLines bool          // the last playlist ended its last line
 	// What the next segment is to be told of those that were passed over.
 	afterLoss, afterGap bool
+	period              string // of a manifest, which the last segment was in
 
 	init     resource
 	initData []byte
@@ -100,6 +102,9 @@ func (f *Follower) resolve(ctx context.Context, text []byte, at *url.URL, patien
 
 // parse leaves out a last line that has no end, if the server ended the last line before. The playlist was read as it was written, or broke off.
 func (f *Follower) parse(text []byte, at *url.URL) (*playlist, error) {
+	if dash.IsManifest(text) {
+		return masterOf(text, at)
+	}
 	list, err := parse(text, at)
 	if err != nil || len(list.variants) > 0 {
 		return list, err
@@ -113,11 +118,19 @@ func (f *Follower) parse(text []byte, at *url.URL) (*playlist, error) {
 }
 
 func (f *Follower) load(ctx context.Context, media resource, patience time.Duration) (*playlist, error) {
-	text, at, err := f.fetcher.whole(ctx, media, patience)
+	text, head, err := f.fetcher.whole(ctx, media, patience)
 	if err != nil {
 		return nil, err
 	}
-	list, err := f.parse(text, at)
+	if dash.IsManifest(text) {
+		list, err := playlistOf(text, head, media.rank)
+		if err != nil {
+			return nil, err
+		}
+		f.position.number(list)
+		return withSegments(list)
+	}
+	list, err := f.parse(text, head.Request.URL)
 	if err != nil {
 		return nil, err
 	}
@@ -143,11 +156,11 @@ func (f *Follower) reload(ctx context.Context, now time.Time) (*playlist, error)
 		return f.load(ctx, f.media, f.patience())
 	}
 	f.resolved = now
-	text, at, err := f.fetcher.whole(ctx, resource{base: f.config.URL, uri: f.config.URL.String()}, f.patience())
+	text, head, err := f.fetcher.whole(ctx, resource{base: f.config.URL, uri: f.config.URL.String()}, f.patience())
 	if err != nil {
 		return nil, err
 	}
-	return f.resolve(ctx, text, at, f.patience())
+	return f.resolve(ctx, text, head.Request.URL, f.patience())
 }
 
 // poll asks for the playlist once.
@@ -176,6 +189,9 @@ func (f *Follower) poll(ctx context.Context) {
 func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (added []wanted, err error) {
 	if f.position.isFormer(now, list) {
 		return nil, nil
+	}
+	if f.position.beganAgain(list) {
+		return f.position.restart(now, list), nil
 	}
 	witness, was, doubted := f.position.witness(list)
 	if !doubted {
@@ -248,6 +264,9 @@ func (f *Follower) Next(ctx context.Context) (*Segment, error) {
 func (f *Follower) openFirst(ctx context.Context) (*Segment, error) {
 	w := f.position.wanted[0]
 	f.afterLoss, f.afterGap = f.afterLoss || w.afterLoss, f.afterGap || w.gap || w.restarts || w.discontinuous
+	if f.period != w.place.Period {
+		f.period, f.afterGap = w.place.Period, f.afterGap || f.begun
+	}
 	if w.gap {
 		f.position.done(checksum{}, false)
 		return nil, ErrLost
@@ -255,7 +274,7 @@ func (f *Follower) openFirst(ctx context.Context) (*Segment, error) {
 	if f.afterGap {
 		f.forget()
 	}
-	s := &Segment{Date: w.date, Length: w.duration, Rank: f.choice.rank, Discontinuous: f.afterGap, AfterLoss: f.afterLoss, follower: f, ctx: ctx, patience: f.patience()}
+	s := &Segment{Date: w.date, Length: w.duration, Nominal: w.nominal, Rank: f.choice.rank, Discontinuous: f.afterGap, AfterLoss: f.afterLoss, follower: f, ctx: ctx, patience: f.patience()}
 	if err := s.open(); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist/primitives"
+
+	"github.com/steadycast/steadycast/internal/camera/dash"
 )
 
 // Sections are those of RFC 8216. The tags' values are parsed by gohlslib. Its whole playlists are of no use here: they keep
@@ -39,6 +41,7 @@ type resource struct {
 	uri            string
 	offset, length uint64 // or all of it, if the length is 0
 	key            key
+	rank           int // of the rendition that is read, if it is a manifest
 }
 
 // name leaves out the query, in which a server may put a new token each time.
@@ -75,6 +78,11 @@ type entry struct {
 	date          time.Time // of its first picture, or zero
 	discontinuous bool
 	gap           bool // it has no video, and is not to be asked for
+	nominal       bool // its duration is rounded to seconds, or is only the usual one
+
+	// Of a manifest's segment: where it is, and when it should be there, if only the clock says that it is.
+	place dash.Place
+	due   time.Time
 }
 
 // playlist has variants or segments.
@@ -83,6 +91,7 @@ type playlist struct {
 	segments []entry
 	target   time.Duration
 	ended    bool
+	epoch    time.Time // when a live manifest says that its presentation began
 }
 
 func (p *playlist) first() int64 { return p.segments[0].number }
@@ -136,7 +145,8 @@ func (p *parser) tag(tag, value string) (err error) {
 			p.next.number = int64(number)
 		}
 	case "#EXTINF":
-		p.next.duration = seconds(value)
+		number, _, _ := strings.Cut(value, ",")
+		p.next.duration, p.next.nominal = seconds(value), !strings.Contains(number, ".")
 	case "#EXT-X-BYTERANGE":
 		err = p.next.setRange(value)
 	case "#EXT-X-KEY":

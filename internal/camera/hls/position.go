@@ -29,6 +29,7 @@ type had struct {
 	name   string
 	number int64
 	sum    checksum
+	date   time.Time
 }
 
 // position is a follower's place in the media sequence. It does no I/O.
@@ -75,6 +76,9 @@ func (p *position) isFormer(now time.Time, list *playlist) bool {
 	old := p.former
 	if old == nil || now.Sub(p.restartedAt) > cachedFor*old.target {
 		return false
+	}
+	if !list.epoch.IsZero() && !old.epoch.IsZero() && !old.epoch.Equal(p.list.epoch) {
+		return list.epoch.Equal(old.epoch)
 	}
 	near := list.first() <= old.last() && list.last() >= old.first()-int64(len(old.segments))
 	if !near || !old.agrees(list) {
@@ -183,6 +187,10 @@ func (p *position) followBehind(now time.Time, list *playlist) (added []wanted) 
 
 // restart takes a playlist of another sequence.
 func (p *position) restart(now time.Time, list *playlist) (added []wanted) {
+	// The clock foretold these of a presentation that had already ended.
+	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool {
+		return !w.due.IsZero() && w.date.Add(w.duration).After(list.epoch) && list.epoch.After(p.list.epoch)
+	})
 	waiting := len(p.wanted)
 	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool {
 		return slices.ContainsFunc(list.segments, func(e entry) bool { return e.name() == w.name() })
@@ -245,6 +253,6 @@ func (p *position) listed(w wanted) bool {
 func (p *position) done(sum checksum, read bool) {
 	w := p.wanted[0]
 	if p.wanted = p.wanted[1:]; read && w.number >= 0 {
-		p.had = append(p.had[max(0, len(p.had)-mostRemembered+1):], had{w.name(), w.number, sum})
+		p.had = append(p.had[max(0, len(p.had)-mostRemembered+1):], had{w.name(), w.number, sum, w.date})
 	}
 }

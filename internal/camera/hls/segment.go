@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net/http"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ var (
 	// ErrLost says that the rest of a segment cannot be had. The follower's Lost has been told why.
 	ErrLost = errors.New("a segment is lost")
 
-	errFormat   = errors.New("a segment is neither MPEG-TS nor fragmented MP4")
+	errFormat   = errors.New("a segment is neither MPEG-TS, fragmented MP4 nor WebM")
+	errPage     = passing{errors.New("its server gives a page in place of a segment")}
 	errReplaced = errors.New("a segment was written over while it was read")
 	errCutShort = fmt.Errorf("a segment ends within a packet or a box: %w", io.ErrUnexpectedEOF)
 )
@@ -48,8 +50,10 @@ func (c *checksum) Write(p []byte) (int, error) {
 
 // Segment is one that has begun to come. Read gives its bytes once each, however often it has to be asked for, and ends with io.EOF or ErrLost.
 type Segment struct {
-	// MP4 says that it is fragmented MP4, and not MPEG-TS.
-	MP4 bool
+	// MP4 says that it is fragmented MP4, and WebM that it is that. Any other is MPEG-TS.
+	MP4, WebM bool
+	// Key is set if its pictures are encrypted.
+	Key *SampleKey
 	// Init is the bytes that a reader needs before it (EXT-X-MAP), if any.
 	Init []byte
 	// Date is when the playlist says that its first picture was taken, or zero.
@@ -57,6 +61,8 @@ type Segment struct {
 	// Length is how long the playlist says that it lasts, or zero. Rank is its rendition's.
 	Length time.Duration
 	Rank   int
+	// Nominal says that Length is rounded to seconds, or is only the usual one.
+	Nominal bool
 	// MayBeCut is for its reader to set. It is called at the end of an answer, and reports whether what has been read seems to lack its end.
 	MayBeCut func() bool
 	// Discontinuous says that it need not follow on from the last, and AfterLoss that video is missing between the two.
@@ -102,10 +108,13 @@ func (s *Segment) ask() (err error) {
 	if s.answer, err = f.fetcher.open(s.ctx, e.resource, s.patience); err != nil {
 		return err
 	}
-	s.answered = time.Now()
-	if s.given.size == 0 {
+	s.answered, s.Key = time.Now(), s.answer.key
+	switch {
+	case f.position.isLeftOver(e, s.answer.head.Header):
+		err = errLeftOver
+	case s.given.size == 0:
 		err = s.sniff()
-	} else {
+	default:
 		err = s.passOverGiven()
 	}
 	if err != nil {
@@ -124,9 +133,14 @@ func (s *Segment) sniff() error {
 	}
 	boxes := []string{"ftyp", "styp", "moov", "moof", "sidx", "emsg", "prft", "free", "skip", "uuid"}
 	s.MP4 = len(start) >= 8 && slices.Contains(boxes, string(start[4:8]))
+	const ebmlHeader, cluster = "\x1a\x45\xdf\xa3", "\x1f\x43\xb6\x75"
+	s.WebM = bytes.HasPrefix(start, []byte(ebmlHeader)) || bytes.HasPrefix(start, []byte(cluster))
 	s.aligned = start[0] == syncByte
-	if s.MP4 || isMPEGTS(start) {
+	switch {
+	case s.MP4 || s.WebM || isMPEGTS(start):
 		return nil
+	case bytes.HasPrefix(bytes.TrimSpace(start), []byte("<")):
+		return errPage
 	}
 	return errFormat
 }
@@ -171,7 +185,8 @@ func (s *Segment) wait(why error) error {
 	}
 	w := f.position.wanted[0]
 	followed := w.number < f.position.list.last() || f.position.list.ended
-	gone := !f.position.listed(w) && s.tries >= leastTries
+	neverMade := !w.due.IsZero() && time.Since(w.due) > mostRetried && errors.Is(why, tap.Status(http.StatusNotFound))
+	gone := (neverMade || !f.position.listed(w)) && s.tries >= leastTries
 	longest := mostRetried
 	if !f.begun {
 		longest = mostRetriedFirst
@@ -198,6 +213,9 @@ func (s *Segment) Read(p []byte) (n int, err error) {
 		n, err = s.answer.Read(p)
 		if n > 0 && s.answer.sized() { // or it may have been sent as it was filmed
 			s.answered = time.Now()
+		}
+		if n > 0 { // a whole film may be one segment, and break off many times
+			s.failing = time.Time{}
 		}
 		if s.MP4 {
 			s.boxes.pass(p[:n])
@@ -240,7 +258,7 @@ func (s *Segment) resume(why error) {
 
 // mayBeCutShort reports whether an answer that has ended should be asked for once more. A server may give a file that is still being written.
 func (s *Segment) mayBeCutShort() bool {
-	within := s.given.size%tsPacket != 0 && (s.aligned || s.answer.endsUnmarked())
+	within := s.given.size%tsPacket != 0 && !s.WebM && (s.aligned || s.answer.endsUnmarked())
 	if s.MP4 {
 		within = s.boxes.unfinished()
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/abema/go-mp4"
+
+	"github.com/steadycast/steadycast/internal/camera/hls"
 )
 
 // Sections are those of ISO/IEC 14496-12, whose boxes go-mp4 parses. mediacommon's reader needs a whole segment
@@ -28,7 +30,7 @@ var sampleEntries = map[string]struct {
 	record string
 }{
 	"avc1": {H264, "avcC"}, "avc3": {H264, "avcC"}, "hvc1": {H265, "hvcC"}, "hev1": {H265, "hvcC"},
-	"av01": {AV1, ""}, "vp09": {VP9, ""}, "vp08": {VP8, ""},
+	"av01": {AV1, ""}, "vp09": {VP9, ""}, "vp08": {VP8, ""}, "mp4v": {MPEG4, ""},
 }
 
 var errBox = errors.New("its MP4 is malformed")
@@ -40,12 +42,17 @@ type fragments struct {
 	scale    int64 // ticks a second
 	next     int64 // the next sample's, if its fragment does not say
 	pending  []sample
+	// first and following are the sequence numbers of the segment's first fragment, and of the one after its last.
+	first, following uint32
+	protection       protection
+	key              *hls.SampleKey
 }
 
 // sample is one that a fragment has described.
 type sample struct {
-	at, size int64
-	pts, dts time.Duration
+	at, size   int64
+	pts, dts   time.Duration
+	encryption encryption
 }
 
 // placedReader counts the bytes that it has given.
@@ -75,7 +82,7 @@ func (r *placedReader) take(from, size int64) ([]byte, error) {
 
 // read takes a segment, or an initialization section.
 func (f *fragments) read(from io.Reader) error {
-	f.pending = nil
+	f.pending, f.following = nil, 0
 	for r := (&placedReader{Reader: from}); ; {
 		start := r.at
 		kind, end, err := r.box()
@@ -146,9 +153,13 @@ func (f *fragments) samples(r *placedReader, end int64) error {
 		if err != nil {
 			return err
 		}
-		if f.begin(Unit{PTS: s.pts, DTS: s.dts}); f.codec == H264 || f.codec == H265 {
+		f.begin(Unit{PTS: s.pts, DTS: s.dts})
+		switch {
+		case !f.protection.decrypt(data, s.encryption, f.key):
+			f.omit(encrypted)
+		case f.codec == H264 || f.codec == H265:
 			f.addNALUnits(data)
-		} else {
+		default:
 			f.add(data)
 		}
 		f.mark()
@@ -213,16 +224,47 @@ func (f *fragments) describe(body []byte) error {
 	if len(body) < beforeEntries+boxHeader+visualFields {
 		return errBox
 	}
-	name := string(body[beforeEntries+4:][:4])
+	name, inner := string(body[beforeEntries+4:][:4]), body[beforeEntries+boxHeader+visualFields:]
+	f.protection = protection{}
+	if name == "encv" {
+		name, f.protection = protectionOf(inner)
+	}
 	entry, known := sampleEntries[name]
 	if !known {
 		f.scale = 0
 		return Unsupported(fmt.Sprintf("%q", name))
 	}
+	if entry.codec == MPEG4 {
+		return f.describeMPEG(inner)
+	}
 	f.setCodec(entry.codec, nil)
-	if records := boxesIn(body[beforeEntries+boxHeader+visualFields:], entry.record); len(records) > 0 && len(records[0]) > 0 {
+	if records := boxesIn(inner, entry.record); len(records) > 0 && len(records[0]) > 0 {
 		return f.configure(records[0])
 	}
+	return nil
+}
+
+// objectTypes are the codecs that an entry of mp4v may have (ISO/IEC 14496-1 §7.2.6.6.2).
+var objectTypes = map[byte]Codec{0x20: MPEG4, 0x60: MPEG2, 0x61: MPEG2, 0x62: MPEG2, 0x63: MPEG2, 0x64: MPEG2, 0x65: MPEG2, 0x6a: MPEG2, 0x6c: MJPEG}
+
+// describeMPEG takes the boxes in an entry of mp4v.
+func (f *fragments) describeMPEG(inner []byte) error {
+	var stream mp4.Esds
+	var codec Codec
+	var sets []byte
+	parseIn(inner, &stream, "esds")
+	for _, d := range stream.Descriptors {
+		if d.DecoderConfigDescriptor != nil {
+			codec = objectTypes[d.DecoderConfigDescriptor.ObjectTypeIndication]
+		} else if d.Tag == mp4.DecSpecificInfoTag {
+			sets = d.Data
+		}
+	}
+	if codec == "" {
+		f.scale = 0
+		return Unsupported(`"mp4v"`)
+	}
+	f.setCodec(codec, sets)
 	return nil
 }
 
@@ -230,6 +272,12 @@ func (f *fragments) describe(body []byte) error {
 func (f *fragments) fragment(body []byte, start int64) error {
 	if f.scale == 0 {
 		return errors.New("its MP4 has no description of its video")
+	}
+	if order := new(mp4.Mfhd); parseIn(body, order, "mfhd") {
+		if f.following == 0 {
+			f.first = order.SequenceNumber
+		}
+		f.following = order.SequenceNumber + 1
 	}
 	for n, track := range boxesIn(body, "traf") {
 		var header mp4.Tfhd
@@ -245,7 +293,11 @@ func (f *fragments) fragment(body []byte, start int64) error {
 		if decoded := new(mp4.Tfdt); parseIn(track, decoded, "tfdt") {
 			f.next = int64(decoded.GetBaseMediaDecodeTime())
 		}
+		before := len(f.pending)
 		if err := f.runs(track, &header, start); err != nil {
+			return err
+		}
+		if err := f.protection.describe(f.pending[before:], track, &header); err != nil {
 			return err
 		}
 	}

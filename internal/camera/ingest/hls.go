@@ -20,9 +20,11 @@ type segments struct {
 	stream *Stream
 	ts     demuxer
 	mp4    fragments
+	webm   clusters
 	buffer []byte
 
 	present   *hls.Segment
+	lastKey   *hls.SampleKey // the segment's before
 	target    time.Duration
 	first     bool          // the next unit is the present segment's first
 	heldOver  bool          // but for one of the last's
@@ -33,6 +35,7 @@ type segments struct {
 	newest    time.Duration // of the present segment's timestamps
 	listing   listing
 	seam      seam
+	soFar     func() progress // of the present segment
 }
 
 // readHLS ends only with the stream, once it has brought a unit.
@@ -53,8 +56,9 @@ func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
 
 func (s *Stream) readRendition(follower *hls.Follower) error {
 	r := &segments{stream: s, buffer: make([]byte, maxDatagram)}
-	r.ts.emit, r.ts.klv.log, r.mp4.emit = r.emit, s.config.Telemetry, r.emit
+	r.ts.emit, r.ts.klv.log, r.mp4.emit, r.webm.emit = r.emit, s.config.Telemetry, r.emit, r.emit
 	defer r.ts.end()
+	defer func() { r.tellCut(r.seam.leave()) }()
 	for !s.finishing.Load() {
 		segment, err := follower.Next(s.life)
 		if err != nil {
@@ -70,11 +74,19 @@ func (s *Stream) readRendition(follower *hls.Follower) error {
 
 // read takes a segment to its end. Once the playlist has brought a unit, one that cannot be read is only a loss.
 func (r *segments) read(segment *hls.Segment) error {
-	r.present, r.first, r.heldOver = segment, true, false
+	if r.present != nil {
+		r.lastKey = r.present.Key
+	}
+	r.present, r.first, r.heldOver, r.seam.pictures = segment, true, false, 0
 	r.lost = r.lost || segment.AfterLoss
+	if r.lost {
+		r.seam.before = ending{}
+	}
 	body, read := heardReader{segment, r.stream}, r.readMPEGTS
 	if segment.MP4 {
 		read = r.readMP4
+	} else if segment.WebM {
+		read = r.readWebM
 	}
 	err := read(body)
 	if _, rest := io.Copy(io.Discard, segment); rest != nil { // of which the follower has told, if it is a loss
@@ -99,15 +111,39 @@ func (r *segments) read(segment *hls.Segment) error {
 }
 
 func (r *segments) readMP4(body io.Reader) error {
-	r.seam = seam{}
-	if err := r.mp4.read(bytes.NewReader(r.present.Init)); err != nil {
+	r.mp4.key = r.present.Key
+	return r.readAfterInit(body, r.mp4.read, func() progress { return r.mp4.progress(r.dts, r.step) })
+}
+
+func (r *segments) readWebM(body io.Reader) error {
+	return r.readAfterInit(body, r.webm.read, func() progress { return progress{dts: r.dts, step: r.step, broken: r.webm.within} })
+}
+
+// readAfterInit reads a segment of a container whose pictures never run on into the next.
+func (r *segments) readAfterInit(body io.Reader, read func(io.Reader) error, soFar func() progress) error {
+	if err := read(bytes.NewReader(r.present.Init)); err != nil {
 		return err
 	}
-	return r.mp4.read(body)
+	r.soFar = soFar
+	r.present.MayBeCut = func() bool { return r.begun && r.seam.mayBeCut(r.present, soFar()) }
+	if err := read(body); err != nil {
+		return err
+	}
+	r.seam.before = r.seam.endOf(r.present, soFar())
+	return nil
+}
+
+// tellCut takes why the last segment is taken to have been cut, or nil.
+func (r *segments) tellCut(why error) {
+	if why != nil {
+		r.lost = true
+		r.stream.lost(why)
+	}
 }
 
 func (r *segments) readMPEGTS(body io.Reader) error {
 	d := &r.ts
+	d.decrypted, r.soFar = r.present.Key != nil, r.progressOfMPEGTS
 	n, err := io.ReadAtLeast(body, r.buffer, 4)
 	byPackager := beginsWithTables(r.buffer[:n])
 	ownStart := byPackager || len(r.present.Init) > 0 || r.present.Discontinuous
@@ -117,12 +153,12 @@ func (r *segments) readMPEGTS(body io.Reader) error {
 	if ownStart { // a packager may count each segment's packets from zero
 		clear(d.counts[:])
 	}
-	r.heldOver, r.seam.pictures = d.open && !d.spoiled, 0
-	if r.lost || !byPackager {
+	r.heldOver = d.open && !d.spoiled
+	if !byPackager {
 		r.seam.before = ending{}
 	}
 	if byPackager {
-		r.present.MayBeCut = func() bool { return r.begun && r.seam.mayBeCut(r.present, d) }
+		r.present.MayBeCut = func() bool { return r.begun && r.seam.mayBeCut(r.present, r.soFar()) }
 	}
 	for failed := d.write(r.present.Init); ; n, err = body.Read(r.buffer) {
 		d.now = r.stream.LastHeard()
@@ -138,7 +174,7 @@ func (r *segments) readMPEGTS(body io.Reader) error {
 	}
 	var end ending
 	if err == io.EOF && byPackager {
-		end = r.seam.endOf(r.present, d)
+		end = r.seam.endOf(r.present, r.soFar())
 	}
 	// Or the last picture might wait for the next segment. One that was cut from a stream at any byte does not begin with tables.
 	if whole := err == io.EOF && len(d.rest) == 0 && d.left <= 0; whole && byPackager {
@@ -155,34 +191,49 @@ func beginsWithTables(start []byte) bool {
 }
 
 func (r *segments) emit(u Unit) {
-	step := u.DTS - r.dts
+	var step time.Duration
+	if r.begun {
+		step = u.DTS - r.dts
+	}
+	r.decrypt(&u)
 	if r.first && !r.heldOver {
 		if u.Anew = r.begun && r.beginsAnew(step); u.Anew {
 			r.listing = listing{}
+			r.tellCut(r.seam.leave())
 		}
-		if !u.Anew && r.seam.begin(r.present, &r.ts, step > r.step*3/2) {
-			r.lost = true
-			r.stream.lost(errCutShort)
-		}
+		r.tellCut(r.seam.begin(r.present, r.soFar(), step > r.step*3/2))
 		r.first, r.zero, r.newest = false, time.Time{}, u.PTS
 		if date := r.present.Date; !date.IsZero() {
 			r.zero = date.Add(-u.PTS)
 		}
 	}
 	if !r.heldOver {
-		r.seam.picture(u.DTS)
+		if cut := r.seam.picture(u.DTS); cut != nil {
+			r.stream.lost(cut)
+		}
 	}
 	arrived := r.stream.LastHeard()
 	u.Lost, u.Segmented, r.newest = (u.Lost || r.lost) && r.begun, true, max(r.newest, u.PTS)
 	u.Polled, u.Listed = r.listing.waits(arrived, u.PTS, r.target)
 	// Until now, what could not be read would have been left to another reader, and so was no loss.
-	r.ts.stream, r.mp4.stream = r.stream, r.stream
+	r.ts.stream, r.mp4.stream, r.webm.stream = r.stream, r.stream, r.stream
 	r.lost, r.begun, r.heldOver, r.dts, r.step = false, true, false, u.DTS, step
 	var taken time.Time
 	if !r.zero.IsZero() {
 		taken = r.zero.Add(u.PTS)
 	}
 	r.stream.emitDated(u, arrived, taken)
+}
+
+// decrypt takes a unit of MPEG-TS with SAMPLE-AES. Those of MP4 have been decrypted before their lengths were read.
+func (r *segments) decrypt(u *Unit) {
+	key := r.present.Key
+	if r.heldOver {
+		key = r.lastKey
+	}
+	if key != nil && u.Codec == H264 && !r.present.MP4 {
+		u.Data = decryptH264(u.Data, key)
+	}
 }
 
 // beginsAnew takes the step to a segment's first timestamp. Not every packager marks its restart, and some mark what is none.

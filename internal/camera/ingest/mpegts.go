@@ -42,6 +42,7 @@ type demuxer struct {
 	header          []byte            // of a PES packet, while it is incomplete
 	inHeader, inPES bool
 	left            int  // of its bytes, if it says
+	decrypted       bool // its reader has the key of SAMPLE-AES
 	atSeam          bool // a playlist's segment has ended with a whole picture, and no video has come since
 	clock           unwrapper
 	dts, step       time.Duration
@@ -217,7 +218,7 @@ func (d *demuxer) table(pid uint16, begins bool, p []byte) error {
 func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
 	d.listed = true
 	for _, stream := range table.ElementaryStreams {
-		if codec := streamTypes[stream.StreamType]; codec != "" {
+		if codec := d.codecOf(stream.StreamType); codec != "" {
 			if d.setCodec(codec, nil); stream.ElementaryPID != d.video {
 				d.leaveVideo()
 			}

@@ -7,12 +7,13 @@ import (
 	"io"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/dash"
 	"github.com/steadycast/steadycast/internal/camera/hls"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // OtherSource says that a URL is for a reader that makes its own requests, as ffmpeg does. It is a file in which
-// that may seek, a list of another kind than HLS, or has something that is not read here, such as SAMPLE-AES.
+// that may seek, a list of another kind than HLS or DASH, or has a codec or a container that is not read here.
 type OtherSource struct {
 	// List is its text, if it names others.
 	List []byte
@@ -59,9 +60,12 @@ func (s *Stream) readWeb() error {
 	switch {
 	case err != nil && (err != io.EOF || len(start) == 0):
 		return orOther(err, nil)
-	case hls.IsPlaylist(start):
+	case hls.IsPlaylist(start), isOtherList(start):
 		text, err := hls.ReadList(body)
-		if answer.Body.Close(); err == nil {
+		if answer.Body.Close(); err == nil && !hls.IsPlaylist(text) && !dash.IsManifest(text) {
+			return OtherSource{text}
+		}
+		if err == nil {
 			err = s.readHLS(hls.Config{Get: client.Get, URL: source}, text, answer.Request.URL)
 		}
 		if s.lastAt.Load() == nil {
@@ -70,9 +74,6 @@ func (s *Stream) readWeb() error {
 		return err
 	case isMJPEG(answer, body):
 		return s.readMJPEG(body)
-	case isOtherList(start):
-		text, _ := hls.ReadList(body) // its reader will find what is wrong with it
-		return OtherSource{text}
 	case answer.ContentLength >= 0:
 		return OtherSource{}
 	case hasOwnCodec(body):
