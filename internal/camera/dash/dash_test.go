@@ -58,6 +58,7 @@ func TestAManifestOffersTheSegmentsThatItsAddressingMeans(t *testing.T) {
 		{"or until now", live, "", fmt.Sprintf(byTime, `<S t="140" d="30" r="-1"/>`), "140@4 170@7"},
 		{"the clock offers whole segments that are still kept", live + ` timeShiftBufferDepth="PT2S"`, "", `<SegmentTemplate media="$Number$" duration="2"/>`, "4@6 5@8"},
 		{"a live list may have nothing yet", live, "", `<SegmentList duration="2"/>`, ""},
+		{"a live stream may be one file", live, "", `<BaseURL>f</BaseURL>`, "f@0"},
 		{"fast forward is no rendition", five, `<EssentialProperty schemeIdUri="http://dashif.org/guidelines/trickmode"/>`, `<BaseURL>f</BaseURL>`, ""},
 	} {
 		if got, err := outline(manifest(tc.attributes, tc.ofSet, tc.own)); got != tc.want || err != nil {

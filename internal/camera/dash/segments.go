@@ -235,7 +235,7 @@ func (r Representation) init() Link {
 
 // wholeFile returns the one segment of a representation that has only a URL. Its index is not needed to read it from the start.
 func (r Representation) wholeFile() []Segment {
-	if r.period.live && r.period.length == 0 { // it is a list that has no segment yet
+	if a := r.addressing; a.Duration > 0 && r.period.live || a.Timeline != nil { // it is a list that has no segment yet
 		return nil
 	}
 	place := Place{Period: r.period.id, numbered: true, start: r.period.start, Duration: r.period.length}

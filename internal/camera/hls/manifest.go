@@ -145,6 +145,11 @@ func (p *position) beganAgain(list *playlist) bool {
 	return false
 }
 
+// unforetell gives up segments that only the clock had offered, and that a manifest has since shown never to have been made.
+func (p *position) unforetell(unmade func(wanted) bool) {
+	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool { return !w.due.IsZero() && unmade(w) })
+}
+
 var errLeftOver = fmt.Errorf("a segment's file is from before its packager began again: %w", io.EOF)
 
 // isLeftOver reports whether the answer for a segment that is due by the clock is an older file of that name, which its packager has yet to write over.

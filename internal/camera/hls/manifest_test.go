@@ -208,3 +208,23 @@ func TestAFileOfAnEarlierRunIsNotTakenForASegmentThatIsLate(t *testing.T) {
 		p.follow(t, 20).want(t, 20)
 	})
 }
+
+func TestWhatTheClockOfferedIsNoLossIfTheManifestThenEndsBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const made = 8
+		p := &publisher{packager: newPackager(), layout: layouts[byClock]}
+		p.fault = func(ctx context.Context, path string, nth int) (*http.Response, error) {
+			number, err := strconv.Atoi(path[1:])
+			switch {
+			case err == nil && number <= made:
+				return whole(string(video(number - 1))), nil
+			case err == nil:
+				return nil, tap.Status(http.StatusNotFound)
+			case p.made(0) > made+2:
+				return whole(`<MPD mediaPresentationDuration="PT16S">` + p.periods(0, made) + `</MPD>`), nil
+			}
+			return p.answer(ctx, path, nth)
+		}
+		p.follow(t, 60).want(t, made)
+	})
+}

@@ -137,6 +137,9 @@ func (p *position) confirm(e entry, was had) {
 // follow takes a playlist that no witness has shown to be another sequence. It returns the segments that are new.
 func (p *position) follow(now time.Time, list *playlist) (added []wanted) {
 	next := p.list.last() + 1
+	if list.ended && list.last() >= p.list.first() {
+		p.unforetell(func(w wanted) bool { return w.number > list.last() })
+	}
 	switch skipped := list.first() - next; {
 	case list.last() < p.list.first():
 		return p.followBehind(now, list)
@@ -187,10 +190,9 @@ func (p *position) followBehind(now time.Time, list *playlist) (added []wanted) 
 
 // restart takes a playlist of another sequence.
 func (p *position) restart(now time.Time, list *playlist) (added []wanted) {
-	// The clock foretold these of a presentation that had already ended.
-	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool {
-		return !w.due.IsZero() && w.date.Add(w.duration).After(list.epoch) && list.epoch.After(p.list.epoch)
-	})
+	if list.epoch.After(p.list.epoch) {
+		p.unforetell(func(w wanted) bool { return w.date.Add(w.duration).After(list.epoch) })
+	}
 	waiting := len(p.wanted)
 	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool {
 		return slices.ContainsFunc(list.segments, func(e entry) bool { return e.name() == w.name() })
