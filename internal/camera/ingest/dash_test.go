@@ -49,11 +49,12 @@ func TestEachKindOfManifestYieldsEveryPictureThoughEachSegmentFailsOnce(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := openWeb(t, failingOnce("/v.mpd", filesOf(packagedAsDASH(t, tc.encoder+tc.packager))), at("/v.mpd"))
+			folder := packagedAsDASH(t, tc.encoder+tc.packager)
+			s := openWeb(t, failingOnce("/v.mpd", filesOf(folder)), at("/v.mpd"))
 			units := s.take(t, pictures)
 			wantWhole(t, s, units)
 			if tc.bare == "" {
-				wantPackets(t, units, encoded(tc.encoder+" -f framemd5"))
+				wantPackets(t, units, folder)
 			} else if want := decodedBy(encoded(tc.encoder+" -an -f nut"), "-i -"); !bytes.Equal(decodedBy(joined(units), "-f "+tc.bare+" -i -"), want) {
 				t.Error("its pictures differ")
 			}
@@ -73,9 +74,11 @@ func wantWhole(t *testing.T, s *webSource, units []Unit) {
 	}
 }
 
-// wantPackets takes ffmpeg's list of checksums.
-func wantPackets(t *testing.T, units []Unit, sums []byte) {
+// wantPackets fails unless the units are the packets that ffmpeg finds in a folder's segments. A second encoding might differ, since libvpx goes by the clock.
+func wantPackets(t *testing.T, units []Unit, folder string) {
 	t.Helper()
+	names := slices.Concat(testkit.Must(filepath.Glob(folder+"/init*")), testkit.Must(filepath.Glob(folder+"/[cv]*-stream*")))
+	sums := testkit.Must(exec.Command("ffmpeg", "-i", "concat:"+strings.Join(names, "|"), "-c", "copy", "-f", "framemd5", "-").Output())
 	for n, u := range units {
 		var found bool
 		if _, sums, found = bytes.Cut(sums, fmt.Appendf(nil, "%x", md5.Sum(u.Data))); !found {
