@@ -14,6 +14,10 @@ Each trial below records 220 numbered pictures from ffmpeg's own packager, live,
 
 The restart also loses nothing with names by time, and with ffmpeg 9 as the packager: with a timeline, with none, with a list, and with low-latency DASH. Each was run once.
 
+With Shaka Packager, live, and two 503s, the 330 recorded pictures of DASH, and of SAMPLE-AES in MPEG-TS and in MP4, decode to just the source's.
+A viewer who allowed 6 s of delay got 174 to 178 pictures in 28 s, where about 270 were filmed. Plain HLS gave 161 to 173 before this change, and DASH through ffmpeg gave none.
+With seven such trials at once on two cores the viewer got 57, and then nothing for 20 s. That was not traced, and the recording was whole.
+
 ## The options
 
 | Option | Verdict |
@@ -51,6 +55,7 @@ The first guess at why that failed, that the picture was held back, was wrong: t
 
 ## What is left
 
+- A delayed viewer of any list misses a third of its pictures, as above. They are skipped after the decoder, and the cause was not looked into.
 - ffmpeg still reads a list whose codec is not read here, and MP4 that is not fragmented.
 - Only the first `BaseURL` is used. Periods in other documents (`xlink`) and `UTCTiming` are not read.
 - A single file that breaks off is fetched again from its first byte.
