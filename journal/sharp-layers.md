@@ -26,7 +26,15 @@ One encoder by itself, on `forest`, with ffmpeg 5.1 and libvpx 1.12 on a busy AM
 | 3,500 | 720p30 | 12 | 3,499 | .83 | 91% | .36 | before, and both ladders |
 | | 720p30 | 8 | 3,505 | .87 | 95% | .46 | not worth a tenth of a core |
 
-x264 keeps its settings, apart from the keyframe's bound. It made .41 and 6% at 360p15, and .72 and 63% at 720p15, and left a fifth of the bitrate unused.
+x264 was `veryfast` on two threads. Live layers now use `superfast` on one, which pass-through's already did. Recordings keep the old settings.
+
+| x264 on `forest`: SSIM, lines, cores | `veryfast`, two threads | `superfast`, one |
+|---|---|---|
+| 360p15 | .40, 6%, .06 | .42, 7%, .03 |
+| 720p15 | .72, 63%, .20 | .73, 66%, .12 |
+| 720p30 | .84, 88%, .47 | .85, 88%, .29 |
+
+At 15 frames a second x264 leaves up to a fifth of the bitrate unused, since its buffer is only two frames. `-crf 16` under the same limit used more at 720p15 (.76), but less at 360p15 on `flight`, and was not taken.
 
 ## Three things that a larger picture broke
 

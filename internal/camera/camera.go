@@ -66,7 +66,6 @@ type Camera struct {
 
 	keyframeWanted [media.MaxLayers]atomic.Bool
 	cramped        cramped
-	thrifty        bool          // see encoder
 	patience       time.Duration // with a late source
 	baseAge        atomic.Int64  // of the last frame, as it left its encoder
 

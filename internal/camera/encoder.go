@@ -41,7 +41,7 @@ type encoder struct {
 	width, height int                        // of the pictures
 	rate          float64                    // of its frames
 	stride        int                        // how many of the camera's pictures go to each frame
-	thrifty       bool                       // it gives up some sharpness to save cores. Only H.264 can
+	live          bool                       // its frames are for viewers, and not for a recording
 	fromJPEG      bool                       // its pictures are the source's own, and not the decoder's
 
 	in             chan picture
@@ -93,7 +93,7 @@ func (e *encoder) drop() {
 func (e *encoder) tuning(bitrate units.Bitrate) tuning {
 	width, height := e.size(e.width, e.height)
 	keyframe := max(leastKeyframeRatio, keyframeRatio/float64(max(1, e.stride)))
-	return tuning{bitrate: bitrate, fps: e.rate, pixels: width * height, keyframe: keyframe}
+	return tuning{bitrate: bitrate, fps: e.rate, pixels: width * height, keyframe: keyframe, live: e.live}
 }
 
 // args returns ffmpeg's arguments. It has no command for a keyframe, so the
@@ -104,9 +104,6 @@ func (e *encoder) args() []string {
 	options := codecs[e.codec].options(e.tuning(bitrate))
 	if threads := width*height/pixelsPerThread + 1; threads > 1 {
 		options += fmt.Sprintf(" -threads %d -slices %[1]d", threads)
-	}
-	if e.thrifty {
-		options += " -preset superfast -threads 1"
 	}
 	if e.options != nil {
 		options = e.options(bitrate)

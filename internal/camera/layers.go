@@ -41,7 +41,7 @@ func (c *Camera) startLayers(ctx context.Context, ladder Ladder, width, height i
 		stride := layer.stride(width, height, rate)
 		e := &layerEncoder{
 			encoder: encoder{
-				codec: c.Codec, options: c.Options, thrifty: c.thrifty, Layer: layer, width: width, height: height,
+				codec: c.Codec, options: c.Options, live: true, Layer: layer, width: width, height: height,
 				rate: rate / float64(stride), stride: stride, in: make(chan picture, 1), keyframeWanted: &c.keyframeWanted[n],
 			},
 			thin:      thinning{every: stride, interval: time.Duration(stride) * l.thin.interval},

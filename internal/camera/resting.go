@@ -122,7 +122,6 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	call.Telemetry = cmp.Or(r.Past, new(Past)).telemetry.Connection()
 	call.Lost, call.Spare = r.tellOfLoss, r.tellOfSpare
 	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, call.Telemetry, r.Source.Lossless}
-	r.thrifty = r.PassThrough && r.Codec == client.H264 // which is chosen to save cores
 	r.demand.asked, r.Wanted = r.Wanted, r.demand.grants
 	life, end := r.lifeOfCall(ctx)
 	defer end()
