@@ -23,6 +23,7 @@ type lastWord struct {
 	sleep          playout.Sleep
 	starved        starvation
 	keyframeWanted atomic.Bool
+	shared         *claim // nil unless two Viewers serve one application
 }
 
 // bothClocks reads the monotonic clock, and the wall clock in Unix nanoseconds.
@@ -39,6 +40,13 @@ func timeOf(t units.Instant) time.Time {
 }
 
 func (w *lastWord) deliver(_ units.Instant, f media.Frame, from viewer.Source) bool {
+	if w.shared == nil {
+		return w.showIfFresh(f, from)
+	}
+	return w.shared.offer(w.now, f, func() bool { return w.showIfFresh(f, from) })
+}
+
+func (w *lastWord) showIfFresh(f media.Frame, from viewer.Source) bool {
 	if w.keyframeWanted.Swap(false) && !f.Keyframe {
 		return false // a gap, which the machine mends with a keyframe
 	}

@@ -38,13 +38,16 @@ type WatchConfig struct {
 	// one relay. It is off because it mostly costs a redirect, of three round trips. Turn it on where hundreds of Viewers
 	// a second open one camera, with the same Relays. See journal/zones.md.
 	Scatter bool
+	// Fallback is where to watch from while the edge that Relays names has failed.
+	Fallback Fallback
 }
 
 // Viewer watches one camera at a time. Its methods are safe for concurrent use.
 type Viewer struct {
 	*connection
-	machine *viewer.Viewer
-	last    *lastWord
+	machine  *viewer.Viewer
+	last     *lastWord
+	fallback *fallback // nil if it has none
 }
 
 // mostReports is half of what a relay reads of a session each second.
@@ -61,19 +64,33 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	if c.ReportsPerSecond < 0 || c.ReportsPerSecond > mostReports {
 		return nil, fmt.Errorf("WatchConfig.ReportsPerSecond is %d; give from 1 to %d, or 0 for the usual", c.ReportsPerSecond, mostReports)
 	}
+	if err := c.Fallback.check(c.Relays, c.Token); err != nil {
+		return nil, fmt.Errorf("WatchConfig.Fallback: %w", err)
+	}
+	return watch(c, nil)
+}
+
+// watch starts a Viewer. shared is its claim on the screen of an edge's Viewer, if it is that one's fallback.
+func watch(c WatchConfig, shared *claim) (*Viewer, error) {
 	conn, err := open(c.Relays, c.Camera, c.Token, c.Network, c.Carrier)
 	if err != nil {
 		return nil, err
 	}
-	last := &lastWord{clock: conn.clock, now: transport.Now, both: bothClocks, show: func(f Frame) {
+	last := &lastWord{clock: conn.clock, now: transport.Now, both: bothClocks, shared: shared, show: func(f Frame) {
 		conn.endpoint.Pictured()
 		c.OnFrame(f)
 	}}
 	machine := newWatchful(viewer.Config{
 		Camera: c.Camera, Relays: conn.relays, Scatter: c.Scatter, ReportsPerSecond: c.ReportsPerSecond, Delay: c.Delay, Rand: newRand(),
 	}, keeper{conn.endpoint, conn}, last)
+	v := &Viewer{connection: conn, machine: machine.Viewer, last: last}
+	if len(c.Fallback.Relays) > 0 {
+		v.fallback = newFallback(c)
+		last.shared = &claim{screen: &v.fallback.screen}
+		conn.asking.Go(func() { v.fallback.follow(v) })
+	}
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
-	return &Viewer{conn, machine.Viewer, last}, nil
+	return v, nil
 }
 
 // keeper is an endpoint that is a session.Keeper.
@@ -92,11 +109,20 @@ func (v *Viewer) Hop(camera string) error {
 	if err := token.CheckCamera(camera); err != nil {
 		return err
 	}
-	return v.do(func(now units.Instant) { v.machine.Hop(now, camera) })
+	hop := func() error { return v.do(func(now units.Instant) { v.machine.Hop(now, camera) }) }
+	if v.fallback != nil {
+		return v.fallback.hop(camera, hop)
+	}
+	return hop()
 }
 
 // RequestKeyframe is for a program that has lost a frame. The next that it is given is a keyframe. It never waits.
-func (v *Viewer) RequestKeyframe() { v.last.keyframeWanted.Store(true) }
+func (v *Viewer) RequestKeyframe() {
+	v.last.keyframeWanted.Store(true)
+	if v.fallback != nil {
+		v.fallback.requestKeyframe()
+	}
+}
 
 // ViewerStats is how watching is going.
 type ViewerStats struct {
@@ -117,6 +143,8 @@ type ViewerStats struct {
 	ContestedUnknown bool
 	// Notice says that in plain words, and for 10 s that the publisher has changed. It is usually empty.
 	Notice string
+	// FellBack says that the edge has failed, and that the rest describes watching from the [Fallback].
+	FellBack bool
 }
 
 // Stats returns how watching is going, or nothing once the Viewer has stopped.
@@ -125,6 +153,13 @@ func (v *Viewer) Stats() ViewerStats {
 	if v.do(func(units.Instant) { s = v.machine.Stats() }) != nil {
 		return ViewerStats{Layer: int(media.NoLayer)}
 	}
+	if v.fallback != nil {
+		return v.fallback.describe(statsOf(s))
+	}
+	return statsOf(s)
+}
+
+func statsOf(s viewer.Stats) ViewerStats {
 	var delay time.Duration
 	if s.Grace > 0 {
 		delay = media.Deadline + s.Grace

@@ -561,6 +561,7 @@ components:
         may_watch: {type: boolean, description: False if the token may watch nothing.}
         recordings: {type: boolean, description: The relay has a store.}
         max_delay_ms: {type: integer, description: The relay's --max-delay.}
+        upstream: {type: array, items: {type: string}, description: "On an edge, its --upstream. An edge is not trusted, so send no token there on its word."}
         plain_http: {type: boolean}
     ListedCamera:
       type: object

@@ -271,6 +271,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Pulls that adapt](pulls-that-adapt.md)
 - [One copy for each region, and viewers near home](one-copy-for-each-region.md)
 - [Edges](edges.md)
+- [Falling back from an edge](falling-back-from-an-edge.md)
 - [While a region is abroad, and coming home](a-region-abroad.md)
 - [Relays that know their zone](zones.md)
 - [A zone lost at peak](a-zone-lost-at-peak.md)

@@ -17,7 +17,7 @@ Two kinds of session cross, and the edge dials both.
   Writing whole frames into a publisher would have dated them by the edge's own bound, which a pause of its clock can make too low.
   Each session is a `downstream`, so demand, keyframes and lag are handled once.
 
-A ticket by which the cluster sends a site's viewers to its edge was not built. Tokens with the edge's own audience work offline too, and need no change in any client. The price is that nobody falls back on the cluster.
+A ticket by which the cluster sends a site's viewers to its edge was not built. Tokens with the edge's own audience work offline too, and need no change in any client. The price is that [falling back on the cluster](falling-back-from-an-edge.md) takes a second token.
 
 ## One link, many senders
 

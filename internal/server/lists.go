@@ -64,6 +64,9 @@ func (s *Server) cameras(w http.ResponseWriter, r *http.Request) *problem {
 	if s.recordings != nil {
 		answer["recordings"] = true
 	}
+	if s.upstream != nil {
+		answer["upstream"] = s.upstream.Upstream
+	}
 	if s.config.MaxDelay > 0 {
 		answer["max_delay_ms"] = s.config.MaxDelay.Milliseconds()
 	}

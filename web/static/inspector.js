@@ -2,7 +2,7 @@
 
 import { pressesButton } from './player.js';
 import { pointAt } from './links.js';
-import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, renewals, settings, token, writeHash } from './page.js';
+import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, renewals, settings, token, upstreamRelays, writeHash } from './page.js';
 import { showTelemetry } from './player/telemetry.js';
 import { loading } from './player/watch.js';
 import { Thrift } from './thrift.js';
@@ -26,6 +26,7 @@ let maxDelay = 0;
 const players = new Map();
 const thrift = new Thrift();
 let lastUsed = []; // the relays of the last picture that moved
+let guardingEdge; // on an edge's page, a promise that lasts as long as the page
 
 loading.addEventListener('change', () => loading.outdated && location.reload());
 renewals.addEventListener('change', () => players.forEach((player) => { player.token = token; }));
@@ -209,8 +210,13 @@ if (focused) {
   await new Promise((resolve) => setTimeout(resolve, HEAD_START));
 }
 
+const inUse = () => [...players.values()].some(({ state }) => state.moving || state.held);
+
+if (settings.has('from-edge')) import('./edge.js').then(({ explainFallback }) => explainFallback());
+
 poll(5000, async () => {
   await fetchCameras();
+  if (upstreamRelays().length) guardingEdge ??= import('./edge.js').then((edge) => edge.fallBackWhenTheEdgeFails(upstreamRelays(), inUse));
   learnRelays(cameras.flatMap(({ relays }) => relays));
   if (!cameras.length) learnAllRelays(); // or the page would know of no other when its own is gone
   focus(focused ?? cameras[0]?.name);

@@ -176,6 +176,8 @@ export async function api(path, relay = relays[0], method = 'GET') {
 
 const AT_ONCE = 8; // a fleet's lists would crowd the video off a thin link
 let near = { cameras: [] }; // the last list
+/** Returns the cluster's relays if the last list was an edge's, or else none. */
+export const upstreamRelays = () => near.upstream ?? [];
 const beyond = new Map(); // what each relay that it names as unreached last listed
 
 /**
