@@ -15,6 +15,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} hears no other relay."}
 
+      - alert: RelayImpaired
+        expr: max_over_time(steadycast_impaired[10m]) == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found a fault of its own ({{ $labels.cause }}), and hands its clients on. Its log says what to check."}
+
       - alert: MemberSilent
         expr: steadycast_silent_members > 0
         for: 2m

@@ -29,6 +29,14 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RelayDown"}', value: 2}]}
 
+  - name: a relay lost packets, and is being tried again
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_impaired{instance="a",cause="packet_loss"}', values: 0x20 1x1 0x8}
+      - {series: 'steadycast_impaired{instance="a",cause="cpu"}', values: 0x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RelayImpaired"}', value: 1}]}
+
   - name: the cluster is split in two
     interval: 1m
     input_series:

@@ -63,6 +63,8 @@ keys: /etc/steadycast/steadycast.pub
 #peers: [https://relay-2.example.com, https://relay-3.example.com]
 # The most viewers to carry, a dead neighbour's included.
 capacity: 600
+# The most that this host can send, if its network has a limit.
+#egress: 1Gbps
 # The most loops to carry video on, if not one for each core. Those that are not needed sleep.
 #loops: 4
 # Where this relay is, as REGION/ZONE. Cameras then stay in their region, standbys go

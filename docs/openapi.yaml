@@ -710,6 +710,7 @@ components:
         standbys: {type: integer}
         room: {type: integer, description: How many more viewers it welcomes.}
         short_of_cpu: {type: boolean}
+        health: {$ref: "#/components/schemas/Health"}
         cpu_used: {type: number, description: How many cores its video takes.}
         cpu_limit: {type: number, description: How many cores its video may take.}
         cameras: {type: integer}
@@ -719,6 +720,25 @@ components:
         skew_ms: {type: number, description: How far its clock is known to be ahead.}
         error: {type: string, description: Why it gave no report. Its figures then mean nothing.}
         retired: {type: boolean, description: "It said goodbye, and refuses connections."}
+    Health:
+      type: object
+      description: A relay's word on its health. It is present only while some relay of its region has or suspects trouble.
+      required: [steady_ms, spare]
+      properties:
+        suspects: {type: string, enum: [packet_loss, flapping, cpu, egress], description: Trouble that may be its own.}
+        impaired: {type: string, enum: [packet_loss, flapping, cpu], description: Trouble that its peers' reports have shown to be its own.}
+        viewers: {$ref: "#/components/schemas/NetworkTally"}
+        cameras: {$ref: "#/components/schemas/NetworkTally"}
+        peers_lossy: {type: boolean, description: Its paths to all the relays that it listens for lose or delay packets.}
+        steady_ms: {type: integer, format: int64, description: For how long it has run without a stall or an outage.}
+        spare: {type: integer, description: How many viewers it can take from an impaired relay.}
+    NetworkTally:
+      type: object
+      description: Its clients' networks, each counted once in every half second of the last eight.
+      required: [networks, lossy]
+      properties:
+        networks: {type: integer}
+        lossy: {type: integer}
     Zone:
       type: object
       required: [name, relays, ready, seats, viewers, cameras, unseated]

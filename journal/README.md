@@ -275,6 +275,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [While a region is abroad, and coming home](a-region-abroad.md)
 - [Relays that know their zone](zones.md)
 - [A zone lost at peak](a-zone-lost-at-peak.md)
+- [Leaving a bad relay](leaving-a-bad-relay.md)
 - [Which seats are kept, and for whom](keeping-seats.md)
 - [A zone lost on real machines](a-zone-lost-on-real-machines.md)
 

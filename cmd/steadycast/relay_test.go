@@ -47,7 +47,7 @@ func TestARelayTakesNoValueForAnother(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	ended, end := context.WithCancel(t.Context())
 	end()
-	for flag, value := range map[string]string{"--listen": "", "--udp": "", "--capacity": "0"} {
+	for flag, value := range map[string]string{"--listen": "", "--udp": "", "--capacity": "0", "--egress": "1000"} {
 		var c commands
 		if _, err := kong.Must(&c).Parse([]string{"relay", "--open", "--listen=127.0.0.1:0", "--udp=127.0.0.1:0", flag, value}); err != nil {
 			t.Fatal(err)

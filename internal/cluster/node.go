@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/health"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -46,6 +47,8 @@ type Load struct {
 	CPULimit float64 `json:"cpu_limit,omitempty"`
 	// CutOff says that it can reach no other relay, though the Bus may still hear it.
 	CutOff bool `json:"cut_off,omitempty"`
+	// Health is nil unless some relay of its region has trouble. It never changes once it is set here.
+	Health *health.Report `json:"health,omitempty"`
 	// Zone is where it is, if it has been told. Weight is then its share of the region's cameras: the seats of all its loops.
 	Zone   placement.Zone `json:"zone,omitempty"`
 	Weight int            `json:"weight,omitempty"`

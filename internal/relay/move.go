@@ -22,6 +22,7 @@ const (
 type move struct {
 	to      session.Address // empty unless one is under way that may be given up
 	partial bool            // only some viewers go, and not the publisher
+	hurried bool            // it is an evacuation
 	aimedAt units.Instant
 	wentAt  units.Instant // zero until the handovers begin
 
@@ -85,12 +86,21 @@ func (c *camera) reviewMove(now units.Instant) {
 		c.giveUpMove(now)
 	case m.wentAt != 0:
 		r.neighbour(now, m.to).heirUntil = now.Add(2 * reviewEvery)
-	case s != nil && s.partner != m.to && !m.partial, slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && !w.stays && w.partner != m.to }):
+	case !c.aimed(s) && !m.overdue(now):
 	case to.Free < c.seated && !m.partial:
 		c.giveUpMove(now)
 	default:
 		m.wentAt = now
 	}
+}
+
+// aimed reports whether all clients who are to move stand by on the move's target. s is the publisher, if it is here.
+func (c *camera) aimed(s *source) bool {
+	m := &c.move
+	if s != nil && s.partner != m.to && !m.partial {
+		return false
+	}
+	return !slices.ContainsFunc(c.watchers, func(w *watcher) bool { return w.steered && w.seated && !w.stays && w.partner != m.to })
 }
 
 func (c *camera) giveUpMove(now units.Instant) {

@@ -84,6 +84,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 			c.reviewNow(now)
 		}
 	}
+	r.watchHealth(now)
 	return now.Add(sentinelEvery / 2)
 }
 

@@ -49,7 +49,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	fleet := r.fleet(now, append(r.Peers(), r.config.Address))
 	self := fleet[len(fleet)-1]
 	failing := slices.ContainsFunc(fleet, func(p placement.Relay) bool { return !p.Open && r.cluster.Usable(p.Address) })
-	if failing || !self.Open || r.reach.cutOff || r.lag.behind() {
+	if failing = failing || r.impairedInService(now); failing || !self.Open || r.reach.cutOff || r.lag.behind() {
 		r.calm.troubled = now
 	}
 	r.keepCPU(now)

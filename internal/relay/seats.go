@@ -33,11 +33,14 @@ func (b backing) most() (most int) {
 }
 
 // free returns how many more viewers the relay can carry at all.
-func (r *Relay) free() int { return r.config.Capacity - r.seats.taken }
+func (r *Relay) free() int { return min(r.config.Capacity-r.seats.taken, r.egressSeats()) }
+
+// capacity returns how many viewers the relay can carry. It is under Config.Capacity only for want of egress.
+func (r *Relay) capacity() int { return r.seats.taken + r.free() }
 
 // room returns how many more viewers it can carry and still keep its promises.
 func (r *Relay) room() int {
-	if r.lag.behind() || r.reach.cutOff {
+	if r.lag.behind() || r.reach.cutOff || r.health.Impaired() != "" {
 		return 0
 	}
 	return min(r.free()-r.seats.backing.most(), r.spare(roomy), r.roomBesideKeptCPU())

@@ -46,6 +46,8 @@ type Snapshot struct {
 	Skew     time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
 	Counts   Counts        `json:"counts"`
 	Lowered  float64       `json:"-"` // layers that its busiest loop has taken from each viewer, for want of CPU
+	Hold     time.Duration `json:"-"` // for how long it must show no trouble, if it is impaired
+	Egress   units.Bitrate `json:"-"` // of video; zero unless it has a limit
 	Mesh     mesh.Stats    `json:"-"`
 	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
@@ -109,9 +111,9 @@ type ViewerState struct {
 // Load returns the relay's load. It is cheap.
 func (r *Relay) Load() Load {
 	load := Load{
-		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.config.Capacity,
+		Address: r.config.Address, Ready: r.Ready(), Draining: r.draining(), Capacity: r.capacity(),
 		Viewers: r.seats.taken, Standbys: r.seats.standbys, Cameras: r.claimed, Room: r.room(), CutOff: r.reach.cutOff,
-		ShortOfCPU: r.short(true),
+		ShortOfCPU: r.short(true), Health: r.health.report,
 	}
 	load.CPUUsed, load.CPULimit = r.cpu()
 	if r.zoned() {
@@ -133,7 +135,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
 	}
 	s.Mesh, s.Links = r.direct.Stats(), r.links(now)
-	s.Lowered = r.lowered()
+	s.Lowered, s.Hold, s.Egress = r.lowered(), r.health.Hold(), r.egress.rate
 	s.Counts.BadMessages += s.Mesh.Malformed
 	for _, c := range r.camerasByName() {
 		if p := c.publisher(); p != nil && p.ingest != nil {

@@ -78,12 +78,12 @@ func (r *Relay) regionOf(name string) string {
 // describe returns what is known of a relay, which may be this one.
 func (r *Relay) describe(now units.Instant, relay session.Address) placement.Relay {
 	if relay == r.config.Address {
-		return placement.Relay{Address: relay, Zone: r.config.Zone, Weight: r.config.Capacity, Open: r.Ready(), Short: r.short(true), Free: r.free(), Room: r.room()}
+		return placement.Relay{Address: relay, Zone: r.config.Zone, Weight: max(r.capacity(), 1), Open: r.Ready(), Short: r.short(true), Free: r.free(), Room: r.room()}
 	}
 	load := r.cluster.LastLoad(relay)
 	room, open := r.cluster.Room(now, relay)
 	return placement.Relay{
-		Address: relay, Zone: load.Zone, Weight: cmp.Or(load.Weight, load.Capacity), Open: open && !load.CutOff, Short: load.ShortOfCPU,
+		Address: relay, Zone: load.Zone, Weight: cmp.Or(load.Capacity, load.Weight), Open: open && !load.CutOff, Short: load.ShortOfCPU,
 		Free: load.Capacity - load.Viewers - (load.Room - room), Room: room,
 	}
 }
@@ -173,7 +173,7 @@ func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, s
 		return twin()
 	case source.Address != "" && !isCopy:
 		return source.Address
-	case standbys.Has(c.standby), len(standbys) == 0, c.awaitsTurn(now):
+	case standbys.Has(c.standby), len(standbys) == 0, c.awaitsTurn(now), c.awaitsTurnToLeave(now):
 		return c.standby
 	case isCopy:
 		return twin()
@@ -185,6 +185,17 @@ func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, s
 func (c *camera) awaitsTurn(now units.Instant) bool {
 	turn := time.Duration(placement.Loop(c.name+string(c.r.config.Address), reseatTurns)) * time.Second
 	return now.Sub(c.r.calm.changedAt(now, c.r.cluster.Version())) < turn && c.r.describe(now, c.standby).Open
+}
+
+// awaitsTurnToLeave reports whether a busy relay's standbys stay a little longer on one that is impaired. The handovers from that one go first.
+func (c *camera) awaitsTurnToLeave(now units.Instant) bool {
+	const turns = 10
+	r := c.r
+	if !r.pressure.busy || r.cluster.LastLoad(c.standby).Health.Impairment() == "" {
+		return false
+	}
+	turn := hurriedAim + hurriedHandover + time.Duration(placement.Loop(c.name, turns))*time.Second
+	return now.Sub(r.calm.changedAt(now, r.cluster.Version())) < turn
 }
 
 // chooseSentinels returns the peers to listen for. With zones they are taken from each zone of the region in turn,

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/site"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -64,6 +65,9 @@ type Config struct {
 	OtherSecret token.Secret `group:"Cluster" env:"OTHER_SECRET" placeholder:"TEXT" help:"A second secret to accept while the cluster's is being changed: first the new one, then the old."`
 	Peers       []string     `group:"Cluster" env:"PEERS" placeholder:"URL" help:"Other relays, which are then found without NATS."`
 	Capacity    int          `group:"Cluster" env:"CAPACITY" default:"600" help:"The most viewers to carry, a dead neighbour's included."`
+	// Egress keeps a relay under a limit that it would otherwise find by losing packets, which freezes its viewers for a second or two.
+	// It is off because only the operator knows the limit. Give it wherever the host's network is slower than its CPU. See journal/leaving-a-bad-relay.md.
+	Egress string `group:"Cluster" env:"EGRESS" placeholder:"RATE" help:"The most that this host can send, such as 1Gbps. The relay keeps its video under 85% of that."`
 	// Zone keeps cameras in their region and standbys in another zone. In simulation it took local viewers of three regions from
 	// 55% of their time on the top layer to over 99.9%. It is off because only the operator knows where a relay is.
 	// Give it to every relay of a cluster that spans zones or regions, or whose relays differ in size. See journal/zones.md.
@@ -190,6 +194,8 @@ func (c Config) validate() error {
 		return mistake("an edge is not trusted with sign-ins, which the cluster takes too; leave out --oidc-issuer, and make tokens with --at")
 	case c.Capacity < 0:
 		return mistake("--capacity is %d; give a number of viewers", c.Capacity)
+	case c.Egress != "" && c.egress() < units.Mbps:
+		return mistake("--egress is %q; give a rate of at least 1Mbps, such as 500Mbps or 2.5Gbps", c.Egress)
 	case c.HistoryMB < 0 || c.HistoryMB > mostHistoryMB:
 		return mistake("--history-mb is %d; give from 1 to %d", c.HistoryMB, mostHistoryMB)
 	case c.Loops < 0 || c.Loops > maxLoops:
@@ -280,3 +286,6 @@ func (c Config) advertised() ([]netip.AddrPort, error) {
 	}
 	return all, nil
 }
+
+// egress returns --egress, or zero if there is none.
+func (c *Config) egress() units.Bitrate { return site.ParseRate(c.Egress) }

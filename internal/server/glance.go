@@ -54,19 +54,19 @@ func (g *glance[T]) take(s *Server) (T, error) {
 	return g.answer, g.err
 }
 
-func isReady(r *relay.Relay, _ units.Instant) bool { return r.Ready() }
-
 // health passes if no loop is stuck, and if need be the relay says that it is ready.
 func (s *Server) health(needsReady bool) handler {
 	return func(w http.ResponseWriter, _ *http.Request) *problem {
-		switch ready, err := s.ready.take(s); {
+		switch state, err := s.ready.take(s); {
 		case err != nil:
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is stuck, or has stopped"})
 		case needsReady && s.door.behind.Load():
 			reply(w, catchingUp.status, catchingUp.Problem)
 		case needsReady && s.door.shut():
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay has no keys, and admits nobody"})
-		case needsReady && (!ready || !s.takenBack.Load()):
+		case needsReady && state.impaired != "":
+			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is impaired: " + state.impaired.Explain()})
+		case needsReady && (!state.ready || !s.takenBack.Load()):
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is starting or draining"})
 		default:
 			reply(w, http.StatusOK, struct{}{})

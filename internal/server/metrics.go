@@ -47,6 +47,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	m, latest := metrics{}, s.sample.Load()
 	m.gauge("ready", "1 if the relay takes new sessions.", truth(latest.snapshot.Ready && !s.door.shut()))
 	m.relay(latest)
+	m.health(latest.snapshot, s.config.egress())
 	bus := s.bus.Stats()
 	m.bus(bus)
 	m.mesh(latest.snapshot.Mesh)

@@ -51,6 +51,7 @@ func (s *Server) takeSample() {
 		next.busy = max(next.busy, min(1, worked.Seconds()/next.at.Sub(last.at).Seconds()))
 	}
 	next.unfit = s.tellOfUnfit(last.unfit, next.snapshot.Unfit)
+	s.tellOfHealth(last.snapshot, next.snapshot)
 	next.viewers = last.viewers.Next(next.at, s.addrs.URL, viewers, s.sessions.names)
 	next.sightings = last.sightings.Next(next.at, append(next.cameras(), next.outranked()...), s.sessions.forwarders())
 	s.sample.Store(next)

@@ -55,7 +55,7 @@ type Server struct {
 	edges      edges
 	sample     atomic.Pointer[sample]
 
-	ready     glance[bool]
+	ready     glance[readiness]
 	catalogue glance[relay.Catalogue]
 	roll      glance[[]session.Address]
 	statement glance[cluster.Statement]
@@ -97,7 +97,7 @@ func Start(c Config) (*Server, error) {
 	s := &Server{config: c, log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)), sessions: newSessions()}
 	s.crowd, s.refusals = newCrowd(), newRefusals(s.log)
 	s.panics = newPanics(s.log)
-	s.ready.question, s.ready.goodFor = isReady, 20*time.Millisecond
+	s.ready.question, s.ready.goodFor = readinessOf, 20*time.Millisecond
 	s.catalogue.prepare = (*cluster.Node).Refresh
 	s.catalogue.question, s.catalogue.goodFor = (*relay.Relay).Catalogue, 500*time.Millisecond
 	s.roll.question, s.roll.goodFor = (*relay.Relay).Relays, 20*time.Millisecond

@@ -61,7 +61,7 @@ func pairFaults(events []record.Fault, s *scenario.Scenario) *faults {
 	fs.joined = joinZones(fs.all, s)
 	for _, f := range fs.joined {
 		switch f.Do {
-		case record.Kill, record.Pause, record.Isolate, record.Split:
+		case record.Kill, record.Pause, record.Isolate, record.Split, record.Degrade:
 			fs.breaking = append(fs.breaking, f)
 		case record.Stall:
 			fs.stalls, fs.lagging = append(fs.stalls, f), append(fs.lagging, f)

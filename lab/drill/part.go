@@ -30,6 +30,9 @@ func (o *Options) Check(s *scenario.Scenario) error {
 		return err
 	}
 	if len(o.Relays) == 0 {
+		if i := slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Degrade }); i >= 0 {
+			return fmt.Errorf("a drill cannot degrade its own relays, as at %v; use sim, or make test-peak", s.Faults[i].At)
+		}
 		if o.Part.Count > 1 || !o.Start.IsZero() {
 			return errors.New("--part and --start are for relays that are already up; name them with --relays")
 		}

@@ -52,13 +52,13 @@ type fleet struct {
 	cameras  []*camera
 	viewers  []*viewer
 	watches  [crowds]stallWatch
-	offers   [(before+after)/time.Second + 1]atomic.Int64 // in each second
+	offers   [(before+greyAfter)/time.Second + 1]atomic.Int64 // in each second
 }
 
 func newFleet(o options, relays []session.Address, credentials *cluster.Credentials, start units.Instant) (*fleet, error) {
 	n := o.viewers / 10
 	join := fmt.Sprintf("join: {at: %v, over: %v}", joinsBegin, joinsEnd-joinsBegin)
-	text := fmt.Sprintf(mix, before+after+time.Second, join, n, 4*n, 2*n, 3*n, 21*n)
+	text := fmt.Sprintf(mix, before+greyAfter+time.Second, join, n, 4*n, 2*n, 3*n, 21*n)
 	s, err := scenario.Parse("peak", []byte(text), scenario.Options{Seed: &o.seed})
 	if err != nil {
 		return nil, err

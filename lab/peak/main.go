@@ -37,7 +37,7 @@ const (
 func main() {
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "the steadycast program whose relays are tried")
-	flag.StringVar(&o.fault, "fault", "kill", "what happens to one relay: kill, pause, cut, starve or none")
+	flag.StringVar(&o.fault, "fault", "kill", "what happens to one relay: kill, pause, cut, starve, none, "+greyFaults)
 	flag.Float64Var(&o.load, "load", 0.5, "the share of its core that each relay uses before the fault")
 	flag.IntVar(&o.viewers, "viewers", 110, "how many each relay has")
 	flag.Uint64Var(&o.seed, "seed", 1, "draws the links, the joins and the cameras that are watched")
@@ -72,10 +72,12 @@ func rerunInside() int {
 }
 
 func run(ctx context.Context, o options) (*verdict, error) {
-	fault, known := faults[o.fault]
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	fault, err := parseFault(ctx, o.fault)
 	switch {
-	case !known:
-		return nil, fmt.Errorf("--fault %q is not kill, pause, cut, starve or none", o.fault)
+	case err != nil:
+		return nil, err
 	case o.binary == "":
 		return nil, errors.New("--binary is missing; give the path of a steadycast program")
 	case o.load < 0.1 || o.load > 0.9 || o.viewers < 30:
@@ -86,8 +88,6 @@ func run(ctx context.Context, o options) (*verdict, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	credentials, err := cluster.NewCredentials(dir, relayIPs()...)
 	if err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func run(ctx context.Context, o options) (*verdict, error) {
 	f.run(ctx, &clients, stop)
 
 	var seconds []second
-	for at := time.Second; at <= before+after && ctx.Err() == nil; at += time.Second {
+	for at := time.Second; at <= before+fault.watched() && ctx.Err() == nil; at += time.Second {
 		time.Sleep(start.Add(at).Sub(transport.Now()))
 		seconds = append(seconds, z.measure())
 		switch {
@@ -125,5 +125,7 @@ func run(ctx context.Context, o options) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	return judge(f.measurements(seconds), o.load, fault.lasting), nil
+	v := judge(f.measurements(seconds), o.load, fault.lasting)
+	v.grey = fault.grey
+	return v, nil
 }

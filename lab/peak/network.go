@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // Each relay has a network namespace, joined by a veth pair to this one, where the clients are and which routes between them.
@@ -55,20 +56,29 @@ func shell(script string) error {
 type fault struct {
 	inflict func(*zones) error
 	lasting bool // the victim is lost, so its clients must leave it
+	grey    bool
+}
+
+// watched returns for how long a run goes on after the fault.
+func (f fault) watched() time.Duration {
+	if f.grey {
+		return greyAfter
+	}
+	return after
 }
 
 var faults = map[string]fault{
-	"kill":  {func(z *zones) error { return z.relays[victim].Signal(syscall.SIGKILL) }, true},
-	"pause": {func(z *zones) error { return z.relays[victim].Signal(syscall.SIGSTOP) }, true},
+	"kill":  {func(z *zones) error { return z.relays[victim].Signal(syscall.SIGKILL) }, true, false},
+	"pause": {func(z *zones) error { return z.relays[victim].Signal(syscall.SIGSTOP) }, true, false},
 	"cut": {func(*zones) error { // outside its own namespace, so that its writes succeed
 		return shell(fmt.Sprintf(`nft 'table ip cut {
 	chain from { type filter hook prerouting priority 0; iifname to%[1]d drop; }
 	chain toward { type filter hook postrouting priority 0; oifname to%[1]d drop; }
 }'`, victim))
-	}, true},
+	}, true, false},
 	"starve": {func(z *zones) error {
 		z.cores[victim].leave(0.4 * z.cores[victim].left())
 		return nil
-	}, false},
-	"none": {func(*zones) error { return nil }, false},
+	}, false, false},
+	"none": {func(*zones) error { return nil }, false, false},
 }

@@ -26,6 +26,11 @@ type measurements struct {
 	ownStall         time.Duration
 }
 
+// watched returns for how long the run went on after the fault.
+func (r measurements) watched() time.Duration {
+	return time.Duration(len(r.seconds))*time.Second - before
+}
+
 // second is what was measured in one.
 type second struct {
 	load   [relays]float64 // each relay's share of the CPU that it was left
@@ -37,11 +42,14 @@ type second struct {
 type verdict struct {
 	measurements
 	lost bool          // the victim is
+	grey bool          // only goodBy is promised
 	owed []media.Layer // by viewer: its lowest in the last 3 s before the fault
 
 	load, stolen            float64
-	bystanders, frozen, hit int // the last were on the victim
-	late, low, bare         int // who missed each promise
+	bystanders, frozen, hit int           // the last were on the victim
+	late, low, bare         int           // who missed each promise
+	goodFrom                time.Duration // for everybody
+	stayed                  int           // on the victim, to the end
 	wrong, frames           int
 	worstGood               float64 // the mean for the worst 1%
 	doubts                  []string
@@ -61,7 +69,7 @@ func judge(r measurements, wantedLoad float64, lost bool) *verdict {
 	troubled, unsettled := 0, 0
 	for _, s := range r.viewers {
 		owed := s.between(-3*time.Second, 0, 0).lowest
-		p, wasOn := s.between(0, after, owed), s.placeAt(0).active
+		p, wasOn := s.between(0, r.watched(), owed), s.placeAt(0).active
 		v.owed, good = append(v.owed, owed), append(good, p.good)
 		v.wrong, v.frames = v.wrong+s.wrong, v.frames+len(s.shown)
 		troubled += count(s.between(-calm*time.Second, 0, 0).gap > freeze)
@@ -70,6 +78,7 @@ func judge(r measurements, wantedLoad float64, lost bool) *verdict {
 		v.frozen += count(wasOn != victim && p.gap > freeze)
 		v.late += count(p.thawed > pictureBy)
 		v.low += count(p.spoilt > layerBy)
+		v.goodFrom, v.stayed = max(v.goodFrom, p.spoilt), v.stayed+count(s.placeAt(r.watched()).active == victim)
 	}
 	v.bystanders = len(r.viewers) - v.hit
 	slices.Sort(good)
@@ -114,6 +123,9 @@ func (v *verdict) status() int {
 		return failed
 	case len(v.doubts) > 0:
 		return unjudged
+	case v.grey && v.goodFrom > goodBy:
+		return failed
+	case v.grey:
 	case 100*v.frozen > v.bystanders, v.late+v.low+v.bare > 0:
 		return failed
 	}
@@ -122,7 +134,7 @@ func (v *verdict) status() int {
 
 func (v *verdict) print(out io.Writer) {
 	fmt.Fprintln(out, "second  load of each relay  offers  frozen  low  no standby")
-	for at := -3 * time.Second; at < after; at += time.Second {
+	for at := -3 * time.Second; at < v.watched(); at += time.Second {
 		s, frozen, low := v.seconds[(before+at)/time.Second], 0, 0
 		for i, viewer := range v.viewers {
 			p := viewer.between(at, at+time.Second, 0)
@@ -132,6 +144,9 @@ func (v *verdict) print(out io.Writer) {
 	}
 	fmt.Fprintf(out, "load %.0f%%; bystanders frozen %d of %d; frozen after %v: %d; off their layer after %v: %d; no standby at %v: %d; worst 1%% good %.0f%%; wrong frames %d of %d\n",
 		100*v.load, v.frozen, v.bystanders, pictureBy, v.late, layerBy, v.low, standbyBy, v.bare, 100*v.worstGood, v.wrong, v.frames)
+	if v.grey {
+		fmt.Fprintf(out, "everybody had a good picture from %.1f s; %d of the victim's %d viewers were there at the end\n", v.goodFrom.Seconds(), v.stayed, v.hit)
+	}
 	for _, doubt := range v.doubts {
 		fmt.Fprintln(out, "in doubt:", doubt)
 	}

@@ -100,3 +100,14 @@ func TestWhichFramesAreWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestAGreyFaultPassesIfEverybodyIsGoodInTime(t *testing.T) {
+	for lowFor, want := range map[time.Duration]int{goodBy - 500*ms: passed, goodBy + 500*ms: failed} {
+		r := goodRun()
+		r.viewers[victim].lower(lowFor)
+		v := judge(r, 0.5, false)
+		if v.grey = true; v.status() != want {
+			t.Errorf("with a viewer low for %v, the status is %d", lowFor, v.status())
+		}
+	}
+}

@@ -30,6 +30,7 @@ const (
 	Isolate      Action = "isolate"
 	Stall        Action = "stall" // recorded once for every time that the relay is frozen
 	SlowFeedback Action = "slow_feedback"
+	Degrade      Action = "degrade"
 	Drain        Action = "drain"
 	ControlDown  Action = "control_down"
 	Split        Action = "split" // of a Zone, and of no relay

@@ -109,7 +109,7 @@ func parse(line string, s *scenario.Scenario) (event, error) {
 		tell = func(to Sink) { to.Status(e) }
 	case "fault":
 		e := Fault{At: at, Relay: relay(NoRelay), Over: f.flag("over"),
-			Do:        oneOf(f, "action", Kill, Pause, Isolate, Stall, SlowFeedback, Drain, ControlDown, Split),
+			Do:        oneOf(f, "action", Kill, Pause, Isolate, Stall, SlowFeedback, Degrade, Drain, ControlDown, Split),
 			From:      oneOf(f, "side", All, Viewers, Cameras, Cluster),
 			Direction: oneOf(f, "direction", Both, Inbound, Outbound)}
 		if f.rest != "" && len(s.Zones) > 0 || e.Do == Split {

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
 )
 
 // Action is what a fault does.
@@ -19,6 +21,7 @@ const (
 	Isolate      Action = "isolate"       // packets are lost between the relay and From
 	Stall        Action = "stall"         // frozen for the first Each of every Every
 	SlowFeedback Action = "slow_feedback" // viewers' reports wait for Lag
+	Degrade      Action = "degrade"       // the relay works on, with Loss, an Egress limit or less CPU
 	Drain        Action = "drain"         // a planned shutdown, and a restart after For, if set
 	ControlDown  Action = "control_down"  // the bus is gone, for all relays or for those chosen
 	Split        Action = "split"         // nothing passes between Zone and the rest: of the cluster's, or with From All, of anyone's
@@ -78,6 +81,12 @@ type Fault struct {
 	Each      time.Duration `json:"each,omitempty"`
 	Every     time.Duration `json:"every,omitempty"`
 	Lag       time.Duration `json:"lag,omitempty"`
+	// Loss is the share of packets that Degrade loses, and CPU the share of its core that it leaves the relay, unless zero.
+	Loss float64 `json:"loss,omitempty"`
+	CPU  float64 `json:"cpu,omitempty"`
+	// Egress, unless zero, is the rate to which Degrade holds the relay. Packets wait for up to Queue, and are then dropped.
+	Egress units.Bitrate `json:"egress,omitempty"`
+	Queue  time.Duration `json:"queue,omitempty"`
 }
 
 // RelayState is what choosing a fault's victims needs to know of a relay.
@@ -121,13 +130,18 @@ func (f *Fault) Victims(relays []RelayState) []int {
 // Cuts reports whether an Isolate fault loses the packets that pass between
 // its relay and peers in a direction, Inbound or Outbound.
 func (f *Fault) Cuts(peers Peers, direction Direction) bool {
-	return f.Do == Isolate && (f.From == All || f.From == peers) && (f.Direction == Both || f.Direction == direction)
+	return f.Do == Isolate && f.Concerns(peers, direction)
+}
+
+// Concerns reports whether From and Direction take in the packets that pass between the relay and peers in a direction.
+func (f *Fault) Concerns(peers Peers, direction Direction) bool {
+	return (f.From == All || f.From == peers) && (f.Direction == Both || f.Direction == direction)
 }
 
 func (r *resolver) fault(n node) Fault {
 	f := Fault{
 		At:  n.need("at", "60s").duration(span, 0),
-		Do:  choice(n.need("do", "kill"), "", Kill, Pause, Isolate, Stall, SlowFeedback, Drain, ControlDown, Split),
+		Do:  choice(n.need("do", "kill"), "", Kill, Pause, Isolate, Stall, SlowFeedback, Degrade, Drain, ControlDown, Split),
 		For: n.get("for").duration(period, 0),
 	}
 	keys := []string{"at", "do", "for", "relay", "count", "zone"}
@@ -141,6 +155,13 @@ func (r *resolver) fault(n node) Fault {
 		n.keys("at", "do", "for", "zone", "from")
 		f.Zone, f.From = r.place(n.need("zone", "eu")), choice(n.get("from"), All, All, Cluster)
 		return f
+	case Degrade:
+		keys = append(keys, "loss", "egress", "queue", "cpu")
+		f.Loss, f.CPU = share.read(n.get("loss"), 0), share.read(n.get("cpu"), 0)
+		f.Egress, f.Queue = units.Bitrate(rate.read(n.get("egress"), 0)), n.get("queue").duration(span, 0)
+		n.require(f.Loss > 0 || f.CPU > 0 || f.Egress > 0, "degrades nothing; give it a loss, an egress or a cpu above zero")
+		n.get("cpu").require(f.CPU == 0 || r.Scenario.RelayCPU > 0, "needs relay_cpu, or the relay's work costs nothing")
+		fallthrough
 	case Isolate:
 		keys = append(keys, "from", "direction")
 		f.From = choice(n.get("from"), All, All, Viewers, Cameras, Cluster)

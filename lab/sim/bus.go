@@ -87,7 +87,7 @@ func (c busClient) leave(subject string) {
 
 // Publish implements session.Bus.
 func (c busClient) Publish(subject string, message []byte) {
-	if c.relay.isCut(scenario.Cluster, scenario.Outbound) {
+	if c.relay.isCut(scenario.Cluster, scenario.Outbound) || c.relay.degraded.loses(scenario.Cluster, scenario.Outbound) {
 		return
 	}
 	message = bytes.Clone(message)

@@ -103,6 +103,8 @@ func (r *relay) suffer(f *scenario.Fault) {
 		m.inflict(f, r.index, f.For, func() {
 			r.cuts = slices.DeleteFunc(r.cuts, func(cut *scenario.Fault) bool { return cut == f })
 		})
+	case scenario.Degrade:
+		r.degrade(f)
 	case scenario.SlowFeedback:
 		r.lag += f.Lag
 		m.inflict(f, r.index, f.For, r.ifSameProcess(func() {

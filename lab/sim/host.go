@@ -49,6 +49,7 @@ type host struct {
 	metered  session.PathSet
 	backbone []route           // a relay's way to each other one
 	cuts     []*scenario.Fault // the isolations in force
+	degraded *degradation      // nil unless a relay has that fault
 	side     int               // of a split of the cluster, which nothing between relays crosses
 	confined bool              // it is a client that reaches only the relays of its side
 	audible  bool              // it is confined one way only: the others still hear it
@@ -103,7 +104,7 @@ func (h *host) arrive(p *packet) {
 	switch {
 	case h.kind != scenario.Cluster && p.client != h.modemAt(p.client).address: // one that it had before
 		h.stock().release(p)
-	case h.cuts != nil && h.isCut(p.from.kind, scenario.Inbound):
+	case h.cuts != nil && h.isCut(p.from.kind, scenario.Inbound), h.degraded.loses(p.from.kind, scenario.Inbound):
 		h.stock().release(p)
 	case h.freezes > 0 && !p.kernel, h.lag > 0 && p.isFeedback():
 		h.hold(p)
@@ -138,7 +139,16 @@ func (h *host) handle(p *packet) {
 // transmit sends a packet whose size and content are set.
 func (h *host) transmit(p *packet, to *host) {
 	p.from, p.to = h, to
-	switch {
+	if h.degraded != nil {
+		h.transmitDegraded(p)
+	} else {
+		h.emit(p)
+	}
+}
+
+// emit puts a packet on the network, unless a cut loses it.
+func (h *host) emit(p *packet) {
+	switch to := p.to; {
 	case h.isCut(to.kind, scenario.Outbound), (h.confined && !h.audible || to.confined) && h.side != to.side:
 		h.stock().release(p)
 	case p.kernel && (h.onlyUDP || to.onlyUDP), h.isSplitFrom(to):

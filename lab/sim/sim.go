@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/prefetch"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	relays "github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/send/feed"
@@ -29,6 +30,10 @@ type Options struct {
 	Policy feed.NewPolicy // nil, except for a baseline
 	// Asymmetry is the relays' --max-asymmetry.
 	Asymmetry wayback.Asymmetry
+	// Egress is the --egress of some relays, by their numbers.
+	Egress map[int]units.Bitrate
+	// Heedless has relays.Config.Heedless for some relays, by their numbers.
+	Heedless map[int]bool
 	// Behind has [synthetic.Camera.Behind] for some groups of cameras.
 	Behind map[string]func(at time.Duration) time.Duration
 	// Busy has every relay measure a load at which it acts as a busy one, though nothing is late. STEADYCAST_BUSY=1 sets it for all runs.

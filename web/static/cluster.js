@@ -53,6 +53,7 @@ function health(relay) {
   if (relay.retired) return el('span', {}, tinted('faint', '● Retired '), button);
   if (relay.error) return el('span', {}, el('span', { className: 'bad', title: relay.error }, '● No answer '), button);
   if (relay.draining) return tinted('fair', '● Draining');
+  if (relay.health?.impaired) return tinted('bad', `● Impaired: ${relay.health.impaired.replace('_', ' ').replace('cpu', 'short of CPU')}${relay.ready ? ', but needed' : ''}`);
   if (relay.isolated) return tinted('fair', '● Hears no peer');
   return relay.ready ? tinted('good', '● Ready') : tinted('fair', '● Not ready');
 }

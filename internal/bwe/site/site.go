@@ -43,7 +43,7 @@ func (s *Site) UnmarshalText(text []byte) error {
 			s.Ranges = append(s.Ranges, netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()))
 		} else if prefix, err := netip.ParsePrefix(word); err == nil {
 			s.Ranges = append(s.Ranges, prefix.Masked())
-		} else if rate := parseRate(word); rate >= units.Kbps && rate <= mostRate && s.Capacity == 0 {
+		} else if rate := ParseRate(word); rate >= units.Kbps && rate <= mostRate && s.Capacity == 0 {
 			s.Capacity = rate
 		} else {
 			return fmt.Errorf("site %s: %q is no address or range, nor its one capacity; write it as in %s", s.Name, word, example)
@@ -67,7 +67,8 @@ func (s Site) MarshalText() ([]byte, error) {
 	return text, nil
 }
 
-func parseRate(word string) units.Bitrate {
+// ParseRate reads a rate such as 900Mbps. It returns zero for anything else.
+func ParseRate(word string) units.Bitrate {
 	parts := ratePattern.FindStringSubmatch(word)
 	if parts == nil {
 		return 0

@@ -174,7 +174,7 @@ func (ls *Lines) Activate(l *Line) {
 
 // Shun keeps standbys off a relay for a while, because it failed or is leaving.
 func (ls *Lines) Shun(now units.Instant, relay session.Address) {
-	ls.turn.faulted = ls.Active == nil || !ls.Active.Route.Leaving
+	ls.turn.faulted = ls.Active == nil || !ls.Active.Route.Leaving || ls.Active.Route.Impaired
 	if l := ls.Active; l != nil && l.Relay == relay {
 		ls.dialer.jam.outlive(now, l)
 		if !l.Route.Leaving {

@@ -65,6 +65,9 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 		p.activate(now, fresh)
 		p.sender(fresh.Session).Continue(now, p.epoch)
 	}
+	if l.Route.Impaired && p.lines.Active != l {
+		p.source.Reprieve(now)
+	}
 	for _, after := range [...]time.Duration{quiet, giveUp} {
 		if at := p.heardAt.Add(after); at > now {
 			return at

@@ -70,6 +70,7 @@ func ParseRoute(body []byte) (r Route, err error) {
 		tinyjson.Bool("dry", &r.Dry),
 		tinyjson.Bool("adrift", &r.Adrift),
 		tinyjson.Bool("leaving", &r.Leaving),
+		tinyjson.Bool("impaired", &r.Impaired),
 		tinyjson.Bool("cut_off", &r.CutOff),
 		tinyjson.Bool("regional", &r.Regional),
 		tinyjson.Int("spread_ms", &r.SpreadMs),

@@ -21,6 +21,8 @@ type Route struct {
 	Adrift bool `json:"adrift,omitempty"`
 	// Leaving asks the client to hand over to its standby.
 	Leaving bool `json:"leaving,omitempty"`
+	// Impaired says that the relay has found itself at fault. To leave it is then a fault for SpreadMs, and what a publisher has lost says nothing of its uplink.
+	Impaired bool `json:"impaired,omitempty"`
 	// CutOff says that the relay can reach no other. A publisher should move at once
 	// to one that can, and so should a viewer if the Route is also Dry.
 	CutOff bool `json:"cut_off,omitempty"`

@@ -84,6 +84,8 @@ type Session struct {
 	reported units.Instant
 	reportAt units.Instant
 	midFrame units.Instant // when the last packet came, unless it ended a frame
+	recorded int64         // packets, in all
+	gaps     int64         // times that one came and some before it had not
 	reportOn uint32        // any SSRC of the sender's
 	datagram []byte
 }

@@ -68,7 +68,9 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 		reported = s.foreign.sawPacket(arrived, &p, units.Bytes(len(datagram)))
 	}
 	if p.HasTransportSeq { // audio and padding too, or the sender takes them for lost
+		s.recorded++
 		if s.arrivals.Record(p.TransportSeq, reported) {
+			s.gaps++
 			s.reportAt = min(s.reportAt, s.reported.Add(lossReportAfter))
 		}
 		if s.midFrame != 0 && arrived.Sub(s.midFrame) > stretched {
@@ -103,6 +105,9 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 	}
 	return st
 }
+
+// Gaps returns how many numbered packets have come, and how many of those followed a loss.
+func (s *Session) Gaps() (packets, gaps int64) { return s.recorded, s.gaps }
 
 // Skipped returns how many sequence numbers the sender has passed over.
 func (s *Session) Skipped() (n int64) {

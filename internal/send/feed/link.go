@@ -27,6 +27,8 @@ type link struct {
 	lag      lag
 	silence  silence
 	hoarding hoarding
+	delivery Delivery
+	sound    soundProofs
 
 	wayBack   *wayback.Bound     // nil unless the operator has stated an Asymmetry
 	credited  time.Duration      // what the viewer says that it holds of that

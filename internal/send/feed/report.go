@@ -47,6 +47,7 @@ func (ln *link) measure(now, arrived units.Instant, samples []path.Sample) {
 	ln.hoarding.reported(now, now.Sub(g.Reported))
 	g.Rebase(arrived, samples)
 	g.Take(now, arrived, samples)
+	ln.delivery.count(samples)
 	ln.silence.returned(arrived.Sub(ln.Ledger.Acked()) - g.RTT - g.Queue)
 }
 

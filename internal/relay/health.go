@@ -1,0 +1,207 @@
+package relay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/health"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
+)
+
+// Package health decides whether this relay is impaired. This file gives it the facts, and takes the relay out of service if so.
+
+const (
+	// A path to a peer counts as lossy for spoiltFor after a loss, since it carries few Pings. One that is queuedBy late has met a queue.
+	spoiltFor, queuedBy = 2 * time.Second, 20 * time.Millisecond
+	// A relay that is out of service and hears nobody stays so for aloneFor. If it flaps, it would otherwise return in each outage.
+	aloneFor = 5 * time.Second
+	// A stall of longStall freezes every picture, and so counts as an outage.
+	longStall = 300 * time.Millisecond
+	// A loop that holds layers back is short of CPU while it works for this share of its time.
+	stillShort = 0.7
+)
+
+// wellbeing is a relay's health, and what it has done about that.
+type wellbeing struct {
+	health.Monitor
+	report     *health.Report // for its beats; nil while no relay of the region has trouble
+	withdrawn  bool           // it is impaired, and the others can do without it
+	sampledAt  units.Instant
+	watchedAt  units.Instant
+	evacuation evacuation
+}
+
+// pings counts a neighbour's, for the relay's health.
+type pings struct {
+	health.Counts
+	trail    health.Trail
+	open     int64 // sent since the count was last settled, and not answered
+	spoiltAt units.Instant
+}
+
+// answered takes a Pong. Once the newest Ping has been answered, those that are still open were lost.
+func (p *pings) answered(newest bool, queue time.Duration) {
+	p.Packets, p.open = p.Packets+1, max(p.open-1, 0)
+	if queue >= queuedBy {
+		p.Queued++
+	}
+	if newest {
+		p.Packets, p.Lost, p.open = p.Packets+p.open, p.Lost+p.open, 0
+	}
+}
+
+// watchHealth is called with each look at the sentinels.
+func (r *Relay) watchHealth(now units.Instant) {
+	h := &r.health
+	gap := now.Sub(h.watchedAt)
+	if h.watchedAt = now; gap > cutAfter {
+		h.Stalled(now)
+	}
+	if r.reach.heard != 0 && (r.reach.cutOff || gap > longStall) {
+		h.Outage(now)
+	}
+	if now.Sub(h.sampledAt) < health.SampleEvery || r.config.Heedless {
+		return
+	}
+	r.measureEgress(now)
+	h.Note(now, r.sampleHealth(now))
+	h.sampledAt = now
+	r.reviewHealth(now)
+}
+
+func (r *Relay) sampleHealth(now units.Instant) health.Sample {
+	s := health.Sample{Viewers: health.Census{}, Cameras: health.Census{}, PeersLossy: r.peersLossy(now)}
+	for _, c := range r.cameras {
+		for _, w := range c.watchers {
+			if !w.terms.WebSocket { // TCP hides its losses
+				s.Viewers.Add(r.networkOf(w.terms.Remote), &w.trail, health.Counts(w.feed.Delivery()), w.feed.Layer())
+			}
+		}
+		if p := c.publisher(); p != nil && p.ingest != nil {
+			packets, gaps := p.ingest.Gaps()
+			s.Cameras.Add(r.networkOf(p.ingest.Terms.Remote), &p.trail, health.Counts{Packets: packets, Lost: gaps}, media.Base)
+		}
+	}
+	for _, l := range r.loops {
+		lowered, behind := l.strain.overload.depth > 0, l.lag.behind()
+		s.Short = s.Short || lowered && (behind || l.strain.means[0].Loop >= stillShort)
+		s.Behind = s.Behind || behind
+	}
+	return s
+}
+
+func (r *Relay) networkOf(client netip.AddrPort) health.Network {
+	name := ""
+	if site := r.config.Sites.Find(client.Addr()); site != nil {
+		name = site.Name
+	}
+	return health.NetworkOf(name, client.Addr())
+}
+
+// peersLossy reports whether the paths to all near sentinels that answer have lately lost or delayed Pings.
+func (r *Relay) peersLossy(now units.Instant) bool {
+	paths, spoilt := 0, 0
+	for _, relay := range r.reach.sentinels {
+		n := r.neighbours[relay]
+		if n == nil || !n.open || r.far(relay) {
+			continue
+		}
+		if paths++; n.pings.trail.Spoilt(n.pings.Counts) {
+			n.pings.spoiltAt = now
+		}
+		if n.pings.spoiltAt != 0 && now.Sub(n.pings.spoiltAt) < spoiltFor {
+			spoilt++
+		}
+	}
+	return paths > 0 && spoilt == paths
+}
+
+// nearPeers returns the other relays of the region that have not said goodbye, and how they are.
+func (r *Relay) nearPeers(now units.Instant) (peers []session.Address, region health.Region) {
+	for _, peer := range r.Relays(now) {
+		load := r.cluster.LastLoad(peer)
+		if peer == r.config.Address || load.Draining || r.far(peer) {
+			continue
+		}
+		ready := load.Ready && r.cluster.Usable(peer) && !r.outOfReach(now, peer)
+		peers, region = append(peers, peer), append(region, health.Peer{Ready: ready, Viewers: load.Viewers, Report: load.Health})
+	}
+	return peers, region
+}
+
+func (r *Relay) reviewHealth(now units.Instant) {
+	h := &r.health
+	peers, region := r.nearPeers(now)
+	h.Judge(now, region)
+	before, wasWithdrawn := h.report, h.withdrawn
+	h.withdrawn = r.mayWithdraw(now, peers, region)
+	h.report = r.healthReport(now, region)
+	if isNews(before, h.report) || h.withdrawn != wasWithdrawn {
+		r.cluster.Announce(now)
+	}
+	r.evacuate(now, peers, region)
+	r.tellFeedsOfHealth()
+}
+
+// tellFeedsOfHealth keeps an impaired relay's measures of viewers' links from going with them.
+func (r *Relay) tellFeedsOfHealth() {
+	calm, impaired := r.health.Calm(), r.health.Impaired() != ""
+	for _, c := range r.cameras {
+		for _, w := range c.watchers {
+			if w.feed.Disown(impaired && c.move.hurried); calm && !impaired {
+				w.feed.RelayWell()
+			}
+		}
+	}
+}
+
+// mayWithdraw reports whether the relay is to be out of service. It leaves only if the others can take all of
+// its viewers, and returns as soon as they need it, however it is: a bad picture is better than none.
+func (r *Relay) mayWithdraw(now units.Instant, peers []session.Address, region health.Region) bool {
+	switch {
+	case r.health.Impaired() == "":
+		return false
+	case !r.health.withdrawn:
+		_, seats := region.Seats(r.seats.taken)
+		return region.MostlyWell() && seats > r.seats.taken
+	case r.reach.cutOff && now.Sub(r.reach.heard) < aloneFor, now.Sub(r.reach.healed) < dialTimeout:
+		return true
+	}
+	return region.MostlyReady() && slices.ContainsFunc(peers, func(peer session.Address) bool {
+		load := r.cluster.LastLoad(peer)
+		return load.Ready && load.Viewers < load.Capacity
+	})
+}
+
+// healthReport returns the relay's word, or nil if nobody has trouble.
+func (r *Relay) healthReport(now units.Instant, region health.Region) *health.Report {
+	report := r.health.Report(now)
+	if report.Suspects == "" && r.egress.excess > 0 {
+		report.Suspects = health.Egress
+	}
+	if !report.Troubled() && !slices.ContainsFunc(region, func(p health.Peer) bool { return p.Report.Troubled() }) {
+		return nil
+	}
+	report.Spare = r.spareForEvacuees()
+	return &report
+}
+
+func isNews(before, after *health.Report) bool {
+	if before == nil || after == nil {
+		return after != nil || before.Troubled()
+	}
+	return before.Suspects != after.Suspects || before.Impaired != after.Impaired
+}
+
+// Impaired returns the trouble that the relay has found to be its own, if any, and whether it is out of service for that.
+func (r *Relay) Impaired() (cause health.Cause, withdrawn bool) {
+	return r.health.Impaired(), r.health.withdrawn
+}
+
+// impairedInService reports whether some relay is impaired, and yet ready since the others cannot do without it. No load is moved to even it out.
+func (r *Relay) impairedInService(now units.Instant) bool {
+	return slices.ContainsFunc(append(r.cluster.Loads(now), r.Load()), func(load Load) bool { return load.Ready && load.Health.Impairment() != "" })
+}

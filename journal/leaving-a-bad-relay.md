@@ -1,0 +1,59 @@
+# Leaving a bad relay
+
+## The problem
+
+Clients left a relay only when it fell silent. Three real relays, a fifth busy, showed what that costs when one of them, with 42 viewers, is merely bad:
+
+| Fault | Its viewers |
+|---|---|
+| 10% loss each way | all stayed, and 39 were still bad after 45 s |
+| its 28 Mbps held to 20 | all stayed, and 10 to 14 were low to the end |
+| cut for 0.4 s in every 2.4 | all left, and up to 12 went back and froze at nearly every flap |
+
+The relay blamed its viewers' links or its cameras' uplinks, and `/readyz` passed.
+
+## Who decides
+
+| Option | |
+|---|---|
+| Each viewer compares its relay with its standby | Not built. A standby is pinged once a second, so 5% loss takes minutes to show, and a throttle never does. Older clients would gain nothing, and the operator would not be told |
+| The relay goes by its Pings to its peers | Not enough. They cross neither its way to the Internet nor, being small, a policer's limit. They are kept as supporting evidence |
+| **The relay counts its clients' networks, and compares itself with its peers** | Chosen. It already has a report of every packet |
+
+Peers add their figures to their heartbeats only while some relay suspects itself, so a cluster that is well sends the same bytes as before.
+
+Clients are handed on by the moves that rebalancing uses. A drain would have been simpler, but it sends clients wherever they stand by, whether that relay is well or not, and cannot be taken back.
+
+## What each part gains
+
+In `sim`, with three relays and 96 viewers, on one seed: the seconds until everybody had a good picture for good.
+
+| | 10% loss | 20% | 10% inbound | 10%, two loops | throttled |
+|---|---|---|---|---|---|
+| Finding the fault and moving | 15 | 13 | 21 | 17 | 10 to 11 |
+| And forgetting what the bad relay taught | 7 | 11 | 7 | 9 | 8 to 10 |
+
+**Forgetting** is two changes, which were not run apart. Everybody had left within 8 s, but a camera that had shed layers for the relay's losses waited 10 s more to try them again,
+and viewers took the bad relay's estimate of their links with them. Now a Route says `impaired`, and the publisher resumes what it carried. The relay gives each viewer the proof that it had before the trouble.
+
+**Counting the wake of a loss.** The first real run with a shaper was missed. Viewers lost packets for 1.5 s, 11 of them gave up a layer, and the loss stopped. Those 11 were low to the end.
+Now a short loss counts if three networks are still lower 4 s after it began. In the next run all had left, and nobody was low after 10 s.
+
+**Taking turns for standbys.** At half load, the first real run with 10% loss brought the other two relays 280 offers in four seconds. Both saturated, 14 bystanders froze, and viewers were low for 25 s.
+Evacuated clients now take turns as after a fault, and a busy relay moves its standbys off the bad one over 10 s. The next run had no bystander frozen.
+
+## What keeps it from spreading
+
+- **A path must have been clean on this relay.** If a carrier's viewers are all on one relay, that relay cannot tell whose the loss is. Without this rule the relay that takes them in would blame itself next.
+  A relay that has been impaired lately, or whose Pings are lost too, counts every path. Otherwise it could not find a fault that is still there when it returns.
+- **Only peers that are well are compared with.** Counting the suspects too, a whole lossy zone of two would be only twice as bad as the rest, and would stay.
+- **Relays in trouble divide the spare seats** by their viewers, since all hear the same reports.
+- **An outage counts only against a peer that ran steadily through it.** A relay whose two peers stall together is cut off just the same.
+
+## Wrong guesses
+
+- **That an impaired relay should refuse standbys.** In a cluster of two, nobody would have had one. Routes already put that relay last.
+- **That `--egress` needed its own refusal and its own room.** Rebalancing goes by free seats, and would have sent viewers back. The limit now lowers the relay's seats, which every rule already heeds.
+  The relay then looked full beside its `--capacity`, and was emptied altogether. So loads are now shares of the seats that a relay really has.
+- **That evacuees should leave a peer at 80% of its CPU.** At 55% load that is room for 50 of the 55 who come. They may take it to 90%, as viewers with nowhere else to go may.
+
