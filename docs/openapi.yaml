@@ -155,6 +155,75 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
         4XX: {$ref: "#/components/responses/Refused"}
         5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/links:
+    post:
+      operationId: makeLink
+      summary: Make a link to one camera, for a span of time
+      description: |
+        For a person who has signed in, and is in a group that may share that camera. The body has 4 KB at most, and a link lasts 30 days at most.
+        409 if the person has 200 links that have not expired. 501 without --share. 503 if the store has not confirmed it within 3.5 s,
+        or the relay is already serving 8 requests that make or list links or search downloads.
+      tags: [people]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LinkTerms"}}}
+      responses:
+        "201":
+          description: The store has it. Its `token` is shown to relays as any token is, and is never given again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SharedLink"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: listLinks
+      summary: List a person's links that have not expired
+      description: It has the same limits on time and on requests at once as making one.
+      tags: [people]
+      parameters:
+        - {name: maker, in: query, description: "For operators: another person's name.", schema: {type: string}}
+      responses:
+        "200":
+          description: The first to expire comes first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [links]
+                properties:
+                  links: {type: array, items: {$ref: "#/components/schemas/SharedLink"}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/links/{id}:
+    delete:
+      operationId: revokeLink
+      summary: Revoke a link
+      description: For its maker, and operators; anybody else who has signed in gets 404. After a 503, which comes within 3.5 s, it may be revoked or not, so ask again.
+      tags: [people]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+      responses:
+        "200":
+          description: The store has the revocation. Within 5 s the link opens nothing on any relay.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SharedLink"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/downloads:
+    get:
+      operationId: searchDownloads
+      summary: Learn who downloaded which recording
+      description: One answer searches 1,000 records, and takes 20 s at most. 501 without --share.
+      tags: [operators]
+      parameters:
+        - {name: name, in: query, description: Part of it., schema: {type: string}}
+        - {name: camera, in: query, description: Part of it., schema: {type: string}}
+        - {name: from, in: query, description: "Of the download, as in RFC 3339 or in Unix milliseconds. The default is an hour before `to`.", schema: {type: string}}
+        - {name: to, in: query, description: The default is now., schema: {type: string}}
+        - {name: after, in: query, description: "An earlier answer's `next`.", schema: {type: string}}
+      responses:
+        "200":
+          description: The latest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Downloads"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
   /api/relays:
     get:
       operationId: listRelays
@@ -516,7 +585,7 @@ components:
         revocation_endpoint: {type: string}
     Holder:
       type: object
-      required: [name, id]
+      required: [name, id, now]
       properties:
         name: {type: string, description: By which the holder is listed and revoked.}
         id: {type: string, description: The token's. All the tokens of one sign-in have the same.}
@@ -525,6 +594,55 @@ components:
         watch: {type: array, items: {type: string}}
         publish: {type: array, items: {type: string}}
         operate: {type: boolean}
+        share: {type: array, items: {type: string}, description: The cameras for which a person may make links.}
+        link: {$ref: "#/components/schemas/SharedLink"}
+        now: {type: string, format: date-time, description: By the relay's clock.}
+    LinkTerms:
+      type: object
+      required: [camera, label, to]
+      properties:
+        camera: {$ref: "#/components/schemas/CameraName"}
+        label: {type: string, minLength: 1, maxLength: 80, description: "Whom it is for, in one line."}
+        from: {type: string, format: date-time, description: The start of the span. The default is now.}
+        to: {type: string, format: date-time, description: The camera may be watched live until then.}
+        recordings: {type: boolean, description: The span's recordings may be opened too.}
+        expires: {type: string, format: date-time, description: "Until when they may be. The default is `to`."}
+    SharedLink:
+      type: object
+      required: [id, camera, label, from, to, recordings, expires, maker, revoked]
+      properties:
+        id: {type: string, description: "By which it is revoked, and its `token_id` in logs and the history."}
+        camera: {$ref: "#/components/schemas/CameraName"}
+        label: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        recordings: {type: boolean}
+        expires: {type: string, format: date-time}
+        maker: {type: string}
+        revoked: {type: boolean, description: "Itself, or with its maker."}
+        token: {type: string}
+    Downloads:
+      type: object
+      required: [downloads]
+      properties:
+        downloads: {type: array, items: {$ref: "#/components/schemas/Download"}}
+        next: {type: string, description: "There may be more, even if this answer has none."}
+        unreadable: {type: integer, description: "Records that may match, and are damaged or of a later release."}
+    Download:
+      type: object
+      description: A clip that a relay agreed to send, whether to be played or saved.
+      required: [at, name, token_id, address, relay, camera, from, to, bytes, sha256]
+      properties:
+        at: {type: string, format: date-time}
+        name: {type: string}
+        token_id: {type: string}
+        address: {type: string}
+        relay: {type: string}
+        camera: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        bytes: {type: integer, description: "Of the whole clip, though a range of it may have been asked for."}
+        sha256: {type: string}
     CameraName: {type: string, pattern: '^[\w-]{1,64}$'}
     Basis: {type: string, enum: [capture, arrival, recorded], description: What ages and times are measured from.}
     Layer: {type: integer, minimum: -1, maximum: 2}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -28,7 +29,7 @@ import (
 )
 
 const groupsFile = `
-inspectors: {watch: [mast], recordings: 24h}
+inspectors: {watch: [mast], recordings: 24h, share: true}
 operators: {operate: true}
 `
 
@@ -50,7 +51,7 @@ func startWorkplace(t *testing.T, life time.Duration) *workplace {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		r.SetURL(testkit.Must(url.Parse(w.relays[w.front].url)))
-	}})
+	}, ErrorLog: log.New(t.Output(), "", 0)})
 	t.Cleanup(balancer.Close)
 	w.url = "http://" + balancer.Listener.Addr().String()
 	origins := []string{w.url}
@@ -63,7 +64,7 @@ func startWorkplace(t *testing.T, life time.Duration) *workplace {
 	t.Setenv("STEADYCAST_SECRET", string(token.NewSecret()))
 	for _, origin := range origins[1:] {
 		r, _ := startRelayWith(t, signer, "--listen="+strings.TrimPrefix(origin, "http://"), "--peers="+strings.Join(origins[1:], ","),
-			"--state-dir="+t.TempDir(), "--store="+w.flight.dir, "--oidc-issuer="+w.issuer, "--oidc-client-id=pages", "--oidc-groups="+groups)
+			"--state-dir="+t.TempDir(), "--store="+w.flight.dir, "--share", "--oidc-issuer="+w.issuer, "--oidc-client-id=pages", "--oidc-groups="+groups)
 		w.relays = append(w.relays, r)
 	}
 	balancer.Start()

@@ -253,7 +253,7 @@ func (s *S3) PutIfAbsent(ctx context.Context, camera string, p Piece, data []byt
 
 func (s *S3) put(ctx context.Context, key string, data []byte, options minio.PutObjectOptions) error {
 	weak, strong := md5.Sum(data), sha256.Sum256(data)
-	options.ContentType, options.DisableContentSha256 = "video/mp4", true // for the sum of the whole, and not of each chunk
+	options.ContentType, options.DisableContentSha256 = cmp.Or(options.ContentType, "video/mp4"), true // for the sum of the whole, and not of each chunk
 	stored, err := retry(ctx, func() (minio.UploadInfo, error) {
 		return s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)),
 			base64.StdEncoding.EncodeToString(weak[:]), hex.EncodeToString(strong[:]), options)

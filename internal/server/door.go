@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server/share"
 	"github.com/steadycast/steadycast/internal/server/signin"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
@@ -22,6 +23,7 @@ import (
 type door struct {
 	keys   keySources       // nil if the relay runs open
 	people *signin.Provider // nil if nobody signs in
+	links  *share.Links     // nil if none can be made
 	secret token.Secrets
 	// plainHTTP says that tokens may have crossed a network unencrypted.
 	plainHTTP bool
@@ -109,14 +111,23 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	if err == nil && d.revoked.Load().Revokes(pass) {
 		err = token.ErrRevoked
 	}
+	if err == token.ErrRevoked && pass.Link != nil {
+		err = share.ErrRevoked
+	}
 	if err != nil {
 		return pass, refuse(statusOf(err), "%v", err)
 	}
 	return pass, nil
 }
 
-// identify returns the Pass of a token or of a sign-in. An issuer may make both, with one key.
+// identify returns the Pass of a link, a token or a sign-in. An issuer may make the last two with one key.
 func (d *door) identify(ctx context.Context, text string) (token.Pass, error) {
+	switch {
+	case token.LooksLikeLink(text) && d.links == nil:
+		return token.Pass{}, errNoLinks
+	case token.LooksLikeLink(text):
+		return d.links.Check(ctx, text)
+	}
 	pass, err := d.verify(text, time.Now())
 	if pass.Grant.Empty() && d.people.MayHaveMade(text) {
 		return d.people.Check(ctx, text)
@@ -127,7 +138,7 @@ func (d *door) identify(ctx context.Context, text string) (token.Pass, error) {
 // statusOf returns that of a refusal at the door. With 503, a client tries again and elsewhere.
 func statusOf(err error) int {
 	switch {
-	case errors.Is(err, signin.ErrUnreached):
+	case errors.Is(err, signin.ErrUnreached), errors.Is(err, share.ErrUnchecked), errors.Is(err, errNoLinks):
 		return http.StatusServiceUnavailable
 	case errors.Is(err, signin.ErrNoRights):
 		return http.StatusForbidden
@@ -174,12 +185,20 @@ func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *proble
 		return pass, no
 	}
 	if want.Role == session.Watch && !pass.MayWatch(want.Camera) || want.Role == session.Publish && !pass.MayPublish(want.Camera) {
-		if pass.Person != nil {
-			return pass, refuse(http.StatusForbidden, "none of your groups may %s %s", verb(want.Role), want.Camera)
-		}
-		return pass, refuse(http.StatusForbidden, "this token may not %[1]s %[2]s; ask for one made with --%[1]s %[2]s", verb(want.Role), want.Camera)
+		return pass, forbid(pass, want)
 	}
 	return pass, nil
+}
+
+// forbid says in its holder's terms that a Pass does not allow a session.
+func forbid(pass token.Pass, want session.Request) *problem {
+	switch {
+	case pass.Person != nil:
+		return refuse(http.StatusForbidden, "none of your groups may %s %s", verb(want.Role), want.Camera)
+	case pass.Link != nil:
+		return refuse(http.StatusForbidden, "this link shows only %s, and shows it live only within its span of time", pass.Link.Camera)
+	}
+	return refuse(http.StatusForbidden, "this token may not %[1]s %[2]s; ask for one made with --%[1]s %[2]s", verb(want.Role), want.Camera)
 }
 
 // lapsed returns why a Pass no longer holds, or nil.
@@ -189,6 +208,8 @@ func (d *door) lapsed(pass token.Pass, now time.Time) error {
 		return token.ErrMissing
 	case pass.Expires.IsZero(): // from an open door
 		return nil
+	case pass.Link != nil:
+		return d.linkLapsed(pass, now)
 	case now.After(pass.Expires):
 		return token.ErrExpired
 	case d.revoked.Load().Revokes(pass):
@@ -200,6 +221,16 @@ func (d *door) lapsed(pass token.Pass, now time.Time) error {
 	default:
 		return nil
 	}
+}
+
+func (d *door) linkLapsed(pass token.Pass, now time.Time) error {
+	switch {
+	case now.After(pass.Expires):
+		return share.ErrSpanOver
+	case d.revoked.Load().Revokes(pass):
+		return share.ErrRevoked
+	}
+	return d.links.Lapsed(pass)
 }
 
 func verb(role session.Role) string {

@@ -146,6 +146,9 @@ func holderOf(r *http.Request, pass token.Pass) string {
 	if pass.Sessions == 0 {
 		return ""
 	}
+	if pass.Link != nil {
+		return pass.ID
+	}
 	text := bearer(r)
 	return text[:strings.LastIndexByte(text, '.')]
 }

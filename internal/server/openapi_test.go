@@ -28,6 +28,7 @@ import (
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/server/history"
 	"github.com/steadycast/steadycast/internal/server/overview"
+	"github.com/steadycast/steadycast/internal/server/share"
 	"github.com/steadycast/steadycast/internal/server/webhook"
 )
 
@@ -108,6 +109,7 @@ func TestTheOpenAPIFileHasEveryFieldAndNoOther(t *testing.T) {
 	for name, value := range map[string]any{
 		"Cluster": overview.Cluster{}, "History": history.Answer{}, "Recording": archive.Listing{}, "StillDescription": still.Description{},
 		"Receipt": revocation.Receipt{}, "RevocationList": revocation.Listing{}, "Proof": token.Proof{}, "CameraEvent": webhook.Body{},
+		"SharedLink": share.Link{}, "Downloads": share.Found{},
 	} {
 		compare(name, reflect.TypeOf(value), schemas[name].Value)
 	}
@@ -178,7 +180,7 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	c := hook.Config
 	c.MaxDelay = 3 * time.Second
 	provider := f.provider()
-	c.SignIn = provider.config
+	c.SignIn, c.Share = provider.Config, true
 	f.plainHTTP, c.BusListen, c.Zone, c.Store, c.StateDir = true, "127.0.0.1:0", "eu/a", t.TempDir(), t.TempDir()
 	if err := os.CopyFS(c.Store, os.DirFS("../archive/testdata/v1")); err != nil {
 		t.Fatal(err)
@@ -209,7 +211,13 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	e.until(`"confirmed":true`, "GET", r.url+"/api/revocations/check?kind=name&id=bo", all, "")
 
 	e.until("token_endpoint", "GET", r.url+"/api/signin", "", "")
-	e.until("turbines", "GET", r.url+"/api/me", provider.signIn("ada", "turbines"), "")
+	e.until("turbines", "GET", r.url+"/api/me", provider.SignIn("ada", "turbines", "hosts"), "")
+	var link share.Link
+	host := provider.SignIn("ada", "hosts")
+	json.Unmarshal([]byte(e.until("token", "POST", r.url+"/api/links", host, liveTerms("drone", time.Hour), "Content-Type", "application/json").body), &link)
+	e.until(link.ID, "GET", r.url+"/api/me", link.Token, "")
+	e.until(link.ID, "GET", r.url+"/api/links?maker=ada", host, "")
+	e.until(link.ID, "DELETE", r.url+"/api/links/"+link.ID, host, "")
 
 	const clip = "/api/recordings/drone-1/clip?from=2027-01-08T23:59:46.5Z&to=2027-01-10T00:00:00Z"
 	for path, text := range map[string]string{
@@ -230,6 +238,7 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 		e.call("GET", r.url+path, all, "")
 	}
 	e.call("GET", r.url+clip+"&part=1", all, "", "Range", "bytes=10-")
+	e.until("sha256", "GET", r.url+"/api/downloads?name=t&camera=d", all, "")
 	e.conforms("StillDescription", []byte(e.until("", "GET", r.url+"/api/still/drone?quality=best", all, "").Header.Get(still.Header)))
 	eventually(t, "a viewer and a viewing are told of", func() bool {
 		var now struct{ Viewers []overview.Viewer }

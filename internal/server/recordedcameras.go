@@ -21,7 +21,12 @@ var errTooManyCameras = &archive.Refusal{Status: http.StatusBadRequest,
 // opensSome reports whether a folder of the store is a camera's, of which a Pass opens some time.
 func opensSome(pass token.Pass, folder string) bool {
 	_, err := pass.OpensOf(folder)
-	return err == nil && token.CheckCamera(folder) == nil && pass.MayWatch(folder)
+	return err == nil && token.CheckCamera(folder) == nil && mayAskFor(pass, folder)
+}
+
+// mayAskFor reports whether a camera's recordings may be asked for at all. A link's outlast its leave to watch.
+func mayAskFor(pass token.Pass, camera string) bool {
+	return pass.MayWatch(camera) || pass.Link != nil && pass.Link.Camera == camera
 }
 
 // windowOf is for a camera of which a Pass opens some time.

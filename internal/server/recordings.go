@@ -20,17 +20,20 @@ import (
 func (s *Server) routeRecordings(mux *router) {
 	mux.Handle("GET /api/recordings", gzhttp.GzipHandler(s.api(s.recordedCameras)))
 	mux.Handle("GET "+archive.Path+"{camera}", gzhttp.GzipHandler(s.api(s.forRecordings((*recordings).list))))
-	mux.Handle("GET "+archive.Path+"{camera}/clip", s.crowd.paceDownloads(s.api(s.forRecordings((*recordings).clip))))
+	mux.Handle("GET "+archive.Path+"{camera}/clip", s.crowd.paceDownloads(s.api(s.forRecordings(s.sharing.sendClip))))
 }
 
 // forRecordings lets in whoever may watch the camera, to the time that their token opens.
-func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *http.Request, archive.Request) error) handler {
+func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *http.Request, archive.Request, token.Pass) error) handler {
 	return func(w http.ResponseWriter, r *http.Request) *problem {
 		camera := r.PathValue("camera")
 		if err := token.CheckCamera(camera); err != nil {
 			return refuse(http.StatusBadRequest, "%v", err)
 		}
-		pass, no := s.door.admit(r, session.Request{Role: session.Watch, Camera: camera})
+		pass, no := s.door.check(r)
+		if no == nil && !mayAskFor(pass, camera) {
+			no = forbid(pass, session.Request{Role: session.Watch, Camera: camera})
+		}
 		if no != nil {
 			return no
 		}
@@ -51,7 +54,7 @@ func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *htt
 		w = passWriter{w, func() error { return s.door.lapsed(pass, time.Now()) }}
 		ctx, cancel := context.WithTimeout(r.Context(), archive.MostPreparing)
 		defer cancel()
-		return s.explainStore(w, r, serve(s.recordings, w, r.WithContext(ctx), request))
+		return s.explainStore(w, r, serve(s.recordings, w, r.WithContext(ctx), request, pass))
 	}
 }
 
@@ -118,7 +121,7 @@ func (s *Server) recordedCameras(w http.ResponseWriter, r *http.Request) *proble
 	return nil
 }
 
-func (r *recordings) list(w http.ResponseWriter, asked *http.Request, request archive.Request) error {
+func (r *recordings) list(w http.ResponseWriter, asked *http.Request, request archive.Request, _ token.Pass) error {
 	release, err := acquire(asked.Context(), r.listing, 1)
 	if err != nil {
 		return err
@@ -130,7 +133,8 @@ func (r *recordings) list(w http.ResponseWriter, asked *http.Request, request ar
 	return err
 }
 
-func (r *recordings) clip(w http.ResponseWriter, asked *http.Request, request archive.Request) error {
+// clip sends one if allow, which is shown it first, returns nil.
+func (r *recordings) clip(w http.ResponseWriter, asked *http.Request, request archive.Request, allow func(*archive.Clip) error) error {
 	ctx := asked.Context()
 	release, err := acquire(ctx, r.listing, 1)
 	if err != nil {
@@ -149,6 +153,9 @@ func (r *recordings) clip(w http.ResponseWriter, asked *http.Request, request ar
 	}
 	defer release()
 	clip, err := plan.Cut(ctx, r)
+	if err == nil && asked.Method != http.MethodHead {
+		err = allow(clip)
+	}
 	if err != nil {
 		return err
 	}

@@ -82,6 +82,7 @@ func (d *denials) readEntry(w http.ResponseWriter, r *http.Request) (e revocatio
 		return e, refuse(http.StatusBadRequest, `send JSON such as {"kind": "name", "id": "ada"}: %v`, err)
 	}
 	now := time.Now()
+	_, isLink := token.LinkID(e.ID)
 	switch err := e.Validate(); {
 	case err != nil:
 		return e, refuse(http.StatusBadRequest, "%v", err)
@@ -89,6 +90,8 @@ func (d *denials) readEntry(w http.ResponseWriter, r *http.Request) (e revocatio
 		return e, refuse(http.StatusBadRequest, "the revocation is dated over %v ahead of this relay's clock; set both clocks", mostAhead)
 	case strings.HasPrefix(e.ID, "eyJ") && strings.Count(e.ID, ".") == 2:
 		return e, refuse(http.StatusBadRequest, "that is a whole token; give its jti, or use: steadycast token revoke TOKEN")
+	case isLink:
+		return e, refuse(http.StatusBadRequest, "that is a whole link; give its ID, or use: steadycast token revoke LINK")
 	case d.config.Open && e.Kind != revocation.StreamKey:
 		return e, refuse(http.StatusConflict, "this relay runs --open, and asks nobody for a token; give it --keys")
 	}

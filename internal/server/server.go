@@ -71,6 +71,7 @@ type Server struct {
 	files    []reloader
 
 	recordings *recordings // nil without a store
+	sharing    *sharing
 	history    *history.Store
 	searching  chan struct{} // held while an answer is made of the history
 	webhooks   *webhooks     // nil if it sends none
@@ -143,6 +144,7 @@ func (s *Server) open() (err error) {
 	if err := s.openDenials(); err != nil {
 		return err
 	}
+	openSharing(s)
 	s.openState()
 	s.denials.keepPostdated()
 	guarded := whip.TrustSecret(s.config.Secret, s.config.plainHTTP(), s.config.secrets()[1:]...).Guard(s.config.Lab.HTTP)

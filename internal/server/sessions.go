@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"sync"
 	"time"
 
@@ -222,7 +223,11 @@ func (s *Server) expire(now time.Time) {
 	for _, r := range lapsed {
 		if err := s.door.lapsed(r.pass, now); err != nil {
 			s.log.Info("ending a session", r.attrs("why", err)...)
-			s.end(r, session.Refusal{Reason: session.Denied, Detail: err.Error()})
+			reason := session.Denied
+			if statusOf(err) == http.StatusServiceUnavailable { // it may be let in elsewhere, or later
+				reason = session.Ended
+			}
+			s.end(r, session.Refusal{Reason: reason, Detail: err.Error()})
 		}
 	}
 }

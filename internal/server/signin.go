@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/server/share"
 	"github.com/steadycast/steadycast/internal/server/signin"
 )
 
@@ -39,13 +40,16 @@ func (d *door) describeSignIn(w http.ResponseWriter, r *http.Request) *problem {
 
 // holder is what a relay makes of a token.
 type holder struct {
-	Name    string    `json:"name"`
-	ID      string    `json:"id"`
-	Expires time.Time `json:"expires,omitzero"`
-	Groups  []string  `json:"groups,omitempty"`
-	Watch   []string  `json:"watch,omitempty"`
-	Publish []string  `json:"publish,omitempty"`
-	Operate bool      `json:"operate,omitempty"`
+	Name    string      `json:"name"`
+	ID      string      `json:"id"`
+	Expires time.Time   `json:"expires,omitzero"`
+	Groups  []string    `json:"groups,omitempty"`
+	Watch   []string    `json:"watch,omitempty"`
+	Publish []string    `json:"publish,omitempty"`
+	Operate bool        `json:"operate,omitempty"`
+	Share   []string    `json:"share,omitempty"`
+	Link    *share.Link `json:"link,omitempty"`
+	Now     time.Time   `json:"now"` // for a page whose own clock is wrong
 }
 
 func (d *door) describeHolder(w http.ResponseWriter, r *http.Request) *problem {
@@ -53,9 +57,19 @@ func (d *door) describeHolder(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
-	h := holder{Name: pass.Subject, ID: pass.ID, Expires: pass.Expires.UTC(), Watch: pass.Watch, Publish: pass.Publish, Operate: pass.Operate}
+	h := holder{Name: pass.Subject, ID: pass.ID, Expires: pass.Expires.UTC(), Watch: pass.Watch, Publish: pass.Publish, Operate: pass.Operate, Now: time.Now().UTC()}
 	if pass.Person != nil {
 		h.Groups = pass.Person.Groups
+	}
+	if pass.Person != nil && d.links != nil {
+		h.Share = pass.Person.Share
+	}
+	if pass.Link != nil {
+		link, err := d.links.Describe(pass)
+		if err != nil {
+			return refuse(statusOf(err), "%v", err)
+		}
+		h.Link = &link
 	}
 	reply(w, http.StatusOK, h)
 	return nil

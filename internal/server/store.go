@@ -15,6 +15,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/server/share"
 )
 
 // What a relay spends on recordings is bounded, so that live video keeps its cores and its memory.
@@ -30,6 +31,7 @@ const (
 // recordings is a store, within those bounds.
 type recordings struct {
 	store                 archive.Store
+	shared                share.Store // the one folder that a relay may write to
 	pace                  *rate.Limiter
 	listing, small, large *semaphore.Weighted
 	complain              rate.Sometimes
@@ -45,6 +47,7 @@ func (s *Server) openRecordings() error {
 	}
 	s.recordings = &recordings{
 		store:    archive.Unrevoked(store, func() *revocation.List { return s.door.revoked.Load() }),
+		shared:   share.In(store),
 		complain: rate.Sometimes{Interval: 10 * time.Second}, pace: rate.NewLimiter(storeRate, storeRate/16),
 		listing: semaphore.NewWeighted(listers), small: semaphore.NewWeighted(smallClipMemory), large: semaphore.NewWeighted(largeClipMemory),
 	}

@@ -103,9 +103,12 @@ export function signInAddress({ at = '.', afresh = false } = {}) {
 
 if (!token && settings.has('signin')) location.replace(signInAddress());
 
+const hasLink = token.startsWith('link_');
+
 /** Loads what no picture needs. */
 function loadExtras() {
   if (signedIn) import('./signin/account.js').catch(() => {}); // renewals go on without it
+  if (hasLink) import('./share/guest.js').catch(() => {});
 }
 
 addEventListener('frame', loadExtras, { capture: true, once: true });
@@ -155,14 +158,14 @@ export function learnAllRelays() {
 const MAX_TOKEN = 20480; // token.MaxSize
 
 /** Gets JSON from the API. A relay that gives no answer, or has failed, goes to the back of the line. */
-export async function api(path, relay = relays[0], method = 'GET') {
+export async function api(path, relay = relays[0], method = 'GET', json = /** @type {object | undefined} */ (undefined)) {
   const [stray] = token.match(/[^!-~]/u) ?? []; // fetch would fail, as it does for a relay that is dead
   if (stray) throw Object.assign(new Error(`That is not a token: it has "${stray}" in it. Copy the whole token again.`), { status: 401 });
   if (token.length > MAX_TOKEN) throw Object.assign(new Error(`The token has ${token.length} bytes, and a relay reads ${MAX_TOKEN} at most.`), { status: 401 });
   if (!relays.includes(relay) && !mayDial(relay)) throw new Error(`No token is sent to ${relay}, which is not on HTTPS.`);
   let response, body;
   try {
-    response = await fetchWithToken(relay + path, token, { method, signal: AbortSignal.timeout(4000) });
+    response = await fetchWithToken(relay + path, token, { method, ...json && { body: JSON.stringify(json), headers: { 'Content-Type': 'application/json' } }, signal: AbortSignal.timeout(4000) });
     body = await response.json();
   } catch (error) {
     passOver(relay);
@@ -196,6 +199,7 @@ export async function listCameras(query, show) {
   };
   near = await api(path);
   allowed = near.also_allowed;
+  if (near.may_watch === false && hasLink) throw Object.assign(new Error('This link shows no live picture at this time.'), { status: 403 });
   if (near.may_watch === false) throw Object.assign(new Error(signedIn ? 'none of your groups may watch any camera' : 'this token may not watch any camera; ask for one made with --watch'), { status: 403 });
   for (const relay of beyond.keys()) if (!near.unreached?.includes(relay)) beyond.delete(relay);
   merge();
@@ -232,7 +236,9 @@ export async function poll(interval, refresh) {
       if (error.status === 401 || error.status === 403) {
         if (document.fullscreenElement) document.exitFullscreen(); // all else is inert meanwhile
         notice.append(tokenForm());
-        offerProvider(notice, { afresh: signedIn && !/expired/.test(said) });
+        if (hasLink && error.status === 403) notice.querySelector('form').hidden = true; // the link is good, for another time
+        else offerProvider(notice, { afresh: signedIn && !/expired/.test(said) });
+        if (error.status === 401) notice.dispatchEvent(new Event('refused'));
         loadExtras();
         await new Promise((resolve) => renewals.addEventListener('change', resolve, { once: true }));
         continue;

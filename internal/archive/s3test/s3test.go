@@ -58,6 +58,9 @@ func (s *Server) Restart() {
 	})
 }
 
+// Signal can pause and resume it.
+func (s *Server) Signal(signal os.Signal) { s.process.Process.Signal(signal) }
+
 // Kill stops it at once.
 func (s *Server) Kill() {
 	s.process.Process.Kill()

@@ -205,7 +205,11 @@ func (l *List) Only(keep func(Entry) bool) *List {
 }
 
 // Revokes reports whether a token is revoked, by its ID or its name. One that does not say when it was made counts as old.
+// A link is revoked with its maker.
 func (l *List) Revokes(pass token.Pass) bool {
+	if pass.Link != nil && l.Revokes(pass.Link.Maker) {
+		return true
+	}
 	_, byID := l.entries[target{Token, pass.ID}]
 	name, byName := l.entries[target{Name, pass.Subject}]
 	return pass.ID != "" && (byID || byName && pass.Issued.Unix() <= name.At) // relays' credentials have no ID

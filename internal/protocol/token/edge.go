@@ -100,6 +100,9 @@ type Places []string
 
 // PlacesOf reads them from a token, without checking its signature.
 func PlacesOf(text string) (places Places) {
+	if LooksLikeLink(strings.TrimSpace(text)) {
+		return Places{""}
+	}
 	_, c, _ := unverified(text)
 	for _, a := range c.Audience {
 		if edge, ok := strings.CutPrefix(a, edgeAudience); ok {

@@ -22,13 +22,16 @@ var ErrRevoked = errors.New("the token has been revoked; ask for a new one")
 
 // Inspect returns what a token says of itself, without checking its signature. The Pass allows nothing.
 func Inspect(text string) (Pass, error) {
+	if id, ok := LinkID(text); ok {
+		return Pass{ID: id}, nil
+	}
 	text, c, err := unverified(text)
 	if err != nil {
 		return Pass{}, ErrMalformed
 	}
 	pass := describe(text, c)
 	if id, ok := signInID(text); ok {
-		pass.ID = id
+		pass.ID, pass.Expires = id, time.Time{} // its renewals and its links outlast it
 	}
 	return pass, nil
 }

@@ -20,8 +20,11 @@ var (
 	ErrRecordings = errors.New(`the token's "steadycast_recordings" must be "all", or {"from": SECONDS} with perhaps a later "to", in seconds since 1970`)
 )
 
-// ErrNoGroupOpens is why a person opens no recording of a camera.
-var ErrNoGroupOpens = errors.New("none of your groups may open this camera's recordings")
+// Why a person, and a link, open no recording of a camera.
+var (
+	ErrNoGroupOpens  = errors.New("none of your groups may open this camera's recordings")
+	ErrLinkOpensNone = errors.New("this link opens no recordings of that camera")
+)
 
 // Opening is a time of which the recordings of some cameras may be opened.
 type Opening struct {
@@ -39,10 +42,13 @@ func (p *Person) opens(camera string) (span Span, err error) {
 	return span, err
 }
 
-// OpensOf is Opens for one camera that p may watch.
+// OpensOf is Opens for one camera. A token must also be allowed to watch that.
 func (p Pass) OpensOf(camera string) (Span, error) {
-	if p.Person != nil {
+	switch {
+	case p.Person != nil:
 		return p.Person.opens(camera)
+	case p.Link != nil:
+		return p.Link.opens(camera)
 	}
 	return p.Opens()
 }
@@ -50,7 +56,7 @@ func (p Pass) OpensOf(camera string) (Span, error) {
 // Opens returns the time of which a token opens recordings. That is what it was granted, or else all since it was made.
 func (p Pass) Opens() (Span, error) {
 	switch {
-	case p.Person != nil: // only OpensOf can say
+	case p.Person != nil || p.Link != nil: // only OpensOf can say
 		return Span{}, ErrNoGroupOpens
 	case p.Recordings != nil:
 		return *p.Recordings, nil

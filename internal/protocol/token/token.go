@@ -93,11 +93,14 @@ type Pass struct {
 	BadRank bool
 	// Person is set if its holder has signed in, and so has the rights of their groups.
 	Person *Person
+	// Link is set if its holder has shown a link.
+	Link *Link
 }
 
 // Person is what a Pass has beyond its Grant when that comes from groups.
 type Person struct {
 	Groups []string // those that the relay knows
+	Share  []string // patterns of the cameras for which they may make links
 	// Openings stand in for Grant.Recordings, since each group opens its own time of its own cameras.
 	Openings []Opening
 }

@@ -53,6 +53,9 @@ func (p *Provider) verify(text string) (token.Identity, error) {
 	return p.current().keys.CheckIdentity(text, p.config.Issuer, p.config.ClientID, time.Now())
 }
 
+// Groups returns what each may do now.
+func (p *Provider) Groups() Groups { return p.shell.Groups() }
+
 // Lapsed returns an error if the key that signed a person's Pass is no longer the provider's.
 func (p *Provider) Lapsed(pass token.Pass) error {
 	if !p.current().keys.Has(pass.KeyID) {

@@ -20,6 +20,7 @@ type Group struct {
 	Watch   []string `yaml:"watch"`
 	Publish []string `yaml:"publish"`
 	Operate bool     `yaml:"operate"`
+	Share   bool     `yaml:"share"` // make links to what it may watch and open
 	// Recordings is how far back it opens those of what it may watch: "all", a length or a time. Empty is not at all.
 	Recordings string `yaml:"recordings"`
 }
@@ -48,10 +49,17 @@ func (g Group) validate() error {
 		return errors.New("it may do nothing; give it watch, publish or operate")
 	case g.Recordings != "" && (err != nil || !span.To.IsZero()):
 		return fmt.Errorf("recordings is %.70q; write all, a length such as 720h, or a time such as 2027-01-08T10:00:00Z", g.Recordings)
-	case g.Recordings != "" && len(g.Watch) == 0:
-		return errors.New("it opens the recordings of the cameras that it may watch, and has none; give it watch")
+	case (g.Recordings != "" || g.Share) && len(g.Watch) == 0:
+		return errors.New("recordings and share are of the cameras that it may watch, and it has none; give it watch")
 	}
 	return g.grant().Validate()
+}
+
+// Sharing returns those that may make links.
+func (gs Groups) Sharing() Groups {
+	sharing := maps.Clone(gs)
+	maps.DeleteFunc(sharing, func(_ string, g Group) bool { return !g.Share })
+	return sharing
 }
 
 // Entitle gives a Pass all that any of some groups may do at a time. Groups that the file lacks are passed over.
@@ -65,6 +73,9 @@ func (gs Groups) Entitle(pass token.Pass, groups []string, now time.Time) token.
 		pass.Person.Groups = append(pass.Person.Groups, name)
 		pass.Watch, pass.Publish = append(pass.Watch, g.Watch...), append(pass.Publish, g.Publish...)
 		pass.Operate = pass.Operate || g.Operate
+		if g.Share {
+			pass.Person.Share = append(pass.Person.Share, g.Watch...)
+		}
 		if span, err := token.ParseSpan(g.Recordings, now); err == nil {
 			pass.Person.Openings = append(pass.Person.Openings, token.Opening{Cameras: g.Watch, From: span.From})
 		}

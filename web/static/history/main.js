@@ -4,6 +4,7 @@
 import { el } from '../page.js';
 import { saveFile } from '../player/saving.js';
 import { askAnyRelay } from './asking.js';
+import { showDownloads } from './downloads.js';
 import { showTimeline } from './timeline.js';
 import { PICTURES, clock, duration, host, table } from './words.js';
 
@@ -82,6 +83,7 @@ function search(event) {
     part('viewing').scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   });
   for (const id of ['gaps', 'viewings', 'viewing']) part(id).replaceChildren();
+  showDownloads(part('downloads'), query);
   ask('/api/viewings', { ...query, limit: String(LISTED) }, async (body) => {
     const answer = /** @type {Answer} */ (JSON.parse(await body.text()));
     const { viewings, total } = answer;

@@ -2,6 +2,8 @@
 // Who is signed in, at the top of each page, and a warning if that cannot be renewed.
 
 import { api, el, signInAddress } from '../page.js';
+import { offerSharing } from '../share/dialog.js';
+import { announce } from './banner.js';
 import { signOut, stored } from './session.js';
 
 const WARN_WITHIN = 10 * 60_000;
@@ -11,25 +13,21 @@ const header = /** @type {HTMLElement} */ (document.querySelector('header'));
 const nav = header.querySelector('nav') ?? header.appendChild(el('nav'));
 nav.append(name, el('button', { id: 'sign-out', onclick: signOut }, 'Sign out'));
 
-// In a new tab, so that the picture goes on. This tab takes up the new token.
-const again = el('a', { target: '_blank' }, 'Sign in again');
-const words = el('span');
-const warning = el('div', { id: 'ending', className: 'notice ending', role: 'alert', hidden: true }, words, ' ', again);
-header.after(warning);
-
 function warn() {
   const { refresh, renewAt = 0, endsAt = 0 } = stored() ?? {};
   const [now, overdueAt] = [Date.now(), (renewAt + endsAt) / 2];
-  const from = refresh ? overdueAt : renewAt;
-  warning.hidden = now < Math.max(from, endsAt - WARN_WITHIN) || now >= endsAt;
+  const from = Math.max(refresh ? overdueAt : renewAt, endsAt - WARN_WITHIN);
   const why = refresh ? 'The provider does not answer' : 'The provider will not renew it';
-  const text = `Your sign-in ends at ${new Date(endsAt).toLocaleTimeString()}. ${why}.`;
-  if (words.textContent !== text) words.textContent = text;
-  again.href = signInAddress();
+  const text = from <= now && now < endsAt ? `Your sign-in ends at ${new Date(endsAt).toLocaleTimeString()}. ${why}.` : '';
+  // In a new tab, so that the picture goes on. This tab takes up the new token.
+  announce(text, { warns: true, link: { textContent: 'Sign in again', href: signInAddress(), target: '_blank' } });
 }
 
 setInterval(warn, 1000);
 
 (function learnName() {
-  api('/api/me').then((me) => Object.assign(name, { textContent: me.name, title: me.name }), () => setTimeout(learnName, 5000));
+  api('/api/me').then((me) => {
+    Object.assign(name, { textContent: me.name, title: me.name });
+    if (me.share) name.before(offerSharing());
+  }, () => setTimeout(learnName, 5000));
 })();

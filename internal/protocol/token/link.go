@@ -1,0 +1,40 @@
+package token
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// A link is shown in place of a token. It is a random text that says nothing: what it allows is stored, under its ID.
+const linkPrefix = "link_"
+
+var linkText = regexp.MustCompile(`^` + linkPrefix + `[A-Z2-7]{26}$`)
+
+// Link is what a Pass has beyond its Grant when that comes from a link. The Grant has the camera only while it may be watched live.
+type Link struct {
+	Camera string
+	Opens  *Span // of that camera's recordings; nil is none
+	// Maker is the sign-in that made it, whose revocation ends it.
+	Maker Pass
+}
+
+// NewLink returns the text of one, which has 128 random bits.
+func NewLink() string { return linkPrefix + rand.Text()[:26] }
+
+// LooksLikeLink reports whether a text is meant as a link, though it may be cut short.
+func LooksLikeLink(text string) bool { return strings.HasPrefix(text, linkPrefix) }
+
+// LinkID returns the ID by which a link is stored, logged and revoked. The link cannot be worked out from that.
+func LinkID(text string) (id string, ok bool) {
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text))), linkText.MatchString(text)
+}
+
+func (l *Link) opens(camera string) (Span, error) {
+	if camera != l.Camera || l.Opens == nil {
+		return Span{}, ErrLinkOpensNone
+	}
+	return *l.Opens, nil
+}

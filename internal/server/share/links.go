@@ -1,0 +1,244 @@
+package share
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server/signin"
+)
+
+const (
+	// mostLinks is how many one person may have that have not expired, revoked ones included.
+	mostLinks = 200
+	// Patience is how long the store has for a request. A page waits a little longer.
+	Patience = 3500 * time.Millisecond
+
+	grantFile, revokedFile = "grant.json", "revoked.json"
+)
+
+var (
+	// ErrStore is wrapped by a failure of the store. Its own words are only for the log.
+	ErrStore = errors.New("the store does not answer as it should; try again, or see the relay's log")
+	// ErrTooMany is why a person can make no further link.
+	ErrTooMany = fmt.Errorf("you have %d links that have not expired, which is the limit", mostLinks)
+
+	linkID = regexp.MustCompile(`^[0-9a-f]{32}$`)
+)
+
+// Shell is what Links need of their relay.
+type Shell struct {
+	Store    Store
+	Groups   func() signin.Groups
+	Revokes  func(token.Pass) bool // by an operator's word
+	Complain func(error)           // of the store
+}
+
+func (s Shell) failed(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.Complain(err)
+	return ErrStore
+}
+
+// Links makes, lists, checks and revokes them. Run must be running.
+type Links struct {
+	shell  Shell
+	leases leases
+}
+
+// NewLinks calls the store only when it is asked something.
+func NewLinks(shell Shell) *Links {
+	l := &Links{shell: shell}
+	l.leases.init(l.look)
+	return l
+}
+
+// Link is one as its maker and its holder are told of it.
+type Link struct {
+	ID string `json:"id"`
+	Terms
+	Maker   string `json:"maker"`
+	Revoked bool   `json:"revoked"`
+	// Token is the link's text. It is stored nowhere, and so is given only as the link is made.
+	Token string `json:"token,omitempty"`
+}
+
+// standing is what the store says of a link.
+type standing struct {
+	grant   *Grant // nil if it has none
+	revoked bool
+}
+
+func folderOf(id string) string { return "links/v1/" + id }
+
+func makersFolder(name string) string {
+	return fmt.Sprintf("makers/v1/%.16x", sha256.Sum256([]byte(name)))
+}
+
+// look learns of the grant and of its revocation from one listing, so a store that has lost sight of the one has lost the other too.
+// It reads the grant unless that is given, since none changes.
+func (l *Links) look(ctx context.Context, id string, known *Grant) (standing, error) {
+	files, err := l.shell.Store.List(ctx, folderOf(id), "", 10)
+	if err != nil || !slices.Contains(files, grantFile) {
+		return standing{}, l.shell.failed(err)
+	}
+	if known == nil {
+		grant, err := read[Grant](ctx, l.shell.Store, folderOf(id)+"/"+grantFile)
+		if err != nil {
+			return standing{}, l.shell.failed(err)
+		}
+		known = &grant
+	}
+	return standing{known, slices.Contains(files, revokedFile)}, nil
+}
+
+func (l *Links) describe(id string, s standing) Link {
+	pass := token.Pass{ID: id, Link: &token.Link{Maker: s.grant.Maker.pass()}}
+	return Link{ID: id, Terms: s.grant.Terms, Maker: s.grant.Maker.Name, Revoked: s.revoked || l.shell.Revokes(pass)}
+}
+
+// Make returns a link once the store has it. If it fails, nobody has the text of whatever was written.
+func (l *Links) Make(ctx context.Context, by token.Pass, terms Terms) (Link, error) {
+	grant, err := grantFor(terms, by, l.shell.Groups(), time.Now())
+	if err != nil {
+		return Link{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	switch ids, err := l.idsOf(ctx, by.Subject); {
+	case err != nil:
+		return Link{}, err
+	case len(ids) >= mostLinks:
+		return Link{}, ErrTooMany
+	}
+	text := token.NewLink()
+	id, _ := token.LinkID(text)
+	// The maker's list comes first, so that no link works which they could not find and revoke.
+	err = write(ctx, l.shell.Store, fmt.Sprintf("%s/%013d-%s.json", makersFolder(by.Subject), grant.Expires.UnixMilli(), id), versioned{version})
+	if err == nil {
+		err = write(ctx, l.shell.Store, folderOf(id)+"/"+grantFile, grant)
+	}
+	if err != nil {
+		return Link{}, l.shell.failed(err)
+	}
+	link := l.describe(id, standing{grant: &grant})
+	link.Token = text
+	return link, nil
+}
+
+// idsOf returns those of a person's links that have not expired. Relays that make some at once can pass the limit by a few.
+func (l *Links) idsOf(ctx context.Context, maker string) (ids []string, _ error) {
+	keys, err := l.shell.Store.List(ctx, makersFolder(maker), fmt.Sprintf("%013d", time.Now().UnixMilli()), 5*mostLinks)
+	for _, key := range keys {
+		if _, id, _ := strings.Cut(strings.TrimSuffix(key, ".json"), "-"); linkID.MatchString(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, l.shell.failed(err)
+}
+
+// mayManage reports whether a Pass may list and revoke a person's links.
+func mayManage(pass token.Pass, maker string) bool {
+	return pass.Operate || pass.Person != nil && pass.Subject == maker
+}
+
+// List returns a person's links that have not expired, the first to do so first.
+func (l *Links) List(ctx context.Context, by token.Pass, maker string) ([]Link, error) {
+	if !mayManage(by, maker) {
+		return nil, fmt.Errorf("%w: only their maker and operators can list links", ErrForbidden)
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	ids, err := l.idsOf(ctx, maker)
+	if err != nil {
+		return nil, err
+	}
+	found, err := readEach(ctx, ids, func(ctx context.Context, id string) (standing, error) { return l.look(ctx, id, nil) })
+	links := []Link{}
+	for i, s := range found {
+		if s.grant != nil {
+			links = append(links, l.describe(ids[i], s))
+		}
+	}
+	return links, err
+}
+
+// Revoke returns nil once the store has the revocation. If it fails, the link may be revoked or not.
+func (l *Links) Revoke(ctx context.Context, by token.Pass, id string) (Link, error) {
+	if by.Person == nil && !by.Operate {
+		return Link{}, fmt.Errorf("%w: only its maker and operators can revoke a link", ErrForbidden)
+	}
+	if !linkID.MatchString(id) {
+		return Link{}, fmt.Errorf("%w: a link's ID is 32 hexadecimal digits", ErrNotFound)
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	s, err := l.look(ctx, id, nil)
+	if err != nil {
+		return Link{}, err
+	}
+	if s.grant == nil || !mayManage(by, s.grant.Maker.Name) {
+		return Link{}, fmt.Errorf("%w: you have no link with that ID", ErrNotFound)
+	}
+	// One that is there already is written again, since whoever wrote it may have died before it was safe.
+	revocation := struct {
+		versioned
+		By string    `json:"by"`
+		At time.Time `json:"at"`
+	}{versioned{version}, by.Subject, time.Now().UTC()}
+	if err := write(ctx, l.shell.Store, folderOf(id)+"/"+revokedFile, revocation); err != nil {
+		return Link{}, l.shell.failed(err)
+	}
+	s.revoked = true
+	l.leases.note(id, s, time.Now())
+	return l.describe(id, s), nil
+}
+
+// Check returns what a link's text allows now. The caller must still ask whether an operator has revoked that.
+func (l *Links) Check(ctx context.Context, text string) (token.Pass, error) {
+	id, whole := token.LinkID(text)
+	if !whole {
+		return token.Pass{}, ErrCutShort
+	}
+	if err := l.leases.await(ctx, id); err != nil {
+		return token.Pass{}, err
+	}
+	return l.current(id)
+}
+
+func (l *Links) current(id string) (token.Pass, error) {
+	switch s, err := l.leases.use(id); {
+	case err != nil:
+		return token.Pass{}, err
+	case s.revoked:
+		return token.Pass{}, ErrRevoked
+	default:
+		return s.grant.pass(id, l.shell.Groups(), time.Now())
+	}
+}
+
+// Lapsed returns why the Pass of a link no longer holds, or nil. It never waits. Whoever uses a Pass must call it every few seconds.
+func (l *Links) Lapsed(pass token.Pass) error {
+	_, err := l.current(pass.ID)
+	return err
+}
+
+// Describe returns the link of a Pass.
+func (l *Links) Describe(pass token.Pass) (Link, error) {
+	s, err := l.leases.use(pass.ID)
+	if err != nil {
+		return Link{}, err
+	}
+	return l.describe(pass.ID, s), nil
+}
+
+// Run keeps asking the store about the links that are in use, until ctx ends.
+func (l *Links) Run(ctx context.Context) { l.leases.run(ctx) }

@@ -1,0 +1,190 @@
+// Package share keeps links to one camera for a span of time, and the record of who downloaded which recording.
+//
+// Both are objects in the store's archive.SharedFolder, which every relay reads, so relays need not agree among
+// themselves. No object is ever changed or deleted, and so no write that arrives late can undo another:
+//
+//	links/v1/ID/grant.json           what a link allows
+//	links/v1/ID/revoked.json         if it has been revoked
+//	makers/v1/MAKER/EXPIRES-ID.json  empty; a person's links, by the hash of their name
+//	downloads/v1/AGE/AGE-CAMERA.RANDOM.json  one clip that was sent
+//
+// docs/sharing.md describes the format.
+package share
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/server/durable"
+)
+
+const (
+	version     = 1
+	mostBytes   = 64 << 10 // of an object
+	readsAtOnce = 16       // for one answer
+	// mostDiskCalls bounds the goroutines that a disk which hangs can hold.
+	mostDiskCalls = 256
+)
+
+// Store is an archive.SharedFolder.
+type Store interface {
+	// Put returns nil once an object will outlast a crash. Nobody ever sees a part of one.
+	Put(ctx context.Context, key string, data []byte) error
+	// Get returns the first bytes of an object.
+	Get(ctx context.Context, key string, most int64) ([]byte, error)
+	// List returns the first keys in and below a folder that sort after one. They are relative to that folder.
+	List(ctx context.Context, folder, after string, most int) ([]string, error)
+}
+
+// In returns the shared folder of a store of recordings.
+func In(recordings archive.Store) Store {
+	if s3, ok := recordings.(*archive.S3); ok {
+		return s3.Shared()
+	}
+	return dir{string(recordings.(archive.Dir)), semaphore.NewWeighted(mostDiskCalls)}
+}
+
+// versioned is the start of every object.
+type versioned struct {
+	Version int `json:"version"`
+}
+
+func write(ctx context.Context, s Store, key string, object any) error {
+	data, err := json.Marshal(object)
+	if err != nil {
+		return err
+	}
+	return s.Put(ctx, key, data)
+}
+
+// read refuses a later version, which may have a bound that this one would not keep.
+func read[T any](ctx context.Context, s Store, key string) (object T, _ error) {
+	data, err := s.Get(ctx, key, mostBytes)
+	if err != nil {
+		return object, err
+	}
+	var head versioned
+	if err := cmp.Or(json.Unmarshal(data, &head), json.Unmarshal(data, &object)); err != nil {
+		return object, fmt.Errorf("%s is %w: %w", key, errDamaged, err)
+	}
+	if head.Version != version {
+		return object, fmt.Errorf("%s is %w: it has version %d", key, errDamaged, head.Version)
+	}
+	return object, nil
+}
+
+var errDamaged = errors.New("damaged, or of a later release")
+
+// readEach calls get for several keys at once, and returns the results in their order.
+func readEach[T any](ctx context.Context, keys []string, get func(context.Context, string) (T, error)) ([]T, error) {
+	all := make([]T, len(keys))
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(readsAtOnce)
+	for i, key := range keys {
+		reading.Go(func() (err error) {
+			all[i], err = get(ctx, key)
+			return err
+		})
+	}
+	return all, reading.Wait()
+}
+
+// dir is the Store of a directory of recordings, which may be a share that hangs.
+type dir struct {
+	root  string
+	calls *semaphore.Weighted
+}
+
+const unfinished = ".unfinished"
+
+// onDisk leaves a call behind when ctx ends, since nothing can interrupt one.
+func onDisk[T any](ctx context.Context, d dir, call func() (T, error)) (none T, _ error) {
+	if err := d.calls.Acquire(ctx, 1); err != nil {
+		return none, err
+	}
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		defer d.calls.Release(1)
+		_, err := os.Stat(d.root) // without it, what is missing may only be out of reach
+		if err == nil {
+			result, err = call()
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+func (d dir) path(key string) string {
+	return filepath.Join(d.root, archive.SharedFolder, filepath.Clean(filepath.FromSlash("/"+key)))
+}
+
+func (d dir) Put(ctx context.Context, key string, data []byte) error {
+	_, err := onDisk(ctx, d, func() (any, error) {
+		name := d.path(key)
+		own := name + unfinished + rand.Text() // another relay may be writing the same key
+		if err := os.MkdirAll(filepath.Dir(name), 0o770); err != nil {
+			return nil, err
+		}
+		err := durable.Replace(own, func(w io.Writer) error { _, err := w.Write(data); return err })
+		if err == nil {
+			err = os.Rename(own, name)
+		}
+		for above := name; err == nil && above != filepath.Clean(d.root); {
+			above = filepath.Dir(above)
+			err = durable.SyncDir(above)
+		}
+		return nil, err
+	})
+	return err
+}
+
+func (d dir) Get(ctx context.Context, key string, most int64) ([]byte, error) {
+	return onDisk(ctx, d, func() ([]byte, error) {
+		file, err := os.Open(d.path(key))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return io.ReadAll(io.LimitReader(file, most))
+	})
+}
+
+func (d dir) List(ctx context.Context, folder, after string, most int) ([]string, error) {
+	return onDisk(ctx, d, func() (keys []string, err error) {
+		err = fs.WalkDir(os.DirFS(d.path(folder)), ".", func(key string, entry fs.DirEntry, err error) error {
+			switch {
+			case key == "." && errors.Is(err, fs.ErrNotExist):
+				return nil
+			case err != nil || key == ".":
+				return err
+			case len(keys) == most:
+				return fs.SkipAll
+			case entry.IsDir() && key+"0" <= after: // which sorts just after all that is in it
+				return fs.SkipDir
+			case !entry.IsDir() && key > after && !strings.Contains(key, unfinished):
+				keys = append(keys, key)
+			}
+			return ctx.Err()
+		})
+		return keys, err
+	})
+}

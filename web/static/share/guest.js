@@ -1,0 +1,43 @@
+// @ts-check
+// What the holder of a link is told: who shared what, and that it is about to end.
+
+import { api } from '../page.js';
+import { announce } from '../signin/banner.js';
+import { recordingsOf, termsOf, when } from './words.js';
+
+const WARN_WITHIN = 5 * 60_000;
+
+const onLivePage = Boolean(document.getElementById('wall'));
+let refused = false;
+document.getElementById('notice')?.addEventListener('refused', () => { refused = true; });
+
+/**
+ * @param {import('./words.js').Link} link
+ * @param {number} now By the relay's clock, which is what counts.
+ */
+function tell(link, now) {
+  const [to, expires] = [link.to, link.expires].map(Date.parse);
+  const liveEndsFirst = onLivePage && now < to && to < expires;
+  const left = (liveEndsFirst ? to : expires) - now;
+  const shared = `${link.maker} has shared ${termsOf(link)}.`;
+  const offersRecordings = onLivePage && link.recordings && now >= to;
+  const onward = { link: offersRecordings ? { textContent: 'Open the recordings', href: recordingsOf(link) } : undefined };
+  const soon = left > 60_000 ? `${Math.ceil(left / 60_000)} minutes` : 'under a minute';
+  if (left <= 0) announce('', {});
+  else if (left > WARN_WITHIN) announce(shared, onward);
+  else if (liveEndsFirst) announce(`The live picture ends in ${soon}, at ${when(link.to)}. The recordings stay open until ${when(link.expires)}.`, { warns: true });
+  else announce(`This link ends in ${soon}, at ${when(link.expires)}. For more time, ask ${link.maker} for another.`, { warns: true, ...onward });
+}
+
+(function learnLink() {
+  api('/api/me').then(({ link, now, watch }) => {
+    const ahead = Date.parse(now) - Date.now();
+    const awaitsLive = onLivePage && !watch && Date.parse(now) < Date.parse(link.from);
+    const update = () => {
+      if (awaitsLive && Date.now() + ahead > Date.parse(link.from) + 1000) location.reload();
+      tell(link, refused ? Infinity : Date.now() + ahead);
+    };
+    update();
+    setInterval(update, 1000);
+  }, ({ status }) => status === 401 || setTimeout(learnLink, 2000));
+})();
