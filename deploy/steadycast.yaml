@@ -103,6 +103,9 @@ capacity: 600
 
 # Where cameras upload their recordings. Its keys are in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 #store: https://s3.eu-west-1.amazonaws.com/BUCKET
+# Let groups that may share make links, and record every download. The relay's keys must then
+# be allowed to write to the store, under steadycast.shared/ alone. See docs/sharing.md.
+#share: true
 
 ### History and webhooks
 

@@ -325,6 +325,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A credential goes only into a connection that has proved itself](proved-connections.md)
 - [Revocation without a leader](revocation.md)
 - [Signing in, with nothing of it on a relay](signing-in.md)
+- [A link is a stored grant, held on a lease](sharing-one-flight.md)
 - [A starting relay takes no shortcut](no-shortcuts-at-a-start.md)
 - [A token opens recordings only of its own span](a-tokens-span.md)
 - [A key file that hung stopped sessions from expiring](a-key-file-that-hangs.md)
