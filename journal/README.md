@@ -61,6 +61,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A pipe was taken for a recording](a-pipe-was-taken-for-a-recording.md)
 - [Reading cameras with libraries](reading-cameras-with-libraries.md)
 - [Reading HLS in Go](reading-hls-in-go.md)
+- [One pipeline for every live source](one-pipeline.md)
 - [Reading DASH and SAMPLE-AES in Go](reading-dash-in-go.md)
 - [Reading MJPEG over HTTP in Go](reading-mjpeg-in-go.md)
 - [Which picture is ffmpeg complaining of?](which-picture-a-complaint-is-about.md)

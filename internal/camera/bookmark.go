@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
-	"github.com/steadycast/steadycast/internal/camera/framing"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -41,7 +41,7 @@ func (b *bookmark) want() bool {
 	return b.wanted
 }
 
-// resumeFile returns a decoder that has just given the bookmark's picture again, or else errCrashed.
+// resumeFile returns a decoder that has just given the bookmark's picture again, or else ffmpeg.ErrCrashed.
 func (s Source) resumeFile(ctx context.Context) (*decoder, error) {
 	b := s.line.bookmark
 	b.wanted, s.from = false, b.at
@@ -53,13 +53,13 @@ func (s Source) resumeFile(ctx context.Context) (*decoder, error) {
 		}
 		err = d.close(err)
 	}
-	if err != errCrashed {
+	if err != ffmpeg.ErrCrashed {
 		b = bookmark{}
 	}
 	if ctx.Err() != nil {
 		return nil, err
 	}
-	return nil, errCrashed
+	return nil, ffmpeg.ErrCrashed
 }
 
 // skipping takes a file's usual arguments. It returns those, and the filters, that begin at the bookmark with a timestamp of zero.
@@ -80,5 +80,5 @@ func isBareFile(name string) bool {
 	}
 	defer file.Close()
 	start, _ := readBytes(file, 8)
-	return framing.IsBare(start) && !isMP4(start)
+	return container.IsBare(start) && !container.IsMP4(start)
 }

@@ -50,7 +50,7 @@ func TestAFileIsResumedOnlyAtThePictureThatItWasLeftAt(t *testing.T) {
 			resume := func(checksum uint32) (*decoder, error) {
 				return Source{Name: file, keeping: true, line: &line{bookmark: bookmark{at: nth * frameTime, checksum: checksum, wanted: true}}}.open(t.Context())
 			}
-			if _, err := resume(sum(nth - 1)); err != errCrashed {
+			if _, err := resume(sum(nth - 1)); err != ffmpeg.ErrCrashed {
 				t.Error("at another picture it gives", err)
 			}
 			d := testkit.Must(resume(sum(nth)))
@@ -66,13 +66,13 @@ func TestAFileIsResumedOnlyAtThePictureThatItWasLeftAt(t *testing.T) {
 func TestASeekThatFindsNoPictureIsToldOfAsALoss(t *testing.T) {
 	t.Parallel()
 	l := &line{bookmark: bookmark{at: 100 * seekMargin, wanted: true}}
-	if _, err := (Source{Name: clip(t, "clip.mp4", ""), keeping: true, line: l}).open(t.Context()); err != errCrashed || l.resumes(nil, err) {
+	if _, err := (Source{Name: clip(t, "clip.mp4", ""), keeping: true, line: l}).open(t.Context()); err != ffmpeg.ErrCrashed || l.resumes(err) {
 		t.Error("it gives", err)
 	}
 }
 
 func TestAFileIsResumedAfterItsDecoderHasHung(t *testing.T) {
-	if l := (line{bookmark: bookmark{at: seekMargin}}); !l.resumes(nil, ffmpeg.ErrSilent) || new(line).resumes(nil, ffmpeg.ErrSilent) {
+	if l := (line{bookmark: bookmark{at: seekMargin}}); !l.resumes(ffmpeg.ErrSilent) || new(line).resumes(ffmpeg.ErrSilent) {
 		t.Error("it is not, or so is a source that is no file")
 	}
 }

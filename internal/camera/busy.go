@@ -27,7 +27,6 @@ type busyness struct {
 	waiting uint32    // a bit for each
 	since   time.Time // it has had none, or zero
 	idledAt time.Time // it was last seen waiting
-	idled   bool      // it has ever had some
 }
 
 func (b *busyness) look(now time.Time, waiting bool) {
@@ -37,7 +36,7 @@ func (b *busyness) look(now time.Time, waiting bool) {
 		b.waiting, b.idledAt = b.waiting|1, now
 	}
 	if b.looks < leastLooks || 10*bits.OnesCount32(b.waiting) > b.looks {
-		b.since, b.idled = time.Time{}, b.idled || b.looks >= leastLooks
+		b.since = time.Time{}
 	} else if b.since.IsZero() {
 		b.since = now
 	}
@@ -60,16 +59,9 @@ func (b *busyness) sinceIdle(now time.Time) time.Duration {
 	return now.Sub(b.idledAt)
 }
 
-// neverIdled reports whether it has yet to be seen with any.
-func (b *busyness) neverIdled() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return !b.idled
-}
-
 func (d *decoder) watchBusyness() {
 	for d.Pause(lookEvery/2 + rand.N(lookEvery)) { // or the looks could keep time with the pictures
-		d.busyness.look(time.Now(), d.awaited.Load() && (d.heldStill.Load() || allAsleep(d.Process.Pid)))
+		d.busyness.look(time.Now(), d.awaited.Load() && allAsleep(d.Process.Pid))
 	}
 }
 
@@ -82,9 +74,6 @@ func (d *dater) blame(p picture) {
 	d.own, d.backlog, d.unseen = min(d.own, backlog), backlog, 0
 	if p.waited > 0 && p.busy >= media.Deadline { // no timestamp shows how long it stood before the decoder
 		d.unseen = p.busy
-	}
-	if d.meter.Steady() {
-		d.unseen = max(d.unseen, p.mayHaveQueued)
 	}
 }
 

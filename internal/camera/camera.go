@@ -120,7 +120,7 @@ func (c *Camera) count(f func(*Stats)) {
 }
 
 // Run gives write each frame until ctx ends, from one goroutine for each layer.
-// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded, ErrHung, ErrNewHeader or ingest.ErrUnread.
+// It outlives the source and the encoders, and starts them again. It fails only with ErrEnded or ingest.ErrUnread.
 // With a Recorder, it first reads what has reached this machine.
 func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure error) {
 	ctx, stop := context.WithCancel(ctx)
@@ -146,41 +146,29 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	}
 	defer source.line.changeover.waiting.Wait()
 	defer func() { failure = cmp.Or(failure, source.line.refusals.mayHaveLost(), finish()) }()
-	lostIf := func(why error) {
-		if why != nil && c.LayerRecorder != nil {
-			c.LayerRecorder.Lost(why)
-		}
-	}
 	source.lost, source.spare, source.rendition = c.tellOfLoss, sync.OnceFunc(c.tellOfSpare), c.tellOfRendition
-	keepRunning(ctx, c.Log.With("source", c.Source), func() error {
+	run := func() error {
 		var decoder *decoder
 		var err error
-		for again := true; again; again = source.line.resumes(decoder, err) {
+		for again := true; again; again = life.Err() == nil && source.line.resumes(err) {
 			if err != nil {
 				c.Log.Warn("another decoder goes on where the last left off", "source", c.Source, "after", err)
 			}
 			source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection(), source.Lossless}
 			decoder, err = source.open(life)
-			if lostIf(source.line.lost()); err == nil {
+			if err == nil {
 				err = decoder.close(c.encode(life, decoder, dates, write))
-				source.threaded, source.line.sets = decoder.mayThread.Load(), decoder.bareSets()
 			}
 		}
-		if lost := source.line.lost(); errors.Is(err, errCrashed) {
-			lostIf(errCrashed)
-		} else {
-			lostIf(lost)
+		if !source.line.isConnected() && !source.streamed() {
+			source.tellOfCrash(err)
 		}
-		if c := source.line.present; c != nil && c.other == nil {
+		if c := source.line.present; c != nil {
 			source.mayBeSlow = errors.Is(err, ffmpeg.ErrSilent) && c.replay.newest().nth < showsInterval
 		}
 		source.line.review(source, err, decoder != nil)
 		if ctx.Err() == nil && c.Source.ended() {
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))
-			stop()
-		}
-		if err == ErrHung || err == ErrNewHeader && c.Source.standardInput() {
-			failure = err
 			stop()
 		}
 		if errors.Is(err, errGrowing) && time.Since(swapped) > finishedAfter && c.Source.swapped(decoder.file) {
@@ -192,7 +180,13 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			c.Source.awaitFinished(ctx)
 		}
 		return c.Source.discreet(err)
-	})
+	}
+	keepRunning(ctx, c.Log.With("source", c.Source), run)
+	for ; life.Err() == nil; time.Sleep(pulse) { // the intake may yet bring video that only a decoder can record
+		if source.line.isConnected() && source.line.present.owes() {
+			_ = contain.Call(run) // the recorder is told of any loss
+		}
+	}
 	return failure
 }
 
@@ -227,9 +221,6 @@ func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, writ
 	first, rate, err := source.settleUnlessResumed(dates)
 	if err != nil {
 		return err
-	}
-	if source.source.threaded && !source.mayThread.Load() {
-		return errOtherCodec
 	}
 	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
 	last := first[len(first)-1]
@@ -309,8 +300,4 @@ var (
 	errLate error = ffmpeg.Verdict("it stayed late")
 
 	errRecount error = ffmpeg.Verdict("fewer pictures came than before, so some may have been waiting in the connection")
-
-	errNoKeyframe = errors.New("it sent no keyframe")
-	errNotTS      = errors.New("it is not MPEG-TS")
-	errMute       = fmt.Errorf("%w, and none of the sound that it names", errNoKeyframe)
 )

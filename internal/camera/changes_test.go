@@ -21,7 +21,7 @@ import (
 )
 
 // The first two callers miss the keyframe. The stream then stalls, so a probe that waits for 15 s of it never ends. Its codec is one that ffmpeg reads.
-func TestAStreamThatNamesSoundAndSendsNoneIsJoinedWithShortProbes(t *testing.T) {
+func TestAStreamThatNamesSoundAndSendsNoneIsJoinedAtItsNextKeyframe(t *testing.T) {
 	t.Parallel()
 	stream := func(options string) (mute []byte) {
 		all := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=size=320x180:duration=4 -f lavfi -i sine=duration=4
@@ -36,18 +36,15 @@ func TestAStreamThatNamesSoundAndSendsNoneIsJoinedWithShortProbes(t *testing.T) 
 	between, whole := stream(`-bsf:v noise=amount=0:drop=eq(n\,0)`), stream("")
 	var calls atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if calls.Add(1) <= 2 {
-			w.Write(between)
-		} else {
-			w.Write(whole)
-		}
+		calls.Add(1)
+		w.Write(slices.Concat(between, whole))
 		w.(http.Flusher).Flush()
 		<-r.Context().Done()
 	}))
 	defer server.Close()
 	d, err := Source{Name: server.URL}.open(t.Context())
-	if err != nil {
-		t.Fatal(err)
+	if err != nil || calls.Load() != 1 {
+		t.Fatal(calls.Load(), "calls end with", err)
 	}
 	d.close(nil)
 }

@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"cmp"
 	"regexp"
 	"time"
 )
@@ -23,20 +22,13 @@ const (
 
 // complains takes a line of ffmpeg's log.
 func (d *decoder) complains(line string) bool {
-	return patched.MatchString(line) || (d.decoded.Load() > 0 || d.untimed.Load() || d.source.codec != "") && undecoded.MatchString(line)
+	return patched.MatchString(line) || (d.source.codec != "" || d.turns.Load() > 1) && undecoded.MatchString(line)
 }
 
 // heedComplaint takes one, which names no picture. It is not about those that have come out.
 func (d *decoder) heedComplaint() {
-	if !d.copies { // it may be about any that has gone in
-		d.awaitVetted()
-		d.distrust(decodingFailed)
-		return
-	}
-	// Word of the packets may be far ahead of the decoder, or behind it. So the next pictures are counted instead:
-	// from version 7 the decoder has a thread of its own, and a queue after that.
-	const queued = 10
-	d.suspects = queued + d.reordered()
+	d.awaitVetted() // it may be about any that has gone in
+	d.distrust(decodingFailed)
 }
 
 // judge reports whether the picture that has just come out may be damaged.
@@ -54,18 +46,7 @@ func (d *decoder) judge(stamp time.Duration) (damaged bool) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if damaged = d.suspects > 0; damaged {
-		d.suspect(stamp)
-	}
-	return d.damage.Picture(stamp) || damaged || d.uncounted.Load()
-}
-
-// suspect takes a picture that a complaint may have been about. The lock is held.
-func (d *decoder) suspect(stamp time.Duration) {
-	if d.suspects--; !d.damage.Broken() {
-		d.doubt = decodingFailed
-	}
-	d.damage.Cut(cmp.Or(d.damage.Place(stamp), d.holding.Packets()+untold))
+	return d.damage.Picture(stamp) || d.uncounted.Load()
 }
 
 // distrust says that any picture which is in the decoder may be damaged.

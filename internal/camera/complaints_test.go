@@ -10,14 +10,15 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
-// From version 7 ffmpeg's decoder, its filters and each of its outputs have a thread, so any may be ahead of another.
+// From version 7 ffmpeg's decoder, its filters and its output each have a thread, so any may be ahead of another.
 func TestAComplaintIsHeldAgainstItsPictureWhicheverThreadIsAhead(t *testing.T) {
 	const group, cut = 30, 30 // a keyframe
 	for _, words := range []string{"[mpeg4 @ 0x1] [error] Error while decoding stream", "[dec:mpeg4 @ 0x1] [warning] corrupt decoded frame"} {
 		for _, decoderAhead := range []int{0, 3, 9} {
-			for _, packetsAhead := range []int{0, 1, 25} {
+			for _, packetsAhead := range []int{1, 2, 25} { // of the decoder, which cannot have a picture before its unit
 				var log strings.Builder
 				for n := range 3 * group {
 					if n == cut-decoderAhead {
@@ -26,18 +27,15 @@ func TestAComplaintIsHeldAgainstItsPictureWhicheverThreadIsAhead(t *testing.T) {
 					fmt.Fprintf(&log, "frame:%d pts:%d pts_time:0\nlavfi.bbox.w=16\nlavfi.bbox.h=16\n", n, 2*n*int(frameTime/time.Microsecond))
 				}
 				stamps, stamped := io.Pipe()
-				warnings, warned := io.Pipe()
-				d := &decoder{copies: true, stamps: bufio.NewReader(stamps), mute: watchWarnings(warnings), Child: new(ffmpeg.Child)}
-				d.decoded.Store(1)
-				go d.sortStderr(strings.NewReader(log.String()), stamped, warned)
+				d := &decoder{source: Source{codec: ingest.MPEG4}, stamps: bufio.NewReader(stamps), logged: make(chan struct{}), Child: new(ffmpeg.Child)}
+				go d.sortStderr(strings.NewReader(log.String()), stamped)
 				for n, told := 0, 0; n < 3*group; n, d.announced = n+1, nil {
-					testkit.Must(0, d.announce())
-					for ; told < n+packetsAhead; told++ {
-						stamp := time.Duration(told) * frameTime
-						d.damage.Packet(stamp, told%group == 0, false)
-						d.holding.Packet(stamp, stamp)
+					for ; told < n+decoderAhead+packetsAhead; told++ {
+						d.damage.Packet(time.Duration(told)*frameTime, told%group == 0, false)
 					}
-					if is := d.judge(d.announced.stamp); is != (n >= cut-decoderAhead && min(n, told-1) < cut+group) { // a keyframe mends once it is heard of
+					testkit.Must(0, d.announce())
+					// The picture that it is about is damaged, and so are those up to the next keyframe. That mends the rest.
+					if is := d.judge(d.announced.stamp); is != (n >= cut-decoderAhead && n < cut+group) {
 						t.Errorf("%q, with the decoder %d ahead and the packets %d: picture %d counts as damaged: %v", words, decoderAhead, packetsAhead, n, is)
 					}
 				}

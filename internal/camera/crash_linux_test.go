@@ -64,7 +64,7 @@ func recordedPattern(t *testing.T, lines int) (kept *tally, awaitMore func(frame
 
 // receiverOfPattern returns the newest ffmpeg that holds one.
 func receiverOfPattern() int {
-	found, _ := exec.Command("pgrep", "-n", "-P", strconv.Itoa(os.Getpid()), "-f", "testsrc2.*-write_index").Output()
+	found, _ := exec.Command("pgrep", "-n", "-P", strconv.Itoa(os.Getpid()), "-f", "testsrc2.*-f tee").Output()
 	return testkit.Must(strconv.Atoi(strings.TrimSpace(string(found))))
 }
 

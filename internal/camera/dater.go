@@ -125,7 +125,6 @@ func (d *dater) date(p *picture) (ok bool) {
 		d.countCatchUp(p)
 		d.followStay(p)
 	}
-	p.margin += d.unparsed()
 	if followed && d.meter.OnTime() {
 		d.onTime = d.last
 	}
@@ -141,7 +140,7 @@ func (d *dater) date(p *picture) (ok bool) {
 	if unproved := d.Source.Synchronised && d.Source.web() && p.unit.Reported.IsZero(); unproved { // as after a discontinuity with no date
 		return false
 	}
-	if !ok || !followed || d.stays.unsettled() || p.mayHaveQueued > 0 || !p.captured.After(d.newest) {
+	if !ok || !followed || d.stays.unsettled() || !p.captured.After(d.newest) {
 		return false
 	}
 	d.newest = p.captured
@@ -177,29 +176,17 @@ func (d *dater) heldHere(p picture) time.Duration {
 	if d.source.untimed.Load() { // a reencoder goes by when each of those began
 		return held
 	}
-	return held + d.source.source.decoding(d.interval) - d.unparsed()
-}
-
-// unparsed returns how much of the decoding in a picture's age is only a margin. ffmpeg waits for no
-// picture's end in a container that gives lengths, nor once the stream has ended.
-func (d *dater) unparsed() time.Duration {
-	if s := d.source.source; !d.source.untimed.Load() && (d.source.headed.Load() || s.spool != nil && s.spool.exhausted()) {
-		return s.decoding(d.interval) - s.decoding(0)
-	}
-	return 0
+	return held + d.source.source.decoding(d.interval)
 }
 
 // mayHangUp reports whether a new connection would neither hide a backlog, nor cost the recording what is queued.
 // Only a connection that we both dial and read can be replaced while it is still read.
 func (d *dater) mayHangUp() bool {
-	if d.source != nil && d.source.spared() && d.source.busyness.neverIdled() { // the next decoder would lack its header
-		return false
-	}
 	if d.segments.are { // a playlist keeps no queue that a new connection would drop
 		return false
 	}
 	if d.Recorder != nil && d.Source.streamed() {
-		return d.meter.MayHangUp() && d.Source.remote() && !d.Source.listens() && d.source.source.line != nil && d.source.source.codec != "" && !d.source.untimed.Load()
+		return d.meter.MayHangUp() && d.Source.HasUnits() && !d.Source.listens() && d.source.source.line != nil && d.source.source.format == nil && !d.source.untimed.Load()
 	}
 	return d.meter.MayHangUp()
 }
@@ -274,8 +261,7 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 			d.say(delay)
 		}
 	}
-	needsThreads := delay.Overloaded && d.Recorder == nil && d.Source.remote() && d.source.mayThread.Load() && !d.source.source.threaded
-	if (d.mayHangUp() || needsThreads || !d.Source.streamed()) && d.recovery.HangUp(now, d.curable(delay), encoded) {
+	if (d.mayHangUp() || !d.Source.streamed()) && d.recovery.HangUp(now, d.curable(delay), encoded) {
 		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
 		return errLate
 	}
@@ -305,7 +291,7 @@ func (d *dater) say(delay media.SourceDelay) {
 	case d.said == live:
 		d.Log.Info("the source's pictures are sent", "age", total, "basis", d.Source.Basis())
 	case d.meter.Steady():
-		d.Log.Warn("the source has not told the time, so its pictures are not sent", "try", "send RTSP over TCP, HLS with EXT-X-PROGRAM-DATE-TIME, or MJPEG with X-Timestamp; or leave out --source-clock")
+		d.Log.Warn("the source has not told the time, so its pictures are not sent", "try", "send RTSP over TCP, HLS with EXT-X-PROGRAM-DATE-TIME, live DASH, or MJPEG with X-Timestamp; or leave out --source-clock")
 	default:
 		d.Log.Warn("the source is not running in real time, so its pictures are not sent", "try", "send in real time, as with ffmpeg's -re")
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -90,20 +92,20 @@ func TestNoSourceIsHungUpOnForAWaitOfOurOwn(t *testing.T) {
 func TestAFrameIsRecordedAsEarlierOnlyByTheWaitThatItsContainerCauses(t *testing.T) {
 	const interval, work = 500 * time.Millisecond, 10 * time.Millisecond
 	for _, tc := range []struct {
-		rule           string
-		headed, cutOff bool
-		held           time.Duration
-	}{{"MPEG-TS", false, false, work + 2*interval}, {"at its end", false, true, work}, {"FLV", true, false, work}} {
-		source := Source{Name: "http://camera.example/video", spool: &spool{tape: &tape{cutOff: tc.cutOff}}}
-		d := dater{source: &decoder{source: source, tap: new(tap.Tap)}, interval: interval}
-		d.source.headed.Store(tc.headed)
+		format            container.Format
+		recorded, decoded time.Duration
+	}{{container.Format{Container: container.MPEGTS, Parsed: true}, interval, work + 2*interval}, {container.Format{Container: container.FLV}, 0, work}} {
+		source := Source{Name: "http://camera.example/video", codec: ingest.Sorenson, format: &tc.format}
+		d, r := dater{source: &decoder{source: source, tap: new(tap.Tap)}, interval: interval}, new(reencoder)
+		r.rate.Store(new(1 / interval.Seconds()))
 		var p picture
 		for at := time.Duration(0); at < 20*interval; at += interval {
 			p = picture{stamp: at, arrived: time.Unix(1e9, 0).Add(at)}
 			d.date(&p)
 		}
-		if located := p.arrived.Sub(p.captured) - p.margin; d.heldHere(p) != tc.held || located != tc.held || d.upstream(p) != 0 {
-			t.Errorf("%s: it is recorded as %v old, and has the position of %v ago", tc.rule, d.heldHere(p), located)
+		recorded, located := r.held(d.source, 0, d.heldHere(p)), p.arrived.Sub(p.captured)-p.margin
+		if recorded != tc.recorded || located != tc.decoded || d.upstream(p) != 0 {
+			t.Errorf("%s: it is recorded as %v older than its unit, and has the position of %v before it was decoded", tc.format.Container, recorded, located)
 		}
 	}
 }

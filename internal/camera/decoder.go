@@ -2,7 +2,6 @@ package camera
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
@@ -30,7 +30,8 @@ type picture struct {
 	pixels   *pixels
 	stamp    time.Duration // on the source's clock
 	arrived  time.Time
-	unit     datedUnit     // if package ingest read it
+	unit     datedUnit     // unless ffmpeg has opened the source
+	came     time.Time     // that unit, or the one whose timestamp it has
 	stalled  time.Duration // for so long had we not run by then, on this connection
 	captured time.Time
 	margin   time.Duration // by which that is known to be early
@@ -41,8 +42,6 @@ type picture struct {
 	busy      time.Duration // for so long had the decoder had no time to spare
 	waited    time.Duration // since the one before, if it is stamped by its arrival
 	sinceIdle time.Duration // see busyness
-	// Where ffmpeg reads the source, only its waiting for more shows that no queue stands before it. Until then this is its whole life.
-	mayHaveQueued time.Duration
 
 	interlaced bool
 	telemetry  client.Telemetry
@@ -54,52 +53,37 @@ type decoder struct {
 	*ffmpeg.Child
 	source        Source      // where redirects have led
 	file          fs.FileInfo // as it was at first, if the source is one
-	fifo          *os.File    // held open, if the source is a named pipe
 	tap           *tap.Tap
 	pictures      *bufio.Reader
 	stamps        *bufio.Reader
 	pipes         []*os.File
-	mute          <-chan bool
-	tellings      []*telling
-	copies        bool         // ffmpeg tells of each packet
-	lossy         bool         // see Source.lossy
-	decoded       atomic.Int64 // pictures
-	suspects      int          // pictures to come: see heedComplaint
-	flagged       int          // of those to come
-	codec         atomic.Value // ffmpeg's name for it
-	width, height int          // of the last picture, or at first of the next
-	announced     *picture     // by the filter, and yet to be read
+	logged        chan struct{} // closed once its log has been read to the end
+	fed           chan struct{} // closed once it is fed no more
+	lossy         bool          // see Source.lossy
+	flagged       int           // of those to come
+	codec         atomic.Value  // ffmpeg's name for it
+	width, height int           // of the last picture, or at first of the next
+	announced     *picture      // by the filter, and yet to be read
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
 	bFrames       atomic.Int32 // the same, by the pictures' own numbers
-	outOfOrder    atomic.Bool  // by those, it has B-frames
+	bRun          atomic.Int32 // by those, the most B-frames in a row
 	shows         atomic.Int32 // the most missing pictures that its numbers would show
 	packets       atomic.Int64 // whose headers have been read
 	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
-	warnings      atomic.Int64 // and errors, in its log
 	turns         atomic.Int64 // odd while a picture is awaited
 	opening       atomic.Pointer[opening]
-	keyframe      atomic.Pointer[copiedPacket] // the last
-	sets          atomic.Pointer[bareSets]
 	named         atomic.Bool           // its encoder has named its settings, since the dater last looked
 	untimed       atomic.Bool           // its timestamps may only be a count
-	onlyNumbered  atomic.Bool           // they are one, at the rate that its header gives
 	uncounted     atomic.Bool           // its link can lose part of a picture with no sign
-	hidesGaps     atomic.Bool           // see readsAVI
-	mayThread     atomic.Bool           // see Source.threaded
-	headed        atomic.Bool           // its container cannot be joined in mid-stream, as MPEG-TS and bare streams can
-	setsOnce      atomic.Bool           // nor can this bare one, whose keyframes have no parameter sets
 	gradual       atomic.Bool           // its last keyframe only began a refresh
-	accompanied   atomic.Bool           // by sound or data
 	multipart     atomic.Bool           // it is MJPEG whose pictures are known to end before the next begins
 	awaited       atomic.Bool           // its next picture is
 	unmarked      atomic.Bool           // see ingest.Unit
 	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
 	feeding       atomic.Bool           // a unit waits for room in its pipe
-	flushed       atomic.Bool           // by us, at a stop
-	heldStill     atomic.Bool           // by us, while its pipe is silent
-	began         time.Time
-	askedAt       time.Time // for its last picture
+	askedAt       time.Time             // for its last picture
+	serials       *serials              // if it is fed
 	reencoder     *reencoder
 	counter       counter
 	busyness      busyness
@@ -126,8 +110,7 @@ const (
 )
 
 // decode starts ffmpeg, once prepare has seen it.
-func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Child), options ...string) (*decoder, error) {
-	s.wasPiped = s.piped() != ""
+func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Child)) (*decoder, error) {
 	input, err := s.input()
 	if err != nil {
 		return nil, err
@@ -143,15 +126,15 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 		input, skip = s.skipping(input)
 		s.before += skip
 	}
-	video := strings.NewReplacer(firstVideo, cmp.Or(s.video, bestVideoOfFile(s.Name)))
+	video := strings.NewReplacer(firstVideo, bestVideoOfFile(s.Name))
 	// Each picture keeps its own size, and threads to write it would hold it back.
-	args := slices.Concat(strings.Fields(logWarnings), options, input, []string{"-vf", s.filters() + printStamps},
+	args := slices.Concat(strings.Fields(ffmpeg.LogAll), input, []string{"-vf", s.filters() + printStamps},
 		strings.Fields(video.Replace("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1")))
-	copies := s.streamed() && s.codec == ""
-	if copies {
-		args = append(args, strings.Fields(video.Replace(packetOutputs))...)
+	d := &decoder{Child: ffmpeg.New(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, lossy: s.lossy()}
+	if s.spared() {
+		d.Watchdog.Stop()
+		d.Watchdog = ffmpeg.NewWatchdog(connectPatience, d.endIfHung)
 	}
-	d := &decoder{Child: ffmpeg.New(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, copies: copies, lossy: s.lossy(), began: time.Now()}
 	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.Life, func() { again.Close() })
@@ -161,7 +144,6 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 	if s.joins {
 		d.lose(0, joinedLate)
 	}
-	d.holdPipe()
 	prepare(d.Child)
 	pictures, picturesErr := d.StdoutPipe()
 	d.Stderr = nil // its last words are picked out of the rest
@@ -172,26 +154,19 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 	if err = errors.Join(picturesErr, stderrErr, stampsErr); err == nil && s.feed != nil {
 		stdin, err = d.StdinPipe()
 	}
-	if err == nil && d.copies {
-		err = d.watchCopies()
-	}
 	if err == nil {
 		err = d.Start()
-	}
-	for _, theirs := range d.ExtraFiles {
-		if !slices.ContainsFunc(d.tellings, func(t *telling) bool { return t.theirs == theirs }) {
-			theirs.Close()
-		}
 	}
 	if err != nil {
 		return nil, d.close(err)
 	}
-	warnings, warned := io.Pipe()
-	d.mute = watchWarnings(warnings)
-	go d.sortStderr(stderr, stamped, warned)
+	d.logged = make(chan struct{})
+	go d.sortStderr(stderr, stamped)
 	go d.stalls.watch(d.Life)
 	if stdin != nil {
+		d.fed, d.serials = make(chan struct{}), new(serials)
 		go func() {
+			defer close(d.fed)
 			defer stdin.Close()
 			if err := s.feed(d, stdin); err != nil && d.Life.Err() == nil {
 				d.hungUp.Store(&err)
@@ -206,76 +181,52 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 		return nil, d.close(err)
 	}
 	go d.watchBusyness()
-	if copies || s.device() && s.codec == "" {
-		context.AfterFunc(d.Life, s.intake.hold(d.finish))
-	}
-	if d.fifo != nil {
-		go d.watchPipe()
-	} else if s.standardInput() && s.feed == nil {
-		go d.watchInput(unreadInput, calledPatience)
-	}
 	return d, nil
 }
 
-// extraPipe returns the other end of ffmpeg's next file descriptor, from 3 on.
-func (d *decoder) extraPipe() (io.Reader, error) {
-	ours, theirs, err := os.Pipe()
-	if err == nil {
-		d.pipes, d.ExtraFiles = append(d.pipes, ours), append(d.ExtraFiles, theirs)
-	}
-	return ours, err
+// spared reports whether its decoder outlasts a silence. It would take pictures with it that are to be recorded, or a pipe's backlog.
+func (s Source) spared() bool {
+	return s.ledger != nil || !s.remote() && s.format != nil && s.format.Headed()
 }
 
-// watchCopies follows the packets of a source that ffmpeg reads itself.
-func (d *decoder) watchCopies() error {
-	if !mayCopyPackets {
-		return errNeedsUnix
+// endIfHung stands in for the watchdog of a decoder that is spared.
+func (d *decoder) endIfHung() {
+	if d.source.units.awaitsSource() {
+		d.Watchdog.Reset(sourcePatience)
+	} else {
+		d.Kill(ffmpeg.ErrSilent)
 	}
-	packets, packetsErr := d.tellingPipe()
-	lengths, lengthsErr := d.tellingPipe()
-	keyframes, keyframesErr := d.extraPipe()
-	if err := errors.Join(packetsErr, lengthsErr, keyframesErr); err != nil {
-		return err
-	}
-	go d.watchPackets(packets)
-	go d.watchKeyframes(lengths, keyframes)
-	return nil
 }
 
-// askedToEnd is ffmpeg's status when a signal has done that.
-const askedToEnd = 255
+// onlyNumbered reports whether its timestamps are a count, at the rate that its header gives.
+func (d *decoder) onlyNumbered() bool {
+	return d.source.format != nil && d.source.format.Container == container.Y4M
+}
 
-var errCrashed = errors.New("its decoder was killed or has crashed, with the video that it had read")
-
+// close ends ffmpeg, and returns the best account of why its pipe gave err.
 func (d *decoder) close(err error) error {
-	hungUp := d.hungUp.Load()
-	if !ffmpeg.IsEnd(err) {
-		hungUp = nil
-	}
-	read := (d.source.keeping || d.fifo != nil) && d.source.units == nil && ffmpeg.IsEnd(err)
-	crashed := read && d.Crashed()
+	hungUp, ended := d.hungUp.Load(), ffmpeg.IsEnd(err)
+	crashed := ended && (d.source.ledger != nil || d.source.keeping && d.source.units == nil) && d.Crashed()
 	d.Kill(err)
-	for _, t := range d.tellings {
-		t.theirs.Close()
-	}
 	for _, pipe := range d.pipes {
 		pipe.Close()
 	}
-	mute := d.mute != nil && <-d.mute // by when its last words have been read
-	if err = d.Child.Close(err); crashed || read && (d.source.spool != nil || d.file != nil) && d.ProcessState.ExitCode() == askedToEnd {
-		err = errCrashed
+	if d.logged != nil {
+		<-d.logged
 	}
-	d.letGo(err)
-	switch words := d.LastWords.String(); {
-	case hungUp != nil:
+	err = d.Child.Close(err)
+	if d.fed != nil {
+		<-d.fed
+	}
+	switch {
+	case crashed:
+		return ffmpeg.ErrCrashed
+	case ended && hungUp != nil:
+		if d.source.units != nil {
+			d.source.units.flushed = context.Cause(d.Life) != ffmpeg.ErrSilent && *hungUp != errOtherFormat
+		}
 		err = ffmpeg.InWords(*hungUp)
-	case strings.Contains(words, "dimensions not set") && mute:
-		return errMute
-	case strings.Contains(words, "dimensions not set"):
-		return errNoKeyframe
-	case strings.Contains(words, "scan_all_pmts"):
-		return errNotTS
-	case err == ffmpeg.ErrSilent && d.fifo == nil:
+	case err == ffmpeg.ErrSilent:
 		err = d.whySilent()
 		if failed := d.tap.Heard().Failed; failed != nil {
 			err = fmt.Errorf("%w, and %v", err, d.source.discreet(failed))
@@ -297,7 +248,7 @@ func (d *decoder) settle(uneven bool) (first []picture, rate float64, err error)
 			return nil, 0, err
 		}
 	}
-	if d.untimed.Load() && (d.source.units != nil || math.Abs(s.rate()-assumedRate) < 0.01) {
+	if d.untimed.Load() && (!s.first[0].unit.Counted || math.Abs(s.rate()-assumedRate) < 0.01) {
 		return d.count(s.first, uneven)
 	}
 	return s.first, s.rate(), nil
@@ -348,6 +299,9 @@ func (d *decoder) announce() error {
 		d.width, d.height, d.buffers = width, height, nil
 	}
 	d.announced = &picture{stamp: time.Duration(doubled>>1) * time.Microsecond, interlaced: doubled&1 == 1}
+	if d.serials != nil {
+		d.announced.stamp = d.serials.stampOf(d.announced.stamp)
+	}
 	return nil
 }
 
@@ -357,10 +311,9 @@ func (d *decoder) next() (picture, error) {
 		if err != nil {
 			return picture{}, err
 		}
-		if d.isRepeat(p) {
+		if !d.source.ledger.admits(p.unit) {
 			continue
 		}
-		d.source.track.picture(p)
 		d.mark(p)
 		d.counter.restamp(&p)
 		d.reencoder.addFirst(d, p)
@@ -385,20 +338,12 @@ func (d *decoder) read() (picture, error) {
 	d.awaited.Store(false)
 	p.stalled, p.busy = d.stalls.until(p.arrived), d.busyness.until(p.arrived)
 	p.sinceIdle = d.busyness.sinceIdle(p.arrived)
-	if d.copies && d.busyness.neverIdled() {
-		p.mayHaveQueued = p.arrived.Sub(d.began)
-	}
-	if d.spared() {
-		d.Watchdog.Stop()
-	} else {
-		d.Watchdog.Reset(d.source.patience())
-	}
+	d.Watchdog.Reset(d.source.patience())
 	if d.source.written(d.file) {
 		return picture{}, errGrowing
 	}
 	p.pixels = d.buffers.free(d.width * d.height * 3 / 2)
-	// ffmpeg told of its last packet just before this picture, by a pipe that may not have been read yet.
-	// Halfway through the picture that has had its turn, and ffmpeg has not gone on to the next.
+	// Halfway through the picture, ffmpeg has not gone on to the next.
 	half := len(p.pixels.i420) / 2
 	if _, err := io.ReadFull(d.pictures, p.pixels.i420[:half]); err != nil {
 		return picture{}, err
@@ -415,10 +360,9 @@ func (d *decoder) read() (picture, error) {
 		deinterlace(p.pixels.i420, d.width, d.height)
 	}
 	if d.source.units != nil {
-		p.unit = d.source.units.unitOf(p.stamp)
+		d.identify(&p)
 	}
-	d.awaitTold(p.stamp)
-	p.damaged, p.large = d.judge(p.stamp), int(d.large.Load())
+	p.damaged, p.large = d.judge(p.stamp) || p.damaged, int(d.large.Load())
 	d.mu.Lock()
 	if p.unit.Segmented || d.queued(p) {
 		p.held = d.holding.Pass(p.stamp)
@@ -428,6 +372,19 @@ func (d *decoder) read() (picture, error) {
 	d.mu.Unlock()
 	p.held = max(p.held, d.source.frameThreads-1)
 	return p, nil
+}
+
+// identify finds a picture's unit. If that does not say when it is shown, the picture takes another's timestamp, and is judged by both.
+func (d *decoder) identify(p *picture) {
+	p.unit = d.source.units.unitOf(p.stamp)
+	place := d.source.units.placeOf(p.unit, d.reordered()-int(d.bRun.Load()))
+	p.came = place.came()
+	if place.nth == p.unit.nth {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p.damaged, p.stamp = d.damage.Place(p.stamp) > 0 && d.damage.Known(p.stamp), place.PTS
 }
 
 // queued reports whether the packets behind a picture may only have waited for the decoder, and not it for them.

@@ -22,32 +22,23 @@ func TestOffLinuxAPipeEndsWithItsWriter(t *testing.T) {
 	if testkit.KnownBug(t, `it has lost its writer, and is still waited on`) {
 		return
 	}
-	offLinux(t, "ended peek", ".", "TestAPipeWithNoNameEndsWithItsWriter")
+	offLinux(t, "ended asleep", ".", "TestAPipeWithNoNameEndsWithItsWriter")
 }
 
 func TestOffLinuxANamedPipeWithAHeaderOutlivesASilence(t *testing.T) {
-	if testkit.KnownBug(t, `it would be given up, and the next decoder would have no header`) {
-		return
-	}
-	offLinux(t, "ended peek", ".", "TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced")
+	offLinux(t, "ended asleep", ".", "TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced")
 }
 
 func TestOffLinuxThinBareH265IsShownFromItsNextKeyframe(t *testing.T) {
-	if testkit.KnownBug(t, `no picture, though a keyframe has come`) {
-		return
-	}
-	offLinux(t, "ended peek", ".", "TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe")
+	offLinux(t, "ended asleep", ".", "TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe")
 }
 
 func TestOffLinuxAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
-	if testkit.KnownBug(t, `[45]\d pictures of 95 pass for whole`) {
-		return
-	}
-	offLinux(t, "ended peek", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
+	offLinux(t, "ended asleep", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
 }
 
 func TestOffLinuxADeadDecoderOfAPipeCostsTheRecordingNothing(t *testing.T) {
-	offLinux(t, "ended peek", ".", "(TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing|TestAPipeOfH264LosesNothingWithItsDecoder)")
+	offLinux(t, "ended asleep", ".", "(TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing|TestAPipeOfH264LosesNothingWithItsDecoder)")
 }
 
 func TestAPipeWithNoNameEndsWithItsWriter(t *testing.T) {

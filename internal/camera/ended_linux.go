@@ -6,16 +6,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unreadInput returns how many bytes wait on standard input.
-func unreadInput() int {
-	unread, _ := unix.IoctlGetInt(unix.Stdin, unix.TIOCINQ)
-	return unread
-}
-
 // ended reports whether the source is a pipe with no name, or a socket on standard input,
 // that is empty and has lost its writer. Unlike a named pipe, it can get no other.
 func (s Source) ended() bool {
-	if s.piped() == "" {
+	if !s.piped() {
 		return false
 	}
 	var on unix.Statfs_t

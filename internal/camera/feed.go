@@ -10,20 +10,20 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
-// A source that package ingest reads is fed to ffmpeg as IVF, which gives each picture's length and
-// timestamp, and takes any codec. So ffmpeg has nothing to probe for, and holds no picture back to find its end.
+// Units are fed to ffmpeg as IVF, or as NUT if their codec needs a header. Both give each picture's length and
+// timestamp. So ffmpeg has nothing to probe for, and holds no picture back to find its end.
 
 var fourCCs = map[ingest.Codec]string{
 	ingest.H264: "H264", ingest.H265: "HEVC", ingest.AV1: "AV01", ingest.VP8: "VP80", ingest.VP9: "VP90",
 	ingest.MPEG2: "MPG2", ingest.MPEG4: "FMP4", ingest.MJPEG: "MJPG", ingest.Sorenson: "FLV1",
 }
 
-// blanks hold no picture, and are all that ffmpeg's probe is given. If that saw B-frames it would make up decoding
-// timestamps, and stamp pictures by those once a loss had put one out of order: each with another's time and verdict.
+// blanks hold no picture, and are all that ffmpeg's probe is given. If that saw B-frames it would make up decoding timestamps.
 var blanks = map[ingest.Codec]string{ingest.H264: startCode + "\x0a\x80\x80", ingest.H265: startCode + "\x48\x01", ingest.MPEG2: startCode + "\xb2\x80"}
 
 func ticks(stamp time.Duration) int64 { return int64(math.Round(stamp.Seconds() * ticksPerSecond)) }
@@ -32,8 +32,8 @@ var errNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s
 
 // replayFrom makes s the source for a decoder that starts where a replay does, which it waits for.
 func (s *Source) replayFrom(ctx context.Context, r *replay, patience time.Duration, rate float64) error {
-	units := &replayReader{replay: r, first: 1}
-	if s.resumed {
+	units := &replayReader{replay: r, first: max(1, s.first)}
+	if s.resumed && s.first == 0 {
 		units.first = r.keyframeFor(s.stalledAt.nth)
 	}
 	waiting, stop := context.WithTimeoutCause(ctx, patience, errNoStart)
@@ -43,24 +43,34 @@ func (s *Source) replayFrom(ctx context.Context, r *replay, patience time.Durati
 		return err
 	}
 	*s = s.fedWith(first, rate, units.read)
-	if s.units = units; s.resumed {
+	s.units = units
+	if s.resumed && s.first == 0 {
 		// The pictures until now are only built on. To scale them and bring them here would take as long again as to decode them.
-		// They are counted too, since later ones have the same timestamps if those begin again.
 		newest := r.newest()
 		if s.stalledAt.nth > 0 {
 			newest = s.stalledAt
 		}
-		s.joins, s.before = true, fmt.Sprintf("select='not(between(t,%f,%f)*lte(n,%d))',", first.PTS.Seconds()-0.001, newest.DTS.Seconds()-0.001, newest.nth-units.nth)
+		built := r.shownFrom(newest) - units.nth
+		s.joins, s.before = true, fmt.Sprintf("select='lt(t,%f)',", float64(serialTicks(built)-serialStep/2)/ticksPerSecond)+s.before
 	}
 	return nil
 }
 
 // fedWith returns the source for a decoder of units that come at about that rate. It asks next for those after the first.
 func (s Source) fedWith(first ingest.Unit, rate float64, next func(context.Context) (ingest.Unit, error)) Source {
-	s.standIn, s.codec, s.threaded = "pipe:0", first.Codec, first.Codec != ingest.H264
-	s.probe = strings.Fields("-probesize 32 -analyzeduration 0 -fflags +noparse -f ivf")
-	if s.codec == ingest.H265 { // older versions have no tag for it
-		s.probe = append(s.probe, "-c:v", "hevc")
+	s.codec, s.format, s.threaded = first.Codec, first.Format, first.Codec != ingest.H264
+	s.probe = strings.Fields("-probesize 32 -analyzeduration 0 -fflags +noparse")
+	switch {
+	case fourCCs[s.codec] == "":
+		s.probe = append(s.probe, "-f", "nut", "-c:v", string(s.codec))
+	case s.codec == ingest.H265: // older versions have no tag for it
+		s.probe = append(s.probe, "-f", "ivf", "-c:v", "hevc")
+	default:
+		s.probe = append(s.probe, "-f", "ivf")
+	}
+	if s.format != nil {
+		options, filters := lookOf(s.format.Look)
+		s.probe, s.before = append(s.probe, options...), filters
 	}
 	// Hardware and threads tell less of a damaged picture, so they are only for streams that we check ourselves.
 	if shape := shapeOf(first); shape.width > 0 && !s.Unchecked {
@@ -69,25 +79,57 @@ func (s Source) fedWith(first ingest.Unit, rate float64, next func(context.Conte
 		}
 		s.frameThreads = max(s.frameThreads, shape.frameThreads())
 	}
-	s.feed = func(d *decoder, child io.Writer) error { return d.feed(child, first, next) }
+	s.feed = func(d *decoder, stdin io.Writer) error { return d.feed(stdin, first, next) }
 	return s
 }
 
-// feed returns why the stream ended, or nil if ffmpeg did.
-func (d *decoder) feed(child io.Writer, u ingest.Unit, next func(context.Context) (ingest.Unit, error)) (err error) {
-	v := vetting{follower: follower{codec: string(u.Codec)}}
-	d.mayThread.Store(u.Codec != ingest.H264)
-	header := ivfHeader(fourCCs[u.Codec], 0, 0)
-	if blank := blanks[u.Codec]; blank != "" {
-		writeIVF(child, header, ticks(u.PTS), []byte(strings.Repeat(blank, 10))) // if that fails, so does the next
-		header = nil
+// lookOf returns ffmpeg's options for the decoder, and the filters after it, that say what a container has said.
+func lookOf(look container.Look) (options []string, filters string) {
+	if look.FullRange {
+		options = append(options, "-color_range", "pc")
 	}
-	for ; err == nil; u, err = next(d.Life) {
+	if look.Matrix != "" {
+		options = append(options, "-colorspace", look.Matrix)
+	}
+	if look.Fields != "" {
+		options = append(options, "-field_order", look.Fields)
+	}
+	if width, height := look.Aspect[0], look.Aspect[1]; width > 0 && height > 0 && width != height {
+		filters = fmt.Sprintf("setsar=%d/%d:max=10000,", width, height)
+	}
+	return options, filters + [...]string{"", "transpose=clock,", "hflip,vflip,", "transpose=cclock,"}[look.Turns]
+}
+
+// framer takes a stream's first unit, and writes what comes before it. It returns what writes each unit.
+func (d *decoder) framer(stdin io.Writer, first ingest.Unit) (write func(ingest.Unit) error) {
+	if fourCCs[first.Codec] == "" {
+		stdin.Write(container.NUTHeader(first.Format, ticksPerSecond)) // if a write fails, so does the next
+		return func(u ingest.Unit) error {
+			stdin.Write(container.NUTFrame(d.serials.next(u.PTS), u.Key, len(u.Data)))
+			_, err := stdin.Write(u.Data)
+			return err
+		}
+	}
+	stdin.Write(ivfHeader(fourCCs[first.Codec], 0, 0))
+	if blank := blanks[first.Codec]; blank != "" {
+		writeIVF(stdin, nil, serialTicks(0), []byte(strings.Repeat(blank, 10)))
+	}
+	return func(u ingest.Unit) error { return writeIVF(stdin, nil, d.serials.next(u.PTS), u.Data) }
+}
+
+// feed returns why the stream ended, or nil if ffmpeg did.
+func (d *decoder) feed(stdin io.Writer, u ingest.Unit, next func(context.Context) (ingest.Unit, error)) (err error) {
+	v := vetting{follower: follower{codec: string(u.Codec)}}
+	for write := d.framer(stdin, u); err == nil; u, err = next(d.Life) {
+		if u.Format != d.source.format || u.Format != nil && string(u.Codec) != v.codec {
+			return errOtherFormat
+		}
 		if string(u.Codec) != v.codec {
 			d.Kill(errOtherCodec)
 			return nil
 		}
 		if d.awaitVetted(); u.Key {
+			d.awaitCatchingUp()
 			d.drainDamaged()
 		}
 		d.vetting.Lock()
@@ -100,11 +142,10 @@ func (d *decoder) feed(child io.Writer, u ingest.Unit, next func(context.Context
 			}
 		}(u)
 		d.feeding.Store(true)
-		if writeIVF(child, header, ticks(u.PTS), u.Data) != nil {
+		if write(u) != nil {
 			return nil
 		}
 		d.feeding.Store(false)
-		header = nil
 	}
 	return err
 }
@@ -137,9 +178,11 @@ func (v *vetting) vet(d *decoder, u ingest.Unit) {
 	}
 	if u.NoDTS {
 		v.order.forgetBefore(u.PTS, int(d.bFrames.Load()))
-		u.DTS = v.order.next(u.PTS, d.outOfOrder.Load() || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
+		u.DTS = v.order.next(u.PTS, d.bRun.Load() > 0 || u.Codec == ingest.MPEG4 && isBVOP(u.Data))
 	}
-	v.guesses = u.NoDTS
+	v.guesses = u.NoDTS || u.Format != nil && u.Format.Unordered
+	d.untimed.Store(u.Untimed)
+	d.heedFormat(u)
 	switch {
 	case !later && !u.Key:
 		d.lose(0, joinedLate)
@@ -153,7 +196,6 @@ func (v *vetting) vet(d *decoder, u ingest.Unit) {
 	v.dts, v.arrived = u.DTS, u.Arrived
 	d.reordering.Store(int32(v.reordering.Observe(u.DTS, u.PTS)))
 	d.unmarked.Store(u.Unmarked)
-	d.untimed.Store(u.Untimed)
 	d.multipart.Store(u.Untimed && !u.Unmarked)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -161,6 +203,18 @@ func (v *vetting) vet(d *decoder, u ingest.Unit) {
 	d.damage.Packet(u.PTS, u.Key, d.gradual.Load())
 	if d.holding.Packet(u.DTS, u.PTS); u.Key {
 		d.keyframeAt = time.Now()
+	}
+}
+
+// awaitCatchingUp holds a keyframe back from a decoder that goes over recorded pictures, until that has given its first.
+// It may complain of what its first keyframe lacks, which must not be held against the new pictures.
+func (d *decoder) awaitCatchingUp() {
+	const look = time.Millisecond
+	givesOne := d.packets.Load() > int64(d.reordered()+d.source.frameThreads+1)
+	for waited := time.Duration(0); d.source.catchesUp && givesOne && d.turns.Load() == 0 && waited < connectPatience/4; waited += look {
+		if !d.Pause(look) {
+			return
+		}
 	}
 }
 

@@ -62,7 +62,7 @@ func TestEachCodecThatIsFedToTheDecoderIsShownFromItsFirstKeyframe(t *testing.T)
 				return checksums
 			}
 			file := encodeTo(t, "flight.nut", tc.encoder+" -s 160x120 -g 30")
-			want := whole(Source{Name: "file://" + file}, tc.from+compared)[tc.from:]
+			want := whole(pipeOf(t, file), tc.from+compared)[tc.from:]
 			output := strings.Fields(strings.Replace(tc.output, "AT", freeAddress(), 1))
 			background(t, func(context.Context) {
 				for ctx.Err() == nil && exec.CommandContext(ctx, "ffmpeg", append(strings.Fields("-readrate 2 -i "+file+" -c copy -copyinkf"), output...)...).Run() != nil {
@@ -139,7 +139,10 @@ func TestADecoderThatStartsLateSkipsNothingThatWaitedForIt(t *testing.T) {
 	first.close(nil)
 	units := slices.Clone(source.line.present.replay.units)
 	for _, stalledAt := range []datedUnit{{}, units[4]} {
-		c := &connection{stream: source.line.present.stream, replay: replay{waits: time.Hour, start: 1}, decoded: stalledAt.nth > 0, stalledAt: stalledAt}
+		c := &connection{stream: source.line.present.stream, replay: replay{waits: time.Hour, start: 1}, stalledAt: stalledAt}
+		if stalledAt.nth > 0 {
+			c.reader = new(replayReader)
+		}
 		for _, u := range units {
 			c.replay.add(u, false)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,59 +14,75 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 func TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced(t *testing.T) {
 	t.Parallel()
-	d, writer := silentPipe(t, "flv")
-	eventually(t, "its header is heard of", d.headed.Load)
-	if testkit.Must(d.next()); d.Watchdog.Stop() {
-		t.Error("it would be given up, and the next decoder would have no header")
+	d, writer := silentPipe(t, "matroska")
+	for range 40 {
+		testkit.Must(d.next())
+	}
+	if d.endIfHung(); d.Life.Err() != nil {
+		t.Error("it is given up for a silence")
 	}
 	os.Remove(writer.Name())
 	syscall.Mkfifo(writer.Name(), 0o600)
-	if err := drain(d); err != ffmpeg.ErrSilent {
+	if err := drain(d); err.Error() != "it ended" {
 		t.Errorf("it ended with %v", err)
 	}
 }
 
 func TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader(t *testing.T) {
-	for _, format := range []string{"flv", "matroska", "mp4 -movflags empty_moov+frag_every_frame"} {
-		t.Run(format, func(t *testing.T) {
-			t.Parallel()
-			d, writer := silentPipe(t, format)
-			eventually(t, "its header is heard of", d.headed.Load)
-			video, ended := twoSeconds(format), make(chan error, 1)
-			go func() { ended <- drain(d) }()
-			eventually(t, "ffmpeg is held still", func() bool {
-				state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", d.Process.Pid))
-				return strings.Contains(string(state), ") T ")
+	for _, format := range []string{"flv", "matroska", "nut", "avi", "mp4 -movflags empty_moov+frag_every_frame"} {
+		for _, unwritten := range []int{0, 1000} { // by one that was killed
+			t.Run(fmt.Sprint(format, unwritten), func(t *testing.T) {
+				t.Parallel()
+				source, pipe := standingPipe(t)
+				source.line = new(line)
+				first, next := twoSeconds(format), twoSeconds(format+" -s 192x96")
+				go pipe.Write(first[:len(first)-unwritten])
+				d := testkit.Must(source.open(t.Context()))
+				for range 40 {
+					testkit.Must(d.next())
+				}
+				d.Watchdog.Reset(patience)
+				eventually(t, "all is read", func() bool { return source.line.present.silence() > 200*time.Millisecond })
+				go pipe.Write(next)
+				for whole := 0; whole < 49; {
+					p, err := d.next()
+					if err == nil && d.width != 160 && !p.damaged {
+						whole++
+					} else if err != nil {
+						if err = d.close(err); !source.line.resumes(err) {
+							t.Fatalf("after %d of its pictures: %v", whole, err)
+						}
+						d = testkit.Must(source.open(t.Context()))
+					}
+				}
+				d.close(nil)
 			})
-			go writer.Write(video)
-			if err := <-ended; err != ffmpeg.ErrSilent {
-				t.Fatalf("it ended with %v", err)
-			}
-			testkit.Must(Source{Name: writer.Name()}.open(t.Context())).close(nil)
-		})
+		}
 	}
 }
 
-func TestAWriterWhoseHeaderWasSwallowedIsHungUpOn(t *testing.T) {
+func TestAWriterWhoseHeaderWasMissedIsHungUpOn(t *testing.T) {
 	t.Parallel()
-	d, writer := silentPipe(t, "flv")
-	eventually(t, "its header is heard of", d.headed.Load)
+	name, video := filepath.Join(t.TempDir(), "pipe"), encodedBy("-c:v ffv1 -f matroska")
+	testkit.Must(0, syscall.Mkfifo(name, 0o600))
 	refused := make(chan error, 1)
 	go func() {
+		writer := testkit.Must(os.OpenFile(name, os.O_WRONLY, 0))
+		defer writer.Close()
 		for {
-			if _, err := writer.Write(make([]byte, 15)); err != nil { // an empty tag
+			if _, err := writer.Write(video[len(video)/2:]); err != nil {
 				refused <- err
 				return
 			}
-			time.Sleep(10 * time.Millisecond)
 		}
 	}()
-	drain(d)
+	if _, err := (Source{Name: name, line: new(line)}).open(t.Context()); err == nil {
+		t.Fatal("it has a picture")
+	}
 	if err := <-refused; !errors.Is(err, syscall.EPIPE) {
 		t.Error(err)
 	}
@@ -75,11 +92,12 @@ func TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
 	t.Parallel()
 	var all sync.WaitGroup
 	defer all.Wait()
-	for _, format := range []string{"flv", "matroska -cluster_time_limit 50", "nut"} {
+	for _, format := range []string{"flv -c:v flv", "matroska -cluster_time_limit 50", "nut"} {
 		const stalls, resumes = 2 * time.Second, 12 * time.Second
 		stream := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i color=s=64x48:d=14 -f lavfi -i sine=d=14 -vf select=not(between(t\,2\,12))
 			-fps_mode passthrough -c:v libx264 -preset ultrafast -c:a pcm_s16le -max_interleave_delta 0 -f `+format+" -")...).Output())
 		source, pipe := standingPipe(t)
+		source.line = new(line)
 		second := len(stream) / 14
 		go pipe.Write(stream[:3*second])
 		d := testkit.Must(source.open(t.Context()))
@@ -110,7 +128,6 @@ func TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
 func TestAWriterWhoseUnannouncedSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
 	t.Parallel()
 	d, writer := silentPipe(t, "flv")
-	eventually(t, "its header is heard of", d.headed.Load)
 	go drain(d)
 	const soundTag = "\x08\x00\x00\x03\x00\x08\x00\x00\x00\x00\x00\x3e\x00\x00\x00\x00\x00\x0e"
 	for range 6000 {
@@ -118,14 +135,5 @@ func TestAWriterWhoseUnannouncedSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T)
 			t.Fatal(err)
 		}
 		time.Sleep(10 * time.Millisecond)
-	}
-}
-
-// A copy of MPEG-TS keeps that one's clock and start codes.
-func TestAContainerWithTheClockOfMPEGTSIsKnownToHaveAHeader(t *testing.T) {
-	t.Parallel()
-	for _, format := range []string{"nut -enc_time_base 1/90000", "mp4 -c:v mpeg4 -video_track_timescale 90000 -movflags empty_moov+frag_every_frame"} {
-		d, _ := silentPipe(t, format)
-		testkit.Poll{Every: 10 * time.Millisecond, Patience: 20 * time.Second}.Until(t, "a header is heard of in "+format, d.headed.Load)
 	}
 }

@@ -33,7 +33,7 @@ func silentPipe(t *testing.T, format string) (d *decoder, writer *os.File) {
 		opened <- writer
 		writer.Write(video)
 	}()
-	d, writer = testkit.Must(Source{Name: pipe}.open(t.Context())), <-opened
+	d, writer = testkit.Must(Source{Name: pipe, line: new(line)}.open(t.Context())), <-opened
 	t.Cleanup(func() { writer.Close() })
 	for range 10 {
 		testkit.Must(d.next())

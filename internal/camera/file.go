@@ -24,17 +24,10 @@ var errGrowing error = ffmpeg.Verdict("the file is still being written, so it is
 
 var errSwapped = errors.New("another file has taken its name")
 
-// piped returns ffmpeg's name for the source if it is a pipe or a socket, and otherwise nothing.
-func (s Source) piped() string {
-	switch info, err := os.Stat(s.Name); {
-	case err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0:
-		return ""
-	case s.standardInput():
-		return "pipe:0"
-	case info.Mode()&fs.ModeSocket != 0:
-		return "unix:" + s.Name
-	}
-	return "file:" + s.Name
+// piped reports whether the source is a pipe or a socket.
+func (s Source) piped() bool {
+	info, err := os.Stat(s.Name)
+	return err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0
 }
 
 func (s Source) standardInput() bool { return pipe.IsStandardInput(s.Name) }

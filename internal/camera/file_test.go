@@ -17,6 +17,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
 func TestAPipeIsALiveSource(t *testing.T) {
@@ -109,63 +110,34 @@ func TestAListThatNamesALivePlaylistIsRefused(t *testing.T) {
 	}
 }
 
-func TestStandardInputIsGivenUpForASilenceOnlyIfItCanBeJoinedAgain(t *testing.T) {
+func TestStandardInputOutlivesASilenceAndItsDecoderInAnyContainer(t *testing.T) {
 	stdin := testkit.Must(syscall.Dup(0))
 	defer syscall.Close(stdin)
 	defer unix.Dup2(stdin, 0)
-	for format, want := range map[string]bool{"flv": false, "nut": false, "matroska": false, "mpegts": true, "h264": true} {
-		video := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=2 -c:v libx264 -preset ultrafast -f "+format+" -")...).Output())
-		ours, theirs, _ := os.Pipe()
-		unix.Dup2(int(ours.Fd()), 0)
-		ours.Close()
-		go func() { theirs.Write(video); theirs.Close() }()
-		d := testkit.Must(Source{Name: "/dev/stdin"}.open(t.Context()))
-		for range 10 {
-			testkit.Must(d.next())
-		}
-		eventually(t, "its packets are heard of", func() bool {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			return d.holding.Packets() > 0
+	// A copy from MPEG-TS or RTSP keeps their 90,000 ticks a second.
+	const x264, mp4 = "-c:v libx264 -preset ultrafast -g 10 -f ", "mp4 -video_track_timescale 90000 -movflags empty_moov+frag_every_frame"
+	for _, options := range []string{x264 + "flv", x264 + "nut", x264 + "matroska", x264 + "mpegts", x264 + "h264", x264 + mp4, "-c:v mpeg4 -g 10 -f " + mp4,
+		x264 + "nut -enc_time_base 1/90000", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -lag-in-frames 0 -g 10 -f " + mp4} {
+		t.Run(options, func(t *testing.T) {
+			video := encodedBy(options)
+			ours, theirs, _ := os.Pipe()
+			defer theirs.Close()
+			unix.Dup2(int(ours.Fd()), 0)
+			ours.Close()
+			go theirs.Write(video[:len(video)/2])
+			source := Source{Name: "/dev/stdin", Lossless: true, line: new(line)}
+			d := testkit.Must(source.open(t.Context()))
+			for range 10 {
+				testkit.Must(d.next())
+			}
+			d.close(ffmpeg.ErrSilent)
+			source.line.review(source, ffmpeg.ErrSilent, true)
+			go theirs.Write(video[len(video)/2:])
+			d = testkit.Must(source.open(t.Context()))
+			defer d.close(nil)
+			for p := testkit.Must(d.next()); p.unit.nth < 45 || p.damaged; {
+				p = testkit.Must(d.next())
+			}
 		})
-		testkit.Must(d.next())
-		if got := d.Watchdog.Stop(); got != want {
-			t.Errorf("%s: it would be given up: %v", format, got)
-		}
-		d.close(nil)
-	}
-}
-
-// A copy from MPEG-TS or RTSP keeps their 90,000 ticks a second.
-func TestStandardInputInFragmentedMP4IsNotGivenUpForASilence(t *testing.T) {
-	outlivesASilence(t, "libx264 -preset ultrafast")
-}
-
-func TestNorIsVP9WhichHasNoParameterSets(t *testing.T) {
-	outlivesASilence(t, "libvpx-vp9 -deadline realtime -cpu-used 8 -lag-in-frames 0")
-}
-
-func outlivesASilence(t *testing.T, encoder string) {
-	stdin := testkit.Must(syscall.Dup(0))
-	defer syscall.Close(stdin)
-	defer unix.Dup2(stdin, 0)
-	video := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=duration=2 -c:v `+encoder+`
-		-video_track_timescale 90000 -movflags empty_moov+frag_every_frame -f mp4 -`)...).Output())
-	ours, theirs, _ := os.Pipe()
-	unix.Dup2(int(ours.Fd()), 0)
-	ours.Close()
-	go func() { theirs.Write(video); theirs.Close() }()
-	d := testkit.Must(Source{Name: "/dev/stdin"}.open(t.Context()))
-	defer d.close(nil)
-	for range 10 {
-		testkit.Must(d.next())
-	}
-	eventually(t, "its packets are heard of", func() bool {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		return d.holding.Packets() > 0
-	})
-	if testkit.Must(d.next()); d.Watchdog.Stop() {
-		t.Error("it would be given up, and the next decoder would have no header")
 	}
 }

@@ -109,7 +109,7 @@ func TestX264HoldsMoreThanItsSettingsName(t *testing.T) {
 		for _, container := range []string{"flv", "ts"} {
 			file := filepath.Join(t.TempDir(), "flight."+container)
 			testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=0.2 -c:v libx264 "+tc.options+" "+file)...).Output())
-			d := testkit.Must(Source{Name: "file://" + file}.open(t.Context()))
+			d := testkit.Must(pipeOf(t, file).open(t.Context()))
 			eventually(t, "the first packet is read", func() bool { return d.opening.Load() != nil })
 			if got := d.opening.Load(); got.held != tc.want || !got.said || got.sps == "" {
 				t.Errorf("%s, in %s: got %+v", tc.rule, container, got)

@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
-
-	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // Intake is the streams and decoders that may hold video which a recorder is yet to be given. The zero Intake is ready to use.
@@ -45,27 +42,4 @@ func (in *Intake) outlive(ctx context.Context) (life context.Context, end func()
 	})
 	context.AfterFunc(ctx, func() { _ = finish() })
 	return life, finish
-}
-
-// finish is for a decoder that reads its source itself. Once it has waited for more, no queue stands before it.
-// The link and ffmpeg may then still hold some pictures, which those that follow push out.
-func (d *decoder) finish() error {
-	const look, parsed, silence = 2 * time.Millisecond, 3, time.Second
-	for idle, waited := 0, time.Duration(0); idle < 2 && d.Pause(look); waited += look {
-		if idle++; !d.awaited.Load() || !d.heldStill.Load() && !allAsleep(d.Process.Pid) {
-			idle = 0
-		}
-		if waited > ingest.FinishPatience {
-			return ingest.ErrUnread
-		}
-	}
-	d.Pause(d.tap.Heard().Latency)
-	for range parsed + d.reordered() {
-		for last, waited := d.turns.Load()/2, time.Duration(0); d.turns.Load()/2 == last; waited += look {
-			if waited > silence || !d.Pause(look) {
-				return d.flush()
-			}
-		}
-	}
-	return nil
 }

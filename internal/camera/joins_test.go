@@ -3,7 +3,6 @@
 package camera
 
 import (
-	"bytes"
 	"io"
 	"os"
 	"os/exec"
@@ -66,26 +65,6 @@ func TestThinBareMJPEGIsRecognised(t *testing.T) {
 	d.close(nil)
 }
 
-// A silence of 3 s ends other decoders, and the next one would have none.
-func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesASilence(t *testing.T) {
-	t.Parallel()
-	source, pipe := standingPipe(t)
-	const bare = "-c:v libx264 -preset ultrafast -g 5 -f h264"
-	first, rest := encodedBy(bare), encodedBy(bare+" -bsf:v filter_units=remove_types=7|8")
-	go func() {
-		pipe.Write(slices.Concat(first, rest, rest))
-		time.Sleep(sourcePatience + 2*time.Second)
-		pipe.Write(bytes.Repeat(rest, 4))
-	}()
-	d := testkit.Must(source.open(t.Context()))
-	defer d.close(nil)
-	for n := range 200 {
-		if p, err := d.next(); err != nil || n > 160 && p.damaged {
-			t.Fatalf("picture %d is damaged, or: %v", n, err)
-		}
-	}
-}
-
 // Its edit list hides the pictures before the cut, and ffmpeg counts them in the length of each loop.
 func TestATrimmedMP4LoopsWithoutABreak(t *testing.T) {
 	trimmed := filepath.Join(t.TempDir(), "trimmed.mp4")
@@ -100,4 +79,12 @@ func TestATrimmedMP4LoopsWithoutABreak(t *testing.T) {
 		}
 		last = p.stamp
 	}
+}
+
+// pipeOf returns a named pipe that brings a file at once, and then ends.
+func pipeOf(t *testing.T, file string) Source {
+	name, video := filepath.Join(t.TempDir(), "pipe"), testkit.Must(os.ReadFile(file))
+	testkit.Must(0, syscall.Mkfifo(name, 0o600))
+	go os.WriteFile(name, video, 0) // which fails if its reader has had enough
+	return Source{Name: name}
 }

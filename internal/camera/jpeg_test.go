@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -15,7 +14,7 @@ func TestBytesOfAJPEGAreNotTakenForAnSPS(t *testing.T) {
 	packet := "\xff\xd8\x00\x00\x01" + string(findSPS(video))
 	for codec, want := range map[string]bool{"h264": true, "mjpeg": false, "mpeg2video": false} {
 		d := &decoder{tap: new(tap.Tap)}
-		d.watchKeyframes(strings.NewReader(fmt.Sprintf("#codec_id 0: %s\n0, 0, 0, 0, %d,", codec, len(packet))), strings.NewReader(packet))
+		d.heedKeyframe(codec, []byte(packet))
 		if o := d.opening.Load(); o.reordered > 0 != want {
 			t.Errorf("%s is taken to hold back %d pictures", codec, o.reordered)
 		}

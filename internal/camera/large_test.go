@@ -5,18 +5,24 @@ import (
 	"testing"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
-func TestOnlyLargePacketsOfMPEGTSAreCounted(t *testing.T) {
-	const x264 = " -c:v libx264 -preset ultrafast -g 30 -sc_threshold 0 -qp 5"
-	const noise = `-vf trim=end_frame=1,scale=640:480,noise=alls=100,loop=-1:1 -frames:v 120`
+func TestOnlyLargePacketsOfMPEGTSThatFFmpegParsesAreCounted(t *testing.T) {
 	for _, tc := range []struct {
-		name, options string
-		large         bool
-	}{{"flight.ts", noise, true}, {"flight.ts", "", false}, {"flight.flv", noise, false}} {
-		if d, _ := playThrough(t, encodeTo(t, tc.name, tc.options+x264), 40); testkit.Must(d.next()).large > 0 != tc.large {
+		format container.Format
+		size   int
+		large  bool
+	}{
+		{container.Format{Container: container.MPEGTS, Parsed: true}, 2 * largestWhole, true},
+		{container.Format{Container: container.MPEGTS, Parsed: true}, largestWhole / 2, false},
+		{container.Format{Container: container.MPEGTS}, 2 * largestWhole, false},
+		{container.Format{Container: container.FLV}, 2 * largestWhole, false},
+	} {
+		d := new(decoder)
+		if d.heedFormat(ingest.Unit{Format: &tc.format, Data: make([]byte, tc.size)}); d.large.Load() > 0 != tc.large {
 			t.Errorf("%+v: %d are", tc, d.large.Load())
 		}
 	}

@@ -1,13 +1,16 @@
 package camera
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"sync"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/hls"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/pipe"
 )
 
@@ -16,17 +19,12 @@ import (
 // Either makes way if it keeps the camera from serving another.
 type line struct {
 	present    *connection
-	spool      *spool
-	handedOver *writing // to the next spool
 	bookmark   bookmark
 	wanted     remedy
 	changeover changeover
 	refusals   refusals
-	repeats    repeats
-
-	pipe fs.FileInfo // that the present one reads
-	held *pipe.Pipe  // if it is recorded
-	sets *bareSets   // of the last decoder
+	repeats    ingest.Repeats
+	pipe       *pipe.Pipe // if the source is one
 }
 
 // remedy is what the last decoder's end calls for.
@@ -40,7 +38,7 @@ const (
 
 // orHangUp ends a connection as its decoder ends, unless there is a line to keep it.
 func (l *line) orHangUp(c *connection) {
-	if l == nil || c.other != nil {
+	if l == nil {
 		c.hangUp()
 	}
 }
@@ -59,14 +57,11 @@ func (l *line) review(s Source, why error, worked bool) {
 	if c == nil {
 		return
 	}
-	if l.hasSequel() {
-		return
-	}
-	if c.other != nil || c.over() {
+	if c.over() || isClosed(c.settled) {
 		l.hangUp()
 		return
 	}
-	if c.replay.newest().Segmented { // its reader calls again by itself, and keeps its place
+	if c.replay.newest().Segmented || !s.remote() || s.keeping && c.alone(s) { // it calls again by itself, or cannot, or must end first
 		l.wanted = newDecoder
 		return
 	}
@@ -81,7 +76,7 @@ func (l *line) review(s Source, why error, worked bool) {
 	case !silent && !unfit:
 	case c.stalledAt.nth > 0 && s.delayed != nil && s.delayed(c.silence()):
 		l.wanted = eitherOne
-	case !s.keeping && s.remote(): // a pipe's writer cannot call again
+	case !s.keeping:
 		l.hangUp()
 	case silent:
 		l.wanted = eitherOne
@@ -90,15 +85,44 @@ func (l *line) review(s Source, why error, worked bool) {
 	}
 }
 
-// hasSequel reports whether the connection's units have been followed by a format that ffmpeg must read.
-func (l *line) hasSequel() bool {
-	return l != nil && l.present != nil && l.present.over() && l.present.sequel != nil
+func (l *line) isConnected() bool { return l != nil && l.present != nil }
+
+// resumes takes why a decoder has ended, and reports whether the next is to go on at once.
+func (l *line) resumes(why error) bool {
+	if l.present != nil && l.present.reader != nil {
+		return l.present.resumes(why)
+	}
+	return (errors.Is(why, ffmpeg.ErrCrashed) || why == ffmpeg.ErrSilent) && l.bookmark.want()
 }
 
-// decodeSequel starts a decoder for that.
-func (l *line) decodeSequel(ctx context.Context, s Source) (*decoder, error) {
-	l.present = &connection{stream: l.present.stream, url: l.present.url, observers: s.observers, other: l.present.sequel}
-	return l.present.decode(ctx, s)
+// openPipe returns the pipe that it holds, unless that has gone or lost its name.
+func (l *line) openPipe(ctx context.Context, name string) (*pipe.Pipe, error) {
+	if l != nil && l.pipe != nil {
+		if !l.pipe.Stale() {
+			return l.pipe, nil
+		}
+		l.pipe.Close()
+	}
+	p, err := pipe.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, p.Close)
+	if l != nil {
+		l.pipe = p
+	}
+	return p, nil
+}
+
+// repeatsOf returns nil unless a text is DASH's or HLS's.
+func (l *line) repeatsOf(list []byte) *ingest.Repeats {
+	switch {
+	case !bytes.Contains(list, []byte("<MPD")) && !hls.IsPlaylist(list):
+		return nil
+	case l == nil:
+		return new(ingest.Repeats)
+	}
+	return &l.repeats
 }
 
 // connect returns the connection for the next decoder.
@@ -106,6 +130,8 @@ func (l *line) connect(ctx context.Context, s Source) (c *connection, err error)
 	switch {
 	case l == nil:
 		return s.dial(ctx)
+	case l.present != nil && (l.present.owes() || l.present.next > 0):
+		return l.present, nil
 	case l.present == nil || l.present.over():
 	case l.wanted == newDecoder, l.wanted == eitherOne && l.present.silence() < time.Second:
 		return l.present, nil
@@ -132,7 +158,7 @@ func (l *line) seek(ctx context.Context, s Source) (*connection, error) {
 	var watching sync.WaitGroup
 	if l.wanted == eitherOne {
 		watching.Go(func() {
-			if _, err := old.replay.await(waiting, last+1); err == nil || err == errOtherFormat {
+			if _, err := old.replay.await(waiting, last+1); err == nil {
 				giveUp()
 			}
 		})

@@ -9,6 +9,8 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"github.com/steadycast/steadycast/internal/camera/container"
 )
 
 // ffmpeg loops a file by seeking to its start. It cannot in a bare stream, and in MPEG-TS it seeks to when the first
@@ -17,10 +19,11 @@ import (
 
 const (
 	// searched is how much of a file is read to find such a picture: many seconds of it.
-	searched  = 32 << 20
-	tsLength  = 188
-	startCode = "\x00\x00\x01"
-	videoPES  = startCode + "\xe0"
+	searched      = 32 << 20
+	tsLength      = 188
+	startCode     = "\x00\x00\x01"
+	mpeg2Sequence = startCode + "\xb3"
+	videoPES      = startCode + "\xe0"
 )
 
 // repeated reads a part of a file without end.
@@ -58,7 +61,7 @@ func (s Source) repeat() (io.ReadCloser, []string) {
 		return repeated{io.NewSectionReader(file, 0, info.Size()/tsLength*tsLength), file}, input
 	}
 	defer file.Close()
-	if (alone || isMP4(head[:n]) && hidesPictures(file)) && !strings.ContainsAny(s.Name, "\r\n") {
+	if (alone || container.IsMP4(head[:n]) && hidesPictures(file)) && !strings.ContainsAny(s.Name, "\r\n") {
 		return listOf(s.Name), listInput
 	}
 	if reordered {

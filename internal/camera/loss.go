@@ -3,18 +3,15 @@ package camera
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 )
 
-// Package ingest says where a source's link has lost something. In MPEG-TS that ffmpeg reads, it flags the video where the count skips.
+// Package ingest says where a source's link has lost something.
 // A loss before the container was made shows in none of those, and is left to sequence.go, gaps.go, partial.go and complaints.go.
 
 const (
-	// untold is how many packets ffmpeg has yet to tell of as it logs: one each in its parser and its filter.
-	untold = 2
 	// remindOfLoss is how often our log speaks of losses that go on.
 	remindOfLoss = 30 * time.Second
 )
@@ -29,7 +26,6 @@ const (
 	picturesMissing doubt = "some of its pictures are missing"
 	unexplainedGap  doubt = "its timestamps have a gap, in which pictures may be missing"
 	numbersLeftOut  doubt = "its pictures' numbers leave room for others, which may be missing"
-	unaccounted     doubt = "a picture came without its packet"
 	decodingFailed  doubt = "the decoder found an error"
 	unreadable      doubt = "nothing shows a lost part in its codec, or with its encoder's settings"
 )
@@ -43,36 +39,6 @@ const (
 )
 
 var errUnmended error = ffmpeg.Verdict("its pictures need a keyframe, and it sent none")
-
-// ErrNewHeader says that a pipe's keyframes do not fit its header. FLV may send another, which ffmpeg keeps to itself.
-var ErrNewHeader error = ffmpeg.Verdict("no keyframe fits the stream's header, as when its encoder's settings have changed; start its source again, or have it repeat them at each keyframe")
-
-// flagsOf reads a line of the framecrc muxer, which names a packet's flags unless it is just a keyframe.
-func flagsOf(line string) (key, corrupt bool) {
-	flags := 1
-	if _, named, ok := strings.Cut(line, "F=0x"); ok {
-		fmt.Sscanf(named, "%x", &flags)
-	}
-	return flags&1 != 0, flags&2 != 0
-}
-
-// heedPacket takes a packet's line and timestamp.
-func (d *decoder) heedPacket(line string, pts time.Duration) {
-	key, corrupt := flagsOf(line)
-	if key {
-		d.awaitKeyframe()
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.damage.Packet(pts, key, d.gradual.Load())
-	if key {
-		d.keyframeAt = time.Now()
-	}
-	if corrupt { // the parser puts the flag on the packet before the damaged one
-		d.damage.Lost(1)
-		d.doubt = packetsMissing
-	}
-}
 
 // lose says that the stream may not be whole, up to so many packets after the last that was heard of.
 func (d *decoder) lose(ahead int, why doubt) {
@@ -109,17 +75,6 @@ func (d *decoder) doubts(why doubt) bool {
 	return d.doubt == why
 }
 
-// awaitKeyframe lets the next packet's bytes be read, which say what kind of keyframe it is.
-// ffmpeg has written them already, but in a burst their reader may be behind.
-func (d *decoder) awaitKeyframe() {
-	d.mu.Lock()
-	before := int64(d.holding.Packets())
-	d.mu.Unlock()
-	for end := time.Now().Add(time.Second); int64(d.packets.Load()) <= before && time.Now().Before(end); {
-		time.Sleep(time.Millisecond)
-	}
-}
-
 // reviewLoss takes a picture that may be damaged. It returns an error if only a new connection would bring a keyframe.
 func (d *dater) reviewLoss(p picture) error {
 	d.source.mu.Lock()
@@ -147,15 +102,6 @@ func (d *dater) reviewLoss(p picture) error {
 			remedy += "; a steady frame rate, and -refs 2 in x264; or --source-lossless, if you vouch that only its encoder leaves pictures out"
 		}
 		d.Log.Warn("the source's pictures are not known to be whole, so none is sent until its next keyframe", "because", why, "try", remedy)
-	}
-	if d.source.spared() { // another decoder would lack its header, so only the writer can start again
-		if why == partMissing && keyframeAt.Sub(d.wholeAt) > connectPatience && d.Recorder == nil {
-			return ErrNewHeader
-		}
-		return nil
-	}
-	if why == partMissing && d.source.copies && d.source.headed.Load() && d.Source.remote() {
-		keyframeAt = time.Time{} // FLV may have replaced its header, which ffmpeg gives us only as it connects
 	}
 	if min(p.arrived.Sub(d.wholeAt), p.arrived.Sub(keyframeAt)) > connectPatience && d.mayHangUp() {
 		return errUnmended

@@ -9,15 +9,13 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -63,7 +61,7 @@ func renumber(pictures [][]byte) {
 func damaged(t *testing.T, pictures [][]byte) map[int]bool {
 	file := t.TempDir() + "/flight.ts"
 	testkit.Must(0, os.WriteFile(file, slices.Concat(pictures...), 0o600))
-	d := testkit.Must(Source{Name: "file://" + file}.open(t.Context()))
+	d := testkit.Must(pipeOf(t, file).open(t.Context()))
 	defer d.close(nil)
 	first, verdicts := d.announced.stamp, map[int]bool{}
 	for n := 0; n < len(pictures)-10; {
@@ -171,17 +169,11 @@ func TestALossThatNoCountShowsIsNoticed(t *testing.T) {
 }
 
 func TestASenderThatStartsAnewWithAKeyframeIsNotDamaged(t *testing.T) {
-	d := &decoder{tap: new(tap.Tap)}
-	d.packets.Store(8)
-	lines, stamps := "#tb 0: 1/30\n", []int{100, 101, 102, 103, 0, 1, 2, 3}
-	for n, next := range stamps[1:] {
-		lines += fmt.Sprintf("0, %d, %d, %d, 1, 0x0", n, lifted+next, lifted+next)
-		if stamps[n]%100 != 0 {
-			lines += ", F=0x0"
-		}
-		lines += "\n"
+	d, v := new(decoder), vetting{follower: follower{codec: string(ingest.MPEG4)}}
+	for n, stamp := range []time.Duration{100, 101, 102, 103, 0, 1, 2, 3} {
+		v.vet(d, ingest.Unit{Codec: ingest.MPEG4, Key: stamp%100 == 0, PTS: stamp * frameTime, DTS: stamp * frameTime, Arrived: time.Unix(1, 0).Add(time.Duration(n) * frameTime)})
 	}
-	if d.watchPackets(strings.NewReader(lines)); d.damage.Picture(frameTime) {
+	if d.damage.Picture(frameTime) {
 		t.Error("the picture after its keyframe counts as damaged")
 	}
 }
@@ -195,25 +187,22 @@ func TestAKeyframeThatHasLostItsFirstSliceMendsNothing(t *testing.T) {
 	for keyframe, whole := range map[string]bool{stream: true, tables + startCode + idr + rest: false} {
 		var d decoder
 		d.damage.Lost(0)
-		d.watchKeyframes(strings.NewReader(fmt.Sprintf("#codec_id 0: h264\n0, 0, 0, 0, %d,", len(keyframe))), strings.NewReader(keyframe))
-		if d.damage.Packet(0, true, false); d.damage.Picture(0) == whole {
+		vetKeyframe(&d, keyframe)
+		if d.damage.Picture(0) == whole {
 			t.Errorf("whole %v: it counts as damaged: %[1]v", whole)
 		}
 	}
 }
 
-// In a burst, a packet's line may be read before its bytes, which say whether it mends anything.
-func TestARefreshWhoseBytesAreReadLateDoesNotPassForAWholeKeyframe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const refresh = "\x00\x00\x01\x67\x42\x00\x00\x01\x41\x80"
-		d := &decoder{tap: new(tap.Tap)}
-		d.damage.Lost(0)
-		var reading sync.WaitGroup
-		reading.Go(func() { d.heedPacket("0, 0, 0, 0, 1, 0x0", 0) })
-		time.Sleep(100 * time.Millisecond)
-		d.watchKeyframes(strings.NewReader(fmt.Sprintf("#codec_id 0: h264\n0, 0, 0, 0, %d,", len(refresh))), strings.NewReader(refresh))
-		if reading.Wait(); !d.damage.Picture(0) {
-			t.Error("the refresh has only begun, and its picture passes for whole")
-		}
-	})
+func vetKeyframe(d *decoder, h264 string) {
+	v := vetting{follower: follower{codec: string(ingest.H264)}}
+	v.vet(d, ingest.Unit{Codec: ingest.H264, Key: true, Data: []byte(h264)})
+}
+
+func TestARefreshThatHasOnlyBegunDoesNotPassForAWholeKeyframe(t *testing.T) {
+	d := &decoder{source: Source{Unchecked: true}}
+	d.damage.Lost(0)
+	if vetKeyframe(d, "\x00\x00\x01\x67\x42\x00\x00\x01\x41\x80"); !d.damage.Picture(0) {
+		t.Error("its picture passes for whole")
+	}
 }

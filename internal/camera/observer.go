@@ -12,7 +12,7 @@ import (
 
 // Observer is shown the source's own video. Its methods are called from two goroutines, and hold up the live picture, so they must not wait.
 type Observer interface {
-	// Unit is given each access unit of a source that package ingest reads, in the order of decoding, however
+	// Unit is given each access unit that has no Format, in the order of decoding, however
 	// late it is, and before the decoder is. Its Data may be kept, but is shared and must not be changed.
 	Unit(SourceID, ingest.Unit)
 	// Picture is given each picture that is decoded once its connection has settled, in the order of showing, and before any encoder is.
@@ -55,7 +55,10 @@ type Picture struct {
 	Interlaced    bool // it was, and its odd rows have been filtered since
 }
 
-// HasUnits reports whether package ingest reads the source. Even so it gives no units if its link brings an ingest.OtherFormat, or its URL is an ingest.OtherSource.
+// recordsUnits reports whether a decoder's units are kept as they come. If not, its pictures are encoded again.
+func (s Source) recordsUnits() bool { return s.units != nil && s.format == nil }
+
+// HasUnits reports whether the source is a URL whose units are, as a rule, kept as they come. They are not if they have a Format.
 func (s Source) HasUnits() bool { return s.remote() && ingest.Reads(address.Parse(s.Name).Scheme) }
 
 // observers are those of one connection.
@@ -67,6 +70,9 @@ type observers struct {
 }
 
 func (o observers) unit(u ingest.Unit) {
+	if u.Format != nil {
+		return
+	}
 	u.Lossless = o.lossless
 	for _, each := range o.all {
 		each.Unit(SourceID{o.connection, ticks(u.PTS)}, u)
@@ -90,7 +96,7 @@ func (d *decoder) locate(p *picture, dated bool) {
 // postsFor returns where a picture's recording is to look up its telemetry. A date that rests on a count is of no use to that.
 func (d *dater) postsFor(p picture, dated bool) *telemetry.Log {
 	log := d.source.source.observers.telemetry.Picture(d.upstream(p))
-	if dated && !d.source.untimed.Load() && !d.source.onlyNumbered.Load() {
+	if dated && !d.source.untimed.Load() && !d.source.onlyNumbered() {
 		log.Date(p.stamp, p.captured.Add(p.margin))
 	}
 	return log
@@ -98,7 +104,7 @@ func (d *dater) postsFor(p picture, dated bool) *telemetry.Log {
 
 // upstream returns how old even the quickest picture is as it reaches this machine.
 func (d *dater) upstream(p picture) time.Duration {
-	return max(0, d.quickest()-d.heldHere(p)-d.unparsed())
+	return max(0, d.quickest()-d.heldHere(p))
 }
 
 // observe shows the decoder's last picture.
@@ -109,7 +115,7 @@ func (d *decoder) observe(p picture, dated, late bool) {
 		shown.ID.Ticks = ticks(p.unit.PTS)
 	}
 	shown.Malformed = p.damaged && (d.doubts(partMissing) || d.doubts(decodingFailed))
-	shown.Bare, shown.Skipped = d.source.units == nil, d.source.from
+	shown.Bare, shown.Skipped = !d.source.recordsUnits(), d.source.from
 	if shown.Interlaced = p.interlaced; dated {
 		shown.Captured, shown.Telemetry = p.captured, p.telemetry
 	}

@@ -39,48 +39,42 @@ func TestAQueueThatStandsInTheDecoderFromTheFirstIsCounted(t *testing.T) {
 	}
 }
 
-func TestNoPictureOfAPipeIsDatedUntilItsDecoderHasBeenSeenToWait(t *testing.T) {
+// No timestamp shows a queue that has stood before the decoder from its first picture.
+func TestNoPictureOfAPipeIsDatedLaterThanItsBytesCame(t *testing.T) {
+	t.Parallel()
 	const queue = 1500 * time.Millisecond
-	d, start := quietDater(Source{}), time.Now()
-	source := &decoder{tap: new(tap.Tap), source: Source{Name: "/dev/stdin"}}
-	source.headed.Store(true)
-	d.connect(source, frameTime, []picture{{arrived: start.Add(queue)}})
-	play := func(from, to time.Duration, waits func(n int) bool) (dated int) {
-		for n := int(from / frameTime); n < int(to/frameTime); n++ {
-			at := time.Duration(n+1) * frameTime
-			p := picture{stamp: at, arrived: start.Add(at + queue)}
-			if source.busyness.look(p.arrived, waits(n)); source.busyness.neverIdled() {
-				p.mayHaveQueued = p.arrived.Sub(start)
-			}
-			if d.date(&p) {
-				dated++
-			}
+	source, pipe := standingPipe(t)
+	go pipe.Write(encodedBy("-c:v mpeg4 -f nut"))
+	decoder := testkit.Must(source.open(t.Context()))
+	defer decoder.close(nil)
+	eventually(t, "all has come", func() bool { return decoder.source.units.replay.newest().nth >= 49 })
+	d, start := quietDater(source), time.Now()
+	for n := range time.Duration(49) {
+		p := testkit.Must(decoder.next())
+		if p.unit.Arrived.IsZero() || p.unit.Arrived.After(start) {
+			t.Fatalf("picture %d is said to have come at %v", n, p.unit.Arrived)
 		}
-		return dated
+		p.unit.Arrived, p.arrived = start.Add(p.stamp), start.Add(p.stamp+queue)
+		if n == 0 {
+			d.connect(decoder, time.Second/25, []picture{p})
+		} else if d.date(&p) && p.captured.After(p.unit.Arrived) {
+			t.Fatalf("a picture is dated %v after it reached us", p.captured.Sub(p.unit.Arrived))
+		}
 	}
-	dated := play(0, 5*time.Second, func(n int) bool { return n%30 == 29 })
-	if delay := d.delay(); dated > 0 || !delay.Late() || !delay.Overloaded || d.mayHangUp() {
-		t.Errorf("while it has no time to spare, %d are dated, and its delay is %+v", dated, delay)
-	}
-	if dated = play(5*time.Second, 6*time.Second, func(int) bool { return true }); dated < 25 || d.delay().Late() {
-		t.Errorf("once it has, %d are dated, and its delay is %+v", dated, d.delay())
+	if delay := d.delay(); !delay.Late() || !delay.Overloaded {
+		t.Errorf("its delay is %+v", delay)
 	}
 }
 
-func TestTheDecoderOfAPipeThatIsJoinedMidwayIsSeenToWait(t *testing.T) {
-	file := generated(t, "flight.ts", `testsrc2=s=160x96:r=30 -frames:v 300 -c:v mpeg2video -g 15 -bf 2 -bsf:v noise=amount=0:drop=lt(n\,5)`)
+func TestAPipeThatIsJoinedMidwayIsShown(t *testing.T) {
+	file := generated(t, "flight.ts", `testsrc2=s=160x96:r=30 -frames:v 1800 -c:v mpeg2video -g 15 -bf 2 -bsf:v noise=amount=0:drop=lt(n\,5)`)
 	source, pipe := standingPipe(t)
 	player := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-re -i "+file+" -c copy -copyinkf -flush_packets 1 -f mpegts -")...)
 	player.Stdout = pipe
 	background(t, func(context.Context) { player.Run() })
-	d := testkit.Must(source.open(t.Context()))
-	defer d.close(nil)
-	for range 200 {
-		if testkit.Must(d.next()).mayHaveQueued == 0 {
-			return
-		}
-	}
-	t.Error("it is taken to have had no time to spare")
+	r := prepare(t, source, client.VP8)
+	r.start(func(client.Frame) {})
+	r.await(5)
 }
 
 func TestAReportFromTheFutureDisprovesTheSourcesClock(t *testing.T) {

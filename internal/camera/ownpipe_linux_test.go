@@ -55,12 +55,10 @@ func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T)
 				t.Errorf("%s: %d pictures of 20 pass for whole", bare, whole)
 			}
 			d.close(nil)
-			source.line.sets = d.bareSets()
 		}
 	}
 }
 
-// ffmpeg reads it, and keeps a later header to itself.
 func TestFLVOverHTTPIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
 	changeSettingsOverHTTP(t, 1<<30)
 }

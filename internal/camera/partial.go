@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/camera/address"
+	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // ffmpeg decodes what is left of an H.265 picture with no error, and now and then of H.264 or MJPEG. So the loss of a part must show
@@ -20,8 +22,33 @@ func hidesSplices(codec string) bool {
 	return slices.Contains(neverInDatagrams, codec) || slices.Contains(uncompressed, codec)
 }
 
-// readsNUT is how ffmpeg's log names that container. Its timestamps build on one another, so a loss need leave no gap in them.
-const readsNUT = "Input #0, nut,"
+// largestWhole is about the most of a packet that ffmpeg gathers from MPEG-TS before it hands that on. The picture before
+// a larger one is then known to have ended, a frame sooner than others are.
+const largestWhole = 200_000
 
-// readsAVI does the same for one whose timestamps only count the pictures that came. That matters if one is built on another.
-const readsAVI = "Input #0, avi,"
+// heedFormat takes each unit before it is decoded.
+func (d *decoder) heedFormat(u ingest.Unit) {
+	f := u.Format
+	if f == nil {
+		return
+	}
+	if f.Parsed && f.Container == container.MPEGTS && len(u.Data) > largestWhole {
+		d.large.Add(1)
+	}
+	if d.lossy && hidesLosses(u) {
+		d.uncounted.Store(true)
+	}
+}
+
+// hidesLosses reports whether a unit's container could lose a datagram with no sign.
+func hidesLosses(u ingest.Unit) bool {
+	switch {
+	case u.Untimed, hidesSplices(string(u.Codec)):
+		return true
+	case u.Format.Container == container.NUT: // its timestamps build on one another, so a loss need leave no gap in them
+		return true
+	case u.Format.Container == container.AVI && !u.Key: // its timestamps only count the pictures that came
+		return true
+	}
+	return u.Codec == ingest.H265 && u.Format.Headed()
+}

@@ -1,13 +1,6 @@
 package camera
 
-import (
-	"encoding/binary"
-	"slices"
-	"strconv"
-	"strings"
-
-	"github.com/steadycast/steadycast/internal/camera/tap"
-)
+import "encoding/binary"
 
 // afterRecord returns what follows the record of parameter sets with which a keyframe of H.264 or
 // H.265 begins, or nil if that cannot be told (ISO/IEC 14496-15 §5.3.3.1 and §8.3.3.1).
@@ -56,28 +49,4 @@ func (r *record) skipUnits(count int) {
 	for ; count > 0 && *r != nil; count-- {
 		r.take(int(binary.BigEndian.Uint16(r.take(2))))
 	}
-}
-
-// newRecord is the last with which FLV has replaced its first.
-type newRecord []byte
-
-// heed takes a packet's line from the framecrc muxer, which ends with the length of whatever came with it.
-func (r *newRecord) heed(codec, line string, link *tap.Tap) {
-	isRecord := func(b []byte) bool { return len(afterRecord(codec, append(b, 0))) == 1 }
-	_, beside, _ := strings.Cut(line, "S=")
-	for _, field := range strings.Split(beside, ",")[1:] {
-		if length, _ := strconv.Atoi(strings.TrimSpace(field)); length > 0 {
-			if found := link.Records.Find(length, isRecord); found != nil {
-				*r = found
-			}
-		}
-	}
-}
-
-// before puts it in place of the first, with which ffmpeg begins each keyframe.
-func (r newRecord) before(codec string, packet []byte, key bool) []byte {
-	if r == nil || !key || !hasRecord(packet) {
-		return packet
-	}
-	return slices.Concat(r, afterRecord(codec, packet))
 }

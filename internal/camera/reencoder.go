@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// Reencoded is a frame for the recording of a source that gives no units. Its times are those of the source's picture.
+// Reencoded is a frame for the recording of a source whose own video cannot be kept. Its times are those of the source's picture.
 type Reencoded struct {
 	ingest.Unit
 	Connection int
@@ -66,13 +67,14 @@ type keptFrame struct {
 	pixels        *pixels
 	jpeg          []byte // in their place, on its way through a transcoder
 	width, height int
-	counted       bool // its timestamp is only ffmpeg's count
-	strained      bool // its decoder has no time to spare
+	linked        time.Duration // its unit was held by the link
+	counted       bool          // its timestamp is only ffmpeg's count
+	strained      bool          // its decoder has no time to spare
 }
 
 // startReencoder returns nil unless the decoder's pictures are what is recorded.
 func (c *Camera) startReencoder(d *decoder) *reencoder {
-	if c.LayerRecorder == nil || c.Codec != client.H264 || d.source.units != nil {
+	if c.LayerRecorder == nil || c.Codec != client.H264 || d.source.recordsUnits() {
 		return nil
 	}
 	const mostPictures = 1000
@@ -86,8 +88,8 @@ func (c *Camera) startReencoder(d *decoder) *reencoder {
 	r.giveUp = giveUp
 	encoded := make(chan *keptFrame, mostSettling)
 	count := new(countedFrames)
-	if sp := d.source.spool; sp != nil {
-		count = &sp.counted
+	if l := d.source.ledger; l != nil {
+		count = &l.counted
 	}
 	r.running.Go(func() { r.encode(ctx, encoded) })
 	r.running.Go(func() { r.deliver(encoded, count) })
@@ -109,7 +111,7 @@ func (r *reencoder) dateFirst(d *decoder, rate float64, held time.Duration, post
 	}
 	r.rate.Store(&rate)
 	for _, f := range r.first {
-		f.Held, f.Telemetry, f.Interval = held, posts, d.counter.knownInterval(r.interval())
+		f.Held, f.Telemetry, f.Interval = r.held(d, f.linked, held), posts, d.counter.knownInterval(r.interval())
 	}
 	r.first = nil
 	r.settle()
@@ -117,23 +119,18 @@ func (r *reencoder) dateFirst(d *decoder, rate float64, held time.Duration, post
 
 // add takes the decoder's last picture, which had been held so long at our end when it arrived.
 func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
-	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load() || d.onlyNumbered.Load(), strained: p.busy > media.Deadline}
-	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, held
+	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load() || d.onlyNumbered(), strained: p.busy > media.Deadline}
+	f.Received, f.Silences = r.receipt(d, p)
+	p.arrived, f.linked = cmp.Or(p.came, p.arrived), p.unit.Held // its stay in our decoder is no part of its recording
+	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, r.held(d, f.linked, held)
 	f.Connection, f.Telemetry = d.source.observers.connection, p.posts
 	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
 	f.Doubted = f.Damaged && d.onlyFears()
 	f.Lost, f.Interval = r.dropping, d.counter.knownInterval(r.interval())
 	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file
 	f.Key = f.Key || f.counted && p.arrived.Sub(r.last.arrived) > time.Second                  // or need to, if its name has no room for more holes
-	if d.untimed.Load() && !d.multipart.Load() && !r.last.arrived.IsZero() {
-		f.Arrived = r.last.arrived // ffmpeg saw the last one end as this one began
-	}
-	if !f.counted {
+	if d.source.parsed() && !f.counted {
 		f.Arrived = r.pushedOut.arrival(p, r.last, d.reordered())
-	}
-	f.Received, f.Silences = r.receipt(d, p)
-	if f.counted && f.Received.Before(f.Arrived) { // as when it waited for ffmpeg's probe
-		f.Arrived = f.Received
 	}
 	r.last, r.broken = picture{stamp: p.stamp, arrived: p.arrived}, f.Damaged
 	if len(r.queue) >= cap(r.queue)/2 {
@@ -144,6 +141,34 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 		r.recorder.Lost(errEncoderBehind)
 	}
 	return f
+}
+
+// held takes how long the link and the decoder have held a picture, and returns how long it was at our end before its arrival. That is its unit's, if it has one.
+func (r *reencoder) held(d *decoder, linked, decoded time.Duration) time.Duration {
+	f, pictures := d.source.format, 0
+	if f == nil {
+		return decoded
+	}
+	if f.Unordered { // it has the arrival of a picture that was taken after its B-frames
+		pictures += int(d.bRun.Load())
+	}
+	if f.Parsed {
+		pictures++
+	}
+	return linked + time.Duration(pictures)*r.interval()
+}
+
+// receipt returns when a picture had reached the agent, and the silences until then. Where ffmpeg has opened the source, that is as it comes out.
+func (r *reencoder) receipt(d *decoder, p picture) (time.Time, []Silence) {
+	if !p.unit.Arrived.IsZero() {
+		return p.unit.came(), d.source.ledger.silences(p.unit.came())
+	}
+	awaited := Silence{To: p.arrived}
+	if r.decoded {
+		awaited.From = d.askedAt // until then it may have waited for us
+	}
+	r.decoded = true
+	return p.arrived, []Silence{awaited}
 }
 
 // pushedOut dates the pictures that stood in ffmpeg through a silence, until what followed pushed them out.

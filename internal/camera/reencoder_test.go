@@ -13,6 +13,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -150,7 +151,7 @@ func TestASourceWithNoTimestampsGoesOnFromAKeyframeAfterAPause(t *testing.T) {
 	t.Parallel()
 	r, kept, _ := reencoding(t, 104)
 	d, began := &decoder{width: 104, height: 64, tap: new(tap.Tap)}, time.Now()
-	d.onlyNumbered.Store(true)
+	d.source.format = &container.Format{Container: container.Y4M}
 	for _, at := range []time.Duration{0, frameTime, 1500 * time.Millisecond} {
 		r.add(d, picture{pixels: d.buffers.free(d.width * d.height * 3 / 2), arrived: began.Add(at)}, 0)
 	}

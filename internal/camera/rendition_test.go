@@ -53,8 +53,11 @@ func TestASegmentThatFFmpegReadsTwiceGivesItsPicturesOnce(t *testing.T) {
 	defer server.Close()
 	var stamps []time.Duration
 	for source, calls := (Source{Name: server.URL + "/m.mpd", line: new(line)}), 0; calls < 2; calls++ {
-		d := testkit.Must(source.open(t.Context()))
-		for p, err := d.next(); err == nil; p, err = d.next() {
+		d, err := source.open(t.Context())
+		if err != nil && calls > 0 { // it has nothing new
+			continue
+		}
+		for p, err := testkit.Must(d, err).next(); err == nil; p, err = d.next() {
 			stamps = append(stamps, p.stamp)
 		}
 		d.close(nil)

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -19,13 +20,20 @@ type datedUnit struct {
 	nth      int // of its stream, from 1
 }
 
+// came returns when its last byte did.
+func (u datedUnit) came() time.Time { return cmp.Or(u.Came, u.Arrived) }
+
 // A replay that outgrows either is emptied, and a decoder must then wait for the next keyframe.
 const mostReplayBytes, mostReplayUnits = 16 << 20, 1200
+
+// Units that a ledger is owed have more room, and beyond that their source waits. It is two seconds of raw 720p.
+const mostOwedBytes, mostOwedUnits = 96 << 20, 20_000
 
 // replay keeps a stream's units from the last at which a decoder can start. It is also that decoder's queue:
 // one that falls behind by more than the deadline goes on from the newest keyframe, and the stream never waits for it.
 type replay struct {
 	waits time.Duration // a unit for its decoder, if longer than the deadline
+	keeps bool          // the units that have a Format, until a ledger lets them go
 
 	mu      sync.Mutex
 	units   []datedUnit
@@ -36,7 +44,9 @@ type replay struct {
 	grown      chan struct{}    // closed by the next unit, if a reader waits
 	resumed    time.Time        // after a silence, which is no wait for a decoder
 	steps      [2]time.Duration // between the last units' timestamps
-	failed     error            // why there will be none
+	// The first unit that is kept for a ledger, if any is, and the last that a decoder has been given.
+	kept, given int
+	failed      error // why there will be none
 }
 
 // add takes the next unit. A gradual keyframe only begins a refresh, so the one before it is needed too.
@@ -55,7 +65,10 @@ func (r *replay) add(u datedUnit, gradual bool) {
 	} else if u.Key {
 		r.start, r.key = u.nth, u.nth
 	}
-	for {
+	if r.keeps && u.Format != nil && r.kept == 0 {
+		r.kept = u.nth
+	}
+	for len(r.units) > 1 && !r.owes(r.units[0]) {
 		oldest := r.units[0]
 		needed := r.dropped+1 == r.start || min(u.Arrived.Sub(oldest.Arrived), u.Arrived.Sub(r.resumed)) <= max(r.waits, media.Deadline)
 		if needed && r.bytes <= mostReplayBytes && len(r.units) <= mostReplayUnits {
@@ -65,6 +78,50 @@ func (r *replay) add(u datedUnit, gradual bool) {
 		r.units, r.bytes, r.dropped = r.units[1:], r.bytes-len(oldest.Data), r.dropped+1
 	}
 	r.wake()
+}
+
+// owes reports whether a unit is kept for a ledger. One that has been decoded is not, once there is no room. The lock is held.
+func (r *replay) owes(u datedUnit) bool {
+	roomy := r.bytes <= mostOwedBytes+mostReplayBytes && len(r.units) <= mostOwedUnits+mostReplayUnits
+	return r.kept > 0 && u.nth >= r.kept && (roomy || u.nth > r.given)
+}
+
+// awaitRoom returns once there is some for another unit that is owed, or none is any longer.
+func (r *replay) awaitRoom(ctx context.Context, settled <-chan struct{}) {
+	for ctx.Err() == nil && !isClosed(settled) && r.full() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (r *replay) full() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting := r.kept > 0 && r.given < r.dropped+len(r.units)
+	return waiting && (r.bytes > mostOwedBytes || len(r.units) > mostOwedUnits)
+}
+
+func (r *replay) keepFrom(nth int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.kept = max(r.kept, nth)
+}
+
+func (r *replay) keptFrom() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.kept
+}
+
+// keyframeAfter returns the number of the first that follows the nth unit, or else of the last if that is not kept from already, or 0.
+func (r *replay) keyframeAfter(nth int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, u := range r.units {
+		if u.Key && u.nth > r.kept && (u.nth > nth || u.nth == r.key) {
+			return u.nth
+		}
+	}
+	return 0
 }
 
 // end says why the stream has. A reader is told once it has had every unit.
@@ -125,6 +182,23 @@ func (r *replay) keyframeFor(nth int) (key int) {
 	return key
 }
 
+// shownFrom returns the number of the first unit that is shown no sooner than one is decoded. It looks back no further than B-frames reach.
+func (r *replay) shownFrom(last datedUnit) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	first := last.nth
+	for nth := last.nth - 1; nth > max(r.dropped, last.nth-mostReordered); nth-- {
+		u := r.units[nth-r.dropped-1]
+		if u.DTS > last.DTS && !u.NoDTS { // its timestamps have begun again since
+			break
+		}
+		if u.PTS >= last.DTS {
+			first = nth
+		}
+	}
+	return first
+}
+
 // newest returns the last unit, of which there must be one.
 func (r *replay) newest() datedUnit {
 	r.mu.Lock()
@@ -147,9 +221,12 @@ type replayReader struct {
 	replay    *replay
 	first     int // the unit to begin at, or 0 for the last keyframe
 	nth       int
+	opening   datedUnit    // its first, without its Data
+	flushed   bool         // its decoder has had its last, and has given all that it could
 	skippedTo atomic.Int64 // the unit that it last did
 
 	mu     sync.Mutex
+	order  showingOrder
 	inside []datedUnit // whose pictures are yet to come out
 	bytes  int
 }
@@ -167,14 +244,45 @@ func (r *replayReader) read(ctx context.Context) (ingest.Unit, error) {
 		u.Lost = true
 		r.skippedTo.Store(int64(u.nth))
 	}
+	unit := u.Unit
+	if u.Format != nil { // nothing is sent as it is
+		u.Data = nil
+	}
+	if r.nth == 0 {
+		r.opening, r.opening.Data = u, nil
+	}
 	r.nth = u.nth
+	r.replay.mu.Lock()
+	r.replay.given = u.nth
+	r.replay.mu.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.order.add(u)
 	r.inside, r.bytes = append(r.inside, u), r.bytes+len(u.Data)
-	for len(r.inside) > mostReplayUnits || r.bytes > mostReplayBytes {
+	for len(r.inside) > mostInside || r.bytes > mostReplayBytes {
 		r.forget(0, 1)
 	}
-	return u.Unit, nil
+	return unit, nil
+}
+
+// mostInside is more units than a decoder's pipe and its queues hold, however small they are.
+const mostInside = 8192
+
+// awaitsSource reports whether its decoder has been given all that has come, and holds no more of that than it may need to.
+func (r *replayReader) awaitsSource() bool {
+	r.replay.mu.Lock()
+	given := r.replay.failed == nil && r.replay.given == r.replay.dropped+len(r.replay.units)
+	r.replay.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return given && len(r.inside) <= 2*mostReordered
+}
+
+// placeOf returns the unit whose timestamp and arrival a picture is to have, given its own, and how deep B-frames nest.
+func (r *replayReader) placeOf(u datedUnit, depth int) datedUnit {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.order.next(u, depth)
 }
 
 // unitOf returns the unit of a picture that has come out. Of two with its timestamp that is the older, so no picture seems too young.
@@ -194,4 +302,33 @@ func (r *replayReader) forget(from, to int) {
 		r.bytes -= len(u.Data)
 	}
 	r.inside = slices.Delete(r.inside, from, to)
+}
+
+// showingOrder serves a Format that is Unordered. Its pictures come out of a decoder in another order than their
+// timestamps have, so each takes the earliest that is left.
+type showingOrder struct{ left []datedUnit }
+
+func (o *showingOrder) add(u datedUnit) {
+	secondField := len(o.left) > 0 && o.left[len(o.left)-1].PTS == u.PTS
+	if u.Format != nil && u.Format.Unordered && !secondField {
+		o.left = append(o.left[max(0, len(o.left)-mostInside):], u)
+	}
+}
+
+// next takes a picture's own unit. Those that are further before it than B-frames explain have given none.
+func (o *showingOrder) next(own datedUnit, depth int) (u datedUnit) {
+	if own.Format == nil || !own.Format.Unordered {
+		return own
+	}
+	if own.Key {
+		depth = 0
+	}
+	if at := slices.IndexFunc(o.left, func(u datedUnit) bool { return u.nth == own.nth }); at > depth {
+		o.left = o.left[at-depth:]
+	}
+	if len(o.left) == 0 {
+		return own
+	}
+	u, o.left = o.left[0], o.left[1:]
+	return u
 }

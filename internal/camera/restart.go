@@ -108,7 +108,7 @@ func (d *dater) held(p picture) int {
 	held := int(d.source.reordering.Load()) + p.held
 	if d.source.untimed.Load() {
 		held = max(held, d.encoder.reordered, int(d.source.bFrames.Load()))
-	} else if d.source.headed.Load() && d.source.outOfOrder.Load() && d.source.reordering.Load() == 0 { // AVI does not say when a picture is shown
+	} else if f := d.source.source.format; f != nil && f.Unordered && d.source.bRun.Load() > 0 {
 		held = max(held, int(d.source.bFrames.Load()))
 	}
 	if d.Source.Recorded {

@@ -233,10 +233,8 @@ func TestSoundThatNeverComesDoesNotDelayAJoinOverAConnection(t *testing.T) {
 	joinWithNoSound(t, "mpegts")
 }
 
-func TestSoundThatNeverComesDoesNotDelayAJoinThatFFmpegMakes(t *testing.T) {
-	if !testkit.KnownBug(t, `no picture, though its keyframe has come`) {
-		joinWithNoSound(t, "mpegts -c:v mpeg2video")
-	}
+func TestSoundThatNeverComesDoesNotDelayAJoinOfMPEG2(t *testing.T) {
+	joinWithNoSound(t, "mpegts -c:v mpeg2video")
 }
 
 func joinWithNoSound(t *testing.T, format string) {

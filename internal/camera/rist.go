@@ -7,17 +7,21 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/address"
-	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/remux"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
-// decodeRIST has ffmpeg read a rist:// source by way of a tap. With an @ before its host, the source calls us.
-func (s Source) decodeRIST(ctx context.Context, a address.URL) (*decoder, error) {
+// dialRIST has ffmpeg receive a rist:// source by way of a tap. With an @ before its host, the source calls us.
+func (s Source) dialRIST(ctx context.Context, a address.URL) (*connection, error) {
+	if runtime.GOOS == "windows" { // where nothing shows whose a port is
+		return nil, errors.New("RIST needs Linux or macOS")
+	}
 	if strings.Contains(a.Rest, "miface=") {
 		return nil, errors.New("name the interface by its address: as the URL's host, or for a multicast group as localaddr=")
 	}
@@ -42,10 +46,17 @@ func (s Source) decodeRIST(ctx context.Context, a address.URL) (*decoder, error)
 		return nil, err
 	}
 	inner := address.URL{Scheme: "rist", User: a.User, Host: t.Inner.Host, Rest: strings.TrimSuffix(rest, "?")}
-	if s.keeping {
-		return s.spoolRIST(ctx, inner, t)
+	r, err := remux.ReceiveRIST(ctx, inner, t)
+	if err != nil {
+		return nil, s.discreet(err)
 	}
-	return s.decodeUnlisted(ctx, inner, t, func(child *ffmpeg.Child) { go t.Carry(child.Life) })
+	if s.listens() { // it may be hours before anything is sent
+		r.Await()
+	}
+	config := s.config()
+	config.Link, config.Lossy = t, true
+	c, err := s.takePipe(ctx, config, r)
+	return c, s.discreet(err)
 }
 
 // ristBuffer returns the longest that librist may hold packets back, given a URL's options. The sender has no say in it.

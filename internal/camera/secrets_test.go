@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -82,6 +83,19 @@ func TestNothingIsSentToACertificateThatIsNeitherVerifiedNorPinned(t *testing.T)
 
 // readsUnseen fails unless the source gives a picture, to an ffmpeg whose arguments and environment hold no secret.
 func readsUnseen(t *testing.T, source Source) {
+	watching, stop := context.WithCancel(t.Context())
+	watched := make(chan struct{})
+	go func() { // for the ffmpeg that opens it, if one does
+		defer close(watched)
+		for watching.Err() == nil {
+			children, _ := exec.Command("pgrep", "-a", "-P", strconv.Itoa(os.Getpid()), "-f", "ffmpeg -nostdin -loglevel error").Output()
+			if strings.Contains(string(children), "unter2") {
+				t.Errorf("ffmpeg was run as %s", children)
+				return
+			}
+		}
+	}()
+	defer func() { stop(); <-watched }()
 	var d *decoder
 	eventually(t, "the source is read", func() bool {
 		var err error

@@ -14,7 +14,7 @@ import (
 
 // playThrough returns the decoder of a file once so many pictures have come out, and which of them count as damaged.
 func playThrough(t *testing.T, file string, pictures int) (d *decoder, damaged []int) {
-	d = testkit.Must(Source{Name: "file://" + file}.open(t.Context()))
+	d = testkit.Must(pipeOf(t, file).open(t.Context()))
 	t.Cleanup(func() { d.close(nil) })
 	for n := range pictures {
 		eventually(t, "its packet is read", func() bool { return int(d.packets.Load()) >= n })

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -46,22 +45,6 @@ func TestAListThatNamesAPipeIsNoRecording(t *testing.T) {
 		if _, err := (Source{Name: list}).input(); err == nil {
 			t.Errorf("%q is played", text)
 		}
-	}
-}
-
-func TestADecoderOfStandardInputHasHungOnlyIfItLeavesThatUnread(t *testing.T) {
-	for waiting, want := range map[int]error{0: context.DeadlineExceeded, 4096: ErrHung} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-			defer stop()
-			d := &decoder{Child: new(ffmpeg.Child), source: Source{Name: "/dev/stdin"}}
-			d.Life, d.Kill = context.WithCancelCause(ctx)
-			d.headed.Store(true)
-			d.turns.Store(1)
-			if d.watchInput(func() int { return waiting }, calledPatience); context.Cause(d.Life) != want {
-				t.Errorf("with %d bytes waiting: %v", waiting, context.Cause(d.Life))
-			}
-		})
 	}
 }
 
@@ -109,12 +92,9 @@ func TestAContainerInWhichALostDatagramWouldNotShowIsWithheld(t *testing.T) {
 		withheld    bool
 	}{{"flight.nut", "libx264", true}, {"flight.mkv", "ffv1", true}, {"flight.avi", "rawvideo", true}, {"flight.flv", "libx264", false},
 		{"flight.avi", "mpeg4", true}, {"flight.avi", "png", false}} {
-		file := testkit.Must(os.ReadFile(encodeTo(t, tc.name, "-s 160x96 -c:v "+tc.codec)))
-		source := Source{Name: "udp://127.0.0.1:1", standIn: "pipe:0", feed: func(_ *decoder, child io.Writer) error {
-			child.Write(file)
-			return nil
-		}}
-		d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*ffmpeg.Child) {}))
+		source := pipeOf(t, encodeTo(t, tc.name, "-s 160x96 -c:v "+tc.codec))
+		c := testkit.Must(source.dial(t.Context()))
+		d := testkit.Must(c.decode(t.Context(), Source{Name: "udp://127.0.0.1:1"}))
 		for range leastSteps {
 			testkit.Must(d.next())
 		}

@@ -62,7 +62,7 @@ func TestADelayedViewersDecoderGoesOnFromWhereItsSourceStalled(t *testing.T) {
 	first.close(nil)
 	units := slices.Clone(source.line.present.replay.units)
 	for delayed, want := range map[bool]ingest.Unit{true: units[14].Unit, false: units[49].Unit} {
-		c := &connection{stream: source.line.present.stream, replay: replay{waits: decoderQueue}, decoded: true, stalledAt: units[14]}
+		c := &connection{stream: source.line.present.stream, replay: replay{waits: decoderQueue}, reader: new(replayReader), stalledAt: units[14]}
 		for n, u := range units {
 			u.Arrived = u.Arrived.Add(time.Duration(min(n/15, 1)) * 8 * time.Second)
 			c.replay.add(u, false)

@@ -111,7 +111,7 @@ func TestPicturesAreStillReadAfterFLVHasSentAnotherHeader(t *testing.T) {
 	}{
 		{"the same header", "", false, all, all},
 		{"another, which its keyframes repeat", "-s 160x120 -coder 0 -x264-params repeat-headers=1", false, all, all},
-		{"another", "-s 160x120 -coder 0", false, 29 - leastSteps, 30 - leastSteps}, // with ffmpeg 9, one from before the change is withheld too
+		{"another", "-s 160x120 -coder 0", false, all, all},
 		{"another, unchecked", "-s 160x120 -coder 0", true, all, all},
 	} {
 		second := testkit.Must(os.ReadFile(encodeTo(t, "second.flv", shortH264+" -output_ts_offset 1 "+tc.settings)))

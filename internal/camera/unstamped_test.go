@@ -6,7 +6,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
-// ffmpeg makes up when the pictures of a bare stream or of AVI are shown, which hides what their encoder waited for.
+// Nothing says when the pictures of a bare stream or of AVI are shown, which hides what their encoder waited for.
 func TestBFramesThatNoTimestampShowsAreCounted(t *testing.T) {
 	for _, tc := range []struct {
 		name, options string
@@ -22,12 +22,13 @@ func TestBFramesThatNoTimestampShowsAreCounted(t *testing.T) {
 		{"clip.avi", "-bf 3 -b_strategy 0", 5},
 		{"clip.avi", "-bf 0", 0},
 	} {
-		source := Source{Name: "file://" + clip(t, tc.name, "-frames:v 90 "+tc.options), Recorded: true}
+		source := pipeOf(t, clip(t, tc.name, "-frames:v 90 "+tc.options))
+		source.Recorded = true
 		d := testkit.Must(source.open(t.Context()))
 		for range 60 {
 			testkit.Must(d.next())
 		}
-		eventually(t, "its packets are read", func() bool { return d.packets.Load() > 40 && (d.untimed.Load() || d.headed.Load()) })
+		eventually(t, "its packets are read", func() bool { return d.packets.Load() > 40 })
 		if got := (&dater{Config: Config{Source: source}, source: d}).held(picture{}); got != tc.want {
 			t.Errorf("%s %s: %d pictures are counted, and not %d", tc.name, tc.options, got, tc.want)
 		}

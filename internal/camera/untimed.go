@@ -30,12 +30,6 @@ const (
 
 var usualRates = []float64{assumedRate, 5, 6, 7.5, 8, 10, 12, 12.5, 15, 20, 24, 30, 50, 60}
 
-// untimed reports whether a stream's codec and time base are those of a demuxer that counts pictures.
-func untimed(codec string, seconds, ticks int) bool {
-	const bareStreams = 1_200_000
-	return seconds == 1 && (ticks == bareStreams || ticks == assumedRate && codec == "mjpeg")
-}
-
 // usualRate returns the rate at which the last of these pictures came, if it is a usual one.
 func usualRate(pictures []picture) (rate float64, ok bool) {
 	end := pictures[len(pictures)-1].arrived

@@ -129,7 +129,7 @@ func TestAPictureThatStatesNoTimeIsNotDatedByTheClockOfThoseBeforeIt(t *testing.
 
 func TestAWebSourceThatTellsNoTimeIsRefusedAClock(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if io.WriteString(w, "YUV4MPEG2 W16 H16 F25:1\n"); r.URL.Path == "/stream" {
+		if io.WriteString(w, "YUV4MPEG2 W16 H16 F25:1\nFRAME\n"+strings.Repeat("x", 16*16*3/2)); r.URL.Path == "/stream" {
 			w.(http.Flusher).Flush()
 		}
 	}))

@@ -130,24 +130,12 @@ func TestTheLogSaysWhyPicturesAreWithheldAndNamesTheSetting(t *testing.T) {
 	var log strings.Builder
 	d := dater{Config: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, source: new(decoder)}
 	d.source.lose(0, joinedLate)
-	d.source.lose(untold, decodingFailed) // as it then will
+	d.source.lose(0, decodingFailed) // as it then will
 	if d.reviewLoss(picture{damaged: true, arrived: time.Now()}); !strings.Contains(log.String(), string(joinedLate)) || !strings.Contains(log.String(), "intra-refresh") {
 		t.Errorf("it says: %s", &log)
 	}
 	if err := d.source.whySilent(); !errors.Is(err, ffmpeg.ErrSilent) || !strings.Contains(err.Error(), "intra-refresh") {
 		t.Errorf("if the decoder gives no picture at all, it says: %v", err)
-	}
-}
-
-func TestAPipeWithAHeaderIsGivenUpOnlyIfItsKeyframesMendNothing(t *testing.T) {
-	for keyframeAfter, want := range map[time.Duration]error{0: nil, time.Second: nil, connectPatience + time.Second: ErrNewHeader} {
-		d := quietDater(Source{Name: "/dev/stdin"})
-		d.wholeAt = time.Now()
-		d.source = &decoder{source: d.Source, copies: true, doubt: partMissing, keyframeAt: d.wholeAt.Add(keyframeAfter)}
-		d.source.headed.Store(true)
-		if err := d.reviewLoss(picture{damaged: true, arrived: d.wholeAt.Add(2 * connectPatience)}); err != want {
-			t.Errorf("with its last keyframe %v after the last whole picture: %v", keyframeAfter, err)
-		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -123,3 +124,15 @@ func (c *Child) Pause(d time.Duration) bool {
 
 // Quote does so as ffmpeg's lists and filter graphs want it.
 func Quote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
+// LogAll has ffmpeg describe its streams, and mark each line with its level. One complaint is then no more than that.
+const LogAll = "-nostats -loglevel repeat+level+info"
+
+var errorLevel = regexp.MustCompile(`\[(error|fatal|panic)\] `)
+
+// Logged takes a line of such a log, and keeps it among the child's last words if it is an error.
+func (c *Child) Logged(line string) {
+	if level := errorLevel.FindString(line); level != "" {
+		c.LastWords.Write([]byte(strings.Replace(line, level, "", 1)))
+	}
+}

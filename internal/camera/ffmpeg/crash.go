@@ -2,8 +2,12 @@ package ffmpeg
 
 import (
 	"os"
+	"slices"
 	"time"
 )
+
+// ErrCrashed says that a child which held some video has died.
+var ErrCrashed error = Verdict("an ffmpeg was killed or has crashed, with the video that it had read")
 
 // exit is how a child has ended, once done is closed.
 type exit struct {
@@ -15,7 +19,7 @@ type exit struct {
 func (c *Child) Crashed() bool { return c.crashedWithin(3 * time.Second) } // which a busy machine may take to finish it
 
 func (c *Child) crashedWithin(patience time.Duration) bool {
-	const bySignal = -1
+	const bySignal, askedToEnd = -1, 255 // ffmpeg catches some
 	if c.Process == nil || c.Life.Err() != nil {
 		return false
 	}
@@ -29,7 +33,7 @@ func (c *Child) crashedWithin(patience time.Duration) bool {
 	e := c.exit.Load()
 	select {
 	case <-e.done:
-		return e.state != nil && e.state.ExitCode() == bySignal && c.Life.Err() == nil
+		return e.state != nil && slices.Contains([]int{bySignal, askedToEnd}, e.state.ExitCode()) && c.Life.Err() == nil
 	case <-time.After(patience):
 		return false
 	}

@@ -16,6 +16,28 @@ func (s *Stream) Finish() error {
 	if s.finishing.Store(true); s.hangUp != nil {
 		s.hangUp()
 	}
+	if err := s.awaitPace(); err != nil {
+		return err
+	}
+	drain := s.drain.Load()
+	if drain == nil {
+		return nil
+	}
+	(*drain)()
+	patience := FinishPatience
+	if s.config.Trails { // only its silence can show that such a link holds no more
+		patience *= 3
+	}
+	select {
+	case <-s.ended:
+		return nil
+	case <-time.After(patience):
+		return ErrUnread
+	}
+}
+
+// awaitPace returns once units come no faster than they were filmed.
+func (s *Stream) awaitPace() error {
 	// A queue is read faster than it was filmed. The time is counted in steps, so that a pause of ours does not pass for a silence.
 	const steps, step = 20, 10 * time.Millisecond
 	for range FinishPatience / (steps * step) {

@@ -5,9 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"regexp"
-	"time"
-
-	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // flvHeader begins a stream (FLV 10.1 §E.2). No NAL unit has so many zeros in a row.
@@ -24,23 +21,21 @@ type flvFile struct {
 	rest    []byte
 	trailer int // bytes of the last tag that are yet to come. Some writers send them with the next
 	headers int
-	astray  bool // rest may not begin with a tag
-	sought  int  // so many of its bytes then begin no trailer
+	again   func() // if set, is called at each header but the first
+	astray  bool   // rest may not begin with a tag
+	sought  int    // so many of its bytes then begin no trailer
 }
 
 func (s *Stream) readFLV(next pieces) error {
 	f := flvFile{flvVideo: flvVideo{assembler: s.assembler()}}
+	f.again = s.newWriter
 	for {
 		p, err := next()
-		headers := f.headers
 		if p.lost {
 			f.interrupt()
 		}
 		if err = cmp.Or(f.write(p.data), err); err != nil {
 			return err
-		}
-		if f.headers > max(headers, 1) {
-			s.Link.Note(func(h *tap.Heard) { h.NewWriter = time.Now() })
 		}
 	}
 }
@@ -65,6 +60,9 @@ func (f *flvFile) write(data []byte) error {
 		}
 		if f.headers++; len(f.rest) > tagTrailer {
 			f.lose()
+		}
+		if f.headers > 1 && f.again != nil {
+			f.again()
 		}
 		f.rest, f.trailer, f.astray, f.clock, f.released, f.chosen = next, 0, false, unwrapper{}, false, nil
 	}

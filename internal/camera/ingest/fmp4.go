@@ -46,6 +46,9 @@ type fragments struct {
 	first, following uint32
 	protection       protection
 	key              *hls.SampleKey
+	// An endless stream is no playlist's, so its fragments may count from where its writer began.
+	endless bool
+	origin  int64
 }
 
 // sample is one that a fragment has described.
@@ -287,7 +290,10 @@ func (f *fragments) fragment(body []byte, start int64) error {
 		if header.TrackID != f.defaults.TrackID {
 			continue
 		}
-		if relative := n == 0 || header.CheckFlag(mp4.TfhdDefaultBaseIsMoof); !relative || header.CheckFlag(mp4.TfhdBaseDataOffsetPresent) {
+		switch absolute, relative := header.CheckFlag(mp4.TfhdBaseDataOffsetPresent), n == 0 || header.CheckFlag(mp4.TfhdDefaultBaseIsMoof); {
+		case absolute && f.endless:
+			start = f.origin + int64(header.BaseDataOffset)
+		case absolute || !relative:
 			return errors.New("its MP4 does not count from the start of each fragment, as RFC 8216 §3.3 requires")
 		}
 		if decoded := new(mp4.Tfdt); parseIn(track, decoded, "tfdt") {

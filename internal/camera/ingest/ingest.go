@@ -1,4 +1,4 @@
-// Package ingest reads a live source's own video, as access units, by RTSP, RTMP, SRT, RTP, HLS, MJPEG over HTTP, or MPEG-TS over UDP or TCP.
+// Package ingest reads a live source's own video, as access units: by RTSP, RTMP, RTP or HTTP, or in any container by SRT, UDP, TCP or a pipe.
 // It decodes nothing. journal/reading-cameras-with-libraries.md says which library does what, and why.
 package ingest
 
@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
@@ -56,10 +57,14 @@ type Unit struct {
 	Polled, Listed time.Duration
 	// Anew says that the source's timestamps begin again here, and do not tell how much time has passed since the last unit.
 	Anew bool
-	// Untimed says that its source has no timestamps. PTS and DTS are then only its arrival, counted from the first unit's.
+	// Untimed says that its source has no timestamps. PTS and DTS are then only its arrival, counted from the first unit's, unless they are Counted.
 	Untimed bool
 	// Transcoded says that it is not the source's own, but was made of one for a recording, and Garbled that the source's lacked a part. No reader sets them.
 	Transcoded, Garbled bool
+	// Format is set if its own video cannot be recorded as it comes, as in any container that only Config.AnyFormat admits. Each writer has its own.
+	Format *container.Format
+	// Came is when its last byte did, if that is known to be before it Arrived.
+	Came time.Time
 	// Ended is closed once its connection has.
 	Ended <-chan struct{}
 	// Captured is when the source's reports say that it was taken. It is zero unless that clock is Synchronised.
@@ -81,6 +86,11 @@ type Config struct {
 	Port *Port
 	// Binding is where udp:// and rtp:// listen.
 	Binding tap.Binding
+	// AnyFormat has a link read in whatever format it brings, by ffmpeg if need be. Otherwise that is an OtherFormat.
+	AnyFormat bool
+	// Link, if set, is that by which a pipe's bytes have come. Lossy says that it may leave some out, and Trails that it holds a picture's last until the next.
+	Link          *tap.Tap
+	Lossy, Trails bool
 	// Synchronised says that the source's wall clock agrees with ours.
 	Synchronised bool
 	// Observe, if set, is shown each unit as it comes, before it waits for the reader. It must not wait itself.
@@ -102,6 +112,9 @@ const (
 	queued = 16
 	// mostUnadmitted is how much a caller may say before it has given its key.
 	mostUnadmitted = 64 << 10
+
+	// lingers is how long ffmpeg has to give what it holds, once its stream is closed.
+	lingers = 5 * time.Second
 
 	wrongKey = "its path or stream key is not the source's"
 )
@@ -135,6 +148,15 @@ type Stream struct {
 	lastAt   atomic.Pointer[time.Time] // when a unit came
 	draining atomic.Bool               // its sender has gone, and SRT still holds some of its video
 
+	format             *container.Format // of the units to come
+	anyCodec           bool              // its link brings no RTP, and its MPEG-TS may have a codec that only ffmpeg knows
+	remuxing           bool              // so its link is read by another goroutine
+	formatted, remuxed atomic.Bool
+	emitted            atomic.Int64
+	// afterlife outlasts life, for an ffmpeg that still holds some pictures.
+	afterlife context.Context
+	drain     atomic.Pointer[func()] // ends the link after what has reached this machine
+
 	omissions omissions
 	lastDTS   atomic.Int64
 	finishing atomic.Bool
@@ -150,8 +172,11 @@ func Open(ctx context.Context, c Config) (*Stream, error) {
 }
 
 func open(ctx context.Context, c Config, connect func(*Stream) (func() error, error)) (*Stream, error) {
-	s := &Stream{Link: tap.New(c.URL, c.Access), config: c, called: time.Now(), units: make(chan Unit, queued), ended: make(chan struct{})}
+	s := &Stream{Link: cmp.Or(c.Link, tap.New(c.URL, c.Access)), config: c, called: time.Now(), units: make(chan Unit, queued), ended: make(chan struct{})}
 	s.life, s.end = context.WithCancelCause(ctx)
+	afterlife, end := context.WithCancel(context.WithoutCancel(ctx))
+	s.afterlife = afterlife
+	s.OnClose(func() { time.AfterFunc(lingers, end) })
 	read, err := connect(s)
 	if err != nil {
 		s.loseIfUnsupported(err)
@@ -159,6 +184,7 @@ func open(ctx context.Context, c Config, connect func(*Stream) (func() error, er
 		return nil, err
 	}
 	go func() {
+		defer end()
 		defer close(s.ended)
 		defer func() {
 			s.sumUpOmissions()
@@ -216,7 +242,12 @@ func (s *Stream) silent() bool {
 }
 
 func (s *Stream) emit(u Unit) {
-	u.Arrived, u.Unread, u.Telemetry = cmp.Or(s.arrived, time.Now()), s.unread, s.config.Telemetry
+	u.Arrived, u.Telemetry, u.Format = time.Now(), s.config.Telemetry, s.format
+	if !s.remuxing {
+		u.Arrived, u.Unread = cmp.Or(s.arrived, u.Arrived), s.unread
+	}
+	u.Unmarked = u.Unmarked || s.config.Trails
+	s.emitted.Add(1)
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
 	if s.lastAt.Swap(new(u.Arrived)) == nil && !s.config.Listen && s.udp == nil && s.config.URL.Host != "" {
@@ -234,9 +265,13 @@ func (s *Stream) emit(u Unit) {
 	if s.config.Observe != nil {
 		s.config.Observe(u)
 	}
+	life := s.life
+	if u.Format != nil { // it is recorded only if it is read
+		life = s.afterlife
+	}
 	select {
 	case s.units <- u:
-	case <-s.life.Done():
+	case <-life.Done():
 	}
 }
 

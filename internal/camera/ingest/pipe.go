@@ -5,10 +5,14 @@ import (
 	"io"
 )
 
-// OpenPipe reads MPEG-TS or FLV from a pipe, which it closes with the stream.
+// OpenPipe reads a pipe, which it closes with the stream. If that has a method Drain, Finish calls it to end the pipe after what has reached this machine.
 func OpenPipe(ctx context.Context, c Config, pipe io.ReadCloser) (*Stream, error) {
 	return open(ctx, c, func(s *Stream) (func() error, error) {
 		s.closesWithIt(pipe)
+		if d, drains := pipe.(interface{ Drain() }); drains {
+			s.drain.Store(new(d.Drain))
+		}
+		s.anyCodec = c.AnyFormat
 		return func() error { return s.readPlain(piecesOf(pipe), false) }, nil
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/pion/rtp"
 
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
@@ -35,6 +36,7 @@ type piece struct {
 	lost    bool          // something before it
 	arrived time.Time     // at a UDP port
 	unread  time.Duration // it had been by then
+	came    time.Time     // if it is being read again
 }
 
 // pieces returns a link's next, which lasts until it is called again.
@@ -76,41 +78,53 @@ func (s *Stream) openTCP() (read func() error, err error) {
 
 func (s *Stream) readWriter(link *rereader, w *oneWriter, datagrams bool) error {
 	const mostPieces = 256
+	if s.anyCodec || s.format != nil {
+		return s.readOther(link, w, datagrams)
+	}
 	var read []piece
 	var start []byte
-	container := func() pieces {
+	followed := func() pieces {
 		if w.link = link.unread(read...); s.udp != nil { // a port tells its senders apart by itself
 			return w.link
 		}
 		return w.next
 	}
+	other := func() error {
+		if next := link.unread(read...); !s.config.AnyFormat {
+			return OtherFormat{&pieceReader{next: next}}
+		}
+		return s.readOther(link, w, datagrams)
+	}
 	for (len(start) < sniffedBytes || IsFLV(start) && len(start) < 4*sniffedBytes) && len(read) < mostPieces {
 		p, err := link.next()
 		if err != nil && w.follows && len(start) > 0 {
-			return OtherFormat{bytes.NewReader(start)}
+			return other()
 		} else if err != nil {
 			return err
 		}
-		read, start = append(read, piece{data: bytes.Clone(p.data), lost: p.lost}), append(start, p.data...)
+		read, start = append(read, piece{data: bytes.Clone(p.data), lost: p.lost, came: cmp.Or(p.came, time.Now())}), append(start, p.data...)
 		kind, run := endsInRTP(read)
 		switch {
 		case datagrams && run >= 3:
 			return s.readRTP(link.unread(read...), kind)
 		case s.udp == nil && IsFLV(start): // by UDP, nothing would show a loss
-			if codec, _ := CodecAt(start); codec == H264 || codec == H265 {
-				return s.readFLV(container())
+			if codec, undecided := CodecAt(start); codec == H264 || codec == H265 {
+				return s.readFLV(followed())
+			} else if !undecided {
+				return other()
 			}
-		case w.follows && len(start) > 0 && start[0] != syncByte: // this is its first byte, and it may be short
-			return OtherFormat{&pieceReader{next: link.unread(read...)}}
+		case w.follows && len(start) > 0 && start[0] != syncByte, // this is its first byte, and it may be short
+			s.config.AnyFormat && run == 0 && container.BeginsStream(start) && start[0] != syncByte:
+			return other()
 		case (!datagrams || run == 0) && isMPEGTS(start):
 			s.expect(nil, start)
 			w.follower.JoinMPEGTS()
-			return s.readMPEGTS(container())
+			return s.readMPEGTS(followed())
 		case datagrams && run > 0 && len(read) < 8: // it may yet prove to be RTP, however large its packets
 			start = start[:len(start)-len(p.data)]
 		}
 	}
-	return OtherFormat{&pieceReader{next: link.unread(read...)}}
+	return other()
 }
 
 // endsInRTP returns how many of the last datagrams are RTP from one source, and their payload type.

@@ -16,6 +16,7 @@ type Port struct {
 	life  context.Context
 	calls chan srt.Conn           // that has been let in
 	left  atomic.Pointer[udpPort] // by a stream whose sender was succeeded
+	bare  atomic.Pointer[track]   // the last bare stream
 
 	mu      sync.Mutex
 	events  *srtEvents      // nil until it is open

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/dash"
 	"github.com/steadycast/steadycast/internal/camera/hls"
 	"github.com/steadycast/steadycast/internal/camera/tap"
@@ -21,15 +22,6 @@ type OtherSource struct {
 
 func (OtherSource) Error() string {
 	return "it is nothing that the agent reads by itself"
-}
-
-// WebBody is the reader of an OtherFormat that is a server's answer.
-type WebBody struct {
-	io.Reader
-	// Asked is when it was asked for.
-	Asked time.Time
-	// Drain ends it after what has reached this machine.
-	Drain func()
 }
 
 // orOther takes why a URL has brought no unit. Unless any reader would fail so, it returns an OtherSource.
@@ -74,26 +66,18 @@ func (s *Stream) readWeb() error {
 		return err
 	case isMJPEG(answer, body):
 		return s.readMJPEG(body)
-	case answer.ContentLength >= 0:
+	case answer.ContentLength >= 0 && !needsNoSeek(start):
 		return OtherSource{}
-	case hasOwnCodec(body):
-		return s.readPlain(piecesOf(body), false)
 	}
-	return OtherFormat{WebBody{body, s.called, client.Drain}}
+	s.anyCodec = s.config.AnyFormat
+	s.drain.Store(new(client.Drain))
+	return s.readPlain(piecesOf(body), false)
 }
 
-// hasOwnCodec reports whether an answer is H.264 or H.265, in MPEG-TS or FLV. It waits for as many bytes as it takes to tell.
-func hasOwnCodec(body *bufio.Reader) bool {
-	for {
-		start, _ := body.Peek(body.Buffered())
-		codec, undecided := CodecAt(start)
-		if !undecided {
-			return codec == H264 || codec == H265
-		}
-		if _, err := body.Peek(len(start) + 1); err != nil { // or it has filled the buffer
-			return false
-		}
-	}
+// needsNoSeek reports whether a file that begins so can be read straight through.
+func needsNoSeek(start []byte) bool {
+	demuxed := container.NewDemuxer(start) != nil && !bytes.HasPrefix(start, []byte("RIFF"))
+	return demuxed || IsFLV(start) || bareCodec(start) != "" || start[0] == syncByte && container.BeginsStream(start)
 }
 
 // isOtherList reports whether some bytes begin DASH's manifest, or a list of ffmpeg's own.

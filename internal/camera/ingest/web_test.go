@@ -322,7 +322,8 @@ func TestWhatIsNotReadHereIsLeftToAnotherReader(t *testing.T) {
 	folder := packaged(t, "-c:v mjpeg")
 	os.WriteFile(filepath.Join(folder, "manifest"), []byte(`<?xml version="1.0"?><smil/>`), 0o600)
 	os.WriteFile(filepath.Join(folder, "snapshot"), []byte(mjpeg.Start+"a single picture\xff\xd9"), 0o600)
-	for _, path := range []string{"/v.m3u8", "/list", "/manifest", "/snapshot", "/v0.ts"} {
+	os.WriteFile(filepath.Join(folder, "file"), []byte("\x00\x00\x00\x10ftypisom, whose index may come last"), 0o600)
+	for _, path := range []string{"/v.m3u8", "/list", "/manifest", "/snapshot", "/file"} {
 		_, err := openWeb(t, listOf(folder, `#EXT-X-KEY:METHOD=AES-256,URI="key" v0.ts`), at(path)).Read()
 		if _, is := errors.AsType[OtherSource](err); !is {
 			t.Errorf("%s ends with %v", path, err)

@@ -168,3 +168,12 @@ func Unsafe(err error) bool {
 	_, untrusted := errors.AsType[Untrusted](err)
 	return untrusted || errors.Is(err, ErrDowngrade)
 }
+
+// Drain has a connection's reader find its end as soon as nothing waits in it.
+func Drain(conn net.Conn) {
+	if half, ok := conn.(interface{ CloseRead() error }); ok {
+		half.CloseRead()
+	} else {
+		conn.Close()
+	}
+}

@@ -115,7 +115,8 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 	if w.Note(func(h *Heard) { h.Failed = err }); err != nil {
 		return
 	}
-	spare := context.AfterFunc(call, func() { source.Close() })
+	defer source.Close()
+	context.AfterFunc(call, func() { source.Close() })
 
 	timed := &firstTurn{Conn: source, took: func(answering time.Duration) { w.answered(life, server, connecting, answering) }}
 	if r.tunnel {
@@ -125,7 +126,7 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 				defer hangUp()
 				io.Copy(far, near)
 			}()
-			w.answer(near, far, source, spare)
+			io.Copy(near, far)
 		}
 		return
 	}
@@ -141,7 +142,7 @@ func (w *web) serve(life, turn context.Context, ffmpeg net.Conn) {
 			}
 		}
 	}()
-	w.answer(ffmpeg, timed, source, spare)
+	io.Copy(ffmpeg, timed)
 }
 
 func basic(user *url.Userinfo) string {

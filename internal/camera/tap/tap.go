@@ -66,13 +66,10 @@ type Tap struct {
 
 	// Replay says that RIST's ffmpeg has died. The next to call is first sent what that one may have held.
 	Replay func()
-	// Records has what ffmpeg has read of FLV.
-	Records Records
 
 	outer   url.URL // the source's scheme and host
 	access  Access
 	carry   func(context.Context)
-	body    *Body       // if one is to be kept
 	doubted atomic.Bool // the round trip
 	mu      sync.Mutex
 	heard   Heard
