@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -258,6 +259,7 @@ func sending(t *testing.T, url string, l *Ledger, adjust func(*http.Client)) {
 }
 
 func TestCamerasWhoseEventsHangHoldUpNoOther(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector can crash if two threads run a bubble's timers at once (go.dev/issue/78156)
 	synctest.Test(t, func(t *testing.T) {
 		l := NewLedger(1)
 		for i := range 100 {
