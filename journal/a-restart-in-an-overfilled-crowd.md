@@ -37,3 +37,5 @@ A viewer outside any group, as far away as such a crowd, checks its layer in ste
 
 **Wrong guesses.** We had thought that it needed a new kind of ramp, which only one group takes. And to have members that are still arriving pad as the heaviest changed no run.
 Restarting a layer lower, or filling less than 85%, were not tried: the first costs every failover, and the second is a guess at how many are outside the group.
+
+At first viewers who had shown their links to be their own kept step too. That changed the luck of `crowd-outlives-its-bottleneck`, where they leave a group one by one. They no longer do, and that scenario breaks on the same three of 120 seeds as before.

@@ -49,9 +49,10 @@ func (m *Member) KeepStep(crowds []Crowd) {
 
 // inStep brings the check of a viewer's layer forward, to when that crowd's members pass their edges.
 // The crowd then reads the room that is left beside this viewer's edge, and not beside its video alone.
+// One that has shown its link to be its own is no neighbour.
 func (m *Member) inStep(now units.Instant, r ramp.Ramp, from units.Bitrate) ramp.Ramp {
 	edge := m.edge(m.layer)
-	if m.stepEdge == 0 || edge <= m.stepEdge {
+	if m.stepEdge == 0 || edge <= m.stepEdge || m.sharing.limit != 0 {
 		return r
 	}
 	if sooner := r.Times(float64(edge) / float64(m.stepEdge)); now <= sooner.Reaches(from) {
