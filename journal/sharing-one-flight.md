@@ -35,8 +35,8 @@ That costs each clip one `PUT`, and is why `--share` is off by default: existing
 
 `TestNoConfirmedLinkOrRevocationIsLostAndNobodySeesMoreWhileRelaysAndTheStoreFail` runs three relays and an S3 server as processes. It kills, pauses and cuts them in a seeded order while links are made, used and revoked, and then restarts all.
 
-A run has 65 to 90 links and about 3,000 requests by their holders. In eight runs of two seeds, six of them under the race detector, nothing confirmed was lost, and no request was let in that should not have been.
-The last frame of a revoked link was captured at most 3.3 s after the confirmation, and as a rule under 1 s.
+A run has 65 to 100 links and 2,000 to 3,500 requests by their holders. In fourteen runs of eight seeds, twelve of them under the race detector, nothing confirmed was lost, and no request was let in that should not have been.
+The last frame of a revoked link was captured at most 3.5 s after the confirmation, and as a rule under 1 s.
 
 | A fault put in on purpose | What the test said |
 |---|---|

@@ -28,8 +28,13 @@ Signatures and claims are checked by golang-jwt and go-jose, as for other tokens
 
 ## What it costs
 
-A page with a pasted token loads no new file. A page that is signed in loads `session.js` before its picture, from the cache after the first sign-in, and the rest after its first frame.
+A page with a pasted token loads no new file, and its scripts grew by 1.6 kB as sent. A page that is signed in loads `session.js` (2.3 kB) before its picture, from the cache after the first sign-in, and the rest after its first frame.
 With tokens of 12 s, three relays and two of them killed, a picture was never refused (`TestASignInAndItsRenewalsOutliveRelaysAndNeverStopThePicture`).
+With tokens of 6 s, 12 renewals in 35 s left one session with all 1,050 of its frames, and no gap over 72 ms. That is one run, on loopback.
+
+## A wrong guess
+
+Hiding the notice was taken to be enough once a late renewal had come. But its form, though hidden, kept the rest of the page hidden too, so a provider that was out of reach for a token's life left a blank page. The test now has that case.
 
 ## Not solved
 

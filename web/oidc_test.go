@@ -171,9 +171,10 @@ func (b tab) look(name string) {
 
 const storedToken = `JSON.parse(localStorage['steadycast-signin']).token`
 
-// holdRenewals keeps each of the provider's answers from the page while `holding` is set.
+// holdRenewals keeps each of the provider's answers from the page while `holding` is set, and lets no request reach it while `offline` is.
 const holdRenewals = seeRecording + `;
 	globalThis.fetch = ((real) => async (url, how) => {
+		if (String(url).endsWith('/token') && globalThis.offline) throw new TypeError('Failed to fetch');
 		const response = await real(url, how);
 		if (String(url).endsWith('/token') && globalThis.holding) await new Promise((resolve) => { globalThis.release = resolve; });
 		return response;
@@ -209,6 +210,12 @@ func TestASignInAndItsRenewalsOutliveRelaysAndNeverStopThePicture(t *testing.T) 
 		t.Errorf("the picture was refused at %d looks", denials)
 	}
 
+	// A provider that is out of reach for longer than a token lasts costs the picture only for that time.
+	b.run(`globalThis.offline = true; setInterval(() => { globalThis.warned ||= !ending.hidden && ending.textContent.includes('does not answer'); }, 10)`)
+	b.await(`notice.textContent.includes('Your sign-in has ended') && globalThis.warned`)
+	b.run(`offline = false`)
+	b.await(`notice.hidden && wall.checkVisibility() && movingHeight()`)
+
 	// The provider ends a sign-in if two tabs use one refresh token.
 	b.run(`globalThis.other = open(location.href); undefined`)
 	b.run(`globalThis.tokens = new Set(); setInterval(() => tokens.add(other.document.querySelector('steadycast-player')?.token), 50); undefined`)
@@ -223,6 +230,8 @@ func TestASignInOpensEachPageByItsGroupsUntilItIsRevokedOrSignedOut(t *testing.T
 	b.signInAs("bo+visitors", func() {})
 	b.reach(`notice.textContent.includes('bo@example.com is in no group')`)
 	b.look("no-group")
+	b.signInAs("cy+inspectors", func() {})
+	b.reach(`notice.textContent.includes('None of your groups may open this page')`)
 	b.signInAs("ada+inspectors+operators", func() {})
 	b.await(`$('#relays table') && $('#account')?.textContent === 'ada@example.com'`)
 	b.look("cluster")

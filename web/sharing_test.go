@@ -45,6 +45,10 @@ func TestAnInspectorSharesAFlightWhoseGuestIsWarnedAndCanBeRevokedAndTheHistoryH
 	guest.await(`notice.textContent.includes('The link has been revoked') && !movingHeight() && $('#ending').hidden`)
 	guest.look("guest-revoked")
 
+	link = host.share("Early", `$('#share-from').valueAsNumber += 4000`)
+	guest.leave(fmt.Sprintf(`location = %q`, link+"&max-layer=0"))
+	guest.reach(`movingHeight() && wall.checkVisibility()`)
+
 	// A clip that is marked in a recording is what the dialog offers.
 	marks := url.Values{"camera": {"mast"}, "from": {w.flight.at(60).UTC().Format(time.RFC3339)}, "to": {w.flight.at(240).UTC().Format(time.RFC3339)}}
 	must(t, host.Do(chromedp.Navigate(w.url+"/recordings#"+marks.Encode())))

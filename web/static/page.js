@@ -232,6 +232,7 @@ export async function poll(interval, refresh) {
       const [said, plain] = [error.message, plainly(error.message)].map((text) => text.replace(/^./, (first) => first.toUpperCase()));
       notice.textContent = error.status === 401 && !token ? SIGN_IN : plain;
       if (signedIn && error.status === 401) notice.textContent = /revoked/.test(said) ? 'Your sign-in has been revoked.' : `Your sign-in has ended. ${said.split(';')[0]}.`;
+      else if (signedIn && error.status === 403 && plain !== said) notice.textContent = 'None of your groups may open this page.';
       else if (token && plain !== said) notice.append(el('details', {}, el('summary', {}, 'For whoever makes the tokens'), said));
       if (error.status === 401 || error.status === 403) {
         if (document.fullscreenElement) document.exitFullscreen(); // all else is inert meanwhile
@@ -241,6 +242,7 @@ export async function poll(interval, refresh) {
         if (error.status === 401) notice.dispatchEvent(new Event('refused'));
         loadExtras();
         await new Promise((resolve) => renewals.addEventListener('change', resolve, { once: true }));
+        Object.assign(notice, { hidden: true, textContent: '' }); // its form hides the rest of the page
         continue;
       }
     }

@@ -6,10 +6,17 @@ import { announce } from '../signin/banner.js';
 import { recordingsOf, termsOf, when } from './words.js';
 
 const WARN_WITHIN = 5 * 60_000;
+const LEEWAY = 1000; // for the relays' clocks
 
 const onLivePage = Boolean(document.getElementById('wall'));
 let refused = false;
 document.getElementById('notice')?.addEventListener('refused', () => { refused = true; });
+
+/** Reports whether the list of cameras or the picture has been refused. Neither then asks again. */
+function wasTurnedAway() {
+  const player = /** @type {(Element & {state: {denied?: boolean}}) | null} */ (document.querySelector('steadycast-player'));
+  return Boolean(document.querySelector('#notice form') || player?.state.denied);
+}
 
 /**
  * @param {import('./words.js').Link} link
@@ -30,11 +37,12 @@ function tell(link, now) {
 }
 
 (function learnLink() {
-  api('/api/me').then(({ link, now, watch }) => {
+  api('/api/me').then(({ link, now }) => {
     const ahead = Date.parse(now) - Date.now();
-    const awaitsLive = onLivePage && !watch && Date.parse(now) < Date.parse(link.from);
+    const begun = Date.parse(link.from) + LEEWAY;
+    const openedEarly = onLivePage && performance.timeOrigin + ahead < begun;
     const update = () => {
-      if (awaitsLive && Date.now() + ahead > Date.parse(link.from) + 1000) location.reload();
+      if (openedEarly && Date.now() + ahead > begun && wasTurnedAway()) location.reload();
       tell(link, refused ? Infinity : Date.now() + ahead);
     };
     update();
