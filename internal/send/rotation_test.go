@@ -23,7 +23,7 @@ func TestRotationIsStatedFromTheFirstTurnAndARepeatIsTheSameBytes(t *testing.T) 
 	link, stream, track := NewLink(&terms, &camera, &sent), Stream{Most: 16}, &camera.Tracks[media.Base]
 	for _, rotation := range []media.Rotation{0, 1, 3, 0} {
 		track.Append(1, media.Packet{Captured: 1, Rotation: rotation, Payload: []byte{1}})
-		link.SendVideo(1, &stream, media.Base, track.Head()-1, track.At(track.Head()-1))
+		link.SendVideo(1, &stream, media.Base, track.Head()-1, 1)
 	}
 	for n, want := range [][]byte{nil, {1}, {3}, {0}} {
 		var p rtp.Packet

@@ -56,6 +56,14 @@ func (s *Stream) Add(p Packet) {
 	s.Log.Push(p)
 }
 
+// addFrame enters the first of so many packets that are sent together, and the others after it.
+func (s *Stream) addFrame(p Packet, count int) {
+	for range count {
+		s.Add(p)
+		p.Index, p.transportSeq = p.Index+1, p.transportSeq+1
+	}
+}
+
 // Find returns the number that a sequence number stands for, and its packet, or nil.
 func (s *Stream) Find(seq uint16) (int64, *Packet) {
 	n := wire.Unwrap(s.Log.Head(), seq)

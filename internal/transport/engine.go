@@ -116,7 +116,7 @@ func (e *engine) send(id session.ID, head, body []byte) {
 	if len(head) < minDatagram || link.IsRTCP(head) && len(body) > 0 {
 		head, body = slices.Concat(head, body), nil // the head must say what kind it is
 	}
-	if len(head) < minDatagram || len(head)+len(body) > link.MaxDatagram-seal.MaxTrailer-tunnelHeader {
+	if len(head) < minDatagram || tooLarge(head, body) {
 		e.count.Drop(Unsendable, 1)
 		return
 	}
@@ -129,16 +129,28 @@ func (e *engine) send(id session.ID, head, body []byte) {
 	switch {
 	case p.several != nil:
 		p.several.send(head, body)
-	case p.tunnelled:
-		e.sendInTunnel(p, head, body)
-	case p.wantsChannel && isControl:
+	case p.tunnelled && p.audio.payloadType == 0, !p.tunnelled && p.wantsChannel && isControl:
 		e.sendOnChannel(p, head, body)
-	case p.fragments != nil:
+	case !p.tunnelled && p.fragments != nil:
 		p.fragments.Send(e.now, head, body)
 	default:
-		p.largestSent = max(p.largestSent, len(head)+len(body))
-		e.outbox.Add(e.now, &p.Stream, head, body)
+		to := e.outbox.To(e.now, &p.Stream)
+		e.post(p, &to, head, body)
 	}
+}
+
+func tooLarge(head, body []byte) bool {
+	return len(head)+len(body) > link.MaxDatagram-seal.MaxTrailer-tunnelHeader
+}
+
+// post gives the outbox a datagram, in the session's audio tunnel if it has one.
+func (e *engine) post(p *peer, to *outbox.Writer, head, body []byte) {
+	if p.tunnelled {
+		e.sendInTunnel(p, to, head, body)
+		return
+	}
+	p.largestSent = max(p.largestSent, len(head)+len(body))
+	to.Add(head, body)
 }
 
 // settleBefore keeps a Release from overtaking any video. It reports whether the datagram is a control message.

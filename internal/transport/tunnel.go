@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/transport/jsep"
 	"github.com/steadycast/steadycast/internal/transport/link"
+	"github.com/steadycast/steadycast/internal/transport/outbox"
 )
 
 // tunnelHeader is what an audioTunnel adds to a datagram.
@@ -35,14 +36,10 @@ func (t *audioTunnel) wrap(b []byte, payloadType uint8, head []byte) []byte {
 	return append(b, head...)
 }
 
-// sendInTunnel sends a datagram through a session's tunnel.
-func (e *engine) sendInTunnel(p *peer, head, body []byte) {
-	if p.audio.payloadType == 0 {
-		e.sendOnChannel(p, head, body)
-		return
-	}
+// sendInTunnel sends a datagram through a session's audio tunnel.
+func (e *engine) sendInTunnel(p *peer, to *outbox.Writer, head, body []byte) {
 	e.wrapped = p.audio.wrap(e.wrapped[:0], p.audio.payloadType, head)
-	e.outbox.Add(e.now, &p.Stream, e.wrapped, body)
+	to.Add(e.wrapped, body)
 	if link.IsRTCP(head) {
 		e.piggyback(p, ackWithControl)
 	} else if head[1]&marker != 0 && !p.calm {

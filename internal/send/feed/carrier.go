@@ -94,6 +94,15 @@ func (datagrams) erases(link parity.Path) (parity.Path, bool) { return link, tru
 func (datagrams) fragile(units.Instant) bool                  { return false }
 func (datagrams) lingers() bool                               { return false }
 
+// CarryFrame implements send.FrameCarrier.
+func (d datagrams) CarryFrame(f wire.Frame) {
+	if out, ok := d.link.Out.(wire.FrameSender); ok {
+		out.SendFrame(d.link.Session, f)
+	} else {
+		f.SendEach(d.link.Out, d.link.Session)
+	}
+}
+
 func (d datagrams) nacked(arrived units.Instant, seq uint16) {
 	d.track.repairs.nacked(arrived.Add(-d.link.Ledger.Reordering()), seq, d.link.Gauge.RTT, d.link.Gauge.Queue)
 }

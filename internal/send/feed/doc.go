@@ -13,8 +13,8 @@
 //	  lag.go         the relay's own lateness, for which the link is not blamed
 //	  padding.go     the ceiling on probes
 //
-//	track: which packet goes next, and when is a frame given up?
-//	  track.go       the type; send.go is its loop, and packets.go writes each kind of packet
+//	track: what goes next, and when is a frame given up?
+//	  track.go       the type; send.go is its loop; frame.go sends video, and packets.go all else
 //	  stream.go      reading the camera's layers so that they decode; straggle.go, timeline.go
 //	  deadline.go    what is too old to send; outlook.go, what is about to be; grace.go, for a delayed picture
 //	  pacing.go      the rate, from bottleneck.go, collapse.go, overflow.go, pause.go and lowlimit.go

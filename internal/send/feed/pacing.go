@@ -61,11 +61,11 @@ func (pc *pacing) blockedUntil(now units.Instant) units.Instant {
 	return now.Add(pc.link.ahead(now) - g.Usual() - pc.link.carrier.growth())
 }
 
-// pace returns how fast to send, on a link that takes packets at rate.
-func (pc *pacing) pace(now units.Instant, rate units.Bitrate) units.Bitrate {
+// pace returns how fast to send, on a link that takes packets at rate. So much is leaving that the Ledger has yet to enter.
+func (pc *pacing) pace(now units.Instant, rate units.Bitrate, leaving units.Bytes) units.Bitrate {
 	stalling := pc.link.lag.recent(now)
 	switch l := pc.stream.layer; {
-	case !stalling && pc.overdrawn(now, rate):
+	case !stalling && pc.overdrawn(now, rate, leaving):
 		return pc.plan.view.Ladder[l].Rate.Times(slowed)
 	case l == media.NoLayer || pc.link.Pacer.Train().ID != 0: // a train would take our queue for the link's limit
 		return rate
@@ -88,12 +88,27 @@ func (pc *pacing) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 		return rate
 	}
 	rate = max(rate, pc.openingPace(p))
-	left := pc.link.spare(p.Captured, now.Add(pc.link.Gauge.Queue)) - 2*pc.link.Gauge.Margin()
-	needed := onWire(pc.stream.restOfFrame(&pc.plan.view.Ladder[pc.stream.layer])).Over(max(left, time.Millisecond))
+	needed := pc.needed(now, p, pc.stream.restOfFrame(&pc.plan.view.Ladder[pc.stream.layer]))
 	if pc.plan.linkIsLimit() && !(p.Keyframe && pc.limitIsRefuted()) { // which may have been read low
 		return min(max(rate, needed), rate.Times(1.2))
 	}
 	return min(max(rate, needed), mostHurry*rate)
+}
+
+// needed returns the rate at which so much of p's frame is just on time.
+func (pc *pacing) needed(now units.Instant, p *media.Packet, rest units.Bytes) units.Bitrate {
+	left := pc.link.spare(p.Captured, now.Add(pc.link.Gauge.Queue)) - 2*pc.link.Gauge.Margin()
+	return onWire(rest).Over(max(left, time.Millisecond))
+}
+
+// holdsFor reports whether the pending packet's rates are those of the rest of its frame too, which is no keyframe.
+// The frame's payloads are no larger than largest, and it will add no more than leaving to what is in flight.
+// So it must be too small to raise linkRate, to be hurried, or to overdraw the link.
+func (pc *pacing) holdsFor(now units.Instant, largest, leaving units.Bytes) bool {
+	rung := &pc.plan.view.Ladder[pc.stream.layer]
+	most, rate := pc.stream.mostOfFrame(rung, largest), pc.linkRate()
+	raises := !pc.plan.decision.Tight && most > rung.Keyframe
+	return !raises && pc.needed(now, pc.stream.pending(), most) <= rate && !pc.unusual(leaving, 0)
 }
 
 // linkRate returns the rate at which the link is taken to serve the feed.
@@ -119,22 +134,13 @@ func (pc *pacing) linkRate() units.Bitrate {
 // feed then slows down: if the link has collapsed, every byte sent before the
 // news comes must drain through it before the picture can return. But it may be
 // only the reports that are late, so no frame is made late for it.
-func (pc *pacing) overdrawn(now units.Instant, rate units.Bitrate) bool {
+func (pc *pacing) overdrawn(now units.Instant, rate units.Bitrate, leaving units.Bytes) bool {
 	g, s := &pc.link.Gauge, pc.stream
-	if s.layer <= media.Base || g.Reported == 0 {
+	if s.layer <= media.Base {
 		return false
 	}
 	rung := &pc.plan.view.Ladder[s.layer]
-	if s.outsize(rung) { // the scene has begun to move, and the rung does not know yet
-		return false
-	}
-	sending := rung.Rate + pc.protection.rate
-	usual := sending.In(g.Lag + g.Usual() + g.Margin() + pc.link.filling())
-	if s.keyframeSent > pc.link.Ledger.Acked() {
-		usual += rung.Keyframe
-	}
-	usual = max(usual, s.sizeOfFrame(rung))
-	if inFlight, _ := pc.link.Ledger.InFlight(); rung.Rate == 0 || inFlight <= usual+sending.In(rung.Interval) {
+	if !pc.unusual(leaving, s.sizeOfFrame(rung)) || s.outsize(rung) { // the scene has begun to move, and the rung does not know yet
 		return false
 	}
 	captured := now.Add(-s.age)
@@ -146,6 +152,22 @@ func (pc *pacing) overdrawn(now units.Instant, rate units.Bitrate) bool {
 	return pc.link.spare(captured, resumes.Add(g.Usual()+rate.TimeFor(onWire(rung.Keyframe)))) > 2*g.Margin()
 }
 
+// unusual reports whether a layer above the base has more in flight, with what is leaving, than a healthy link and a frame of that size explain.
+func (pc *pacing) unusual(leaving, frame units.Bytes) bool {
+	g, s := &pc.link.Gauge, pc.stream
+	rung := &pc.plan.view.Ladder[s.layer]
+	if s.layer == media.Base || g.Reported == 0 || rung.Rate == 0 {
+		return false
+	}
+	sending := rung.Rate + pc.protection.rate
+	usual := sending.In(g.Lag + g.Usual() + g.Margin() + pc.link.filling())
+	if s.keyframeSent > pc.link.Ledger.Acked() {
+		usual += rung.Keyframe
+	}
+	inFlight, _ := pc.link.Ledger.InFlight()
+	return inFlight+leaving > max(usual, frame)+sending.In(rung.Interval)
+}
+
 // openingPace returns the least pace of a first keyframe. Unless the viewer has seen room for it, it goes as gently as on the thinnest link.
 func (pc *pacing) openingPace(p *media.Packet) units.Bitrate {
 	if pc.roomy && p.Keyframe && pc.link.Ledger.Acked() == 0 {
@@ -154,13 +176,21 @@ func (pc *pacing) openingPace(p *media.Packet) units.Bitrate {
 	return 0
 }
 
+// rates is how fast packets are sent, and how fast the link is taken to serve them.
+type rates struct{ pace, link units.Bitrate }
+
+// rates returns those of the packet in hand. If the Ledger has yet to enter it, leaving is its size.
+func (pc *pacing) rates(now units.Instant, leaving units.Bytes) rates {
+	link := pc.linkRate()
+	return rates{pc.underOverflow(now, pc.pace(now, link, leaving)), link}
+}
+
 // charge has the next packet wait for one of that size.
-func (pc *pacing) charge(now units.Instant, size units.Bytes) {
-	rate := pc.linkRate()
-	pc.link.Pacer.Sent(now, size, pc.underOverflow(now, pc.pace(now, rate)))
+func (pc *pacing) charge(now units.Instant, size units.Bytes, at rates) {
+	pc.link.Pacer.Sent(now, size, at.pace)
 	// A guarded train follows scouts that met no queue at its rate. Charged at the old
 	// limit, it would seem to make frames late, and no link that had grown could show it.
 	if pc.plan.decision.Tight && pc.link.Pacer.Train().Guard == 0 {
-		pc.drained = min(max(pc.drained, now).Add(pc.plan.served(rate).TimeFor(size)), now.Add(maxGrowth))
+		pc.drained = min(max(pc.drained, now).Add(pc.plan.served(at.link).TimeFor(size)), now.Add(maxGrowth))
 	}
 }

@@ -8,23 +8,6 @@ import (
 	"github.com/steadycast/steadycast/internal/send"
 )
 
-func (tr *track) sendVideo(now units.Instant, p *media.Packet) {
-	if tr.switched && p.Last {
-		// Once more, or one lost Pong would have the viewer misname the layer.
-		tr.events.noteLayer(now)
-		tr.switched = false
-	}
-	tr.outlook.sent(p)
-	tr.tellDeadline(p)
-	tr.cover.sent(tr.repairs.Log.Head(), tr.repairs.Keyframe, p, max(tr.parityEarned(now), tr.parityIfBelated(now, p)), tr.protection.wanted)
-	tr.link.excuseWindow(now)
-	tr.link.Counts.Video += tr.paced(now, tr.link.SendVideo(now, &tr.repairs.Stream, tr.stream.layer, tr.stream.next, p))
-	tr.link.padding.earn(now, units.Bytes(len(p.Payload)))
-	tr.events.noteSent(now, p)
-	tr.trial.sent(now, tr.stream.layer)
-	tr.stream.advance(now, p)
-}
-
 func (tr *track) sendRepair(now units.Instant, n int64, lost *send.Packet) {
 	if !tr.link.hasRTX() {
 		tr.link.Counts.Repair += tr.link.SendRepair(now, &tr.repairs.Stream)
@@ -91,6 +74,6 @@ func (tr *track) counted(now units.Instant, size units.Bytes) units.Bytes {
 // paced is counted for a packet that the pacer has let go.
 func (tr *track) paced(now units.Instant, size units.Bytes) units.Bytes {
 	tr.counted(now, size)
-	tr.pacing.charge(now, size)
+	tr.pacing.charge(now, size, tr.pacing.rates(now, 0))
 	return size
 }

@@ -37,7 +37,7 @@ type restart struct {
 	haul    time.Duration // the camera's, when the picture last moved
 }
 
-// sent notes a packet of video, and when the one before it was sent. Only what has been acknowledged proves anything.
+// sent notes video, and when the packet before it was sent. Only what has been acknowledged proves anything.
 func (r *restart) sent(now, last, acked units.Instant, layer media.Layer, interval time.Duration) {
 	if layer != r.layer || r.since == 0 || r.since < r.unheard || now.Sub(last) > max(broken, 2*interval) {
 		r.layer, r.since = layer, now
@@ -114,7 +114,7 @@ func (ch *chooser) limitRestart(now units.Instant) {
 	ch.holdTo(now, selector.Unproven, r.proven)
 }
 
-// noteSent takes a packet of video that the track is sending.
+// noteSent takes the last of the packets of video that the track is sending together.
 func (ch *chooser) noteSent(now units.Instant, p *media.Packet) {
 	r, layer := &ch.restart, ch.track.stream.layer
 	ch.outage.sent(now, p)

@@ -62,7 +62,7 @@ func (s *Sender) sendNext(now units.Instant, l *lane) units.Bytes {
 		}
 		l.parity.ended(p, s.governed() && newest.Sub(p.Timestamp) > l.track.Rung(now).Interval*3/2)
 	}
-	return f.SendVideo(now, &l.Stream, l.layer, l.next-1, p)
+	return f.SendVideo(now, &l.Stream, l.layer, l.next-1, 1)
 }
 
 func (s *Sender) sendPadding(now units.Instant, size units.Bytes) units.Bytes {

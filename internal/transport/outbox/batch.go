@@ -58,13 +58,6 @@ func (b *batch) full() bool {
 	return len(b.packets) == batchPackets || b.size+link.MaxDatagram > batchBytes
 }
 
-func (b *batch) add(now units.Instant, s *Stream, head, body []byte) {
-	index, size := int32(len(b.packets)), len(head)+len(body)+s.Sealer.Trailer(head)
-	b.keep(head, body, size, false)
-	r := b.extend(s, index, size)
-	r.departures, r.decided = &s.departures, now
-}
-
 // addSealed adds a datagram that keeps no order. So it may go before a shorter one, to share its train.
 func (b *batch) addSealed(s *Stream, datagram []byte) {
 	index, size := int32(len(b.packets)), len(datagram)
@@ -79,14 +72,18 @@ func (b *batch) addSealed(s *Stream, datagram []byte) {
 
 // extend puts a packet at the end of a session's run, or of a new one, and returns that.
 func (b *batch) extend(s *Stream, index int32, size int) *run {
-	if r := b.runOf(s); r != nil && r.takes(s.Route, size) {
-		b.packets[r.last].next = index
-		r.last, r.count, r.ended = index, r.count+1, size < r.size
+	if r := b.runOf(s); r != nil && r.takes(size) && r.to == s.Route {
+		b.lengthen(r, index, size)
 		return r
 	}
 	s.place.serial, s.place.run = b.serial, len(b.runs)
 	b.runs = append(b.runs, run{to: s.Route, sealer: s.Sealer, first: index, last: index, size: size, count: 1})
 	return &b.runs[s.place.run]
+}
+
+func (b *batch) lengthen(r *run, index int32, size int) {
+	b.packets[r.last].next = index
+	r.last, r.count, r.ended = index, r.count+1, size < r.size
 }
 
 // runOf returns a session's newest run, if that is in this batch.
@@ -97,8 +94,8 @@ func (b *batch) runOf(s *Stream) *run {
 	return &b.runs[s.place.run]
 }
 
-func (r *run) takes(to link.Route, size int) bool {
-	return !r.ended && size <= r.size && r.count < maxTrainPackets && (r.count+1)*r.size <= maxTrainBytes && to == r.to
+func (r *run) takes(size int) bool {
+	return !r.ended && size <= r.size && r.count < maxTrainPackets && (r.count+1)*r.size <= maxTrainBytes
 }
 
 // keep copies a datagram, which will have that size on the wire.

@@ -99,10 +99,8 @@ func (o *Outbox) TakeLag() (from, until units.Instant, late bool) { return o.lag
 
 // Add takes a copy of a datagram, in two parts, that was decided now.
 func (o *Outbox) Add(now units.Instant, s *Stream, head, body []byte) {
-	l := o.laneFor(now, s)
-	if l.filling.add(now, s, head, body); l.filling.full() {
-		o.handOver(l)
-	}
+	w := o.To(now, s)
+	w.Add(head, body)
 }
 
 // AddSealed takes a copy of a datagram that is not SRTP, and need not keep its order.
