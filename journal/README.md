@@ -95,6 +95,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Packets that were missing from RTSP over TCP were not noticed](packets-that-rtsp-left-out.md)
 - [SRT could not be called at a host's second address](srt-answered-from-another-address.md)
 - [The age of a source](source-age.md)
+- [Scale only for the layers that are wanted, and convert colours cheaply](scaling-for-the-wanted-layers.md)
 - [Sharp layers: more pixels and fewer frames at the same bitrates](sharp-layers.md)
 - [The camera agent](camera-agent.md)
 - [The camera's side trusts nobody](the-cameras-side-trusts-nobody.md)

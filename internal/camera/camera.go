@@ -65,6 +65,7 @@ type Camera struct {
 	Telemetry telemetry.Log
 
 	keyframeWanted [media.MaxLayers]atomic.Bool
+	takeHalves     atomic.Uint32 // a media.LayerSet: see layers.takeHalves
 	cramped        cramped
 	patience       time.Duration // with a late source
 	baseAge        atomic.Int64  // of the last frame, as it left its encoder
@@ -131,6 +132,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	var swapped time.Time // when the source's file last was
 	source, all := c.Source, c.Observers
+	source.halfSuffices = c.halfSuffices
 	recorder, finishTranscoding := c.startTranscoder()
 	defer finishTranscoding()
 	intake := new(Intake)
@@ -268,7 +270,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if dates.rateChanged(pace, p.stamp) || !layers.suits(source.width, source.height) {
 			return nil
 		}
-		layers.offer(p, source.width, source.height, live)
+		layers.offer(p, live)
 	}
 }
 

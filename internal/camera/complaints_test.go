@@ -24,7 +24,7 @@ func TestAComplaintIsHeldAgainstItsPictureWhicheverThreadIsAhead(t *testing.T) {
 					if n == cut-decoderAhead {
 						log.WriteString(words + "\n")
 					}
-					fmt.Fprintf(&log, "frame:%d pts:%d pts_time:0\nlavfi.bbox.w=16\nlavfi.bbox.h=16\n", n, 2*n*int(frameTime/time.Microsecond))
+					fmt.Fprintf(&log, "frame:%d pts:%d pts_time:0\nlavfi.bbox.w=16\nlavfi.bbox.h=16\n", n, n*int(frameTime/time.Microsecond)<<flagBits)
 				}
 				stamps, stamped := io.Pipe()
 				d := &decoder{source: Source{codec: ingest.MPEG4}, stamps: bufio.NewReader(stamps), logged: make(chan struct{}), Child: new(ffmpeg.Child)}

@@ -43,9 +43,11 @@ type picture struct {
 	waited    time.Duration // since the one before, if it is stamped by its arrival
 	sinceIdle time.Duration // see busyness
 
-	interlaced bool
-	telemetry  client.Telemetry
-	posts      *telemetry.Log // if its recording is to look that up for itself
+	width, height int  // of its pixels
+	halved        bool // see scaling
+	interlaced    bool
+	telemetry     client.Telemetry
+	posts         *telemetry.Log // if its recording is to look that up for itself
 }
 
 // decoder is one connection to a source.
@@ -55,6 +57,7 @@ type decoder struct {
 	file          fs.FileInfo // as it was at first, if the source is one
 	tap           *tap.Tap
 	pictures      *bufio.Reader
+	halves        *bufio.Reader // see scaling
 	stamps        *bufio.Reader
 	pipes         []*os.File
 	logged        chan struct{} // closed once its log has been read to the end
@@ -62,7 +65,7 @@ type decoder struct {
 	lossy         bool          // see Source.lossy
 	flagged       int           // of those to come
 	codec         atomic.Value  // ffmpeg's name for it
-	width, height int           // of the last picture, or at first of the next
+	width, height int           // of the last picture, or at first of the next, before any halving
 	announced     *picture      // by the filter, and yet to be read
 	buffers       buffers
 	reordering    atomic.Int32 // in frames
@@ -101,10 +104,6 @@ type decoder struct {
 const (
 	connectPatience = 20 * time.Second // a camera's next keyframe may be ten seconds away
 	sourcePatience  = 3 * time.Second
-	// Raw video has no room for timestamps or sizes, so they come with the log. A filter prints them, since a
-	// muxer would hold timestamps still when they go back. The size is that of a box round all that is above the blackest black.
-	// The timestamp is doubled, and is odd if the picture is interlaced.
-	printStamps = `,metadata=delete,limiter=min=1:planes=1,bbox=min_val=0,settb=AVTB,setpts=2*PTS+INTERLACED,metadata=print:direct=1:file='pipe\:2',setpts=N*1000`
 	// Settling takes so many steps between timestamps, and at most so many pictures.
 	leastSteps, mostSettling = 8, 10_000
 )
@@ -126,10 +125,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 		input, skip = s.skipping(input)
 		s.before += skip
 	}
-	video := strings.NewReplacer(firstVideo, bestVideoOfFile(s.Name))
-	// Each picture keeps its own size, and threads to write it would hold it back.
-	args := slices.Concat(strings.Fields(ffmpeg.LogAll), input, []string{"-vf", s.filters() + printStamps},
-		strings.Fields(video.Replace("-map 0:v:0 -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 pipe:1")))
+	args := slices.Concat(strings.Fields(ffmpeg.LogAll), input, s.outputs(bestVideoOfFile(s.Name)))
 	d := &decoder{Child: ffmpeg.New(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, lossy: s.lossy()}
 	if s.spared() {
 		d.Watchdog.Stop()
@@ -151,11 +147,14 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 	stamps, stamped, stampsErr := os.Pipe()
 	d.pipes = append(d.pipes, stamps, stamped)
 	var stdin io.WriteCloser
-	if err = errors.Join(picturesErr, stderrErr, stampsErr); err == nil && s.feed != nil {
+	if err = errors.Join(picturesErr, stderrErr, stampsErr, d.openHalves()); err == nil && s.feed != nil {
 		stdin, err = d.StdinPipe()
 	}
 	if err == nil {
 		err = d.Start()
+	}
+	for _, theirs := range d.ExtraFiles {
+		theirs.Close()
 	}
 	if err != nil {
 		return nil, d.close(err)
@@ -175,7 +174,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 	}
 	d.pictures, d.stamps = bufio.NewReader(pictures), bufio.NewReader(stamps)
 	if err = d.announce(); err == nil {
-		_, err = d.pictures.Peek(1)
+		_, err = d.pipeOf(d.announced).Peek(1)
 	}
 	if err != nil {
 		return nil, d.close(err)
@@ -270,7 +269,7 @@ func (d *decoder) announce() error {
 		return nil
 	}
 	var width, height int
-	var doubled int64 // in microseconds
+	var flagged int64 // microseconds, and flags
 	for stamped := false; height == 0; {
 		line, err := d.stamps.ReadString('\n')
 		if err != nil {
@@ -286,7 +285,7 @@ func (d *decoder) announce() error {
 		case key == "lavfi.bbox.h":
 			height, _ = strconv.Atoi(value)
 		case !stamped:
-			if _, err := fmt.Sscanf(line, "frame:%d pts:%d", new(int64), &doubled); err != nil {
+			if _, err := fmt.Sscanf(line, "frame:%d pts:%d", new(int64), &flagged); err != nil {
 				return fmt.Errorf("a picture has no timestamp: %w", err)
 			}
 			stamped = true
@@ -295,13 +294,14 @@ func (d *decoder) announce() error {
 	if width <= 0 || max(width, height) > longestSide {
 		return fmt.Errorf("a picture is said to be %dx%d", width, height)
 	}
-	if width != d.width || height != d.height {
-		d.width, d.height, d.buffers = width, height, nil
+	d.announced = &picture{
+		stamp: time.Duration(flagged>>flagBits) * time.Microsecond,
+		width: width, height: height, halved: flagged&halvedFlag != 0, interlaced: flagged&interlacedFlag != 0,
 	}
-	d.announced = &picture{stamp: time.Duration(doubled>>1) * time.Microsecond, interlaced: doubled&1 == 1}
 	if d.serials != nil {
 		d.announced.stamp = d.serials.stampOf(d.announced.stamp)
 	}
+	d.sized(d.announced)
 	return nil
 }
 
@@ -330,7 +330,8 @@ func (d *decoder) read() (picture, error) {
 	if err := d.announce(); err != nil {
 		return picture{}, err
 	}
-	if _, err := d.pictures.Peek(1); err != nil {
+	pipe := d.pipeOf(d.announced)
+	if _, err := pipe.Peek(1); err != nil {
 		return picture{}, err
 	}
 	p := *d.announced
@@ -342,10 +343,10 @@ func (d *decoder) read() (picture, error) {
 	if d.source.written(d.file) {
 		return picture{}, errGrowing
 	}
-	p.pixels = d.buffers.free(d.width * d.height * 3 / 2)
+	p.pixels = d.buffers.free(p.width * p.height * 3 / 2)
 	// Halfway through the picture, ffmpeg has not gone on to the next.
 	half := len(p.pixels.i420) / 2
-	if _, err := io.ReadFull(d.pictures, p.pixels.i420[:half]); err != nil {
+	if _, err := io.ReadFull(pipe, p.pixels.i420[:half]); err != nil {
 		return picture{}, err
 	}
 	runtime.Gosched()
@@ -353,11 +354,11 @@ func (d *decoder) read() (picture, error) {
 	d.mu.Lock()
 	packets := d.holding.Packets()
 	d.mu.Unlock()
-	if _, err := io.ReadFull(d.pictures, p.pixels.i420[half:]); err != nil {
+	if _, err := io.ReadFull(pipe, p.pixels.i420[half:]); err != nil {
 		return picture{}, err
 	}
 	if p.interlaced {
-		deinterlace(p.pixels.i420, d.width, d.height)
+		deinterlace(p.pixels.i420, p.width, p.height)
 	}
 	if d.source.units != nil {
 		d.identify(&p)

@@ -162,6 +162,14 @@ func (e *encoder) halvings() (n int) {
 	return n
 }
 
+// halvings returns how often the decoder has done so.
+func (p picture) halvings() int {
+	if p.halved {
+		return 1
+	}
+	return 0
+}
+
 // feed writes pictures as IVF, until the encoder has gone.
 func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- capture) {
 	halvings := e.halvings()
@@ -183,7 +191,7 @@ func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- cap
 			marked++
 		}
 		i420 := p.pixels.i420
-		for n := range halvings {
+		for n := p.halvings(); n < halvings; n++ {
 			halve(halved, i420, e.width>>n, e.height>>n)
 			i420 = halved[:len(i420)/4]
 		}

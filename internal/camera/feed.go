@@ -72,9 +72,14 @@ func (s Source) fedWith(first ingest.Unit, rate float64, next func(context.Conte
 		options, filters := lookOf(s.format.Look)
 		s.probe, s.before = append(s.probe, options...), filters
 	}
+	shape := shapeOf(first)
+	shape.rate, s.scaling = rate, scaling{}
+	if shape.width > 0 && s.format == nil { // any other's pictures may be what is recorded
+		s.scaling = s.scalingFor(shape)
+	}
 	// Hardware and threads tell less of a damaged picture, so they are only for streams that we check ourselves.
-	if shape := shapeOf(first); shape.width > 0 && !s.Unchecked {
-		if shape.rate = rate; s.Hardware != "" {
+	if shape.width > 0 && !s.Unchecked {
+		if s.Hardware != "" {
 			s.probe = append(s.probe, "-hwaccel", s.Hardware)
 		}
 		s.frameThreads = max(s.frameThreads, shape.frameThreads())
@@ -114,7 +119,9 @@ func (d *decoder) framer(stdin io.Writer, first ingest.Unit) (write func(ingest.
 	if blank := blanks[first.Codec]; blank != "" {
 		writeIVF(stdin, nil, serialTicks(0), []byte(strings.Repeat(blank, 10)))
 	}
-	return func(u ingest.Unit) error { return writeIVF(stdin, nil, d.serials.next(u.PTS), u.Data) }
+	return func(u ingest.Unit) error {
+		return writeIVF(stdin, nil, d.source.scaling.mark(d.serials.next(u.PTS)), u.Data)
+	}
 }
 
 // feed returns why the stream ended, or nil if ffmpeg did.

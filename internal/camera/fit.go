@@ -2,18 +2,30 @@ package camera
 
 import "fmt"
 
-// fit returns the filters that give pictures square pixels, and a size within the top layer's, either way up, that is even when quartered.
-// The two fields of an interlaced one are scaled apart. Its colours become BT.601's in the limited range, which is all that
-// VP8 has (RFC 6386 §9.2). That is done last, where there are fewest pixels.
-func fit(top Layer) string {
-	method := "bicubic"
-	if top.lines <= 360 { // as when such a layer is made from a larger one
-		method = "area"
-	}
-	return fmt.Sprintf("scale=iw*sar:ih:interl=-1,scale='min(iw,if(gt(iw,ih),%[1]d,%[2]d))':'min(ih,if(gt(iw,ih),%[2]d,%[1]d))'"+
-		":force_original_aspect_ratio=decrease:force_divisible_by=8:interl=-1:flags=%[3]s,"+
-		"scale=out_color_matrix=bt601:out_range=tv:interl=-1,format=yuv420p", top.longSide(), top.lines, method)
+// fit returns the filters that make any picture ready for a layer's encoder.
+func fit(top Layer) string { return scaling{}.filter(top, false) }
+
+// shrink returns the filters that give pictures square pixels, and a size within the top layer's, either way up, that is even when quartered.
+// They divide that size by 1 or 2. The two fields of an interlaced picture are scaled apart.
+func shrink(top Layer, by int, method string) string {
+	return fmt.Sprintf("scale=iw*sar:ih:interl=-1,scale='min(iw,if(gt(iw,ih),%[1]d,%[2]d))/%[3]d':'min(ih,if(gt(iw,ih),%[2]d,%[1]d))/%[3]d'"+
+		":force_original_aspect_ratio=decrease:force_divisible_by=%[4]d:interl=-1:flags=%[5]s", top.longSide(), top.lines, by, 8/by, method)
 }
+
+// method returns how pictures are scaled to the layer's size, if it is the top one.
+func (l Layer) method() string {
+	if l.lines <= 360 { // as when such a layer is made from a larger one
+		return "area"
+	}
+	return "bicubic"
+}
+
+// These make a picture's colours BT.601's in the limited range, which is all that VP8 has (RFC 6386 §9.2). That is done last, where there
+// are fewest pixels. The first goes by way of RGB. The second is several times as quick, but fails on a picture that names no matrix.
+const (
+	anyColours   = ",scale=out_color_matrix=bt601:out_range=tv:interl=-1,format=yuv420p"
+	bt709Colours = ",format=yuv420p,colorspace=space=smpte170m:range=tv:format=yuv420p:fast=1:iprimaries=bt709:primaries=bt709:itrc=bt709:trc=bt709"
+)
 
 // longestSide is the most that fit leaves.
 const longestSide = mostLines * 16 / 9

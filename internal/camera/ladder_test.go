@@ -69,7 +69,7 @@ func TestTheLowerLayersShareEveryOtherPictureOfTheTopLayer(t *testing.T) {
 	began, blank := time.Now().Add(time.Hour), &pixels{i420: make([]byte, 160*90*3/2)} // so that none is ever late
 	for n := range 12 {
 		stamp := time.Duration(n) * step
-		layers.offer(picture{pixels: blank, stamp: stamp, captured: began.Add(stamp)}, 160, 90, true)
+		layers.offer(picture{pixels: blank, stamp: stamp, captured: began.Add(stamp), width: 160, height: 90}, true)
 		eventually(t, "the encoders have taken it", func() bool { return blank.holders.Load() == 0 })
 	}
 	for layer, want := range [][]int{{0, 4, 8}, {0, 4, 8}, {0, 2, 4, 6, 8, 10}} {

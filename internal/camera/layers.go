@@ -60,6 +60,7 @@ func (c *Camera) startLayers(ctx context.Context, ladder Ladder, width, height i
 }
 
 func (l *layers) close() {
+	l.camera.takeHalves.Store(0)
 	l.stop()
 	l.running.Wait()
 	for _, e := range l.encoders {
@@ -68,27 +69,49 @@ func (l *layers) close() {
 }
 
 // offer gives a picture of a size that suits them to the encoders that are wanted, if it is live.
-func (l *layers) offer(p picture, width, height int, live bool) {
+func (l *layers) offer(p picture, live bool) {
 	if !l.thin.keeps(p.stamp) {
 		return
 	}
 	age := time.Since(p.captured)
 	live = live && (age <= media.Deadline || !l.camera.tooOld(age))
-	if live && (width != l.width || height != l.height) {
-		large := l.enlarged.free(l.width * l.height * 3 / 2)
-		enlarge(large.i420, l.width, l.height, p.pixels.i420, width, height)
+	if width, height := l.width>>p.halvings(), l.height>>p.halvings(); live && (p.width != width || p.height != height) {
+		large := l.enlarged.free(width * height * 3 / 2)
+		enlarge(large.i420, width, height, p.pixels.i420, p.width, p.height)
 		p.pixels = large
 	}
+	l.camera.takeHalves.Store(uint32(l.takeHalves(p)))
 	rushes := l.catchingUp(age)
 	for n, e := range l.encoders {
 		switch due := e.thin.keeps(p.stamp); { // wanted or not, so that layers of one frame rate have the same pictures
 		case !l.camera.wants(n):
 			e.keyframeWanted.Store(true) // nobody has what its next frame would be built on
-		case !due:
+		case !due || p.halvings() > e.halvings(): // it was not yet wanted when that was decoded
 		case !live || !e.take(p, rushes):
 			l.camera.count(func(s *Stats) { s.Skipped++ })
 		}
 	}
+}
+
+// takeHalves returns the layers that lose nothing if the decoder halves such a picture. An interlaced one would lose half its lines again.
+func (l *layers) takeHalves(p picture) (set media.LayerSet) {
+	for n := range media.Layer(media.MaxLayers) {
+		if !p.interlaced && (int(n) >= len(l.encoders) || l.encoders[n].halvings() > 0) {
+			set = set.With(n)
+		}
+	}
+	return set
+}
+
+// halfSuffices reports whether every layer that is wanted can be made of a halved picture.
+func (c *Camera) halfSuffices() bool {
+	takeHalves := media.LayerSet(c.takeHalves.Load())
+	for n := range c.Ladder {
+		if !takeHalves.Has(media.Layer(n)) && c.wants(n) {
+			return false
+		}
+	}
+	return takeHalves != 0
 }
 
 // take reports whether the encoder was given the picture. It waits a moment for room if the picture is of a backlog.

@@ -48,7 +48,7 @@ type Picture struct {
 	Skipped time.Duration
 	// Bare says that its connection gives no units.
 	Bare bool
-	// I420 is the picture at the top layer's size, as ffmpeg's Filter made it. It lasts only for the call.
+	// I420 is the picture at the top layer's size or half of that, as ffmpeg's Filter made it. It lasts only for the call.
 	Filter        string
 	I420          []byte
 	Width, Height int
@@ -110,7 +110,8 @@ func (d *dater) upstream(p picture) time.Duration {
 // observe shows the decoder's last picture.
 func (d *decoder) observe(p picture, dated, late bool) {
 	o := d.source.observers
-	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, Filter: fit(d.source.ladder.top()), I420: p.pixels.i420, Width: d.width, Height: d.height}
+	shown := Picture{ID: SourceID{o.connection, ticks(p.stamp)}, Damaged: p.damaged, Late: late, I420: p.pixels.i420, Width: p.width, Height: p.height}
+	shown.Filter = d.source.scaling.filter(d.source.ladder.top(), p.halved)
 	if p.unit.Untimed { // whose picture has been stamped anew
 		shown.ID.Ticks = ticks(p.unit.PTS)
 	}

@@ -16,8 +16,11 @@ func (p *pixels) release() { p.holders.Add(-1) }
 // that waits there makes its source late. An encoder holds at most two, and a reencoder its queue, which bounds them.
 type buffers []*pixels
 
-// free returns one that nobody holds. All are of one size.
+// free returns one that nobody holds. Those of another size are let go.
 func (b *buffers) free(size int) *pixels {
+	if len(*b) > 0 && len((*b)[0].i420) != size {
+		*b = nil
+	}
 	for _, p := range *b {
 		if p.holders.Load() == 0 {
 			return p

@@ -16,19 +16,25 @@ type shape struct {
 	width, height int // zero unless it is H.264 or H.265
 	rate          float64
 	plain         bool // H.264 that browsers play as it is
+	bt709         bool // it names that matrix
 }
 
 const fullHD, mostPixels = 1920 * 1080, 4096 * 2304
+
+const bt709Matrix = 1 // ITU-T H.273
 
 // shapeOf reads the parameter sets with which a unit begins.
 func shapeOf(u ingest.Unit) shape {
 	for unit := range nalUnits(u.Data[:min(len(u.Data), 4096)], false) {
 		if sps := avc.ParseSPS(unit); u.Codec == ingest.H264 && sps != nil {
 			const highProfile = 100
-			return shape{width: sps.Width(), height: sps.Height(), plain: sps.ProfileIdc <= highProfile && sps.FrameMbsOnlyFlag}
+			return shape{
+				width: sps.Width(), height: sps.Height(), plain: sps.ProfileIdc <= highProfile && sps.FrameMbsOnlyFlag,
+				bt709: sps.VUI != nil && sps.VUI.MatrixCoefficients == bt709Matrix,
+			}
 		}
 		if sps := new(h265.SPS); u.Codec == ingest.H265 && sps.Unmarshal(unit) == nil {
-			return shape{width: sps.Width(), height: sps.Height()}
+			return shape{width: sps.Width(), height: sps.Height(), bt709: sps.VUI != nil && sps.VUI.MatrixCoefficients == bt709Matrix}
 		}
 	}
 	return shape{}

@@ -90,6 +90,10 @@ func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
 			wantOwnStills(t, r, history)
 		})
 	}
+	t.Run("while its pictures are halved", func(t *testing.T) {
+		r, history := numberedAt(t, "size=1408x792:rate=10000/1001", 1, pushedRTMP, quickH264+"-colorspace bt709 -f flv")
+		wantOwnStills(t, r, history)
+	})
 	t.Run("while all layers are encoded", func(t *testing.T) {
 		r, history := numberedAt(t, "size=1408x792:rate=10000/1001", media.MaxLayers, pushedRTMP, quickH264+"-f flv")
 		wantOwnStills(t, r, history)

@@ -22,11 +22,11 @@ func (r *Resting) decode(ctx context.Context, source Source) (err error) {
 	defer ingest.Contain(&err)
 	defer r.strained.Store(false)
 	defer r.behind.Store(0)
-	source.resumed = true
+	source.resumed, source.ladder, source.halfSuffices = true, r.encoded(*r.shape.Load()), r.halfSuffices
 	if err := source.replayFrom(ctx, &r.replay, sourcePatience, r.shape.Load().rate); err != nil {
 		return err
 	}
-	source.ladder, source.probe = r.encoded(*r.shape.Load()), append(source.probe, "-max_pixels", "10M")
+	source.probe = append(source.probe, "-max_pixels", "10M")
 	d, err := source.decode(ctx, r.link.tap, func(*ffmpeg.Child) {})
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 		live := flowing && dated && !u.late && !tooOld && !p.damaged
 		d.locate(&p, dated)
 		d.observe(p, dated, u.late || tooOld || !flowing)
-		layers.offer(p, d.width, d.height, live)
+		layers.offer(p, live)
 		// Each frame is built on the last, so after one that is left out none is sent until a keyframe.
 		if top, idr := len(ladder), isIDR(u.Unit); top < len(r.Ladder) && live && r.wants(top) && (idr || passed > 0 && u.nth == passed+1) {
 			f := client.Frame{Layer: top, Keyframe: idr, Data: u.Data, Captured: p.captured, Telemetry: p.telemetry}
