@@ -275,6 +275,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Edges](edges.md)
 - [Falling back from an edge](falling-back-from-an-edge.md)
 - [While a region is abroad, and coming home](a-region-abroad.md)
+- [A region lost](a-region-lost.md)
 - [Relays that know their zone](zones.md)
 - [A zone lost at peak](a-zone-lost-at-peak.md)
 - [Leaving a bad relay](leaving-a-bad-relay.md)

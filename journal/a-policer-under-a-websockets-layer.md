@@ -18,7 +18,7 @@ It is frozen no more than before. Other WebSockets pay for a sounding of each ne
 **What is left (open).** A policer on a link that also loses by chance is found only if [the layer runs into it](a-websocket-behind-a-policer.md): `policer-on-a-lossy-websocket` is expected to fail, and does on five seeds of six. No fix was tried.
 
 **A tester of the fix,** on a kernel's own TCP, found it incomplete. Two policed viewers of 15 kept a layer that takes 91 to 96% of the policer: a sounding that ran out of time counted as cleared, whatever it had dropped. That is [mostly mended](a-sounding-that-ran-out-of-time.md).
-A bar does not outlast a failover, so the next relay sends that layer for up to 13 s: `policer-after-a-failover` is expected to fail, and does on five seeds of six. The viewer would have to carry the bar there, which was not tried.
+A bar did not outlast a failover, so the next relay sent that layer for up to 13 s. The viewer [now carries it](a-region-lost.md#the-layer).
 On the base layer the link was sent 1.4 to 2 times the video, and not 1.25.
 
 **It also costs links that lose by chance,** as does [the even pace](a-websocket-behind-a-short-queue.md). Twelve WebSocket viewers at 2 to 10 Mbps and 10 to 40 ms, on six fresh seeds:

@@ -13,6 +13,7 @@ import (
 
 // proof is what a viewer carries from one relay to the next. It is not signed: a
 // viewer who forges it gets a layer that its link cannot carry, until GCC takes it away.
+// The edge that a sounding has barred follows it, if there is one. A relay that does not know of that reads no further.
 type proof struct {
 	Low, Likely, Searched kbps
 	BucketKB              uint16
@@ -39,14 +40,21 @@ func (p *Policy) Save() []byte {
 		BucketKB: uint16(min(e.Bucket/1000, math.MaxUint16)), Limited: e.Limited, Limiter: e.Limiter,
 		Layer: p.selector.Layer(), Failures: p.selector.Failures(), Share: p.member.Save(),
 	})
+	if barred := p.sounding.Barred(); barred != 0 {
+		saved = binary.BigEndian.AppendUint16(saved, uint16(inKbps(barred)))
+	}
 	return saved
 }
 
 // Resume takes up what another relay saved.
 func (p *Policy) Resume(now units.Instant, saved []byte) {
 	var was proof
-	if _, err := binary.Decode(saved, binary.BigEndian, &was); err != nil {
+	n, err := binary.Decode(saved, binary.BigEndian, &was)
+	if err != nil {
 		return
+	}
+	if rest := saved[n:]; len(rest) >= 2 {
+		p.barredBefore = kbps(binary.BigEndian.Uint16(rest)).rate()
 	}
 	p.estimate = capacity.Estimate{
 		Low: was.Low.rate(), High: capacity.Unbounded, Likely: was.Likely.rate(), Limited: was.Limited,

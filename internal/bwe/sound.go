@@ -25,6 +25,10 @@ func (p *Policy) sound(now units.Instant, v *View) probe.Cluster {
 		*s = probe.Sounding{}
 		return probe.Cluster{}
 	}
+	if p.barredBefore != 0 {
+		s.Inherit(now, p.barredBefore)
+		p.barredBefore = 0
+	}
 	for l := range p.needs {
 		s.Follow(edgeOf(p.needs[l].Stay).From)
 	}

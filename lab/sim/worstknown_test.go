@@ -43,7 +43,6 @@ var worstKnown = map[string]int64{
 	"new-address":                      14,
 	"no-address-grows":                 24,
 	"office-edge-thin":                 18,
-	"policer-after-a-failover":         12,
 	"policer-no-address":               136,
 	"policer-on-a-lossy-websocket":     6,
 	"policer-widens-with-no-address":   10,

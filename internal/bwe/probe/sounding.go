@@ -82,6 +82,14 @@ func (s *Sounding) Suspect(now units.Instant, edge units.Bitrate) {
 	}
 }
 
+// Barred returns the edge that a policer has been found under, or zero.
+func (s *Sounding) Barred() units.Bitrate { return s.barred }
+
+// Inherit takes the edge that the viewer's last relay had barred.
+func (s *Sounding) Inherit(now units.Instant, barred units.Bitrate) {
+	s.barred, s.again = barred, now.Add(soundAgain)
+}
+
 // Forget has the next layer sounded anew: the link has changed.
 func (s *Sounding) Forget() { s.cleared = 0 }
 

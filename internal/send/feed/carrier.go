@@ -37,6 +37,8 @@ type carrier interface {
 	ordered() bool
 	// erases returns what the link's losses are to parity, and false if parity can do nothing for them.
 	erases(link parity.Path) (parity.Path, bool)
+	// hidesLimit reports whether the link may be a policer under the capacity that was read, and loses too little for parity to risk that.
+	hidesLimit() bool
 	// lingers reports whether a packet may leave, or leave again, long after it was sent.
 	lingers() bool
 	// fragile reports whether it has lately stalled, and would again after a burst.
@@ -92,6 +94,7 @@ func (datagrams) learn(units.Instant, []path.Sample)          {}
 func (datagrams) ordered() bool                               { return false }
 func (datagrams) erases(link parity.Path) (parity.Path, bool) { return link, true }
 func (datagrams) fragile(units.Instant) bool                  { return false }
+func (datagrams) hidesLimit() bool                            { return false }
 func (datagrams) lingers() bool                               { return false }
 
 // CarryFrame implements send.FrameCarrier.

@@ -108,6 +108,9 @@ func (g *protection) planParity(now units.Instant, handedOverLow bool) {
 	if g.measureRoom(now, selector.Wire(*rung), tcp, handedOverLow); presumed {
 		g.room.keepClearOf(cmp.Or(g.link.capacity(), g.room.link))
 	}
+	if layer > media.Base && g.link.carrier.hidesLimit() {
+		g.room.rate = min(g.room.rate, g.room.video.Times(alwaysFits))
+	}
 	g.fit(rung, wanted, usuallyRepaired)
 	g.room.short = g.rate == g.room.rate && !presumed
 }

@@ -26,6 +26,8 @@ const (
 	// Video that has no time left takes back yielded of that. Too much leaves the frames after a keyframe bare,
 	// and too little keeps them late for longer.
 	firm, yielded = 0.8, 0.7
+	// alwaysFits is the share of parity that fits wherever a layer above the base is allowed.
+	alwaysFits = 1.0 / 8
 	// mostChance is the most loss that is put down to chance while a queue stands.
 	mostChance = 0.1
 )

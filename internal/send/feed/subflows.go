@@ -143,6 +143,13 @@ func (s *subflows) erases(link parity.Path) (parity.Path, bool) {
 	return link, true
 }
 
+// Over TCP a probe passes through a policer's bucket, so the capacity that a viewer brings is often too high. Abroad, the long way's
+// first loss opens subflows, and parity for the usual loss would then overflow the policer. journal/a-region-lost.md has the trials.
+func (s *subflows) hidesLimit() bool {
+	const rareLoss = 0.01
+	return s.link.abroad && (!s.losses.Measured() || s.losses.Share() < rareLoss)
+}
+
 // narrow keeps a thin stream that has no parity to a few subflows. TCP learns of a loss from the next packet on the same one.
 func (s *subflows) narrow() {
 	const soon = 25 * time.Millisecond

@@ -1,4 +1,4 @@
-# The next relay is not told that a sounding has barred the top layer, and sends it until it has found the policer itself.
+# The next relay was not told that a sounding had barred the top layer, and sent it until it had found the policer itself.
 seed: 2
 duration: 75s
 relays: 2
