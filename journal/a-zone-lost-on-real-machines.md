@@ -73,3 +73,8 @@ Hundreds of bystanders froze, in the examples kept for 0.4 s at the median and 2
 came from one to eight relays; only [a tap at the relay](whether-packets-leave-late.md) could say whether they left late. No viewer was handed one. `one_feed` broke twice, by 2 and 6 ms, which is within what arrival times can tell there.
 
 One loop is not enough on such machines (run 7): it sat at 0.9, and refused 300 to 600 viewers for as long as the zone was away.
+
+## The second question
+
+[The work on a zone lost at peak](a-zone-lost-at-peak.md) was done on three relays with one loop each. Does it keep the bystanders' pictures on 18 relays with several loops, and do the worst 1% keep 95%?
+The rig of six cores cannot say, and 32 cores cannot carry the scenario's 20 relays beside its clients. The smallest cluster that can is the same 20 relays, and with `--crowds` 16 machines of clients for 48.
