@@ -65,6 +65,17 @@ func (p *Policy) Resume(now units.Instant, saved []byte) {
 	p.selector.Resume(now, min(max(was.Layer, media.Base), media.MaxLayers-1), was.Failures)
 }
 
+// Recall goes back to what this Policy saved earlier, if it then had a higher layer, and reports whether it has.
+func (p *Policy) Recall(now units.Instant, saved []byte) bool {
+	var was proof
+	if _, err := binary.Decode(saved, binary.BigEndian, &was); err != nil || was.Layer <= p.selector.Layer() {
+		return false
+	}
+	p.rate, p.calm = rateController{}, now
+	p.Resume(now, saved)
+	return true
+}
+
 // Excuse is for a viewer that has stayed through a fault of this relay, and is owed its layer as if it had moved.
 func (p *Policy) Excuse(now units.Instant) { p.selector.Excuse(now) }
 

@@ -32,6 +32,7 @@ type wellbeing struct {
 	sampledAt  units.Instant
 	watchedAt  units.Instant
 	evacuation evacuation
+	hiccups    health.Hiccups
 }
 
 // pings counts a neighbour's, for the relay's health.
@@ -67,6 +68,7 @@ func (r *Relay) watchHealth(now units.Instant) {
 		return
 	}
 	r.measureEgress(now)
+	r.reviewHiccups(now)
 	h.Note(now, r.sampleHealth(now))
 	h.sampledAt = now
 	r.reviewHealth(now)
@@ -148,7 +150,7 @@ func (r *Relay) reviewHealth(now units.Instant) {
 
 // tellFeedsOfHealth keeps an impaired relay's measures of viewers' links from going with them.
 func (r *Relay) tellFeedsOfHealth() {
-	calm, impaired := r.health.Calm(), r.health.Impaired() != ""
+	calm, impaired := r.health.Calm() && !r.health.hiccups.UnderWay(), r.health.Impaired() != ""
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
 			if w.feed.Disown(impaired && c.move.hurried); calm && !impaired {

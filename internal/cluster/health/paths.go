@@ -51,6 +51,11 @@ func (t *Trail) advance(total Counts) Counts {
 	return recent
 }
 
+// Choked reports whether a path has lost or delayed any packet since its last sample. It must be asked before the next is taken.
+func (t *Trail) Choked(total Counts) bool {
+	return total.Lost > t.old.Lost || total.Queued > t.old.Queued
+}
+
 // Spoilt takes the Counts of a path to a peer, and reports whether it has lately lost or delayed packets.
 func (t *Trail) Spoilt(total Counts) bool {
 	recent := t.advance(total)

@@ -1,5 +1,10 @@
 package feed
 
+import (
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe"
+)
+
 // soundProofs is what the viewer was told of its link at the last few times when the relay was well, the oldest first.
 // A relay notices its trouble a second or two late, so only the oldest is sure to be from before.
 type soundProofs struct {
@@ -20,4 +25,15 @@ func (f *Feed) Disown(disown bool) {
 	if s := &f.link.sound; s.pinned != disown {
 		s.pinned, f.signals.proofChecked = disown, 0
 	}
+}
+
+// Recall says that what has been learnt of the link since then was the doing of a fault of the relay's, which is over.
+// A viewer who has lost a layer by it goes on from the earlier proof. Recall reports whether this one does, and must be advanced.
+func (f *Feed) Recall(now units.Instant) bool {
+	policy, ours := f.link.policy.(*bwe.Policy)
+	if !ours || !policy.Recall(now, []byte(f.link.sound.proofs[0])) {
+		return false
+	}
+	f.plan.decision.Next = now
+	return true
 }

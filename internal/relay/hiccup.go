@@ -1,0 +1,50 @@
+package relay
+
+import (
+	"hash/crc32"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/health"
+)
+
+// reviewHiccups gives back the layers that viewers have lost to a brief fault of this relay's network. See health.Hiccups.
+func (r *Relay) reviewHiccups(now units.Instant) {
+	wave := r.health.hiccups.Note(r.sampleChoke())
+	if wave == 0 || r.health.Impaired() != "" {
+		return
+	}
+	// A camera's viewers are in the same wave, so that one keyframe serves them.
+	for _, c := range r.camerasByName() {
+		if int(crc32.ChecksumIEEE([]byte(c.name))%health.Waves) != wave-1 {
+			continue
+		}
+		for _, w := range c.watchers {
+			if w.feed.Recall(now) {
+				w.r.agenda.Set(&w.Task, now)
+			}
+		}
+	}
+}
+
+func (r *Relay) sampleChoke() (choke health.Choke) {
+	peers, choked := 0, 0
+	for _, relay := range r.reach.sentinels {
+		if n := r.neighbours[relay]; n != nil && n.open && !r.far(relay) {
+			if peers++; n.pings.trail.Choked(n.pings.Counts) {
+				choked++
+			}
+		}
+	}
+	choke.Peers = peers > 0 && choked == peers
+	for _, c := range r.cameras {
+		for _, w := range c.watchers {
+			if w.terms.WebSocket { // TCP hides its losses
+				continue
+			}
+			if choke.Viewers++; w.trail.Choked(health.Counts(w.feed.Delivery())) {
+				choke.Choked++
+			}
+		}
+	}
+	return choke
+}
