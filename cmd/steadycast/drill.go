@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -89,6 +90,9 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	judge, err := report.Begin(s, report.Options{Dir: c.Out, Record: c.Record, Title: "drill, " + c.Policy})
 	if err != nil {
 		return badInput(err)
+	}
+	if c.Crowds && os.Getenv("GOGC") == "" { // real clients do not all stop for one collector
+		debug.SetGCPercent(400)
 	}
 	timing, err := drill.Run(ctx, s, judge, options)
 	if err != nil {
