@@ -6,15 +6,21 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
+// The least that handshakes get is about a fifth of a core. A full loop that is losing frames would send viewers away for want of that fifth,
+// and their offers would then take it for good. So while a loop that works for overloadedShare is overloadedBy late, work counts overloadCost times.
+const overloadedShare, overloadedBy, overloadCost = 0.75, 100 * time.Millisecond, 4
+
 // Budget is how much work handshakes may do beside the video. It reads no clock, so a simulated relay has one too.
 type Budget struct {
 	ration   ration
 	leftover leftover
+
+	overloadedUntil time.Time
 }
 
 // NewBudget returns that of a process with so many cores.
 func NewBudget(cores int) Budget {
-	return Budget{ration{slots: slotsFor(cores)}, leftover{cores: cores}}
+	return Budget{ration: ration{slots: slotsFor(cores)}, leftover: leftover{cores: cores}}
 }
 
 func slotsFor(cores int) int { return max(cores/2, 1) }
@@ -27,10 +33,16 @@ func (b *Budget) Lagged(now time.Time, by time.Duration) {
 	if by >= lagging {
 		b.ration.until = now.Add(rationedFor + min(by, time.Second)) // its next turn may take as long
 	}
+	if by >= overloadedBy && b.leftover.load >= overloadedShare {
+		b.overloadedUntil = b.ration.until
+	}
 }
 
 // Spend counts a handshake's work.
 func (b *Budget) Spend(now time.Time, work time.Duration) {
+	if now.Before(b.overloadedUntil) {
+		work *= overloadCost
+	}
 	b.ration.spend(now, work)
 	b.leftover.spend(now, work)
 }
