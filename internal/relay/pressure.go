@@ -11,6 +11,8 @@ import (
 const (
 	// A relay is busy once video takes busyFrom of a loop or of its cores, and until that has been under busyUntil for busyFor.
 	busyFrom, busyUntil, busyFor = 0.3, 0.25, 10 * time.Second
+	// From crowdedFrom, video leaves handshakes little time. The relay says so for crowdedFor after that.
+	crowdedFrom, crowdedFor = 0.6, time.Second
 	// standbySpread leaves time, within the 15 s that are promised, to notice the loss and for the handshake.
 	standbySpread = 9 * time.Second
 	// A viewer that is refused for want of CPU comes back after leastRetry, and up to retrySpread more. To refuse it costs CPU too.
@@ -19,18 +21,24 @@ const (
 
 // pressure is whether a relay is busy. Each change is news to all its clients, so it changes seldom.
 type pressure struct {
-	busy      bool
-	pressedAt units.Instant
+	busy         bool
+	pressedAt    units.Instant
+	crowdedUntil units.Instant
 }
 
 // note takes the share of its time, or of the cores, that some loop has used in the last second.
 func (p *pressure) note(now units.Instant, share float64) {
+	if share >= crowdedFrom {
+		p.crowdedUntil = now.Add(crowdedFor)
+	}
 	if share >= busyFrom || p.busy && share >= busyUntil {
 		p.busy, p.pressedAt = true, now
 	} else if now.Sub(p.pressedAt) >= busyFor {
 		p.busy = false
 	}
 }
+
+func (p *pressure) crowded(now units.Instant) bool { return now < p.crowdedUntil }
 
 // spreadMs returns that of the camera's routes. A move cannot wait for its clients' standbys, nor can viewers across a cut.
 func (c *camera) spreadMs() int {

@@ -49,6 +49,7 @@ type strain struct {
 	sent     feed.Counts // by then
 	means    [len(memories)]mean
 	settled  settled
+	limited  int // newcomers whose links have been found to carry no more than they are sent
 	trains   probe.Quota
 	overload overload
 	surge    surge
@@ -111,6 +112,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	}
 	s.at, s.sent = now, sent
 	s.settled.note(now, r.seated)
+	s.limited = r.limitedNewcomers(now)
 
 	share, lately, used := work.Loop, s.means[0].Loop, 0.0
 	for _, l := range r.loops {
@@ -131,10 +133,24 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0, share >= full.loop || r.loopsOnMost() && work.Cores >= noRest)
 }
 
-// expected returns the load once all newcomers are sent the top layer.
+func (r *Relay) limitedNewcomers(now units.Instant) (n int) {
+	if float64(r.seated) <= r.strain.settled.count() {
+		return 0
+	}
+	for _, c := range r.cameras {
+		for _, w := range r.watchersOf(c) {
+			if w.seated && now.Sub(w.openedAt) < (settleSeconds-1)*time.Second && w.feed.LinkLimited() {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// expected returns the load once all newcomers who may yet climb are sent the top layer.
 func (r *Relay) expected() (w session.Work) {
 	seated := float64(r.seated)
-	newcomers := max(seated-r.strain.settled.count(), 0)
+	newcomers := max(seated-r.strain.settled.count()-float64(r.strain.limited), 0)
 	for _, m := range r.strain.means {
 		// Only those who have left make it less than it has been.
 		more := max(min(seated-m.video-m.padding, newcomers), min(seated-m.seated, 0))

@@ -17,6 +17,8 @@ const (
 	settleFor, widestSpread = 2 * time.Second, 10 * time.Second
 	// A busy relay that has been dry for dryPatience is not just waiting for its camera to fail over.
 	dryPatience = time.Second
+	// A client that comes to want a standby within joinedFor of its first dial has only just joined.
+	joinedFor = 4 * time.Second
 	// A queue that has stood for realJam is not a busy relay's lateness.
 	realJam = time.Second
 )
@@ -60,13 +62,18 @@ func (ls *Lines) standbyDue(now units.Instant) units.Instant {
 		return now
 	case route.Dry:
 		return min(ls.Active.driedAt.Add(dryPatience), t.within(spread))
-	case spread > 0 && ls.bereft(now):
+	case spread > 0 && ls.bereft(now), spread > 0 && route.Crowded && ls.newcomer():
 		return t.within(spread)
 	}
 	return t.soon()
 }
 
-// bereft reports whether a fault has left the client with no standby that answers. Joins and moves are paced in other ways.
+// newcomer reports whether the standby that is wanted is that of a join.
+func (ls *Lines) newcomer() bool {
+	return len(ls.spares) == 0 && ls.turn.since.Sub(ls.dialer.began) < joinedFor
+}
+
+// bereft reports whether a fault has left the client with no standby that answers.
 func (ls *Lines) bereft(now units.Instant) bool {
 	if len(ls.spares) > 0 {
 		return ls.Spare(func(l *Line) bool { return !ls.silent(now, l) }) == nil

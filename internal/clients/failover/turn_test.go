@@ -18,6 +18,7 @@ func (w *world) route(r control.Route, standby session.Address) {
 
 func TestWhenEachOfManyClientsDialsItsNextStandby(t *testing.T) {
 	busy, dry := control.Route{SpreadMs: 8000}, control.Route{SpreadMs: 8000, Dry: true}
+	crowded := control.Route{SpreadMs: 8000, Crowded: true}
 	loseActive := func(r control.Route) func(*world) {
 		return func(w *world) {
 			for w.dead[relays[0]] = true; w.moves == 0; {
@@ -48,6 +49,15 @@ func TestWhenEachOfManyClientsDialsItsNextStandby(t *testing.T) {
 		{"and a join's first is dialled so too", func(w *world) {
 			w.Drop(w.Standby())
 			w.route(busy, relays[2])
+		}, 300 * ms, 1800 * ms},
+		{"unless the relay is crowded", func(w *world) {
+			w.Drop(w.Standby())
+			w.dialer.began = w.now
+			w.route(crowded, relays[2])
+		}, 2 * time.Second, 10 * time.Second},
+		{"which holds back nobody who joined long ago", func(w *world) {
+			w.run(joinedFor).Drop(w.Standby())
+			w.route(crowded, relays[2])
 		}, 300 * ms, 1800 * ms},
 	} {
 		var waits []time.Duration

@@ -74,6 +74,7 @@ func ParseRoute(body []byte) (r Route, err error) {
 		tinyjson.Bool("cut_off", &r.CutOff),
 		tinyjson.Bool("regional", &r.Regional),
 		tinyjson.Int("spread_ms", &r.SpreadMs),
+		tinyjson.Bool("crowded", &r.Crowded),
 	})
 	return r, err
 }

@@ -31,6 +31,8 @@ type Route struct {
 	// SpreadMs says that the relay is busy. A client that has lost a line to a fault then dials its next standby
 	// at a random time within so many milliseconds, since a whole zone's clients may need one.
 	SpreadMs int `json:"spread_ms,omitempty"`
+	// Crowded adds that its handshakes have little time. A newcomer's first standby then takes its turn too, or it would hold up the joins behind it.
+	Crowded bool `json:"crowded,omitempty"`
 }
 
 // Standing tells a relay where a client's other session is. A standby's relay

@@ -57,6 +57,11 @@ func (ch *chooser) why() control.Why {
 // Measuring reports whether the feed has yet to find its layer.
 func (f *Feed) Measuring() bool { return f.chooser.reason() == control.Starting }
 
+// LinkLimited reports whether the viewer's own link has been found to have no room for a higher layer.
+func (f *Feed) LinkLimited() bool {
+	return f.chooser.reason() == control.Link
+}
+
 // reason returns the decision's, unless something else keeps its layer from the viewer.
 func (ch *chooser) reason() control.Why {
 	switch d := &ch.plan.decision; {

@@ -1,0 +1,58 @@
+package sim_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// atPeak runs the fleet of zone-lost-at-peak.yaml for so many seconds, with other faults.
+func atPeak(t *testing.T, seed, seconds int, faults ...string) placed {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it takes some seconds")
+	}
+	fleet, _, _ := strings.Cut(string(testkit.Must(os.ReadFile(filepath.Join(root, "zones/zone-lost-at-peak.yaml")))), "faults:")
+	fleet = strings.Replace(fleet, "duration: 40s", fmt.Sprintf("duration: %ds", seconds), 1)
+	return runPlaced(t, parse(t, fmt.Sprintf("%sseed: %d\nfaults: [%s]", fleet, seed, strings.Join(faults, ", "))))
+}
+
+// watching counts the viewers who had nearly all of a second's frames.
+func (p placed) watching(second int) (viewers int) {
+	for i, v := range p.at[second].Viewers {
+		if v.Frames-p.at[second-1].Viewers[i].Frames >= 27 {
+			viewers++
+		}
+	}
+	return viewers
+}
+
+func (p placed) atLeastWatch(percent, from, until int) {
+	for second := from; second < until; second++ {
+		if n := p.watching(second); n < len(p.at[second].Viewers)*percent/100 {
+			p.Errorf("at %d s only %d viewers have a picture", second, n)
+		}
+	}
+}
+
+// The relays are over 90% busy before the zone is lost. The other two can carry everybody on the base layer, but not beside a storm of offers.
+func TestAZoneLostFromFullRelaysStartsNoCollapse(t *testing.T) {
+	p := atPeak(t, 1, 40, "{at: 14s, do: degrade, zone: eu, cpu: 65%}", "{at: 22s, do: kill, zone: eu/c}")
+	p.atLeastWatch(90, 25, 40)
+	p.atLeastWatch(99, 38, 40)
+}
+
+func TestNewcomersToCrowdedRelaysHaveAPictureInTime(t *testing.T) {
+	for _, seed := range []int{15, 25} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			p := atPeak(t, seed, 22)
+			for _, broken := range p.Broken() {
+				t.Errorf("%s broke: %v", broken, p.Promises[broken.String()].Examples)
+			}
+			p.allStandByInAnotherZone(21)
+		})
+	}
+}
