@@ -228,15 +228,21 @@ func (d *decoder) awaitCatchingUp() {
 // drainDamaged lets the decoder finish with damaged pictures before a keyframe goes in.
 // Its complaints name no picture, so they would be held against that too.
 func (d *decoder) drainDamaged() {
-	const starting, decoding = 500 * time.Millisecond, 50 * time.Millisecond
-	for turns, since := d.turns.Load(), time.Now(); ; {
+	// Only looks at which it rests count, so that neither its want of a core nor ours passes for its having finished.
+	const look, starting, decoding = 2 * time.Millisecond, 250, 25
+	for turns, rests := d.turns.Load(), 0; ; rests++ {
 		d.mu.Lock()
 		drained := !d.damage.Broken() || d.damage.Inside() == 0
 		d.mu.Unlock()
-		if now := d.turns.Load(); now != turns || now > 0 && now%2 == 0 { // pictures come, or none is being asked for
-			turns, since = now, time.Now()
+		if drained {
+			return
 		}
-		if idle := time.Since(since); drained || idle > starting || turns > 0 && idle > decoding || !d.Pause(time.Millisecond) {
+		now := d.turns.Load()
+		unasked := now > 0 && now%2 == 0
+		if now != turns || unasked || !allAsleep(d.Process.Pid) {
+			turns, rests = now, 0
+		}
+		if rests > starting || turns > 0 && rests > decoding || !d.Pause(look) {
 			return
 		}
 	}
