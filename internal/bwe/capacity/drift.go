@@ -14,50 +14,63 @@ const (
 	movesWithin = 10 * time.Second
 	// A reading that straddles a step lies between its two rates, so moves within oneMove count once.
 	oneMove = 500 * time.Millisecond
-	// It must also have ranged by more than a fair queue does, when that gives half of the link to a neighbour.
-	leastRange = 2.05
+	// It must also have ranged by more than a share of a fair queue does, as neighbours come and go.
+	leastRange = 2.6
 	// And it must have been under ample, above which every layer fits whatever the link does.
 	ample = 6 * units.Mbps
-	// It has settled once it is read at the same rate for settledFor. A fast link seldom gives a reading, so silence counts only after driftMemory.
+	// A slow link delays a lone packet too, by about half of a pair's spacing. A fair queue spaces a pair by a turn of every busy
+	// neighbour, but lets a lone packet straight through (RFC 8290). So the last slowReadings must have shown leastLone of it.
+	leastLone, slowReadings = 0.3, 4
+	// A reading that shows under straightThrough is a fair queue's. For sharedFor after that, or after a crowd, neighbours account for any move.
+	straightThrough, sharedFor = 0.1, 30 * time.Second
+	// A link that has drifted is remembered for driftMemory, since a fast one seldom gives a reading.
+	// Meanwhile it is left to the probes once it has been read at one rate for settledFor, but only until its next move.
 	settledFor, driftMemory = 20 * time.Second, 2 * time.Minute
 )
 
 // drift tells a link whose rate keeps moving, as a radio's does in a van, from one that has a rate.
 type drift struct {
-	found            bool
+	until   units.Instant // it is remembered
+	settled bool
+	shared  units.Instant // until when neighbours account for its moves
+
 	last             reading          // at the newest move
 	moves            [3]units.Instant // the newest first
-	since            units.Instant    // when the rate last moved, or was first read
 	slowest, fastest units.Bitrate    // that the link has surely been, since it last kept a rate
+	lone             float64          // the mean of the slow readings
 }
 
 // add takes a reading of the link.
 func (d *drift) add(now units.Instant, r reading) {
+	still := now.Sub(d.moves[0])
 	moved := r.low > d.last.high.Times(leastMove) || r.high.Times(leastMove) < d.last.low
-	if d.lapsed(now) || !moved && d.settled(now) {
-		*d = drift{last: r, since: now, slowest: r.most, fastest: r.low}
-		return
+	if d.slowest == 0 || !moved && still > movesWithin {
+		d.slowest, d.fastest = r.most, r.low
 	}
 	d.slowest, d.fastest = min(d.slowest, r.most), max(d.fastest, r.low)
-	if moved {
-		d.last, d.since = r, now
+	if r.high < ample {
+		d.lone += (r.lone - d.lone) / slowReadings
 	}
-	if moved && now.Sub(d.moves[0]) > oneMove {
+	if r.low < ample && r.lone < straightThrough {
+		d.shared = now.Add(sharedFor)
+	}
+	d.settled = !moved && still > settledFor
+	if moved && d.last != (reading{}) && still > oneMove {
 		d.moves = [3]units.Instant{now, d.moves[0], d.moves[1]}
+	}
+	if moved {
+		d.last = r
 	}
 	restless := d.moves[2] != 0 && now.Sub(d.moves[2]) < movesWithin
 	wide := d.slowest < ample && d.fastest > d.slowest.Times(leastRange)
-	d.found = d.found || restless && wide
-}
-
-func (d *drift) lapsed(now units.Instant) bool { return d.since == 0 || now.Sub(d.since) > driftMemory }
-
-func (d *drift) settled(now units.Instant) bool {
-	if d.found {
-		return now.Sub(d.since) > settledFor
+	fades := wide && d.lone >= leastLone && now >= d.shared
+	if restless && (fades || now < d.until) {
+		d.until = now.Add(driftMemory)
 	}
-	return now.Sub(d.since) > movesWithin
 }
+
+// crowded starts afresh, since the link is known to carry other viewers.
+func (d *drift) crowded(now units.Instant) { *d = drift{shared: now.Add(sharedFor)} }
 
 // holds reports whether the link is taken to drift.
-func (d *drift) holds(now units.Instant) bool { return d.found && !d.lapsed(now) }
+func (d *drift) holds(now units.Instant) bool { return now < d.until && !d.settled }

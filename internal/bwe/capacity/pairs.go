@@ -21,6 +21,8 @@ const (
 	pairErrors = 1.3
 	// Other traffic is taken to slip in between a pair for up to this share of the time between the two.
 	slipsIn = 0.5
+	// A packet is lone if the one before had been gone for lull. Their delay is the mean of the last lonePackets.
+	lull, lonePackets = 10 * time.Millisecond, 8
 )
 
 // pairs reads the bottleneck's own rate by packet pairs (Keshav, SIGCOMM 1991), and sends nothing for it.
@@ -28,6 +30,8 @@ const (
 // A packet that waits behind the one before comes out later by its own time on the link. So neither
 // a policer, a longer route nor the length of other people's queue changes the reading, and jitter only blurs it.
 type pairs struct {
+	lone time.Duration // the delay of packets that have waited behind none of ours
+
 	from  units.Instant
 	count int
 	apart time.Duration // how far the pairs left, in all
@@ -39,17 +43,21 @@ type pairs struct {
 type reading struct {
 	low, high units.Bitrate
 	most      units.Bitrate // even if other traffic took some of the time
+	lone      float64       // the delay of a lone packet, as a share of a pair's spacing
 }
 
 // add takes a packet and the one sent just before it, on a link with so much jitter. It returns a reading if that completes one.
 func (p *pairs) add(s, before *path.Sample, noise time.Duration) (reading, bool) {
 	apart := s.At.Sub(before.At)
+	if apart > before.Queue+lull {
+		p.lone += (s.Queue - p.lone) / lonePackets
+	}
 	waited := apart <= paired && before.Queue >= apart+backToBack
-	if !waited || s.Size < leastPaired || s.Train != 0 { // neighbours probe at the same moments
+	if !waited || s.Size < leastPaired {
 		return reading{}, false
 	}
 	if p.count == 0 || s.At.Sub(p.from) > longestReading {
-		*p = pairs{from: s.At}
+		*p = pairs{lone: p.lone, from: s.At}
 	}
 	bytes, seconds := float64(s.Size), (apart + s.Queue - before.Queue).Seconds()
 	p.count++
@@ -74,7 +82,9 @@ func (p *pairs) read(noise time.Duration) (reading, bool) {
 	if stderr > roughest {
 		return reading{}, false
 	}
-	p.count = 0
 	doubt, alone := math.Exp(pairErrors*stderr), service{p.bytes, p.seconds - slipsIn*p.apart.Seconds()}
-	return reading{low: p.rate().Times(1 / doubt), high: p.rate().Times(doubt), most: alone.rate().Times(doubt)}, true
+	r := reading{low: p.rate().Times(1 / doubt), high: p.rate().Times(doubt), most: alone.rate().Times(doubt)}
+	r.lone = min(1, p.lone.Seconds()*float64(p.count)/p.seconds)
+	p.count = 0
+	return r, true
 }
