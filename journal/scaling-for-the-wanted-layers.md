@@ -50,3 +50,5 @@ One pilot loops `forest` by RTMP to a gateway on six quiet cores of an AMD EPYC.
 
 So the base layer alone costs a sixth less, for a picture of twice the SSIM. **All three layers cost 5% more**: the sharper encoders take 0.14 of a core more, and this saves 0.07.
 What is left on the base alone is decoding (about .19), the check of each picture's syntax (.13) and the encoder (.07). On all layers the top one's encoder is the largest part, at .33, and only passing the pilot's video through removes that.
+
+One run each on busy cores, on all layers: VP8 took 1.66, H.264 1.46, and H.264 with `--pass-through` 1.04. With conda-forge's ffmpeg 9, VP8 took 3.11 and its top layer fell to 20 frames a second.

@@ -60,7 +60,7 @@ type serveGatewayCommand struct {
 	Access   access   `embed:""`
 	Codec    string   `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
 	Encoding layering `embed:""`
-	// PassThrough takes a watched camera from 1.2 cores to 0.6, and shows it at its own size. It is off because some browsers lack H.264,
+	// PassThrough saves three eighths of a watched camera's cores, and shows it at its own size. It is off because some browsers lack H.264,
 	// and each pilot then chooses the top layer's rate and keyframes. Turn it on where you set the drones. See journal/the-gateway.md.
 	PassThrough bool `help:"Send a pilot's own H.264 as the top layer. Needs --codec h264."`
 	// Hardware should spare a watched camera's decoder its half core; that has not been measured. It is off because it has never run on a GPU,
