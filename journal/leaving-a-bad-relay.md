@@ -57,3 +57,48 @@ Evacuated clients now take turns as after a fault, and a busy relay moves its st
   The relay then looked full beside its `--capacity`, and was emptied altogether. So loads are now shares of the seats that a relay really has.
 - **That evacuees should leave a peer at 80% of its CPU.** At 55% load that is room for 50 of the 55 who come. They may take it to 90%, as viewers with nowhere else to go may.
 
+- **That a relay short of CPU should hand over only a few at a time.** Handovers cost it CPU, and when all begin at once its viewers freeze: 118 of 120 in a real run.
+  [A trial](leaving-a-bad-relay.diff) began with 12 and doubled. In `sim`, 80 of 92 still froze, for 92, and all were good after 10 s, for 8. It was not kept.
+
+## Runs
+
+Each figure is the seconds until everybody had a good picture for good. The target is 15. No frame was wrong or late in any real run. The machine's other cores were saturated throughout.
+
+Three real relays with 42 viewers on the bad one, a fifth busy, on the rig that first showed the problem. It counts whole seconds.
+
+| Fault | | Left on the bad relay |
+|---|---|---|
+| 5%, 10% and 20% loss | 13, 9, 9 | none |
+| shaped, and policed, to 20 Mbps | 8, 9 | none |
+| cut for 3 s in 9, 1 s in 4, 0.4 s in 2.4 | 2, 10, 7 | none. In the last two, 12 of the other relays' 78 viewers froze, for up to 0.9 s |
+| 10% loss, with one peer of `5e48cfb0` | **never** | 18. The only peer that gave its word was full, so the bad relay stayed ready |
+
+Before the last changes, the same rig gave: shaped, **never** and then under 10; policed, 10; 20% loss, under 10.
+
+With about 120 viewers on the bad relay, at half load. The last column's cuts and losses of CPU were run before clients took turns.
+
+| Fault | That rig | `make test-peak` |
+|---|---|---|
+| 10% loss | 9 | 14.1, and **25** before clients took turns |
+| 20% loss | | 10.7 |
+| shaped to 50 Mbps | | 7.6 |
+| policed to 50 Mbps | | **23.2**. All were good at 7 s. A peer that had been 63% busy then saturated, and lowered 45 viewers |
+| cut for 0.4 s in 2.4 | | 6.0 |
+| 60% and 80% of its CPU lost | 10, 2 | 9.8, 2.2 |
+| 20% and 40% of its CPU lost | nobody was lowered, and nobody moved | |
+
+In `sim`, on three fresh seeds (`STEADYCAST_SALT` 11 to 13):
+
+| Fault | | Fault | |
+|---|---|---|---|
+| 5% loss | 9, 8, 9 | shaped | 8, 8, 9 |
+| 10% | 9, 8, 7 | shaped, with a queue of 500 ms | 10, 11, 7 |
+| 20% | 9, 9, 9 | policed | 9, 8, 8 |
+| 10% toward viewers only | 6, 6, 6 | starved, and worse | 7, 5, 7 and 2, 2, 3 |
+| 10% inbound only | 10, 9, 9 | flaps and stalls | 0.6 at most |
+| 10% on a zone of three relays | 10, 9, 10 | 10% with 330 viewers, on charged relays | 10, 9, 11 |
+
+No relay blamed itself in any of the eleven cases of shared trouble. One seed showed a bug: a relay that had stopped evacuating, since a peer had died, still hung up on a viewer. That is mended.
+
+`make same` found 176 reports the same and none different, before the changes for `--egress` and for taking turns. The survey's 190 cases of links gave the same figures with and without the whole change.
+Its other 390 cases stayed within their limits, and were not compared one by one.
