@@ -29,6 +29,8 @@ It fails on a picture that names no matrix, so it is used only where the SPS nam
 | A command to `scale`, or `eval=frame` (not run) | ffmpeg reads commands from the pipe that it is fed by, and the filters after `scale` are set up for one size |
 | **Two chains of filters, each with a pipe** | Chosen. The lowest bit of a unit's serial number picks the chain. On ffmpeg 5.1 and 9 the picture at a change took no longer than any other |
 
+Through a real gateway, a viewer of the base layer missed no frame while two others climbed.
+
 Half the size is all that the second chain makes. It suits the base layer of both ladders, and the encoders already halved pictures by themselves.
 An interlaced source is never halved, nor is one whose pictures may be encoded for a recording, nor any on Windows.
 

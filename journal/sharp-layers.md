@@ -41,7 +41,7 @@ At 15 frames a second x264 leaves up to a fifth of the bitrate unused, since its
 **libvpx can take twice its bitrate.** The first plan was speed 8 everywhere. Above speed 6, an encoder that is at its coarsest quantiser gets worse with every frame, and its frames grow.
 So a layer that is short of bits gets speed 6 if it is small, and 8 if it is large. Others keep 12, and their cost.
 On `forest` with a violent shake added, 720p15 at speed 8 still made 1,610 kbps. Speed 6 held that clip, for 0.09 of a core on every camera, and would not hold every clip.
-Instead a leaky bucket (`overshoot`) leaves out up to every other picture while a layer is a second over its bitrate.
+Instead a leaky bucket (`overshoot`) leaves out up to every other picture while a layer is a second over its bitrate. Through a real gateway, that clip then reached a viewer at 1,181 kbps and 13 frames a second.
 
 **The first frame of a movement was huge.** libvpx polishes a hovering picture down to its least quantiser, and encodes the next frame with that.
 These are the queue on a link that just carries the layer, and the SSIM of the hovering picture against 720p, on `forest`:
