@@ -18,6 +18,8 @@ const (
 	leastRange = 2.6
 	// And it must have been under ample, above which every layer fits whatever the link does.
 	ample = 6 * units.Mbps
+	// Pairs pass a shaper at any rate from its own up, by the state of its bucket. So there only a fall to underShaper of its rate counts.
+	underShaper = 0.75
 	// A slow link delays a lone packet too, by about half of a pair's spacing. A fair queue spaces a pair by a turn of every busy
 	// neighbour, but lets a lone packet straight through (RFC 8290). So the last slowReadings must have shown leastLone of it.
 	leastLone, slowReadings = 0.3, 4
@@ -32,6 +34,7 @@ const (
 type drift struct {
 	until   units.Instant // it is remembered
 	settled bool
+	shaped  units.Bitrate // the rate of a shaper that probes have found, or zero
 	shared  units.Instant // until when neighbours account for its moves
 
 	last             reading          // at the newest move
@@ -62,7 +65,8 @@ func (d *drift) add(now units.Instant, r reading) {
 		d.last = r
 	}
 	restless := d.moves[2] != 0 && now.Sub(d.moves[2]) < movesWithin
-	wide := d.slowest < ample && d.fastest > d.slowest.Times(leastRange)
+	slow := d.slowest < ample && (d.shaped == 0 || d.slowest < d.shaped.Times(underShaper))
+	wide := slow && d.fastest > d.slowest.Times(leastRange)
 	fades := wide && d.lone >= leastLone && now >= d.shared
 	if restless && (fades || now < d.until) {
 		d.until = now.Add(driftMemory)

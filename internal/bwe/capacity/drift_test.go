@@ -29,6 +29,15 @@ func TestOnlyALinkWhoseRateKeepsMovingDrifts(t *testing.T) {
 		{"fades, and is then too fast to read for a minute", func(r *radio) { fade(r); r.through(60, 1000) }, true},
 		{"fades, and is then too fast to read for long", func(r *radio) { fade(r); r.through(125, 1000) }, false},
 		{"fades, but carries a crowd", func(r *radio) { fade(r); r.Crowded() }, false},
+		{"is a shaper's, whose bucket fills and empties", func(r *radio) {
+			r.Probed(&Estimate{Bucket: 20_000, Likely: 2400 * units.Kbps})
+			fade(r)
+		}, false},
+		{"fades under a shaper's rate", func(r *radio) {
+			r.Probed(&Estimate{Bucket: 20_000, Likely: 5 * units.Mbps})
+			fade(r)
+		}, true},
+		{"is a share of a fair queue", func(r *radio) { r.fair = true; fade(r) }, false},
 		{"fades under TCP", func(r *radio) { r.gauge.TCP = true; fade(r) }, false},
 		{"steps from rate to rate", func(r *radio) { r.through(15, 9, 2, 9, 4, 2, 6) }, false},
 		{"falls once", func(r *radio) { r.through(3, 9, 2) }, false},

@@ -18,6 +18,7 @@ type radio struct {
 	stall     time.Duration // once a second
 	jitter    time.Duration // the most
 	route     time.Duration
+	fair      bool // the first packet of a frame passes at once
 }
 
 func newRadio(rate units.Bitrate, stall time.Duration) *radio {
@@ -33,7 +34,9 @@ func (r *radio) run(seconds int) {
 		}
 		samples, late := make([]path.Sample, 5), r.route+time.Duration(random.Int64N(int64(r.jitter)+1))
 		for i := range samples {
-			r.free = r.free.Add(r.rate.TimeFor(1000))
+			if i > 0 || !r.fair {
+				r.free = r.free.Add(r.rate.TimeFor(1000))
+			}
 			samples[i] = path.Sample{Sent: path.Sent{At: r.now, Size: 1000}, Arrived: time.Duration(r.free) + late}
 		}
 		r.gauge.Take(r.free, r.free, samples)
