@@ -16,13 +16,14 @@ const (
 	oneMove = 500 * time.Millisecond
 	// It must also have ranged by more than a share of a fair queue does, as neighbours come and go.
 	leastRange = 2.6
-	// And it must have been under ample, above which every layer fits whatever the link does.
-	ample = 6 * units.Mbps
+	// And it must have been under ample, above which the top layer fits whatever the link does.
+	ample = 4400 * units.Kbps
 	// Pairs pass a shaper at any rate from its own up, by the state of its bucket. So there only a fall to underShaper of its rate counts.
 	underShaper = 0.75
 	// A slow link delays a lone packet too, by about half of a pair's spacing. A fair queue spaces a pair by a turn of every busy
-	// neighbour, but lets a lone packet straight through (RFC 8290). So the last slowReadings must have shown leastLone of it.
-	leastLone, slowReadings = 0.3, 4
+	// neighbour, but lets a lone packet straight through (RFC 8290). So the last loneReadings
+	// that were under slowReading must have shown leastLone of it.
+	leastLone, loneReadings, slowReading = 0.3, 4, 6 * units.Mbps
 	// A reading that shows under straightThrough is a fair queue's. For sharedFor after that, or after a crowd, neighbours account for any move.
 	straightThrough, sharedFor = 0.1, 30 * time.Second
 	// A link that has drifted is remembered for driftMemory, since a fast one seldom gives a reading.
@@ -51,10 +52,10 @@ func (d *drift) add(now units.Instant, r reading) {
 		d.slowest, d.fastest = r.most, r.low
 	}
 	d.slowest, d.fastest = min(d.slowest, r.most), max(d.fastest, r.low)
-	if r.high < ample {
-		d.lone += (r.lone - d.lone) / slowReadings
+	if r.high < slowReading {
+		d.lone += (r.lone - d.lone) / loneReadings
 	}
-	if r.low < ample && r.lone < straightThrough {
+	if r.low < slowReading && r.lone < straightThrough {
 		d.shared = now.Add(sharedFor)
 	}
 	d.settled = !moved && still > settledFor
