@@ -16,3 +16,12 @@ And the publisher withdrew its layers after 4 s of silence (`stalledAt` in `uplo
 
 **Without `--record`** the agent hung up after 3 s of silence, and the whole backlog was lost. While somebody watches delayed, it now keeps that connection until another brings video. On the real programs that viewer then lacked no frame: `TestAStalledSourceIsKeptForADelayedViewerThoughNothingRecordsIt`.
 The cost falls on a camera that takes one caller at a time, and has stalled for good: it is dark for that viewer's delay, and not 3 s. A first version waited 30 s whatever the delay, which an independent test found.
+
+## Segments are backlogs too
+
+A delayed viewer of HLS or DASH in segments of a second got two thirds of the pictures: 348 of 490, in 81 runs. The recording had them all.
+A segment comes as a burst, and a picture waits for its encoder only while the age falls over the last 30. That window began anew only after a rise of 900 ms, which was
+chosen to exceed our own longest wait. A segment of a second raises the age by a little less, so the window spanned two segments and showed no fall. The last pictures of a segment are also under 400 ms old, and never waited.
+
+Now our own wait is measured and taken off, so a rise of 100 ms begins a new window. While somebody watches delayed, a burst's young end waits too.
+The viewer then got 489 or 490 pictures with no gap, from HLS and from both kinds of DASH template. On a model of segments of a second, the young end alone lets 310 of 600 pictures wait, and both changes all 600.

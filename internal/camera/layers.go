@@ -19,7 +19,7 @@ type layers struct {
 	encoders      []*layerEncoder
 	thin          thinning
 	enlarged      buffers
-	ages          []time.Duration // of the last pictures
+	rush          rush
 	stop          context.CancelFunc
 	running       sync.WaitGroup
 }
@@ -36,6 +36,7 @@ func (c *Camera) startLayers(ctx context.Context, ladder Ladder, width, height i
 	keepEvery := math.Ceil(rate / maxRate)
 	rate /= keepEvery
 	l := &layers{camera: c, width: width, height: height, thin: thinning{every: int(keepEvery), interval: time.Duration(float64(time.Second) / rate)}}
+	l.rush.interval = l.thin.interval
 	ctx, l.stop = context.WithCancel(ctx)
 	for n, layer := range ladder {
 		stride := layer.stride(width, height, rate)
@@ -81,7 +82,7 @@ func (l *layers) offer(p picture, live bool) {
 		p.pixels = large
 	}
 	l.camera.takeHalves.Store(uint32(l.takeHalves(p)))
-	rushes := l.catchingUp(age)
+	rushes, began := l.rush.has(age, l.camera.grace() > 0), time.Now()
 	for n, e := range l.encoders {
 		switch due := e.thin.keeps(p.stamp); { // wanted or not, so that layers of one frame rate have the same pictures
 		case !l.camera.wants(n):
@@ -91,6 +92,7 @@ func (l *layers) offer(p picture, live bool) {
 			l.camera.count(func(s *Stats) { s.Skipped++ })
 		}
 	}
+	l.rush.waited = time.Since(began)
 }
 
 // takeHalves returns the layers that lose nothing if the decoder halves such a picture. An interlaced one would lose half its lines again.
@@ -120,16 +122,6 @@ func (e *layerEncoder) take(p picture, backlog bool) bool {
 		return false
 	}
 	return e.offer(p) || backlog && e.offerLate(p)
-}
-
-// catchingUp reports whether a picture is of a backlog that shrinks. Encoders that are too slow for that must leave pictures out.
-func (l *layers) catchingUp(age time.Duration) bool {
-	const kept = 30
-	if n := len(l.ages); n > 0 && age-l.ages[n-1] > encoderStart { // it is the first after a stall
-		l.ages = nil
-	}
-	l.ages = append(l.ages[max(0, len(l.ages)-kept+1):], age)
-	return age > media.Deadline && (len(l.ages) < kept || l.ages[0]-age > kept*l.thin.interval/4)
 }
 
 func (c *Camera) wants(layer int) bool {

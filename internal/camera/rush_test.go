@@ -1,87 +1,50 @@
 package camera
 
 import (
-	"log/slog"
-	"reflect"
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// replacement is a udp:// sender that is restarted on another port, whose host answers probes at once.
-type replacement struct {
-	queue time.Duration // forms before the restart, beyond a NAT, and stays
-	pause time.Duration // between the two senders
-	rush  time.Duration // of video has waited at the new sender, which sends it at ten times its pace
+// waitsOf gives a rush 600 pictures that come in segments, and counts those that may wait for an encoder. Each that does costs so long.
+func waitsOf(perSegment int, cost time.Duration, delayed bool) (waits int, lastAge time.Duration) {
+	const interval, fetching, decoding = time.Second / 30, 150 * time.Millisecond, time.Millisecond
+	r := rush{interval: interval}
+	var now time.Duration
+	for n := range 600 {
+		segmentEnd := time.Duration(n/perSegment+1) * time.Duration(perSegment) * interval
+		now = max(now, segmentEnd+fetching) + decoding
+		lastAge = now - time.Duration(n)*interval
+		waited := time.Duration(0)
+		if r.has(lastAge, delayed) {
+			waits, waited = waits+1, cost
+		}
+		now, r.waited = now+waited, waited
+	}
+	return waits, lastAge
 }
 
-// probed is how much of a live input ffmpeg reads before it sends any.
-const probed = 1200 * time.Millisecond
-
-// play returns how many of the new sender's pictures pass for fresh, and how many of those are late.
-func (r replacement) play() (fresh, late int) {
-	const formed, stopped, ended = 5 * time.Second, 10 * time.Second, 25 * time.Second
-	resumed := stopped + r.pause
-	source, start := &decoder{tap: new(tap.Tap)}, time.Unix(1e9, 0)
-	// A tap learns this only from sockets, in real time.
-	heard := (*tap.Heard)(reflect.ValueOf(source.tap).Elem().FieldByName("heard").Addr().UnsafePointer())
-	heard.RoundTrip = time.Millisecond
-	d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
-	d.connect(source, frameTime, []picture{{arrived: start}})
-	for taken := frameTime; taken < stopped; taken += frameTime {
-		p := picture{stamp: taken, arrived: start.Add(taken)}
-		if taken > formed {
-			p.arrived = p.arrived.Add(r.queue)
-		}
-		d.date(&p)
-	}
-	heard.NewSender = start.Add(resumed + r.queue)
-	for stamp := time.Duration(0); stamp < ended-resumed; stamp += frameTime {
-		taken, sent := resumed-r.rush+stamp, resumed+max(stamp/10, stamp-r.rush)
-		p := picture{stamp: stamp, arrived: start.Add(sent + r.queue)}
-		heard.Pending = false
-		if d.date(&p) && p.arrived.Sub(p.captured) < media.Deadline {
-			if fresh++; p.arrived.Sub(start.Add(taken)) > media.Deadline {
-				late++
+func TestEveryPictureOfASegmentWaitsForAnEncoderThatKeepsUp(t *testing.T) {
+	for _, perSegment := range []int{15, 30, 60, 180} {
+		for _, cost := range []time.Duration{2 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond} {
+			if waits, _ := waitsOf(perSegment, cost, true); waits != 600 {
+				t.Errorf("in segments of %d, at %v a picture, %d of 600 may wait", perSegment, cost, waits)
 			}
 		}
 	}
-	return fresh, late
 }
 
-// That the last sender kept pace says nothing of this one, whose first pictures are old.
-// After a pause the clock asks for a new proof by itself. With none, only the new port does.
-func TestANewSenderMustKeepPaceBeforeItIsShown(t *testing.T) {
-	for _, r := range []replacement{{}, {rush: probed}, {pause: 2 * time.Second, rush: probed}} {
-		if fresh, late := r.play(); late > 0 || fresh < int(10*time.Second/frameTime) {
-			t.Errorf("%+v: %d pictures passed for fresh, of which %d were late", r, fresh, late)
+func TestAnEncoderThatIsTooSlowForSegmentsLetsNoBacklogGrow(t *testing.T) {
+	for _, cost := range []time.Duration{40 * time.Millisecond, 150 * time.Millisecond} {
+		if _, age := waitsOf(30, cost, true); age > 5*time.Second {
+			t.Errorf("at %v a picture, the last is %v old", cost, age)
 		}
 	}
 }
 
-func TestANewSendersOpeningRushPaysOffNoBacklog(t *testing.T) {
-	r := replacement{queue: time.Second, pause: 2 * time.Second}
-	if fresh, _ := r.play(); fresh > 0 {
-		t.Fatal("the backlog does not stand even with no rush")
-	}
-	r.rush = probed
-	if _, late := r.play(); late > 0 {
-		t.Errorf("after a rush, %d late pictures passed for fresh", late)
-	}
-}
-
-// A short queue leaves the source live, so the rush itself must not be shown, and what follows must.
-func TestARushIsNotShownBehindAQueueOfAnyLength(t *testing.T) {
-	for queue := 50 * time.Millisecond; queue < 2*time.Second; queue += 250 * time.Millisecond {
-		for _, pause := range []time.Duration{0, 200 * time.Millisecond, 2 * time.Second} {
-			for _, rush := range []time.Duration{300 * time.Millisecond, probed, 5 * time.Second} {
-				r := replacement{queue, pause, rush}
-				if fresh, late := r.play(); late > 0 || queue <= 300*time.Millisecond && fresh < int(5*time.Second/frameTime) {
-					t.Errorf("%+v: %d pictures passed for fresh, of which %d were late", r, fresh, late)
-				}
-			}
-		}
+func TestALivePictureWaitsForNoEncoderUnlessSomebodyWatchesDelayed(t *testing.T) {
+	r := rush{interval: time.Second / 30}
+	r.has(time.Second, false)
+	if r.has(200*time.Millisecond, false) {
+		t.Error("it waits")
 	}
 }
