@@ -61,7 +61,7 @@ lint: node_modules
 CLOCKLESS := ^Test(ACameraWithFastTimestampsHasItsPosts|AnOddTimestampMovesNoFrameForLong|AnyArrivalsGiveFramesTimesInOrder|ASourcesClockMayDrift|EachFrameThatArrivesIsInAClipAtItsTrueTime|FramesWithNoTimestampsHaveTheirTimes|NoFrameIsDatedLongAfterItArrived|NothingFalseIsSaidOf|TimestampsThatRunFastStayInOneTake)
 
 test-units:
-	@go test -race $(UNITS)
+	@go test -race -timeout 30m $(UNITS)
 	@go test -race -timeout 30m ./internal/camera/archiver -run '$(CLOCKLESS)'
 
 test-player:
