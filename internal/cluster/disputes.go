@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -19,28 +18,16 @@ type dispute struct {
 type disputes map[string]dispute
 
 // noteDispute takes a relay's claim. first says that it had none on that camera.
+// A witness that no longer has two publishers settles nothing, since one may be on its way to another relay.
 func (d *Directory) noteDispute(now units.Instant, relay session.Address, claim Claim, first bool) {
-	held, open := d.disputes[claim.Camera]
-	retracted := open && held.witness == relay
+	_, open := d.disputes[claim.Camera]
 	switch {
 	case !open && len(d.disputes) >= maxCameras:
 	case claim.Video.Contested:
 		d.disputes[claim.Camera] = dispute{relay, now.Add(ExpectedFor)}
-	case claim.Dry: // its publisher may be on its way to another relay
-	case first && d.doubles(relay, claim), retracted && d.sentElsewhere(relay, claim.Camera):
-		d.disputes[claim.Camera] = dispute{until: now.Add(ExpectedFor)}
-	case retracted:
-		delete(d.disputes, claim.Camera)
+	case first && !claim.Dry && d.doubles(relay, claim):
+		d.disputes[claim.Camera] = dispute{d.disputes[claim.Camera].witness, now.Add(ExpectedFor)}
 	}
-}
-
-// sentElsewhere reports whether any other relay claims that a camera is sending to it.
-func (d *Directory) sentElsewhere(relay session.Address, camera string) bool {
-	sentTo := func(other session.Address) bool {
-		claim, claimed := d.claimOf(other, camera)
-		return other != relay && claimed && !claim.Dry
-	}
-	return sentTo(d.self) || slices.ContainsFunc(d.list, func(p *peer) bool { return sentTo(p.Address) })
 }
 
 // doubles reports whether a relay's first claim on a camera stands beside another's. A publisher that moves has a higher epoch.
@@ -54,24 +41,24 @@ func (d *Directory) doubles(relay session.Address, first Claim) bool {
 // expireDisputes keeps each for as long as its witness's claim stands, and ExpectedFor more.
 func (d *Directory) expireDisputes(now units.Instant) {
 	for camera, held := range d.disputes {
-		if claim, _ := d.claimOf(held.witness, camera); claim.Video.Contested {
+		if d.claimOf(held.witness, camera).Video.Contested {
 			d.disputes[camera] = dispute{held.witness, now.Add(max(ExpectedFor, d.patience()))}
 		}
 	}
 	maps.DeleteFunc(d.disputes, func(_ string, held dispute) bool { return now >= held.until })
 }
 
-func (d *Directory) claimOf(relay session.Address, camera string) (claim Claim, claimed bool) {
+// claimOf returns a relay's claim on a camera, or the zero Claim.
+func (d *Directory) claimOf(relay session.Address, camera string) Claim {
 	if relay == d.self {
-		claim, claimed = d.own[camera]
-		return claim, claimed
+		return d.own[camera]
 	}
 	if p := d.byAddress[relay]; p != nil {
 		if at, ok := p.claims.search(camera); ok {
-			return p.claims[at], true
+			return p.claims[at]
 		}
 	}
-	return Claim{}, false
+	return Claim{}
 }
 
 // Disputed reports whether a camera's name has lately had two publishers, or may have.

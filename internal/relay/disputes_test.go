@@ -38,6 +38,15 @@ func TestNoRelayDeniesARivalAfterTheShownPublisherHasFailedOver(t *testing.T) {
 	p.neverDeniesRival(t, 3*time.Second, []*rival{p.here.steered('l', 5*time.Second)}, []*rival{spare})
 }
 
+func TestNoRelayDeniesARivalThatIsBetweenTwoRelays(t *testing.T) {
+	p := newPair()
+	spare := []*rival{p.there.steered('e', time.Minute)}
+	p.shown(2*time.Second, nil, spare)
+	p.shown(5*time.Second, nil, append(spare, p.there.steered('l', 0)))
+	p.neverDeniesRival(t, goneAfter+time.Second, nil, spare)
+	p.neverDeniesRival(t, 2*time.Second, []*rival{p.here.steered('l', 8*time.Second)}, spare)
+}
+
 func TestNoRelayDeniesARivalThatHasJustBegunOnAnother(t *testing.T) {
 	p := newPair()
 	earlier := []*rival{p.there.steered('e', 0)}
@@ -48,18 +57,18 @@ func TestNoRelayDeniesARivalThatHasJustBegunOnAnother(t *testing.T) {
 }
 
 func TestADoubtAboutARivalEnds(t *testing.T) {
-	t.Run("at once if the relay that knew of it says that it has gone", func(t *testing.T) {
+	t.Run("in time once the relay that knew of it says that it has gone", func(t *testing.T) {
 		p := newPair()
 		spare := p.there.steered('e', time.Minute)
 		p.shown(2*time.Second, nil, []*rival{spare})
 		shown := p.there.steered('l', 0)
 		p.shown(5*time.Second, nil, []*rival{spare, shown})
-		p.shown(goneAfter+500*ms, nil, []*rival{shown})
+		p.shown(goneAfter+cluster.ExpectedFor+time.Second, nil, []*rival{shown})
 		if inList, _ := p.here.deniesRival(); !inList {
 			t.Errorf("the list is %+v", p.here.list().List(anyCamera))
 		}
 	})
-	t.Run("in time if it cannot", func(t *testing.T) {
+	t.Run("or if it cannot", func(t *testing.T) {
 		p := newPair()
 		p.shown(5*time.Second, nil, []*rival{p.there.steered('e', time.Minute), p.there.steered('l', 0)})
 		p.shown(goneAfter+cluster.ExpectedFor+2*time.Second, []*rival{p.here.steered('l', 5*time.Second)}, nil)
