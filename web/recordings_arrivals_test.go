@@ -9,9 +9,9 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
@@ -30,7 +30,7 @@ func recordArrivals(t *testing.T) flight {
 			if time.Sleep(time.Until(f.at(n))); n == 600 {
 				time.Sleep(8 * time.Second)
 			}
-			recorder.Unit(camera.SourceID{}, ingest.Unit{
+			recorder.Unit(source.ID{}, ingest.Unit{
 				Codec: ingest.H264, Data: data, Key: n%h264Period == 0, Lost: n == 405,
 				PTS: f.at(n).Sub(f.start), NoDTS: true, Arrived: time.Now(), Ended: ended, Telemetry: log,
 			})

@@ -11,9 +11,9 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // recordLoss keeps 5 s of B-frames, in groups of 31, which lack a picture at 2.6 s on which others are built.
@@ -28,7 +28,7 @@ func recordLoss(t *testing.T) flight {
 			shown += []int{-1, 2, -1}[n%group%3]
 		}
 		if n != 81 {
-			recorder.Unit(camera.SourceID{}, ingest.Unit{
+			recorder.Unit(source.ID{}, ingest.Unit{
 				Codec: ingest.H264, Data: append([]byte(delimiter), data...), Key: n%group == 0, Lost: n == 82,
 				PTS: f.at(shown).Sub(f.start), NoDTS: true, Arrived: now, Held: now.Sub(f.at(n + 2)),
 			})

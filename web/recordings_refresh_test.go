@@ -13,9 +13,9 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/lab/browser"
 )
 
@@ -23,14 +23,14 @@ import (
 func recordX264(t *testing.T, options string) flight {
 	f := flight{t.TempDir(), time.Now().Add(-time.Hour)}
 	stream := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=320x180:r=30 -frames:v 150 -c:v libx264 -g 30 -sc_threshold 0 "+options+" -f mpegts -")...).Output())
-	source := testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(bytes.NewReader(stream))))
+	film := testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(bytes.NewReader(stream))))
 	recorder := testkit.Must(archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Log: slog.New(slog.DiscardHandler)}))
 	var first time.Duration
-	for u, err := source.Read(); err == nil; u, err = source.Read() {
+	for u, err := film.Read(); err == nil; u, err = film.Read() {
 		first = cmp.Or(first, u.PTS)
 		u.Captured = f.start.Add(u.PTS - first)
 		u.Held = u.Arrived.Sub(u.Captured)
-		recorder.Unit(camera.SourceID{}, u)
+		recorder.Unit(source.ID{}, u)
 	}
 	must(t, recorder.Close())
 	t.Setenv("STEADYCAST_STORE", f.dir)

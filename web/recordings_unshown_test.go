@@ -11,9 +11,9 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -25,7 +25,7 @@ func recordLongGroups(t *testing.T, lostFrom, lostUntil int) flight {
 	recorder := testkit.Must(archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Log: slog.New(slog.DiscardHandler)}))
 	for n, data := range bytes.Split(stream, []byte(delimiter))[1:] {
 		if n < lostFrom || n >= lostUntil {
-			recorder.Unit(camera.SourceID{}, ingest.Unit{
+			recorder.Unit(source.ID{}, ingest.Unit{
 				Codec: ingest.H264, Data: append([]byte(delimiter), data...), Key: n%group == 0, Lost: n > 0 && n == lostUntil,
 				PTS: f.at(n).Sub(f.start), NoDTS: true, Captured: f.at(n), Arrived: f.at(n),
 			})

@@ -13,9 +13,9 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestChromiumShowsARecordingOfVP9(t *testing.T) {
@@ -28,7 +28,7 @@ func TestChromiumShowsARecordingOfVP9(t *testing.T) {
 		data, _, err := reader.ParseNextFrame()
 		must(t, err)
 		now := time.Now()
-		recorder.Unit(camera.SourceID{}, ingest.Unit{Codec: ingest.VP9, Data: data, Key: n%30 == 0, PTS: f.at(n).Sub(f.start), NoDTS: true, Arrived: now, Held: now.Sub(f.at(n))})
+		recorder.Unit(source.ID{}, ingest.Unit{Codec: ingest.VP9, Data: data, Key: n%30 == 0, PTS: f.at(n).Sub(f.start), NoDTS: true, Arrived: now, Held: now.Sub(f.at(n))})
 	}
 	must(t, recorder.Close())
 	f.mustShow(t, 50)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -72,16 +73,16 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	defer done()
 	c.Access.paths = c.Modems.paths()
 	codec := codecs[c.Codec]
-	name := cmp.Or(conceal(c.Source, camera.Source{Name: c.Source}.LogValue().String()), os.Getenv(sourceVariable))
+	name := cmp.Or(conceal(c.Source, source.Source{Name: c.Source}.LogValue().String()), os.Getenv(sourceVariable))
 	if name == "" {
 		return badInput(errors.New("a camera needs a source, as its argument or in " + sourceVariable + " (see steadycast camera --help)"))
 	}
 	os.Unsetenv(sourceVariable) // ffmpeg has no need of it
 	source, err := camera.New(camera.Config{
-		Source: camera.Source{
+		Source: source.Source{
 			Name: name, Listen: c.Listen, Open: c.Open, Pins: c.SourceFingerprint,
 			Delay: c.SourceDelay, Synchronised: c.SourceClock, Recorded: c.SourceRecorded, Lossless: c.SourceLossless, Unchecked: c.SourceUnchecked,
-			Clients: camera.Clients(c.SourceClients),
+			Clients: source.Clients(c.SourceClients),
 		},
 		Codec: codec, Ladder: c.Encoding.Layers, Log: log,
 	})

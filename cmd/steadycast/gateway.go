@@ -14,6 +14,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/gateway"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -90,7 +91,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	} else if c.recorders != nil {
 		defer func() { err = errors.Join(err, c.recorders.Close()) }()
 	}
-	source := camera.Source{Delay: c.SourceDelay, Lossless: c.SourceLossless}
+	source := source.Source{Delay: c.SourceDelay, Lossless: c.SourceLossless}
 	if c.Hardware {
 		source.Hardware = camera.FindHardware(ctx)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/address"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -48,16 +49,16 @@ func TestListeningToOtherMachinesTakesASecret(t *testing.T) {
 		"srt://192.0.2.1:9000":                   true,
 		"rist://192.0.2.1:9000":                  true,
 	} {
-		var source Source
-		source.Name, source.Listen = strings.CutPrefix(name, "--listen ")
-		if err := source.guarded(); (err == nil) != guarded || err != nil && !strings.Contains(err.Error(), "--open") {
+		var src source.Source
+		src.Name, src.Listen = strings.CutPrefix(name, "--listen ")
+		if err := src.Guarded(); (err == nil) != guarded || err != nil && !strings.Contains(err.Error(), "--open") {
 			t.Errorf("%s: got %v", name, err)
 		}
-		if source.Open = true; source.guarded() != nil {
-			t.Errorf("%s --open: got %v", name, source.guarded())
+		if src.Open = true; src.Guarded() != nil {
+			t.Errorf("%s --open: got %v", name, src.Guarded())
 		}
 	}
-	if _, err := New(Config{Source: Source{Name: "udp://:9000"}}); err == nil {
+	if _, err := New(Config{Source: source.Source{Name: "udp://:9000"}}); err == nil {
 		t.Error("an agent was made that would hear anybody")
 	}
 }
@@ -80,9 +81,9 @@ func (d *diary) has(words string) bool {
 	return strings.Contains(d.text.String(), words)
 }
 
-func startLogged(t *testing.T, source Source, observers ...Observer) (*running, *diary) {
+func startLogged(t *testing.T, src source.Source, observers ...source.Observer) (*running, *diary) {
 	log := new(diary)
-	config := Config{Source: source, Codec: client.VP8, Observers: observers, Log: slog.New(slog.NewTextHandler(io.MultiWriter(log, t.Output()), nil))}
+	config := Config{Source: src, Codec: client.VP8, Observers: observers, Log: slog.New(slog.NewTextHandler(io.MultiWriter(log, t.Output()), nil))}
 	r := &running{t: t, Camera: testkit.Must(New(config))}
 	r.start(func(client.Frame) {})
 	return r, log
@@ -101,7 +102,7 @@ func TestAPushWithAnotherKeyIsRefusedAndKeepsNobodyOut(t *testing.T) {
 			t.Parallel()
 			needProtocol(t, strings.Replace(address.Parse(tc.right).Scheme, "rtsp", "rtp", 1))
 			at := strings.NewReplacer("AT", freeAddress())
-			r, log := startLogged(t, Source{Name: at.Replace(tc.right), Listen: true})
+			r, log := startLogged(t, source.Source{Name: at.Replace(tc.right), Listen: true})
 			push := func(options, to string) {
 				background(t, func(ctx context.Context) { newDrone().fly(ctx, options+" -f "+tc.format+" "+at.Replace(to)) })
 			}
@@ -119,7 +120,7 @@ func TestAPushWithAnotherKeyIsRefusedAndKeepsNobodyOut(t *testing.T) {
 func TestAnRTMPPushIsAcknowledgedAndGoesOn(t *testing.T) {
 	t.Parallel()
 	at := freeAddress()
-	startLogged(t, Source{Name: "rtmp://" + at + "/live/key", Listen: true})
+	startLogged(t, source.Source{Name: "rtmp://" + at + "/live/key", Listen: true})
 	drone := &gortmplib.Client{URL: &url.URL{Scheme: "rtmp", Host: at, Path: "/live", Fragment: "key"}, Publish: true}
 	eventually(t, "it is let in", func() bool { return drone.Initialize(t.Context()) == nil })
 	defer drone.Close()
@@ -148,7 +149,7 @@ func everywhere() (listened, called string) {
 func TestRTSPWithASecretIsMovedFromUDPToTCP(t *testing.T) {
 	t.Parallel()
 	listened, called := everywhere()
-	r, log := startLogged(t, Source{Name: listened, Listen: true})
+	r, log := startLogged(t, source.Source{Name: listened, Listen: true})
 	background(t, func(ctx context.Context) { newDrone().fly(ctx, "-s 320x180 -f rtsp "+called) })
 	if r.await(10); !log.has("video over UDP carries no key") {
 		t.Error("UDP was not refused")
@@ -158,7 +159,7 @@ func TestRTSPWithASecretIsMovedFromUDPToTCP(t *testing.T) {
 func TestAnRTSPCallerMayAskForOptionsBeforeItGivesItsKey(t *testing.T) {
 	t.Parallel()
 	listened, called := everywhere()
-	startLogged(t, Source{Name: listened, Listen: true})
+	startLogged(t, source.Source{Name: listened, Listen: true})
 	var conn net.Conn
 	eventually(t, "it listens", func() bool { conn, _ = net.Dial("tcp", address.Parse(called).Host); return conn != nil })
 	defer conn.Close()
@@ -176,7 +177,7 @@ func TestAnRTSPCallerMayAskForOptionsBeforeItGivesItsKey(t *testing.T) {
 func TestCallersThatStopBeforeTheirKeyKeepNobodyOut(t *testing.T) {
 	t.Parallel()
 	at, heard := freeAddress(), new(tally)
-	r, _ := startLogged(t, Source{Name: "rtmp://" + at + "/live/key", Listen: true}, heard)
+	r, _ := startLogged(t, source.Source{Name: "rtmp://" + at + "/live/key", Listen: true}, heard)
 	for n := 0; n < 2*tap.MaxSilent; {
 		if conn, err := net.Dial("tcp", at); err == nil {
 			defer conn.Close()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // ErrReplaced ends a call whose camera has another. One that is recorded is then still read, for what it may have queued.
@@ -61,17 +62,17 @@ func (r *Resting) drain(life context.Context, stream *ingest.Stream) {
 		defer r.Past.drained.add(stream)()
 	}
 	replaced, silence := time.Now(), time.Duration(0)
-	if !r.filming.last.IsZero() {
-		silence = time.Since(r.filming.last)
+	if !r.filming.Last.IsZero() {
+		silence = time.Since(r.filming.Last)
 	}
-	watchdog := ffmpeg.NewWatchdog(max(calledPatience, retransmitsWithin(silence)), func() { stream.Close(ffmpeg.ErrSilent) })
+	watchdog := ffmpeg.NewWatchdog(max(source.CalledPatience, source.RetransmitsWithin(silence)), func() { stream.Close(ffmpeg.ErrSilent) })
 	defer watchdog.Stop()
-	for throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit); time.Since(replaced) < recordedPatience; {
+	for throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit); time.Since(replaced) < source.RecordedPatience; {
 		u, err := stream.Read()
-		if err != nil || r.filming.of(u).After(replaced.Add(unseenDelay+stream.Link.Heard().RoundTrip)) {
+		if err != nil || r.filming.Of(u).After(replaced.Add(source.UnseenDelay+stream.Link.Heard().RoundTrip)) {
 			return
 		}
-		watchdog.Reset(calledPatience)
+		watchdog.Reset(source.CalledPatience)
 		throttle.WaitN(life, costOf(u)) // if life has ended, so has the stream
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // The pictures that come are counted, so those that were lost leave no gap in the timestamps.
@@ -18,11 +19,11 @@ func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
 	const before, lost, after = 30, 15, 90
 	header := []byte{0, 0, 1, 0xb3}
 	each := bytes.Split(encodedBy("-vf loop=2:50 -r 25 -c:v mpeg2video -g 1 -q 31 -f mpeg2video"), header)
-	source, pipe := standingPipe(t)
+	src, pipe := standingPipe(t)
 	go pipe.Write(bytes.Repeat(bytes.Join(slices.Delete(each, 1+before, 1+before+lost), header), 2))
-	d := testkit.Must(source.open(t.Context()))
+	d := testkit.Must(open(t.Context(), src))
 	defer d.close(nil)
-	agent, sent := countedSource(source, 25), false
+	agent, sent := countedSource(src, 25), false
 	agent.source.counter.interval = 0 // that count is left as it is
 	for taken := range time.Duration(before + lost + after) {
 		if taken < before || taken >= before+lost {
@@ -31,7 +32,7 @@ func TestBareMPEG2IsNotLateForThePicturesThatItLost(t *testing.T) {
 			sent, _ = agent.take(picture{stamp: stamp, arrived: takeOff.Add(taken * time.Second / 25)})
 		}
 	}
-	if agent.delay().Late() || !sent || !d.untimed.Load() {
+	if agent.delay().Late() || !sent || !d.Untimed.Load() {
 		t.Errorf("it is on time, and still dark: %+v", agent.delay())
 	}
 }
@@ -42,12 +43,12 @@ func TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe(t *testing.T) 
 	whole := encodedBy(eagerEncoders["H.265"] + " -f hevc")
 	trailing := []byte{0, 0, 1, 2, 1}
 	rest := whole[bytes.Index(whole, trailing):]
-	source, pipe := standingPipe(t)
-	source.line = new(line)
+	src, pipe := standingPipe(t)
+	decoders := decodersOf(t.Context(), src, source.Options{})
 	go pipe.Write(slices.Concat(bytes.Repeat(rest, looked/len(rest)+1), whole, whole))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	d, err := source.open(ctx)
+	d, err := decoders.open(ctx)
 	if err != nil {
 		t.Fatalf("no picture, though a keyframe has come: %v", err)
 	}

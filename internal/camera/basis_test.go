@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // Each late source here sends just what its healthy twin does, so it may be shown. But it is given no time of capture,
@@ -17,14 +18,14 @@ func TestNoAgeIsStatedThatWasNotProved(t *testing.T) {
 			if late {
 				options, held = "-preset medium -tune film -threads 4 -bf 0", 45*frameTime
 			}
-			return inspect(t, Source{Name: url, Listen: true}, newDrone(), options+" -bsf:v filter_units=remove_types=6 -f flv -tcp_nodelay 1 "+url), held
+			return inspect(t, source.Source{Name: url, Listen: true}, newDrone(), options+" -bsf:v filter_units=remove_types=6 -f flv -tcp_nodelay 1 "+url), held
 		},
 		"a link beyond a forwarder": func(t *testing.T, late bool) (*inspection, time.Duration) {
 			link, near := new(longLink), freeAddress()
 			if late {
 				link.set(hidden)
 			}
-			return inspect(t, Source{Name: "udp://" + near}, newDrone(), "-f mpegts udp://"+link.udp(t, near)), time.Duration(link.delay.Load())
+			return inspect(t, source.Source{Name: "udp://" + near}, newDrone(), "-f mpegts udp://"+link.udp(t, near)), time.Duration(link.delay.Load())
 		},
 	} {
 		for twin, late := range map[string]bool{"": true, ", and its healthy twin": false} {
@@ -44,7 +45,7 @@ func TestNoAgeIsStatedThatWasNotProved(t *testing.T) {
 	}
 	t.Run("a file, which may yet grow", func(t *testing.T) {
 		t.Parallel()
-		i := inspect(t, Source{Name: film(t, small)}, nil, "")
+		i := inspect(t, source.Source{Name: film(t, small)}, nil, "")
 		i.awaitPicture()
 		for _, f := range i.frames() {
 			if f.Basis != client.Recorded || !f.Captured.IsZero() {
@@ -56,7 +57,7 @@ func TestNoAgeIsStatedThatWasNotProved(t *testing.T) {
 	t.Run("a backlog that forms during our stall", func(t *testing.T) {
 		for _, queue := range []time.Duration{hidden, 0} {
 			s := stutter{flown: 10 * time.Second, from: -hidden, until: 2 * time.Second, queue: queue, formed: hidden}
-			s.fromArrival = Source{Name: "udp://:1234"}.Basis() == client.Arrival
+			s.fromArrival = source.Source{Name: "udp://:1234"}.Basis() == client.Arrival
 			if fresh, understated := s.play(); understated > 0 || queue == 0 && fresh < 145 {
 				t.Errorf("behind %v, %d pictures were shown in the end, and %d passed for younger than they were", queue, fresh, understated)
 			}
@@ -64,7 +65,7 @@ func TestNoAgeIsStatedThatWasNotProved(t *testing.T) {
 	})
 	// The camera takes 30 pictures a second or 15, and its link carries just 15.
 	t.Run("a link that carries just a usual rate", func(t *testing.T) {
-		agent := countedSource(Source{Name: "http://camera.example"}, 15)
+		agent := countedSource(source.Source{Name: "http://camera.example"}, 15)
 		for n := range time.Duration(1000) {
 			p := picture{arrived: takeOff.Add(2 * n * frameTime)}
 			agent.source.counter.restamp(&p)

@@ -15,6 +15,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/codec"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -132,7 +133,7 @@ func TestASourceIsLateForAsLongAsItIsBehind(t *testing.T) {
 			var up, down longLink
 			address := freeAddress()
 			tc.server.serve(t, address)
-			i := inspect(t, Source{Name: "rtsp://" + down.tcp(t, address) + "/main"}, newDrone(),
+			i := inspect(t, source.Source{Name: "rtsp://" + down.tcp(t, address) + "/main"}, newDrone(),
 				tc.options+" -f rtsp -rtsp_transport tcp rtsp://"+up.tcp(t, address)+"/main")
 			defer i.judge()
 			i.awaitPicture()
@@ -152,7 +153,7 @@ func TestACameraWhoseClockIsSetBackComesBack(t *testing.T) {
 	t.Parallel()
 	address, server := freeAddress(), &gateway{anew: true, wallClock: true, dates: true}
 	server.serve(t, address)
-	i := inspect(t, Source{Name: "rtsp://" + address + "/main"}, newDrone(), "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main")
+	i := inspect(t, source.Source{Name: "rtsp://" + address + "/main"}, newDrone(), "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main")
 	defer i.judge()
 	i.awaitPicture()
 	plays := server.plays.Load()
@@ -161,8 +162,8 @@ func TestACameraWhoseClockIsSetBackComesBack(t *testing.T) {
 		defer server.mu.Unlock()
 		server.slow, server.silent = 3*time.Second, end
 	}
-	back := time.Now().Add(sourcePatience + time.Second)
-	silentUntil(back.Add(2 * sourcePatience)) // an agent that is held up rightly keeps a connection whose video is back
+	back := time.Now().Add(source.SourcePatience + time.Second)
+	silentUntil(back.Add(2 * source.SourcePatience)) // an agent that is held up rightly keeps a connection whose video is back
 	eventually(t, "the agent has connected again", func() bool { return server.plays.Load() > plays })
 	silentUntil(back)
 	i.awaitPicture()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
-	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 const (
@@ -29,26 +29,26 @@ type bookmark struct {
 
 // mark takes each picture.
 func (d *decoder) mark(p picture) {
-	if s := d.source; s.keeping && d.file != nil && s.line != nil {
-		s.line.bookmark = bookmark{at: s.from + p.stamp, checksum: crc32.ChecksumIEEE(p.pixels.i420)}
+	if s := d.source; s.bookmark != nil && d.file != nil {
+		*s.bookmark = bookmark{at: s.from + p.stamp, checksum: crc32.ChecksumIEEE(p.pixels.i420)}
 	}
 }
 
 // want follows a crash or a hang, and reports whether the next decoder may make up for it.
 func (b *bookmark) want() bool {
 	b.crashes++
-	b.wanted = b.at > 0 && b.crashes <= mostCrashes
+	b.wanted = b.at > 0 && b.crashes <= source.MostCrashes
 	return b.wanted
 }
 
 // resumeFile returns a decoder that has just given the bookmark's picture again, or else ffmpeg.ErrCrashed.
-func (s Source) resumeFile(ctx context.Context) (*decoder, error) {
-	b := s.line.bookmark
+func (s input) resumeFile(ctx context.Context) (*decoder, error) {
+	b := *s.bookmark
 	b.wanted, s.from = false, b.at
-	defer func() { s.line.bookmark = b }()
-	d, err := s.decode(ctx, new(tap.Tap), func(child *ffmpeg.Child) { child.Watchdog.Reset(resumePatience) })
+	defer func() { *s.bookmark = b }()
+	d, err := s.decode(ctx, resumePatience)
 	if err == nil {
-		if _, err = d.next(); err == nil && s.line.bookmark.checksum == b.checksum {
+		if _, err = d.next(); err == nil && s.bookmark.checksum == b.checksum {
 			return d, nil
 		}
 		err = d.close(err)
@@ -64,7 +64,7 @@ func (s Source) resumeFile(ctx context.Context) (*decoder, error) {
 
 // skipping takes a file's usual arguments. It returns those, and the filters, that begin at the bookmark with a timestamp of zero.
 // ffmpeg misjudges a loop's length after a seek, so it is then given only the rest of the file.
-func (s Source) skipping(input []string) (_ []string, filters string) {
+func (s input) skipping(input []string) (_ []string, filters string) {
 	const rounding = 2 * time.Millisecond
 	skipped := s.from
 	if skipped > seekMargin && !isBareFile(s.Name) {

@@ -5,6 +5,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // The source says that it takes 5,000 pictures a second, and all that the agent will read of them is there at once.
@@ -14,5 +16,5 @@ func TestADecoderThatCannotKeepUpIsBlamedAndNotItsSource(t *testing.T) {
 	background(t, func(ctx context.Context) {
 		exec.CommandContext(ctx, "ffmpeg", strings.Fields("-stream_loop -1 -i "+file+" -c copy -f mpegts "+url+"?listen")...).Run()
 	})
-	inspect(t, Source{Name: url}, nil, "").awaitBlame("a faster core")
+	inspect(t, source.Source{Name: url}, nil, "").awaitBlame("a faster core")
 }

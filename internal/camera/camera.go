@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,7 +20,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
-	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
@@ -32,7 +31,7 @@ const maxRate = 31
 
 // Config says what to encode.
 type Config struct {
-	Source Source
+	Source source.Source
 	Codec  client.Codec
 	Ladder Ladder
 	Log    *slog.Logger
@@ -51,9 +50,9 @@ type Config struct {
 	// for a layer of that rate. The lab records other people's settings with it.
 	Options func(units.Bitrate) string
 	// Observers are shown the source's own video.
-	Observers []Observer
+	Observers []source.Observer
 	// Recorder, if set, is one that must miss nothing, so no video that may be queued is hung up on.
-	Recorder Observer
+	Recorder source.Observer
 	// LayerRecorder, if set, is given every picture of a source that has no units, encoded again. The Codec must be H.264.
 	LayerRecorder LayerRecorder
 }
@@ -88,17 +87,15 @@ func New(c Config) (*Camera, error) {
 	}
 	// As a URL it would be taken for a live source, and be neither paced nor looped. ffmpeg decodes no escapes in one either.
 	c.Source.Name = strings.TrimPrefix(c.Source.Name, "file://")
-	if _, err := c.Source.input(); err != nil {
+	if err := c.Source.Check(); err != nil {
 		return nil, err
 	}
-	if err := c.Source.guarded(); err != nil {
+	if err := c.Source.Guarded(); err != nil {
 		return nil, err
 	}
 	c.Ladder = c.Ladder.orUsual()
-	c.Source.ladder = c.Ladder
-	c.Source.refused = logRefusals(c.Log)
 	camera := &Camera{Config: c, patience: pulledPatience, cramped: cramped{cores: runtime.NumCPU(), log: c.Log}}
-	if c.Source.pushed() {
+	if c.Source.Pushed() {
 		camera.patience = pushedPatience
 	}
 	camera.Telemetry.Paused = processStalls().waited
@@ -131,61 +128,53 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	}
 	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
 	var swapped time.Time // when the source's file last was
-	source, all := c.Source, c.Observers
-	source.halfSuffices = c.halfSuffices
 	recorder, finishTranscoding := c.startTranscoder()
 	defer finishTranscoding()
-	intake := new(Intake)
-	life, finish := intake.outlive(ctx)
-	source.port = ingest.NewPort(life)
-	source.line, source.keeping = &line{changeover: changeover{Observer: recorder}}, c.Recorder != nil
-	if source.held() { // nothing can be lost between a device and its receiver
-		source.Lossless, source.Unchecked = true, true
-	}
-	source.delayed = func(silence time.Duration) bool { return !c.tooOld(silence) }
-	if source.keeping {
-		all, source.intake = append(slices.Clip(all), &source.line.changeover), intake
-	}
-	defer source.line.changeover.waiting.Wait()
-	defer func() { failure = cmp.Or(failure, source.line.refusals.mayHaveLost(), finish()) }()
-	source.lost, source.spare, source.rendition = c.tellOfLoss, sync.OnceFunc(c.tellOfSpare), c.tellOfRendition
+	intake := new(source.Intake)
+	life, finish := intake.Outlive(ctx)
+	line := source.NewLine(life, c.Source, source.Options{
+		Observers: c.Observers, Recorder: recorder, Intake: intake, Telemetry: &c.Telemetry, Log: c.Log,
+		Lost: c.tellOfLoss, Spare: sync.OnceFunc(c.tellOfSpare), Rendition: c.tellOfRendition,
+		Delayed: func(silence time.Duration) bool { return !c.tooOld(silence) },
+	})
+	defer func() {
+		unread := finish()
+		failure = cmp.Or(failure, line.Wait(), unread)
+	}()
+	decoders := &decoders{line: line, output: output{ladder: c.Ladder, halfSuffices: c.halfSuffices}}
 	run := func() error {
 		var decoder *decoder
 		var err error
-		for again := true; again; again = life.Err() == nil && source.line.resumes(err) {
+		for again := true; again; again = life.Err() == nil && decoders.resumes(err) {
 			if err != nil {
 				c.Log.Warn("another decoder goes on where the last left off", "source", c.Source, "after", err)
 			}
-			source.observers = observers{all, source.observers.connection + 1, c.Telemetry.Connection(), source.Lossless}
-			decoder, err = source.open(life)
+			decoder, err = decoders.open(life)
 			if err == nil {
 				err = decoder.close(c.encode(life, decoder, dates, write))
 			}
 		}
-		if !source.line.isConnected() && !source.streamed() {
-			source.tellOfCrash(err)
+		if err == ffmpeg.ErrCrashed && recorder != nil && c.Source.File() != nil { // a line tells of its own
+			c.tellOfLoss(err)
 		}
-		if c := source.line.present; c != nil {
-			source.mayBeSlow = errors.Is(err, ffmpeg.ErrSilent) && c.replay.newest().nth < showsInterval
-		}
-		source.line.review(source, err, decoder != nil)
-		if ctx.Err() == nil && c.Source.ended() {
-			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.discreet(err))
+		line.Review(err, decoder != nil)
+		if ctx.Err() == nil && c.Source.Ended() {
+			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.Discreet(err))
 			stop()
 		}
-		if errors.Is(err, errGrowing) && time.Since(swapped) > finishedAfter && c.Source.swapped(decoder.file) {
+		if errors.Is(err, source.ErrGrowing) && time.Since(swapped) > source.FinishedAfter && c.Source.Swapped(decoder.file) {
 			swapped = time.Now()
-			return errSwapped
+			return source.ErrSwapped
 		}
-		if errors.Is(err, errGrowing) {
+		if errors.Is(err, source.ErrGrowing) {
 			c.Log.Warn("the source is not played yet", "because", err)
-			c.Source.awaitFinished(ctx)
+			c.Source.AwaitFinished(ctx)
 		}
-		return c.Source.discreet(err)
+		return c.Source.Discreet(err)
 	}
 	keepRunning(ctx, c.Log.With("source", c.Source), run)
 	for ; life.Err() == nil; time.Sleep(pulse) { // the intake may yet bring video that only a decoder can record
-		if source.line.isConnected() && source.line.present.owes() {
+		if line.Owes() {
 			_ = contain.Call(run) // the recorder is told of any loss
 		}
 	}
@@ -194,7 +183,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 
 // tellOfLoss takes why some of the source's video will yield no unit. A recorder logs that, and fails as it is closed.
 func (c *Camera) tellOfLoss(why error) {
-	if why = c.Source.discreet(why); c.LayerRecorder != nil {
+	if why = c.Source.Discreet(why); c.LayerRecorder != nil {
 		c.LayerRecorder.Lost(why)
 	} else {
 		c.Log.Warn("some of the source's video is lost", "because", why)
@@ -217,45 +206,45 @@ func (c *Camera) tellOfRendition(rank int) {
 var ErrEnded = errors.New("the program that wrote to the source has closed it")
 
 // encode feeds one connection to the source into encoders made for it.
-func (c *Camera) encode(ctx context.Context, source *decoder, dates *dater, write func(client.Frame)) error {
-	source.reencoder = c.startReencoder(source)
-	defer source.reencoder.close()
-	first, rate, err := source.settleUnlessResumed(dates)
+func (c *Camera) encode(ctx context.Context, src *decoder, dates *dater, write func(client.Frame)) error {
+	src.reencoder = c.startReencoder(src)
+	defer src.reencoder.close()
+	first, rate, err := src.settleUnlessResumed(dates)
 	if err != nil {
 		return err
 	}
-	dates.connect(source, time.Duration(float64(time.Second)/rate), first)
+	dates.connect(src, time.Duration(float64(time.Second)/rate), first)
 	last := first[len(first)-1]
-	source.reencoder.dateFirst(source, rate, dates.heldHere(last), dates.postsFor(last, false))
-	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(rate))
-	if buffer := source.tap.Heard().Latency; source.tap.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
+	src.reencoder.dateFirst(src, rate, dates.heldHere(last), dates.postsFor(last, false))
+	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", src.width, src.height), "fps", math.Round(rate))
+	if buffer := src.tap.Heard().Latency; src.tap.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
 		c.Log.Warn("RIST holds pictures back, which counts toward their age as SRT's latency does", "by", buffer, "try", "?buffer=100 in the source's URL")
 	}
 	for pace := (frameRate{rate: rate, least: rate}); ; {
-		if err := c.encodeAt(ctx, &pace, source, dates, write); err != nil {
+		if err := c.encodeAt(ctx, &pace, src, dates, write); err != nil {
 			return err
 		}
-		c.Log.Info("the source has changed", "size", fmt.Sprintf("%dx%d", source.width, source.height), "fps", math.Round(pace.rate))
+		c.Log.Info("the source has changed", "size", fmt.Sprintf("%dx%d", src.width, src.height), "fps", math.Round(pace.rate))
 	}
 }
 
 // encodeAt returns nil when the source's size or frame rate has changed, and needs other encoders.
-func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder, dates *dater, write func(client.Frame)) error {
-	layers := c.startLayers(ctx, c.Ladder, source.width, source.height, pace.rate, write)
+func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, src *decoder, dates *dater, write func(client.Frame)) error {
+	layers := c.startLayers(ctx, c.Ladder, src.width, src.height, pace.rate, write)
 	defer layers.close()
 	c.baseAge.Store(0)
 	for {
-		p, err := source.next()
+		p, err := src.next()
 		if err != nil {
 			return err
 		}
 		dated, late := dates.date(&p), c.tooOld(dates.delay().Total())
-		source.locate(&p, dated)
-		source.observe(p, dated, late)
-		if r := source.reencoder; r != nil {
+		src.locate(&p, dated)
+		src.observe(p, dated, late)
+		if r := src.reencoder; r != nil {
 			r.rate.Store(new(pace.rate))
 			p.posts = dates.postsFor(p, dated)
-			r.add(source, p, dates.heldHere(p))
+			r.add(src, p, dates.heldHere(p))
 		}
 		live := dated && !late && !p.damaged
 		if err := dates.review(p.arrived, time.Duration(c.baseAge.Load())); err != nil {
@@ -267,7 +256,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, source *decoder,
 		if err := dates.reviewCount(p.arrived); err != nil {
 			return err
 		}
-		if dates.rateChanged(pace, p.stamp) || !layers.suits(source.width, source.height) {
+		if dates.rateChanged(pace, p.stamp) || !layers.suits(src.width, src.height) {
 			return nil
 		}
 		layers.offer(p, live)
@@ -291,15 +280,9 @@ func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
 		case <-ctx.Done():
 			return
 		}
-		if time.Since(said) >= remindEvery && !errors.Is(err, errLate) { // that was said as it happened
+		if time.Since(said) >= remindEvery && !errors.Is(err, source.ErrLate) { // that was said as it happened
 			said = time.Now()
 			log.Warn("starting again until it works", "after", err)
 		}
 	}
 }
-
-var (
-	errLate error = ffmpeg.Verdict("it stayed late")
-
-	errRecount error = ffmpeg.Verdict("fewer pictures came than before, so some may have been waiting in the connection")
-)

@@ -21,20 +21,12 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/recording"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/lab/browser"
 )
-
-const patience = time.Minute
-
-// background runs f until the test ends.
-func background(t *testing.T, f func(context.Context)) {
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	running.Go(func() { f(t.Context()) })
-}
 
 // running is a Camera that keeps its frames.
 type running struct {
@@ -49,8 +41,8 @@ type encoded struct {
 	at time.Time
 }
 
-func prepare(t *testing.T, source Source, codec client.Codec) *running {
-	return &running{t: t, Camera: testkit.Must(New(Config{Source: source, Codec: codec, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}))}
+func prepare(t *testing.T, src source.Source, codec client.Codec) *running {
+	return &running{t: t, Camera: testkit.Must(New(Config{Source: src, Codec: codec, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}))}
 }
 
 func (r *running) start(write func(client.Frame)) {
@@ -127,7 +119,7 @@ func TestEachLayerHasAKeyframeOnDemand(t *testing.T) {
 	for codec := range media.Codec(media.Codecs) {
 		t.Run(codec.String(), func(t *testing.T) {
 			t.Parallel()
-			r := prepare(t, Source{Name: film(t, small)}, codec)
+			r := prepare(t, source.Source{Name: film(t, small)}, codec)
 			r.start(func(client.Frame) {})
 			r.await(5)
 			for asked := range media.MaxLayers {
@@ -151,7 +143,7 @@ func TestEachLayerHasAKeyframeOnDemand(t *testing.T) {
 // that rush set the standard, every other picture would seem late.
 func TestALoopedFileStaysLive(t *testing.T) {
 	const pictures = 60
-	d := testkit.Must(Source{Name: film(t, "size=320x180:rate=10:duration=2")}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: film(t, "size=320x180:rate=10:duration=2")}))
 	defer d.close(nil)
 	var meter age.Meter
 	late := 0
@@ -173,7 +165,7 @@ func TestPicturesKeepTheirShape(t *testing.T) {
 		{"a small one is left alone", "size=640x480", "640x480"},
 		{"an analogue camera's wide pixels are made square", "size=720x576:sar=16/15", "768x576"},
 	} {
-		d := testkit.Must(Source{Name: film(t, tc.source+":rate=2")}.open(t.Context()))
+		d := testkit.Must(open(t.Context(), source.Source{Name: film(t, tc.source+":rate=2")}))
 		d.close(nil)
 		if got := fmt.Sprintf("%dx%d", d.width, d.height); got != tc.want {
 			t.Errorf("%s: got %s, want %s", tc.rule, got, tc.want)
@@ -182,7 +174,7 @@ func TestPicturesKeepTheirShape(t *testing.T) {
 }
 
 func TestItOutlivesItsChildren(t *testing.T) {
-	r := prepare(t, Source{Name: film(t, small)}, client.H264)
+	r := prepare(t, source.Source{Name: film(t, small)}, client.H264)
 	r.start(func(client.Frame) {})
 	for _, fault := range []struct {
 		child  string // one of its arguments
@@ -214,7 +206,7 @@ func TestCallersThatSayNothingDoNotKeepTheDroneOut(t *testing.T) {
 			free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 			free.Close()
 			url := fmt.Sprintf("%s://%s/live/drone", tc.scheme, free.Addr())
-			r := prepare(t, Source{Name: url, Listen: true}, client.VP8)
+			r := prepare(t, source.Source{Name: url, Listen: true}, client.VP8)
 			r.start(func(client.Frame) {})
 			call := func(words string) bool {
 				silent, err := net.Dial("tcp", free.Addr().String())
@@ -254,7 +246,7 @@ func TestRealSourcesReachChromium(t *testing.T) {
 			relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", Log: testkit.Logger(t)})) // Chromium wants more than loopback
 			t.Cleanup(relay.Close)
 			url := string(relay.Addrs().URL)
-			r := prepare(t, Source{Name: fmt.Sprintf(tc.source, free.Addr()), Listen: tc.listen}, tc.codec)
+			r := prepare(t, source.Source{Name: fmt.Sprintf(tc.source, free.Addr()), Listen: tc.listen}, tc.codec)
 			publisher := testkit.Must(client.Publish(client.PublishConfig{
 				Relays: []string{url}, Camera: "drone", Codec: tc.codec, Layers: media.MaxLayers, OnKeyframeRequest: r.RequestKeyframe,
 			}))

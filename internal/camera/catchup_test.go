@@ -21,8 +21,8 @@ func TestPicturesThatAreDatedByTheirArrivalAreOlderForAStall(t *testing.T) {
 	} {
 		for _, multipart := range []bool{false, true} {
 			d, zero := dater{source: &decoder{tap: new(tap.Tap), counter: counter{byArrival: true}}, interval: frameTime}, time.Unix(1e9, 0)
-			d.source.untimed.Store(true)
-			d.source.multipart.Store(multipart)
+			d.source.Untimed.Store(true)
+			d.source.Multipart.Store(multipart)
 			var out, idle time.Duration
 			for taken := time.Duration(0); taken < 12*time.Second; taken += frameTime {
 				begun := max(taken, out)

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // The first two callers miss the keyframe. The stream then stalls, so a probe that waits for 15 s of it never ends. Its codec is one that ffmpeg reads.
@@ -42,7 +43,7 @@ func TestAStreamThatNamesSoundAndSendsNoneIsJoinedAtItsNextKeyframe(t *testing.T
 		<-r.Context().Done()
 	}))
 	defer server.Close()
-	d, err := Source{Name: server.URL}.open(t.Context())
+	d, err := open(t.Context(), source.Source{Name: server.URL})
 	if err != nil || calls.Load() != 1 {
 		t.Fatal(calls.Load(), "calls end with", err)
 	}
@@ -67,7 +68,7 @@ func TestASmallerPictureOfTheSameShapeKeepsItsEncoders(t *testing.T) {
 	background(t, func(ctx context.Context) {
 		exec.CommandContext(ctx, "ffmpeg", "-re", "-stream_loop", "-1", "-i", file, "-c", "copy", "-f", "flv", "-flush_packets", "1", url+"?listen").Run()
 	})
-	r := prepare(t, Source{Name: url}, client.VP8)
+	r := prepare(t, source.Source{Name: url}, client.VP8)
 	var started atomic.Int32
 	r.Options = func(b units.Bitrate) string {
 		if b == ladder[0].bitrate {
@@ -87,7 +88,7 @@ func TestAFileWhoseSizeChangesKeepsItsPace(t *testing.T) {
 	if testkit.KnownBug(t, `came too soon`) {
 		return
 	}
-	d := testkit.Must(Source{Name: filmOfSizes(t, "240x136", "160x88")}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: filmOfSizes(t, "240x136", "160x88")}))
 	defer d.close(nil)
 	var earliest time.Duration
 	first := testkit.Must(d.next())
@@ -113,20 +114,20 @@ func TestAnEnlargedPictureKeepsItsPlanesAndItsSlopes(t *testing.T) {
 func TestAFinishedFileThatIsReplacedIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	old, next, yesterday := film(t, small), film(t, small), time.Now().Add(-24*time.Hour)
-	source := Source{Name: old}
-	fresh := source.recording()
+	src := source.Source{Name: old}
+	fresh := src.File()
 	os.Chtimes(old, yesterday, yesterday)
-	r := prepare(t, source, client.VP8)
+	r := prepare(t, src, client.VP8)
 	r.start(func(client.Frame) {})
 	r.await(5)
 	if err := os.Rename(next, old); err != nil {
 		t.Fatal(err)
 	}
-	if source.swapped(fresh) {
+	if src.Swapped(fresh) {
 		t.Error("one that had just been written passed for finished")
 	}
 	replaced := time.Now()
-	for deadline := replaced.Add(finishedAfter); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+	for deadline := replaced.Add(source.FinishedAfter); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if frames := r.got()[0]; frames[len(frames)-1].Captured.After(replaced.Add(time.Second)) {
 			return
 		}

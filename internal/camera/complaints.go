@@ -3,6 +3,8 @@ package camera
 import (
 	"regexp"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 var (
@@ -22,37 +24,22 @@ const (
 
 // complains takes a line of ffmpeg's log.
 func (d *decoder) complains(line string) bool {
-	return patched.MatchString(line) || (d.source.codec != "" || d.turns.Load() > 1) && undecoded.MatchString(line)
+	return patched.MatchString(line) || (d.source.Codec != "" || d.turns.Load() > 1) && undecoded.MatchString(line)
 }
 
 // heedComplaint takes one, which names no picture. It is not about those that have come out.
 func (d *decoder) heedComplaint() {
 	d.awaitVetted() // it may be about any that has gone in
-	d.distrust(decodingFailed)
+	d.Distrust(verify.DecodingFailed)
 }
 
-// judge reports whether the picture that has just come out may be damaged.
-func (d *decoder) judge(stamp time.Duration) (damaged bool) {
+// verdict reports whether the picture that has just come out may be damaged.
+func (d *decoder) verdict(stamp time.Duration) bool {
 	if d.flagged > 0 {
-		// The mark says nothing new on those that are built on a missing picture, which all have it: in H.264 after
-		// a join, and in H.265 after any loss. If it counted, the last of them would be held against the keyframe.
-		codec := d.codec.Load()
-		d.mu.Lock()
-		expected := d.damage.Known(stamp) && (codec == "hevc" || codec == "h264" && d.doubt == joinedLate)
-		d.mu.Unlock()
-		if d.flagged--; !expected {
+		d.flagged--
+		if !d.ExpectsMark(stamp) {
 			d.heedComplaint()
 		}
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.damage.Picture(stamp) || d.uncounted.Load()
-}
-
-// distrust says that any picture which is in the decoder may be damaged.
-func (d *decoder) distrust(why doubt) {
-	d.lose(0, why)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.damage.Distrust()
+	return d.Judge(stamp)
 }

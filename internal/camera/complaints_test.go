@@ -11,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // From version 7 ffmpeg's decoder, its filters and its output each have a thread, so any may be ahead of another.
@@ -27,15 +28,16 @@ func TestAComplaintIsHeldAgainstItsPictureWhicheverThreadIsAhead(t *testing.T) {
 					fmt.Fprintf(&log, "frame:%d pts:%d pts_time:0\nlavfi.bbox.w=16\nlavfi.bbox.h=16\n", n, n*int(frameTime/time.Microsecond)<<flagBits)
 				}
 				stamps, stamped := io.Pipe()
-				d := &decoder{source: Source{codec: ingest.MPEG4}, stamps: bufio.NewReader(stamps), logged: make(chan struct{}), Child: new(ffmpeg.Child)}
+				d := &decoder{source: input{Feed: source.Feed{Codec: ingest.MPEG4}}, stamps: bufio.NewReader(stamps), logged: make(chan struct{}), Child: new(ffmpeg.Child)}
 				go d.sortStderr(strings.NewReader(log.String()), stamped)
 				for n, told := 0, 0; n < 3*group; n, d.announced = n+1, nil {
 					for ; told < n+decoderAhead+packetsAhead; told++ {
-						d.damage.Packet(time.Duration(told)*frameTime, told%group == 0, false)
+						stamp := time.Duration(told) * frameTime
+						d.Add(ingest.Unit{Codec: ingest.MPEG4, Key: told%group == 0, PTS: stamp, DTS: stamp, Arrived: time.Unix(1, 0).Add(stamp)})
 					}
 					testkit.Must(0, d.announce())
 					// The picture that it is about is damaged, and so are those up to the next keyframe. That mends the rest.
-					if is := d.judge(d.announced.stamp); is != (n >= cut-decoderAhead && n < cut+group) {
+					if is := d.verdict(d.announced.stamp); is != (n >= cut-decoderAhead && n < cut+group) {
 						t.Errorf("%q, with the decoder %d ahead and the packets %d: picture %d counts as damaged: %v", words, decoderAhead, packetsAhead, n, is)
 					}
 				}

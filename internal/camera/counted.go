@@ -1,27 +1,10 @@
 package camera
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 )
-
-// countedFrames stamps the recorded frames of a source that has no timestamps with their arrivals. Its recorder works out when they were taken.
-type countedFrames struct {
-	called func() time.Time // if that is known
-	zero   time.Time        // the first one's arrival
-	next   time.Duration
-}
-
-func (c *countedFrames) stamp(f *Reencoded) {
-	c.zero = cmp.Or(c.zero, f.Arrived)
-	if f.Called = c.zero; c.called != nil {
-		f.Called = c.called()
-	}
-	f.PTS = max(c.next, f.Arrived.Sub(c.zero))
-	c.next = f.PTS + time.Millisecond
-}
 
 // knownInterval returns one at which the source has been seen, or says, that it takes pictures, or 0.
 func (c *counter) knownInterval(stated time.Duration) time.Duration {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // decoderOf knows it by the lines of its ladder. It returns 0 if there is none.
@@ -38,9 +39,9 @@ func killDecoder(lines int) {
 func killPipesDecoder(t *testing.T, lines int, pictures [][]byte) (kept *tally, written int) {
 	pipe, kept := filepath.Join(t.TempDir(), "pipe"), new(tally)
 	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
-	r := prepare(t, Source{Name: pipe}, client.H264)
+	r := prepare(t, source.Source{Name: pipe}, client.H264)
 	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}} // by which its decoder is known
-	r.Recorder, r.LayerRecorder, r.Source.ladder = kept, kept, r.Ladder
+	r.Recorder, r.LayerRecorder = kept, kept
 	r.start(func(client.Frame) {})
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
 	t.Cleanup(func() { writer.Close() })
@@ -50,9 +51,9 @@ func killPipesDecoder(t *testing.T, lines int, pictures [][]byte) (kept *tally, 
 
 // recordedPattern returns once some of it has been. It is held as a device is.
 func recordedPattern(t *testing.T, lines int) (kept *tally, awaitMore func(frames int)) {
-	r, kept := prepare(t, Source{Name: "test"}, client.H264), new(tally)
+	r, kept := prepare(t, source.Source{Name: "test"}, client.H264), new(tally)
 	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
-	r.Recorder, r.LayerRecorder, r.Source.ladder, r.Wanted = kept, kept, r.Ladder, func(int) bool { return false }
+	r.Recorder, r.LayerRecorder, r.Wanted = kept, kept, func(int) bool { return false }
 	r.start(func(client.Frame) {})
 	awaitMore = func(more int) {
 		_, had := kept.got()
@@ -99,13 +100,12 @@ func TestAnAgentKeepsABareStreamsParameterSetsThroughASilenceAndAKill(t *testing
 	pictures = slices.Delete(pictures, 5, withSets)
 	pipe := filepath.Join(t.TempDir(), "pipe")
 	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
-	r := prepare(t, Source{Name: pipe}, client.H264)
+	r := prepare(t, source.Source{Name: pipe}, client.H264)
 	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
-	r.Source.ladder = r.Ladder
 	r.start(func(client.Frame) {})
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
 	defer writer.Close()
-	written := playWithFault(t, r, writer, pictures, func() { time.Sleep(sourcePatience + time.Second) })
+	written := playWithFault(t, r, writer, pictures, func() { time.Sleep(source.SourcePatience + time.Second) })
 	playWithFault(t, r, writer, pictures[written:], func() { killDecoder(lines) })
 }
 
@@ -158,9 +158,9 @@ func TestAPipeOfH264LosesNothingWithItsDecoder(t *testing.T) {
 func TestALinkInAnotherContainerOutlivesItsDecoder(t *testing.T) {
 	t.Parallel()
 	address, kept := freeAddress(), new(tally)
-	r := prepare(t, Source{Name: "tcp://" + address + "?listen"}, client.H264)
+	r := prepare(t, source.Source{Name: "tcp://" + address + "?listen"}, client.H264)
 	r.Ladder = Ladder{{lines: 915, bitrate: leastBitrate}}
-	r.Recorder, r.LayerRecorder, r.Source.ladder = kept, kept, r.Ladder
+	r.Recorder, r.LayerRecorder = kept, kept
 	r.start(func(client.Frame) {})
 	var link net.Conn
 	eventually(t, "it listens", func() bool { link, _ = net.Dial("tcp", address); return link != nil })

@@ -4,7 +4,10 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 	"github.com/steadycast/steadycast/internal/protocol/backlog"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -36,8 +39,8 @@ type dater struct {
 	recovery age.Recovery
 
 	source   *decoder
-	opening  *opening // the last that was heeded
-	encoder  opening
+	opening  *verify.Opening // the last that was heeded
+	encoder  verify.Opening
 	interval time.Duration
 	report   tap.Report // the last that was heeded
 	newest   time.Time  // the last date given
@@ -75,15 +78,15 @@ type dater struct {
 }
 
 // connect starts on a new connection, whose first pictures have been read.
-func (d *dater) connect(source *decoder, interval time.Duration, first []picture) {
-	was, same := d.interval, d.source != nil && d.source.tap == source.tap
+func (d *dater) connect(src *decoder, interval time.Duration, first []picture) {
+	was, same := d.interval, d.source != nil && d.source.tap == src.tap
 	// A port or a pipe has no connection to end, so a silence stands for that.
-	if s := source.source; (!s.remote() || s.listens() && !s.pushed()) && first[0].arrived.Sub(d.last.arrived) >= sourcePatience {
+	if s := src.source; (!s.Remote() || s.Listens() && !s.Pushed()) && first[0].arrived.Sub(d.last.arrived) >= source.SourcePatience {
 		same = false
 	}
-	d.source, d.interval, d.report = source, interval, tap.Report{}
+	d.source, d.interval, d.report = src, interval, tap.Report{}
 	d.last, d.onTime, d.measuring, d.wholeAt = picture{}, picture{}, false, first[0].arrived
-	if source.source.resumed && same {
+	if src.source.Resumed && same {
 		d.recovery.Reconnect()
 	} else {
 		d.reconnect(first[0].arrived)
@@ -92,7 +95,7 @@ func (d *dater) connect(source *decoder, interval time.Duration, first []picture
 		d.date(&first[i])
 	}
 	// If the source had slowed, its longer wait in our decoder has come over with the backlog: see followRate.
-	longer := source.source.decoding(interval) - source.source.decoding(was)
+	longer := src.source.Decoding(interval) - src.source.Decoding(was)
 	if was > 0 && longer > backlog.Noise && d.meter.Delay().Backlog >= longer-backlog.Noise {
 		d.interval = was
 	}
@@ -110,13 +113,13 @@ func (d *dater) date(p *picture) (ok bool) {
 	heard := d.source.tap.Heard()
 	arrived := d.segments.arrival(*p)
 	d.meter.Reporting, d.meter.Large, d.listed = heard.Reporting, p.large, d.listedFor(*p)
-	p.captured, ok = d.meter.Date(arrived, p.stamp+time.Duration(heard.Origin)*time.Second/ticksPerSecond, media.SourceDelay{
+	p.captured, ok = d.meter.Date(arrived, p.stamp+time.Duration(heard.Origin)*time.Second/container.TicksPerSecond, media.SourceDelay{
 		RoundTrip: heard.RoundTrip, Latency: heard.Latency, Reordering: time.Duration(d.held(*p)) * d.interval,
 		Declared: d.Source.Delay, Decoding: d.decoding(*p), Waited: 2*p.held > d.held(*p),
 	})
 	p.captured, heard.Report = p.captured.Add(-d.listed), d.reportFor(*p, arrived, heard)
-	d.source.source.observers.telemetry.Link(heard.RoundTrip + heard.Latency)
-	d.source.source.observers.telemetry.Upstream(d.upstream(*p))
+	d.source.source.Observers.Telemetry.Link(heard.RoundTrip + heard.Latency)
+	d.source.source.Observers.Telemetry.Upstream(d.upstream(*p))
 	if d.segments.are {
 		d.own, d.unseen = 0, p.arrived.Sub(p.unit.Arrived)
 	} else {
@@ -137,7 +140,7 @@ func (d *dater) date(p *picture) (ok bool) {
 		// It is not just dropped: a clock that drifts makes each report say a little more.
 		p.captured = p.captured.Add(-max(0, d.meter.Delay().Total()-before))
 	}
-	if unproved := d.Source.Synchronised && d.Source.web() && p.unit.Reported.IsZero(); unproved { // as after a discontinuity with no date
+	if unproved := d.Source.Synchronised && d.Source.Web() && p.unit.Reported.IsZero(); unproved { // as after a discontinuity with no date
 		return false
 	}
 	if !ok || !followed || d.stays.unsettled() || !p.captured.After(d.newest) {
@@ -172,11 +175,11 @@ func (d *dater) quickest() time.Duration { return d.meter.Least() - d.meter.Back
 
 // heldHere returns how long even the quickest picture has waited at our end, in the link and in ffmpeg.
 func (d *dater) heldHere(p picture) time.Duration {
-	held := d.source.tap.Heard().Latency + time.Duration(d.source.reordered()+p.held)*d.interval
-	if d.source.untimed.Load() { // a reencoder goes by when each of those began
+	held := d.source.tap.Heard().Latency + time.Duration(d.source.Reordered()+p.held)*d.interval
+	if d.source.Untimed.Load() { // a reencoder goes by when each of those began
 		return held
 	}
-	return held + d.source.source.decoding(d.interval)
+	return held + d.source.source.Decoding(d.interval)
 }
 
 // mayHangUp reports whether a new connection would neither hide a backlog, nor cost the recording what is queued.
@@ -185,8 +188,8 @@ func (d *dater) mayHangUp() bool {
 	if d.segments.are { // a playlist keeps no queue that a new connection would drop
 		return false
 	}
-	if d.Recorder != nil && d.Source.streamed() {
-		return d.meter.MayHangUp() && d.Source.HasUnits() && !d.Source.listens() && d.source.source.line != nil && d.source.source.format == nil && !d.source.untimed.Load()
+	if d.Recorder != nil && d.Source.Streamed() {
+		return d.meter.MayHangUp() && d.Source.HasUnits() && !d.Source.Listens() && d.source.source.Format == nil && !d.source.Untimed.Load()
 	}
 	return d.meter.MayHangUp()
 }
@@ -261,9 +264,9 @@ func (d *dater) review(now time.Time, encoded time.Duration) error {
 			d.say(delay)
 		}
 	}
-	if (d.mayHangUp() || !d.Source.streamed()) && d.recovery.HangUp(now, d.curable(delay), encoded) {
+	if (d.mayHangUp() || !d.Source.Streamed()) && d.recovery.HangUp(now, d.curable(delay), encoded) {
 		d.Log.Warn("hanging up on the source, to connect afresh without its backlog", "age", delay.Total().Round(time.Millisecond))
-		return errLate
+		return source.ErrLate
 	}
 	return nil
 }
@@ -281,7 +284,7 @@ func (d *dater) say(delay media.SourceDelay) {
 		cause, remedy = "a playlist's pictures wait until their segment is complete", "a delayed picture, shorter segments, or RTSP, RTMP or SRT"
 	}
 	switch {
-	case d.source != nil && (d.source.uncounted.Load() || d.source.doubts(unreadable)): // none is sent whatever its age, as reviewLoss says
+	case d.source != nil && (d.source.Uncounted.Load() || d.source.Doubts(verify.Unreadable)): // none is sent whatever its age, as reviewLoss says
 	case d.said == late && !d.tooOld(delay.Total()):
 		d.Log.Warn("the source's pictures are sent only to viewers of a delayed picture", "age", total, "because", cause, "try", remedy)
 	case d.said == late:

@@ -9,6 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -24,7 +25,7 @@ func TestTheAgentHangsUpOnlyIfThatHidesNoBacklog(t *testing.T) {
 		{"rtmp://server/live/drone", 0, time.Second, true},
 		{"/dev/video0", 2 * time.Second, 0, true},
 	} {
-		d := dater{Config: Config{Source: Source{Name: tc.source}, Log: slog.New(slog.DiscardHandler)}, recovery: age.Recovery{Patience: pulledPatience}}
+		d := dater{Config: Config{Source: source.Source{Name: tc.source}, Log: slog.New(slog.DiscardHandler)}, recovery: age.Recovery{Patience: pulledPatience}}
 		hungUp := false
 		for at := time.Duration(0); at < 5*time.Minute && !hungUp; at += frameTime {
 			arrived := time.Unix(1e9, 0).Add(at)
@@ -42,7 +43,7 @@ func TestTheAgentHangsUpOnlyIfThatHidesNoBacklog(t *testing.T) {
 
 func TestOnlyASourceWhoseClockIsKnownIsDatedFromCapture(t *testing.T) {
 	pipe, _ := standingPipe(t)
-	for want, sources := range map[client.Basis][]Source{
+	for want, sources := range map[client.Basis][]source.Source{
 		client.Capture:  {{Name: "test"}, {Name: "rtsp://camera.example/main", Synchronised: true}},
 		client.Recorded: {{Name: "dater_test.go"}, {Name: "file://dater_test.go"}, {Name: "rtsp://camera.example/main", Synchronised: true, Recorded: true}},
 		client.Arrival: {
@@ -50,9 +51,9 @@ func TestOnlyASourceWhoseClockIsKnownIsDatedFromCapture(t *testing.T) {
 			{Name: "srt://camera.example:9000"}, {Name: "udp://:9000", Open: true}, {Name: "http://camera.example/a.mp4"}, {Name: "/dev/video0"}, pipe,
 		},
 	} {
-		for _, source := range sources {
-			if got := prepare(t, source, client.VP8).Source.Basis(); got != want {
-				t.Errorf("%s is dated from %s, want %s", source.Name, got, want)
+		for _, src := range sources {
+			if got := prepare(t, src, client.VP8).Source.Basis(); got != want {
+				t.Errorf("%s is dated from %s, want %s", src.Name, got, want)
 			}
 		}
 	}
@@ -75,8 +76,8 @@ func TestASegmentsWaitToBeAskedForCountsTowardItsAge(t *testing.T) {
 
 func TestNoSourceIsHungUpOnForAWaitOfOurOwn(t *testing.T) {
 	for rule, d := range map[string]dater{
-		"a gateway has no cores for it":     {Config: Config{Source: Source{Name: CalledSource}}, unseen: time.Second},
-		"its segments wait to be asked for": {Config: Config{Source: Source{Name: "http://camera.example/v.m3u8"}}, listed: time.Second},
+		"a gateway has no cores for it":     {Config: Config{Source: source.Source{Name: CalledSource}}, unseen: time.Second},
+		"its segments wait to be asked for": {Config: Config{Source: source.Source{Name: "http://camera.example/v.m3u8"}}, listed: time.Second},
 	} {
 		d.Log, d.recovery.Patience, d.source = slog.New(slog.DiscardHandler), pushedPatience, new(decoder)
 		for at := time.Duration(0); at < 3*pushedPatience; at += frameTime {
@@ -95,8 +96,8 @@ func TestAFrameIsRecordedAsEarlierOnlyByTheWaitThatItsContainerCauses(t *testing
 		format            container.Format
 		recorded, decoded time.Duration
 	}{{container.Format{Container: container.MPEGTS, Parsed: true}, interval, work + 2*interval}, {container.Format{Container: container.FLV}, 0, work}} {
-		source := Source{Name: "http://camera.example/video", codec: ingest.Sorenson, format: &tc.format}
-		d, r := dater{source: &decoder{source: source, tap: new(tap.Tap)}, interval: interval}, new(reencoder)
+		src := input{Feed: source.Feed{Source: source.Source{Name: "http://camera.example/video"}, Codec: ingest.Sorenson, Format: &tc.format}}
+		d, r := dater{source: &decoder{source: src, tap: new(tap.Tap)}, interval: interval}, new(reencoder)
 		r.rate.Store(new(1 / interval.Seconds()))
 		var p picture
 		for at := time.Duration(0); at < 20*interval; at += interval {

@@ -18,11 +18,12 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/camera/age"
 	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // picture is one raw frame. Its pixels last until the decoder's next, unless they are held.
@@ -30,7 +31,7 @@ type picture struct {
 	pixels   *pixels
 	stamp    time.Duration // on the source's clock
 	arrived  time.Time
-	unit     datedUnit     // unless ffmpeg has opened the source
+	unit     source.Unit   // unless ffmpeg has opened the source
 	came     time.Time     // that unit, or the one whose timestamp it has
 	stalled  time.Duration // for so long had we not run by then, on this connection
 	captured time.Time
@@ -53,7 +54,8 @@ type picture struct {
 // decoder is one connection to a source.
 type decoder struct {
 	*ffmpeg.Child
-	source        Source      // where redirects have led
+	verify.Tracker
+	source        input
 	file          fs.FileInfo // as it was at first, if the source is one
 	tap           *tap.Tap
 	pictures      *bufio.Reader
@@ -62,27 +64,12 @@ type decoder struct {
 	pipes         []*os.File
 	logged        chan struct{} // closed once its log has been read to the end
 	fed           chan struct{} // closed once it is fed no more
-	lossy         bool          // see Source.lossy
 	flagged       int           // of those to come
-	codec         atomic.Value  // ffmpeg's name for it
 	width, height int           // of the last picture, or at first of the next, before any halving
 	announced     *picture      // by the filter, and yet to be read
 	buffers       buffers
-	reordering    atomic.Int32 // in frames
-	bFrames       atomic.Int32 // the same, by the pictures' own numbers
-	bRun          atomic.Int32 // by those, the most B-frames in a row
-	shows         atomic.Int32 // the most missing pictures that its numbers would show
-	packets       atomic.Int64 // whose headers have been read
-	large         atomic.Int64 // of those, the ones that ffmpeg read in parts
-	turns         atomic.Int64 // odd while a picture is awaited
-	opening       atomic.Pointer[opening]
-	named         atomic.Bool           // its encoder has named its settings, since the dater last looked
-	untimed       atomic.Bool           // its timestamps may only be a count
-	uncounted     atomic.Bool           // its link can lose part of a picture with no sign
-	gradual       atomic.Bool           // its last keyframe only began a refresh
-	multipart     atomic.Bool           // it is MJPEG whose pictures are known to end before the next begins
+	turns         atomic.Int64          // odd while a picture is awaited
 	awaited       atomic.Bool           // its next picture is
-	unmarked      atomic.Bool           // see ingest.Unit
 	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
 	feeding       atomic.Bool           // a unit waits for room in its pipe
 	askedAt       time.Time             // for its last picture
@@ -93,27 +80,16 @@ type decoder struct {
 	stalls        stalls
 
 	vetting sync.Mutex // held while the last unit to go in is read
-
-	mu         sync.Mutex
-	holding    age.Holding
-	damage     age.Damage
-	doubt      doubt     // the last
-	keyframeAt time.Time // when the last came
 }
 
 const (
-	connectPatience = 20 * time.Second // a camera's next keyframe may be ten seconds away
-	sourcePatience  = 3 * time.Second
 	// Settling takes so many steps between timestamps, and at most so many pictures.
 	leastSteps, mostSettling = 8, 10_000
 )
 
-// decode starts ffmpeg, once prepare has seen it.
-func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Child)) (*decoder, error) {
-	input, err := s.input()
-	if err != nil {
-		return nil, err
-	}
+// decode starts ffmpeg, which has so long for its first picture.
+func (s input) decode(ctx context.Context, patience time.Duration) (*decoder, error) {
+	input := s.args()
 	again, fed := s.repeat()
 	if fed != nil {
 		if input = fed; again == nil {
@@ -125,29 +101,30 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 		input, skip = s.skipping(input)
 		s.before += skip
 	}
-	args := slices.Concat(strings.Fields(ffmpeg.LogAll), input, s.outputs(bestVideoOfFile(s.Name)))
-	d := &decoder{Child: ffmpeg.New(ctx, connectPatience, args...), source: s, file: s.recording(), tap: t, lossy: s.lossy()}
+	args := slices.Concat(strings.Fields(ffmpeg.LogAll), input, s.outputs(source.BestVideoOfFile(s.Name)))
+	d := &decoder{Child: ffmpeg.New(ctx, patience, args...), source: s, file: s.File(), tap: s.Link}
+	d.Lossless, d.Unchecked, d.Lossy = s.Lossless, s.Unchecked, s.Lossy()
 	if s.spared() {
 		d.Watchdog.Stop()
-		d.Watchdog = ffmpeg.NewWatchdog(connectPatience, d.endIfHung)
+		d.Watchdog = ffmpeg.NewWatchdog(source.ConnectPatience, d.endIfHung)
 	}
 	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.Life, func() { again.Close() })
-	} else if s.standardInput() && s.feed == nil {
+	} else if s.StandardInput() && s.next == nil {
 		d.Stdin = os.Stdin
 	}
-	if s.joins {
-		d.lose(0, joinedLate)
+	if s.Joins {
+		d.Lose(0, verify.JoinedLate)
 	}
-	prepare(d.Child)
 	pictures, picturesErr := d.StdoutPipe()
 	d.Stderr = nil // its last words are picked out of the rest
 	stderr, stderrErr := d.StderrPipe()
 	stamps, stamped, stampsErr := os.Pipe()
 	d.pipes = append(d.pipes, stamps, stamped)
 	var stdin io.WriteCloser
-	if err = errors.Join(picturesErr, stderrErr, stampsErr, d.openHalves()); err == nil && s.feed != nil {
+	err := errors.Join(picturesErr, stderrErr, stampsErr, d.openHalves())
+	if err == nil && s.next != nil {
 		stdin, err = d.StdinPipe()
 	}
 	if err == nil {
@@ -167,7 +144,7 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 		go func() {
 			defer close(d.fed)
 			defer stdin.Close()
-			if err := s.feed(d, stdin); err != nil && d.Life.Err() == nil {
+			if err := d.feed(stdin, s.First, s.next); err != nil && d.Life.Err() == nil {
 				d.hungUp.Store(&err)
 			}
 		}()
@@ -184,14 +161,14 @@ func (s Source) decode(ctx context.Context, t *tap.Tap, prepare func(*ffmpeg.Chi
 }
 
 // spared reports whether its decoder outlasts a silence. It would take pictures with it that are to be recorded, or a pipe's backlog.
-func (s Source) spared() bool {
-	return s.ledger != nil || !s.remote() && s.format != nil && s.format.Headed()
+func (s input) spared() bool {
+	return s.Ledger != nil || !s.Remote() && s.Format != nil && s.Format.Headed()
 }
 
 // endIfHung stands in for the watchdog of a decoder that is spared.
 func (d *decoder) endIfHung() {
-	if d.source.units.awaitsSource() {
-		d.Watchdog.Reset(sourcePatience)
+	if d.source.Units.AwaitsSource() {
+		d.Watchdog.Reset(source.SourcePatience)
 	} else {
 		d.Kill(ffmpeg.ErrSilent)
 	}
@@ -199,13 +176,13 @@ func (d *decoder) endIfHung() {
 
 // onlyNumbered reports whether its timestamps are a count, at the rate that its header gives.
 func (d *decoder) onlyNumbered() bool {
-	return d.source.format != nil && d.source.format.Container == container.Y4M
+	return d.source.Format != nil && d.source.Format.Container == container.Y4M
 }
 
 // close ends ffmpeg, and returns the best account of why its pipe gave err.
 func (d *decoder) close(err error) error {
 	hungUp, ended := d.hungUp.Load(), ffmpeg.IsEnd(err)
-	crashed := ended && (d.source.ledger != nil || d.source.keeping && d.source.units == nil) && d.Crashed()
+	crashed := ended && (d.source.Ledger != nil || d.source.Keeping && d.source.Units == nil) && d.Crashed()
 	d.Kill(err)
 	for _, pipe := range d.pipes {
 		pipe.Close()
@@ -221,17 +198,17 @@ func (d *decoder) close(err error) error {
 	case crashed:
 		return ffmpeg.ErrCrashed
 	case ended && hungUp != nil:
-		if d.source.units != nil {
-			d.source.units.flushed = context.Cause(d.Life) != ffmpeg.ErrSilent && *hungUp != errOtherFormat
+		if d.source.Units != nil {
+			d.source.Units.Flushed = context.Cause(d.Life) != ffmpeg.ErrSilent && *hungUp != source.ErrOtherFormat
 		}
 		err = ffmpeg.InWords(*hungUp)
 	case err == ffmpeg.ErrSilent:
 		err = d.whySilent()
 		if failed := d.tap.Heard().Failed; failed != nil {
-			err = fmt.Errorf("%w, and %v", err, d.source.discreet(failed))
+			err = fmt.Errorf("%w, and %v", err, d.source.Discreet(failed))
 		}
 	}
-	return d.source.discreet(err)
+	return d.source.Discreet(err)
 }
 
 // settle reads the source's first pictures, which come in a rush and are old.
@@ -247,7 +224,7 @@ func (d *decoder) settle(uneven bool) (first []picture, rate float64, err error)
 			return nil, 0, err
 		}
 	}
-	if d.untimed.Load() && (!s.first[0].unit.Counted || math.Abs(s.rate()-assumedRate) < 0.01) {
+	if d.Untimed.Load() && (!s.first[0].unit.Counted || math.Abs(s.rate()-assumedRate) < 0.01) {
 		return d.count(s.first, uneven)
 	}
 	return s.first, s.rate(), nil
@@ -311,7 +288,7 @@ func (d *decoder) next() (picture, error) {
 		if err != nil {
 			return picture{}, err
 		}
-		if !d.source.ledger.admits(p.unit) {
+		if !d.source.Ledger.Admits(p.unit) {
 			continue
 		}
 		d.mark(p)
@@ -339,9 +316,9 @@ func (d *decoder) read() (picture, error) {
 	d.awaited.Store(false)
 	p.stalled, p.busy = d.stalls.until(p.arrived), d.busyness.until(p.arrived)
 	p.sinceIdle = d.busyness.sinceIdle(p.arrived)
-	d.Watchdog.Reset(d.source.patience())
-	if d.source.written(d.file) {
-		return picture{}, errGrowing
+	d.Watchdog.Reset(d.source.Patience())
+	if d.source.Written(d.file) {
+		return picture{}, source.ErrGrowing
 	}
 	p.pixels = d.buffers.free(p.width * p.height * 3 / 2)
 	// Halfway through the picture, ffmpeg has not gone on to the next.
@@ -351,55 +328,41 @@ func (d *decoder) read() (picture, error) {
 	}
 	runtime.Gosched()
 	d.awaitVetted()
-	d.mu.Lock()
-	packets := d.holding.Packets()
-	d.mu.Unlock()
+	packets := int(d.Packets.Load())
 	if _, err := io.ReadFull(pipe, p.pixels.i420[half:]); err != nil {
 		return picture{}, err
 	}
 	if p.interlaced {
 		deinterlace(p.pixels.i420, p.width, p.height)
 	}
-	if d.source.units != nil {
+	if d.source.Units != nil {
 		d.identify(&p)
 	}
-	p.damaged, p.large = d.judge(p.stamp) || p.damaged, int(d.large.Load())
-	d.mu.Lock()
-	if p.unit.Segmented || d.queued(p) {
-		p.held = d.holding.Pass(p.stamp)
-	} else {
-		p.held = d.holding.Picture(p.stamp, packets)
-	}
-	d.mu.Unlock()
-	p.held = max(p.held, d.source.frameThreads-1)
+	p.damaged, p.large = d.verdict(p.stamp) || p.damaged, int(d.Large.Load())
+	p.held = max(d.HeldBack(p.stamp, packets, p.unit.Segmented || d.queued(p)), d.source.frameThreads-1)
 	return p, nil
 }
 
 // identify finds a picture's unit. If that does not say when it is shown, the picture takes another's timestamp, and is judged by both.
 func (d *decoder) identify(p *picture) {
-	p.unit = d.source.units.unitOf(p.stamp)
-	place := d.source.units.placeOf(p.unit, d.reordered()-int(d.bRun.Load()))
-	p.came = place.came()
-	if place.nth == p.unit.nth {
+	p.unit = d.source.Units.UnitOf(p.stamp)
+	place := d.source.Units.PlaceOf(p.unit, d.Reordered()-int(d.BRun.Load()))
+	p.came = place.LastByte()
+	if place.Nth == p.unit.Nth {
 		return
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	p.damaged, p.stamp = d.damage.Place(p.stamp) > 0 && d.damage.Known(p.stamp), place.PTS
+	p.damaged, p.stamp = d.Tainted(p.stamp), place.PTS
 }
 
 // queued reports whether the packets behind a picture may only have waited for the decoder, and not it for them.
 func (d *decoder) queued(p picture) bool {
 	took, step := p.arrived.Sub(d.counter.arrived), p.stamp-d.counter.theirs
-	if d.source.codec == "" {
+	if d.source.Codec == "" {
 		return took < step/4
 	}
 	// All that came while it started is behind its first picture, and behind those that then wait for the encoders to start.
-	if d.source.resumed && (d.counter.arrived.IsZero() || p.arrived.Sub(d.askedAt) < step/4) {
+	if d.source.Resumed && (d.counter.arrived.IsZero() || p.arrived.Sub(d.askedAt) < step/4) {
 		return true
 	}
 	return took < step*3/4 || p.busy > 0 || d.feeding.Load() // those that we feed it are counted as they enter its pipe
 }
-
-// reordered returns by how many pictures B-frames delay the stream.
-func (d *decoder) reordered() int { return int(max(d.reordering.Load(), d.bFrames.Load())) }

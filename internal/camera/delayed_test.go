@@ -7,17 +7,18 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestALateSourceReachesOnlyThoseWhoChoseADelayedPicture(t *testing.T) {
 	rtmp, srt := "rtmp://"+freeAddress()+"/live/drone", "srt://"+freeAddress()
 	for _, tc := range []struct {
 		name, output, remedy string
-		source               Source
+		source               source.Source
 		least                time.Duration
 	}{
-		{"a declared radio", "-f flv " + rtmp, "lower --source-delay", Source{Name: rtmp, Listen: true, Delay: time.Second}, time.Second},
-		{"SRT's latency", "-f mpegts " + srt + "?latency=500000", "lower SRT's latency", Source{Name: srt, Listen: true}, 500 * time.Millisecond},
+		{"a declared radio", "-f flv " + rtmp, "lower --source-delay", source.Source{Name: rtmp, Listen: true, Delay: time.Second}, time.Second},
+		{"SRT's latency", "-f mpegts " + srt + "?latency=500000", "lower SRT's latency", source.Source{Name: srt, Listen: true}, 500 * time.Millisecond},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			i := inspect(t, tc.source, newDrone(), tc.output)

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // restAfter is short, since a relay goes on wanting a layer for some seconds after its last viewer.
@@ -89,11 +91,11 @@ func (r *Resting) grant(wanted []int) int {
 }
 
 func (r *Resting) keepDecoding(ctx context.Context) {
-	source := r.Source
+	src := r.Source
 	keepRunning(ctx, r.Log, func() error {
-		err := r.decode(ctx, source)
-		if err != errNoStart {
-			source.Hardware = "" // which may be why it failed
+		err := r.decode(ctx, src)
+		if err != source.ErrNoStart {
+			src.Hardware = "" // which may be why it failed
 		}
 		return err
 	})

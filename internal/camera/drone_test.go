@@ -27,7 +27,6 @@ type drone struct {
 
 const (
 	bands, shades, darkest, shadeStep = 4, 16, 20, 14
-	frameTime                         = time.Second / 30
 )
 
 func newDrone() *drone { return &drone{tookOff: time.Now()} }
@@ -82,23 +81,6 @@ func (d *drone) filmed(pixels []byte) time.Time {
 		n = n*shades + (int(pixels[band])-darkest+shadeStep/2)/shadeStep
 	}
 	return d.tookOff.Add(time.Duration(n) * frameTime)
-}
-
-// lastPort is below those that the system gives out, one of which could go to any connection before its test had bound it.
-var lastPort atomic.Int32
-
-// freeAddress returns one that no other test is given, nor the port after it, which RTCP may take.
-// It does not listen to find out: an ffmpeg that is being started meanwhile would hold that socket for a moment longer.
-func freeAddress() string {
-	lastPort.CompareAndSwap(0, int32(10_000+os.Getpid()%8*500))
-	for {
-		address := fmt.Sprint("127.0.0.1:", lastPort.Add(2))
-		taken, err := net.Dial("tcp", address)
-		if err != nil {
-			return address
-		}
-		taken.Close()
-	}
 }
 
 // longLink is a proxy that delays both ways.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestOffLinuxAnotherUserCannotSpeakToARISTSource(t *testing.T) {
@@ -22,23 +23,23 @@ func TestOffLinuxAPipeEndsWithItsWriter(t *testing.T) {
 	if testkit.KnownBug(t, `it has lost its writer, and is still waited on`) {
 		return
 	}
-	offLinux(t, "ended asleep", ".", "TestAPipeWithNoNameEndsWithItsWriter")
+	offLinux(t, "source/ended asleep", ".", "TestAPipeWithNoNameEndsWithItsWriter")
 }
 
 func TestOffLinuxANamedPipeWithAHeaderOutlivesASilence(t *testing.T) {
-	offLinux(t, "ended asleep", ".", "TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced")
+	offLinux(t, "source/ended asleep", ".", "TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced")
 }
 
 func TestOffLinuxThinBareH265IsShownFromItsNextKeyframe(t *testing.T) {
-	offLinux(t, "ended asleep", ".", "TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe")
+	offLinux(t, "source/ended asleep", ".", "TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe")
 }
 
 func TestOffLinuxAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
-	offLinux(t, "ended asleep", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
+	offLinux(t, "source/ended asleep", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
 }
 
 func TestOffLinuxADeadDecoderOfAPipeCostsTheRecordingNothing(t *testing.T) {
-	offLinux(t, "ended asleep", ".", "(TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing|TestAPipeOfH264LosesNothingWithItsDecoder)")
+	offLinux(t, "source/ended asleep", ".", "(TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing|TestAPipeOfH264LosesNothingWithItsDecoder)")
 }
 
 func TestAPipeWithNoNameEndsWithItsWriter(t *testing.T) {
@@ -47,13 +48,13 @@ func TestAPipeWithNoNameEndsWithItsWriter(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer reader.Close()
-	source := Source{Name: fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), reader.Fd())}
-	if source.ended() {
+	src := source.Source{Name: fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), reader.Fd())}
+	if src.Ended() {
 		t.Fatal("it is given up, though it has a writer")
 	}
 	writer.Close()
 	// A child that another test is starting holds a copy of the writer for a moment.
-	for deadline := time.Now().Add(5 * time.Second); !source.ended(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(5 * time.Second); !src.Ended(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("it has lost its writer, and is still waited on")
 		}

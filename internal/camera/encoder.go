@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -116,7 +117,7 @@ func (e *encoder) args() []string {
 		%[2]s -probesize 32 -analyzeduration 0 -f ivf -i pipe:0 -fps_mode passthrough -enc_time_base 1:%[1]d
 		-filter_threads 1 -vf %[3]s,`+nameColours+` -c:v %[4]s -b:v %[5]d -maxrate %[5]d
 		-g %[6]d -force_key_frames expr:mod(round(t*%[1]d),2) %[7]s -flush_packets 1 pipe:1`,
-		ticksPerSecond, input, scale, codecs[e.codec].library, bitrate,
+		container.TicksPerSecond, input, scale, codecs[e.codec].library, bitrate,
 		int(e.rate*keyframeEvery.Seconds()), options))
 }
 
@@ -151,7 +152,7 @@ func (e *encoder) run(ctx context.Context) error {
 }
 
 // step returns the ticks from one picture to the next, which are even.
-func (e *encoder) step() uint64 { return 2 * uint64(math.Round(ticksPerSecond/e.rate/2)) }
+func (e *encoder) step() uint64 { return 2 * uint64(math.Round(container.TicksPerSecond/e.rate/2)) }
 
 // halvings returns how often pictures are halved before ffmpeg, which scales them the rest of the way.
 func (e *encoder) halvings() (n int) {
@@ -173,7 +174,7 @@ func (p picture) halvings() int {
 // feed writes pictures as IVF, until the encoder has gone.
 func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- capture) {
 	halvings := e.halvings()
-	header := ivfHeader("I420", e.width>>halvings, e.height>>halvings)
+	header := container.IVFHeader("I420", e.width>>halvings, e.height>>halvings)
 	halved := make([]byte, min(halvings, 1)*e.width*e.height*3/8)
 	for stamp := uint64(0); ; stamp += e.step() {
 		p, ok := e.await(child, captures)
@@ -196,7 +197,7 @@ func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- cap
 			i420 = halved[:len(i420)/4]
 		}
 		// A write fails only if ffmpeg has ended, which run is about to find.
-		writeIVF(stdin, header, int64(marked), i420)
+		container.WriteIVF(stdin, header, int64(marked), i420)
 		p.pixels.release()
 		header = header[:0]
 	}

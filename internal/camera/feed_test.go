@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -44,9 +44,9 @@ func TestEachCodecThatIsFedToTheDecoderIsShownFromItsFirstKeyframe(t *testing.T)
 			const compared = 30
 			ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
 			defer stop()
-			whole := func(source Source, pictures int) (checksums []uint32) {
-				source.Lossless = strings.Contains(tc.encoder, "libvpx")
-				d, err := source.open(ctx)
+			whole := func(src source.Source, pictures int) (checksums []uint32) {
+				src.Lossless = strings.Contains(tc.encoder, "libvpx")
+				d, err := open(ctx, src)
 				for err == nil && len(checksums) < pictures {
 					var p picture
 					if p, err = d.next(); err == nil && !p.damaged {
@@ -68,11 +68,11 @@ func TestEachCodecThatIsFedToTheDecoderIsShownFromItsFirstKeyframe(t *testing.T)
 				for ctx.Err() == nil && exec.CommandContext(ctx, "ffmpeg", append(strings.Fields("-readrate 2 -i "+file+" -c copy -copyinkf"), output...)...).Run() != nil {
 				}
 			})
-			source := Source{Name: output[len(output)-1], Listen: true}
-			if strings.HasPrefix(source.Name, "tcp") {
-				source = Source{Name: source.Name + "?listen"}
+			src := source.Source{Name: output[len(output)-1], Listen: true}
+			if strings.HasPrefix(src.Name, "tcp") {
+				src = source.Source{Name: src.Name + "?listen"}
 			}
-			for n, got := range whole(source, compared) {
+			for n, got := range whole(src, compared) {
 				if got != want[n] {
 					t.Fatalf("picture %d differs, or was withheld", tc.from+n)
 				}
@@ -97,7 +97,7 @@ func TestNoPictureThatIsFedAfterALossPassesForWholeThoughItDiffers(t *testing.T)
 					defer agent.Close()
 					agent.Write(stream)
 				}()
-				d := testkit.Must(Source{Name: "tcp://" + server.Addr().String()}.open(t.Context()))
+				d := testkit.Must(open(t.Context(), source.Source{Name: "tcp://" + server.Addr().String()}))
 				defer d.close(nil)
 				checksums := map[time.Duration]uint32{}
 				for p, err := d.next(); err == nil; p, err = d.next() {
@@ -129,32 +129,6 @@ func TestNoPictureThatIsFedAfterALossPassesForWholeThoughItDiffers(t *testing.T)
 	}
 }
 
-func TestADecoderThatStartsLateSkipsNothingThatWaitedForIt(t *testing.T) {
-	t.Parallel()
-	source, pipe := standingPipe(t)
-	source.line, source.delayed = new(line), func(time.Duration) bool { return true }
-	go pipe.Write(encodedBy("-c:v libx264 -preset ultrafast -g 10 -f flv"))
-	first := testkit.Must(source.open(t.Context()))
-	eventually(t, "all has come", func() bool { return source.line.present.replay.newest().nth == 50 })
-	first.close(nil)
-	units := slices.Clone(source.line.present.replay.units)
-	for _, stalledAt := range []datedUnit{{}, units[4]} {
-		c := &connection{stream: source.line.present.stream, replay: replay{waits: time.Hour, start: 1}, stalledAt: stalledAt}
-		if stalledAt.nth > 0 {
-			c.reader = new(replayReader)
-		}
-		for _, u := range units {
-			c.replay.add(u, false)
-		}
-		c.replay.end(ffmpeg.ErrSilent)
-		d := testkit.Must(c.decode(t.Context(), source))
-		if p, want := testkit.Must(d.next()), units[max(0, stalledAt.nth-1)].PTS; p.stamp != want || p.damaged {
-			t.Errorf("it begins at %v, not %v; damaged: %v", p.stamp, want, p.damaged)
-		}
-		d.close(nil)
-	}
-}
-
 func TestAV1sDecoderHoldsNoPictureBack(t *testing.T) {
 	t.Parallel()
 	const fileHeader, frameHeader, sent = 32, 12, 10
@@ -168,20 +142,44 @@ func TestAV1sDecoderHoldsNoPictureBack(t *testing.T) {
 		units <- ingest.Unit{Codec: ingest.AV1, Data: rest[frameHeader:end], PTS: at, DTS: at, Key: at == 0}
 		rest = rest[end:]
 	}
-	source := Source{Name: CalledSource}.fedWith(<-units, maxRate, func(ctx context.Context) (ingest.Unit, error) {
+	src := input{Feed: source.Feed{Source: source.Source{Name: CalledSource}, First: <-units, Codec: ingest.AV1}}.fedBy(func(ctx context.Context) (ingest.Unit, error) {
 		select {
 		case u := <-units:
 			return u, nil
 		case <-ctx.Done():
 			return ingest.Unit{}, ctx.Err()
 		}
-	})
-	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*ffmpeg.Child) {}))
+	}, maxRate)
+	d := testkit.Must(src.decode(t.Context(), patience))
 	defer d.close(nil)
 	for n := range sent {
-		d.Watchdog.Reset(connectPatience)
+		d.Watchdog.Reset(source.ConnectPatience)
 		if _, err := d.next(); err != nil {
 			t.Fatalf("only %d pictures of %d came out: %v", n, sent, err)
+		}
+	}
+}
+
+func TestADecoderThatGoesOnFromAStallShowsThatPictureAndHoldsNoneBack(t *testing.T) {
+	t.Parallel()
+	const keyframe, stalledAt = 10, 14
+	units, r := unitsIn(t, encodeTo(t, "flight.flv", "-s 160x90 -r 25 -t 2 -c:v libx264 -preset ultrafast -g 10")), new(source.Replay)
+	r.Add(source.Unit{Unit: units[keyframe]}, false)
+	feed := source.Feed{Source: source.Source{Name: CalledSource}, Link: new(tap.Tap), Resumed: true}
+	testkit.Must(0, feed.ReadFrom(t.Context(), r, patience))
+	for _, u := range units[keyframe+1:] {
+		r.Add(source.Unit{Unit: u}, false)
+	}
+	feed.BuiltOn = stalledAt - keyframe
+	d := testkit.Must(inputOf(feed, output{}, maxRate).decode(t.Context(), patience))
+	defer d.close(nil)
+	if p := testkit.Must(d.next()); p.stamp != units[stalledAt].PTS || p.damaged || p.held > 0 {
+		t.Errorf("it goes on at %v, damaged: %v, behind %d others", p.stamp, p.damaged, p.held)
+	}
+	for range 3 {
+		time.Sleep(2 * frameTime) // as while an encoder starts
+		if p := testkit.Must(d.next()); p.held > 0 && p.arrived.Sub(d.askedAt) < frameTime/4 {
+			t.Errorf("%d pictures that waited for us pass for held", p.held)
 		}
 	}
 }

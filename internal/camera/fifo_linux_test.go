@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced(t *testing.T) {
@@ -37,26 +38,26 @@ func TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader(t *testing.T)
 		for _, unwritten := range []int{0, 1000} { // by one that was killed
 			t.Run(fmt.Sprint(format, unwritten), func(t *testing.T) {
 				t.Parallel()
-				source, pipe := standingPipe(t)
-				source.line = new(line)
+				src, pipe := standingPipe(t)
+				decoders := decodersOf(t.Context(), src, source.Options{})
 				first, next := twoSeconds(format), twoSeconds(format+" -s 192x96")
 				go pipe.Write(first[:len(first)-unwritten])
-				d := testkit.Must(source.open(t.Context()))
+				d := testkit.Must(decoders.open(t.Context()))
 				for range 40 {
 					testkit.Must(d.next())
 				}
 				d.Watchdog.Reset(patience)
-				eventually(t, "all is read", func() bool { return source.line.present.silence() > 200*time.Millisecond })
+				eventually(t, "all is read", func() bool { return time.Since(d.source.Units.Newest().Arrived) > 200*time.Millisecond })
 				go pipe.Write(next)
 				for whole := 0; whole < 49; {
 					p, err := d.next()
 					if err == nil && d.width != 160 && !p.damaged {
 						whole++
 					} else if err != nil {
-						if err = d.close(err); !source.line.resumes(err) {
+						if err = d.close(err); !decoders.resumes(err) {
 							t.Fatalf("after %d of its pictures: %v", whole, err)
 						}
-						d = testkit.Must(source.open(t.Context()))
+						d = testkit.Must(decoders.open(t.Context()))
 					}
 				}
 				d.close(nil)
@@ -80,7 +81,7 @@ func TestAWriterWhoseHeaderWasMissedIsHungUpOn(t *testing.T) {
 			}
 		}
 	}()
-	if _, err := (Source{Name: name, line: new(line)}).open(t.Context()); err == nil {
+	if _, err := decodersOf(t.Context(), source.Source{Name: name}, source.Options{}).open(t.Context()); err == nil {
 		t.Fatal("it has a picture")
 	}
 	if err := <-refused; !errors.Is(err, syscall.EPIPE) {
@@ -96,11 +97,11 @@ func TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
 		const stalls, resumes = 2 * time.Second, 12 * time.Second
 		stream := testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i color=s=64x48:d=14 -f lavfi -i sine=d=14 -vf select=not(between(t\,2\,12))
 			-fps_mode passthrough -c:v libx264 -preset ultrafast -c:a pcm_s16le -max_interleave_delta 0 -f `+format+" -")...).Output())
-		source, pipe := standingPipe(t)
-		source.line = new(line)
+		src, pipe := standingPipe(t)
+		decoders := decodersOf(t.Context(), src, source.Options{})
 		second := len(stream) / 14
 		go pipe.Write(stream[:3*second])
-		d := testkit.Must(source.open(t.Context()))
+		d := testkit.Must(decoders.open(t.Context()))
 		all.Go(func() {
 			defer d.close(nil)
 			rest := sync.OnceFunc(func() {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func twoSeconds(format string) []byte {
@@ -33,7 +34,7 @@ func silentPipe(t *testing.T, format string) (d *decoder, writer *os.File) {
 		opened <- writer
 		writer.Write(video)
 	}()
-	d, writer = testkit.Must(Source{Name: pipe, line: new(line)}.open(t.Context())), <-opened
+	d, writer = testkit.Must(decodersOf(t.Context(), source.Source{Name: pipe}, source.Options{}).open(t.Context())), <-opened
 	t.Cleanup(func() { writer.Close() })
 	for range 10 {
 		testkit.Must(d.next())
@@ -68,7 +69,7 @@ func TestAFileCanBeRedirectedToStandardInput(t *testing.T) {
 	defer syscall.Close(stdin)
 	unix.Dup2(int(file.Fd()), 0)
 	defer unix.Dup2(stdin, 0)
-	d, err := Source{Name: "/dev/stdin"}.open(t.Context())
+	d, err := open(t.Context(), source.Source{Name: "/dev/stdin"})
 	if err != nil {
 		t.Fatal(err)
 	}

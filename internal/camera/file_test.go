@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestAPipeIsALiveSource(t *testing.T) {
@@ -28,7 +29,7 @@ func TestAPipeIsALiveSource(t *testing.T) {
 			if err := syscall.Mkfifo(pipe, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			i := inspect(t, Source{Name: pipe}, newDrone(), "-y -f "+format+" "+pipe)
+			i := inspect(t, source.Source{Name: pipe}, newDrone(), "-y -f "+format+" "+pipe)
 			defer i.judge()
 			i.awaitPicture()
 		})
@@ -57,7 +58,7 @@ func TestStandardInputAndSocketsAreReadAsPipes(t *testing.T) {
 		}
 	}()
 	for _, name := range []string{"/dev/stdin", socket} {
-		d, err := Source{Name: name}.open(t.Context())
+		d, err := open(t.Context(), source.Source{Name: name})
 		if err != nil {
 			t.Fatal(name, err)
 		}
@@ -71,7 +72,7 @@ func TestAFileThatIsStillWrittenIsNotPlayedAsARecording(t *testing.T) {
 	file := testkit.Must(os.Create(filepath.Join(t.TempDir(), "flight.ts")))
 	defer file.Close()
 	file.Write(video)
-	r := prepare(t, Source{Name: file.Name()}, client.VP8)
+	r := prepare(t, source.Source{Name: file.Name()}, client.VP8)
 	r.start(func(client.Frame) {})
 	for range 80 {
 		file.Write(append([]byte{0x47, 0x1f, 0xff, 0x10}, make([]byte, 184)...)) // padding
@@ -89,7 +90,7 @@ func TestALivePlaylistIsRefused(t *testing.T) {
 	list := filepath.Join(t.TempDir(), "v.m3u8")
 	for end, live := range map[string]bool{"": true, "#EXT-X-ENDLIST\n": false} {
 		os.WriteFile(list, []byte("#EXTM3U\n#EXTINF:2,\nv0.ts\n"+end), 0o600)
-		if _, err := (Source{Name: list}).input(); (err != nil) != live {
+		if err := (source.Source{Name: list}).Check(); (err != nil) != live {
 			t.Errorf("one that ends with %q: %v", end, err)
 		}
 	}
@@ -103,7 +104,7 @@ func TestAListThatNamesALivePlaylistIsRefused(t *testing.T) {
 	for end, live := range map[string]bool{"": true, "#EXT-X-ENDLIST\n": false} {
 		os.WriteFile(filepath.Join(folder, "low", "v.m3u8"), []byte("#EXTM3U\n#EXTINF:2,\nv0.ts\n"+end), 0o600)
 		for _, list := range []string{"master", "concat"} {
-			if _, err := (Source{Name: filepath.Join(folder, list)}).input(); (err != nil) != live {
+			if err := (source.Source{Name: filepath.Join(folder, list)}).Check(); (err != nil) != live {
 				t.Errorf("%s, with one that ends with %q: %v", list, end, err)
 			}
 		}
@@ -125,17 +126,17 @@ func TestStandardInputOutlivesASilenceAndItsDecoderInAnyContainer(t *testing.T) 
 			unix.Dup2(int(ours.Fd()), 0)
 			ours.Close()
 			go theirs.Write(video[:len(video)/2])
-			source := Source{Name: "/dev/stdin", Lossless: true, line: new(line)}
-			d := testkit.Must(source.open(t.Context()))
+			decoders := decodersOf(t.Context(), source.Source{Name: "/dev/stdin", Lossless: true}, source.Options{})
+			d := testkit.Must(decoders.open(t.Context()))
 			for range 10 {
 				testkit.Must(d.next())
 			}
 			d.close(ffmpeg.ErrSilent)
-			source.line.review(source, ffmpeg.ErrSilent, true)
+			decoders.line.Review(ffmpeg.ErrSilent, true)
 			go theirs.Write(video[len(video)/2:])
-			d = testkit.Must(source.open(t.Context()))
+			d = testkit.Must(decoders.open(t.Context()))
 			defer d.close(nil)
-			for p := testkit.Must(d.next()); p.unit.nth < 45 || p.damaged; {
+			for p := testkit.Must(d.next()); p.unit.Nth < 45 || p.damaged; {
 				p = testkit.Must(d.next())
 			}
 		})

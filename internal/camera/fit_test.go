@@ -3,21 +3,14 @@ package camera
 import (
 	"bytes"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/recording"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
-
-// generated returns a file that ffmpeg has made from a filter graph and what follows it.
-func generated(t *testing.T, name, arguments string) string {
-	file := filepath.Join(t.TempDir(), name)
-	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i "+arguments+" "+file)...).Output())
-	return file
-}
 
 func within(got, want []byte, levels int) bool {
 	for i := range want {
@@ -32,7 +25,7 @@ const green = "color=0x28b43c:s=320x240:d=1,format=rgb24,scale=out_color_matrix=
 
 func TestEverySourcesColoursBecomeBT601InTheLimitedRange(t *testing.T) {
 	const grey = "color=s=320x240:d=1,format=yuv420p,geq=cb=128:cr=128:lum="
-	for source, want := range map[string][]byte{
+	for src, want := range map[string][]byte{
 		green + "bt601,format=yuv420p -colorspace smpte170m":                         {123, 96, 75},
 		green + "bt709,format=yuv420p -colorspace bt709":                             {123, 96, 75},
 		green + "bt709:w=1440:h=1080,setsar=4/3,format=yuv420p -colorspace bt709":    {123, 96, 75},
@@ -44,11 +37,11 @@ func TestEverySourcesColoursBecomeBT601InTheLimitedRange(t *testing.T) {
 		grey + "12,setparams=range=pc -color_range pc":                               {26, 128, 128},
 		grey + "243,setparams=range=pc -color_range pc":                              {225, 128, 128},
 	} {
-		d := testkit.Must(Source{Name: generated(t, "flight.mkv", source+" -frames:v 3 -preset ultrafast")}.open(t.Context()))
+		d := testkit.Must(open(t.Context(), source.Source{Name: generated(t, "flight.mkv", src+" -frames:v 3 -preset ultrafast")}))
 		p := testkit.Must(d.next()).pixels.i420
 		d.close(nil)
 		if got := []byte{p[len(p)/3], p[len(p)*3/4], p[len(p)*11/12]}; !within(got, want, 2) {
-			t.Errorf("%s: got %v, want %v", source, got, want)
+			t.Errorf("%s: got %v, want %v", src, got, want)
 		}
 	}
 }
@@ -58,7 +51,7 @@ func TestAPlayerShowsTheSourcesColours(t *testing.T) {
 	for codec, named := range map[client.Codec]string{client.VP8: "vp8", client.H264: "(tv, smpte170m"} {
 		t.Run(codec.String(), func(t *testing.T) {
 			t.Parallel()
-			r := prepare(t, Source{Name: file}, codec)
+			r := prepare(t, source.Source{Name: file}, codec)
 			r.start(func(client.Frame) {})
 			r.await(5)
 			var saved, log bytes.Buffer
@@ -78,16 +71,16 @@ func TestAPlayerShowsTheSourcesColours(t *testing.T) {
 
 func TestOnlyAnInterlacedSourceIsDeinterlaced(t *testing.T) {
 	const bar = ":r=50:d=0.2,geq=cb=128:cr=128:lum=if(between(X-12*N\\,60\\,120)\\,235\\,16),interlace=lowpass=0 -flags +ildct+ilme"
-	for source, combed := range map[string]bool{
+	for src, combed := range map[string]bool{
 		"color=s=720x576" + bar:  false,
 		"color=s=1088x864" + bar: false, // which is scaled
 		"color=s=720x576:d=0.2,geq=cb=128:cr=128:lum=16+219*mod(Y\\,2)": true, // fine lines that are really there
 	} {
-		d := testkit.Must(Source{Name: generated(t, "flight.mkv", source+" -preset ultrafast")}.open(t.Context()))
+		d := testkit.Must(open(t.Context(), source.Source{Name: generated(t, "flight.mkv", src+" -preset ultrafast")}))
 		luma := testkit.Must(d.next()).pixels.i420[:d.width*d.height]
 		d.close(nil)
 		if got := !within(luma, luma[d.width:], 32); got != combed {
-			t.Errorf("%s: neighbouring rows differ: %v", source, got)
+			t.Errorf("%s: neighbouring rows differ: %v", src, got)
 		}
 	}
 }

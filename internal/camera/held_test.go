@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // declareReordering makes x264's SPS say that 12 pictures may be reordered, as that of an
@@ -62,7 +63,7 @@ func TestPicturesThatOurDecoderHoldsBackAreCounted(t *testing.T) {
 			}()
 		}
 	}()
-	i := inspect(t, Source{Name: "rtmp://" + agent + "/live/drone", Listen: true}, newDrone(), "-f flv rtmp://"+listener.Addr().String()+"/live/drone")
+	i := inspect(t, source.Source{Name: "rtmp://" + agent + "/live/drone", Listen: true}, newDrone(), "-f flv rtmp://"+listener.Addr().String()+"/live/drone")
 	i.awaitDarkness("-tune zerolatency")
 	eventually(t, "all twelve are counted, and no more", func() bool { return i.delay().Reordering.Round(frameTime) == 12*frameTime })
 }
@@ -86,12 +87,12 @@ func TestWhatX264SaysThatItHoldsBackIsCounted(t *testing.T) {
 	t.Run("so the source is late", func(t *testing.T) {
 		t.Parallel()
 		url := "rtmp://" + freeAddress() + "/live/drone"
-		inspect(t, Source{Name: url, Listen: true}, newDrone(), medium+url).awaitDarkness("-tune zerolatency")
+		inspect(t, source.Source{Name: url, Listen: true}, newDrone(), medium+url).awaitDarkness("-tune zerolatency")
 	})
 	t.Run("unless it is said to be a recording", func(t *testing.T) {
 		t.Parallel()
 		url := "rtmp://" + freeAddress() + "/live/drone"
-		i := inspect(t, Source{Name: url, Listen: true, Recorded: true}, newDrone(), medium+url)
+		i := inspect(t, source.Source{Name: url, Listen: true, Recorded: true}, newDrone(), medium+url)
 		eventually(t, "the viewer has a picture", func() bool { return len(i.frames()) > 0 })
 	})
 }
@@ -109,9 +110,9 @@ func TestX264HoldsMoreThanItsSettingsName(t *testing.T) {
 		for _, container := range []string{"flv", "ts"} {
 			file := filepath.Join(t.TempDir(), "flight."+container)
 			testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=0.2 -c:v libx264 "+tc.options+" "+file)...).Output())
-			d := testkit.Must(pipeOf(t, file).open(t.Context()))
-			eventually(t, "the first packet is read", func() bool { return d.opening.Load() != nil })
-			if got := d.opening.Load(); got.held != tc.want || !got.said || got.sps == "" {
+			d := testkit.Must(open(t.Context(), pipeOf(t, file)))
+			eventually(t, "the first packet is read", func() bool { return d.Opening.Load() != nil })
+			if got := d.Opening.Load(); got.Held != tc.want || !got.Said || got.SPS == "" {
 				t.Errorf("%s, in %s: got %+v", tc.rule, container, got)
 			}
 			d.close(nil)
@@ -119,44 +120,8 @@ func TestX264HoldsMoreThanItsSettingsName(t *testing.T) {
 	}
 }
 
-// The figures are how many pictures went into x265 before one came out, less its B-frames.
-func TestWhatX265SaysThatItHoldsBackIsCounted(t *testing.T) {
-	for options, want := range map[string]int{
-		"frame-threads=1 bframes=0 rc-lookahead=0":  0,
-		"frame-threads=5 bframes=0 rc-lookahead=0":  5,
-		"frame-threads=4 bframes=4 rc-lookahead=20": 26,
-	} {
-		if got := readOpening([]byte("x265 (build 199) - options: " + options)).held; got != want {
-			t.Errorf("%s: got %d", options, got)
-		}
-	}
-}
-
-func TestALookaheadOutlivesAConnectionToTheSameEncoder(t *testing.T) {
-	last := opening{sps: "a", said: true, held: 40}
-	for _, tc := range []struct {
-		rule string
-		next opening
-		want int
-	}{
-		{"one in mid-stream hears no settings", opening{sps: "a"}, 40},
-		{"another SPS is another encoder's", opening{sps: "b"}, 0},
-		{"new settings stand", opening{sps: "a", said: true, held: 1}, 1},
-	} {
-		if got := tc.next.after(last).held; got != tc.want {
-			t.Errorf("%s: got %d", tc.rule, got)
-		}
-	}
-}
-
 func TestASourceCannotBeDeclaredYoungerThanItIs(t *testing.T) {
-	if _, err := New(Config{Source: Source{Name: "test", Delay: -5 * time.Second}}); err == nil || !strings.Contains(err.Error(), "--source-delay") {
+	if _, err := New(Config{Source: source.Source{Name: "test", Delay: -5 * time.Second}}); err == nil || !strings.Contains(err.Error(), "--source-delay") {
 		t.Errorf("got %v", err)
 	}
-}
-
-func FuzzOpening(f *testing.F) {
-	f.Add([]byte("\x01\x42\xc0\x1e\xff\xe1\x00\x04\x67\x42\xc0\x1ex264 - core 164 threads=4"))
-	f.Add([]byte("\x00\x00\x01\x67\x42\x00\x00\x01x264 - core 164 threads=4"))
-	f.Fuzz(func(_ *testing.T, packet []byte) { readOpening(packet) })
 }

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/still"
 )
@@ -25,7 +27,7 @@ const (
 
 // History keeps a camera's last minute, still encoded, and makes sharp stills of it. It is an Observer, and is given each Frame too.
 type History struct {
-	source   Source
+	source   source.Source
 	codec    ingest.Codec // of the layers
 	log      *slog.Logger
 	wanted   int
@@ -44,7 +46,7 @@ type keptPicture struct {
 	skipped   time.Duration // see Picture
 	captured  time.Time
 	received  time.Time
-	id        SourceID
+	id        source.ID
 	unit      int64 // its serial, or 0 if it has none
 	proof     proof
 	telemetry media.Telemetry
@@ -60,8 +62,8 @@ type proof struct {
 // NewHistory returns one for a camera with that Config.
 func NewHistory(c Config) *History {
 	h := &History{source: c.Source, codec: map[client.Codec]ingest.Codec{client.VP8: ingest.VP8, client.H264: ingest.H264}[c.Codec], log: c.Log, wanted: -1}
-	h.hasUnits.Store(c.Source.web())
-	if (c.Source.web() || !c.Source.HasUnits()) && c.Source.recording() == nil {
+	h.hasUnits.Store(c.Source.Web())
+	if (c.Source.Web() || !c.Source.HasUnits()) && c.Source.File() == nil {
 		h.wanted = len(c.Ladder) - 1
 	}
 	return h
@@ -71,7 +73,7 @@ func NewHistory(c Config) *History {
 func (h *History) Wants(layer int) bool { return layer == h.wanted && !h.hasUnits.Load() }
 
 // Unit implements Observer.
-func (h *History) Unit(id SourceID, u ingest.Unit) {
+func (h *History) Unit(id source.ID, u ingest.Unit) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.undecodedAt.IsZero() {
@@ -85,8 +87,8 @@ func (h *History) Unit(id SourceID, u ingest.Unit) {
 }
 
 // Picture implements Observer.
-func (h *History) Picture(p Picture) {
-	h.hasUnits.Store(h.source.web() && !p.Bare)
+func (h *History) Picture(p source.Picture) {
+	h.hasUnits.Store(h.source.Web() && !p.Bare)
 	if p.Captured.IsZero() || p.Damaged {
 		return
 	}
@@ -118,13 +120,13 @@ func (h *History) Frame(f client.Frame) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	layer := &h.layers[f.Layer]
-	layer.add(coded{id: SourceID{Ticks: layer.serial * ticksPerSecond / 30}, codec: h.codec, key: f.Keyframe, at: f.Captured, data: f.Data}, still.Kept, layerKeeps)
+	layer.add(coded{id: source.ID{Ticks: layer.serial * container.TicksPerSecond / 30}, codec: h.codec, key: f.Keyframe, at: f.Captured, data: f.Data}, still.Kept, layerKeeps)
 }
 
 // coded is an encoded picture.
 type coded struct {
 	serial int64
-	id     SourceID
+	id     source.ID
 	codec  ingest.Codec
 	key    bool
 	at     time.Time

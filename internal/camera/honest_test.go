@@ -13,6 +13,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/server/overview"
@@ -20,8 +21,6 @@ import (
 
 // unrevealed allows for what no protocol shows: the time that the drone's encoder takes over its quickest picture.
 const unrevealed = 60 * time.Millisecond
-
-var eventually = testkit.Poll{Every: 20 * time.Millisecond, Patience: patience}.Until
 
 // inspection is a drone, the agent, a relay and a viewer, on real sockets.
 type inspection struct {
@@ -35,11 +34,11 @@ type inspection struct {
 	told   media.SourceDelay // by the agent, last
 }
 
-func inspect(t *testing.T, source Source, d *drone, output string) *inspection {
+func inspect(t *testing.T, src source.Source, d *drone, output string) *inspection {
 	relay := testkit.Must(server.Start(server.Config{Open: true, UDP: ":0", MaxDelay: 3 * time.Second, Log: testkit.Logger(t)}))
 	t.Cleanup(relay.Close)
 	i := &inspection{T: t, drone: d, relay: string(relay.Addrs().URL)}
-	agent := prepare(t, source, client.VP8)
+	agent := prepare(t, src, client.VP8)
 	i.basis = agent.Source.Basis()
 	publisher := testkit.Must(client.Publish(client.PublishConfig{
 		Relays: []string{i.relay}, Camera: "drone", Layers: 1, Basis: i.basis, OnKeyframeRequest: agent.RequestKeyframe,
@@ -134,23 +133,23 @@ func TestAViewerIsToldThePicturesTrueAge(t *testing.T) {
 	// Whoever listens does so at NEAR. FAR leads there, by a link of the given delay.
 	for _, tc := range []struct {
 		name        string
-		source      Source
+		source      source.Source
 		output      string
 		link, radio time.Duration
 		camera      *ipCamera
 		remedy      string // if the picture is too late to show
 	}{
-		{name: "RTMP with B-frames", source: Source{Name: "rtmp://NEAR/live/drone", Listen: true}, output: bFrames + rtmp},
-		{name: "RTMP pushed from afar", source: Source{Name: "rtmp://NEAR/live/drone", Listen: true}, output: rtmp, link: 100 * ms},
-		{name: "RTMP pulled from afar", source: Source{Name: "rtmp://FAR/live/drone"}, output: "-listen 1 -f flv rtmp://NEAR/live/drone", link: 100 * ms},
-		{name: "RTSP pushed from afar", source: Source{Name: "rtsp://NEAR/main", Listen: true}, output: rtsp, link: 100 * ms},
-		{name: "RTSP with B-frames and a password", source: Source{Name: "rtsp://admin:secret@FAR/main"}, output: bFrames + rtsp, camera: &ipCamera{password: "secret"}},
-		{name: "RTSP whose reports own up to a delay", source: Source{Name: "rtsp://FAR/main"}, output: rtsp, radio: 150 * ms, camera: &ipCamera{rtpLag: 150 * ms}},
-		{name: "RTSP whose wall clock is believed", source: Source{Name: "rtsp://FAR/main", Synchronised: true}, output: rtsp, radio: 150 * ms, camera: &ipCamera{wallLag: 150 * ms}},
-		{name: "RTSP whose clocks are nonsense", source: Source{Name: "rtsp://FAR/main"}, output: rtsp, camera: &ipCamera{rtpLag: time.Hour, wallLag: 3 * time.Second}},
-		{name: "SRT from afar", source: Source{Name: "srt://NEAR?latency=20000", Listen: true}, output: srt + "?latency=20000", link: 80 * ms},
-		{name: "SRT whose caller asks for latency", source: Source{Name: "srt://NEAR", Listen: true}, output: srt + "?latency=500000", remedy: "lower SRT's latency"},
-		{name: "SRT whose listener asks for latency", source: Source{Name: "srt://FAR?latency=20000"}, output: "-f mpegts srt://NEAR?mode=listener&latency=200000"},
+		{name: "RTMP with B-frames", source: source.Source{Name: "rtmp://NEAR/live/drone", Listen: true}, output: bFrames + rtmp},
+		{name: "RTMP pushed from afar", source: source.Source{Name: "rtmp://NEAR/live/drone", Listen: true}, output: rtmp, link: 100 * ms},
+		{name: "RTMP pulled from afar", source: source.Source{Name: "rtmp://FAR/live/drone"}, output: "-listen 1 -f flv rtmp://NEAR/live/drone", link: 100 * ms},
+		{name: "RTSP pushed from afar", source: source.Source{Name: "rtsp://NEAR/main", Listen: true}, output: rtsp, link: 100 * ms},
+		{name: "RTSP with B-frames and a password", source: source.Source{Name: "rtsp://admin:secret@FAR/main"}, output: bFrames + rtsp, camera: &ipCamera{password: "secret"}},
+		{name: "RTSP whose reports own up to a delay", source: source.Source{Name: "rtsp://FAR/main"}, output: rtsp, radio: 150 * ms, camera: &ipCamera{rtpLag: 150 * ms}},
+		{name: "RTSP whose wall clock is believed", source: source.Source{Name: "rtsp://FAR/main", Synchronised: true}, output: rtsp, radio: 150 * ms, camera: &ipCamera{wallLag: 150 * ms}},
+		{name: "RTSP whose clocks are nonsense", source: source.Source{Name: "rtsp://FAR/main"}, output: rtsp, camera: &ipCamera{rtpLag: time.Hour, wallLag: 3 * time.Second}},
+		{name: "SRT from afar", source: source.Source{Name: "srt://NEAR?latency=20000", Listen: true}, output: srt + "?latency=20000", link: 80 * ms},
+		{name: "SRT whose caller asks for latency", source: source.Source{Name: "srt://NEAR", Listen: true}, output: srt + "?latency=500000", remedy: "lower SRT's latency"},
+		{name: "SRT whose listener asks for latency", source: source.Source{Name: "srt://FAR?latency=20000"}, output: "-f mpegts srt://NEAR?mode=listener&latency=200000"},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
@@ -184,7 +183,7 @@ func TestASourceThatFallsBehindIsLateUntilItIsBack(t *testing.T) {
 		t.Parallel()
 		var link longLink
 		agent := freeAddress()
-		i := inspect(t, Source{Name: "rtmp://" + agent + "/live/drone", Listen: true}, newDrone(), "-f flv rtmp://"+link.tcp(t, agent)+"/live/drone")
+		i := inspect(t, source.Source{Name: "rtmp://" + agent + "/live/drone", Listen: true}, newDrone(), "-f flv rtmp://"+link.tcp(t, agent)+"/live/drone")
 		defer i.judge()
 		i.awaitPicture()
 		link.set(behind)
@@ -199,7 +198,7 @@ func TestASourceThatFallsBehindIsLateUntilItIsBack(t *testing.T) {
 		var link longLink
 		gateway, camera := freeAddress(), &ipCamera{}
 		serveRTSP(t, gateway, camera)
-		i := inspect(t, Source{Name: "rtsp://" + gateway + "/main"}, newDrone(), "-f rtsp -rtsp_transport tcp rtsp://"+link.tcp(t, gateway)+"/main")
+		i := inspect(t, source.Source{Name: "rtsp://" + gateway + "/main"}, newDrone(), "-f rtsp -rtsp_transport tcp rtsp://"+link.tcp(t, gateway)+"/main")
 		defer i.judge()
 		i.awaitPicture()
 		link.set(behind)

@@ -13,11 +13,12 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // stopBehind stops a recorded camera just as a backlog has reached its machine.
-func stopBehind(t *testing.T, source string, pictures [][]byte, backlog int, connect func() io.WriteCloser) (kept *tally, sent int) {
-	r, kept := prepare(t, Source{Name: source}, client.H264), new(tally)
+func stopBehind(t *testing.T, src string, pictures [][]byte, backlog int, connect func() io.WriteCloser) (kept *tally, sent int) {
+	r, kept := prepare(t, source.Source{Name: src}, client.H264), new(tally)
 	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)

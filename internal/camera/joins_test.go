@@ -14,26 +14,23 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
-func encodedBy(options string) []byte {
-	return testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=2:size=160x90 "+options+" -")...).Output())
-}
-
 // standingPipe returns a named pipe, and a writer that stays whoever reads it.
-func standingPipe(t *testing.T) (Source, io.Writer) {
+func standingPipe(t *testing.T) (source.Source, io.Writer) {
 	name := filepath.Join(t.TempDir(), "pipe")
 	testkit.Must(0, syscall.Mkfifo(name, 0o600))
 	writer := testkit.Must(os.OpenFile(name, os.O_RDWR, 0))
 	t.Cleanup(func() { writer.Close() })
-	return Source{Name: name}, writer
+	return source.Source{Name: name}, writer
 }
 
 func TestADecoderOfH264IsEndedWhenMPEG2Comes(t *testing.T) {
 	t.Parallel()
-	source, pipe := standingPipe(t)
+	src, pipe := standingPipe(t)
 	go pipe.Write(slices.Concat(encodedBy("-c:v libx264 -preset ultrafast -f mpegts"), encodedBy("-c:v mpeg2video -f mpegts")))
-	d, err := source.open(t.Context())
+	d, err := open(t.Context(), src)
 	if err == nil {
 		for err == nil {
 			_, err = d.next()
@@ -51,14 +48,14 @@ func TestThinBareMJPEGIsRecognised(t *testing.T) {
 		t.Skip("it waits for the watchdog")
 	}
 	t.Parallel()
-	source, pipe := standingPipe(t)
+	src, pipe := standingPipe(t)
 	jpeg := encodedBy("-frames:v 1 -s 32x18 -pix_fmt yuvj420p -f mjpeg")
 	go func() {
 		for _, err := pipe.Write(jpeg); err == nil; _, err = pipe.Write(jpeg) {
 			time.Sleep(time.Duration(len(jpeg)) * time.Second / 40_000)
 		}
 	}()
-	d, err := source.open(t.Context())
+	d, err := open(t.Context(), src)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,7 +66,7 @@ func TestThinBareMJPEGIsRecognised(t *testing.T) {
 func TestATrimmedMP4LoopsWithoutABreak(t *testing.T) {
 	trimmed := filepath.Join(t.TempDir(), "trimmed.mp4")
 	testkit.Must(exec.Command("ffmpeg", "-ss", "0.6", "-i", clip(t, "clip.mp4", ""), "-c", "copy", trimmed).Output())
-	d := testkit.Must(Source{Name: trimmed}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: trimmed}))
 	defer d.close(nil)
 	last := testkit.Must(d.next()).stamp
 	for range 30 {
@@ -82,9 +79,9 @@ func TestATrimmedMP4LoopsWithoutABreak(t *testing.T) {
 }
 
 // pipeOf returns a named pipe that brings a file at once, and then ends.
-func pipeOf(t *testing.T, file string) Source {
+func pipeOf(t *testing.T, file string) source.Source {
 	name, video := filepath.Join(t.TempDir(), "pipe"), testkit.Must(os.ReadFile(file))
 	testkit.Must(0, syscall.Mkfifo(name, 0o600))
 	go os.WriteFile(name, video, 0) // which fails if its reader has had enough
-	return Source{Name: name}
+	return source.Source{Name: name}
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -58,7 +60,7 @@ func TestEachLayerHasASizeAndAFrameRateThatSuitTheSource(t *testing.T) {
 func TestTheLowerLayersShareEveryOtherPictureOfTheTopLayer(t *testing.T) {
 	t.Parallel()
 	const step = 20 * time.Millisecond
-	c := prepare(t, Source{Name: "test"}, client.VP8)
+	c := prepare(t, source.Source{Name: "test"}, client.VP8)
 	c.Ladder = ladderOf("72p15:100kbps,90p15:200kbps,90p:400kbps")
 	layers := c.startLayers(t.Context(), c.Ladder, 160, 90, 50, func(f client.Frame) {
 		c.mu.Lock()
@@ -125,9 +127,9 @@ func TestTheFirstFrameOfAMovementIsNoLargerThanItsLayerCanCarry(t *testing.T) {
 		width, height, hovers+flies, hovers)
 	raw := testkit.Must(exec.Command("ffmpeg", "-f", "lavfi", "-i", ground, "-fps_mode", "passthrough", "-f", "rawvideo", "-").Output())
 	var pictures bytes.Buffer
-	header, stamp := ivfHeader("I420", width, height), int64(0)
+	header, stamp := container.IVFHeader("I420", width, height), int64(0)
 	for i420 := range slices.Chunk(raw, width*height*3/2) {
-		writeIVF(&pictures, header, stamp, i420)
+		container.WriteIVF(&pictures, header, stamp, i420)
 		header, stamp = nil, stamp+int64(e.step())
 	}
 	ffmpeg := exec.Command("ffmpeg", e.args()...)

@@ -12,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // ladder is for tests that want small layers, each with every picture.
@@ -19,7 +20,7 @@ var ladder = Ladder{{180, 30, 300 * units.Kbps}, {360, 30, 1200 * units.Kbps}, {
 
 func TestALayerIsEncodedOnlyWhileItIsWantedAndResumesWithAKeyframe(t *testing.T) {
 	t.Parallel()
-	r := prepare(t, Source{Name: film(t, small)}, client.VP8)
+	r := prepare(t, source.Source{Name: film(t, small)}, client.VP8)
 	var top atomic.Bool
 	var started atomic.Int32
 	r.Wanted = func(layer int) bool { return layer == 0 || layer == 2 && top.Load() }
@@ -50,7 +51,7 @@ func TestALayerIsEncodedOnlyWhileItIsWantedAndResumesWithAKeyframe(t *testing.T)
 
 func TestLayersHaveTheSizesThatWereSet(t *testing.T) {
 	t.Parallel()
-	r := prepare(t, Source{Name: film(t, "size=1920x1080:rate=5")}, client.VP8)
+	r := prepare(t, source.Source{Name: film(t, "size=1920x1080:rate=5")}, client.VP8)
 	r.Ladder = nil
 	testkit.Must(0, r.Ladder.UnmarshalText([]byte("144p:200kbps, 540p:2Mbps,1080p:6mbps")))
 	r.Camera = testkit.Must(New(r.Config))

@@ -11,6 +11,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
 	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // ffmpeg loops a file by seeking to its start. It cannot in a bare stream, and in MPEG-TS it seeks to when the first
@@ -42,8 +43,8 @@ func (r repeated) Read(p []byte) (int, error) {
 }
 
 // repeat returns anything to feed ffmpeg, and its arguments, if the source is a file that it cannot loop as usual.
-func (s Source) repeat() (io.ReadCloser, []string) {
-	info, input := s.recording(), []string{"-i", "pipe:0"}
+func (s input) repeat() (io.ReadCloser, []string) {
+	info, input := s.File(), []string{"-i", "pipe:0"}
 	if info == nil {
 		return nil, nil
 	}
@@ -79,7 +80,7 @@ func bareStart(stream []byte) (from int, ok bool) {
 	}
 	for _, kindOf := range []func(byte) unitKind{avcKind, hevcKind} {
 		at, from, sets := 0, 0, false
-		for unit := range nalUnits(stream, false) {
+		for unit := range verify.NALUnits(stream, false) {
 			at += len(unit) + len(startCode)
 			if len(unit) < 2 {
 				continue

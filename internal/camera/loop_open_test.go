@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // openGroups makes every keyframe but the first an I picture that is no IDR picture.
@@ -26,7 +27,7 @@ func cutAtSecondKeyframe(file string, head, unit int) {
 func TestMPEGTSThatBeginsWithNoIDRPictureLoopsWhole(t *testing.T) {
 	file := clip(t, "clip.ts", openGroups)
 	cutAtSecondKeyframe(file, 3*tsLength, tsLength) // its tables stay
-	d := testkit.Must(Source{Name: file}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: file}))
 	defer d.close(nil)
 	first := bytes.Clone(testkit.Must(d.next()).pixels.i420)
 	for range 60 {
@@ -43,7 +44,7 @@ func TestABareStreamWithNoIDRPictureLoopsWithoutABreak(t *testing.T) {
 	}
 	file := clip(t, "clip.h264", openGroups)
 	cutAtSecondKeyframe(file, 0, 1)
-	d := testkit.Must(Source{Name: file}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: file}))
 	defer d.close(nil)
 	for n := range 60 {
 		if _, err := d.next(); err != nil {
@@ -55,7 +56,7 @@ func TestABareStreamWithNoIDRPictureLoopsWithoutABreak(t *testing.T) {
 func TestNoPassOfAFileWithNoIDRPictureIsBuiltOnTheLast(t *testing.T) {
 	file := clip(t, "clip.ts", openGroups)
 	cutAtSecondKeyframe(file, 3*tsLength, tsLength)
-	d := testkit.Must(Source{Name: file}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: file}))
 	defer d.close(nil)
 	var sums []uint32
 	var last time.Duration

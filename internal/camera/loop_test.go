@@ -4,31 +4,23 @@ import (
 	"bytes"
 	"hash/crc32"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
-// clip returns a finished file of thirty pictures.
-func clip(t *testing.T, name, options string) string {
-	file := t.TempDir() + "/" + name
-	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=320x180:r=30 -frames:v 30 -c:v libx264 -preset veryfast "+options+" "+file)...).Output())
-	testkit.Must(0, os.Chtimes(file, time.Unix(1e9, 0), time.Unix(1e9, 0)))
-	return file
-}
-
 func TestAFileThatIsNamedByAURLIsPlayedAsAFile(t *testing.T) {
-	agent := prepare(t, Source{Name: "file://" + clip(t, "clip.mp4", "")}, client.VP8)
+	agent := prepare(t, source.Source{Name: "file://" + clip(t, "clip.mp4", "")}, client.VP8)
 	agent.start(func(client.Frame) {})
 	agent.await(45)
 }
 
 func TestABareStreamInAFileLoopsWithoutABreak(t *testing.T) {
-	d := testkit.Must(Source{Name: clip(t, "clip.h264", "")}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: clip(t, "clip.h264", "")}))
 	defer d.close(nil)
 	for n := range 45 {
 		if _, err := d.next(); err != nil {
@@ -38,7 +30,7 @@ func TestABareStreamInAFileLoopsWithoutABreak(t *testing.T) {
 }
 
 func TestMPEGTSWithBFramesInAFileLoopsWhole(t *testing.T) {
-	d := testkit.Must(Source{Name: clip(t, "clip.ts", "-g 15")}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: clip(t, "clip.ts", "-g 15")}))
 	defer d.close(nil)
 	last := testkit.Must(d.next()).stamp
 	for range 45 {
@@ -73,7 +65,7 @@ func TestEachPassOfAFileIsLikeTheFirst(t *testing.T) {
 				whole := testkit.Must(os.ReadFile(file))
 				testkit.Must(0, os.WriteFile(file, whole[bytes.Index(whole, []byte(startCode+"\x41")):], 0o600))
 			}
-			d := testkit.Must(Source{Name: file}.open(t.Context()))
+			d := testkit.Must(open(t.Context(), source.Source{Name: file}))
 			defer d.close(nil)
 			var sums []uint32
 			var last time.Duration
@@ -93,7 +85,7 @@ func TestEachPassOfAFileIsLikeTheFirst(t *testing.T) {
 
 func TestFilesThatFFmpegCanLoopAreLeftToIt(t *testing.T) {
 	for name, options := range map[string]string{"clip.mp4": "", "clip.mkv": "", "clip.mpg": "", "clip.ts": "-bf 0", "clip.m2v": "-c:v mpeg2video"} {
-		if again, _ := (Source{Name: clip(t, name, options)}).repeat(); again != nil {
+		if again, _ := (input{Feed: source.Feed{Source: source.Source{Name: clip(t, name, options)}}}).repeat(); again != nil {
 			again.Close()
 			t.Errorf("%s is fed to it", name)
 		}
@@ -113,7 +105,7 @@ func FuzzTheStartOfAFile(f *testing.F) {
 
 // ffmpeg joins timestamps only where they go back by over a tenth of a second.
 func TestMPEGTSOfAFewPicturesInAFileLoops(t *testing.T) {
-	d := testkit.Must(Source{Name: clip(t, "clip.ts", "-frames:v 3")}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: clip(t, "clip.ts", "-frames:v 3")}))
 	defer d.close(nil)
 	last := testkit.Must(d.next()).stamp
 	for range 10 {

@@ -11,11 +11,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -61,14 +63,12 @@ func renumber(pictures [][]byte) {
 func damaged(t *testing.T, pictures [][]byte) map[int]bool {
 	file := t.TempDir() + "/flight.ts"
 	testkit.Must(0, os.WriteFile(file, slices.Concat(pictures...), 0o600))
-	d := testkit.Must(pipeOf(t, file).open(t.Context()))
+	d := testkit.Must(open(t.Context(), pipeOf(t, file)))
 	defer d.close(nil)
 	first, verdicts := d.announced.stamp, map[int]bool{}
 	for n := 0; n < len(pictures)-10; {
 		eventually(t, "its packet is heard of", func() bool {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			return d.holding.Packets() >= len(verdicts)
+			return int(d.Packets.Load()) >= len(verdicts)
 		})
 		p := testkit.Must(d.next())
 		n = int((p.stamp - first + frameTime/2) / frameTime)
@@ -113,7 +113,7 @@ func TestTheViewFromBeforeADropoutIsNotShownAsLive(t *testing.T) {
 				renumber(pictures)
 			}
 			address := freeAddress()
-			agent := prepare(t, Source{Name: "udp://" + address}, client.VP8)
+			agent := prepare(t, source.Source{Name: "udp://" + address}, client.VP8)
 			agent.start(func(client.Frame) {})
 			var backAt atomic.Int64
 			background(t, func(ctx context.Context) {
@@ -146,16 +146,18 @@ func TestTheViewFromBeforeADropoutIsNotShownAsLive(t *testing.T) {
 
 func TestAConnectionThatStaysDamagedIsGivenUp(t *testing.T) {
 	for _, keyframes := range []bool{false, true} {
-		source, start := &decoder{}, time.Unix(1e9, 0)
-		d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}, source: source, wholeAt: start}
-		for after := time.Second; after < time.Minute; after += time.Second {
-			if keyframes { // each is damaged in its turn, and a new connection would fare no better
-				source.keyframeAt = start.Add(after)
+		synctest.Test(t, func(t *testing.T) {
+			src, start := &decoder{}, time.Now()
+			d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}, source: src, wholeAt: start}
+			for after := time.Second; after < time.Minute; after += time.Second {
+				if time.Sleep(time.Second); keyframes { // each is damaged in its turn, and a new connection would fare no better
+					src.Add(ingest.Unit{Codec: ingest.MPEG4, Key: true, Lost: true})
+				}
+				if err := d.reviewLoss(picture{damaged: true, arrived: start.Add(after)}); (err != nil) != (!keyframes && after > source.ConnectPatience) {
+					t.Errorf("with keyframes %v, after %v: %v", keyframes, after, err)
+				}
 			}
-			if err := d.reviewLoss(picture{damaged: true, arrived: start.Add(after)}); (err != nil) != (!keyframes && after > connectPatience) {
-				t.Errorf("with keyframes %v, after %v: %v", keyframes, after, err)
-			}
-		}
+		})
 	}
 }
 
@@ -165,44 +167,5 @@ func TestALossThatNoCountShowsIsNoticed(t *testing.T) {
 	clear(pictures[38:54])
 	if renumber(pictures); !damaged(t, pictures)[70] {
 		t.Error("the pictures after it pass for whole")
-	}
-}
-
-func TestASenderThatStartsAnewWithAKeyframeIsNotDamaged(t *testing.T) {
-	d, v := new(decoder), vetting{follower: follower{codec: string(ingest.MPEG4)}}
-	for n, stamp := range []time.Duration{100, 101, 102, 103, 0, 1, 2, 3} {
-		v.vet(d, ingest.Unit{Codec: ingest.MPEG4, Key: stamp%100 == 0, PTS: stamp * frameTime, DTS: stamp * frameTime, Arrived: time.Unix(1, 0).Add(time.Duration(n) * frameTime)})
-	}
-	if d.damage.Picture(frameTime) {
-		t.Error("the picture after its keyframe counts as damaged")
-	}
-}
-
-func TestAKeyframeThatHasLostItsFirstSliceMendsNothing(t *testing.T) {
-	const startCode, idr = "\x00\x00\x01", "\x65"
-	stream := string(testkit.Must(exec.Command("ffmpeg", strings.Fields(`-f lavfi -i testsrc2=s=320x180 -frames:v 1
-		-c:v libx264 -preset ultrafast -slices 3 -f h264 -`)...).Output()))
-	tables, slices, _ := strings.Cut(stream, startCode+idr)
-	_, rest, _ := strings.Cut(slices, startCode+idr)
-	for keyframe, whole := range map[string]bool{stream: true, tables + startCode + idr + rest: false} {
-		var d decoder
-		d.damage.Lost(0)
-		vetKeyframe(&d, keyframe)
-		if d.damage.Picture(0) == whole {
-			t.Errorf("whole %v: it counts as damaged: %[1]v", whole)
-		}
-	}
-}
-
-func vetKeyframe(d *decoder, h264 string) {
-	v := vetting{follower: follower{codec: string(ingest.H264)}}
-	v.vet(d, ingest.Unit{Codec: ingest.H264, Key: true, Data: []byte(h264)})
-}
-
-func TestARefreshThatHasOnlyBegunDoesNotPassForAWholeKeyframe(t *testing.T) {
-	d := &decoder{source: Source{Unchecked: true}}
-	d.damage.Lost(0)
-	if vetKeyframe(d, "\x00\x00\x01\x67\x42\x00\x00\x01\x41\x80"); !d.damage.Picture(0) {
-		t.Error("its picture passes for whole")
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // sieve is an RTSP server that has an encoder's whole flight, and plays each client all but some of its pictures.
@@ -66,7 +67,7 @@ func sieved(t *testing.T, encoder string, omits func(picture int) bool) map[int]
 
 // verdictsOf reads so many pictures, and numbers them by their timestamps, from that of the first.
 func verdictsOf(t *testing.T, url string, first, pictures int) map[int]bool {
-	d := testkit.Must(Source{Name: url}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: url}))
 	defer d.close(nil)
 	damaged := map[int]bool{}
 	for origin := d.announced.stamp; len(damaged) < pictures; {

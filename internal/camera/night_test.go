@@ -7,14 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // Our decoder holds two pictures of MPEG-TS, which is longer by night.
 func TestACameraWhoseRateFollowsTheLightIsDatedTruly(t *testing.T) {
-	source, start := &decoder{tap: new(tap.Tap), source: Source{Name: "udp://:1234"}}, time.Unix(1e9, 0)
+	src, start := &decoder{tap: new(tap.Tap), source: input{Feed: source.Feed{Source: source.Source{Name: "udp://:1234"}}}}, time.Unix(1e9, 0)
 	d, pace := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}, frameRate{rate: 8, least: 8}
-	d.connect(source, time.Second/8, []picture{{arrived: start.Add(time.Second / 4)}})
+	d.connect(src, time.Second/8, []picture{{arrived: start.Add(time.Second / 4)}})
 	var taken time.Duration
 	for phase, rate := range []time.Duration{8, 30, 8, 30, 8} {
 		var p picture
@@ -39,13 +40,13 @@ func TestAFileInSharedMemoryIsNoDevice(t *testing.T) {
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	if args, _ := (Source{Name: file.Name()}).input(); !slices.Contains(args, "-stream_loop") {
+	if args := (input{Feed: source.Feed{Source: source.Source{Name: file.Name()}}}).args(); !slices.Contains(args, "-stream_loop") {
 		t.Errorf("it is read with %v", args)
 	}
 }
 
 func TestACameraThatHasSlowedIsDatedTrulyAfterAnOutage(t *testing.T) {
-	source, start := &decoder{tap: new(tap.Tap), source: Source{Name: "udp://:1234"}}, time.Unix(1e9, 0)
+	src, start := &decoder{tap: new(tap.Tap), source: input{Feed: source.Feed{Source: source.Source{Name: "udp://:1234"}}}}, time.Unix(1e9, 0)
 	d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
 	var taken time.Duration
 	film := func(rate, pictures time.Duration) (all []picture) {
@@ -55,9 +56,9 @@ func TestACameraThatHasSlowedIsDatedTrulyAfterAnOutage(t *testing.T) {
 		}
 		return all
 	}
-	d.connect(source, time.Second/24, slices.Concat(film(24, 240), film(8, 120)))
+	d.connect(src, time.Second/24, slices.Concat(film(24, 240), film(8, 120)))
 	taken += 4 * time.Second
-	d.connect(source, time.Second/8, film(8, leastSteps))
+	d.connect(src, time.Second/8, film(8, leastSteps))
 	var p picture
 	var ok bool
 	for _, p = range film(8, 80) {
@@ -69,9 +70,9 @@ func TestACameraThatHasSlowedIsDatedTrulyAfterAnOutage(t *testing.T) {
 }
 
 func TestACameraThatHasSlowedIsDatedTrulyAfterItsSenderRestarts(t *testing.T) {
-	source, start := &decoder{tap: new(tap.Tap), source: Source{Name: "udp://:1234"}}, time.Unix(1e9, 0)
+	src, start := &decoder{tap: new(tap.Tap), source: input{Feed: source.Feed{Source: source.Source{Name: "udp://:1234"}}}}, time.Unix(1e9, 0)
 	d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
-	d.connect(source, time.Second/24, []picture{{arrived: start.Add(time.Second / 12)}})
+	d.connect(src, time.Second/24, []picture{{arrived: start.Add(time.Second / 12)}})
 	var taken, stamp time.Duration
 	var p picture
 	var ok bool

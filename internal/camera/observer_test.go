@@ -12,14 +12,15 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // witness notes the unit that each time of capture leads to.
 type witness struct{ units, captures sync.Map }
 
-func (w *witness) Unit(id SourceID, _ ingest.Unit) { w.units.Store(id, true) }
+func (w *witness) Unit(id source.ID, _ ingest.Unit) { w.units.Store(id, true) }
 
-func (w *witness) Picture(p Picture) {
+func (w *witness) Picture(p source.Picture) {
 	if _, ok := w.units.LoadAndDelete(p.ID); ok {
 		w.captures.Store(p.Captured, p.ID)
 	}
@@ -30,8 +31,8 @@ func TestEachFrameLeadsToAUnitOfItsOwn(t *testing.T) {
 	free.Close()
 	url := "rtmp://" + free.Addr().String() + "/live/key"
 	var w witness
-	r := prepare(t, Source{Name: url, Listen: true}, client.VP8)
-	r.Observers = []Observer{&w}
+	r := prepare(t, source.Source{Name: url, Listen: true}, client.VP8)
+	r.Observers = []source.Observer{&w}
 	r.start(func(client.Frame) {})
 	background(t, func(ctx context.Context) {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -28,7 +29,7 @@ func TestALookaheadOutlivesANewSPSUnlessTheTimestampsJump(t *testing.T) {
 	} {
 		source := &decoder{tap: new(tap.Tap)}
 		keyframe := func(packet string) {
-			source.heedKeyframe("h264", []byte(packet))
+			source.Add(ingest.Unit{Codec: ingest.H264, Key: true, Data: []byte(packet)})
 		}
 		keyframe("\x00\x00\x01\x67a\x00\x00\x01\x06x264 - core 164 rc_lookahead=20")
 		d := &dater{Config: Config{Log: slog.New(slog.DiscardHandler)}, source: source, interval: frameTime}
@@ -53,9 +54,9 @@ func TestALookaheadOutlivesANewSPSUnlessTheTimestampsJump(t *testing.T) {
 func countedInBare(t *testing.T, options string) int {
 	file := filepath.Join(t.TempDir(), "flight.h264")
 	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=1 -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 "+options+" "+file)...).Output())
-	source := testkit.Must(pipeOf(t, file).open(t.Context()))
+	source := testkit.Must(open(t.Context(), pipeOf(t, file)))
 	defer source.close(nil)
-	eventually(t, "the first packet is read", func() bool { return source.opening.Load() != nil && source.untimed.Load() })
+	eventually(t, "the first packet is read", func() bool { return source.Opening.Load() != nil && source.Untimed.Load() })
 	d := &dater{Config: Config{Log: slog.New(slog.DiscardHandler)}}
 	d.connect(source, frameTime, []picture{{arrived: time.Now()}})
 	return int(d.meter.Delay().Reordering / frameTime)
@@ -89,7 +90,7 @@ func TestALookaheadThatARestartedSenderNamesAgainOutlivesItsNextSPS(t *testing.T
 	p := picture{arrived: time.Unix(1, 0)}
 	for n := range 400 {
 		if packet := map[int]string{0: named, 199: named, 245: "\x00\x00\x01\x67b"}[n]; packet != "" {
-			source.heedKeyframe("h264", []byte(packet))
+			source.Add(ingest.Unit{Codec: ingest.H264, Key: true, Data: []byte(packet)})
 		}
 		if n == 200 {
 			p.stamp -= time.Hour

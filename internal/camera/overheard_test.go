@@ -17,6 +17,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -47,7 +48,7 @@ func TestNothingIsShownBeforeASourceHasHadTimeToOwnUp(t *testing.T) {
 	}
 	t.Cleanup(camera.server.Close)
 	url := "rtsp://" + address + "/main"
-	inspect(t, Source{Name: url}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp "+url).awaitDarkness("low-latency mode")
+	inspect(t, source.Source{Name: url}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp "+url).awaitDarkness("low-latency mode")
 }
 
 // net/url refuses characters in a password that ffmpeg takes.
@@ -55,8 +56,8 @@ func TestAPasswordDoesNotHideWhatASourceOwnsUpTo(t *testing.T) {
 	const radio, password = time.Second, "se^c r@et%"
 	address := freeAddress()
 	serveRTSP(t, address, &ipCamera{password: password, rtpLag: radio})
-	source := Source{Name: "rtsp://admin:" + password + "@" + address + "/main"}
-	inspect(t, source, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main").awaitDarkness("low-latency mode")
+	src := source.Source{Name: "rtsp://admin:" + password + "@" + address + "/main"}
+	inspect(t, src, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main").awaitDarkness("low-latency mode")
 }
 
 // behindTLS returns an address that leads to server, with a certificate that nobody has signed.
@@ -85,15 +86,15 @@ func TestTLSHidesNoDelay(t *testing.T) {
 		const radio = time.Second
 		address := freeAddress()
 		serveRTSP(t, address, &ipCamera{password: "secret", rtpLag: radio})
-		source := Source{Name: "rtsps://admin:secret@" + behindTLS(t, address) + "/main", Pins: testPin()}
-		inspect(t, source, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main").awaitDarkness("low-latency mode")
+		src := source.Source{Name: "rtsps://admin:secret@" + behindTLS(t, address) + "/main", Pins: testPin()}
+		inspect(t, src, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+address+"/main").awaitDarkness("low-latency mode")
 	})
 	t.Run("nor RTMP's link", func(t *testing.T) {
 		t.Parallel()
 		var link longLink
 		link.set(100 * time.Millisecond)
 		address := freeAddress()
-		i := inspect(t, Source{Name: "rtmps://" + link.tcp(t, behindTLS(t, address)) + "/live/drone", Pins: testPin()}, newDrone(), "-listen 1 -f flv rtmp://"+address+"/live/drone")
+		i := inspect(t, source.Source{Name: "rtmps://" + link.tcp(t, behindTLS(t, address)) + "/live/drone", Pins: testPin()}, newDrone(), "-listen 1 -f flv rtmp://"+address+"/live/drone")
 		defer i.judge()
 		i.awaitPicture()
 	})
@@ -120,14 +121,14 @@ func TestARedirectHidesNoDelay(t *testing.T) {
 	url := "rtsp://" + address + "/main"
 	serveRTSP(t, address, &ipCamera{password: "secret", rtpLag: radio})
 	redirect(t, front, url)
-	inspect(t, Source{Name: "rtsp://admin:secret@" + front + "/door"}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp "+url).awaitDarkness("low-latency mode")
+	inspect(t, source.Source{Name: "rtsp://admin:secret@" + front + "/door"}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp "+url).awaitDarkness("low-latency mode")
 }
 
 func TestARedirectLeadsOnlyToRTSPAndNotForEver(t *testing.T) {
 	for _, to := range []string{"rtsp://HERE/again", "file:///dev/zero", "rtsp://no host/"} {
 		here := freeAddress()
 		redirect(t, here, strings.Replace(to, "HERE", here, 1))
-		if _, err := (Source{Name: "rtsp://" + here + "/main"}).open(t.Context()); err == nil || !strings.Contains(err.Error(), "redirects") {
+		if _, err := open(t.Context(), source.Source{Name: "rtsp://" + here + "/main"}); err == nil || !strings.Contains(err.Error(), "redirects") {
 			t.Errorf("%s: got %v", to, err)
 		}
 	}

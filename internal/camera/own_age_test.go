@@ -15,18 +15,20 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-func quietDater(source Source) *dater {
-	return &dater{Config: Config{Source: source, Log: slog.New(slog.DiscardHandler)}}
+func quietDater(src source.Source) *dater {
+	return &dater{Config: Config{Source: src, Log: slog.New(slog.DiscardHandler)}}
 }
 
 func TestAQueueThatStandsInTheDecoderFromTheFirstIsCounted(t *testing.T) {
 	const queue = 1500 * time.Millisecond
-	d, start := quietDater(Source{}), time.Now()
+	d, start := quietDater(source.Source{}), time.Now()
 	d.connect(&decoder{tap: new(tap.Tap)}, frameTime, []picture{{arrived: start.Add(queue)}})
 	for at := frameTime; at < 3*time.Second; at += frameTime {
 		p := picture{stamp: at, arrived: start.Add(at + queue)}
@@ -43,12 +45,12 @@ func TestAQueueThatStandsInTheDecoderFromTheFirstIsCounted(t *testing.T) {
 func TestNoPictureOfAPipeIsDatedLaterThanItsBytesCame(t *testing.T) {
 	t.Parallel()
 	const queue = 1500 * time.Millisecond
-	source, pipe := standingPipe(t)
+	src, pipe := standingPipe(t)
 	go pipe.Write(encodedBy("-c:v mpeg4 -f nut"))
-	decoder := testkit.Must(source.open(t.Context()))
+	decoder := testkit.Must(open(t.Context(), src))
 	defer decoder.close(nil)
-	eventually(t, "all has come", func() bool { return decoder.source.units.replay.newest().nth >= 49 })
-	d, start := quietDater(source), time.Now()
+	eventually(t, "all has come", func() bool { return decoder.source.Units.Newest().Nth >= 49 })
+	d, start := quietDater(src), time.Now()
 	for n := range time.Duration(49) {
 		p := testkit.Must(decoder.next())
 		if p.unit.Arrived.IsZero() || p.unit.Arrived.After(start) {
@@ -68,18 +70,18 @@ func TestNoPictureOfAPipeIsDatedLaterThanItsBytesCame(t *testing.T) {
 
 func TestAPipeThatIsJoinedMidwayIsShown(t *testing.T) {
 	file := generated(t, "flight.ts", `testsrc2=s=160x96:r=30 -frames:v 1800 -c:v mpeg2video -g 15 -bf 2 -bsf:v noise=amount=0:drop=lt(n\,5)`)
-	source, pipe := standingPipe(t)
+	src, pipe := standingPipe(t)
 	player := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-re -i "+file+" -c copy -copyinkf -flush_packets 1 -f mpegts -")...)
 	player.Stdout = pipe
 	background(t, func(context.Context) { player.Run() })
-	r := prepare(t, source, client.VP8)
+	r := prepare(t, src, client.VP8)
 	r.start(func(client.Frame) {})
 	r.await(5)
 }
 
 func TestAReportFromTheFutureDisprovesTheSourcesClock(t *testing.T) {
 	for ahead, want := range map[time.Duration]int{20 * time.Millisecond: 0, time.Second: 1, time.Hour: 1} {
-		d, now, told := quietDater(Source{Synchronised: true}), time.Now(), 0
+		d, now, told := quietDater(source.Source{Synchronised: true}), time.Now(), 0
 		d.WrongClock = func() { told++ }
 		for range 2 {
 			d.heed(tap.Report{Arrived: now, Wall: now.Add(ahead)}, 0)
@@ -113,21 +115,21 @@ func TestAPilotWhoWasLateIsStillLateWhenItCallsAgain(t *testing.T) {
 }
 
 func TestAnotherEncoderIsNotChargedTheLastOnesLookahead(t *testing.T) {
-	d, source := quietDater(Source{}), new(decoder)
-	d.source = source
+	d, src := quietDater(source.Source{}), new(decoder)
+	d.source = src
 	for _, options := range []string{"-preset medium", "-tune zerolatency -profile:v main -bsf:v filter_units=remove_types=6"} {
-		source.heedKeyframe("h264", testkit.Must(os.ReadFile(encodeTo(t, "flight.h264", "-s 160x96 -frames:v 1 -c:v libx264 -threads 1 -bf 0 "+options))))
-		if d.heedOpening(time.Now()); (d.encoder.held > 0) != (options == "-preset medium") {
-			t.Errorf("%s is charged %d pictures", options, d.encoder.held)
+		src.Add(ingest.Unit{Codec: ingest.H264, Key: true, Data: testkit.Must(os.ReadFile(encodeTo(t, "flight.h264", "-s 160x96 -frames:v 1 -c:v libx264 -threads 1 -bf 0 "+options)))})
+		if d.heedOpening(time.Now()); (d.encoder.Held > 0) != (options == "-preset medium") {
+			t.Errorf("%s is charged %d pictures", options, d.encoder.Held)
 		}
 	}
 }
 
 func TestThereIsNoNewestStillOnceTheSourceHasGoneOnUndecoded(t *testing.T) {
-	h, start := NewHistory(Config{Source: Source{Name: CalledSource}}), time.Now().Add(-10*time.Second)
-	h.Picture(Picture{Captured: start})
+	h, start := NewHistory(Config{Source: source.Source{Name: CalledSource}}), time.Now().Add(-10*time.Second)
+	h.Picture(source.Picture{Captured: start})
 	for at := frameTime; at < 2*time.Second; at += frameTime {
-		h.Unit(SourceID{1, ticks(at)}, ingest.Unit{Key: true, Arrived: start.Add(at)})
+		h.Unit(source.ID{Connection: 1, Ticks: container.Ticks(at)}, ingest.Unit{Key: true, Arrived: start.Add(at)})
 		if newest, _ := h.find(time.Time{}); at < media.Deadline && newest.captured.IsZero() || at > time.Second && !newest.captured.IsZero() {
 			t.Fatalf("%v on, the newest is of %v", at, newest.captured)
 		}
@@ -165,8 +167,8 @@ func TestJPEGIsChargedItsWaitForTheNextOnlyIfNothingElseShowsItsEnd(t *testing.T
 			}
 		}))
 		defer server.Close()
-		d := quietDater(Source{Name: server.URL + "/video.mjpg"})
-		d.source = testkit.Must(d.Source.open(t.Context()))
+		d := quietDater(source.Source{Name: server.URL + "/video.mjpg"})
+		d.source = testkit.Must(open(t.Context(), d.Source))
 		defer d.source.close(nil)
 		for range leastSteps {
 			testkit.Must(d.source.next())
@@ -178,11 +180,11 @@ func TestJPEGIsChargedItsWaitForTheNextOnlyIfNothingElseShowsItsEnd(t *testing.T
 }
 
 func TestTheNewestStillIsOfAFrameThatWasSent(t *testing.T) {
-	h, start := NewHistory(Config{Source: Source{Name: CalledSource}}), time.Now()
+	h, start := NewHistory(Config{Source: source.Source{Name: CalledSource}}), time.Now()
 	for n := range time.Duration(10) {
 		at := n * time.Second / 60
-		h.Unit(SourceID{1, ticks(at)}, ingest.Unit{Key: true, Arrived: start.Add(at)})
-		if h.Picture(Picture{ID: SourceID{1, ticks(at)}, Captured: start.Add(at)}); n%2 == 0 {
+		h.Unit(source.ID{Connection: 1, Ticks: container.Ticks(at)}, ingest.Unit{Key: true, Arrived: start.Add(at)})
+		if h.Picture(source.Picture{ID: source.ID{Connection: 1, Ticks: container.Ticks(at)}, Captured: start.Add(at)}); n%2 == 0 {
 			h.Frame(client.Frame{Keyframe: true, Captured: start.Add(at)})
 		}
 		if newest, _ := h.find(time.Time{}); newest.captured.Sub(start) != (n-n%2)*time.Second/60 {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // wholeOf reads so many pictures, and returns how many of them pass for whole.
@@ -25,10 +26,10 @@ func wholeOf(t *testing.T, d *decoder, pictures int) (whole int) {
 func TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
 	t.Parallel()
 	const flv, fileHeader = " -c:v libx264 -preset ultrafast -g 10 -f flv", 13
-	source, pipe := standingPipe(t)
-	source.line = new(line)
+	src, pipe := standingPipe(t)
+	decoders := decodersOf(t.Context(), src, source.Options{})
 	go pipe.Write(slices.Concat(encodedBy(flv), encodedBy("-s 192x96 -coder 1 -output_ts_offset 2" + flv)[fileHeader:]))
-	d := testkit.Must(source.open(t.Context()))
+	d := testkit.Must(decoders.open(t.Context()))
 	defer d.close(nil)
 	if whole := wholeOf(t, d, 95); whole < 95 {
 		t.Errorf("%d pictures of 95 pass for whole", whole)
@@ -41,12 +42,12 @@ func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T)
 		"-c:v libx264 -preset ultrafast -g 5 -f h264":                                                                  "7|8",
 		"-c:v libx265 -preset ultrafast -x265-params keyint=5:bframes=0:open-gop=0:pools=none:log-level=error -f hevc": "32-34",
 	} {
-		source, pipe := standingPipe(t)
-		source.line = new(line)
+		src, pipe := standingPipe(t)
+		decoders := decodersOf(t.Context(), src, source.Options{})
 		first, rest := encodedBy(bare), encodedBy(bare+" -bsf:v filter_units=remove_types="+sets)
 		go pipe.Write(slices.Concat(first, bytes.Repeat(rest, 1000)))
 		for range 3 {
-			d, err := source.open(t.Context())
+			d, err := decoders.open(t.Context())
 			if err != nil {
 				t.Fatalf("%s: the next decoder has no picture: %v", bare, err)
 			}
@@ -77,7 +78,7 @@ func changeSettingsOverHTTP(t *testing.T, chunkSize int) {
 		<-r.Context().Done()
 	}))
 	defer server.Close()
-	d := testkit.Must(Source{Name: server.URL}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: server.URL}))
 	defer d.close(nil)
 	wholeOf(t, d, 60)
 	if whole := wholeOf(t, d, 30); whole < 30 {

@@ -13,6 +13,7 @@ import (
 	"github.com/bluenviron/gortsplib/v5"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -103,13 +104,13 @@ func TestABareStreamInDatagramsIsWithheldAndMPEGTSIsNot(t *testing.T) {
 			background(t, func(ctx context.Context) {
 				exec.CommandContext(ctx, "ffmpeg", strings.Fields("-readrate 3 -f lavfi -i testsrc2=r=30 "+tc.encoder+" "+url)...).Run()
 			})
-			source := testkit.Must(Source{Name: url, Lossless: tc.lossless}.open(t.Context()))
-			defer source.close(nil)
+			src := testkit.Must(open(t.Context(), source.Source{Name: url, Lossless: tc.lossless}))
+			defer src.close(nil)
 			var log strings.Builder
-			d := dater{Config: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, source: source}
+			d := dater{Config: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, source: src}
 			var whole int
 			for n := range 100 {
-				p := testkit.Must(source.next())
+				p := testkit.Must(src.next())
 				if d.reviewLoss(p); !p.damaged && n >= leastSteps { // those before are never sent
 					whole++
 				}

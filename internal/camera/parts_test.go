@@ -5,21 +5,23 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestWhatIsMissingIsNamed(t *testing.T) {
-	for want, source := range map[string]Source{
+	for want, src := range map[string]source.Source{
 		"a source is a file":   {Name: "nothing.mp4"},
 		"--listen takes":       {Name: "test", Listen: true},
 		"--source-clock takes": {Name: "rtmp://dock/live", Synchronised: true},
 		"rendezvous":           {Name: "srt://dock:9000?mode=rendezvous"},
 	} {
-		if _, err := New(Config{Source: source}); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%s: got %v", source.Name, err)
+		if _, err := New(Config{Source: src}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", src.Name, err)
 		}
 	}
 	t.Setenv("PATH", "")
-	if _, err := New(Config{Source: Source{Name: "test"}}); err == nil || !strings.Contains(err.Error(), "apt install ffmpeg") {
+	if _, err := New(Config{Source: source.Source{Name: "test"}}); err == nil || !strings.Contains(err.Error(), "apt install ffmpeg") {
 		t.Errorf("without ffmpeg: %v", err)
 	}
 }
@@ -34,16 +36,4 @@ func FuzzContainers(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestX264sSettingsShowWhatItHoldsBack(t *testing.T) {
-	for settings, want := range map[string]int{
-		"x264 - core 164 options: threads=4 lookahead_threads=1 sliced_threads=0 bframes=3 rc_lookahead=40 rc=crf": 40,
-		"x264 - core 164 options: threads=5 lookahead_threads=5 sliced_threads=1 bframes=0 rc=crf":                 0,
-		"another encoder: threads=4": 0,
-	} {
-		if got := x264Holds([]byte(settings)); got != want {
-			t.Errorf("%s: got %d frames", settings, got)
-		}
-	}
 }

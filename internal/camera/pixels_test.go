@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestAPictureTakesNoFreshMemory(t *testing.T) {
 	const pictures = 30
-	d := testkit.Must(Source{Name: film(t, small)}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: film(t, small)}))
 	defer d.close(nil)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -24,7 +25,7 @@ func TestAPictureTakesNoFreshMemory(t *testing.T) {
 }
 
 func TestAPictureLastsWhileAnEncoderHasIt(t *testing.T) {
-	d := testkit.Must(Source{Name: film(t, small)}.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source.Source{Name: film(t, small)}))
 	defer d.close(nil)
 	stuck := encoder{in: make(chan picture, 1)}
 	first := testkit.Must(d.next())

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // segmentsOf cuts MPEG-TS before each keyframe, and gives each part the tables.
@@ -40,7 +42,7 @@ func playlistSortie(t *testing.T, listed func() int32, fetched func(int32)) sort
 		}
 	}))
 	t.Cleanup(server.Close)
-	return sortieOf(t, Source{Name: server.URL + "/list.m3u8"}, func() io.Writer { return nil })
+	return sortieOf(t, source.Source{Name: server.URL + "/list.m3u8"}, func() io.Writer { return nil })
 }
 
 func TestADeadDecoderOfAPlaylistCostsTheRecordingNothing(t *testing.T) {

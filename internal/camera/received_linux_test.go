@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // A picture comes out of ffmpeg only after its probe, or after a stall of its own. Its bytes came before that.
@@ -42,7 +44,7 @@ func TestAPictureInAPipeIsReceivedWhenItsBytesCameHoweverLateItIsDecoded(t *test
 			if len(frames) != count {
 				t.Fatalf("%d pictures of %d are recorded", len(frames), count)
 			}
-			var silences []Silence
+			var silences []source.Silence
 			for n, frame := range frames {
 				if silences = append(silences, frame.Silences...); frame.Received.Before(writing[n]) || frame.Received.After(resumed) {
 					t.Errorf("picture %d was written %v before its decoder went on, and is received %v after that", n, resumed.Sub(writing[n]), frame.Received.Sub(writing[n]))
@@ -50,7 +52,7 @@ func TestAPictureInAPipeIsReceivedWhenItsBytesCameHoweverLateItIsDecoded(t *test
 			}
 			for _, n := range []int{2, 50} {
 				last, next := frames[n-1].Received, frames[n].Received
-				if !last.Before(writing[n]) || !slices.Contains(silences, Silence{last, next}) {
+				if !last.Before(writing[n]) || !slices.Contains(silences, source.Silence{From: last, To: next}) {
 					t.Errorf("the pause before picture %d, from %v to %v, is not among %v", n, last, next, silences)
 				}
 			}

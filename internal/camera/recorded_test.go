@@ -20,18 +20,21 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // tally is a Recorder and a LayerRecorder that only takes notes.
 type tally struct {
 	mu     sync.Mutex
-	units  []SourceID
+	units  []source.ID
 	frames []Reencoded
 	losses atomic.Int32
 }
 
-func (k *tally) Unit(id SourceID, _ ingest.Unit) {
+func (k *tally) Unit(id source.ID, _ ingest.Unit) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.units = append(k.units, id)
@@ -40,13 +43,13 @@ func (k *tally) Unit(id SourceID, _ ingest.Unit) {
 // unitsAsFrames keeps a source's own video where a tally keeps what is encoded again, for the tests of sources that may give either.
 type unitsAsFrames struct{ *tally }
 
-func (k unitsAsFrames) Unit(id SourceID, u ingest.Unit) {
+func (k unitsAsFrames) Unit(id source.ID, u ingest.Unit) {
 	k.Frame(Reencoded{Unit: u, Connection: id.Connection})
 }
 
 func (k *tally) Lost(error) { k.losses.Add(1) }
 
-func (*tally) Picture(Picture) {}
+func (*tally) Picture(source.Picture) {}
 
 func (k *tally) Frame(f Reencoded) {
 	k.mu.Lock()
@@ -54,34 +57,15 @@ func (k *tally) Frame(f Reencoded) {
 	k.frames = append(k.frames, f)
 }
 
-func (k *tally) got() ([]SourceID, []Reencoded) {
+func (k *tally) got() ([]source.ID, []Reencoded) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.units, k.frames
 }
 
-func (k *tally) byConnection() []SourceID {
+func (k *tally) byConnection() []source.ID {
 	units, _ := k.got()
-	return slices.SortedStableFunc(slices.Values(units), func(a, b SourceID) int { return a.Connection - b.Connection })
-}
-
-// pictureByPicture returns MPEG-TS of 30 pictures a second, cut before each.
-func pictureByPicture(t *testing.T, seconds int) [][]byte {
-	return picturesOf(t, seconds, "libx264 -preset ultrafast -tune zerolatency")
-}
-
-func picturesOf(t *testing.T, seconds int, encoder string) (pictures [][]byte) {
-	stream := testkit.Must(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(fmt.Sprintf(
-		"-f lavfi -i testsrc2=s=160x96:r=30:d=%d -threads 1 -g 15 -c:v %s -omit_video_pes_length 0 -f mpegts -", seconds, encoder))...).Output())
-	pictures = [][]byte{nil}
-	for packet := range slices.Chunk(stream, tsLength) {
-		if string(packet[1:3]) == "\x41\x00" {
-			pictures = append(pictures, nil)
-		}
-		pictures[len(pictures)-1] = append(pictures[len(pictures)-1], packet...)
-	}
-	pictures[1] = append(pictures[0], pictures[1]...)
-	return pictures[1:]
+	return slices.SortedStableFunc(slices.Values(units), func(a, b source.ID) int { return a.Connection - b.Connection })
 }
 
 // playWithFault writes pictures at their pace. It calls fault once the camera shows them, and ends when it has done so again.
@@ -113,16 +97,16 @@ func TestNeitherAStallNorTheDecodersEndCostsARecordingAnyUnit(t *testing.T) {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
 			address, kept := freeAddress(), new(tally)
-			r := prepare(t, Source{Name: "tcp://" + address + "?listen"}, client.H264)
+			r := prepare(t, source.Source{Name: "tcp://" + address + "?listen"}, client.H264)
 			r.Ladder = Ladder{{lines: 901 + n, bitrate: leastBitrate}} // by which its decoder is known
-			r.Recorder, r.Source.ladder, r.Wanted = kept, r.Ladder, func(layer int) bool { return layer == 0 }
+			r.Recorder, r.Wanted = kept, func(layer int) bool { return layer == 0 }
 			r.start(func(client.Frame) {})
 			var link net.Conn
 			eventually(t, "it listens", func() bool { link, _ = net.Dial("tcp", address); return link != nil })
 			defer link.Close()
 			sent := playWithFault(t, r, link, pictures, func() {
 				if tc.signal == 0 {
-					time.Sleep(sourcePatience + time.Second)
+					time.Sleep(source.SourcePatience + time.Second)
 					return
 				}
 				pid := testkit.Must(exec.Command("pgrep", "-P", strconv.Itoa(os.Getpid()), "-f", fmt.Sprintf(",%d.*autoscale", 901+n)).Output())
@@ -148,7 +132,7 @@ func (w inDatagrams) Write(stream []byte) (int, error) {
 func TestASilenceOverUDPCostsARecordingNoUnit(t *testing.T) {
 	t.Parallel()
 	address, kept, pictures := freeAddress(), new(tally), pictureByPicture(t, 40)
-	r := prepare(t, Source{Name: "udp://" + address}, client.H264)
+	r := prepare(t, source.Source{Name: "udp://" + address}, client.H264)
 	r.Ladder, r.Recorder = ladder[:1], kept
 	r.start(func(client.Frame) {})
 	link := testkit.Must(net.Dial("udp", address))
@@ -159,7 +143,7 @@ func TestASilenceOverUDPCostsARecordingNoUnit(t *testing.T) {
 		_, err := link.Read(make([]byte, 1))
 		return os.IsTimeout(err) // and not refused
 	})
-	sent := playWithFault(t, r, inDatagrams{link}, pictures, func() { time.Sleep(sourcePatience + time.Second) })
+	sent := playWithFault(t, r, inDatagrams{link}, pictures, func() { time.Sleep(source.SourcePatience + time.Second) })
 	eventually(t, "every unit is recorded", func() bool { units, _ := kept.got(); return len(units) == sent })
 	if units, _ := kept.got(); units[0].Connection != units[sent-1].Connection {
 		t.Error("what follows the silence passes for a new connection, which is recorded only from its first keyframe")
@@ -170,7 +154,7 @@ func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 	t.Parallel()
 	pipe, kept, pictures := filepath.Join(t.TempDir(), "pipe"), new(tally), picturesOf(t, 40, "mpeg2video")
 	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
-	r := prepare(t, Source{Name: pipe}, client.H264)
+	r := prepare(t, source.Source{Name: pipe}, client.H264)
 	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
 	r.start(func(client.Frame) {})
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
@@ -197,7 +181,7 @@ func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 
 // lacksAReference goes by the frame numbers of H.264 alone.
 func lacksAReference(frames []encoded) bool {
-	var c Continuity
+	var c verify.Continuity
 	for n, f := range frames {
 		stamp := time.Duration(n) * frameTime
 		if c.Garbled(ingest.Unit{Codec: ingest.H264, Data: f.Data, Key: f.Keyframe, PTS: stamp, DTS: stamp}) {
@@ -210,7 +194,7 @@ func lacksAReference(frames []encoded) bool {
 func TestASourcesOwnVideoIsNotAlsoEncodedAgainWhenItReconnects(t *testing.T) {
 	t.Parallel()
 	address, kept, pictures := freeAddress(), new(tally), pictureByPicture(t, 40)
-	r := prepare(t, Source{Name: "tcp://" + address + "?listen"}, client.H264)
+	r := prepare(t, source.Source{Name: "tcp://" + address + "?listen"}, client.H264)
 	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
 	r.start(func(client.Frame) {})
 	sent := 0
@@ -226,50 +210,11 @@ func TestASourcesOwnVideoIsNotAlsoEncodedAgainWhenItReconnects(t *testing.T) {
 	}
 }
 
-func TestALateConnectionIsRecordedUpToWhereItsSuccessorBegins(t *testing.T) {
-	for _, behind := range []int{60, 3000} {
-		replaceLate(t, behind)
-	}
-}
-
-// replaceLate has one fall so many frames behind, and be replaced at frame 300.
-func replaceLate(t *testing.T, behind int) {
-	kept, start, hungUp := new(tally), time.Now(), false
-	h := changeover{Observer: kept}
-	bring := func(connection, n, at int) {
-		h.Unit(SourceID{connection, int64(n)}, ingest.Unit{Key: n%30 == 0, DTS: time.Duration(n+1000*connection) * frameTime, Arrived: start.Add(time.Duration(at) * frameTime)})
-	}
-	for at := range 600 + behind {
-		if at < 100 {
-			bring(1, at, at)
-		} else if at >= 100+behind {
-			bring(1, at-behind, at)
-		}
-		if at == 300 {
-			h.begin()
-			bring(2, at, at)
-			h.commit(func() { hungUp = true })
-		}
-		if at > 300 {
-			bring(2, at, at)
-		}
-	}
-	units := kept.byConnection()
-	for n, id := range units {
-		if id != (SourceID{1 + min(n/300, 1), int64(n)}) {
-			t.Fatalf("unit %d is %+v", n, id)
-		}
-	}
-	if len(units) != 600+behind || !hungUp {
-		t.Errorf("%d are recorded, and the old connection was hung up on: %v", len(units), hungUp)
-	}
-}
-
 func TestWhatAStalledServerHadQueuedIsRecordedThoughAnotherCallHasTakenOver(t *testing.T) {
 	t.Parallel()
 	pictures, kept, server := pictureByPicture(t, 60), new(tally), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer server.Close()
-	r := prepare(t, Source{Name: "tcp://" + server.Addr().String()}, client.H264)
+	r := prepare(t, source.Source{Name: "tcp://" + server.Addr().String()}, client.H264)
 	r.Ladder, r.Recorder = ladder[:1], kept
 	r.start(func(client.Frame) {})
 	began := time.Now()
@@ -293,25 +238,15 @@ func TestWhatAStalledServerHadQueuedIsRecordedThoughAnotherCallHasTakenOver(t *t
 	serve(func(int) bool { return len(r.got()[0]) > 0 && second.Load() < goesOnAt.Load() })
 	from := serve(func(n int) bool { second.Store(int64(n)); return false })
 	goesOnAt.Store(int64(from + 30))
-	var units []SourceID
+	var units []source.ID
 	eventually(t, "the first call has brought all before the second's", func() bool {
 		units = kept.byConnection()
-		next := slices.IndexFunc(units, func(id SourceID) bool { return id.Connection > 1 })
-		return next > 0 && units[next].Ticks-units[next-1].Ticks <= ticksPerSecond/30
+		next := slices.IndexFunc(units, func(id source.ID) bool { return id.Connection > 1 })
+		return next > 0 && units[next].Ticks-units[next-1].Ticks <= container.TicksPerSecond/30
 	})
 	for n := 1; n < len(units); n++ {
-		if step := units[n].Ticks - units[n-1].Ticks; step > ticksPerSecond/30 {
-			t.Errorf("%d pictures are missing", step*30/ticksPerSecond-1)
+		if step := units[n].Ticks - units[n-1].Ticks; step > container.TicksPerSecond/30 {
+			t.Errorf("%d pictures are missing", step*30/container.TicksPerSecond-1)
 		}
-	}
-}
-
-func TestAReplacedConnectionIsKeptUntilItsSenderHasTriedAgain(t *testing.T) {
-	// Linux tries after 200 ms, and then waits twice as long each time, up to two minutes.
-	for wait, tried := 200*time.Millisecond, time.Duration(0); tried < recordedPatience; wait = min(2*wait, 2*time.Minute) {
-		if got := retransmitsWithin(tried); got < wait {
-			t.Errorf("a link that heals %v into an outage is given %v, and its sender waits %v", tried, got, wait)
-		}
-		tried += wait
 	}
 }

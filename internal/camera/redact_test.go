@@ -12,6 +12,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestNoPartOfASecretIsLogged(t *testing.T) {
@@ -29,16 +30,16 @@ func TestNoPartOfASecretIsLogged(t *testing.T) {
 		"rtsp://admin:%68unter2@gimbal/main",
 		"admin:hunter2@gimbal/main",
 	} {
-		source := Source{Name: name}
-		_, refusal := source.input()
+		src := source.Source{Name: name}
+		refusal := src.Check()
 		said := []string{}
 		if refusal != nil {
 			said = append(said, refusal.Error())
 		}
-		if source.remote() {
-			said = append(said, source.LogValue().String())
+		if src.Remote() {
+			said = append(said, src.LogValue().String())
 			for _, words := range []string{name + ": Input/output error", "Server error: no stream 'hunter2'", "lookup HUNTER2: no such host", "too long: hunte"} {
-				said = append(said, source.discreet(errors.New(words)).Error())
+				said = append(said, src.Discreet(errors.New(words)).Error())
 			}
 		}
 		if all := strings.Join(said, "\n"); strings.Contains(strings.ToLower(all), "unte") || strings.Contains(all, "!") {
@@ -48,8 +49,8 @@ func TestNoPartOfASecretIsLogged(t *testing.T) {
 }
 
 func TestWhatIsNoSecretIsStillLogged(t *testing.T) {
-	source := Source{Name: "srt://dock:9000?passphrase=hunter2"}
-	if got := source.discreet(errors.New("Incorrect passphrase; " + source.Name + ": refused")).Error(); got != "Incorrect passphrase; srt://dock:9000 refused" {
+	src := source.Source{Name: "srt://dock:9000?passphrase=hunter2"}
+	if got := src.Discreet(errors.New("Incorrect passphrase; " + src.Name + ": refused")).Error(); got != "Incorrect passphrase; srt://dock:9000 refused" {
 		t.Error(got)
 	}
 }
@@ -70,8 +71,8 @@ func TestFFmpegsOwnWordsHoldNoSecret(t *testing.T) {
 	defer server.Close()
 	go http.Serve(server, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "no video") }))
 	log := make(lines, 1)
-	source := Source{Name: "http://admin:my hunter2@" + server.Addr().String() + "/live?key=a@hunter2"}
-	agent := testkit.Must(New(Config{Source: source, Log: slog.New(slog.NewTextHandler(log, nil))}))
+	src := source.Source{Name: "http://admin:my hunter2@" + server.Addr().String() + "/live?key=a@hunter2"}
+	agent := testkit.Must(New(Config{Source: src, Log: slog.New(slog.NewTextHandler(log, nil))}))
 	background(t, func(ctx context.Context) { agent.Run(ctx, func(client.Frame) {}) })
 	if line := <-log; strings.Contains(line, "hunter2") || !strings.Contains(line, "ffmpeg: ") {
 		t.Error(line)
@@ -84,8 +85,8 @@ func TestARedirectsSecretsAreNotLoggedEither(t *testing.T) {
 	for _, to := range []string{"rtsp://" + camera + "/main?key=my hunter2", "rtsp://hunter2:99999/x@" + camera + "/main"} {
 		front := freeAddress()
 		redirect(t, front, to)
-		source := Source{Name: "rtsp://" + front + "/door"}
-		if _, err := source.open(t.Context()); err == nil || strings.Contains(source.discreet(err).Error(), "hunter2") || strings.Contains(err.Error(), "99999") {
+		src := source.Source{Name: "rtsp://" + front + "/door"}
+		if _, err := open(t.Context(), src); err == nil || strings.Contains(src.Discreet(err).Error(), "hunter2") || strings.Contains(err.Error(), "99999") {
 			t.Errorf("%s: got %v", to, err)
 		}
 	}

@@ -12,7 +12,9 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -28,7 +30,7 @@ type Reencoded struct {
 	Interval time.Duration
 	// Received is when its picture had reached the agent, with nothing estimated. Silences are those that have ended since the last one's.
 	Received time.Time
-	Silences []Silence
+	Silences []source.Silence
 }
 
 const (
@@ -56,6 +58,7 @@ type reencoder struct {
 	first            []*keptFrame // until it has settled
 	last             picture
 	pushedOut        pushedOut
+	dated            bool          // its first pictures have been
 	decoded          bool          // it has had a picture
 	waited           time.Duration // lately, for room in the queue
 	dropping, broken bool
@@ -74,7 +77,7 @@ type keptFrame struct {
 
 // startReencoder returns nil unless the decoder's pictures are what is recorded.
 func (c *Camera) startReencoder(d *decoder) *reencoder {
-	if c.LayerRecorder == nil || c.Codec != client.H264 || d.source.recordsUnits() {
+	if c.LayerRecorder == nil || c.Codec != client.H264 || d.source.RecordsUnits() {
 		return nil
 	}
 	const mostPictures = 1000
@@ -87,9 +90,9 @@ func (c *Camera) startReencoder(d *decoder) *reencoder {
 	ctx, giveUp := context.WithCancel(context.Background())
 	r.giveUp = giveUp
 	encoded := make(chan *keptFrame, mostSettling)
-	count := new(countedFrames)
-	if l := d.source.ledger; l != nil {
-		count = &l.counted
+	count := new(source.Count)
+	if l := d.source.Ledger; l != nil {
+		count = &l.Count
 	}
 	r.running.Go(func() { r.encode(ctx, encoded) })
 	r.running.Go(func() { r.deliver(encoded, count) })
@@ -98,8 +101,8 @@ func (c *Camera) startReencoder(d *decoder) *reencoder {
 
 // addFirst takes a picture from before the frame rate is known.
 func (r *reencoder) addFirst(d *decoder, p picture) {
-	if r != nil && !isClosed(r.settled) {
-		p.posts = d.source.observers.telemetry.Picture(d.source.Delay)
+	if r != nil && !r.dated {
+		p.posts = d.source.Observers.Telemetry.Picture(d.source.Delay)
 		r.first = append(r.first, r.add(d, p, 0))
 	}
 }
@@ -113,24 +116,24 @@ func (r *reencoder) dateFirst(d *decoder, rate float64, held time.Duration, post
 	for _, f := range r.first {
 		f.Held, f.Telemetry, f.Interval = r.held(d, f.linked, held), posts, d.counter.knownInterval(r.interval())
 	}
-	r.first = nil
+	r.first, r.dated = nil, true
 	r.settle()
 }
 
 // add takes the decoder's last picture, which had been held so long at our end when it arrived.
 func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
-	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.untimed.Load() || d.onlyNumbered(), strained: p.busy > media.Deadline}
+	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.Untimed.Load() || d.onlyNumbered(), strained: p.busy > media.Deadline}
 	f.Received, f.Silences = r.receipt(d, p)
 	p.arrived, f.linked = cmp.Or(p.came, p.arrived), p.unit.Held // its stay in our decoder is no part of its recording
 	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, r.held(d, f.linked, held)
-	f.Connection, f.Telemetry = d.source.observers.connection, p.posts
-	f.Damaged = p.damaged && !d.uncounted.Load() && !d.doubts(unreadable) // in those a loss is never known of, as in the source's own video
-	f.Doubted = f.Damaged && d.onlyFears()
+	f.Connection, f.Telemetry = d.source.Observers.Connection, p.posts
+	f.Damaged = p.damaged && !d.Uncounted.Load() && !d.Doubts(verify.Unreadable) // in those a loss is never known of, as in the source's own video
+	f.Doubted = f.Damaged && d.OnlyFears()
 	f.Lost, f.Interval = r.dropping, d.counter.knownInterval(r.interval())
-	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > sourcePatience // the recorder may have finished its file
-	f.Key = f.Key || f.counted && p.arrived.Sub(r.last.arrived) > time.Second                  // or need to, if its name has no room for more holes
-	if d.source.parsed() && !f.counted {
-		f.Arrived = r.pushedOut.arrival(p, r.last, d.reordered())
+	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > source.SourcePatience // the recorder may have finished its file
+	f.Key = f.Key || f.counted && p.arrived.Sub(r.last.arrived) > time.Second                         // or need to, if its name has no room for more holes
+	if d.source.Parsed() && !f.counted {
+		f.Arrived = r.pushedOut.arrival(p, r.last, d.Reordered())
 	}
 	r.last, r.broken = picture{stamp: p.stamp, arrived: p.arrived}, f.Damaged
 	if len(r.queue) >= cap(r.queue)/2 {
@@ -145,12 +148,12 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 
 // held takes how long the link and the decoder have held a picture, and returns how long it was at our end before its arrival. That is its unit's, if it has one.
 func (r *reencoder) held(d *decoder, linked, decoded time.Duration) time.Duration {
-	f, pictures := d.source.format, 0
+	f, pictures := d.source.Format, 0
 	if f == nil {
 		return decoded
 	}
 	if f.Unordered { // it has the arrival of a picture that was taken after its B-frames
-		pictures += int(d.bRun.Load())
+		pictures += int(d.BRun.Load())
 	}
 	if f.Parsed {
 		pictures++
@@ -159,16 +162,16 @@ func (r *reencoder) held(d *decoder, linked, decoded time.Duration) time.Duratio
 }
 
 // receipt returns when a picture had reached the agent, and the silences until then. Where ffmpeg has opened the source, that is as it comes out.
-func (r *reencoder) receipt(d *decoder, p picture) (time.Time, []Silence) {
+func (r *reencoder) receipt(d *decoder, p picture) (time.Time, []source.Silence) {
 	if !p.unit.Arrived.IsZero() {
-		return p.unit.came(), d.source.ledger.silences(p.unit.came())
+		return p.unit.LastByte(), d.source.Ledger.Silences(p.unit.LastByte())
 	}
-	awaited := Silence{To: p.arrived}
+	awaited := source.Silence{To: p.arrived}
 	if r.decoded {
 		awaited.From = d.askedAt // until then it may have waited for us
 	}
 	r.decoded = true
-	return p.arrived, []Silence{awaited}
+	return p.arrived, []source.Silence{awaited}
 }
 
 // pushedOut dates the pictures that stood in ffmpeg through a silence, until what followed pushed them out.
@@ -248,11 +251,11 @@ func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
 }
 
 // deliver gives the recorder each frame.
-func (r *reencoder) deliver(encoded <-chan *keptFrame, count *countedFrames) {
+func (r *reencoder) deliver(encoded <-chan *keptFrame, count *source.Count) {
 	<-r.settled
 	for f := range encoded {
 		if f.counted {
-			count.stamp(&f.Reencoded)
+			f.stampByArrival(count)
 		}
 		now := time.Now()
 		f.Arrived, f.Held = now, f.Held+now.Sub(f.Arrived)
@@ -260,11 +263,9 @@ func (r *reencoder) deliver(encoded <-chan *keptFrame, count *countedFrames) {
 	}
 }
 
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
+// stampByArrival is for a source that has no timestamps. Its recorder works out when the frames were taken.
+func (f *Reencoded) stampByArrival(c *source.Count) {
+	c.Zero = cmp.Or(c.Zero, f.Arrived)
+	f.Called, f.PTS = cmp.Or(c.Called, c.Zero), max(c.Next, f.Arrived.Sub(c.Zero))
+	c.Next = f.PTS + time.Millisecond
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -31,7 +32,7 @@ func TestWhatTheLivePictureLeavesOutIsRecorded(t *testing.T) {
 			t.Parallel()
 			pipe, kept := filepath.Join(t.TempDir(), "pipe"), new(tally)
 			testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
-			r := prepare(t, Source{Name: pipe}, client.H264)
+			r := prepare(t, source.Source{Name: pipe}, client.H264)
 			r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
 			r.start(func(client.Frame) {})
 			testkit.Must(0, exec.Command("ffmpeg", append(strings.Fields("-y -re -f lavfi -i testsrc2=s=160x96:r=60:d=2 -flush_packets 1 "+tc.options), pipe)...).Run())
@@ -45,7 +46,7 @@ func TestWhatTheLivePictureLeavesOutIsRecorded(t *testing.T) {
 
 // reencoding returns what gives a new reencoder the next picture. Its ffmpeg is known by its pictures' width.
 func reencoding(t *testing.T, width int) (r *reencoder, kept *tally, add func(damaged bool)) {
-	c, kept := prepare(t, Source{Name: "test"}, client.H264), new(tally)
+	c, kept := prepare(t, source.Source{Name: "test"}, client.H264), new(tally)
 	c.LayerRecorder = kept
 	d := &decoder{width: width, height: 64, tap: new(tap.Tap)}
 	if r = c.startReencoder(d); len(c.Ladder) < 2 || r.layer != c.Ladder[len(c.Ladder)-1] {
@@ -113,7 +114,7 @@ func TestRawVideoIsNotDatedByTheRateInItsHeader(t *testing.T) {
 	t.Parallel()
 	pipe, kept := filepath.Join(t.TempDir(), "pipe"), new(tally)
 	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
-	r := prepare(t, Source{Name: pipe}, client.H264)
+	r := prepare(t, source.Source{Name: pipe}, client.H264)
 	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], kept, kept
 	r.start(func(client.Frame) {})
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
@@ -151,7 +152,7 @@ func TestASourceWithNoTimestampsGoesOnFromAKeyframeAfterAPause(t *testing.T) {
 	t.Parallel()
 	r, kept, _ := reencoding(t, 104)
 	d, began := &decoder{width: 104, height: 64, tap: new(tap.Tap)}, time.Now()
-	d.source.format = &container.Format{Container: container.Y4M}
+	d.source.Format = &container.Format{Container: container.Y4M}
 	for _, at := range []time.Duration{0, frameTime, 1500 * time.Millisecond} {
 		r.add(d, picture{pixels: d.buffers.free(d.width * d.height * 3 / 2), arrived: began.Add(at)}, 0)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestTheBestRenditionOfAnyListIsRead(t *testing.T) {
@@ -29,7 +30,7 @@ func TestTheBestRenditionOfAnyListIsRead(t *testing.T) {
 	server := httptest.NewServer(http.FileServer(http.Dir(folder)))
 	defer server.Close()
 	for _, name := range []string{server.URL + "/master.m3u8", server.URL + "/manifest.mpd", filepath.Join(folder, "master.m3u8")} {
-		d, err := Source{Name: name}.open(t.Context())
+		d, err := open(t.Context(), source.Source{Name: name})
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
@@ -52,8 +53,8 @@ func TestASegmentThatFFmpegReadsTwiceGivesItsPicturesOnce(t *testing.T) {
 	server := httptest.NewServer(http.FileServer(http.Dir(folder)))
 	defer server.Close()
 	var stamps []time.Duration
-	for source, calls := (Source{Name: server.URL + "/m.mpd", line: new(line)}), 0; calls < 2; calls++ {
-		d, err := source.open(t.Context())
+	for decoders, calls := decodersOf(t.Context(), source.Source{Name: server.URL + "/m.mpd"}, source.Options{}), 0; calls < 2; calls++ {
+		d, err := decoders.open(t.Context())
 		if err != nil && calls > 0 { // it has nothing new
 			continue
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -29,8 +30,8 @@ type sender struct {
 }
 
 // awaitSender returns an inspection whose drone has yet to send.
-func awaitSender(t *testing.T, source Source) *sender {
-	return &sender{inspect(t, source, newDrone(), ""), func() {}}
+func awaitSender(t *testing.T, src source.Source) *sender {
+	return &sender{inspect(t, src, newDrone(), ""), func() {}}
 }
 
 func (s *sender) restart(output string) {
@@ -51,7 +52,7 @@ func TestASenderThatIsReplacedWithinAConnectionIsDatedAfresh(t *testing.T) {
 			t.Parallel()
 			var forwarder longLink // so that only the stream shows the change
 			near := freeAddress()
-			s, to := awaitSender(t, Source{Name: "udp://" + near}), " -f mpegts udp://"+forwarder.udp(t, near)
+			s, to := awaitSender(t, source.Source{Name: "udp://" + near}), " -f mpegts udp://"+forwarder.udp(t, near)
 			defer s.judge()
 			s.restart(to)
 			s.awaitPicture()
@@ -80,7 +81,7 @@ func TestARestartOverUDPForgivesOnlyABacklogThatHasGone(t *testing.T) {
 			return &udpEnd{PacketConn: conn}
 		}
 		var in, out *udpEnd
-		s = awaitSender(t, Source{Name: "udp://" + near})
+		s = awaitSender(t, source.Source{Name: "udp://" + near})
 		restart = func(newSocket bool) {
 			if newSocket {
 				if s.stop(); in != nil {
@@ -154,7 +155,7 @@ func TestALateSenderThatIsRestartedOnItsOldSocketComesBack(t *testing.T) {
 	}
 	var queue longLink
 	near := freeAddress()
-	s, to := awaitSender(t, Source{Name: "udp://" + near}), "-f mpegts udp://"+queue.udp(t, near)
+	s, to := awaitSender(t, source.Source{Name: "udp://" + near}), "-f mpegts udp://"+queue.udp(t, near)
 	s.restart(to)
 	s.awaitPicture()
 	queue.set(time.Second)
@@ -185,7 +186,7 @@ func TestAStreamThatIsJoinedBetweenKeyframesIsShownFromTheNext(t *testing.T) {
 				}
 			}))
 			defer server.Close()
-			d, err := Source{Name: server.URL}.open(t.Context())
+			d, err := open(t.Context(), source.Source{Name: server.URL})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -197,7 +198,7 @@ func TestAStreamThatIsJoinedBetweenKeyframesIsShownFromTheNext(t *testing.T) {
 func TestPicturesFollowTheSourcesSize(t *testing.T) {
 	t.Parallel()
 	url := "udp://" + freeAddress()
-	r := prepare(t, Source{Name: url}, client.VP8)
+	r := prepare(t, source.Source{Name: url}, client.VP8)
 	r.start(func(client.Frame) {})
 	s := &sender{&inspection{T: t, drone: newDrone()}, func() {}}
 	for _, size := range [][2]int{{320, 176}, {352, 640}} {
@@ -248,7 +249,7 @@ func joinWithNoSound(t *testing.T, format string) {
 	defer server.Close()
 	ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
 	defer stop()
-	d, err := Source{Name: server.URL}.open(ctx)
+	d, err := open(ctx, source.Source{Name: server.URL})
 	if err != nil {
 		t.Fatal("no picture, though its keyframe has come: ", err)
 	}
@@ -265,7 +266,7 @@ func TestSoundThatNeverComesDoesNotDelayAJoinOverUDP(t *testing.T) {
 		exec.CommandContext(life, "ffmpeg", strings.Fields(`-re -f lavfi -i testsrc2=size=320x180[out0];sine[out1] -t 15 -c:v libx264 -preset ultrafast -tune zerolatency -g 25
 			-bsf:v noise=amount=0:drop=key*lt(n\,75) -c:a aac -bsf:a noise=amount=0:drop=1 -max_interleave_delta 1 -flush_packets 1 -f mpegts `+url)...).Run()
 	})
-	d, err := Source{Name: url}.open(ctx)
+	d, err := open(ctx, source.Source{Name: url})
 	if err != nil {
 		t.Fatal("no picture, though its keyframes have come: ", err)
 	}
@@ -285,7 +286,7 @@ func TestAChangeOfSizeDoesNotStopThePicture(t *testing.T) {
 	}
 	file := filepath.Join(t.TempDir(), "flight.ts")
 	os.WriteFile(file, video, 0o600)
-	r := prepare(t, Source{Name: file}, client.VP8)
+	r := prepare(t, source.Source{Name: file}, client.VP8)
 	r.Options = func(bitrate units.Bitrate) string {
 		time.Sleep(start)
 		return codecs[client.VP8].options(tuning{bitrate: bitrate, fps: 25, keyframe: keyframeRatio})

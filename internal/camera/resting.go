@@ -14,10 +14,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // Resting is a camera that is decoded only while a layer is wanted, for one connection of a source that has called.
@@ -33,17 +35,19 @@ type Resting struct {
 	// Past, if set, is shared with the camera's other calls.
 	Past *Past
 	// Proofreading, if set, lets a recorded camera's pictures be read to their ends while nobody watches.
-	Proofreading *Allowance
+	Proofreading *verify.Allowance
 	// Afterlife, if set, ends a recorded call that has been replaced, and is being drained.
 	Afterlife context.Context
 	// Intake, if set, is given a recorded call.
-	Intake *Intake
+	Intake *source.Intake
 
-	filming filming
-	write   func(client.Frame)
-	link    *decoder // with no ffmpeg: what the units' headers show
-	replay  replay
-	shape   atomic.Pointer[shape]
+	leastThreads int // with which it is decoded, however small its pictures are
+	observers    source.Observers
+	filming      source.Filming
+	write        func(client.Frame)
+	link         *decoder // with no ffmpeg: what the units' headers show
+	replay       source.Replay
+	shape        atomic.Pointer[shape]
 	// Of the last picture: whether its decoder had no time to spare, and by how much that made it too late.
 	strained atomic.Bool
 	behind   atomic.Int64
@@ -83,17 +87,14 @@ func (p *Past) Lapses(away time.Duration) bool {
 }
 
 const (
-	// calledPatience is long enough for a gap in a mobile link. A pilot who calls again need not wait for it.
-	calledPatience = 10 * time.Second
-	aliveEvery     = 500 * time.Millisecond
+	aliveEvery = 500 * time.Millisecond
 	// A stream is read no faster than this, so that a file which is pushed at full speed takes no core from the others.
-	mostBytesASecond, mostUnitsASecond = 100e6 / 8, 500
+	mostBytesASecond = 100e6 / 8
 )
 
 var (
-	errTooLarge    = errors.New("its pictures are larger than 4096x2304; send smaller ones")
-	errNoMPEGTS    = errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
-	errStandsStill = errors.New("its timestamps stand still")
+	errTooLarge = errors.New("its pictures are larger than 4096x2304; send smaller ones")
+	errNoMPEGTS = errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
 )
 
 // processStalls serves every resting camera, since each one's own timer would cost more than its stream.
@@ -121,16 +122,16 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	}
 	call.Telemetry = cmp.Or(r.Past, new(Past)).telemetry.Connection()
 	call.Lost, call.Spare = r.tellOfLoss, r.tellOfSpare
-	r.Source.ladder, r.Source.observers = r.Ladder, observers{r.Observers, 1, call.Telemetry, r.Source.Lossless}
+	r.observers = source.Observers{All: r.Observers, Connection: 1, Telemetry: call.Telemetry, Lossless: r.Source.Lossless}
 	r.demand.asked, r.Wanted = r.Wanted, r.demand.grants
 	life, end := r.lifeOfCall(ctx)
 	defer end()
-	stream, err := call.Answer(life, r.Source.observers.unit)
+	stream, err := call.Answer(life, r.observers.Unit)
 	if err == nil {
 		if r.Recorder != nil {
-			defer r.Intake.hold(stream.Finish)()
+			defer r.Intake.Hold(stream.Finish)()
 		}
-		for err = r.follow(ctx, stream); err == errOtherCodec && r.Recorder != nil; err = r.follow(ctx, stream) {
+		for err = r.follow(ctx, stream); err == source.ErrOtherCodec && r.Recorder != nil; err = r.follow(ctx, stream) {
 			r.startAnew()
 		}
 		if ctx.Err() != nil && r.Recorder != nil {
@@ -150,7 +151,7 @@ func (r *Resting) startAnew() {
 		r.rest()
 	}
 	r.demand.granted.Store(0)
-	r.replay = replay{}
+	r.replay = source.Replay{}
 }
 
 func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
@@ -160,42 +161,42 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		return err
 	}
 	defer release()
-	patience := calledPatience
+	patience := source.CalledPatience
 	if r.Recorder != nil {
-		patience = recordedPatience
+		patience = source.RecordedPatience
 	}
-	watchdog := ffmpeg.NewWatchdog(connectPatience, func() { stream.Close(ffmpeg.ErrSilent) })
+	watchdog := ffmpeg.NewWatchdog(source.ConnectPatience, func() { stream.Close(ffmpeg.ErrSilent) })
 	defer watchdog.Stop()
-	r.link = &decoder{source: r.Source, tap: stream.Link}
-	r.link.source.Unchecked = true // its pictures are read to their ends only when they are decoded
+	r.link = &decoder{source: input{Feed: source.Feed{Source: r.Source, Link: stream.Link, Observers: r.observers}}, tap: stream.Link}
+	r.link.Lossless = r.Source.Lossless
+	r.link.Unchecked = true // its pictures are read to their ends only when they are decoded
 	dates := &past.dates
 	dates.Config, dates.recovery.Patience = r.Config, pushedPatience
 	defer func() { dates.Config, dates.source = Config{}, nil }() // which would keep all of this call in memory
 	throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit)
-	var v vetting
 	var settling settling
 	var pace frameRate
 	var seen shape
-	var proofs proofreader
+	var proofs verify.Proofreader
 	for {
 		u, err := r.read(ctx, stream)
 		if err != nil {
 			return err
 		}
 		if watchdog.Reset(patience); r.Recorder != nil {
-			r.filming.of(u)
+			r.filming.Of(u)
 		}
-		p, err := r.heed(&v, &seen, u)
+		p, err := r.heed(&seen, u)
 		if err != nil {
 			return err
 		}
-		dated := datedUnit{Unit: u}
+		dated := source.Unit{Unit: u}
 		if dates.source != nil {
 			if dates.date(&p) { // which is for a picture that is shown as it is decoded
-				dated.captured = p.captured.Add(min(u.PTS-p.stamp, dates.meter.Delay().Reordering))
-				u.Telemetry.Date(u.PTS, dated.captured)
+				dated.Dated = p.captured.Add(min(u.PTS-p.stamp, dates.meter.Delay().Reordering))
+				u.Telemetry.Date(u.PTS, dated.Dated)
 			}
-			dated.late = r.tooOld(dates.delay().Total())
+			dated.Late = r.tooOld(dates.delay().Total())
 			dates.rateChanged(&pace, p.stamp)
 		} else if settled, err := settling.add(p); err != nil {
 			return err
@@ -206,7 +207,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		}
 		seen.rate = pace.rate
 		r.shape.Store(new(seen))
-		r.replay.add(dated, r.link.gradual.Load())
+		r.replay.Add(dated, r.link.Gradual.Load())
 		if dates.source != nil {
 			past.late.Store(dates.meter.Delay().Late())
 			dates.unseen = r.meetDemand(ctx, p.arrived)
@@ -214,7 +215,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 				return err
 			}
 		}
-		if !dated.captured.IsZero() && !dated.late && p.arrived.Sub(r.demand.aliveAt) >= aliveEvery {
+		if !dated.Dated.IsZero() && !dated.Late && p.arrived.Sub(r.demand.aliveAt) >= aliveEvery {
 			r.demand.aliveAt = p.arrived
 			r.Alive()
 		}
@@ -224,13 +225,13 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 }
 
 // costOf returns the bytes that a unit counts for.
-func costOf(u ingest.Unit) int { return max(len(u.Data), mostBytesASecond/mostUnitsASecond) }
+func costOf(u ingest.Unit) int { return max(len(u.Data), mostBytesASecond/source.MostUnitsASecond) }
 
 // read returns the next unit. A stream that is kept through a long silence gives back its cores meanwhile.
 func (r *Resting) read(ctx context.Context, stream *ingest.Stream) (ingest.Unit, error) {
 	if r.demand.rest != nil {
 		rested := make(chan struct{})
-		timer := time.AfterFunc(calledPatience, func() { r.rest(); close(rested) })
+		timer := time.AfterFunc(source.CalledPatience, func() { r.rest(); close(rested) })
 		defer func() {
 			if !timer.Stop() {
 				<-rested
@@ -241,27 +242,36 @@ func (r *Resting) read(ctx context.Context, stream *ingest.Stream) (ingest.Unit,
 }
 
 // heed reads a unit's headers, and returns the picture that a decoder which took no time would give for it.
-func (r *Resting) heed(v *vetting, seen *shape, u ingest.Unit) (picture, error) {
-	if v.codec == "" {
-		v.codec, r.link.source.codec = string(u.Codec), u.Codec
+func (r *Resting) heed(seen *shape, u ingest.Unit) (picture, error) {
+	if r.link.source.Codec == "" {
+		r.link.source.Codec = u.Codec
 		r.demand.aliveAt = u.Arrived // so that a decoder can start while its pace is being proved
-	} else if v.codec != string(u.Codec) {
-		return picture{}, errOtherCodec
+	} else if r.link.source.Codec != u.Codec {
+		return picture{}, source.ErrOtherCodec
 	}
-	v.vet(r.link, u)
-	r.link.damage = age.Damage{} // each decoder follows that for itself
+	dts := r.link.Add(u)
+	r.link.ForgetDamage() // each decoder follows that for itself
 	if u.Key {
 		*seen = shapeOf(u)
-		if isIDR(u) {
+		if verify.IsIDR(u) {
 			r.idrAt = u.Arrived
-		} else if !wholeAtOnce(u.Data) || u.Arrived.Sub(r.idrAt) > keyframeEvery { // a new viewer would wait too long
+		} else if !verify.WholeAtOnce(u.Data) || u.Arrived.Sub(r.idrAt) > keyframeEvery { // a new viewer would wait too long
 			r.seldomIDR = true
 		}
 		seen.plain = seen.plain && !r.seldomIDR
 	}
-	seen.plain = seen.plain && r.link.reordered() == 0
+	seen.plain = seen.plain && r.link.Reordered() == 0
 	if seen.width*seen.height > mostPixels {
 		return picture{}, errTooLarge
 	}
-	return picture{stamp: v.dts, arrived: u.Arrived, stalled: processStalls().until(u.Arrived)}, nil
+	return picture{stamp: dts, arrived: u.Arrived, stalled: processStalls().until(u.Arrived)}, nil
+}
+
+// proofread tells the recorder what a decoder would, if there is none.
+func (r *Resting) proofread(p *verify.Proofreader, u ingest.Unit) {
+	if r.Recorder == nil || r.Source.Unchecked || r.demand.rest != nil {
+		p.Skip()
+	} else if read, broken := p.Read(u, r.Proofreading); verify.ReadWhole(string(u.Codec)) {
+		r.Recorder.Picture(source.Picture{ID: source.ID{Connection: r.observers.Connection, Ticks: container.Ticks(u.PTS)}, Damaged: broken, Malformed: broken, Unread: !read})
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -31,8 +32,8 @@ type called struct {
 }
 
 func answer(t *testing.T, protocol string, set func(*called)) *called {
-	c := &called{made: prepare(t, Source{Name: "test"}, client.H264)}
-	c.Config = Config{Source: Source{Name: CalledSource}, Codec: client.H264, Log: c.made.Log, Wanted: func(int) bool { return c.watched.Load() }}
+	c := &called{made: prepare(t, source.Source{Name: "test"}, client.H264)}
+	c.Config = Config{Source: source.Source{Name: CalledSource}, Codec: client.H264, Log: c.made.Log, Wanted: func(int) bool { return c.watched.Load() }}
 	c.Alive = func() { c.alive.Add(1) }
 	c.Reserve = func(cores float64) bool {
 		c.decoders.Store(int32(math.Ceil(cores)))
@@ -158,9 +159,9 @@ func TestACameraMakesTheLowestLayersThatThereAreCoresFor(t *testing.T) {
 // checksums has those of the pictures that pass for whole.
 type checksums struct{ sync.Map }
 
-func (*checksums) Unit(SourceID, ingest.Unit) {}
+func (*checksums) Unit(source.ID, ingest.Unit) {}
 
-func (c *checksums) Picture(p Picture) {
+func (c *checksums) Picture(p source.Picture) {
 	if !p.Damaged {
 		c.Store((p.ID.Ticks+1500)/3000, crc32.ChecksumIEEE(p.I420))
 	}
@@ -171,7 +172,7 @@ func TestALossWhileACameraRestedIsNotShownWhenItWakes(t *testing.T) {
 	play := func(threads int, damage string) *checksums {
 		whole := new(checksums)
 		c := answer(t, "rtmp", func(c *called) {
-			c.Observers, c.Source.frameThreads = []Observer{whole}, threads
+			c.Observers, c.leastThreads = []source.Observer{whole}, threads
 			c.Wanted = func(layer int) bool { return layer == 0 && (damage == "null" || c.alive.Load() >= 2) }
 		})
 		background(t, func(ctx context.Context) {
@@ -217,39 +218,6 @@ func TestOnlyASourceThatPlayersCanTakeIsPassedThrough(t *testing.T) {
 			decode(t, top)
 		})
 	}
-}
-
-func TestADecoderThatFallsBehindGoesOnFromTheNewestKeyframe(t *testing.T) {
-	var r replay
-	n, start := 0, time.Now()
-	add := func(units, keyEvery, size int) {
-		for range units {
-			r.add(datedUnit{Unit: ingest.Unit{Key: n%keyEvery == 0, Data: make([]byte, size), PTS: time.Duration(n), Arrived: start.Add(time.Duration(n) * frameTime)}}, false)
-			n++
-		}
-	}
-	ended, end := context.WithCancel(t.Context())
-	end()
-	reader := replayReader{replay: &r}
-	expect := func(rule string, pts time.Duration, lost bool) {
-		if u, err := reader.read(ended); err != nil || u.PTS != pts || u.Lost != lost {
-			t.Fatalf("%s: got unit %d, lost %v, %v", rule, u.PTS, u.Lost, err)
-		}
-	}
-	add(55, 30, 1)
-	for pts := range time.Duration(25) {
-		expect("it starts at the last keyframe", 30+pts, false)
-	}
-	add(8, 30, 1)
-	expect("one that is a little behind loses nothing at the next", 55, false)
-	add(40, 30, 1)
-	expect("one that is far behind does", 90, true)
-	add(20, 1000, 1<<20)
-	if _, err := reader.read(ended); err == nil || r.bytes > mostReplayBytes {
-		t.Errorf("with no keyframe in reach it read on, or %d bytes are kept", r.bytes)
-	}
-	add(1, 1, 1)
-	expect("until the next comes", 123, true)
 }
 
 func TestLargePicturesAreDecodedOnSeveralCores(t *testing.T) {

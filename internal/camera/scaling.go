@@ -21,7 +21,7 @@ type scaling struct {
 }
 
 // scalingFor returns the cheapest for a stream of H.264 or H.265 that the source's decoder is fed.
-func (s Source) scalingFor(stream shape) scaling {
+func (s input) scalingFor(stream shape) scaling {
 	sc := scaling{bt709: stream.bt709, alone: stream.frameThreads() <= 1}
 	ladder := s.ladder.orUsual()
 	largest, _ := ladder.top().size(stream.width, stream.height)
@@ -54,7 +54,7 @@ func (sc scaling) mark(ticks int64) int64 {
 }
 
 // outputs returns ffmpeg's arguments for scaling one of its input's streams, and writing the pictures.
-func (s Source) outputs(video string) (args []string) {
+func (s input) outputs(video string) (args []string) {
 	// Each picture keeps its own size, and threads to write it would hold it back.
 	write := func(stream, pipe string) []string {
 		return strings.Fields("-map " + stream + " -noautoscale -threads 1 -f rawvideo -fps_mode passthrough -enc_time_base 1:1000 -flush_packets 1 " + pipe)

@@ -15,9 +15,8 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
-	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
 
@@ -35,15 +34,15 @@ func unitsOf(t *testing.T, arguments string) (units []ingest.Unit) {
 // decodeHalvingOddOnes returns a decoder of those units for the default layers, which is told that every other picture may be halved.
 func decodeHalvingOddOnes(t *testing.T, units []ingest.Unit) *decoder {
 	var asked atomic.Int32
-	source := Source{Name: CalledSource, halfSuffices: func() bool { return asked.Add(1)%2 == 0 }}
-	source = source.fedWith(units[0], maxRate, func(ctx context.Context) (ingest.Unit, error) {
+	in := input{Feed: source.Feed{First: units[0], Codec: units[0].Codec}, output: output{halfSuffices: func() bool { return asked.Add(1)%2 == 0 }}}
+	in = in.fedBy(func(ctx context.Context) (ingest.Unit, error) {
 		if units = units[1:]; len(units) == 0 {
 			<-ctx.Done()
 			return ingest.Unit{}, ctx.Err()
 		}
 		return units[0], nil
-	})
-	d := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*ffmpeg.Child) {}))
+	}, maxRate)
+	d := testkit.Must(in.decode(t.Context(), patience))
 	t.Cleanup(func() { d.close(nil) })
 	return d
 }
@@ -77,20 +76,20 @@ func TestAHalvedPictureHasItsOwnTimestampAndTheSameColours(t *testing.T) {
 // heights has that of each decoded picture, by its time of capture.
 type heights struct{ sync.Map }
 
-func (*heights) Unit(SourceID, ingest.Unit) {}
-func (h *heights) Picture(p Picture)        { h.Store(p.Captured.UnixNano(), p.Height) }
+func (*heights) Unit(source.ID, ingest.Unit) {}
+func (h *heights) Picture(p source.Picture)  { h.Store(p.Captured.UnixNano(), p.Height) }
 
 func TestPicturesAreHalvedWhileNoWantedLayerNeedsMore(t *testing.T) {
 	for name, options := range map[string]string{"in order": "", "B-frames": "-bf 2 -x264-params b-adapt=0 "} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			url := "rtmp://" + freeAddress() + "/live/key"
-			r, decoded := prepare(t, Source{Name: url, Listen: true, Recorded: true}, client.VP8), new(heights)
+			r, decoded := prepare(t, source.Source{Name: url, Listen: true, Recorded: true}, client.VP8), new(heights)
 			r.Ladder = ladderOf("72p:100kbps,144p:300kbps")
 			r.Camera = testkit.Must(New(r.Config))
 			var top atomic.Bool
 			var started atomic.Int32
-			r.Observers, r.Wanted = []Observer{decoded}, func(layer int) bool { return layer == 0 || layer == 1 && top.Load() }
+			r.Observers, r.Wanted = []source.Observer{decoded}, func(layer int) bool { return layer == 0 || layer == 1 && top.Load() }
 			r.Options = func(b units.Bitrate) string {
 				started.Add(1)
 				return codecs[client.VP8].options(tuning{bitrate: b, fps: 30, keyframe: keyframeRatio})
@@ -132,7 +131,7 @@ func TestACameraIsShownInItsColoursAfterItStopsNamingThem(t *testing.T) {
 	named := generated(t, "named.h264", "color=white:s=320x240:d=3,format=yuv420p,setparams=colorspace=bt709"+x264)
 	unnamed := generated(t, "unnamed.h264", strings.Replace(green, "d=1", "d=2", 1)+"bt601,format=yuv420p,setparams=colorspace=unknown:color_primaries=bt709"+x264)
 	var shown atomic.Bool
-	c := answer(t, "rtmp", func(c *called) { c.Observers = []Observer{lumaSeen{123, &shown}} })
+	c := answer(t, "rtmp", func(c *called) { c.Observers = []source.Observer{lumaSeen{123, &shown}} })
 	c.watched.Store(true)
 	background(t, func(ctx context.Context) {
 		exec.CommandContext(ctx, "ffmpeg", "-re", "-r", "25", "-i", "concat:"+named+strings.Repeat("|"+unnamed, 30), "-c", "copy", "-f", "flv", "rtmp://"+c.address+"/live/key").Run()
@@ -147,9 +146,9 @@ type lumaSeen struct {
 	seen *atomic.Bool
 }
 
-func (lumaSeen) Unit(SourceID, ingest.Unit) {}
+func (lumaSeen) Unit(source.ID, ingest.Unit) {}
 
-func (l lumaSeen) Picture(p Picture) {
+func (l lumaSeen) Picture(p source.Picture) {
 	if !p.Damaged && within(p.I420, []byte{l.luma}, 2) {
 		l.seen.Store(true)
 	}

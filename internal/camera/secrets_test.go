@@ -19,6 +19,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/address"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
@@ -73,16 +74,16 @@ func TestNothingIsSentToACertificateThatIsNeitherVerifiedNorPinned(t *testing.T)
 		{"https://admin:hunter2@PINNED/list.m3u8?http://PLAIN", testPin(), downgrade},
 		{"rtsps://admin:hunter2@USHER/main", testPin(), downgrade},
 	} {
-		source := Source{Name: hosts.Replace(tc.url), Pins: tc.pins}
-		_, err := source.open(t.Context())
-		if err = source.discreet(err); err == nil || !strings.Contains(err.Error(), tc.want) || strings.Contains(err.Error(), "hunter2") {
+		src := source.Source{Name: hosts.Replace(tc.url), Pins: tc.pins}
+		_, err := open(t.Context(), src)
+		if err = src.Discreet(err); err == nil || !strings.Contains(err.Error(), tc.want) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%s: got %v", tc.url, err)
 		}
 	}
 }
 
 // readsUnseen fails unless the source gives a picture, to an ffmpeg whose arguments and environment hold no secret.
-func readsUnseen(t *testing.T, source Source) {
+func readsUnseen(t *testing.T, src source.Source) {
 	watching, stop := context.WithCancel(t.Context())
 	watched := make(chan struct{})
 	go func() { // for the ffmpeg that opens it, if one does
@@ -99,7 +100,7 @@ func readsUnseen(t *testing.T, source Source) {
 	var d *decoder
 	eventually(t, "the source is read", func() bool {
 		var err error
-		if d, err = source.open(t.Context()); err != nil {
+		if d, err = open(t.Context(), src); err != nil {
 			t.Log(err)
 		}
 		return err == nil
@@ -122,22 +123,22 @@ func TestNoSecretIsInFFmpegsArguments(t *testing.T) {
 		"rtmp://AT/live/hunter2":                                 "-listen 1 -f flv rtmp://AT/live/hunter2",
 		"rtsp://admin:%68unter2@AT/main?key=hunter2":             "-f rtsp -rtsp_transport tcp rtsp://AT/main",
 	} {
-		var source Source
-		source.Name, source.Listen = strings.CutPrefix(name, "--listen ")
-		scheme := address.Parse(source.Name).Scheme
+		var src source.Source
+		src.Name, src.Listen = strings.CutPrefix(name, "--listen ")
+		scheme := address.Parse(src.Name).Scheme
 		t.Run(strings.Split(name, ":")[0], func(t *testing.T) {
 			t.Parallel()
 			place := freeAddress()
 			if scheme != "rtsp" {
 				needProtocol(t, scheme)
-			} else if !source.Listen {
+			} else if !src.Listen {
 				serveRTSP(t, place, &ipCamera{password: "hunter2"})
 			}
-			source.Name = strings.Replace(source.Name, "AT", place, 1)
+			src.Name = strings.Replace(src.Name, "AT", place, 1)
 			background(t, func(ctx context.Context) {
 				newDrone().fly(ctx, "-s 320x180 "+strings.Replace(output, "AT", place, 1))
 			})
-			readsUnseen(t, source)
+			readsUnseen(t, src)
 		})
 	}
 }
@@ -159,7 +160,7 @@ func TestAPinnedWebSourceIsReadWithNoSecretInFFmpegsArguments(t *testing.T) {
 	list := strings.NewReplacer("\nv", "\n"+camera.URL+"/v", ".ts", ".ts?key=hunter2").Replace(string(testkit.Must(os.ReadFile(filepath.Join(folder, "v.m3u8")))))
 	os.WriteFile(filepath.Join(folder, "whole.m3u8"), []byte(list), 0o600)
 	for _, url := range []string{"admin:hunter2@AT/v0.ts", "admin:hunter2@AT/moved", "admin:hunter2@AT/v.m3u8", "AT/whole.m3u8?key=hunter2"} {
-		readsUnseen(t, Source{Name: "https://" + strings.Replace(url, "AT", camera.Listener.Addr().String(), 1), Pins: testPin()})
+		readsUnseen(t, source.Source{Name: "https://" + strings.Replace(url, "AT", camera.Listener.Addr().String(), 1), Pins: testPin()})
 	}
 
 	// The name is never looked up, since the operator's proxy is asked for it.
@@ -181,7 +182,7 @@ func TestAPinnedWebSourceIsReadWithNoSecretInFFmpegsArguments(t *testing.T) {
 	defer proxy.Close()
 	t.Setenv("no_proxy", "")
 	t.Setenv("http_proxy", "http://van:word@"+proxy.Listener.Addr().String())
-	if readsUnseen(t, Source{Name: "https://admin:hunter2@camera.invalid/v0.ts", Pins: testPin()}); tunnels.Load() == 0 {
+	if readsUnseen(t, source.Source{Name: "https://admin:hunter2@camera.invalid/v0.ts", Pins: testPin()}); tunnels.Load() == 0 {
 		t.Error("the operator's proxy was not used")
 	}
 }
@@ -198,7 +199,7 @@ func TestAnRTMPServerIsToldItsKeyAndPassword(t *testing.T) {
 		}
 	}()
 	want := listener.Addr().String() + "/live/drone-1.sdp?key=a%2Bb&c=d"
-	_, err := Source{Name: "rtmp://ada:hunter%2F2@" + want}.open(t.Context())
+	_, err := open(t.Context(), source.Source{Name: "rtmp://ada:hunter%2F2@" + want})
 	if len(asked) == 0 {
 		t.Fatalf("the password was not taken: %v", err)
 	}
@@ -212,7 +213,7 @@ func TestAnSRTServerIsToldItsStreamIDAndPassphrase(t *testing.T) {
 	listener := testkit.Must(srt.Listen("srt", "127.0.0.1:0", srt.DefaultConfig()))
 	background(t, func(ctx context.Context) {
 		defer listener.Close()
-		Source{Name: "srt://" + listener.Addr().String() + "?passphrase=hunter2%2Fhunter2&streamid=" + id}.open(ctx)
+		open(ctx, source.Source{Name: "srt://" + listener.Addr().String() + "?passphrase=hunter2%2Fhunter2&streamid=" + id})
 	})
 	call := testkit.Must(listener.Accept2())
 	if err := call.SetPassphrase("hunter2/hunter2"); err != nil || call.StreamId() != id {

@@ -2,10 +2,7 @@ package camera
 
 import (
 	"log/slog"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,21 +11,15 @@ import (
 
 // playThrough returns the decoder of a file once so many pictures have come out, and which of them count as damaged.
 func playThrough(t *testing.T, file string, pictures int) (d *decoder, damaged []int) {
-	d = testkit.Must(pipeOf(t, file).open(t.Context()))
+	d = testkit.Must(open(t.Context(), pipeOf(t, file)))
 	t.Cleanup(func() { d.close(nil) })
 	for n := range pictures {
-		eventually(t, "its packet is read", func() bool { return int(d.packets.Load()) >= n })
+		eventually(t, "its packet is read", func() bool { return int(d.Packets.Load()) >= n })
 		if testkit.Must(d.next()).damaged {
 			damaged = append(damaged, n)
 		}
 	}
 	return d, damaged
-}
-
-func encodeTo(t *testing.T, name, options string) string {
-	file := filepath.Join(t.TempDir(), name)
-	testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=rate=30:duration=4 "+options+" "+file)...).Output())
-	return file
 }
 
 // As when a server passes on what is left of a drone's stream.
@@ -64,18 +55,6 @@ func TestThePicturesOwnOrderTellsOfTheirBFrames(t *testing.T) {
 			t.Errorf("%s: got %d, want %d", tc.options, got, tc.want)
 		}
 	}
-}
-
-func FuzzHeaders(f *testing.F) {
-	f.Add([]byte("\x00\x00\x01\x67\x42\xc0\x0d\xda\x05\x07\xe8\x40\x00\x00\x01\x65\x88\x84"), true)
-	f.Add([]byte("\x01\x42\xc0\x0d\xff\xe1\x00\x08\x67\x42\xc0\x0d\xda\x05\x07\xe8"), true)
-	f.Fuzz(func(t *testing.T, packet []byte, key bool) {
-		for _, codec := range []string{"h264", "hevc"} {
-			follower := follower{codec: codec}
-			follower.follow(new(decoder), packet, true, 0)
-			follower.follow(new(decoder), packet, key, 1)
-		}
-	})
 }
 
 func TestALossJustAfterAKeyframeIsNoticedInAContainerWithAHeader(t *testing.T) {

@@ -3,6 +3,9 @@ package camera
 import (
 	"sync"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // ffmpeg gives a picture its own packet's timestamp only while those come out in no worse an order than they went in. Otherwise it
@@ -17,7 +20,7 @@ func serialTicks(nth int) int64 { return serialZero - serialStep*int64(nth) }
 type serials struct {
 	mu     sync.Mutex
 	given  int
-	stamps [mostInside]time.Duration
+	stamps [source.MostInside]time.Duration
 }
 
 // next takes a unit's timestamp, and returns what the decoder is given in its place.
@@ -25,7 +28,7 @@ func (s *serials) next(stamp time.Duration) (ticks int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.given++
-	s.stamps[s.given%mostInside] = stamp
+	s.stamps[s.given%source.MostInside] = stamp
 	return serialTicks(s.given)
 }
 
@@ -33,9 +36,9 @@ func (s *serials) next(stamp time.Duration) (ticks int64) {
 func (s *serials) stampOf(given time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	nth := int((serialZero - ticks(given) + serialStep/2) / serialStep)
-	if oldest := max(1, s.given-mostInside+1); nth < oldest || nth > s.given {
+	nth := int((serialZero - container.Ticks(given) + serialStep/2) / serialStep)
+	if oldest := max(1, s.given-source.MostInside+1); nth < oldest || nth > s.given {
 		nth = oldest
 	}
-	return s.stamps[nth%mostInside]
+	return s.stamps[nth%source.MostInside]
 }

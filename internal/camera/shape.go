@@ -8,6 +8,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
 
@@ -25,7 +26,7 @@ const bt709Matrix = 1 // ITU-T H.273
 
 // shapeOf reads the parameter sets with which a unit begins.
 func shapeOf(u ingest.Unit) shape {
-	for unit := range nalUnits(u.Data[:min(len(u.Data), 4096)], false) {
+	for unit := range verify.NALUnits(u.Data[:min(len(u.Data), 4096)], false) {
 		if sps := avc.ParseSPS(unit); u.Codec == ingest.H264 && sps != nil {
 			const highProfile = 100
 			return shape{

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestTheFirstPicturesOfASlowSourceWithNoTimestampsKeepTheirArrivals(t *testing.T) {
@@ -28,7 +29,7 @@ func TestTheFirstPicturesOfASlowSourceWithNoTimestampsKeepTheirArrivals(t *testi
 		}
 	}))
 	t.Cleanup(server.Close)
-	r, kept := prepare(t, Source{Name: server.URL + "/v.mjpg"}, client.H264), new(tally)
+	r, kept := prepare(t, source.Source{Name: server.URL + "/v.mjpg"}, client.H264), new(tally)
 	r.Ladder, r.Recorder, r.LayerRecorder = ladder[:1], unitsAsFrames{kept}, kept
 	r.start(func(client.Frame) {})
 	eventually(t, "they are recorded", func() bool { _, frames := kept.got(); return len(frames) > 5 })

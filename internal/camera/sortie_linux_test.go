@@ -21,6 +21,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // Each picture of a numbered film has its number in eight stripes.
@@ -53,19 +54,19 @@ func recordedNumbers(t *testing.T, frames []Reencoded) (numbers []int) {
 }
 
 // carriersOf each return a source's name, and what waits for the agent to take it.
-var carriersOf = map[string]func(*testing.T) (Source, func() io.Writer){
-	"a pipe": func(t *testing.T) (Source, func() io.Writer) {
+var carriersOf = map[string]func(*testing.T) (source.Source, func() io.Writer){
+	"a pipe": func(t *testing.T) (source.Source, func() io.Writer) {
 		pipe := filepath.Join(t.TempDir(), "pipe")
 		testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
-		return Source{Name: pipe}, func() io.Writer { return closedLater(t, testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))) }
+		return source.Source{Name: pipe}, func() io.Writer { return closedLater(t, testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))) }
 	},
-	"a socket": func(t *testing.T) (Source, func() io.Writer) {
+	"a socket": func(t *testing.T) (source.Source, func() io.Writer) {
 		folder := testkit.Must(os.MkdirTemp("", "")) // a test's own has too long a name
 		t.Cleanup(func() { os.RemoveAll(folder) })
 		socket := closedLater(t, testkit.Must(net.Listen("unix", filepath.Join(folder, "s"))))
-		return Source{Name: socket.Addr().String()}, func() io.Writer { return closedLater(t, testkit.Must(socket.Accept())) }
+		return source.Source{Name: socket.Addr().String()}, func() io.Writer { return closedLater(t, testkit.Must(socket.Accept())) }
 	},
-	"a playlist": func(t *testing.T) (Source, func() io.Writer) {
+	"a playlist": func(t *testing.T) (source.Source, func() io.Writer) {
 		segment, written := io.Pipe()
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/0.ts" {
@@ -75,14 +76,14 @@ var carriersOf = map[string]func(*testing.T) (Source, func() io.Writer){
 			}
 		}))
 		t.Cleanup(server.Close)
-		return Source{Name: server.URL + "/list.m3u8"}, func() io.Writer { return closedLater(t, written) }
+		return source.Source{Name: server.URL + "/list.m3u8"}, func() io.Writer { return closedLater(t, written) }
 	},
-	"a URL that ffmpeg opens": func(t *testing.T) (Source, func() io.Writer) {
+	"a URL that ffmpeg opens": func(t *testing.T) (source.Source, func() io.Writer) {
 		server := closedLater(t, testkit.Must(net.Listen("tcp", "127.0.0.1:0")))
-		return Source{Name: "gopher://" + server.Addr().String() + "/9/video", Delay: time.Millisecond}, func() io.Writer { return closedLater(t, testkit.Must(server.Accept())) }
+		return source.Source{Name: "gopher://" + server.Addr().String() + "/9/video", Delay: time.Millisecond}, func() io.Writer { return closedLater(t, testkit.Must(server.Accept())) }
 	},
-	"HTTP":  func(t *testing.T) (Source, func() io.Writer) { return webCamera(t, httptest.NewServer) },
-	"HTTPS": func(t *testing.T) (Source, func() io.Writer) { return webCamera(t, httptest.NewTLSServer) },
+	"HTTP":  func(t *testing.T) (source.Source, func() io.Writer) { return webCamera(t, httptest.NewServer) },
+	"HTTPS": func(t *testing.T) (source.Source, func() io.Writer) { return webCamera(t, httptest.NewTLSServer) },
 }
 
 func closedLater[C io.Closer](t *testing.T, c C) C {
@@ -97,18 +98,18 @@ func (w flushed) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-func webCamera(t *testing.T, serve func(http.Handler) *httptest.Server) (Source, func() io.Writer) {
+func webCamera(t *testing.T, serve func(http.Handler) *httptest.Server) (source.Source, func() io.Writer) {
 	calls := make(chan io.Writer, 10)
 	server := serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		calls <- flushed{w}
 		<-t.Context().Done()
 	}))
 	t.Cleanup(server.Close)
-	source := Source{Name: server.URL}
+	src := source.Source{Name: server.URL}
 	if server.TLS != nil {
-		source.Pins = testPin()
+		src.Pins = testPin()
 	}
-	return source, func() io.Writer { return <-calls }
+	return src, func() io.Writer { return <-calls }
 }
 
 // spooledLines gives each of these tests a ladder by which its decoder is known.
@@ -123,14 +124,14 @@ type sortie struct {
 }
 
 func beginSortie(t *testing.T, carrier string) sortie {
-	source, connect := carriersOf[carrier](t)
-	return sortieOf(t, source, connect)
+	src, connect := carriersOf[carrier](t)
+	return sortieOf(t, src, connect)
 }
 
-func sortieOf(t *testing.T, source Source, connect func() io.Writer) sortie {
-	r, f := prepare(t, source, client.H264), sortie{tally: new(tally), lines: 500 + int(spooledLines.Add(1))%100}
+func sortieOf(t *testing.T, src source.Source, connect func() io.Writer) sortie {
+	r, f := prepare(t, src, client.H264), sortie{tally: new(tally), lines: 500 + int(spooledLines.Add(1))%100}
 	r.Ladder = Ladder{{lines: f.lines, bitrate: 20 * leastBitrate}}
-	r.Recorder, r.LayerRecorder, r.Source.ladder, r.Wanted = f.tally, f.tally, r.Ladder, func(int) bool { return false }
+	r.Recorder, r.LayerRecorder, r.Wanted = f.tally, f.tally, func(int) bool { return false }
 	r.Recorder = unitsAsFrames{f.tally}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
@@ -328,9 +329,9 @@ func ristOutlives(t *testing.T, options string, first int, kill func(lines int))
 	needProtocol(t, "rist")
 	const lines = 916
 	address, kept := freeAddress()+"?aes-type=128&secret=it's:a,[secret]"+options, new(tally)
-	r := prepare(t, Source{Name: "rist://@" + address}, client.H264)
+	r := prepare(t, source.Source{Name: "rist://@" + address}, client.H264)
 	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
-	r.Recorder, r.LayerRecorder, r.Source.ladder = unitsAsFrames{kept}, kept, r.Ladder
+	r.Recorder, r.LayerRecorder = unitsAsFrames{kept}, kept
 	r.start(func(client.Frame) {})
 	background(t, func(ctx context.Context) {
 		exec.CommandContext(ctx, "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=s=160x96:r=30 -f mpegts rist://"+address)...).Run()
@@ -417,9 +418,9 @@ func TestAStreamThatCannotBeReadAfterAContainerIsToldOfAsALoss(t *testing.T) {
 func TestARISTFlightThatBeginsLateHasItsWholeTimeForAFirstPicture(t *testing.T) {
 	t.Parallel()
 	needProtocol(t, "rist")
-	waiting, stop := context.WithTimeout(t.Context(), connectPatience+sourcePatience)
+	waiting, stop := context.WithTimeout(t.Context(), source.ConnectPatience+source.SourcePatience)
 	defer stop()
-	if _, err := (Source{Name: "rist://@" + freeAddress()}).dial(waiting); waiting.Err() == nil {
+	if _, err := open(waiting, source.Source{Name: "rist://@" + freeAddress()}); waiting.Err() == nil {
 		t.Error("it has stopped listening, with", err)
 	}
 }

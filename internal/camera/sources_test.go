@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
-	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 func TestUDPThatIsSentToAnotherAddressIsAnotherCameras(t *testing.T) {
@@ -31,7 +31,7 @@ func TestUDPThatIsSentToAnotherAddressIsAnotherCameras(t *testing.T) {
 			sender.Write(pictures[0])
 		}
 	})
-	if _, err := (Source{Name: "udp://127.0.0.1:" + port, Open: true}).dial(t.Context()); err != nil {
+	if _, err := source.NewLine(t.Context(), source.Source{Name: "udp://127.0.0.1:" + port, Open: true}, source.Options{}).Next(t.Context()); err != nil {
 		t.Errorf("it wants the other's address too: %v", err)
 	}
 }
@@ -42,7 +42,7 @@ func TestAListThatNamesAPipeIsNoRecording(t *testing.T) {
 	for _, text := range []string{"ffconcat version 1.0\nfile 'a pipe'\n", "ffconcat version 1.0\r\nfile\ta\\ pipe\r\n", "#EXTM3U\n#EXTINF:1,\na pipe\n#EXT-X-ENDLIST\n"} {
 		list := filepath.Join(folder, "list")
 		testkit.Must(0, os.WriteFile(list, []byte(text), 0o600))
-		if _, err := (Source{Name: list}).input(); err == nil {
+		if err := (source.Source{Name: list}).Check(); err == nil {
 			t.Errorf("%q is played", text)
 		}
 	}
@@ -55,28 +55,29 @@ func stillUnit(t *testing.T) ingest.Unit {
 
 func TestAPictureNeedsNoneOfItsVUI(t *testing.T) {
 	u := stillUnit(t)
-	sps := findSPS(u.Data)
+	sps := bytes.TrimRight(bytes.Split(u.Data, []byte(startCode))[1], "\x00")
 	u.Data = bytes.Replace(u.Data, sps, sps[:len(sps)-2], 1)
-	d, v := new(decoder), vetting{follower: follower{codec: "h264"}}
-	if v.vet(d, u); d.damage.Broken() || shapeOf(u).width != 160 {
-		t.Errorf("it is %d wide, and doubted because %q", shapeOf(u).width, d.doubt)
+	d := new(verify.Tracker)
+	d.Add(u)
+	if why, _, broken := d.LastDoubt(); broken || shapeOf(u).width != 160 {
+		t.Errorf("it is %d wide, and doubted because %q", shapeOf(u).width, why)
 	}
 }
 
 func TestOnlyTheReplayedPicturesAreSkipped(t *testing.T) {
 	const replayed = 10
-	r, u, source := new(replay), stillUnit(t), Source{Name: CalledSource, resumed: true}
+	r, u, src := new(source.Replay), stillUnit(t), source.Feed{Source: source.Source{Name: CalledSource}, Resumed: true}
 	bring := func() {
 		for n := range time.Duration(replayed) {
-			u.Key, u.PTS, u.DTS = len(r.units) == 0, n*frameTime, n*frameTime
-			r.add(datedUnit{Unit: u}, false)
+			u.Key, u.PTS, u.DTS = n == 0 && src.Units == nil, n*frameTime, n*frameTime
+			r.Add(source.Unit{Unit: u}, false)
 		}
 	}
 	bring()
-	testkit.Must(0, source.replayFrom(t.Context(), r, patience, maxRate))
+	testkit.Must(0, src.ReadFrom(t.Context(), r, patience))
 	bring()
-	r.end(io.EOF)
-	d, shown := testkit.Must(source.decode(t.Context(), new(tap.Tap), func(*ffmpeg.Child) {})), 0
+	r.End(io.EOF)
+	d, shown := testkit.Must(inputOf(src, output{}, maxRate).decode(t.Context(), patience)), 0
 	defer d.close(nil)
 	for _, err := d.next(); err == nil; _, err = d.next() {
 		shown++
@@ -92,28 +93,28 @@ func TestAContainerInWhichALostDatagramWouldNotShowIsWithheld(t *testing.T) {
 		withheld    bool
 	}{{"flight.nut", "libx264", true}, {"flight.mkv", "ffv1", true}, {"flight.avi", "rawvideo", true}, {"flight.flv", "libx264", false},
 		{"flight.avi", "mpeg4", true}, {"flight.avi", "png", false}} {
-		source := pipeOf(t, encodeTo(t, tc.name, "-s 160x96 -c:v "+tc.codec))
-		c := testkit.Must(source.dial(t.Context()))
-		d := testkit.Must(c.decode(t.Context(), Source{Name: "udp://127.0.0.1:1"}))
+		src := pipeOf(t, encodeTo(t, tc.name, "-s 160x96 -c:v "+tc.codec))
+		feed := testkit.Must(source.NewLine(t.Context(), src, source.Options{}).Next(t.Context()))
+		feed.Name = "udp://127.0.0.1:1"
+		d := testkit.Must(inputOf(feed, output{}, maxRate).decode(t.Context(), patience))
 		for range leastSteps {
 			testkit.Must(d.next())
 		}
-		if d.close(nil); d.uncounted.Load() != tc.withheld {
+		if d.close(nil); d.Uncounted.Load() != tc.withheld {
 			t.Errorf("%+v: it is the other way", tc)
 		}
 	}
 }
 
 func TestAnIntraPictureBetweenIDRPicturesDoesNotEndPassingThrough(t *testing.T) {
-	r, idr := &Resting{link: &decoder{source: Source{Unchecked: true}}}, stillUnit(t)
+	r, idr := &Resting{link: &decoder{Tracker: verify.Tracker{Unchecked: true}}}, stillUnit(t)
 	intra := idr
 	intra.Data = bytes.Replace(idr.Data, []byte(startCode+"\x65"), []byte(startCode+"\x61"), 1)
-	var v vetting
 	var seen shape
 	for n, u := range []ingest.Unit{idr, intra, idr, intra, intra, intra} {
 		u.Arrived = time.Unix(4*int64(n), 0)
-		if testkit.Must(r.heed(&v, &seen, u)); seen.plain != (n < 5) || isIDR(u) != (n == 0 || n == 2) {
-			t.Errorf("picture %d: it is passed through: %v, as a keyframe: %v", n, seen.plain, isIDR(u))
+		if testkit.Must(r.heed(&seen, u)); seen.plain != (n < 5) || verify.IsIDR(u) != (n == 0 || n == 2) {
+			t.Errorf("picture %d: it is passed through: %v, as a keyframe: %v", n, seen.plain, verify.IsIDR(u))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // A forwarder passes on some of the pictures, from the start, so their timestamps can be as even as a slower camera's.
@@ -60,14 +61,15 @@ func TestNoPictureOfAThinnedStreamPassesForWhole(t *testing.T) {
 
 // soundIn returns the pictures that a recording of a file does not call garbled, by their timestamps, and how many it does.
 func soundIn(t *testing.T, file string) (sound map[int]bool, marked int) {
-	var c Continuity
+	var c verify.Continuity
+	var garbled bool
 	nth := func(pts time.Duration) int { return int((pts + frameTime/2) / frameTime) }
 	sound = map[int]bool{}
 	var mendedAt time.Duration // the B-frames that lead a keyframe are built on any damage before it
 	units := unitsIn(t, file)
 	for _, u := range units {
-		broken := c.broken
-		garbled := c.Garbled(u)
+		broken := garbled
+		garbled = c.Garbled(u)
 		back, spreads := c.Spreads()
 		if garbled || spreads { // a hole has all that are shown after its start
 			maps.DeleteFunc(sound, func(n int, _ bool) bool { return n >= nth(u.PTS-back) })

@@ -11,6 +11,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
@@ -50,7 +51,7 @@ func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, 
 		layer.bitrate = layer.bitrate.Times(math.Ceil(rate / maxRate)) // each frame gets what one of the live layer does
 		e.Layer, e.codec, e.width, e.height, e.rate, e.stamp = layer, client.H264, f.width, f.height, rate, 0
 		e.fromJPEG = f.jpeg != nil
-		e.ffmpeg, header = ffmpeg.New(ctx, encoderPatience, e.args()...), ivfHeader(fourCC, f.width, f.height)
+		e.ffmpeg, header = ffmpeg.New(ctx, encoderPatience, e.args()...), container.IVFHeader(fourCC, f.width, f.height)
 		stdin, inErr := e.ffmpeg.StdinPipe()
 		stdout, outErr := e.ffmpeg.StdoutPipe()
 		if err := errors.Join(inErr, outErr, e.ffmpeg.Start()); err != nil {
@@ -63,7 +64,7 @@ func (e *steppedEncoder) encode(ctx context.Context, layer Layer, rate float64, 
 		marked++
 	}
 	e.ffmpeg.Watchdog.Reset(encoderPatience)
-	writeIVF(e.stdin, header, marked, picture) // if that fails, so does the read
+	container.WriteIVF(e.stdin, header, marked, picture) // if that fails, so does the read
 	frame, err := codecs[e.codec].read(e.frames)
 	if err != nil {
 		return e.close(err)

@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/still"
 )
 
@@ -106,21 +108,21 @@ func (h *History) find(captured time.Time) (keptPicture, []recipe) {
 // recipeFor decodes the last of some frames, which are fed as the live decoder's are.
 func recipeFor(frames []coded, proof *proof) recipe {
 	codec := frames[0].codec
-	origin := frames[0].id.Ticks - 10*ticksPerSecond
+	origin := frames[0].id.Ticks - 10*container.TicksPerSecond
 	input := "-probesize 32 -analyzeduration 0 -fpsprobesize 0 -fflags +noparse -copyts -flags2:v +showall -f ivf -i pipe:0"
 	if codec == ingest.H265 {
 		input = "-c:v hevc " + input
 	}
 	return recipe{
 		input: strings.Fields(input), proof: proof,
-		choose: fmt.Sprintf(`settb=1/%d,select=eq(pts\,%d)`, ticksPerSecond, frames[len(frames)-1].id.Ticks-origin),
+		choose: fmt.Sprintf(`settb=1/%d,select=eq(pts\,%d)`, container.TicksPerSecond, frames[len(frames)-1].id.Ticks-origin),
 		stdin: func(w io.Writer) {
-			w.Write(ivfHeader(fourCCs[codec], 0, 0))
+			w.Write(container.IVFHeader(fourCCs[codec], 0, 0))
 			if blank := blanks[codec]; blank != "" {
-				writeIVF(w, nil, frames[0].id.Ticks-origin, []byte(strings.Repeat(blank, 10)))
+				container.WriteIVF(w, nil, frames[0].id.Ticks-origin, []byte(strings.Repeat(blank, 10)))
 			}
 			for _, f := range frames {
-				writeIVF(w, nil, f.id.Ticks-origin, f.data) // if ffmpeg has ended, it says why
+				container.WriteIVF(w, nil, f.id.Ticks-origin, f.data) // if ffmpeg has ended, it says why
 			}
 		},
 	}
@@ -133,7 +135,7 @@ type rawPicture struct {
 }
 
 func (r recipe) run(ctx context.Context) (raw rawPicture, err error) {
-	video := cmp.Or(r.video, firstVideo)
+	video := cmp.Or(r.video, source.FirstVideo)
 	graph, check := "["+video+"]"+r.choose+","+squareAndFull+"[still]", ""
 	if r.proof != nil {
 		graph = fmt.Sprintf("[%s]%s,split[a][b];[a]%s[still];[b]%s,limiter=min=1:planes=1,field=top,extractplanes=y[proof]", video, r.choose, squareAndFull, r.proof.filter)

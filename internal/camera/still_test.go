@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/recording"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
@@ -30,13 +31,13 @@ func numbered(t *testing.T, to, options string) (*running, *History) {
 // numberedAt starts one of that shape with so many layers wanted. It is pushed to a URL, or else is a file with that ending.
 func numberedAt(t *testing.T, shape string, layers int, to, options string) (*running, *History) {
 	args := strings.Fields("-v error -f lavfi -i testsrc2=" + shape + "," + testcard.Numbering() + " -pix_fmt yuv420p " + options)
-	source := Source{Name: filepath.Join(t.TempDir(), "flight"+to)}
+	src := source.Source{Name: filepath.Join(t.TempDir(), "flight"+to)}
 	if strings.Contains(to, "://") {
 		free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 		free.Close()
 		to = strings.Replace(to, "HOST", free.Addr().String(), 1)
-		if source = (Source{Name: to, Listen: true, Recorded: true}); strings.HasPrefix(to, "tcp") {
-			source = Source{Name: to + "?listen", Recorded: true}
+		if src = (source.Source{Name: to, Listen: true, Recorded: true}); strings.HasPrefix(to, "tcp") {
+			src = source.Source{Name: to + "?listen", Recorded: true}
 		}
 		background(t, func(ctx context.Context) {
 			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -44,11 +45,11 @@ func numberedAt(t *testing.T, shape string, layers int, to, options string) (*ru
 			}
 		})
 	} else {
-		testkit.Must(exec.Command("ffmpeg", append(args, "-frames:v", "11", source.Name)...).Output())
+		testkit.Must(exec.Command("ffmpeg", append(args, "-frames:v", "11", src.Name)...).Output())
 	}
-	r := prepare(t, source, client.VP8)
+	r := prepare(t, src, client.VP8)
 	history := NewHistory(r.Config)
-	r.Observers = []Observer{history}
+	r.Observers = []source.Observer{history}
 	r.Wanted = func(layer int) bool { return layer < layers }
 	r.start(history.Frame)
 	return r, history
@@ -76,7 +77,7 @@ const (
 )
 
 func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
-	for name, source := range map[string][2]string{
+	for name, src := range map[string][2]string{
 		"RTMP":            {pushedRTMP, quickH264 + "-f flv"},
 		"B-frames":        {pushedRTMP, quickH264 + "-bf 1 -x264-params b-adapt=0:open-gop=1 -f flv"},
 		"gradual refresh": {pushedRTMP, quickH264 + "-intra-refresh 1 -f flv"},
@@ -86,7 +87,7 @@ func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
 		"Matroska":        {".mkv", "-c:v libx264 -preset superfast -g 6"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, history := numbered(t, source[0], source[1])
+			r, history := numbered(t, src[0], src[1])
 			wantOwnStills(t, r, history)
 		})
 	}
@@ -193,9 +194,9 @@ func wantOwnStillsByHTTP(t *testing.T, format string) {
 		camera.Run()
 	}))
 	t.Cleanup(server.Close)
-	r := prepare(t, Source{Name: server.URL, Recorded: true}, client.VP8)
+	r := prepare(t, source.Source{Name: server.URL, Recorded: true}, client.VP8)
 	history := NewHistory(r.Config)
-	r.Observers, r.Wanted = []Observer{history}, func(layer int) bool { return layer == 0 }
+	r.Observers, r.Wanted = []source.Observer{history}, func(layer int) bool { return layer == 0 }
 	r.start(history.Frame)
 	wantOwnStills(t, r, history)
 }

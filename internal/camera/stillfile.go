@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // fileLoop finds a picture again in a file that is being looped. Only Still uses it, one call at a time.
@@ -16,8 +18,8 @@ type fileLoop struct {
 	first, period float64 // in seconds; the period is zero if ffmpeg cannot seek in it
 }
 
-func (l *fileLoop) recipe(ctx context.Context, s Source, p keptPicture) (recipe, bool) {
-	if s.recording() == nil {
+func (l *fileLoop) recipe(ctx context.Context, s source.Source, p keptPicture) (recipe, bool) {
+	if s.File() == nil {
 		return recipe{}, false
 	}
 	if l.connection != p.id.Connection {
@@ -29,15 +31,15 @@ func (l *fileLoop) recipe(ctx context.Context, s Source, p keptPicture) (recipe,
 		return recipe{}, false
 	}
 	const rounding = 0.002
-	at := p.skipped.Seconds() + float64(p.id.Ticks)/ticksPerSecond
+	at := p.skipped.Seconds() + float64(p.id.Ticks)/container.TicksPerSecond
 	at -= l.period * float64(int((at-l.first+rounding)/l.period))
-	return recipe{input: []string{"-ss", fmt.Sprintf("%f", max(0, at-rounding)), "-i", "file:" + s.Name}, video: bestVideoOfFile(s.Name), choose: "null", proof: &p.proof}, true
+	return recipe{input: []string{"-ss", fmt.Sprintf("%f", max(0, at-rounding)), "-i", "file:" + s.Name}, video: source.BestVideoOfFile(s.Name), choose: "null", proof: &p.proof}, true
 }
 
 // measureLoop returns a file's first timestamp, and what ffmpeg adds to them at each turn, which no header gives exactly.
 func measureLoop(ctx context.Context, name string) (first, period float64) {
 	var packets bytes.Buffer
-	if _, err := ffmpeg.RunAside(ctx, nil, &packets, "-stream_loop", "1", "-i", "file:"+name, "-map", bestVideoOfFile(name), "-c:v", "copy", "-f", "framecrc", "pipe:1"); err != nil {
+	if _, err := ffmpeg.RunAside(ctx, nil, &packets, "-stream_loop", "1", "-i", "file:"+name, "-map", source.BestVideoOfFile(name), "-c:v", "copy", "-f", "framecrc", "pipe:1"); err != nil {
 		return 0, 0
 	}
 	var seconds, ticks, pts float64

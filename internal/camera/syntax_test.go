@@ -31,7 +31,7 @@ func shown(t *testing.T, stream []byte, unchecked bool) (checksums []uint32) {
 			time.Sleep(8 * time.Millisecond)
 		}
 	}()
-	d := testkit.Must(source.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source))
 	defer d.close(nil)
 	for n := range 75 { // a decoder may give no picture from a loss until the next keyframe
 		if p := testkit.Must(d.next()); !p.damaged && n >= leastSteps { // those before are never sent
@@ -76,7 +76,7 @@ func TestNoPictureIsShownThatALossWithNoCountHasChanged(t *testing.T) {
 func everyPicture(t *testing.T, stream []byte) map[uint32]bool {
 	source, pipe := standingPipe(t)
 	go pipe.Write(bytes.Repeat(stream, 2))
-	d := testkit.Must(source.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source))
 	defer d.close(nil)
 	checksums := map[uint32]bool{}
 	for n := range 120 {

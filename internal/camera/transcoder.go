@@ -13,6 +13,8 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // mostWaitingJPEGs wait for a transcoder, if they have under mostUnencoded bytes.
@@ -24,12 +26,12 @@ const firstRate = 30
 // transcoder stands before the recorder of a source by HTTP, and makes H.264 of its JPEGs. Those would take several times the disk,
 // and no browser plays them. It has its own ffmpeg, so the live decoder's faults cost it nothing, and each frame keeps its unit's times.
 type transcoder struct {
-	Observer // the recorder
-	camera   *Camera
-	queue    chan waitingJPEG
-	bytes    atomic.Int64
-	giveUp   context.CancelFunc
-	done     chan struct{}
+	source.Observer // the recorder
+	camera          *Camera
+	queue           chan waitingJPEG
+	bytes           atomic.Int64
+	giveUp          context.CancelFunc
+	done            chan struct{}
 
 	mu       sync.Mutex
 	dropping bool
@@ -39,14 +41,14 @@ type transcoder struct {
 
 // waitingJPEG is a unit, or if it has an end, the news that a connection has.
 type waitingJPEG struct {
-	id SourceID
+	id source.ID
 	ingest.Unit
 	end chan struct{}
 }
 
 // startTranscoder returns the Recorder, with one before it if its source may need that. Its close function returns once that has every frame.
-func (c *Camera) startTranscoder() (recorder Observer, close func()) {
-	if c.Recorder == nil || !c.Source.web() {
+func (c *Camera) startTranscoder() (recorder source.Observer, close func()) {
+	if c.Recorder == nil || !c.Source.Web() {
 		return c.Recorder, func() {}
 	}
 	if c.Codec != client.H264 && CheckFFmpeg(client.H264) != nil { // so JPEGs are kept as they come
@@ -60,7 +62,7 @@ func (c *Camera) startTranscoder() (recorder Observer, close func()) {
 }
 
 // Unit implements Observer.
-func (t *transcoder) Unit(id SourceID, u ingest.Unit) {
+func (t *transcoder) Unit(id source.ID, u ingest.Unit) {
 	if u.Codec != ingest.MJPEG {
 		t.Observer.Unit(id, u)
 		return
@@ -134,7 +136,7 @@ type jpegEncoder struct {
 	layer     Layer
 	unchecked bool
 	stepped   steppedEncoder
-	checker   UnitChecker
+	checker   verify.UnitChecker
 
 	rate       float64
 	steps      []time.Duration // since that was measured

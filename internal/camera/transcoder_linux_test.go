@@ -15,6 +15,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // transcoderOf returns the process that encodes the JPEGs of the sortie with so many lines, or 0.
@@ -67,7 +68,7 @@ func TestAJPEGThatLacksAPartIsRecordedAsGarbled(t *testing.T) {
 		<-r.Context().Done()
 	}))
 	t.Cleanup(server.Close)
-	f := sortieOf(t, Source{Name: server.URL}, func() io.Writer { return nil })
+	f := sortieOf(t, source.Source{Name: server.URL}, func() io.Writer { return nil })
 	eventually(t, "all are recorded", func() bool { _, frames := f.got(); return len(frames) == 9 })
 	_, frames := f.got()
 	for n, frame := range frames {

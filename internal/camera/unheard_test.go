@@ -21,6 +21,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/address"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -65,12 +66,12 @@ func TestUDPHidesNoDelayOfAPushedRTSPSource(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(pusher.server.Close)
-		inspect(t, Source{Name: pusher.to, Listen: true}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+place+"/main").awaitDarkness("low-latency mode")
+		inspect(t, source.Source{Name: pusher.to, Listen: true}, &drone{time.Now(), radio}, "-f rtsp -rtsp_transport tcp rtsp://"+place+"/main").awaitDarkness("low-latency mode")
 	})
 	t.Run("and one that is on time is shown", func(t *testing.T) {
 		t.Parallel()
 		url := "rtsp://" + freeAddress() + "/main"
-		inspect(t, Source{Name: url, Listen: true}, newDrone(), "-f rtsp -rtsp_transport udp "+url).awaitPicture()
+		inspect(t, source.Source{Name: url, Listen: true}, newDrone(), "-f rtsp -rtsp_transport udp "+url).awaitPicture()
 	})
 }
 
@@ -100,7 +101,7 @@ func TestTheLinkOfAUDPSourceThatSendsDirectlyIsCounted(t *testing.T) {
 			time.AfterFunc(2*way, func() { probed.WriteTo(nil, from) })
 		}
 	}()
-	i := inspect(t, Source{Name: "udp://" + near}, newDrone(), "-f mpegts udp://"+in.LocalAddr().String())
+	i := inspect(t, source.Source{Name: "udp://" + near}, newDrone(), "-f mpegts udp://"+in.LocalAddr().String())
 	eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
 	i.judge()
 }
@@ -110,7 +111,7 @@ func TestTheLinkOfAWebSourceIsCounted(t *testing.T) {
 	var link longLink
 	link.set(500 * time.Millisecond)
 	near := freeAddress()
-	i := inspect(t, Source{Name: "http://" + link.tcp(t, near)}, newDrone(), "-listen 1 -f flv http://"+near)
+	i := inspect(t, source.Source{Name: "http://" + link.tcp(t, near)}, newDrone(), "-listen 1 -f flv http://"+near)
 	eventually(t, "the source is shown, or its link blamed", func() bool { return len(i.frames()) > 0 || i.delay().RoundTrip > media.Deadline })
 	i.judge()
 }

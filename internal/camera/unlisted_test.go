@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // serveFTP returns the address of a server that gives a file to whoever has the password.
@@ -44,19 +45,19 @@ func serveFTP(t *testing.T, password string, file []byte) string {
 func TestAURLThatOnlyFFmpegReadsIsInNeitherItsArgumentsNorTheLog(t *testing.T) {
 	video := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=3 -c:v libx264 -preset ultrafast -output_ts_offset 1000 -f mpegts -")...).Output())
 	server := serveFTP(t, "hunter2's", video)
-	source := Source{Name: "ftp://ada:hunter2's@" + server + "/hunter2 flight.ts", Delay: time.Millisecond}
-	readsUnseen(t, source)
-	d := testkit.Must(source.open(t.Context()))
+	src := source.Source{Name: "ftp://ada:hunter2's@" + server + "/hunter2 flight.ts", Delay: time.Millisecond}
+	readsUnseen(t, src)
+	d := testkit.Must(open(t.Context(), src))
 	if p := testkit.Must(d.next()); p.stamp < 1000*time.Second {
 		t.Errorf("the first timestamp became %v, which would hide a backlog from the last connection", p.stamp)
 	}
 	d.close(nil)
 
-	_, err := Source{Name: "ftp://ada:hunter2@" + server + "/hunter2.ts", Delay: time.Millisecond}.open(t.Context())
+	_, err := open(t.Context(), source.Source{Name: "ftp://ada:hunter2@" + server + "/hunter2.ts", Delay: time.Millisecond})
 	if err == nil || strings.Contains(err.Error(), "unter2") {
 		t.Errorf("a wrong password gave %v", err)
 	}
-	if _, err := (Source{Name: "ftp://" + server + "/a\nfile other", Delay: time.Millisecond}).input(); err == nil {
+	if err := (source.Source{Name: "ftp://" + server + "/a\nfile other", Delay: time.Millisecond}).Check(); err == nil {
 		t.Error("a URL may add a line to the list")
 	}
 }
@@ -65,8 +66,8 @@ func TestARecordedURLIsReadWithItsPasswordWhichNoErrorShows(t *testing.T) {
 	t.Parallel()
 	video := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=3 -c:v libx264 -preset ultrafast -f mpegts -")...).Output())
 	for password, right := range map[string]bool{"hunter2's": true, "hunter2": false} {
-		source := Source{Name: "ftp://ada:" + password + "@" + serveFTP(t, "hunter2's", video) + "/hunter2, [flight].ts", Delay: time.Millisecond, keeping: true, line: new(line)}
-		d, err := source.open(t.Context())
+		src := source.Source{Name: "ftp://ada:" + password + "@" + serveFTP(t, "hunter2's", video) + "/hunter2, [flight].ts", Delay: time.Millisecond}
+		d, err := decodersOf(t.Context(), src, source.Options{Recorder: new(tally)}).open(t.Context())
 		if err == nil {
 			d.close(nil)
 		}

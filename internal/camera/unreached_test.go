@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -23,7 +24,7 @@ func TestTheLogSaysThatPicturesAreSentOnlyOnceARelayIsReached(t *testing.T) {
 		var at time.Duration
 		connected := false
 		d := dater{Config: Config{
-			Source: Source{Name: "test"}, Log: slog.New(slog.NewTextHandler(&log, nil)),
+			Source: source.Source{Name: "test"}, Log: slog.New(slog.NewTextHandler(&log, nil)),
 			Connected: func() bool { return connected }, Deadline: func() time.Duration { return tc.deadline },
 		}}
 		d.recovery.Patience = time.Hour

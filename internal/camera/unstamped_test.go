@@ -24,11 +24,11 @@ func TestBFramesThatNoTimestampShowsAreCounted(t *testing.T) {
 	} {
 		source := pipeOf(t, clip(t, tc.name, "-frames:v 90 "+tc.options))
 		source.Recorded = true
-		d := testkit.Must(source.open(t.Context()))
+		d := testkit.Must(open(t.Context(), source))
 		for range 60 {
 			testkit.Must(d.next())
 		}
-		eventually(t, "its packets are read", func() bool { return d.packets.Load() > 40 })
+		eventually(t, "its packets are read", func() bool { return d.Packets.Load() > 40 })
 		if got := (&dater{Config: Config{Source: source}, source: d}).held(picture{}); got != tc.want {
 			t.Errorf("%s %s: %d pictures are counted, and not %d", tc.name, tc.options, got, tc.want)
 		}

@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/camera/address"
 	"github.com/steadycast/steadycast/internal/camera/age"
-	"github.com/steadycast/steadycast/internal/camera/tap"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/backlog"
 )
 
@@ -114,7 +113,7 @@ func (c *counter) restamp(p *picture) {
 func (d *dater) reviewCount(now time.Time) error {
 	c, delay := &d.source.counter, d.delay()
 	behind := delay.Backlog > backlog.Noise && !delay.Overloaded
-	if !d.source.untimed.Load() || c.byArrival {
+	if !d.source.Untimed.Load() || c.byArrival {
 		d.misfitted = 0
 		return nil
 	}
@@ -124,39 +123,34 @@ func (d *dater) reviewCount(now time.Time) error {
 	}
 	ahead := !d.meter.Steady() && delay.Backlog <= backlog.Noise && now.Sub(d.sureAt) > soughtFor && c.meanStep > time.Second/fastestRate
 	// Pictures that come slowly may be queueing for a thin link, and a recording waits for those. At the camera's own pace none is.
-	queueing := d.Recorder != nil && d.Source.redials() && float64(c.meanStep) > rateMargin*float64(cmp.Or(c.interval, d.interval))
+	queueing := d.Recorder != nil && d.Source.Redials() && float64(c.meanStep) > rateMargin*float64(cmp.Or(c.interval, d.interval))
 	if !ahead && (d.misfitted < misfitFor || queueing && d.misfitted < pushedPatience) {
 		return nil
 	}
 	d.Log.Info("the source has no timestamps and keeps no even rate, so its pictures are dated by their arrival")
-	if d.uneven, c.byArrival = true, true; delay.Late() && d.Source.redials() && (d.Recorder == nil || queueing) {
+	if d.uneven, c.byArrival = true, true; delay.Late() && d.Source.Redials() && (d.Recorder == nil || queueing) {
 		d.meter = age.Meter{}
-		return errRecount
+		return source.ErrRecount
 	}
 	d.meter.Forgive()
 	return nil
-}
-
-// redials reports whether we call the source, over a connection in which pictures can queue.
-func (s Source) redials() bool {
-	return s.remote() && !s.pushed() && tap.Knows(address.Parse(s.Name).Scheme)
 }
 
 // decoding returns how long ffmpeg kept a picture. In a bare stream it sees one end when the next begins. Multipart
 // MJPEG may say where, and that wait is then counted only as a margin, which must not darken a slow camera.
 func (d *dater) decoding(p picture) time.Duration {
 	const margin = 100 * time.Millisecond
-	if d.source.unmarked.Load() && !d.source.untimed.Load() {
-		return d.source.source.decoding(0) + d.interval
+	if d.source.Unmarked.Load() && !d.source.Untimed.Load() {
+		return d.source.source.Decoding(0) + d.interval
 	}
-	if !d.source.untimed.Load() {
-		return d.source.source.decoding(d.interval)
+	if !d.source.Untimed.Load() {
+		return d.source.source.Decoding(d.interval)
 	}
 	wait := cmp.Or(p.waited, d.source.counter.interval, d.interval)
-	if d.source.multipart.Load() {
+	if d.source.Multipart.Load() {
 		wait = min(wait, margin)
 	}
-	return d.source.source.decoding(0) + wait
+	return d.source.source.Decoding(0) + wait
 }
 
 // recount goes on seeking the rate of a source that showed none at first.

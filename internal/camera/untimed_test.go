@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -16,7 +17,7 @@ func TestASourceWithNoTimestampsIsShownAtItsOwnRate(t *testing.T) {
 	t.Parallel()
 	var link longLink
 	near := freeAddress()
-	i := inspect(t, Source{Name: "http://" + link.tcp(t, near)}, newDrone(), "-c:v mjpeg -pix_fmt yuvj420p -threads 1 -listen 1 -f mpjpeg http://"+near)
+	i := inspect(t, source.Source{Name: "http://" + link.tcp(t, near)}, newDrone(), "-c:v mjpeg -pix_fmt yuvj420p -threads 1 -listen 1 -f mpjpeg http://"+near)
 	defer i.judge()
 	i.awaitPicture()
 	link.set(time.Second)
@@ -50,9 +51,9 @@ var takeOff = time.Unix(1e9, 0)
 type virtualAgent struct{ dater }
 
 // countedSource returns one whose source has no timestamps, and is counted at a rate.
-func countedSource(source Source, rate float64) *virtualAgent {
-	a, decoder := &virtualAgent{dater{Config: Config{Source: source, Log: slog.New(slog.DiscardHandler)}}}, &decoder{tap: new(tap.Tap), source: source}
-	decoder.untimed.Store(true)
+func countedSource(src source.Source, rate float64) *virtualAgent {
+	a, decoder := &virtualAgent{dater{Config: Config{Source: src, Log: slog.New(slog.DiscardHandler)}}}, &decoder{tap: new(tap.Tap), source: input{Feed: source.Feed{Source: src}}}
+	decoder.Untimed.Store(true)
 	decoder.counter.countAt(rate)
 	a.source, a.interval = decoder, decoder.counter.interval
 	a.reconnect(takeOff)
@@ -69,7 +70,7 @@ func TestASourceWithNoTimestampsNeedNotKeepAUsualRate(t *testing.T) {
 	t.Run("at a rate of its own", func(t *testing.T) {
 		t.Parallel()
 		near := freeAddress()
-		i := inspect(t, Source{Name: "http://" + near}, newDrone(), // 13.3 a second, and unevenly
+		i := inspect(t, source.Source{Name: "http://" + near}, newDrone(), // 13.3 a second, and unevenly
 			`-vf select=lt(mod(n\,9)\,4) -fps_mode passthrough -c:v mjpeg -pix_fmt yuvj420p -threads 1 -listen 1 -f mpjpeg http://`+near)
 		defer i.judge()
 		i.awaitPicture()
@@ -82,7 +83,7 @@ func TestASourceWithNoTimestampsNeedNotKeepAUsualRate(t *testing.T) {
 		"it slows down":                     {func(int) time.Duration { return time.Second / 7 }, 3 * time.Second},
 		"it speeds up":                      {func(int) time.Duration { return time.Second / 47 }, 8 * time.Second},
 	} {
-		agent := countedSource(Source{Name: "udp://:1234"}, 30)
+		agent := countedSource(source.Source{Name: "udp://:1234"}, 30)
 		var lost time.Duration
 		for n, at, step := 0, time.Duration(0), frameTime; at < 5*time.Minute; n, at = n+1, at+step {
 			if sent, _ := agent.take(picture{arrived: takeOff.Add(at)}); at > 10*time.Second {
@@ -99,7 +100,7 @@ func TestASourceWithNoTimestampsNeedNotKeepAUsualRate(t *testing.T) {
 
 func TestAStallOfASourceWithNoTimestampsIsNotShown(t *testing.T) {
 	for rule, drains := range map[string]time.Duration{"one that drains is waited out": frameTime / 5, "one that stands is hung up on": 0} {
-		agent := countedSource(Source{Name: "http://camera.example"}, 30)
+		agent := countedSource(source.Source{Name: "http://camera.example"}, 30)
 		var err error
 		var sent bool
 		var queue time.Duration
@@ -111,7 +112,7 @@ func TestAStallOfASourceWithNoTimestampsIsNotShown(t *testing.T) {
 				t.Fatalf("%s: a picture was sent that was %v old", rule, queue)
 			}
 		}
-		if sent != (drains > 0) || errors.Is(err, errRecount) != (drains == 0) {
+		if sent != (drains > 0) || errors.Is(err, source.ErrRecount) != (drains == 0) {
 			t.Errorf("%s: in the end a picture was sent: %v, and %v", rule, sent, err)
 		}
 	}

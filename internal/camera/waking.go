@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 const (
@@ -18,21 +19,22 @@ const (
 )
 
 // decode runs one decoder from the last keyframe, and the encoders behind it, until it fails.
-func (r *Resting) decode(ctx context.Context, source Source) (err error) {
+func (r *Resting) decode(ctx context.Context, src source.Source) (err error) {
 	defer ingest.Contain(&err)
 	defer r.strained.Store(false)
 	defer r.behind.Store(0)
-	source.resumed, source.ladder, source.halfSuffices = true, r.encoded(*r.shape.Load()), r.halfSuffices
-	if err := source.replayFrom(ctx, &r.replay, sourcePatience, r.shape.Load().rate); err != nil {
+	feed := source.Feed{Source: src, Link: r.link.tap, Observers: r.observers, Resumed: true}
+	if err := feed.ReadFrom(ctx, &r.replay, source.SourcePatience); err != nil {
 		return err
 	}
-	source.probe = append(source.probe, "-max_pixels", "10M")
-	d, err := source.decode(ctx, r.link.tap, func(*ffmpeg.Child) {})
+	in := inputOf(feed, output{ladder: r.encoded(*r.shape.Load()), halfSuffices: r.halfSuffices}, r.shape.Load().rate)
+	in.probe, in.frameThreads = append(in.probe, "-max_pixels", "10M"), max(in.frameThreads, r.leastThreads)
+	d, err := in.decode(ctx, source.ConnectPatience)
 	if err != nil {
 		return err
 	}
 	defer func() { err = d.close(err) }()
-	return r.show(ctx, d, source.units)
+	return r.show(ctx, d, feed.Units)
 }
 
 // encoded returns the layers that need an encoder.
@@ -44,7 +46,7 @@ func (r *Resting) encoded(s shape) Ladder {
 }
 
 // show gives each picture the date of its unit, and makes frames of those that are whole and in time.
-func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) error {
+func (r *Resting) show(ctx context.Context, d *decoder, units *source.Reader) error {
 	began, made := time.Now(), *r.shape.Load()
 	ladder := d.source.ladder
 	layers := r.startLayers(ctx, ladder, d.width, d.height, made.rate, r.write)
@@ -60,22 +62,22 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 			return err
 		}
 		if s := *r.shape.Load(); len(r.encoded(s)) != len(ladder) {
-			return errOtherCodec
+			return source.ErrOtherCodec
 		} else if s.rate != made.rate || !layers.suits(d.width, d.height) {
 			layers.close()
 			layers, made = r.startLayers(ctx, ladder, d.width, d.height, s.rate, r.write), s
 		}
 		u := p.unit
 		if !p.damaged {
-			whole = u.nth
+			whole = u.Nth
 		}
-		if int64(whole) >= units.skippedTo.Load() { // or the loss is our own
+		if int64(whole) >= units.SkippedTo.Load() { // or the loss is our own
 			if err := losses.reviewLoss(p); err != nil {
 				return err
 			}
 		}
-		dated, took := u.captured.After(newest), p.arrived.Sub(u.Arrived)-(u.PTS-u.DTS)
-		if p.captured = u.captured; dated {
+		dated, took := u.Dated.After(newest), p.arrived.Sub(u.Arrived)-(u.PTS-u.DTS)
+		if p.captured = u.Dated; dated {
 			newest = p.captured
 		}
 		tooOld := dated && r.tooOld(p.arrived.Sub(p.captured))
@@ -83,20 +85,20 @@ func (r *Resting) show(ctx context.Context, d *decoder, units *replayReader) err
 			tooOldAt = p.arrived
 		}
 		r.strained.Store(p.busy > 0 && p.arrived.Sub(began) > wakingFor)
-		if tooOld && !u.late && r.Strained() {
+		if tooOld && !u.Late && r.Strained() {
 			r.behind.Store(max(r.behind.Load(), int64(took)))
 		} else if !r.Strained() {
 			r.behind.Store(0)
 		}
 		flowing = flowing || dated && took < caughtUp || p.arrived.Sub(tooOldAt) > catchingUp
-		live := flowing && dated && !u.late && !tooOld && !p.damaged
+		live := flowing && dated && !u.Late && !tooOld && !p.damaged
 		d.locate(&p, dated)
-		d.observe(p, dated, u.late || tooOld || !flowing)
+		d.observe(p, dated, u.Late || tooOld || !flowing)
 		layers.offer(p, live)
 		// Each frame is built on the last, so after one that is left out none is sent until a keyframe.
-		if top, idr := len(ladder), isIDR(u.Unit); top < len(r.Ladder) && live && r.wants(top) && (idr || passed > 0 && u.nth == passed+1) {
+		if top, idr := len(ladder), verify.IsIDR(u.Unit); top < len(r.Ladder) && live && r.wants(top) && (idr || passed > 0 && u.Nth == passed+1) {
 			f := client.Frame{Layer: top, Keyframe: idr, Data: u.Data, Captured: p.captured, Telemetry: p.telemetry}
-			passed = u.nth
+			passed = u.Nth
 			r.made(f)
 			r.write(f)
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // The tap must be in no server's way, and count the link to the one that sends the video.
@@ -49,7 +50,7 @@ func TestAWebSourceIsReadAndTimed(t *testing.T) {
 	} {
 		t.Run(regexp.MustCompile(`\W+`).ReplaceAllString(url, " "), func(t *testing.T) {
 			t.Parallel()
-			d, err := Source{Name: hosts.Replace(url), Pins: testPin()}.open(t.Context())
+			d, err := open(t.Context(), source.Source{Name: hosts.Replace(url), Pins: testPin()})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -63,14 +64,14 @@ func TestAWebSourceIsReadAndTimed(t *testing.T) {
 }
 
 func TestAWebSourceThatCannotBeReachedSaysWhy(t *testing.T) {
-	if _, err := (Source{Name: "http://" + freeAddress() + "/video"}).open(t.Context()); err == nil || !strings.Contains(err.Error(), "refused") {
+	if _, err := open(t.Context(), source.Source{Name: "http://" + freeAddress() + "/video"}); err == nil || !strings.Contains(err.Error(), "refused") {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestABareTCPSourceIsTimed(t *testing.T) {
 	address := freeAddress()
-	i := inspect(t, Source{Name: "tcp://" + address}, newDrone(), "-f mpegts tcp://"+address+"?listen")
+	i := inspect(t, source.Source{Name: "tcp://" + address}, newDrone(), "-f mpegts tcp://"+address+"?listen")
 	defer i.judge()
 	if i.awaitPicture(); i.delay().RoundTrip == 0 {
 		t.Error("its link is not counted")

@@ -16,23 +16,24 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // dates keeps when each picture is said to have been taken, by its place in the source.
 type dates struct {
 	mu     sync.Mutex
-	places map[SourceID]int
+	places map[source.ID]int
 	given  map[int]time.Time
 }
 
-func (d *dates) Unit(id SourceID, _ ingest.Unit) {
+func (d *dates) Unit(id source.ID, _ ingest.Unit) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.places[id] = len(d.places)
 }
 
-func (d *dates) Picture(p Picture) {
+func (d *dates) Picture(p source.Picture) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if place, known := d.places[p.ID]; known && !p.Captured.IsZero() {
@@ -53,8 +54,8 @@ func wantTrueDates(t *testing.T, serve func(began time.Time, stated time.Duratio
 			handler := sync.OnceValue(func() http.HandlerFunc { began = time.Now(); return serve(began, upstream) })
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler()(w, r) }))
 			t.Cleanup(server.Close)
-			r, d := prepare(t, Source{Name: server.URL + "/live", Synchronised: synchronised}, client.VP8), &dates{places: map[SourceID]int{}, given: map[int]time.Time{}}
-			r.Observers, r.Recorder, r.Wanted = []Observer{d}, new(tally), func(int) bool { return false }
+			r, d := prepare(t, source.Source{Name: server.URL + "/live", Synchronised: synchronised}, client.VP8), &dates{places: map[source.ID]int{}, given: map[int]time.Time{}}
+			r.Observers, r.Recorder, r.Wanted = []source.Observer{d}, new(tally), func(int) bool { return false }
 			r.start(func(client.Frame) {})
 			eventually(t, "its pictures are dated", func() bool { d.mu.Lock(); defer d.mu.Unlock(); return len(d.given) >= 20 })
 			handler()
@@ -110,7 +111,7 @@ func TestAJPEGIsDatedNoLaterThanItWasTaken(t *testing.T) {
 }
 
 func TestAPictureThatStatesNoTimeIsNotDatedByTheClockOfThoseBeforeIt(t *testing.T) {
-	d, start := quietDater(Source{Name: "http://camera.example/v.m3u8", Synchronised: true}), time.Now()
+	d, start := quietDater(source.Source{Name: "http://camera.example/v.m3u8", Synchronised: true}), time.Now()
 	d.source, d.interval = &decoder{tap: new(tap.Tap)}, frameTime
 	dated := map[bool]int{}
 	for at := time.Duration(0); at < 6*time.Second; at += frameTime {
@@ -135,7 +136,7 @@ func TestAWebSourceThatTellsNoTimeIsRefusedAClock(t *testing.T) {
 	}))
 	defer server.Close()
 	for _, path := range []string{"/file", "/stream"} {
-		if _, err := (Source{Name: server.URL + path, Synchronised: true}).open(t.Context()); err != errTellsNoTime {
+		if _, err := open(t.Context(), source.Source{Name: server.URL + path, Synchronised: true}); err == nil || !strings.Contains(err.Error(), "--source-clock takes") {
 			t.Errorf("%s: got %v", path, err)
 		}
 	}

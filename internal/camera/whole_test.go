@@ -17,6 +17,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // pan is a scene that moves against a refresh, which is the hardest for one.
@@ -33,7 +34,7 @@ func judgedPictures(t *testing.T, file string) map[int]judged {
 	player := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-readrate 5 -copyts -i "+file+" -c copy -copyinkf -muxdelay 0 -flush_packets 1 -f mpegts -")...)
 	player.Stdout = pipe
 	background(t, func(context.Context) { player.Run() })
-	d := testkit.Must(source.open(t.Context()))
+	d := testkit.Must(open(t.Context(), source))
 	defer d.close(nil)
 	pictures := map[int]judged{}
 	for n := 0; n < 150; {
@@ -99,39 +100,12 @@ func TestAPictureThatTheDecoderPatchedIsDamaged(t *testing.T) {
 	}
 }
 
-func TestOnlyARefreshThatIsExactAndCompleteMendsALoss(t *testing.T) {
-	const predicted, intra = startCode + "\x41\xc0", startCode + "\x41\xb0"
-	point := func(payload string) string { return startCode + "\x06\x05\x01\xaa\x06\x01" + payload + "\x80" }
-	for rule, tc := range map[string]struct {
-		keyframe string // as every picture is flagged
-		mendedBy int
-	}{
-		"one that takes six pictures": {point("\x3c") + predicted, 7},
-		"one that is not exact":       {point("\x38") + predicted, 0},
-		"one that says nothing":       {predicted, 0},
-		"intra pictures":              {intra, 2},
-	} {
-		d := decoder{source: Source{Lossless: true}} // these are only the starts of pictures
-		f, mendedBy := follower{codec: "h264"}, 0
-		d.damage.Lost(0)
-		for n := 1; n < 100 && mendedBy == 0; n++ {
-			f.follow(&d, []byte(tc.keyframe), true, int64(3000*n))
-			if d.damage.Packet(0, true, d.gradual.Load()); !d.damage.Picture(0) {
-				mendedBy = n
-			}
-		}
-		if mendedBy != tc.mendedBy {
-			t.Errorf("%s: it is mended by picture %d", rule, mendedBy)
-		}
-	}
-}
-
 func TestTheLogSaysWhyPicturesAreWithheldAndNamesTheSetting(t *testing.T) {
 	var log strings.Builder
 	d := dater{Config: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, source: new(decoder)}
-	d.source.lose(0, joinedLate)
-	d.source.lose(0, decodingFailed) // as it then will
-	if d.reviewLoss(picture{damaged: true, arrived: time.Now()}); !strings.Contains(log.String(), string(joinedLate)) || !strings.Contains(log.String(), "intra-refresh") {
+	d.source.Lose(0, verify.JoinedLate)
+	d.source.Lose(0, verify.DecodingFailed) // as it then will
+	if d.reviewLoss(picture{damaged: true, arrived: time.Now()}); !strings.Contains(log.String(), string(verify.JoinedLate)) || !strings.Contains(log.String(), "intra-refresh") {
 		t.Errorf("it says: %s", &log)
 	}
 	if err := d.source.whySilent(); !errors.Is(err, ffmpeg.ErrSilent) || !strings.Contains(err.Error(), "intra-refresh") {

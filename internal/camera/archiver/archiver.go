@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -28,7 +29,7 @@ type Config struct {
 	Basis  client.Basis // the source's
 	Codec  client.Codec // the layers'
 	Store  *archive.S3  // nil for none
-	// Unchecked is the source's: see camera.Source.
+	// Unchecked is the source's: see source.Source.
 	Unchecked bool
 	// Keep, if set, is the age at which a piece is deleted from Dir. With a Store, it also waits until that has it.
 	Keep time.Duration
@@ -55,7 +56,7 @@ const (
 	closePatience = 10 * time.Second
 )
 
-// Archiver records one camera. It is a camera.Observer.
+// Archiver records one camera. It is a source.Observer.
 type Archiver struct {
 	Config
 	vetting
@@ -129,8 +130,8 @@ func (a *Archiver) refuses(err error) bool {
 	return errors.Is(err, errTaken) || a.fleet == nil && a.isMistake(err)
 }
 
-// Unit implements camera.Observer.
-func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
+// Unit implements source.Observer.
+func (a *Archiver) Unit(id source.ID, u ingest.Unit) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if id.Connection < a.connection && !isOpen(u.Ended) {
@@ -158,8 +159,8 @@ func (a *Archiver) Unit(id camera.SourceID, u ingest.Unit) {
 	a.enqueue(next)
 }
 
-// Picture implements camera.Observer.
-func (a *Archiver) Picture(p camera.Picture) {
+// Picture implements source.Observer.
+func (a *Archiver) Picture(p source.Picture) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if p.Unread {

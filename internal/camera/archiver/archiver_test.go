@@ -16,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // startAtDusk is for a test in a bubble.
@@ -51,7 +52,7 @@ func TestAFullOrStalledDiskMakesNoFrameWait(t *testing.T) {
 			for i, u := range v.units {
 				bad.Store(i >= 100 && i < 500)
 				u.Arrived = time.Now()
-				a.Unit(camera.SourceID{Connection: 1}, u)
+				a.Unit(source.ID{Connection: 1}, u)
 				time.Sleep(frame)
 			}
 			if took := time.Since(dusk); took != 30*second {
@@ -73,7 +74,7 @@ func TestADiskThatStaysFullIsAnErrorAtTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, _ := startAtDusk(t)
 		a.disk.sync, u.Arrived = func(*os.File) error { return syscall.ENOSPC }, time.Now()
-		a.Unit(camera.SourceID{Connection: 1}, u)
+		a.Unit(source.ID{Connection: 1}, u)
 		if err := a.Close(); err == nil || !strings.Contains(err.Error(), "is lost") {
 			t.Errorf("it ends with %v", err)
 		}
@@ -89,7 +90,7 @@ func TestAListSaysWhetherVideoWasEncodedAgain(t *testing.T) {
 			a, r := startAtDusk(t)
 			for _, u := range v.units[:50] {
 				if u.Arrived = time.Now(); own {
-					a.Unit(camera.SourceID{Connection: 1}, u)
+					a.Unit(source.ID{Connection: 1}, u)
 				} else {
 					a.Frame(camera.Reencoded{Unit: u, Connection: 1})
 				}
@@ -117,10 +118,10 @@ func TestAFleetKeepsEachCamerasNewestConnection(t *testing.T) {
 		old, replacement := testkit.Must(fleet.Connect(name, nil)), testkit.Must(fleet.Connect(name, nil))
 		for i, u := range v.units[:100] {
 			if u.Arrived = time.Now(); i >= 50 {
-				replacement.Unit(camera.SourceID{Connection: 1}, u)
+				replacement.Unit(source.ID{Connection: 1}, u)
 			}
 			if i < 25 || i >= 50 {
-				old.Unit(camera.SourceID{Connection: 1}, u)
+				old.Unit(source.ID{Connection: 1}, u)
 			}
 			time.Sleep(frame)
 		}
@@ -141,7 +142,7 @@ func TestAFleetsMemoryIsBoundedWhileItsDiskIsFull(t *testing.T) {
 		}
 		for _, c := range all {
 			for range mostQueued / ingest.MaxUnit { // in no time, so none is written
-				c.Unit(camera.SourceID{}, u)
+				c.Unit(source.ID{}, u)
 			}
 			c.mu.Lock()
 			queued += c.queued
@@ -152,7 +153,7 @@ func TestAFleetsMemoryIsBoundedWhileItsDiskIsFull(t *testing.T) {
 		}
 		time.Sleep(second)
 		last := all[len(all)-1]
-		if last.Unit(camera.SourceID{}, u); last.dropping {
+		if last.Unit(source.ID{}, u); last.dropping {
 			t.Error("a camera is not recorded again once the disk has caught up")
 		}
 	})
@@ -167,13 +168,13 @@ func TestWhatCannotBeKeptIsInTheLogAndFailsTheRun(t *testing.T) {
 	} {
 		var log strings.Builder
 		fleet := testkit.Must(StartFleet(Config{Dir: t.TempDir(), Log: slog.New(slog.NewTextHandler(&log, nil))}))
-		testkit.Must(fleet.Connect(name, nil)).Unit(camera.SourceID{}, u)
+		testkit.Must(fleet.Connect(name, nil)).Unit(source.ID{}, u)
 		if err := fleet.Close(); err == nil || !strings.Contains(log.String(), "not being recorded") {
 			t.Errorf("%s: it ends with %v, and its log has %q", what, err, &log)
 		}
 	}
 	a := testkit.Must(Start(Config{Dir: t.TempDir(), Camera: name, Codec: client.VP8, Log: slog.New(slog.DiscardHandler)}))
-	if a.Picture(camera.Picture{ID: camera.SourceID{Connection: 1}, Bare: true}); a.Close() == nil {
+	if a.Picture(source.Picture{ID: source.ID{Connection: 1}, Bare: true}); a.Close() == nil {
 		t.Error("a source with no video of its own, and no layer to keep, ends well")
 	}
 }

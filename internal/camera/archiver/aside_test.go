@@ -14,8 +14,8 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 )
 
@@ -33,7 +33,7 @@ func TestOnlyWhatCameByAKeyAfterItsRevocationIsSetAside(t *testing.T) {
 				fleet.Heard(revocation.Of(), i == 0) // the relay is then cut off from the others
 				for _, u := range v.units[:25] {
 					u.Arrived = time.Now()
-					pilot.Unit(camera.SourceID{Connection: 1}, u)
+					pilot.Unit(source.ID{Connection: 1}, u)
 					time.Sleep(frame)
 				}
 			}
@@ -60,7 +60,7 @@ func fly(fleet *Fleet, key string, units []ingest.Unit) {
 	pilot := testkit.Must(fleet.ConnectByKey(name, key, nil))
 	for _, u := range units[:25] {
 		u.Arrived = time.Now()
-		pilot.Unit(camera.SourceID{Connection: 1}, u)
+		pilot.Unit(source.ID{Connection: 1}, u)
 		time.Sleep(frame)
 	}
 }
@@ -206,7 +206,7 @@ func TestWhatCameWhileAKeyWasKnownToBeGoodIsSparedAtEachRestart(t *testing.T) {
 		pilot := testkit.Must(fleet.ConnectByKey(name, "stolen", nil))
 		for _, u := range v.units[:50] {
 			u.Arrived = time.Now()
-			pilot.Unit(camera.SourceID{Connection: 1}, u)
+			pilot.Unit(source.ID{Connection: 1}, u)
 			time.Sleep(frame)
 			fleet.Heard(revocation.Of(), true)
 		}

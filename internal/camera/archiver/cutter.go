@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -80,7 +80,7 @@ type cutter struct {
 	unkept  unkept
 	note    *keyNote // of the stream key that its pieces come by, if any
 
-	continuity camera.Continuity
+	continuity verify.Continuity
 	rush       telemetry.Rush
 
 	rebase        time.Duration // added to timestamps, for their jumps
@@ -143,7 +143,7 @@ func (c *cutter) admit(u unit) {
 	if d == nil {
 		c.onTrial, c.squeezing, c.sinceKey, c.pause = 0, false, 0, nil
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
-		c.continuity, c.rush, c.overtaken = camera.Continuity{}, telemetry.Rush{}, u.PTS
+		c.continuity, c.rush, c.overtaken = verify.Continuity{}, telemetry.Rush{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 		c.firstOffset, c.awaited = c.offset, u.arrived-u.called
 		if c.untimed = nil; u.untimed {

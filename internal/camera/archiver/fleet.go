@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -173,7 +174,7 @@ func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (Record
 
 // Recorder takes one connection's video, and word of what that has lost.
 type Recorder interface {
-	camera.Observer
+	source.Observer
 	camera.LayerRecorder
 }
 
@@ -182,13 +183,13 @@ type connection struct {
 	number int
 }
 
-func (c connection) Unit(id camera.SourceID, u ingest.Unit) {
+func (c connection) Unit(id source.ID, u ingest.Unit) {
 	id.Connection = c.number
 	c.Archiver.Unit(id, u)
 }
 
 // Picture passes on only what is known of the source's own video. No layer is recorded in a fleet, whose cameras may rest.
-func (c connection) Picture(p camera.Picture) {
+func (c connection) Picture(p source.Picture) {
 	p.ID.Connection = c.number
 	c.Archiver.Picture(p)
 }

@@ -21,8 +21,8 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/lab/footage"
@@ -66,7 +66,7 @@ func TestAFullDiskIsClearedOnlyOfWhatTheStoreHas(t *testing.T) {
 	a := testkit.Must(Start(Config{Dir: dir, Camera: name, Basis: client.Arrival, Store: testkit.Must(archive.OpenS3(s3.URL)), Log: slog.New(slog.NewTextHandler(t.Output(), nil))}))
 	for i, u := range padded(plain().units, 3000) { // twice what fits
 		u.Arrived = a.began.Add(time.Duration(i) * frame)
-		a.Unit(camera.SourceID{Connection: 1 + i/50}, u)
+		a.Unit(source.ID{Connection: 1 + i/50}, u)
 	}
 	eventually(t, "the disk is full", func() bool { free, _ := space(dir); return free == 0 && a.uploader.failing.Load() })
 	time.Sleep(second)

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestAConnectionIsRecordedAtOnceBesideWhatTheLastHadQueued(t *testing.T) {
@@ -31,7 +31,7 @@ func TestAConnectionIsRecordedAtOnceBesideWhatTheLastHadQueued(t *testing.T) {
 			bring := func(connection, n int) {
 				u := v.units[n]
 				u.Arrived, u.Ended = time.Now(), ends[connection]
-				a.Unit(camera.SourceID{Connection: connection}, u)
+				a.Unit(source.ID{Connection: connection}, u)
 			}
 			for now := range v.units {
 				for burst := 0; burst < 5 && old <= now && old < tc.to && (now < stalls || now >= tc.goesOn); burst++ {

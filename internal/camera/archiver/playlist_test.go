@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestAPlaylistsFirstSegmentsAreDatedByTheFirstThatIsTimed(t *testing.T) {
@@ -29,7 +29,7 @@ func TestAPlaylistsFirstSegmentsAreDatedByTheFirstThatIsTimed(t *testing.T) {
 			if u.Arrived, u.Held, u.Segmented = time.Now(), held, true; n%25 == 0 {
 				synctest.Wait()
 			}
-			a.Unit(camera.SourceID{Connection: 1}, u)
+			a.Unit(source.ID{Connection: 1}, u)
 		}
 		r.check(a.Close())
 		r.wantListed(4*length, "h264 0-24")
@@ -43,7 +43,7 @@ func inSegments(a *Archiver, units []ingest.Unit) {
 		time.Sleep(frames * frame)
 		for _, u := range segment {
 			u.Arrived, u.Segmented, u.Ended = time.Now(), true, make(chan struct{})
-			a.Unit(camera.SourceID{Connection: 1}, u)
+			a.Unit(source.ID{Connection: 1}, u)
 		}
 	}
 }
@@ -87,7 +87,7 @@ func TestAJPEGWithNoTimestampThatLacksAPartIsListed(t *testing.T) {
 			if u.DTS = u.PTS; n == 50 {
 				u.Data = whole[:len(whole)*3/4]
 			}
-			a.Unit(camera.SourceID{Connection: 1}, u)
+			a.Unit(source.ID{Connection: 1}, u)
 			time.Sleep(frame)
 		}
 		r.check(a.Close())

@@ -1,15 +1,15 @@
 package archiver
 
 import (
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // proofreading checks the pictures of which the live decoder's verdict would be of no use. A segment's come all at once,
 // so their piece may be finished before they are decoded. Those with no timestamps have been moved by then.
 type proofreading struct {
 	connection int
-	reader     camera.UnitChecker
+	reader     verify.UnitChecker
 }
 
 // pass returns the units. A JPEG that lacks a part is marked, and any other picture is followed by a verdict, since later ones may be built on it.

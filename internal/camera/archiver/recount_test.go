@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 const countedStep = 40 * ms
@@ -121,7 +121,7 @@ func wantArchivedAt(t *testing.T, sent []ingest.Unit, taken func(int) time.Durat
 		for n, u := range sent {
 			time.Sleep(time.Until(dusk.Add(taken(n))))
 			u.Arrived, u.Ended = time.Now(), t.Context().Done()
-			a.Unit(camera.SourceID{Connection: 1}, u)
+			a.Unit(source.ID{Connection: 1}, u)
 		}
 		r.check(a.Close())
 		label, file, err := cut(t, r.store(), between(0, taken(len(sent)-1)))

@@ -12,7 +12,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 func TestRecoveryKeepsWhatFollowsABadBit(t *testing.T) {
@@ -87,7 +87,7 @@ func TestAKillOnASlowDiskCostsUnderASecondAndOneSync(t *testing.T) {
 		a.disk.sync = func(*os.File) error { time.Sleep(slow); return nil }
 		for i, u := range v.units {
 			u.Arrived = time.Now()
-			a.Unit(camera.SourceID{Connection: 1}, u)
+			a.Unit(source.ID{Connection: 1}, u)
 			time.Sleep(frame)
 			if synctest.Wait(); i > 100 && i%5 == 0 {
 				if l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, time.Now().Add(-second-slow), dusk)); len(l.Holes)+len(l.Unknown) > 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // stall records 12 s on one connection, which brings nothing for a while between two keyframes. It checks that each piece plays by itself.
@@ -95,14 +96,14 @@ func TestPicturesThatOutrunTheirUnitsAreNotCalledLost(t *testing.T) {
 			for i := range units {
 				u := &units[i]
 				if u.Arrived = time.Now(); i < 25 {
-					a.Unit(camera.SourceID{Connection: 1}, *u)
+					a.Unit(source.ID{Connection: 1}, *u)
 				} else if i >= 150 {
-					a.Picture(camera.Picture{ID: camera.SourceID{Connection: 2}})
+					a.Picture(source.Picture{ID: source.ID{Connection: 2}})
 				}
 				time.Sleep(frame)
 			}
 			for _, u := range units[150:] {
-				a.Unit(camera.SourceID{Connection: 2}, u)
+				a.Unit(source.ID{Connection: 2}, u)
 			}
 			r.check(a.Close())
 			r.wantListed(10*second, "h264 0-1, h264 6-10, source 1-6")
@@ -120,7 +121,7 @@ func TestWhatWaitedAtOurEndIsDatedByWhenItCameThere(t *testing.T) {
 			time.Sleep(wait)
 			for _, u := range v.units[:100] {
 				if u.Arrived, u.Held = time.Now(), wait; own {
-					a.Unit(camera.SourceID{Connection: 1}, u)
+					a.Unit(source.ID{Connection: 1}, u)
 				} else {
 					a.Frame(camera.Reencoded{Unit: u, Connection: 1})
 				}
@@ -193,7 +194,7 @@ func TestARunFailsIfItsDiskStallsBeforeItsVeryLastFrame(t *testing.T) {
 			}
 			for _, u := range units {
 				u.Arrived = time.Now()
-				a.Unit(camera.SourceID{Connection: 1}, u)
+				a.Unit(source.ID{Connection: 1}, u)
 			}
 			time.Sleep(flushes*flushEvery + ms)
 			if stalled.Store(true); (a.Close() != nil) != lost {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/lab/testcard"
@@ -92,7 +92,7 @@ func TestWhatTheFirstVersionRecordedUnderAKeysNameIsNotSetAside(t *testing.T) {
 		fleet := testkit.Must(StartFleet(r.Config))
 		u := v.units[0]
 		u.Arrived = time.Now()
-		testkit.Must(fleet.ConnectByKey(name, "retired", nil)).Unit(camera.SourceID{Connection: 1}, u)
+		testkit.Must(fleet.ConnectByKey(name, "retired", nil)).Unit(source.ID{Connection: 1}, u)
 		r.check(fleet.Close())
 		r.start(r.Dir)
 		r.last, _ = r.disk.newest("") // as that version does

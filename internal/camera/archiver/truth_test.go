@@ -10,8 +10,8 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 const (
@@ -50,9 +50,9 @@ func TestWhatTheLiveDecoderFindsMalformedIsListed(t *testing.T) {
 		a, r := startAtDusk(t)
 		for i, u := range v.units[:100] {
 			u.Arrived = time.Now()
-			id := camera.SourceID{Connection: 1, Ticks: u.PTS.Milliseconds() * 90}
+			id := source.ID{Connection: 1, Ticks: u.PTS.Milliseconds() * 90}
 			a.Unit(id, u)
-			a.Picture(camera.Picture{ID: id, Malformed: i >= 30 && i < 50})
+			a.Picture(source.Picture{ID: id, Malformed: i >= 30 && i < 50})
 			time.Sleep(frame)
 		}
 		r.check(a.Close())

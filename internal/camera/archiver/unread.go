@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // A gateway may have no time to read a picture to its end as it comes. An empty file then names its piece, which is read when there is.
@@ -62,7 +62,7 @@ func (a *Archiver) noteUnread(names []string) {
 }
 
 // Proofread reads those pieces within an allowance, until ctx ends.
-func (f *Fleet) Proofread(ctx context.Context, allowance *camera.Allowance) {
+func (f *Fleet) Proofread(ctx context.Context, allowance *verify.Allowance) {
 	for sleep(ctx, 5*time.Second) {
 		f.mu.Lock()
 		members := slices.Collect(maps.Values(f.members))
@@ -75,7 +75,7 @@ func (f *Fleet) Proofread(ctx context.Context, allowance *camera.Allowance) {
 	}
 }
 
-func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
+func (a *Archiver) proofread(ctx context.Context, allowance *verify.Allowance) {
 	notes, _ := os.ReadDir(a.disk.unreadNote("")) // there may be none
 	if len(notes) == 0 || !a.disk.stocked.Load() {
 		return
@@ -124,7 +124,7 @@ func (a *Archiver) proofread(ctx context.Context, allowance *camera.Allowance) {
 	}
 }
 
-func (a *Archiver) amend(ctx context.Context, p *kept, allowance *camera.Allowance) error {
+func (a *Archiver) amend(ctx context.Context, p *kept, allowance *verify.Allowance) error {
 	data, err := os.ReadFile(a.disk.path(p.Key()))
 	if errors.Is(err, fs.ErrNotExist) && a.uploader != nil {
 		if data, err = a.uploader.fetch(ctx, p.Piece); err == nil {

@@ -13,7 +13,8 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // recordUnread has a gateway record 20 s with no time to read them. The picture at 12.4 s lacks its end. It is for a test in a bubble.
@@ -26,8 +27,8 @@ func recordUnread(t *testing.T) *rig {
 		if u.Arrived = time.Now(); i == 310 {
 			u.Data = slices.Concat(u.Data[:len(u.Data)/2], []byte{0x80})
 		}
-		call.Unit(camera.SourceID{}, u)
-		call.Picture(camera.Picture{Unread: true})
+		call.Unit(source.ID{}, u)
+		call.Picture(source.Picture{Unread: true})
 		time.Sleep(frame)
 	}
 	r.check(fleet.Close())
@@ -56,7 +57,7 @@ func TestAPictureThatIsYetToBeReadIsNotListedAsSound(t *testing.T) {
 	want(1, "h264 0-20")
 	a := &Archiver{Config: c, disk: newDisk(c)}
 	a.disk.takeStock()
-	a.proofread(t.Context(), camera.NewAllowance(1))
+	a.proofread(t.Context(), verify.NewAllowance(1))
 	want(0, "h264 0-20, loss 12.4-13")
 }
 
@@ -82,7 +83,7 @@ func TestAPictureThatIsYetToBeReadStaysSoInABucketsCopy(t *testing.T) {
 		fleet := testkit.Must(StartFleet(r.Config))
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
-		fleet.Proofread(ctx, camera.NewAllowance(1))
+		fleet.Proofread(ctx, verify.NewAllowance(1))
 		r.check(fleet.Close())
 		r.wantListed(20*second, "h264 0-20, loss 12.4-13")
 	})
@@ -96,7 +97,7 @@ func TestAPictureThatThereWasNoTimeToReadIsListedLater(t *testing.T) {
 		fleet := testkit.Must(StartFleet(r.Config))
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
-		fleet.Proofread(ctx, camera.NewAllowance(1))
+		fleet.Proofread(ctx, verify.NewAllowance(1))
 		r.check(fleet.Close())
 		r.wantListed(20*second, "h264 0-20, loss 12.4-13")
 		r.wantClip(between(13*second, 20*second), v.pictures[325:500])
@@ -124,7 +125,7 @@ func TestAPieceThatIsDeletedBeforeItIsReadIsReadFromTheStore(t *testing.T) {
 		testkit.Must(0, u.release(t.Context(), p))
 	}
 	for _, u.store = range []bucket{newMemory(), c.Store} { // at first it lacks its volume
-		(&Archiver{Config: c, disk: u.disk, uploader: u}).proofread(t.Context(), camera.NewAllowance(1))
+		(&Archiver{Config: c, disk: u.disk, uploader: u}).proofread(t.Context(), verify.NewAllowance(1))
 	}
 	testkit.Must(Upload(t.Context(), c))
 	l := testkit.Must(archive.List(t.Context(), c.Store, name, dusk, dusk.Add(20*second), dusk))

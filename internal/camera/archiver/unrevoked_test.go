@@ -10,7 +10,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 )
 
@@ -37,7 +37,7 @@ func TestAReaderLeavesOutJustWhatAGatewayThatIsCutOffAndLostWouldHaveSetAside(t 
 					fleet.Heard(revocation.Of(), true)
 				}
 				u.Arrived = time.Now()
-				pilot.Unit(camera.SourceID{Connection: 1}, u)
+				pilot.Unit(source.ID{Connection: 1}, u)
 				time.Sleep(frame)
 			}
 			time.Sleep(10 * second)
@@ -82,7 +82,7 @@ func TestOfADamagedPieceThatWasOpenAtItsRevocationOnlyWhatPlaysIsListed(t *testi
 		pilot := testkit.Must(fleet.ConnectByKey(name, stolen, nil))
 		for _, u := range v.units {
 			u.Arrived = time.Now()
-			pilot.Unit(camera.SourceID{Connection: 1}, u)
+			pilot.Unit(source.ID{Connection: 1}, u)
 			time.Sleep(frame)
 		}
 		r.check(fleet.Close())

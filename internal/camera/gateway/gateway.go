@@ -20,6 +20,8 @@ import (
 	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
@@ -53,13 +55,13 @@ type Gateway struct {
 	end          context.CancelCauseFunc
 	open         context.Context // to new calls
 	shut         context.CancelFunc
-	intake       camera.Intake
+	intake       source.Intake
 	running      sync.WaitGroup
 	door         door
 	caughtUp     chan struct{} // closed once a relay has said what is revoked
 	certificate  atomic.Pointer[tls.Certificate]
 	counters     counters
-	proofreading *camera.Allowance
+	proofreading *verify.Allowance
 	logRation    *rate.Limiter // for refusals, which strangers can cause
 
 	mu      sync.Mutex
@@ -71,7 +73,7 @@ type Gateway struct {
 func Start(c Config) (*Gateway, error) {
 	g := &Gateway{
 		config: c, log: c.Camera.Log, door: door{secrets: c.Secrets},
-		counters: newCounters(), logRation: rate.NewLimiter(5, 100), proofreading: camera.NewAllowance(c.Cores * (1 - usable) / 2),
+		counters: newCounters(), logRation: rate.NewLimiter(5, 100), proofreading: verify.NewAllowance(c.Cores * (1 - usable) / 2),
 	}
 	if err := errors.Join(c.check(), g.readFiles()); err != nil {
 		return nil, err
@@ -126,7 +128,7 @@ func (c Config) check() error {
 var errClosed = errors.New("the gateway is stopping")
 
 // Proofreading returns the time that the gateway has for reading recorded pictures to their ends.
-func (g *Gateway) Proofreading() *camera.Allowance { return g.proofreading }
+func (g *Gateway) Proofreading() *verify.Allowance { return g.proofreading }
 
 // Finish takes no more calls, and returns once the recorders have all that has reached this machine.
 func (g *Gateway) Finish() error {

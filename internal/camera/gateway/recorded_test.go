@@ -15,6 +15,8 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // tally counts the units of one call.
@@ -23,9 +25,9 @@ type tally struct {
 	malformed, unread atomic.Int32
 }
 
-func (k *tally) Unit(camera.SourceID, ingest.Unit) { k.Add(1) }
+func (k *tally) Unit(source.ID, ingest.Unit) { k.Add(1) }
 
-func (k *tally) Picture(p camera.Picture) {
+func (k *tally) Picture(p source.Picture) {
 	if p.Unread {
 		k.unread.Add(1)
 	}
@@ -89,7 +91,7 @@ func TestARecordedPilotMayChangeItsCodec(t *testing.T) {
 }
 
 // cutShort sends a second of video, of which one picture lacks its end, and returns what the recorder is told.
-func cutShort(t *testing.T, allowance *camera.Allowance) *tally {
+func cutShort(t *testing.T, allowance *verify.Allowance) *tally {
 	r := newRig(t)
 	g, calls := r.recordingGateway()
 	g.mu.Lock()
@@ -114,7 +116,7 @@ func TestAPictureThatLacksItsEndIsListedThoughNobodyWatches(t *testing.T) {
 
 // The recorder then lists it: see TestAPictureThatThereWasNoTimeToReadIsListedLater.
 func TestAGatewayWithNoTimeToSpareLeavesEachPictureToItsRecorder(t *testing.T) {
-	if left := cutShort(t, camera.NewAllowance(0)).unread.Load(); left != 30 {
+	if left := cutShort(t, verify.NewAllowance(0)).unread.Load(); left != 30 {
 		t.Errorf("%d of 30 pass for whole", 30-left)
 	}
 }

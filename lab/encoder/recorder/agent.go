@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // layers have Chromium's sizes, and every picture, as a recording must.
@@ -20,7 +21,7 @@ func throughAgent(codec client.Codec, options func(units.Bitrate) string) publis
 		if err := ladder.UnmarshalText([]byte(layers)); err != nil {
 			return err
 		}
-		agent, err := camera.New(camera.Config{Source: camera.Source{Name: video}, Codec: codec, Ladder: ladder, Options: options, Log: slog.Default()})
+		agent, err := camera.New(camera.Config{Source: source.Source{Name: video}, Codec: codec, Ladder: ladder, Options: options, Log: slog.Default()})
 		if err != nil {
 			return err
 		}
