@@ -14,6 +14,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -96,7 +97,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		}
 		log.Info("waiting for telemetry to be posted", "to", at)
 	}
-	history := camera.NewHistory(source.Config)
+	history := source.History()
 	source.Observers = append(source.Observers, history)
 	if err := c.Access.check(); err != nil && !c.Keep.outlives(err) {
 		return badInput(err)
@@ -189,7 +190,7 @@ func reportCamera(ctx context.Context, log *slog.Logger, source *camera.Camera, 
 				log.Info("connected", "relay", now.Relay, "standby", now.Standby)
 			}
 		case <-seldom:
-			if s := source.TakeStats(); s != (camera.Stats{}) {
+			if s := source.TakeStats(); s != (encode.Stats{}) {
 				fps := slices.Max(s.Frames[:]) / int(every.Seconds())
 				layers := len(slices.DeleteFunc(s.Frames[:], func(n int) bool { return n == 0 }))
 				log.Info("encoding", "fps", fps, "layers", layers, "skipped", s.Skipped, "delay", s.Delay.Round(time.Millisecond))

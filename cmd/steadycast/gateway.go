@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/gateway"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -93,7 +94,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	}
 	source := source.Source{Delay: c.SourceDelay, Lossless: c.SourceLossless}
 	if c.Hardware {
-		source.Hardware = camera.FindHardware(ctx)
+		source.Hardware = ffmpeg.FindHardware(ctx)
 	}
 	cores := cmp.Or(c.Cores, float64(runtime.GOMAXPROCS(0)))
 	revoked := c.openRevokedKeys(ctx, log)
@@ -115,7 +116,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 }
 
 func (c *serveGatewayCommand) publish(name, keyID string, source *camera.Camera) *camera.Publication {
-	history := camera.NewHistory(source.Config)
+	history := source.History()
 	source.Observers = append(source.Observers, history)
 	live := &camera.Publication{Persistent: true, Start: c.Access.publishing(source.Log, client.PublishConfig{
 		Camera: name, Basis: client.Arrival, Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),

@@ -34,7 +34,7 @@ func TestNoAgeIsStatedThatWasNotProved(t *testing.T) {
 				i, arrives := start(t, late)
 				i.awaitPicture()
 				frames := i.frames()
-				pixels := decode(t, frames)
+				pixels := bandsOf(t, frames)
 				for n, f := range frames {
 					if short := f.Reached.Sub(i.drone.filmed(pixels[bands*n:]).Add(arrives)); f.Basis != client.Arrival || !f.Captured.IsZero() || short > unrevealed {
 						t.Fatalf("a frame is dated from %s, as captured at %v, and %v after it arrived", f.Basis, f.Captured, short)
@@ -53,25 +53,22 @@ func TestNoAgeIsStatedThatWasNotProved(t *testing.T) {
 			}
 		}
 	})
-	// The old sender's last pictures are read in one burst with the jump, so nothing says how long they waited for us.
-	t.Run("a backlog that forms during our stall", func(t *testing.T) {
-		for _, queue := range []time.Duration{hidden, 0} {
-			s := stutter{flown: 10 * time.Second, from: -hidden, until: 2 * time.Second, queue: queue, formed: hidden}
-			s.fromArrival = source.Source{Name: "udp://:1234"}.Basis() == client.Arrival
-			if fresh, understated := s.play(); understated > 0 || queue == 0 && fresh < 145 {
-				t.Errorf("behind %v, %d pictures were shown in the end, and %d passed for younger than they were", queue, fresh, understated)
+}
+
+func TestOnlyASourceWhoseClockIsKnownIsDatedFromCapture(t *testing.T) {
+	pipe, _ := standingPipe(t)
+	for want, sources := range map[client.Basis][]source.Source{
+		client.Capture:  {{Name: "test"}, {Name: "rtsp://camera.example/main", Synchronised: true}},
+		client.Recorded: {{Name: "dater_test.go"}, {Name: "file://dater_test.go"}, {Name: "rtsp://camera.example/main", Synchronised: true, Recorded: true}},
+		client.Arrival: {
+			{Name: "rtsp://camera.example/main"}, {Name: "rtmp://127.0.0.1/live", Listen: true, Delay: time.Millisecond},
+			{Name: "srt://camera.example:9000"}, {Name: "udp://:9000", Open: true}, {Name: "http://camera.example/a.mp4"}, {Name: "/dev/video0"}, pipe,
+		},
+	} {
+		for _, src := range sources {
+			if got := prepare(t, src, client.VP8).Source.Basis(); got != want {
+				t.Errorf("%s is dated from %s, want %s", src.Name, got, want)
 			}
 		}
-	})
-	// The camera takes 30 pictures a second or 15, and its link carries just 15.
-	t.Run("a link that carries just a usual rate", func(t *testing.T) {
-		agent := countedSource(source.Source{Name: "http://camera.example"}, 15)
-		for n := range time.Duration(1000) {
-			p := picture{arrived: takeOff.Add(2 * n * frameTime)}
-			agent.source.counter.restamp(&p)
-			if dated := agent.date(&p); agent.Source.Basis() != client.Arrival || p.captured.After(p.arrived) || n > 30 && !dated {
-				t.Fatalf("picture %d is dated from %s: %v, as %v old", n, agent.Source.Basis(), dated, p.arrived.Sub(p.captured))
-			}
-		}
-	})
+	}
 }

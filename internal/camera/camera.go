@@ -13,32 +13,32 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/dating"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/history"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
-// maxRate is the most frames a second that are kept: 60 becomes 30, and 50 becomes 25.
-const maxRate = 31
-
 // Config says what to encode.
 type Config struct {
 	Source source.Source
 	Codec  client.Codec
-	Ladder Ladder
+	Ladder encode.Ladder
 	Log    *slog.Logger
 	// Wanted, if set, is asked for each picture whether a layer is of use. It must not wait.
 	Wanted func(layer int) bool
 	// Deadline, if set, is asked about pictures that are too old to be live: see [client.Publisher.Deadline].
-	Deadline func() time.Duration
+	Deadline age.Deadline
 	// Explain, if set, is told what the source's delay is made of: every second
 	// while pictures come, and at once when they become too old to send.
 	Explain func(media.SourceDelay)
@@ -63,26 +63,13 @@ type Camera struct {
 	// Telemetry has the source's KLV, and may be set to listen for more.
 	Telemetry telemetry.Log
 
-	keyframeWanted [media.MaxLayers]atomic.Bool
-	takeHalves     atomic.Uint32 // a media.LayerSet: see layers.takeHalves
-	cramped        cramped
-	patience       time.Duration // with a late source
-	baseAge        atomic.Int64  // of the last frame, as it left its encoder
-
-	mu    sync.Mutex
-	stats Stats
-}
-
-// Stats is how encoding has gone since it was last asked.
-type Stats struct {
-	Frames  [media.MaxLayers]int
-	Skipped int           // because they came too late or could not be dated, or an encoder was behind
-	Delay   time.Duration // the longest, from capture until encoded
+	patience time.Duration // with a late source
+	encode.Encoders
 }
 
 // New returns a camera, or says what this machine lacks for it.
 func New(c Config) (*Camera, error) {
-	if err := CheckFFmpeg(c.Codec); err != nil {
+	if err := encode.CheckFFmpeg(c.Codec); err != nil {
 		return nil, err
 	}
 	// As a URL it would be taken for a live source, and be neither paced nor looped. ffmpeg decodes no escapes in one either.
@@ -93,28 +80,14 @@ func New(c Config) (*Camera, error) {
 	if err := c.Source.Guarded(); err != nil {
 		return nil, err
 	}
-	c.Ladder = c.Ladder.orUsual()
-	camera := &Camera{Config: c, patience: pulledPatience, cramped: cramped{cores: runtime.NumCPU(), log: c.Log}}
+	c.Ladder = c.Ladder.OrUsual()
+	camera := &Camera{Config: c, patience: dating.PulledPatience}
+	camera.Cramped.RunOn(runtime.NumCPU(), c.Log)
 	if c.Source.Pushed() {
-		camera.patience = pushedPatience
+		camera.patience = dating.PushedPatience
 	}
-	camera.Telemetry.Paused = processStalls().waited
+	camera.Telemetry.Paused = decode.ProcessStalls().Waited
 	return camera, nil
-}
-
-// RequestKeyframe makes a layer's next frame a keyframe. It never waits.
-func (c *Camera) RequestKeyframe(layer int) { c.keyframeWanted[layer].Store(true) }
-
-// TakeStats returns the figures, and starts them anew.
-func (c *Camera) TakeStats() (s Stats) {
-	c.count(func(now *Stats) { s, *now = *now, Stats{} })
-	return s
-}
-
-func (c *Camera) count(f func(*Stats)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	f(&c.stats)
 }
 
 // Run gives write each frame until ctx ends, from one goroutine for each layer.
@@ -126,7 +99,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	if c.Source.Listen {
 		c.Log.Info("waiting for the camera to push", "to", c.Source)
 	}
-	dates := &dater{Config: c.Config, meter: age.Meter{Synchronised: c.Source.Synchronised}, recovery: age.Recovery{Patience: c.patience}}
+	dates := dating.New(c.dating(), c.patience)
 	var swapped time.Time // when the source's file last was
 	recorder, finishTranscoding := c.startTranscoder()
 	defer finishTranscoding()
@@ -135,23 +108,23 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 	line := source.NewLine(life, c.Source, source.Options{
 		Observers: c.Observers, Recorder: recorder, Intake: intake, Telemetry: &c.Telemetry, Log: c.Log,
 		Lost: c.tellOfLoss, Spare: sync.OnceFunc(c.tellOfSpare), Rendition: c.tellOfRendition,
-		Delayed: func(silence time.Duration) bool { return !c.tooOld(silence) },
+		Delayed: func(silence time.Duration) bool { return !c.Deadline.TooOld(silence) },
 	})
 	defer func() {
 		unread := finish()
 		failure = cmp.Or(failure, line.Wait(), unread)
 	}()
-	decoders := &decoders{line: line, output: output{ladder: c.Ladder, halfSuffices: c.halfSuffices}}
+	decoders := &decode.Decoders{Line: line, Output: decode.Output{Ladder: c.Ladder, HalfSuffices: c.halfSuffices}}
 	run := func() error {
-		var decoder *decoder
+		var decoder *decode.Decoder
 		var err error
-		for again := true; again; again = life.Err() == nil && decoders.resumes(err) {
+		for again := true; again; again = life.Err() == nil && decoders.Resumes(err) {
 			if err != nil {
 				c.Log.Warn("another decoder goes on where the last left off", "source", c.Source, "after", err)
 			}
-			decoder, err = decoders.open(life)
+			decoder, err = decoders.Open(life)
 			if err == nil {
-				err = decoder.close(c.encode(life, decoder, dates, write))
+				err = decoder.End(c.encode(life, decoder, dates, write))
 			}
 		}
 		if err == ffmpeg.ErrCrashed && recorder != nil && c.Source.File() != nil { // a line tells of its own
@@ -162,7 +135,7 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 			failure = fmt.Errorf("%w (%v)", ErrEnded, c.Source.Discreet(err))
 			stop()
 		}
-		if errors.Is(err, source.ErrGrowing) && time.Since(swapped) > source.FinishedAfter && c.Source.Swapped(decoder.file) {
+		if errors.Is(err, source.ErrGrowing) && time.Since(swapped) > source.FinishedAfter && c.Source.Swapped(decoder.File) {
 			swapped = time.Now()
 			return source.ErrSwapped
 		}
@@ -172,8 +145,8 @@ func (c *Camera) Run(ctx context.Context, write func(client.Frame)) (failure err
 		}
 		return c.Source.Discreet(err)
 	}
-	keepRunning(ctx, c.Log.With("source", c.Source), run)
-	for ; life.Err() == nil; time.Sleep(pulse) { // the intake may yet bring video that only a decoder can record
+	ffmpeg.KeepRunning(ctx, c.Log.With("source", c.Source), run, source.ErrLate)
+	for ; life.Err() == nil; time.Sleep(decode.Pulse) { // the intake may yet bring video that only a decoder can record
 		if line.Owes() {
 			_ = contain.Call(run) // the recorder is told of any loss
 		}
@@ -206,83 +179,76 @@ func (c *Camera) tellOfRendition(rank int) {
 var ErrEnded = errors.New("the program that wrote to the source has closed it")
 
 // encode feeds one connection to the source into encoders made for it.
-func (c *Camera) encode(ctx context.Context, src *decoder, dates *dater, write func(client.Frame)) error {
-	src.reencoder = c.startReencoder(src)
-	defer src.reencoder.close()
-	first, rate, err := src.settleUnlessResumed(dates)
+func (c *Camera) encode(ctx context.Context, src *decode.Decoder, dates *dating.Dater, write func(client.Frame)) error {
+	r := c.startReencoder(src)
+	defer r.close()
+	src.Each = func(p decode.Picture) { r.addFirst(src, p) }
+	first, rate, err := dates.Settle(src)
 	if err != nil {
 		return err
 	}
-	dates.connect(src, time.Duration(float64(time.Second)/rate), first)
+	dates.Connect(src, time.Duration(float64(time.Second)/rate), first)
 	last := first[len(first)-1]
-	src.reencoder.dateFirst(src, rate, dates.heldHere(last), dates.postsFor(last, false))
-	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", src.width, src.height), "fps", math.Round(rate))
-	if buffer := src.tap.Heard().Latency; src.tap.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
+	r.dateFirst(src, rate, dates.HeldHere(last), dates.PostsFor(last, false))
+	c.Log.Info("the source is connected", "size", fmt.Sprintf("%dx%d", src.Width, src.Height), "fps", math.Round(rate))
+	if buffer := src.Link.Heard().Latency; src.Link.Inner.Scheme == "rist" && buffer > media.Deadline/2 {
 		c.Log.Warn("RIST holds pictures back, which counts toward their age as SRT's latency does", "by", buffer, "try", "?buffer=100 in the source's URL")
 	}
-	for pace := (frameRate{rate: rate, least: rate}); ; {
-		if err := c.encodeAt(ctx, &pace, src, dates, write); err != nil {
+	for pace := (encode.FrameRate{Rate: rate, Least: rate}); ; {
+		if err := c.encodeAt(ctx, &pace, src, r, dates, write); err != nil {
 			return err
 		}
-		c.Log.Info("the source has changed", "size", fmt.Sprintf("%dx%d", src.width, src.height), "fps", math.Round(pace.rate))
+		c.Log.Info("the source has changed", "size", fmt.Sprintf("%dx%d", src.Width, src.Height), "fps", math.Round(pace.Rate))
 	}
 }
 
 // encodeAt returns nil when the source's size or frame rate has changed, and needs other encoders.
-func (c *Camera) encodeAt(ctx context.Context, pace *frameRate, src *decoder, dates *dater, write func(client.Frame)) error {
-	layers := c.startLayers(ctx, c.Ladder, src.width, src.height, pace.rate, write)
-	defer layers.close()
-	c.baseAge.Store(0)
+func (c *Camera) encodeAt(ctx context.Context, pace *encode.FrameRate, src *decode.Decoder, r *reencoder, dates *dating.Dater, write func(client.Frame)) error {
+	layers := c.StartLayers(ctx, c.settings(), c.Ladder, src.Width, src.Height, pace.Rate, write)
+	defer layers.Close()
 	for {
-		p, err := src.next()
+		p, err := src.Next()
 		if err != nil {
 			return err
 		}
-		dated, late := dates.date(&p), c.tooOld(dates.delay().Total())
-		src.locate(&p, dated)
-		src.observe(p, dated, late)
-		if r := src.reencoder; r != nil {
-			r.rate.Store(new(pace.rate))
-			p.posts = dates.postsFor(p, dated)
-			r.add(src, p, dates.heldHere(p))
+		dated, late := dates.Date(&p), c.Deadline.TooOld(dates.Delay().Total())
+		src.Locate(&p, dated)
+		src.Observe(p, dated, late)
+		if r != nil {
+			r.rate.Store(new(pace.Rate))
+			p.Posts = dates.PostsFor(p, dated)
+			r.add(src, p, dates.HeldHere(p))
 		}
-		live := dated && !late && !p.damaged
-		if err := dates.review(p.arrived, time.Duration(c.baseAge.Load())); err != nil {
+		live := dated && !late && !p.Damaged
+		if err := dates.Review(p.Arrived, c.EncodedAge()); err != nil {
 			return err
 		}
-		if err := dates.reviewLoss(p); err != nil {
+		if err := dates.ReviewLoss(p); err != nil {
 			return err
 		}
-		if err := dates.reviewCount(p.arrived); err != nil {
+		if err := dates.ReviewCount(p.Arrived); err != nil {
 			return err
 		}
-		if dates.rateChanged(pace, p.stamp) || !layers.suits(src.width, src.height) {
+		if dates.RateChanged(pace, p.Stamp) || !layers.Suits(src.Width, src.Height) {
 			return nil
 		}
-		layers.offer(p, live)
+		layers.Offer(p.Raw(), live)
 	}
 }
 
-// keepRunning runs a child again whenever it ends: at once if it had worked for
-// a while, and ever more slowly and quietly if it keeps failing, as it will all
-// night while a camera is switched off.
-func keepRunning(ctx context.Context, log *slog.Logger, run func() error) {
-	const shortest, longest, remindEvery = 100 * time.Millisecond, 2 * time.Second, time.Minute
-	var said time.Time
-	for wait := shortest; ; wait = min(2*wait, longest) {
-		began := time.Now()
-		err := contain.Call(run)
-		if time.Since(began) > longest {
-			wait, said = shortest, time.Time{}
-		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return
-		}
-		if time.Since(said) >= remindEvery && !errors.Is(err, source.ErrLate) { // that was said as it happened
-			said = time.Now()
-			log.Warn("starting again until it works", "after", err)
-		}
-	}
+func (c *Camera) settings() encode.Settings {
+	return encode.Settings{Codec: c.Codec, Ladder: c.Ladder, Options: c.Options, Wanted: c.Wanted, Deadline: c.Deadline, Log: c.Log}
+}
+
+func (c *Camera) wants(layer int) bool { return c.IsWanted(c.settings(), layer) }
+
+func (c *Camera) halfSuffices() bool { return c.TakesHalves(c.settings()) }
+
+func (c *Config) dating() dating.Config {
+	return dating.Config{Source: c.Source, Recorder: c.Recorder, Log: c.Log, Deadline: c.Deadline, Explain: c.Explain, Connected: c.Connected, WrongClock: c.WrongClock}
+}
+
+// History returns one for a camera with that Config.
+func (c Config) History() *history.History {
+	return history.New(history.Config{Source: c.Source, Codec: c.Codec, Ladder: c.Ladder, Log: c.Log})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/recording"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
@@ -88,8 +89,8 @@ func keyframes(frames []encoded) int {
 	return len(slices.DeleteFunc(slices.Clone(frames), func(f encoded) bool { return !f.Keyframe }))
 }
 
-// decode returns each frame as one grey pixel for each band, and fails on any complaint.
-func decode(t *testing.T, frames []encoded) []byte {
+// bandsOf returns each frame as one grey pixel for each band, and fails on any complaint.
+func bandsOf(t *testing.T, frames []encoded) []byte {
 	var file, complaints bytes.Buffer
 	writer := recording.NewWriter(&file)
 	for _, f := range frames {
@@ -124,7 +125,7 @@ func TestEachLayerHasAKeyframeOnDemand(t *testing.T) {
 			r.await(5)
 			for asked := range media.MaxLayers {
 				r.RequestKeyframe(asked)
-				r.await(2*inFlight + 2)
+				r.await(2*encode.InFlight + 2)
 				for layer, frames := range r.got() {
 					if got, want := keyframes(frames), map[bool]int{true: 2, false: 1}[layer <= asked]; got != want {
 						t.Errorf("having asked up to layer %d: %d keyframes on layer %d, want %d", asked, got, layer, want)
@@ -133,7 +134,7 @@ func TestEachLayerHasAKeyframeOnDemand(t *testing.T) {
 			}
 			r.await(45) // past the file's end
 			for _, frames := range r.got() {
-				decode(t, frames)
+				bandsOf(t, frames)
 			}
 		})
 	}
@@ -144,12 +145,12 @@ func TestEachLayerHasAKeyframeOnDemand(t *testing.T) {
 func TestALoopedFileStaysLive(t *testing.T) {
 	const pictures = 60
 	d := testkit.Must(open(t.Context(), source.Source{Name: film(t, "size=320x180:rate=10:duration=2")}))
-	defer d.close(nil)
+	defer d.End(nil)
 	var meter age.Meter
 	late := 0
 	for range pictures {
-		p := testkit.Must(d.next())
-		if captured, ok := meter.Date(p.arrived, p.stamp, media.SourceDelay{}); !ok || time.Since(captured) > media.Deadline {
+		p := testkit.Must(d.Next())
+		if captured, ok := meter.Date(p.Arrived, p.Stamp, media.SourceDelay{}); !ok || time.Since(captured) > media.Deadline {
 			late++
 		}
 	}
@@ -166,8 +167,8 @@ func TestPicturesKeepTheirShape(t *testing.T) {
 		{"an analogue camera's wide pixels are made square", "size=720x576:sar=16/15", "768x576"},
 	} {
 		d := testkit.Must(open(t.Context(), source.Source{Name: film(t, tc.source+":rate=2")}))
-		d.close(nil)
-		if got := fmt.Sprintf("%dx%d", d.width, d.height); got != tc.want {
+		d.End(nil)
+		if got := fmt.Sprintf("%dx%d", d.Width, d.Height); got != tc.want {
 			t.Errorf("%s: got %s, want %s", tc.rule, got, tc.want)
 		}
 	}
@@ -187,7 +188,7 @@ func TestItOutlivesItsChildren(t *testing.T) {
 		r.await(10)
 	}
 	for _, frames := range r.got() {
-		decode(t, frames)
+		bandsOf(t, frames)
 		if !slices.IsSortedFunc(frames, func(a, b encoded) int { return a.Captured.Compare(b.Captured) }) {
 			t.Error("capture times went backward")
 		}
@@ -257,7 +258,7 @@ func TestRealSourcesReachChromium(t *testing.T) {
 
 			last := len(r.await(90)[media.MaxLayers-1])
 			frames := r.got()[media.MaxLayers-1]
-			pixels := decode(t, frames)
+			pixels := bandsOf(t, frames)
 			var actual, claimed []time.Duration
 			for i := max(0, last-90); i < len(frames); i++ {
 				actual = append(actual, frames[i].at.Sub(d.filmed(pixels[bands*i:])))

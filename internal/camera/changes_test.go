@@ -1,7 +1,6 @@
 package camera
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -18,6 +17,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
@@ -47,7 +47,7 @@ func TestAStreamThatNamesSoundAndSendsNoneIsJoinedAtItsNextKeyframe(t *testing.T
 	if err != nil || calls.Load() != 1 {
 		t.Fatal(calls.Load(), "calls end with", err)
 	}
-	d.close(nil)
+	d.End(nil)
 }
 
 // filmOfSizes returns a file of ten pictures a second, whose size changes every 2 s.
@@ -71,10 +71,10 @@ func TestASmallerPictureOfTheSameShapeKeepsItsEncoders(t *testing.T) {
 	r := prepare(t, source.Source{Name: url}, client.VP8)
 	var started atomic.Int32
 	r.Options = func(b units.Bitrate) string {
-		if b == ladder[0].bitrate {
+		if b == ladder[0].Bitrate {
 			started.Add(1)
 		}
-		return codecs[client.VP8].options(tuning{bitrate: b, fps: 10, keyframe: keyframeRatio})
+		return encode.OwnOptions(client.VP8, b, 10)
 	}
 	r.start(func(client.Frame) {})
 	eventually(t, "each size has been played", func() bool { return len(r.got()[0]) > 40 })
@@ -89,25 +89,17 @@ func TestAFileWhoseSizeChangesKeepsItsPace(t *testing.T) {
 		return
 	}
 	d := testkit.Must(open(t.Context(), source.Source{Name: filmOfSizes(t, "240x136", "160x88")}))
-	defer d.close(nil)
+	defer d.End(nil)
 	var earliest time.Duration
-	first := testkit.Must(d.next())
+	first := testkit.Must(d.Next())
 	for n := range 70 {
-		p := testkit.Must(d.next())
-		early := p.stamp - first.stamp - p.arrived.Sub(first.arrived)
+		p := testkit.Must(d.Next())
+		early := p.Stamp - first.Stamp - p.Arrived.Sub(first.Arrived)
 		if n < 15 {
 			earliest = max(earliest, early)
 		} else if early > earliest+150*time.Millisecond {
 			t.Fatalf("a picture came too soon by %v", early-earliest)
 		}
-	}
-}
-
-func TestAnEnlargedPictureKeepsItsPlanesAndItsSlopes(t *testing.T) {
-	from, to := []byte{0, 100, 100, 200, 7, 9}, make([]byte, 24)
-	want := []byte{0, 25, 75, 100, 25, 50, 100, 125, 75, 100, 150, 175, 100, 125, 175, 200, 7, 7, 7, 7, 9, 9, 9, 9}
-	if enlarge(to, 4, 4, from, 2, 2); !bytes.Equal(to, want) {
-		t.Error(to)
 	}
 }
 

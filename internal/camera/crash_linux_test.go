@@ -17,6 +17,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
@@ -40,7 +41,7 @@ func killPipesDecoder(t *testing.T, lines int, pictures [][]byte) (kept *tally, 
 	pipe, kept := filepath.Join(t.TempDir(), "pipe"), new(tally)
 	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
 	r := prepare(t, source.Source{Name: pipe}, client.H264)
-	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}} // by which its decoder is known
+	r.Ladder = encode.Ladder{{Lines: lines, Bitrate: encode.LeastBitrate}} // by which its decoder is known
 	r.Recorder, r.LayerRecorder = kept, kept
 	r.start(func(client.Frame) {})
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
@@ -52,7 +53,7 @@ func killPipesDecoder(t *testing.T, lines int, pictures [][]byte) (kept *tally, 
 // recordedPattern returns once some of it has been. It is held as a device is.
 func recordedPattern(t *testing.T, lines int) (kept *tally, awaitMore func(frames int)) {
 	r, kept := prepare(t, source.Source{Name: "test"}, client.H264), new(tally)
-	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
+	r.Ladder = encode.Ladder{{Lines: lines, Bitrate: encode.LeastBitrate}}
 	r.Recorder, r.LayerRecorder, r.Wanted = kept, kept, func(int) bool { return false }
 	r.start(func(client.Frame) {})
 	awaitMore = func(more int) {
@@ -101,7 +102,7 @@ func TestAnAgentKeepsABareStreamsParameterSetsThroughASilenceAndAKill(t *testing
 	pipe := filepath.Join(t.TempDir(), "pipe")
 	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
 	r := prepare(t, source.Source{Name: pipe}, client.H264)
-	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
+	r.Ladder = encode.Ladder{{Lines: lines, Bitrate: encode.LeastBitrate}}
 	r.start(func(client.Frame) {})
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
 	defer writer.Close()
@@ -159,7 +160,7 @@ func TestALinkInAnotherContainerOutlivesItsDecoder(t *testing.T) {
 	t.Parallel()
 	address, kept := freeAddress(), new(tally)
 	r := prepare(t, source.Source{Name: "tcp://" + address + "?listen"}, client.H264)
-	r.Ladder = Ladder{{lines: 915, bitrate: leastBitrate}}
+	r.Ladder = encode.Ladder{{Lines: 915, Bitrate: encode.LeastBitrate}}
 	r.Recorder, r.LayerRecorder = kept, kept
 	r.start(func(client.Frame) {})
 	var link net.Conn

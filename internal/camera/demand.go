@@ -1,11 +1,17 @@
 package camera
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
@@ -70,13 +76,13 @@ func (r *Resting) grant(wanted []int) int {
 	d, shape := &r.demand, *r.shape.Load()
 	for ; len(wanted) > 0; wanted = wanted[:len(wanted)-1] {
 		var set uint32
-		var encoded Ladder
+		var encoded encode.Ladder
 		for _, layer := range wanted {
 			if set |= 1 << layer; layer < len(r.encoded(shape)) {
 				encoded = append(encoded, r.Ladder[layer])
 			}
 		}
-		if cores := shape.cores(r.Codec, encoded); cores == d.reserved || r.Reserve(cores) {
+		if cores := coresFor(shape, r.Codec, encoded); cores == d.reserved || r.Reserve(cores) {
 			d.reserved = cores
 			d.granted.Store(set)
 			return len(wanted)
@@ -92,11 +98,29 @@ func (r *Resting) grant(wanted []int) int {
 
 func (r *Resting) keepDecoding(ctx context.Context) {
 	src := r.Source
-	keepRunning(ctx, r.Log, func() error {
+	ffmpeg.KeepRunning(ctx, r.Log, func() error {
 		err := r.decode(ctx, src)
 		if err != source.ErrNoStart {
 			src.Hardware = "" // which may be why it failed
 		}
 		return err
 	})
+}
+
+// coresFor returns about what it takes to decode the stream and encode all those layers. journal/the-gateway.md has the measurements.
+func coresFor(s decode.Shape, codec client.Codec, layers encode.Ladder) float64 {
+	const decoding = 0.55 // for each load, with the check and the scaling
+	encoding := [...]float64{client.VP8: 0.9, client.H264: 1.3}[codec]
+	cores := decoding * s.Load()
+	for _, layer := range layers {
+		width, height := layer.Size(cmp.Or(s.Width, 1920), cmp.Or(s.Height, 1080))
+		rate := s.Rate / math.Ceil(s.Rate/encode.MaxRate)
+		cores += encoding * decode.Shape{Width: width, Height: height, Rate: rate / float64(layer.Stride(width, height, rate))}.Load()
+	}
+	return max(cores, 0.1)
+}
+
+// UsualCores returns about what a camera of 1080p takes while it is watched on all those layers.
+func UsualCores(codec client.Codec, layers encode.Ladder) float64 {
+	return coresFor(decode.Shape{Rate: 30}, codec, layers.OrUsual())
 }

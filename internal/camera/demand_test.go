@@ -4,16 +4,17 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 )
 
 func TestAWatchedCameraWhosePicturesGrowOnAFullGatewayKeepsItsLowestLayer(t *testing.T) {
 	var r Resting
-	r.Ladder = r.Ladder.orUsual()
-	small, large := shape{width: 1280, height: 720, rate: 30}, shape{width: 3840, height: 2160, rate: 30}
-	r.Reserve = func(cores float64) bool { return cores <= small.cores(r.Codec, r.Ladder[:2]) }
+	r.Ladder = r.Ladder.OrUsual()
+	small, large := decode.Shape{Width: 1280, Height: 720, Rate: 30}, decode.Shape{Width: 3840, Height: 2160, Rate: 30}
+	r.Reserve = func(cores float64) bool { return cores <= coresFor(small, r.Codec, r.Ladder[:2]) }
 	for _, step := range []struct {
 		rule   string
-		shape  shape
+		shape  decode.Shape
 		wanted []int
 		made   uint32
 	}{
@@ -36,9 +37,9 @@ func TestAWatchedCameraWhosePicturesGrowOnAFullGatewayKeepsAllItsLayers(t *testi
 		return
 	}
 	var r Resting
-	r.Ladder = r.Ladder.orUsual()
-	small, large := shape{width: 1280, height: 720, rate: 30}, shape{width: 1920, height: 1080, rate: 30}
-	r.Reserve = func(cores float64) bool { return cores <= small.cores(r.Codec, r.Ladder[:2]) }
+	r.Ladder = r.Ladder.OrUsual()
+	small, large := decode.Shape{Width: 1280, Height: 720, Rate: 30}, decode.Shape{Width: 1920, Height: 1080, Rate: 30}
+	r.Reserve = func(cores float64) bool { return cores <= coresFor(small, r.Codec, r.Ladder[:2]) }
 	r.shape.Store(&small)
 	r.grant([]int{0, 1})
 	r.shape.Store(&large)

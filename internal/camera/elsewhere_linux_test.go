@@ -23,23 +23,23 @@ func TestOffLinuxAPipeEndsWithItsWriter(t *testing.T) {
 	if testkit.KnownBug(t, `it has lost its writer, and is still waited on`) {
 		return
 	}
-	offLinux(t, "source/ended asleep", ".", "TestAPipeWithNoNameEndsWithItsWriter")
+	offLinux(t, "source/ended ffmpeg/asleep", ".", "TestAPipeWithNoNameEndsWithItsWriter")
 }
 
 func TestOffLinuxANamedPipeWithAHeaderOutlivesASilence(t *testing.T) {
-	offLinux(t, "source/ended asleep", ".", "TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced")
+	offLinux(t, "source/ended ffmpeg/asleep", ".", "TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced")
 }
 
 func TestOffLinuxThinBareH265IsShownFromItsNextKeyframe(t *testing.T) {
-	offLinux(t, "source/ended asleep", ".", "TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe")
+	offLinux(t, "source/ended ffmpeg/asleep", ".", "TestThinBareH265ThatIsJoinedMidwayIsShownFromItsNextKeyframe")
 }
 
 func TestOffLinuxAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
-	offLinux(t, "source/ended asleep", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
+	offLinux(t, "source/ended ffmpeg/asleep", ".", "TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings")
 }
 
 func TestOffLinuxADeadDecoderOfAPipeCostsTheRecordingNothing(t *testing.T) {
-	offLinux(t, "source/ended asleep", ".", "(TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing|TestAPipeOfH264LosesNothingWithItsDecoder)")
+	offLinux(t, "source/ended ffmpeg/asleep", ".", "(TestADeadDecoderOfAPipeWithNoTimestampsCostsTheRecordingNothing|TestAPipeOfH264LosesNothingWithItsDecoder)")
 }
 
 func TestAPipeWithNoNameEndsWithItsWriter(t *testing.T) {

@@ -2,7 +2,6 @@ package camera
 
 import (
 	"context"
-	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
 	"net"
@@ -14,9 +13,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/source"
-	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // Each is compared with what ffmpeg makes of the same video in a file. Those with a drop are joined between keyframes.
@@ -48,13 +46,13 @@ func TestEachCodecThatIsFedToTheDecoderIsShownFromItsFirstKeyframe(t *testing.T)
 				src.Lossless = strings.Contains(tc.encoder, "libvpx")
 				d, err := open(ctx, src)
 				for err == nil && len(checksums) < pictures {
-					var p picture
-					if p, err = d.next(); err == nil && !p.damaged {
-						checksums = append(checksums, crc32.ChecksumIEEE(p.pixels.i420))
+					var p decode.Picture
+					if p, err = d.Next(); err == nil && !p.Damaged {
+						checksums = append(checksums, crc32.ChecksumIEEE(p.Pixels.I420))
 					}
 				}
 				if d != nil {
-					d.close(nil)
+					d.End(nil)
 				}
 				if err != nil {
 					t.Fatalf("after %d whole pictures: %v", len(checksums), err)
@@ -98,11 +96,11 @@ func TestNoPictureThatIsFedAfterALossPassesForWholeThoughItDiffers(t *testing.T)
 					agent.Write(stream)
 				}()
 				d := testkit.Must(open(t.Context(), source.Source{Name: "tcp://" + server.Addr().String()}))
-				defer d.close(nil)
+				defer d.End(nil)
 				checksums := map[time.Duration]uint32{}
-				for p, err := d.next(); err == nil; p, err = d.next() {
-					if !p.damaged {
-						checksums[p.stamp] = crc32.ChecksumIEEE(p.pixels.i420)
+				for p, err := d.Next(); err == nil; p, err = d.Next() {
+					if !p.Damaged {
+						checksums[p.Stamp] = crc32.ChecksumIEEE(p.Pixels.I420)
 					}
 				}
 				return checksums
@@ -126,60 +124,5 @@ func TestNoPictureThatIsFedAfterALossPassesForWholeThoughItDiffers(t *testing.T)
 				}
 			}
 		})
-	}
-}
-
-func TestAV1sDecoderHoldsNoPictureBack(t *testing.T) {
-	t.Parallel()
-	const fileHeader, frameHeader, sent = 32, 12, 10
-	ivf, err := exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=s=64x48 -frames:v 10 -c:v libaom-av1 -usage realtime -cpu-used 8 -lag-in-frames 0 -f ivf -")...).Output()
-	if err != nil {
-		t.Skip("this ffmpeg cannot encode AV1")
-	}
-	units := make(chan ingest.Unit, sent)
-	for rest := ivf[fileHeader:]; len(rest) > 0; {
-		end, at := frameHeader+binary.LittleEndian.Uint32(rest), time.Duration(len(units))*frameTime
-		units <- ingest.Unit{Codec: ingest.AV1, Data: rest[frameHeader:end], PTS: at, DTS: at, Key: at == 0}
-		rest = rest[end:]
-	}
-	src := input{Feed: source.Feed{Source: source.Source{Name: CalledSource}, First: <-units, Codec: ingest.AV1}}.fedBy(func(ctx context.Context) (ingest.Unit, error) {
-		select {
-		case u := <-units:
-			return u, nil
-		case <-ctx.Done():
-			return ingest.Unit{}, ctx.Err()
-		}
-	}, maxRate)
-	d := testkit.Must(src.decode(t.Context(), patience))
-	defer d.close(nil)
-	for n := range sent {
-		d.Watchdog.Reset(source.ConnectPatience)
-		if _, err := d.next(); err != nil {
-			t.Fatalf("only %d pictures of %d came out: %v", n, sent, err)
-		}
-	}
-}
-
-func TestADecoderThatGoesOnFromAStallShowsThatPictureAndHoldsNoneBack(t *testing.T) {
-	t.Parallel()
-	const keyframe, stalledAt = 10, 14
-	units, r := unitsIn(t, encodeTo(t, "flight.flv", "-s 160x90 -r 25 -t 2 -c:v libx264 -preset ultrafast -g 10")), new(source.Replay)
-	r.Add(source.Unit{Unit: units[keyframe]}, false)
-	feed := source.Feed{Source: source.Source{Name: CalledSource}, Link: new(tap.Tap), Resumed: true}
-	testkit.Must(0, feed.ReadFrom(t.Context(), r, patience))
-	for _, u := range units[keyframe+1:] {
-		r.Add(source.Unit{Unit: u}, false)
-	}
-	feed.BuiltOn = stalledAt - keyframe
-	d := testkit.Must(inputOf(feed, output{}, maxRate).decode(t.Context(), patience))
-	defer d.close(nil)
-	if p := testkit.Must(d.next()); p.stamp != units[stalledAt].PTS || p.damaged || p.held > 0 {
-		t.Errorf("it goes on at %v, damaged: %v, behind %d others", p.stamp, p.damaged, p.held)
-	}
-	for range 3 {
-		time.Sleep(2 * frameTime) // as while an encoder starts
-		if p := testkit.Must(d.next()); p.held > 0 && p.arrived.Sub(d.askedAt) < frameTime/4 {
-			t.Errorf("%d pictures that waited for us pass for held", p.held)
-		}
 	}
 }

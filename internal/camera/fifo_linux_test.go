@@ -21,9 +21,10 @@ func TestANamedPipeWithAHeaderIsGivenUpOnlyOnceItIsReplaced(t *testing.T) {
 	t.Parallel()
 	d, writer := silentPipe(t, "matroska")
 	for range 40 {
-		testkit.Must(d.next())
+		testkit.Must(d.Next())
 	}
-	if d.endIfHung(); d.Life.Err() != nil {
+	d.Watchdog.Reset(time.Millisecond)
+	if !d.Pause(time.Second) {
 		t.Error("it is given up for a silence")
 	}
 	os.Remove(writer.Name())
@@ -42,25 +43,25 @@ func TestAnEncoderThatIsRestartedIntoAnOpenPipeIsReadFromItsHeader(t *testing.T)
 				decoders := decodersOf(t.Context(), src, source.Options{})
 				first, next := twoSeconds(format), twoSeconds(format+" -s 192x96")
 				go pipe.Write(first[:len(first)-unwritten])
-				d := testkit.Must(decoders.open(t.Context()))
+				d := testkit.Must(decoders.Open(t.Context()))
 				for range 40 {
-					testkit.Must(d.next())
+					testkit.Must(d.Next())
 				}
 				d.Watchdog.Reset(patience)
-				eventually(t, "all is read", func() bool { return time.Since(d.source.Units.Newest().Arrived) > 200*time.Millisecond })
+				eventually(t, "all is read", func() bool { return time.Since(d.Input.Units.Newest().Arrived) > 200*time.Millisecond })
 				go pipe.Write(next)
 				for whole := 0; whole < 49; {
-					p, err := d.next()
-					if err == nil && d.width != 160 && !p.damaged {
+					p, err := d.Next()
+					if err == nil && d.Width != 160 && !p.Damaged {
 						whole++
 					} else if err != nil {
-						if err = d.close(err); !decoders.resumes(err) {
+						if err = d.End(err); !decoders.Resumes(err) {
 							t.Fatalf("after %d of its pictures: %v", whole, err)
 						}
-						d = testkit.Must(decoders.open(t.Context()))
+						d = testkit.Must(decoders.Open(t.Context()))
 					}
 				}
-				d.close(nil)
+				d.End(nil)
 			})
 		}
 	}
@@ -81,7 +82,7 @@ func TestAWriterWhoseHeaderWasMissedIsHungUpOn(t *testing.T) {
 			}
 		}
 	}()
-	if _, err := decodersOf(t.Context(), source.Source{Name: name}, source.Options{}).open(t.Context()); err == nil {
+	if _, err := decodersOf(t.Context(), source.Source{Name: name}, source.Options{}).Open(t.Context()); err == nil {
 		t.Fatal("it has a picture")
 	}
 	if err := <-refused; !errors.Is(err, syscall.EPIPE) {
@@ -101,9 +102,9 @@ func TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
 		decoders := decodersOf(t.Context(), src, source.Options{})
 		second := len(stream) / 14
 		go pipe.Write(stream[:3*second])
-		d := testkit.Must(decoders.open(t.Context()))
+		d := testkit.Must(decoders.Open(t.Context()))
 		all.Go(func() {
-			defer d.close(nil)
+			defer d.End(nil)
 			rest := sync.OnceFunc(func() {
 				go func() {
 					for sound := range slices.Chunk(stream[3*second:11*second], second/64) {
@@ -113,12 +114,12 @@ func TestAWriterWhoseSoundOutlastsItsVideoIsNotHungUpOn(t *testing.T) {
 					pipe.Write(stream[11*second:])
 				}()
 			})
-			for p, err := d.next(); p.stamp < resumes; p, err = d.next() {
+			for p, err := d.Next(); p.Stamp < resumes; p, err = d.Next() {
 				if err != nil {
 					t.Errorf("%s: %v", format, err)
 					return
 				}
-				if p.stamp > stalls/2 {
+				if p.Stamp > stalls/2 {
 					rest()
 				}
 			}

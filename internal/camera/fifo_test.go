@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
@@ -22,7 +23,7 @@ func twoSeconds(format string) []byte {
 }
 
 // silentPipe returns the decoder of a named pipe whose writer has sent two seconds of video, and stays.
-func silentPipe(t *testing.T, format string) (d *decoder, writer *os.File) {
+func silentPipe(t *testing.T, format string) (d *decode.Decoder, writer *os.File) {
 	video := twoSeconds(format)
 	pipe := filepath.Join(t.TempDir(), "pipe")
 	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
@@ -34,19 +35,19 @@ func silentPipe(t *testing.T, format string) (d *decoder, writer *os.File) {
 		opened <- writer
 		writer.Write(video)
 	}()
-	d, writer = testkit.Must(decodersOf(t.Context(), source.Source{Name: pipe}, source.Options{}).open(t.Context())), <-opened
+	d, writer = testkit.Must(decodersOf(t.Context(), source.Source{Name: pipe}, source.Options{}).Open(t.Context())), <-opened
 	t.Cleanup(func() { writer.Close() })
 	for range 10 {
-		testkit.Must(d.next())
+		testkit.Must(d.Next())
 	}
 	return d, writer
 }
 
 // drain returns why a decoder ended.
-func drain(d *decoder) error {
+func drain(d *decode.Decoder) error {
 	for {
-		if _, err := d.next(); err != nil {
-			return d.close(err)
+		if _, err := d.Next(); err != nil {
+			return d.End(err)
 		}
 	}
 }
@@ -73,5 +74,5 @@ func TestAFileCanBeRedirectedToStandardInput(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d.close(nil)
+	d.End(nil)
 }

@@ -62,7 +62,7 @@ func TestStandardInputAndSocketsAreReadAsPipes(t *testing.T) {
 		if err != nil {
 			t.Fatal(name, err)
 		}
-		d.close(nil)
+		d.End(nil)
 	}
 }
 
@@ -127,17 +127,17 @@ func TestStandardInputOutlivesASilenceAndItsDecoderInAnyContainer(t *testing.T) 
 			ours.Close()
 			go theirs.Write(video[:len(video)/2])
 			decoders := decodersOf(t.Context(), source.Source{Name: "/dev/stdin", Lossless: true}, source.Options{})
-			d := testkit.Must(decoders.open(t.Context()))
+			d := testkit.Must(decoders.Open(t.Context()))
 			for range 10 {
-				testkit.Must(d.next())
+				testkit.Must(d.Next())
 			}
-			d.close(ffmpeg.ErrSilent)
-			decoders.line.Review(ffmpeg.ErrSilent, true)
+			d.End(ffmpeg.ErrSilent)
+			decoders.Line.Review(ffmpeg.ErrSilent, true)
 			go theirs.Write(video[len(video)/2:])
-			d = testkit.Must(decoders.open(t.Context()))
-			defer d.close(nil)
-			for p := testkit.Must(d.next()); p.unit.Nth < 45 || p.damaged; {
-				p = testkit.Must(d.next())
+			d = testkit.Must(decoders.Open(t.Context()))
+			defer d.End(nil)
+			for p := testkit.Must(d.Next()); p.Unit.Nth < 45 || p.Damaged; {
+				p = testkit.Must(d.Next())
 			}
 		})
 	}

@@ -12,17 +12,6 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
-func within(got, want []byte, levels int) bool {
-	for i := range want {
-		if d := int(got[i]) - int(want[i]); max(d, -d) > levels {
-			return false
-		}
-	}
-	return true
-}
-
-const green = "color=0x28b43c:s=320x240:d=1,format=rgb24,scale=out_color_matrix="
-
 func TestEverySourcesColoursBecomeBT601InTheLimitedRange(t *testing.T) {
 	const grey = "color=s=320x240:d=1,format=yuv420p,geq=cb=128:cr=128:lum="
 	for src, want := range map[string][]byte{
@@ -38,8 +27,8 @@ func TestEverySourcesColoursBecomeBT601InTheLimitedRange(t *testing.T) {
 		grey + "243,setparams=range=pc -color_range pc":                              {225, 128, 128},
 	} {
 		d := testkit.Must(open(t.Context(), source.Source{Name: generated(t, "flight.mkv", src+" -frames:v 3 -preset ultrafast")}))
-		p := testkit.Must(d.next()).pixels.i420
-		d.close(nil)
+		p := testkit.Must(d.Next()).Pixels.I420
+		d.End(nil)
 		if got := []byte{p[len(p)/3], p[len(p)*3/4], p[len(p)*11/12]}; !within(got, want, 2) {
 			t.Errorf("%s: got %v, want %v", src, got, want)
 		}
@@ -77,9 +66,9 @@ func TestOnlyAnInterlacedSourceIsDeinterlaced(t *testing.T) {
 		"color=s=720x576:d=0.2,geq=cb=128:cr=128:lum=16+219*mod(Y\\,2)": true, // fine lines that are really there
 	} {
 		d := testkit.Must(open(t.Context(), source.Source{Name: generated(t, "flight.mkv", src+" -preset ultrafast")}))
-		luma := testkit.Must(d.next()).pixels.i420[:d.width*d.height]
-		d.close(nil)
-		if got := !within(luma, luma[d.width:], 32); got != combed {
+		luma := testkit.Must(d.Next()).Pixels.I420[:d.Width*d.Height]
+		d.End(nil)
+		if got := !within(luma, luma[d.Width:], 32); got != combed {
 			t.Errorf("%s: neighbouring rows differ: %v", src, got)
 		}
 	}

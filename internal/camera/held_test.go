@@ -115,7 +115,7 @@ func TestX264HoldsMoreThanItsSettingsName(t *testing.T) {
 			if got := d.Opening.Load(); got.Held != tc.want || !got.Said || got.SPS == "" {
 				t.Errorf("%s, in %s: got %+v", tc.rule, container, got)
 			}
-			d.close(nil)
+			d.End(nil)
 		}
 	}
 }

@@ -1,10 +1,18 @@
 package camera
 
-import "github.com/steadycast/steadycast/internal/camera/cameratest"
+import (
+	"github.com/steadycast/steadycast/internal/camera/cameratest"
+	"github.com/steadycast/steadycast/internal/camera/decode/decodetest"
+)
 
 const (
-	frameTime = cameratest.FrameTime
-	patience  = cameratest.Patience
+	smallH265  = cameratest.SmallH265
+	unrevealed = cameratest.Unrevealed
+	green      = cameratest.Green
+	startCode  = cameratest.StartCode
+	tsLength   = cameratest.TSLength
+	frameTime  = cameratest.FrameTime
+	patience   = cameratest.Patience
 )
 
 var (
@@ -18,4 +26,13 @@ var (
 	pictureByPicture = cameratest.PictureByPicture
 	picturesOf       = cameratest.PicturesOf
 	unitsIn          = cameratest.UnitsIn
+	within           = cameratest.Within
+)
+
+var (
+	decodersOf   = decodetest.DecodersOf
+	open         = decodetest.Open
+	pipeOf       = decodetest.PipeOf
+	playThrough  = decodetest.PlayThrough
+	standingPipe = decodetest.StandingPipe
 )

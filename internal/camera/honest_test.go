@@ -19,9 +19,6 @@ import (
 	"github.com/steadycast/steadycast/internal/server/overview"
 )
 
-// unrevealed allows for what no protocol shows: the time that the drone's encoder takes over its quickest picture.
-const unrevealed = 60 * time.Millisecond
-
 // inspection is a drone, the agent, a relay and a viewer, on real sockets.
 type inspection struct {
 	*testing.T
@@ -102,7 +99,7 @@ func (i *inspection) judge() {
 	if len(frames) == 0 {
 		return
 	}
-	pixels := decode(i.T, frames)
+	pixels := bandsOf(i.T, frames)
 	var actual, given, short []time.Duration
 	for n, f := range frames {
 		if proved := i.basis == client.Capture; f.Basis != i.basis || proved && !f.Captured.Equal(f.Reached) || !proved && !f.Captured.IsZero() {

@@ -3,28 +3,16 @@
 package camera
 
 import (
-	"io"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
-
-// standingPipe returns a named pipe, and a writer that stays whoever reads it.
-func standingPipe(t *testing.T) (source.Source, io.Writer) {
-	name := filepath.Join(t.TempDir(), "pipe")
-	testkit.Must(0, syscall.Mkfifo(name, 0o600))
-	writer := testkit.Must(os.OpenFile(name, os.O_RDWR, 0))
-	t.Cleanup(func() { writer.Close() })
-	return source.Source{Name: name}, writer
-}
 
 func TestADecoderOfH264IsEndedWhenMPEG2Comes(t *testing.T) {
 	t.Parallel()
@@ -33,10 +21,10 @@ func TestADecoderOfH264IsEndedWhenMPEG2Comes(t *testing.T) {
 	d, err := open(t.Context(), src)
 	if err == nil {
 		for err == nil {
-			_, err = d.next()
+			_, err = d.Next()
 			d.Watchdog.Reset(30 * time.Second) // as its chance pictures would
 		}
-		err = d.close(err)
+		err = d.End(err)
 	}
 	if !strings.Contains(err.Error(), "changed its codec") {
 		t.Errorf("it ended with: %v", err)
@@ -59,7 +47,7 @@ func TestThinBareMJPEGIsRecognised(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d.close(nil)
+	d.End(nil)
 }
 
 // Its edit list hides the pictures before the cut, and ffmpeg counts them in the length of each loop.
@@ -67,21 +55,13 @@ func TestATrimmedMP4LoopsWithoutABreak(t *testing.T) {
 	trimmed := filepath.Join(t.TempDir(), "trimmed.mp4")
 	testkit.Must(exec.Command("ffmpeg", "-ss", "0.6", "-i", clip(t, "clip.mp4", ""), "-c", "copy", trimmed).Output())
 	d := testkit.Must(open(t.Context(), source.Source{Name: trimmed}))
-	defer d.close(nil)
-	last := testkit.Must(d.next()).stamp
+	defer d.End(nil)
+	last := testkit.Must(d.Next()).Stamp
 	for range 30 {
-		p := testkit.Must(d.next())
-		if p.stamp-last > 5*frameTime {
-			t.Fatalf("it stands still for %v", p.stamp-last)
+		p := testkit.Must(d.Next())
+		if p.Stamp-last > 5*frameTime {
+			t.Fatalf("it stands still for %v", p.Stamp-last)
 		}
-		last = p.stamp
+		last = p.Stamp
 	}
-}
-
-// pipeOf returns a named pipe that brings a file at once, and then ends.
-func pipeOf(t *testing.T, file string) source.Source {
-	name, video := filepath.Join(t.TempDir(), "pipe"), testkit.Must(os.ReadFile(file))
-	testkit.Must(0, syscall.Mkfifo(name, 0o600))
-	go os.WriteFile(name, video, 0) // which fails if its reader has had enough
-	return source.Source{Name: name}
 }

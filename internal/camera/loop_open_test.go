@@ -28,10 +28,10 @@ func TestMPEGTSThatBeginsWithNoIDRPictureLoopsWhole(t *testing.T) {
 	file := clip(t, "clip.ts", openGroups)
 	cutAtSecondKeyframe(file, 3*tsLength, tsLength) // its tables stay
 	d := testkit.Must(open(t.Context(), source.Source{Name: file}))
-	defer d.close(nil)
-	first := bytes.Clone(testkit.Must(d.next()).pixels.i420)
+	defer d.End(nil)
+	first := bytes.Clone(testkit.Must(d.Next()).Pixels.I420)
 	for range 60 {
-		if bytes.Equal(testkit.Must(d.next()).pixels.i420, first) {
+		if bytes.Equal(testkit.Must(d.Next()).Pixels.I420, first) {
 			return
 		}
 	}
@@ -45,9 +45,9 @@ func TestABareStreamWithNoIDRPictureLoopsWithoutABreak(t *testing.T) {
 	file := clip(t, "clip.h264", openGroups)
 	cutAtSecondKeyframe(file, 0, 1)
 	d := testkit.Must(open(t.Context(), source.Source{Name: file}))
-	defer d.close(nil)
+	defer d.End(nil)
 	for n := range 60 {
-		if _, err := d.next(); err != nil {
+		if _, err := d.Next(); err != nil {
 			t.Fatalf("its decoder ended after %d pictures: %v", n, err)
 		}
 	}
@@ -57,14 +57,14 @@ func TestNoPassOfAFileWithNoIDRPictureIsBuiltOnTheLast(t *testing.T) {
 	file := clip(t, "clip.ts", openGroups)
 	cutAtSecondKeyframe(file, 3*tsLength, tsLength)
 	d := testkit.Must(open(t.Context(), source.Source{Name: file}))
-	defer d.close(nil)
+	defer d.End(nil)
 	var sums []uint32
 	var last time.Duration
 	for n := range 60 {
-		p := testkit.Must(d.next())
-		if sums = append(sums, crc32.ChecksumIEEE(p.pixels.i420)); n >= 45 && (sums[n] != sums[n-45] || p.stamp-last > 5*frameTime) {
-			t.Fatalf("picture %d differs from that of the pass before, or comes %v after the last", n, p.stamp-last)
+		p := testkit.Must(d.Next())
+		if sums = append(sums, crc32.ChecksumIEEE(p.Pixels.I420)); n >= 45 && (sums[n] != sums[n-45] || p.Stamp-last > 5*frameTime) {
+			t.Fatalf("picture %d differs from that of the pass before, or comes %v after the last", n, p.Stamp-last)
 		}
-		last = p.stamp
+		last = p.Stamp
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/crc32"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,9 +20,9 @@ func TestAFileThatIsNamedByAURLIsPlayedAsAFile(t *testing.T) {
 
 func TestABareStreamInAFileLoopsWithoutABreak(t *testing.T) {
 	d := testkit.Must(open(t.Context(), source.Source{Name: clip(t, "clip.h264", "")}))
-	defer d.close(nil)
+	defer d.End(nil)
 	for n := range 45 {
-		if _, err := d.next(); err != nil {
+		if _, err := d.Next(); err != nil {
 			t.Fatalf("its decoder ended after %d pictures: %v", n, err)
 		}
 	}
@@ -31,14 +30,14 @@ func TestABareStreamInAFileLoopsWithoutABreak(t *testing.T) {
 
 func TestMPEGTSWithBFramesInAFileLoopsWhole(t *testing.T) {
 	d := testkit.Must(open(t.Context(), source.Source{Name: clip(t, "clip.ts", "-g 15")}))
-	defer d.close(nil)
-	last := testkit.Must(d.next()).stamp
+	defer d.End(nil)
+	last := testkit.Must(d.Next()).Stamp
 	for range 45 {
-		p := testkit.Must(d.next())
-		if p.stamp-last > 5*frameTime {
-			t.Fatalf("%v of pictures are missing", p.stamp-last)
+		p := testkit.Must(d.Next())
+		if p.Stamp-last > 5*frameTime {
+			t.Fatalf("%v of pictures are missing", p.Stamp-last)
 		}
-		last = p.stamp
+		last = p.Stamp
 	}
 }
 
@@ -66,53 +65,33 @@ func TestEachPassOfAFileIsLikeTheFirst(t *testing.T) {
 				testkit.Must(0, os.WriteFile(file, whole[bytes.Index(whole, []byte(startCode+"\x41")):], 0o600))
 			}
 			d := testkit.Must(open(t.Context(), source.Source{Name: file}))
-			defer d.close(nil)
+			defer d.End(nil)
 			var sums []uint32
 			var last time.Duration
 			for n := range 2*tc.pictures + 10 {
-				p := testkit.Must(d.next())
-				if sums = append(sums, crc32.ChecksumIEEE(p.pixels.i420)); n >= tc.pictures && sums[n] != sums[n-tc.pictures] {
+				p := testkit.Must(d.Next())
+				if sums = append(sums, crc32.ChecksumIEEE(p.Pixels.I420)); n >= tc.pictures && sums[n] != sums[n-tc.pictures] {
 					t.Fatalf("picture %d differs from that of the pass before", n)
 				}
-				if n > 0 && (p.stamp-last-frameTime).Abs() > frameTime/2 {
-					t.Fatalf("picture %d comes %v after the last", n, p.stamp-last)
+				if n > 0 && (p.Stamp-last-frameTime).Abs() > frameTime/2 {
+					t.Fatalf("picture %d comes %v after the last", n, p.Stamp-last)
 				}
-				last = p.stamp
+				last = p.Stamp
 			}
 		})
 	}
 }
 
-func TestFilesThatFFmpegCanLoopAreLeftToIt(t *testing.T) {
-	for name, options := range map[string]string{"clip.mp4": "", "clip.mkv": "", "clip.mpg": "", "clip.ts": "-bf 0", "clip.m2v": "-c:v mpeg2video"} {
-		if again, _ := (input{Feed: source.Feed{Source: source.Source{Name: clip(t, name, options)}}}).repeat(); again != nil {
-			again.Close()
-			t.Errorf("%s is fed to it", name)
-		}
-	}
-}
-
-func FuzzTheStartOfAFile(f *testing.F) {
-	f.Add([]byte(startCode + "\x67\x01" + startCode + "\x65\x88"))
-	f.Add(bytes.Repeat([]byte("\x47\x41\x00\x10"+startCode+"\xe0\x00\x00\x80\xc0\xff\x31"+strings.Repeat("\x01", tsLength-14)), 2))
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		if from, ok := bareStart(stream); ok && from >= len(stream) {
-			t.Errorf("it starts at %d", from)
-		}
-		reorderedTS(stream)
-	})
-}
-
 // ffmpeg joins timestamps only where they go back by over a tenth of a second.
 func TestMPEGTSOfAFewPicturesInAFileLoops(t *testing.T) {
 	d := testkit.Must(open(t.Context(), source.Source{Name: clip(t, "clip.ts", "-frames:v 3")}))
-	defer d.close(nil)
-	last := testkit.Must(d.next()).stamp
+	defer d.End(nil)
+	last := testkit.Must(d.Next()).Stamp
 	for range 10 {
-		p := testkit.Must(d.next())
-		if p.stamp < last {
+		p := testkit.Must(d.Next())
+		if p.Stamp < last {
 			t.Fatal("its timestamps go back")
 		}
-		last = p.stamp
+		last = p.Stamp
 	}
 }

@@ -3,7 +3,6 @@ package camera
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -11,12 +10,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -64,15 +61,18 @@ func damaged(t *testing.T, pictures [][]byte) map[int]bool {
 	file := t.TempDir() + "/flight.ts"
 	testkit.Must(0, os.WriteFile(file, slices.Concat(pictures...), 0o600))
 	d := testkit.Must(open(t.Context(), pipeOf(t, file)))
-	defer d.close(nil)
-	first, verdicts := d.announced.stamp, map[int]bool{}
+	defer d.End(nil)
+	first, verdicts := time.Duration(0), map[int]bool{}
 	for n := 0; n < len(pictures)-10; {
 		eventually(t, "its packet is heard of", func() bool {
 			return int(d.Packets.Load()) >= len(verdicts)
 		})
-		p := testkit.Must(d.next())
-		n = int((p.stamp - first + frameTime/2) / frameTime)
-		verdicts[n] = p.damaged
+		p := testkit.Must(d.Next())
+		if len(verdicts) == 0 {
+			first = p.Stamp
+		}
+		n = int((p.Stamp - first + frameTime/2) / frameTime)
+		verdicts[n] = p.Damaged
 	}
 	return verdicts
 }
@@ -131,7 +131,7 @@ func TestTheViewFromBeforeADropoutIsNotShownAsLive(t *testing.T) {
 			eventually(t, "the keyframe is past", func() bool { return backAt.Load() != 0 && time.Since(time.Unix(0, backAt.Load())) > 2*time.Second })
 			agent.await(10)
 			frames := agent.got()[media.Base]
-			pixels, stale := decode(t, frames), 0
+			pixels, stale := bandsOf(t, frames), 0
 			for n, f := range frames {
 				if f.Captured.UnixNano() > backAt.Load() && pixels[bands*n] < 128 {
 					stale++
@@ -139,23 +139,6 @@ func TestTheViewFromBeforeADropoutIsNotShownAsLive(t *testing.T) {
 			}
 			if stale > 0 {
 				t.Errorf("%d frames showed the view from before the dropout", stale)
-			}
-		})
-	}
-}
-
-func TestAConnectionThatStaysDamagedIsGivenUp(t *testing.T) {
-	for _, keyframes := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			src, start := &decoder{}, time.Now()
-			d := dater{Config: Config{Log: slog.New(slog.DiscardHandler)}, source: src, wholeAt: start}
-			for after := time.Second; after < time.Minute; after += time.Second {
-				if time.Sleep(time.Second); keyframes { // each is damaged in its turn, and a new connection would fare no better
-					src.Add(ingest.Unit{Codec: ingest.MPEG4, Key: true, Lost: true})
-				}
-				if err := d.reviewLoss(picture{damaged: true, arrived: start.Add(after)}); (err != nil) != (!keyframes && after > source.ConnectPatience) {
-					t.Errorf("with keyframes %v, after %v: %v", keyframes, after, err)
-				}
 			}
 		})
 	}

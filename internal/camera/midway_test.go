@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bluenviron/gortsplib/v5"
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
@@ -68,11 +69,14 @@ func sieved(t *testing.T, encoder string, omits func(picture int) bool) map[int]
 // verdictsOf reads so many pictures, and numbers them by their timestamps, from that of the first.
 func verdictsOf(t *testing.T, url string, first, pictures int) map[int]bool {
 	d := testkit.Must(open(t.Context(), source.Source{Name: url}))
-	defer d.close(nil)
+	defer d.End(nil)
 	damaged := map[int]bool{}
-	for origin := d.announced.stamp; len(damaged) < pictures; {
-		p := testkit.Must(d.next())
-		damaged[first+int((p.stamp-origin+frameTime/2)/frameTime)] = p.damaged
+	for origin := time.Duration(0); len(damaged) < pictures; {
+		p := testkit.Must(d.Next())
+		if len(damaged) == 0 {
+			origin = p.Stamp
+		}
+		damaged[first+int((p.Stamp-origin+frameTime/2)/frameTime)] = p.Damaged
 	}
 	return damaged
 }

@@ -8,15 +8,16 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
 // wholeOf reads so many pictures, and returns how many of them pass for whole.
-func wholeOf(t *testing.T, d *decoder, pictures int) (whole int) {
+func wholeOf(t *testing.T, d *decode.Decoder, pictures int) (whole int) {
 	for n := range pictures {
-		if p, err := d.next(); err != nil {
-			t.Fatalf("picture %d: %v", n, d.close(err))
-		} else if !p.damaged {
+		if p, err := d.Next(); err != nil {
+			t.Fatalf("picture %d: %v", n, d.End(err))
+		} else if !p.Damaged {
 			whole++
 		}
 	}
@@ -29,8 +30,8 @@ func TestAPipeOfFLVIsShownAfterItsEncoderHasChangedItsSettings(t *testing.T) {
 	src, pipe := standingPipe(t)
 	decoders := decodersOf(t.Context(), src, source.Options{})
 	go pipe.Write(slices.Concat(encodedBy(flv), encodedBy("-s 192x96 -coder 1 -output_ts_offset 2" + flv)[fileHeader:]))
-	d := testkit.Must(decoders.open(t.Context()))
-	defer d.close(nil)
+	d := testkit.Must(decoders.Open(t.Context()))
+	defer d.End(nil)
 	if whole := wholeOf(t, d, 95); whole < 95 {
 		t.Errorf("%d pictures of 95 pass for whole", whole)
 	}
@@ -47,7 +48,7 @@ func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T)
 		first, rest := encodedBy(bare), encodedBy(bare+" -bsf:v filter_units=remove_types="+sets)
 		go pipe.Write(slices.Concat(first, bytes.Repeat(rest, 1000)))
 		for range 3 {
-			d, err := decoders.open(t.Context())
+			d, err := decoders.Open(t.Context())
 			if err != nil {
 				t.Fatalf("%s: the next decoder has no picture: %v", bare, err)
 			}
@@ -55,7 +56,7 @@ func TestBareH264WithParameterSetsOnlyAtItsStartOutlivesItsDecoder(t *testing.T)
 			if whole := wholeOf(t, d, 20); whole < 20 {
 				t.Errorf("%s: %d pictures of 20 pass for whole", bare, whole)
 			}
-			d.close(nil)
+			d.End(nil)
 		}
 	}
 }
@@ -79,7 +80,7 @@ func changeSettingsOverHTTP(t *testing.T, chunkSize int) {
 	}))
 	defer server.Close()
 	d := testkit.Must(open(t.Context(), source.Source{Name: server.URL}))
-	defer d.close(nil)
+	defer d.End(nil)
 	wholeOf(t, d, 60)
 	if whole := wholeOf(t, d, 30); whole < 30 {
 		t.Errorf("after the change, %d pictures of 30 pass for whole", whole)

@@ -2,8 +2,6 @@ package camera
 
 import (
 	"bytes"
-	"context"
-	"log/slog"
 	"os"
 	"os/exec"
 	"slices"
@@ -13,11 +11,7 @@ import (
 	"github.com/bluenviron/gortsplib/v5"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/source"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 )
-
-const smallH265 = "-s 320x240 -c:v libx265 -preset ultrafast -tune zerolatency -x265-params keyint=40:open-gop=0:repeat-headers=1:frame-threads=1:pools=1:scenecut=0:log-level=error"
 
 func TestAChecksumOrAServersMarkShowsThatH265LostAPart(t *testing.T) {
 	const cut, trailing = 35, "\x02\x01"
@@ -85,41 +79,5 @@ func TestH265ThatLostALastFragmentBeforeAServerIsDamaged(t *testing.T) {
 		if !is && n >= cut && n < 90 || is && (n < 5 || n > 93) {
 			t.Fatalf("picture %d counts as damaged: %v", n, is)
 		}
-	}
-}
-
-func TestABareStreamInDatagramsIsWithheldAndMPEGTSIsNot(t *testing.T) {
-	const bareH264 = "-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -f h264"
-	for name, tc := range map[string]struct {
-		encoder            string
-		lossless, withheld bool
-	}{
-		"bare H.265":                    {smallH265 + " -f hevc", false, true},
-		"H.265 in MPEG-TS":              {smallH265 + " -f mpegts", false, false},
-		"bare H.264":                    {bareH264, false, true},
-		"on a link that is vouched for": {bareH264, true, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			url := "udp://" + freeAddress()
-			background(t, func(ctx context.Context) {
-				exec.CommandContext(ctx, "ffmpeg", strings.Fields("-readrate 3 -f lavfi -i testsrc2=r=30 "+tc.encoder+" "+url)...).Run()
-			})
-			src := testkit.Must(open(t.Context(), source.Source{Name: url, Lossless: tc.lossless}))
-			defer src.close(nil)
-			var log strings.Builder
-			d := dater{Config: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, source: src}
-			var whole int
-			for n := range 100 {
-				p := testkit.Must(src.next())
-				if d.reviewLoss(p); !p.damaged && n >= leastSteps { // those before are never sent
-					whole++
-				}
-			}
-			d.said = live
-			d.say(media.SourceDelay{})
-			if said := log.String(); (whole == 0) != tc.withheld || strings.Contains(said, "-f mpegts") != tc.withheld || strings.Contains(said, "are sent") == tc.withheld {
-				t.Errorf("%d pictures pass for whole, and the log says: %s", whole, &log)
-			}
-		})
 	}
 }

@@ -21,6 +21,8 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/verify"
@@ -98,7 +100,7 @@ func TestNeitherAStallNorTheDecodersEndCostsARecordingAnyUnit(t *testing.T) {
 			t.Parallel()
 			address, kept := freeAddress(), new(tally)
 			r := prepare(t, source.Source{Name: "tcp://" + address + "?listen"}, client.H264)
-			r.Ladder = Ladder{{lines: 901 + n, bitrate: leastBitrate}} // by which its decoder is known
+			r.Ladder = encode.Ladder{{Lines: 901 + n, Bitrate: encode.LeastBitrate}} // by which its decoder is known
 			r.Recorder, r.Wanted = kept, func(layer int) bool { return layer == 0 }
 			r.start(func(client.Frame) {})
 			var link net.Conn
@@ -160,7 +162,7 @@ func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
 	defer writer.Close()
 	written := playWithFault(t, r, writer, pictures, func() { time.Sleep(2 * time.Second) })
-	eventually(t, "the first pictures are recorded too", func() bool { _, frames := kept.got(); return len(frames) > written-leastSteps })
+	eventually(t, "the first pictures are recorded too", func() bool { _, frames := kept.got(); return len(frames) > written-decode.LeastSteps })
 	_, recorded := kept.got()
 	for n := 1; n < len(recorded); n++ {
 		if step := recorded[n].PTS - recorded[n-1].PTS; step > time.Second {
@@ -171,7 +173,7 @@ func TestLatePicturesOfAPipeAreRecordedAndNotSent(t *testing.T) {
 	for n := 1; n < len(sent); n++ {
 		resumed = resumed || sent[n].Captured.Sub(sent[n-1].Captured) > time.Second
 	}
-	if decode(t, sent); !resumed {
+	if bandsOf(t, sent); !resumed {
 		t.Error("viewers were sent the late pictures")
 	}
 	if lacksAReference(sent) {

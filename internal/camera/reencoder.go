@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
@@ -37,7 +39,7 @@ const (
 	// mostUnencoded bytes of pictures wait for a reencoder. That is three seconds of 720p.
 	mostUnencoded = 128 << 20
 	// Beyond those the decoder does, for long enough that a hung encoder is replaced.
-	longestWait = encoderPatience + 2*time.Second
+	longestWait = encode.EncoderPatience + 2*time.Second
 )
 
 var errEncoderBehind = errors.New("its encoder could not keep up; give the agent more cores, or a smaller top layer")
@@ -46,8 +48,8 @@ var errEncoderBehind = errors.New("its encoder could not keep up; give the agent
 // So nothing that the live picture leaves out is missing there.
 type reencoder struct {
 	recorder LayerRecorder
-	cramped  *cramped
-	layer    Layer
+	cramped  *encode.Cramped
+	layer    encode.Layer
 	queue    chan *keptFrame
 	rate     atomic.Pointer[float64]
 	// The encoder waits for the frame rate while the queue has room. Frames wait for it in any case, to be dated.
@@ -56,7 +58,7 @@ type reencoder struct {
 	running          sync.WaitGroup
 	giveUp           context.CancelFunc
 	first            []*keptFrame // until it has settled
-	last             picture
+	last             decode.Picture
 	pushedOut        pushedOut
 	dated            bool          // its first pictures have been
 	decoded          bool          // it has had a picture
@@ -67,7 +69,7 @@ type reencoder struct {
 // keptFrame is a picture on its way through a reencoder.
 type keptFrame struct {
 	Reencoded
-	pixels        *pixels
+	pixels        *encode.Pixels
 	jpeg          []byte // in their place, on its way through a transcoder
 	width, height int
 	linked        time.Duration // its unit was held by the link
@@ -76,22 +78,22 @@ type keptFrame struct {
 }
 
 // startReencoder returns nil unless the decoder's pictures are what is recorded.
-func (c *Camera) startReencoder(d *decoder) *reencoder {
-	if c.LayerRecorder == nil || c.Codec != client.H264 || d.source.RecordsUnits() {
+func (c *Camera) startReencoder(d *decode.Decoder) *reencoder {
+	if c.LayerRecorder == nil || c.Codec != client.H264 || d.Input.RecordsUnits() {
 		return nil
 	}
 	const mostPictures = 1000
 	top := c.Ladder[len(c.Ladder)-1]
-	r := &reencoder{recorder: c.LayerRecorder, cramped: &c.cramped, layer: top, begun: make(chan struct{}), settled: make(chan struct{})}
-	r.queue = make(chan *keptFrame, min(mostPictures, mostUnencoded/(max(d.width*d.height, top.lines*top.lines*16/9)*3/2)))
+	r := &reencoder{recorder: c.LayerRecorder, cramped: &c.Cramped, layer: top, begun: make(chan struct{}), settled: make(chan struct{})}
+	r.queue = make(chan *keptFrame, min(mostPictures, mostUnencoded/(max(d.Width*d.Height, top.Lines*top.Lines*16/9)*3/2)))
 	r.begin = sync.OnceFunc(func() { close(r.begun) })
 	r.settle = sync.OnceFunc(func() { r.begin(); close(r.settled) })
-	r.rate.Store(new(float64(assumedRate)))
+	r.rate.Store(new(float64(decode.AssumedRate)))
 	ctx, giveUp := context.WithCancel(context.Background())
 	r.giveUp = giveUp
-	encoded := make(chan *keptFrame, mostSettling)
+	encoded := make(chan *keptFrame, decode.MostSettling)
 	count := new(source.Count)
-	if l := d.source.Ledger; l != nil {
+	if l := d.Input.Ledger; l != nil {
 		count = &l.Count
 	}
 	r.running.Go(func() { r.encode(ctx, encoded) })
@@ -100,42 +102,42 @@ func (c *Camera) startReencoder(d *decoder) *reencoder {
 }
 
 // addFirst takes a picture from before the frame rate is known.
-func (r *reencoder) addFirst(d *decoder, p picture) {
+func (r *reencoder) addFirst(d *decode.Decoder, p decode.Picture) {
 	if r != nil && !r.dated {
-		p.posts = d.source.Observers.Telemetry.Picture(d.source.Delay)
+		p.Posts = d.Input.Observers.Telemetry.Picture(d.Input.Delay)
 		r.first = append(r.first, r.add(d, p, 0))
 	}
 }
 
 // dateFirst takes the rate of those pictures, and how long ffmpeg and the link hold one. Their telemetry is in posts.
-func (r *reencoder) dateFirst(d *decoder, rate float64, held time.Duration, posts *telemetry.Log) {
+func (r *reencoder) dateFirst(d *decode.Decoder, rate float64, held time.Duration, posts *telemetry.Log) {
 	if r == nil {
 		return
 	}
 	r.rate.Store(&rate)
 	for _, f := range r.first {
-		f.Held, f.Telemetry, f.Interval = r.held(d, f.linked, held), posts, d.counter.knownInterval(r.interval())
+		f.Held, f.Telemetry, f.Interval = r.held(d, f.linked, held), posts, d.Counter.KnownInterval(r.interval())
 	}
 	r.first, r.dated = nil, true
 	r.settle()
 }
 
 // add takes the decoder's last picture, which had been held so long at our end when it arrived.
-func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
-	f := &keptFrame{pixels: p.pixels, width: d.width, height: d.height, counted: d.Untimed.Load() || d.onlyNumbered(), strained: p.busy > media.Deadline}
+func (r *reencoder) add(d *decode.Decoder, p decode.Picture, held time.Duration) *keptFrame {
+	f := &keptFrame{pixels: p.Pixels, width: d.Width, height: d.Height, counted: d.Untimed.Load() || d.OnlyNumbered(), strained: p.Busy > media.Deadline}
 	f.Received, f.Silences = r.receipt(d, p)
-	p.arrived, f.linked = cmp.Or(p.came, p.arrived), p.unit.Held // its stay in our decoder is no part of its recording
-	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.stamp, true, p.arrived, r.held(d, f.linked, held)
-	f.Connection, f.Telemetry = d.source.Observers.Connection, p.posts
-	f.Damaged = p.damaged && !d.Uncounted.Load() && !d.Doubts(verify.Unreadable) // in those a loss is never known of, as in the source's own video
+	p.Arrived, f.linked = cmp.Or(p.Came, p.Arrived), p.Unit.Held // its stay in our decoder is no part of its recording
+	f.Codec, f.PTS, f.NoDTS, f.Arrived, f.Held = ingest.H264, p.Stamp, true, p.Arrived, r.held(d, f.linked, held)
+	f.Connection, f.Telemetry = d.Input.Observers.Connection, p.Posts
+	f.Damaged = p.Damaged && !d.Uncounted.Load() && !d.Doubts(verify.Unreadable) // in those a loss is never known of, as in the source's own video
 	f.Doubted = f.Damaged && d.OnlyFears()
-	f.Lost, f.Interval = r.dropping, d.counter.knownInterval(r.interval())
-	f.Key = f.Lost || r.broken && !f.Damaged || p.arrived.Sub(r.last.arrived) > source.SourcePatience // the recorder may have finished its file
-	f.Key = f.Key || f.counted && p.arrived.Sub(r.last.arrived) > time.Second                         // or need to, if its name has no room for more holes
-	if d.source.Parsed() && !f.counted {
+	f.Lost, f.Interval = r.dropping, d.Counter.KnownInterval(r.interval())
+	f.Key = f.Lost || r.broken && !f.Damaged || p.Arrived.Sub(r.last.Arrived) > source.SourcePatience // the recorder may have finished its file
+	f.Key = f.Key || f.counted && p.Arrived.Sub(r.last.Arrived) > time.Second                         // or need to, if its name has no room for more holes
+	if d.Input.Parsed() && !f.counted {
 		f.Arrived = r.pushedOut.arrival(p, r.last, d.Reordered())
 	}
-	r.last, r.broken = picture{stamp: p.stamp, arrived: p.arrived}, f.Damaged
+	r.last, r.broken = decode.Picture{Stamp: p.Stamp, Arrived: p.Arrived}, f.Damaged
 	if len(r.queue) >= cap(r.queue)/2 {
 		r.begin()
 	}
@@ -147,8 +149,8 @@ func (r *reencoder) add(d *decoder, p picture, held time.Duration) *keptFrame {
 }
 
 // held takes how long the link and the decoder have held a picture, and returns how long it was at our end before its arrival. That is its unit's, if it has one.
-func (r *reencoder) held(d *decoder, linked, decoded time.Duration) time.Duration {
-	f, pictures := d.source.Format, 0
+func (r *reencoder) held(d *decode.Decoder, linked, decoded time.Duration) time.Duration {
+	f, pictures := d.Input.Format, 0
 	if f == nil {
 		return decoded
 	}
@@ -162,16 +164,16 @@ func (r *reencoder) held(d *decoder, linked, decoded time.Duration) time.Duratio
 }
 
 // receipt returns when a picture had reached the agent, and the silences until then. Where ffmpeg has opened the source, that is as it comes out.
-func (r *reencoder) receipt(d *decoder, p picture) (time.Time, []source.Silence) {
-	if !p.unit.Arrived.IsZero() {
-		return p.unit.LastByte(), d.source.Ledger.Silences(p.unit.LastByte())
+func (r *reencoder) receipt(d *decode.Decoder, p decode.Picture) (time.Time, []source.Silence) {
+	if !p.Unit.Arrived.IsZero() {
+		return p.Unit.LastByte(), d.Input.Ledger.Silences(p.Unit.LastByte())
 	}
-	awaited := source.Silence{To: p.arrived}
+	awaited := source.Silence{To: p.Arrived}
 	if r.decoded {
-		awaited.From = d.askedAt // until then it may have waited for us
+		awaited.From = d.AskedAt // until then it may have waited for us
 	}
 	r.decoded = true
-	return p.arrived, []source.Silence{awaited}
+	return p.Arrived, []source.Silence{awaited}
 }
 
 // pushedOut dates the pictures that stood in ffmpeg through a silence, until what followed pushed them out.
@@ -180,15 +182,15 @@ type pushedOut struct {
 	arrived time.Time // the last of them
 }
 
-func (o *pushedOut) arrival(p, last picture, reordered int) time.Time {
+func (o *pushedOut) arrival(p, last decode.Picture, reordered int) time.Time {
 	const silence, parsed = 400 * time.Millisecond, 2
-	step := p.stamp - last.stamp
-	if !last.arrived.IsZero() && p.arrived.Sub(last.arrived)-max(0, step) > silence {
-		o.left, o.arrived = parsed+reordered, last.arrived
+	step := p.Stamp - last.Stamp
+	if !last.Arrived.IsZero() && p.Arrived.Sub(last.Arrived)-max(0, step) > silence {
+		o.left, o.arrived = parsed+reordered, last.Arrived
 	}
-	if o.arrived = o.arrived.Add(step); o.left == 0 || step <= 0 || p.arrived.Sub(o.arrived) < silence/2 {
+	if o.arrived = o.arrived.Add(step); o.left == 0 || step <= 0 || p.Arrived.Sub(o.arrived) < silence/2 {
 		o.left = 0
-		return p.arrived
+		return p.Arrived
 	}
 	o.left--
 	return o.arrived
@@ -199,10 +201,10 @@ func (o *pushedOut) arrival(p, last picture, reordered int) time.Time {
 func (r *reencoder) enqueue(f *keptFrame) bool {
 	began := time.Now()
 	defer func() { r.waited = max(0, r.waited+time.Since(began)-r.interval()*3/4) }()
-	f.pixels.hold()
+	f.pixels.Hold()
 	for len(r.queue) == cap(r.queue) {
 		if time.Sleep(time.Millisecond); time.Since(began) > longestWait-r.waited {
-			f.pixels.release()
+			f.pixels.Release()
 			return false
 		}
 	}
@@ -230,18 +232,18 @@ func (r *reencoder) close() {
 func (r *reencoder) encode(ctx context.Context, encoded chan<- *keptFrame) {
 	const tries = 3
 	defer close(encoded)
-	var e steppedEncoder
-	defer func() { e.close(nil) }()
+	var e encode.Stepped
+	defer func() { e.Close(nil) }()
 	var failed error
 	<-r.begun
 	for f := range r.queue {
 		f.Lost = f.Lost || failed != nil
-		e.keepUp(r.cramped.hurries(time.Now(), f.strained || len(r.queue) > cap(r.queue)*3/4, r.interval()))
+		e.KeepUp(r.cramped.Hurries(time.Now(), f.strained || len(r.queue) > cap(r.queue)*3/4, r.interval()))
 		err := ffmpeg.ErrSilent
 		for n := 0; n < tries && err != nil; n++ {
-			err = e.encode(ctx, r.layer, *r.rate.Load(), f)
+			err = f.encodeBy(ctx, &e, r.layer, *r.rate.Load())
 		}
-		if f.pixels.release(); err == nil {
+		if f.pixels.Release(); err == nil {
 			encoded <- f
 		} else if failed == nil {
 			r.recorder.Lost(fmt.Errorf("its encoder keeps failing: %w", err))
@@ -268,4 +270,24 @@ func (f *Reencoded) stampByArrival(c *source.Count) {
 	c.Zero = cmp.Or(c.Zero, f.Arrived)
 	f.Called, f.PTS = cmp.Or(c.Called, c.Zero), max(c.Next, f.Arrived.Sub(c.Zero))
 	c.Next = f.PTS + time.Millisecond
+}
+
+// encodeBy gives it its Data.
+func (f *keptFrame) encodeBy(ctx context.Context, e *encode.Stepped, layer encode.Layer, rate float64) error {
+	p := encode.SteppedPicture{JPEG: f.jpeg, Width: f.width, Height: f.height, Key: f.Key}
+	if f.jpeg == nil {
+		p.I420 = f.pixels.I420
+	}
+	frame, err := e.Encode(ctx, layer, rate, p)
+	if err == nil {
+		f.Data, f.Key = frame.Data, frame.Keyframe
+	}
+	return err
+}
+
+// LayerRecorder keeps a source whose own video cannot be kept, at the top layer's size. Its methods must not wait.
+type LayerRecorder interface {
+	Frame(Reencoded)
+	// Lost says that pictures which had come will not be given.
+	Lost(why error)
 }

@@ -2,6 +2,7 @@ package camera
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,10 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/dating"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -48,7 +53,7 @@ func TestWhatTheLivePictureLeavesOutIsRecorded(t *testing.T) {
 func reencoding(t *testing.T, width int) (r *reencoder, kept *tally, add func(damaged bool)) {
 	c, kept := prepare(t, source.Source{Name: "test"}, client.H264), new(tally)
 	c.LayerRecorder = kept
-	d := &decoder{width: width, height: 64, tap: new(tap.Tap)}
+	d := &decode.Decoder{Width: width, Height: 64, Link: new(tap.Tap)}
 	if r = c.startReencoder(d); len(c.Ladder) < 2 || r.layer != c.Ladder[len(c.Ladder)-1] {
 		t.Fatalf("it encodes %v, of %v", r.layer, c.Ladder)
 	}
@@ -56,7 +61,7 @@ func reencoding(t *testing.T, width int) (r *reencoder, kept *tally, add func(da
 	var stamp time.Duration
 	return r, kept, func(damaged bool) {
 		stamp += frameTime
-		r.add(d, picture{pixels: d.buffers.free(d.width * d.height * 3 / 2), stamp: stamp, arrived: time.Now(), damaged: damaged}, 0)
+		r.add(d, decode.Picture{Pixels: new(encode.Buffers).Free(d.Width * d.Height * 3 / 2), Stamp: stamp, Arrived: time.Now(), Damaged: damaged}, 0)
 	}
 }
 
@@ -85,26 +90,26 @@ func TestADeadEncoderCostsTheRecordingNothing(t *testing.T) {
 }
 
 func TestPicturesThatAnEncoderHasNoTimeForAreCountedAsLost(t *testing.T) {
-	kept, d := new(tally), &decoder{tap: new(tap.Tap)}
+	kept, d := new(tally), &decode.Decoder{Link: new(tap.Tap)}
 	r := &reencoder{recorder: kept, queue: make(chan *keptFrame, 1), begin: func() {}, waited: 2 * longestWait}
 	r.rate.Store(new(30.0))
 	for range 3 {
-		r.add(d, picture{pixels: new(pixels)}, 0)
+		r.add(d, decode.Picture{Pixels: new(encode.Pixels)}, 0)
 	}
 	<-r.queue
-	if next := r.add(d, picture{pixels: new(pixels)}, 0); kept.losses.Load() != 1 || !next.Lost || !next.Key || len(r.queue) != 1 {
+	if next := r.add(d, decode.Picture{Pixels: new(encode.Pixels)}, 0); kept.losses.Load() != 1 || !next.Lost || !next.Key || len(r.queue) != 1 {
 		t.Errorf("it is told of %d losses, and the next frame is %+v", kept.losses.Load(), next)
 	}
 }
 
 func TestAnEncoderThatFallsBehindSpendsBitsInPlaceOfTime(t *testing.T) {
 	t.Parallel()
-	var e steppedEncoder
-	defer e.close(nil)
+	var e encode.Stepped
+	defer e.Close(nil)
 	for _, behind := range []bool{false, true} {
-		f := &keptFrame{pixels: new(buffers).free(64 * 64 * 3 / 2), width: 64, height: 64}
-		e.keepUp(behind)
-		if err := e.encode(t.Context(), ladder[0], 30, f); err != nil || !f.Key || strings.Contains(string(f.Data), "subme=0") != behind {
+		f := &keptFrame{pixels: new(encode.Buffers).Free(64 * 64 * 3 / 2), width: 64, height: 64}
+		e.KeepUp(behind)
+		if err := f.encodeBy(t.Context(), &e, ladder[0], 30); err != nil || !f.Key || strings.Contains(string(f.Data), "subme=0") != behind {
 			t.Errorf("behind %v: got %v, and %q", behind, err, f.Data)
 		}
 	}
@@ -134,13 +139,13 @@ func TestRawVideoIsNotDatedByTheRateInItsHeader(t *testing.T) {
 func TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate(t *testing.T) {
 	var o pushedOut
 	zero := time.Unix(1, 0)
-	last := picture{stamp: time.Minute, arrived: zero}
+	last := decode.Picture{Stamp: time.Minute, Arrived: zero}
 	for n, tc := range []struct{ stamp, came, want time.Duration }{
 		{time.Minute + frameTime, 6 * time.Second, frameTime},
 		{time.Minute + 2*frameTime, 6*time.Second + frameTime, 2 * frameTime},
 		{0, 6*time.Second + 2*frameTime, 6*time.Second + 2*frameTime},
 	} {
-		p := picture{stamp: tc.stamp, arrived: zero.Add(tc.came)}
+		p := decode.Picture{Stamp: tc.stamp, Arrived: zero.Add(tc.came)}
 		if got := o.arrival(p, last, 1).Sub(zero); got != tc.want {
 			t.Errorf("picture %d is said to have come at %v, and not %v", n, got, tc.want)
 		}
@@ -151,13 +156,36 @@ func TestPicturesThatStoodInFFmpegThroughASilenceAreNotLate(t *testing.T) {
 func TestASourceWithNoTimestampsGoesOnFromAKeyframeAfterAPause(t *testing.T) {
 	t.Parallel()
 	r, kept, _ := reencoding(t, 104)
-	d, began := &decoder{width: 104, height: 64, tap: new(tap.Tap)}, time.Now()
-	d.source.Format = &container.Format{Container: container.Y4M}
+	d, began := &decode.Decoder{Width: 104, Height: 64, Link: new(tap.Tap)}, time.Now()
+	d.Input.Format = &container.Format{Container: container.Y4M}
 	for _, at := range []time.Duration{0, frameTime, 1500 * time.Millisecond} {
-		r.add(d, picture{pixels: d.buffers.free(d.width * d.height * 3 / 2), arrived: began.Add(at)}, 0)
+		r.add(d, decode.Picture{Pixels: new(encode.Buffers).Free(d.Width * d.Height * 3 / 2), Arrived: began.Add(at)}, 0)
 	}
 	r.close()
 	if _, frames := kept.got(); len(frames) != 3 || frames[1].Key || !frames[2].Key {
 		t.Error("it does not, so a piece whose name is full of holes cannot end")
+	}
+}
+
+func TestAFrameIsRecordedAsEarlierOnlyByTheWaitThatItsContainerCauses(t *testing.T) {
+	const interval, work = 500 * time.Millisecond, 10 * time.Millisecond
+	for _, tc := range []struct {
+		format            container.Format
+		recorded, decoded time.Duration
+	}{{container.Format{Container: container.MPEGTS, Parsed: true}, interval, work + 2*interval}, {container.Format{Container: container.FLV}, 0, work}} {
+		src := decode.Input{Feed: source.Feed{Source: source.Source{Name: "http://camera.example/video"}, Codec: ingest.Sorenson, Format: &tc.format}}
+		decoder, r := &decode.Decoder{Input: src, Link: new(tap.Tap)}, new(reencoder)
+		d := dating.New(dating.Config{Log: slog.New(slog.DiscardHandler)}, time.Minute)
+		d.Connect(decoder, interval, []decode.Picture{{Stamp: -interval, Arrived: time.Unix(1e9, 0).Add(-interval)}})
+		r.rate.Store(new(1 / interval.Seconds()))
+		var p decode.Picture
+		for at := time.Duration(0); at < 20*interval; at += interval {
+			p = decode.Picture{Stamp: at, Arrived: time.Unix(1e9, 0).Add(at)}
+			d.Date(&p)
+		}
+		recorded, located := r.held(decoder, 0, d.HeldHere(p)), p.Arrived.Sub(p.Captured)-p.Margin
+		if recorded != tc.recorded || located != tc.decoded {
+			t.Errorf("%s: it is recorded as %v older than its unit, and has the position of %v before it was decoded", tc.format.Container, recorded, located)
+		}
 	}
 }

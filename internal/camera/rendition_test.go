@@ -34,8 +34,8 @@ func TestTheBestRenditionOfAnyListIsRead(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if d.close(nil); d.width != 160 {
-			t.Errorf("%s is read at %dx%d", name, d.width, d.height)
+		if d.End(nil); d.Width != 160 {
+			t.Errorf("%s is read at %dx%d", name, d.Width, d.Height)
 		}
 	}
 }
@@ -54,14 +54,14 @@ func TestASegmentThatFFmpegReadsTwiceGivesItsPicturesOnce(t *testing.T) {
 	defer server.Close()
 	var stamps []time.Duration
 	for decoders, calls := decodersOf(t.Context(), source.Source{Name: server.URL + "/m.mpd"}, source.Options{}), 0; calls < 2; calls++ {
-		d, err := decoders.open(t.Context())
+		d, err := decoders.Open(t.Context())
 		if err != nil && calls > 0 { // it has nothing new
 			continue
 		}
-		for p, err := testkit.Must(d, err).next(); err == nil; p, err = d.next() {
-			stamps = append(stamps, p.stamp)
+		for p, err := testkit.Must(d, err).Next(); err == nil; p, err = d.Next() {
+			stamps = append(stamps, p.Stamp)
 		}
-		d.close(nil)
+		d.End(nil)
 	}
 	if len(stamps) != 75 || !slices.IsSorted(stamps) {
 		t.Errorf("it gives %d pictures: %v", len(stamps), stamps)

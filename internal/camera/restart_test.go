@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -190,7 +191,7 @@ func TestAStreamThatIsJoinedBetweenKeyframesIsShownFromTheNext(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			d.close(nil)
+			d.End(nil)
 		})
 	}
 }
@@ -211,21 +212,6 @@ func TestPicturesFollowTheSourcesSize(t *testing.T) {
 			}
 			return false
 		})
-	}
-}
-
-func TestASourceThatSlowsDownLosesNoMorePictures(t *testing.T) {
-	thin, stamp := thinning{every: 2, interval: time.Second / 30}, time.Duration(0)
-	for _, tc := range []struct{ fps, kept int }{{60, 30}, {8, 8}, {30, 30}, {60, 30}} {
-		kept := 0
-		for range tc.fps {
-			if stamp += time.Second / time.Duration(tc.fps); thin.keeps(stamp.Round(time.Millisecond)) {
-				kept++
-			}
-		}
-		if kept != tc.kept {
-			t.Errorf("of %d pictures a second, %d were kept", tc.fps, kept)
-		}
 	}
 }
 
@@ -253,7 +239,7 @@ func joinWithNoSound(t *testing.T, format string) {
 	if err != nil {
 		t.Fatal("no picture, though its keyframe has come: ", err)
 	}
-	d.close(nil)
+	d.End(nil)
 }
 
 // Its first keyframe comes after 3 s, and it ends before a long probe would.
@@ -270,7 +256,7 @@ func TestSoundThatNeverComesDoesNotDelayAJoinOverUDP(t *testing.T) {
 	if err != nil {
 		t.Fatal("no picture, though its keyframes have come: ", err)
 	}
-	d.close(nil)
+	d.End(nil)
 }
 
 // Each encoder is made to take 300 ms to start, as on a slow machine.
@@ -289,7 +275,7 @@ func TestAChangeOfSizeDoesNotStopThePicture(t *testing.T) {
 	r := prepare(t, source.Source{Name: file}, client.VP8)
 	r.Options = func(bitrate units.Bitrate) string {
 		time.Sleep(start)
-		return codecs[client.VP8].options(tuning{bitrate: bitrate, fps: 25, keyframe: keyframeRatio})
+		return encode.OwnOptions(client.VP8, bitrate, 25)
 	}
 	r.start(func(client.Frame) {})
 	for n := 1; ; n++ {

@@ -15,6 +15,9 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/dating"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
@@ -45,9 +48,9 @@ type Resting struct {
 	observers    source.Observers
 	filming      source.Filming
 	write        func(client.Frame)
-	link         *decoder // with no ffmpeg: what the units' headers show
+	link         *decode.Decoder // with no ffmpeg: what the units' headers show
 	replay       source.Replay
-	shape        atomic.Pointer[shape]
+	shape        atomic.Pointer[decode.Shape]
 	// Of the last picture: whether its decoder had no time to spare, and by how much that made it too late.
 	strained atomic.Bool
 	behind   atomic.Int64
@@ -62,7 +65,7 @@ type Resting struct {
 type Past struct {
 	open  sync.Once
 	turn  chan struct{} // full while a call is being followed
-	dates dater
+	dates dating.Dater
 	late  atomic.Bool
 
 	drained   drained
@@ -97,16 +100,6 @@ var (
 	errNoMPEGTS = errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
 )
 
-// processStalls serves every resting camera, since each one's own timer would cost more than its stream.
-var processStalls = sync.OnceValue(func() *stalls {
-	s := new(stalls)
-	go s.watch(context.Background())
-	return s
-})
-
-// CalledSource is the Name of a Resting camera's Source.
-const CalledSource = "rtmp://caller"
-
 // Strained reports whether the camera is being decoded with no time to spare. Only Linux can tell.
 func (r *Resting) Strained() bool { return r.strained.Load() }
 
@@ -116,7 +109,7 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	defer ingest.Contain(&err)
-	r.write, r.Ladder = write, r.Ladder.orUsual()
+	r.write, r.Ladder = write, r.Ladder.OrUsual()
 	if r.Recorder != nil {
 		r.Observers = append(slices.Clip(r.Observers), r.Recorder)
 	}
@@ -167,16 +160,15 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	}
 	watchdog := ffmpeg.NewWatchdog(source.ConnectPatience, func() { stream.Close(ffmpeg.ErrSilent) })
 	defer watchdog.Stop()
-	r.link = &decoder{source: input{Feed: source.Feed{Source: r.Source, Link: stream.Link, Observers: r.observers}}, tap: stream.Link}
+	r.link = &decode.Decoder{Input: decode.Input{Feed: source.Feed{Source: r.Source, Link: stream.Link, Observers: r.observers}}, Link: stream.Link}
 	r.link.Lossless = r.Source.Lossless
 	r.link.Unchecked = true // its pictures are read to their ends only when they are decoded
 	dates := &past.dates
-	dates.Config, dates.recovery.Patience = r.Config, pushedPatience
-	defer func() { dates.Config, dates.source = Config{}, nil }() // which would keep all of this call in memory
+	defer dates.Lend(r.dating())()
 	throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit)
-	var settling settling
-	var pace frameRate
-	var seen shape
+	var settling decode.Settling
+	var pace encode.FrameRate
+	var seen decode.Shape
 	var proofs verify.Proofreader
 	for {
 		u, err := r.read(ctx, stream)
@@ -191,32 +183,32 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 			return err
 		}
 		dated := source.Unit{Unit: u}
-		if dates.source != nil {
-			if dates.date(&p) { // which is for a picture that is shown as it is decoded
-				dated.Dated = p.captured.Add(min(u.PTS-p.stamp, dates.meter.Delay().Reordering))
+		if dates.Following() {
+			if dates.Date(&p) { // which is for a picture that is shown as it is decoded
+				dated.Dated = p.Captured.Add(min(u.PTS-p.Stamp, dates.Measured().Reordering))
 				u.Telemetry.Date(u.PTS, dated.Dated)
 			}
-			dated.Late = r.tooOld(dates.delay().Total())
-			dates.rateChanged(&pace, p.stamp)
-		} else if settled, err := settling.add(p); err != nil {
+			dated.Late = r.Deadline.TooOld(dates.Delay().Total())
+			dates.RateChanged(&pace, p.Stamp)
+		} else if settled, err := settling.Add(p); err != nil {
 			return err
 		} else if settled {
-			pace = frameRate{rate: settling.rate(), least: settling.rate()}
-			dates.connect(r.link, usualStep(settling.steps), settling.first)
-			r.Log.Info("the source is connected", "codec", u.Codec, "size", fmt.Sprintf("%dx%d", seen.width, seen.height), "fps", math.Round(pace.rate))
+			pace = encode.FrameRate{Rate: settling.Rate(), Least: settling.Rate()}
+			dates.Connect(r.link, decode.UsualStep(settling.Steps), settling.First)
+			r.Log.Info("the source is connected", "codec", u.Codec, "size", fmt.Sprintf("%dx%d", seen.Width, seen.Height), "fps", math.Round(pace.Rate))
 		}
-		seen.rate = pace.rate
+		seen.Rate = pace.Rate
 		r.shape.Store(new(seen))
 		r.replay.Add(dated, r.link.Gradual.Load())
-		if dates.source != nil {
-			past.late.Store(dates.meter.Delay().Late())
-			dates.unseen = r.meetDemand(ctx, p.arrived)
-			if err := dates.review(p.arrived, 0); err != nil {
+		if dates.Following() {
+			past.late.Store(dates.Measured().Late())
+			dates.AddUnseen(r.meetDemand(ctx, p.Arrived))
+			if err := dates.Review(p.Arrived, 0); err != nil {
 				return err
 			}
 		}
-		if !dated.Dated.IsZero() && !dated.Late && p.arrived.Sub(r.demand.aliveAt) >= aliveEvery {
-			r.demand.aliveAt = p.arrived
+		if !dated.Dated.IsZero() && !dated.Late && p.Arrived.Sub(r.demand.aliveAt) >= aliveEvery {
+			r.demand.aliveAt = p.Arrived
 			r.Alive()
 		}
 		r.proofread(&proofs, u)
@@ -242,29 +234,29 @@ func (r *Resting) read(ctx context.Context, stream *ingest.Stream) (ingest.Unit,
 }
 
 // heed reads a unit's headers, and returns the picture that a decoder which took no time would give for it.
-func (r *Resting) heed(seen *shape, u ingest.Unit) (picture, error) {
-	if r.link.source.Codec == "" {
-		r.link.source.Codec = u.Codec
+func (r *Resting) heed(seen *decode.Shape, u ingest.Unit) (decode.Picture, error) {
+	if r.link.Input.Codec == "" {
+		r.link.Input.Codec = u.Codec
 		r.demand.aliveAt = u.Arrived // so that a decoder can start while its pace is being proved
-	} else if r.link.source.Codec != u.Codec {
-		return picture{}, source.ErrOtherCodec
+	} else if r.link.Input.Codec != u.Codec {
+		return decode.Picture{}, source.ErrOtherCodec
 	}
 	dts := r.link.Add(u)
 	r.link.ForgetDamage() // each decoder follows that for itself
 	if u.Key {
-		*seen = shapeOf(u)
+		*seen = decode.ShapeOf(u)
 		if verify.IsIDR(u) {
 			r.idrAt = u.Arrived
-		} else if !verify.WholeAtOnce(u.Data) || u.Arrived.Sub(r.idrAt) > keyframeEvery { // a new viewer would wait too long
+		} else if !verify.WholeAtOnce(u.Data) || u.Arrived.Sub(r.idrAt) > encode.KeyframeEvery { // a new viewer would wait too long
 			r.seldomIDR = true
 		}
-		seen.plain = seen.plain && !r.seldomIDR
+		seen.Plain = seen.Plain && !r.seldomIDR
 	}
-	seen.plain = seen.plain && r.link.Reordered() == 0
-	if seen.width*seen.height > mostPixels {
-		return picture{}, errTooLarge
+	seen.Plain = seen.Plain && r.link.Reordered() == 0
+	if seen.Width*seen.Height > decode.MostPixels {
+		return decode.Picture{}, errTooLarge
 	}
-	return picture{stamp: dts, arrived: u.Arrived, stalled: processStalls().until(u.Arrived)}, nil
+	return decode.Picture{Stamp: dts, Arrived: u.Arrived, Stalled: decode.ProcessStalls().Until(u.Arrived)}, nil
 }
 
 // proofread tells the recorder what a decoder would, if there is none.

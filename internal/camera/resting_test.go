@@ -17,6 +17,9 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -33,7 +36,7 @@ type called struct {
 
 func answer(t *testing.T, protocol string, set func(*called)) *called {
 	c := &called{made: prepare(t, source.Source{Name: "test"}, client.H264)}
-	c.Config = Config{Source: source.Source{Name: CalledSource}, Codec: client.H264, Log: c.made.Log, Wanted: func(int) bool { return c.watched.Load() }}
+	c.Config = Config{Source: source.Source{Name: source.Called}, Codec: client.H264, Log: c.made.Log, Wanted: func(int) bool { return c.watched.Load() }}
 	c.Alive = func() { c.alive.Add(1) }
 	c.Reserve = func(cores float64) bool {
 		c.decoders.Store(int32(math.Ceil(cores)))
@@ -95,7 +98,7 @@ func TestACameraThatRestsWakesBetweenKeyframesWithItsPicturesTrueAge(t *testing.
 			c.watched.Store(false)
 			eventually(t, "it rests again", func() bool { return c.decoders.Load() == 0 })
 			frames := c.made.got()[0]
-			pixels := decode(t, frames)
+			pixels := bandsOf(t, frames)
 			for n, f := range frames {
 				filmed := d.filmed(pixels[bands*n:])
 				if f.Captured.Sub(filmed) > unrevealed || wanted.Sub(f.Captured) > media.Deadline {
@@ -127,7 +130,7 @@ func TestACameraThatFellBehindWhileItRestedIsNotShownUntilItIsBack(t *testing.T)
 	link.set(0)
 	c.made.await(20)
 	frames := c.made.got()[0]
-	pixels := decode(t, frames)
+	pixels := bandsOf(t, frames)
 	for n, f := range frames {
 		if older := f.Captured.Sub(d.filmed(pixels[bands*n:])); older > unrevealed {
 			t.Fatalf("frame %d is %v older than it is said to be", n, older)
@@ -139,7 +142,7 @@ func TestACameraMakesTheLowestLayersThatThereAreCoresFor(t *testing.T) {
 	t.Parallel()
 	var room, blamed atomic.Bool
 	c := answer(t, "rtmp", func(c *called) {
-		base := shape{width: 640, height: 360, rate: 31}.cores(client.H264, defaultLadder[:1])
+		base := coresFor(decode.Shape{Width: 640, Height: 360, Rate: 31}, client.H264, encode.Ladder{}.OrUsual()[:1])
 		c.Reserve = func(cores float64) bool { return cores == 0 || room.Load() && cores <= base }
 		c.Explain = func(delay media.SourceDelay) { blamed.Store(delay.Overloaded) }
 	})
@@ -212,19 +215,11 @@ func TestOnlyASourceThatPlayersCanTakeIsPassedThrough(t *testing.T) {
 			})
 			c.made.await(35)
 			top := c.made.got()[2]
-			if width := shapeOf(ingest.Unit{Codec: ingest.H264, Data: top[0].Data}).width; (width == 1400) != passed {
+			if width := decode.ShapeOf(ingest.Unit{Codec: ingest.H264, Data: top[0].Data}).Width; (width == 1400) != passed {
 				t.Errorf("the top layer is %d wide", width)
 			}
-			decode(t, top)
+			bandsOf(t, top)
 		})
-	}
-}
-
-func TestLargePicturesAreDecodedOnSeveralCores(t *testing.T) {
-	for s, want := range map[shape]int{{width: 1920, height: 1080, rate: 31}: 1, {width: 1920, height: 1080, rate: 60}: 2, {width: 3840, height: 2160, rate: 30}: 3} {
-		if got := s.frameThreads(); got != want {
-			t.Errorf("%+v: %d threads", s, got)
-		}
 	}
 }
 
@@ -240,7 +235,7 @@ case "$*" in
 *) exec %s "$@" ;;
 esac`, testkit.Must(exec.LookPath("ffmpeg"))), 0o700)
 	t.Setenv("PATH", folder+":"+os.Getenv("PATH"))
-	c := answer(t, "rtmp", func(c *called) { c.Source.Hardware = FindHardware(t.Context()) })
+	c := answer(t, "rtmp", func(c *called) { c.Source.Hardware = ffmpeg.FindHardware(t.Context()) })
 	c.watched.Store(true)
 	background(t, func(ctx context.Context) { newDrone().fly(ctx, "-f flv rtmp://"+c.address+"/live/key") })
 	c.made.await(1)

@@ -3,7 +3,6 @@ package camera
 import (
 	"context"
 	"encoding/binary"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -15,63 +14,11 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
-
-// unitsOf returns the units of a stream of H.264 that ffmpeg has made from a filter graph and what follows it.
-func unitsOf(t *testing.T, arguments string) (units []ingest.Unit) {
-	const delimiter = "\x00" + startCode + "\x09"
-	file := generated(t, "flight.h264", arguments+" -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -bsf:v h264_metadata=aud=insert")
-	for n, data := range strings.Split(string(testkit.Must(os.ReadFile(file))), delimiter)[1:] {
-		stamp := time.Duration(n) * frameTime
-		units = append(units, ingest.Unit{Codec: ingest.H264, Data: []byte(delimiter + data), Key: n == 0, PTS: stamp, DTS: stamp, Arrived: time.Now()})
-	}
-	return units
-}
-
-// decodeHalvingOddOnes returns a decoder of those units for the default layers, which is told that every other picture may be halved.
-func decodeHalvingOddOnes(t *testing.T, units []ingest.Unit) *decoder {
-	var asked atomic.Int32
-	in := input{Feed: source.Feed{First: units[0], Codec: units[0].Codec}, output: output{halfSuffices: func() bool { return asked.Add(1)%2 == 0 }}}
-	in = in.fedBy(func(ctx context.Context) (ingest.Unit, error) {
-		if units = units[1:]; len(units) == 0 {
-			<-ctx.Done()
-			return ingest.Unit{}, ctx.Err()
-		}
-		return units[0], nil
-	}, maxRate)
-	d := testkit.Must(in.decode(t.Context(), patience))
-	t.Cleanup(func() { d.close(nil) })
-	return d
-}
-
-func TestAHalvedPictureHasItsOwnTimestampAndTheSameColours(t *testing.T) {
-	t.Parallel()
-	for source, want := range map[string][2]int{
-		"bt709:w=1920:h=1080,setsar=1,format=yuv420p -colorspace bt709":              {1280, 720},
-		"bt709:w=1080:h=1920,setsar=1,format=yuv420p -colorspace bt709":              {720, 1280},
-		"bt709:w=1440:h=1080,setsar=4/3,format=yuv420p -colorspace bt709":            {1280, 720},
-		"bt709:out_range=pc:w=1280:h=720,setsar=1,format=yuvj420p -colorspace bt709": {1280, 720},
-		"bt709:w=1280:h=720,setsar=1,format=yuv422p10le -colorspace bt709":           {1280, 720},
-		"bt601:w=1280:h=960,setsar=1,format=yuv420p -colorspace smpte170m":           {960, 720},
-		"bt601:w=1280:h=720,setsar=1,format=yuv420p,setparams=colorspace=unknown":    {1280, 720},
-	} {
-		units := unitsOf(t, green+source+" -frames:v 4")
-		d := decodeHalvingOddOnes(t, units)
-		for n, u := range units {
-			p := testkit.Must(d.next())
-			if by := 1 + n%2; p.width*by != want[0] || p.height*by != want[1] || d.width != want[0] || p.stamp != u.PTS || p.damaged {
-				t.Errorf("%s: picture %d is %dx%d, of %v; damaged: %v", source, n, p.width, p.height, p.stamp, p.damaged)
-			}
-			i420 := p.pixels.i420
-			if got, want := []byte{i420[len(i420)/3], i420[len(i420)*3/4], i420[len(i420)*11/12]}, []byte{123, 96, 75}; !within(got, want, 2) {
-				t.Errorf("%s: picture %d is %v, want %v", source, n, got, want)
-			}
-		}
-	}
-}
 
 // heights has that of each decoded picture, by its time of capture.
 type heights struct{ sync.Map }
@@ -85,14 +32,15 @@ func TestPicturesAreHalvedWhileNoWantedLayerNeedsMore(t *testing.T) {
 			t.Parallel()
 			url := "rtmp://" + freeAddress() + "/live/key"
 			r, decoded := prepare(t, source.Source{Name: url, Listen: true, Recorded: true}, client.VP8), new(heights)
-			r.Ladder = ladderOf("72p:100kbps,144p:300kbps")
+			r.Ladder = nil
+			testkit.Must(0, r.Ladder.UnmarshalText([]byte("72p:100kbps,144p:300kbps")))
 			r.Camera = testkit.Must(New(r.Config))
 			var top atomic.Bool
 			var started atomic.Int32
 			r.Observers, r.Wanted = []source.Observer{decoded}, func(layer int) bool { return layer == 0 || layer == 1 && top.Load() }
 			r.Options = func(b units.Bitrate) string {
 				started.Add(1)
-				return codecs[client.VP8].options(tuning{bitrate: b, fps: 30, keyframe: keyframeRatio})
+				return encode.OwnOptions(client.VP8, b, 30)
 			}
 			r.start(func(client.Frame) {})
 			background(t, func(ctx context.Context) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/address"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -97,7 +98,7 @@ func readsUnseen(t *testing.T, src source.Source) {
 		}
 	}()
 	defer func() { stop(); <-watched }()
-	var d *decoder
+	var d *decode.Decoder
 	eventually(t, "the source is read", func() bool {
 		var err error
 		if d, err = open(t.Context(), src); err != nil {
@@ -105,7 +106,7 @@ func readsUnseen(t *testing.T, src source.Source) {
 		}
 		return err == nil
 	})
-	defer d.close(nil)
+	defer d.End(nil)
 	if given := strings.Join(append(d.Args, d.Env...), " "); strings.Contains(given, "unter2") {
 		t.Errorf("ffmpeg was run as %v", d.Args)
 	}

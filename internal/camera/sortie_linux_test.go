@@ -21,6 +21,8 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
@@ -130,7 +132,7 @@ func beginSortie(t *testing.T, carrier string) sortie {
 
 func sortieOf(t *testing.T, src source.Source, connect func() io.Writer) sortie {
 	r, f := prepare(t, src, client.H264), sortie{tally: new(tally), lines: 500 + int(spooledLines.Add(1))%100}
-	r.Ladder = Ladder{{lines: f.lines, bitrate: 20 * leastBitrate}}
+	r.Ladder = encode.Ladder{{Lines: f.lines, Bitrate: 20 * encode.LeastBitrate}}
 	r.Recorder, r.LayerRecorder, r.Wanted = f.tally, f.tally, func(int) bool { return false }
 	r.Recorder = unitsAsFrames{f.tally}
 	ctx, stop := context.WithCancel(t.Context())
@@ -144,7 +146,7 @@ func sortieOf(t *testing.T, src source.Source, connect func() io.Writer) sortie 
 func (f sortie) awaitDecoded(t *testing.T) (pid int) {
 	idle := 0
 	eventually(t, "the decoder waits", func() bool {
-		if idle++; pid == 0 || !allAsleep(pid) || syscall.Kill(pid, 0) != nil {
+		if idle++; pid == 0 || !ffmpeg.AllAsleep(pid) || syscall.Kill(pid, 0) != nil {
 			idle, pid = 0, decoderOf(f.lines)
 		}
 		time.Sleep(20 * time.Millisecond)
@@ -330,7 +332,7 @@ func ristOutlives(t *testing.T, options string, first int, kill func(lines int))
 	const lines = 916
 	address, kept := freeAddress()+"?aes-type=128&secret=it's:a,[secret]"+options, new(tally)
 	r := prepare(t, source.Source{Name: "rist://@" + address}, client.H264)
-	r.Ladder = Ladder{{lines: lines, bitrate: leastBitrate}}
+	r.Ladder = encode.Ladder{{Lines: lines, Bitrate: encode.LeastBitrate}}
 	r.Recorder, r.LayerRecorder = unitsAsFrames{kept}, kept
 	r.start(func(client.Frame) {})
 	background(t, func(ctx context.Context) {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/verify"
@@ -59,14 +61,14 @@ func TestAPictureNeedsNoneOfItsVUI(t *testing.T) {
 	u.Data = bytes.Replace(u.Data, sps, sps[:len(sps)-2], 1)
 	d := new(verify.Tracker)
 	d.Add(u)
-	if why, _, broken := d.LastDoubt(); broken || shapeOf(u).width != 160 {
-		t.Errorf("it is %d wide, and doubted because %q", shapeOf(u).width, why)
+	if why, _, broken := d.LastDoubt(); broken || decode.ShapeOf(u).Width != 160 {
+		t.Errorf("it is %d wide, and doubted because %q", decode.ShapeOf(u).Width, why)
 	}
 }
 
 func TestOnlyTheReplayedPicturesAreSkipped(t *testing.T) {
 	const replayed = 10
-	r, u, src := new(source.Replay), stillUnit(t), source.Feed{Source: source.Source{Name: CalledSource}, Resumed: true}
+	r, u, src := new(source.Replay), stillUnit(t), source.Feed{Source: source.Source{Name: source.Called}, Resumed: true}
 	bring := func() {
 		for n := range time.Duration(replayed) {
 			u.Key, u.PTS, u.DTS = n == 0 && src.Units == nil, n*frameTime, n*frameTime
@@ -77,9 +79,9 @@ func TestOnlyTheReplayedPicturesAreSkipped(t *testing.T) {
 	testkit.Must(0, src.ReadFrom(t.Context(), r, patience))
 	bring()
 	r.End(io.EOF)
-	d, shown := testkit.Must(inputOf(src, output{}, maxRate).decode(t.Context(), patience)), 0
-	defer d.close(nil)
-	for _, err := d.next(); err == nil; _, err = d.next() {
+	d, shown := testkit.Must(decode.InputOf(src, decode.Output{}, encode.MaxRate).Start(t.Context(), patience)), 0
+	defer d.End(nil)
+	for _, err := d.Next(); err == nil; _, err = d.Next() {
 		shown++
 	}
 	if shown != 1+replayed {
@@ -96,25 +98,25 @@ func TestAContainerInWhichALostDatagramWouldNotShowIsWithheld(t *testing.T) {
 		src := pipeOf(t, encodeTo(t, tc.name, "-s 160x96 -c:v "+tc.codec))
 		feed := testkit.Must(source.NewLine(t.Context(), src, source.Options{}).Next(t.Context()))
 		feed.Name = "udp://127.0.0.1:1"
-		d := testkit.Must(inputOf(feed, output{}, maxRate).decode(t.Context(), patience))
-		for range leastSteps {
-			testkit.Must(d.next())
+		d := testkit.Must(decode.InputOf(feed, decode.Output{}, encode.MaxRate).Start(t.Context(), patience))
+		for range decode.LeastSteps {
+			testkit.Must(d.Next())
 		}
-		if d.close(nil); d.Uncounted.Load() != tc.withheld {
+		if d.End(nil); d.Uncounted.Load() != tc.withheld {
 			t.Errorf("%+v: it is the other way", tc)
 		}
 	}
 }
 
 func TestAnIntraPictureBetweenIDRPicturesDoesNotEndPassingThrough(t *testing.T) {
-	r, idr := &Resting{link: &decoder{Tracker: verify.Tracker{Unchecked: true}}}, stillUnit(t)
+	r, idr := &Resting{link: &decode.Decoder{Tracker: verify.Tracker{Unchecked: true}}}, stillUnit(t)
 	intra := idr
 	intra.Data = bytes.Replace(idr.Data, []byte(startCode+"\x65"), []byte(startCode+"\x61"), 1)
-	var seen shape
+	var seen decode.Shape
 	for n, u := range []ingest.Unit{idr, intra, idr, intra, intra, intra} {
 		u.Arrived = time.Unix(4*int64(n), 0)
-		if testkit.Must(r.heed(&seen, u)); seen.plain != (n < 5) || verify.IsIDR(u) != (n == 0 || n == 2) {
-			t.Errorf("picture %d: it is passed through: %v, as a keyframe: %v", n, seen.plain, verify.IsIDR(u))
+		if testkit.Must(r.heed(&seen, u)); seen.Plain != (n < 5) || verify.IsIDR(u) != (n == 0 || n == 2) {
+			t.Errorf("picture %d: it is passed through: %v, as a keyframe: %v", n, seen.Plain, verify.IsIDR(u))
 		}
 	}
 }

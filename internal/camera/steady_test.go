@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
@@ -28,7 +29,7 @@ func TestNoPictureOfAThinnedStreamPassesForWhole(t *testing.T) {
 			file := generated(t, "flight.ts", pan+"-s 160x120 "+encoder+" -muxdelay 0")
 			truth := judgedPictures(t, file)
 			for n, p := range truth {
-				if p.damaged && n > leastSteps+4 {
+				if p.damaged && n > decode.LeastSteps+4 {
 					t.Fatalf("with no loss, picture %d counts as damaged", n)
 				}
 			}

@@ -17,6 +17,8 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/history"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/recording"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -24,12 +26,12 @@ import (
 )
 
 // numbered starts a camera on a source of 1408x264 whose frames carry their numbers, with only its base layer wanted.
-func numbered(t *testing.T, to, options string) (*running, *History) {
-	return numberedAt(t, "size=1408x264:rate=15000/1001", 1, to, options)
+func numbered(t *testing.T, to, options string, also ...*starved) (*running, *history.History) {
+	return numberedAt(t, "size=1408x264:rate=15000/1001", 1, to, options, also...)
 }
 
 // numberedAt starts one of that shape with so many layers wanted. It is pushed to a URL, or else is a file with that ending.
-func numberedAt(t *testing.T, shape string, layers int, to, options string) (*running, *History) {
+func numberedAt(t *testing.T, shape string, layers int, to, options string, also ...*starved) (*running, *history.History) {
 	args := strings.Fields("-v error -f lavfi -i testsrc2=" + shape + "," + testcard.Numbering() + " -pix_fmt yuv420p " + options)
 	src := source.Source{Name: filepath.Join(t.TempDir(), "flight"+to)}
 	if strings.Contains(to, "://") {
@@ -48,11 +50,22 @@ func numberedAt(t *testing.T, shape string, layers int, to, options string) (*ru
 		testkit.Must(exec.Command("ffmpeg", append(args, "-frames:v", "11", src.Name)...).Output())
 	}
 	r := prepare(t, src, client.VP8)
-	history := NewHistory(r.Config)
-	r.Observers = []source.Observer{history}
+	past := r.Config.History()
+	r.Observers = []source.Observer{past}
 	r.Wanted = func(layer int) bool { return layer < layers }
-	r.start(history.Frame)
-	return r, history
+	for _, other := range also {
+		other.History = r.Config.History()
+		r.Observers = append(r.Observers, other)
+	}
+	r.start(func(f client.Frame) {
+		past.Frame(f)
+		for _, other := range also {
+			if other.keepsLayers {
+				other.Frame(f)
+			}
+		}
+	})
+	return r, past
 }
 
 // numbersOf decodes the base layer, as a viewer would.
@@ -87,17 +100,17 @@ func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
 		"Matroska":        {".mkv", "-c:v libx264 -preset superfast -g 6"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, history := numbered(t, src[0], src[1])
-			wantOwnStills(t, r, history)
+			r, past := numbered(t, src[0], src[1])
+			wantOwnStills(t, r, past)
 		})
 	}
 	t.Run("while its pictures are halved", func(t *testing.T) {
-		r, history := numberedAt(t, "size=1408x792:rate=10000/1001", 1, pushedRTMP, quickH264+"-colorspace bt709 -f flv")
-		wantOwnStills(t, r, history)
+		r, past := numberedAt(t, "size=1408x792:rate=10000/1001", 1, pushedRTMP, quickH264+"-colorspace bt709 -f flv")
+		wantOwnStills(t, r, past)
 	})
 	t.Run("while all layers are encoded", func(t *testing.T) {
-		r, history := numberedAt(t, "size=1408x792:rate=10000/1001", media.MaxLayers, pushedRTMP, quickH264+"-f flv")
-		wantOwnStills(t, r, history)
+		r, past := numberedAt(t, "size=1408x792:rate=10000/1001", media.MaxLayers, pushedRTMP, quickH264+"-f flv")
+		wantOwnStills(t, r, past)
 		for layer, frames := range r.got() {
 			if len(frames) == 0 {
 				t.Errorf("layer %d was not encoded", layer)
@@ -106,12 +119,12 @@ func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
 	})
 }
 
-func wantOwnStills(t *testing.T, r *running, history *History) {
+func wantOwnStills(t *testing.T, r *running, past *history.History) {
 	r.await(12)
 	frames, asked := r.got()[0], time.Now()
 	numbers := numbersOf(frames)
 	for i := 8; i < 12; i++ {
-		got, err := history.Still(t.Context(), client.StillRequest{Captured: frames[i].Captured})
+		got, err := past.Still(t.Context(), client.StillRequest{Captured: frames[i].Captured})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -125,57 +138,38 @@ func wantOwnStills(t *testing.T, r *running, history *History) {
 	}
 }
 
+// starved is a History that is given only half of each unit, which ffmpeg conceals.
+type starved struct {
+	*history.History
+	keepsLayers bool
+}
+
+func (s *starved) Unit(id source.ID, u ingest.Unit) {
+	u.Data = u.Data[:len(u.Data)/2]
+	s.History.Unit(id, u)
+}
+
 func TestAStillThatDoesNotProveToBeTheFrameIsNotGiven(t *testing.T) {
-	r, history := numbered(t, pushedRTMP, quickH264+"-f flv")
+	withLayers, without := &starved{keepsLayers: true}, new(starved)
+	r, past := numbered(t, pushedRTMP, quickH264+"-f flv", withLayers, without)
 	r.await(12)
 	frames := r.got()[0]
 	request, number := client.StillRequest{Captured: frames[8].Captured}, numbersOf(frames)[8]
-	whole := testkit.Must(history.Still(t.Context(), request)).JPEG
+	whole := testkit.Must(past.Still(t.Context(), request)).JPEG
 	request.Size = len(whole) * 3 / 4
-	if fitted := testkit.Must(history.Still(t.Context(), request)).JPEG; len(fitted) > request.Size || len(fitted) < request.Size*2/3 {
+	if fitted := testkit.Must(past.Still(t.Context(), request)).JPEG; len(fitted) > request.Size || len(fitted) < request.Size*2/3 {
 		t.Errorf("for room of %d bytes, it has %d", request.Size, len(fitted))
 	}
 
-	picture, _ := history.find(request.Captured)
-	history.mu.Lock()
-	unit := &history.units.frames[picture.unit-history.units.frames[0].serial]
-	unit.data = unit.data[:len(unit.data)/2] // which ffmpeg conceals
-	history.mu.Unlock()
-	got := testkit.Must(history.Still(t.Context(), request))
+	got := testkit.Must(withLayers.Still(t.Context(), request))
 	if shown := testcard.Number(testkit.Must(jpeg.Decode(bytes.NewReader(got.JPEG)))); !got.OfLayer || shown != number {
 		t.Errorf("of damaged frame %d, the still shows %d, and is of a layer: %v", number, shown, got.OfLayer)
 	}
-	history.mu.Lock()
-	clear(history.layers[:])
-	history.mu.Unlock()
-	if _, err := history.Still(t.Context(), request); err == nil {
+	if _, err := without.Still(t.Context(), request); err == nil {
 		t.Error("a still was made with no whole copy of its frame")
 	}
-	if _, err := history.Still(t.Context(), client.StillRequest{Captured: request.Captured.Add(time.Millisecond)}); !errors.Is(err, client.ErrFrameGone) {
+	if _, err := past.Still(t.Context(), client.StillRequest{Captured: request.Captured.Add(time.Millisecond)}); !errors.Is(err, client.ErrFrameGone) {
 		t.Errorf("for a time between two frames: %v", err)
-	}
-}
-
-func TestHistoryKeepsAMinuteWithinItsMemory(t *testing.T) {
-	for _, tc := range []struct {
-		rule                string
-		size, keyEvery, ago int
-		kept                bool
-	}{
-		{"a frame that is a minute old has its keyframe", 100, 300, 1800, true},
-		{"the group before is let go", 100, 300, 2101, false},
-		{"memory ends it sooner", 1000, 30, 1100, false},
-		{"but leaves the newest", 1000, 30, 900, true},
-		{"a stream with one keyframe does not grow for ever", 1000, 1 << 30, 0, false},
-	} {
-		const count, most = 10_000, 1_000_000
-		var r reel
-		for n := range count {
-			r.add(coded{key: n%tc.keyEvery == 0, at: time.Unix(0, int64(n)*1e9/30), data: make([]byte, tc.size)}, time.Minute, most)
-		}
-		if kept := r.upTo(func(c coded) bool { return c.serial == int64(count-tc.ago) }, 1) != nil; kept != tc.kept || len(r.frames)*tc.size > most {
-			t.Errorf("%s: kept is %v, among %d frames", tc.rule, kept, len(r.frames))
-		}
 	}
 }
 
@@ -195,8 +189,8 @@ func wantOwnStillsByHTTP(t *testing.T, format string) {
 	}))
 	t.Cleanup(server.Close)
 	r := prepare(t, source.Source{Name: server.URL, Recorded: true}, client.VP8)
-	history := NewHistory(r.Config)
-	r.Observers, r.Wanted = []source.Observer{history}, func(layer int) bool { return layer == 0 }
-	r.start(history.Frame)
-	wantOwnStills(t, r, history)
+	past := r.Config.History()
+	r.Observers, r.Wanted = []source.Observer{past}, func(layer int) bool { return layer == 0 }
+	r.start(past.Frame)
+	wantOwnStills(t, r, past)
 }

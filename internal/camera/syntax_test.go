@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 )
 
 var spoilt = flag.Int("spoilt", 1, "how many times to spoil each stream at random")
@@ -32,10 +33,10 @@ func shown(t *testing.T, stream []byte, unchecked bool) (checksums []uint32) {
 		}
 	}()
 	d := testkit.Must(open(t.Context(), source))
-	defer d.close(nil)
+	defer d.End(nil)
 	for n := range 75 { // a decoder may give no picture from a loss until the next keyframe
-		if p := testkit.Must(d.next()); !p.damaged && n >= leastSteps { // those before are never sent
-			checksums = append(checksums, crc32.ChecksumIEEE(p.pixels.i420))
+		if p := testkit.Must(d.Next()); !p.Damaged && n >= decode.LeastSteps { // those before are never sent
+			checksums = append(checksums, crc32.ChecksumIEEE(p.Pixels.I420))
 		}
 	}
 	return checksums
@@ -77,11 +78,11 @@ func everyPicture(t *testing.T, stream []byte) map[uint32]bool {
 	source, pipe := standingPipe(t)
 	go pipe.Write(bytes.Repeat(stream, 2))
 	d := testkit.Must(open(t.Context(), source))
-	defer d.close(nil)
+	defer d.End(nil)
 	checksums := map[uint32]bool{}
 	for n := range 120 {
-		p := testkit.Must(d.next())
-		if checksums[crc32.ChecksumIEEE(p.pixels.i420)] = true; p.damaged && n < 60 {
+		p := testkit.Must(d.Next())
+		if checksums[crc32.ChecksumIEEE(p.Pixels.I420)] = true; p.Damaged && n < 60 {
 			t.Errorf("with no loss, picture %d counts as damaged", n)
 		}
 	}
@@ -95,14 +96,14 @@ func TestALostPartIsFoundInAContainerWithAHeaderUnlessTheCheckIsOff(t *testing.T
 	units[30] = slices.Delete(units[30], len(units[30])/3, len(units[30])*2/3)
 	testkit.Must(0, os.WriteFile(file, bytes.Join(units, []byte(trailing)), 0o600))
 	stream := testkit.Must(exec.Command("ffmpeg", "-r", "30", "-i", file, "-c", "copy", "-bsf:v", "setts=ts=N/30/TB", "-f", "matroska", "-").Output())
-	if checked, unchecked := shown(t, stream, false), shown(t, stream, true); len(checked) > 30-leastSteps || len(unchecked) != 75-leastSteps {
+	if checked, unchecked := shown(t, stream, false), shown(t, stream, true); len(checked) > 30-decode.LeastSteps || len(unchecked) != 75-decode.LeastSteps {
 		t.Errorf("%d pictures pass for whole, and %d unchecked", len(checked), len(unchecked))
 	}
 }
 
 // ffmpeg gives a later header only to its decoder. Pictures that the first one cannot prove whole are withheld.
 func TestPicturesAreStillReadAfterFLVHasSentAnotherHeader(t *testing.T) {
-	const fileHeader, all = 13, 75 - leastSteps
+	const fileHeader, all = 13, 75 - decode.LeastSteps
 	first := testkit.Must(os.ReadFile(encodeTo(t, "first.flv", shortH264+" -frames:v 30")))
 	for _, tc := range []struct {
 		rule, settings string
@@ -122,7 +123,7 @@ func TestPicturesAreStillReadAfterFLVHasSentAnotherHeader(t *testing.T) {
 }
 
 func TestACodecInWhichNoLossShowsIsWithheldUnlessTheCheckIsOff(t *testing.T) {
-	const vpx, all = " -deadline realtime -cpu-used 8 -lag-in-frames 0", 75 - leastSteps
+	const vpx, all = " -deadline realtime -cpu-used 8 -lag-in-frames 0", 75 - decode.LeastSteps
 	for encoder, want := range map[string]int{"libvpx" + vpx: 0, "libvpx-vp9" + vpx: 0, "ljpeg -strict -1": 0, "rawvideo": all, "png": all, "ffv1": all, "prores": all} {
 		stream := testkit.Must(os.ReadFile(encodeTo(t, "flight.nut", "-s 160x120 -g 10 -c:v "+encoder)))
 		if checked, unchecked := shown(t, stream, false), shown(t, stream, true); len(checked) != want || len(unchecked) != all {

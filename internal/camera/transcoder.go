@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
@@ -51,7 +53,7 @@ func (c *Camera) startTranscoder() (recorder source.Observer, close func()) {
 	if c.Recorder == nil || !c.Source.Web() {
 		return c.Recorder, func() {}
 	}
-	if c.Codec != client.H264 && CheckFFmpeg(client.H264) != nil { // so JPEGs are kept as they come
+	if c.Codec != client.H264 && encode.CheckFFmpeg(client.H264) != nil { // so JPEGs are kept as they come
 		return c.Recorder, func() {}
 	}
 	t := &transcoder{Observer: c.Recorder, camera: c, queue: make(chan waitingJPEG, mostWaitingJPEGs), done: make(chan struct{}), ends: map[<-chan struct{}]chan struct{}{}}
@@ -111,7 +113,7 @@ func (t *transcoder) run(ctx context.Context) {
 	defer close(t.done)
 	c := t.camera
 	e := &jpegEncoder{layer: c.Ladder[len(c.Ladder)-1], unchecked: c.Source.Unchecked, rate: firstRate}
-	defer func() { e.stepped.close(nil) }()
+	defer func() { e.stepped.Close(nil) }()
 	var failed error
 	for w := range t.queue {
 		if w.end != nil {
@@ -119,7 +121,7 @@ func (t *transcoder) run(ctx context.Context) {
 			continue
 		}
 		behind := t.bytes.Add(-int64(len(w.Data))) > mostUnencoded/4 || len(t.queue) > int(10*e.rate)
-		e.stepped.keepUp(c.cramped.hurries(time.Now(), behind, time.Duration(float64(time.Second)/e.rate)))
+		e.stepped.KeepUp(c.Cramped.Hurries(time.Now(), behind, time.Duration(float64(time.Second)/e.rate)))
 		w.Lost = w.Lost || failed != nil
 		u, err := e.encode(ctx, w.id.Connection, w.Unit)
 		if err == nil {
@@ -133,9 +135,9 @@ func (t *transcoder) run(ctx context.Context) {
 
 // jpegEncoder makes a frame of H.264 of each JPEG.
 type jpegEncoder struct {
-	layer     Layer
+	layer     encode.Layer
 	unchecked bool
-	stepped   steppedEncoder
+	stepped   encode.Stepped
 	checker   verify.UnitChecker
 
 	rate       float64
@@ -147,7 +149,7 @@ type jpegEncoder struct {
 // encode gives a picture to the next ffmpeg if one dies or hangs on it, unless the picture is known to be at fault.
 func (e *jpegEncoder) encode(ctx context.Context, connection int, u ingest.Unit) (_ ingest.Unit, err error) {
 	u.Transcoded, u.Garbled = true, !e.unchecked && e.checker.Broken(u)
-	f := &keptFrame{jpeg: u.Data, width: e.layer.longSide(), height: e.layer.lines}
+	f := &keptFrame{jpeg: u.Data, width: e.layer.LongSide(), height: e.layer.Lines}
 	if size, err := jpeg.DecodeConfig(bytes.NewReader(u.Data)); err == nil && size.Width*size.Height > 0 {
 		f.width, f.height = size.Width, size.Height
 	} else if u.Garbled { // ffmpeg would give no frame, and be waited for
@@ -163,7 +165,7 @@ func (e *jpegEncoder) encode(ctx context.Context, connection int, u ingest.Unit)
 		tries = 1
 	}
 	for range tries {
-		if err = e.stepped.encode(ctx, e.layer, e.rate, f); err == nil {
+		if err = f.encodeBy(ctx, &e.stepped, e.layer, e.rate); err == nil {
 			break
 		}
 	}
@@ -174,11 +176,11 @@ func (e *jpegEncoder) encode(ctx context.Context, connection int, u ingest.Unit)
 // followRate takes the time since the last picture. Another rate needs another ffmpeg, so only a large change counts.
 func (e *jpegEncoder) followRate(step time.Duration) {
 	const measuredOver, change = 2 * time.Second, 1.5
-	e.steps = append(e.steps, max(step, time.Second/fastestRate))
-	if len(e.steps) < leastSteps || time.Duration(len(e.steps))*usualStep(e.steps) < measuredOver {
+	e.steps = append(e.steps, max(step, time.Second/decode.FastestRate))
+	if len(e.steps) < decode.LeastSteps || time.Duration(len(e.steps))*decode.UsualStep(e.steps) < measuredOver {
 		return
 	}
-	if rate := max(1, 1/usualStep(e.steps).Seconds()); rate > e.rate*change || rate < e.rate/change {
+	if rate := max(1, 1/decode.UsualStep(e.steps).Seconds()); rate > e.rate*change || rate < e.rate/change {
 		e.rate = rate
 	}
 	e.steps = nil

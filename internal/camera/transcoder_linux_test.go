@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
@@ -48,7 +49,7 @@ func TestJPEGsByHTTPAreRecordedAsH264WithTheirArrivalsThoughItsEncoderDies(t *te
 			t.Fatalf("frame %d is %s, garbled: %v, after a loss: %v", n, frame.Codec, frame.Garbled, frame.Lost)
 		}
 	}
-	if after := frames[numberedFrames-1].Arrived.Sub(resumed); after < 0 || after >= encoderPatience {
+	if after := frames[numberedFrames-1].Arrived.Sub(resumed); after < 0 || after >= encode.EncoderPatience {
 		t.Errorf("the last is said to have come %v after it was sent", after)
 	}
 }

@@ -48,10 +48,10 @@ func TestAURLThatOnlyFFmpegReadsIsInNeitherItsArgumentsNorTheLog(t *testing.T) {
 	src := source.Source{Name: "ftp://ada:hunter2's@" + server + "/hunter2 flight.ts", Delay: time.Millisecond}
 	readsUnseen(t, src)
 	d := testkit.Must(open(t.Context(), src))
-	if p := testkit.Must(d.next()); p.stamp < 1000*time.Second {
-		t.Errorf("the first timestamp became %v, which would hide a backlog from the last connection", p.stamp)
+	if p := testkit.Must(d.Next()); p.Stamp < 1000*time.Second {
+		t.Errorf("the first timestamp became %v, which would hide a backlog from the last connection", p.Stamp)
 	}
-	d.close(nil)
+	d.End(nil)
 
 	_, err := open(t.Context(), source.Source{Name: "ftp://ada:hunter2@" + server + "/hunter2.ts", Delay: time.Millisecond})
 	if err == nil || strings.Contains(err.Error(), "unter2") {
@@ -67,9 +67,9 @@ func TestARecordedURLIsReadWithItsPasswordWhichNoErrorShows(t *testing.T) {
 	video := testkit.Must(exec.Command("ffmpeg", strings.Fields("-f lavfi -i testsrc2=duration=3 -c:v libx264 -preset ultrafast -f mpegts -")...).Output())
 	for password, right := range map[string]bool{"hunter2's": true, "hunter2": false} {
 		src := source.Source{Name: "ftp://ada:" + password + "@" + serveFTP(t, "hunter2's", video) + "/hunter2, [flight].ts", Delay: time.Millisecond}
-		d, err := decodersOf(t.Context(), src, source.Options{Recorder: new(tally)}).open(t.Context())
+		d, err := decodersOf(t.Context(), src, source.Options{Recorder: new(tally)}).Open(t.Context())
 		if err == nil {
-			d.close(nil)
+			d.End(nil)
 		}
 		if (err == nil) != right || !right && (strings.Contains(err.Error(), "unter2") || !strings.Contains(err.Error(), "authentication failed")) {
 			t.Errorf("%s gave %v", password, err)

@@ -54,9 +54,9 @@ func TestAWebSourceIsReadAndTimed(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer d.close(nil)
-			eventually(t, "the link is timed", func() bool { return !d.tap.Heard().Pending })
-			if got := d.tap.Heard().RoundTrip; got == 0 || got >= 2*far != strings.Contains(url, "FAR") {
+			defer d.End(nil)
+			eventually(t, "the link is timed", func() bool { return !d.Link.Heard().Pending })
+			if got := d.Link.Heard().RoundTrip; got == 0 || got >= 2*far != strings.Contains(url, "FAR") {
 				t.Errorf("the round trip is %v", got)
 			}
 		})

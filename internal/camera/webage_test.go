@@ -17,7 +17,6 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
-	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 // dates keeps when each picture is said to have been taken, by its place in the source.
@@ -108,24 +107,6 @@ func TestAJPEGIsDatedNoLaterThanItWasTaken(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAPictureThatStatesNoTimeIsNotDatedByTheClockOfThoseBeforeIt(t *testing.T) {
-	d, start := quietDater(source.Source{Name: "http://camera.example/v.m3u8", Synchronised: true}), time.Now()
-	d.source, d.interval = &decoder{tap: new(tap.Tap)}, frameTime
-	dated := map[bool]int{}
-	for at := time.Duration(0); at < 6*time.Second; at += frameTime {
-		p, stated := picture{stamp: at, arrived: start.Add(at)}, at < 3*time.Second
-		if p.unit.Arrived = p.arrived; stated {
-			p.unit.Reported = p.arrived.Add(-webFrame)
-		}
-		if d.date(&p) {
-			dated[stated]++
-		}
-	}
-	if dated[true] == 0 || dated[false] > 0 {
-		t.Errorf("%d are dated that state a time, and %d that do not", dated[true], dated[false])
-	}
 }
 
 func TestAWebSourceThatTellsNoTimeIsRefusedAClock(t *testing.T) {

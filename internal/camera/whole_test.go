@@ -3,21 +3,17 @@ package camera
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
-	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
-	"github.com/steadycast/steadycast/internal/camera/verify"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 )
 
 // pan is a scene that moves against a refresh, which is the hardest for one.
@@ -35,12 +31,12 @@ func judgedPictures(t *testing.T, file string) map[int]judged {
 	player.Stdout = pipe
 	background(t, func(context.Context) { player.Run() })
 	d := testkit.Must(open(t.Context(), source))
-	defer d.close(nil)
+	defer d.End(nil)
 	pictures := map[int]judged{}
 	for n := 0; n < 150; {
-		p := testkit.Must(d.next())
-		n = int((p.stamp + frameTime/2) / frameTime)
-		pictures[n] = judged{crc32.ChecksumIEEE(p.pixels.i420), p.damaged || len(pictures) < leastSteps} // those are never sent
+		p := testkit.Must(d.Next())
+		n = int((p.Stamp + frameTime/2) / frameTime)
+		pictures[n] = judged{crc32.ChecksumIEEE(p.Pixels.I420), p.Damaged || len(pictures) < decode.LeastSteps} // those are never sent
 	}
 	return pictures
 }
@@ -65,7 +61,7 @@ func TestNoPicturePassesForWholeThatDiffersFromTheSources(t *testing.T) {
 			file := generated(t, "flight.ts", pan+tc.encoder+" -muxdelay 0")
 			truth := judgedPictures(t, file)
 			for n, p := range truth {
-				if p.damaged && n > leastSteps+1 {
+				if p.damaged && n > decode.LeastSteps+1 {
 					t.Fatalf("with no loss, picture %d counts as damaged", n)
 				}
 			}
@@ -76,7 +72,7 @@ func TestNoPicturePassesForWholeThatDiffersFromTheSources(t *testing.T) {
 				for n, p := range judgedPictures(t, cut) {
 					if !p.damaged && p.checksum != truth[n].checksum {
 						wrong = append(wrong, n)
-					} else if p.damaged && (tc.mends && n > 122 || n > leastSteps+1 && n < lost[0]-15) {
+					} else if p.damaged && (tc.mends && n > 122 || n > decode.LeastSteps+1 && n < lost[0]-15) {
 						withheld = append(withheld, n)
 					}
 				}
@@ -97,19 +93,6 @@ func TestAPictureThatTheDecoderPatchedIsDamaged(t *testing.T) {
 	testkit.Must(exec.Command("ffmpeg", "-r", "30", "-i", file, "-c", "copy", "-bsf:v", "setts=ts=N/30/TB", file+".flv").Output())
 	if _, got := playThrough(t, file+".flv", 100); !slices.Contains(got, cut) || !slices.Contains(got, 59) || slices.Contains(got, 5) || slices.Contains(got, 62) {
 		t.Errorf("these count as damaged: %v", got)
-	}
-}
-
-func TestTheLogSaysWhyPicturesAreWithheldAndNamesTheSetting(t *testing.T) {
-	var log strings.Builder
-	d := dater{Config: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, source: new(decoder)}
-	d.source.Lose(0, verify.JoinedLate)
-	d.source.Lose(0, verify.DecodingFailed) // as it then will
-	if d.reviewLoss(picture{damaged: true, arrived: time.Now()}); !strings.Contains(log.String(), string(verify.JoinedLate)) || !strings.Contains(log.String(), "intra-refresh") {
-		t.Errorf("it says: %s", &log)
-	}
-	if err := d.source.whySilent(); !errors.Is(err, ffmpeg.ErrSilent) || !strings.Contains(err.Error(), "intra-refresh") {
-		t.Errorf("if the decoder gives no picture at all, it says: %v", err)
 	}
 }
 

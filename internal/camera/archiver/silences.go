@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 )
 
 // After a silence there are two ways on. What waited for a burst, a stall or jitter comes faster than it was taken, until
@@ -72,7 +72,7 @@ func (d *dating) fill(first int, step time.Duration) {
 	switch {
 	case d.resumes(first, drain) && samePace(ending.step(), drain.step()) && !usual:
 	case samePace(drain.step(), nextStep) && samePace(ending.step(), nextStep) && t[len(t)-1]-t[last] > paceShows/2: // it has sped up
-	case wait(last) > slack(last) && drain.took > paceShows && camera.IsUsualRate(drain.frames, drain.took, touching/2): // or has most likely
+	case wait(last) > slack(last) && drain.took > paceShows && decode.IsUsualRate(drain.frames, drain.took, touching/2): // or has most likely
 	case t[len(t)-1]-t[last] < leastQueue && (usual && last+1 == len(t) || gained): // it may still be catching up
 		d.lower(first, last, paceThrough(first-1, t[first-1], min(step, filled.step())))
 	case wait(last) <= slack(last), gained && filled.step() < nextStep*5/4 && (wait(last) < paceShows || filled.step() > nextStep*4/5) && !samePace(nextStep, step): // or has slowed
@@ -198,4 +198,4 @@ func (a arrivals) flow(after, to int) flow { return flow{to - after, a[to] - a[a
 func (f flow) step() time.Duration { return f.took / time.Duration(max(1, f.frames)) }
 
 // isUsual reports whether it has a rate that cameras have, which a link seldom does.
-func (f flow) isUsual() bool { return camera.IsUsualRate(f.frames, f.took, min(jitter, f.took/10)) }
+func (f flow) isUsual() bool { return decode.IsUsualRate(f.frames, f.took, min(jitter, f.took/10)) }

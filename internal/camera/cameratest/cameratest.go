@@ -87,7 +87,7 @@ func PicturesOf(t *testing.T, seconds int, encoder string) (pictures [][]byte) {
 	stream := testkit.Must(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(fmt.Sprintf(
 		"-f lavfi -i testsrc2=s=160x96:r=30:d=%d -threads 1 -g 15 -c:v %s -omit_video_pes_length 0 -f mpegts -", seconds, encoder))...).Output())
 	pictures = [][]byte{nil}
-	for packet := range slices.Chunk(stream, 188) {
+	for packet := range slices.Chunk(stream, TSLength) {
 		if string(packet[1:3]) == "\x41\x00" {
 			pictures = append(pictures, nil)
 		}
@@ -109,3 +109,25 @@ func UnitsIn(t *testing.T, file string) (units []ingest.Unit) {
 	}
 	return units
 }
+
+// Within reports whether no sample is off by more than so many levels.
+func Within(got, want []byte, levels int) bool {
+	for i := range want {
+		if d := int(got[i]) - int(want[i]); max(d, -d) > levels {
+			return false
+		}
+	}
+	return true
+}
+
+// Green is a filter graph of one colour.
+const Green = "color=0x28b43c:s=320x240:d=1,format=rgb24,scale=out_color_matrix="
+
+// StartCode begins each unit of a bare stream, and TSLength is that of a packet of MPEG-TS.
+const StartCode, TSLength = "\x00\x00\x01", 188
+
+// Unrevealed allows for what no protocol shows: the time that the drone's encoder takes over its quickest picture.
+const Unrevealed = 60 * time.Millisecond
+
+// SmallH265 has ffmpeg encode that quickly, with no B-frames.
+const SmallH265 = "-s 320x240 -c:v libx265 -preset ultrafast -tune zerolatency -x265-params keyint=40:open-gop=0:repeat-headers=1:frame-threads=1:pools=1:scenecut=0:log-level=error"

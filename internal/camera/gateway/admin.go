@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 )
 
 const prefix = "steadycast_gateway_"
@@ -55,7 +55,7 @@ func (c counters) refuse(why error) {
 	c.refusals.WithLabelValues(cmp.Or(reasons[why], "malformed")).Inc()
 }
 
-func (c counters) count(s camera.Stats) {
+func (c counters) count(s encode.Stats) {
 	c.skipped.Add(float64(s.Skipped))
 	for layer, n := range s.Frames {
 		c.frames.WithLabelValues(strconv.Itoa(layer)).Add(float64(n))

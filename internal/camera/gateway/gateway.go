@@ -19,6 +19,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/verify"
@@ -122,7 +123,7 @@ func (c Config) check() error {
 			return err
 		}
 	}
-	return camera.CheckFFmpeg(c.Camera.Codec)
+	return encode.CheckFFmpeg(c.Camera.Codec)
 }
 
 var errClosed = errors.New("the gateway is stopping")

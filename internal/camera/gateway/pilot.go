@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
@@ -39,7 +40,7 @@ func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 	p := &pilot{gateway: g, call: call, key: k, log: g.log.With("camera", k.camera)}
 	p.life, p.hangUp = context.WithCancelCause(g.life)
 	p.camera.Config, p.camera.Reserve, p.camera.PassThrough = g.config.Camera, p.reserve, g.config.PassThrough
-	p.camera.Log, p.camera.Source.Name = p.log, camera.CalledSource
+	p.camera.Log, p.camera.Source.Name = p.log, source.Called
 	p.camera.Proofreading, p.camera.Intake = g.proofreading, &g.intake
 	return p
 }

@@ -176,3 +176,6 @@ const (
 	// MostUnitsASecond are read, so that a file which is pushed at full speed takes no core from other cameras.
 	MostUnitsASecond = 500
 )
+
+// Called is the Name of a source that has called a gateway.
+const Called = "rtmp://caller"

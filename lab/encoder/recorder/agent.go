@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
@@ -17,7 +18,7 @@ const layers = "180p:300kbps,360p:1.2Mbps,720p:3.5Mbps"
 // throughAgent runs ffmpeg as steadycast camera does, with other options unless they are nil.
 func throughAgent(codec client.Codec, options func(units.Bitrate) string) publisher {
 	return func(ctx context.Context, video string, t *take) error {
-		var ladder camera.Ladder
+		var ladder encode.Ladder
 		if err := ladder.UnmarshalText([]byte(layers)); err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/lab/encoder"
 )
@@ -95,7 +95,7 @@ func (t *take) recording(ctx context.Context) (recording encoder.Recording, err 
 		if err != nil {
 			return nil, fmt.Errorf("layer %d: %w", i, err)
 		}
-		track := encoder.Track{Rate: units.Bitrate(camera.Bitrates()[i]), Requests: answers(l.requests, l.frames)}
+		track := encoder.Track{Rate: units.Bitrate(encode.Bitrates()[i]), Requests: answers(l.requests, l.frames)}
 		for n, f := range l.frames {
 			if n > 0 {
 				for range int(math.Round((f.captured-l.frames[n-1].captured).Seconds()*encoder.FPS)) - 1 {

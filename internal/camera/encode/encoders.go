@@ -1,0 +1,75 @@
+// Package encode makes a camera's layers of raw pictures. Each layer has an ffmpeg of its own, which is given pictures only while it is wanted.
+package encode
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/age"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+// MaxRate is the most frames a second that are kept: 60 becomes 30, and 50 becomes 25.
+const MaxRate = 31
+
+// Settings are those of a camera.Config.
+type Settings struct {
+	Codec    client.Codec
+	Ladder   Ladder
+	Options  func(units.Bitrate) string
+	Wanted   func(layer int) bool
+	Deadline age.Deadline
+	Log      *slog.Logger
+}
+
+// Picture is one that is to be encoded.
+type Picture struct {
+	Pixels        *Pixels
+	Width, Height int
+	// Halved says that it has half the width and height of the top layer.
+	Halved, Interlaced bool
+	Stamp              time.Duration // on the source's clock
+	Captured           time.Time
+	Telemetry          client.Telemetry
+}
+
+// Encoders is what a camera keeps from one set of layers to the next. The zero encoders is ready to use.
+type Encoders struct {
+	Cramped Cramped
+
+	keyframeWanted [media.MaxLayers]atomic.Bool
+	takeHalves     atomic.Uint32 // a media.LayerSet: see layers.takeHalves
+	baseAge        atomic.Int64
+
+	mu    sync.Mutex
+	stats Stats
+}
+
+// Stats is how encoding has gone since it was last asked.
+type Stats struct {
+	Frames  [media.MaxLayers]int
+	Skipped int           // because they came too late or could not be dated, or an encoder was behind
+	Delay   time.Duration // the longest, from capture until encoded
+}
+
+// RequestKeyframe makes a layer's next frame a keyframe. It never waits.
+func (c *Encoders) RequestKeyframe(layer int) { c.keyframeWanted[layer].Store(true) }
+
+// TakeStats returns the figures, and starts them anew.
+func (c *Encoders) TakeStats() (s Stats) {
+	c.count(func(now *Stats) { s, *now = *now, Stats{} })
+	return s
+}
+
+func (c *Encoders) count(f func(*Stats)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f(&c.stats)
+}
+
+// EncodedAge returns that of the base layer's last frame, as it left its encoder.
+func (c *Encoders) EncodedAge() time.Duration { return time.Duration(c.baseAge.Load()) }

@@ -1,0 +1,11 @@
+package encode
+
+import "github.com/steadycast/steadycast/internal/camera/cameratest"
+
+const (
+	frameTime = cameratest.FrameTime
+)
+
+var (
+	eventually = cameratest.Eventually
+)
