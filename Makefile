@@ -2,7 +2,7 @@
 .PHONY: check same release player-package test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
-REAL_TIME = $(filter-out %/camera/age,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
+REAL_TIME = $(filter-out %/camera/age %/camera/container %/camera/verify,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
 	./web/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/bench/... ./lab/link/...))
 # Whole scenarios in virtual time take ten times as long under the race
 # detector, so it sees only the short ones.

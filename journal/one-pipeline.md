@@ -58,3 +58,10 @@ Now every decoder is fed serial numbers that count down. The DTS then goes backw
 - A stream that does not say when its pictures are shown was first given timestamps by its order counts. After a loss those run ahead of the count for good, and the source would seem to reorder ever more.
   Each picture now takes the earliest timestamp that is left, and no earlier than B-frames explain.
 - A drained pipe waited 50 ms for more before it ended, so a writer of 30 pictures a second kept it from ever ending.
+
+## The packages
+
+With one pipeline, the top of `internal/camera` went from 108 files to 8, tests aside. [Its README](../internal/camera/README.md) has the map.
+Two types had tied the files together. `Source` mixed the operator's settings with a connection's state and a decoder's arguments, and is now `source.Source`, `source.Line`, `source.Feed` and `decode.Input`.
+The decoder had held what its units showed, in thirty atomic fields. Those that are left are `verify.Tracker`, which a gateway also uses with no decoder.
+`dating` still reads a decoder's fields directly, and the tests of the whole agent stay in package `camera`.

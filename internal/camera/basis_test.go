@@ -59,7 +59,7 @@ func TestOnlyASourceWhoseClockIsKnownIsDatedFromCapture(t *testing.T) {
 	pipe, _ := standingPipe(t)
 	for want, sources := range map[client.Basis][]source.Source{
 		client.Capture:  {{Name: "test"}, {Name: "rtsp://camera.example/main", Synchronised: true}},
-		client.Recorded: {{Name: "dater_test.go"}, {Name: "file://dater_test.go"}, {Name: "rtsp://camera.example/main", Synchronised: true, Recorded: true}},
+		client.Recorded: {{Name: "basis_test.go"}, {Name: "file://basis_test.go"}, {Name: "rtsp://camera.example/main", Synchronised: true, Recorded: true}},
 		client.Arrival: {
 			{Name: "rtsp://camera.example/main"}, {Name: "rtmp://127.0.0.1/live", Listen: true, Delay: time.Millisecond},
 			{Name: "srt://camera.example:9000"}, {Name: "udp://:9000", Open: true}, {Name: "http://camera.example/a.mp4"}, {Name: "/dev/video0"}, pipe,

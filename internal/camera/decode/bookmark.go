@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/container"
-	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
@@ -80,6 +80,6 @@ func isBareFile(name string) bool {
 		return false
 	}
 	defer file.Close()
-	start, _ := encode.ReadBytes(file, 8)
+	start, _ := io.ReadAll(io.LimitReader(file, 8))
 	return container.IsBare(start) && !container.IsMP4(start)
 }

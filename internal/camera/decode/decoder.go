@@ -285,6 +285,7 @@ func (d *Decoder) announce() error {
 	return nil
 }
 
+// Next returns the next picture that has not been recorded already. After an error, End says why.
 func (d *Decoder) Next() (Picture, error) {
 	for {
 		p, err := d.read()

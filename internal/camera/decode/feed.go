@@ -16,6 +16,7 @@ import (
 // Units are fed to ffmpeg as IVF, or as NUT if their codec needs a header. Both give each picture's length and
 // timestamp. So ffmpeg has nothing to probe for, and holds no picture back to find its end.
 
+// FourCCs name the codecs that are fed as IVF.
 var FourCCs = map[ingest.Codec]string{
 	ingest.H264: "H264", ingest.H265: "HEVC", ingest.AV1: "AV01", ingest.VP8: "VP80", ingest.VP9: "VP90",
 	ingest.MPEG2: "MPG2", ingest.MPEG4: "FMP4", ingest.MJPEG: "MJPG", ingest.Sorenson: "FLV1",

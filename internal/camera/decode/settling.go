@@ -26,4 +26,5 @@ func (s *Settling) Add(p Picture) (settled bool, err error) {
 	return len(s.Steps) >= LeastSteps && (p.Arrived.Sub(s.First[0].Arrived) >= leastTime || len(s.First) == MostSettling), nil
 }
 
+// Rate returns the pictures a second, once there are enough.
 func (s *Settling) Rate() float64 { return 1 / UsualStep(s.Steps).Seconds() }

@@ -87,10 +87,12 @@ type Counter struct {
 	Step, MeanStep time.Duration // between arrivals
 }
 
+// CountAt has the next pictures counted at a rate.
 func (c *Counter) CountAt(rate float64) {
 	c.Interval, c.ByArrival, c.recount = time.Duration(float64(time.Second)/rate), false, recount{}
 }
 
+// Restamp takes each picture in turn.
 func (c *Counter) Restamp(p *Picture) {
 	step := cmp.Or(c.Interval, p.Stamp-c.theirs)
 	if !c.arrived.IsZero() {

@@ -79,7 +79,7 @@ func skipHeader(r *bufio.Reader, magic string, size int) {
 	}
 }
 
-func ReadBytes(r io.Reader, n uint32) ([]byte, error) {
+func readBytes(r io.Reader, n uint32) ([]byte, error) {
 	if n > maxFrame {
 		return nil, fmt.Errorf("a frame of %d bytes", n)
 	}
@@ -90,11 +90,11 @@ func ReadBytes(r io.Reader, n uint32) ([]byte, error) {
 
 func readIVF(r *bufio.Reader) (client.Frame, error) {
 	skipHeader(r, "DKIF", 32)
-	header, err := ReadBytes(r, 12)
+	header, err := readBytes(r, 12)
 	if err != nil {
 		return client.Frame{}, err
 	}
-	data, err := ReadBytes(r, binary.LittleEndian.Uint32(header))
+	data, err := readBytes(r, binary.LittleEndian.Uint32(header))
 	return client.Frame{Data: data, Keyframe: len(data) > 0 && data[0]&1 == 0}, err // RFC 6386 §9.1
 }
 
@@ -103,11 +103,11 @@ func readFLV(r *bufio.Reader) (client.Frame, error) {
 	const videoTag, pictureTag, videoHeader, trailer = 9, 1, 5, 4
 	skipHeader(r, "FLV", 13)
 	for {
-		header, err := ReadBytes(r, 11)
+		header, err := readBytes(r, 11)
 		if err != nil {
 			return client.Frame{}, err
 		}
-		body, err := ReadBytes(r, binary.BigEndian.Uint32(header)&maxFrame)
+		body, err := readBytes(r, binary.BigEndian.Uint32(header)&maxFrame)
 		if err != nil {
 			return client.Frame{}, err
 		}

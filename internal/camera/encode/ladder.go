@@ -80,6 +80,7 @@ func (l *Ladder) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// OrUsual returns the default in place of an empty one.
 func (l Ladder) OrUsual() Ladder {
 	if len(l) == 0 {
 		return defaultLadder
@@ -98,8 +99,10 @@ func (l Ladder) Bitrates() (rates []int) {
 // Bitrates returns those of the usual layers.
 func Bitrates() []int { return defaultLadder.Bitrates() }
 
+// Top returns the largest layer.
 func (l Ladder) Top() Layer { return l.OrUsual()[len(l.OrUsual())-1] }
 
+// LongSide returns that of its box.
 func (l Layer) LongSide() int { return (l.Lines*16 + 8) / 9 }
 
 // Size returns what a picture becomes on the layer. None is enlarged.

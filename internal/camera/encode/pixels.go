@@ -8,7 +8,10 @@ type Pixels struct {
 	holders atomic.Int32
 }
 
-func (p *Pixels) Hold()    { p.holders.Add(1) }
+// Hold keeps them from being used again.
+func (p *Pixels) Hold() { p.holders.Add(1) }
+
+// Release follows each Hold.
 func (p *Pixels) Release() { p.holders.Add(-1) }
 
 // Buffers uses the room for pictures again. Fresh memory for each one costs page

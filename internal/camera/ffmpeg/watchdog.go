@@ -14,7 +14,7 @@ type Watchdog struct {
 	timer *time.Timer // nil unless it is running
 }
 
-const WatchdogSteps = 10
+const watchdogSteps = 10
 
 // NewWatchdog returns one that is running.
 func NewWatchdog(patience time.Duration, expired func()) *Watchdog {
@@ -29,7 +29,7 @@ func (w *Watchdog) Reset(patience time.Duration) {
 	defer w.mu.Unlock()
 	w.stop()
 	var timer *time.Timer
-	step, left := patience/WatchdogSteps, WatchdogSteps
+	step, left := patience/watchdogSteps, watchdogSteps
 	timer = time.AfterFunc(step, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()

@@ -20,8 +20,10 @@ import (
 // FinishedAfter is how long a file that has grown must be left alone. A playlist grows only with each segment.
 const FinishedAfter = 15 * time.Second
 
+// ErrGrowing ends the decoder of a file that has changed.
 var ErrGrowing error = ffmpeg.Verdict("the file is still being written, so it is neither live nor a recording; send live video through a named pipe")
 
+// ErrSwapped says that the new file is to be played at once.
 var ErrSwapped = errors.New("another file has taken its name")
 
 // piped reports whether the source is a pipe or a socket.
@@ -30,6 +32,7 @@ func (s Source) piped() bool {
 	return err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0
 }
 
+// StandardInput reports whether the source is that.
 func (s Source) StandardInput() bool { return pipe.IsStandardInput(s.Name) }
 
 // File returns the source's file as it is now, or nil if it is not one.

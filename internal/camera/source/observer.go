@@ -55,6 +55,7 @@ type Observers struct {
 	Lossless   bool
 }
 
+// Unit shows them one, unless it has a Format.
 func (o Observers) Unit(u ingest.Unit) {
 	if u.Format != nil {
 		return

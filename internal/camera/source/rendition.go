@@ -31,6 +31,7 @@ func bestVideo(list []byte) string {
 	return fmt.Sprintf("0:v:%d", best)
 }
 
+// BestVideoOfFile returns ffmpeg's name for the stream to read of a file, which may be a list.
 func BestVideoOfFile(name string) string { return bestVideo([]byte(readList(name))) }
 
 // manifest is DASH's (ISO/IEC 23009-1 §5.3).

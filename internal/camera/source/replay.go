@@ -234,6 +234,7 @@ type Reader struct {
 	bytes  int
 }
 
+// Read waits for the next unit. If that has been dropped, it goes on from the newest keyframe, which is then marked as Lost.
 func (r *Reader) Read(ctx context.Context) (ingest.Unit, error) {
 	next := r.first
 	if r.nth > 0 {

@@ -123,6 +123,7 @@ func (s Source) Basis() client.Basis {
 // Device reports whether the source is one, which may be plugged in later. /dev/shm has plain files.
 func (s Source) Device() bool { return strings.HasPrefix(s.Name, "/dev/") && s.File() == nil }
 
+// Remote reports whether the source is a URL.
 func (s Source) Remote() bool { return strings.Contains(s.Name, "://") }
 
 // Web reports whether the source is an http:// or https:// URL.

@@ -20,6 +20,7 @@ var (
 	ErrStandsStill       = errors.New("its timestamps stand still")
 )
 
+// ErrNoStart says that a source has sent nothing that a decoder could start on.
 var ErrNoStart = fmt.Errorf("%w, and no keyframe with its parameter sets; try %s", ffmpeg.ErrSilent, KeyframesHelp)
 
 func isClosed(c <-chan struct{}) bool {

@@ -46,6 +46,7 @@ func (d *Tracker) lostBefore(found finding, key bool) {
 // OnlyFears reports whether the last doubt proves no loss.
 func (d *Tracker) OnlyFears() bool { return d.Doubts(unexplainedGap) || d.Doubts(numbersLeftOut) }
 
+// Doubts reports whether that was the last doubt.
 func (d *Tracker) Doubts(why Doubt) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()

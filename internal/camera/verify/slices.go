@@ -57,6 +57,7 @@ func (h *headers) read(codec string, packet []byte, key bool) (slice, bool) {
 	return h.FirstSlice(codec, NALUnits(packet, h.prefixed))
 }
 
+// NALUnits gives those of a packet, which come after their lengths if it is prefixed, and otherwise after start codes.
 func NALUnits(packet []byte, prefixed bool) iter.Seq[[]byte] {
 	if !prefixed {
 		return bytes.SplitSeq(packet, []byte{0, 0, 1})
