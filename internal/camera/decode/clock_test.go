@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/container"
 )
 
 func TestOnlyWhatIsReadJustAfterAStallMayHaveWaitedThroughIt(t *testing.T) {
@@ -53,4 +56,17 @@ func arrivals(rate float64, jitter time.Duration, luck *rand.Rand) (pictures []P
 		pictures = append(pictures, Picture{Arrived: time.Unix(0, int64(n/rate*1e9)).Add(late)})
 	}
 	return pictures
+}
+
+func TestADecoderThatStartsLateSettlesByWhenItsUnitsCame(t *testing.T) {
+	var s Settling
+	settled, zero := false, time.Unix(1, 0)
+	for at := time.Duration(0); at < time.Second && !settled; at += frameTime {
+		p := Picture{Stamp: at, Arrived: zero.Add(time.Second)}
+		p.Unit.Format, p.Unit.Arrived = new(container.Format), zero.Add(at)
+		settled = testkit.Must(s.Add(p))
+	}
+	if !settled {
+		t.Error("its recording would wait for more pictures")
+	}
 }

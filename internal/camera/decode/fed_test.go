@@ -30,7 +30,7 @@ func TestAV1sDecoderHoldsNoPictureBack(t *testing.T) {
 		units <- ingest.Unit{Codec: ingest.AV1, Data: rest[frameHeader:end], PTS: at, DTS: at, Key: at == 0}
 		rest = rest[end:]
 	}
-	src := Input{Feed: source.Feed{Source: source.Source{Name: source.Called}, First: <-units, Codec: ingest.AV1}}.fedBy(func(ctx context.Context) (ingest.Unit, error) {
+	src := Input{Feed: source.Feed{Link: new(tap.Tap), Source: source.Source{Name: source.Called}, First: <-units, Codec: ingest.AV1}}.fedBy(func(ctx context.Context) (ingest.Unit, error) {
 		select {
 		case u := <-units:
 			return u, nil
@@ -112,7 +112,7 @@ func unitsOf(t *testing.T, arguments string) (units []ingest.Unit) {
 // decodeHalvingOddOnes returns a decoder of those units for the default layers, which is told that every other picture may be halved.
 func decodeHalvingOddOnes(t *testing.T, units []ingest.Unit) *Decoder {
 	var asked atomic.Int32
-	in := Input{Feed: source.Feed{First: units[0], Codec: units[0].Codec}, Output: Output{HalfSuffices: func() bool { return asked.Add(1)%2 == 0 }}}
+	in := Input{Feed: source.Feed{Link: new(tap.Tap), First: units[0], Codec: units[0].Codec}, Output: Output{HalfSuffices: func() bool { return asked.Add(1)%2 == 0 }}}
 	in = in.fedBy(func(ctx context.Context) (ingest.Unit, error) {
 		if units = units[1:]; len(units) == 0 {
 			<-ctx.Done()

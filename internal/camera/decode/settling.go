@@ -23,7 +23,11 @@ func (s *Settling) Add(p Picture) (settled bool, err error) {
 	}
 	p.Pixels, p.Unit.Data = nil, nil
 	s.First = append(s.First, p)
-	return len(s.Steps) >= LeastSteps && (p.Arrived.Sub(s.First[0].Arrived) >= leastTime || len(s.First) == MostSettling), nil
+	span := p.Arrived.Sub(s.First[0].Arrived)
+	if p.Unit.Format != nil { // its recording waits for this, and a decoder that started late may give all that has come at once
+		span = max(span, p.Unit.Arrived.Sub(s.First[0].Unit.Arrived))
+	}
+	return len(s.Steps) >= LeastSteps && (span >= leastTime || len(s.First) == MostSettling), nil
 }
 
 // Rate returns the pictures a second, once there are enough.

@@ -24,6 +24,8 @@ func bareCodec(start []byte) Codec {
 		return ""
 	case unit[0]&0x9f == 7, unit[0] == 9: // an SPS, or a delimiter
 		return H264
+	case unit[0] == 6 && unit[1] == 5: // x264's settings
+		return H264
 	case (unit[0] == 0x40 || unit[0] == 0x46) && unit[1] == 1:
 		return H265
 	}

@@ -182,6 +182,9 @@ type packetVideo struct {
 	stream *Stream
 	format *container.Format
 	failed error
+	// When the last packet came from ffmpeg, and whether that was soon after the one before.
+	lastAt time.Time
+	paced  bool
 }
 
 // parsed are the codecs whose own headers are read here.
@@ -194,6 +197,9 @@ func (v *packetVideo) take(f *container.Format, p container.Packet, untimed bool
 		v.describe(f)
 	}
 	u := Unit{PTS: p.PTS, DTS: p.DTS, NoDTS: p.NoDTS, Untimed: untimed, Counted: untimed, Unmarked: untimed}
+	if untimed {
+		u.Came = v.heldSince(time.Now())
+	}
 	v.lost = v.lost || p.Lost
 	if v.lengthSize > 0 {
 		v.begin(u)
@@ -203,6 +209,18 @@ func (v *packetVideo) take(f *container.Format, p container.Packet, untimed bool
 	}
 	u.Data, u.Key = p.Data, p.Key && !slices.Contains(parsed, v.codec) || v.codec == container.Raw
 	v.whole(u)
+}
+
+// heldSince takes when ffmpeg has given a bare stream's picture, which it does only as the next begins.
+// If the stream has fallen silent, that picture had come with the one before, whose time it returns.
+func (v *packetVideo) heldSince(now time.Time) (came time.Time) {
+	const silence = 400 * time.Millisecond
+	silent := now.Sub(v.lastAt) > silence
+	if silent && v.paced {
+		came = v.lastAt
+	}
+	v.lastAt, v.paced = now, !silent
+	return came
 }
 
 func (v *packetVideo) describe(f *container.Format) {

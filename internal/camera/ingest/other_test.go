@@ -174,6 +174,23 @@ func TestABareStreamsPictureCameWithItsLastByte(t *testing.T) {
 	}
 }
 
+func TestAPictureThatFFmpegHeldThroughASilenceCameBeforeThat(t *testing.T) {
+	var v packetVideo
+	zero := time.Unix(1, 0)
+	for n, at := range []time.Duration{0, 40, 80, 3000, 4000, 5000} { // the last are a slow camera's
+		if came := v.heldSince(zero.Add(at * time.Millisecond)); came.IsZero() == (n == 3) || n == 3 && came.Sub(zero) != 80*time.Millisecond {
+			t.Errorf("picture %d came at %v", n, came)
+		}
+	}
+}
+
+func TestBareH264ThatBeginsWithItsEncodersSettingsNeedsNoFFmpeg(t *testing.T) {
+	film := slices.Concat([]byte("\x00"+startCode+"\x06\x05\x10sixteen letters.\x80"), encodedBy("-c:v libx264 -f h264"))
+	if units, remuxed := anyUnits(t, film); len(units) != filmed || remuxed {
+		t.Errorf("it has %d units of %d; by ffmpeg: %v", len(units), filmed, remuxed)
+	}
+}
+
 func FuzzAnyFormat(f *testing.F) {
 	for options, needsFFmpeg := range formats {
 		if !needsFFmpeg && !strings.Contains(options, "raw") && !strings.Contains(options, "yuv4") {
