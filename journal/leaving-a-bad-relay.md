@@ -102,3 +102,15 @@ No relay blamed itself in any of the eleven cases of shared trouble. One seed sh
 
 `make same` found 176 reports the same and none different, before the changes for `--egress` and for taking turns. The survey's 190 cases of links gave the same figures with and without the whole change.
 Its other 390 cases stayed within their limits, and were not compared one by one.
+
+## A crowd passed for a bad relay
+
+In `restart-in-a-crowd`, 29 viewers with unrelated addresses overfill one fair queue. Most are on one relay, and only those on the top layer lose packets, so the peers' viewers looked well.
+On three of seven seeds that relay declared itself impaired, and moved the crowd just as it was finding itself.
+
+| Tried | |
+|---|---|
+| A rate group with members on other relays counts as one network | Still three of seven. The crowd is not in a group yet, or not on other relays |
+| **Viewers who suspect neighbours count as one network, while the paths to peers are clean** | No relay suspected itself on those seeds |
+
+The price is that a throttle which holds back only the viewers' traffic may pass for a crowd's link. Those viewers then get lower layers, and are not moved.

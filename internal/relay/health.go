@@ -79,7 +79,7 @@ func (r *Relay) sampleHealth(now units.Instant) health.Sample {
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
 			if !w.terms.WebSocket { // TCP hides its losses
-				s.Viewers.Add(r.networkOf(w.terms.Remote), &w.trail, health.Counts(w.feed.Delivery()), w.feed.Layer())
+				s.Viewers.Add(w.network(s.PeersLossy), &w.trail, health.Counts(w.feed.Delivery()), w.feed.Layer())
 			}
 		}
 		if p := c.publisher(); p != nil && p.ingest != nil {
@@ -93,6 +93,15 @@ func (r *Relay) sampleHealth(now units.Instant) health.Sample {
 		s.Behind = s.Behind || behind
 	}
 	return s
+}
+
+// network returns a viewer's. Those who seem to share a bottleneck count as one, whatever their
+// addresses, unless the paths to the relay's peers show that the bottleneck may be its own.
+func (w *watcher) network(peersLossy bool) health.Network {
+	if !peersLossy && w.feed.Member().SuspectsNeighbours() {
+		return health.Crowd
+	}
+	return w.r.networkOf(w.terms.Remote)
 }
 
 func (r *Relay) networkOf(client netip.AddrPort) health.Network {

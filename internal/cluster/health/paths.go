@@ -66,7 +66,11 @@ func (t *Trail) Spoilt(total Counts) bool {
 type Network struct {
 	site   string
 	prefix netip.Prefix
+	crowd  bool
 }
+
+// Crowd is the Network of clients who have no address in common, but seem to share a link.
+var Crowd = Network{crowd: true}
 
 // NetworkOf returns a client's: its site, if the operator has named one, or else its address's prefix.
 func NetworkOf(site string, address netip.Addr) Network {
