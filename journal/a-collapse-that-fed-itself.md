@@ -37,6 +37,20 @@ Each entry is **the viewers with a picture in the last 10 of 55 s, and their mea
 
 We expected most from faster dropping, and from keeping standbys out of a relay that sheds. Both made it worse: a viewer who has lost a session costs handshakes, and those are what is scarcest.
 
+### On real processes
+
+The rig's kill, with loads of 68 to 75% before it, watched for 30 s on an idle machine. Each entry is the viewers with a picture at 27 s, of 330, and in brackets the fewest at any third second from 3 s on.
+
+| | runs |
+|---|---|
+| without the quarter | 330 (323), **178 (5)**, 330 (326) |
+| with it | 330 (330), **249 (64)**, 330 (299), 330 (312), 330 (330), 330 (326) |
+| and taking viewers back, with no layers given back meanwhile | **288 (150)**, **260 (77)**, 330 (330), 330 (330), 330 (330), 330 (330) |
+
+**So the collapse is not gone.** Those few runs do not even show that it is rarer on real processes. Where it came, viewers were coming back at 4 to 8 a second when the run ended.
+Taking viewers back by the loop's lateness, and not by its load, showed no clear gain here or in `sim`, and [is not in the product](a-collapse-that-fed-itself-readmit.diff).
+Two things are known to feed it still. Layers are given back while viewers are dark, which can overload the loop again. And about a third of all offers are given up before they are served.
+
 ## Joins at a crowded relay
 
 `TestNobodyElseNoticesAZoneLostAtPeak` broke `base_flows` on some other seeds, and the fault had no part in it. The last of 330 joins in 8 s took 2.0 to 3.7 s. There were two causes:

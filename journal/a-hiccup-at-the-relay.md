@@ -35,9 +35,14 @@ Two relays with 159 viewers, 90 seats each, and 60 s. One relay's egress falls a
 
 The longest time under the right layer fell from 14.8 s to 2.8 s. `make same` found 176 reports the same, and none different.
 
+On separate machines, one relay's 177 viewers of upper layers fell to 61, and were all back 2 s later. The worst 1% of three runs went from 66, 80 and 85% to 93, 84 and 81%, with other changes beside it, and other luck with the hosts.
+
+On those machines it also missed two hiccups that each left over 100 viewers low. One lasted about 2 s, and the other came 4 s after an earlier one.
+[Allowing 3 s and one relapse](a-hiccup-at-the-relay-longer.diff) passes tests of both kinds in `sim`, and those of bad relays. It is not in the product, since it has not been through `make same` or run on those machines. It costs more changes of layer under a lasting limit: 1.15 a minute for 0.86 with an address each, and 1.04 for 0.67 at one address.
+
 ## What is left
 
 - The freeze during the hiccup itself stays.
 - Viewers of another relay, which pulls its camera from this one, climb back by themselves. That took up to 6 s.
 - A relay with no peer has no evidence, and a stock player has no proof.
-- A viewer whose own link falls in the same 2 s is given a layer that it cannot carry, and loses it again.
+- A viewer whose own link falls in the same seconds is given a layer that it cannot carry, and loses it again.

@@ -109,6 +109,20 @@ At a setting of 60%:
 | C, and the fix for jams | 401 | 56%: 0, 0, 44, 0 **fails** | 59%: 0, 0, 0, 0 | 61%: 0, 0, 0, 0 |
 | D | 506 |  |  | 50%: 0, 0, 0, 0 |
 
+After the work on [collapses](a-collapse-that-fed-itself.md) and [hiccups](a-hiccup-at-the-relay.md), again five rigs at a time on an idle machine. All but the first row had [the trial of longer hiccups](a-hiccup-at-the-relay-longer.diff) too.
+
+| setting | fault | runs |
+|---|---|---|
+| 50% | kill, with a trial that acts only once viewers are sent away | 15 of 15 passed, at 46 to 51% |
+| 50% | kill | four passed, at 49 to 53%. 48%: 0, 0, 3, 0 **fails** |
+| 50% | pause; cut | five of five each passed, at 46 to 50% |
+| 60% | kill | two passed, at 59%. 61%: 0, 0, 56, 0; 56%: 0, 0, 1, 0; 60%: 0, 1, 7, 0 **fail** |
+| 60% | pause | one passed, at 55%. 58%: 21, 25, 45, 0; 65%: 5, 8, 43, 0; 60%: 39, 58, 82, 42; 69%: 0, 0, 19, 0 **fail** |
+| 60% | cut | five of five passed, at 58 to 63% |
+
+The machine's CPUs waited for their host for under a second in all during the 15 kills, and for 30 s during the five of which one failed. D's three failures also came with such waits, but the pauses passed with 81 s.
+That failure is not traced: none came in the runs whose seconds we kept. `make test-peak` ran once for each fault on a machine whose other cores were overloaded, and judged none of the three.
+
 ## What failed, and wrong guesses
 
 - **We took lowering for the cause of freezes**, since the two came together. Forced on a relay with room, it froze next to nobody. Both came of the pacer's fault.

@@ -78,3 +78,34 @@ One loop is not enough on such machines (run 7): it sat at 0.9, and refused 300 
 
 [The work on a zone lost at peak](a-zone-lost-at-peak.md) was done on three relays with one loop each. Does it keep the bystanders' pictures on 18 relays with several loops, and do the worst 1% keep 95%?
 The rig of six cores cannot say, and 32 cores cannot carry the scenario's 20 relays beside its clients. The smallest cluster that can is the same 20 relays, and with `--crowds` 16 machines of clients for 48.
+
+### Every run
+
+All are seed 1, on VMs of eight cores, with the same tunnel, and 80 ms between the two regions' relays. Each machine made its own fault at the scenario's time, the cut by a firewall.
+"Chosen" machines were the quickest and least robbed in 20 s of sending UDP, before any of their runs. Each entry is **the worst 1%'s good-picture time, and the bystanders who ever froze**.
+
+| build | machines | kill | pause | cut |
+|---|---|--:|--:|--:|
+| as it was | 36, as they came | 21.6%, 47.6% | 40.0%, 29.4% | 76.8%, 13.6% |
+| the same | 36 chosen of 64 | 65.8%, 6.5% | 80.4%, 5.0% | 85.2%, 6.7% |
+| [layers back after a hiccup](a-hiccup-at-the-relay.md), with the relays' health and a newer estimator | the same 36 | 92.6%, 2.7% | 84.2%, 2.1% | 81.3%, 3.7% |
+| `240988d3`, for the third question | 52 others, chosen of 72 | 84.8%, 13.1% | 81.8%, 17.8% | 50.0%, 30.5% |
+
+**No run met either target.** All frames were decodable. In every run some packets were over 400 ms old when they reached the clients' machines, from 1 to 9,749 of 110 million, and the drill cannot tell whether they left late.
+
+- **Freezes are where the relay's machine drops packets.** The tunnel's device holds 2,000 packets, which is 40 ms of a survivor's 400 to 500 Mbps, and one thread empties it. In the part that we read of the first run,
+  every freeze was on one of the six relays whose device had dropped over a thousand packets, or on the other region's relays. The other seven had none. Hosts took up to 2 of a relay's 8 cores, and 4 of one client machine's.
+- **The fault has little part in that.** Many such drops came 20 to 60 s after it, or before it, with the relay's loops on time and no rise in what it sent.
+- In the third row's pause, 102 of the 105 bystanders were on one machine of clients, which stalled 16 s before the fault. In its cut, 182 of 190 were on two.
+- A relay sees all of a machine's clients at one address. So a stall there looks like an office's link that has fallen, and its viewers stay low for 10 to 48 s.
+- We guessed that padding on the beat overflowed the device. Where we looked by the second, the first drops came with little padding.
+- `one_feed` broke up to 67 times in a run. We did not trace that. It too is judged by arrivals.
+
+## The third question
+
+With layers given back after a hiccup, nearly all that was left came from one to three machines of clients that stalled. Are the targets met when each such machine has half as many clients? That takes 32 of them.
+
+They were not. The clients' machines now kept up, all but three or four of 32. But this set's relays were on worse hosts: four to seven of them dropped packets in each run, and in the cut three lost 1 to 2 cores throughout.
+That build also sends a frame's packets together, and we cannot tell from these runs whether that adds to the drops.
+
+So the question needs a network that carries 500 Mbps from each relay without stalling. On this one, runs of the same build differ by more than builds do.
