@@ -35,3 +35,8 @@ The edge serves its page's scripts, so that page must never hold the second toke
 
 The page asks the edge again after the cluster has answered. Otherwise a gap in the laptop's own Wi-Fi that ended between the two questions would send it away.
 It does not return by itself: the cluster's page would have to trust an address from its link, and would load a page from there unasked.
+
+## What the return costs
+
+On real processes both sent video for 0.1 to 0.3 s at a return, which breaks the promise of one feed, and 14 returns of 18 froze for 0.3 to 0.56 s. The edge's first keyframe is no later than the cluster's last frame, so the viewer waits for another.
+Closing the cluster's viewer as soon as the edge answers would end the overlap. But it would lengthen the freeze, and leave a working picture for an edge that answers and cannot get the camera. The cure is a handover at a named frame, as in a drain, which was not built.
