@@ -11,6 +11,7 @@ So did a second publisher that had just begun on another relay, until the two re
 | Every new claim is in doubt for some seconds | True, but every start and failover would raise the flag. Not tried |
 | **Each relay remembers which names have been claimed as contested** | Chosen. It needs no new message, so it works beside older relays |
 
-A dispute opens at a contested claim, or at a second claim that is no move. It closes about 5 s after the relay that knew of both has stopped saying so (`cluster/disputes.go`).
+A dispute opens at a contested claim, or at a second claim that is no move. It closes about 5 s after the last relay that knew of both has stopped saying so (`cluster/disputes.go`).
 At first it closed at once if that relay said that one had gone. That was a wrong guess: on real processes the one that had gone was between two relays, and 2 of 12 moves still had lists with neither flag.
+Then it remembered only the last relay to say so, and one list in 2,252 had neither, after that relay's lingering claim had ended before the true one.
 The cost is that a camera which restarts on another relay, while its old claim still stands, is listed with `contested_unknown` for 5 s.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -10,8 +11,8 @@ import (
 // dispute is the reason to think that a camera's name may have two publishers, whatever its best claim says.
 // A relay that a publisher has just come to has yet to hear of the other. See journal/a-rival-after-a-failover.md.
 type dispute struct {
-	witness session.Address // the last relay to claim that it has two, if any has
-	until   units.Instant
+	witnesses []session.Address // the relays that claim that it has two
+	until     units.Instant
 }
 
 // disputes has the names that are in doubt.
@@ -20,14 +21,17 @@ type disputes map[string]dispute
 // noteDispute takes a relay's claim. first says that it had none on that camera.
 // A witness that no longer has two publishers settles nothing, since one may be on its way to another relay.
 func (d *Directory) noteDispute(now units.Instant, relay session.Address, claim Claim, first bool) {
-	_, open := d.disputes[claim.Camera]
-	switch {
-	case !open && len(d.disputes) >= maxCameras:
-	case claim.Video.Contested:
-		d.disputes[claim.Camera] = dispute{relay, now.Add(ExpectedFor)}
-	case first && !claim.Dry && d.doubles(relay, claim):
-		d.disputes[claim.Camera] = dispute{d.disputes[claim.Camera].witness, now.Add(ExpectedFor)}
+	held, open := d.disputes[claim.Camera]
+	doubled := first && !claim.Dry && d.doubles(relay, claim)
+	full := !open && len(d.disputes) >= maxCameras
+	if full || !claim.Video.Contested && !doubled {
+		return
 	}
+	if claim.Video.Contested && !slices.Contains(held.witnesses, relay) {
+		held.witnesses = append(held.witnesses, relay)
+	}
+	held.until = now.Add(ExpectedFor)
+	d.disputes[claim.Camera] = held
 }
 
 // doubles reports whether a relay's first claim on a camera stands beside another's. A publisher that moves has a higher epoch.
@@ -38,12 +42,14 @@ func (d *Directory) doubles(relay session.Address, first Claim) bool {
 	return claimed && beside(own) || located && held.Relay != relay && beside(held.Claim)
 }
 
-// expireDisputes keeps each for as long as its witness's claim stands, and ExpectedFor more.
+// expireDisputes keeps each for as long as any witness's claim stands, and ExpectedFor more.
 func (d *Directory) expireDisputes(now units.Instant) {
 	for camera, held := range d.disputes {
-		if d.claimOf(held.witness, camera).Video.Contested {
-			d.disputes[camera] = dispute{held.witness, now.Add(max(ExpectedFor, d.patience()))}
+		held.witnesses = slices.DeleteFunc(held.witnesses, func(relay session.Address) bool { return !d.claimOf(relay, camera).Video.Contested })
+		if len(held.witnesses) > 0 {
+			held.until = now.Add(max(ExpectedFor, d.patience()))
 		}
+		d.disputes[camera] = held
 	}
 	maps.DeleteFunc(d.disputes, func(_ string, held dispute) bool { return now >= held.until })
 }

@@ -87,3 +87,18 @@ func TestADoubtAboutARivalEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestADisputeLastsWhileAnyRelaySaysThatThereAreTwo(t *testing.T) {
+	p := newPair()
+	for epoch, b := range []*bench{p.here, p.there} {
+		b.cluster.Claim(b.now, cluster.Claim{Camera: "two", Epoch: control.Epoch(epoch + 1), Video: media.Description{Contested: true}})
+		p.shown(200*ms, nil, nil)
+	}
+	p.there.cluster.Disclaim("two")
+	p.shown(2*cluster.ExpectedFor, nil, nil)
+	p.here.cluster.Disclaim("two")
+	p.shown(time.Second, nil, nil)
+	if !p.here.cluster.Disputed("two") || !p.there.cluster.Disputed("two") {
+		t.Error("it ended with the later witness")
+	}
+}
