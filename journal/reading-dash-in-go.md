@@ -55,7 +55,7 @@ The first guess at why that failed, that the picture was held back, was wrong: t
 
 ## What is left
 
-- A delayed viewer of any list misses a third of its pictures, as above. They are skipped after the decoder, and the cause was not looked into.
+- A delayed viewer of any list misses a third of its pictures, as above. They were skipped before the encoder, which [has since been mended](a-backlog-that-the-next-decoder-skipped.md#segments-are-backlogs-too).
 - ffmpeg still reads a list whose codec is not read here, and MP4 that is not fragmented.
 - Only the first `BaseURL` is used. Periods in other documents (`xlink`) and `UTCTiming` are not read.
 - A single file that breaks off is fetched again from its first byte.

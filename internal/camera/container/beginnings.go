@@ -15,9 +15,15 @@ func begins(data []byte, with ...string) bool {
 	return slices.ContainsFunc(with, func(start string) bool { return bytes.HasPrefix(data, []byte(start)) })
 }
 
-// BeginsContainer knows how MP4, FLV, NUT, IVF, YUV4MPEG, AVI and Matroska begin.
+// These begin containers that ffmpeg reads. It would pass over a second writer's header, which alone has the size of its pictures.
+const (
+	asfHeader       = "\x30\x26\xb2\x75\x8e\x66\xcf\x11"
+	realMediaHeader = ".RMF\x00\x00\x00"
+)
+
+// BeginsContainer knows how MP4, FLV, NUT, IVF, YUV4MPEG, AVI, Matroska, ASF and RealMedia begin.
 func BeginsContainer(start []byte) bool {
-	return IsMP4(start) || isAVI(start) || begins(start, "FLV\x01", "nut/multi", "DKIF", "YUV4MPEG", ebmlHeader)
+	return IsMP4(start) || isAVI(start) || begins(start, "FLV\x01", "nut/multi", "DKIF", "YUV4MPEG", ebmlHeader, asfHeader, realMediaHeader)
 }
 
 // IsMP4 goes by a stream's first box.

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,6 +118,39 @@ func TestAHeaderThatFollowsItsOwnKindWithNoPauseIsAnotherWriters(t *testing.T) {
 		if units, _ := anyUnits(t, slices.Concat(film, film)); len(units) != 2*filmed || units[filmed].Format == units[0].Format {
 			t.Errorf("%s: there are %d units of %d, or all are one writer's", options, len(units), 2*filmed)
 		}
+	}
+}
+
+func TestAWriterWhoseHeaderFFmpegWouldPassOverHasItsOwnSize(t *testing.T) {
+	for _, options := range []string{"-c:v wmv2 -f asf", "-c:v rv10 -f rm"} {
+		units, _ := anyUnits(t, encodedBy("-s 160x96 "+options), encodedBy("-s 320x192 "+options))
+		if len(units) != 2*filmed {
+			t.Fatalf("%s: there are %d units of %d", options, len(units), 2*filmed)
+		}
+		if first, next := units[filmed-1].Format.Width, units[filmed].Format.Width; first != 160 || next != 320 {
+			t.Errorf("%s: the pictures are said to be %d and %d wide", options, first, next)
+		}
+	}
+}
+
+func TestVideoThatFFmpegCannotReadIsToldOfAsALoss(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "indexed-at-its-end.mp4")
+	testkit.Must(exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=d=2:s=640x360", "-c:v", "mpeg4", "-q", "2", file).Output())
+	for name, c := range map[string]struct {
+		sent   []byte
+		losses int32
+	}{
+		"an MP4 file":        {testkit.Must(os.ReadFile(file)), 1},
+		"no header":          {encodedBy("-c:v ffv1 -f matroska")[2000:], 1},
+		"a stranger's bytes": {bytes.Repeat([]byte("x"), 5000), 0},
+	} {
+		var losses atomic.Int32
+		config := Config{AnyFormat: true, Lost: func(error) { losses.Add(1) }}
+		s := testkit.Must(OpenPipe(t.Context(), config, io.NopCloser(bytes.NewReader(c.sent))))
+		if _, err := s.Read(); err == nil || losses.Load() != c.losses {
+			t.Errorf("%s: it ends with %v, and %d losses", name, err, losses.Load())
+		}
+		s.Close(nil)
 	}
 }
 

@@ -3,6 +3,7 @@ package remux
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -15,6 +16,11 @@ const keptHead, keptTail = 64 << 10, 16 << 20
 
 // mostCrashes in a row are made up for, if none has brought a new packet.
 const mostCrashes = 3
+
+// strayBytes may be a stranger's, or a writer's trailer. More than that are taken for video.
+const strayBytes = 16 << 10
+
+var errUnreadable = errors.New("ffmpeg can read no video in what it sent, which may lack its header, or have that at its end as an MP4 file does")
 
 // Bytes is a stream that the agent receives itself. If its ffmpeg dies, the next is given the same bytes.
 type Bytes struct {
@@ -49,6 +55,9 @@ func (b *Bytes) Read(ctx context.Context, from io.Reader, emit func(Packet)) err
 	})
 	if !b.seeking.IsZero() && err != ffmpeg.ErrCrashed {
 		b.Lost(ffmpeg.ErrCrashed)
+	}
+	if b.last == nil && len(b.head) > strayBytes && ctx.Err() == nil {
+		b.Lost(errUnreadable)
 	}
 	if whole && (err == io.EOF || b.last != nil) {
 		return b.ended
