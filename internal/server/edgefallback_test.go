@@ -37,8 +37,13 @@ func sentBy(r relay) func(client.Frame) bool {
 func TestThoseOnSiteFallBackOnTheClusterWhenTheirEdgeFails(t *testing.T) {
 	f, shore, ship := moored(t)
 	aboard, edge := ship.watchAboard("mast", shore, f.token(watching("*"))), ship.relays[0]
+	host := f.witness(nil)
 	edge.Close()
 	failed := time.Now()
+	eventually(t, "a frame from the cluster", func() bool { return slices.ContainsFunc(aboard.got(), sentBy(shore)) })
+	if took := time.Since(failed); took-host.lost(failed) > failover {
+		t.Errorf("its first frame from the cluster came %v after the edge had failed", took)
+	}
 	aboard.await("video from the cluster", sentBy(shore))
 	frames := aboard.got()
 	if first := frames[slices.IndexFunc(frames, sentBy(shore))]; first.Reached.Sub(failed) > failover {

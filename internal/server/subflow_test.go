@@ -13,6 +13,8 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
+const pingAgain = time.Second
+
 // pingOn reports whether a Ping on a subflow is answered, which it is on the session's first connection.
 // It is repeated as a viewer's is, since a relay that is held up for session.StaleAfter drops its Pong.
 func (f *firm) pingOn(subflow, first *websocket.Conn, stamp control.Stamp) bool {
@@ -22,7 +24,7 @@ func (f *firm) pingOn(subflow, first *websocket.Conn, stamp control.Stamp) bool 
 		return subflow.Write(f.Context(), websocket.MessageBinary, control.Ping{Sent: stamp}.Append(nil))
 	}
 	go func() {
-		for tick := time.Tick(time.Second); ctx.Err() == nil; {
+		for tick := time.Tick(pingAgain); ctx.Err() == nil; {
 			select {
 			case <-tick:
 				_ = ping()
@@ -74,11 +76,17 @@ func TestSubflowsAreBoundedAndEndSinglyOrWithTheirSession(t *testing.T) {
 	r, bearer := f.lone(), f.token(watching("drone"))
 	first, greeting := f.openAsAPage(r.url+"/watch/drone", bearer)
 	var subflows []*websocket.Conn
+	quickest := time.Hour
 	for i := range control.Stamp(session.MaxSubflows) {
 		subflow, _ := f.openAsAPage(r.url+greeting.Session, bearer)
+		pinged := time.Now()
 		if subflows = append(subflows, subflow); !f.pingOn(subflow, first, i+1) {
 			t.Fatalf("subflow %d was not taken", i)
 		}
+		quickest = min(quickest, time.Since(pinged))
+	}
+	if quickest >= pingAgain {
+		t.Error("no subflow's first Ping was answered")
 	}
 	oneTooMany, _ := f.openAsAPage(r.url+greeting.Session, bearer)
 	f.awaitClosed(oneTooMany)
