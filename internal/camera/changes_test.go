@@ -21,7 +21,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
 
-// The first two callers miss the keyframe. The stream then stalls, so a probe that waits for 15 s of it never ends. Its codec is one that ffmpeg reads.
+// The caller misses the first keyframe. The stream stalls after the next, so a probe that waited for 15 s of it would never end.
 func TestAStreamThatNamesSoundAndSendsNoneIsJoinedAtItsNextKeyframe(t *testing.T) {
 	t.Parallel()
 	stream := func(options string) (mute []byte) {

@@ -3,6 +3,7 @@ package camera
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -420,9 +421,66 @@ func TestAStreamThatCannotBeReadAfterAContainerIsToldOfAsALoss(t *testing.T) {
 func TestARISTFlightThatBeginsLateHasItsWholeTimeForAFirstPicture(t *testing.T) {
 	t.Parallel()
 	needProtocol(t, "rist")
-	waiting, stop := context.WithTimeout(t.Context(), source.ConnectPatience+source.SourcePatience)
+	const late = source.ConnectPatience + source.SourcePatience
+	place := freeAddress()
+	waiting, stop := context.WithTimeout(t.Context(), late+patience)
 	defer stop()
-	if _, err := open(waiting, source.Source{Name: "rist://@" + freeAddress()}); waiting.Err() == nil {
-		t.Error("it has stopped listening, with", err)
+	background(t, func(ctx context.Context) {
+		time.Sleep(late)
+		exec.CommandContext(ctx, "ffmpeg", strings.Fields("-re -f lavfi -i testsrc2=s=160x96:r=30 -f mpegts rist://"+place)...).Run()
+	})
+	d, err := open(waiting, source.Source{Name: "rist://@" + place})
+	if err != nil {
+		t.Fatal("it has no picture:", err)
+	}
+	d.End(nil)
+}
+
+// Its B-frames keep the first picture in the decoder until a second has come.
+func TestADecoderThatHangsBeforeItsFirstPictureCostsTheRecordingNothing(t *testing.T) {
+	t.Parallel()
+	film, f := numberedFilm(t, "-g 15 -c:v libx264 -f flv"), beginSortie(t, "a pipe")
+	const fileHeader, aroundATag = 13, 15
+	first := fileHeader
+	for range 3 { // the metadata, the parameter sets and a keyframe
+		first += aroundATag + int(binary.BigEndian.Uint32(film[first:])&0xffffff)
+	}
+	testkit.Must(f.Write(film[:first]))
+	hung := f.awaitDecoded(t)
+	syscall.Kill(hung, syscall.SIGSTOP)
+	testkit.Must(f.Write(film[first:]))
+	eventually(t, "another goes on", func() bool { return !slices.Contains([]int{0, hung}, decoderOf(f.lines)) })
+	f.wantEveryNumber(t)
+}
+
+func TestABodyIsReadAsLaxlyAsFFmpegReadsIt(t *testing.T) {
+	film := numberedFilm(t, "-g 15 -bf 0 -c:v libx264 -f matroska")
+	start, rest := film[:1000], film[1000:]
+	for rule, said := range map[string]string{
+		"lines with no return": fmt.Sprintf("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n%x\n%s\n%x\n%s\n0\n\n", len(start), start, len(rest), rest),
+		"more than its length": fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s, and more", len(film), film),
+		"no length":            fmt.Sprintf("HTTP/1.0 200 OK\r\n\r\n%s", film),
+	} {
+		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				conn, _, _ := http.NewResponseController(w).Hijack()
+				defer conn.Close()
+				io.WriteString(conn, said)
+			}))
+			defer server.Close()
+			d, err := open(t.Context(), source.Source{Name: server.URL})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer d.End(nil)
+			for last := 0; last != numberedFrames; { // a decoder that starts late skips some
+				p, err := d.Next()
+				if err != nil {
+					t.Fatalf("after picture %d: %v", last, err)
+				}
+				last = p.Unit.Nth
+			}
+		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -238,6 +239,30 @@ func FuzzAnyFormat(f *testing.F) {
 		s.units, s.afterlife = make(chan Unit, len(stream)+1), s.life
 		if read, _ := s.readerOf(stream, time.Hour); read != nil {
 			_ = read(piecesOf(bytes.NewReader(stream))) // only a panic is wrong
+		}
+	})
+}
+
+// sips gives so many bytes at a time.
+type sips struct {
+	io.Reader
+	size int
+}
+
+func (s sips) Read(p []byte) (int, error) { return s.Reader.Read(p[:min(len(p), s.size)]) }
+
+func TestAnotherWritersHeaderIsFoundHoweverItsBytesAreSplit(t *testing.T) {
+	film := encodedBy("-c:v libx264 -preset ultrafast" + fragmented)
+	synctest.Test(t, func(t *testing.T) { // in which no stall of the host passes for a pause
+		for size := 1; size < 140; size++ {
+			s := testkit.Must(OpenPipe(t.Context(), Config{AnyFormat: true}, io.NopCloser(sips{bytes.NewReader(slices.Concat(film, film)), size})))
+			var units []Unit
+			for u, err := s.Read(); err == nil; u, err = s.Read() {
+				units = append(units, u)
+			}
+			if s.Close(nil); len(units) != 2*filmed || units[filmed].Format == units[0].Format {
+				t.Fatalf("read by %d bytes, there are %d units of %d, or all are one writer's", size, len(units), 2*filmed)
+			}
 		}
 	})
 }

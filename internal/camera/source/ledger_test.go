@@ -89,3 +89,15 @@ func TestARecordedConnectionIsKeptWhileOnlyItsSoundGoesOn(t *testing.T) {
 func recorded(s Source) dialer {
 	return dialer{Source: s, Options: Options{Recorder: struct{ Observer }{}}}
 }
+
+func TestAPipesFirstPictureIsWaitedForSoLongAndNoLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, sender := io.Pipe()
+		go sender.Write([]byte{0x47})
+		source, began := recorded(Source{Name: "rist://@127.0.0.1:5000"}), time.Now()
+		_, err := source.takePipe(t.Context(), source.config(), from)
+		if waited := time.Since(began); err == nil || waited < ConnectPatience*3/4 || waited > ConnectPatience*3/2 {
+			t.Errorf("after %v it gives %v", waited, err)
+		}
+	})
+}
