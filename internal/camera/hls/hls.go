@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/dash"
@@ -50,6 +51,8 @@ type Follower struct {
 
 	init     resource
 	initData []byte
+
+	retrying atomic.Pointer[error] // why the present segment last failed, if giving it up would be a loss
 }
 
 var errEmpty = fmt.Errorf("its playlist has no segment yet: %w", io.EOF)
@@ -310,9 +313,21 @@ func (f *Follower) fail(why error) {
 	}
 }
 
-// giveUp passes over the first segment that is wanted. At the start of a live playlist that is no loss, but a later start.
+// Retrying returns why a listed segment has failed, until that has been read whole or told as lost. Any goroutine may call it.
+func (f *Follower) Retrying() error {
+	if why := f.retrying.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+// owesAll reports whether a segment that is passed over is a loss. At the start of a live playlist it is only a later start.
+func (f *Follower) owesAll() bool { return f.begun || f.position.list.ended }
+
+// giveUp passes over the first segment that is wanted.
 func (f *Follower) giveUp(why error) {
-	if f.begun || f.position.list.ended {
+	defer f.retrying.Store(nil)
+	if f.owesAll() {
 		f.config.Lost(fmt.Errorf("one of its segments could not be had: %w", why))
 	}
 	f.position.done(checksum{}, false)

@@ -228,3 +228,21 @@ func TestWhatTheClockOfferedIsNoLossIfTheManifestThenEndsBeforeIt(t *testing.T) 
 		p.follow(t, 60).want(t, made)
 	})
 }
+
+func TestASegmentThatIsRetriedAtAStopIsOwedUnlessOnlyTheClockHasJustOfferedIt(t *testing.T) {
+	const made = 12
+	for _, missing := range []int{made - 2, made - 1, made} {
+		eachLayout(t, func(t *testing.T, p *publisher, name string) {
+			p.fails = func(path string, _ int) error {
+				if path == p.packager.name(missing) {
+					return tap.Status(http.StatusNotFound)
+				}
+				return nil
+			}
+			owed := missing < made-1 || missing == made-1 && name != byClock
+			if f := p.follow(t, made); (f.retrying != nil) != owed || f.lost != nil {
+				t.Errorf("without segment %d, it retries after %v, and has lost %v", missing, f.retrying, f.lost)
+			}
+		})
+	}
+}

@@ -185,7 +185,13 @@ func (s *Segment) wait(why error) error {
 	}
 	w := f.position.wanted[0]
 	followed := w.number < f.position.list.last() || f.position.list.ended
-	neverMade := !w.due.IsZero() && time.Since(w.due) > mostRetried && errors.Is(why, tap.Status(http.StatusNotFound))
+	notFound := errors.Is(why, tap.Status(http.StatusNotFound))
+	// Only the clock offers such a segment, and its packager may be about to write it.
+	early := !w.due.IsZero() && !followed && (notFound || errors.Is(why, errLeftOver))
+	if f.owesAll() && !early {
+		f.retrying.Store(&why)
+	}
+	neverMade := !w.due.IsZero() && time.Since(w.due) > mostRetried && notFound
 	gone := (neverMade || !f.position.listed(w)) && s.tries >= leastTries
 	longest := mostRetried
 	if !f.begun {
@@ -204,6 +210,7 @@ func (s *Segment) wait(why error) error {
 		return nil
 	}
 	// The playlist has dropped it and has said why, or another rendition's is wanted in its place.
+	f.retrying.Store(nil)
 	f.afterLoss = f.afterLoss || f.choice.rank == rank || s.given.size > 0
 	return ErrLost
 }
@@ -285,5 +292,6 @@ func (s *Segment) finish() {
 	f.position.done(s.given, true)
 	f.choice.served(time.Now())
 	f.fail(nil)
+	f.retrying.Store(nil)
 	s.ended = io.EOF
 }

@@ -92,6 +92,7 @@ type flight struct {
 	segments []*Segment
 	at       []time.Time
 	lost     []error
+	retrying error // at its end
 }
 
 // follow reads until so many segments have been made, and a little longer.
@@ -107,6 +108,7 @@ func (p *packager) follow(t *testing.T, made int) (f flight) {
 			if ctx.Err() == nil {
 				t.Error(err)
 			}
+			f.retrying = follower.Retrying()
 			return f
 		}
 		data, err := io.ReadAll(s)

@@ -1,6 +1,9 @@
 package ingest
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // assembler joins the parts that a container brings into units.
 //
@@ -8,8 +11,9 @@ import "time"
 // senders set that mark after every slice. So it is believed until a picture has gone on after one.
 type assembler struct {
 	track
-	emit   func(Unit)
-	stream *Stream // which is told of omissions, if it is set
+	emit      func(Unit)
+	stream    *Stream                   // which is told of omissions, if it is set
+	unstarted *atomic.Pointer[omission] // the stream's, if it is set
 
 	unit     Unit // being joined, or the last that was
 	open     bool
@@ -34,7 +38,7 @@ type assembler struct {
 func (a *assembler) setCodec(codec Codec, sets []byte) {
 	if codec != a.codec {
 		a.end()
-		*a = assembler{track: track{codec: codec}, emit: a.emit, stream: a.stream, now: a.now}
+		*a = assembler{track: track{codec: codec}, emit: a.emit, stream: a.stream, unstarted: a.unstarted, now: a.now}
 	}
 	a.learn(a.read(sets))
 }
@@ -141,6 +145,7 @@ func (a *assembler) pass(u Unit, c content) {
 
 // awaitStart takes a picture from before any that a decoder could start on. After a join between keyframes, that is no loss.
 func (a *assembler) awaitStart(u Unit) {
+	a.noteUnstarted(noSets)
 	if a.unkeyedSince == nil {
 		a.unkeyedSince = new(u.DTS)
 	}

@@ -13,6 +13,7 @@ var ErrUnread = errors.New("the recording lacks its end, since a source's backlo
 
 // Finish returns once all that has reached this machine has been observed. The stream must still be read meanwhile, and be closed after it.
 func (s *Stream) Finish() error {
+	defer s.loseIfRetrying()
 	if s.finishing.Store(true); s.hangUp != nil {
 		s.hangUp()
 	}

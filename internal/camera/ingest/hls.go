@@ -46,6 +46,7 @@ func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
 	if err != nil {
 		return err
 	}
+	s.follower.Store(follower)
 	for {
 		err := s.readRendition(follower)
 		if !errors.Is(err, ErrNoVideo) || !follower.PassOver(s.life) {
@@ -54,9 +55,22 @@ func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
 	}
 }
 
+// loseIfRetrying comes at a stop, after which a segment that has failed is not asked for again.
+func (s *Stream) loseIfRetrying() {
+	follower := s.follower.Load()
+	if follower == nil {
+		return
+	}
+	if why := follower.Retrying(); why != nil {
+		s.lost(fmt.Errorf("one of its segments could not be had before the stop: %w", why))
+	}
+}
+
 func (s *Stream) readRendition(follower *hls.Follower) error {
 	r := &segments{stream: s, buffer: make([]byte, maxDatagram)}
 	r.ts.emit, r.ts.klv.log, r.mp4.emit, r.webm.emit = r.emit, s.config.Telemetry, r.emit, r.emit
+	unstarted := &s.omissions.unstarted
+	r.ts.unstarted, r.mp4.unstarted, r.webm.unstarted = unstarted, unstarted, unstarted
 	defer r.ts.end()
 	defer func() { r.tellCut(r.seam.leave()) }()
 	for !s.finishing.Load() {

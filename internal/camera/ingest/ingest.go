@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/hls"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/protocol/session/contain"
@@ -158,6 +159,7 @@ type Stream struct {
 	drain     atomic.Pointer[func()] // ends the link after what has reached this machine
 
 	omissions omissions
+	follower  atomic.Pointer[hls.Follower] // if it is a playlist
 	lastDTS   atomic.Int64
 	finishing atomic.Bool
 	hangUp    func() // if set, tells the sender so, and returns once what the link holds has been read
@@ -187,6 +189,7 @@ func open(ctx context.Context, c Config, connect func(*Stream) (func() error, er
 		defer end()
 		defer close(s.ended)
 		defer func() {
+			s.loseIfUnstarted(s.failed)
 			s.sumUpOmissions()
 			s.loseIfUnsupported(s.failed)
 		}()
@@ -248,6 +251,7 @@ func (s *Stream) emit(u Unit) {
 	}
 	u.Unmarked = u.Unmarked || s.config.Trails
 	s.emitted.Add(1)
+	s.omissions.unstarted.Store(nil)
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended
 	u.Telemetry.Video(u.Arrived, u.PTS)
 	if s.lastAt.Swap(new(u.Arrived)) == nil && !s.config.Listen && s.udp == nil && s.config.URL.Host != "" {

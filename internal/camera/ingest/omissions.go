@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -48,7 +49,12 @@ type omissions struct {
 	spare  bool // a further video has been told of
 	// unsettled are pictures of another stream, which are lost unless that proves to run beside the video that is read.
 	unsettled []omission
+	// unstarted is why video has yielded no unit, if no unit has come since.
+	unstarted atomic.Pointer[omission]
 }
+
+// ErrNotNeeded is the cause with which a caller ends a connection whose video another connection has brought.
+var ErrNotNeeded = errors.New("another connection has its video")
 
 // omit takes a packet of video that yields no unit.
 func (s *Stream) omit(why omission) {
@@ -100,6 +106,16 @@ func (s *Stream) sumUpOmissions() {
 	}
 }
 
+// loseIfUnstarted takes why a connection has ended. Pictures before a first keyframe pass for a join only if that keyframe comes.
+func (s *Stream) loseIfUnstarted(why error) {
+	_, otherSource := errors.AsType[OtherSource](why)
+	_, otherFormat := errors.AsType[OtherFormat](why)
+	readElsewhere := otherSource || otherFormat || errors.Is(why, ErrNotNeeded)
+	if omitted := s.omissions.unstarted.Load(); omitted != nil && !readElsewhere {
+		s.lost(fmt.Errorf("the source's last packets %s", *omitted))
+	}
+}
+
 // loseIfUnsupported takes why a connection has ended.
 func (s *Stream) loseIfUnsupported(why error) {
 	if codec, is := errors.AsType[Unsupported](why); is {
@@ -119,7 +135,16 @@ func (s *Stream) passOver() {
 }
 
 // assembler returns one whose units and omissions are the stream's.
-func (s *Stream) assembler() assembler { return assembler{emit: s.emit, stream: s} }
+func (s *Stream) assembler() assembler {
+	return assembler{emit: s.emit, stream: s, unstarted: &s.omissions.unstarted}
+}
+
+// noteUnstarted takes video that has yielded no unit, and that is no loss if a unit follows.
+func (a *assembler) noteUnstarted(why omission) {
+	if a.unstarted != nil {
+		a.unstarted.Store(&why)
+	}
+}
 
 // omit takes a packet that yields no unit, and on which later pictures may be built.
 func (a *assembler) omit(why omission) {
@@ -130,6 +155,8 @@ func (a *assembler) omit(why omission) {
 func (a *assembler) tell(why omission) {
 	if a.stream != nil {
 		a.stream.omit(why)
+	} else {
+		a.noteUnstarted(why)
 	}
 }
 
@@ -145,6 +172,9 @@ func (a *assembler) stray(why omission) {
 
 // resume takes the timestamp that starts a picture of the video that is read. If that video has paused for the strays, they came in its place.
 func (a *assembler) resume(dts time.Duration) {
+	if a.barren > 0 && !a.begun {
+		a.noteUnstarted(noPicture)
+	}
 	if a.barren++; a.barren > inARow {
 		a.tell(noPicture)
 	}

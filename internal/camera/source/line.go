@@ -196,13 +196,14 @@ func (l *Line) seek(ctx context.Context, s dialer) (*connection, error) {
 		return old, nil
 	}
 	l.changeover.begin()
-	life, giveUp := context.WithCancel(ctx)
+	life, cancel := context.WithCancelCause(ctx)
+	giveUp := func() { cancel(nil) }
 	waiting, stop := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	if l.wanted == eitherOne {
 		watching.Go(func() {
 			if _, err := old.replay.await(waiting, last+1); err == nil {
-				giveUp()
+				cancel(ingest.ErrNotNeeded)
 			}
 		})
 	}
