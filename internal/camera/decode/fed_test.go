@@ -132,3 +132,19 @@ func TestLargePicturesAreDecodedOnSeveralCores(t *testing.T) {
 		}
 	}
 }
+
+func TestVP8HasTheColoursThatItsContainerNames(t *testing.T) {
+	t.Parallel()
+	file := testkit.Must(os.Open(generated(t, "flight.webm", green+"bt709,format=yuv420p -colorspace bt709 -frames:v 1 -c:v libvpx")))
+	first := testkit.Must(testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{AnyFormat: true}, file)).Read())
+	in := Input{Feed: source.Feed{Link: new(tap.Tap), First: first, Codec: first.Codec, Format: first.Format}}
+	d := testkit.Must(in.fedBy(func(ctx context.Context) (ingest.Unit, error) {
+		<-ctx.Done()
+		return ingest.Unit{}, ctx.Err()
+	}, encode.MaxRate).Start(t.Context(), patience))
+	defer d.End(nil)
+	i420 := testkit.Must(d.Next()).Pixels.I420
+	if got, want := []byte{i420[len(i420)/3], i420[len(i420)*3/4], i420[len(i420)*11/12]}, []byte{123, 96, 75}; !within(got, want, 2) {
+		t.Errorf("it is %v, want %v", got, want)
+	}
+}

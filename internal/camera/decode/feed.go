@@ -38,6 +38,9 @@ func (s Input) fedBy(next func(context.Context) (ingest.Unit, error), rate float
 	}
 	if s.Format != nil {
 		options, filters := lookOf(s.Format.Look)
+		if s.Codec == ingest.VP8 && s.Format.Matrix != "" { // its decoder says BT.601, whatever it is told
+			filters = "setparams=colorspace=" + s.Format.Matrix + "," + filters
+		}
 		s.Probe, s.before = append(s.Probe, options...), filters
 	}
 	shape := ShapeOf(s.First)
