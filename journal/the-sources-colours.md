@@ -21,3 +21,13 @@ A source that names no matrix is read as BT.601, as ffmpeg does. Players that go
 **The 8.5 s.** With ffmpeg 8 and 9, `TestASourceWithNoTimestampsIsShownAtItsOwnRate` found a frame 8.49 s older than stated, and a median age of −19 ms.
 That test burns a frame's number into four bands of grey, in base sixteen, and 256 frames are 8.53 s. Its MJPEG is full-range, so the greys were stretched and a digit was misread.
 No frame was late. With the range converted, and nothing else changed, the oldest frame was 189 ms and the median 44 ms.
+
+## Colours that change, and colours that only a container names
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Up to 25 levels off after a writer that names BT.709 gave way to one that names nothing | ffmpeg's decoder of H.264 keeps the last matrix and range that any SPS named | Every SPS that a decoder is fed names both. A new decoder would have done too, but costs a freeze, and one that is recorded would go over the change again |
+| Black pictures after a change from one named matrix or range to another. The test of the first fix found this | In ffmpeg 5.1 the `colorspace` filter is not set up again correctly | A decoder that has that filter ends at such a change |
+| A VP8 file that is marked as BT.709 or full range was taken for limited BT.601, and so was JPEG that is marked as BT.709 | Those decoders overwrite the container's word | We read the file's header, and `setparams` says it again |
+
+ffmpeg reads a file by itself, so the first fault remains in one file that was joined from parts with different headers.

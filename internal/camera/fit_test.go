@@ -15,16 +15,20 @@ import (
 func TestEverySourcesColoursBecomeBT601InTheLimitedRange(t *testing.T) {
 	const grey = "color=s=320x240:d=1,format=yuv420p,geq=cb=128:cr=128:lum="
 	for src, want := range map[string][]byte{
-		green + "bt601,format=yuv420p -colorspace smpte170m":                         {123, 96, 75},
-		green + "bt709,format=yuv420p -colorspace bt709":                             {123, 96, 75},
-		green + "bt709:w=1440:h=1080,setsar=4/3,format=yuv420p -colorspace bt709":    {123, 96, 75},
-		green + "bt709,format=yuv420p,setfield=tff -colorspace bt709 -flags +ildct":  {123, 96, 75},
-		green + "bt709:out_range=pc,format=yuvj420p -colorspace bt709":               {123, 96, 75},
-		green + "bt709:out_range=pc:w=1920:h=1080,format=yuvj420p -colorspace bt709": {123, 96, 75},
-		green + "bt2020,format=yuv420p10le -colorspace bt2020nc":                     {123, 96, 75},
-		green + "bt601:out_range=pc,format=yuvj422p -c:v mjpeg":                      {123, 96, 75},
-		grey + "12,setparams=range=pc -color_range pc":                               {26, 128, 128},
-		grey + "243,setparams=range=pc -color_range pc":                              {225, 128, 128},
+		green + "bt601,format=yuv420p -colorspace smpte170m":                                      {123, 96, 75},
+		green + "bt709,format=yuv420p -colorspace bt709":                                          {123, 96, 75},
+		green + "bt709:w=1440:h=1080,setsar=4/3,format=yuv420p -colorspace bt709":                 {123, 96, 75},
+		green + "bt709,format=yuv420p,setfield=tff -colorspace bt709 -flags +ildct":               {123, 96, 75},
+		green + "bt709:out_range=pc,format=yuvj420p -colorspace bt709":                            {123, 96, 75},
+		green + "bt709:out_range=pc:w=1920:h=1080,format=yuvj420p -colorspace bt709":              {123, 96, 75},
+		green + "bt2020,format=yuv420p10le -colorspace bt2020nc":                                  {123, 96, 75},
+		green + "bt601:out_range=pc,format=yuvj422p -c:v mjpeg":                                   {123, 96, 75},
+		green + "bt709,format=yuv420p -colorspace bt709 -c:v libvpx":                              {123, 96, 75},
+		green + "bt709:out_range=pc,format=yuv420p -colorspace bt709 -color_range pc -c:v libvpx": {123, 96, 75},
+		green + "bt709:out_range=pc,format=yuvj420p -colorspace bt709 -c:v mjpeg":                 {123, 96, 75},
+		green + "bt709:out_range=pc,format=yuvj420p,setparams=color_primaries=bt709:color_trc=bt709 -color_primaries bt709 -color_trc bt709 -colorspace bt709 -c:v mjpeg -f mov": {123, 96, 75},
+		grey + "12,setparams=range=pc -color_range pc":  {26, 128, 128},
+		grey + "243,setparams=range=pc -color_range pc": {225, 128, 128},
 	} {
 		d := testkit.Must(open(t.Context(), source.Source{Name: generated(t, "flight.mkv", src+" -frames:v 3 -preset ultrafast")}))
 		p := testkit.Must(d.Next()).Pixels.I420

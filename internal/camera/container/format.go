@@ -45,6 +45,18 @@ func (f *Format) Headed() bool {
 	return !slices.Contains([]string{Bare, MPEGTS, MPEGPS}, f.Container)
 }
 
+// Recolouring returns the filters, each with a comma after it, that give decoded pictures the colours which the container names.
+// Only VP8 and JPEG need any: they can name none themselves, and their decoders say BT.601 whatever they are told.
+func (f *Format) Recolouring() (filters string) {
+	if f.Matrix != "" && (f.Codec == "vp8" || f.Codec == "mjpeg") {
+		filters = "setparams=colorspace=" + f.Matrix + ","
+	}
+	if f.FullRange && f.Codec == "vp8" {
+		filters += "setparams=range=pc,"
+	}
+	return filters
+}
+
 // Packet is one picture, as its container has it.
 type Packet struct {
 	Data     []byte
@@ -64,6 +76,9 @@ func MatrixOf(number int) string {
 	}
 	return matrices[number]
 }
+
+// MatrixNumber is the reverse of MatrixOf, or 0.
+func MatrixNumber(name string) int { return max(0, slices.Index(matrices, name)) }
 
 // IsMatrix reports whether MatrixOf gives such a name.
 func IsMatrix(name string) bool { return name != "" && slices.Contains(matrices, name) }

@@ -99,6 +99,7 @@ func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, err
 			s.before = closeGaps
 		}
 	}
+	s.before += s.FileColours()
 	if s.From > 0 {
 		var skip string
 		input, skip = s.skipping(input)

@@ -148,3 +148,31 @@ func TestVP8HasTheColoursThatItsContainerNames(t *testing.T) {
 		t.Errorf("it is %v, want %v", got, want)
 	}
 }
+
+func TestAWriterThatNamesNoColoursHasNotThoseOfTheLast(t *testing.T) {
+	t.Parallel()
+	const unnamed = "bt601,format=yuv420p,setparams=colorspace=unknown:range=unknown"
+	var units []ingest.Unit
+	for _, source := range []string{
+		"bt709,format=yuv420p -colorspace bt709", unnamed, "bt709:out_range=pc,format=yuvj420p -colorspace bt709", unnamed,
+		"bt709,format=yuv420p -colorspace bt709", unnamed + ":color_primaries=bt709",
+	} {
+		u := unitsOf(t, green+source+" -frames:v 1")[0]
+		u.PTS = time.Duration(len(units)) * frameTime
+		u.DTS = u.PTS
+		units = append(units, u)
+	}
+	for first := range units { // which decides what filter converts them
+		d := decodeHalvingOddOnes(t, units[first:])
+		for n := first; n < len(units); n++ {
+			p, err := d.Next()
+			if err != nil && n > first && d.Input.scaling.bt709 && d.End(err) == errOtherColours {
+				break
+			}
+			i420 := testkit.Must(p, err).Pixels.I420
+			if got, want := []byte{i420[len(i420)/3], i420[len(i420)*3/4], i420[len(i420)*11/12]}, []byte{123, 96, 75}; !within(got, want, 2) {
+				t.Errorf("picture %d, in a decoder that began with %d, is %v, want %v", n, first, got, want)
+			}
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
@@ -38,10 +39,7 @@ func (s Input) fedBy(next func(context.Context) (ingest.Unit, error), rate float
 	}
 	if s.Format != nil {
 		options, filters := lookOf(s.Format.Look)
-		if s.Codec == ingest.VP8 && s.Format.Matrix != "" { // its decoder says BT.601, whatever it is told
-			filters = "setparams=colorspace=" + s.Format.Matrix + "," + filters
-		}
-		s.Probe, s.before = append(s.Probe, options...), filters
+		s.Probe, s.before = append(s.Probe, options...), s.Format.Recolouring()+filters
 	}
 	shape := ShapeOf(s.First)
 	shape.Rate, s.scaling = rate, scaling{}
@@ -94,8 +92,20 @@ func (d *Decoder) framer(stdin io.Writer, first ingest.Unit) (write func(ingest.
 		container.WriteIVF(stdin, nil, serialTicks(0), []byte(strings.Repeat(blank, 10)))
 	}
 	return func(u ingest.Unit) error {
-		return container.WriteIVF(stdin, nil, d.Input.scaling.mark(d.serials.next(u.PTS)), u.Data)
+		return container.WriteIVF(stdin, nil, d.Input.scaling.mark(d.serials.next(u.PTS)), WithColours(u))
 	}
+}
+
+// WithColours returns a unit's Data for a decoder. Any SPS of H.264 then names its colours, or the decoder would keep those of the last that did.
+func WithColours(u ingest.Unit) []byte {
+	if u.Codec != ingest.H264 {
+		return u.Data
+	}
+	var defaults bitstream.Defaults
+	if u.Format != nil {
+		defaults = bitstream.Defaults{Matrix: container.MatrixNumber(u.Format.Matrix), FullRange: u.Format.FullRange}
+	}
+	return defaults.Apply(u.Data)
 }
 
 // feed returns why the stream ended, or nil if ffmpeg did.
@@ -107,6 +117,9 @@ func (d *Decoder) feed(stdin io.Writer, u ingest.Unit, next func(context.Context
 		if u.Codec != d.Input.Codec {
 			d.Kill(source.ErrOtherCodec)
 			return nil
+		}
+		if !d.Input.scaling.suits(u) {
+			return errOtherColours
 		}
 		if d.awaitVetted(); u.Key {
 			d.awaitCatchingUp()

@@ -9,13 +9,15 @@ import (
 	"strings"
 
 	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
 // scaling is how a decoder's pictures are made ready for the encoders. The zero scaling suits any source.
 // journal/scaling-for-the-wanted-layers.md has what each field saves.
 type scaling struct {
-	// bt709 says that the stream names that matrix, which a quick filter converts. ffmpeg ends if the stream stops naming one.
-	bt709 bool
+	// colours are the stream's. A quick filter converts BT.709.
+	colours
 	// alone says that one thread keeps up, where several would spend time waking each other.
 	alone bool
 	// halves, if set, is asked for each unit whether its picture may have half the width and height, since no wanted layer needs more.
@@ -24,7 +26,7 @@ type scaling struct {
 
 // scalingFor returns the cheapest for a stream of H.264 or H.265 that the source's decoder is fed.
 func (s Input) scalingFor(stream Shape) scaling {
-	sc := scaling{bt709: stream.bt709, alone: stream.frameThreads() <= 1}
+	sc := scaling{colours: stream.colours, alone: stream.frameThreads() <= 1}
 	ladder := s.Ladder.OrUsual()
 	largest, _ := ladder.Top().Size(stream.Width, stream.Height)
 	smallest, _ := ladder[0].Size(stream.Width, stream.Height)
@@ -32,6 +34,18 @@ func (s Input) scalingFor(stream Shape) scaling {
 		sc.halves = s.HalfSuffices
 	}
 	return sc
+}
+
+// errOtherColours ends a decoder that has the quick filter. In ffmpeg 5.1 that garbles every picture after a change of matrix or range.
+var errOtherColours error = ffmpeg.Verdict("it has changed its colours")
+
+// suits reports whether the unit's picture can be converted.
+func (sc scaling) suits(u ingest.Unit) bool {
+	if !sc.bt709 || !u.Key {
+		return true
+	}
+	shape := ShapeOf(u)
+	return shape.Width == 0 || shape.colours == sc.colours
 }
 
 // filter returns what makes a decoded picture fit the top layer, or half of that.

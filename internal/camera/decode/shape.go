@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
 	"github.com/steadycast/steadycast/internal/camera/ingest"
@@ -16,8 +17,11 @@ type Shape struct {
 	Width, Height int // zero unless it is H.264 or H.265
 	Rate          float64
 	Plain         bool // H.264 that browsers play as it is
-	bt709         bool // it names that matrix
+	colours       colours
 }
+
+// colours are those that an SPS names.
+type colours struct{ bt709, fullRange bool }
 
 const fullHD, MostPixels = 1920 * 1080, 4096 * 2304
 
@@ -28,13 +32,15 @@ func ShapeOf(u ingest.Unit) Shape {
 	for unit := range verify.NALUnits(u.Data[:min(len(u.Data), 4096)], false) {
 		if sps := avc.ParseSPS(unit); u.Codec == ingest.H264 && sps != nil {
 			const highProfile = 100
+			vui := cmp.Or(sps.VUI, new(h264.SPS_VUI))
 			return Shape{
 				Width: sps.Width(), Height: sps.Height(), Plain: sps.ProfileIdc <= highProfile && sps.FrameMbsOnlyFlag,
-				bt709: sps.VUI != nil && sps.VUI.MatrixCoefficients == bt709Matrix,
+				colours: colours{vui.MatrixCoefficients == bt709Matrix, vui.VideoFullRangeFlag},
 			}
 		}
 		if sps := new(h265.SPS); u.Codec == ingest.H265 && sps.Unmarshal(unit) == nil {
-			return Shape{Width: sps.Width(), Height: sps.Height(), bt709: sps.VUI != nil && sps.VUI.MatrixCoefficients == bt709Matrix}
+			vui := cmp.Or(sps.VUI, new(h265.SPS_VUI))
+			return Shape{Width: sps.Width(), Height: sps.Height(), colours: colours{vui.MatrixCoefficients == bt709Matrix, vui.VideoFullRangeFlag}}
 		}
 	}
 	return Shape{}

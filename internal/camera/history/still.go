@@ -124,7 +124,7 @@ func recipeFor(frames []coded, proof *proof) recipe {
 				container.WriteIVF(w, nil, frames[0].id.Ticks-origin, []byte(strings.Repeat(blank, 10)))
 			}
 			for _, f := range frames {
-				container.WriteIVF(w, nil, f.id.Ticks-origin, f.data) // if ffmpeg has ended, it says why
+				container.WriteIVF(w, nil, f.id.Ticks-origin, decode.WithColours(ingest.Unit{Codec: codec, Data: f.data})) // if ffmpeg has ended, it says why
 			}
 		},
 	}

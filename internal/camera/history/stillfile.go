@@ -33,7 +33,7 @@ func (l *fileLoop) recipe(ctx context.Context, s source.Source, p keptPicture) (
 	const rounding = 0.002
 	at := p.skipped.Seconds() + float64(p.id.Ticks)/container.TicksPerSecond
 	at -= l.period * float64(int((at-l.first+rounding)/l.period))
-	return recipe{input: []string{"-ss", fmt.Sprintf("%f", max(0, at-rounding)), "-i", "file:" + s.Name}, video: source.BestVideoOfFile(s.Name), choose: "null", proof: &p.proof}, true
+	return recipe{input: []string{"-ss", fmt.Sprintf("%f", max(0, at-rounding)), "-i", "file:" + s.Name}, video: source.BestVideoOfFile(s.Name), choose: s.FileColours() + "null", proof: &p.proof}, true
 }
 
 // measureLoop returns a file's first timestamp, and what ffmpeg adds to them at each turn, which no header gives exactly.

@@ -1,0 +1,200 @@
+package bitstream
+
+import (
+	"bytes"
+	"cmp"
+	mathbits "math/bits"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+// Defaults are written into an SPS of H.264 that does not say such things itself. Decoders guess differently about what is left unsaid,
+// and ffmpeg's keeps the colours of an earlier SPS.
+type Defaults struct {
+	Matrix    int // its number in ITU-T H.273 §8.3, or 0 for BT.601
+	FullRange bool
+}
+
+const bt601Matrix, unspecified = 6, 2
+
+// Apply takes a picture with start codes, and returns it or a copy.
+func (d Defaults) Apply(picture []byte) []byte {
+	for at := 0; ; {
+		before, rest, found := bytes.Cut(picture[at:], []byte(startCode))
+		if !found || len(rest) == 0 {
+			return picture
+		}
+		at += len(before) + len(startCode)
+		switch kind := h264.NALUType(rest[0] & 0x1f); {
+		case kind <= h264.NALUTypeIDR: // parameter sets come before the slices
+			return picture
+		case kind == h264.NALUTypeSPS:
+			sps, _, _ := bytes.Cut(rest, []byte(startCode))
+			sps = bytes.TrimRight(sps, "\x00")
+			if filled := d.fill(sps); !bytes.Equal(filled, sps) {
+				picture = slices.Concat(picture[:at], filled, picture[at+len(sps):])
+			}
+		}
+	}
+}
+
+// fill follows H.264 §E.1.1. It leaves an SPS alone that cannot be read.
+func (d Defaults) fill(sps []byte) []byte {
+	const extendedSAR, anyFormat = 255, 5
+	c := copier{from: Fields{Data: h264.EmulationPreventionRemove(sps)}}
+	c.copyToVUI()
+	if c.from.Fixed(1) == 0 { // so read one that says nothing
+		c.from = Fields{Data: []byte{0, 0x40}, bad: c.from.bad}
+	}
+	c.put(1, 1)
+	if c.flag() && c.fixed(8) == extendedSAR {
+		c.fixed(16)
+		c.fixed(16)
+	}
+	if c.flag() { // overscan
+		c.flag()
+	}
+	format, fullRange, primariesAndTransfer, matrix := anyFormat, d.FullRange, unspecified<<8|unspecified, unspecified
+	if c.from.Fixed(1) == 1 {
+		format, fullRange = c.from.Fixed(3), c.from.Fixed(1) == 1
+		if c.from.Fixed(1) == 1 {
+			primariesAndTransfer, matrix = c.from.Fixed(16), c.from.Fixed(8)
+		}
+	}
+	if matrix == unspecified {
+		matrix = cmp.Or(d.Matrix, bt601Matrix)
+	}
+	c.put(1<<3|format, 4)
+	c.putFlag(fullRange)
+	c.put(1<<24|primariesAndTransfer<<8|matrix, 25)
+	if c.copyRest(); c.from.bad {
+		return sps
+	}
+	return escaped(c.to)
+}
+
+// copier writes the fields that it reads, and any others between them.
+type copier struct {
+	from    Fields
+	to      []byte
+	written int // bits
+}
+
+func (c *copier) put(value, width int) {
+	for bit := width - 1; bit >= 0; bit-- {
+		if c.written%8 == 0 {
+			c.to = append(c.to, 0)
+		}
+		c.to[c.written/8] |= byte(value>>bit&1) << (7 - c.written%8)
+		c.written++
+	}
+}
+
+func (c *copier) putFlag(set bool) {
+	if set {
+		c.put(1, 1)
+	} else {
+		c.put(0, 1)
+	}
+}
+
+func (c *copier) putGolomb(value int) { c.put(value+1, 2*mathbits.Len(uint(value+1))-1) }
+
+func (c *copier) fixed(width int) int {
+	value := c.from.Fixed(uint32(width))
+	c.put(value, width)
+	return value
+}
+
+func (c *copier) flag() bool { return c.fixed(1) == 1 }
+
+// golombs copies so many codes, signed or not, and returns the last as unsigned.
+func (c *copier) golombs(count int) (value int) {
+	for ; count > 0 && !c.from.bad; count-- {
+		value = c.from.Golomb()
+		c.putGolomb(value)
+	}
+	return value
+}
+
+// copyRest ends with the stop bit.
+func (c *copier) copyRest() {
+	data := bytes.TrimRight(c.from.Data, "\x00")
+	if len(data) == 0 {
+		return
+	}
+	end := 8*len(data) - mathbits.TrailingZeros8(data[len(data)-1])
+	c.from.bad = c.from.bad || c.from.at >= end
+	for c.from.at < end && !c.from.bad {
+		c.flag()
+	}
+}
+
+// copyToVUI follows §7.3.2.1.1, from the unit's header.
+func (c *copier) copyToVUI() {
+	profile := c.fixed(16) & 0xff
+	c.fixed(16) // constraints and level
+	c.golombs(1)
+	if slices.Contains([]int{100, 110, 122, 244, 44, 83, 86, 118, 128, 138, 139, 134, 135}, profile) {
+		lists := 8
+		if chroma := c.golombs(1); chroma == 3 {
+			c.flag()
+			lists = 12
+		}
+		c.golombs(2) // depths
+		c.flag()
+		if c.flag() {
+			c.copyScalingLists(lists)
+		}
+	}
+	c.golombs(1)
+	switch orderType := c.golombs(1); orderType {
+	case 0:
+		c.golombs(1)
+	case 1:
+		c.flag()
+		c.golombs(c.golombs(3))
+	}
+	c.golombs(1) // reference frames
+	c.flag()
+	c.golombs(2) // size
+	if framesOnly := c.flag(); !framesOnly {
+		c.flag()
+	}
+	c.flag()
+	if cropped := c.flag(); cropped {
+		c.golombs(4)
+	}
+}
+
+// copyScalingLists follows §7.3.2.1.1.1.
+func (c *copier) copyScalingLists(lists int) {
+	for list := range lists {
+		if !c.flag() {
+			continue
+		}
+		size := 16
+		if list >= 6 {
+			size = 64
+		}
+		for scale := 8; size > 0 && scale%256 != 0; size-- {
+			if code := c.golombs(1); code%2 == 1 {
+				scale += (code + 1) / 2
+			} else {
+				scale -= code / 2
+			}
+		}
+	}
+}
+
+// escaped keeps a unit's bytes from looking like a start code (§7.4.1).
+func escaped(raw []byte) (unit []byte) {
+	for _, b := range raw {
+		if b <= 3 && bytes.HasSuffix(unit, []byte{0, 0}) {
+			unit = append(unit, 3)
+		}
+		unit = append(unit, b)
+	}
+	return unit
+}

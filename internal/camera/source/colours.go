@@ -1,0 +1,60 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"os"
+
+	"github.com/abema/go-mp4"
+
+	"github.com/steadycast/steadycast/internal/camera/container"
+)
+
+// FileColours returns container.Format.Recolouring for the source, if it is a file.
+func (s Source) FileColours() string {
+	if s.File() == nil {
+		return ""
+	}
+	file, err := os.Open(s.Name)
+	if err != nil {
+		return "" // ffmpeg will say why
+	}
+	defer file.Close()
+	const telling, tracksWithin = 16, 256 << 10
+	head, _ := io.ReadAll(io.LimitReader(file, tracksWithin))
+	if container.IsMP4(head) {
+		return jpegsInMP4(file).Recolouring()
+	}
+	if len(head) < telling {
+		return ""
+	}
+	d := container.NewDemuxer(head)
+	if d == nil {
+		return ""
+	}
+	d.Emit = func(container.Packet) {}
+	_ = d.Write(head) // it has no Format if that fails
+	return cmp.Or(d.Format, new(container.Format)).Recolouring()
+}
+
+// jpegsInMP4 returns the format of a track of JPEGs that names its matrix, or an empty one.
+func jpegsInMP4(file io.ReadSeeker) *container.Format {
+	const longest, firstEntry = 64 << 10, 20
+	path := mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeTrak(), mp4.BoxTypeMdia(), mp4.BoxTypeMinf(), mp4.BoxTypeStbl(), mp4.BoxTypeStsd()}
+	boxes, _ := mp4.ExtractBox(file, nil, path)
+	for _, box := range boxes {
+		box.SeekToStart(file)
+		entries, _ := io.ReadAll(io.LimitReader(file, int64(min(box.Size, longest))))
+		_, colour, _ := bytes.Cut(entries, []byte("colrncl")) // QuickTime's nclc or ISO's nclx: primaries, transfer and matrix
+		if len(colour) < 7 || len(entries) < firstEntry+4 {
+			continue
+		}
+		switch string(entries[firstEntry:][:4]) {
+		case "jpeg", "mjpa", "mp4v": // the last may be MPEG-4 too, whose decoder would take the same matrix
+			return &container.Format{Codec: "mjpeg", Look: container.Look{Matrix: container.MatrixOf(int(binary.BigEndian.Uint16(colour[5:])))}}
+		}
+	}
+	return new(container.Format)
+}
