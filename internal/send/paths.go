@@ -280,9 +280,9 @@ func (p *paths) sum(now units.Instant) (sum path.Sum) {
 	for on := range noPath {
 		r := &p.routes[on]
 		varies = varies || counted.Has(on) && r.frames.Varies()
-		if e := r.frames.Estimate(); counted.Has(on) && r.overdue < deadAfter {
-			sum.Mean, sum.Recent = sum.Mean+e.Likely, sum.Recent+e.Recent
-			best.Mean, best.Recent = max(best.Mean, e.Likely), max(best.Recent, e.Recent)
+		if e := r.frames.Rates(); counted.Has(on) && r.overdue < deadAfter {
+			sum.Dependable, sum.Mean, sum.Recent = sum.Dependable+e.Dependable, sum.Mean+e.Mean, sum.Recent+e.Recent
+			best.Dependable, best.Mean, best.Recent = max(best.Dependable, e.Dependable), max(best.Mean, e.Mean), max(best.Recent, e.Recent)
 		}
 	}
 	if !varies {
@@ -291,7 +291,11 @@ func (p *paths) sum(now units.Instant) (sum path.Sum) {
 	weigh := func(best, all units.Bitrate) units.Bitrate {
 		return best.Times(bestShare) + (all - best).Times(otherShare)
 	}
-	return path.Sum{Mean: weigh(best.Mean, sum.Mean), Recent: weigh(best.Recent, sum.Recent)}
+	return path.Sum{
+		Dependable: weigh(best.Dependable, sum.Dependable),
+		Mean:       weigh(best.Mean, sum.Mean),
+		Recent:     weigh(best.Recent, sum.Recent),
+	}
 }
 
 // Settle appends to samples what is news in a report that arrived then. It returns false for one about packets that were never sent.

@@ -160,3 +160,29 @@ func TestNoSteadyLinkPassesForOneThatFades(t *testing.T) {
 		})
 	}
 }
+
+// With a fixed margin under a mean that weighs each byte, a viewer stays on the base layer for seconds after each fade.
+func TestALinkThatDeliversInBurstsHasItsLayerBackSoonAfterAFade(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes ten seconds")
+	}
+	t.Parallel()
+	bursts := func(random *rand.Rand) func(int) float64 {
+		const burstEveryMs, stallEveryMs, stallMs, fadeEveryMs, fadeMs = 10, 1500, 70, 35_000, 700
+		rate, resumes := wandering(random, 3.6, 0.15), 0
+		return func(ms int) float64 {
+			mbps := rate(ms)
+			if random.IntN(stallEveryMs) == 0 {
+				resumes = ms + stallMs
+			}
+			if ms%fadeEveryMs < fadeMs {
+				mbps /= 12
+			}
+			if ms < resumes || ms%burstEveryMs != 0 {
+				return 0
+			}
+			return mbps * burstEveryMs
+		}
+	}
+	driveVans(t, bursts).holdTo(t, vanFigures{worst: 0.955, kbps: 1330, noPicture: 0.017, changes: 7.5, padding: 0.025})
+}

@@ -28,6 +28,7 @@ const (
 type memory struct {
 	failures [media.MaxLayers]uint8
 	below    [media.MaxLayers]units.Instant // when a lower layer was last sent
+	lasted   [media.MaxLayers]time.Duration // before it last failed
 	trouble  units.Instant
 	failed   units.Instant // when a layer last did
 	lowest   media.Layer   // that failed then
@@ -57,7 +58,7 @@ func (m *memory) fail(now units.Instant, l media.Layer, random *rand.Rand) {
 	}
 	m.failed, m.lowest = now, l
 	for ; l < last; l++ {
-		m.failures[l] = min(m.failures[l]+1, maxFailures)
+		m.failures[l], m.lasted[l] = min(m.failures[l]+1, maxFailures), now.Sub(m.below[l])
 	}
 	m.trouble, m.spread = now, 0.2*random.Float64()
 }

@@ -58,6 +58,8 @@ type Input struct {
 	Rising bool
 	// Varying says that the target follows a link whose rate varies, and has already allowed for a fade.
 	Varying bool
+	// Uplink says that the layers are a camera's, and not one viewer's.
+	Uplink bool
 }
 
 // Highest returns the highest layer that the ceilings let the Selector choose.

@@ -41,7 +41,7 @@ func (s *Sender) Share(now units.Instant, link control.SharedLink) {
 		g.carried() > link.Fewest && link.Rate.Times(withHeaders) > s.flight.bottleneck.ceiling():
 		g.parting, g.partsAt = g.carried(), now.Add(notice)
 		g.selector.Resume(now, g.selector.Layer()-1, g.selector.Failures())
-		g.estimator = bwe.NewEstimator()
+		g.estimator = bwe.NewUplinkEstimator()
 	}
 	p.shared = true
 	g.turn.waiting = g.turn.waiting || !link.Turn && !g.estimator.Searching()

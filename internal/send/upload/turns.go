@@ -83,7 +83,7 @@ func TakeTurns(now units.Instant, pulls []*Sender) (limited bool) {
 			t.waiting = true
 		default:
 			if turns, t.waiting, t.last = turns-1, false, now; t.headroom > t.provedWith.Times(grown) { // the room that it found may have been taken
-				g.estimator, g.cluster, t.provedWith, s.flight.Pacer = bwe.NewEstimator(), probe.Cluster{}, t.headroom, send.Pacer{}
+				g.estimator, g.cluster, t.provedWith, s.flight.Pacer = bwe.NewUplinkEstimator(), probe.Cluster{}, t.headroom, send.Pacer{}
 			}
 		}
 	}

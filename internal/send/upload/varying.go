@@ -23,7 +23,7 @@ func (g *governor) follow(now units.Instant, in *selector.Input, l *load) {
 	}
 	g.estimator.Backlog(l.backlog, l.spare)
 	in.Target = max(g.estimator.Target(now, *stay), l.needs[1].mean) // the base is sent come what may
-	in.Varying, in.Rising = true, false
+	in.Varying, in.Uplink, in.Rising = true, true, false
 	if g.selector.Select(now, in, g.random); g.carried() > was {
 		g.shortage = shortage{}
 	} else if g.carried() < was {
