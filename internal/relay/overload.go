@@ -10,7 +10,7 @@ import (
 
 // Admission cannot help a relay whose host takes CPU away, or that a lost zone has left with too many viewers. All their
 // pictures would stop, so a loop that falls behind lowers some to the middle layer, then to the base, and at last
-// sends them to their standbys, or just away. It takes layers by how late it is, and gives them back by how much room it has.
+// sends them to their standbys, or suspends their video. It takes layers by how late it is, and gives them back by how much room it has.
 const (
 	// Stalls are averaged over stallMemory. A loop keeps up while they take under steadyShare of its time.
 	stallMemory, steadyShare = 500 * time.Millisecond, 0.15
@@ -24,9 +24,9 @@ const (
 	// It takes one layer a second from each of its viewers for each lateForALayer that it is late, up to fastestShed.
 	lateForALayer, fastestShed = 40 * time.Millisecond, 5.0
 	// dropAfter the last layer has gone, the base layer's keyframes have come. It then sends dropRate of its viewers
-	// a second to standbys that have room. If it is swamped, it drops those who have none too.
+	// a second to standbys that have room. If it is swamped, it suspends those who have none.
 	dropAfter, dropRate = 1200 * time.Millisecond, 0.3
-	// For shutFor after that it takes nobody, or those whom it has sent away would come straight back.
+	// For shutFor after that it takes nobody, if a peer has room, or those whom it has sent away would come straight back.
 	shutFor = 5 * time.Second
 	// An overload is over as soon as the loop has not stalled for caughtUp. Its means are a second behind that.
 	caughtUp = 150 * time.Millisecond
@@ -124,19 +124,29 @@ func (p period) seconds() float64 { return min(p.elapsed, time.Second/3).Seconds
 
 // shed acts on a period.
 func (r *Relay) shed(now units.Instant, p period) {
-	o := &r.strain.overload
+	o, suspension := &r.strain.overload, &r.strain.suspension
 	before := o.depth
 	switch {
 	case !o.weigh(now, p):
-		o.restore(now, p)
+		if len(suspension.viewers) == 0 {
+			o.restore(now, p)
+		}
 	case o.depth < deepest:
 		o.lower(now, p)
-	case now.Sub(o.shedAt) >= dropAfter:
-		o.owed, o.shutUntil = min(o.owed, 1)+dropRate*p.seconds()*float64(r.feeds), now.Add(shutFor)
-		if r.handOn(now); o.swamped() {
-			r.dropViewers()
+	case now.Sub(o.shedAt) >= dropAfter || len(suspension.viewers) > 0:
+		fed := r.feeds - len(suspension.viewers)
+		o.owed = min(o.owed, 1) + dropRate*p.seconds()*float64(fed)
+		if !r.peersAreFull(now) {
+			o.shutUntil = now.Add(shutFor)
+		}
+		r.handOn(now)
+		if o.swamped() && o.owed >= 1 {
+			suspension.owe(now, p, fed)
+			r.suspendViewers()
 		}
 	}
+	suspension.resume(now, p, r.feeds)
+	r.releaseSuspended(now)
 	if before == 0 && o.depth == 0 {
 		return
 	}
@@ -149,6 +159,9 @@ func (r *Relay) shed(now units.Instant, p period) {
 
 // ceiling gives each viewer a fixed place in the queue, so that the same ones stay lowered.
 func (o *overload) ceiling(w *watcher) media.Layer {
+	if w.suspended {
+		return media.NoLayer
+	}
 	place := float64(uint64(w.id)/uint64(len(w.r.loops))*0x9e3779b97f4a7c15>>32) / (1 << 32)
 	return deepest - media.Layer(o.depth+place)
 }
@@ -158,22 +171,9 @@ func (r *Relay) handOn(now units.Instant) {
 	o := &r.strain.overload
 	for _, c := range r.camerasByName() {
 		for _, w := range c.watchers {
-			if o.owed >= 1 && w.r == r && w.steered && w.partner != r.config.Address && r.open(now, w.partner, true) {
+			if o.owed >= 1 && w.r == r && w.steered && !w.suspended && w.partner != r.config.Address && r.open(now, w.partner, true) {
 				o.owed--
 				r.cluster.Promise(w.partner)
-				r.condemn(w.id)
-			}
-		}
-	}
-}
-
-// dropViewers closes as many sessions as are still owed. It goes camera by camera, since one that nobody watches costs less too.
-func (r *Relay) dropViewers() {
-	o := &r.strain.overload
-	for _, c := range r.camerasByName() {
-		for _, w := range c.watchers {
-			if o.owed >= 1 && w.r == r {
-				o.owed--
 				r.condemn(w.id)
 			}
 		}

@@ -25,7 +25,7 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 		{"one that would cost frames lowers layers within a second", 1.2, time.Second, 100, [2]int{0, 50}, [2]int{100, 100}, [2]int{100, 100}},
 		{"one that lasts lowers layers, and sends nobody away", 1.2, 20 * time.Second, 100, [2]int{0, 50}, [2]int{100, 100}, [2]int{100, 100}},
 		{"if the base is too much, some go to their standbys", 2.6, 25 * time.Second, 100, [2]int{0, 0}, [2]int{50, 76}, [2]int{50, 76}},
-		{"if those have no room, as many are dropped, so that the rest have a picture", 2.6, 25 * time.Second, 0, [2]int{0, 0}, [2]int{50, 76}, [2]int{50, 76}},
+		{"if those have no room, as many are suspended, so that the rest have a picture", 2.6, 25 * time.Second, 0, [2]int{0, 0}, [2]int{50, 76}, [2]int{100, 100}},
 	} {
 		b := newBench(1000)
 		for range viewers {
@@ -39,7 +39,9 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 				share := 0.0
 				onTop = 0
 				for _, w := range c.watchers {
-					share, onTop = share+needs*cost[o.ceiling(w)]/viewers, onTop+int(o.ceiling(w)/deepest)
+					if !w.suspended {
+						share, onTop = share+needs*cost[o.ceiling(w)]/viewers, onTop+int(o.ceiling(w)/deepest)
+					}
 					b.ping(w.id, 1, b.now)
 				}
 				if b.run(100 * ms); share > 1 {
@@ -55,10 +57,10 @@ func TestASaturatedLoopLowersLayersThenHandsViewersOn(t *testing.T) {
 		}
 		work(5*time.Second, 0.5)
 		onTop := work(tc.lasts, tc.needs)
-		if stay := len(c.watchers); onTop < tc.onTop[0] || onTop > tc.onTop[1] || stay < tc.stay[0] || stay > tc.stay[1] {
+		if stay := len(c.watchers) - b.suspended(); onTop < tc.onTop[0] || onTop > tc.onTop[1] || stay < tc.stay[0] || stay > tc.stay[1] {
 			t.Errorf("%s: %d stay, %d of them on the top layer", tc.rule, stay, onTop)
 		}
-		if len(c.watchers) < viewers {
+		if len(c.watchers)-b.suspended() < viewers {
 			work(3*time.Second, 1.6) // at ease, but far from idle
 			if id, _ := b.offer(insister); id != 0 {
 				t.Errorf("%s: it takes back those whom it has just sent away", tc.rule)
@@ -234,7 +236,7 @@ func timeToDropAViewer(t *testing.T) time.Duration {
 		b.ping(id, 1, b.now)
 	}
 	c, began := b.cameras["cam"], b.now
-	for len(c.watchers) == 20 {
+	for len(c.watchers)-b.suspended() == 20 {
 		for _, w := range c.watchers {
 			b.ping(w.id, 1, b.now)
 		}

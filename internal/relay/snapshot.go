@@ -41,19 +41,20 @@ type Counts struct {
 // Snapshot is a relay's state, for metrics and the operator's page.
 type Snapshot struct {
 	Load
-	Isolated bool          `json:"isolated"` // it hears no peer, though it knows of some
-	Lag      time.Duration `json:"lag"`      // how far behind it has lately been
-	Skew     time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
-	Counts   Counts        `json:"counts"`
-	Lowered  float64       `json:"-"` // layers that its busiest loop has taken from each viewer, for want of CPU
-	Hold     time.Duration `json:"-"` // for how long it must show no trouble, if it is impaired
-	Egress   units.Bitrate `json:"-"` // of video; zero unless it has a limit
-	Mesh     mesh.Stats    `json:"-"`
-	Peers    []Load        `json:"peers"` // the other relays that it hears, by address
-	Unheard  []Load        `json:"-"`     // those that it remembers, as they last were
-	Sources  []CameraState `json:"sources"`
-	Links    []Link        `json:"-"`
-	Unfit    []Unfit       `json:"-"`
+	Isolated  bool          `json:"isolated"` // it hears no peer, though it knows of some
+	Lag       time.Duration `json:"lag"`      // how far behind it has lately been
+	Skew      time.Duration `json:"skew"`     // how far its wall clock is known to be ahead of the cluster's
+	Counts    Counts        `json:"counts"`
+	Lowered   float64       `json:"-"` // layers that its busiest loop has taken from each viewer, for want of CPU
+	Suspended int           `json:"-"` // viewers that it sends no video, for want of CPU
+	Hold      time.Duration `json:"-"` // for how long it must show no trouble, if it is impaired
+	Egress    units.Bitrate `json:"-"` // of video; zero unless it has a limit
+	Mesh      mesh.Stats    `json:"-"`
+	Peers     []Load        `json:"peers"` // the other relays that it hears, by address
+	Unheard   []Load        `json:"-"`     // those that it remembers, as they last were
+	Sources   []CameraState `json:"sources"`
+	Links     []Link        `json:"-"`
+	Unfit     []Unfit       `json:"-"`
 
 	Standings map[session.Address]cluster.Standing `json:"-"` // of the other relays, past and present
 	Down      []session.Address                    `json:"-"` // those that said goodbye, and refuse connections
@@ -135,7 +136,7 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
 	}
 	s.Mesh, s.Links = r.direct.Stats(), r.links(now)
-	s.Lowered, s.Hold, s.Egress = r.lowered(), r.health.Hold(), r.egress.rate
+	s.Lowered, s.Suspended, s.Hold, s.Egress = r.lowered(), r.suspended(), r.health.Hold(), r.egress.rate
 	s.Counts.BadMessages += s.Mesh.Malformed
 	for _, c := range r.camerasByName() {
 		if p := c.publisher(); p != nil && p.ingest != nil {

@@ -53,6 +53,8 @@ type strain struct {
 	trains   probe.Quota
 	overload overload
 	surge    surge
+
+	suspension suspension
 }
 
 // The load is judged over two spans, and the worse counts. A shared machine is a

@@ -109,6 +109,7 @@ func (m metrics) relay(latest *sample) {
 	m.gauge("clock_skew_seconds", "How far the wall clock is known to be ahead of the first relay's. The beat makes up for it.", state.Skew.Seconds())
 	m.gauge("lag_seconds", "How far behind the relay's slowest loop has lately been.", state.Lag.Seconds())
 	m.gauge("overload_layers", "Layers that the busiest loop has taken from its viewers, on average, for want of CPU.", state.Lowered)
+	m.gauge("suspended_viewers", "Viewers who are sent no video, for want of CPU.", float64(state.Suspended))
 	m.gauge("sample_timestamp_seconds", "When the loops last answered. The other figures are as of then.", float64(latest.at.UnixMilli())/1000)
 
 	onLayer, stopped := latest.viewers.Tally()

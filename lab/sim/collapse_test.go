@@ -56,3 +56,19 @@ func TestNewcomersToCrowdedRelaysHaveAPictureInTime(t *testing.T) {
 		})
 	}
 }
+
+// On these seeds the survivors used to send twenty viewers away, and then refuse them for good.
+func TestFullRelaysThatKeepUpLeaveNobodyDark(t *testing.T) {
+	for _, seed := range []int{4, 6} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			p := atPeak(t, seed, 40, "{at: 14s, do: degrade, zone: eu, cpu: 65%}", "{at: 22s, do: kill, zone: eu/c}")
+			p.atLeastWatch(99, 38, 40)
+		})
+	}
+}
+
+// Here the survivors cannot carry everybody. Their viewers' belief in a jam ends 20 s after the loss, and must start no second collapse.
+func TestRelaysThatAreFarTooSlowKeepMostPictures(t *testing.T) {
+	p := atPeak(t, 6, 45, "{at: 14s, do: degrade, zone: eu, cpu: 40%}", "{at: 22s, do: kill, zone: eu/c}")
+	p.atLeastWatch(75, 28, 45)
+}

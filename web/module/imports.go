@@ -14,10 +14,10 @@ import (
 type browser uint32
 
 //go:wasmimport browser dial
-func dial(id uint32, carrier, relay string, insist, standby bool, starts uint32) (connection uint32)
+func dial(id uint32, carrier, relay string, insist, standby bool, starts uint32, failover bool) (connection uint32)
 
 func (b browser) Dial(carrier player.Carrier, relay session.Address, request session.Request) session.ID {
-	return session.ID(dial(uint32(b), carrier.String(), string(relay), request.Insist, request.Purpose == session.Standby, uint32(request.Starts)))
+	return session.ID(dial(uint32(b), carrier.String(), string(relay), request.Insist, request.Purpose == session.Standby, uint32(request.Starts), request.Purpose == session.Failover))
 }
 
 //go:wasmimport browser keep

@@ -49,6 +49,7 @@ var stopped = [...]string{
 	control.NoCamera:   "Nothing is coming from the camera.",
 	control.TooSlow:    "Your connection is too slow to bring the picture in time.",
 	control.NoLease:    "The relay cannot hear from you.",
+	control.Suspended:  "The relay is too busy to send any video. The picture will come back when it has room.",
 	control.FarCamera:  "The camera is too far away to prove that its picture is on time.",
 	control.NoCodec:    "This browser cannot decode the camera’s video. Try another, or have the camera send VP8.",
 	control.LateSource: "By their timestamps, the camera’s pictures reach the relay too late. The cause is not known.",

@@ -48,7 +48,8 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 
 	l := v.lines.Active
 	silent := now.Sub(v.videoAt)
-	v.lines.Doubt = v.playout == nil || silent >= quiet && silent < doubtFor || v.offered != 0 || l.Route.Leaving
+	unexplained := silent >= quiet && silent < doubtFor && l.Pong.Why != control.Suspended
+	v.lines.Doubt = v.playout == nil || unexplained || v.offered != 0 || l.Route.Leaving
 	next := units.Never
 	if due := v.lease.due(); now < due {
 		next = due

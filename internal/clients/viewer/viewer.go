@@ -263,7 +263,8 @@ func (v *Viewer) Advance(now units.Instant) units.Instant {
 	v.lines.StartOn(v.proof.message().Layer)
 	next := units.Never
 	if v.playout != nil {
-		v.playout.Sparing = v.lines.Jammed(now)
+		// A relay's own lateness passes for a jam, which then ends for all its viewers at once. A crowded one could not bear their reports.
+		v.playout.Sparing = v.lines.Jammed(now) || v.playout.Sparing && v.lines.Active.Route.Crowded
 		next = v.playout.Advance(now)
 	}
 	next = min(next, v.gate.Advance(now), v.steer(now), v.repeatWish(now))

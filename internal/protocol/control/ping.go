@@ -125,6 +125,7 @@ const (
 	RelayLink              // a link between two relays has no room for the higher layers
 	FarCamera              // the way from the camera's region takes too long for a frame to be provably on time
 	RelayBusy              // the relay is short of CPU
+	Suspended              // the relay has no CPU even for the base layer, and keeps the viewer waiting
 )
 
 // These are the least sizes. Words beyond them are left off while they are zero.

@@ -19,6 +19,7 @@ var whyWords = [...]string{
 	RelayLink:   "a link between two relays has no room for more",
 	FarCamera:   "the camera's region is too far away to prove that a picture is on time",
 	RelayBusy:   "the relay is too busy to send more",
+	Suspended:   "the relay is too busy to send any video, and will go on when it has room",
 }
 
 // String returns the reason in plain words.

@@ -27,7 +27,7 @@ type Request struct {
 	// Insist says that the client chose this relay on purpose, as a standby or
 	// after a failure, and must not be sent to a better one.
 	Insist bool
-	// Purpose is for the client's own shell. A relay is told only whether a viewer's is Standby.
+	// Purpose is for the client's own shell. A relay is told only a viewer's.
 	Purpose Purpose
 	// Starts has the layer on which a viewer that Joins expects to start, so that its keyframe can be asked for ahead.
 	Starts media.LayerSet

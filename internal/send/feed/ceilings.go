@@ -89,7 +89,8 @@ func (ch *chooser) limitUntested() {
 	ch.plan.view.Ceilings.Withhold(reason, l, units.Never)
 }
 
-// SpareRelay sets the highest layer that the relay has the CPU for. It binds from the next decision.
+// SpareRelay sets the highest layer that the relay has the CPU for. NoLayer suspends the video. It binds from the next decision.
 func (f *Feed) SpareRelay(highest media.Layer) {
-	f.plan.view.Ceilings.Set(selector.RelayBusy, highest, units.Never)
+	f.chooser.suspended = highest == media.NoLayer
+	f.plan.view.Ceilings.Set(selector.RelayBusy, max(highest, media.Base), units.Never)
 }

@@ -17,6 +17,7 @@ type chooser struct {
 	track *track
 
 	heldBack  bool // a Brief ceiling has lowered its layer
+	suspended bool // see SpareRelay
 	restart   restart
 	outage    outage
 	shortage  shortage
@@ -30,6 +31,10 @@ type chooser struct {
 func (ch *chooser) decide(now units.Instant) bool {
 	if ch.link.Terms.Formats[ch.link.Camera.Codec].Media == 0 { // the session may be older than the camera, so its offer was not refused
 		ch.plan.decision = bwe.Decision{Layer: media.NoLayer, Why: control.NoCodec, Next: now.Add(time.Second)}
+		return false
+	}
+	if ch.suspended {
+		ch.plan.decision = bwe.Decision{Layer: media.NoLayer, Why: control.Suspended, Next: now.Add(time.Second)}
 		return false
 	}
 	v := &ch.plan.view

@@ -6,9 +6,12 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
-// The least that handshakes get is about a fifth of a core. A full loop that is losing frames would send viewers away for want of that fifth,
-// and their offers would then take it for good. So while a loop that works for overloadedShare is overloadedBy late, work counts overloadCost times.
+// The least that handshakes get is about a fifth of a core. A full loop that is losing frames would lower layers and suspend viewers for want of that fifth.
+// So while a loop that works for overloadedShare is overloadedBy late, work counts overloadCost times.
 const overloadedShare, overloadedBy, overloadCost = 0.75, 100 * time.Millisecond, 4
+
+// A loop with no time to spare takes layers once it is 80 ms late, so handshakes give way before that.
+const saturatedShare, saturatedBy = 0.9, 50 * time.Millisecond
 
 // Budget is how much work handshakes may do beside the video. It reads no clock, so a simulated relay has one too.
 type Budget struct {
@@ -33,7 +36,7 @@ func (b *Budget) Lagged(now time.Time, by time.Duration) {
 	if by >= lagging {
 		b.ration.until = now.Add(rationedFor + min(by, time.Second)) // its next turn may take as long
 	}
-	if by >= overloadedBy && b.leftover.load >= overloadedShare {
+	if load := b.leftover.load; by >= overloadedBy && load >= overloadedShare || by >= saturatedBy && load >= saturatedShare {
 		b.overloadedUntil = b.ration.until
 	}
 }

@@ -41,6 +41,9 @@ func queryOf(request session.Request) url.Values {
 	if request.Role == session.Watch && request.Purpose == session.Standby {
 		query.Set("standby", "1")
 	}
+	if request.Role == session.Watch && request.Purpose == session.Failover {
+		query.Set("failover", "1")
+	}
 	if request.Joins() {
 		query.Set("start", strconv.Itoa(bits.TrailingZeros8(uint8(request.Starts))))
 	}
@@ -69,6 +72,8 @@ func Request(role session.Role, camera string, query url.Values) session.Request
 	request := session.Request{Role: role, Camera: camera, Steered: query.Get("steered") == "1", Insist: query.Get("insist") == "1"}
 	if role == session.Watch && request.Insist && query.Get("standby") == "1" {
 		request.Purpose = session.Standby
+	} else if role == session.Watch && request.Insist && query.Get("failover") == "1" {
+		request.Purpose = session.Failover
 	}
 	if start, bad := strconv.ParseUint(query.Get("start"), 10, 8); role == session.Watch && request.Steered && bad == nil && start < media.MaxLayers {
 		request.Starts, request.FalseStart = request.Starts.With(media.Layer(start)), query.Get("false_start") == "1"

@@ -92,3 +92,11 @@ func TestAViewersOfferSaysThatItIsForAStandby(t *testing.T) {
 		t.Errorf("%s was read as %+v", target, got)
 	}
 }
+
+func TestAViewersOfferSaysThatItHasLostItsRelay(t *testing.T) {
+	sent := session.Request{Role: session.Watch, Camera: "drone", Steered: true, Insist: true, Purpose: session.Failover}
+	target, _ := url.Parse(URL("http://relay", sent))
+	if got := Request(session.Watch, "drone", target.Query()); got != sent {
+		t.Errorf("%s was read as %+v", target, got)
+	}
+}
