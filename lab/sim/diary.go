@@ -113,7 +113,7 @@ func (d *Diary) Send(e record.Send) {
 	if e.Kind == record.Resent {
 		e.Kind = record.Repair
 	}
-	d.write(e.Viewer == d.viewer, e.At, func(t *tick) { t.sent[e.Kind] += e.Size })
+	d.write(e.Viewer == d.viewer && e.Kind != record.Ask, e.At, func(t *tick) { t.sent[e.Kind] += e.Size })
 }
 
 // Drop implements record.Sink.
