@@ -70,7 +70,9 @@ func (f *Front) open(server, port string) (string, error) {
 			Transport: f.gateway, ErrorHandler: badGateway,
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.SetURL(origin)
-				r.Out.Header.Del("Accept-Encoding") // so that bodies can be read
+				if !strings.Contains(r.In.URL.Path, "/static/") { // a page's files cross the link as they would any other
+					r.Out.Header.Del("Accept-Encoding") // so that bodies can be read
+				}
 			},
 			ModifyResponse: f.leadBack,
 		})
