@@ -98,7 +98,7 @@ capacity: 600
 # Your word that no path takes over so many times as long toward a viewer as back. Far viewers need it: see docs/deployment.md.
 #max-asymmetry: 2
 
-# Let viewers choose a picture that is marked DELAYED, and up to this old, where a live one cannot be had: see docs/delayed.md.
+# Let viewers choose a picture that is marked DELAYED, and up to this old, where a live one cannot be had. 0 refuses: see docs/delayed.md.
 #max-delay: 3s
 
 # Where cameras upload their recordings. Its keys are in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.

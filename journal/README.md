@@ -310,6 +310,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [No save is lost in silence](no-save-is-lost-in-silence.md)
 - [Who is worst off, and why](who-is-worst-off.md)
 - [A delayed picture](a-delayed-picture.md)
+- [A delayed picture by default, and only while it is needed](a-delayed-picture-by-default.md)
 - [Late frames went to a relay with no delayed viewer](late-frames-while-a-relay-searches.md)
 - [Telemetry inside the frame](telemetry.md)
 - [A browser on a poor uplink](a-browser-on-a-poor-uplink.md)

@@ -4,13 +4,17 @@ import (
 	"fmt"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/lab/link"
+	"github.com/steadycast/steadycast/lab/netem"
 )
 
 func TestAnInspectorChoosesADelayedPictureAndItIsNeverCalledLive(t *testing.T) {
 	t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
-	t.Setenv("STEADYCAST_MAX_DELAY", "3s")
 	first, second := startPair(t)
 	first.startAgent(first.url, numberedFilm(t, "640x360"), "--source-delay=1s")
 	b := open(t, first.page("/")+"&camera=mast")
@@ -41,8 +45,46 @@ func TestAnInspectorChoosesADelayedPictureAndItIsNeverCalledLive(t *testing.T) {
 }
 
 func TestWithoutTheOperatorsLeaveAPictureStaysLive(t *testing.T) {
+	t.Setenv("STEADYCAST_MAX_DELAY", "0")
 	r := startRelay(t)
 	r.publish("mast")
 	b := open(t, r.page("/")+"&camera=mast&delayed=mast&delay=3000")
 	b.await(`movingHeight() && !players()[0].state.delayed && part('delay').hidden && /--max-delay/.test(part('notice').textContent)`)
+}
+
+// behind returns a relay as it is seen through a link, which can be reshaped.
+func (r relay) behind(spec netem.Spec) (relay, *link.Link) {
+	network, way := testkit.Must(link.NewNetwork()), link.NewLink(spec, time.Now(), 1)
+	r.t.Cleanup(func() { network.Close() })
+	front := testkit.Must(link.NewFront(&link.Gateway{Path: network.NewPath(way)}, "127.0.0.1:0", r.url))
+	r.url = testkit.Must(front.URL(r.url))
+	return r, way
+}
+
+func TestOnceAgreedAPictureIsDelayedOnlyWhileNoLiveOneCanBeHad(t *testing.T) {
+	r := startRelay(t)
+	r.publish("mast")
+	farAway := netem.Spec{Lane: netem.Lane{Capacity: 10_000_000}, Delay: 200 * time.Millisecond}
+	far, way := r.behind(farAway)
+	const noteFrames = `globalThis.drawn = [];
+		addEventListener('frame', ({ detail, target: { state } }) => drawn.push({ ...detail, live: state.live }), true);`
+	b := openAfter(t, noteFrames, far.page("/")+"&camera=mast&max-layer=0")
+	b.await(`players()[0] && part('always').checkVisibility()`)
+	if eval[bool](b, `drawn.some(({ delayed }) => delayed) || agreement.control.checked`) {
+		t.Fatal("it was delayed before the inspector had agreed")
+	}
+	b.click(`part('always')`)
+	const delayed = `players()[0] && /^DELAYED/.test(part('badge').textContent) && agreement.control.checked`
+	b.await(delayed)
+	b.press("d")
+	b.await(`!players()[0].state.moving && !agreement.control.checked && !localStorage.length && part('always').checkVisibility()`)
+	b.click(`agreement.control`)
+
+	must(t, b.Do(chromedp.Reload()))
+	b.await(delayed + ` && !/delay/.test(location.hash)`)
+	way.Reshape(netem.Spec{Lane: farAway.Lane, Delay: 10 * time.Millisecond})
+	b.await(`movingHeight() && !players()[0].state.failovers`)
+	if !eval[bool](b, `drawn.every(({ age, delayed, live }) => (delayed ? age < 3000 && !live : age < 400))`) {
+		t.Errorf("the frames were %s", eval[string](b, `JSON.stringify(drawn.map(({ age, delayed, live }) => [Math.round(age), delayed, live]))`))
+	}
 }

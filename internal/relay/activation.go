@@ -105,6 +105,7 @@ func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
 		surety = r.neighbour(now, w.partner).pledgeable(now)
 	}
 	w.feed.Pledge(surety)
+	w.feed.SetGrace(r.allow(w.grace))
 	w.feed.Receive(now, arrived, ping.Append(r.buffer[:0]))
 	w.outlet.askThrough(now)
 	w.offerRoute()

@@ -101,9 +101,9 @@ type Config struct {
 	// lopsided, as a satellite downlink with a land line back is. See journal/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `group:"Viewers" env:"MAX_ASYMMETRY" placeholder:"N" help:"Your word that no path takes over N times as long toward a viewer as back, such as 2. Far viewers then get a picture; if it is false, a late one can pass for live."`
 	// MaxDelay lets inspectors choose a delayed picture. From 600 ms away, or behind a radio of 1 s, that moves all the
-	// time, where a live one never does. It is off because somebody may steer by an old picture in spite of its badge, and
-	// cameras then spend data on late frames. Turn it on where live cannot be had. See journal/a-delayed-picture.md.
-	MaxDelay time.Duration `group:"Viewers" env:"MAX_DELAY" placeholder:"TIME" help:"Let viewers choose a picture that is marked DELAYED, and up to this old, such as 3s. Give every relay the same."`
+	// time, where a live one never does. Set it to 0 if somebody might steer by an old picture in spite of its badge, or if
+	// cameras must spend no data on late frames. See journal/a-delayed-picture.md.
+	MaxDelay time.Duration `group:"Viewers" env:"MAX_DELAY" default:"3s" placeholder:"TIME" help:"Let viewers choose a picture that is marked DELAYED, and up to this old; 0 refuses (default: ${default}). Give every relay the same."`
 
 	// Store serves recordings; there is no measured gain. It is off because only the operator has one.
 	// Give every relay the one that the cameras upload to. See journal/a-whole-recording.md.

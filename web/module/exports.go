@@ -64,6 +64,9 @@ func stop(id uint32) {
 //go:wasmexport prefer
 func prefer(id, highest uint32, reports bool) { players[id].Prefer(media.Layer(highest), reports) }
 
+//go:wasmexport allowDelay
+func allowDelay(id uint32, delay float64) { players[id].AllowDelay(time.Duration(delay * 1e6)) }
+
 //go:wasmexport stepped
 func stepped(id uint32, now float64, connection, step uint32) {
 	players[id].Stepped(instant(now), session.ID(connection), player.Step(step))

@@ -139,7 +139,9 @@ export interface PlayerAttributes {
   'max-layer'?: number | `${number}`;
   /** Asks for a delayed picture, up to so many milliseconds old. The relay must allow it. */
   delay?: number | `${number}`;
-  /** Gives the inspector buttons that set `delay` to this, and back. */
+  /** The same, but only while no live picture can be had. Set it only if the inspector has agreed. */
+  'auto-delay'?: number | `${number}`;
+  /** Gives the inspector buttons that set `delay` or `auto-delay` to this, and back. */
   'offer-delay'?: number | `${number}`;
   /** The base layer, and no buttons. */
   thumbnail?: boolean | '';
@@ -156,6 +158,7 @@ export class SteadycastPlayer extends HTMLElement {
   relays: string;
   maxLayer: number;
   delay: number;
+  autoDelay: number;
   readonly state: State;
 
   /** Holds the frame on the screen. Like `step` and `skip`, it gives `undefined` if the hold ends first, and rejects if there is no picture. */

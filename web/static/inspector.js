@@ -1,5 +1,6 @@
 // The inspector's page: a list of cameras, and a wall of their pictures.
 
+import { agreeToDelay, agreedDelay } from './agreement.js';
 import { pressesButton } from './player.js';
 import { pointAt } from './links.js';
 import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, renewals, settings, token, upstreamRelays, writeHash } from './page.js';
@@ -116,6 +117,7 @@ function renderWall() {
     if (!players.has(name)) players.set(name, tile(name));
     const player = players.get(name);
     player.delay = delayed.has(name) ? delay ?? maxDelay : 0;
+    player.autoDelay = searched === undefined ? agreedDelay() : Math.min(agreedDelay(), maxDelay);
     player.setAttribute('offer-delay', maxDelay);
     if (!player.isConnected) byId('wall').append(Object.assign(player, { relays: relays.join(' ') }));
     // The list may be from before some relays died and others came back. Those that a player is told of later, it tries last.
@@ -125,6 +127,7 @@ function renderWall() {
   byId('wall').classList.toggle('even', even && players.size > 1);
   byId('wall').style.cssText = `--columns: ${columns}; --rows: ${Math.ceil(players.size / columns)}`;
   renderTelemetry();
+  renderAgreement();
   let others = 0;
   for (const [name, player] of players) {
     player.style.setProperty('--place', [...kept].indexOf(name)); // to move the element would start it again
@@ -134,6 +137,14 @@ function renderWall() {
     if (name !== focused && ++others > thrift.allowed) player.setAttribute('paused', `To leave room for the main picture.${maxLayer === '0' ? ' Choose Auto to look for more.' : ''}`);
     else player.removeAttribute('paused');
   }
+}
+
+function renderAgreement() {
+  const [label, most] = [byId('agreement'), Math.min(agreedDelay() || maxDelay, maxDelay)];
+  const words = `When there is no live picture, show one up to ${(most / 1000).toFixed(1)} s delayed`;
+  if (label.lastChild.textContent !== words) label.lastChild.textContent = words;
+  label.hidden = !maxDelay || Boolean(loading.cannot);
+  label.control.checked = agreedDelay() > 0;
 }
 
 function renderTelemetry() {
@@ -173,6 +184,11 @@ byId('filter').onkeydown = async ({ key, isComposing }) => {
 
 byId('fill').onclick = fillWall;
 byId('even').onclick = toggleEven;
+byId('agreement').oninput = ({ target }) => {
+  agreeToDelay(target.checked ? maxDelay : 0);
+  target.blur(); // or it would keep the keys
+  render();
+};
 
 // After a click, Space must hold the picture, and not press that button again.
 addEventListener('click', ({ detail }) => detail && document.activeElement.matches('button') && document.activeElement.blur());
@@ -186,10 +202,11 @@ setInterval(() => {
   renderWall();
 }, 250);
 
-byId('wall').onchange = ({ target }) => {
+byId('wall').onchange = ({ target, detail }) => {
   if (target.hasAttribute('max-layer')) maxLayer = `${target.maxLayer}`;
   delayed[target.delay ? 'add' : 'delete'](target.camera);
   delay = target.delay || delay;
+  if (detail?.setting === 'autoDelay') agreeToDelay(target.autoDelay);
   render();
 };
 

@@ -88,6 +88,12 @@ func (p *Player) Prefer(highest media.Layer, reports bool) {
 	}
 }
 
+// AllowDelay is viewer.Viewer's.
+func (p *Player) AllowDelay(delay time.Duration) {
+	p.screen.sleep.Grace = max(p.screen.sleep.Grace, media.GraceFor(delay))
+	p.viewer.AllowDelay(delay)
+}
+
 // Learn adds relays to those that it may dial.
 func (p *Player) Learn(relays []session.Address) { p.viewer.Learn(relays) }
 

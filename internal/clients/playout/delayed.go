@@ -34,9 +34,22 @@ type buffered struct {
 // NewGate returns a Gate for a viewer that asks for so much grace, which is zero for a live picture.
 // It shows no frame that may have been captured before since.
 func NewGate(lead, grace time.Duration, since units.Instant) *Gate {
-	g := &Gate{Lead: lead, since: since}
+	g := &Gate{Lead: lead, since: since, asked: grace}
 	g.time.Grace = grace
 	return g
+}
+
+// Ask changes the grace that the viewer asks for. Less holds at once, and more when a relay grants it.
+func (g *Gate) Ask(now units.Instant, grace time.Duration) {
+	g.asked, g.askedAt = grace, now
+	g.time.Widen(grace)
+	g.grant(g.grace)
+}
+
+// Refused reports whether the relay has had time to grant some grace, and has not.
+func (g *Gate) Refused(now units.Instant) bool {
+	const toAnswer = 3 * time.Second // Pongs from before the change may still be on their way
+	return g.asked > 0 && g.grace == 0 && g.Dates() && (g.askedAt == 0 || now.Sub(g.askedAt) > toAnswer)
 }
 
 // Grace returns as much as a relay has granted of what was asked.
@@ -44,9 +57,10 @@ func (g *Gate) Grace() time.Duration { return g.grace }
 
 // grant takes a relay's word. Frames that wait were admitted by the last one's, and must not follow live ones.
 func (g *Gate) grant(grace time.Duration) {
-	grace = min(grace, g.time.Grace)
-	if (grace == 0) != (g.grace == 0) && (len(g.buffer.frames) > 0 || g.inHand.deliver != nil) {
-		g.buffer, g.inHand, g.adrift = jitterBuffer{}, waiting{}, true
+	grace = min(grace, g.asked)
+	if (grace == 0) != (g.grace == 0) {
+		g.adrift = g.adrift || len(g.buffer.frames) > 0 || g.inHand.deliver != nil
+		g.buffer, g.inHand = jitterBuffer{}, waiting{}
 	}
 	g.grace = grace
 }
@@ -88,7 +102,7 @@ func (g *Gate) due(f *buffered) units.Instant {
 	if f.Keyframe && (b.lastAt == 0 || step <= 0 || step > longestBurst || due < f.came) { // the picture starts afresh
 		due = f.came.Add(g.time.RTT + min(f.came.Sub(f.Captured), furthest+g.time.RTT))
 	}
-	if b.lastAt == 0 {
+	if b.lastAt == 0 && g.shownAt == 0 {
 		due = due.Add(firstCushion)
 	}
 	return min(due, f.Captured.Add(oldestHeld+f.Grace-min(f.Grace/4, mostMargin)-g.Lead))

@@ -46,9 +46,13 @@ type Gate struct {
 	grace  time.Duration
 	buffer jitterBuffer
 	since  units.Instant
+	// The viewer asks for so much, and has since askedAt if it has changed its mind.
+	asked   time.Duration
+	askedAt units.Instant
 
 	last     media.Timestamp // of the newest frame taken
 	lastAt   units.Instant
+	captured units.Instant // that frame
 	interval time.Duration // between frames
 	inHand   waiting       // its deliver is nil if there is none
 	shownAt  units.Instant
@@ -138,6 +142,11 @@ func (g *Gate) Transit(now units.Instant, pong control.Pong) time.Duration {
 // WayBack returns how much of the way to the relay is no longer counted toward a frame's age.
 func (g *Gate) WayBack(now units.Instant) time.Duration { return g.time.WayBack(now) }
 
+// Behind returns how old the next frame is, which has yet to come whole, and false if none ever has.
+func (g *Gate) Behind(now units.Instant) (age time.Duration, ok bool) {
+	return now.Sub(g.captured) - min(g.interval, media.Slowest), g.captured != 0
+}
+
 // Dates reports whether it has a bound on the camera's clock, without which it admits no frame.
 func (g *Gate) Dates() bool { return g.time.Known() }
 
@@ -162,7 +171,11 @@ func (g *Gate) goesBack(now, captured units.Instant, t media.Timestamp) bool {
 // take keeps a frame that was admitted, with its Data, and returns memory for the
 // next. It returns false if nothing more will be shown until a keyframe.
 func (g *Gate) take(now units.Instant, w waiting) (spare []byte, ok bool) {
+	g.captured = w.Captured
 	if w.Grace > 0 {
+		if !w.Keyframe {
+			g.interval = w.Timestamp.Sub(g.last)
+		}
 		return w.Data[:0], g.enqueue(now, w)
 	}
 	if g.inHand.deliver != nil {

@@ -44,6 +44,18 @@ func (v *Viewer) leaseOn(l *failover.Line) time.Duration {
 	return leaseFor(l.RTT(), v.config.ReportsPerSecond) + min(further, v.lines.Grace, longestLease).Round(time.Millisecond)
 }
 
+// refitLease follows a change of grace. As with a stretch, the viewer counts on a shorter lease only when the relay has it.
+func (v *Viewer) refitLease(l *failover.Line) {
+	length := v.leaseOn(l)
+	if v.lease.stretch.usual != 0 {
+		v.lease.stretch.usual, length = length, max(length, l.Grant.Lease)
+	}
+	if length != l.Grant.Lease && v.handover == nil {
+		v.lease.resize(max(length, v.lease.length))
+		v.regrant(l, length)
+	}
+}
+
 // lease is the viewer's bound on how long the active relay may go on sending.
 // The relay counts from when it sent what the viewer acknowledged. The viewer
 // counts from when that arrived, which is later, so it needs no common clock.

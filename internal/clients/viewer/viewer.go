@@ -92,8 +92,10 @@ type Viewer struct {
 	transit  transit
 	senders  publishers
 	subflows subflows
+	auto     autoDelay
 
 	excuseUntil units.Instant
+	unshownAt   units.Instant // when Deliver last turned a frame down
 }
 
 // New returns a viewer that connects at its first Advance.
@@ -155,7 +157,7 @@ func (v *Viewer) Stats() Stats {
 	} else if stats.Why == control.Best && stats.Frozen {
 		stats.Why = control.Undelivered
 	}
-	stats.Refusal, stats.GraceRefused = v.lines.Refusal(), v.lines.Grace > 0 && stats.Grace == 0 && v.gate.Dates()
+	stats.Refusal, stats.GraceRefused = v.lines.Refusal(), v.gate.Refused(v.now)
 	if l := v.lines.Active; l != nil {
 		stats.Relay, stats.Session, stats.RTT, stats.Answering = l.Relay, l.Session, l.RTT(), l.Answering(v.now)
 		stats.Rival = v.senders.rival(stats.Origin.Run)
@@ -260,6 +262,7 @@ func (v *Viewer) askAboutSource(now units.Instant, l *failover.Line) {
 func (v *Viewer) Advance(now units.Instant) units.Instant {
 	v.now = now
 	v.proof.lapse(now)
+	v.chooseDelay(now)
 	v.lines.StartOn(v.proof.message().Layer)
 	next := units.Never
 	if v.playout != nil {
@@ -297,6 +300,7 @@ func (v *Viewer) play(now units.Instant) {
 			}
 			frame.Origin.Name = v.senders.of(frame.Origin.Run).Publisher
 			if !v.config.Deliver(now, frame, from) {
+				v.unshownAt = now
 				return false
 			}
 			v.proof.delivered(now, frame, !shown && v.stats.Layer != media.NoLayer)

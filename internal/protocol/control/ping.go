@@ -57,7 +57,7 @@ type Ping struct {
 	Transit time.Duration
 	// Urgent asks for a deferred Pong too: the sender needs an answer that rests on no earlier Ping.
 	Urgent bool
-	// Grace asks for a delayed picture: see media.GraceFor. It is fixed for a session.
+	// Grace asks for a delayed picture: see media.GraceFor. Each Ping may change it.
 	Grace time.Duration
 }
 

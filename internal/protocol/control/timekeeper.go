@@ -107,6 +107,14 @@ func (k *Timekeeper) Slept(now units.Instant, d time.Duration) {
 	}
 }
 
+// Widen has it date frames with so much grace. It has not kept what it would need for older frames than before, so it starts afresh.
+func (k *Timekeeper) Widen(grace time.Duration) {
+	if grace > k.Grace {
+		k.Grace = grace
+		k.forget()
+	}
+}
+
 // forget drops the bound, until the next Pong.
 func (k *Timekeeper) forget() { k.Clock, k.uncredited = media.Clock{}, media.Clock{} }
 

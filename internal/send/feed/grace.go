@@ -8,6 +8,15 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
+// SetGrace changes a live picture to a delayed one, or back. Call Advance after it.
+func (f *Feed) SetGrace(grace time.Duration) {
+	ln := &f.link
+	if grace != ln.Grace {
+		ln.Grace, ln.Gauge.Grace = grace, grace
+		f.track.repairs.Memory, f.plan.decision.Next = ln.deadline(), 0
+	}
+}
+
 // room returns how long a frame may wait in queues. A delayed picture is given no more than a live one can have,
 // since the policy would fill it with probes, and live viewers may share the link.
 func (tr *track) room() time.Duration {

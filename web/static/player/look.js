@@ -5,7 +5,7 @@ export const icon = (path) => `<svg viewBox="0 0 24 24" aria-hidden="true"><path
 export const MARKUP = `
 <div id="frame" tabindex="-1">
   <div id="picture"></div>
-  <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span><progress id="progress" hidden></progress><button id="offer" hidden></button></div>
+  <div id="stopped" role="status"><b id="headline"></b><span id="cause"></span><progress id="progress" hidden></progress><button id="offer" hidden></button><button id="always" hidden>Do so whenever there is no live picture</button></div>
   <div id="top">
     <span id="badge"></span><span id="name"></span><span id="publisher" title="The publisher"></span><span id="figures"></span><span id="notice" role="status"></span>
   </div>
@@ -47,7 +47,8 @@ export const STYLE = `
 :is(.streaming, .recording) #badge { background: #d5dbe3; color: #0d1117; }
 .delayed #badge { background: #ff9f43; color: #2b1400; }
 .delayed::after { content: ''; position: absolute; inset: 0; border: 3px solid #ff9f43; border-radius: 10px; pointer-events: none; }
-#offer { justify-self: center; z-index: 1; margin-top: 4px; padding: 7px 12px; border: 0; border-radius: 6px; background: #ff9f43; color: #2b1400; font: inherit; font-weight: 600; cursor: pointer; pointer-events: auto; }
+#offer, #always { justify-self: center; z-index: 1; margin-top: 4px; padding: 7px 12px; border: 0; border-radius: 6px; background: #ff9f43; color: #2b1400; font: inherit; font-weight: 600; cursor: pointer; pointer-events: auto; }
+#always { border: 1px solid #ff9f43; background: #0d1117c4; color: #ffd58a; font-weight: 400; }
 .near #badge { animation: wait .15s; } /* a picture passes through this state as it starts */
 @keyframes wait { from, to { visibility: hidden; } }
 .stale #badge { background: #ff6b6b; color: #2b0505; }
@@ -66,7 +67,7 @@ button:disabled { opacity: .4; }
 #frame { outline: none; }
 button:focus-visible { outline: 2px solid #4cc2ff; }
 svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round; }
-:host([thumbnail]) :is(#bottom, #figures, #publisher, #offer) { display: none; }
+:host([thumbnail]) :is(#bottom, #figures, #publisher, #offer, #always) { display: none; }
 :host([thumbnail]) #top #notice { overflow: hidden; white-space: nowrap; text-overflow: ellipsis; }
 @container (max-width: 480px) { #top, #bottom { gap: 3px; font-size: 12px; } #top > *, #bottom > * { padding-inline: 6px; } #badge { letter-spacing: 0; line-height: 15px; } #publisher { display: none; } }
 @container (max-width: 480px) { #bottom { flex-wrap: wrap; } #bottom #reduced { position: absolute; bottom: 100%; left: 6px; max-width: 85%; } }
