@@ -16,6 +16,7 @@ tags:
   - {name: sessions, description: Publishing by WHIP and watching by WHEP.}
   - {name: cameras, description: "Lists, stills and recordings."}
   - {name: people, description: "Signing in, and links. An ID token of the relay's --oidc-issuer is taken wherever a token is."}
+  - {name: inspecting, description: "Directing a pilot."}
   - {name: operators, description: These need a token with `operate`.}
   - {name: health, description: These need no token.}
 
@@ -206,6 +207,45 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/SharedLink"}}}
         4XX: {$ref: "#/components/responses/Refused"}
         5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/directions/{camera}:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    post:
+      operationId: direct
+      summary: Send the pilot a pointer or a message
+      description: |
+        It needs the right to direct that camera. The body has 128 KB at most. The answer comes once a phone has shown it, and within about 4 s.
+        429 past 3 a second from one token, after 15, or past the relay's limit for all.
+      tags: [inspecting]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Direction"}}}
+      responses:
+        "200":
+          description: How far it has got. Unless it was shown, it may be sent again, to any relay, with the same `id` and `sent`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DirectionReceipt"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findPilots
+      summary: Learn who has the pilot's page open, and what each has been shown
+      description: It needs the same right, has a rate of its own with the same limits, and takes a second at most.
+      tags: [inspecting]
+      responses:
+        "200":
+          description: Each connection, and so as a rule each phone twice.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pilots"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/pilot/{camera}:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    get:
+      operationId: takeDirections
+      summary: Be sent a camera's directions, on a WebSocket
+      description: directing.md has the messages. A relay takes 8 of these for a token, 16 for a camera and 2,000 in all.
+      tags: [inspecting]
+      responses:
+        "101": {description: The first message says whether it was admitted.}
+        4XX: {$ref: "#/components/responses/Refused"}
   /api/downloads:
     get:
       operationId: searchDownloads
@@ -594,9 +634,55 @@ components:
         watch: {type: array, items: {type: string}}
         publish: {type: array, items: {type: string}}
         operate: {type: boolean}
+        direct: {type: array, items: {type: string}}
+        pilot: {type: array, items: {type: string}}
         share: {type: array, items: {type: string}, description: The cameras for which a person may make links.}
         link: {$ref: "#/components/schemas/SharedLink"}
         now: {type: string, format: date-time, description: By the relay's clock.}
+    Direction:
+      type: object
+      description: It needs a text, a pointer, or both.
+      properties:
+        id: {type: string, pattern: '^[\w-]{8,40}$', description: "Choose it at random. A phone shows each once."}
+        sent: {type: string, format: date-time, description: "When it was first sent, by a relay's clock. The default is now."}
+        text: {type: string, maxLength: 200, description: One line.}
+        pointer:
+          type: object
+          required: [jpeg, x, y]
+          properties:
+            jpeg: {type: string, format: byte, description: "The frame, with no side over 1,920 pixels."}
+            x: {type: number, minimum: 0, maximum: 1}
+            y: {type: number, minimum: 0, maximum: 1}
+            age_ms: {type: integer, minimum: 0, description: "How old the frame was when this was sent, at least."}
+    DirectionReceipt:
+      type: object
+      required: [id, state]
+      properties:
+        id: {type: string}
+        state:
+          type: string
+          enum: [shown, received, unconfirmed, unreached, no_pilot]
+          description: |
+            `received`: a phone has it, and has not had it on its screen. `unconfirmed`: it was handed on, and may yet be shown.
+            `unreached`: no phone was found, and some relay did not answer. `no_pilot`: no relay has a phone for the camera.
+        pilot: {type: string, description: Who has received it or been shown it.}
+    Pilots:
+      type: object
+      required: [pilots, complete, now]
+      properties:
+        pilots:
+          type: array
+          items:
+            type: object
+            required: [name, visible]
+            properties:
+              name: {type: string}
+              visible: {type: boolean, description: The page is on the screen.}
+              standby: {type: boolean, description: The phone prefers its other connection.}
+              held: {type: array, items: {type: string}, description: The IDs of its last 20 directions.}
+              shown: {type: array, items: {type: string}, description: Those of them that have been on its screen.}
+        complete: {type: boolean, description: Every relay has answered.}
+        now: {type: string, format: date-time}
     LinkTerms:
       type: object
       required: [camera, label, to]

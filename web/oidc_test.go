@@ -31,6 +31,7 @@ import (
 const groupsFile = `
 inspectors: {watch: [mast], recordings: 24h, share: true}
 operators: {operate: true}
+pilots: {pilot: [mast*]}
 `
 
 // workplace is three relays behind one address, a camera with a recording, and a real provider.
@@ -44,8 +45,8 @@ type workplace struct {
 	front int // the relay that the address leads to
 }
 
-// startWorkplace takes the life of an ID token.
-func startWorkplace(t *testing.T, life time.Duration) *workplace {
+// startWorkplace takes the life of an ID token, and more flags for the relays.
+func startWorkplace(t *testing.T, life time.Duration, flags ...string) *workplace {
 	w := &workplace{t: t, flight: recordFlight(t)}
 	balancer := httptest.NewUnstartedServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		w.mu.Lock()
@@ -63,8 +64,8 @@ func startWorkplace(t *testing.T, life time.Duration) *workplace {
 	must(t, os.WriteFile(groups, []byte(groupsFile), 0o600))
 	t.Setenv("STEADYCAST_SECRET", string(token.NewSecret()))
 	for _, origin := range origins[1:] {
-		r, _ := startRelayWith(t, signer, "--listen="+strings.TrimPrefix(origin, "http://"), "--peers="+strings.Join(origins[1:], ","),
-			"--state-dir="+t.TempDir(), "--store="+w.flight.dir, "--share", "--oidc-issuer="+w.issuer, "--oidc-client-id=pages", "--oidc-groups="+groups)
+		r, _ := startRelayWith(t, signer, append([]string{"--listen=" + strings.TrimPrefix(origin, "http://"), "--peers=" + strings.Join(origins[1:], ","),
+			"--state-dir=" + t.TempDir(), "--store=" + w.flight.dir, "--share", "--oidc-issuer=" + w.issuer, "--oidc-client-id=pages", "--oidc-groups=" + groups}, flags...)...)
 		w.relays = append(w.relays, r)
 	}
 	balancer.Start()

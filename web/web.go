@@ -57,6 +57,7 @@ func Handler() http.Handler {
 	mux.Handle("GET /{$}", keptForADay(page("static/index.html")))
 	mux.Handle("GET /cluster", page("static/cluster.html"))
 	mux.Handle("GET /recordings", page("static/recordings.html"))
+	mux.Handle("GET /pilot", page("static/pilot.html"))
 	mux.Handle("GET /signin", page("static/signin.html"))
 	mux.HandleFunc("GET /static/{file...}", serveFile)
 	mux.HandleFunc("GET /static/player.js", func(w http.ResponseWriter, _ *http.Request) {

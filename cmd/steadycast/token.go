@@ -40,6 +40,8 @@ type signCommand struct {
 	Key        string   `default:"steadycast.key" env:"STEADYCAST_SIGNING_KEY" placeholder:"FILE" help:"The signing key (default: ${default})."`
 	Watch      []string `placeholder:"CAMERA" help:"Cameras that the holder may watch, such as 'turbine-*'."`
 	Publish    []string `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
+	Direct     []string `placeholder:"CAMERA" help:"Cameras whose pilots the holder may send pointers and messages. It must also be allowed to watch them."`
+	Pilot      []string `placeholder:"CAMERA" help:"Cameras whose pilot's page the holder may open, which shows those pointers and messages."`
 	Recordings []string `sep:"none" placeholder:"SPAN" help:"The time of which it opens those cameras' recordings: all; FROM/TO, as in 2027-01-08T10:00:00Z/2027-01-08T12:00:00Z; FROM, with no end; or how far back, such as 48h. Without it, from now on."`
 	// Operate gains the operator's page and API, which has no figure. It is off because they show every camera and who
 	// watches it. Turn it on in the tokens of those who run the cluster. No journal entry weighs it;
@@ -54,8 +56,11 @@ type signCommand struct {
 }
 
 func (c *signCommand) Run() error {
-	if len(c.Watch)+len(c.Publish) == 0 && !c.Operate {
+	if len(c.Watch)+len(c.Publish)+len(c.Pilot) == 0 && !c.Operate {
 		return badInput(errors.New("this token would allow nothing; give --watch CAMERA, --publish CAMERA or --operate"))
+	}
+	if len(c.Direct) > 0 && len(c.Watch) == 0 {
+		return badInput(errors.New("nobody may direct a pilot without seeing the picture; give --watch CAMERA too"))
 	}
 	if c.Rank != 0 && len(c.Publish) == 0 {
 		return badInput(errors.New("--rank orders publishers; give --publish CAMERA too"))
@@ -65,6 +70,7 @@ func (c *signCommand) Run() error {
 		return badInput(err)
 	}
 	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions, Rank: c.Rank, Edge: c.Edge, At: c.At}
+	grant.Inspection = token.Inspection{Direct: c.Direct, Pilot: c.Pilot}
 	if grant.Recordings, err = c.recordings(); err != nil {
 		return badInput(err)
 	}

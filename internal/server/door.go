@@ -97,7 +97,9 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 		return token.Pass{}, catchingUp
 	}
 	if d.keys == nil {
-		return token.Pass{Grant: token.Everything}, nil
+		open := token.Everything
+		open.Inspection = token.WholeInspection
+		return token.Pass{Grant: open}, nil
 	}
 	text, no := d.read(r)
 	if no != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/still"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/server/directing"
 	"github.com/steadycast/steadycast/internal/server/history"
 	"github.com/steadycast/steadycast/internal/server/overview"
 	"github.com/steadycast/steadycast/internal/server/share"
@@ -110,6 +111,7 @@ func TestTheOpenAPIFileHasEveryFieldAndNoOther(t *testing.T) {
 		"Cluster": overview.Cluster{}, "History": history.Answer{}, "Recording": archive.Listing{}, "StillDescription": still.Description{},
 		"Receipt": revocation.Receipt{}, "RevocationList": revocation.Listing{}, "Proof": token.Proof{}, "CameraEvent": webhook.Body{},
 		"SharedLink": share.Link{}, "Downloads": share.Found{},
+		"Direction": directing.Draft{}, "DirectionReceipt": directing.Receipt{}, "Pilots": directing.Presence{},
 	} {
 		compare(name, reflect.TypeOf(value), schemas[name].Value)
 	}
@@ -219,6 +221,13 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	e.until(link.ID, "GET", r.url+"/api/links?maker=ada", host, "")
 	e.until(link.ID, "DELETE", r.url+"/api/links/"+link.ID, host, "")
 
+	expert := f.token(directs("drone"))
+	f.phone(other, "drone", f.token(pilots("drone")))
+	e.until(`"shown"`, "POST", r.url+"/api/directions/drone", expert, pointerAt(8, 0.5), "Content-Type", "application/json")
+	e.until(`"held"`, "GET", r.url+"/api/directions/drone", expert, "")
+	e.until("direct", "GET", r.url+"/api/me", expert, "")
+	e.call("GET", r.url+"/api/pilot/drone", all, "")
+
 	const clip = "/api/recordings/drone-1/clip?from=2027-01-08T23:59:46.5Z&to=2027-01-10T00:00:00Z"
 	for path, text := range map[string]string{
 		"/api/relays": other.url, "/api/cameras?find=dr&limit=1&after=a&also=mast": "drone", "/api/revocations?have=x": `"bo"`,
@@ -261,8 +270,8 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	e.until("unreached", "GET", r.url+"/api/cameras", all, "")
 	e.until("untold", "DELETE", r.url+"/api/relay?relay="+other.url, all, "")
 
-	// Only a client that speaks the control protocol can succeed with these three, and their answers have no body.
-	if untried := notIn(operations(spec), append(e.succeeded, "GET /watch/{camera}", "GET /publish/{camera}", "PUT /api/still/{camera}")); len(untried) > 0 {
+	// Only a client that speaks the control protocol can succeed with these four, and their answers have no body.
+	if untried := notIn(operations(spec), append(e.succeeded, "GET /watch/{camera}", "GET /publish/{camera}", "GET /api/pilot/{camera}", "PUT /api/still/{camera}")); len(untried) > 0 {
 		t.Errorf("this test has had no good answer from %q", untried)
 	}
 }

@@ -47,6 +47,8 @@ type holder struct {
 	Watch   []string    `json:"watch,omitempty"`
 	Publish []string    `json:"publish,omitempty"`
 	Operate bool        `json:"operate,omitempty"`
+	Direct  []string    `json:"direct,omitempty"`
+	Pilot   []string    `json:"pilot,omitempty"`
 	Share   []string    `json:"share,omitempty"`
 	Link    *share.Link `json:"link,omitempty"`
 	Now     time.Time   `json:"now"` // for a page whose own clock is wrong
@@ -58,6 +60,7 @@ func (d *door) describeHolder(w http.ResponseWriter, r *http.Request) *problem {
 		return no
 	}
 	h := holder{Name: pass.Subject, ID: pass.ID, Expires: pass.Expires.UTC(), Watch: pass.Watch, Publish: pass.Publish, Operate: pass.Operate, Now: time.Now().UTC()}
+	h.Direct, h.Pilot = pass.Direct, pass.Pilot
 	if pass.Person != nil {
 		h.Groups = pass.Person.Groups
 	}

@@ -37,9 +37,11 @@ func (s *Server) upgradePublisher(w http.ResponseWriter, r *http.Request) *probl
 	return s.upgrade(w, r, s.admitPublisher)
 }
 
+var notUpgraded = refuse(http.StatusUpgradeRequired, "this path is for WebSockets; a proxy in front of the relay must pass on the Upgrade header")
+
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request, admit admission) *problem {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
-		return refuse(http.StatusUpgradeRequired, "this path is for WebSockets; a proxy in front of the relay must pass on the Upgrade header")
+		return notUpgraded
 	}
 	// The session is judged first, while the connection still counts against its address.
 	accepted, key, no := admit(w, r)

@@ -109,6 +109,7 @@ const hasLink = token.startsWith('link_');
 function loadExtras() {
   if (signedIn) import('./signin/account.js').catch(() => {}); // renewals go on without it
   if (hasLink) import('./share/guest.js').catch(() => {});
+  if (byId('wall')) import('./inspect/main.js').catch(() => {});
 }
 
 addEventListener('frame', loadExtras, { capture: true, once: true });

@@ -23,6 +23,7 @@ type Grant struct {
 	Watch   []string `json:"watch,omitempty"`
 	Publish []string `json:"publish,omitempty"`
 	Operate bool     `json:"operate,omitempty"` // read the operator's API
+	Inspection
 	// Recordings is the time of which it opens the recordings of what it may watch. With nil, Pass.Opens says what that is.
 	Recordings *Span `json:"steadycast_recordings,omitempty"`
 	// Sessions is the most that it may have on one relay at once, so that one
@@ -41,7 +42,7 @@ type Grant struct {
 var Everything = Grant{Watch: []string{"*"}, Publish: []string{"*"}, Operate: true, Recordings: &Span{}}
 
 // Empty reports whether g allows nothing.
-func (g Grant) Empty() bool { return len(g.Watch)+len(g.Publish) == 0 && !g.Operate }
+func (g Grant) Empty() bool { return len(g.Watch)+len(g.Publish)+len(g.Pilot) == 0 && !g.Operate }
 
 // MayWatch reports whether g allows watching the camera.
 func (g Grant) MayWatch(camera string) bool { return g.Edge == "" && matches(g.Watch, camera) }
@@ -58,7 +59,7 @@ func matches(patterns []string, camera string) bool {
 
 // Validate returns an error for a Grant that no token should have.
 func (g Grant) Validate() error {
-	for _, pattern := range slices.Concat(g.Watch, g.Publish) {
+	for _, pattern := range slices.Concat(g.Watch, g.Publish, g.Direct, g.Pilot) {
 		if _, err := path.Match(pattern, ""); err != nil || !cameraPattern.MatchString(pattern) {
 			return fmt.Errorf("%q is no camera pattern; write a name, or one with wildcards such as turbine-*", pattern)
 		}

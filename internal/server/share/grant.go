@@ -8,9 +8,8 @@ import (
 	"io"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
+	"github.com/steadycast/steadycast/internal/base/oneline"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server/signin"
 )
@@ -109,9 +108,8 @@ func grantFor(t Terms, by token.Pass, groups signin.Groups, now time.Time) (Gran
 }
 
 func (t Terms) validate(now time.Time) error {
-	hidden := func(r rune) bool { return unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r) }
-	switch length := utf8.RuneCountInString(t.Label); {
-	case length == 0 || length > longestLabel || strings.ContainsFunc(t.Label, hidden):
+	switch {
+	case oneline.IsBlank(t.Label) || oneline.Check(t.Label, longestLabel) != nil:
 		return fmt.Errorf("its label must say whom it is for, in one line of up to %d characters", longestLabel)
 	case t.From.Unix() < 0 || !t.To.After(t.From):
 		return errors.New("its span needs an end, and must begin before that and after 1970")

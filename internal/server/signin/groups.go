@@ -20,7 +20,9 @@ type Group struct {
 	Watch   []string `yaml:"watch"`
 	Publish []string `yaml:"publish"`
 	Operate bool     `yaml:"operate"`
-	Share   bool     `yaml:"share"` // make links to what it may watch and open
+	Share   bool     `yaml:"share"`  // make links to what it may watch and open
+	Direct  bool     `yaml:"direct"` // the pilots of what it may watch
+	Pilot   []string `yaml:"pilot"`
 	// Recordings is how far back it opens those of what it may watch: "all", a length or a time. Empty is not at all.
 	Recordings string `yaml:"recordings"`
 }
@@ -40,17 +42,23 @@ func ParseGroups(text []byte) (Groups, error) {
 }
 
 func (g Group) grant() token.Grant {
-	return token.Grant{Watch: g.Watch, Publish: g.Publish, Operate: g.Operate}
+	grant := token.Grant{Watch: g.Watch, Publish: g.Publish, Operate: g.Operate, Inspection: token.Inspection{Pilot: g.Pilot}}
+	if g.Direct {
+		grant.Direct = g.Watch
+	}
+	return grant
 }
 
 func (g Group) validate() error {
 	switch span, err := token.ParseSpan(g.Recordings, time.Now()); {
 	case g.grant().Empty():
-		return errors.New("it may do nothing; give it watch, publish or operate")
+		return errors.New("it may do nothing; give it watch, publish, pilot or operate")
 	case g.Recordings != "" && (err != nil || !span.To.IsZero()):
 		return fmt.Errorf("recordings is %.70q; write all, a length such as 720h, or a time such as 2027-01-08T10:00:00Z", g.Recordings)
 	case (g.Recordings != "" || g.Share) && len(g.Watch) == 0:
 		return errors.New("recordings and share are of the cameras that it may watch, and it has none; give it watch")
+	case g.Direct && len(g.Watch) == 0:
+		return errors.New("direct is of the cameras that it may watch, and it has none; give it watch")
 	}
 	return g.grant().Validate()
 }
@@ -73,6 +81,7 @@ func (gs Groups) Entitle(pass token.Pass, groups []string, now time.Time) token.
 		pass.Person.Groups = append(pass.Person.Groups, name)
 		pass.Watch, pass.Publish = append(pass.Watch, g.Watch...), append(pass.Publish, g.Publish...)
 		pass.Operate = pass.Operate || g.Operate
+		pass.Direct, pass.Pilot = append(pass.Direct, g.grant().Direct...), append(pass.Pilot, g.Pilot...)
 		if g.Share {
 			pass.Person.Share = append(pass.Person.Share, g.Watch...)
 		}

@@ -31,7 +31,7 @@ const random = () => base64url(crypto.getRandomValues(new Uint8Array(32)));
  * @param {string} next
  */
 function ownPage(next) {
-  const [, page = './', hash = ''] = /^(\.\/|recordings|cluster)(#.*)?$/.exec(next) ?? [];
+  const [, page = './', hash = ''] = /^(\.\/|recordings|cluster|pilot)(#.*)?$/.exec(next) ?? [];
   return page + hash;
 }
 

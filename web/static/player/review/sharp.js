@@ -121,7 +121,7 @@ export class Stills {
    * @param {Choice} choice
    * @param {Pick<Order, 'best' | 'signal' | 'onProgress'>} options
    */
-  async #fetch({ camera, line, shot }, options, onStart = () => {}) {
+  async fetch({ camera, line, shot }, options, onStart = () => {}) {
     if (shot.of && !options.best) return shot;
     if (!shot.run || shot.timestamp === undefined) throw new Error('this player cannot tell which frame it is');
     const got = await this.#queue.fetch({ ...options, camera, line, frame: { ...shot, height: shot.image.height } }, onStart);
@@ -134,7 +134,7 @@ export class Stills {
    * @param {Pick<Order, 'best' | 'signal' | 'onProgress'>} options
    */
   async give(choice, options) {
-    const sharp = await this.#fetch(choice, options);
+    const sharp = await this.fetch(choice, options);
     const { image: { width, height }, run, timestamp, offset = 0, of = 'screen', telemetry } = sharp;
     return { file: await fileOf(choice.camera, sharp), width, height, run, timestamp, offset, of, telemetry };
   }
@@ -150,7 +150,7 @@ export class Stills {
       this.#say(`${share === undefined ? 'Asking the camera for' : 'Fetching'} a sharp still${more}`, true, share);
     };
     const fetch = async () => {
-      const sharp = await this.#fetch(choice, { signal: this.#stop.signal, onProgress: (loaded, total) => fetching(loaded / total) }, () => fetching(undefined));
+      const sharp = await this.fetch(choice, { signal: this.#stop.signal, onProgress: (loaded, total) => fetching(loaded / total) }, () => fetching(undefined));
       if (sharp.of && !sharp.offset) this.#onSharp(sharp);
       return sharp;
     };

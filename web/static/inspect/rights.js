@@ -1,0 +1,35 @@
+// @ts-check
+// What the token allows, so that a page offers no more. Relays do the checking.
+
+import { api, renewals } from '../page.js';
+
+/** @typedef {{name: string, now: string, publish?: string[], direct?: string[], pilot?: string[]}} Me */
+
+const RETRY_AFTER = 3000;
+
+/**
+ * Reports whether a camera's name fits any of some patterns, such as `turbine-*`.
+ * @param {string[] | undefined} patterns
+ * @param {string} camera
+ */
+export function covers(patterns, camera) {
+  return Boolean(patterns?.some((pattern) => {
+    try {
+      return new RegExp(`^${pattern.replaceAll('*', '.*').replaceAll('?', '.')}$`).test(camera);
+    } catch {
+      return false; // as at a relay
+    }
+  }));
+}
+
+/** @returns {Promise<Me>} */
+export async function whoAmI() {
+  for (;;) {
+    try {
+      return await api('/api/me');
+    } catch (error) {
+      const refused = /** @type {{status?: number}} */ (error).status === 401;
+      await new Promise((resolve) => { (refused ? renewals.addEventListener('change', resolve, { once: true }) : setTimeout(resolve, RETRY_AFTER)); });
+    }
+  }
+}
