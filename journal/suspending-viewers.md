@@ -39,8 +39,22 @@ The wait gains no frames. It keeps the last few pictures from coming and going e
 - A suspended feed at first went on knocking, and its viewer on probing. Both cost about as much as the video.
 - We did not take up [the diff that let viewers back in](a-collapse-that-fed-itself-readmit.diff). It leaves the refusals, which are the cost.
 
+## What only real processes showed
+
+With all that, kills at 72 to 76% load still collapsed, though no longer for good. A line of each loop's state every 100 ms showed four more causes.
+
+| Cause | How it showed | What we do |
+|---|---|---|
+| A loop drops writes that are over 30 ms late. While reports waited, feeds learnt those as the path's losses, for 30 s | 2 to 5 MB a second of parity on clean links, which was half of all packets | A strained relay learns no loss from packets that it may not have sent |
+| Handshakes came in bursts | Nine offers in 170 ms made a loop 150 ms late | The burst shrinks with the time that video leaves, from 40 ms to 8 |
+| At 120 ms of lateness every client probes both of its lines, which doubles the relay's reports | The loop stayed late for 1.3 s with no handshake at all, and then fell 500 ms behind | A crowded relay's viewers wait 300 ms. `crowded` is now news to them all, and lasts 5 s |
+| An overloaded relay misses its peers' beats, and took that for room elsewhere | It closed its suspended viewers, and refused them | Only a peer that is heard can have room |
+
+In the simulator the first gains nothing (329, 323 and 241, 286), since its relays seldom drop a write. The second and third together give 330, 325 at 55%, and 267, 296 at 40%. They were not tried apart.
+
 ## What it costs
 
+- A viewer of a crowded relay begins to look for another 180 ms later when that relay dies.
 - Relays that stay saturated replace standbys more slowly. 28 s after the kill, 282 to 320 of 330 viewers had one at 65%, for 310 to 330 before, and about 190 at 55%, for 235.
 - A suspended viewer keeps its seat, and costs about a sixth of what a fed one does.
 - Clients of `5e48cfb0` are suspended too, but do not know the reason's words. If they have lost their relay, a full one still refuses them.

@@ -26,7 +26,7 @@ const (
 	// dropAfter the last layer has gone, the base layer's keyframes have come. It then sends dropRate of its viewers
 	// a second to standbys that have room. If it is swamped, it suspends those who have none.
 	dropAfter, dropRate = 1200 * time.Millisecond, 0.3
-	// For shutFor after that it takes nobody, if a peer has room, or those whom it has sent away would come straight back.
+	// For shutFor after that it takes nobody, if a peer may have room, or those whom it has sent away would come straight back.
 	shutFor = 5 * time.Second
 	// An overload is over as soon as the loop has not stalled for caughtUp. Its means are a second behind that.
 	caughtUp = 150 * time.Millisecond
@@ -136,7 +136,7 @@ func (r *Relay) shed(now units.Instant, p period) {
 	case now.Sub(o.shedAt) >= dropAfter || len(suspension.viewers) > 0:
 		fed := r.feeds - len(suspension.viewers)
 		o.owed = min(o.owed, 1) + dropRate*p.seconds()*float64(fed)
-		if !r.peersAreFull(now) {
+		if !r.peersAreFull(now) || r.cluster.Isolated(now) {
 			o.shutUntil = now.Add(shutFor)
 		}
 		r.handOn(now)

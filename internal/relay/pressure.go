@@ -12,7 +12,7 @@ const (
 	// A relay is busy once video takes busyFrom of a loop or of its cores, and until that has been under busyUntil for busyFor.
 	busyFrom, busyUntil, busyFor = 0.3, 0.25, 10 * time.Second
 	// From crowdedFrom, video leaves handshakes little time. The relay says so for crowdedFor after that.
-	crowdedFrom, crowdedFor = 0.6, time.Second
+	crowdedFrom, crowdedFor = 0.6, 5 * time.Second
 	// standbySpread leaves time, within the 15 s that are promised, to notice the loss and for the handshake.
 	standbySpread = 9 * time.Second
 	// A viewer that is refused for want of CPU comes back after leastRetry, and up to retrySpread more. To refuse it costs CPU too.

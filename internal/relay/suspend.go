@@ -105,12 +105,12 @@ func (r *Relay) releaseSuspended(now units.Instant) {
 	r.strain.overload.shutUntil = now.Add(shutFor)
 }
 
-// peersAreFull reports whether it is known that no other relay has both a seat and the CPU for it.
+// peersAreFull reports whether no other relay is known to have both a seat and the CPU for it. An overloaded relay misses beats, so silence is no sign of room.
 func (r *Relay) peersAreFull(now units.Instant) bool {
 	hasRoom := func(peer Load) bool {
 		return peer.Ready && (peer.Room > 0 || peer.Viewers < peer.Capacity && !peer.ShortOfCPU)
 	}
-	return !r.cluster.Isolated(now) && !slices.ContainsFunc(r.cluster.Loads(now), hasRoom)
+	return !slices.ContainsFunc(r.cluster.Loads(now), hasRoom)
 }
 
 // queueIfSuspending has a viewer whose video is about to start wait with those who are suspended, if any are.

@@ -149,7 +149,7 @@ func (ls *Lines) Refuge(now units.Instant) *Line {
 
 // silent reports whether a line is so late that it may be dead.
 func (ls *Lines) silent(now units.Instant, l *Line) bool {
-	if ls.Jammed(now) && (now.Sub(l.PongAt) < allLate+activeEvery || l.answered == 0 && now.Sub(l.Opened) < leastWait) {
+	if (ls.Jammed(now) || l.Route.Crowded) && (now.Sub(l.PongAt) < allLate+activeEvery || l.answered == 0 && now.Sub(l.Opened) < leastWait) {
 		return false // its answers only wait in the queue, as those of any other line would
 	}
 	return l.Late(now) >= allLate || l.Late(now) >= allLateIfCalm && now.Sub(ls.stumbled) > calm && l.Route.SpreadMs == 0

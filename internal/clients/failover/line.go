@@ -17,6 +17,8 @@ const (
 	standbyEvery = time.Second
 	// A Ping is overdue this long after its answer was expected.
 	overdue = 120 * time.Millisecond
+	// A crowded relay is often that late. If all its clients then probed their lines, they would double its work and keep it late.
+	crowdedOverdue = 300 * time.Millisecond
 	// freshFor is how long a relay's stamp is worth echoing.
 	freshFor = 160 * time.Millisecond
 	// firstRTT stands in for a round trip that has not been measured.
@@ -90,6 +92,14 @@ func (l *Line) Late(now units.Instant) time.Duration {
 		late -= resend - allLateIfCalm
 	}
 	return late
+}
+
+// Patience returns for how long an answer may be late, or video stop, before the lines are probed.
+func (l *Line) Patience() time.Duration {
+	if l.Route.Crowded {
+		return crowdedOverdue
+	}
+	return overdue
 }
 
 // Unconfirmed reports whether the line opened by a false start, and its relay has not been heard since.

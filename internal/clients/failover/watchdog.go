@@ -12,7 +12,7 @@ func (ls *Lines) Advance(now units.Instant) units.Instant {
 	if ls.stale {
 		active = nil
 	}
-	troubled := active == nil || active.Late(now) > overdue
+	troubled := active == nil || active.Late(now) > active.Patience()
 	cutOff := active != nil && active.Route.CutOff && now.Sub(ls.cutOffAt) < refugeSearch
 	next := ls.pingAll(now, active, troubled || cutOff || ls.Doubt)
 

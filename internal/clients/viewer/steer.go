@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// After this long without video the lines are probed, for up to doubtFor.
+	// After this long without video, or the active line's Patience, the lines are probed for up to doubtFor.
 	quiet, doubtFor = 120 * time.Millisecond, 3 * time.Second
 	// A viewer leaves a relay that has no video after dryFor, if its standby
 	// has had some for offeredFor. Both give its own relay time to find the camera.
@@ -48,7 +48,7 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 
 	l := v.lines.Active
 	silent := now.Sub(v.videoAt)
-	unexplained := silent >= quiet && silent < doubtFor && l.Pong.Why != control.Suspended
+	unexplained := silent >= l.Patience() && silent < doubtFor && l.Pong.Why != control.Suspended
 	v.lines.Doubt = v.playout == nil || unexplained || v.offered != 0 || l.Route.Leaving
 	next := units.Never
 	if due := v.lease.due(); now < due {
@@ -59,6 +59,8 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 	}
 	if silent < quiet {
 		next = min(next, v.videoAt.Add(quiet))
+	} else if silent < l.Patience() {
+		next = min(next, v.videoAt.Add(l.Patience()))
 	}
 	v.stretchLease(now, l, silent < quiet)
 	v.sendProofAhead(now)

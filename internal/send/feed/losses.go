@@ -83,6 +83,7 @@ func (l *losses) estimate() (runs, burst float64) {
 // count learns the path's chance losses. Those of a probe, or that a queue may have
 // caused, are left out, since parity would only add to them. A report that waited
 // to be read says nothing sure of delay, but what it says was lost was.
+// That is not so on a strained relay, which drops what it could not write in time: parity for those would keep it late.
 func (g *protection) count(samples []path.Sample, gauge *path.Gauge, waited time.Duration) {
 	g.waits(waited)
 	overflowing, clear := gauge.Loss.Overflowing(), gauge.Empty(gauge.Received())+gauge.Margin()/2
@@ -91,7 +92,7 @@ func (g *protection) count(samples []path.Sample, gauge *path.Gauge, waited time
 		if s.Lost && gauge.Queue > gauge.Margin() {
 			g.overflowed = s.At
 		}
-		if s.Train != 0 || s.Doubtful && g.waited == 0 || overflowing {
+		if s.Train != 0 || s.Doubtful && (g.waited == 0 || g.strained) || overflowing {
 			continue
 		}
 		if s.Lost {

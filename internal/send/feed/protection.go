@@ -41,6 +41,7 @@ type protection struct {
 
 	losses
 	waited    time.Duration // by the last report, as a request for a repair would
+	strained  bool          // the relay was, at the last decision
 	haul      time.Duration // the camera's
 	planned   units.Instant
 	plannedAt media.Layer
@@ -70,6 +71,7 @@ func (g *protection) waits(d time.Duration) {
 
 // planParity works out, a few times a second, how much parity the path calls for and how much of that fits.
 func (g *protection) planParity(now units.Instant, handedOverLow bool) {
+	g.strained, _ = g.link.Trains.Strained()
 	layer := g.stream.layer
 	if !g.stream.begun {
 		layer = g.plan.decision.Layer // the first keyframe is the worst to lose

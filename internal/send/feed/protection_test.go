@@ -214,3 +214,19 @@ func TestAnOverflowLongAgoDoesNotKeepParityFromAPathThatIsReadLate(t *testing.T)
 		}
 	}
 }
+
+func TestAStrainedRelayLearnsNoLossFromWhatItMayNotHaveSent(t *testing.T) {
+	for _, strained := range []bool{false, true} {
+		g, gauge := protection{strained: strained}, path.NewGauge()
+		for i := range time.Duration(2) {
+			at := units.Instant(time.Hour).Add(i * 25 * time.Millisecond)
+			gauge.Take(at, at, []path.Sample{{Sent: path.Sent{At: at, Size: 1000}, Arrived: i * 25 * time.Millisecond}})
+		}
+		samples := []path.Sample{{}, {Lost: true}, {}}
+		samples[1].Doubtful = true
+		g.count(samples, &gauge, 200*time.Millisecond)
+		if g.known() == strained {
+			t.Errorf("strained = %v: taken for chance = %v", strained, g.known())
+		}
+	}
+}

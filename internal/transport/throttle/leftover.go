@@ -16,8 +16,9 @@ const (
 	trueCost, loopCost = 2.0, 0.3
 	// However little is left, each slot may work for leastShare of the time, which replaces a zone's standbys within 15 s.
 	leastShare = 0.1
-	// leftoverBurst is the work that may be done at once for each core. It delays video by about as much.
-	leftoverBurst = 40 * time.Millisecond
+	// leftoverBurst is the work that may be done at once for each core. Video takes the longer to catch up the less
+	// time it has to spare, so from tightShare the burst shrinks, down to leastBurst.
+	leftoverBurst, leastBurst, tightShare = 40 * time.Millisecond, 8 * time.Millisecond, 0.5
 	// A loop that has not reported for reportLasts is asleep, or so late that the ration applies.
 	reportLasts = 500 * time.Millisecond
 )
@@ -27,6 +28,7 @@ type leftover struct {
 	cores   int
 	reports []report  // by loop
 	load    float64   // video's share of the cores, or of the busiest loop
+	lately  float64   // the same, smoothed
 	rate    float64   // of work to time, or zero while video leaves enough for all the slots
 	until   time.Time // the rate holds
 	owed    time.Duration
@@ -67,6 +69,7 @@ func (l *leftover) note(now time.Time, loop int, work session.Work) {
 		}
 	}
 	l.load, l.rate, l.until = max(used/cores, busiest), 0, now.Add(reportLasts)
+	l.lately += (l.load - l.lately) / 4
 	if l.load >= busyShare {
 		left := min((fullShare*cores-used)/trueCost, (fullShare-busiest)/loopCost)
 		l.rate = max(left, leastShare*float64(max(l.cores/2, 1)))
@@ -91,7 +94,8 @@ func (l *leftover) spend(now time.Time, work time.Duration) {
 
 // wait returns how long it is until a step may begin.
 func (l *leftover) wait(now time.Time) time.Duration {
-	burst := leftoverBurst * time.Duration(l.cores)
+	spare := min((fullShare-l.lately)/(fullShare-tightShare), 1)
+	burst := max(time.Duration(spare*float64(leftoverBurst)), leastBurst) * time.Duration(l.cores)
 	if !l.earn(now) || l.owed <= burst {
 		return 0
 	}
