@@ -61,7 +61,7 @@ func (r *Relay) watchHealth(now units.Instant) {
 	if h.watchedAt = now; gap > cutAfter {
 		h.Stalled(now)
 	}
-	if r.reach.heard != 0 && (r.reach.cutOff || gap > longStall) {
+	if r.reach.heard != 0 && (r.reach.cutOff && !r.reach.lone || gap > longStall) {
 		h.Outage(now)
 	}
 	if now.Sub(h.sampledAt) < health.SampleEvery || r.config.Heedless {

@@ -17,6 +17,8 @@ const (
 	sentinelEvery = 60 * time.Millisecond
 	// cutAfter, with a round trip, spans three of their answers.
 	cutAfter = 3 * sentinelEvery
+	// If only one was still answering, its silence may as well be its own hiccup. That is waited out for loneCutAfter.
+	loneCutAfter = 500 * time.Millisecond
 )
 
 // reach is whether the relay can talk to the rest of the cluster. Silent pulls
@@ -35,6 +37,7 @@ type reach struct {
 	regained     units.Instant // when a peer last answered after a silence
 	connectedAt  units.Instant // when it was last connected
 	cutOff       bool
+	lone         bool // only one peer had been answering, so the silence is no proof of an outage of its own
 	connected    bool // to any sentinel
 	// unadvertised says that the Bus had failed first, so others may not know what is here.
 	unadvertised bool
@@ -71,7 +74,14 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	if !s.cutOff { // while the relay stood still it asked nobody
 		since = max(since, r.lag.stalledAt)
 	}
-	if cut := len(s.sentinels) > 1 && now.Sub(since) > cutAfter+rtt; cut != s.cutOff {
+	patience := cutAfter
+	if !s.cutOff {
+		s.lone = r.heardLastFromOne(cutAfter + rtt)
+	}
+	if s.lone && !s.cutOff {
+		patience = loneCutAfter
+	}
+	if cut := len(s.sentinels) > 1 && now.Sub(since) > patience+rtt; cut != s.cutOff {
 		// A cut heals one session at a time, so the relay may relapse before the
 		// Bus is back. That is the same cut, and no reason for cameras to leave.
 		if s.cutOff = cut; !cut {
@@ -86,6 +96,17 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	}
 	r.watchHealth(now)
 	return now.Add(sentinelEvery / 2)
+}
+
+// heardLastFromOne reports whether exactly one peer answered within a span before the last answer.
+func (r *Relay) heardLastFromOne(span time.Duration) bool {
+	peers := 0
+	for _, n := range r.neighbours {
+		if n.heard != 0 && r.reach.heard.Sub(n.heard) <= span {
+			peers++
+		}
+	}
+	return peers == 1
 }
 
 // noRefuge is what Pongs say. A relay that has just started behind a cut takes seconds to be sure
