@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/clients/viewer"
+	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
 // Fallback is the cluster, for a Viewer whose Relays are an edge's. The Viewer watches from there while no relay of the
-// edge answers, and returns with the edge's first frame. The cluster cannot show the edge's own cameras meanwhile.
+// edge answers, and returns between two frames once the edge has the camera. The cluster cannot show the edge's own cameras meanwhile.
 //
 // An edge is not trusted, so it is never sent this Token, and has no say in where that goes.
 type Fallback struct {
@@ -26,6 +29,8 @@ const (
 	// fallBackAfter outlasts a failover between the relays of an edge, and leaves two of three seconds for joining the cluster.
 	fallBackAfter  = time.Second
 	checkEdgeEvery = 50 * time.Millisecond
+	// The cluster's Viewer may hold frames that are not due yet. It is closed at the edge's first, or lingerFor after its last was due.
+	lingerFor = time.Second
 )
 
 func (f Fallback) check(edge []string, edgeToken string) error {
@@ -52,46 +57,106 @@ func (f Fallback) check(edge []string, edgeToken string) error {
 
 // fallback runs a second Viewer, on the cluster, while the first has no answer from its edge. The two share
 // no connection, token or address, so nothing that the edge says can lead the cluster's token astray.
+// One of them stands aside whenever the other may be sent video.
 type fallback struct {
-	screen screen
+	screen  screen
+	edge    *Viewer
+	stopped chan struct{} // closed when the cluster's Viewer has stood aside; only follow's goroutine uses it
 
-	mu      sync.Mutex
-	config  WatchConfig            // for the cluster
-	cluster atomic.Pointer[Viewer] // nil while the edge serves; replaced under mu
-	joins   uint64
-	earlier ViewerStats // the counts of the cluster's Viewers that have been closed
+	mu       sync.Mutex
+	config   WatchConfig            // for the cluster
+	cluster  atomic.Pointer[Viewer] // nil while the edge serves; replaced under mu
+	turn     turn
+	lingerTo time.Time
+	joins    uint64
+	earlier  ViewerStats // the counts of the cluster's Viewers that have been closed
 }
 
-func newFallback(c WatchConfig) *fallback {
+// turn says whose relays may send video.
+type turn uint8
+
+const (
+	edgesTurn turn = iota
+	clustersTurn
+	returning // the cluster's relay has been asked to stop
+)
+
+func newFallback(edge *Viewer, c WatchConfig) *fallback {
 	c.Relays, c.Token, c.Fallback = slices.Clone(c.Fallback.Relays), c.Fallback.Token, Fallback{}
-	return &fallback{config: c}
+	return &fallback{edge: edge, config: c}
 }
 
 // follow joins and leaves the cluster, until the edge's Viewer stops.
-func (f *fallback) follow(edge *Viewer) {
+func (f *fallback) follow() {
 	ticker, answeredAt := time.NewTicker(checkEdgeEvery), time.Now()
 	defer ticker.Stop()
-	for {
+	for f.edge.Err() == nil {
 		select {
 		case <-ticker.C:
-		case <-edge.life.Done():
+		case <-f.stopped:
 			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.leave()
-			return
+			f.handBack()
+			f.mu.Unlock()
+		case <-f.edge.life.Done():
 		}
-		returned := f.screen.edgeHasReturned()
-		if edge.answers() || returned {
+		answers := f.edge.answers()
+		if answers {
 			answeredAt = time.Now()
 		}
 		f.mu.Lock()
-		if returned {
-			f.leave()
-		} else if f.cluster.Load() == nil && time.Since(answeredAt) >= fallBackAfter {
-			f.join()
-		}
+		f.review(answers, time.Since(answeredAt))
 		f.mu.Unlock()
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.leave()
+}
+
+// review takes the next step, given whether the edge answers and for how long it has not.
+func (f *fallback) review(answers bool, silent time.Duration) {
+	switch cluster := f.cluster.Load(); {
+	case cluster == nil:
+		if silent >= fallBackAfter && f.edge.Err() == nil {
+			f.join()
+		}
+	case f.turn == edgesTurn:
+		if f.screen.edgeHasReturned() || silent >= fallBackAfter || time.Now().After(f.lingerTo) {
+			f.leave()
+		}
+	case f.turn == returning:
+		if cluster.Err() != nil {
+			f.leave()
+		}
+	case answers:
+		f.prepareReturn(cluster)
+	}
+}
+
+// prepareReturn has the edge fetch the layer that is being watched. Once it has the camera, the cluster is asked to stop before a keyframe.
+func (f *fallback) prepareReturn(cluster *Viewer) {
+	layer, ready := media.Layer(cluster.Stats().Layer), false
+	f.edge.do(func(now units.Instant) { ready = f.edge.machine.Prepare(now, layer) })
+	if !ready {
+		return
+	}
+	stopped := make(chan struct{})
+	f.turn, f.stopped = returning, stopped
+	cluster.do(func(now units.Instant) { cluster.machine.StandAsideAtKeyframe(now, func() { close(stopped) }) })
+}
+
+// handBack gives the edge its turn, if the cluster's Viewer is still there to have stood aside.
+func (f *fallback) handBack() {
+	var baton viewer.Baton
+	cluster := f.cluster.Load()
+	f.stopped = nil
+	if f.turn == returning && cluster.do(func(now units.Instant) { baton = cluster.machine.Baton(now) }) == nil {
+		f.passToEdge(baton)
+	}
+}
+
+func (f *fallback) passToEdge(baton viewer.Baton) {
+	f.turn, f.lingerTo = edgesTurn, time.Now().Add(f.config.Delay+lingerFor)
+	f.edge.do(func(now units.Instant) { f.edge.machine.TakeOver(now, baton) })
 }
 
 // answers reports whether the Viewer's relay or its standby is answering.
@@ -112,16 +177,28 @@ func (f *fallback) join() {
 		frame.Session += sessions // each Viewer counts its own from 1
 		show(frame)
 	}
+	var baton viewer.Baton // what the edge says of the link is of no use to the cluster
+	f.edge.do(func(now units.Instant) {
+		f.edge.machine.StandAside(now)
+		baton.Wait = f.edge.machine.Baton(now).Wait
+	})
 	f.screen.inviteCluster()
-	if cluster, err := watch(c, &claim{&f.screen, true}); err == nil {
-		f.cluster.Store(cluster)
+	cluster, err := watch(c, &claim{&f.screen, true}, baton)
+	if err != nil {
+		f.passToEdge(viewer.Baton{})
+		return
 	}
+	f.cluster.Store(cluster)
+	f.turn = clustersTurn
 }
 
 func (f *fallback) leave() {
 	if cluster := f.cluster.Swap(nil); cluster != nil {
 		cluster.Close()
 		f.earlier.count(statsOf(cluster.machine.Stats())) // its loop has ended
+		if f.turn != edgesTurn {
+			f.passToEdge(cluster.machine.Baton(cluster.clock.local(transport.Now())))
+		}
 	}
 }
 

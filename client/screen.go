@@ -28,7 +28,7 @@ type claim struct {
 func (s *screen) inviteCluster() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.invited = true
+	s.invited, s.returned = true, false
 }
 
 // edgeHasReturned reports, once, that the edge has had a frame since the cluster was invited.

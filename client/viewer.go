@@ -67,11 +67,11 @@ func Watch(c WatchConfig) (*Viewer, error) {
 	if err := c.Fallback.check(c.Relays, c.Token); err != nil {
 		return nil, fmt.Errorf("WatchConfig.Fallback: %w", err)
 	}
-	return watch(c, nil)
+	return watch(c, nil, viewer.Baton{})
 }
 
-// watch starts a Viewer. shared is its claim on the screen of an edge's Viewer, if it is that one's fallback.
-func watch(c WatchConfig, shared *claim) (*Viewer, error) {
+// watch starts a Viewer. shared is its claim on the screen of an edge's Viewer, if it is that one's fallback, and baton is from that Viewer.
+func watch(c WatchConfig, shared *claim, baton viewer.Baton) (*Viewer, error) {
 	conn, err := open(c.Relays, c.Camera, c.Token, c.Network, c.Carrier)
 	if err != nil {
 		return nil, err
@@ -83,11 +83,12 @@ func watch(c WatchConfig, shared *claim) (*Viewer, error) {
 	machine := newWatchful(viewer.Config{
 		Camera: c.Camera, Relays: conn.relays, Scatter: c.Scatter, ReportsPerSecond: c.ReportsPerSecond, Delay: c.Delay, Rand: newRand(),
 	}, keeper{conn.endpoint, conn}, last)
+	machine.TakeOver(conn.clock.local(transport.Now()), baton)
 	v := &Viewer{connection: conn, machine: machine.Viewer, last: last}
 	if len(c.Fallback.Relays) > 0 {
-		v.fallback = newFallback(c)
+		v.fallback = newFallback(v, c)
 		last.shared = &claim{screen: &v.fallback.screen}
-		conn.asking.Go(func() { v.fallback.follow(v) })
+		conn.asking.Go(v.fallback.follow)
 	}
 	conn.start(machine, func() *session.Refusal { return machine.Stats().Refusal })
 	return v, nil

@@ -36,7 +36,21 @@ The edge serves its page's scripts, so that page must never hold the second toke
 The page asks the edge again after the cluster has answered. Otherwise a gap in the laptop's own Wi-Fi that ended between the two questions would send it away.
 It does not return by itself: the cluster's page would have to trust an address from its link, and would load a page from there unasked.
 
-## What the return costs
+## The return
 
-On real processes both sent video for 0.1 to 0.3 s at a return, which breaks the promise of one feed, and 14 returns of 18 froze for 0.3 to 0.56 s. The edge's first keyframe is no later than the cluster's last frame, so the viewer waits for another.
-Closing the cluster's viewer as soon as the edge answers would end the overlap. But it would lengthen the freeze, and leave a working picture for an edge that answers and cannot get the camera. The cure is a handover at a named frame, as in a drain, which was not built.
+At first both viewers simply ran, and the cluster's was closed at the edge's first frame. Both relays then sent video for 0.1 to 0.3 s, which breaks the promise of one feed, and 14 returns of 18 froze for 0.3 to 0.56 s.
+The other way had the same fault: nothing kept an edge that woke from feeding a viewer that had just joined the cluster.
+
+Now one of the two viewers always stands aside: it keeps its sessions, and activates none. They pass a baton, which says for how long the last relay may still send.
+
+| Option for the return | |
+|---|---|
+| Close the cluster's viewer as soon as the edge answers | It leaves a working picture for an edge that may not have the camera |
+| Have the edge fetch the camera, say farewell, and then activate the edge | One feed, but the picture stops for two round trips and a keyframe's request. It is what happens if the cluster's relay has not stopped within 2.5 s |
+| **A drain's handover, whose Release the viewer carries** | Built. The cluster stops just before a keyframe, and the edge starts with it. The two need no session, and share no ticket |
+
+At a round trip of 30 ms, the edge's first frame was captured 63 to 67 ms after the cluster's last in four runs, so one frame is skipped. Each had one feed on the wire.
+
+The first version froze for 230 to 430 ms. The cluster's viewer had not yet shown the frame before the keyframe, so the edge's took the keyframe for a restart, and refused it on a layer that was not proven.
+
+The page has no return, and so no such moment: it leaves one page for the other, and its sessions end with it.

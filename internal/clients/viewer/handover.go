@@ -23,6 +23,9 @@ type handover struct {
 // handOver keeps a handover going while the active relay is leaving.
 func (v *Viewer) handOver(now units.Instant) units.Instant {
 	l := v.lines.Active
+	if v.playout != nil && v.aside != nil {
+		return v.askToRelease(now)
+	}
 	if v.playout == nil || !l.Route.Leaving {
 		return units.Never
 	}
@@ -34,16 +37,22 @@ func (v *Viewer) handOver(now units.Instant) units.Instant {
 	}
 	h := v.handover
 	if now >= h.sendAt {
-		h.sendAt = now.Add(repeatEvery)
-		h.Echo, h.Layer = h.heir.Pong.Sent, max(v.stats.Layer, media.Base)
-		h.lease.echo(now, h.heir.Pong)
-		v.sendProof(h.heir)
-		v.lines.Send(h.heir, control.KindHandover, h.Handover)
+		v.askHeir(now, max(v.stats.Layer, media.Base))
 		if h.ready && h.heir.Fresh(now) && now >= h.notBefore {
 			v.lines.Send(l, control.KindHandover, h.Handover)
 		}
 	}
 	return h.sendAt
+}
+
+// askHeir has the heir get a layer ready, and renews the lease that it will start on.
+func (v *Viewer) askHeir(now units.Instant, layer media.Layer) {
+	h := v.handover
+	h.sendAt = now.Add(repeatEvery)
+	h.Echo, h.Layer = h.heir.Pong.Sent, layer
+	h.lease.echo(now, h.heir.Pong)
+	v.sendProof(h.heir)
+	v.lines.Send(h.heir, control.KindHandover, h.Handover)
 }
 
 func (v *Viewer) beginHandover(now units.Instant) bool {
@@ -55,11 +64,15 @@ func (v *Viewer) beginHandover(now units.Instant) bool {
 		v.sayFarewell() // there is no picture to keep
 		return false
 	}
+	v.handover = v.newHandover(now, heir)
+	return true
+}
+
+func (v *Viewer) newHandover(now units.Instant, heir *failover.Line) *handover {
 	length := v.leaseOn(heir)
-	v.handover = &handover{heir: heir, lease: lease{length: length}, notBefore: now.Add(v.subflows.opening(heir)), Handover: control.Handover{
+	return &handover{heir: heir, lease: lease{length: length}, notBefore: now.Add(v.subflows.opening(heir)), Handover: control.Handover{
 		Ticket: v.config.Rand.Uint32(), To: heir.Name(), Epoch: v.epoch + 1, LeaseMs: int(length / time.Millisecond),
 	}}
-	return true
 }
 
 // completeHandover switches to the heir, once the old relay has stopped.

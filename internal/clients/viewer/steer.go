@@ -42,6 +42,9 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 		v.leave()
 		v.lines.Drop(l)
 	}
+	if v.lines.Active == nil && v.aside != nil {
+		return v.waitAside(now)
+	}
 	if v.lines.Active == nil && !v.takeSpare(now) {
 		return units.Never
 	}

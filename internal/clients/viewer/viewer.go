@@ -88,6 +88,7 @@ type Viewer struct {
 	wish     wish
 	now      units.Instant // of the last Advance
 	handover *handover
+	aside    *aside // nil unless another Viewer has its turn
 	remnant  remnant
 	transit  transit
 	senders  publishers
@@ -210,7 +211,7 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 	}
 	if h := v.handover; h != nil && l == h.heir {
 		h.ready = h.ready || kind == control.KindHandover
-		if isRTP || newPong && l.Pong.Epoch == h.Epoch {
+		if started := isRTP || newPong && l.Pong.Epoch == h.Epoch; started && v.aside == nil {
 			v.completeHandover(now)
 		}
 	}
@@ -236,6 +237,8 @@ func (v *Viewer) Receive(now, arrived units.Instant, id session.ID, datagram []b
 		if source, err := control.ParseSource(body); err == nil {
 			v.stats.Source = source
 		}
+	case kind == control.KindRelease:
+		v.hearRelease(body)
 	case kind == control.KindSubflows:
 		v.subflows.hear(l, body)
 	case kind == control.KindProof:

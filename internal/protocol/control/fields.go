@@ -42,6 +42,18 @@ func (h Handover) appendJSON(b []byte) []byte {
 	})
 }
 
+func (r Release) appendJSON(b []byte) []byte { return tinyjson.Append(b, r.fields()) }
+
+// ParseRelease reads the body of a KindRelease.
+func ParseRelease(body []byte) (r Release, err error) {
+	err = tinyjson.Parse(body, r.fields())
+	return r, err
+}
+
+func (r *Release) fields() []tinyjson.Field {
+	return []tinyjson.Field{tinyjson.Int("ticket", &r.Ticket), tinyjson.Int("layer", &r.Layer), tinyjson.Int("keyframe", &r.Keyframe)}
+}
+
 func (p Proof) appendJSON(b []byte) []byte { return tinyjson.Append(b, p.fields()) }
 
 // ParseProof reads the body of a KindProof.

@@ -14,7 +14,7 @@ import (
 
 func TestAViewerWritesWhatEncodingJSONWould(t *testing.T) {
 	random := rand.New(rand.NewSource(1))
-	for _, m := range []control.Message{control.Query{}, control.Wish{}, control.Standing{}, control.Handover{}, control.Proof{}} {
+	for _, m := range []control.Message{control.Query{}, control.Wish{}, control.Standing{}, control.Handover{}, control.Release{}, control.Proof{}} {
 		for range 50 {
 			if got, want := control.Append(nil, 1, m), control.AppendJSON(nil, 1, m); !bytes.Equal(got, want) {
 				t.Fatalf("a %T is %s, want %s", m, body(got), body(want))

@@ -66,9 +66,10 @@ const Unlocated = -1
 // has the camera. Then the viewer sends it to the old relay too.
 type Handover struct {
 	// Ticket is a secret of the viewer's choosing, by which the two relays know it.
-	Ticket uint32          `json:"ticket"`
-	To     session.Address `json:"to"`
-	Layer  media.Layer     `json:"layer"` // being watched
+	Ticket uint32 `json:"ticket"`
+	// To is empty if the viewer is to carry the Release from the one to the other.
+	To    session.Address `json:"to"`
+	Layer media.Layer     `json:"layer"` // being watched
 	// Epoch, Echo and LeaseMs are those of a Ping, which takes effect on Release.
 	Epoch   Epoch `json:"epoch"`
 	Echo    Stamp `json:"echo"`
