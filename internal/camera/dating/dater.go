@@ -231,7 +231,8 @@ func (d *Dater) mayHangUp() bool {
 		return false
 	}
 	if d.Recorder != nil && d.Source.Streamed() {
-		return d.meter.MayHangUp() && d.Source.HasUnits() && !d.Source.Listens() && d.source.Input.Format == nil && !d.source.Untimed.Load()
+		dialled := !d.Source.Listens() && d.Source.Name != source.Called
+		return d.meter.MayHangUp() && d.Source.HasUnits() && dialled && d.source.Input.Format == nil && !d.source.Untimed.Load()
 	}
 	return d.meter.MayHangUp()
 }

@@ -69,3 +69,24 @@ func TestNoSourceIsHungUpOnForAWaitOfOurOwn(t *testing.T) {
 		}
 	}
 }
+
+// Its second call's timestamps carry on, so a third would hide no backlog. But it would drop what is queued.
+func TestARecordedPilotWhoIsLateAfterCallingAgainIsNotHungUpOn(t *testing.T) {
+	for recorder, hangsUp := range map[source.Observer]bool{nil: true, new(struct{ source.Observer }): false} {
+		d := Dater{source: new(decode.Decoder), recovery: age.Recovery{Patience: PushedPatience}}
+		d.Config = Config{Source: source.Source{Name: source.Called}, Recorder: recorder, Log: slog.New(slog.DiscardHandler)}
+		hungUp, behind := false, time.Duration(0)
+		for at := time.Duration(0); at < 3*PushedPatience; at += frameTime {
+			if at > 3*time.Second && behind == 0 {
+				behind = time.Second
+				d.meter.Reconnect()
+			}
+			arrived := time.Unix(1e9, 0).Add(at + behind)
+			d.meter.Date(arrived, at, media.SourceDelay{})
+			hungUp = hungUp || d.Review(arrived, 0) != nil
+		}
+		if hungUp != hangsUp {
+			t.Errorf("with the recorder %v, it is hung up on: %v", recorder, hungUp)
+		}
+	}
+}
