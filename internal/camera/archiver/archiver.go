@@ -38,6 +38,8 @@ type Config struct {
 	// Publisher, if set, returns the one that an upload must give way to, or nil.
 	Publisher func() *client.Publisher
 	Log       *slog.Logger
+	// Siblings, if set, are other processes that record in Dir too.
+	Siblings Siblings
 
 	fleet        *Fleet // that it is one of, if any
 	polls, walks turns  // that one's
@@ -70,12 +72,14 @@ type Archiver struct {
 	complain  rate.Sometimes
 	meanwhile func()        // if set, what run goes on doing while the disk fails
 	inAll     *atomic.Int64 // queued, by all in its fleet
+	yielding  atomic.Bool   // another process is to send the rest
 
 	mu         sync.Mutex
 	queue      []unit
-	queued     int  // bytes, with those being written
-	holding    bool // some of those that it no longer counts wait for a later flush
-	located    int  // of the queue's units
+	queued     int       // bytes, with those being written
+	unsavedAt  time.Time // when the oldest of those came
+	holding    bool      // some of those that it no longer counts wait for a later flush
+	located    int       // of the queue's units
 	limit      int
 	malformed  bool // the last picture was
 	judged     bool // the last unit is, with no word from the live decoder
@@ -176,6 +180,7 @@ func (a *Archiver) Picture(p source.Picture) {
 	}
 	if a.Codec != client.H264 {
 		a.unencoded++
+		a.fleet.noteLoss()
 		a.complain.Do(func() { a.Log.Error("nothing is being recorded", "because", ErrNeedsH264) })
 	}
 }
@@ -199,6 +204,7 @@ func (a *Archiver) Lost(why error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.Log.Error("the recording lacks some of the source's pictures", "because", why)
+	a.fleet.noteLoss()
 	a.layerLost, a.layerAfter = fmt.Errorf("the recording lacks some pictures, since %w", why), archive.Restart
 }
 
@@ -214,6 +220,7 @@ func (a *Archiver) enqueue(u unit) {
 		}
 		a.dropping = true
 		a.dropped++
+		a.fleet.noteLoss()
 		return
 	}
 	if a.dropping {
@@ -227,6 +234,9 @@ func (a *Archiver) enqueue(u unit) {
 	}
 	if u.arrived = u.Arrived.Sub(a.began) - u.Held; !u.untimed {
 		u.called = u.arrived - u.Awaited
+	}
+	if a.queued == 0 {
+		a.unsavedAt = time.Now()
 	}
 	a.queue, a.queued = append(a.queue, u), a.queued+size
 	a.inAll.Add(int64(size))
@@ -242,12 +252,7 @@ func (a *Archiver) run(ctx context.Context) {
 	if a.meanwhile = a.readForStore; !a.persist(ctx, a.disk.claim) {
 		return
 	}
-	tending := sync.OnceFunc(func() { // even if recovery fails, since that may need the room which these make
-		go a.disk.tend(ctx)
-		if a.uploader != nil {
-			go a.uploader.run(ctx)
-		}
-	})
+	tending := sync.OnceFunc(func() { go a.tend(ctx) }) // even if recovery fails, since that may need the room which this makes
 	if !a.persist(ctx, func() (err error) {
 		defer tending()
 		if err = a.disk.claim(); err == nil {
@@ -299,12 +304,25 @@ func (a *Archiver) run(ctx context.Context) {
 		a.mu.Lock()
 		if lost := cutters.lost(closing); lost > a.unkept {
 			a.unkept = lost
+			a.fleet.noteLoss()
 			a.complain.Do(func() { a.Log.Error("frames are not being recorded", "because", errUnkept, "frames", lost) })
 		}
 		a.queued, a.holding = a.queued-size, len(counts.waiting) > counts.early || cutters.holdFrames()
+		a.unsavedAt = a.began.Add(now)
 		a.inAll.Add(-int64(size))
 		a.mu.Unlock()
 	}
+}
+
+// tend uploads and deletes pieces until ctx ends, once the folder is this process's.
+func (a *Archiver) tend(ctx context.Context) {
+	if !a.disk.awaitLock(ctx) {
+		return
+	}
+	if a.uploader != nil {
+		go a.uploader.run(ctx)
+	}
+	a.disk.tend(ctx)
 }
 
 // persist repeats a step until it works, or ctx ends.
@@ -353,7 +371,10 @@ func (a *Archiver) Close() error {
 			return errors.New("the end of the recording is lost, since the disk is full or has stalled")
 		}
 	}
-	if a.uploader != nil {
+	if a.uploader != nil && !a.disk.guest.Load() && !a.yielding.Load() {
+		if a.disk.shared.Load() {
+			a.disk.outdated.Store(true)
+		}
 		a.uploader.drain(closePatience)
 	}
 	a.mu.Lock()

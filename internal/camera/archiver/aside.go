@@ -193,7 +193,7 @@ func (a *Archiver) vet(cutters *lanes) {
 	if review {
 		a.polls.try(a.readNotes)
 	}
-	heard := a.fleet.heard.Load()
+	heard, shared := a.fleet.heard.Load(), a.disk.siblingMayWrite()
 	for recorder, note := range a.notes {
 		e, revoked := heard.Find(revocation.StreamKey, note.id)
 		for _, c := range cutters.all {
@@ -203,6 +203,9 @@ func (a *Archiver) vet(cutters *lanes) {
 			if note.usedAt = time.Now(); revoked {
 				c.finish()
 			}
+		}
+		if shared { // the note may be of a sibling's pieces
+			note.usedAt = time.Now()
 		}
 		if !revoked {
 			note.heardGood(heard.at)

@@ -28,11 +28,17 @@ type Fleet struct {
 	members map[string]*member
 	closed  bool
 	stop    context.CancelFunc
-	refused error // why a connection was last not recorded
+	refused error // why a connection was last not recorded, or a camera that was yielded lacks video
+
+	yielded   atomic.Bool // see Yield
+	yielding  sync.WaitGroup
+	lostAt    atomic.Pointer[time.Time]
+	freeRatio atomic.Pointer[float64]
 }
 
 type member struct {
 	archiver    func() (*Archiver, error)
+	started     atomic.Pointer[Archiver] // for those who must not wait for it
 	publisher   func() *client.Publisher // the last connection's
 	connections int
 }
@@ -48,6 +54,7 @@ func StartFleet(c Config) (*Fleet, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	f.stop = stop
 	go f.findRestored(ctx)
+	go f.watchSpace(ctx)
 	return f, nil
 }
 
@@ -100,14 +107,18 @@ func (f *Fleet) takeUp() error {
 // findRestored takes up the cameras whose folders are copied in.
 func (f *Fleet) findRestored(ctx context.Context) {
 	for sleep(ctx, time.Minute) {
-		names, _ := archive.Dir(f.config.Dir).Cameras(ctx) // each camera tells of a disk that has failed
-		for _, name := range names {
-			if token.CheckCamera(name) != nil {
-				continue
-			}
-			if _, _, err := f.started(name); err != nil && err != errClosed {
-				f.config.Log.Error("a camera's recording is neither uploaded nor deleted", "camera", name, "why", err)
-			}
+		f.takeUpRest(ctx)
+	}
+}
+
+func (f *Fleet) takeUpRest(ctx context.Context) {
+	names, _ := archive.Dir(f.config.Dir).Cameras(ctx) // each camera tells of a disk that has failed
+	for _, name := range names {
+		if token.CheckCamera(name) != nil || f.yielded.Load() {
+			continue
+		}
+		if _, _, err := f.started(name); err != nil && err != errClosed {
+			f.config.Log.Error("a camera's recording is neither uploaded nor deleted", "camera", name, "why", err)
 		}
 	}
 }
@@ -138,13 +149,29 @@ func (f *Fleet) member(name string) *member {
 	if f.members[name] == nil && !f.closed {
 		m, c := &member{}, f.config
 		c.Camera, c.Log = name, c.Log.With("camera", name)
-		m.archiver, f.members[name] = sync.OnceValues(func() (*Archiver, error) { return start(c, &f.queued) }), m
+		f.members[name] = m
+		m.archiver = sync.OnceValues(func() (*Archiver, error) {
+			a, err := start(c, &f.queued)
+			m.started.Store(a)
+			return a, err
+		})
 	}
 	return f.members[name]
 }
 
 // room returns what all the live pictures leave of the uplink.
-func (f *Fleet) room() (room client.Room) {
+func (f *Fleet) room() client.Room {
+	room := f.Uplink()
+	if f.config.Siblings != nil {
+		for _, theirs := range f.config.Siblings.Uplinks() {
+			room = leftByBoth(room, theirs)
+		}
+	}
+	return room
+}
+
+// Uplink returns what this process's live pictures leave of it.
+func (f *Fleet) Uplink() (room client.Room) {
 	var publishers []func() *client.Publisher
 	f.mu.Lock()
 	for _, m := range f.members {
@@ -165,6 +192,7 @@ func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (Record
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err != nil {
+		f.noteLoss()
 		f.refused = fmt.Errorf("%s was not recorded: %w", name, err)
 		return nil, err
 	}
@@ -198,7 +226,7 @@ func (c connection) Picture(p source.Picture) {
 func (f *Fleet) Close() (all error) {
 	f.stop()
 	f.mu.Lock()
-	all, f.closed = f.refused, true
+	f.closed = true
 	closed := make(chan error, len(f.members))
 	for _, m := range f.members {
 		go func() {
@@ -213,5 +241,8 @@ func (f *Fleet) Close() (all error) {
 	for range cap(closed) {
 		all = errors.Join(all, <-closed)
 	}
-	return all
+	f.yielding.Wait()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return errors.Join(f.refused, all)
 }

@@ -21,7 +21,9 @@ func (d *disk) recover() (archive.Piece, error) {
 	if err := d.withReserve(func() error { return d.strand(archive.OpenKey) }); err != nil {
 		return archive.Piece{}, err
 	}
-	d.stranded = slices.Collect(archive.Dir(d.Dir).UnfinishedKeys(d.Camera))
+	if !d.guest.Load() {
+		d.stranded = slices.Collect(archive.Dir(d.Dir).UnfinishedKeys(d.Camera))
+	}
 	d.rescueAt = time.Time{}
 	d.rescueStranded()
 	last, _ := d.newest("")
@@ -30,6 +32,16 @@ func (d *disk) recover() (archive.Piece, error) {
 	}
 	last.Recorder = archive.NewRecorder()
 	return last, nil
+}
+
+// adoptUnfinished is recover for a guest that has taken the lock, and may be writing.
+func (d *disk) adoptUnfinished() {
+	d.stranded = slices.DeleteFunc(slices.Collect(archive.Dir(d.Dir).UnfinishedKeys(d.Camera)), d.isWriting)
+	d.rescueAt = time.Time{}
+}
+
+func (d *disk) isWriting(key string) bool {
+	return slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.key() == key })
 }
 
 // strand moves an unfinished file out of the way, to where it is still read.
@@ -49,8 +61,7 @@ func (d *disk) findStrays() {
 	sizes := map[string]int64{}
 	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
 		info, err := os.Stat(d.path(key))
-		if err != nil || slices.Contains(d.stranded, key) ||
-			slices.ContainsFunc(d.unsaved, func(u *unsaved) bool { return u.key() == key }) {
+		if err != nil || slices.Contains(d.stranded, key) || d.isWriting(key) {
 			continue
 		}
 		if size, seen := d.strays[key]; !seen || size != info.Size() {
@@ -66,7 +77,7 @@ func (d *disk) findStrays() {
 
 // rescueStranded tries again each minute, so that no new video waits for an old piece.
 func (d *disk) rescueStranded() {
-	if time.Now().Before(d.rescueAt) {
+	if time.Now().Before(d.rescueAt) || d.siblingMayWrite() { // an unfinished file may be that one's
 		return
 	}
 	if !d.rescueAt.IsZero() && d.holdsLock() {

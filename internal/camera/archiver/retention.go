@@ -106,6 +106,7 @@ func (d *disk) tend(ctx context.Context) {
 	began := time.Now()
 	var stocked, saved, expired time.Time
 	once := func() {
+		d.followSiblings()
 		if all, _ := d.lists(); d.outdated.Load() || time.Since(stocked) > reviewEvery(len(all)) {
 			d.takeStock()
 			stocked = time.Now()

@@ -41,7 +41,7 @@ func (d *disk) save() error { return d.withReserve(d.trySave) }
 
 // lookAround is for when there is nothing to write.
 func (d *disk) lookAround() error {
-	if held := d.holdsLock(); !held && d.place.mayBeCovered() {
+	if held := d.holdsLock(); !held && (d.place.mayBeCovered() || d.guest.Load()) {
 		return d.claim()
 	} else if !held {
 		d.letGo()

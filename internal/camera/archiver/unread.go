@@ -68,7 +68,7 @@ func (f *Fleet) Proofread(ctx context.Context, allowance *verify.Allowance) {
 		members := slices.Collect(maps.Values(f.members))
 		f.mu.Unlock()
 		for _, m := range members {
-			if a, err := m.archiver(); err == nil {
+			if a, err := m.archiver(); err == nil && !a.disk.guest.Load() {
 				a.proofread(ctx, allowance)
 			}
 		}
