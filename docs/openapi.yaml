@@ -468,6 +468,7 @@ paths:
         - {name: have, in: query, description: The digest of the list that you have., schema: {type: string}}
         - {name: brief, in: query, description: Leave the list out., schema: {type: boolean}}
         - {name: kind, in: query, description: "Only these. A publisher's token is shown them even once it has expired.", schema: {type: string, enum: [stream_key]}}
+        - {name: gateway, in: query, description: "A gateway's report for /api/cluster, as JSON of at most 2,048 bytes. It is ignored if it is bad, or the token may not publish.", schema: {type: string}}
       responses:
         "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/RevocationList"}}}}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -876,6 +877,7 @@ components:
         retired: {type: array, items: {type: string}, description: "The members that have shut down, are not in `relays`, and have yet to be removed. Only the first page has them."}
         zones: {type: array, items: {$ref: "#/components/schemas/Zone"}}
         edges: {type: array, items: {$ref: "#/components/schemas/EdgeRelay"}}
+        gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
         cameras: {type: array, items: {$ref: "#/components/schemas/Camera"}}
         uplinks: {type: array, items: {$ref: "#/components/schemas/Uplink"}}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
@@ -958,6 +960,33 @@ components:
         cpu_used: {type: number, description: How many cores its video takes.}
         cpu_limit: {type: number, description: How many cores video may take on its relays that are ready.}
         cores_short: {type: number, description: "How many more cores the zones that it falls back on would need if it failed. It is 0 unless all their relays report their CPU."}
+    Gateway:
+      type: object
+      description: By its own last report.
+      required: [name, state, version, cores, room, pilots, decoders, cut_off, draining, processes, heard_ms]
+      properties:
+        name: {type: string}
+        holder: {type: string, description: The name in its token.}
+        zone: {type: string}
+        state: {type: string, description: "`ready`, `full`, `cut_off`, `draining`, `stopped` or `silent`."}
+        version: {type: string}
+        cores: {type: number, description: That it plans to use.}
+        room: {type: number, description: "Of those, how many are not promised."}
+        pilots: {type: integer}
+        decoders: {type: integer}
+        cut_off: {type: integer, description: Pilots whose cameras reach no relay.}
+        draining: {type: integer, description: Pilots who are held by a process that takes no new ones.}
+        processes: {type: integer}
+        heard_ms: {type: integer, description: Ago.}
+        recording:
+          type: object
+          description: Present if it records.
+          required: [unsaved_ms, unsent_ms, disk_free]
+          properties:
+            unsaved_ms: {type: integer, description: For how long some video has waited in memory for the disk.}
+            unsent_ms: {type: integer, description: How much of one camera's video the store lacks.}
+            lost_ago_ms: {type: integer, description: "Since a frame that came was last not recorded, if any was not."}
+            disk_free: {type: number, description: From 0 to 1.}
     EdgeRelay:
       type: object
       required: [name, relay, viewers, capacity, pulled, cameras, forwarded, shedding, rate, heard_ms]

@@ -85,7 +85,7 @@ func (s *Server) reportFor(sm *sample, parameters url.Values) overview.Report {
 	report.Earlier = overview.EarlierIn(s.history, sm.at, filterOf(parameters))
 	report.Hears = sm.hears(parameters)
 	if parameters.Get("only") == "viewers" {
-		report.Sources, report.Uplinks, report.Links = nil, nil, nil
+		report.Sources, report.Uplinks, report.Links, report.Gateways = nil, nil, nil, nil
 	}
 	if n, given := count(parameters, "most"); given {
 		report.Trim(n)
@@ -168,6 +168,7 @@ func (s *Server) gather(ctx context.Context, parameters url.Values) overview.Clu
 		}
 	}
 	all.AddEdges(edges)
+	all.MarkSilentGateways(len(fleet))
 	running := own.mayBeRunning(addressesOf(fleet))
 	all.Cover(own.snapshot.KnowsAll && !slices.ContainsFunc(reports, func(r overview.Report) bool { return r.Hears > running }))
 	return all

@@ -112,6 +112,9 @@ func (d *denials) list(w http.ResponseWriter, r *http.Request) *problem {
 	asked := r.URL.Query()
 	onlyKeys := asked.Get("kind") == string(revocation.StreamKey)
 	pass, no := d.door.check(r)
+	if no == nil && len(pass.Publish) > 0 {
+		d.Server.gateways.hear(time.Now(), pass, asked)
+	}
 	if no != nil && no.status == http.StatusUnauthorized && onlyKeys {
 		if expired, ok := d.door.onceGood(r); ok && len(expired.Publish) > 0 {
 			pass, no = token.Pass{Grant: token.Grant{Publish: expired.Publish}}, nil

@@ -22,6 +22,7 @@ type sample struct {
 	snapshot  relay.Snapshot
 	viewers   overview.Viewers
 	edges     []overview.Edge
+	gateways  []overview.Gateway
 	busy      float64 // of the busiest loop
 	unfit     map[relay.Unfit]bool
 
@@ -45,7 +46,7 @@ func (s *Server) takeSample() {
 		return
 	}
 	next.at = time.Now()
-	next.edges = s.edges.list(next.at)
+	next.edges, next.gateways = s.edges.list(next.at), s.gateways.list(next.at)
 	for i, before := range last.loops {
 		worked := next.loops[i].Busy - before.Busy
 		next.busy = max(next.busy, min(1, worked.Seconds()/next.at.Sub(last.at).Seconds()))
@@ -110,7 +111,7 @@ func (sm *sample) report(f overview.Filter) overview.Report {
 			Load: sm.snapshot.Load, Loops: len(sm.loops), Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
 			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
-		Links: overview.BusiestLinks(sm.snapshot.Links), Edges: sm.edges,
+		Links: overview.BusiestLinks(sm.snapshot.Links), Edges: sm.edges, Gateways: sm.gateways,
 		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: worst, Total: sm.viewers.Count(f), Moves: sm.viewers.Moves(f, worst),
 	}
 }

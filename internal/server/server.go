@@ -53,6 +53,7 @@ type Server struct {
 	namedPeers []session.Address
 	upstream   *upstream // nil except on an edge
 	edges      edges
+	gateways   gatewayBook
 	sample     atomic.Pointer[sample]
 
 	ready     glance[readiness]

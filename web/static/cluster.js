@@ -1,5 +1,6 @@
 // The operator's page: the JSON API, in tables.
 
+import { gatewayState, recordingState } from './cluster/gateways.js';
 import { REMOVAL, noViewers, solePublisher } from './cluster/words.js';
 import { api, byId, el, formatRate, learnRelays, poll, refill, settings } from './page.js';
 import { LAYER_NAMES, Why } from './player/words.js';
@@ -83,9 +84,24 @@ function showEdges(edges) {
   });
 }
 
+function showGateways(gateways) {
+  const ifHeard = (cell) => (g) => (g.state === 'silent' || g.state === 'stopped' ? '' : cell(g));
+  byId('gated').hidden = !gateways;
+  table('gateways', gateways, '', {
+    Gateway: (g) => el('span', { title: g.holder ? `Its token is ${g.holder}’s` : '' }, g.name),
+    ...(gateways?.some((g) => g.zone) && { Zone: (g) => g.zone ?? '' }),
+    State: (g) => tinted(...gatewayState(g)),
+    Pilots: ifHeard((g) => (g.cut_off ? tinted('fair', `${g.pilots}, of whom ${g.cut_off} reach no relay`) : g.pilots)),
+    Decoded: ifHeard((g) => g.decoders),
+    Room: ifHeard((g) => loadBar(1 - g.room / g.cores, `${g.room} of ${g.cores} cores free`)),
+    Recording: ifHeard((g) => tinted(...recordingState(g.recording))),
+    Version: (g) => g.version,
+  });
+}
+
 const SINCE = { capture: '', arrival: ' + camera’s delay', recorded: ', a recording' };
 
-function showCluster({ relays, zones, edges, links, cameras, uplinks, fleet, omitted }) {
+function showCluster({ relays, zones, edges, gateways, links, cameras, uplinks, fleet, omitted }) {
   const onLayer = LAYER_NAMES.map((_, layer) => sum((cameras ?? []).map(({ viewers }) => viewers[layer])) + (omitted?.viewers[layer] ?? 0));
   const ready = relays.filter((r) => r.ready && !r.error).length;
   const members = relays.filter((r) => !r.retired);
@@ -126,6 +142,7 @@ function showCluster({ relays, zones, edges, links, cameras, uplinks, fleet, omi
     Clock: (r) => (r.skew_ms ? tinted('fair', `${Math.round(Math.abs(r.skew_ms))} ms ${r.skew_ms > 0 ? 'ahead' : 'behind'}`) : ''),
   });
   showEdges(edges);
+  showGateways(gateways);
   byId('linked').hidden = !links;
   table('links', links, '', {
     From: (l) => host(l.from),

@@ -31,9 +31,11 @@ type Report struct {
 	Sources []relay.CameraState `json:"sources"`
 	Edges   []Edge              `json:"edges,omitempty"`
 	Links   []relay.Link        `json:"links,omitempty"`
-	Uplinks []Uplink            `json:"uplinks"`
-	Worst   []Viewer            `json:"worst"`
-	Total   int                 `json:"total"` // of the viewers that Worst was cut from
+	// Gateways are those that it has heard.
+	Gateways []Gateway `json:"gateways,omitempty"`
+	Uplinks  []Uplink  `json:"uplinks"`
+	Worst    []Viewer  `json:"worst"`
+	Total    int       `json:"total"` // of the viewers that Worst was cut from
 	Moves
 	Earlier Earlier `json:"earlier,omitempty"`
 	// Omitted is what has been cut from Sources, and MostOmitted the most viewers that any of that has.
@@ -71,6 +73,8 @@ type Cluster struct {
 	Worst   []Viewer `json:"worst"`
 	Total   int      `json:"total"`           // of the viewers that Worst was cut from
 	Edges   []Edge   `json:"edges,omitempty"` // by name
+	// Gateways are by zone and name.
+	Gateways []Gateway `json:"gateways,omitempty"`
 	// Retired are the members that have shut down and are not among the Relays. Only the first page has them.
 	Retired []session.Address `json:"retired,omitempty"`
 	// Links are the busiest between relays.
@@ -89,7 +93,7 @@ func Merge(reports []Report, limit int) Cluster {
 	})
 	// A relay that was renamed may still answer at its old address.
 	reports = slices.CompactFunc(reports, func(a, b Report) bool { return a.Relay.Address == b.Relay.Address })
-	all := Cluster{Relays: []Relay{}, Edges: latestEdges(reports)}
+	all := Cluster{Relays: []Relay{}, Edges: latestEdges(reports), Gateways: latestGateways(reports)}
 	var loads []relay.Load
 	cameras := map[string]Camera{}
 	for _, r := range reports {
