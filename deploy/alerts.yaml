@@ -1,4 +1,4 @@
-# Prometheus rules, for relays scraped on their --admin port by a job named steadycast.
+# Prometheus rules, for relays scraped on their --admin port by a job named steadycast, and gateways by one named steadycast-gateway.
 # docs/troubleshooting.md says what to do about each.
 groups:
   - name: steadycast
@@ -139,3 +139,60 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Over 5% of viewers have no video. The cluster page says who, and why, unless their link has died."}
+
+  - name: steadycast-gateway
+    rules:
+      - alert: GatewayDown
+        expr: up{job="steadycast-gateway"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The gateway {{ $labels.instance }} is down or paused. Its pilots are neither shown nor recorded until they call another."}
+
+      - alert: GatewayCutOff
+        expr: steadycast_gateway_pilots_cut_off > 0 or steadycast_gateway_relay_silence_seconds > 30
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The gateway {{ $labels.instance }} reaches no relay, or its token is refused. Its log says which."}
+
+      - alert: GatewayFull
+        expr: steadycast_gateway_state{state="full"} == 1 or ignoring(state) rate(steadycast_gateway_denials_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway {{ $labels.instance }} refuses new pilots, or lacks the cores for a layer that is wanted. Add a gateway."}
+
+      - alert: NoGatewayReady
+        expr: sum(steadycast_gateway_state{state="ready"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Every gateway is full, draining or cut off, so a new pilot cannot be shown."}
+
+      - alert: GatewayProcessStuck
+        expr: steadycast_gateway_process_silence_seconds > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "An older process of the gateway {{ $labels.instance }} is paused or stuck, and may hold up uploads. Wake it, or kill it."}
+
+      - alert: RecordingUnsaved
+        expr: steadycast_gateway_recording_unsaved_seconds > 15
+        labels: {severity: critical}
+        annotations: {summary: "The disk of the gateway {{ $labels.instance }} is full, stalled or missing. Video waits in memory, for a few minutes at most."}
+
+      - alert: RecordingLost
+        expr: time() - (steadycast_gateway_recording_loss_timestamp_seconds > 0) < 900
+        labels: {severity: critical}
+        annotations: {summary: "The gateway {{ $labels.instance }} has failed to record frames that reached it. Its log says whose, and why."}
+
+      - alert: RecordingDiskLow
+        # With a store, a gateway deletes pieces only once its disk is nearly full, so a low disk is trouble only if the store lacks some.
+        expr: >
+          steadycast_gateway_recording_disk_free_ratio < 0.1
+          and on (job, instance) (steadycast_gateway_recording_uploads == 0 or steadycast_gateway_recording_unsent_seconds > 120)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of the gateway {{ $labels.instance }} is nine tenths full, of video that it may not delete."}
+
+      - alert: RecordingUnsent
+        expr: steadycast_gateway_recording_unsent_seconds > 600
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Over ten minutes of a camera's video is only on the disk of the gateway {{ $labels.instance }}. Its log says what the store answers."}

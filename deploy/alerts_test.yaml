@@ -217,3 +217,80 @@ tests:
       - expr: *firing
         eval_time: 25m
         exp_samples: [{labels: '{alertname="FileBroken"}', value: 1}, {labels: '{alertname="NoKeys"}', value: 1}, {labels: '{alertname="StateUnsaved"}', value: 1}]
+
+  - name: a gateway is upgraded and another drains, with a full disk that the store has all of
+    interval: 1m
+    input_series:
+      - {series: 'up{job="steadycast-gateway",instance="a"}', values: 1x30}
+      - {series: 'steadycast_gateway_state{instance="a",state="ready"}', values: 1x30}
+      - {series: 'steadycast_gateway_state{instance="a",state="full"}', values: 0x30}
+      - {series: 'steadycast_gateway_state{instance="b",state="ready"}', values: 0x30}
+      - {series: 'steadycast_gateway_state{instance="b",state="draining"}', values: 1x30}
+      - {series: 'steadycast_gateway_pilots_cut_off{instance="a"}', values: 0x23 1 0x6}
+      - {series: 'steadycast_gateway_relay_silence_seconds{instance="a"}', values: 0.4x30}
+      - {series: 'steadycast_gateway_denials_total{instance="a"}', values: 90x20 0x10}
+      - {series: 'steadycast_gateway_process_silence_seconds{instance="a"}', values: 0.2x30}
+      - {series: 'steadycast_gateway_recording_unsaved_seconds{instance="a"}', values: 0.4x30}
+      - {series: 'steadycast_gateway_recording_loss_timestamp_seconds{instance="a"}', values: 0x30}
+      - {series: 'steadycast_gateway_recording_uploads{instance="a"}', values: 1x30}
+      - {series: 'steadycast_gateway_recording_disk_free_ratio{instance="a"}', values: 0.01x30}
+      - {series: 'steadycast_gateway_recording_unsent_seconds{instance="a"}', values: 10x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+
+  - name: a gateway is down, and an older process of another is paused
+    interval: 1m
+    input_series:
+      - {series: 'up{job="steadycast-gateway",instance="a"}', values: 0x30}
+      - {series: 'steadycast_gateway_process_silence_seconds{instance="b"}', values: 0+60x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="GatewayDown"}', value: 1}, {labels: '{alertname="GatewayProcessStuck"}', value: 1}]}
+
+  - name: one gateway's token is refused, and no relay answers an idle one
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_gateway_pilots_cut_off{instance="a"}', values: 3x30}
+      - {series: 'steadycast_gateway_relay_silence_seconds{instance="a"}', values: 0.4x30}
+      - {series: 'steadycast_gateway_pilots_cut_off{instance="b"}', values: 0x30}
+      - {series: 'steadycast_gateway_relay_silence_seconds{instance="b"}', values: 0+60x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="GatewayCutOff"}', value: 2}]}
+
+  - name: one gateway is full, and another lacks the cores for a layer
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_gateway_state{instance="a",state="full"}', values: 1x30}
+      - {series: 'steadycast_gateway_denials_total{instance="a"}', values: 0+100x30}
+      - {series: 'steadycast_gateway_state{instance="b",state="ready"}', values: 1x30}
+      - {series: 'steadycast_gateway_denials_total{instance="b"}', values: 0+100x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="GatewayFull"}', value: 2}]}
+
+  - name: the only gateway is draining
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_gateway_state{instance="a",state="ready"}', values: 0x30}
+      - {series: 'steadycast_gateway_state{instance="a",state="draining"}', values: 1x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoGatewayReady"}', value: 1}]}
+
+  - name: a gateway's disk has stalled, and frames were lost there lately and at another long ago
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_gateway_recording_unsaved_seconds{instance="a"}', values: 0x20 30+60x9}
+      - {series: 'steadycast_gateway_recording_loss_timestamp_seconds{instance="a"}', values: 0x23 1440x6}
+      - {series: 'steadycast_gateway_recording_loss_timestamp_seconds{instance="b"}', values: 60x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RecordingLost"}', value: 1}, {labels: '{alertname="RecordingUnsaved"}', value: 1}]}
+
+  - name: a disk fills with no store, and another while its store is away
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_gateway_recording_uploads{instance="a"}', values: 0x30}
+      - {series: 'steadycast_gateway_recording_disk_free_ratio{instance="a"}', values: 0.05x30}
+      - {series: 'steadycast_gateway_recording_unsent_seconds{instance="a"}', values: 0x30}
+      - {series: 'steadycast_gateway_recording_uploads{instance="b"}', values: 1x30}
+      - {series: 'steadycast_gateway_recording_disk_free_ratio{instance="b"}', values: 0.05x30}
+      - {series: 'steadycast_gateway_recording_unsent_seconds{instance="b"}', values: 0+60x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="RecordingDiskLow"}', value: 2}, {labels: '{alertname="RecordingUnsent"}', value: 1}]}

@@ -100,6 +100,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The camera agent](camera-agent.md)
 - [The camera's side trusts nobody](the-cameras-side-trusts-nobody.md)
 - [The gateway: many pilots, and decoding only what is watched](the-gateway.md)
+- [A gateway drains, and hands its ports to a new process](a-gateway-drains.md)
 - [The source's colours, and 8.5 s that were a colour](the-sources-colours.md)
 - [What the agent can prove of an age, and of its cause](what-the-agent-can-prove.md)
 

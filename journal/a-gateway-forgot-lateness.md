@@ -9,4 +9,4 @@ A pilot who came back after 71 s, still a second behind, was then shown as 49 ms
 
 **Tests.** `TestAPilotWhoWasLateIsStillLateWhenItCallsAgain`.
 
-**Cost, and what is left.** Another gateway, or one that has restarted, knows nothing of it.
+**Cost, and what is left.** Another gateway, or one that has restarted, knows nothing of it. One that is [upgraded](a-gateway-drains.md) is told.

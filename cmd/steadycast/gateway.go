@@ -52,12 +52,13 @@ func (c *streamKeyCommand) Run(g *gatewayCommand) error {
 }
 
 type serveGatewayCommand struct {
-	RTMP    string  `name:"rtmp" default:":1935" placeholder:"HOST:PORT" help:"For RTMP and RTMPS; empty for neither (default: ${default})."`
-	SRT     string  `name:"srt" default:":9000" placeholder:"HOST:PORT" help:"For SRT; empty for none (default: ${default})."`
-	Admin   string  `placeholder:"HOST:PORT" help:"For /metrics, /healthz, /readyz and profiles, which ask for no token: keep it private."`
-	TLSCert string  `name:"tls-cert" placeholder:"FILE" help:"Take RTMPS too, with this certificate chain. Renewals apply without a restart."`
-	TLSKey  string  `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
-	Cores   float64 `help:"How many it may plan to use, beyond which it refuses newcomers (default: all)."`
+	RTMP      string  `name:"rtmp" default:":1935" placeholder:"HOST:PORT" help:"For RTMP and RTMPS; empty for neither (default: ${default})."`
+	SRT       string  `name:"srt" default:":9000" placeholder:"HOST:PORT" help:"For SRT; empty for none (default: ${default})."`
+	Admin     string  `placeholder:"HOST:PORT" help:"For /metrics, /healthz, /readyz and profiles, which ask for no token: keep it private."`
+	Telemetry string  `placeholder:"HOST:PORT" help:"For positions that are posted to /telemetry with a pilot's stream key. It is HTTPS if there is a --tls-cert."`
+	TLSCert   string  `name:"tls-cert" placeholder:"FILE" help:"Take RTMPS too, with this certificate chain. Renewals apply without a restart."`
+	TLSKey    string  `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+	Cores     float64 `help:"How many it may plan to use, beyond which it refuses newcomers (default: all)."`
 
 	Access   access   `embed:""`
 	Codec    string   `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
@@ -74,11 +75,22 @@ type serveGatewayCommand struct {
 	SourceLossless bool   `help:"Nothing is lost unseen on any pilot's way here: show VP9, AV1 and what follows a skipped picture, though a loss could garble them unnoticed."`
 	LogFormat      string `default:"text" enum:"text,json" help:"text or json."`
 
+	Place     placeFlags  `embed:"" group:"In /cluster:"`
+	Drain     drainFlags  `embed:"" group:"Stopping and upgrading:"`
 	Keep      recordFlags `embed:"" group:"Recording:"`
 	recorders *archiver.Fleet
+	siblings  *gateway.Siblings
 }
 
 func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (err error) {
+	if err := errors.Join(c.Place.check(), c.Drain.check()); err != nil {
+		return badInput(err)
+	}
+	overseers := findOverseers()
+	if c.Drain.Detach && overseers.parent == nil {
+		return overseers.detach(ctx)
+	}
+	wait := drainOnSIGTERM()
 	log, done := openLog(c.LogFormat, slog.LevelInfo)
 	defer done()
 	for _, secret := range []string{"STEADYCAST_GATEWAY_SECRET", "STEADYCAST_TOKEN"} {
@@ -87,32 +99,52 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	if err := c.Access.check(); err != nil && !c.Keep.outlives(err) {
 		return badInput(err)
 	}
-	if c.recorders, err = c.Keep.startFleet(log); err != nil {
+	config := c.config(ctx, log, parent.Secret)
+	if c.siblings, err = gateway.Meet(config, c.Drain.TakeOver); err != nil {
+		return badInput(err)
+	}
+	defer c.siblings.Leave()
+	if c.recorders, err = c.Keep.startFleet(log, c.siblings); err != nil {
 		return badInput(err)
 	} else if c.recorders != nil {
 		defer func() { err = errors.Join(err, c.recorders.Close()) }()
 	}
+	life, end := context.WithCancel(context.WithoutCancel(ctx)) // which outlasts a drain
+	defer end()
+	revoked := c.openRevokedKeys(life, log)
+	revoked.reporter = &reporter{placeFlags: c.Place, siblings: c.siblings}
+	config.Revoked, config.Revocations = revoked.saved.Load, revoked.follow
+	config.Siblings, config.Recorders, config.Serving = c.siblings, c.recorders, overseers.serving
+	g, err := gateway.Start(config)
+	if err != nil {
+		return badInput(err)
+	}
+	defer g.Close()
+	if err := g.TakeOver(ctx); err != nil {
+		return err
+	}
+	revoked.reporter.gateway.Store(g)
+	if c.recorders != nil {
+		go c.recorders.Proofread(life, g.Proofreading())
+	}
+	log.Info("waiting for pilots", "rtmp", g.Addrs.RTMP, "srt", g.Addrs.SRT, "admin", g.Addrs.Admin, "telemetry", g.Addrs.Telemetry,
+		"cores", config.Cores, "decoder", cmp.Or(config.Camera.Source.Hardware, "software"), "pid", os.Getpid())
+	return errors.Join(wait(g), g.Finish())
+}
+
+// config returns what the flags alone say.
+func (c *serveGatewayCommand) config(ctx context.Context, log *slog.Logger, secrets []token.Secret) gateway.Config {
 	source := source.Source{Delay: c.SourceDelay, Lossless: c.SourceLossless}
 	if c.Hardware {
 		source.Hardware = ffmpeg.FindHardware(ctx)
 	}
 	cores := cmp.Or(c.Cores, float64(runtime.GOMAXPROCS(0)))
-	revoked := c.openRevokedKeys(ctx, log)
-	g, err := gateway.Start(gateway.Config{
-		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: parent.Secret,
-		Revoked: revoked.saved.Load, Revocations: revoked.follow,
+	return gateway.Config{
+		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: secrets,
+		Telemetry: c.Telemetry, DrainFor: c.Drain.DrainFor, UpgradeDrainFor: c.Drain.UpgradeDrainFor,
 		Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
 		Camera: camera.Config{Source: source, Codec: codecs[c.Codec], Ladder: c.Encoding.Layers, Log: log},
-	})
-	if err != nil {
-		return badInput(err)
 	}
-	defer g.Close()
-	if c.recorders != nil {
-		go c.recorders.Proofread(ctx, g.Proofreading())
-	}
-	log.Info("waiting for pilots", "rtmp", g.Addrs.RTMP, "srt", g.Addrs.SRT, "admin", g.Addrs.Admin, "cores", cores, "decoder", cmp.Or(source.Hardware, "software"))
-	return errors.Join(g.Wait(ctx), g.Finish())
 }
 
 func (c *serveGatewayCommand) publish(name, keyID string, source *camera.Camera) *camera.Publication {

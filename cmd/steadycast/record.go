@@ -70,11 +70,12 @@ func (f recordFlags) start(name string, source *camera.Camera, publisher func() 
 }
 
 // startFleet is start for a gateway.
-func (f recordFlags) startFleet(log *slog.Logger) (*archiver.Fleet, error) {
+func (f recordFlags) startFleet(log *slog.Logger, siblings archiver.Siblings) (*archiver.Fleet, error) {
 	c, err := f.config(log)
 	if err != nil || f.Record == "" {
 		return nil, err
 	}
+	c.Siblings = siblings
 	fleet, err := archiver.StartFleet(c)
 	if err != nil {
 		return nil, fmt.Errorf("--record: %w", err)

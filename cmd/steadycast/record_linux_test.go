@@ -186,7 +186,7 @@ func TestAGatewayRecordsItsPilotsWhileItsTokenIsRefusedOrMissing(t *testing.T) {
 	s.write("token", []byte(testkit.Must(token.NewSigner().Sign("eve", token.Everything, time.Now().Add(time.Hour)))))
 	s.run(0, "ffmpeg -v error -f lavfi -i testsrc2=size=160x90:rate=25 -t 120 -c:v libx264 -preset ultrafast -g 25 source.flv")
 	s.start("steadycast relay --listen %s --udp 127.0.0.1:0 --keys keys", relay)
-	gateway := s.start("steadycast gateway --token-file token --rtmp %s --srt= --record video", door)
+	gateway := s.start("steadycast gateway --token-file token --rtmp %s --srt= --record video --drain-for 0", door)
 	await("waiting for pilots")
 	cameras := []string{"refused", "tokenless"}
 	for _, camera := range cameras {
@@ -229,7 +229,7 @@ func TestAnAgentOrAGatewayThatIsStoppedRecordsWhatSRTHolds(t *testing.T) {
 	until := testkit.Poll{Every: 100 * time.Millisecond, Patience: time.Minute}.Until
 	for _, tc := range []struct{ dir, command, ready, url string }{
 		{"agent", "camera --name drone-1 --listen srt://" + agent, "waiting for the camera", agent + "?"},
-		{"gateway", "gateway --rtmp= --srt " + gateway, "waiting for pilots", gateway + "?streamid=" + strings.TrimSpace(s.run(0, "steadycast gateway key drone-1")) + "&"},
+		{"gateway", "gateway --drain-for 0 --rtmp= --srt " + gateway, "waiting for pilots", gateway + "?streamid=" + strings.TrimSpace(s.run(0, "steadycast gateway key drone-1")) + "&"},
 	} {
 		recorder := s.start("steadycast %s --record %s", tc.command, tc.dir)
 		until(t, "it listens", func() bool { return strings.Contains(s.run(0, "cat log"), tc.ready) })

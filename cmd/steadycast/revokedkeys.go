@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/camera/archiver"
+	"github.com/steadycast/steadycast/internal/camera/gateway"
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -25,15 +27,21 @@ import (
 type revokedKeys struct {
 	access       access
 	log          *slog.Logger
-	recorders    *archiver.Fleet // or nil
+	recorders    *archiver.Fleet   // or nil
+	siblings     *gateway.Siblings // or nil
+	reporter     *reporter         // or nil
 	heard, saved atomic.Pointer[revocation.List]
 }
 
 // openRevokedKeys does not wait long for the disk, since one that has stalled must cost no live picture.
 func (c *serveGatewayCommand) openRevokedKeys(ctx context.Context, log *slog.Logger) *revokedKeys {
 	const patience = 2 * time.Second
-	k, tried := &revokedKeys{access: c.Access, log: log, recorders: c.recorders}, make(chan struct{})
-	if k.saved.Store(revocation.Of()); c.Keep.Record == "" {
+	k, tried := &revokedKeys{access: c.Access, log: log, recorders: c.recorders, siblings: c.siblings}, make(chan struct{})
+	k.saved.Store(revocation.Of())
+	if c.siblings != nil { // one of which has the file
+		k.saved.Store(c.siblings.Revoked())
+	}
+	if c.Keep.Record == "" {
 		return k
 	}
 	go k.keepSaved(ctx, filepath.Join(c.Keep.Record, ".state"), sync.OnceFunc(func() { close(tried) }))
@@ -51,9 +59,10 @@ func (k *revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 	bearer, complain := "", rate.Sometimes{Interval: time.Minute}
 	silence := newSilenceLog(k.log)
 	defer silence.timer.Stop()
+	var answering session.Address
 	whip.Follower{
 		Dialer: dialer, Relays: relays, Known: k.saved.Load(),
-		Parameters: func() url.Values { return url.Values{"kind": {string(revocation.StreamKey)}} },
+		Parameters: func() url.Values { return k.reporter.add(onlyStreamKeys()) },
 		Take: func(list *revocation.List, said revocation.Listing) {
 			take(list)
 			if k.recorders != nil {
@@ -66,14 +75,23 @@ func (k *revokedKeys) follow(ctx context.Context, take func(*revocation.List)) {
 			bearer = cmp.Or(text, bearer)
 			return bearer
 		},
-		Answered: func(session.Address) { silence.answered() },
+		Answered: func(relay session.Address) {
+			answering = relay
+			silence.answered()
+		},
 		Fetching: silence.fetching,
 		Failed: func(relay session.Address, err error) {
 			silence.failed(err)
 			complain.Do(func() { k.log.Warn("a relay has not said which stream keys are revoked", "relay", relay, "why", err) })
 		},
 	}.Run(ctx)
+	if last := onlyStreamKeys(); answering != "" && k.reporter.addLast(last) { // if that is lost, the gateway is shown as silent
+		last.Set("brief", "true")
+		dialer.CallUntilSilent(context.WithoutCancel(ctx), time.Second, http.MethodGet, string(answering)+revocation.Path+"?"+last.Encode(), bearer, nil, new(revocation.Listing))
+	}
 }
+
+func onlyStreamKeys() url.Values { return url.Values{"kind": {string(revocation.StreamKey)}} }
 
 // keepSaved merges the file with what relays have said, whenever the disk lets it.
 func (k *revokedKeys) keepSaved(ctx context.Context, path string, tried func()) {
@@ -93,7 +111,8 @@ func (k *revokedKeys) keepSaved(ctx context.Context, path string, tried func()) 
 			found, err = dir.Keep(denylist.State{List: kept})
 			k.saved.Store(kept.Merge(found))
 		}
-		if tried(); err != nil {
+		siblingSaves := dir == nil && k.siblings != nil && k.siblings.Present()
+		if tried(); err != nil && !siblingSaves {
 			complain.Do(func() { k.log.Error("revoked stream keys cannot be saved", "why", err) })
 		}
 	}

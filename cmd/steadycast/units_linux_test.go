@@ -63,7 +63,7 @@ func TestTheProgramsRunUnderTheirUnitsSystemCallFilters(t *testing.T) {
 	s.run(0, "ffmpeg -v error -f lavfi -i testsrc2=s=320x180:d=2 -c:v libx264 -g 15 -tune zerolatency flight.mp4")
 	programs := []*exec.Cmd{
 		s.under("steadycast-camera@.service").start("steadycast camera test --codec h264 --name drone-1 --layers 180p:300kbps --record camera"),
-		s.under("steadycast-gateway.service").start("steadycast gateway --rtmp %s --srt 127.0.0.1:0 --layers 180p:300kbps --record gateway", door),
+		s.under("steadycast-gateway.service").start("steadycast gateway --rtmp %s --srt 127.0.0.1:0 --layers 180p:300kbps --record gateway --drain-for 1s", door),
 		s.under("steadycast.service").start("steadycast relay --open --listen %s --udp 127.0.0.1:0 --state-dir state", relay),
 	}
 	until := testkit.Poll{Every: 200 * time.Millisecond, Patience: time.Minute}.Until

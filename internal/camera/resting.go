@@ -68,6 +68,9 @@ type Past struct {
 	dates dating.Dater
 	late  atomic.Bool
 
+	// See memory.go.
+	own, inherited atomic.Pointer[dating.Memory]
+
 	drained   drained
 	telemetry telemetry.Log
 }
@@ -163,7 +166,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	r.link = &decode.Decoder{Input: decode.Input{Feed: source.Feed{Source: r.Source, Link: stream.Link, Observers: r.observers}}, Link: stream.Link}
 	r.link.Lossless = r.Source.Lossless
 	r.link.Unchecked = true // its pictures are read to their ends only when they are decoded
-	dates := &past.dates
+	dates := past.recall()
 	defer dates.Lend(r.dating())()
 	throttle := rate.NewLimiter(mostBytesASecond, 2*ingest.MaxUnit)
 	var settling decode.Settling
@@ -201,7 +204,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		r.shape.Store(new(seen))
 		r.replay.Add(dated, r.link.Gradual.Load())
 		if dates.Following() {
-			past.late.Store(dates.Measured().Late())
+			past.remember()
 			dates.AddUnseen(r.meetDemand(ctx, p.Arrived))
 			if err := dates.Review(p.Arrived, 0); err != nil {
 				return err

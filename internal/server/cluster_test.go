@@ -193,7 +193,8 @@ func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
 	metrics := call("GET", "http://"+r.Addrs().Admin+"/metrics", "", "").body
 	for _, file := range []string{"alerts.yaml", "dashboard.json"} {
 		for _, name := range regexp.MustCompile(`steadycast_\w+`).FindAll(testkit.Must(os.ReadFile("../../deploy/"+file)), -1) {
-			if !strings.Contains(metrics, fmt.Sprintf("# TYPE %s ", name)) {
+			ofGateway := strings.HasPrefix(string(name), "steadycast_gateway_") // see TestTheAlertsUseOnlyMetricsThatAGatewayHas
+			if !ofGateway && !strings.Contains(metrics, fmt.Sprintf("# TYPE %s ", name)) {
 				t.Errorf("%s uses %s", file, name)
 			}
 		}

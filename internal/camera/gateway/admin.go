@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"strconv"
@@ -16,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/protocol/gateways"
 )
 
 const prefix = "steadycast_gateway_"
@@ -23,6 +22,7 @@ const prefix = "steadycast_gateway_"
 // reasons are the labels of refusals. Any other is "malformed".
 var reasons = map[error]string{
 	errNoKey: "key", errWrongKey: "key", errGuessing: "guessing", errExpired: "expired", errRevoked: "revoked", errFull: "full", errStrained: "full",
+	errDraining: "draining",
 }
 
 // counters name no camera, so a gateway has the same series at any load.
@@ -66,25 +66,13 @@ func (g *Gateway) serveAdmin() error {
 	if g.config.Admin == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", g.config.Admin)
+	listener, err := g.siblings.group.TCP(g.config.Admin, &g.requests)
 	if err != nil {
 		return fmt.Errorf("--admin: %w", err)
 	}
 	g.Addrs.Admin = listener.Addr().String()
-	now := func() room {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		return g.room()
-	}
 	registry := g.counters.registry
-	gauge := func(name, help string, value func(room) float64) {
-		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return value(now()) })
-	}
-	gauge("pilots", "Pilots who are connected.", func(r room) float64 { return float64(r.pilots) })
-	gauge("pilots_cut_off", "Those whose cameras reach no relay.", func(r room) float64 { return float64(r.cutOff) })
-	gauge("decoders", "Cameras that are being decoded.", func(r room) float64 { return float64(r.watched) })
-	gauge("decoders_strained", "Those of them with no time to spare.", func(r room) float64 { return float64(r.strained) })
-	gauge("load_ratio", "The part of its room that is promised.", func(r room) float64 { return (r.resting + r.decoding) / (usable * r.cores) })
+	g.addGauges()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	mux := http.NewServeMux()
@@ -93,16 +81,54 @@ func (g *Gateway) serveAdmin() error {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if r := now(); r.pilots > 0 && r.cutOff == r.pilots {
-			http.Error(w, "none of its cameras reaches a relay", http.StatusServiceUnavailable)
-		} else if err := r.forPilot("srt"); err != nil {
+		if err := g.unready(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else {
 			fmt.Fprintln(w, "ok")
 		}
 	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	context.AfterFunc(g.life, func() { server.Close() })
-	g.running.Go(func() { g.end(server.Serve(listener)) })
+	g.serveHTTP(listener, &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second})
 	return nil
+}
+
+func (g *Gateway) unready() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	_, why := g.state()
+	return why
+}
+
+// addGauges adds those of the whole gateway. Counters are of the one process that answers.
+func (g *Gateway) addGauges() {
+	gauge := func(name, help string, value func() float64) {
+		promauto.With(g.counters.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, value)
+	}
+	ofRoom := func(name, help string, value func(room) float64) {
+		gauge(name, help, func() float64 {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			return value(g.room())
+		})
+	}
+	ofRoom("pilots", "Pilots who are connected.", func(r room) float64 { return float64(r.pilots) })
+	ofRoom("pilots_cut_off", "Those whose cameras reach no relay.", func(r room) float64 { return float64(r.cutOff) })
+	ofRoom("decoders", "Cameras that are being decoded.", func(r room) float64 { return float64(r.watched) })
+	ofRoom("decoders_strained", "Those of them with no time to spare.", func(r room) float64 { return float64(r.strained) })
+	ofRoom("load_ratio", "The part of its room that is promised.", func(r room) float64 { return (r.resting + r.decoding) / (usable * r.cores) })
+	gauge("pilots_draining", "Pilots who are held by a process that takes no new ones.", func() float64 { return float64(g.Report().Draining) })
+	gauge("processes", "Its processes: more than 1 after an upgrade, until the older ones have drained.", func() float64 { return float64(g.Report().Processes) })
+	gauge("process_silence_seconds", "How long ago the most silent of its other processes last spoke.", func() float64 { return g.siblingSilence(time.Now()).Seconds() })
+	gauge("relay_silence_seconds", "How long ago a relay last said which stream keys are revoked.", func() float64 { return g.relaySilence(time.Now()).Seconds() })
+	for _, state := range []gateways.State{gateways.Ready, gateways.Full, gateways.CutOff, gateways.Draining} {
+		options := prometheus.GaugeOpts{Name: prefix + "state", Help: "1 for the state that it is in.", ConstLabels: prometheus.Labels{"state": string(state)}}
+		promauto.With(g.counters.registry).NewGaugeFunc(options, func() float64 { return map[bool]float64{true: 1}[g.Report().State == state] })
+	}
+	if g.config.Recorders == nil {
+		return
+	}
+	gauge("recording_unsaved_seconds", "For how long some video has waited in memory for the disk.", func() float64 { return g.recording().Unsaved.Seconds() })
+	gauge("recording_uploads", "1 if it has a store.", func() float64 { return map[bool]float64{true: 1}[g.recording().Uploads] })
+	gauge("recording_unsent_seconds", "How much of one camera's video is on the disk, and not in the store.", func() float64 { return g.recording().Unsent.Seconds() })
+	gauge("recording_disk_free_ratio", "The part of the recording's disk that is free.", func() float64 { return g.recording().Free })
+	gauge("recording_loss_timestamp_seconds", "When a frame that came was last not recorded, or 0.", func() float64 { return float64(max(0, g.recording().LostAt.Unix())) })
 }

@@ -103,3 +103,12 @@ func (d *door) stillGood(now time.Time, k key) error {
 	}
 	return nil
 }
+
+// known returns all that it knows to be revoked.
+func (d *door) known() *revocation.List {
+	list := revocation.Of().Merge(d.revoked.Load())
+	if d.saved != nil {
+		list = list.Merge(d.saved())
+	}
+	return list
+}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,9 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/gateway/handover"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/verify"
@@ -30,15 +33,24 @@ import (
 // Config is a gateway's settings.
 type Config struct {
 	RTMP, SRT, Admin string // where to listen; empty for nowhere
+	Telemetry        string // the same, for posts
 	TLSCert, TLSKey  string // files
 	Secrets          []token.Secret
 	Cores            float64
 	PassThrough      bool
+	// Pilots are kept for DrainFor after Drain, and for UpgradeDrainFor once a newer process has the ports.
+	DrainFor, UpgradeDrainFor time.Duration
+	// Siblings, if set, is from Meet. Otherwise the gateway replaces only one that is stopping.
+	Siblings *Siblings
+	// Serving, if set, is called whenever this process comes to have the ports.
+	Serving func()
+	// Recorders is set if the gateway records.
+	Recorders *archiver.Fleet
 	// Camera is what every camera's settings are made from.
 	Camera camera.Config
 	// Revoked, if set, returns what the gateway knew when it last ran, as far as its disk has told it yet.
 	Revoked func() *revocation.List
-	// Revocations gives take the cluster's list once a relay answers, and at each change, until ctx ends.
+	// Revocations gives take the cluster's list whenever a relay confirms it, until ctx ends.
 	// Until then pilots are recorded, since that cannot be done later, but not published.
 	Revocations func(ctx context.Context, take func(*revocation.List))
 	// Publish says how a camera is to reach the relays, and may add to its settings.
@@ -48,7 +60,7 @@ type Config struct {
 // Gateway is one that is listening.
 type Gateway struct {
 	// Addrs are where.
-	Addrs struct{ RTMP, SRT, Admin string }
+	Addrs struct{ RTMP, SRT, Admin, Telemetry string }
 
 	config       Config
 	log          *slog.Logger
@@ -65,28 +77,61 @@ type Gateway struct {
 	proofreading *verify.Allowance
 	logRation    *rate.Limiter // for refusals, which strangers can cause
 
+	siblings          *Siblings
+	callers, requests handover.Gate   // for the pilots' ports, and for HTTP
+	draining          context.Context // ends once this process has drained
+	drained           context.CancelFunc
+	news              chan struct{}
+	steering, saying  sync.Mutex
+	acceptedAt        atomic.Int64 // a handover.Time: of the last RTMP caller
+	heardAt           atomic.Int64 // the same, of a relay's last answer
+
 	mu      sync.Mutex
+	drain   drain
+	since   handover.Time     // this process has read the ports
+	lostAt  handover.Time     // a sibling last failed to record a frame
+	calls   int               // with those that have been replaced, and are still read
 	pilots  map[string]*pilot // by camera
 	redials map[string]*redial
 }
 
-// Start opens a gateway's ports.
+// Start opens a gateway's ports, or shares those of its siblings. See TakeOver.
 func Start(c Config) (*Gateway, error) {
 	g := &Gateway{
 		config: c, log: c.Camera.Log, door: door{secrets: c.Secrets},
+		siblings: c.Siblings, news: make(chan struct{}, 1), drain: drain{limit: c.DrainFor, upgradeLimit: c.UpgradeDrainFor},
 		counters: newCounters(), logRation: rate.NewLimiter(5, 100), proofreading: verify.NewAllowance(c.Cores * (1 - usable) / 2),
 	}
 	if err := errors.Join(c.check(), g.readFiles()); err != nil {
 		return nil, err
 	}
+	if g.siblings == nil {
+		var err error
+		if g.siblings, err = Meet(c, false); err != nil {
+			return nil, err
+		}
+	}
 	g.pilots, g.redials = map[string]*pilot{}, map[string]*redial{}
 	g.life, g.end = context.WithCancelCause(context.Background())
 	g.open, g.shut = context.WithCancel(g.life)
+	g.draining, g.drained = context.WithCancel(g.life)
 	g.followRevocations()
-	if err := errors.Join(g.serveRTMP(), g.serveSRT(), g.serveAdmin()); err != nil {
+	g.siblings.gateway.Store(g)
+	peers := g.siblings.peers()
+	for _, peer := range peers {
+		g.heed(peer.Status)
+	}
+	if err := errors.Join(g.serveRTMP(), g.serveSRT(), g.serveAdmin(), g.servePosts()); err != nil {
 		g.Close()
+		if slices.ContainsFunc(peers, isMute) {
+			err = fmt.Errorf("%w; a process of this gateway does not answer, as when it is paused", err)
+		}
 		return nil, err
 	}
+	if g.siblings.group.Settle(); len(peers) == 0 {
+		g.begin()
+	}
+	g.running.Go(g.keepReviewing)
 	go g.watchFiles() // nothing can interrupt a mount that hangs, so Close does not wait for it
 	return g, nil
 }
@@ -94,10 +139,12 @@ func Start(c Config) (*Gateway, error) {
 func (g *Gateway) followRevocations() {
 	g.caughtUp = make(chan struct{})
 	g.door.saved = g.config.Revoked
+	g.heardAt.Store(int64(handover.At(time.Now())))
 	heard := sync.OnceFunc(func() { close(g.caughtUp) })
 	g.running.Go(func() {
 		g.config.Revocations(g.life, func(list *revocation.List) {
 			g.door.revoked.Store(list)
+			g.heardAt.Store(int64(handover.At(time.Now())))
 			heard()
 		})
 	})
@@ -111,6 +158,8 @@ func (c Config) check() error {
 		return errors.New("give both --tls-cert and --tls-key, or neither")
 	case c.Camera.Source.Delay < 0:
 		return errors.New("--source-delay is how old pictures are when they are sent, so it cannot be negative")
+	case c.DrainFor < 0 || c.UpgradeDrainFor < 0:
+		return errors.New("--drain-for and --upgrade-drain-for say how long pilots are kept, so they cannot be negative")
 	case !(c.Cores > 0):
 		return errors.New("--cores must be more than 0")
 	case c.PassThrough && (c.Camera.Codec != client.H264 || len(c.Camera.Ladder) == 1):
@@ -126,62 +175,8 @@ func (c Config) check() error {
 	return encode.CheckFFmpeg(c.Camera.Codec)
 }
 
-var errClosed = errors.New("the gateway is stopping")
-
 // Proofreading returns the time that the gateway has for reading recorded pictures to their ends.
 func (g *Gateway) Proofreading() *verify.Allowance { return g.proofreading }
-
-// Finish takes no more calls, and returns once the recorders have all that has reached this machine.
-func (g *Gateway) Finish() error {
-	g.shut()
-	return g.intake.Finish()
-}
-
-// Close hangs up on every pilot.
-func (g *Gateway) Close() {
-	g.end(errClosed)
-	g.running.Wait()
-}
-
-// Wait returns nil once ctx has ended, or why a port has failed.
-func (g *Gateway) Wait(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-g.life.Done():
-		return context.Cause(g.life)
-	}
-}
-
-func (g *Gateway) serveRTMP() error {
-	if g.config.RTMP == "" {
-		return nil
-	}
-	listener, err := net.Listen("tcp", g.config.RTMP)
-	if err != nil {
-		return fmt.Errorf("--rtmp: %w", err)
-	}
-	var secure *tls.Config
-	if g.config.TLSCert != "" {
-		secure = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate.Load(), nil }}
-	}
-	g.Addrs.RTMP = listener.Addr().String()
-	g.running.Go(func() { ingest.ServeRTMP(g.open, listener, secure, g.malformed, g.take) })
-	return nil
-}
-
-func (g *Gateway) serveSRT() error {
-	if g.config.SRT == "" {
-		return nil
-	}
-	listener, err := ingest.ListenSRT(g.config.SRT, g.malformed)
-	if err != nil {
-		return fmt.Errorf("--srt: %w", err)
-	}
-	g.Addrs.SRT = listener.Addr().String()
-	g.running.Go(func() { g.end(listener.Serve(g.life, g.take)) })
-	return nil
-}
 
 // readFiles keeps what it had of one that is bad.
 func (g *Gateway) readFiles() error {
@@ -224,7 +219,7 @@ func (g *Gateway) take(call *ingest.Call) {
 	}
 	if err != nil {
 		g.refused(err, "from", call.From, "by", call.Protocol, "key", k.unproved())
-		call.Refuse(reasons[err] == "full")
+		call.Refuse(reasons[err] == "full" || err == errDraining)
 	}
 }
 
@@ -241,42 +236,68 @@ func (g *Gateway) seat(call *ingest.Call, k key) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	if old := g.pilots[k.camera]; old != nil {
-		old.hangUp(errReplaced)
-		old.redial.leave(now, old.cores)
-	} else if err := g.room().forPilot(call.Protocol); err != nil && !g.redials[k.camera].hasPlace(now, g.room()) {
+	if err := g.makeWay(now, k.camera, call.Protocol); err != nil {
 		return err
 	}
 	p := g.newPilot(call, k)
 	p.redial = g.redialOf(now, k.camera)
 	p.camera.Past, g.pilots[k.camera] = &p.redial.past, p
+	p.redial.calledAt = now
+	p.redial.calls++
+	g.calls++
 	g.counters.connections.Inc()
+	g.changed()
 	g.running.Go(func() {
 		p.run()
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		if g.pilots[k.camera] == p {
-			delete(g.pilots, k.camera)
-			p.redial.leave(time.Now(), p.cores)
-		}
+		g.unseat(p)
 	})
 	return nil
 }
 
-// room adds up the pilots' needs. The lock is held.
+// makeWay says why a call cannot be taken. A sibling hangs up on the camera's last call when it hears of this one. The lock is held.
+func (g *Gateway) makeWay(now time.Time, name, protocol string) error {
+	r := g.redials[name]
+	if old := g.pilots[name]; old != nil {
+		old.hangUp(errReplaced)
+		r.leave(now, old.cores)
+		return nil
+	}
+	if theirs, held := g.elsewhere()[name]; held {
+		g.redialOf(now, name).leave(now, theirs.Cores)
+		return nil
+	}
+	switch room := g.room(); {
+	case r.hasPlace(now, room):
+		return nil
+	case g.drain.phase == stopping:
+		return errDraining
+	default:
+		return room.forPilot(protocol)
+	}
+}
+
+func (g *Gateway) unseat(p *pilot) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if g.pilots[p.key.camera] == p {
+		delete(g.pilots, p.key.camera)
+		p.redial.leave(now, p.cores)
+	}
+	p.redial.endedAt = now
+	p.redial.calls--
+	g.calls--
+	g.changed()
+}
+
+// room adds up the needs of the pilots at all the gateway's processes. The lock is held.
 func (g *Gateway) room() room {
-	r := room{cores: g.config.Cores, usual: camera.UsualCores(g.config.Camera.Codec, g.config.Camera.Ladder), pilots: len(g.pilots)}
+	r := room{cores: g.config.Cores, usual: camera.UsualCores(g.config.Camera.Codec, g.config.Camera.Ladder)}
 	for _, p := range g.pilots {
-		r.resting, r.decoding = r.resting+restingCores[p.call.Protocol], r.decoding+p.cores
-		if p.cores > 0 {
-			r.watched++
-		}
-		if p.cutOff.Load() {
-			r.cutOff++
-		}
-		if p.camera.Strained() {
-			r.strained++
-		}
+		r.add(p.status())
+	}
+	for _, c := range g.elsewhere() {
+		r.add(c)
 	}
 	return r
 }

@@ -122,7 +122,10 @@ func (p *pilot) reserve(cores float64) bool {
 		g.counters.denied.Inc()
 		return false
 	}
-	p.cores = cores
+	if p.cores != cores {
+		p.cores = cores
+		g.changed()
+	}
 	return true
 }
 

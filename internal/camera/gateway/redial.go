@@ -4,7 +4,10 @@ import (
 	"maps"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/telemetry"
 )
 
 // After a call, the place and cores that its camera had are keptFor its next.
@@ -16,6 +19,16 @@ type redial struct {
 	leftAt  time.Time
 	cores   float64
 	coresAt time.Time
+	// calledAt is when its last call began, at any process.
+	calledAt time.Time
+	// These are of this process alone: how many of its calls are being read, and when one last ended.
+	calls   int
+	endedAt time.Time
+	posts   *rate.Limiter
+}
+
+func newRedial() *redial {
+	return &redial{posts: rate.NewLimiter(telemetry.MostPostsASecond, telemetry.MostPostsASecond)}
 }
 
 // leave takes the cores that a call had as it ended.
@@ -40,17 +53,20 @@ func (r *redial) hasPlace(now time.Time, room room) bool {
 
 // redialOf returns a camera's, and forgets those of others that have long gone. The lock is held.
 func (g *Gateway) redialOf(now time.Time, name string) *redial {
-	maps.DeleteFunc(g.redials, func(name string, r *redial) bool { return g.pilots[name] == nil && r.past.Lapses(now.Sub(r.leftAt)) })
+	maps.DeleteFunc(g.redials, func(name string, r *redial) bool {
+		return g.pilots[name] == nil && r.calls == 0 && r.past.Lapses(now.Sub(r.leftAt))
+	})
 	if g.redials[name] == nil {
-		g.redials[name] = new(redial)
+		g.redials[name] = newRedial()
 	}
 	return g.redials[name]
 }
 
 // keptFrom returns the cores that are kept for other cameras than p's, beyond what they use. The lock is held.
 func (g *Gateway) keptFrom(now time.Time, p *pilot) (cores float64) {
+	elsewhere := g.elsewhere()
 	for name, r := range g.redials {
-		unused := r.kept(now)
+		unused := r.kept(now) - elsewhere[name].Cores
 		if other := g.pilots[name]; other != nil {
 			unused -= other.cores
 		}

@@ -5,6 +5,7 @@ import "errors"
 var (
 	errFull     = errors.New("the gateway is full")
 	errStrained = errors.New("the gateway is full: its decoders have no time to spare")
+	errCutOff   = errors.New("none of its cameras reaches a relay")
 )
 
 // usable is the part of its cores that a gateway plans to use.
@@ -21,6 +22,20 @@ type room struct {
 	pilots, watched, strained int
 	resting, decoding         float64 // cores
 	cutOff                    int     // pilots whose cameras reach no relay
+}
+
+func (r *room) add(call cameraStatus) {
+	r.pilots++
+	r.resting, r.decoding = r.resting+restingCores[call.Protocol], r.decoding+call.Cores
+	if call.Cores > 0 {
+		r.watched++
+	}
+	if call.CutOff {
+		r.cutOff++
+	}
+	if call.Strained {
+		r.strained++
+	}
 }
 
 // forPilot says why there is none for another stream. Some is always kept for watching a camera.

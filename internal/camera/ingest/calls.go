@@ -39,6 +39,9 @@ func (c *Call) Answer(ctx context.Context, observe func(Unit)) (*Stream, error) 
 	return open(ctx, Config{Observe: observe, Telemetry: c.Telemetry, Lost: c.Lost, Spare: c.Spare}, c.answer)
 }
 
+// NamedWithin is how long an RTMP caller has to give a key.
+const NamedWithin = 10 * time.Second
+
 // mostUnnamed bounds the RTMP callers that are yet to give a key. A whole fleet calls at once when another gateway dies.
 const mostUnnamed = 512
 
@@ -63,9 +66,9 @@ func ServeRTMP(ctx context.Context, listener net.Listener, secure *tls.Config, r
 }
 
 func hearRTMPCall(raw net.Conn, secure *tls.Config, refused func(net.Addr, string)) (_ *Call, err error) {
-	const tlsHandshake, patience = 22, 10 * time.Second
+	const tlsHandshake = 22
 	defer Contain(&err)
-	raw.SetDeadline(time.Now().Add(patience))
+	raw.SetDeadline(time.Now().Add(NamedWithin))
 	call, said := &Call{From: raw.RemoteAddr(), Protocol: "rtmp"}, bufio.NewReaderSize(raw, 16)
 	var socket net.Conn = peeked{raw, said}
 	if first, _ := said.Peek(1); len(first) == 1 && first[0] == tlsHandshake {
@@ -108,22 +111,32 @@ func (p peeked) Read(b []byte) (int, error) { return p.rest.Read(b) }
 type SRTListener struct {
 	srt.Listener
 	events *srtEvents
+	shared srtSockets // nil if it reads its own socket
 }
 
-// ListenSRT opens one. Its own wish for latency is small, so that each caller's decides.
-// One that has none, as ffmpeg comes, gets SRT's usual 120 ms, or no lost packet could be repeated in time.
+// ListenSRT opens one.
 func ListenSRT(address string, refused func(net.Addr, string)) (SRTListener, error) {
+	config, events := gatewaySRT(refused)
+	listener, err := listenSRT(address, config)
+	return SRTListener{Listener: listener, events: events}, err
+}
+
+// gatewaySRT returns a listener's settings. Its own wish for latency is small, so that each caller's decides.
+// One that has none, as ffmpeg comes, gets SRT's usual 120 ms, or no lost packet could be repeated in time.
+func gatewaySRT(refused func(net.Addr, string)) (srt.Config, *srtEvents) {
 	config := srt.DefaultConfig()
 	config.ReceiverLatency, config.PeerLatency = 20*time.Millisecond, 20*time.Millisecond
 	events := newSRTEvents(tap.Access{Refused: refused})
 	config.Logger = events
-	listener, err := listenSRT(address, config)
-	return SRTListener{listener, events}, err
+	return config, events
 }
 
 // Serve gives take each call, one at a time, until ctx ends or the port fails.
 func (l SRTListener) Serve(ctx context.Context, take func(*Call)) error {
 	context.AfterFunc(ctx, l.Close)
+	if l.shared != nil {
+		go l.shared.readPort(ctx)
+	}
 	for {
 		request, err := l.Accept2()
 		if err != nil {
@@ -143,6 +156,9 @@ func (l SRTListener) Serve(ctx context.Context, take func(*Call)) error {
 			conn, err := request.Accept()
 			if err != nil {
 				return nil, err
+			}
+			if l.shared != nil {
+				l.shared.readCall(s.life, conn)
 			}
 			go s.limitRate(bytesReceived(conn))
 			return s.readSRT(conn, l.events), nil

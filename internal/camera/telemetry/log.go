@@ -114,13 +114,18 @@ func (l *Log) take(r reading, klv []byte) {
 
 // Post takes a compact object, which holds from now on.
 func (l *Log) Post(now time.Time, json string) {
-	r := reading{json: json, arrived: now}
+	var waited time.Duration
 	if l.Paused != nil {
-		r.carried = l.Paused(now)
+		waited = l.Paused(now)
 	}
+	l.PostLate(now, waited, json)
+}
+
+// PostLate is Post for an object that may have waited so long to be read.
+func (l *Log) PostLate(now time.Time, waited time.Duration, json string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.posted = keep(l.posted, r, mostPosts)
+	l.posted = keep(l.posted, reading{json: json, arrived: now, carried: waited}, mostPosts)
 }
 
 // Video takes each picture as it arrives.

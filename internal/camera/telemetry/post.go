@@ -21,13 +21,16 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/values"
 )
 
+// MostPostsASecond is the limit for one camera.
+const MostPostsASecond = 100
+
 const (
 	// mostPosted leaves KLV the other half.
 	mostPosted = media.MaxTelemetry / 2
 	// leastSecret is as for a source that is pushed.
-	leastSecret                        = 16
-	mostBody, mostASecond, mostCallers = 16 << 10, 100, 64
-	patience                           = 10 * time.Second
+	leastSecret           = 16
+	mostBody, mostCallers = 16 << 10, 64
+	patience              = 10 * time.Second
 )
 
 // Listen takes JSON that is posted to a URL, until ctx ends, and returns where it listens.
@@ -53,7 +56,7 @@ func (l *Log) Listen(ctx context.Context, address string, open bool) (net.Addr, 
 }
 
 func (l *Log) handler(path string) http.HandlerFunc {
-	ration := rate.NewLimiter(mostASecond, mostASecond)
+	ration := rate.NewLimiter(MostPostsASecond, MostPostsASecond)
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch now := time.Now(); {
 		case subtle.ConstantTimeCompare([]byte(strings.Trim(r.URL.Path, "/")), []byte(path)) != 1:
@@ -62,19 +65,27 @@ func (l *Log) handler(path string) http.HandlerFunc {
 			w.Header().Set("Allow", http.MethodPost)
 			http.Error(w, `POST an object such as {"distance_m": 38.6}`, http.StatusMethodNotAllowed)
 		case !ration.Allow():
-			http.Error(w, fmt.Sprintf("post at most %d a second", mostASecond), http.StatusTooManyRequests)
+			http.Error(w, fmt.Sprintf("post at most %d a second", MostPostsASecond), http.StatusTooManyRequests)
 		default:
-			var object string
-			text, err := io.ReadAll(transform.NewReader(http.MaxBytesReader(w, r.Body, mostBody), unicode.BOMOverride(transform.Nop)))
-			if err == nil {
-				object, err = values.Compact(text, mostPosted)
-			}
+			object, err := ReadPost(w, r)
 			if err != nil {
-				http.Error(w, "that is no telemetry: "+err.Error(), http.StatusBadRequest)
+				http.Error(w, err.Error(), http.StatusBadRequest)
 				return
 			}
 			l.Post(now, object)
 			w.WriteHeader(http.StatusNoContent)
 		}
 	}
+}
+
+// ReadPost returns a request's body as a compact object.
+func ReadPost(w http.ResponseWriter, r *http.Request) (object string, err error) {
+	text, err := io.ReadAll(transform.NewReader(http.MaxBytesReader(w, r.Body, mostBody), unicode.BOMOverride(transform.Nop)))
+	if err == nil {
+		object, err = values.Compact(text, mostPosted)
+	}
+	if err != nil {
+		return "", fmt.Errorf("that is no telemetry: %w", err)
+	}
+	return object, nil
 }

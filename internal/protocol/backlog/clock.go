@@ -136,3 +136,15 @@ func (c *Clock) resume(now time.Duration) {
 	c.drift.restart(now, c.drift.baseline+min(max(excess, 0), c.unseen))
 	c.unseen = 0
 }
+
+// Last returns the last picture whose timestamp was believed, and its backlog.
+func (c *Clock) Last() (arrived, stamp, backlog time.Duration) {
+	return c.last.arrived, c.last.stamp, c.backlog
+}
+
+// Resume gives a new Clock another's Last, from which a connection can CarryOn.
+func (c *Clock) Resume(arrived, stamp, backlog time.Duration) {
+	c.Observe(arrived, stamp)
+	c.Owe(backlog)
+	c.backlog = backlog
+}

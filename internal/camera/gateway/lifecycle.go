@@ -1,0 +1,218 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/gateway/handover"
+)
+
+const (
+	reviewEvery = 250 * time.Millisecond
+	// relayPatience is how long a gateway may go without a relay's answer, which it asks for twice a second.
+	relayPatience = 5 * time.Second
+)
+
+var (
+	errClosed  = errors.New("the gateway is stopping")
+	errNoRelay = errors.New("no relay answers this process, though one answers the running gateway, which goes on; check --relay and the token")
+)
+
+// TakeOver has this process read the ports in place of its siblings, once it has shown that it can do their work.
+// A gateway with no siblings has read them since Start. If ctx ends first, the siblings go on, and Wait returns at once.
+func (g *Gateway) TakeOver(ctx context.Context) error {
+	if before, found := handover.Newest(g.siblings.peers(), 0); found && before.Status.Heard && !before.Status.Stopping {
+		select {
+		case <-g.caughtUp:
+		case <-time.After(relayPatience):
+			return errNoRelay
+		case <-ctx.Done():
+		}
+	}
+	if ctx.Err() == nil || g.Speaks() {
+		g.begin()
+	} else {
+		g.drained()
+	}
+	return nil
+}
+
+func (g *Gateway) begin() {
+	g.mu.Lock()
+	if now := time.Now(); g.drain.phase == starting {
+		g.drain.enter(now, serving)
+		g.since = handover.At(now)
+	}
+	g.mu.Unlock()
+	g.review()
+}
+
+// Drain makes the gateway unready, and has it take no new pilot. Wait returns once the others have gone, or their time is up.
+func (g *Gateway) Drain() {
+	g.mu.Lock()
+	g.drain.told = true
+	g.mu.Unlock()
+	g.review()
+}
+
+// Wait returns nil once ctx has ended or this process has drained, or else why a port has failed.
+func (g *Gateway) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-g.draining.Done():
+		if g.life.Err() != nil {
+			return context.Cause(g.life)
+		}
+		return nil
+	}
+}
+
+// Finish takes no more calls, and returns once the recorders have all that has reached this machine.
+func (g *Gateway) Finish() error {
+	g.resign()
+	return g.intake.Finish()
+}
+
+// Close hangs up on every pilot.
+func (g *Gateway) Close() {
+	g.resign()
+	g.end(errClosed)
+	g.running.Wait()
+	g.review()
+	if g.config.Siblings == nil {
+		g.siblings.Leave()
+	}
+}
+
+// resign leaves the ports to any sibling.
+func (g *Gateway) resign() {
+	g.mu.Lock()
+	g.drain.enter(time.Now(), ending)
+	g.since = 0
+	g.mu.Unlock()
+	g.review()
+	g.shut()
+	g.siblings.group.ClosePorts()
+}
+
+// changed has the siblings told, and does not wait.
+func (g *Gateway) changed() {
+	select {
+	case g.news <- struct{}{}:
+	default:
+	}
+}
+
+func (g *Gateway) keepReviewing() {
+	for tick := time.Tick(reviewEvery); ; {
+		select {
+		case <-tick:
+		case <-g.news:
+		case <-g.siblings.group.Changed: // which is not answered, or two processes would never fall silent
+			g.steer()
+			continue
+		case <-g.life.Done():
+			return
+		}
+		g.review()
+	}
+}
+
+// review acts on the siblings' state and its own, and tells them that.
+func (g *Gateway) review() {
+	g.steer()
+	g.saying.Lock()
+	defer g.saying.Unlock()
+	s := g.status(time.Now(), g.siblings.Present())
+	g.mu.Lock()
+	since := g.since
+	g.mu.Unlock()
+	g.siblings.group.Say(since, s)
+}
+
+// steer opens and shuts the ports, and ends a drain that is over.
+func (g *Gateway) steer() {
+	g.steering.Lock()
+	defer g.steering.Unlock()
+	now, peers := time.Now(), g.siblings.peers()
+	g.mu.Lock()
+	changed := g.drain.review(now, newerOf(peers, g.since))
+	d, left := g.drain, remains{calls: g.calls, acceptedAt: handover.Time(g.acceptedAt.Load()).Local()}
+	for _, p := range peers {
+		if d.newer == noNewer && (p.Since != 0 || p.Status.Stopping) {
+			left.older++
+		}
+	}
+	over, late := d.over(now, left)
+	if over { // so that it cannot come to serve again
+		g.drain.enter(now, ending)
+	}
+	g.mu.Unlock()
+
+	g.callers.Set(d.takesCalls(now))
+	if g.requests.Set(d.hasPorts()) && d.hasPorts() && g.config.Serving != nil {
+		g.config.Serving()
+	}
+	if changed {
+		g.tellOfPhase(d.phase, left.calls)
+	}
+	if fleet := g.config.Recorders; fleet != nil && d.phase == relieved {
+		fleet.Yield(g.hasCall)
+	} else if fleet != nil && d.phase == serving {
+		fleet.Resume()
+	}
+	if over {
+		if late {
+			g.log.Warn("the drain's time is up, so its pilots are hung up on", "pilots", left.calls)
+		}
+		g.drained()
+	}
+}
+
+func newerOf(peers []sibling, since handover.Time) newer {
+	switch newest, found := handover.Newest(peers, since); {
+	case !found:
+		return noNewer
+	case newest.Status.Stopping:
+		return newerStops
+	}
+	return newerServes
+}
+
+func (g *Gateway) tellOfPhase(p phase, pilots int) {
+	switch p {
+	case serving:
+		g.log.Warn("the newer process has gone, so this one takes calls again")
+	case relieved:
+		g.log.Info("a newer process has the ports, and this one is draining", "pilots", pilots, "for", g.config.UpgradeDrainFor)
+	case stopping:
+		g.log.Info("draining; a second signal hangs up now", "pilots", pilots, "for", g.config.DrainFor)
+	}
+}
+
+func (g *Gateway) hasCall(camera string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.redials[camera] != nil && g.redials[camera].calls > 0
+}
+
+// relaySilence returns how long ago a relay last said what is revoked, or the process began.
+func (g *Gateway) relaySilence(now time.Time) time.Duration {
+	return now.Sub(handover.Time(g.heardAt.Load()).Local())
+}
+
+// siblingSilence returns how long ago the most silent of the other processes last spoke. One that never has counts from when this one began.
+func (g *Gateway) siblingSilence(now time.Time) (longest time.Duration) {
+	g.mu.Lock()
+	since := g.since
+	g.mu.Unlock()
+	for _, peer := range g.siblings.peers() {
+		if at := cmp.Or(peer.Status.At, since); at != 0 {
+			longest = max(longest, now.Sub(at.Local()))
+		}
+	}
+	return longest
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+func postTo(g *Gateway, key, body string) (status int, said string) {
+	request := testkit.Must(http.NewRequest(http.MethodPost, "http://"+g.Addrs.Telemetry+postPath, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+key)
+	answer := testkit.Must(http.DefaultClient.Do(request))
+	defer answer.Body.Close()
+	return answer.StatusCode, string(testkit.Must(io.ReadAll(answer.Body)))
+}
+
+func TestAPositionThatIsPostedByAPilotsKeyGoesWithItsPicturesAlone(t *testing.T) {
+	r := newRig(t)
+	g := r.gateway(func(c *Config) { c.Telemetry = "127.0.0.1:0" })
+	key, id := keyFor("drone")
+	otherKey, _ := keyFor("other")
+	spare, _ := keyFor("drone")
+	absent, _ := keyFor("absent")
+	var shown, shownBeside atomic.Value
+	for camera, into := range map[string]*atomic.Value{"drone": &shown, "other": &shownBeside} {
+		viewer := testkit.Must(client.Watch(client.WatchConfig{Relays: r.relays, Camera: camera, OnFrame: func(f client.Frame) { into.Store(f.Telemetry) }}))
+		defer viewer.Close()
+	}
+	r.fly(g, "96", key)
+	r.fly(g, "96", otherKey)
+	eventually(t, "both are shown", func() bool { return shown.Load() != nil && shownBeside.Load() != nil })
+	for _, tc := range []struct {
+		key, body string
+		status    int
+		says      string
+	}{
+		{"", `{"n": 1}`, http.StatusUnauthorized, "Bearer KEY"},
+		{id, `{"n": 2}`, http.StatusUnauthorized, "wrong"},
+		{absent, `{"n": 3}`, http.StatusConflict, "no pilot"},
+		{spare, `{"n": 4}`, http.StatusConflict, "no pilot"},
+		{key, `[5]`, http.StatusBadRequest, "no telemetry"},
+		{key, `{"n": "` + strings.Repeat("6", 20_000) + `"}`, http.StatusBadRequest, "no telemetry"},
+		{key, `{"latitude": 51.5}`, http.StatusNoContent, ""},
+	} {
+		if status, said := postTo(g, tc.key, tc.body); status != tc.status || !strings.Contains(said, tc.says) {
+			t.Errorf("%.20s gets %d %s", tc.body, status, said)
+		}
+	}
+	eventually(t, "it is shown", func() bool { return shown.Load().(client.Telemetry).JSON == `{"latitude":51.5}` })
+	if got, beside := shown.Load().(client.Telemetry), shownBeside.Load().(client.Telemetry); !got.ByArrival || beside.JSON != "" {
+		t.Errorf("the pilot has %+v, and the other %+v", got, beside)
+	}
+	g.mu.Lock()
+	g.redials["other"].posts.SetBurst(0)
+	g.mu.Unlock()
+	if status, _ := postTo(g, otherKey, `{}`); status != http.StatusTooManyRequests {
+		t.Errorf("one too many gets %d", status)
+	}
+	r.revoke(id)
+	eventually(t, "a revoked key is refused", func() bool { _, said := postTo(g, key, `{}`); return strings.Contains(said, "revoked") })
+}
