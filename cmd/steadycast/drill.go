@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,9 @@ type drillCommand struct {
 	KernelTCP bool `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`
 	// Crowds is drill.Options', which says what it gains and why it is off.
 	Crowds bool `help:"Run cameras and viewers many to a loop, for far less CPU. Every frame is still checked."`
+	// Events is off because nothing reads it but a person. Turn it on to learn who froze, when and where. See
+	// journal/where-the-time-goes.md.
+	Events string `placeholder:"FILE" help:"List there each viewer's sessions, pictures and late packets."`
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`
 	Token  string     `group:"Relays that are already up" env:"STEADYCAST_TOKEN" help:"One that may watch and publish every camera."`
@@ -79,6 +83,16 @@ func (c *drillCommand) Run(ctx context.Context) error {
 	}
 	if err := options.Check(s); err != nil {
 		return badInput(err)
+	}
+	if c.Events != "" {
+		file, err := os.Create(c.Events)
+		if err != nil {
+			return badInput(err)
+		}
+		defer file.Close()
+		lines := bufio.NewWriterSize(file, 1<<20) // so that a crowd's loop seldom waits for the disk
+		defer lines.Flush()
+		options.Events = lines
 	}
 	if c.Part.Count > 1 {
 		alone, ok := c.Part.Alone(s)

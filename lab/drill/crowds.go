@@ -15,8 +15,8 @@ import (
 	"github.com/steadycast/steadycast/lab/scenario"
 )
 
-// clientsEach keeps a crowd well within one core, with the fleet's mix of layers.
-const clientsEach = 160
+// clientsEach keeps a crowd under half of a slow core, with the fleet's mix of layers.
+const clientsEach = 100
 
 // Crowded returns how many of a scenario's cameras and viewers Options.Crowds puts in crowds.
 func Crowded(s *scenario.Scenario) (clients int) {

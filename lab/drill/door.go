@@ -125,12 +125,21 @@ func (d *door) Send(id session.ID, head, body []byte) {
 // Close implements session.Shell.
 func (d *door) Close(id session.ID) {
 	d.Shell.Close(id)
-	d.forget(id)
+	d.forget(id, "left")
 }
 
 // forget goes on listening where a session was, so that a relay which sends to a viewer that has gone is seen doing so.
-func (d *door) forget(id session.ID) {
-	if c := d.calls[id]; c != nil && c.tap != nil && !d.gateway.Publishes {
+func (d *door) forget(id session.ID, why any) {
+	c := d.calls[id]
+	if c == nil {
+		return
+	}
+	if c.tap == nil {
+		d.crowds.events.write("failed", d.crowds.now(), d.name, c.relay.index, why)
+	} else {
+		d.crowds.events.write("closed", d.crowds.now(), d.name, c.relay.index, c.local.Port(), why)
+	}
+	if c.tap != nil && !d.gateway.Publishes {
 		d.crowds.network.Overhear(c.local, c.remote, d.watch(c.relay.index, c.camera, c.answer, 0))
 	}
 	delete(d.calls, id)
@@ -140,6 +149,7 @@ func (d *door) forget(id session.ID) {
 func (d *door) Opened(now units.Instant, id session.ID, terms session.Terms) {
 	c := d.calls[id]
 	c.remote, c.tap = terms.Remote, d.watch(c.relay.index, c.camera, c.answer, srtpTag)
+	d.crowds.events.write("open", d.crowds.timeOf(now), d.name, c.relay.index, c.local.Port())
 	if terms.FalseStart {
 		terms.RoundTrip += d.ways[c.relay.index].RoundTrip()
 	}
@@ -151,7 +161,7 @@ func (d *door) Closed(now units.Instant, id session.ID, why session.Refusal) {
 	if why.Reason == session.Denied {
 		d.crowds.fail(fmt.Errorf("%s was refused: %s", d.name, why.Detail))
 	}
-	d.forget(id)
+	d.forget(id, why.Reason)
 	d.Machine.Closed(now, id, why)
 }
 

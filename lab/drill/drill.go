@@ -31,6 +31,8 @@ type Options struct {
 	Logs string
 	// Progress, if set, gets a line for each fault, and one now and then.
 	Progress io.Writer
+	// Events, if set, gets a few lines for each viewer: its sessions, its picture, and packets that came late.
+	Events io.Writer
 	// Asymmetry is the --max-asymmetry of the relays that the drill starts.
 	Asymmetry wayback.Asymmetry
 
@@ -61,6 +63,7 @@ type drill struct {
 	Options
 	scenario *scenario.Scenario
 	sink     record.Sink
+	events   *events // nil without Events
 	fail     context.CancelCauseFunc
 
 	start      time.Time
@@ -99,6 +102,11 @@ func Run(ctx context.Context, s *scenario.Scenario, sink record.Sink, o Options)
 	d := &drill{Options: o, scenario: s, sink: sink, fail: fail, network: network, named: map[string]*node{}}
 	if d.Progress == nil {
 		d.Progress = io.Discard
+	}
+	if o.Events != nil {
+		d.events = newEvents(o.Events, s, sink)
+		d.sink = d.events
+		defer d.events.finish()
 	}
 	if o.KernelTCP {
 		if d.mirror, err = network.NewMirror(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/scenario"
 )
@@ -120,8 +121,8 @@ func split(s *scenario.Scenario, parts int) (cameras, viewers []int) {
 		}
 		return placed[find(path[0])]
 	}
-	for i, c := range s.Cameras {
-		cameras = append(cameras, place(c.Path, i%parts))
+	for i, part := range deal(s, parts) {
+		cameras = append(cameras, place(s.Cameras[i].Path, part))
 	}
 	for _, v := range s.Viewers {
 		wanted := 0
@@ -131,4 +132,41 @@ func split(s *scenario.Scenario, parts int) (cameras, viewers []int) {
 		viewers = append(viewers, place(v.Path, wanted))
 	}
 	return cameras, viewers
+}
+
+// deal returns a part for each camera. They take turns, except where a camera's viewers would give a part far more than its share of the work.
+func deal(s *scenario.Scenario, parts int) []int {
+	const slack = 40 // in work: a tenth of a core, which is not worth a move
+	work, order, share := make([]float64, len(s.Cameras)), make([]int, len(s.Cameras)), 0.0
+	for i := range s.Cameras {
+		work[i], order[i] = 1, i
+	}
+	for _, v := range s.Viewers {
+		if len(v.Watches) > 0 {
+			work[v.Watches[0].Camera] += workOf(s, &v)
+		}
+	}
+	for _, w := range work {
+		share += w / float64(parts)
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(work[b], work[a]) })
+	dealt, loads := make([]int, len(s.Cameras)), make([]float64, parts)
+	for _, i := range order {
+		if dealt[i] = i % parts; loads[dealt[i]]+work[i] > share+slack {
+			dealt[i] = slices.Index(loads, slices.Min(loads))
+		}
+		loads[dealt[i]] += work[i]
+	}
+	return dealt
+}
+
+// workOf returns what a viewer costs its machine: one for being there, and one for each Mbps of the best layer that its links carry.
+func workOf(s *scenario.Scenario, v *scenario.Viewer) float64 {
+	var best units.Bitrate
+	for _, rate := range s.Cameras[v.Watches[0].Camera].Layers {
+		if !slices.ContainsFunc(v.Path, func(l int) bool { return s.Links[l].Spec.Capacity > 0 && s.Links[l].Spec.Capacity < rate }) {
+			best = rate
+		}
+	}
+	return 1 + float64(best)/float64(units.Mbps)
 }
