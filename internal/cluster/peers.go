@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/still"
 )
@@ -261,6 +262,20 @@ func (ps *Peers) Room(now units.Instant, relay session.Address) (int, bool) {
 		return 0, false
 	}
 	return p.Room - p.promised, true
+}
+
+// Describe returns what placement needs of a peer: its LastLoad and its Room.
+func (ps *Peers) Describe(now units.Instant, relay session.Address) placement.Relay {
+	p := ps.byAddress[relay]
+	if p == nil || !p.known {
+		return placement.Relay{Address: relay}
+	}
+	d := placement.Relay{Address: relay, Zone: p.Zone, Weight: cmp.Or(p.Capacity, p.Weight), Short: p.ShortOfCPU}
+	if p.usable() && ps.current(now, p) {
+		d.Open, d.Room = !p.CutOff, p.Room-p.promised
+	}
+	d.Free = p.Capacity - p.Viewers - (p.Room - d.Room)
+	return d
 }
 
 // Promise notes that a viewer was sent to a peer. Without it, a crowd would

@@ -24,6 +24,7 @@ const reroutedBy = 30 * time.Millisecond
 type regions struct {
 	least   map[string]time.Duration // the shortest round trip to each
 	nearest []string
+	scratch placement.Fleet // for acrossZones
 }
 
 func (r *Relay) zoned() bool { return r.config.Zone != "" }
@@ -41,9 +42,9 @@ func (r *Relay) measureRegions(now units.Instant) units.Instant {
 			least[region] = min(cmp.Or(least[region], old), old)
 		}
 	}
-	r.regions = regions{least, slices.SortedFunc(maps.Keys(least), func(a, b string) int {
+	r.regions.least, r.regions.nearest = least, slices.SortedFunc(maps.Keys(least), func(a, b string) int {
 		return cmp.Or(cmp.Compare(least[a], least[b]), cmp.Compare(a, b))
-	})}
+	})
 	return now.Add(time.Second)
 }
 
@@ -80,18 +81,16 @@ func (r *Relay) describe(now units.Instant, relay session.Address) placement.Rel
 	if relay == r.config.Address {
 		return placement.Relay{Address: relay, Zone: r.config.Zone, Weight: max(r.capacity(), 1), Open: r.Ready(), Short: r.short(true), Free: r.free(), Room: r.room()}
 	}
-	load := r.cluster.LastLoad(relay)
-	room, open := r.cluster.Room(now, relay)
-	return placement.Relay{
-		Address: relay, Zone: load.Zone, Weight: cmp.Or(load.Capacity, load.Weight), Open: open && !load.CutOff, Short: load.ShortOfCPU,
-		Free: load.Capacity - load.Viewers - (load.Room - room), Room: room,
-	}
+	return r.cluster.Describe(now, relay)
 }
 
 func (r *Relay) fleet(now units.Instant, relays []session.Address) placement.Fleet {
-	fleet := make(placement.Fleet, len(relays))
-	for i, relay := range relays {
-		fleet[i] = r.describe(now, relay)
+	return r.appendFleet(make(placement.Fleet, 0, len(relays)), now, relays)
+}
+
+func (r *Relay) appendFleet(fleet placement.Fleet, now units.Instant, relays []session.Address) placement.Fleet {
+	for _, relay := range relays {
+		fleet = append(fleet, r.describe(now, relay))
 	}
 	return fleet
 }
@@ -132,10 +131,11 @@ func (r *Relay) lastResort(now units.Instant, address session.Address) bool {
 // acrossZones returns a route that outlasts this relay's zone. sources are the relays that have the camera, or would next.
 func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry bool) []session.Address {
 	r := c.r
-	fleet, self := r.fleet(now, r.butStrangers(now, c.order())), r.describe(now, r.config.Address)
+	r.regions.scratch = r.appendFleet(r.regions.scratch[:0], now, r.butStrangers(now, c.order()))
+	fleet, self := r.regions.scratch, r.describe(now, r.config.Address)
 	sources = firstDistinct(routeLength, self.Address, slices.Clone(r.butStrangers(now, sources)))
 	var afar []session.Address
-	if !c.local(now) && len(fleet.Near(self.Zone).Standbys(self)) > 0 { // a standby here has a pull of its own
+	if !c.local(now) && fleet.StandsByNear(self) { // a standby here has a pull of its own
 		afar = slices.DeleteFunc(slices.Clone(sources), func(s session.Address) bool { return !r.far(s) })
 		sources = slices.DeleteFunc(sources, r.far)
 	}
@@ -156,8 +156,8 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 // chooseStandby keeps to its last choice while that will do, since a new one costs each client a handshake.
 func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, sources placement.Fleet, dry bool) session.Address {
 	standbys, isCopy, pressed := fleet.Standbys(self), c.isCopy(now), dry || c.leaving(now)
-	if seated := standbys.Where(func(s placement.Relay) bool { return s.Free > 0 }); len(seated) > 0 {
-		standbys = seated
+	if slices.ContainsFunc(standbys, func(s placement.Relay) bool { return s.Free > 0 }) {
+		standbys = slices.DeleteFunc(standbys, func(s placement.Relay) bool { return s.Free <= 0 })
 	}
 	source := sources.First(func(s placement.Relay) bool {
 		apart := standbys.Has(s.Address)

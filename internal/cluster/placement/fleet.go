@@ -80,7 +80,18 @@ func (f Fleet) First(tests ...func(Relay) bool) Relay {
 
 // Where returns the relays that pass a test, in order.
 func (f Fleet) Where(test func(Relay) bool) Fleet {
-	return slices.DeleteFunc(slices.Clone(f), func(r Relay) bool { return !test(r) })
+	var places [256]int // on the stack for most fleets, so that the one copy is of just the size needed
+	passing := places[:0]
+	for i := range f {
+		if test(f[i]) {
+			passing = append(passing, i)
+		}
+	}
+	passed := make(Fleet, len(passing))
+	for i, place := range passing {
+		passed[i] = f[place]
+	}
+	return passed
 }
 
 // Near returns the open relays of a zone's region.

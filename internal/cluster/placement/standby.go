@@ -5,22 +5,36 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // Standbys returns the relays on which the clients of one should stand by: those in the other zones of its region.
 // If there are none, its own zone comes before another region, or each restart would send cameras abroad.
-func (f Fleet) Standbys(primary Relay) Fleet {
-	others := f.Where(func(r Relay) bool { return r.Open && r.Address != primary.Address })
-	near := others.Near(primary.Zone)
-	if apart := near.Where(func(r Relay) bool { return !r.Zone.FailsWith(primary.Zone) }); len(apart) > 0 {
-		return apart
-	}
-	if len(near) > 0 {
-		return near
-	}
-	return others
+func (f Fleet) Standbys(primary Relay) Fleet { return f.Where(f.tierFor(primary).has) }
+
+// tier is a test for the Standbys of a relay.
+type tier struct {
+	primary     Relay
+	near, apart bool // they are in its region, and in another zone
 }
+
+func (t tier) has(r Relay) bool {
+	return r.Open && !(t.near && !r.Zone.Near(t.primary.Zone)) && !(t.apart && r.Zone.FailsWith(t.primary.Zone)) && r.Address != t.primary.Address
+}
+
+// tierFor returns the best that has any relay.
+func (f Fleet) tierFor(primary Relay) tier {
+	for _, t := range [...]tier{{primary, true, true}, {primary, true, false}} {
+		if slices.ContainsFunc(f, t.has) {
+			return t
+		}
+	}
+	return tier{primary: primary}
+}
+
+// StandsByNear reports whether the clients of a relay can stand by in its region.
+func (f Fleet) StandsByNear(primary Relay) bool { return f.tierFor(primary).near }
 
 // Overbooked reports whether the relays, together, have promised all their free seats. Some may still have room,
 // but if every client looked for those, each would get a thousand handshakes in a second.
@@ -87,16 +101,41 @@ func (f Fleet) Refuge(primary Relay) Fleet {
 
 // Fallbacks returns what follows the standby in a client's route. First comes a second standby, for a client that the first has
 // no seat for, in a third zone if there is one. Next is the nearest other region, for the day when the whole region fails.
+// It ends once there are enough for a route. Each camera asks ten times a second, so it copies nothing: see journal/where-the-time-goes.md.
 func (f Fleet) Fallbacks(primary, standby Relay) []session.Address {
-	spares := f.Standbys(primary).Where(func(r Relay) bool { return r.Address != standby.Address })
-	third := func(r Relay) bool { return !r.Zone.FailsWith(standby.Zone) }
-	second := append(spares.Where(third), spares.Where(func(r Relay) bool { return !third(r) })...).WithRoom(1)
-	first := Fleet{second}
-	if second.Free <= 0 { // the other zones are full, and its own may have a seat if only the primary fails
-		first = append(first, f.Near(primary.Zone).First(func(r Relay) bool { return hasSeat(r) && r.Address != primary.Address && r.Address != standby.Address }))
+	standbys, room := f.tierFor(primary), 0
+	spare := func(r Relay) bool { return standbys.has(r) && r.Address != standby.Address }
+	for _, r := range f {
+		if spare(r) {
+			room += r.Room
+		}
 	}
-	abroad := f.Where(func(r Relay) bool { return !r.Zone.Near(primary.Zone) }).First(hasRoom, hasSeat)
-	return slices.Concat(first, Fleet{abroad}, spares.Where(hasRoom), spares.Where(hasSeat), spares, f).Addresses()
+	var second Relay
+	for _, fits := range [...]func(Relay) bool{func(r Relay) bool { return r.Room > 0 && room > 0 }, hasSeat, isOpen} { // as in WithRoom
+		inThird := func(r Relay) bool { return fits(r) && !r.Zone.FailsWith(standby.Zone) && spare(r) }
+		if second = f.First(inThird, func(r Relay) bool { return fits(r) && spare(r) }); second.Address != "" {
+			break
+		}
+	}
+	route := append(make([]session.Address, 0, 3+control.RouteLength), second.Address)
+	near := func(r Relay) bool { return r.Zone.Near(primary.Zone) }
+	if second.Free <= 0 { // the other zones are full, and its own may have a seat if only the primary fails
+		route = append(route, f.First(func(r Relay) bool {
+			return hasSeat(r) && near(r) && r.Address != primary.Address && r.Address != standby.Address
+		}).Address)
+	}
+	route = append(route, f.First(func(r Relay) bool { return hasRoom(r) && !near(r) }, func(r Relay) bool { return hasSeat(r) && !near(r) }).Address)
+	for _, next := range [...]func(Relay) bool{
+		func(r Relay) bool { return hasRoom(r) && spare(r) }, func(r Relay) bool { return hasSeat(r) && spare(r) }, spare,
+		func(r Relay) bool { return r.Address != primary.Address },
+	} {
+		for i := 0; i < len(f) && len(route) < cap(route); i++ {
+			if next(f[i]) && !slices.Contains(route, f[i].Address) {
+				route = append(route, f[i].Address)
+			}
+		}
+	}
+	return route
 }
 
 // Imbalance takes what each relay would get of one that is lost. If one would get over tolerance times its fair part, by Weight,

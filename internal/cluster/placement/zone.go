@@ -40,7 +40,14 @@ func (z Zone) Region() string {
 }
 
 // Near reports whether two relays are in one region, for all that is known.
-func (z Zone) Near(other Zone) bool { return z == "" || other == "" || z.Region() == other.Region() }
+func (z Zone) Near(other Zone) bool {
+	for i := range min(len(z), len(other)) { // one pass, since this is asked of every relay for every camera
+		if z[i] != other[i] || z[i] == '/' {
+			return z[i] == other[i]
+		}
+	}
+	return z == "" || other == "" || z.Region() == other.Region()
+}
 
 // FailsWith reports whether two relays are known to be in one zone.
 func (z Zone) FailsWith(other Zone) bool { return z != "" && z == other }
