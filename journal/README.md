@@ -288,6 +288,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Leaving a bad relay](leaving-a-bad-relay.md)
 - [Which seats are kept, and for whom](keeping-seats.md)
 - [A zone lost on real machines](a-zone-lost-on-real-machines.md)
+- [Where the time goes, at full size](where-the-time-goes.md)
 
 ## Pages and clients
 

@@ -7,3 +7,105 @@ How long does each phase take there, what do the machines do meanwhile, and why 
 [arrived stale or from two relays](a-zone-lost-on-real-machines.md) in earlier drills the relays' fault, or the test network's?
 
 One machine of 32 cores carries about a twentieth of those clients. A tenth of the job, on about 40 VMs, will size the machines first.
+
+## The rig
+
+[`lab/drill/world.yaml`](../lab/drill/world.yaml), with TLS and tokens and no NATS, on the most that could be had: **256 VMs of eight cores, 159 for relays and 97 for clients.**
+It has the target's cameras, viewers and regions, and a fifth watch across regions. It differs from `harrowgate-world` in these ways:
+
+- **The mix of layers is thinner, and the relays are many and small.** 2% have the top layer, 7% the middle and 91% the base. The VMs' network is a tunnel in user space, which drops packets from about 70,000 a second, or 450 Mbps. So the target's 36 large relays cannot be tried here.
+- Links are clean and each viewer's own. Nobody hops, there is no crowd of 2,000, popularity is Zipf 0.6 and not 1.2, and no region is lost. One machine must be able to judge a camera with all its viewers.
+
+Viewers join from 5 to 30 s. The 31 relays of one zone are killed at 60 s, and started again at 85 s.
+
+Each second, each VM noted its kernel's accounts of CPU, of waiting for a core, of the disk and of dropped packets, and its relay's metrics. `drill --events` gave each client's sessions and pictures.
+A packet socket on each relay's VM took the time of every packet of video as it left. Clocks were compared by echoes, to about 3 ms. One relay in sixteen was profiled three times.
+NAT on the relays' VMs gave each session an address of its own.
+
+## The table
+
+At `571f0def`. **The cluster collapsed about 20 s in, before any fault, and never came back.** 53% of all watching had no picture, and 16,525 viewers never had one.
+Its hosts took 17% of the cores on average, and up to 70% of one VM's. A relay has finished a phase when the last of its clients has. Times are in seconds, and a join's are from that client's own start.
+
+| Phase | Limit | Typical client | Slowest 1% | Half of the relays | 90% | The last |
+|---|--:|--:|--:|--:|--:|--:|
+| 10,000 cameras connect at once | 0.20 | 0.34 | 2.7 | 2.7 | 4.5 | 4.6 |
+| A join, to the first frame | 0.32 | 1.44 | never | 95 | 104 | never |
+| The same, to the right layer | 0.6 | never | never | never | never | never |
+| The same, to a standby | 0.5 | 15 | never | never | never | never |
+| A frame, from its capture | 0.07 | 0.166 | 0.310 | | | 0.371 |
+| The zone's loss: picture back | 0.43 | 8.9 | never | 64 | 70 | never |
+| Layer back | 0.43 | 38 | never | 54 | never | never |
+| Standby back | 0.63 | 40 | never | never | never | never |
+| The zone's return: ready | 0.4 | | | 11 | 12 | 12 |
+| Half of its viewers back | 1 | | | 16 | 28 | never |
+
+**The limits are round trips, since the CPU that the work needs is far less.** A client's is 40 ms on average. A connection takes five: TCP, TLS, the offer, ICE and DTLS.
+A keyframe takes 0.12 s more: the request's round trip to the camera, half a frame's time, and 5 kB across a thin link. The right layer needs about 0.3 s of evidence, and a standby is one more connection.
+A frame crosses two links, and waits for its own bytes on the thin one. A failover waits out 0.29 s of a lease, tells the standby, and needs a keyframe. A relay is ready once it has heard the furthest region, in two of its round trips.
+At our roofline of 2,500 viewers a core, the job needs 24 cores. The relays took 450.
+
+What the eight cores of a relay's VM did, as the mean of the 62 that share the lost zone's region:
+
+| | Computing | In the kernel, mostly sending | The tunnel | Taken by the host | Measuring | Disk | Idle | Threads waiting for a core |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cameras connect, 0 to 5 s | 7% | 3% | 8% | 17% | 3% | 0.1% | 62% | 0.4 |
+| Joining, 5 to 30 s | 16% | 6% | 15% | 20% | 3% | 0 | 41% | 1.3 |
+| The peak, 45 to 60 s | 27% | 8% | 18% | 16% | 2% | 0.1% | 29% | 3.3 |
+| The loss, 60 to 63 s | 28% | 8% | 18% | 16% | 2% | 0.1% | 29% | 3.7 |
+| The return, 85 to 130 s | 28% | 8% | 18% | 16% | 2% | 0.1% | 29% | 3.6 |
+
+**The relays mostly waited, and for themselves.** One loop held all the others for 21% of the time at 7 s, when a relay had 13 viewers, for 52% at 20 s, and for 58% at 50 s. With 18 relays and 400 viewers each, that is 12%.
+Of the relays' CPU at the peak, garbage took 24%, work that holds the other loops 17%, sending 10%, and TLS 4%.
+
+### Why the last were last
+
+Cameras: all of the slowest 1% were on two machines of clients. For everything else it was waiting for others, in a circle:
+
+1. Each camera's route is reviewed ten times a second, while the other loops are held. A review copied the list of all relays about fourteen times. That is nothing with 18 relays, and with 159 it was half of the time held, and most of the garbage.
+2. A loop that waits counts as busy, so more loops woke, to six or seven, and each has its own reviews and tallies to hold the rest with.
+3. Relays fell 80 ms behind. They lost sight of 40 of their 158 peers, and 44% called themselves short of CPU.
+4. A viewer with no picture dials another relay every 0.7 s, and gives each offer up after 2.9 s, for ever. Relays ration handshakes while they are late, so offers waited longer than that.
+   **Clients gave up 2.9 million offers,** 25,000 a second, and a relay admitted 23 a second.
+
+Two more costs grow with the square of the fleet. At each scrape of its metrics a relay asked every peer over HTTPS; at our one scrape a second that was a tenth of its CPU while viewers joined.
+And every relay [follows every rate group](every-relay-follows-every-rate-group.md), on each loop: 1.5% of the CPU, all of it held.
+
+## What was changed, and what each gains
+
+| | Before | After |
+|---|--:|--:|
+| `Fallbacks` among 160 relays, with no copies | 62 us, 73 kB | 4 us, 112 bytes |
+| All reviews of routes, in a simulation of 159 relays, with that and one look-up for each peer | 22.3 s | 12.1 s |
+| Peers asked at a scrape | 158 | 8, and those that failed |
+
+The routes are the same: a test compares them with the plain rule on 20,000 fleets, and seven simulations gave the same reports. What is left is two thirds cache misses, in looking up each peer.
+Not built: reviewing only the first few relays of each zone, or only when a beat has come. Both would change routes.
+
+## Stale packets and second feeds
+
+They are the test network's, but for eight frames.
+
+| Run | Frames that arrived 400 ms old | Left that old | Two relays' packets overlapped, on arrival | As they left |
+|---|--:|--:|--:|--:|
+| 1, 2, 3 and 6 below | 5,644 | 1 | 2 | 0 |
+| The full size | 100,959 | 7 | 1 | 0 |
+
+The tap saw 480 million packets. The one frame left at 427 ms, and the seven at 451 to 495 ms, within 50 ms of each other, from a relay whose host was taking half of its cores and stopped it for 105 ms.
+That fits [a core that is taken after the last check](whether-packets-leave-late.md), in the system call or the kernel's queue, though the tap cannot prove it. No viewer was handed a frame older than 371 ms.
+In the worst overlap the old relay's last packets were a second in the tunnel, and the checker then counted all that its successor sent.
+
+## The rehearsals
+
+All have the fuller mix of `zone-lost.yaml`, and are of `038b6b1f`.
+
+| | Viewers; relays, and their cores | Hosts took | Worst 1% | No picture | What it showed |
+|---|---|--:|--:|--:|---|
+| 1 | 6,000; 18 of 4 | 12% | 10% | 14% | The tunnel takes 1.2 cores, the relay gets 1.6, and the cluster collapses at 330 viewers each. Relays took each machine's clients for an office |
+| 2 | the same | 13% | 11% | 17% | Void. Our NAT's addresses had their bytes reversed, and some were unusable |
+| 3 | 7,500; 18 of 8 | 0.7% | 22% | 1.2% | Void but for its costs: 1.5 cores for 400 viewers. Half of all viewers froze, from the first seconds |
+| 4 | 1,500; the same | | | | Void. It was to begin at a time that had passed |
+| 5 | the same | 0.4% | 72% | 1.7% | They froze on idle machines too. Behind the kernel's NAT, trains to some addresses had wrong checksums. The clients' machines now ignore those; SRTP still checks each packet |
+| 6 | 6,400; 21 of 6 | 13% | 19% | 10% | Robbed relays handed their viewers on, to 600 on each of the rest, whose tunnels then dropped packets. So the full size got eight cores and a thinner mix |
+
+We first took the freezes of run 3 for the estimator's, since they followed its probes. It was the record of one viewer that showed only whole trains to be missing.
