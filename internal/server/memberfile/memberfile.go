@@ -68,6 +68,7 @@ type File struct {
 	recall  func(k Known, whole bool)
 	current func() *Known
 	saved   map[string]int64 // when each fact last held
+	cameras map[string]bool  // those that were saved, which are too many to list as facts twice a second
 }
 
 // New returns the one in a directory. It is loaded into recall, and saved from current, unless that gives nil.
@@ -122,18 +123,19 @@ func (f *File) Save() error {
 	for address, of := range k.TrueNames {
 		entries, facts[fmt.Sprintln("alias", address, of)] = append(entries, entry{Saved: at, Alias: &alias{address, of}}), 0
 	}
-	for name, own := range k.Cameras {
-		entries, facts[fmt.Sprintln("camera", name, own)] = append(entries, entry{Saved: at, Camera: &camera{name, own}}), 0
-	}
 	if k.Upstream != nil {
 		entries, facts[fmt.Sprintln("upstream", *k.Upstream)] = append(entries, entry{Saved: at, Upstream: k.Upstream}), 0
 	}
-	if f.saved != nil && maps.EqualFunc(facts, f.saved, func(a, b int64) bool { return max(a-b, b-a) < refreshAfter.Milliseconds() }) {
+	recent := func(a, b int64) bool { return max(a-b, b-a) < refreshAfter.Milliseconds() }
+	if f.saved != nil && maps.EqualFunc(facts, f.saved, recent) && maps.Equal(k.Cameras, f.cameras) {
 		return nil
+	}
+	for name, own := range k.Cameras {
+		entries = append(entries, entry{Saved: at, Camera: &camera{name, own}})
 	}
 	err := durable.WriteList(&f.file, entries)
 	if err == nil {
-		f.saved = facts
+		f.saved, f.cameras = facts, maps.Clone(k.Cameras)
 	}
 	return err
 }
