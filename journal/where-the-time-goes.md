@@ -62,7 +62,7 @@ Of the relays' CPU at the peak, garbage took 24%, work that holds the other loop
 
 Cameras: all of the slowest 1% were on two machines of clients. For everything else it was waiting for others, in a circle:
 
-1. Each camera's route is reviewed ten times a second, while the other loops are held. A review copied the list of all relays about fourteen times. That is nothing with 18 relays, and with 159 it was half of the time held, and most of the garbage.
+1. Each camera's route is reviewed ten times a second, while the other loops are held. A review copied the list of all relays about fourteen times. That is nothing with 18 relays, and with 159 it was half of the time held while viewers joined, and much of the garbage.
 2. A loop that waits counts as busy, so more loops woke, to six or seven, and each has its own reviews and tallies to hold the rest with.
 3. Relays fell 80 ms behind. They lost sight of 40 of their 158 peers, and 44% called themselves short of CPU.
 4. A viewer with no picture dials another relay every 0.7 s, and gives each offer up after 2.9 s, for ever. Relays ration handshakes while they are late, so offers waited longer than that.
@@ -78,6 +78,8 @@ And every relay [follows every rate group](every-relay-follows-every-rate-group.
 | `Fallbacks` among 160 relays, with no copies | 62 us, 73 kB | 4 us, 112 bytes |
 | All reviews of routes, in a simulation of 159 relays, with that and one look-up for each peer | 22.3 s | 12.1 s |
 | Peers asked at a scrape | 158 | 8, and those that failed |
+| Finding that the file of members and 10,000 cameras is up to date, twice a second | 18 ms, 4 MB | 0.3 ms, 2 kB |
+| Parsings of each rate group's tally | one for each loop | one |
 
 The routes are the same: a test compares them with the plain rule on 20,000 fleets, and seven simulations gave the same reports. What is left is two thirds cache misses, in looking up each peer.
 Not built: reviewing only the first few relays of each zone, or only when a beat has come. Both would change routes.

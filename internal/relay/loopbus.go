@@ -42,9 +42,10 @@ func (b loopBus) Publish(subject string, message []byte) {
 	}
 	r.direct.Publish(subject, message)
 	name, isGroup := strings.CutPrefix(subject, share.Subject)
+	tally := &share.Message{Text: message}
 	for _, l := range r.loops {
 		if l != r && isGroup && l.heeds(name) {
-			l.later(0, func(now units.Instant) { _ = l.heardOfGroup(now, subject, message) }) // it is one of our own
+			l.later(0, func(now units.Instant) { _ = l.heardOfGroup(now, subject, tally) }) // it is one of our own
 		}
 	}
 }
@@ -56,9 +57,10 @@ func (r *Relay) heeds(name string) bool {
 
 // tellLoops gives each loop another relay's tally.
 func (r *Relay) tellLoops(now units.Instant, subject string, message []byte) (err error) {
+	tally := &share.Message{Text: message}
 	for _, l := range r.loops {
 		if err == nil && l.heeds(strings.TrimPrefix(subject, share.Subject)) {
-			err = l.heardOfGroup(now, subject, message)
+			err = l.heardOfGroup(now, subject, tally)
 		}
 	}
 	return err
