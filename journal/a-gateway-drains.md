@@ -77,10 +77,10 @@ Real programs on six cores of a busy machine: one relay, `forest.mp4` pushed by 
 | From `5e48cfb0`, by a restart | 1.22, 1.22, 1.12 | 2.26, 1.53, 1.41 | 0.17, 0.17, 0.16; 0.46, 0.45, 0.44 |
 | `--take-over` | 0.12, 0.12, 0.13 | **0.57**, 0.12, 0.11 | nothing |
 | SIGTERM, then a start | 0.13 | 0.14 | nothing |
-| No upgrade | 0.11, 0.13, 0.11, 0.18, 0.13 | **0.55**, 0.12, 0.12, 0.18, 0.10 | nothing |
-| No upgrade, `038b6b1f` | 0.13, 0.12, 0.11, 0.17 | 0.11, 0.12, 0.09, 0.18 | nothing |
+| No upgrade | 0.11, 0.13, 0.11, 0.18, 0.15, 0.13 | **0.55**, 0.12, 0.12, 0.18, 0.17, 0.10 | nothing |
+| No upgrade, `038b6b1f` | 0.13, 0.12, 0.11, 0.17, 0.13 | 0.11, 0.12, 0.09, 0.18, **0.38** | nothing |
 
-The two long waits came within one minute, while the machine's load was near 100 on 32 cores. Their recordings were whole. They were not traced.
+The three long waits were all by SRT, whose latency leaves 120 ms less for a busy machine. Two came with no upgrade, one of them before this change. Their recordings were whole. They were not traced.
 
 | Thirty unwatched SRT pilots | `5e48cfb0` | Now |
 |---|---|---|
