@@ -283,6 +283,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [A zone lost at peak](a-zone-lost-at-peak.md)
 - [A collapse that fed itself](a-collapse-that-fed-itself.md)
 - [Suspending viewers](suspending-viewers.md)
+- [A storm of handshakes among the relays](a-storm-among-relays.md)
 - [The last peer's hiccup](the-last-peers-hiccup.md)
 - [A hiccup at the relay](a-hiccup-at-the-relay.md)
 - [Leaving a bad relay](leaving-a-bad-relay.md)

@@ -27,6 +27,9 @@ const (
 	blindRound, mostFurther = 3, 8
 	// blindOffer is the time that each of their offers takes up. Where many cameras are missing they take turns, lest they swamp the peers.
 	blindOffer = 2 * time.Millisecond
+	// A crowded relay makes no sweep while mostOpening of its pulls are not yet open. Where all relays are late,
+	// many cameras seem to be missing, and sweeps for them would keep out the pulls that can bring them.
+	mostOpening = 8
 	// seekFor is how long a camera is fetched on the chance that a viewer comes.
 	seekFor = 3 * time.Second
 )
@@ -188,6 +191,9 @@ func (c *camera) sweep(now units.Instant, further int) {
 
 // sweepOver takes the rest in turn, by a count that it keeps.
 func (c *camera) sweepOver(now units.Instant, order []session.Address, further int, turn *int) {
+	if c.r.pressure.crowded(now) && c.r.openingPulls >= mostOpening {
+		return
+	}
 	top := order[:min(len(order), sweepWidth)]
 	for _, relay := range top {
 		c.connect(now, relay)

@@ -25,7 +25,7 @@ type direct struct {
 func newDirect(now units.Instant, r *Relay, broker session.Bus) *direct {
 	d := &direct{r: r}
 	d.Mesh = mesh.New(now, mesh.Config{
-		Self: r.config.Address, Shell: d, Broker: broker, Heard: r.hear, Told: r.config.Told,
+		Self: r.config.Address, Shell: d, Broker: broker, Heard: r.hear, Told: r.config.Told, Crowded: r.pressure.crowded,
 		Joined: func(now units.Instant, peer session.Address) { r.cluster.Greet(now, peer) },
 	})
 	d.SetPeers(now, r.config.Peers)

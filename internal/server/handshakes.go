@@ -62,9 +62,11 @@ func (c *throttledConn) Read(b []byte) (int, error) {
 	if n > 0 && h != nil {
 		began := time.Now()
 		if h.Step(); time.Since(began) > handshakeWait {
+			h.Forgo()
 			return 0, os.ErrDeadlineExceeded
 		}
 		if c.waited += time.Since(began); c.waited > patientFor && tcp.Abandoned(c.Conn) {
+			h.Forgo()
 			return 0, net.ErrClosed
 		}
 	}

@@ -72,3 +72,32 @@ func TestRelaysThatAreFarTooSlowKeepMostPictures(t *testing.T) {
 	p := atPeak(t, 6, 45, "{at: 14s, do: degrade, zone: eu, cpu: 40%}", "{at: 22s, do: kill, zone: eu/c}")
 	p.atLeastWatch(75, 28, 45)
 }
+
+// Every session between relays ends while they are starved. They must then open them all anew, with little time for handshakes.
+func TestAFleetThatWasStarvedComesBackThoughItStaysCrowded(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	p := runPlaced(t, parse(t, `
+duration: 56s
+relay_cpu: 16%
+relay_capacity: 70
+zones: [{name: eu/a, relays: 8}, {name: eu/b, relays: 8}, {name: eu/c, relays: 8}]
+links:
+  up: {capacity: [8Mbps, 30Mbps], delay: [10ms, 30ms]}
+  line: {capacity: [500kbps, 1.2Mbps], delay: [5ms, 35ms]}
+cameras: [{name: cam, count: 200, path: [up], declares_layers: true, layers: [200kbps]}]
+viewers: [{name: v, count: 800, path: [line], watch: {cameras: cam, zipf: 1.1}, join: {at: 2s, over: 10s}}]
+faults:
+  - {at: 20s, do: degrade, zone: eu, cpu: 12%, for: 10s}
+  - {at: 31s, do: degrade, zone: eu, cpu: 45%}`))
+	watching := 0
+	for i, v := range p.at[56].Viewers {
+		if v.Frames-p.at[54].Viewers[i].Frames >= 54 {
+			watching++
+		}
+	}
+	if watching < 760 {
+		t.Errorf("only %d of 800 viewers have a picture", watching)
+	}
+}

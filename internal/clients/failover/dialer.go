@@ -102,6 +102,7 @@ type dialer struct {
 	deniedAt units.Instant // when the denials of this race began, with no other answer since
 	stopped  bool
 	regional bool          // relays that it has learnt of may be in other regions
+	crowded  bool          // the last Route said so
 	began    units.Instant // the first dial
 	// joining is true until the first session is active. Till then a relay may
 	// send the client to a better one, unless it has been turned away already:

@@ -281,7 +281,7 @@ func (ls *Lines) Receive(now units.Instant, l *Line, kind control.Kind, body []b
 			l.driedAt = now
 		}
 		before := l.Route
-		l.Route, ls.dialer.regional = route, route.Regional
+		l.Route, ls.dialer.regional, ls.dialer.crowded = route, route.Regional, route.Crowded
 		ls.sendStanding(l)
 		if l == ls.Active && !ls.stale {
 			ls.dialer.prefer(route.Relays)

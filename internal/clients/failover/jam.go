@@ -14,6 +14,10 @@ const (
 	leastWait, mostWait = 2 * time.Second, 4 * time.Second
 	// A dial that is slow may live this long. Every shell gives up after 10 s, and its relay would then be shunned.
 	longestDial = 8 * time.Second
+	// So many relays that keep a dial waiting at once are more than a paused zone would explain.
+	queuedRelays = 4
+	// A race of longRace dials has lasted for about 10 s.
+	longRace = 16
 	// A jam is believed in for this long after it last showed.
 	jamLasts = 20 * time.Second
 	// In a jam, standbys are dialled over this span in place of standbySpread.
@@ -110,7 +114,7 @@ func (d *dialer) look(now units.Instant) {
 		p.seen, p.stalled = now, stalled
 	}
 	late, jammed := d.raced > maxDials, now < d.jam.until
-	if slow = slow && (late || jammed); slow {
+	if slow = slow && (late || jammed) || d.queuedEverywhere(); slow {
 		d.jam.show(now)
 		d.slowed = true
 	}
@@ -126,6 +130,25 @@ func (d *dialer) look(now units.Instant) {
 	}
 	d.heard = d.heard || stepped
 }
+
+// queuedEverywhere reports whether many relays have taken a long race's dials, and left them waiting.
+// They may wait for longer than any of them is kept, and so never show a slow step.
+func (d *dialer) queuedEverywhere() bool {
+	if d.raced < longRace {
+		return false
+	}
+	var waiting []*candidate
+	for _, p := range d.pending {
+		if p.steps > 0 && p.stalled >= slowStep && !slices.Contains(waiting, p.to) {
+			waiting = append(waiting, p.to)
+		}
+	}
+	_, blind := d.shell.(BlindShell)
+	return len(waiting) >= queuedRelays && (!blind || d.crowded || d.turnedAway)
+}
+
+// BlindShell is a browser's. A dial's first step there does not show that any relay has taken it, so it may as well be in an outage.
+type BlindShell interface{ StepsBlindly() }
 
 // furthest returns the index of the oldest of the dials that have made most steps.
 func (d *dialer) furthest() (best int) {

@@ -394,3 +394,32 @@ func TestAnUploadDoesNotMakeEachPausedRelayCostSeconds(t *testing.T) {
 		}
 	}
 }
+
+// blind is a browser's shell.
+type blind struct{ *crowded }
+
+func (blind) StepsBlindly() {}
+
+func TestALongRaceOfDialsThatAreTakenAndLeftWaitingSlowsDown(t *testing.T) {
+	fleet := []session.Address{"a", "b", "c", "d", "e", "f", "g", "h"}
+	for _, tc := range []struct {
+		rule        string
+		relays      []session.Address
+		blind       bool
+		least, most int // dials in a minute
+	}{
+		{"a fleet that is overloaded gets far fewer", fleet, false, 15, 40},
+		{"three relays may only be paused", fleet[:3], false, 80, 90},
+		{"a browser may only be in an outage", fleet, true, 80, 90},
+	} {
+		w := newCrowded(session.Watch, 1).stepsTake(40*ms, never)
+		var shell session.Shell = w
+		if tc.blind {
+			shell = blind{w}
+		}
+		w.Lines = New(session.Request{Role: session.Watch, Camera: "cam"}, tc.relays, shell, rand.New(rand.NewPCG(1, 1)))
+		if dials := len(w.run(time.Minute).dials); dials < tc.least || dials > tc.most {
+			t.Errorf("%s: %d dials", tc.rule, dials)
+		}
+	}
+}

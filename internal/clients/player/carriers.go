@@ -73,6 +73,9 @@ func (cs *carriers) Stalled(id session.ID) time.Duration {
 	return cs.now.Sub(latest)
 }
 
+// StepsBlindly implements failover.BlindShell.
+func (*carriers) StepsBlindly() {}
+
 // Send implements session.Shell.
 func (cs *carriers) Send(id session.ID, head, body []byte) {
 	if c := cs.call(id); c != nil && c.open {

@@ -181,6 +181,8 @@ func (m *Monitor) Judge(now units.Instant, region Region) {
 		m.impaired, m.hold = own, min(max(2*m.hold, leastHold), mostHold)
 		m.until = now.Add(m.hold)
 	case m.impaired == "":
+	case m.impaired == CPU && region.sharesShortage(func(r *Report) bool { return r.Impaired == CPU }): // they decided at once
+		m.impaired, m.hold = "", 0
 	case own != "", m.peersLossy && region.blamesPeerPaths():
 		m.until = now.Add(m.hold)
 	case now >= m.until:
@@ -193,7 +195,7 @@ func (m *Monitor) ownFault(now units.Instant, region Region) Cause {
 	cause, own := m.Suspects(now), false
 	switch cause {
 	case CPU:
-		own = true
+		own = !region.sharesShortage(func(r *Report) bool { return r.Suspects == CPU || r.Impaired == CPU })
 	case Flapping:
 		own = region.steadyFor(now.Sub(m.outages[flaps-1]))
 	case PacketLoss:

@@ -39,6 +39,12 @@ func (r Region) MostlyWell() bool {
 	return r.half(untroubled) && slices.ContainsFunc(r, Peer.Well)
 }
 
+// sharesShortage reports whether over a fifth of the peers are short of CPU, by a test of their reports. The region then has
+// too much load, and relays that emptied themselves would only push the others over.
+func (r Region) sharesShortage(short func(*Report) bool) bool {
+	return 5*r.count(func(p Peer) bool { return p.Report != nil && short(p.Report) }) > len(r)
+}
+
 // Seats returns how many viewers each peer can take from a relay that has so many. All relays
 // in trouble hear the same reports, so each counts on a part of the spare seats, by its viewers.
 func (r Region) Seats(viewers int) (each []int, total int) {

@@ -19,6 +19,9 @@ const (
 	mostDials = 64
 	// A session has dialTimeout to open.
 	dialTimeout = 3 * time.Second
+	// Handshakes wait their turn on a crowded relay. If all dialled all at once, each would be given up before its end.
+	// So such a relay has only crowdedDials under way, for the peers that have failed least, and gives each crowdedTimeout.
+	crowdedDials, crowdedTimeout = 3, 8 * time.Second
 )
 
 // target is an address at which there should be a peer.
@@ -28,6 +31,7 @@ type target struct {
 	name         session.Address
 	missingSince units.Instant // zero while it has a session
 	dialAt       units.Instant
+	failures     int // dials since it last had a session
 }
 
 // SetPeers says which relays to keep a session with. Others may still dial this one.
@@ -69,7 +73,7 @@ func (m *Mesh) dial(now units.Instant) units.Instant {
 	next, missing := units.Never, 0
 	for _, t := range m.targets {
 		if linked[t.name] {
-			t.missingSince = 0
+			t.missingSince, t.failures = 0, 0
 			continue
 		}
 		if missing++; t.missingSince == 0 {
@@ -85,15 +89,21 @@ func (m *Mesh) dial(now units.Instant) units.Instant {
 			due = append(due, t)
 		}
 	}
-	if len(due) > mostDials-opening { // the rest are looked at again when a dial ends
-		slices.SortStableFunc(due, func(a, b *target) int { return cmp.Compare(a.dialAt, b.dialAt) })
-		due = due[:mostDials-opening]
+	room, timeout, order := mostDials-opening, dialTimeout, func(a, b *target) int { return cmp.Compare(a.dialAt, b.dialAt) }
+	if m.config.Crowded != nil && m.config.Crowded(now) {
+		room, timeout = max(crowdedDials-opening, 0), crowdedTimeout
+		order = func(a, b *target) int { return cmp.Compare(a.failures, b.failures) }
+	}
+	if len(due) > room { // the rest are looked at again when a dial ends
+		slices.SortStableFunc(due, order)
+		due = due[:room]
 	}
 	for _, t := range due {
 		t.dialAt = now.Add(min(max(now.Sub(t.missingSince)/8, oftenestDial), seldomestDial) * time.Duration(1+missing/mostDials))
 		l := m.add(m.config.Shell.Dial(t.address))
 		l.dialled = t.address
-		l.wake(now.Add(dialTimeout))
+		l.wake(now.Add(timeout))
+		t.failures++
 	}
 	return next
 }

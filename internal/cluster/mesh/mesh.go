@@ -41,6 +41,8 @@ type Config struct {
 	Heard func(now units.Instant, subject string, message []byte)
 	// Told, if set, is given what a peer has sent by Tell, valid until it returns.
 	Told func(peer session.Address, message []byte)
+	// Crowded, if set, reports whether the relay has little time for handshakes. Its peers are then likely to have as little.
+	Crowded func(now units.Instant) bool
 	// Joined is told that what is published now reaches a peer, which may have missed what was before.
 	Joined func(now units.Instant, peer session.Address)
 }

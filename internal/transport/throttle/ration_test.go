@@ -77,3 +77,21 @@ func TestOffersShareTheRationAndOneThatIsGivenUpSpendsNone(t *testing.T) {
 		}
 	})
 }
+
+func TestClientsThatHaveLeftUseUpNoneOfTheRation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const n, waking = 2000, time.Millisecond
+		s, began := New(2), time.Now()
+		lag(t, s, time.Hour)
+		for range n {
+			h := s.Begin(time.Now())
+			h.Step()
+			time.Sleep(waking)
+			h.Forgo()
+			h.End()
+		}
+		if took := time.Since(began); took != n*waking {
+			t.Errorf("they took %v", took)
+		}
+	})
+}

@@ -41,6 +41,7 @@ func (s *Slots) Pass(ctx context.Context, rank time.Time, work time.Duration) bo
 	defer h.End()
 	defer context.AfterFunc(ctx, h.End)()
 	if h.Step(); ctx.Err() != nil {
+		h.Forgo()
 		return false
 	}
 	s.mu.Lock()
@@ -92,6 +93,22 @@ func (h *Handshake) Yield() {
 		h.slots.mu.Lock()
 		defer h.slots.mu.Unlock()
 		h.slots.takeBack(h)
+	}
+}
+
+// Forgo gives up a slot in which no work was done, and counts none. On a busy machine it takes as long to be woken as to make
+// a step, so clients that have left would otherwise use up the time of those who still wait.
+func (h *Handshake) Forgo() {
+	if h == nil {
+		return
+	}
+	s := h.slots
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !h.since.IsZero() {
+		h.since = time.Time{}
+		s.free++
+		s.grant()
 	}
 }
 
