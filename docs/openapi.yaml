@@ -16,7 +16,7 @@ tags:
   - {name: sessions, description: Publishing by WHIP and watching by WHEP.}
   - {name: cameras, description: "Lists, stills and recordings."}
   - {name: people, description: "Signing in, and links. An ID token of the relay's --oidc-issuer is taken wherever a token is."}
-  - {name: inspecting, description: "Directing a pilot."}
+  - {name: inspecting, description: "Directing a pilot, and findings."}
   - {name: operators, description: These need a token with `operate`.}
   - {name: health, description: These need no token.}
 
@@ -246,6 +246,114 @@ paths:
       responses:
         "101": {description: The first message says whether it was admitted.}
         4XX: {$ref: "#/components/responses/Refused"}
+  /api/findings/{camera}:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    post:
+      operationId: keepFinding
+      summary: Keep a finding
+      description: |
+        It needs the right to that camera's findings, and a frame of the time whose recordings the token opens. 413 past 8 KB or 8 MB. The upload may take 5 minutes.
+        After a 503, or no answer, it may be kept or not: send the same again, to any relay, and it is kept once. 409 if just that one has been withdrawn.
+        All the routes of findings give 501 without --share, and 429 past the limits in findings.md.
+      tags: [inspecting]
+      requestBody:
+        required: true
+        content:
+          multipart/form-data:
+            schema:
+              type: object
+              required: [finding, picture]
+              properties:
+                finding: {$ref: "#/components/schemas/FindingDraft"}
+                picture: {type: string, format: binary, description: "A JPEG file, with no side over 8,192 pixels."}
+      responses:
+        "201":
+          description: The store has it, and its picture.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Finding"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: listFindings
+      summary: List a camera's findings
+      description: One answer has 500 at most, and takes 15 s at most. It has only those of the time whose recordings the token opens.
+      tags: [inspecting]
+      parameters: [{$ref: "#/components/parameters/firstFrame"}, {$ref: "#/components/parameters/lastFrame"}, {$ref: "#/components/parameters/after"}]
+      responses:
+        "200":
+          description: In the order of their frames.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Findings"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/findings/{camera}/upload:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    get:
+      operationId: uploadFinding
+      summary: Keep a finding, on a WebSocket
+      description: Each part is acknowledged, so that the sender can pace it. findings.md has the messages.
+      tags: [inspecting]
+      responses:
+        "101": {description: The first message says whether it was admitted.}
+        4XX: {$ref: "#/components/responses/Refused"}
+  /api/findings/{camera}/report:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    get:
+      operationId: downloadReport
+      summary: Download findings as one file, with their clips and checksums
+      description: 404 if there is none, and 422 past 500. It is made as it is sent, so if the store fails meanwhile, the connection is broken off.
+      tags: [inspecting]
+      parameters: [{$ref: "#/components/parameters/firstFrame"}, {$ref: "#/components/parameters/lastFrame"}]
+      responses:
+        "200":
+          description: A ZIP file, as findings.md describes it.
+          content: {application/zip: {}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/findings/{camera}/{id}:
+    parameters: [{$ref: "#/components/parameters/camera"}, {$ref: "#/components/parameters/finding"}]
+    delete:
+      operationId: withdrawFinding
+      summary: Withdraw a finding
+      description: For its author, and operators who have the right to findings. After a 503 it may be withdrawn or not, so ask again.
+      tags: [inspecting]
+      responses:
+        "200":
+          description: It is in no later list or report. The store keeps it.
+          content: {application/json: {schema: {type: object, required: [withdrawn], properties: {withdrawn: {type: string}}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/findings/{camera}/{id}/picture:
+    parameters: [{$ref: "#/components/parameters/camera"}, {$ref: "#/components/parameters/finding"}]
+    get:
+      operationId: getFindingPicture
+      summary: Fetch a finding's frame
+      description: 502 if the store's copy is missing or damaged.
+      tags: [inspecting]
+      responses:
+        "200":
+          description: It has no ring drawn on it.
+          content: {image/jpeg: {}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/recordings/{camera}/latest:
+    parameters: [{$ref: "#/components/parameters/camera"}]
+    get:
+      operationId: isRecording
+      summary: Learn whether a camera is being recorded
+      description: The answer may be 15 s old. 403 unless the token opens the recordings of the present. A relay asks its store about 8 cameras at once.
+      tags: [cameras]
+      responses:
+        "200":
+          description: Whether the store has video of the last minute.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [recording]
+                properties:
+                  recording: {type: boolean}
+                  stored_until: {type: string, format: date-time}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
   /api/downloads:
     get:
       operationId: searchDownloads
@@ -549,6 +657,9 @@ components:
     insist: {name: insist, in: query, description: Do not redirect., schema: {type: integer, enum: [1]}}
     steered: {name: steered, in: query, description: "The client speaks protocol.md, which has further parameters. A redirect is then 421.", schema: {type: integer, enum: [1]}}
     viewing: {name: viewing, in: query, description: "A random name for all of one player's sessions, which makes them one row of the history.", schema: {type: string, pattern: '^[A-Za-z0-9][\w-]{0,63}$'}}
+    finding: {name: id, in: path, required: true, schema: {type: string}}
+    firstFrame: {name: from, in: query, description: "As in RFC 3339. Without it, from the first.", schema: {type: string}}
+    lastFrame: {name: to, in: query, description: "Likewise, and included.", schema: {type: string}}
     find: {name: find, in: query, description: Part of a name., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     after: {name: after, in: query, description: The last answer's `next`., schema: {type: string}}
@@ -637,6 +748,7 @@ components:
         operate: {type: boolean}
         direct: {type: array, items: {type: string}}
         pilot: {type: array, items: {type: string}}
+        findings: {type: array, items: {type: string}}
         share: {type: array, items: {type: string}, description: The cameras for which a person may make links.}
         link: {$ref: "#/components/schemas/SharedLink"}
         now: {type: string, format: date-time, description: By the relay's clock.}
@@ -684,6 +796,55 @@ components:
               shown: {type: array, items: {type: string}, description: Those of them that have been on its screen.}
         complete: {type: boolean, description: Every relay has answered.}
         now: {type: string, format: date-time}
+    FindingDraft:
+      type: object
+      required: [ring, time]
+      properties: &draft
+        note: {type: string, maxLength: 500, description: One line.}
+        ring:
+          type: object
+          description: Its middle, across and down.
+          properties:
+            x: {type: number, minimum: 0, maximum: 1}
+            y: {type: number, minimum: 0, maximum: 1}
+        time: {type: string, format: date-time, description: The frame's.}
+        basis: {type: string, enum: [capture, arrival, recorded], description: The default is arrival.}
+        dated_by: {type: string, enum: [camera, recording, viewer], description: "Whose clock the time is by. The default is viewer."}
+        filmed_by: {type: string, format: date-time}
+        take: {type: string, description: Of the recording that it was marked in.}
+        of: {type: string, enum: [source, layer, recording, screen], description: What the picture was made of. The default is screen.}
+        position:
+          type: object
+          required: [values]
+          properties:
+            values: {type: object, description: "The frame's telemetry: numbers, strings and booleans, in 2 KB at most."}
+            age_ms: {type: integer, minimum: 0}
+            by_arrival: {type: boolean}
+        nonce: {type: string, maxLength: 40, description: Sets it apart from an earlier one that is the same in all else.}
+    Finding:
+      type: object
+      required: [id, version, camera, author, note, ring, time, basis, dated_by, of, estimated, picture]
+      properties:
+        <<: *draft
+        id: {type: string}
+        version: {type: integer}
+        camera: {type: string}
+        author: {type: string, description: The name in the token that kept it.}
+        estimated: {type: boolean, description: The time is not proved to be that of capture.}
+        picture:
+          type: object
+          properties:
+            sha256: {type: string}
+            bytes: {type: integer}
+            width: {type: integer}
+            height: {type: integer}
+    Findings:
+      type: object
+      required: [findings]
+      properties:
+        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+        unreadable: {type: array, items: {type: string}, description: "The IDs of those that are damaged, or of a later release."}
+        next: {type: string, description: Give it as `after` to go on.}
     LinkTerms:
       type: object
       required: [camera, label, to]
@@ -693,6 +854,7 @@ components:
         from: {type: string, format: date-time, description: The start of the span. The default is now.}
         to: {type: string, format: date-time, description: The camera may be watched live until then.}
         recordings: {type: boolean, description: The span's recordings may be opened too.}
+        findings: {type: boolean, description: And its findings may be seen.}
         expires: {type: string, format: date-time, description: "Until when they may be. The default is `to`."}
     SharedLink:
       type: object
@@ -705,6 +867,7 @@ components:
         to: {type: string, format: date-time}
         recordings: {type: boolean}
         expires: {type: string, format: date-time}
+        findings: {type: boolean}
         maker: {type: string}
         revoked: {type: boolean, description: "Itself, or with its maker."}
         token: {type: string}

@@ -340,6 +340,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Signing in, with nothing of it on a relay](signing-in.md)
 - [A link is a stored grant, held on a lease](sharing-one-flight.md)
 - [Directing the pilot: the phone remembers, and relays only pass things on](directing-the-pilot.md)
+- [A finding is named by its own bytes](findings.md)
 - [A starting relay takes no shortcut](no-shortcuts-at-a-start.md)
 - [A token opens recordings only of its own span](a-tokens-span.md)
 - [A key file that hung stopped sessions from expiring](a-key-file-that-hangs.md)

@@ -32,6 +32,7 @@ const groupsFile = `
 inspectors: {watch: [mast], recordings: 24h, share: true}
 operators: {operate: true}
 pilots: {pilot: [mast*]}
+engineers: {watch: [drone], recordings: 24h, findings: true, share: true}
 `
 
 // workplace is three relays behind one address, a camera with a recording, and a real provider.

@@ -74,11 +74,15 @@ type exchange struct {
 	body         []byte
 }
 
-func exchangeWith(ctx context.Context, method, url, bearer, body string) (e exchange) {
+// exchangeWith takes headers in pairs.
+func exchangeWith(ctx context.Context, method, url, bearer, body string, headers ...string) (e exchange) {
 	ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
 	defer cancel()
 	request := testkit.Must(http.NewRequestWithContext(ctx, method, url, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+bearer)
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
 	request.Close, e.began = true, time.Now()
 	if response, err := http.DefaultTransport.RoundTrip(request); err == nil {
 		defer response.Body.Close()
@@ -207,7 +211,7 @@ type sharingSite struct {
 }
 
 func startSharingSite(t *testing.T) *sharingSite {
-	s := &sharingSite{Provider: signintest.Start(t, "hosts: {watch: [drone-*], recordings: all, share: true}"), store: s3test.Start(t)}
+	s := &sharingSite{Provider: signintest.Start(t, "hosts: {watch: [drone-*], recordings: all, share: true, findings: true}"), store: s3test.Start(t)}
 	s.site = site{t, t.TempDir(), []string{"STEADYCAST_SECRET=ABCDEFGHIJKLMNOPQRSTUVWXYZ", "AWS_ACCESS_KEY_ID=" + s3test.ID, "AWS_SECRET_ACCESS_KEY=" + s3test.Secret}}
 	if err := os.CopyFS(s.store.Dir, os.DirFS("../../internal/archive/testdata/v1")); err != nil {
 		t.Fatal(err)

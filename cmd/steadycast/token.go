@@ -42,6 +42,7 @@ type signCommand struct {
 	Publish    []string `placeholder:"CAMERA" help:"Cameras that the holder may publish."`
 	Direct     []string `placeholder:"CAMERA" help:"Cameras whose pilots the holder may send pointers and messages. It must also be allowed to watch them."`
 	Pilot      []string `placeholder:"CAMERA" help:"Cameras whose pilot's page the holder may open, which shows those pointers and messages."`
+	Findings   []string `placeholder:"CAMERA" help:"Cameras whose findings the holder may keep and see, of the time whose recordings it opens. It needs --watch and --name."`
 	Recordings []string `sep:"none" placeholder:"SPAN" help:"The time of which it opens those cameras' recordings: all; FROM/TO, as in 2027-01-08T10:00:00Z/2027-01-08T12:00:00Z; FROM, with no end; or how far back, such as 48h. Without it, from now on."`
 	// Operate gains the operator's page and API, which has no figure. It is off because they show every camera and who
 	// watches it. Turn it on in the tokens of those who run the cluster. No journal entry weighs it;
@@ -62,6 +63,9 @@ func (c *signCommand) Run() error {
 	if len(c.Direct) > 0 && len(c.Watch) == 0 {
 		return badInput(errors.New("nobody may direct a pilot without seeing the picture; give --watch CAMERA too"))
 	}
+	if len(c.Findings) > 0 && (len(c.Watch) == 0 || c.Name == "") {
+		return badInput(errors.New("a finding is of a picture, and has an author; give --watch CAMERA and --name NAME too"))
+	}
 	if c.Rank != 0 && len(c.Publish) == 0 {
 		return badInput(errors.New("--rank orders publishers; give --publish CAMERA too"))
 	}
@@ -70,7 +74,7 @@ func (c *signCommand) Run() error {
 		return badInput(err)
 	}
 	grant := token.Grant{Watch: c.Watch, Publish: c.Publish, Operate: c.Operate, Sessions: c.Sessions, Rank: c.Rank, Edge: c.Edge, At: c.At}
-	grant.Inspection = token.Inspection{Direct: c.Direct, Pilot: c.Pilot}
+	grant.Inspection = token.Inspection{Direct: c.Direct, Pilot: c.Pilot, Findings: c.Findings}
 	if grant.Recordings, err = c.recordings(); err != nil {
 		return badInput(err)
 	}

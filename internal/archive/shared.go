@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"io"
+	"mime"
 	"path"
 	"strings"
 
@@ -22,9 +23,9 @@ func (f SharedS3) name(key string) string {
 	return path.Join(f.s.prefix, SharedFolder, path.Clean("/"+key))
 }
 
-// Put returns nil once the store has confirmed some JSON.
+// Put returns nil once the store has confirmed an object, whose key's extension gives its type.
 func (f SharedS3) Put(ctx context.Context, key string, data []byte) error {
-	return f.s.put(ctx, f.name(key), data, minio.PutObjectOptions{ContentType: "application/json"})
+	return f.s.put(ctx, f.name(key), data, minio.PutObjectOptions{ContentType: mime.TypeByExtension(path.Ext(key))})
 }
 
 // Get returns the first bytes of an object.

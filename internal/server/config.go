@@ -108,9 +108,9 @@ type Config struct {
 	// Store serves recordings; there is no measured gain. It is off because only the operator has one.
 	// Give every relay the one that the cameras upload to. See journal/a-whole-recording.md.
 	Store string `group:"Viewers" env:"STORE" placeholder:"URL" help:"Serve the recordings in this S3 bucket, such as https://s3.example.com/BUCKET, or in this directory."`
-	// Share lets inspectors let a guest in, and has downloads recorded; that has no figure. It is off because relays then need
+	// Share lets inspectors keep findings and let a guest in, and has downloads recorded; that has no figure. It is off because relays then need
 	// keys that may write to one folder of the store. Give every relay the same. See journal/sharing-one-flight.md.
-	Share bool `group:"Viewers" env:"SHARE" help:"Let groups that may share make links, and record every download. Relays then write to --store, only under steadycast.shared/."`
+	Share bool `group:"Viewers" env:"SHARE" help:"Keep findings, let groups that may share make links, and record every download. Relays then write to --store, only under steadycast.shared/."`
 
 	HistoryMB int `group:"History and webhooks" env:"HISTORY_MB" name:"history-mb" placeholder:"N" help:"The memory for the history of viewings, with the copies that it keeps for other relays (default: 64)."`
 	// Webhook spares polling the API; there is no measured gain. It is off because only the operator has a receiver.

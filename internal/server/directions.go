@@ -91,28 +91,9 @@ func (ds *directions) answerPeer(w http.ResponseWriter, r *http.Request) *proble
 	return nil
 }
 
-// checkRight returns the Pass of a request that has some right to the camera in its path.
-// A refusal says that it may not do the deed, and names the flag that gives the right.
-func (d *door) checkRight(r *http.Request, has func(token.Grant, string) bool, deed, flag string) (token.Pass, *problem) {
-	camera := r.PathValue("camera")
-	if err := token.CheckCamera(camera); err != nil {
-		return token.Pass{}, refuse(http.StatusBadRequest, "%v", err)
-	}
-	switch pass, no := d.check(r); {
-	case no != nil || has(pass.Grant, camera):
-		return pass, no
-	case pass.Person != nil:
-		return pass, refuse(http.StatusForbidden, "none of your groups may %s %s", deed, camera)
-	case pass.Link != nil:
-		return pass, refuse(http.StatusForbidden, "a link does not let its holder %s %s", deed, camera)
-	default:
-		return pass, refuse(http.StatusForbidden, "this token may not %s %s; ask for one made with %s %[2]s", deed, camera, flag)
-	}
-}
-
 func (ds *directions) forExperts(ration *rations, serve func(http.ResponseWriter, *http.Request, token.Pass, []directing.Relay) *problem) handler {
 	return func(w http.ResponseWriter, r *http.Request) *problem {
-		pass, no := ds.door.checkRight(r, token.Grant.MayDirect, "direct the pilot of", "--direct")
+		pass, no := ds.door.checkRight(r, token.Pass.MayDirect, "direct the pilot of", "--direct")
 		if no != nil {
 			return no
 		}
@@ -120,7 +101,7 @@ func (ds *directions) forExperts(ration *rations, serve func(http.ResponseWriter
 		if err != nil {
 			return stuck
 		}
-		if !ration.allow(time.Now(), pass.ID, max(leastRelays, len(relays))) {
+		if !ration.allow(time.Now(), stillHolder(r, pass), max(leastRelays, len(relays))) {
 			return refuse(http.StatusTooManyRequests, "a relay takes %d of these a second from you, and a limited number from all; try again in a moment", directRate)
 		}
 		return serve(w, r, pass, relays)
@@ -166,7 +147,7 @@ func (ds *directions) connectPhone(w http.ResponseWriter, r *http.Request) *prob
 }
 
 func (ds *directions) admitPhone(r *http.Request) (_ *directing.Phone, leave func(), _ *problem) {
-	pass, no := ds.door.checkRight(r, token.Grant.MayPilot, "open the pilot's page of", "--pilot")
+	pass, no := ds.door.checkRight(r, token.Pass.MayPilot, "open the pilot's page of", "--pilot")
 	if no != nil {
 		return nil, nil, no
 	}

@@ -192,6 +192,25 @@ func (d *door) admit(r *http.Request, want session.Request) (token.Pass, *proble
 	return pass, nil
 }
 
+// checkRight returns the Pass of a request that has some right to the camera in its path.
+// A refusal says that it may not do the deed, and names the flag that gives the right.
+func (d *door) checkRight(r *http.Request, has func(token.Pass, string) bool, deed, flag string) (token.Pass, *problem) {
+	camera := r.PathValue("camera")
+	if err := token.CheckCamera(camera); err != nil {
+		return token.Pass{}, refuse(http.StatusBadRequest, "%v", err)
+	}
+	switch pass, no := d.check(r); {
+	case no != nil || has(pass, camera):
+		return pass, no
+	case pass.Person != nil:
+		return pass, refuse(http.StatusForbidden, "none of your groups may %s %s", deed, camera)
+	case pass.Link != nil:
+		return pass, refuse(http.StatusForbidden, "this link does not let its holder %s %s", deed, camera)
+	default:
+		return pass, refuse(http.StatusForbidden, "this token may not %s %s; ask for one made with %s %[2]s", deed, camera, flag)
+	}
+}
+
 // forbid says in its holder's terms that a Pass does not allow a session.
 func forbid(pass token.Pass, want session.Request) *problem {
 	switch {

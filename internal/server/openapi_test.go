@@ -27,6 +27,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/server/directing"
+	"github.com/steadycast/steadycast/internal/server/findings"
 	"github.com/steadycast/steadycast/internal/server/history"
 	"github.com/steadycast/steadycast/internal/server/overview"
 	"github.com/steadycast/steadycast/internal/server/share"
@@ -112,6 +113,7 @@ func TestTheOpenAPIFileHasEveryFieldAndNoOther(t *testing.T) {
 		"Receipt": revocation.Receipt{}, "RevocationList": revocation.Listing{}, "Proof": token.Proof{}, "CameraEvent": webhook.Body{},
 		"SharedLink": share.Link{}, "Downloads": share.Found{},
 		"Direction": directing.Draft{}, "DirectionReceipt": directing.Receipt{}, "Pilots": directing.Presence{},
+		"FindingDraft": findings.Draft{}, "Findings": findings.Listing{},
 	} {
 		compare(name, reflect.TypeOf(value), schemas[name].Value)
 	}
@@ -228,6 +230,17 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	e.until("direct", "GET", r.url+"/api/me", expert, "")
 	e.call("GET", r.url+"/api/pilot/drone", all, "")
 
+	var kept findings.Kept
+	author, page := f.token(keeps("drone-1", token.Span{})), r.url+"/api/findings/drone-1"
+	form, kind := findingForm(draftAt("2027-01-08T23:59:47Z", "A crack"), greyJPEG(8, 8))
+	json.Unmarshal([]byte(e.until("sha256", "POST", page, author, form, "Content-Type", kind).body), &kept)
+	for _, path := range []string{"?from=2027-01-08T00:00:00Z&after=x", "/report?to=2027-01-09T00:00:00Z", "/" + kept.ID + "/picture"} {
+		e.until("", "GET", page+path, author, "")
+	}
+	e.until(kept.ID, "DELETE", page+"/"+kept.ID, author, "")
+	e.call("GET", page+"/upload", author, "")
+	e.until("recording", "GET", r.url+"/api/recordings/drone-1/latest", all, "")
+
 	const clip = "/api/recordings/drone-1/clip?from=2027-01-08T23:59:46.5Z&to=2027-01-10T00:00:00Z"
 	for path, text := range map[string]string{
 		"/api/relays": other.url, "/api/cameras?find=dr&limit=1&after=a&also=mast": "drone", "/api/revocations?have=x": `"bo"`,
@@ -270,8 +283,8 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	e.until("unreached", "GET", r.url+"/api/cameras", all, "")
 	e.until("untold", "DELETE", r.url+"/api/relay?relay="+other.url, all, "")
 
-	// Only a client that speaks the control protocol can succeed with these four, and their answers have no body.
-	if untried := notIn(operations(spec), append(e.succeeded, "GET /watch/{camera}", "GET /publish/{camera}", "GET /api/pilot/{camera}", "PUT /api/still/{camera}")); len(untried) > 0 {
+	// Only a client that speaks the control protocol can succeed with these five, and their answers have no body.
+	if untried := notIn(operations(spec), append(e.succeeded, "GET /watch/{camera}", "GET /publish/{camera}", "GET /api/pilot/{camera}", "GET /api/findings/{camera}/upload", "PUT /api/still/{camera}")); len(untried) > 0 {
 		t.Errorf("this test has had no good answer from %q", untried)
 	}
 }

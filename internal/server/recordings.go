@@ -20,6 +20,7 @@ import (
 func (s *Server) routeRecordings(mux *router) {
 	mux.Handle("GET /api/recordings", gzhttp.GzipHandler(s.api(s.recordedCameras)))
 	mux.Handle("GET "+archive.Path+"{camera}", gzhttp.GzipHandler(s.api(s.forRecordings((*recordings).list))))
+	mux.Handle("GET "+archive.Path+"{camera}/latest", s.api(s.forRecordings((*recordings).describeLatest)))
 	mux.Handle("GET "+archive.Path+"{camera}/clip", s.crowd.paceDownloads(s.api(s.forRecordings(s.sharing.sendClip))))
 }
 
@@ -133,9 +134,8 @@ func (r *recordings) list(w http.ResponseWriter, asked *http.Request, request ar
 	return err
 }
 
-// clip sends one if allow, which is shown it first, returns nil.
-func (r *recordings) clip(w http.ResponseWriter, asked *http.Request, request archive.Request, allow func(*archive.Clip) error) error {
-	ctx := asked.Context()
+// cut makes a clip, which has its share of memory until use returns.
+func (r *recordings) cut(ctx context.Context, request archive.Request, use func(*archive.Clip) error) error {
 	release, err := acquire(ctx, r.listing, 1)
 	if err != nil {
 		return err
@@ -153,20 +153,29 @@ func (r *recordings) clip(w http.ResponseWriter, asked *http.Request, request ar
 	}
 	defer release()
 	clip, err := plan.Cut(ctx, r)
-	if err == nil && asked.Method != http.MethodHead {
-		err = allow(clip)
-	}
 	if err != nil {
 		return err
 	}
-	header := w.Header()
-	clip.AddTo(header)
-	header.Add("Access-Control-Expose-Headers", "Content-Disposition, "+archive.LabelHeaders)
-	header.Set("Content-Type", "video/mp4")
-	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": clip.FileName(request.Camera)}))
-	header.Set("ETag", `"`+clip.SHA256+`"`)
-	http.ServeContent(w, asked, "", time.Time{}, clip)
-	return nil
+	return use(clip)
+}
+
+// clip sends one if allow, which is shown it first, returns nil.
+func (r *recordings) clip(w http.ResponseWriter, asked *http.Request, request archive.Request, allow func(*archive.Clip) error) error {
+	return r.cut(asked.Context(), request, func(clip *archive.Clip) error {
+		if asked.Method != http.MethodHead {
+			if err := allow(clip); err != nil {
+				return err
+			}
+		}
+		header := w.Header()
+		clip.AddTo(header)
+		header.Add("Access-Control-Expose-Headers", "Content-Disposition, "+archive.LabelHeaders)
+		header.Set("Content-Type", "video/mp4")
+		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": clip.FileName(request.Camera)}))
+		header.Set("ETag", `"`+clip.SHA256+`"`)
+		http.ServeContent(w, asked, "", time.Time{}, clip)
+		return nil
+	})
 }
 
 // passWriter lets an answer take as long as it makes progress, and its token holds.

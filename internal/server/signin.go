@@ -40,18 +40,19 @@ func (d *door) describeSignIn(w http.ResponseWriter, r *http.Request) *problem {
 
 // holder is what a relay makes of a token.
 type holder struct {
-	Name    string      `json:"name"`
-	ID      string      `json:"id"`
-	Expires time.Time   `json:"expires,omitzero"`
-	Groups  []string    `json:"groups,omitempty"`
-	Watch   []string    `json:"watch,omitempty"`
-	Publish []string    `json:"publish,omitempty"`
-	Operate bool        `json:"operate,omitempty"`
-	Direct  []string    `json:"direct,omitempty"`
-	Pilot   []string    `json:"pilot,omitempty"`
-	Share   []string    `json:"share,omitempty"`
-	Link    *share.Link `json:"link,omitempty"`
-	Now     time.Time   `json:"now"` // for a page whose own clock is wrong
+	Name     string      `json:"name"`
+	ID       string      `json:"id"`
+	Expires  time.Time   `json:"expires,omitzero"`
+	Groups   []string    `json:"groups,omitempty"`
+	Watch    []string    `json:"watch,omitempty"`
+	Publish  []string    `json:"publish,omitempty"`
+	Operate  bool        `json:"operate,omitempty"`
+	Direct   []string    `json:"direct,omitempty"`
+	Pilot    []string    `json:"pilot,omitempty"`
+	Findings []string    `json:"findings,omitempty"`
+	Share    []string    `json:"share,omitempty"`
+	Link     *share.Link `json:"link,omitempty"`
+	Now      time.Time   `json:"now"` // for a page whose own clock is wrong
 }
 
 func (d *door) describeHolder(w http.ResponseWriter, r *http.Request) *problem {
@@ -60,7 +61,7 @@ func (d *door) describeHolder(w http.ResponseWriter, r *http.Request) *problem {
 		return no
 	}
 	h := holder{Name: pass.Subject, ID: pass.ID, Expires: pass.Expires.UTC(), Watch: pass.Watch, Publish: pass.Publish, Operate: pass.Operate, Now: time.Now().UTC()}
-	h.Direct, h.Pilot = pass.Direct, pass.Pilot
+	h.Direct, h.Pilot, h.Findings = pass.Direct, pass.Pilot, pass.Findings
 	if pass.Person != nil {
 		h.Groups = pass.Person.Groups
 	}

@@ -31,39 +31,16 @@ const stillsPerRelay, stillsPerToken, stillsPerTokenAndCamera = 32, 8, still.AtO
 // stills serves them, and knows those that are under way.
 type stills struct {
 	*Server
-	mu     sync.Mutex
-	counts map[string]int
-	links  map[string]*farLink
+	counts
+	mu    sync.Mutex
+	links map[string]*farLink
 
 	awaited sync.Map // a chan upload, by camera and ticket
 	rooms   rooms
 }
 
-// reserve counts one more under each of some names, unless any is at its limit.
-func (s *stills) reserve(limits map[string]int) (release func(), ok bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for name, limit := range limits {
-		if s.counts[name] >= limit {
-			return nil, false
-		}
-	}
-	for name := range limits {
-		s.counts[name]++
-	}
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for name := range limits {
-			if s.counts[name]--; s.counts[name] == 0 {
-				delete(s.counts, name)
-			}
-		}
-	}, true
-}
-
 func routeStills(server *Server, handle func(string, handler)) {
-	s := &stills{Server: server, counts: map[string]int{}, links: map[string]*farLink{}, rooms: rooms{bySession: map[session.ID]scavenge.Room{}}}
+	s := &stills{Server: server, links: map[string]*farLink{}, rooms: rooms{bySession: map[session.ID]scavenge.Room{}}}
 	handle("GET "+still.Path+"{camera}", s.serveStill)
 	handle("PUT "+still.Path+"{camera}", s.takeStill)
 	handle("GET "+peerStillPath+"{camera}", s.serveStillToPeer)

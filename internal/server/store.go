@@ -34,6 +34,8 @@ type recordings struct {
 	shared                share.Store // the one folder that a relay may write to
 	pace                  *rate.Limiter
 	listing, small, large *semaphore.Weighted
+	glancing              *semaphore.Weighted // as listing, for live pages, which must not keep anybody from a recording
+	latest                latest
 	complain              rate.Sometimes
 }
 
@@ -50,6 +52,7 @@ func (s *Server) openRecordings() error {
 		shared:   share.In(store),
 		complain: rate.Sometimes{Interval: 10 * time.Second}, pace: rate.NewLimiter(storeRate, storeRate/16),
 		listing: semaphore.NewWeighted(listers), small: semaphore.NewWeighted(smallClipMemory), large: semaphore.NewWeighted(largeClipMemory),
+		glancing: semaphore.NewWeighted(listers),
 	}
 	return nil
 }

@@ -15,6 +15,19 @@ tabs.onmessage = (/** @type {MessageEvent} */ { data }) => {
 };
 if (opener) tabs.postMessage({ ask: opener });
 
+/** @type {WeakMap<HTMLAnchorElement, {page: string, camera: string, more?: Record<string, string>}>} */
+const targets = new WeakMap();
+
+/**
+ * Adds to a link's address, for as long as that is of the same camera.
+ * @param {HTMLAnchorElement} link
+ * @param {Record<string, string>} more
+ */
+export function detail(link, more) {
+  const target = targets.get(link);
+  if (target) pointAt(link, Object.assign(target, { more }).page, target.camera);
+}
+
 /**
  * Points a link at a page's view of a camera.
  * @param {HTMLAnchorElement} link
@@ -22,7 +35,9 @@ if (opener) tabs.postMessage({ ask: opener });
  * @param {string} camera
  */
 export function pointAt(link, page, camera) {
-  const address = (/** @type {Record<string, string>} */ rest) => `${page}#${new URLSearchParams({ camera, ...token && rest })}`;
+  const more = targets.get(link)?.camera === camera ? targets.get(link)?.more : {};
+  targets.set(link, { page, camera, more });
+  const address = (/** @type {Record<string, string>} */ rest) => `${page}#${new URLSearchParams({ camera, ...more, ...token && rest })}`;
   link.href = address(signedIn ? handOver() : { tab });
   if (signedIn) return;
   // A click may lead to another relay, whose tabs cannot ask this one. So the link has the token while the browser follows it.

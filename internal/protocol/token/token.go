@@ -59,7 +59,7 @@ func matches(patterns []string, camera string) bool {
 
 // Validate returns an error for a Grant that no token should have.
 func (g Grant) Validate() error {
-	for _, pattern := range slices.Concat(g.Watch, g.Publish, g.Direct, g.Pilot) {
+	for _, pattern := range slices.Concat(g.Watch, g.Publish, g.Direct, g.Pilot, g.Findings) {
 		if _, err := path.Match(pattern, ""); err != nil || !cameraPattern.MatchString(pattern) {
 			return fmt.Errorf("%q is no camera pattern; write a name, or one with wildcards such as turbine-*", pattern)
 		}

@@ -48,6 +48,8 @@ type Terms struct {
 	// Recordings says that those of that span may be opened too, until Expires.
 	Recordings bool      `json:"recordings"`
 	Expires    time.Time `json:"expires"`
+	// Findings says that those of that span may be seen as well.
+	Findings bool `json:"findings,omitempty"`
 }
 
 // ReadTerms takes no other member, since a misspelt one could allow more than was meant.
@@ -101,6 +103,8 @@ func grantFor(t Terms, by token.Pass, groups signin.Groups, now time.Time) (Gran
 		return Grant{}, fmt.Errorf("%w: none of your groups may share %s", ErrForbidden, t.Camera)
 	case t.Recordings && err != nil:
 		return Grant{}, fmt.Errorf("%w: none of your groups may share the recordings of %s", ErrForbidden, t.Camera)
+	case t.Findings && !rights.MayKeepFindings(t.Camera):
+		return Grant{}, fmt.Errorf("%w: none of your groups may share the findings of %s", ErrForbidden, t.Camera)
 	case t.Recordings && !own.Has(t.From):
 		return Grant{}, fmt.Errorf("%w: you may share the recordings of %s %s", ErrForbidden, t.Camera, own)
 	}
@@ -119,6 +123,8 @@ func (t Terms) validate(now time.Time) error {
 		return errors.New("it would expire before its span ends")
 	case t.Expires.After(now.Add(longestLife)):
 		return fmt.Errorf("a link lasts for %d days at most", longestLife/(24*time.Hour))
+	case t.Findings && !t.Recordings:
+		return errors.New("findings come with their clips, so it needs the recordings too")
 	case t.Expires.After(t.To) && !t.Recordings:
 		return errors.New("without recordings it ends with its span, so it takes no later expiry")
 	}
@@ -149,6 +155,9 @@ func (g Grant) pass(id string, groups signin.Groups, now time.Time) (token.Pass,
 	}
 	if own, err := rights.OpensOf(g.Camera); g.Recordings && err == nil && own.From.Before(g.To) {
 		pass.Link.Opens = &token.Span{From: latest(g.From, own.From), To: g.To}
+	}
+	if g.Findings && rights.MayKeepFindings(g.Camera) {
+		pass.Findings = []string{g.Camera}
 	}
 	return pass, nil
 }

@@ -17,12 +17,13 @@ type Groups map[string]Group
 
 // Group is one entry of the file.
 type Group struct {
-	Watch   []string `yaml:"watch"`
-	Publish []string `yaml:"publish"`
-	Operate bool     `yaml:"operate"`
-	Share   bool     `yaml:"share"`  // make links to what it may watch and open
-	Direct  bool     `yaml:"direct"` // the pilots of what it may watch
-	Pilot   []string `yaml:"pilot"`
+	Watch    []string `yaml:"watch"`
+	Publish  []string `yaml:"publish"`
+	Operate  bool     `yaml:"operate"`
+	Share    bool     `yaml:"share"`  // make links to what it may watch and open
+	Direct   bool     `yaml:"direct"` // the pilots of what it may watch
+	Pilot    []string `yaml:"pilot"`
+	Findings bool     `yaml:"findings"` // keep and see them, of what it may watch and open
 	// Recordings is how far back it opens those of what it may watch: "all", a length or a time. Empty is not at all.
 	Recordings string `yaml:"recordings"`
 }
@@ -46,6 +47,9 @@ func (g Group) grant() token.Grant {
 	if g.Direct {
 		grant.Direct = g.Watch
 	}
+	if g.Findings {
+		grant.Findings = g.Watch
+	}
 	return grant
 }
 
@@ -57,6 +61,8 @@ func (g Group) validate() error {
 		return fmt.Errorf("recordings is %.70q; write all, a length such as 720h, or a time such as 2027-01-08T10:00:00Z", g.Recordings)
 	case (g.Recordings != "" || g.Share) && len(g.Watch) == 0:
 		return errors.New("recordings and share are of the cameras that it may watch, and it has none; give it watch")
+	case g.Findings && g.Recordings == "":
+		return errors.New("findings are of the time whose recordings it may open, and it has none; give it recordings, such as 720h")
 	case g.Direct && len(g.Watch) == 0:
 		return errors.New("direct is of the cameras that it may watch, and it has none; give it watch")
 	}
@@ -82,6 +88,7 @@ func (gs Groups) Entitle(pass token.Pass, groups []string, now time.Time) token.
 		pass.Watch, pass.Publish = append(pass.Watch, g.Watch...), append(pass.Publish, g.Publish...)
 		pass.Operate = pass.Operate || g.Operate
 		pass.Direct, pass.Pilot = append(pass.Direct, g.grant().Direct...), append(pass.Pilot, g.Pilot...)
+		pass.Findings = append(pass.Findings, g.grant().Findings...)
 		if g.Share {
 			pass.Person.Share = append(pass.Person.Share, g.Watch...)
 		}

@@ -8,7 +8,7 @@ import { mark, oneLine } from './marker.js';
 import { base64Of, jpegOf, newID } from './picture.js';
 import { covers } from './rights.js';
 import { styled } from './ring.js';
-import { addCard, addKey, chooseFrame, focusedPlayer } from './wall.js';
+import { addCard, addKey, chooseFrame, focusedPlayer, followCamera } from './wall.js';
 
 /**
  * @typedef {{state: keyof typeof STATES, pilot?: string}} Receipt
@@ -156,20 +156,15 @@ async function check() {
 
 /** @param {import('./rights.js').Me} me */
 export async function offerDirecting(me) {
-  ahead = Date.parse(me.now) - Date.now();
+  ({ ahead } = me);
   learnAllRelays();
   await styled;
-  let camera = '';
-  const follow = () => {
-    if (camera === (focusedPlayer()?.camera ?? '')) return;
-    camera = focusedPlayer()?.camera ?? '';
+  followCamera((camera) => {
     card.hidden = !covers(me.direct, camera);
     write(presence, 'faint', 'Looking for the pilot…');
     check();
-  };
-  follow();
+  });
   addCard(card);
   addKey('p', 'Point, for the pilot', () => card.hidden || point());
-  setInterval(follow, 250);
   setInterval(check, CHECK_EVERY);
 }

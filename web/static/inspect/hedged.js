@@ -21,7 +21,7 @@ export class Refusal extends Error {
 
   /** Whether no other relay, and no later try, would answer otherwise. */
   get isFinal() {
-    return this.status < 500 && this.status !== 429;
+    return this.status < 500 && this.status !== 429 || this.status === 501;
   }
 }
 

@@ -4,4 +4,10 @@
 import { whoAmI } from './rights.js';
 
 const me = await whoAmI();
-if (me.direct) import('./directing.js').then(({ offerDirecting }) => offerDirecting(me), () => {});
+if (me.direct) await import('./directing.js').then(({ offerDirecting }) => offerDirecting(me), () => {});
+if (me.findings && !me.link) await import('./marking.js').then(({ offerFindings }) => offerFindings(me), () => {});
+
+// The link shows once the relays have said that they have a store.
+const link = /** @type {HTMLElement} */ (document.getElementById('recordings'));
+while (link.hidden) await new Promise((resolve) => { new MutationObserver((_, observer) => resolve(observer.disconnect())).observe(link, { attributeFilter: ['hidden'] }); });
+import('./recorded.js').then(({ followRecording }) => followRecording(me), () => {});

@@ -3,7 +3,7 @@
 
 import { api, renewals } from '../page.js';
 
-/** @typedef {{name: string, now: string, publish?: string[], direct?: string[], pilot?: string[]}} Me */
+/** @typedef {{name: string, ahead: number, operate?: boolean, link?: object} & Partial<Record<'publish' | 'direct' | 'pilot' | 'findings', string[]>>} Me `ahead` is the relays' clock, of this device's. */
 
 const RETRY_AFTER = 3000;
 
@@ -26,7 +26,8 @@ export function covers(patterns, camera) {
 export async function whoAmI() {
   for (;;) {
     try {
-      return await api('/api/me');
+      const me = await api('/api/me');
+      return { ...me, ahead: Date.parse(me.now) - Date.now() };
     } catch (error) {
       const refused = /** @type {{status?: number}} */ (error).status === 401;
       await new Promise((resolve) => { (refused ? renewals.addEventListener('change', resolve, { once: true }) : setTimeout(resolve, RETRY_AFTER)); });

@@ -10,13 +10,23 @@ import { el } from '../page.js';
  * @property {string} camera
  * @property {Shot} shot
  * @property {import('./ring.js').Point} middle Of what is in sight, however the picture is zoomed.
- * @property {() => Promise<Shot>} sharpen
+ * @property {(signal: AbortSignal) => Promise<Shot>} sharpen
  *
- * @typedef {HTMLElement & {camera: string, state: {shown: boolean, held?: {time: number}}}} Player
+ * @typedef {HTMLElement & {camera: string, state: {shown: boolean, held?: {time: number, run: number, timestamp: number}}}} Player
  */
 
 /** @returns {Player | null} */
 export const focusedPlayer = () => document.querySelector('steadycast-player.focused');
+
+/** @param {(camera: string) => void} onChange Is called now, and when another camera has the main picture. */
+export function followCamera(onChange) {
+  let camera = focusedPlayer()?.camera ?? '';
+  onChange(camera);
+  setInterval(() => {
+    const next = focusedPlayer()?.camera ?? '';
+    if (next !== camera) onChange(camera = next);
+  }, 250);
+}
 
 /**
  * Promises the frame that the main picture shows, held or not.

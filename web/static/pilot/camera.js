@@ -1,10 +1,10 @@
 // @ts-check
 // The phone's own camera, published by WHIP. A browser tells of a dead relay only after many seconds, so this listens for its silence.
 
+import { Rota } from '../inspect/rota.js';
 import { renewals, token } from '../page.js';
 import { fetchWithToken, hangUp, renew, sessionAt } from '../player/http.js';
 import { plainly } from '../player/tokenwords.js';
-import { Rota } from './rota.js';
 
 const WANTED = { video: { facingMode: 'environment', width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: { ideal: 30 } } };
 const LAYERS = [{ rid: 'q', scaleResolutionDownBy: 4, maxBitrate: 300e3 }, { rid: 'h', scaleResolutionDownBy: 2, maxBitrate: 1200e3 }, { rid: 'f', maxBitrate: 3500e3 }];

@@ -1,10 +1,9 @@
 // @ts-check
 // A phone's two WebSockets. They go to different relays where that can be, so that one's death loses no time.
 
+import { Rota } from '../inspect/rota.js';
+import { dial } from '../inspect/socket.js';
 import { renewals, token } from '../page.js';
-import { mustConfirm } from '../player/http.js';
-import { confirmRelay } from '../player/proof.js';
-import { Rota } from './rota.js';
 
 /** @typedef {{relay: string, socket?: WebSocket, heard: number, token: string}} Line `heard` is 0 until it has been admitted. */
 
@@ -81,8 +80,7 @@ export class Lines {
    * @returns {Promise<boolean>}
    */
   async #run(line) {
-    if (mustConfirm(line.relay, line.token)) await confirmRelay(line.relay, AbortSignal.timeout(SILENT));
-    const socket = line.socket = new WebSocket(`${line.relay.replace(/^http/, 'ws')}/api/pilot/${this.#camera}`, ['steadycast.1', ...line.token ? [`bearer.${line.token}`] : []]);
+    const socket = line.socket = await dial(`${line.relay}/api/pilot/${this.#camera}`, line.token, SILENT);
     const began = performance.now();
     let silence = 0;
     return new Promise((resolve) => {

@@ -9,6 +9,7 @@ import { address, bookmark, timeIn } from './address.js';
 import { filmedBy, lateness, lead, whenFilmed } from './arrivals.js';
 import { Bar } from './bar.js';
 import { Clipper } from './clipper.js';
+import { heldTime } from './held.js';
 import { Playback } from './playback.js';
 import { isDamage, rivalTakes, seenIn } from './periods.js';
 import { telemetryAt } from './readings.js';
@@ -29,6 +30,8 @@ const bar = new Bar(camera, parts, (time) => void playback.goTo(time));
 /** @type {Playback} */
 const playback = new Playback(camera, parts.videos, bar, render);
 let picking = false; // a time, which must then be left as it is typed
+/** @type {Promise<void> | undefined} */
+let logbook;
 const clipper = new Clipper(camera, parts);
 const magnifier = new Magnifier(parts, () => (playback.shown ? playback.shown.video.videoWidth / playback.shown.video.videoHeight : 16 / 9));
 
@@ -177,6 +180,11 @@ fields.camera.onfocus = fields.camera.oninput = () => api(`/api/recordings?${new
   ({ cameras }) => parts.cameras.replaceChildren(...cameras.map((/** @type {string} */ value) => el('option', { value }))),
   () => {}); // a name can still be typed
 
+/** Offers flights and findings, which must not hold up the first frame. */
+const loadLogbook = () => {
+  logbook ??= import('./findings.js').then(({ offerLogbook }) => offerLogbook(camera, parts, playback, () => magnifier.view), () => {});
+};
+
 poll(10_000, async () => {
   if (playback.time) {
     await bar.refresh();
@@ -187,5 +195,8 @@ poll(10_000, async () => {
   if (!camera) return write(parts, { headline: 'Choose a camera', cause: 'One that is switched off still has its recordings.' });
   const asked = timeIn('time');
   if (settings.has('time') && !(asked > 0)) throw new Error('The link’s time is not one such as 2027-01-08T10:40:12Z. Choose a time.');
-  return asked ? playback.goTo(asked) : goToNewest();
+  const held = await heldTime(camera);
+  parts.guessed.hidden = !settings.has('held') || Boolean(held);
+  const going = !asked ? goToNewest() : settings.has('held') ? playback.goNear(held ?? asked) : playback.goTo(asked);
+  return going.finally(loadLogbook);
 });

@@ -38,6 +38,7 @@ export class Playback {
 
   /** @type {string | undefined} The take that playing has last gone on in. */
   #followed;
+  #near = NaN; // a time for which the nearest frame is wanted
   #camera;
   #stage;
   #bar;
@@ -99,6 +100,14 @@ export class Playback {
     this.shown?.pause();
     Object.assign(this, { time, playing, loading: 0 });
     return this.#inTurn((signal) => this.#show(time, signal, heading));
+  }
+
+  /**
+   * Stands at the frame that is nearest to a time, and not at the one before it. A live picture is dated a few milliseconds apart from its recording.
+   * @param {number} time
+   */
+  goNear(time) {
+    return this.goTo(this.#near = time, false);
   }
 
   /** Plays on from where it stands, or from the next video, however long the hole before that. */
@@ -204,8 +213,11 @@ export class Playback {
       this.loading = share;
       this.#onChange();
     });
+    const [before, after] = part?.frames.slice(part.indexAt(time)) ?? [];
+    if (time === this.#near && after - time < time - before) time = after + 1;
     await part?.seek(time);
     signal.throwIfAborted();
+    this.time = time;
     const unshown = part && damageBeyondHole(seenIn(this.#bar.periods, part.take), part.presented, time);
     if (unshown) {
       this.#undecodable.push(unshown);

@@ -36,7 +36,7 @@ import { noteIn } from './readings.js';
  * @property {string} sha256
  * @property {boolean} checked A page on plain HTTP has no way to.
  *
- * @typedef {{signal?: AbortSignal, patience?: number, onProgress?: (share: number) => void}} Options
+ * @typedef {{signal?: AbortSignal, patience?: number, pause?: number, onProgress?: (share: number, bytes: number) => void}} Options
  */
 
 const PATIENCE = 10_000;
@@ -46,10 +46,11 @@ const REACHES = [1, 24, 24 * 14, Infinity].map((hours) => hours * 3_600_000);
 
 /**
  * Promises a whole answer. Its rest is asked of the next relay if one fails, or brings nothing for `patience`.
+ * One that is made as it is sent may rest for `pause`.
  * @param {string} path
  * @param {Options} options
  */
-async function get(path, { signal, patience = PATIENCE, onProgress }) {
+export async function get(path, { signal, patience = PATIENCE, pause = 0, onProgress }) {
   /** @type {Uint8Array<ArrayBuffer>[]} */
   let parts = [];
   let [loaded, tag] = [0, ''];
@@ -71,9 +72,9 @@ async function get(path, { signal, patience = PATIENCE, onProgress }) {
       for (let part; (part = (await reader.read()).value);) {
         parts.push(part);
         loaded += part.length;
-        onProgress?.(loaded / size);
+        onProgress?.(loaded / size, loaded);
         clearTimeout(timer);
-        timer = setTimeout(() => silence.abort(), PATIENCE);
+        timer = setTimeout(() => silence.abort(), Math.max(PATIENCE, pause));
       }
       return { relay, headers: response.headers, body: new Blob(parts) };
     } catch {
@@ -90,7 +91,7 @@ async function get(path, { signal, patience = PATIENCE, onProgress }) {
 export const livingRelay = async () => (await get('/api/relays', { patience: 2000 })).relay;
 
 /** @type {(from: number, to: number) => string} */
-const between = (from, to) => `from=${new Date(from).toISOString()}${to < Infinity ? `&to=${new Date(to).toISOString()}` : ''}`;
+export const between = (from, to) => `from=${new Date(from).toISOString()}${to < Infinity ? `&to=${new Date(to).toISOString()}` : ''}`;
 
 /**
  * Promises what there is between two times. A `to` of Infinity is the present.

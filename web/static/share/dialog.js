@@ -20,6 +20,8 @@ const label = el('input', { id: 'share-label', required: true, maxLength: 80, pl
 const camera = el('input', { id: 'share-camera', required: true, pattern: '[\\w\\-]{1,64}', title: '1 to 64 letters, digits, - and _', autocapitalize: 'off' });
 const [from, to, expires] = ['share-from', 'share-to', 'share-expires'].map(timeField);
 const recordings = el('input', { id: 'share-recordings', type: 'checkbox', onchange: showExpiry });
+const findings = el('input', { id: 'share-findings', type: 'checkbox' });
+const withFindings = el('label', { className: 'tick' }, findings, 'And its findings, with their notes and authors');
 const expiry = labelled('They can be opened until', expires);
 const submit = el('button', { id: 'share-make', className: 'primary' }, 'Make the link');
 const status = el('p', { id: 'share-status', role: 'status' });
@@ -31,7 +33,7 @@ const dialog = el('dialog', { id: 'sharing', className: 'card', 'aria-label': 'S
   el('form', { onsubmit: make },
     labelled('For whom', label), labelled('Camera', camera),
     labelled(`From, in ${Intl.DateTimeFormat().resolvedOptions().timeZone}`, from), labelled('To', to),
-    el('label', { className: 'tick' }, recordings, 'With the recordings of that time'), expiry, submit),
+    el('label', { className: 'tick' }, recordings, 'With the recordings of that time'), withFindings, expiry, submit),
   status, made, el('h2', {}, 'Your links'), list);
 dialog.addEventListener('keydown', (/** @type {Event} */ event) => event.stopPropagation()); // or the page would take it for its own
 
@@ -43,8 +45,11 @@ const timeOf = (field) => new Date(field.value).toISOString();
 /** @type {(text: string, className?: string) => void} */
 const say = (text, className = 'faint') => { Object.assign(status, { className, textContent: text.replace(/^./, (first) => first.toUpperCase()) }); };
 
+let hasFindings = false;
+
 function showExpiry() {
   expiry.hidden = expires.disabled = !recordings.checked;
+  withFindings.hidden = !recordings.checked || !hasFindings;
 }
 
 /**
@@ -79,7 +84,7 @@ async function make(event) {
   [submit.disabled, made.hidden] = [true, true];
   say('Making the link…');
   try {
-    const terms = { label: label.value, camera: camera.value, from: timeOf(from), to: timeOf(to), ...recordings.checked && { recordings: true, expires: timeOf(expires) } };
+    const terms = { label: label.value, camera: camera.value, from: timeOf(from), to: timeOf(to), ...recordings.checked && { recordings: true, expires: timeOf(expires), ...findings.checked && { findings: true } } };
     /** @type {Link} */
     const link = await askAnyRelay('POST', '/api/links', terms);
     const page = Date.parse(link.to) > Date.now() ? `#camera=${link.camera}` : recordingsOf(link);
@@ -128,15 +133,19 @@ function open() {
   setTime(from, marked ? 1000 * Math.floor(start) : now);
   setTime(to, marked ? 1000 * Math.ceil(end) : now + USUAL_SPAN);
   setTime(expires, now + USUAL_KEEP);
-  [recordings.checked, made.hidden, address.value] = [marked, true, ''];
+  [recordings.checked, findings.checked, made.hidden, address.value] = [marked, false, true, ''];
   showExpiry();
   say('');
   dialog.showModal();
   showLinks();
 }
 
-/** Returns the button that opens all this. */
-export function offerSharing() {
+/**
+ * Returns the button that opens all this.
+ * @param {{findings?: string[]}} me
+ */
+export function offerSharing(me) {
+  hasFindings = Boolean(me.findings);
   document.head.append(el('link', { rel: 'stylesheet', href: new URL('style.css', import.meta.url) }));
   document.body.append(dialog);
   return el('button', { id: 'share', onclick: open }, 'Share');

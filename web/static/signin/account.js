@@ -28,6 +28,6 @@ setInterval(warn, 1000);
 (function learnName() {
   api('/api/me').then((me) => {
     Object.assign(name, { textContent: me.name, title: me.name });
-    if (me.share) name.before(offerSharing());
+    if (me.share) name.before(offerSharing(me));
   }, () => setTimeout(learnName, 5000));
 })();

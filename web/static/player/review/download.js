@@ -18,6 +18,9 @@ import { knock } from '../knock.js';
  * @property {boolean} exact
  * @property {number} offset_ms
  * @property {'source' | 'layer' | 'keyframe'} of
+ * @property {string} time
+ * @property {string} basis
+ * @property {string} [filmed_by]
  * @property {string} type
  * @property {number} width
  * @property {number} height

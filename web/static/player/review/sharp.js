@@ -13,7 +13,7 @@ import { nameOf } from './sharpened.js';
 /** @import { Frame } from '../replay.js' */
 /** @import { Description, Line, Order } from './download.js' */
 
-/** @typedef {Frame & {image: ImageBitmap, offset?: number, of?: Description['of']}} Shot A frame and its picture. One that is not the frame wanted is `offset` ms after it. */
+/** @typedef {Frame & {image: ImageBitmap, offset?: number, of?: Description['of'], still?: {description: Description, bytes: Uint8Array<ArrayBuffer>}}} Shot A frame and its picture. One that is not the frame wanted is `offset` ms after it. */
 
 /** @typedef {{camera: string, line: () => Line, shot: Shot}} Choice A frame as it was shown, and the way to its camera. */
 
@@ -33,7 +33,7 @@ async function sharpen(shot, got) {
   const image = rotation ? await createImageBitmap(upright(decoded, rotation)).finally(() => decoded.close()) : decoded;
   const offset = (timestamp - Number(shot.timestamp) | 0) / 90;
   const telemetry = told ? parseTelemetry(JSON.stringify(told.values), told.age_ms, told.by_arrival) : offset ? undefined : shot.telemetry;
-  return { ...shot, image, of, offset, telemetry, timestamp, earliest: shot.earliest + offset, drawn: shot.drawn + offset };
+  return { ...shot, image, still: got, of, offset, telemetry, timestamp, earliest: shot.earliest + offset, drawn: shot.drawn + offset };
 }
 
 /** @param {Uint8Array} data */
