@@ -13,5 +13,7 @@ One more real run, with every such decision logged, did not show it. In `sim`, a
 | Count the healed peer's own Pings as contact | A cut that is only outward lets those in, and would be noticed up to 0.9 s later |
 | **Wait 500 ms for a lone peer, and count no outage for it** | Built. Two peers that fall silent together still prove a cut in 180 ms |
 
+At first that held also for a relay whose own cut was healing, one session at a time. Its relapses were then noticed late, and not counted toward flapping. For 2 s after its own cut, a relay now goes on as before.
+
 **What it costs.** A relay that is cut off while all but one of its peers are down notices 320 ms later. It is not called flapping for such cuts.
 A lone peer's pause of over 500 ms still passes for a cut.

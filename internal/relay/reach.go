@@ -75,8 +75,8 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 		since = max(since, r.lag.stalledAt)
 	}
 	patience := cutAfter
-	if !s.cutOff {
-		s.lone = r.heardLastFromOne(cutAfter + rtt)
+	if !s.cutOff { // one whose own cut is still healing has heard only one peer for that reason
+		s.lone = (s.healed == 0 || now.Sub(s.healed) > dialTimeout) && r.heardLastFromOne(cutAfter+rtt)
 	}
 	if s.lone && !s.cutOff {
 		patience = loneCutAfter
