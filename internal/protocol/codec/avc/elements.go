@@ -233,7 +233,7 @@ func (r *Reader) readMVD(list int, a area) {
 		if size == 9 {
 			size = r.AtMost(size+r.Golomb(3), 1<<16)
 		}
-		r.Bypass(1) // its sign
+		r.SkipSign()
 		a.fill(&r.mb.mvd[list][down], min(size, 255))
 	}
 }

@@ -135,7 +135,7 @@ func (r *Reader) readCoefficients(c *contexts, kind *category, size int) uint8 {
 		} else if first > 0 {
 			first = min(first+1, 4)
 		}
-		r.Bypass(1) // its sign
+		r.SkipSign()
 	}
 	return uint8(levels)
 }

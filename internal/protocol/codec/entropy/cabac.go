@@ -46,20 +46,21 @@ func (c *CABAC) refill() {
 
 // Bin decodes one decision. It has no branch on the outcome, which by design cannot be predicted.
 func (c *CABAC) Bin(context *Context) int {
-	state := uint64(*context & 127)
-	least := uint64(rangeLPS[state>>1][c.span>>6&3])
-	most := c.span - least
+	step := &steps[*context&127][c.span>>6&3]
+	most := c.span - uint64(step.least)
 	scaled := most << (c.ahead & 63)
 	isLeast := uint64(int64(scaled-c.offset-1) >> 63)
 	c.offset -= scaled & isLeast
-	span := most ^ (most^least)&isLeast
-	*context = transitions[isLeast&1][state]
-	shift := 9 - bits.Len32(uint32(span))
-	c.span = span << (shift & 63)
-	if c.ahead -= shift; c.ahead < 0 {
+	// Both ways are worked out while the comparison runs, since the next decision waits for the span.
+	mostShift := most>>8 ^ 1
+	span := most << (mostShift & 63)
+	c.span = span ^ (span^uint64(step.renormalised))&isLeast
+	bin := (uint64(*context) ^ isLeast) & 1
+	*context = step.next[isLeast&1]
+	if c.ahead -= int(mostShift ^ (mostShift^uint64(step.shift))&isLeast); c.ahead < 0 {
 		c.refill()
 	}
-	return int((state ^ isLeast) & 1)
+	return int(bin)
 }
 
 // Is decodes a flag.
@@ -74,6 +75,15 @@ func (c *CABAC) Bypass(n int) int {
 	value := c.offset / scaled
 	c.offset -= value * scaled
 	return int(value)
+}
+
+// SkipSign passes over one such bin.
+func (c *CABAC) SkipSign() {
+	if c.ahead--; c.ahead < 0 {
+		c.refill()
+	}
+	scaled := c.span << (c.ahead & 63)
+	c.offset -= scaled & uint64(int64(scaled-c.offset-1)>>63)
 }
 
 // Ones decodes a truncated unary code of such bins.
@@ -139,4 +149,23 @@ var transitions = func() (next [2][128]Context) {
 	}
 	next[1][0], next[1][1] = 1, 0
 	return next
+}()
+
+// step is all that a decision needs of the tables.
+type step struct {
+	least, shift uint8  // the less probable symbol's span, and by how many bits that is renormalised
+	renormalised uint16 // the span after that
+	next         [2]Context
+	_            uint16
+}
+
+// steps has one for each context and quarter of the span.
+var steps = func() (all [128][4]step) {
+	for state := range all {
+		for quarter, least := range rangeLPS[state>>1] {
+			shift := 9 - bits.Len8(least)
+			all[state][quarter] = step{least: least, shift: uint8(shift), renormalised: uint16(least) << shift, next: [2]Context{transitions[0][state], transitions[1][state]}}
+		}
+	}
+	return all
 }()
