@@ -47,6 +47,9 @@ type Frame struct {
 	// Telemetry travels with the frame. A thin layer carries fewer of its changes, so a viewer may be given earlier values, with their true Age.
 	Telemetry Telemetry
 
+	// Codec may change at a keyframe. When publishing it is ignored, unless [PublishConfig.OnCodec] is set.
+	Codec Codec
+
 	// The rest is filled in for a viewer, and ignored when publishing.
 
 	// Reached is the earliest that the picture can have reached Steadycast. It is always
@@ -60,7 +63,6 @@ type Frame struct {
 	Publisher string
 	Run       uint32
 
-	Codec     Codec
 	Timestamp uint32 // the camera's clock at capture, in ticks of 90 kHz
 	Camera    string
 	Relay     string // the URL of the one that sent it

@@ -82,7 +82,7 @@ func (c *camera) lastKeyframe(l media.Layer) *media.Frame {
 		return nil
 	}
 	frame := &media.Frame{
-		Codec: c.video.Codec, Layer: l, Keyframe: true, Timestamp: first.Timestamp, Captured: first.Captured,
+		Codec: first.Codec, Layer: l, Keyframe: true, Timestamp: first.Timestamp, Captured: first.Captured,
 		Origin: media.Origin{Run: c.video.Timeline, Basis: c.video.Basis},
 	}
 	for i := track.LastKeyframe(); i < track.Head(); i++ {

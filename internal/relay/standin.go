@@ -43,7 +43,7 @@ func (c *camera) reviewStandIn(now units.Instant) bool {
 		c.closeUplink()
 	}
 	if c.uplink == nil {
-		c.uplink = c.newUplink(now, run, c.standIn.began, c.video.Codec)
+		c.uplink = c.newUplink(now, run, c.standIn.began, c.video.Codec, false)
 		c.uplink.release(now, standInEpoch)
 	}
 	return true

@@ -59,7 +59,7 @@ func (c *camera) reviewUplink(now units.Instant) {
 		return
 	}
 	if c.uplink == nil {
-		c.uplink = c.newUplink(now, run, s.began, s.ingest.Codec())
+		c.uplink = c.newUplink(now, run, s.began, s.ingest.Codec(), s.ingest.EitherCodec())
 	}
 	if u := c.uplink; sending && !u.released() && control.Run(c.video.Timeline) == run {
 		u.release(now, s.epoch)
@@ -131,11 +131,11 @@ func (c *camera) forwardable(now units.Instant) (*source, control.Run) {
 	return nil, 0
 }
 
-func (c *camera) newUplink(now units.Instant, run control.Run, began units.Instant, codec media.Codec) *uplink {
+func (c *camera) newUplink(now units.Instant, run control.Run, began units.Instant, codec media.Codec, eitherCodec bool) *uplink {
 	r := c.r
 	u := &uplink{camera: c, run: run, began: began, madeAt: now, noWorseAt: now.Add(dialTimeout)}
 	u.publisher = publisher.Forward(publisher.Forwarding{
-		Camera: c.name, Codec: codec, Run: uint32(run), Video: &c.video,
+		Camera: c.name, Codec: codec, EitherCodec: eitherCodec, Run: uint32(run), Video: &c.video,
 		Relays: r.config.Edge.gates(c.name), Lateness: r.config.Lateness, Rand: r.config.Rand,
 	}, u)
 	u.Run = u.advance

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -14,6 +16,12 @@ func (c *camera) demanded() media.LayerSet {
 		}
 	}
 	return layers
+}
+
+// needsVP8 reports whether the camera sends H.264, and anybody who has it from here has none.
+func (c *camera) needsVP8() bool {
+	asks := func(d *downstream) bool { return d.sender != nil && d.sender.NeedsVP8() }
+	return c.video.Codec == media.H264 && (c.vp8 > 0 || slices.ContainsFunc(c.downstreams, asks))
 }
 
 // want tells a publisher which layers must not rest, if that is news or it is the first time.
@@ -31,7 +39,8 @@ func (s *source) want(now units.Instant, layers media.LayerSet, first bool) {
 	case s == c.publisher() && !(c.local(now) && c.live(now)):
 		layers |= s.wanted // viewers give up on a silent camera, and want the same when it is back
 	}
-	if s.ingest.Onward(now, c.onward) || first || layers != s.wanted {
+	otherCodec := s.ingest.EitherCodec() && s.ingest.WantVP8(now, c.needsVP8())
+	if s.ingest.Onward(now, c.onward) || otherCodec || first || layers != s.wanted {
 		s.wanted = layers
 		s.ingest.Want(now, layers)
 		c.r.agenda.Set(&s.Task, now)

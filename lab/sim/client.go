@@ -8,6 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/clients/publisher"
 	"github.com/steadycast/steadycast/internal/clients/viewer"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/send/upload"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/synthetic"
@@ -22,6 +23,10 @@ func startCamera(h *host, spec *scenario.Camera) {
 		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: h.sim.nearest(&spec.Client, camerasStart),
 		RequestKeyframe: encoder.RequestKeyframe, MayRest: spec.MayRest(), Pause: encoder.Pause, Rand: random,
 	}, h)
+	if top := len(spec.Layers) - 1; spec.Passed {
+		keyframe := spec.Layers[top].In(time.Duration(spec.KeyframeRatio / spec.FPS * float64(time.Second)))
+		machine.State(media.Layer(top), upload.Stated{Rate: spec.Layers[top], Keyframe: keyframe, Periodic: spec.KeyframeEvery <= 2*time.Second})
+	}
 	h.machine, h.sim.clients.cameras = machine, append(h.sim.clients.cameras, machine)
 	h.timer.Set(camerasStart + time.Duration(random.Int64N(int64(-camerasStart/4))))
 

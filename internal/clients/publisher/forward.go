@@ -14,13 +14,15 @@ import (
 
 // Forwarding is what an edge's relay needs to publish a camera to the cluster.
 type Forwarding struct {
-	Camera   string
-	Codec    media.Codec
-	Run      uint32
-	Video    *media.Camera
-	Relays   []session.Address
-	Lateness send.Lateness
-	Rand     *rand.Rand
+	Camera string
+	Codec  media.Codec
+	// EitherCodec says that the video may change between both.
+	EitherCodec bool
+	Run         uint32
+	Video       *media.Camera
+	Relays      []session.Address
+	Lateness    send.Lateness
+	Rand        *rand.Rand
 }
 
 type forwarding struct {
@@ -33,6 +35,9 @@ type forwarding struct {
 // Its owner reads from each session's Sender which layers and keyframes are needed, and advances that as the video grows.
 func Forward(f Forwarding, shell session.Shell) *Publisher {
 	request := session.Request{Role: session.Publish, Camera: f.Camera, Steered: true, Codec: f.Codec, Layers: media.MaxLayers, Run: f.Run}
+	if f.EitherCodec {
+		request = withEitherCodec(request)
+	}
 	lines := failover.New(request, f.Relays, shell, f.Rand)
 	lines.Contest()
 	return &Publisher{

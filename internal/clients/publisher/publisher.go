@@ -21,8 +21,11 @@ import (
 type Config struct {
 	Camera string
 	Codec  media.Codec
-	Layers int         // one to media.MaxLayers
-	Basis  media.Basis // what each frame's Captured is the time of
+	// OnCodec, if set, says that the encoders can make either codec, and is told each time that they are to change.
+	// Each frame then has its own, and the Codec is H.264. It must not call the Publisher.
+	OnCodec func(media.Codec)
+	Layers  int         // one to media.MaxLayers
+	Basis   media.Basis // what each frame's Captured is the time of
 	// Rates are what the layers' encoders are set to, if that is known.
 	Rates []units.Bitrate
 	// Relays are some relays of the cluster, in any order. One is enough: it names others.
@@ -63,6 +66,7 @@ type Publisher struct {
 	broken  [media.MaxLayers]bool // a frame was too large to send, so none decodes until a keyframe
 	stagger stagger
 	paused  media.LayerSet // as the encoder was last told
+	vp8At   units.Instant  // when that was last needed
 	// ahead is the highest keyframe lately asked for, and when it will have left.
 	ahead struct {
 		layer media.Layer
@@ -92,6 +96,10 @@ func New(c Config, shell session.Shell) *Publisher {
 	source.SetBasis(c.Basis)
 	source.AllowRest(c.MayRest & (1<<c.Layers - 1))
 	request := session.Request{Role: session.Publish, Camera: c.Camera, Steered: true, Codec: c.Codec, Layers: c.Layers, Run: source.Timeline()}
+	if c.OnCodec != nil {
+		request = withEitherCodec(request)
+		source.SetCodec(c.Codec)
+	}
 	p := &Publisher{config: c, shell: shell, lines: failover.New(request, c.Relays, shell, c.Rand), source: source}
 	for l, rate := range c.Rates {
 		p.source.Declare(media.Layer(l), rate)
@@ -140,6 +148,9 @@ func (p *Publisher) Explain(now units.Instant, clock media.Timestamp, delay medi
 
 // Alive says that the camera has pictures: see [upload.Source.Alive]. Call Advance after it.
 func (p *Publisher) Alive(now units.Instant, clock media.Timestamp) { p.source.Alive(now, clock) }
+
+// State gives the program's own measurement of a layer: see [upload.Stated]. Call Advance after it.
+func (p *Publisher) State(l media.Layer, stated upload.Stated) { p.source.State(l, stated) }
 
 // Delay returns the last such account, with what the uplink adds.
 func (p *Publisher) Delay(now units.Instant) media.SourceDelay { return p.source.Delay(now) }
@@ -233,6 +244,7 @@ func (p *Publisher) Advance(now units.Instant) units.Instant {
 		next = min(next, sender.Advance(now))
 	}
 	p.pauseEncoder(now)
+	p.chooseCodec(now)
 	return min(next, p.askEncoder(now))
 }
 

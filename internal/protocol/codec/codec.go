@@ -59,7 +59,7 @@ type Splitter struct {
 // Split calls emit with each packet of a frame, whose Payload is valid until
 // emit returns.
 func (s *Splitter) Split(frame media.Frame, emit func(media.Packet)) {
-	p := media.Packet{Timestamp: frame.Timestamp, Captured: frame.Captured, Keyframe: frame.Keyframe, Rotation: frame.Rotation, First: true}
+	p := media.Packet{Timestamp: frame.Timestamp, Captured: frame.Captured, Keyframe: frame.Keyframe, Rotation: frame.Rotation, Codec: frame.Codec, First: true}
 	flush := func(last bool) {
 		p.Payload, p.Last = s.payload, last
 		emit(p)

@@ -34,4 +34,6 @@ type Want struct {
 	OnwardMs uint16 `json:"onward_ms,omitempty"`
 	// GraceMs is the longest that a viewer of a delayed picture has, beyond this session.
 	GraceMs uint16 `json:"grace_ms,omitempty"`
+	// VP8 says that the video is H.264, and a viewer beyond this session has none.
+	VP8 bool `json:"vp8,omitempty"`
 }

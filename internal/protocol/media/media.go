@@ -76,6 +76,7 @@ type Frame struct {
 // Camera is one camera's video on one relay. It outlives the sessions that
 // fill it, so viewers stay attached while the camera moves between relays.
 type Camera struct {
+	// Codec is what its publisher makes now. Each packet has its own.
 	Codec Codec
 	// Timeline names the clock that the timestamps are read from. It changes
 	// when an encoder restarts, and not when it fails over.

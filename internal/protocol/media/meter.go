@@ -24,6 +24,10 @@ type Rung struct {
 	Doubt    float32       `json:"doubt"`    // the standard error of Current, as a share of it
 	Keyframe units.Bytes   `json:"keyframe"` // the size of a recent keyframe
 	Interval time.Duration `json:"interval"` // from one frame to the next
+	// Passed says that it is from an encoder which is not ours, whose keyframes may only just be on time.
+	Passed bool `json:"passed,omitempty"`
+	// Periodic says that keyframes come every second or two by themselves, and that asking for one costs the layer's viewers sharpness.
+	Periodic bool `json:"periodic,omitempty"`
 }
 
 // Current returns what the layer takes at present. That is for judging what has

@@ -36,6 +36,8 @@ type Request struct {
 	// Codec and Layers say what a publisher will send.
 	Codec  media.Codec
 	Layers int
+	// EitherCodec says that a steered publisher can change between both. If the relay takes only one, that is the Codec.
+	EitherCodec bool
 	// Run names a steered publisher across its sessions, and Age is how long ago
 	// it began. Of two that have one camera's name and one Rank, the younger is shown.
 	Run uint32

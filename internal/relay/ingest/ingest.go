@@ -227,7 +227,7 @@ func (s *Session) writing(now units.Instant) bool {
 
 func (s *Session) claim(now units.Instant) {
 	s.claimed = true
-	if c := s.camera; c.Timeline != s.timeline || c.Codec != s.codec {
+	if c := s.camera; c.Timeline != s.timeline || c.Codec != s.codec && !s.Steered {
 		c.Timeline, c.Codec = s.timeline, s.codec
 		c.Readings = media.Readings{Wanted: c.Readings.Wanted}
 		c.Basis, c.Publisher = media.FromArrival, ""

@@ -25,5 +25,10 @@ func (s *Session) Codec() media.Codec {
 	return s.codec
 }
 
+// EitherCodec reports whether the sender may change between both.
+func (s *Session) EitherCodec() bool {
+	return s.Steered && s.Terms.Formats[media.VP8].Media != 0 && s.Terms.Formats[media.H264].Media != 0
+}
+
 // Timeline returns the video's, or zero before any has come.
 func (s *Session) Timeline() uint32 { return s.timeline }

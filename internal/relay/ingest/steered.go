@@ -60,6 +60,17 @@ func (s *Session) Onward(now units.Instant, onward time.Duration) bool {
 	return true
 }
 
+// WantVP8 tells the sender whether a viewer has no H.264, and reports whether that is news. Call Want and Advance if so.
+func (s *Session) WantVP8(now units.Instant, wanted bool) bool {
+	t := s.steered
+	if wanted == t.want.VP8 {
+		return false
+	}
+	t.want.Serial++
+	t.want.VP8, t.askAt, t.wait = wanted, now, 0
+	return true
+}
+
 // Spare says whether another pull brings the video, and so has the word on which layers can be had.
 func (s *Session) Spare(now units.Instant, spare bool) {
 	was := s.steered.spare
@@ -208,7 +219,7 @@ func (s *Session) Nearer(now units.Instant) {
 
 func (s *Session) hearLadder(now units.Instant, ladder control.Ladder) {
 	t := s.steered
-	if s.described && (ladder.Timeline != s.timeline || ladder.Codec != s.codec) {
+	if s.described && ladder.Timeline != s.timeline {
 		s.time.Clock, s.claimed, t.timelineAt = media.Clock{}, false, now
 		t.reading = media.Reading{}
 	}
@@ -227,6 +238,7 @@ func (s *Session) adoptRungs(now units.Instant) {
 	if s.steered.spare {
 		return
 	}
+	s.camera.Codec = s.codec
 	for l, rung := range s.steered.ladder.Rungs {
 		s.camera.Tracks[l].Adopt(now, rung)
 	}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -81,14 +82,18 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) *stream {
 		}
 	}
 	c, repair, ok := codec.Identify(s.Terms.Formats, p.PayloadType)
-	isParity := s.Steered && p.PayloadType != 0 && p.PayloadType == s.Terms.Formats[s.codec].Parity
+	isParity := !ok && s.Steered && p.PayloadType != 0 && slices.ContainsFunc(s.Terms.Formats[:], func(f session.Format) bool { return f.Parity == p.PayloadType })
 	var st *stream
 	if ok || isParity {
 		st = s.find(&p, repair || isParity)
 	}
 	// Our own senders state every rotation but zero, on each packet. One that is rebuilt takes that of the one that completed it.
 	p.Orientation.Stated = p.Orientation.Stated || s.Steered
-	rebuilt := func(video parity.Packet) { s.file(arrived, st, s.codec, video, true, p.Orientation) }
+	rebuilt := func(video parity.Packet) {
+		if c, _, ok := codec.Identify(s.Terms.Formats, video.PayloadType); ok {
+			s.file(arrived, st, c, video, true, p.Orientation)
+		}
+	}
 	switch {
 	case st == nil:
 		s.Counts.UnknownStream++
@@ -212,7 +217,7 @@ func (s *Session) drain(now units.Instant, st *stream) units.Instant {
 			}
 			st.framer.Resume(p.Timestamp)
 			st.splice.resume(p.Timestamp)
-		} else if p.Codec == s.codec {
+		} else if s.Steered || p.Codec == s.codec {
 			s.orient(st, p)
 			s.frame(now, st, p, p.Payload, p.Marker)
 		}
@@ -240,6 +245,7 @@ func (s *Session) orient(st *stream, p *reorder.Packet) {
 func (s *Session) frame(now units.Instant, st *stream, p *reorder.Packet, payload []byte, marker bool) {
 	if len(payload) <= maxPayload {
 		for _, piece := range st.framer.Push(p.Codec, p.Timestamp, marker, payload) {
+			piece.Codec = p.Codec
 			s.write(now, p.Arrived, st, piece)
 		}
 		st.broken = st.broken || st.framer.RefusedKeyframe()

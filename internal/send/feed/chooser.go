@@ -25,12 +25,15 @@ type chooser struct {
 	leaving   leaving
 	detour    detour
 	asks      asks
+
+	lossyUntil units.Instant // see repairTime
 }
 
 // decide makes a new plan, and reports whether the policy had a say in it.
 func (ch *chooser) decide(now units.Instant) bool {
 	if ch.link.Terms.Formats[ch.link.Camera.Codec].Media == 0 { // the session may be older than the camera, so its offer was not refused
-		ch.plan.decision = bwe.Decision{Layer: media.NoLayer, Why: control.NoCodec, Next: now.Add(time.Second)}
+		const again = 100 * time.Millisecond // since the camera may change its codec for this viewer
+		ch.plan.decision = bwe.Decision{Layer: media.NoLayer, Why: control.NoCodec, Next: now.Add(again)}
 		return false
 	}
 	if ch.suspended {
@@ -67,6 +70,7 @@ func (ch *chooser) decide(now units.Instant) bool {
 func (ch *chooser) need(now units.Instant) Demand {
 	s := &ch.track.stream
 	d := Demand{Layers: media.LayerSet(0).With(s.layer).With(ch.plan.decision.Layer) | ch.evidence(now), Keyframe: media.NoLayer}
+	d.VP8 = s.lacks[media.H264] && ch.link.Camera.Codec == media.H264
 	// A keyframe that could not be sent in time would cost the camera for nothing.
 	doubted := ch.track.outlook.inDoubt(now) && s.layer != media.NoLayer && !s.switching()
 	waiting := (s.needsKeyframe() || doubted) && (ch.link.leased(now) || now.Sub(ch.link.Gauge.Reported) < overdue) && ch.track.pacing.blockedUntil(now) <= now.Add(ch.track.stream.age)

@@ -46,6 +46,14 @@ func (l *lateLayer) lateFromAfar(sent units.Instant, layer media.Layer, keyframe
 	}
 }
 
+// latePassed is late for a passed layer, whose next keyframe is as large and is soon due. One is enough.
+func (l *lateLayer) latePassed(now units.Instant, layer media.Layer, keyframe units.Instant) {
+	was := l.keyframe
+	if l.late(now, layer, keyframe); l.keyframe != was {
+		l.forgiven = now.Add(mostLate * lateEvery)
+	}
+}
+
 // update takes the time that each layer's keyframes have to spare.
 func (l *lateLayer) update(now units.Instant, slacks *slacks, c *selector.Ceilings) {
 	switch slack := slacks[l.layer]; {
@@ -75,7 +83,9 @@ func (ch *chooser) limitLateLayer(now units.Instant, slacks *slacks) {
 // A doubt is not enough: the viewer may have had a millisecond more than the relay reckons.
 func (ch *chooser) noteLate(now units.Instant) {
 	if !ch.link.lag.recent(now) {
-		if ch.link.credited > 0 {
+		if l := ch.track.stream.layer; l != media.NoLayer && ch.plan.view.Ladder[l].Passed {
+			ch.lateLayer.latePassed(now, l, ch.track.stream.keyframeSent)
+		} else if ch.link.credited > 0 {
 			ch.lateLayer.lateFromAfar(now.Add(-ch.link.Gauge.RTT), ch.track.stream.layer, ch.track.stream.keyframeSent)
 		} else {
 			ch.lateLayer.late(now, ch.track.stream.layer, ch.track.stream.keyframeSent)

@@ -61,7 +61,7 @@ func (ch *chooser) budgetTime(now units.Instant) {
 	var slack slacks
 	for l := range ch.plan.view.KeyframeRoom {
 		arrival := ch.link.Camera.Arrival(now, media.Layer(l))
-		left := usable - arrival.Jitter
+		left := usable - arrival.Jitter - ch.repairTime(now, media.Layer(l))
 		if ch.plan.view.KeyframeRoom[l] = left - arrival.First; arrival.Whole > left || left-arrival.First < thinSlack {
 			ch.plan.view.KeyframeRoom[l] = 0 // the camera's own link takes too long over it, or even a probe's queue would
 		}

@@ -123,6 +123,7 @@ func (s *Source) ladder(now units.Instant) media.Ladder {
 		if l.pausedAt != 0 && l.bearsOut(*rung) {
 			*rung = l.asDeclared(*rung)
 		}
+		s.stated[i].correct(rung)
 		rung.Resting = rung.Live && s.rest.resting.Has(media.Layer(i))
 	}
 	return ladder

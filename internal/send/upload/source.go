@@ -20,6 +20,9 @@ type Source struct {
 	splitter codec.Splitter
 	governor governor
 	rest     rest
+	// eitherCodec says that each frame has its own, and stated is what is known of layers that others have encoded.
+	eitherCodec bool
+	stated      [media.MaxLayers]Stated
 
 	forwarded *forwarded // nil unless a relay has the video, in place of camera
 	// Title is repeated in every session's Ladders.
@@ -56,6 +59,9 @@ func (s *Source) Declare(l media.Layer, rate units.Bitrate) {
 	s.rest.layers[l].declared = rate
 }
 
+// SetCodec says which is being made from now on. Frames of the other may still be written.
+func (s *Source) SetCodec(c media.Codec) { s.camera.Codec, s.eitherCodec = c, true }
+
 // Fit keeps the datagrams of later frames, with their repairs and parity, to that size. Zero is no limit.
 func (s *Source) Fit(datagram int) {
 	const full = 24 + parity.Overhead + wire.MaxPayload + 16 // with the longest RTP header, and SRTP's tag
@@ -73,7 +79,10 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 		*clock, s.newest = media.Clock{}, frame.Timestamp
 		clock.Learn(frame.Captured, frame.Timestamp)
 	}
-	frame.Codec, s.encoding[frame.Layer] = s.camera.Codec, now.Sub(frame.Captured)
+	if !s.eitherCodec {
+		frame.Codec = s.camera.Codec
+	}
+	s.encoding[frame.Layer] = now.Sub(frame.Captured)
 	s.writtenAt = now
 	s.governor.written(now, frame.Layer)
 	s.rest.layers[frame.Layer].written(now)

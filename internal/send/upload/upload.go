@@ -34,6 +34,7 @@ type Sender struct {
 	want   uint32         // the Serial of the newest Want
 	wanted media.LayerSet // by that
 	onward time.Duration  // likewise
+	vp8    bool           // likewise
 	sent   int64          // packets
 
 	source   *Source // nil for a pull
@@ -173,6 +174,9 @@ func (s *Sender) Keyframes() (layers media.LayerSet) {
 	return layers
 }
 
+// NeedsVP8 reports whether the far end has no H.264, or has a viewer beyond it who has none.
+func (s *Sender) NeedsVP8() bool { return s.vp8 || s.Terms.Formats[media.H264].Media == 0 }
+
 // Grace returns the longest that a viewer beyond the far end has.
 func (s *Sender) Grace() time.Duration { return s.overtime.wanted }
 
@@ -208,6 +212,7 @@ func (s *Sender) receiveControl(now units.Instant, packet []byte) {
 			return
 		}
 		s.want, s.wanted, s.onward = want.Serial, want.Layers, time.Duration(want.OnwardMs)*time.Millisecond
+		s.vp8 = want.VP8
 		s.overtime.wanted = media.GraceFor(media.Deadline + time.Duration(want.GraceMs)*time.Millisecond)
 		if s.keepBase(now, &want); s.serving() {
 			s.follow(now, &want)
@@ -254,9 +259,10 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	}
 	names := control.NamesOf(now, s.camera)
 	changed := s.names != names || s.told.Epoch != s.epoch || s.told.Title != title || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
-	changed = changed || s.told.Late != (s.overtime.grace > 0)
+	changed = changed || s.told.Late != (s.overtime.grace > 0) || s.told.Codec != s.camera.Codec
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]
+		changed = changed || rung.Periodic != told.Periodic
 		changed = changed || rung.Live != told.Live || rung.Resting != told.Resting || rung.Withheld != told.Withheld || rung.Earlier != told.Earlier || told.Rate > 0 && rung.Rate > told.Rate.Times(media.Risen)
 	}
 	if changed {

@@ -78,7 +78,10 @@ func (o *Offer) agreeToReceive(video section) error {
 	if len(o.formats) == 0 {
 		return errors.New("the offer has neither VP8 nor H.264; set the encoder to one of them")
 	}
-	o.formats = o.formats[:1]
+	// A stock encoder offers all that it could send, and is held to its first. One that offers our parity with each may change between them.
+	if slices.ContainsFunc(o.formats, func(f format) bool { return f.Parity == 0 }) {
+		o.formats = o.formats[:1]
+	}
 	chosen := &o.formats[0]
 	o.Codec = chosen.codec
 	o.Terms.Streams = video.streams()

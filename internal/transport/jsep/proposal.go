@@ -24,7 +24,10 @@ func Propose(request session.Request) Proposal {
 			"level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", feedback},
 	}}
 	if request.Role == session.Publish {
-		p.formats = p.formats[request.Codec:][:1]
+		p.formats[0], p.formats[request.Codec] = p.formats[request.Codec], p.formats[0]
+		if !request.EitherCodec {
+			p.formats = p.formats[:1]
+		}
 		p.sending = newStreams(max(request.Layers, 1))
 	}
 	return p
