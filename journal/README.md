@@ -97,6 +97,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The age of a source](source-age.md)
 - [Scale only for the layers that are wanted, and convert colours cheaply](scaling-for-the-wanted-layers.md)
 - [Sharp layers: more pixels and fewer frames at the same bitrates](sharp-layers.md)
+- [Pass a pilot's own video through, by default](passing-through.md)
 - [The camera agent](camera-agent.md)
 - [The camera's side trusts nobody](the-cameras-side-trusts-nobody.md)
 - [The gateway: many pilots, and decoding only what is watched](the-gateway.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
+	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/gateway"
 	"github.com/steadycast/steadycast/internal/camera/source"
@@ -60,12 +61,10 @@ type serveGatewayCommand struct {
 	TLSKey    string  `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
 	Cores     float64 `help:"How many it may plan to use, beyond which it refuses newcomers (default: all)."`
 
-	Access   access   `embed:""`
-	Codec    string   `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
-	Encoding layering `embed:""`
-	// PassThrough saves three eighths of a watched camera's cores, and shows it at its own size. It is off because some browsers lack H.264,
-	// and each pilot then chooses the top layer's rate and keyframes. Turn it on where you set the drones. See journal/the-gateway.md.
-	PassThrough bool `help:"Send a pilot's own H.264 as the top layer. Needs --codec h264."`
+	Access      access   `embed:""`
+	Codec       string   `default:"auto" enum:"auto,vp8,h264" help:"vp8, h264, or auto, which is h264 until a viewer of that camera has none."`
+	Encoding    layering `embed:""`
+	PassThrough bool     `default:"true" negatable:"" help:"Send a pilot's own H.264 as the top layer, while its rate and keyframes fit (the default)."`
 	// Hardware should spare a watched camera's decoder its half core; that has not been measured. It is off because it has never run on a GPU,
 	// whose driver may garble a picture, or pass a damaged one, without a word. Turn it on once you have seen yours right. See journal/the-gateway.md.
 	Hardware bool `help:"Decode with a GPU, if ffmpeg finds one, though that may not report a damaged picture."`
@@ -143,17 +142,36 @@ func (c *serveGatewayCommand) config(ctx context.Context, log *slog.Logger, secr
 		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: secrets,
 		Telemetry: c.Telemetry, DrainFor: c.Drain.DrainFor, UpgradeDrainFor: c.Drain.UpgradeDrainFor,
 		Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
-		Camera: camera.Config{Source: source, Codec: codecs[c.Codec], Ladder: c.Encoding.Layers, Log: log},
+		Camera: camera.Config{Source: source, Codec: c.firstCodec(), Ladder: c.Encoding.Layers, Log: log},
 	}
+}
+
+// firstCodec returns that with which each camera begins. If ffmpeg lacks an encoder, auto stands for VP8 alone.
+func (c *serveGatewayCommand) firstCodec() client.Codec {
+	switch {
+	case c.Codec != "auto":
+		return codecs[c.Codec]
+	case encode.CheckFFmpeg(client.H264) != nil || encode.CheckFFmpeg(client.VP8) != nil:
+		return client.VP8
+	}
+	return client.H264
 }
 
 func (c *serveGatewayCommand) publish(name, keyID string, source *camera.Camera) *camera.Publication {
 	history := source.History()
 	source.Observers = append(source.Observers, history)
-	live := &camera.Publication{Persistent: true, Start: c.Access.publishing(source.Log, client.PublishConfig{
+	config := client.PublishConfig{
 		Camera: name, Basis: client.Arrival, Codec: source.Codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
 		Unwatched: c.Encoding.unwatched(client.SendNothing), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
-	})}
+	}
+	if c.Codec == "auto" && source.Codec == client.H264 {
+		config.OnCodec = source.ChangeCodec
+	}
+	start := c.Access.publishing(source.Log, config)
+	live := &camera.Publication{Persistent: true, Start: func(ctx context.Context) (*client.Publisher, error) {
+		source.ChangeCodec(source.Codec)
+		return start(ctx)
+	}}
 	if c.recorders == nil {
 		return live
 	}

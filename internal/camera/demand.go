@@ -76,13 +76,10 @@ func (r *Resting) grant(wanted []int) int {
 	d, shape := &r.demand, *r.shape.Load()
 	for ; len(wanted) > 0; wanted = wanted[:len(wanted)-1] {
 		var set uint32
-		var encoded encode.Ladder
 		for _, layer := range wanted {
-			if set |= 1 << layer; layer < len(r.encoded(shape)) {
-				encoded = append(encoded, r.Ladder[layer])
-			}
+			set |= 1 << layer
 		}
-		if cores := coresFor(shape, r.Codec, encoded); cores == d.reserved || r.Reserve(cores) {
+		if cores := r.coresFor(shape, wanted); cores == d.reserved || r.Reserve(cores) {
 			d.reserved = cores
 			d.granted.Store(set)
 			return len(wanted)
@@ -94,6 +91,20 @@ func (r *Resting) grant(wanted []int) int {
 	}
 	d.granted.Store(0)
 	return 0
+}
+
+// coresFor returns what those layers take. One that is passed keeps half an encoder's, since a relay's failure has many cameras make keyframes at once.
+func (r *Resting) coresFor(shape decode.Shape, wanted []int) float64 {
+	var layers encode.Ladder
+	for _, layer := range wanted {
+		layers = append(layers, r.Ladder[layer])
+	}
+	codec := r.MadeCodec(r.Codec)
+	cores := coresFor(shape, codec, layers)
+	if r.Passing() && wanted[len(wanted)-1] == r.top() {
+		return (cores + coresFor(shape, codec, layers[:len(layers)-1])) / 2
+	}
+	return cores
 }
 
 func (r *Resting) keepDecoding(ctx context.Context) {
@@ -110,7 +121,7 @@ func (r *Resting) keepDecoding(ctx context.Context) {
 // coresFor returns about what it takes to decode the stream and encode all those layers. journal/the-gateway.md has the measurements.
 func coresFor(s decode.Shape, codec client.Codec, layers encode.Ladder) float64 {
 	const decoding = 0.55 // for each load, with the check and the scaling
-	encoding := [...]float64{client.VP8: 0.9, client.H264: 1.3}[codec]
+	encoding := [...]float64{client.VP8: 0.9, client.H264: 0.7}[codec]
 	cores := decoding * s.Load()
 	for _, layer := range layers {
 		width, height := layer.Size(cmp.Or(s.Width, 1920), cmp.Or(s.Height, 1080))

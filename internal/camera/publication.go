@@ -114,6 +114,13 @@ func (p *Publication) Explain(delay client.SourceDelay) {
 	}
 }
 
+// Describe is the publisher's.
+func (p *Publication) Describe(layer int, d client.Passed) {
+	if publisher := p.Publisher(); publisher != nil {
+		publisher.Describe(layer, d)
+	}
+}
+
 // Alive is the publisher's.
 func (p *Publication) Alive() {
 	if publisher := p.Publisher(); publisher != nil {

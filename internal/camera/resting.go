@@ -20,6 +20,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/pass"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/camera/verify"
@@ -33,8 +34,9 @@ type Resting struct {
 	Alive func()
 	// Reserve asks to hold so many cores from now on, and reports whether it may. Fewer than before must be granted.
 	Reserve func(cores float64) bool
-	// PassThrough makes the source's own H.264 the top layer, where players can take it.
+	// PassThrough makes the source's own H.264 the top layer while that fits. It needs Describe, which is a client.Publisher's.
 	PassThrough bool
+	Describe    func(layer int, d client.Passed)
 	// Past, if set, is shared with the camera's other calls.
 	Past *Past
 	// Proofreading, if set, lets a recorded camera's pictures be read to their ends while nobody watches.
@@ -55,10 +57,8 @@ type Resting struct {
 	strained atomic.Bool
 	behind   atomic.Int64
 
-	idrAt     time.Time // when the last came
-	seldomIDR bool
-
-	demand demand
+	demand  demand
+	passing passing
 }
 
 // Past is what a camera's calls have shown of its lateness, which a redial does not cure. The zero Past is ready to use.
@@ -185,13 +185,14 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		if err != nil {
 			return err
 		}
-		dated := source.Unit{Unit: u}
+		dated, age := source.Unit{Unit: u}, time.Duration(0)
 		if dates.Following() {
 			if dates.Date(&p) { // which is for a picture that is shown as it is decoded
 				dated.Dated = p.Captured.Add(min(u.PTS-p.Stamp, dates.Measured().Reordering))
 				u.Telemetry.Date(u.PTS, dated.Dated)
 			}
-			dated.Late = r.Deadline.TooOld(dates.Delay().Total())
+			age = dates.Delay().Total()
+			dated.Late = r.Deadline.TooOld(age)
 			dates.RateChanged(&pace, p.Stamp)
 		} else if settled, err := settling.Add(p); err != nil {
 			return err
@@ -201,6 +202,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 			r.Log.Info("the source is connected", "codec", u.Codec, "size", fmt.Sprintf("%dx%d", seen.Width, seen.Height), "fps", math.Round(pace.Rate))
 		}
 		seen.Rate = pace.Rate
+		dated.Passable = r.judge(u, pass.Stream{Reordered: r.link.Reordered() > 0, Rate: pace.Rate, Age: age})
 		r.shape.Store(new(seen))
 		r.replay.Add(dated, r.link.Gradual.Load())
 		if dates.Following() {
@@ -248,14 +250,7 @@ func (r *Resting) heed(seen *decode.Shape, u ingest.Unit) (decode.Picture, error
 	r.link.ForgetDamage() // each decoder follows that for itself
 	if u.Key {
 		*seen = decode.ShapeOf(u)
-		if verify.IsIDR(u) {
-			r.idrAt = u.Arrived
-		} else if !verify.WholeAtOnce(u.Data) || u.Arrived.Sub(r.idrAt) > encode.KeyframeEvery { // a new viewer would wait too long
-			r.seldomIDR = true
-		}
-		seen.Plain = seen.Plain && !r.seldomIDR
 	}
-	seen.Plain = seen.Plain && r.link.Reordered() == 0
 	if seen.Width*seen.Height > decode.MostPixels {
 		return decode.Picture{}, errTooLarge
 	}

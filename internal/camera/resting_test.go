@@ -20,6 +20,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
+	"github.com/steadycast/steadycast/internal/camera/history"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -30,6 +31,7 @@ type called struct {
 	Resting
 	made            *running
 	address         string
+	history         *history.History
 	watched         atomic.Bool
 	alive, decoders atomic.Int32
 }
@@ -61,7 +63,7 @@ func answer(t *testing.T, protocol string, set func(*called)) *called {
 			t.Log(c.Run(ctx, call, func(f client.Frame) {
 				c.made.mu.Lock()
 				defer c.made.mu.Unlock()
-				f.Codec, f.Timestamp, f.Reached = c.Codec, uint32(f.Captured.UnixMilli()*90), f.Captured
+				f.Timestamp, f.Reached = uint32(f.Captured.UnixMilli()*90), f.Captured
 				c.made.frames[f.Layer] = append(c.made.frames[f.Layer], encoded{f, time.Now()})
 			}))
 		}
@@ -201,25 +203,6 @@ func TestALossWhileACameraRestedIsNotShownWhenItWakes(t *testing.T) {
 				t.Errorf("%s: picture %d passes for whole", name, n)
 			}
 		}
-	}
-}
-
-func TestOnlyASourceThatPlayersCanTakeIsPassedThrough(t *testing.T) {
-	for options, passed := range map[string]bool{"": true, "-bf 1 -x264-params b-adapt=0": false} {
-		t.Run(options, func(t *testing.T) {
-			t.Parallel()
-			c := answer(t, "rtmp", func(c *called) { c.PassThrough = true })
-			c.watched.Store(true)
-			background(t, func(ctx context.Context) {
-				newDrone().fly(ctx, options+" -s 1400x100 -aspect 14 -f flv rtmp://"+c.address+"/live/key")
-			})
-			c.made.await(35)
-			top := c.made.got()[2]
-			if width := decode.ShapeOf(ingest.Unit{Codec: ingest.H264, Data: top[0].Data}).Width; (width == 1400) != passed {
-				t.Errorf("the top layer is %d wide", width)
-			}
-			bandsOf(t, top)
-		})
 	}
 }
 

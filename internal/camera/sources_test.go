@@ -107,16 +107,3 @@ func TestAContainerInWhichALostDatagramWouldNotShowIsWithheld(t *testing.T) {
 		}
 	}
 }
-
-func TestAnIntraPictureBetweenIDRPicturesDoesNotEndPassingThrough(t *testing.T) {
-	r, idr := &Resting{link: &decode.Decoder{Tracker: verify.Tracker{Unchecked: true}}}, stillUnit(t)
-	intra := idr
-	intra.Data = bytes.Replace(idr.Data, []byte(startCode+"\x65"), []byte(startCode+"\x61"), 1)
-	var seen decode.Shape
-	for n, u := range []ingest.Unit{idr, intra, idr, intra, intra, intra} {
-		u.Arrived = time.Unix(4*int64(n), 0)
-		if testkit.Must(r.heed(&seen, u)); seen.Plain != (n < 5) || verify.IsIDR(u) != (n == 0 || n == 2) {
-			t.Errorf("picture %d: it is passed through: %v, as a keyframe: %v", n, seen.Plain, verify.IsIDR(u))
-		}
-	}
-}

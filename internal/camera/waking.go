@@ -4,13 +4,12 @@ import (
 	"context"
 	"time"
 
-	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/dating"
 	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/encode"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/pass"
 	"github.com/steadycast/steadycast/internal/camera/source"
-	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 const (
@@ -30,7 +29,7 @@ func (r *Resting) decode(ctx context.Context, src source.Source) (err error) {
 	if err := feed.ReadFrom(ctx, &r.replay, source.SourcePatience); err != nil {
 		return err
 	}
-	in := decode.InputOf(feed, decode.Output{Ladder: r.encoded(*r.shape.Load()), HalfSuffices: r.halfSuffices}, r.shape.Load().Rate)
+	in := decode.InputOf(feed, r.output(), r.shape.Load().Rate)
 	in.Probe, in.FrameThreads = append(in.Probe, "-max_pixels", "10M"), max(in.FrameThreads, r.leastThreads)
 	d, err := in.Start(ctx, source.ConnectPatience)
 	if err != nil {
@@ -40,35 +39,24 @@ func (r *Resting) decode(ctx context.Context, src source.Source) (err error) {
 	return r.show(ctx, d, feed.Units)
 }
 
-// encoded returns the layers that need an encoder.
-func (r *Resting) encoded(s decode.Shape) encode.Ladder {
-	if r.PassThrough && s.Plain && r.Codec == client.H264 {
-		return r.Ladder[:len(r.Ladder)-1]
-	}
-	return r.Ladder
-}
-
 // show gives each picture the date of its unit, and makes frames of those that are whole and in time.
 func (r *Resting) show(ctx context.Context, d *decode.Decoder, units *source.Reader) error {
-	began, made := time.Now(), *r.shape.Load()
-	ladder := d.Input.Ladder
-	layers := r.StartLayers(ctx, r.settings(), ladder, d.Width, d.Height, made.Rate, r.write)
-	defer func() { layers.Close() }()
+	began, ladder := time.Now(), r.ladder(nil)
+	encoders := encode.Succession{Encoders: &r.Encoders, Write: r.write}
+	defer encoders.Close()
+	defer r.passing.settled.Store(false)
+	var top pass.Switch
 	losses := dating.LossesOf(r.dating(), d)
 	var newest, tooOldAt time.Time
 	var flowing bool
-	var whole, passed int // the last unit that was undamaged, and that was sent as it is
+	var whole int // the last unit that was undamaged
 	for {
 		p, err := d.Next()
 		if err != nil {
 			return err
 		}
-		if s := *r.shape.Load(); len(r.encoded(s)) != len(ladder) {
-			return source.ErrOtherCodec
-		} else if s.Rate != made.Rate || !layers.Suits(d.Width, d.Height) {
-			layers.Close()
-			layers, made = r.StartLayers(ctx, r.settings(), ladder, d.Width, d.Height, s.Rate, r.write), s
-		}
+		ladder = r.ladder(ladder)
+		layers := encoders.For(ctx, r.encoding(), ladder, d.Width, d.Height, r.shape.Load().Rate)
 		u := p.Unit
 		if !p.Damaged {
 			whole = u.Nth
@@ -96,13 +84,7 @@ func (r *Resting) show(ctx context.Context, d *decode.Decoder, units *source.Rea
 		live := flowing && dated && !u.Late && !tooOld && !p.Damaged
 		d.Locate(&p, dated)
 		d.Observe(p, dated, u.Late || tooOld || !flowing)
+		r.passOn(&top, p, live)
 		layers.Offer(p.Raw(), live)
-		// Each frame is built on the last, so after one that is left out none is sent until a keyframe.
-		if top, idr := len(ladder), verify.IsIDR(u.Unit); top < len(r.Ladder) && live && r.wants(top) && (idr || passed > 0 && u.Nth == passed+1) {
-			f := client.Frame{Layer: top, Keyframe: idr, Data: u.Data, Captured: p.Captured, Telemetry: p.Telemetry}
-			passed = u.Nth
-			r.Made(f)
-			r.write(f)
-		}
 	}
 }

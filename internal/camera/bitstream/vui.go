@@ -14,9 +14,11 @@ import (
 type Defaults struct {
 	Matrix    int // its number in ITU-T H.273 §8.3, or 0 for BT.601
 	FullRange bool
+	// InOrder says that no picture is reordered. A decoder that is not told so may hold back as many as it has room for.
+	InOrder bool
 }
 
-const bt601Matrix, unspecified = 6, 2
+const bt709, unspecified, bt601Matrix = 1, 2, 6
 
 // Apply takes a picture with start codes, and returns it or a copy.
 func (d Defaults) Apply(picture []byte) []byte {
@@ -43,7 +45,7 @@ func (d Defaults) Apply(picture []byte) []byte {
 func (d Defaults) fill(sps []byte) []byte {
 	const extendedSAR, anyFormat = 255, 5
 	c := copier{from: Fields{Data: h264.EmulationPreventionRemove(sps)}}
-	c.copyToVUI()
+	references := c.copyToVUI()
 	if c.from.Fixed(1) == 0 { // so read one that says nothing
 		c.from = Fields{Data: []byte{0, 0x40}, bad: c.from.bad}
 	}
@@ -55,23 +57,78 @@ func (d Defaults) fill(sps []byte) []byte {
 	if c.flag() { // overscan
 		c.flag()
 	}
-	format, fullRange, primariesAndTransfer, matrix := anyFormat, d.FullRange, unspecified<<8|unspecified, unspecified
+	format, fullRange, colours := anyFormat, d.FullRange, [...]int{bt709, bt709, cmp.Or(d.Matrix, bt601Matrix)} // primaries, transfer and matrix
 	if c.from.Fixed(1) == 1 {
 		format, fullRange = c.from.Fixed(3), c.from.Fixed(1) == 1
 		if c.from.Fixed(1) == 1 {
-			primariesAndTransfer, matrix = c.from.Fixed(16), c.from.Fixed(8)
+			for i := range colours {
+				if named := c.from.Fixed(8); named != unspecified {
+					colours[i] = named
+				}
+			}
 		}
-	}
-	if matrix == unspecified {
-		matrix = cmp.Or(d.Matrix, bt601Matrix)
 	}
 	c.put(1<<3|format, 4)
 	c.putFlag(fullRange)
-	c.put(1<<24|primariesAndTransfer<<8|matrix, 25)
+	c.put(1<<24|colours[0]<<16|colours[1]<<8|colours[2], 25)
+	if d.InOrder {
+		c.copyToRestriction()
+		c.restrict(references)
+	}
 	if c.copyRest(); c.from.bad {
 		return sps
 	}
 	return escaped(c.to)
+}
+
+// copyToRestriction follows §E.1.1 and §E.1.2, from the chroma's location.
+func (c *copier) copyToRestriction() {
+	if c.flag() {
+		c.golombs(2)
+	}
+	if timed := c.flag(); timed {
+		for range 4 {
+			c.fixed(16)
+		}
+		c.flag()
+	}
+	var buffered bool
+	for range 2 {
+		if !c.flag() {
+			continue
+		}
+		buffered = true
+		schedules := c.golombs(1) + 1
+		c.fixed(8)
+		for ; schedules > 0 && !c.from.bad; schedules-- {
+			c.golombs(2)
+			c.flag()
+		}
+		c.fixed(10)
+		c.fixed(10)
+	}
+	if buffered {
+		c.flag()
+	}
+	c.flag()
+}
+
+// restrict says that no picture is reordered, and that only so many references are kept.
+func (c *copier) restrict(references int) {
+	c.put(1, 1)
+	if c.from.Fixed(1) == 1 {
+		c.flag()
+		c.golombs(4)
+		c.from.Golomb()
+		c.from.Golomb()
+	} else {
+		c.put(1, 1)
+		for _, unlimited := range []int{0, 0, 15, 15} { // a picture's and a macroblock's bytes, and the lengths of motion
+			c.putGolomb(unlimited)
+		}
+	}
+	c.putGolomb(0)
+	c.putGolomb(references)
 }
 
 // copier writes the fields that it reads, and any others between them.
@@ -131,8 +188,8 @@ func (c *copier) copyRest() {
 	}
 }
 
-// copyToVUI follows §7.3.2.1.1, from the unit's header.
-func (c *copier) copyToVUI() {
+// copyToVUI follows §7.3.2.1.1, from the unit's header. It returns the most reference frames.
+func (c *copier) copyToVUI() (references int) {
 	profile := c.fixed(16) & 0xff
 	c.fixed(16) // constraints and level
 	c.golombs(1)
@@ -156,7 +213,7 @@ func (c *copier) copyToVUI() {
 		c.flag()
 		c.golombs(c.golombs(3))
 	}
-	c.golombs(1) // reference frames
+	references = c.golombs(1)
 	c.flag()
 	c.golombs(2) // size
 	if framesOnly := c.flag(); !framesOnly {
@@ -166,6 +223,7 @@ func (c *copier) copyToVUI() {
 	if cropped := c.flag(); cropped {
 		c.golombs(4)
 	}
+	return references
 }
 
 // copyScalingLists follows §7.3.2.1.1.1.

@@ -24,7 +24,7 @@ func FuzzDefaults(f *testing.F) {
 	for _, sps := range spss {
 		f.Add(testkit.Must(hex.DecodeString("000001" + sps)))
 	}
-	f.Fuzz(func(_ *testing.T, picture []byte) { Defaults{}.Apply(picture) })
+	f.Fuzz(func(_ *testing.T, picture []byte) { Defaults{InOrder: true}.Apply(picture) })
 }
 
 func TestDefaultsChangeNothingThatAnSPSSays(t *testing.T) {
@@ -32,7 +32,7 @@ func TestDefaultsChangeNothingThatAnSPSSays(t *testing.T) {
 		sps := testkit.Must(hex.DecodeString(text))
 		const slice = startCode + "\x65\x88"
 		picture := []byte(startCode + string(sps) + slice)
-		filled := Defaults{Matrix: 1}.Apply(picture)
+		filled := Defaults{Matrix: 1, InOrder: true}.Apply(picture)
 		var was, is h264.SPS
 		testkit.Must(0, was.Unmarshal(sps))
 		if err := is.Unmarshal(bytes.TrimSuffix(filled[len(startCode):], []byte(slice))); err != nil {
@@ -45,6 +45,11 @@ func TestDefaultsChangeNothingThatAnSPSSays(t *testing.T) {
 		if !want.ColourDescriptionPresentFlag {
 			want.ColourDescriptionPresentFlag, want.ColourPrimaries, want.TransferCharacteristics, want.MatrixCoefficients = true, 2, 2, 1
 		}
+		want.ColourPrimaries, want.TransferCharacteristics = 1, 1 // which none of these names
+		want.BitstreamRestriction = cmp.Or(want.BitstreamRestriction, &h264.SPS_BitstreamRestriction{
+			MotionVectorsOverPicBoundariesFlag: true, Log2MaxMvLengthHorizontal: 15, Log2MaxMvLengthVertical: 15,
+		})
+		want.BitstreamRestriction.MaxNumReorderFrames, want.BitstreamRestriction.MaxDecFrameBuffering = 0, was.MaxNumRefFrames
 		if was.VUI = want; !reflect.DeepEqual(was, is) {
 			t.Errorf("it says %+v and %+v, want %+v and %+v", is, is.VUI, was, want)
 		}

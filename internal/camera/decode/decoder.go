@@ -46,8 +46,8 @@ type Picture struct {
 	Waited    time.Duration // since the one before, if it is stamped by its arrival
 	SinceIdle time.Duration // see busyness
 
-	width, height int  // of its pixels
-	halved        bool // see scaling
+	width, height int // of its pixels
+	detail        detail
 	interlaced    bool
 	Telemetry     client.Telemetry
 	Posts         *telemetry.Log // if its recording is to look that up for itself
@@ -60,16 +60,15 @@ type Decoder struct {
 	Input         Input
 	File          fs.FileInfo // as it was at first, if the source is one
 	Link          *tap.Tap
-	pictures      *bufio.Reader
-	halves        *bufio.Reader // see scaling
+	pictures      [details]*bufio.Reader
 	stamps        *bufio.Reader
-	pipes         []*os.File
+	pipes         []io.Closer
 	logged        chan struct{} // closed once its log has been read to the end
 	fed           chan struct{} // closed once it is fed no more
 	flagged       int           // of those to come
 	Width, Height int           // of the last picture, or at first of the next, before any halving
 	announced     *Picture      // by the filter, and yet to be read
-	buffers       encode.Buffers
+	buffers       [details]encode.Buffers
 	turns         atomic.Int64          // odd while a picture is awaited
 	awaited       atomic.Bool           // its next picture is
 	hungUp        atomic.Pointer[error] // why its stream ended, if that did before ffmpeg
@@ -121,21 +120,21 @@ func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, err
 	if s.Joins {
 		d.Lose(0, verify.JoinedLate)
 	}
-	pictures, picturesErr := d.StdoutPipe()
+	theirs, picturesErr := d.openPipes()
 	d.Stderr = nil // its last words are picked out of the rest
 	stderr, stderrErr := d.StderrPipe()
 	stamps, stamped, stampsErr := os.Pipe()
 	d.pipes = append(d.pipes, stamps, stamped)
 	var stdin io.WriteCloser
-	err := errors.Join(picturesErr, stderrErr, stampsErr, d.openHalves())
+	err := errors.Join(picturesErr, stderrErr, stampsErr)
 	if err == nil && s.next != nil {
 		stdin, err = d.StdinPipe()
 	}
 	if err == nil {
 		err = d.Start()
 	}
-	for _, theirs := range d.ExtraFiles {
-		theirs.Close()
+	for _, end := range theirs {
+		end.Close()
 	}
 	if err != nil {
 		return nil, d.End(err)
@@ -153,9 +152,9 @@ func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, err
 			}
 		}()
 	}
-	d.pictures, d.stamps = bufio.NewReader(pictures), bufio.NewReader(stamps)
+	d.stamps = bufio.NewReader(stamps)
 	if err = d.announce(); err == nil {
-		_, err = d.pipeOf(d.announced).Peek(1)
+		_, err = d.pictures[d.announced.detail].Peek(1)
 	}
 	if err != nil {
 		return nil, d.End(err)
@@ -277,7 +276,7 @@ func (d *Decoder) announce() error {
 	}
 	d.announced = &Picture{
 		Stamp: time.Duration(flagged>>flagBits) * time.Microsecond,
-		width: width, height: height, halved: flagged&halvedFlag != 0, interlaced: flagged&interlacedFlag != 0,
+		width: width, height: height, detail: min(detail(flagged>>1&3), detail(d.Input.scaling.chains()-1)), interlaced: flagged&1 != 0,
 	}
 	if d.serials != nil {
 		d.announced.Stamp = d.serials.stampOf(d.announced.Stamp)
@@ -314,7 +313,7 @@ func (d *Decoder) read() (Picture, error) {
 	if err := d.announce(); err != nil {
 		return Picture{}, err
 	}
-	pipe := d.pipeOf(d.announced)
+	pipe := d.pictures[d.announced.detail]
 	if _, err := pipe.Peek(1); err != nil {
 		return Picture{}, err
 	}
@@ -327,16 +326,16 @@ func (d *Decoder) read() (Picture, error) {
 	if d.Input.Written(d.File) {
 		return Picture{}, source.ErrGrowing
 	}
-	p.Pixels = d.buffers.Free(p.width * p.height * 3 / 2)
+	p.Pixels = d.buffers[p.detail].Free(p.width * p.height * 3 / 2)
 	// Halfway through the picture, ffmpeg has not gone on to the next.
-	half := len(p.Pixels.I420) / 2
-	if _, err := io.ReadFull(pipe, p.Pixels.I420[:half]); err != nil {
+	middle := len(p.Pixels.I420) / 2
+	if _, err := io.ReadFull(pipe, p.Pixels.I420[:middle]); err != nil {
 		return Picture{}, err
 	}
 	runtime.Gosched()
 	d.awaitVetted()
 	packets := int(d.Packets.Load())
-	if _, err := io.ReadFull(pipe, p.Pixels.I420[half:]); err != nil {
+	if _, err := io.ReadFull(pipe, p.Pixels.I420[middle:]); err != nil {
 		return Picture{}, err
 	}
 	if p.interlaced {
@@ -376,5 +375,5 @@ func (d *Decoder) queued(p Picture) bool {
 
 // Raw returns what an encoder is given of it.
 func (p Picture) Raw() encode.Picture {
-	return encode.Picture{Pixels: p.Pixels, Width: p.width, Height: p.height, Halved: p.halved, Interlaced: p.interlaced, Stamp: p.Stamp, Captured: p.Captured, Telemetry: p.Telemetry}
+	return encode.Picture{Pixels: p.Pixels, Width: p.width, Height: p.height, Halved: p.detail == half, Glanced: p.detail == glance, Interlaced: p.interlaced, Stamp: p.Stamp, Captured: p.Captured, Telemetry: p.Telemetry}
 }

@@ -92,7 +92,7 @@ func (d *Decoder) framer(stdin io.Writer, first ingest.Unit) (write func(ingest.
 		container.WriteIVF(stdin, nil, serialTicks(0), []byte(strings.Repeat(blank, 10)))
 	}
 	return func(u ingest.Unit) error {
-		return container.WriteIVF(stdin, nil, d.Input.scaling.mark(d.serials.next(u.PTS)), WithColours(u))
+		return container.WriteIVF(stdin, nil, d.Input.scaling.mark(d.serials.next(u.PTS), u.PTS), WithColours(u))
 	}
 }
 

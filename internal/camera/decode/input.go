@@ -18,6 +18,8 @@ type Output struct {
 	Ladder encode.Ladder
 	// halfSuffices, if set, reports whether no layer that is wanted now needs more than half the top layer's width and height.
 	HalfSuffices func() bool
+	// GlanceSuffices, if set, takes the timestamp of each unit, and reports whether no layer will be made of its picture.
+	GlanceSuffices func(stamp time.Duration) bool
 }
 
 // Input is all that one decoder is started with.
@@ -103,7 +105,7 @@ func (o *Decoders) Resumes(why error) bool {
 // own is given one after decoding: a decoder holds pictures back, and lets them
 // all go at the end of a file.
 func (s Input) filters() string {
-	fit := s.before + s.scaling.filter(s.Ladder.Top(), false)
+	fit := s.before + s.scaling.filter(s.Ladder.Top(), whole)
 	if s.Streamed() || s.Device() {
 		return fit
 	}

@@ -26,7 +26,7 @@ func (d *Decoder) Locate(p *Picture, dated bool) {
 func (d *Decoder) Observe(p Picture, dated, late bool) {
 	o := d.Input.Observers
 	shown := source.Picture{ID: source.ID{Connection: o.Connection, Ticks: container.Ticks(p.Stamp)}, Damaged: p.Damaged, Late: late, I420: p.Pixels.I420, Width: p.width, Height: p.height}
-	shown.Filter = d.Input.scaling.filter(d.Input.Ladder.Top(), p.halved)
+	shown.Filter = d.Input.scaling.filter(d.Input.Ladder.Top(), p.detail)
 	if p.Unit.Untimed { // whose picture has been stamped anew
 		shown.ID.Ticks = container.Ticks(p.Unit.PTS)
 	}

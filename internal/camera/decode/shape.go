@@ -16,7 +16,6 @@ import (
 type Shape struct {
 	Width, Height int // zero unless it is H.264 or H.265
 	Rate          float64
-	Plain         bool // H.264 that browsers play as it is
 	colours       colours
 }
 
@@ -31,12 +30,8 @@ const bt709Matrix = 1 // ITU-T H.273
 func ShapeOf(u ingest.Unit) Shape {
 	for unit := range verify.NALUnits(u.Data[:min(len(u.Data), 4096)], false) {
 		if sps := avc.ParseSPS(unit); u.Codec == ingest.H264 && sps != nil {
-			const highProfile = 100
 			vui := cmp.Or(sps.VUI, new(h264.SPS_VUI))
-			return Shape{
-				Width: sps.Width(), Height: sps.Height(), Plain: sps.ProfileIdc <= highProfile && sps.FrameMbsOnlyFlag,
-				colours: colours{vui.MatrixCoefficients == bt709Matrix, vui.VideoFullRangeFlag},
-			}
+			return Shape{Width: sps.Width(), Height: sps.Height(), colours: colours{vui.MatrixCoefficients == bt709Matrix, vui.VideoFullRangeFlag}}
 		}
 		if sps := new(h265.SPS); u.Codec == ingest.H265 && sps.Unmarshal(unit) == nil {
 			vui := cmp.Or(sps.VUI, new(h265.SPS_VUI))

@@ -27,8 +27,12 @@ var codecs = [media.Codecs]struct {
 		if t.live { // at a live layer's rate this is as sharp, for a third less CPU
 			effort = "-preset superfast -threads 1"
 		}
-		return fmt.Sprintf(`%s -tune zerolatency -profile:v baseline -forced-idr 1 -sc_threshold 0
-			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, effort, t.bitrate.Times(t.keyframe/t.fps), t.fps)
+		profile := "baseline"
+		if t.high {
+			profile = "high"
+		}
+		return fmt.Sprintf(`%s -tune zerolatency -profile:v %s -forced-idr 1 -sc_threshold 0
+			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, effort, profile, t.bitrate.Times(t.keyframe/t.fps), t.fps)
 	}, readFLV},
 	client.VP8: {"libvpx", func(t tuning) string {
 		// Its threads wait for each other by spinning, which a busy machine cannot afford.
@@ -44,6 +48,7 @@ type tuning struct {
 	pixels   int     // in a frame
 	keyframe float64 // the most that one may be, in mean frames
 	live     bool
+	high     bool
 }
 
 // vp8Speed returns libvpx's, of which a higher one is quicker and coarser. Above 6 it loses track of

@@ -43,6 +43,7 @@ type encoder struct {
 	rate          float64                    // of its frames
 	stride        int                        // how many of the camera's pictures go to each frame
 	live          bool                       // its frames are for viewers, and not for a recording
+	high          bool                       // see Settings
 	fromJPEG      bool                       // its pictures are the source's own, and not the decoder's
 
 	in             chan Picture
@@ -94,7 +95,7 @@ func (e *encoder) drop() {
 func (e *encoder) tuning(bitrate units.Bitrate) tuning {
 	width, height := e.Size(e.width, e.height)
 	keyframe := max(leastKeyframeRatio, keyframeRatio/float64(max(1, e.stride)))
-	return tuning{bitrate: bitrate, fps: e.rate, pixels: width * height, keyframe: keyframe, live: e.live}
+	return tuning{bitrate: bitrate, fps: e.rate, pixels: width * height, keyframe: keyframe, live: e.live, high: e.high}
 }
 
 // args returns ffmpeg's arguments. It has no command for a keyframe, so the
@@ -125,9 +126,14 @@ func (e *encoder) args() []string {
 // for each picture, in order, so a queue carries the capture times and telemetry round them.
 func (e *encoder) run(ctx context.Context) error {
 	child := ffmpeg.New(ctx, EncoderPatience, e.args()...)
-	stdin, inErr := child.StdinPipe()
-	stdout, outErr := child.StdoutPipe()
-	if err := errors.Join(inErr, outErr, child.Start()); err != nil {
+	stdin, theirs, err := ffmpeg.WidePipeTo()
+	if err != nil {
+		return child.Close(err)
+	}
+	context.AfterFunc(child.Life, func() { stdin.Close() })
+	child.Stdin = theirs
+	stdout, err := child.StdoutPipe()
+	if err := errors.Join(err, child.Start(), theirs.Close()); err != nil {
 		return child.Close(err)
 	}
 	captures := make(chan capture, InFlight)

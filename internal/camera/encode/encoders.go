@@ -2,6 +2,7 @@
 package encode
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ const MaxRate = 31
 // Settings are those of a camera.Config.
 type Settings struct {
 	Codec    client.Codec
+	High     bool // H.264 is in the High profile, and not the Baseline
 	Ladder   Ladder
 	Options  func(units.Bitrate) string
 	Wanted   func(layer int) bool
@@ -32,17 +34,26 @@ type Picture struct {
 	Width, Height int
 	// Halved says that it has half the width and height of the top layer.
 	Halved, Interlaced bool
-	Stamp              time.Duration // on the source's clock
-	Captured           time.Time
-	Telemetry          client.Telemetry
+	// Glanced says that it has only a few pixels, since no layer is to be made of it.
+	Glanced   bool
+	Stamp     time.Duration // on the source's clock
+	Captured  time.Time
+	Telemetry client.Telemetry
 }
+
+// Whole reports whether it has the top layer's size.
+func (p Picture) Whole() bool { return !p.Halved && !p.Glanced }
 
 // Encoders is what a camera keeps from one set of layers to the next. The zero encoders is ready to use.
 type Encoders struct {
 	Cramped Cramped
 
 	keyframeWanted [media.MaxLayers]atomic.Bool
-	takeHalves     atomic.Uint32 // a media.LayerSet: see layers.takeHalves
+	keyframeAsked  [media.MaxLayers]atomic.Bool
+	splicers       [media.MaxLayers]splicer
+	codec          atomic.Pointer[client.Codec] // once it has been changed
+	takeHalves     atomic.Uint32                // a media.LayerSet: see layers.takeHalves
+	strides        atomic.Pointer[strides]
 	baseAge        atomic.Int64
 
 	mu    sync.Mutex
@@ -57,7 +68,22 @@ type Stats struct {
 }
 
 // RequestKeyframe makes a layer's next frame a keyframe. It never waits.
-func (c *Encoders) RequestKeyframe(layer int) { c.keyframeWanted[layer].Store(true) }
+func (c *Encoders) RequestKeyframe(layer int) {
+	c.keyframeAsked[layer].Store(true)
+	c.keyframeWanted[layer].Store(true)
+}
+
+// KeyframeAsked reports whether there is a request for TakeKeyframeRequest.
+func (c *Encoders) KeyframeAsked(layer int) bool { return c.keyframeAsked[layer].Load() }
+
+// TakeKeyframeRequest reports whether there has been one since the last call. It is for a maker of frames that is no encoder.
+func (c *Encoders) TakeKeyframeRequest(layer int) bool { return c.keyframeAsked[layer].Swap(false) }
+
+// ChangeCodec is a client.PublishConfig's OnCodec. Only a Succession heeds it.
+func (c *Encoders) ChangeCodec(codec client.Codec) { c.codec.Store(&codec) }
+
+// MadeCodec returns the last that it was changed to, or else the first.
+func (c *Encoders) MadeCodec(first client.Codec) client.Codec { return *cmp.Or(c.codec.Load(), &first) }
 
 // TakeStats returns the figures, and starts them anew.
 func (c *Encoders) TakeStats() (s Stats) {

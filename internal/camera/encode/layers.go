@@ -17,9 +17,12 @@ import (
 type Layers struct {
 	camera        *Encoders
 	settings      Settings
+	ladder        Ladder
 	width, height int
+	rate          float64 // of the pictures
 	encoders      []*layerEncoder
 	thin          thinning
+	strides       strides
 	enlarged      Buffers
 	rush          rush
 	stop          context.CancelFunc
@@ -33,11 +36,12 @@ type layerEncoder struct {
 	overshoot overshoot
 }
 
-// StartLayers starts the encoders of a ladder, which may leave out the camera's top layer.
+// StartLayers starts the encoders of a ladder, whose bitrates may be lower than the camera's.
 func (c *Encoders) StartLayers(ctx context.Context, s Settings, ladder Ladder, width, height int, rate float64, write func(client.Frame)) *Layers {
 	keepEvery := math.Ceil(rate / MaxRate)
+	l := &Layers{camera: c, settings: s, ladder: ladder, width: width, height: height, rate: rate}
 	rate /= keepEvery
-	l := &Layers{camera: c, settings: s, width: width, height: height, thin: thinning{every: int(keepEvery), interval: time.Duration(float64(time.Second) / rate)}}
+	l.thin = thinning{every: int(keepEvery), interval: time.Duration(float64(time.Second) / rate)}
 	l.rush.interval = l.thin.interval
 	c.baseAge.Store(0)
 	ctx, l.stop = context.WithCancel(ctx)
@@ -45,19 +49,18 @@ func (c *Encoders) StartLayers(ctx context.Context, s Settings, ladder Ladder, w
 		stride := layer.Stride(width, height, rate)
 		e := &layerEncoder{
 			encoder: encoder{
-				codec: s.Codec, options: s.Options, live: true, Layer: layer, width: width, height: height,
+				codec: s.Codec, options: s.Options, live: true, high: s.High, Layer: layer, width: width, height: height,
 				rate: rate / float64(stride), stride: stride, in: make(chan Picture, 1), keyframeWanted: &c.keyframeWanted[n],
 			},
 			thin:      thinning{every: stride, interval: time.Duration(stride) * l.thin.interval},
 			overshoot: overshoot{bitrate: layer.Bitrate},
 		}
 		e.out = func(f client.Frame) {
-			f.Layer = n
+			f.Layer, f.Codec = n, s.Codec
 			e.overshoot.add(units.Bytes(len(f.Data)))
-			c.Made(f)
-			write(f)
+			c.Splice(e, f, write)
 		}
-		l.encoders = append(l.encoders, e)
+		l.encoders, l.strides[n] = append(l.encoders, e), thinning{every: l.thin.every * stride, interval: e.thin.interval}
 		l.running.Go(func() { ffmpeg.KeepRunning(ctx, s.Log.With("encoder", n), func() error { return e.run(ctx) }) })
 	}
 	return l
@@ -66,15 +69,21 @@ func (c *Encoders) StartLayers(ctx context.Context, s Settings, ladder Ladder, w
 // Close ends the encoders.
 func (l *Layers) Close() {
 	l.camera.takeHalves.Store(0)
+	l.camera.strides.Store(nil)
 	l.stop()
 	l.running.Wait()
-	for _, e := range l.encoders {
+	for n, e := range l.encoders {
 		e.drop()
+		l.camera.splicers[n].forget(e)
 	}
 }
 
 // Offer gives a picture of a size that suits them to the encoders that are wanted, if it is live.
 func (l *Layers) Offer(p Picture, live bool) {
+	if p.Glanced {
+		l.glanced()
+		return
+	}
 	if !l.thin.keeps(p.Stamp) {
 		return
 	}
@@ -86,6 +95,7 @@ func (l *Layers) Offer(p Picture, live bool) {
 		p.Pixels = large
 	}
 	l.camera.takeHalves.Store(uint32(l.takeHalves(p)))
+	l.camera.strides.Store(&l.strides)
 	rushes, began := l.rush.has(age, l.settings.Deadline.Delayed()), time.Now()
 	for n, e := range l.encoders {
 		switch due := e.thin.keeps(p.Stamp); { // wanted or not, so that layers of one frame rate have the same pictures
@@ -133,8 +143,8 @@ func (c *Encoders) IsWanted(s Settings, layer int) bool {
 	return (s.Wanted == nil || s.Wanted(layer)) && !c.Cramped.sheds(time.Now(), layer, len(s.Ladder))
 }
 
-// Made counts a frame that is about to be written.
-func (c *Encoders) Made(f client.Frame) {
+// made counts a frame that is about to be written.
+func (c *Encoders) made(f client.Frame) {
 	age := time.Since(f.Captured)
 	if media.Layer(f.Layer) == media.Base {
 		c.baseAge.Store(int64(age))

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/archiver"
@@ -162,8 +161,6 @@ func (c Config) check() error {
 		return errors.New("--drain-for and --upgrade-drain-for say how long pilots are kept, so they cannot be negative")
 	case !(c.Cores > 0):
 		return errors.New("--cores must be more than 0")
-	case c.PassThrough && (c.Camera.Codec != client.H264 || len(c.Camera.Ladder) == 1):
-		return errors.New("--pass-through needs --codec h264, and two or three --layers")
 	case len(c.Secrets) == 0:
 		return checkSecret("")
 	}

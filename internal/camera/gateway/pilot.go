@@ -55,7 +55,7 @@ func (p *pilot) run() {
 func (p *pilot) publish() {
 	live := p.gateway.config.Publish(p.key.camera, p.key.id, &p.camera.Camera)
 	p.camera.Wanted, p.camera.Explain, p.camera.Alive, p.camera.Deadline = live.Wanted, live.Explain, live.Alive, live.Deadline
-	p.camera.Connected = live.Connected
+	p.camera.Connected, p.camera.Describe = live.Connected, live.Describe
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { p.hangUp(p.attend(live)) })

@@ -40,7 +40,7 @@ type Picture struct {
 	Skipped time.Duration
 	// Bare says that its connection gives no units.
 	Bare bool
-	// I420 is the picture at the top layer's size or half of that, as ffmpeg's Filter made it. It lasts only for the call.
+	// I420 is the picture at the top layer's size or less, as ffmpeg's Filter made it. It lasts only for the call.
 	Filter        string
 	I420          []byte
 	Width, Height int

@@ -19,7 +19,9 @@ type Unit struct {
 	ingest.Unit
 	Dated time.Time // its capture, or zero if that cannot be told
 	Late  bool
-	Nth   int // of its stream, from 1
+	// Passable says that it may be sent to viewers as it is, if its picture proves whole.
+	Passable bool
+	Nth      int // of its stream, from 1
 }
 
 // LastByte returns when that came.

@@ -48,12 +48,6 @@ func ReadRefresh(keyframe []byte) (r Refresh, gradual bool) {
 	return r, r.Pictures > 0
 }
 
-// WholeAtOnce reports whether a keyframe is an IDR or an intra picture, and no mere start of a refresh.
-func WholeAtOnce(keyframe []byte) bool {
-	r, gradual := ReadRefresh(keyframe)
-	return !gradual || r.exact && r.Pictures == 0
-}
-
 // IsIDR reports whether a player can start at a unit of H.264.
 func IsIDR(u ingest.Unit) bool {
 	if !u.Key || u.Codec != ingest.H264 {

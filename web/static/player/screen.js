@@ -10,6 +10,13 @@ const COLOURS = { VP8: { matrix: 'smpte170m', fullRange: false, primaries: 'bt70
 // A decoder that holds more than the deadline's worth of frames will bring none of them in time.
 const MOST_WAITING = 16;
 
+/**
+ * Returns what differs between keyframes of different sizes. A layer of H.264 may change its own, which its first bytes give.
+ * @param {{codec: string, layer: number}} frame
+ * @param {Uint8Array} keyframe
+ */
+const shapeOf = ({ codec, layer }, keyframe) => `${layer} ${codec === 'H264' ? keyframe.subarray(0, 20).join() : ''}`;
+
 /** Returns the names of the codecs that this browser can decode. */
 export async function decodable() {
   const supported = await Promise.all(Object.values(CODECS).map((codec) => VideoDecoder.isConfigSupported({ codec }).catch(() => ({}))));
@@ -28,7 +35,7 @@ export class Screen {
   #config;
   #decoder;
   #codec;
-  #layer;
+  #shape;
   #waiting = new Map(); // what is known of each frame in the decoder, by its number
   #count = 0;
   #inColour; // a promise of the frame on it, while that is grey
@@ -50,8 +57,8 @@ export class Screen {
       this.#decoder = new VideoDecoder({ output: (image) => this.#output(image), error: (error) => console.warn(`Failed to decode: ${error}`) });
     }
     // WebKit scales every frame to the size of the first, until it is configured anew.
-    if (this.#decoder.state === 'unconfigured' || frame.keyframe && frame.layer !== this.#layer) {
-      this.#layer = frame.layer;
+    if (this.#decoder.state === 'unconfigured' || frame.keyframe && shapeOf(frame, data) !== this.#shape) {
+      this.#shape = shapeOf(frame, data);
       this.#config = { codec: CODECS[frame.codec], colorSpace: COLOURS[frame.codec], optimizeForLatency: true };
       this.#decoder.configure(this.#config);
     }

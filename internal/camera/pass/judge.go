@@ -1,0 +1,160 @@
+// Package pass decides when a source's own H.264 is the top layer, in place of an encoder's. It does no I/O.
+// journal/passing-through.md has the reasons for its limits.
+package pass
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/protocol/media"
+)
+
+const (
+	// rateMargin is by how much of the top layer's rate the source's may differ.
+	rateMargin = 0.25
+	// A viewer is owed a layer on a link that carries headroom times its rate. onward is left for the way there.
+	headroom, onward = 1 / 0.85, 100 * time.Millisecond
+	// Of the ten keyframes that a layer may have in keyframeWindow, the source may take mostKeyframes.
+	mostKeyframes, keyframeWindow = 6, 5 * time.Second
+	// A viewer who could climb waits up to period for a keyframe of the source's. If they are rarer, one is made.
+	period = 2500 * time.Millisecond
+	// leastMeasured is how long a source is seen before it is passed.
+	leastMeasured = 2 * time.Second
+	// Each change between passing and encoding may change a viewer's layer. So a source that was passed and then
+	// did not fit must fit for firstHold, and four times as long each time, until it has been passed for longestHold.
+	firstHold, longestHold = time.Minute, 16 * time.Minute
+)
+
+// Why a source is encoded, beside those of its format.
+var (
+	ErrUnmeasured = errors.New("it has yet to be measured")
+	errReordered  = errors.New("it has B-frames")
+	errFast       = errors.New("it has over 30 frames a second")
+	errRate       = errors.New("its bitrate is not within a quarter of the top layer's")
+	errSeldom     = errors.New("its IDR pictures are over 10 s apart")
+	errOften      = errors.New("it has more than one keyframe a second")
+	errLate       = errors.New("its largest frames would be late on a link that just carries it")
+)
+
+// Stream is what is known of a source, beyond its units.
+type Stream struct {
+	Reordered bool
+	Rate      float64       // in pictures a second
+	Age       time.Duration // of its pictures when they come
+}
+
+// Judge follows every unit of one source, watched or not. It is ready to use once it has the layer.
+type Judge struct {
+	Top encode.Layer
+
+	format error // by the last SPS
+	meter  media.Meter
+	rung   media.Rung // as of the last IDR picture, so that it has whole intervals
+	began  time.Time
+	idrs   []time.Time // the last few
+	queue  time.Duration
+	last   time.Duration // the timestamp of the unit before
+
+	why               error
+	unfitAt, passedAt time.Time
+	hold              time.Duration
+}
+
+// Add takes the next unit, and returns nil if that may be passed, or else why not.
+func (j *Judge) Add(u ingest.Unit, s Stream) error {
+	if j.began.IsZero() {
+		j.began, j.why, j.format = u.Arrived, ErrUnmeasured, ErrUnmeasured
+	}
+	j.measure(u)
+	switch fault := j.fault(u.Arrived, s); {
+	case fault == ErrUnmeasured && j.why == ErrUnmeasured:
+	case fault != nil:
+		if j.why == nil && u.Arrived.Sub(j.passedAt) > longestHold {
+			j.hold = 0
+		}
+		if j.why == nil {
+			j.hold = min(max(4*j.hold, firstHold), longestHold)
+		}
+		j.why, j.unfitAt = fault, u.Arrived
+	case j.why != nil && u.Arrived.Sub(j.unfitAt) > max(j.hold, encode.KeyframeEvery):
+		j.why, j.passedAt = nil, u.Arrived
+	}
+	return j.why
+}
+
+func (j *Judge) measure(u ingest.Unit) {
+	idr := IsIDR(u)
+	if idr {
+		j.idrs = append(j.idrs[max(0, len(j.idrs)-mostKeyframes):], u.Arrived)
+	}
+	if u.Key || j.format == nil {
+		j.format = formatFault(u, j.Top)
+	}
+	size := units.Bytes(len(u.Data))
+	j.meter.Add(j.instant(u.Arrived), media.Timestamp(container.Ticks(u.DTS)), size, idr)
+	if idr {
+		j.rung = j.meter.Rung(j.instant(u.Arrived))
+		j.rung.Keyframe = max(j.rung.Keyframe, size)
+	}
+	link := max(j.rung.Rate, j.Top.Bitrate.Times(1-rateMargin)).Times(headroom)
+	if u.Arrived.Sub(j.began) < encode.KeyframeEvery { // an encoder begins below its rate
+		link = j.Top.Bitrate.Times((1 + rateMargin) * headroom)
+	}
+	j.queue = min(max(0, j.queue-max(0, u.DTS-j.last))+link.TimeFor(size), 2*media.Deadline)
+	j.last = u.DTS
+}
+
+func (j *Judge) fault(now time.Time, s Stream) error {
+	n := len(j.idrs)
+	switch rate := j.rung.Rate; {
+	case j.format != nil:
+		return j.format
+	case s.Reordered:
+		return errReordered
+	case s.Rate > encode.MaxRate:
+		return errFast
+	case now.Sub(cmp.Or(j.lastIDR(), j.began)) > encode.KeyframeEvery+time.Second:
+		return errSeldom
+	case n > 3 && j.idrs[n-1].Sub(j.idrs[0]) < time.Duration(n-1)*keyframeWindow/mostKeyframes:
+		return errOften
+	case s.Age+j.queue+onward > media.Deadline:
+		return errLate
+	case !j.measured(now):
+		return ErrUnmeasured
+	case rate < j.Top.Bitrate.Times(1-rateMargin) || rate > j.Top.Bitrate.Times(1+rateMargin):
+		return errRate
+	}
+	return nil
+}
+
+// measured reports whether a whole interval between keyframes has been seen.
+func (j *Judge) measured(now time.Time) bool {
+	return len(j.idrs) > 1 && now.Sub(j.began) > leastMeasured
+}
+
+func (j *Judge) lastIDR() time.Time {
+	if len(j.idrs) == 0 {
+		return time.Time{}
+	}
+	return j.idrs[len(j.idrs)-1]
+}
+
+func (j *Judge) instant(t time.Time) units.Instant { return units.Instant(1).Add(t.Sub(j.began)) }
+
+// Passed returns what relays are to know of the layer, which is nothing while it is encoded.
+func (j *Judge) Passed() client.Passed {
+	if j.why != nil || j.began.IsZero() {
+		return client.Passed{}
+	}
+	var longest time.Duration
+	for i := 1; i < len(j.idrs); i++ {
+		longest = max(longest, j.idrs[i].Sub(j.idrs[i-1]))
+	}
+	return client.Passed{Bitrate: int(j.rung.Rate), Keyframe: int(j.rung.Keyframe), Periodic: longest < period}
+}

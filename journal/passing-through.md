@@ -1,0 +1,62 @@
+# Pass a pilot's own video through, by default
+
+Encoding the top layer was the largest part of a watched camera's cost, and it turned the pilot's 1080p into 720p with an SSIM of .83.
+`--pass-through` existed, but was off for three reasons: some players have no H.264, a pilot cannot be asked for a keyframe, and each pilot chooses its own bitrate and keyframes.
+
+## A player with no H.264
+
+| Option | Why not, or why |
+|---|---|
+| VP8 on the lower layers, and H.264 on top | Not built. A plain player or a saved file would change codec at every change of layer, and VP8's two encoders take .28 of a core where x264's take .16 |
+| A second, hidden camera in VP8 | Not built. It harms no bystander, but every rule about names, tokens, placement and edges would need a case for it |
+| Start the publisher again with VP8 | Not built. A new timeline freezes everyone who is watching, for 0.4 to 0.7 s by the measurements of a change of gateway |
+| **Change codec in place** | Each packet carries its codec, so a layer can change at any keyframe. The relay's Want asks for VP8, and the new encoders start 300 ms before they are given a picture |
+
+The publisher offers VP8 first. A relay that takes one codec, as an older one or a WebSocket does, so gets what every player has.
+The change back waits until nobody watches, since not every player can follow one.
+
+## Keyframes on request
+
+| Option | Why not, or why |
+|---|---|
+| The viewer steps down until the pilot's next, as `--pass-through` had it | Each lost frame is two changes of layer, and `steady` allows four in five minutes |
+| Send again all since the last keyframe | It beats waiting only on a link of twice the rate |
+| **The encoder bridges to the pilot's next IDR picture** | The decoder runs in any case. To relays the layer answers requests as ever, so no rule of failover changed. It is also how a pilot goes in and out of pass-through |
+
+A bridge shows everyone on the layer 720p for a second or two. So a relay does not ask for a viewer who only climbs, and repeated requests lengthen the bridge, which ends the flicker.
+
+## Whose keyframes can be on time
+
+The first rule was the gateway's alone: a keyframe must cross a link that just carries the layer within the deadline. **That was not enough.** A real viewer on 6 Mbps, with a round trip of 80 ms and 2% loss, froze for 0.5 s every ten seconds or so. With an encoded layer it never froze.
+The relay allowed time for a keyframe to cross, but none to repair it, and a keyframe of a hundred packets nearly always needs that.
+
+No limit at the gateway mends this, since some link is always just on the edge, and only keyframes of four frames were safe on all. So the relay now leaves a round trip for a repair, on a passed layer and a link that loses packets, and gives the layer up for five minutes after one late keyframe that had no time to spare.
+In the simulator, 25 viewers watched for 330 s on 4.6 to 10 Mbps, 10 to 85 ms one way, at 2% loss. The layer was 3.8 Mbps with a keyframe every 2 s. Its keyframes on request were as large, which a bridge's are not.
+
+| Keyframe, in mean frames | Viewers who broke `base_flows`: before, after | `steady` | Viewers on the top layer |
+|--:|--:|--:|--:|
+| 6 | 1, 0 | 1, 0 | 19, 15 |
+| 8, as in both clips | 5, 0 | 2, 0 | 16, 13 |
+| 9.5 | 3, 1 | 1, 0 | 14, 10 |
+
+The cost is that such a viewer stays on the middle layer, where `right_layer` asks for the top. That is an SSIM of .80 at 15 frames a second, against an encoded top layer's .83 at 30.
+To encode for everyone whenever one such viewer came was not built: it would take the others from 1.0 to .83.
+
+## What viewers are sent
+
+A pilot's SPS may name no colours, which browsers guess by the size, and may not say that nothing is reordered, for which a decoder may hold several frames back. Both are written into it.
+SEI messages and filler are left out. Full range, other matrices, turned pictures and pixels that are not square are encoded, since players differ on them and the layers would then differ too.
+
+## Cores
+
+One pilot loops `forest` by RTMP to a gateway on six cores of a busy AMD EPYC, with ffmpeg 5.1. These are single runs, one after another.
+
+| | Base alone | All layers |
+|---|--:|--:|
+| `5e48cfb0` | .69 | 1.19 |
+| H.264 on the lower layers, and the top passed through | .47 | .80 |
+| ... and no picture scaled that no layer keeps, sockets in place of pipes, and no division for a sign | .46 | .64, and .04 for a bridge |
+
+With both lower layers at 15 frames a second, half of the pictures go to no encoder. A third chain of filters makes 96×56 pixels of those, which is enough to prove a sharp still.
+Go's scheduler took a quarter of the gateway's own time, since a pipe of 64 kB wakes each end twenty times for a picture. Larger pipes count against a limit for each user, beyond which new ones are tiny, so sockets are used.
+One table for CABAC's decisions took 8% off the check of each picture's syntax.
