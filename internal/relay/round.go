@@ -6,6 +6,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // slice is how many viewers are handed new video at a time.
@@ -48,10 +49,15 @@ func (o *outlet) serve(now units.Instant) {
 	for _, w := range watchers {
 		prefetch.Of(w)
 	}
+	shell, _ := o.r.shell.(session.Prefetcher)
 	for _, w := range watchers {
-		if w.demand.Layers&grown != 0 {
-			w.feed.Prefetch()
+		if w.demand.Layers&grown == 0 {
+			continue
 		}
+		if shell != nil {
+			shell.Prefetch(w.id)
+		}
+		w.feed.Prefetch()
 	}
 	for _, w := range slices.Backward(watchers) {
 		if w.demand.Layers&grown != 0 {

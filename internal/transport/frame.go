@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/steadycast/steadycast/internal/base/prefetch"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
@@ -12,6 +13,13 @@ func (e *Endpoint) SendFrame(id session.ID, f wire.Frame) {
 		loop.engine.sendFrame(p, &f)
 	} else {
 		f.SendEach(e, id)
+	}
+}
+
+// Prefetch implements session.Prefetcher.
+func (e *Endpoint) Prefetch(id session.ID) {
+	if p := e.running().engine.peers[id]; p != nil {
+		prefetch.Until(p, &p.firstPath)
 	}
 }
 

@@ -9,3 +9,6 @@ func lines(start unsafe.Pointer, size uintptr)
 
 //go:noescape
 func linesToWrite(start unsafe.Pointer, size uintptr)
+
+//go:noescape
+func addresses(first *uintptr, count int)

@@ -27,3 +27,18 @@ next:
 	CMPQ       AX, BX
 	JB         next
 	RET
+
+// func addresses(first *uintptr, count int)
+TEXT ·addresses(SB), NOSPLIT, $0-16
+	MOVQ first+0(FP), AX
+	MOVQ count+8(FP), BX
+
+next:
+	DECQ       BX
+	JS         done
+	MOVQ       (AX)(BX*8), CX
+	PREFETCHT0 (CX)
+	JMP        next
+
+done:
+	RET

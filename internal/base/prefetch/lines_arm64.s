@@ -27,3 +27,18 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
+
+// func addresses(first *uintptr, count int)
+TEXT ·addresses(SB), NOSPLIT, $0-16
+	MOVD first+0(FP), R0
+	MOVD count+8(FP), R1
+
+next:
+	CBZ    R1, done
+	MOVD.P 8(R0), R2
+	PRFM   (R2), PLDL1KEEP
+	SUB    $1, R1
+	B      next
+
+done:
+	RET

@@ -7,3 +7,5 @@ import "unsafe"
 func lines(unsafe.Pointer, uintptr) {}
 
 func linesToWrite(unsafe.Pointer, uintptr) {}
+
+func addresses(*uintptr, int) {}

@@ -109,3 +109,9 @@ type Bus interface {
 	Unsubscribe(subject string)
 	Publish(subject string, message []byte)
 }
+
+// Prefetcher is a Shell that gains by knowing which sessions are about to be sent video.
+type Prefetcher interface {
+	// Prefetch begins to bring a session's state into the cache. It changes nothing but speed.
+	Prefetch(id ID)
+}

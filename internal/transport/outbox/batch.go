@@ -77,6 +77,7 @@ func (b *batch) extend(s *Stream, index int32, size int) *run {
 		return r
 	}
 	s.place.serial, s.place.run = b.serial, len(b.runs)
+	s.Sealer.Locate()
 	b.runs = append(b.runs, run{to: s.Route, sealer: s.Sealer, first: index, last: index, size: size, count: 1})
 	return &b.runs[s.place.run]
 }
@@ -98,6 +99,11 @@ func (r *run) takes(size int) bool {
 	return !r.ended && size <= r.size && r.count < maxTrainPackets && (r.count+1)*r.size <= maxTrainBytes
 }
 
+func (r *run) prefetch() {
+	r.sealer.Prefetch()
+	prefetch.Of(r.departures)
+}
+
 // keep copies a datagram, which will have that size on the wire.
 func (b *batch) keep(head, body []byte, size int, sealed bool) {
 	end := b.size + copy(b.bytes[b.size:], head)
@@ -110,13 +116,16 @@ func (b *batch) keep(head, body []byte, size int, sealed bool) {
 
 // write seals the batch and writes it, with one call for each change of link.
 func (b *batch) write(expires units.Instant, count *link.Counters) {
-	for i := range b.runs {
-		b.runs[i].sealer.Prefetch()
-		prefetch.Of(b.runs[i].departures)
+	const ahead = 2 // runs, whose keys are fetched while this one is sealed
+	for i := range min(ahead, len(b.runs)) {
+		b.runs[i].prefetch()
 	}
 	datagrams, unwritten := b.datagrams[:0], 0
 	for i := range b.runs {
 		r, from := &b.runs[i], len(datagrams)
+		if i+ahead < len(b.runs) {
+			b.runs[i+ahead].prefetch()
+		}
 		for next, left := r.first, r.count; left > 0; next, left = b.packets[next].next, left-1 {
 			p := b.packets[next]
 			sealed, err := b.bytes[p.start:p.end:p.limit], error(nil)

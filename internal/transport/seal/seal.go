@@ -63,14 +63,15 @@ func newKeys(profile srtp.ProtectionProfile, k srtp.SessionKeys) (Keys, error) {
 	// A profile has one kind of tag or the other. Only HMAC's follows the index.
 	aeadTag, aeadErr := profile.AEADAuthTagLen()
 	hmacTag, hmacErr := profile.AuthTagRTPLen()
-	return Keys{Sealer: Sealer{context: out, tag: aeadTag + hmacTag}, Opener: Opener{context: in, afterIndex: hmacTag}},
+	return Keys{Sealer: Sealer{context: out, footprint: new(prefetch.List), tag: aeadTag + hmacTag}, Opener: Opener{context: in, afterIndex: hmacTag}},
 		errors.Join(outErr, inErr, aeadErr, hmacErr)
 }
 
 // Sealer encrypts what a session sends. The zero sealer is a WebSocket's, and leaves that to TLS.
 type Sealer struct {
-	context *srtp.Context
-	tag     int // bytes
+	context   *srtp.Context
+	footprint *prefetch.List // of the context; empty until it has sealed RTP
+	tag       int            // bytes
 }
 
 // Headers is where Pion parses headers to, so that it need not allocate.
@@ -82,8 +83,17 @@ type Headers struct {
 // Tag returns how many bytes sealing will add to an RTP packet.
 func (s *Sealer) Tag() int { return s.tag }
 
-// Prefetch begins to bring what Seal needs into the cache.
-func (s *Sealer) Prefetch() { prefetch.Of(s.context) }
+// Locate begins to fetch what Prefetch must read.
+func (s *Sealer) Locate() { prefetch.Of(s.footprint) }
+
+// Prefetch begins to bring what Seal needs into the cache. It belongs to whoever may call that.
+func (s *Sealer) Prefetch() {
+	if s.footprint != nil && s.footprint.Len() > 0 {
+		s.footprint.Fetch()
+	} else {
+		prefetch.Of(s.context)
+	}
+}
 
 // Trailer returns how many bytes sealing will add to a datagram.
 func (s *Sealer) Trailer(datagram []byte) int {
@@ -101,7 +111,13 @@ func (s *Sealer) Seal(plain []byte, scratch *Headers) ([]byte, error) {
 	if link.IsRTCP(plain) {
 		return s.context.EncryptRTCP(plain, plain, &scratch.rtcp)
 	}
-	return s.context.EncryptRTP(plain, plain, &scratch.rtp)
+	sealed, err := s.context.EncryptRTP(plain, plain, &scratch.rtp)
+	if s.footprint.Len() == 0 {
+		for _, piece := range footprintOf(s.context) {
+			s.footprint.Add(piece)
+		}
+	}
+	return sealed, err
 }
 
 // Opener authenticates and decrypts what a session receives.
