@@ -413,6 +413,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [What broke on a crowded relay](a-crowded-relay.md)
 - [What each send costs, and what would make it cheaper](each-send.md)
 - [A frame at a time](a-frame-at-a-time.md)
+- [Quiet viewers, longer turns, and what a busy relay has left](quiet-viewers.md)
 - [Wakes, small sends and huge pages](wakes-sends-and-pages.md)
 - [What forwarding costs](forwarding-cost.md)
 

@@ -4,7 +4,7 @@
 Each packet of a frame went round the track's whole loop, and on a thin link each also left by itself.
 We wanted an ordinary frame to cost one decision, one record and one send.
 
-A frame's packets now share one decision, one pace and one hand-over. Sending them unpaced on a thin link gains more, and is built, but [is not shipped](#why-whole-frames-are-not-shipped).
+A frame's packets now share one decision, one pace and one hand-over. Sending them unpaced on a thin link gains more, and is built, but [was held back](#why-whole-frames-are-not-shipped) until [later](quiet-viewers.md).
 
 ## What the profile said
 
@@ -65,7 +65,7 @@ A wrong guess: we expected one header and one call of the shell to gain a point 
 
 ## Whole frames
 
-[The diff](a-frame-at-a-time-whole.diff) has this part, with its seeded test. A frame is of no use until it is whole, so its end may as well wait on the link as in the relay. The first packet still waits for the pacer, and the whole frame is charged to it. So the mean rate is as before.
+A frame is of no use until it is whole, so its end may as well wait on the link as in the relay. The first packet still waits for the pacer, and the whole frame is charged to it. So the mean rate is as before.
 
 The pacer already let a clump go at once if clumps of that size had met under 6 ms of queue. The diff adds a second limit by the same rule, with 20 ms more allowed.
 That limit grows by one packet at a time, shrinks when a packet meets more queue, and is zero for a minute after any loss. So a short queue is found at the cost of one packet.

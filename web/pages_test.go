@@ -23,6 +23,7 @@ type relay struct {
 	url     string
 	signer  *token.Signer
 	process *os.Process
+	admin   string // its address, if it was given --admin
 }
 
 func startRelay(t *testing.T) relay {
@@ -48,9 +49,9 @@ func startRelayWith(t *testing.T, signer *token.Signer, flags ...string) (r rela
 	must(t, err)
 	must(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // it is killed when the test's context ends
-	var announced struct{ URL, Bus string }
+	var announced struct{ URL, Bus, Admin string }
 	must(t, json.NewDecoder(out).Decode(&announced))
-	return relay{t, announced.URL, signer, process.Process}, announced.Bus
+	return relay{t, announced.URL, signer, process.Process, announced.Admin}, announced.Bus
 }
 
 func (r relay) token(grant token.Grant, life time.Duration) string {

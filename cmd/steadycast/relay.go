@@ -27,6 +27,8 @@ type relayCommand struct {
 	// Announce tells a parent process which ports were taken; there is no measured gain, and no journal entry. It is
 	// off because a person reads them in the log. Turn it on in a script that asks for port 0.
 	Announce bool `group:"Output" env:"ANNOUNCE" help:"Print the addresses listened on as a line of JSON, for whoever asked for port 0."`
+	// AlwaysThrifty is relay.Config.Thrifty, which says when to use it.
+	AlwaysThrifty bool `hidden:"" env:"ALWAYS_THRIFTY" help:"Treat calm viewers as a busy relay does."`
 
 	parsed bool
 }
@@ -73,7 +75,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	}
 	log, done := openLog(c.LogFormat, c.LogLevel)
 	defer done()
-	c.Log = log
+	c.Log, c.Lab.Thrifty = log, c.AlwaysThrifty
 	hugePages := prefetch.HugePages(min(c.Capacity, 1<<15) * viewerHeap)
 	go hugePages.Keep(ctx)
 	transport.Reserve(1)

@@ -24,6 +24,8 @@ const (
 	// After longestHush they are not waiting, but lost.
 	chorus, hushGaps          = 3, 8
 	shortestHush, longestHush = 60 * time.Millisecond, time.Second
+	// Quiet viewers may be heard only at their Pings, and those may be in step.
+	quietHush = 265 * time.Millisecond
 )
 
 // lag is what the relay knows of its own lateness, which a feed would
@@ -49,6 +51,7 @@ type lag struct {
 	stalled       time.Duration // a decaying sum
 	stalledAt     units.Instant
 	lost, longest time.Duration // see takeStalls
+	latestWrite   time.Duration
 	wokeAt        units.Instant // from a stall so long that others may have given the relay up
 	now           units.Instant
 }
@@ -58,11 +61,12 @@ type stalls struct {
 	total   time.Duration
 	longest time.Duration // of them, or of the waits of its datagrams
 	last    units.Instant // when the newest ended, however long ago
+	write   time.Duration // the most that one trailed its decision by
 }
 
 func (l *lag) takeStalls() stalls {
-	taken := stalls{l.lost, l.longest, l.stalledAt}
-	l.lost, l.longest = 0, 0
+	taken := stalls{l.lost, l.longest, l.stalledAt, l.latestWrite}
+	l.lost, l.longest, l.latestWrite = 0, 0, 0
 	return taken
 }
 
@@ -72,6 +76,7 @@ type span struct{ from, until units.Instant }
 func (r *Relay) Delayed(from, until units.Instant) {
 	r.lag.wrote(span{from, until})
 	r.late(from, until)
+	r.lag.latestWrite = max(r.lag.latestWrite, until.Sub(from))
 }
 
 func (l *lag) write(n uint64) *span { return &l.writes[n%uint64(len(l.writes))] }
@@ -122,7 +127,7 @@ func (r *Relay) noteLag(now, arrived units.Instant) {
 		l.note(arrived, now)
 		l.longest = max(l.longest, now.Sub(arrived))
 	}
-	if r.feeds >= chorus && l.hushed(now) && now.Sub(l.until) >= stall {
+	if r.feeds >= chorus && l.hushed(now, r.strain.trains.Quiet()) && now.Sub(l.until) >= stall {
 		l.note(now.Add(-stall), now)
 	}
 }
@@ -132,9 +137,12 @@ func (l *lag) heardViewer(now units.Instant) {
 	l.viewerHeard = now
 }
 
-func (l *lag) hushed(now units.Instant) bool {
-	silent := now.Sub(l.viewerHeard)
-	return silent >= max(shortestHush, hushGaps*l.usualGap) && silent < longestHush
+func (l *lag) hushed(now units.Instant, quiet bool) bool {
+	silent, shortest := now.Sub(l.viewerHeard), shortestHush
+	if quiet {
+		shortest = quietHush
+	}
+	return silent >= max(shortest, hushGaps*l.usualGap) && silent < longestHush
 }
 
 func (l *lag) note(from, until units.Instant) {

@@ -233,6 +233,9 @@ func (r *Relay) keeps(arrived units.Instant, id session.ID, p party, datagram []
 
 // isVideo reports whether a party can take a datagram without the machine.
 func isVideo(p party, datagram []byte) bool {
+	if _, ping, ok := control.CutPing(datagram); ok {
+		datagram = ping
+	}
 	kind, body, isControl := control.Parse(datagram)
 	switch p := p.(type) {
 	case *watcher:

@@ -125,11 +125,13 @@ func (p period) seconds() float64 { return min(p.elapsed, time.Second/3).Seconds
 // shed acts on a period.
 func (r *Relay) shed(now units.Instant, p period) {
 	o, suspension := &r.strain.overload, &r.strain.suspension
-	before := o.depth
+	sparing := o.depth > 0 || len(suspension.viewers) > 0
 	switch {
 	case !o.weigh(now, p):
 		if len(suspension.viewers) == 0 {
 			o.restore(now, p)
+		} else { // no viewer keeps a higher layer while another waits for any
+			o.depth, o.restoredAt = min(o.depth+fastestShed*p.seconds(), deepest), 0
 		}
 	case o.depth < deepest:
 		o.lower(now, p)
@@ -147,7 +149,7 @@ func (r *Relay) shed(now units.Instant, p period) {
 	}
 	suspension.resume(now, p, r.feeds)
 	r.releaseSuspended(now)
-	if before == 0 && o.depth == 0 {
+	if !sparing && o.depth == 0 {
 		return
 	}
 	for _, c := range r.cameras {

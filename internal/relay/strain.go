@@ -131,7 +131,8 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	}
 	r.shedCameras(now, elapsed, share)
 	r.pressure.note(now, lately)
-	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed)
+	s.trains.SetThrifty(r.pressure.thrifty.on || r.config.Thrifty, r.pressure.quiet.on || r.config.Thrifty)
+	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed || r.pressure.thrifty.on)
 	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0, share >= full.loop || r.loopsOnMost() && work.Cores >= noRest)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A viewer whose session is closed dials again and again, and to refuse those offers costs as much as its video did.
@@ -62,7 +63,9 @@ func (s *suspension) owe(now units.Instant, p period, fed int) {
 
 // resume takes any period of a loop that has so many viewers, and gives their video back to as many as it seems to have room for.
 func (s *suspension) resume(now units.Instant, p period, viewers int) {
-	s.late = max(p.longest, time.Duration(float64(s.late)*math.Exp(-p.elapsed.Seconds()/lateMemory.Seconds())))
+	// Writes that grow stale are dropped, and each such loss ends a viewer's calm. A loop that is near to that has no room.
+	writing := min(p.write, session.StaleAfter) * harmless / session.StaleAfter
+	s.late = max(p.longest, writing, time.Duration(float64(s.late)*math.Exp(-p.elapsed.Seconds()/lateMemory.Seconds())))
 	if len(s.viewers) == 0 || s.late >= harmless || now < s.heldUntil && p.lately >= full.loop {
 		return
 	}
@@ -113,9 +116,16 @@ func (r *Relay) peersAreFull(now units.Instant) bool {
 	return !slices.ContainsFunc(r.cluster.Loads(now), hasRoom)
 }
 
-// queueIfSuspending has a viewer whose video is about to start wait with those who are suspended, if any are.
+// brimming reports whether a loop is saturated, and has lowered layers or is halfway to the lateness at which it must.
+// Its turns have saved all that they can, so a crowd that started at once would stop every picture.
+func (r *Relay) brimming() bool {
+	s := &r.strain
+	return s.means[0].Loop >= saturated && (s.overload.depth > 0 || max(s.suspension.late, r.lag.longest) >= harmless/2)
+}
+
+// queueIfSuspending has a viewer whose video is about to start wait with those who are suspended, if any are, or if the loop is brimming.
 func (w *watcher) queueIfSuspending() {
-	if s := &w.r.strain.suspension; w.steered && len(s.viewers) > 0 {
+	if s := &w.r.strain.suspension; w.steered && (len(s.viewers) > 0 || w.r.brimming()) {
 		s.add(w)
 		w.feed.SpareRelay(w.r.strain.overload.ceiling(w))
 	}

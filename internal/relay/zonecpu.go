@@ -75,7 +75,7 @@ func (c *camera) cost(now units.Instant) (cost float64) {
 
 // evenOutStandbys moves one camera's standby from the relay that would get most of this one's load to the one that would get least.
 func (r *Relay) evenOutStandbys(now units.Instant, standbys placement.Fleet, cameras []*camera) {
-	if !r.pressure.busy {
+	if !r.pressure.busy.on {
 		return
 	}
 	shares := map[session.Address]float64{}

@@ -191,7 +191,7 @@ func (c *camera) awaitsTurn(now units.Instant) bool {
 func (c *camera) awaitsTurnToLeave(now units.Instant) bool {
 	const turns = 10
 	r := c.r
-	if !r.pressure.busy || r.cluster.LastLoad(c.standby).Health.Impairment() == "" {
+	if !r.pressure.busy.on || r.cluster.LastLoad(c.standby).Health.Impairment() == "" {
 		return false
 	}
 	turn := hurriedAim + hurriedHandover + time.Duration(placement.Loop(c.name, turns))*time.Second

@@ -31,6 +31,9 @@ const (
 	// All its viewers pad to a ramp at once, and it is each send that costs. So on a strained one that
 	// padding waits for the next frame, for up to frameGap.
 	frameGap = 40 * time.Millisecond
+	// A frame is of no use until it is whole, so its end may as well wait on the link as here. It may wait
+	// there for frameQueue more than other clumps may. With those it has left before the next frame comes.
+	frameQueue = 20 * time.Millisecond
 )
 
 // Pacer decides when the next packet may leave.
@@ -48,6 +51,7 @@ type Pacer struct {
 
 	free      units.Instant // when the link will have served what was sent
 	clump     clump.Limit
+	frames    clump.Limit   // the same, with frameQueue allowed for
 	lead      time.Duration // how far ahead of now the clump lets free run
 	train     probe.Cluster
 	slot      units.Instant // the end of the train's last packet's time
@@ -135,6 +139,13 @@ func (p *Pacer) due(now units.Instant, size units.Bytes, video bool) units.Insta
 	return due
 }
 
+// Joins reports whether a packet of that size may leave with the part of its frame that has just left, ahead of
+// its own time. The next frame still waits for that time. It is false for a minute after a loss.
+func (p *Pacer) Joins(now units.Instant, size units.Bytes) bool {
+	ordinary := p.train.ID == 0 && !p.Even && now >= p.refilled
+	return ordinary && p.lastSent == now && p.together+size <= p.frames.Bytes()
+}
+
 // dueWithFrames is Due for a packet of a framed train, given its own time. Padding is as often
 // early as late, so the train keeps its rate. It leaves room for the rest of a frame that comes in parts.
 func (p *Pacer) dueWithFrames(now, own units.Instant, size units.Bytes, video bool) units.Instant {
@@ -199,9 +210,10 @@ func (p *Pacer) Reported(samples []path.Sample) {
 		switch s := &samples[i]; {
 		case s.Doubtful:
 		case s.Lost:
-			p.clump.Lost(s.At)
+			p.Lost(s.At)
 		default:
 			p.clump.Arrived(s.At, units.Bytes(s.Size), s.Queue)
+			p.frames.Arrived(s.At, units.Bytes(s.Size), s.Queue-frameQueue)
 		}
 	}
 }
@@ -217,5 +229,8 @@ func (p *Pacer) Resume(now units.Instant) {
 	p.slot, p.free = max(p.slot, now), max(p.free, now.Add(time.Millisecond))
 }
 
-// Lost takes a loss that no report shows.
-func (p *Pacer) Lost(now units.Instant) { p.clump.Lost(now) }
+// Lost takes the loss of a packet that was sent then. Reported calls it for those that a report shows.
+func (p *Pacer) Lost(sent units.Instant) {
+	p.clump.Lost(sent)
+	p.frames.Lost(sent)
+}

@@ -37,6 +37,7 @@ type Stream struct {
 	rtxSeq    uint16
 	SSRC, RTX uint32
 	Offset    media.Timestamp // is added to every timestamp
+	Departure wire.Departure  // that its next video is to state
 	// The Log keeps Most packets, and none that was last sent Memory before the newest.
 	Most   int
 	Memory time.Duration

@@ -132,6 +132,8 @@ type Lab struct {
 	// Fill is relay.Config.Fill. A small one puts a few sessions on several loops.
 	Fill   int
 	Policy feed.NewPolicy
+	// Thrifty is relay.Config.Thrifty.
+	Thrifty bool
 	// ClockError is added to the wall clock by which the relay keeps the beat and dates webhooks.
 	ClockError time.Duration
 	// HTTP carries what this relay starts toward the others.

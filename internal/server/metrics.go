@@ -194,6 +194,7 @@ func (m metrics) counts(counts relay.Counts) {
 	m.counters("feed_bytes_total", "Bytes sent to viewers, by what for.", "kind", map[string]float64{
 		"video": float64(counts.Feeds.Video), "repair": float64(counts.Feeds.Repair), "padding": float64(counts.Feeds.Padding),
 	})
+	m.counter("viewer_reports_total", "Transport-wide reports read from viewers.", float64(counts.Feeds.Reports))
 	m.counter("late_frames_total", "Frames not sent to a viewer, since they could not have come in time.", float64(counts.Feeds.LateFrames))
 	m.counter("late_repairs_total", "Lost packets not sent again, since they could not have come in time.", float64(counts.Feeds.LateRepairs))
 	in := counts.Ingest

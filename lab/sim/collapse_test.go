@@ -38,11 +38,15 @@ func (p placed) atLeastWatch(percent, from, until int) {
 	}
 }
 
-// The relays are over 90% busy before the zone is lost. The other two can carry everybody on the base layer, but not beside a storm of offers.
+// At 55%, the relays are over 90% busy before the zone is lost. The other two can carry everybody on the base layer, but not beside a storm of offers.
 func TestAZoneLostFromFullRelaysStartsNoCollapse(t *testing.T) {
-	p := atPeak(t, 1, 40, "{at: 14s, do: degrade, zone: eu, cpu: 65%}", "{at: 22s, do: kill, zone: eu/c}")
-	p.atLeastWatch(90, 25, 40)
-	p.atLeastWatch(99, 38, 40)
+	for _, cpu := range []string{"65%", "55%"} {
+		t.Run(cpu, func(t *testing.T) {
+			p := atPeak(t, 1, 40, "{at: 14s, do: degrade, zone: eu, cpu: "+cpu+"}", "{at: 22s, do: kill, zone: eu/c}")
+			p.atLeastWatch(90, 25, 40)
+			p.atLeastWatch(99, 38, 40)
+		})
+	}
 }
 
 func TestNewcomersToCrowdedRelaysHaveAPictureInTime(t *testing.T) {

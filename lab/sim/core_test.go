@@ -18,13 +18,13 @@ func TestAChargedRelayCarriesAsManyViewersAsARealOne(t *testing.T) {
 	}{
 		{"the top layer", `
 cameras: [{name: cam, count: 50}]
-viewers: [{name: v, count: 300, watch: {cameras: cam, zipf: 1.1}}]`, 462},
+viewers: [{name: v, count: 300, watch: {cameras: cam, zipf: 1.1}}]`, 560},
 		{"the fleet's mix", `
 cameras: [{name: one, count: 35, layers: [300kbps]}, {name: two, count: 11, layers: [300kbps, 1.2Mbps]}, {name: three, count: 4}]
 viewers:
   - {name: base, count: 210, watch: {cameras: one}}
   - {name: middle, count: 70, watch: {cameras: two}}
-  - {name: top, count: 20, watch: {cameras: three}}`, 732},
+  - {name: top, count: 20, watch: {cameras: three}}`, 856},
 	} {
 		t.Run(tc.load, func(t *testing.T) {
 			if t.Parallel(); testing.Short() {

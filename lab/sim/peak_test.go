@@ -17,7 +17,7 @@ func TestNobodyElseNoticesAZoneLostAtPeak(t *testing.T) {
 				t.Skip("it takes some seconds")
 			}
 			s := load(filepath.Join(root, "zones/zone-lost-at-peak.yaml"), scenario.Options{})
-			s.Faults[0].Do = fault
+			s.Faults[0].Do, s.RelayCPU = fault, 0.26 // on which each is over half busy
 			if fault == scenario.Isolate {
 				s.Faults[0].From, s.Faults[0].Direction = scenario.All, scenario.Both
 			}

@@ -4,6 +4,7 @@ package probe
 // costs several times what a viewer does. The zero Quota has no limit, and nor has a nil one.
 type Quota struct {
 	limited, pressed, strained, saturated bool
+	thrifty, quiet                        bool
 	left                                  int
 }
 
@@ -19,6 +20,15 @@ func (q *Quota) Strain(strained, saturated bool) { q.strained, q.saturated = str
 func (q *Quota) Strained() (strained, saturated bool) {
 	return q != nil && q.strained, q != nil && q.saturated
 }
+
+// SetThrifty says whether the relay is so busy that it sends frames whole on calm links, and whether it asks their viewers for fewer reports. Both change seldom.
+func (q *Quota) SetThrifty(thrifty, quiet bool) { q.thrifty, q.quiet = thrifty, quiet }
+
+// Quiet returns what SetThrifty said.
+func (q *Quota) Quiet() bool { return q != nil && q.quiet }
+
+// Thrifty returns what SetThrifty said.
+func (q *Quota) Thrifty() bool { return q != nil && q.thrifty }
 
 // Pressed reports whether clusters should leave in clumps, where a link can take them.
 func (q *Quota) Pressed() bool { return q != nil && q.pressed }

@@ -46,6 +46,8 @@ type Lines struct {
 	Scout bool
 	// Grace is set by a viewer that asks for a delayed picture, and by a publisher that has such viewers.
 	Grace time.Duration
+	// Report, if set, appends what is to go ahead of a Ping on the active line, in the same datagram.
+	Report func(now units.Instant, b []byte) []byte
 
 	shell     session.Shell
 	random    *rand.Rand

@@ -29,6 +29,9 @@ const (
 	repeats = 3
 )
 
+// ActiveEvery is the longest between two Pings on the active line.
+const ActiveEvery = activeEvery
+
 // Line is one open session, and what its Pings have shown.
 type Line struct {
 	Session session.ID
@@ -167,7 +170,11 @@ func (ls *Lines) ping(now units.Instant, l *Line, every time.Duration, partner *
 	}
 	ping := l.Grant
 	ping.Sent, ping.Grace = control.StampAt(now), ls.Grace
-	ls.buffer = ping.Append(ls.buffer[:0])
+	ls.buffer = ls.buffer[:0]
+	if l == ls.Active && ls.Report != nil {
+		ls.buffer = ls.Report(now, ls.buffer)
+	}
+	ls.buffer = ping.Append(ls.buffer)
 	ls.shell.Send(l.Session, ls.buffer, nil)
 	return now.Add(every)
 }

@@ -27,6 +27,8 @@ type feedback struct {
 	arrivals    wire.Recorder
 	reportEvery time.Duration
 	reportAt    units.Instant
+	urgent      bool // some of the arrivals cannot wait for a Ping
+	delays      delays
 	nackAt      units.Instant
 	pliAt       units.Instant
 	plis        int  // since the last frame shown
@@ -48,13 +50,8 @@ func (s *Session) sendFeedback(now units.Instant) units.Instant {
 		f.plis++
 		f.missed, f.pliAt = false, now.Add(s.RTT()+min(time.Duration(f.plis)*pliStep, maxPLIWait))
 	}
-	if f.arrivals.Pending() && now >= f.reportAt {
-		b = f.arrivals.Append(b, f.ssrc)
-		if !f.arrivals.Pending() {
-			if f.reportAt = now.Add(f.reportEvery); s.Sparing {
-				f.reportAt = max(f.reportAt, now.Add(sparingReports))
-			}
-		}
+	if s.owesReport() && now >= f.reportAt {
+		b = s.appendReport(now, b)
 	}
 	if f.datagram = b; len(b) > 0 {
 		s.Out.Send(s.Session, b, nil)
@@ -64,10 +61,23 @@ func (s *Session) sendFeedback(now units.Instant) units.Instant {
 	if s.needsKeyframe() {
 		next = min(next, f.pliAt)
 	}
-	if f.arrivals.Pending() {
+	if s.owesReport() {
 		next = min(next, max(f.reportAt, now+1))
 	}
 	return next
+}
+
+func (s *Session) appendReport(now units.Instant, b []byte) []byte {
+	f := &s.feedback
+	b = f.arrivals.Append(b, f.ssrc)
+	f.urgent = f.arrivals.Pending() // they did not all fit
+	if !f.urgent {
+		f.reportAt = now.Add(f.reportEvery)
+		if s.Sparing {
+			f.reportAt = max(f.reportAt, now.Add(sparingReports))
+		}
+	}
+	return b
 }
 
 // needsKeyframe is true only while frames keep coming that cannot be used. A

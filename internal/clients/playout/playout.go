@@ -45,6 +45,8 @@ type Session struct {
 	Config
 	// Sparing is set by the owner while the way back is full. Reports are then fewer.
 	Sparing bool
+	// Quiet is set by an owner that calls AppendReport for each of its Pings. Other reports are then sent only for news.
+	Quiet bool
 
 	step      control.Step
 	buffer    reorder.Buffer
@@ -127,7 +129,7 @@ func (s *Session) receiveRTP(arrived units.Instant, datagram []byte) {
 		return
 	}
 	if p.HasTransportSeq {
-		s.feedback.arrivals.Record(p.TransportSeq, arrived)
+		s.feedback.record(arrived, &p)
 	}
 	// A relay states every rotation but zero. Parity does not cover that, so a rebuilt packet takes that of the one that completed it.
 	orientation := wire.Orientation{Rotation: p.Orientation.Rotation, Stated: true}

@@ -24,11 +24,15 @@ const (
 )
 
 func leaseFor(rtt time.Duration, reportsPerSecond int) time.Duration {
+	return min(leaseSlack+rtt+reportInterval(reportsPerSecond), longestLease).Round(time.Millisecond)
+}
+
+func reportInterval(reportsPerSecond int) time.Duration {
 	const usualReports = 20
 	if reportsPerSecond <= 0 {
 		reportsPerSecond = usualReports
 	}
-	return min(leaseSlack+rtt+time.Second/time.Duration(reportsPerSecond), longestLease).Round(time.Millisecond)
+	return time.Second / time.Duration(reportsPerSecond)
 }
 
 // mayLease reports whether enough is known of a line. A delayed picture may come from far away, so it waits for a Ping to be answered.

@@ -96,8 +96,10 @@ func (v *Viewer) stretchLease(now units.Instant, l *failover.Line, flowing bool)
 	if v.lease.stretch.trips = tripsByUDP * trip; l.Terms.WebSocket {
 		v.lease.stretch.trips = tripsByWebSocket * trip
 	}
-	if length := v.lease.stretch.fit(now, l.Grant.Lease, wait, queued); length != l.Grant.Lease {
+	if length := v.lease.stretch.fit(now, l.Grant.Lease, wait+l.Grant.Quiet, queued); length != l.Grant.Lease {
 		v.regrant(l, length)
+	} else if v.lease.stretch.usual == 0 {
+		v.followQuiet(l)
 	}
 	if l.Grant.Lease > v.lease.length || l.Pong.Epoch == v.epoch {
 		v.lease.resize(l.Grant.Lease)

@@ -107,7 +107,7 @@ func New(c Config, shell session.Shell) *Viewer {
 		config: c, shell: shell, subflows: subflows{shell: dialer}, lines: failover.New(request, c.Relays, shell, c.Rand),
 		stats: Stats{Camera: c.Camera, Layer: media.NoLayer, Why: control.Starting},
 	}
-	v.lines.Grace = media.GraceFor(c.Delay)
+	v.lines.Grace, v.lines.Report = media.GraceFor(c.Delay), v.appendReport
 	v.renewGate()
 	if c.Scatter {
 		v.lines.Scatter()
@@ -271,6 +271,7 @@ func (v *Viewer) Advance(now units.Instant) units.Instant {
 	if v.playout != nil {
 		// A relay's own lateness passes for a jam, which then ends for all its viewers at once. A crowded one could not bear their reports.
 		v.playout.Sparing = v.lines.Jammed(now) || v.playout.Sparing && v.lines.Active.Route.Crowded
+		v.playout.Quiet = v.lines.Active.Grant.Quiet != 0
 		next = v.playout.Advance(now)
 	}
 	next = min(next, v.gate.Advance(now), v.steer(now), v.repeatWish(now))

@@ -1,7 +1,7 @@
 // Package control is what Steadycast's own clients and relays say to each
 // other beside the video. docs/protocol.md describes it for other clients.
 //
-// A message travels alone in an RTCP APP packet (RFC 3550 §6.7). Browsers
+// A message travels in an RTCP APP packet (RFC 3550 §6.7), alone but for CutPing. Browsers
 // cannot send those, so for them the same bytes cross an unreliable data
 // channel. Any message may be lost, so each states how things are, and is
 // repeated; none is a command that must arrive once.
@@ -58,6 +58,17 @@ func Parse(datagram []byte) (kind Kind, body []byte, ok bool) {
 		return 0, nil, false
 	}
 	return Kind(datagram[0] & 0x1f), datagram[headerSize:], true
+}
+
+// CutPing splits a datagram in which a Ping follows a transport-wide report: see Pong.Quiet. It returns false for any other.
+func CutPing(datagram []byte) (report, ping []byte, ok bool) {
+	const transportFeedback = 205
+	if len(datagram) < headerSize || datagram[1] != transportFeedback {
+		return nil, nil, false
+	}
+	end := min(4+4*int(binary.BigEndian.Uint16(datagram[2:])), len(datagram))
+	kind, _, _ := Parse(datagram[end:])
+	return datagram[:end], datagram[end:], kind == KindPing
 }
 
 // appendPadded appends a message whose body is JSON, to which spaces make no difference.

@@ -25,6 +25,7 @@ const (
 	contestedBit
 	heldBit
 	contestedUnknownBit
+	quietBit
 )
 
 func (p Pong) clockFlags() byte {
@@ -32,12 +33,12 @@ func (p Pong) clockFlags() byte {
 		return 0
 	}
 	return clockBit | captureBit*flag(p.Basis == media.FromCapture) | playbackBit*flag(p.Basis == media.FromPlayback) |
-		contestedBit*flag(p.Contested) | heldBit*flag(p.Held) | contestedUnknownBit*flag(p.ContestedUnknown)
+		contestedBit*flag(p.Contested) | heldBit*flag(p.Held) | contestedUnknownBit*flag(p.ContestedUnknown) | quietBit*flag(p.Quiet)
 }
 
 func (p *Pong) setClockFlags(flags byte) {
 	p.HasClock, p.Contested, p.Held = flags != 0, flags&contestedBit != 0, flags&heldBit != 0
-	p.ContestedUnknown = flags&contestedUnknownBit != 0
+	p.ContestedUnknown, p.Quiet = flags&contestedUnknownBit != 0, flags&quietBit != 0
 	switch flags & (captureBit | playbackBit) {
 	case captureBit:
 		p.Basis = media.FromCapture

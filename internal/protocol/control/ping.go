@@ -59,6 +59,9 @@ type Ping struct {
 	Urgent bool
 	// Grace asks for a delayed picture: see media.GraceFor. Each Ping may change it.
 	Grace time.Duration
+	// Quiet answers a Pong's. The viewer may report a packet that states its wire.Departure so much later than usual,
+	// unless it sees a loss or a queue. The Lease has room for that, and it too is fixed for an epoch.
+	Quiet time.Duration
 }
 
 // Pong answers a Ping at once. If the camera's clock had first to be asked for, a [Pong.Deferred] one follows.
@@ -78,6 +81,7 @@ type Pong struct {
 	Why              Why
 	CutOff           bool // on a standby: the relay can reach no other
 	Held             bool // with HasClock: the Ping waited in the relay for HeldAfter or more
+	Quiet            bool // with HasClock: the relay is busy, and asks for fewer reports. It takes a Ping behind a report
 	Bond             Bond // what the relay pledges
 	// WayBack is how long the Ping surely took to come, by the operator's word: see
 	// package wayback. It is true only for a client that stamps its Pings and its
@@ -136,7 +140,7 @@ func (p Ping) Append(b []byte) []byte {
 	words := []uint32{
 		uint32(p.Sent), uint32(p.Epoch), uint32(p.Echo), uint32(p.Lease.Milliseconds()),
 		uint32(p.Pledge.Milliseconds()), uint32(p.Wait.Milliseconds()), uint32(p.Bond), uint32(p.WayBack.Milliseconds()),
-		uint32(p.Transit.Milliseconds()), uint32(flag(p.Urgent)), uint32(p.Grace.Milliseconds()),
+		uint32(p.Transit.Milliseconds()), uint32(flag(p.Urgent)), uint32(p.Grace.Milliseconds()), uint32(p.Quiet.Milliseconds()),
 	}
 	words = trimZeros(words, pingSize/4)
 	return appendWords(appendHeader(b, KindPing, 4*len(words)), words...)
@@ -151,6 +155,7 @@ func ParsePing(body []byte) (Ping, error) {
 		Sent: Stamp(word(body, 0)), Epoch: Epoch(word(body, 1)), Echo: Stamp(word(body, 2)),
 		Lease: millis(word(body, 3)), Pledge: millis(word(body, 4)), Wait: millis(word(body, 5)), Bond: Bond(word(body, 6)),
 		WayBack: millis(word(body, 7)), Transit: millis(word(body, 8)), Urgent: word(body, 9) != 0, Grace: millis(word(body, 10)),
+		Quiet: millis(word(body, 11)),
 	}, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -33,6 +34,8 @@ const (
 	maxOneByteID   = 14
 	// lastElement is the ID at which every reader stops, with a length that it must ignore (RFC 8285 §4.2).
 	lastElement = 15
+	// departureFollows is the byte that ends the elements before a Departure. No Rank is so high.
+	departureFollows = lastElement<<4 | 8
 )
 
 var be = binary.BigEndian
@@ -52,6 +55,25 @@ type Header struct {
 	Rank uint8
 	// Orientation is left out unless it is Stated, and the session has an ID for it.
 	Orientation Orientation
+	// Departure, if it is Stated, lets the receiver put off its report of this packet: see control.Ping.Quiet.
+	// It is written where Rank would be, which it excludes.
+	Departure Departure
+}
+
+// Departure is when a packet left, in milliseconds that wrap.
+type Departure struct {
+	Millis uint16
+	Stated bool
+}
+
+// DepartureAt returns that of a packet that leaves now.
+func DepartureAt(now units.Instant) Departure {
+	return Departure{uint16(now / units.Instant(time.Millisecond)), true}
+}
+
+// Since returns how long after another packet this one left, which must be under half a minute either way.
+func (d Departure) Since(other Departure) time.Duration {
+	return time.Duration(int16(d.Millis-other.Millis)) * time.Millisecond
 }
 
 // Orientation is what a packet says of its frame's rotation, in the extension of 3GPP TS 26.114 §7.4.5.
@@ -116,8 +138,12 @@ func (h Header) append(b []byte, ext session.Extensions, atLeast int) []byte {
 	}
 	if seqID != 0 {
 		b = be.AppendUint16(appendElementHead(b, profile, seqID, 2), h.TransportSeq)
-		if h.Rank != 0 && profile == oneByteProfile {
+		switch {
+		case profile != oneByteProfile:
+		case h.Rank != 0:
 			b = append(b, lastElement<<4|h.Rank)
+		case h.Departure.Stated:
+			b = be.AppendUint16(append(b, departureFollows), h.Departure.Millis)
 		}
 	}
 	b = appendZeros(b, max(atLeast-(len(b)-start), (start-len(b))&3))
@@ -206,6 +232,8 @@ func (p *Packet) readExtensions(profile uint16, b []byte, ext session.Extensions
 			continue
 		case profile == oneByteProfile && b[0]>>4 <= maxOneByteID:
 			id, from, to = b[0]>>4, 1, 2+int(b[0]&0x0f)
+		case profile == oneByteProfile && b[0] == departureFollows && len(b) >= 3:
+			p.Departure = Departure{be.Uint16(b[1:]), true}
 		case profile == oneByteProfile:
 			p.Rank = b[0] & 0x0f
 		case profile&^0x0f == twoByteProfile && len(b) >= 2:

@@ -48,6 +48,10 @@ func (ch *chooser) decide(now units.Instant) bool {
 	v.Room = ch.track.room()
 	v.Reserved = ch.track.protection.reserves(v.Room)
 	v.Hold = ch.link.mayCredit() && ch.link.wayBack.Testing() || ch.resumesFromAfar() || ch.link.Trains.Spent() || ch.link.padding.scarce(now)
+	v.Quiet = 0
+	if now.Sub(ch.link.quiet.putOff) < ch.link.quiet.granted {
+		v.Quiet = ch.link.quiet.granted
+	}
 	v.Fragile = ch.link.carrier.fragile(now)
 	v.Rationed, v.Padding = ch.link.padding.outgrown, ch.link.Pacer.Train().ID != 0
 	v.Spare = v.Room - v.Backlog - ch.link.Gauge.Queue

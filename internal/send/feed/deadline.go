@@ -19,7 +19,7 @@ const (
 // goes to the frame.
 func (tr *track) oldestOnTime(now units.Instant) units.Instant {
 	transit := tr.link.transit()*3/4 + tr.queuedInDip(now)
-	if now.Sub(tr.link.Gauge.Reported) > overdue {
+	if now.Sub(tr.link.Gauge.Reported) > overdue+tr.link.withheld() {
 		transit = 0
 	}
 	return now.Add(max(transit, writeSlack) - tr.link.deadline())

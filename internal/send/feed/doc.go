@@ -10,6 +10,7 @@
 //	  lease.go       the right to send, which credit.go ties to a standby relay's word
 //	  distance.go    the delay that the viewer counts, and the credit for the way back
 //	  silence.go     how long reports may be missing; hoarding.go for a plain player
+//	  quiet.go       fewer reports from a calm viewer, on a busy relay
 //	  lag.go         the relay's own lateness, for which the link is not blamed
 //	  padding.go     the ceiling on probes
 //

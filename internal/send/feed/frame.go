@@ -3,6 +3,7 @@ package feed
 import (
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/wire"
 	"github.com/steadycast/steadycast/internal/send"
 )
 
@@ -10,6 +11,10 @@ import (
 // on the one decision, at one pace, and in one call of the link. All video but repairs goes this way.
 func (tr *track) sendFrame(now units.Instant, p *media.Packet) {
 	ln, s := tr.link, &tr.stream
+	tr.repairs.Departure = wire.Departure{}
+	if !p.Keyframe {
+		tr.repairs.Departure = tr.departure(now)
+	}
 	overhead := ln.VideoOverhead(&tr.repairs.Stream, p)
 	packets := tr.alike(now, overhead)
 	if tr.switched && p.Last {
@@ -78,5 +83,21 @@ func (tr *track) release(now units.Instant, packets []media.Packet, overhead uni
 
 // videoDue returns when the pace lets a packet of video leave.
 func (tr *track) videoDue(now units.Instant, p *media.Packet) units.Instant {
-	return tr.link.Pacer.Due(now, send.Header+units.Bytes(len(p.Payload)), true)
+	size := send.Header + units.Bytes(len(p.Payload))
+	ordinary := !p.First && !p.Keyframe
+	if ordinary && tr.sendsWhole() && tr.link.Pacer.Joins(now, size) {
+		return now
+	}
+	return tr.link.Pacer.Due(now, size, true)
+}
+
+// sendsWhole reports whether an ordinary frame may leave unpaced, as far as the link has been seen to take it.
+// On a thin link that saves a third of all sends, but it puts the frame's wait where others would feel it.
+// So only a busy relay does it, and only on a calm link. See journal/a-frame-at-a-time.md.
+func (tr *track) sendsWhole() bool {
+	ln := tr.link
+	if !ln.Trains.Thrifty() || !tr.plan.decision.Calm {
+		return false
+	}
+	return !ln.carrier.lingers() && !ln.Several()
 }

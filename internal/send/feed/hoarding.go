@@ -39,5 +39,5 @@ func (ln *link) patience(now units.Instant) time.Duration {
 	if !ln.Steered && now < ln.hoarding.until {
 		return longestHoard
 	}
-	return ln.silence.patience(now)
+	return ln.silence.patience(now) + ln.withheld()
 }

@@ -26,6 +26,7 @@ type link struct {
 	padding  padding
 	lag      lag
 	silence  silence
+	quiet    quiet
 	hoarding hoarding
 	delivery Delivery
 	sound    soundProofs

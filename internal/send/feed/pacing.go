@@ -160,7 +160,7 @@ func (pc *pacing) unusual(leaving, frame units.Bytes) bool {
 		return false
 	}
 	sending := rung.Rate + pc.protection.rate
-	usual := sending.In(g.Lag + g.Usual() + g.Margin() + pc.link.filling())
+	usual := sending.In(g.Lag + g.Usual() + g.Margin() + pc.link.filling() + pc.link.withheld())
 	if s.keyframeSent > pc.link.Ledger.Acked() {
 		usual += rung.Keyframe
 	}

@@ -18,5 +18,5 @@ func (pc *pacing) paused(now units.Instant) bool {
 	}
 	g := &pc.link.Gauge
 	_, since := pc.link.Ledger.InFlight()
-	return since != units.Never && now.Sub(max(since.Add(g.RTT), g.Reported)) > g.Lag-g.RTT+pauseAfter
+	return since != units.Never && now.Sub(max(since.Add(g.RTT), g.Reported)) > g.Lag-g.RTT+pauseAfter+pc.link.withheld()
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/ring"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/path"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/send"
 )
 
@@ -97,11 +98,17 @@ func (r *repairs) reported(samples []path.Sample) (told news) {
 func (f *Feed) Resend(from, until units.Instant) {
 	r := &f.track.repairs
 	for n := r.Log.Head() - int64(r.Log.Len()); n < r.Log.Head(); n++ {
-		if p := r.Log.At(n); f.link.unheardOf(p) && from <= p.Sent && p.Sent <= until {
+		if p := r.Log.At(n); f.link.unheardOf(p) && from <= p.Sent && p.Sent <= until && f.link.mayBeUnwritten(p) {
 			p.Strayed = true
 			r.enqueue(n, p)
 		}
 	}
+}
+
+// mayBeUnwritten reports whether the shell may have dropped a packet as stale. A thrifty relay has no time to
+// repeat those that it is known to have written, of which a quiet viewer has a quarter of a second unreported.
+func (ln *link) mayBeUnwritten(p *send.Packet) bool {
+	return !ln.Trains.Thrifty() || ln.Lateness == nil || ln.Lateness(ln.Session, p.Sent) > session.StaleAfter*3/4
 }
 
 // unheardOf reports whether no report has reached as far as p. A clump has one

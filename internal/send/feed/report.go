@@ -20,6 +20,7 @@ func (f *Feed) receiveReport(now, arrived units.Instant, packet []byte) {
 		return
 	}
 	ln, samples := &f.link, room.samples
+	ln.Counts.Reports++
 	if !f.carriers.usedSubflows() { // the shell times only what goes on the first connection
 		ln.discountLateness(samples)
 	}
@@ -46,7 +47,9 @@ func (ln *link) measure(now, arrived units.Instant, samples []path.Sample) {
 	ln.silence.reported(now, now.Sub(g.Reported), samples)
 	ln.hoarding.reported(now, now.Sub(g.Reported))
 	g.Rebase(arrived, samples)
+	g.PutOff = ln.quiet.putOff
 	g.Take(now, arrived, samples)
+	ln.quiet.reported(now, samples)
 	ln.delivery.count(samples)
 	ln.silence.returned(arrived.Sub(ln.Ledger.Acked()) - g.RTT - g.Queue)
 }

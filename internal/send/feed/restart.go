@@ -77,7 +77,7 @@ func (ch *chooser) holdToLive(now units.Instant, layer media.Layer) {
 func (ch *chooser) limitRestart(now units.Instant) {
 	r, ladder, last := &ch.restart, &ch.plan.view.Ladder, ch.track.stream.sentAt
 	overdue := max(broken, ladder[r.layer].Interval*3/2) // between a slow camera's frames there is nothing to acknowledge
-	if g := &ch.link.Gauge; last.Sub(max(ch.link.Ledger.Acked(), ch.link.lag.woke, r.since)) > g.Lag+g.Queue+overdue && !ch.track.coarse() {
+	if g := &ch.link.Gauge; last.Sub(max(ch.link.Ledger.Acked(), ch.link.lag.woke, r.since)) > g.Lag+g.Queue+overdue+ch.link.withheld() && !ch.track.coarse() {
 		r.unheard = last
 	}
 	// The camera has failed over to a region that is further off. Nothing is proved of the longer way, and each try takes a round trip.

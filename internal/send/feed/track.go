@@ -39,6 +39,10 @@ type trackEvents interface {
 func (tr *track) followPlan(now units.Instant) {
 	if tr.stream.want(tr.plan.decision.Layer) && !tr.stream.begun {
 		tr.stream.rewind(max(tr.datable(now), tr.oldestToOpenWith(now)))
+		if tr.plan.view.Moved && tr.link.Trains.Thrifty() {
+			// A quiet viewer's lease outlasts its camera's own failover, whose first keyframes it would just miss.
+			tr.stream.rewindToKeyframe(max(tr.datable(now), now.Add(-tr.link.Camera.ArrivalAge-longestQuiet), tr.oldestToOpenWith(now)))
+		}
 		if tr.link.Expected != 0 {
 			tr.stream.rewindToKeyframe(max(tr.link.Expected.Add(-tr.link.Camera.ArrivalAge), now.Add(-tr.link.Camera.ArrivalAge-longestKept), tr.oldestToOpenWith(now)))
 		}

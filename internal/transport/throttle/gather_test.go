@@ -13,9 +13,13 @@ func TestALoopThatIsNearlyFullLetsMoreGatherUntilItHasRoom(t *testing.T) {
 		share float64
 		want  time.Duration // after a second
 	}{
-		{"one that takes newcomers adds no delay", 0.72, 0},
+		{"one with time to spare adds no delay", 0.28, 0},
+		{"one that takes newcomers adds only a busy one's", 0.72, busyGather - LeastGather},
 		{"a full one adds no more than the most", 1, mostPatience},
-		{"and none once it has room", 0.6, 0},
+		{"and a busy one's once it has room", 0.6, busyGather - LeastGather},
+		{"what that saves does not end it", 0.2, busyGather - LeastGather},
+		{"nor does a second's lull", 0.05, busyGather - LeastGather},
+		{"but a longer one does", 0.05, 0},
 	} {
 		for range reportsASecond {
 			g.Worked(step.share)
