@@ -22,6 +22,7 @@ type benchCommand struct {
 	Rush      int     `placeholder:"N" help:"This many more viewers arrive within one second, at full load."`
 	Storm     int     `placeholder:"N" help:"This many standbys join at once, at full load, and as many offers of each kind are refused."`
 	Mix       string  `enum:"top,fleet,field,base" default:"top" help:"The layers that viewers ask for: top, base, or fleet (70% base, 23% middle, 7% top). With field they have those layers because their links are thin."`
+	Apart     bool    `help:"Each viewer has an address of its own, as with --mix field. Otherwise a relay takes them all for one crowd."`
 	WebSocket bool    `name:"websocket" help:"Viewers use a WebSocket, and not UDP."`
 	Secure    bool    `help:"The relay uses TLS and checks tokens."`
 	AllLayers bool    `help:"Cameras send every layer, and not only those that are watched."`
@@ -60,7 +61,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Ramp: cmp.Or(c.Ramp, time.Duration(c.Viewers)*time.Second/100), Settle: c.Settle, Measure: c.Measure,
 		Command: []string{cmp.Or(c.Binary, self)}, Relays: c.Relays, Cores: c.Cores, Capacity: c.Capacity,
 		Loops: c.Loops, Address: c.Address, AllLayers: c.AllLayers,
-		Storm: c.Storm, AtOnce: c.AtOnce, Mix: bench.Mix(c.Mix), WebSocket: c.WebSocket, Secure: c.Secure,
+		Storm: c.Storm, AtOnce: c.AtOnce, Mix: bench.Mix(c.Mix), Apart: c.Apart, WebSocket: c.WebSocket, Secure: c.Secure,
 		Profile: c.Profile, Progress: os.Stderr,
 	}
 	if c.Netns != "" {

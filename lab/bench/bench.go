@@ -41,6 +41,8 @@ type Options struct {
 	// AtOnce is how many of a storm's offers are open at a time, if not the usual.
 	AtOnce int
 	Mix    Mix
+	// Apart gives each viewer an address of its own, as Field does. Otherwise all are one crowd, which probes its link together.
+	Apart bool
 	// WebSocket has viewers use that carrier. Secure has the relay use TLS and check tokens.
 	WebSocket, Secure bool
 	// Native has viewers connect as the Go client does, with plain RTP and RTCP. Otherwise
@@ -86,6 +88,8 @@ func (o Options) Check() error {
 		return errors.New("a bench needs a viewer, a camera and a relay at least, and no number below zero")
 	case o.Ramp < 0 || o.Settle < 0 || o.Measure < time.Second:
 		return errors.New("a bench must measure for a second at least")
+	case o.Apart && o.WebSocket:
+		return errors.New("--apart is only for UDP")
 	case o.Mix == Field && o.WebSocket:
 		return errors.New("--mix field emulates its links above the socket, which is right only for UDP")
 	case o.Address != nil && o.Address.To4() == nil:
@@ -248,7 +252,7 @@ func (b *bench) viewersWay(dialer *whip.Dialer) transport.Config {
 		return transport.Config{Upgrade: dialer.Upgrade, Crowded: true}
 	}
 	way := transport.Config{Signal: dialer.Signal, Crowded: true, AsPage: !b.Native && b.Foreign == nil}
-	if b.Mix != Field {
+	if b.Mix != Field && !b.Apart {
 		return way
 	}
 	return way.WithSockets(func() (net.PacketConn, error) {
