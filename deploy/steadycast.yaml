@@ -123,3 +123,8 @@ log-level: info # or debug, warn, error
 log-format: text # or json
 # Print the addresses listened on as a line of JSON, for whoever asked for port 0.
 #announce: true
+
+### Testing
+
+# Ask calm viewers for fewer reports at any load, as a busy relay does. It is for trying a client, and slows failovers.
+#always-thrifty: true
