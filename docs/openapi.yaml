@@ -804,6 +804,7 @@ components:
         ring:
           type: object
           description: Its middle, across and down.
+          required: [x, y]
           properties:
             x: {type: number, minimum: 0, maximum: 1}
             y: {type: number, minimum: 0, maximum: 1}
@@ -817,7 +818,7 @@ components:
           type: object
           required: [values]
           properties:
-            values: {type: object, description: "The frame's telemetry: numbers, strings and booleans, in 2 KB at most."}
+            values: {type: object, description: "The frame's telemetry: numbers, strings and booleans, in 4 KB at most."}
             age_ms: {type: integer, minimum: 0}
             by_arrival: {type: boolean}
         nonce: {type: string, maxLength: 40, description: Sets it apart from an earlier one that is the same in all else.}

@@ -46,3 +46,16 @@ The live picture and the recorder each tie the source's timestamps to the clock 
 
 `TestNoConfirmedFindingIsLostOrDoubledAndNobodySeesMoreWhileRelaysAndTheStoreFail` has the relays, the store and the faults of [the test of links](sharing-one-flight.md). Authors save, repeat and withdraw findings, links are made and revoked, and staff and guests ask for lists, pictures and reports.
 Every answer is held to all that had been confirmed before it was asked for.
+
+A run has 110 to 150 confirmed findings, about 55 repeats, and 1,000 to 1,400 answers. Six runs of five seeds held, two of them under the race detector.
+
+| A fault put in on purpose | What the test said |
+|---|---|
+| A finding is confirmed 0.3 s before its picture is written | a picture got 502, and a report lacked one |
+| The relay adds its own time to the record | one finding was kept under two IDs |
+| A list does not stop at the end of a span | a guest's report had a later finding |
+
+## What a tester found
+
+A position's values were stored as they came. One byte that was not UTF-8 made that camera's list unreadable to strict parsers, for everybody. A ring with no `y` was kept at the top edge, and text after the JSON was passed over.
+Findings, directions and links now share one strict reader, and a position is held to the same rule as a camera's telemetry.

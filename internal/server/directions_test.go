@@ -37,7 +37,7 @@ func greyJPEG(width, height int) []byte {
 }
 
 func pointerAt(width int, x float64) string {
-	return string(testkit.Must(json.Marshal(directing.Draft{Pointer: &directing.Pointer{JPEG: greyJPEG(width, 8), X: x}})))
+	return string(testkit.Must(json.Marshal(directing.Draft{Pointer: &directing.Pointer{JPEG: greyJPEG(width, 8), X: &x, Y: &x}})))
 }
 
 // phone is a pilot's connection, which shows all that it is sent.
@@ -165,6 +165,7 @@ func TestABadDirectionIsRefusedWithItsFaultAndTooManyAtOnce(t *testing.T) {
 		``: "send JSON", `{"txt": "a"}`: "txt", `{"text": " "}`: "needs a text", `{"text": "a\u2028b"}`: "U+2028", `{"text": "a", "id": "x"}`: "its id",
 		`{"text": "a", "from": "the boss"}`: "from", `{"pointer": {"jpeg": "PHN2Zz4="}}`: "must be a JPEG",
 		`{"text": "` + strings.Repeat("é", 201) + `"}`: "201 characters", `{"text": "` + strings.Repeat("a", 200<<10) + `"}`: "128 KB",
+		strings.Replace(pointerAt(8, 0), `,"y":0`, "", 1): "needs x and y", `{"text": "a"} x`: "follows the JSON",
 		pointerAt(1921, 0): "1921×8", pointerAt(8, 1.5): "from 0 to 1",
 	} {
 		f.wantAnswer(fmt.Sprintf("%.40s", body), call("POST", r.url+"/api/directions/drone", f.token(directs("drone")), body), 400, want)

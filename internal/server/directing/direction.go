@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"image/jpeg"
@@ -20,6 +19,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/oneline"
+	"github.com/steadycast/steadycast/internal/base/strictjson"
 )
 
 const (
@@ -46,9 +46,9 @@ type Draft struct {
 
 // Pointer is a point of a frame, from 0 to 1 across and down.
 type Pointer struct {
-	JPEG []byte  `json:"jpeg"`
-	X    float64 `json:"x"`
-	Y    float64 `json:"y"`
+	JPEG []byte   `json:"jpeg"`
+	X    *float64 `json:"x"`
+	Y    *float64 `json:"y"`
 	// AgeMs is how old the frame was at Sent, at least.
 	AgeMs uint32 `json:"age_ms,omitempty"`
 }
@@ -62,9 +62,7 @@ type Direction struct {
 
 // ReadDraft fills in the ID and the time, if they are left out.
 func ReadDraft(body io.Reader, now time.Time) (d Draft, _ error) {
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&d); err != nil {
+	if err := strictjson.Read(body, &d); err != nil {
 		return d, fmt.Errorf(`%w: send JSON of up to %d KB, such as {"text": "Two metres left"}: %.200v`, ErrInvalid, MostBytes>>10, err.Error())
 	}
 	d.ID, d.Text = cmp.Or(d.ID, rand.Text()), strings.TrimSpace(d.Text)
@@ -100,8 +98,8 @@ func (p Pointer) validate() error {
 		return errors.New("its pointer's jpeg must be a JPEG file, in base64")
 	case max(size.Width, size.Height) > longestSide:
 		return fmt.Errorf("its picture is %d×%d, and no side may be over %d", size.Width, size.Height, longestSide)
-	case min(p.X, p.Y) < 0 || max(p.X, p.Y) > 1:
-		return errors.New("its pointer's x and y go from 0 to 1, across and down")
+	case p.X == nil || p.Y == nil || min(*p.X, *p.Y) < 0 || max(*p.X, *p.Y) > 1:
+		return errors.New("its pointer needs x and y, which go from 0 to 1, across and down")
 	}
 	return nil
 }

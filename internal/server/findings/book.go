@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -98,7 +99,7 @@ func (b Book) read(ctx context.Context, by Access, id string) (Kept, error) {
 		return Kept{}, b.failed(err)
 	}
 	var f Finding
-	if json.Unmarshal(stored, &f) != nil || f.Version != version || f.Camera != by.Camera || f.Ring == nil || idOf(f.Time.Time, stored) != id {
+	if !utf8.Valid(stored) || json.Unmarshal(stored, &f) != nil || f.Version != version || f.Camera != by.Camera || f.Ring == nil || idOf(f.Time.Time, stored) != id {
 		b.Complain(fmt.Errorf("%s: %w", key, ErrDamaged))
 		return Kept{}, ErrDamaged
 	}

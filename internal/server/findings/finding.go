@@ -25,7 +25,9 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/oneline"
+	"github.com/steadycast/steadycast/internal/base/strictjson"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/values"
 )
 
 const (
@@ -77,6 +79,19 @@ type Point struct {
 	Y float64 `json:"y"`
 }
 
+// UnmarshalJSON implements json.Unmarshaler. It needs both members, or the ring would be where nobody put it.
+func (p *Point) UnmarshalJSON(text []byte) error {
+	var given struct{ X, Y *float64 }
+	if err := strictjson.Read(bytes.NewReader(text), &given); err != nil {
+		return err
+	}
+	if given.X == nil || given.Y == nil {
+		return errors.New("a ring needs both x and y")
+	}
+	*p = Point{*given.X, *given.Y}
+	return nil
+}
+
 // Position is the frame's telemetry.
 type Position struct {
 	Values    map[string]json.RawMessage `json:"values"`
@@ -116,9 +131,7 @@ func sumOf(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 // compose returns the Finding that a request makes.
 func compose(camera, author string, draft, picture []byte, now time.Time) (Finding, error) {
 	var d Draft
-	decoder := json.NewDecoder(bytes.NewReader(draft))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&d); err != nil {
+	if err := strictjson.Read(bytes.NewReader(draft), &d); err != nil {
 		return Finding{}, fmt.Errorf(`%w: describe it in JSON such as {"note": "A crack", "ring": {"x": 0.5, "y": 0.5}, "time": "2027-01-08T10:40:12.4Z"}: %.200s`, ErrInvalid, err.Error())
 	}
 	d.Note, d.Basis, d.DatedBy, d.Of = strings.TrimSpace(d.Note), cmp.Or(d.Basis, "arrival"), cmp.Or(d.DatedBy, "viewer"), cmp.Or(d.Of, "screen")
@@ -156,16 +169,18 @@ func (d Draft) validate(now time.Time) error {
 	return nil
 }
 
+// validate takes whatever a camera's telemetry may have, so that none makes a frame impossible to keep.
 func (p Position) validate() error {
-	size := 0
-	for name, value := range p.Values {
-		if size += len(name) + len(value); bytes.ContainsAny(value[:1], "{[n") {
-			return fmt.Errorf("its position's %.40q must be a number, a text, true or false", name)
-		}
-	}
-	switch {
-	case size == 0 || size > 2*media.MaxTelemetry: // a page may write a camera's numbers at greater length
-		return fmt.Errorf("its position needs values, of %d bytes at most", 2*media.MaxTelemetry)
+	const most = 4 * media.MaxTelemetry // a page may write a camera's numbers at greater length
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	encoder.Encode(p.Values) // they have just been read
+	switch _, err := values.Compact(text.Bytes(), most); {
+	case len(p.Values) == 0:
+		return errors.New("its position needs values")
+	case err != nil:
+		return fmt.Errorf("its position's values: %.300s", err.Error())
 	case p.AgeMs < 0:
 		return errors.New("its position's age_ms cannot be below 0")
 	}

@@ -133,12 +133,13 @@ func TestABadFindingIsRefusedWithItsFaultAndLeavesNothing(t *testing.T) {
 		}
 	}
 	for members, want := range map[string]string{
-		`, "author": "the boss"`: "author", `, "estimated": false`: "estimated", `, "ring": null`: "needs a ring", `, "ring": {"x": 2}`: "from 0 to 1",
+		`, "author": "the boss"`: "author", `, "estimated": false`: "estimated", `, "ring": null`: "needs a ring", `, "ring": {"x": 2, "y": 0}`: "from 0 to 1",
+		`, "ring": {"x": 0.3}`: "both x and y", `} {"note": "b"`: "follows the JSON", `, "position": {"values": {"a": "` + "\xff" + `"}}`: "not UTF-8", `, "position": {"values": {"a": 1e999}}`: "position's values",
 		`, "note": "a\nb"`: "U+000A", `, "note": "` + strings.Repeat("é", 501) + `"`: "501 characters", `, "time": "noon"`: "noon",
 		`, "time": "9999-01-01T00:00:00Z"`: "camera's clock", `, "time": "0001-01-01T00:00:00Z"`: "needs a time", `, "filmed_by": "9999-01-01T00:00:00Z"`: "present",
 		`, "basis": "x"`: "its basis", `, "dated_by": "x"`: "its dated_by", `, "of": "x"`: "its of", `, "take": "../x"`: "its take",
-		`, "position": {}`: "needs values", `, "position": {"values": {"a": {}}}`: "a number", `, "position": {"values": {"a": null}}`: "a number",
-		`, "position": {"values": {"a": 1}, "age_ms": -1}`: "below 0", `, "position": {"values": {"a": "` + strings.Repeat("a", 3000) + `"}}`: "2048 bytes",
+		`, "position": {}`: "needs values", `, "position": {"values": {"a": {}}}`: "no number", `, "position": {"values": {"a": null}}`: "no number",
+		`, "position": {"values": {"a": 1}, "age_ms": -1}`: "below 0", `, "position": {"values": {"a": "` + strings.Repeat("a", 5000) + `"}}`: "may have 4096",
 	} {
 		refused(draft(members), grey(8), want)
 	}

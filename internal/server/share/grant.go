@@ -2,7 +2,6 @@ package share
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/oneline"
+	"github.com/steadycast/steadycast/internal/base/strictjson"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server/signin"
 )
@@ -54,9 +54,7 @@ type Terms struct {
 
 // ReadTerms takes no other member, since a misspelt one could allow more than was meant.
 func ReadTerms(body io.Reader) (t Terms, _ error) {
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&t); err != nil {
+	if err := strictjson.Read(body, &t); err != nil {
 		return t, fmt.Errorf(`%w: send JSON such as {"camera": "drone-1", "label": "Bo", "to": "2027-01-08T12:00:00Z"}: %w`, ErrInvalid, err)
 	}
 	return t, nil
