@@ -49,4 +49,4 @@ Three failures cost a fading link behind a shaper 0.3 more changes a minute, so 
   Giving it the true past rate did not help either, so better measurement is not the way.
 - **Leaving a layer late** looked best in the model. In `sim` it gave 1,881 kbps, with 6.34% dark and 6.2 changes. The model was right about climbing, and wrong about stepping down.
 - **Stepping down sooner or later** only trades: a break-even delay of 100 ms gives 0.2 points less dark and 0.4 more changes, and 170 ms the reverse.
-- **The same rule for cameras.** On the made-up LTE it changed layers 4.9 times a minute for 4.3, with no more video. The change left them their fixed margins.
+- **The same rule for cameras.** On the made-up LTE it changed layers 4.9 times a minute for 4.3, with no more video. The change left them their fixed margins, which [those that follow their uplink do without](layers-that-follow-the-uplink.md#one-estimator).

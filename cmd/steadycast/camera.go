@@ -105,13 +105,14 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 	live := c.publication(log, source, client.PublishConfig{
 		Camera: c.Name, Basis: source.Source.Basis(), Codec: codec, Layers: len(source.Ladder), Bitrates: source.Ladder.Bitrates(),
 		Unwatched: c.Encoding.unwatched(client.SendBase), OnKeyframeRequest: source.RequestKeyframe, Still: history.Still,
+		Adaptive: encode.Trims(codec),
 	})
 	recorder, err := c.Keep.start(c.Name, source, live.Publisher)
 	if err != nil {
 		return badInput(err)
 	}
 	live.Persistent, source.Explain, source.Deadline = recorder != nil, live.Explain, live.Deadline
-	source.Connected = live.Connected
+	source.Connected, source.Bitrate = live.Connected, live.Bitrate
 	source.Wanted = func(layer int) bool { return live.Wanted(layer) || history.Wants(layer) }
 
 	ctx, stop := context.WithCancel(ctx)

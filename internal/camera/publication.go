@@ -86,6 +86,14 @@ func (p *Publication) Wanted(layer int) bool {
 	return publisher != nil && publisher.Wanted(layer)
 }
 
+// Bitrate is the publisher's, or zero.
+func (p *Publication) Bitrate(layer int) int {
+	if publisher := p.Publisher(); publisher != nil {
+		return publisher.Bitrate(layer)
+	}
+	return 0
+}
+
 // Connected reports whether there is a publisher, and it reaches a relay.
 func (p *Publication) Connected() bool {
 	publisher := p.Publisher()

@@ -93,7 +93,7 @@ func (r *resolver) nat(nearest []int) string {
 
 func (r *resolver) cameras(group node) {
 	group.keys("name", "count", "path", "layers", "fps", "keep_every", "encoder", "scene", "frame_spread", "keyframe_ratio", "keyframe_every",
-		"keyframes_on_request", "encode_delay", "still", "declares_layers", "all_layers", "passed", "clock", "in", "paths", "metered")
+		"keyframes_on_request", "encode_delay", "still", "declares_layers", "adapts_rate", "all_layers", "passed", "clock", "in", "paths", "metered")
 	s, in := r.Scenario, r.home(group)
 	count := r.members(group)
 	r.groups[group.get("name").text] = cameraGroup{len(s.Cameras), count}
@@ -112,6 +112,7 @@ func (r *resolver) cameras(group node) {
 			Still:              stillOf(group, d, s.Duration),
 			DeclaresLayers:     group.get("declares_layers").boolean(false),
 			Passed:             group.get("passed").boolean(false),
+			AdaptsRate:         group.get("adapts_rate").boolean(false),
 			AllLayers:          group.get("all_layers").boolean(false),
 		}
 		camera.KeepEvery = stridesOf(group.get("keep_every"), len(camera.Layers))

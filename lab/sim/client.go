@@ -19,10 +19,14 @@ import (
 func startCamera(h *host, spec *scenario.Camera) {
 	encoder, random := synthetic.New(spec), rand.New(rand.NewPCG(spec.Seed, 0))
 	encoder.Behind = h.sim.Behind[spec.Group]
-	machine := publisher.New(publisher.Config{
+	config := publisher.Config{
 		Camera: spec.Name, Codec: media.VP8, Layers: len(spec.Layers), Rates: spec.Declared(), Relays: h.sim.nearest(&spec.Client, camerasStart),
 		RequestKeyframe: encoder.RequestKeyframe, MayRest: spec.MayRest(), Pause: encoder.Pause, Rand: random,
-	}, h)
+	}
+	if spec.AdaptsRate {
+		config.SetRate = encoder.SetRate
+	}
+	machine := publisher.New(config, h)
 	if top := len(spec.Layers) - 1; spec.Passed {
 		keyframe := spec.Layers[top].In(time.Duration(spec.KeyframeRatio / spec.FPS * float64(time.Second)))
 		machine.State(media.Layer(top), upload.Stated{Rate: spec.Layers[top], Keyframe: keyframe, Periodic: spec.KeyframeEvery <= 2*time.Second})

@@ -1,4 +1,4 @@
-# Cameras on recorded LTE uplinks, watched from desks.
+# Agents on recorded LTE uplinks, watched from desks.
 name: drone-lte
 duration: 300s
 relays: 3
@@ -10,11 +10,11 @@ links:
   verizon: {trace: ../../traces/Verizon-LTE-short.up, delay: 25ms, queue: {kind: droptail, size: 500ms}}
   verizon-drive: {trace: ../../traces/Verizon-LTE-driving.up, delay: 25ms, queue: {kind: droptail, size: 500ms}}
 cameras:
-  - {name: cam-att16, count: 6, path: [att16], declares_layers: true}
-  - {name: cam-att, count: 6, path: [att], declares_layers: true}
-  - {name: cam-tmobile, count: 6, path: [tmobile], declares_layers: true}
-  - {name: cam-verizon, count: 6, path: [verizon], declares_layers: true}
-  - {name: cam-verizon-drive, count: 6, path: [verizon-drive], declares_layers: true}
+  - {name: cam-att16, count: 6, path: [att16], adapts_rate: true}
+  - {name: cam-att, count: 6, path: [att], adapts_rate: true}
+  - {name: cam-tmobile, count: 6, path: [tmobile], adapts_rate: true}
+  - {name: cam-verizon, count: 6, path: [verizon], adapts_rate: true}
+  - {name: cam-verizon-drive, count: 6, path: [verizon-drive], adapts_rate: true}
 viewers:
   - {name: att16, count: 12, path: [desk], watch: {cameras: cam-att16}}
   - {name: att, count: 12, path: [desk], watch: {cameras: cam-att}}

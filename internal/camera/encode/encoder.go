@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -157,9 +156,6 @@ func (e *encoder) run(ctx context.Context) error {
 	}
 }
 
-// step returns the ticks from one picture to the next, which are even.
-func (e *encoder) step() uint64 { return 2 * uint64(math.Round(container.TicksPerSecond/e.rate/2)) }
-
 // halvings returns how often pictures are halved before ffmpeg, which scales them the rest of the way.
 func (e *encoder) halvings() (n int) {
 	width, _ := e.Size(e.width, e.height)
@@ -182,10 +178,13 @@ func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- cap
 	halvings := e.halvings()
 	header := container.IVFHeader("I420", e.width>>halvings, e.height>>halvings)
 	halved := make([]byte, min(halvings, 1)*e.width*e.height*3/8)
-	for stamp := uint64(0); ; stamp += e.step() {
+	for stamp := uint64(0); ; {
 		p, ok := e.await(child, captures)
 		if !ok {
 			return
+		}
+		if len(header) == 0 {
+			stamp += e.step(p.share)
 		}
 		select {
 		case captures <- capture{p.Captured, p.Telemetry}:

@@ -24,6 +24,7 @@ type Settings struct {
 	Ladder   Ladder
 	Options  func(units.Bitrate) string
 	Wanted   func(layer int) bool
+	Bitrate  func(layer int) int
 	Deadline age.Deadline
 	Log      *slog.Logger
 }
@@ -39,6 +40,8 @@ type Picture struct {
 	Stamp     time.Duration // on the source's clock
 	Captured  time.Time
 	Telemetry client.Telemetry
+
+	share float64 // of the usual bits, that the encoder which is offered it is to spend
 }
 
 // Whole reports whether it has the top layer's size.

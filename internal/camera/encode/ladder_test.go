@@ -115,7 +115,7 @@ func TestALayerIsHeldToItsBitrateWhenItsEncoderIsNot(t *testing.T) {
 	} {
 		o, interval, kept := overshoot{bitrate: bitrate}, time.Second/time.Duration(tc.fps), 0
 		for n := range seconds * tc.fps {
-			if o.admits(interval) {
+			if o.admits(interval, 1) {
 				o.add(bitrate.Times(tc.spends(n / tc.fps)).In(interval))
 				kept++
 			}
@@ -139,7 +139,7 @@ func TestTheFirstFrameOfAMovementIsNoLargerThanItsLayerCanCarry(t *testing.T) {
 	header, stamp := container.IVFHeader("I420", width, height), int64(0)
 	for i420 := range slices.Chunk(raw, width*height*3/2) {
 		container.WriteIVF(&pictures, header, stamp, i420)
-		header, stamp = nil, stamp+int64(e.step())
+		header, stamp = nil, stamp+int64(e.step(1))
 	}
 	ffmpeg := exec.Command("ffmpeg", e.args()...)
 	ffmpeg.Stdin = &pictures

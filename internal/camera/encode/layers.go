@@ -98,6 +98,7 @@ func (l *Layers) Offer(p Picture, live bool) {
 	l.camera.strides.Store(&l.strides)
 	rushes, began := l.rush.has(age, l.settings.Deadline.Delayed()), time.Now()
 	for n, e := range l.encoders {
+		p.share = l.settings.share(n, e.Bitrate)
 		switch due := e.thin.keeps(p.Stamp); { // wanted or not, so that layers of one frame rate have the same pictures
 		case !l.camera.IsWanted(l.settings, n):
 			e.keyframeWanted.Store(true) // nobody has what its next frame would be built on
@@ -132,7 +133,7 @@ func (c *Encoders) TakesHalves(s Settings) bool {
 
 // take reports whether the encoder was given the picture. It waits a moment for room if the picture is of a backlog.
 func (e *layerEncoder) take(p Picture, backlog bool) bool {
-	if !e.overshoot.admits(e.thin.interval) {
+	if !e.overshoot.admits(e.thin.interval, p.share) {
 		return false
 	}
 	return e.offer(p) || backlog && e.offerLate(p)

@@ -32,11 +32,11 @@ func (o *overshoot) add(size units.Bytes) {
 	o.excess = min(o.excess+size, o.bitrate.In(2*longestBurst))
 }
 
-// admits reports whether to encode the next picture, which lasts so long. It never leaves out two in a row, which would be a freeze.
-func (o *overshoot) admits(interval time.Duration) bool {
+// admits reports whether to encode the next picture, which lasts so long and has a share of the bitrate. It never leaves out two in a row, which would be a freeze.
+func (o *overshoot) admits(interval time.Duration, share float64) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.excess = max(0, o.excess-o.bitrate.Times(bitrateMargin).In(interval))
+	o.excess = max(0, o.excess-o.bitrate.Times(bitrateMargin*share).In(interval))
 	o.leftOut = !o.leftOut && o.excess > o.bitrate.In(longestBurst) && 2*interval < freeze
 	return !o.leftOut
 }

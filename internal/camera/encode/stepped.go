@@ -77,7 +77,7 @@ func (e *Stepped) Encode(ctx context.Context, layer Layer, rate float64, f Stepp
 		return client.Frame{}, e.Close(err)
 	}
 	e.ffmpeg.Watchdog.Stop()
-	e.stamp += int64(e.step())
+	e.stamp += int64(e.step(1))
 	return frame, nil
 }
 

@@ -28,6 +28,9 @@ type Config struct {
 	Basis   media.Basis // what each frame's Captured is the time of
 	// Rates are what the layers' encoders are set to, if that is known.
 	Rates []units.Bitrate
+	// SetRate, if set, is told each new rate of an encoder above the base, which a thin uplink holds under its
+	// entry in Rates. Without it, such a layer is shed whole. It must not call the Publisher.
+	SetRate func(layer media.Layer, rate units.Bitrate)
 	// Relays are some relays of the cluster, in any order. One is enough: it names others.
 	Relays []session.Address
 	// RequestKeyframe asks the encoder to make a layer's next frame a keyframe.
@@ -65,8 +68,9 @@ type Publisher struct {
 	meters  [media.MaxLayers]media.Meter
 	broken  [media.MaxLayers]bool // a frame was too large to send, so none decodes until a keyframe
 	stagger stagger
-	paused  media.LayerSet // as the encoder was last told
-	vp8At   units.Instant  // when that was last needed
+	paused  media.LayerSet                 // as the encoder was last told
+	rates   [media.MaxLayers]units.Bitrate // likewise
+	vp8At   units.Instant                  // when that was last needed
 	// ahead is the highest keyframe lately asked for, and when it will have left.
 	ahead struct {
 		layer media.Layer
@@ -104,6 +108,10 @@ func New(c Config, shell session.Shell) *Publisher {
 	for l, rate := range c.Rates {
 		p.source.Declare(media.Layer(l), rate)
 		p.meters[l].Declare(rate)
+		p.rates[l] = rate
+	}
+	if c.SetRate != nil {
+		source.AllowTrim()
 	}
 	return p
 }
@@ -243,9 +251,22 @@ func (p *Publisher) Advance(now units.Instant) units.Instant {
 	for _, sender := range p.senders {
 		next = min(next, sender.Advance(now))
 	}
+	p.trimEncoder(now)
 	p.pauseEncoder(now)
 	p.chooseCodec(now)
 	return min(next, p.askEncoder(now))
+}
+
+func (p *Publisher) trimEncoder(now units.Instant) {
+	if p.config.SetRate == nil {
+		return
+	}
+	for l, rate := range p.source.Rates(now) {
+		if rate != p.rates[l] {
+			p.rates[l] = rate
+			p.config.SetRate(media.Layer(l), rate)
+		}
+	}
 }
 
 func (p *Publisher) pauseEncoder(now units.Instant) {

@@ -14,7 +14,7 @@ type Room struct {
 	Unused units.Bitrate
 	// Measured says that video is being reported on. Otherwise the rest is zero.
 	Measured bool
-	// Shed says that a layer is left out for want of room.
+	// Shed says that a layer is left out, or held under its rate, for want of room.
 	Shed bool
 }
 
@@ -23,7 +23,7 @@ func (p *Publisher) Room(now units.Instant, layers int) Room {
 	const lately = 3 * time.Second
 	if l := p.lines.Active; l != nil {
 		if sender := p.sender(l.Session); sender != nil && sender.Confirmed() != 0 && now.Sub(sender.Confirmed()) < lately {
-			return Room{Room: sender.Spare(now), Unused: sender.Unused(now), Measured: true, Shed: p.source.Carried() < layers}
+			return Room{Room: sender.Spare(now), Unused: sender.Unused(now), Measured: true, Shed: p.source.Carried() < layers || p.source.Trimmed(now)}
 		}
 	}
 	return Room{}

@@ -54,14 +54,17 @@ func (g *governor) probe(now units.Instant, in *selector.Input, f *flight, l *lo
 	if next != media.NoLayer && g.selector.Failures()[next] > 1 && f.bottleneck.ceiling() < in.Needs[next].Wire.Times(relapsed) {
 		g.selector.Troubled(now) // with the layer shed, only the bottleneck shows a relapse
 	}
-	var bands [media.MaxLayers]selector.Band
+	var room [16]selector.Band
+	bands, reach := room[:g.carried()], g.reach(now, f)
 	bands[g.selector.Layer()] = g.doubtedReserve(f, l)
-	reach := g.reach(now, f)
+	if l.trims {
+		bands = g.allowance.appendRises(now, bands, l.span.fullSent[g.carried()].mean, reach)
+	}
 	for next = g.selector.Next(now, in); next != media.NoLayer && in.Needs[next].Wire <= reach; next = g.selector.Above(now, in, next) {
-		bands[next] = in.Needs[next].Climb
+		bands = append(bands, in.Needs[next].Climb)
 	}
 	spare := l.spare - f.Gauge.Queue - l.backlog - viewersPart
-	g.cluster = g.estimator.Probe(now, &f.Gauge, max(l.sent[g.carried()].mean, l.needs[1].mean), spare, bands[:]...)
+	g.cluster = g.estimator.Probe(now, &f.Gauge, max(l.sent[g.carried()].mean, l.needs[1].mean), spare, bands...)
 	// The sender has a forecast of its own. Waiting by a limit that has since gone would back the video up, and so end each search.
 	g.cluster.Drain = 0
 }

@@ -8,6 +8,9 @@ import (
 // publish is Advance for a publisher's active session.
 func (s *Sender) publish(now units.Instant) units.Instant {
 	s.source.follow(now, s.wanted, s.want != 0)
+	if s.source.trim.on {
+		s.source.fit(now, s.flight.wait(now, false)+s.backlog(now))
+	}
 	ladder := s.source.ladder(now)
 	carried, sending := s.governor.carried(), s.governor.sending(now)
 	video := needsOf(flowing(ladder))[sending].mean
@@ -25,7 +28,7 @@ func (s *Sender) publish(now units.Instant) units.Instant {
 	}
 	// The link has room for the layers that rest. Without their share of the pace, each keyframe would reach its viewers later.
 	s.offered = needsOf(ladder)[media.MaxLayers].mean
-	next := s.tell(now, ladder)
+	next := s.tell(now, s.source.asTold(ladder))
 	s.planParity(now, &ladder, video)
 	if s.flight.Several() {
 		_, _, again := s.flight.Rescue(now, s.oldestUseful(now), &s.lanes[media.Base].Stream, 0)
@@ -55,6 +58,9 @@ func (s *Sender) receiveReport(now units.Instant, packet []byte) {
 	}
 	s.flight.Pacer.Reported(f.samples)
 	l.spare = s.spare()
+	if s.source != nil && s.source.trim.on {
+		l.trims, l.span, l.wait = true, s.source.span(now), f.wait(now, false)+l.backlog
+	}
 	for i := range s.lanes {
 		l.broke, s.lanes[i].broke = l.broke || s.lanes[i].broke, false
 	}

@@ -108,8 +108,8 @@ func (s *Source) alive(now units.Instant) bool {
 	return s.camera.Tracks[media.Base].Rung(now).Live || s.rest.aliveAt != 0 && now.Sub(s.rest.aliveAt) < aliveFor
 }
 
-// ladder returns what the camera has to offer, with no regard to its uplink.
-func (s *Source) ladder(now units.Instant) media.Ladder {
+// untrimmed returns what the camera has to offer, with no regard to its uplink.
+func (s *Source) untrimmed(now units.Instant) media.Ladder {
 	ladder := s.camera.Ladder(s.stalledAt(now))
 	for i := range ladder {
 		rung, l := &ladder[i], &s.rest.layers[i]

@@ -20,6 +20,7 @@ type Source struct {
 	splitter codec.Splitter
 	governor governor
 	rest     rest
+	trim     trim
 	// eitherCodec says that each frame has its own, and stated is what is known of layers that others have encoded.
 	eitherCodec bool
 	stated      [media.MaxLayers]Stated
@@ -88,6 +89,7 @@ func (s *Source) Write(now units.Instant, frame media.Frame) {
 	s.rest.layers[frame.Layer].written(now)
 	track := &s.camera.Tracks[frame.Layer]
 	if frame.Keyframe {
+		s.trim.layers[frame.Layer].keyed = s.trim.layers[frame.Layer].rate
 		s.keyed[frame.Layer], s.replacing[frame.Layer] = frame.Captured, frame.Captured.Sub(s.keyed[frame.Layer]) < replacedWithin
 	}
 	s.splitter.Split(frame, func(p media.Packet) { track.Append(now, p) })

@@ -1,0 +1,33 @@
+package encode
+
+import (
+	"math"
+
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/camera/container"
+)
+
+// ffmpeg cannot be told of a new bitrate while it runs. But libvpx gives each picture the bits of the time since the last,
+// and that time is ours to make up. So a layer is trimmed to a share of its rate by stamping its pictures that much closer together.
+// Capture times go round the encoder, and do not change. See journal/layers-that-follow-the-uplink.md.
+
+// Trims reports whether a codec's encoders can follow Settings.Bitrate. x264 would have to hold each picture back until the next.
+func Trims(codec client.Codec) bool { return codec == client.VP8 }
+
+// share returns how much of its stated rate a layer is to make now.
+func (s Settings) share(layer int, stated units.Bitrate) float64 {
+	if s.Bitrate == nil {
+		return 1
+	}
+	rate := units.Bitrate(s.Bitrate(layer))
+	if rate <= 0 || rate > stated {
+		return 1
+	}
+	return float64(rate) / float64(stated)
+}
+
+// step returns the ticks from the last picture to one that is to have a share of the usual bits. They are even.
+func (e *encoder) step(share float64) uint64 {
+	return 2 * uint64(max(1, math.Round(share*container.TicksPerSecond/e.rate/2)))
+}
