@@ -405,7 +405,7 @@ paths:
       parameters:
         - {name: run, in: query, schema: {type: integer, format: int64}}
         - {name: timestamp, in: query, schema: {type: integer, format: int64}}
-        - {name: quality, in: query, description: "The finest, however long it takes.", schema: {type: string, enum: [best]}}
+        - {name: quality, in: query, description: "best: the finest, however long it takes. preview: the next keyframe of the lowest layer.", schema: {type: string, enum: [best, preview]}}
         - {name: exact, in: query, description: 409 in place of another frame., schema: {type: integer, enum: [1]}}
         - {name: session, in: query, description: The key of a session whose video the transfer is to spare., schema: {type: string}}
         - $ref: "#/components/parameters/range"

@@ -27,7 +27,7 @@ func TestThePackageInstallsFromItsTarballTypeChecksAndPlays(t *testing.T) {
 
 		# As a bundler does, rename what the page's code names, and leave the workers' code as it is.
 		cd node_modules/steadycast-player
-		for file in worker.js sentry.js viewer.wasm; do
+		for file in worker.js sentry.js viewer.wasm rest-of-viewer.wasm; do
 			mv $file renamed-$file
 			sed -i.orig "s|\"./$file\"|\"./renamed-$file\"|" player.js chunk-*.js
 		done`, root)

@@ -2,7 +2,7 @@
 // inspector's pages at / and /recordings, the operator's at /cluster, and the player that a
 // firm's own portal can import from /static/player.js.
 //
-// The scripts are plain ES modules, served as they are written. What the player
+// The scripts are plain ES modules, and need no build step. What the player
 // decides is Go, in a WebAssembly module that is built ahead and committed.
 package web
 
@@ -15,12 +15,16 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tdewolff/minify/v2"
+	"github.com/tdewolff/minify/v2/js"
 )
 
-//go:generate go run ./module/build static/player/viewer.wasm.br
+//go:generate go run ./module/build static/player/viewer.wasm.br static/player/rest-of-viewer.wasm.br
 
 //go:embed static
 var files embed.FS
@@ -41,14 +45,27 @@ var version = sync.OnceValue(func() string {
 // zippedText has the scripts and styles by name. Plain, they would add a third of a second to a first visit at 1 Mbps.
 var zippedText = sync.OnceValue(func() map[string][]byte {
 	zipped := map[string][]byte{}
+	firstPage, _ := files.ReadFile("static/index.html")
 	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
 		if text, _ := files.ReadFile(name); strings.HasSuffix(name, ".js") || strings.HasSuffix(name, ".css") {
+			if strings.HasSuffix(name, ".js") && bytes.Contains(firstPage, []byte(name)) {
+				text = minified(text)
+			}
 			zipped[name] = zip(text)
 		}
 		return nil
 	})
 	return zipped
 })
+
+// minified is for the scripts that a first picture waits for, and takes off a third of what is sent.
+func minified(script []byte) []byte {
+	var small bytes.Buffer
+	if js.Minify(minify.New(), &small, bytes.NewReader(slices.Clone(script)), nil) != nil {
+		return script
+	}
+	return small.Bytes()
+}
 
 // Handler serves the pages and their files. None holds a secret: the pages
 // take a token from their address and show only what the API gives them for it.
@@ -118,8 +135,8 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Vary", "Accept-Encoding")
 	name = "static/" + name
 	switch zipped := zippedText()[name]; {
-	case name == modulePath:
-		serveModule(w, r)
+	case moduleParts[name] != nil:
+		serveModule(w, r, moduleParts[name]())
 	case zipped != nil && accepts(r, "gzip"):
 		w.Header().Set("Content-Encoding", "gzip")
 		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(zipped))

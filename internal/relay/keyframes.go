@@ -115,11 +115,16 @@ func (k *keyframes) add(frame *media.Frame, most int) {
 
 // demandKeyframe asks for one as a viewer who joins would, and so within the camera's ration. NoLayer takes that back.
 func (c *camera) demandKeyframe(l media.Layer) {
+	c.demandKeyframeAs(feed.Demand{Layers: media.LayerSet(0).With(l), Keyframe: l})
+}
+
+func (c *camera) demandKeyframeAs(demand feed.Demand) {
 	k := &c.stills.keyframes
 	if k.demand.Layers != 0 {
 		c.count(k.demand, -1)
 	}
-	if k.demand = (feed.Demand{Layers: media.LayerSet(0).With(l), Keyframe: l}); l != media.NoLayer {
+	k.demand = demand
+	if demand.Keyframe != media.NoLayer {
 		c.count(k.demand, +1)
 	}
 }
@@ -151,4 +156,32 @@ func (c *camera) nearestKeyframe(now units.Instant, call *StillCall) StillNews {
 		return StillNews{Refused: still.Gone}
 	}
 	return StillNews{Keyframe: nearest, Offset: nearest.Captured.Sub(wanted)}
+}
+
+// awaited is where a keyframe is looked for: on a layer of one timeline, from a packet on.
+type awaited struct {
+	timeline uint32
+	layer    media.Layer
+	from     media.Index
+}
+
+// nextSmallKeyframe answers a call for a preview. It asks for a keyframe as the viewer will that follows it.
+func (c *camera) nextSmallKeyframe(now units.Instant, call *StillCall) StillNews {
+	ladder := c.video.Ladder(now)
+	layer := max(ladder.Highest(media.Base), media.Base)
+	track := &c.video.Tracks[layer]
+	if call.next.timeline != c.video.Timeline || call.next.layer != layer {
+		call.next = awaited{c.video.Timeline, layer, track.Head()}
+	}
+	if frame := c.lastKeyframe(layer); frame != nil && track.LastKeyframe() >= call.next.from {
+		c.demandKeyframe(media.NoLayer)
+		return StillNews{Keyframe: frame, Offset: frame.Captured.Sub(now)}
+	}
+	if now.Sub(call.began) >= keyframePatience {
+		return StillNews{Refused: still.Gone}
+	}
+	c.stills.demandUntil = now.Add(repeatAskEvery)
+	c.demandKeyframeAs(feed.Demand{Layers: media.LayerSet(0).With(layer), Keyframe: layer, Urgent: true})
+	c.wake(now)
+	return StillNews{}
 }

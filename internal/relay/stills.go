@@ -28,6 +28,7 @@ type StillCall struct {
 	began, askedAt units.Instant
 	ignored        int
 	reason         still.Reason // the publisher's last
+	next           awaited      // by a preview
 }
 
 // StillNews is how a StillCall stands. The zero StillNews is none yet.
@@ -78,6 +79,8 @@ func (r *Relay) PursueStill(now units.Instant, call *StillCall) StillNews {
 		return refusal.Ticket == call.Ask.Ticket
 	})
 	switch {
+	case call.Ask.Preview:
+		return c.nextSmallKeyframe(now, call)
 	case !s.steered || call.reason == still.Declined || call.reason == "" && call.ignored > mostIgnored:
 		return c.nearestKeyframe(now, call)
 	case call.reason != "" && call.reason != still.Making:

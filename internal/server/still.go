@@ -149,8 +149,12 @@ func readStillRequest(r *http.Request) (request still.Request, _ *problem) {
 		}
 		request.Frame = still.Frame{Run: uint32(run), Timestamp: media.Timestamp(timestamp)}
 	}
-	if request.Best = query.Get("quality") == "best"; query.Has("quality") && !request.Best || query.Has("exact") && query.Get("exact") != "1" {
-		return request, refuse(http.StatusBadRequest, "give quality=best or exact=1, or leave them out")
+	request.Best, request.Preview = query.Get("quality") == "best", query.Get("quality") == "preview"
+	if query.Has("quality") && !request.Best && !request.Preview || query.Has("exact") && query.Get("exact") != "1" {
+		return request, refuse(http.StatusBadRequest, "give quality=best, quality=preview or exact=1, or leave them out")
+	}
+	if request.Preview && request.Run != 0 {
+		return request, refuse(http.StatusBadRequest, "a preview is of the newest frame; leave out run and timestamp")
 	}
 	// Two stills of one frame may differ, so a part is sent only of one that is named (RFC 9110 §13.1.5).
 	if from, digest := restFrom.FindStringSubmatch(r.Header.Get("Range")), strings.Trim(r.Header.Get("If-Range"), `"`); from != nil && still.IsDigest(digest) {

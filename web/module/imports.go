@@ -87,5 +87,15 @@ func report(id uint32, status string)
 
 func (b browser) Report(status []byte) { report(uint32(b), lend(status)) }
 
+// loadRest is called by the stubs that web/module/build puts in place of the code that a first picture does not need.
+//
+//go:wasmimport browser loadRest
+func loadRest()
+
+// keepLoadRest is never called. Without it the linker would leave that import out.
+//
+//go:wasmexport keepLoadRest
+func keepLoadRest() { loadRest() }
+
 // lend passes bytes for the length of a call. A string crosses as an address and a size, and a slice cannot.
 func lend(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

@@ -7,6 +7,7 @@ export const packagedFiles = Reflect.get(globalThis, 'steadycastFiles') ?? {
   'worker.js': new URL('./worker.js', import.meta.url).href,
   'sentry.js': new URL('./sentry.js', import.meta.url).href,
   'viewer.wasm': new URL('./viewer.wasm', import.meta.url).href,
+  'rest-of-viewer.wasm': new URL('./rest-of-viewer.wasm', import.meta.url).href,
 };
 
 /** @param {string} code */

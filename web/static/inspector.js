@@ -121,7 +121,8 @@ function renderWall() {
     player.setAttribute('offer-delay', maxDelay);
     if (!player.isConnected) byId('wall').append(Object.assign(player, { relays: relays.join(' ') }));
     // The list may be from before some relays died and others came back. Those that a player is told of later, it tries last.
-    player.relays = [...new Set([...relays, ...lastUsed])].join(' ');
+    // While it loads it keeps this page's relay, or it would take the list for another cluster's and drop its still.
+    player.relays = [...new Set([...relays, ...lastUsed, ...loading.ready || loading.cannot ? [] : homeRelays])].join(' ');
   }
   const columns = Math.ceil(Math.sqrt(players.size)) || 1;
   byId('wall').classList.toggle('even', even && players.size > 1);

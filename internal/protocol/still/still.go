@@ -45,6 +45,8 @@ type Request struct {
 	// camera's uplink and to Rate, which is what the rest of the way can take, or zero if that is ample.
 	Best bool          `json:"best,omitempty"`
 	Rate units.Bitrate `json:"rate,omitempty"`
+	// Preview asks the camera's relay for the next keyframe of the lowest layer, which is a few kB and costs the camera no still.
+	Preview bool `json:"preview,omitempty"`
 	// From is how many bytes the asker has of the still with that SHA256. Any other still is sent whole.
 	From   int    `json:"from,omitempty"`
 	SHA256 string `json:"sha256,omitempty"`

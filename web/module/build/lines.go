@@ -11,11 +11,13 @@ import (
 const (
 	tableMagic = "\xf1\xff\xff\xff\x00\x00\x01\x08"
 	// Where the table's header has the number of functions, and the offsets of its parts.
-	countAt, namesAt, filesAt, valuesAt, functionsAt = 8, 32, 48, 56, 64
+	countAt, namesAt, unitsAt, filesAt, valuesAt, functionsAt = 8, 32, 40, 48, 56, 64
 	// Where a function's record has its name, three of its tables of values, and the number and list of the others.
-	nameAt, stackAt, fileAt, lineAt, moreCountAt, firstLineAt, moreAt = 4, 16, 20, 24, 28, 36, 44
+	nameAt, stackAt, fileAt, lineAt, moreCountAt, unitAt, firstLineAt, moreAt = 4, 16, 20, 24, 28, 32, 36, 44
 	// The first of the others says where a signal may preempt the function, and WebAssembly has no signals.
 	preemptAt = moreAt
+	// The second says which of its maps of the stack's pointers holds where.
+	pointersAt = moreAt + 4
 	// After that list comes one of further data, with its length at dataCountAt. These two in it describe the arguments.
 	dataCountAt, argumentsIndex, liveArgumentsIndex = 43, 5, 6
 	noData                                          = "\xff\xff\xff\xff"

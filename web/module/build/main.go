@@ -1,10 +1,11 @@
-// Command build compiles the page's module, and writes it with Brotli to the file named.
-// That file is committed, so that "go install" needs no step before it.
+// Command build compiles the page's module, in two parts, and writes them with Brotli to the files named.
+// Those are committed, so that "go install" needs no step before it.
 package main
 
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -20,23 +21,47 @@ const module = "github.com/steadycast/steadycast/web/module"
 
 func main() {
 	log.SetFlags(0)
-	if len(os.Args) != 2 {
-		log.Fatal("name the file to write, or run: go generate ./web")
+	if len(os.Args) != 3 {
+		log.Fatal("name the two files to write, or run: go generate ./web")
 	}
-	wasm, err := build()
+	first, rest, err := buildParts()
 	if err == nil {
-		err = os.WriteFile(os.Args[1], compress(wasm), 0o644)
+		err = errors.Join(os.WriteFile(os.Args[1], compress(first), 0o644), os.WriteFile(os.Args[2], compress(rest), 0o644))
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-// build returns the module. One release of Go makes the same bytes of the same sources on any machine.
-func build() ([]byte, error) {
+// buildParts returns what a first picture needs, and the rest. One release of Go makes the same bytes of the same sources on any machine.
+func buildParts() (first, rest []byte, err error) {
+	wasm, functions, err := build()
+	if err != nil {
+		return nil, nil, err
+	}
+	needs, err := sortByNeed(wasm, functions)
+	if err != nil {
+		return nil, nil, err
+	}
+	first, rest, err = split(wasm, needs, func(memory []byte) error { return withholdRecords(memory, needs) })
+	if err != nil {
+		return nil, nil, err
+	}
+	if _, err := rehearse(first); err != nil {
+		return nil, nil, fmt.Errorf("the first part does not run by itself: %w", err)
+	}
+	digest, err := sources()
+	sign := func(part []byte) []byte {
+		return appendSection(appendSection(part, "go", runtime.Version()), "sources", digest)
+	}
+	return sign(first), sign(rest), err
+}
+
+// build returns the whole module, and its functions.
+func build() (wasm []byte, functions []function, err error) {
 	dir, err := os.MkdirTemp("", "module")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer os.RemoveAll(dir)
 	file := filepath.Join(dir, "viewer.wasm")
@@ -45,17 +70,17 @@ func build() ([]byte, error) {
 	const json = "-gcflags=github.com/steadycast/steadycast/internal/base/tinyjson=-l"
 	const control = "-gcflags=github.com/steadycast/steadycast/internal/protocol/control=-l"
 	if _, err := goTool("build", "-buildmode=c-shared", "-gcflags=runtime=-l", failover, json, control, "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	wasm, err := os.ReadFile(file)
-	if err == nil {
-		wasm, err = joinSegments(wasm, dropLines)
-	}
+	wasm, err = os.ReadFile(file)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	digest, err := sources()
-	return appendSection(appendSection(wasm, "go", runtime.Version()), "sources", digest), err
+	wasm, err = joinSegments(wasm, func(memory []byte) (err error) {
+		functions, err = listFunctions(memory)
+		return errors.Join(err, dropLines(memory))
+	})
+	return wasm, functions, err
 }
 
 // sources returns a digest of all that goes into the module, but for Go itself.

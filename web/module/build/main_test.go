@@ -15,23 +15,37 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
-func TestTheCommittedModuleIsThatOfTheseSources(t *testing.T) {
-	packed := testkit.Must(os.ReadFile("../../static/player/viewer.wasm.br"))
-	committed := testkit.Must(io.ReadAll(brotli.NewReader(bytes.NewReader(packed))))
-	if !bytes.HasSuffix(committed, appendSection(nil, "sources", testkit.Must(sources()))) {
-		t.Fatal("browsers would run an older viewer than the one that was tested; run: go generate ./web")
+// parts returns the first, and the rest.
+func parts(t *testing.T) [2][]byte {
+	first, rest, err := buildParts()
+	if err != nil {
+		t.Fatal(err)
 	}
-	// Another release of Go makes other bytes of the same sources.
-	if bytes.Contains(committed, appendSection(nil, "go", runtime.Version())) && !bytes.Equal(committed, testkit.Must(build())) {
-		t.Fatal("these sources do not build to the committed module; run: go generate ./web")
+	return [2][]byte{first, rest}
+}
+
+func asSent(part int) []byte {
+	return testkit.Must(os.ReadFile("../../static/player/" + [...]string{"viewer", "rest-of-viewer"}[part] + ".wasm.br"))
+}
+
+func TestTheCommittedModuleIsThatOfTheseSources(t *testing.T) {
+	for i, part := range parts(t) {
+		committed := testkit.Must(io.ReadAll(brotli.NewReader(bytes.NewReader(asSent(i)))))
+		if !bytes.HasSuffix(committed, appendSection(nil, "sources", testkit.Must(sources()))) {
+			t.Fatal("browsers would run an older viewer than the one that was tested; run: go generate ./web")
+		}
+		// Another release of Go makes other bytes of the same sources.
+		if bytes.Contains(committed, appendSection(nil, "go", runtime.Version())) && !bytes.Equal(committed, part) {
+			t.Fatal("these sources do not build to the committed module; run: go generate ./web")
+		}
 	}
 }
 
 // A first visit at 1 Mbps waits a second for each 120 kB. One import of fmt adds 100.
 func TestTheModuleStaysSmall(t *testing.T) {
-	const limit = 550_000
-	if size := len(testkit.Must(os.ReadFile("../../static/player/viewer.wasm.br"))); size > limit {
-		t.Errorf("the module is %d bytes, over %d; journal/module-size.md has what takes room", size, limit)
+	const limit, firstLimit = 550_000, 400_000
+	if first, rest := len(asSent(0)), len(asSent(1)); first+rest > limit || first > firstLimit {
+		t.Errorf("the module is %d and then %d bytes; want at most %d first, and %d in all. journal/module-size.md has what takes room", first, rest, firstLimit, limit)
 	}
 	imported := strings.Fields(testkit.Must(goTool("list", "-deps", module)))
 	for _, heavy := range []string{"fmt", "os", "encoding/json", "net/netip"} {
@@ -42,7 +56,12 @@ func TestTheModuleStaysSmall(t *testing.T) {
 }
 
 func TestAPanicStillNamesEveryFunctionAndOurOwnLines(t *testing.T) {
-	wasm := testkit.Must(build())
+	both := parts(t)
+	wasm := testkit.Must(load(sectionOf(cutSections(both[0]), dataSection)))
+	_, withheld := cutVector(sectionOf(cutSections(both[1]), customSection))
+	for i, b := range withheld {
+		wasm[i] |= b
+	}
 	symbols := testkit.Must(gosym.NewTable(nil, gosym.NewLineTable(wasm[bytes.Index(wasm, []byte(tableMagic)):], 0)))
 	for function, want := range map[string]string{"main.start": "exports.go", "github.com/steadycast/steadycast/internal/clients/player.New": "player.go"} {
 		if file, line, _ := symbols.PCToLine(symbols.LookupFunc(function).Entry); !strings.HasSuffix(file, want) || line <= 0 {

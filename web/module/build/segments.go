@@ -30,11 +30,15 @@ func joinSegments(wasm []byte, edit func(memory []byte) error) ([]byte, error) {
 			if err != nil {
 				return nil, err
 			}
-			section = appendVector([]byte{1, memory0, i32Const, 0, end}, memory)
+			section = oneSegment(memory)
 		}
 		joined = appendVector(append(joined, id), section)
 	}
 	return joined, nil
+}
+
+func oneSegment(memory []byte) []byte {
+	return appendVector([]byte{1, memory0, i32Const, 0, end}, memory)
 }
 
 // load returns memory as a data section leaves it.

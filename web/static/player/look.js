@@ -23,17 +23,19 @@ export const MARKUP = `
 export const STYLE = `
 :host { display: block; position: relative; aspect-ratio: 16 / 9; overflow: hidden; border-radius: 10px; background: #000; }
 #frame { position: absolute; inset: 0; container-type: inline-size; color: #fff; font: 13px/1.3 system-ui, sans-serif; font-variant-numeric: tabular-nums; }
-#picture, #picture > *, #stopped { position: absolute; inset: 0; width: 100%; height: 100%; box-sizing: border-box; object-fit: contain; }
+#picture, #picture > *, #preview, #stopped { position: absolute; inset: 0; width: 100%; height: 100%; box-sizing: border-box; object-fit: contain; }
 
 /* No transition: an old frame must never look live. */
 #frame:not(.live, .near, .unchecked, .streaming, .recording, .delayed) #picture { filter: grayscale(1) brightness(.45); }
-#frame[class=""] #picture { opacity: 0; }
+#frame:is([class=""], .preview) #picture { opacity: 0; }
+#preview { filter: grayscale(1) brightness(.7); }
+.preview #stopped { text-shadow: 0 0 4px #000, 0 0 8px #000; }
 #stopped { display: grid; place-content: center; gap: 4px; padding: 0 8%; text-align: center; }
 #stopped b { font-size: clamp(13px, 2.6cqw, 24px); }
 #cause { color: #d5dbe3; font-size: clamp(12px, 1.7cqw, 15px); }
 #progress { justify-self: center; width: min(240px, 60cqw); margin-top: 6px; accent-color: #4cc2ff; }
 :is(.live, .near, .unchecked, .streaming, .recording, .delayed) #stopped { visibility: hidden; }
-.stale #stopped { border: 3px solid #ff6b6b; border-radius: 10px; }
+:is(.stale, .preview) #stopped { border: 3px solid #ff6b6b; border-radius: 10px; }
 
 #top, #bottom { position: absolute; inset-inline: 0; display: flex; align-items: center; gap: 6px; padding: clamp(6px, 1.2cqw, 12px); }
 #bottom { bottom: 0; justify-content: end; }
@@ -51,7 +53,7 @@ export const STYLE = `
 #always { border: 1px solid #ff9f43; background: #0d1117c4; color: #ffd58a; font-weight: 400; }
 .near #badge { animation: wait .15s; } /* a picture passes through this state as it starts */
 @keyframes wait { from, to { visibility: hidden; } }
-.stale #badge { background: #ff6b6b; color: #2b0505; }
+:is(.stale, .preview) #badge { background: #ff6b6b; color: #2b0505; }
 #signs > * { position: absolute; top: clamp(6px, 1.2cqw, 12px); left: clamp(6px, 1.2cqw, 12px); width: 96px; height: 27px; pointer-events: none; }
 #frame:not(.live) .near-sign, #frame:not(.live, .near) .unproved-sign, #frame:not(.live, .near, .streaming, .recording, .delayed) .stale-sign { opacity: 0; }
 #signs > .doubt-sign { width: 140px; border-radius: 6px; background: #ff6b6b; color: #2b0505; font-size: 12px; font-weight: 700; line-height: 27px; text-align: center; }

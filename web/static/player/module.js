@@ -2,6 +2,11 @@
 // web/module is the other half.
 
 const RETRY_AFTER = 1000;
+// The module comes in two parts: see web/module/build/split.go. The rest has the collector and panics, which are seldom needed before it has come.
+const FIRST = new URL('viewer.wasm', import.meta.url);
+const REST = new URL('rest-of-viewer.wasm', import.meta.url);
+// If the first took longer than QUICK, the rest is spread over so many times as long. That leaves the video four fifths of the link.
+const [QUICK, SPREAD] = [600, 2.2];
 const NEWLINE = 10;
 // Behind a balancer, the next try may reach a relay that has yet to be upgraded.
 const TRIES_FOR_OURS = 4;
@@ -15,11 +20,11 @@ function isAnothers({ status, url, headers }) {
   return status === 410 || Boolean(asked && got && asked[1] !== got[1]);
 }
 
-/** Returns the module's bytes, however many tries that takes, and calls onProgress with the share that has come. */
-async function download(onProgress) {
+/** Returns a part of the module, however many tries that takes, and calls onProgress with the share that has come. */
+async function download(url, onProgress, headers) {
   for (let others = 0; others < TRIES_FOR_OURS;) {
     try {
-      const response = await fetch(new URL('viewer.wasm', import.meta.url));
+      const response = await fetch(url, { headers });
       if (isAnothers(response)) others++;
       else if (response.status < 500) return await read(response, onProgress);
     } catch {
@@ -41,17 +46,54 @@ async function read(response, onProgress) {
   return new Blob(chunks).arrayBuffer();
 }
 
+/** Returns a file at once, however long the thread must stand still for it. */
+function downloadNow(url) {
+  const request = Object.assign(new XMLHttpRequest(), { responseType: 'arraybuffer' });
+  request.open('GET', `${url}?now`, false); // by its own address, the cache would have it wait for the download that is under way
+  request.send();
+  return request.response;
+}
+
 /** The running module. `go` has its exports. */
 export class Module {
   go;
   #inbox;
+  #imports;
+  #whole = false;
 
   /** `browser` has the functions that it imports. onExit is called, several times, if it panics. */
   async load(browser, onProgress, onExit) {
-    const { instance } = await WebAssembly.instantiate(await download(onProgress), { browser, wasi_snapshot_preview1: this.#system(onExit) });
-    this.go = instance.exports;
-    this.go._initialize();
-    this.#inbox = this.go.inbox();
+    const loadRest = () => this.#whole || this.#hurryRest(onExit);
+    this.#imports = { browser: new Proxy(browser, { get: (_, name) => (name === 'loadRest' ? loadRest : browser[name]) }), wasi_snapshot_preview1: this.#system(onExit) };
+    const began = performance.now();
+    const first = await download(FIRST, onProgress);
+    const took = performance.now() - began;
+    const rest = download(REST, () => {}, took > QUICK ? { Accept: `application/wasm; spread-ms=${Math.round(SPREAD * took)}` } : {});
+    const ready = WebAssembly.instantiate(first, this.#imports).then(({ instance }) => {
+      this.go = instance.exports;
+      this.go._initialize();
+      this.#inbox = this.go.inbox();
+    });
+    Promise.all([rest.then((bytes) => WebAssembly.compile(bytes)), ready]).then(([compiled]) => this.#addRest(compiled)).catch(() => {}); // it is asked for again once it is needed
+    await ready;
+  }
+
+  #addRest(compiled) {
+    if (this.#whole) return;
+    const withheld = new Uint8Array(WebAssembly.Module.customSections(compiled, 'memory')[0]);
+    const memory = this.bytes(0, withheld.length);
+    for (let i = 0; i < withheld.length; i++) memory[i] |= withheld[i];
+    this.#whole = Boolean(new WebAssembly.Instance(compiled, { ...this.#imports, first: this.go }));
+  }
+
+  // Go has called a function that has not come yet.
+  #hurryRest(onExit) {
+    try {
+      this.#addRest(new WebAssembly.Module(downloadNow(REST)));
+    } catch (error) {
+      onExit();
+      throw error;
+    }
   }
 
   /** A view of its memory, which is valid until the next call into it. */

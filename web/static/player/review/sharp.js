@@ -1,11 +1,11 @@
 // @ts-check
 // Sharp stills: a frame as its camera took it, in place of the layer that the link allowed.
 
+import { decodeStill } from '../preview.js';
 import { saveFile, warnUnsaved } from '../saving.js';
 import { still } from '../still.js';
 import { parseTelemetry } from '../telemetry.js';
 import { plainly } from '../tokenwords.js';
-import { upright } from '../upright.js';
 import { when } from './captions.js';
 import { Queue } from './queue.js';
 import { nameOf } from './sharpened.js';
@@ -27,25 +27,12 @@ const TOP_LAYER = 2;
  * @returns {Promise<Shot>}
  */
 async function sharpen(shot, got) {
-  const { type, run, timestamp, of, rotation, telemetry: told } = got.description;
+  const { run, timestamp, of, telemetry: told } = got.description;
   if (run !== shot.run) throw new Error('it is of another stream');
-  const decoded = await (type === 'video/h264' ? decodeKeyframe(got.bytes) : createImageBitmap(new Blob([got.bytes], { type })));
-  const image = rotation ? await createImageBitmap(upright(decoded, rotation)).finally(() => decoded.close()) : decoded;
+  const image = await decodeStill(got.description, got.bytes);
   const offset = (timestamp - Number(shot.timestamp) | 0) / 90;
   const telemetry = told ? parseTelemetry(JSON.stringify(told.values), told.age_ms, told.by_arrival) : offset ? undefined : shot.telemetry;
   return { ...shot, image, still: got, of, offset, telemetry, timestamp, earliest: shot.earliest + offset, drawn: shot.drawn + offset };
-}
-
-/** @param {Uint8Array} data */
-async function decodeKeyframe(data) {
-  /** @type {VideoFrame[]} */
-  const frames = [];
-  const decoder = new VideoDecoder({ output: (frame) => frames.push(frame), error() {} }); // flush reports it
-  decoder.configure({ codec: 'avc1.42e01f' });
-  decoder.decode(new EncodedVideoChunk({ type: 'key', timestamp: 0, data }));
-  await decoder.flush();
-  decoder.close();
-  return createImageBitmap(frames[0]).finally(() => frames[0]?.close());
 }
 
 /** @param {Shot} shot */
