@@ -105,7 +105,7 @@ test-peak:
 # The scenarios that are too large for make test, or need the traces that docs/scenarios.md names. They take an hour of CPU.
 TRACES := mahimahi/traces
 test-long:
-	STEADYCAST_TRACES=$(abspath $(TRACES)) go test -count 1 -timeout 0 -parallel 4 ./lab/sim -run 'InTheLongScenarios|TwoModemsThatFadeTogether'
+	STEADYCAST_TRACES=$(abspath $(TRACES)) go test -count 1 -timeout 0 -parallel 4 ./lab/sim -run 'InTheLongScenarios|TwoModemsThatFadeTogether|OfSixteenOnRecordedLTE'
 
 # The whole fleet, in one region and in three. They take about five and nine hours of CPU, and the first 12 GiB.
 test-fleet:

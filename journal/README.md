@@ -331,6 +331,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [The Go client knew only five relays](five-relays.md)
 - [The size of the page's module](module-size.md)
 - [A quick first visit](a-quick-first-visit.md)
+- [A wall serves its large picture first](a-wall-serves-its-large-picture-first.md)
 - [The slowest joins](slow-joins.md)
 - [Waits that had no way out](waits.md)
 

@@ -111,7 +111,7 @@ func TestAWallOnAThinLinkPausesItsSmallPicturesForTheFocusedOne(t *testing.T) {
 	all := `players().length === 3 && players().every((p) => liveHeight(p) === (p === ` + focused + ` ? 720 : 180))`
 	b.await(all)
 	squeeze(500)
-	b.await(`players().filter((p) => p.hasAttribute('paused')).length === 2 && liveHeight(` + focused + `) === 180`)
+	b.await(`players().filter((p) => part('headline', p).textContent === 'Paused' && !p.state.moving).length === 2 && liveHeight(` + focused + `) === 180`)
 	squeeze(8000)
 	b.await(all)
 }

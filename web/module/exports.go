@@ -17,6 +17,7 @@ import (
 var (
 	players = map[uint32]*player.Player{}
 	network player.Network
+	wall    player.Wall
 	// inbox holds a call's datagram, or its lines of text.
 	inbox [16 << 10]byte
 )
@@ -38,7 +39,7 @@ func inboxAddress() unsafe.Pointer { return unsafe.Pointer(&inbox) }
 //go:wasmexport start
 func start(id uint32, now float64, size uint32, delay float64) {
 	text := lines(size)
-	c := player.Config{Camera: text[0], Relays: addresses(text[1:]), Network: &network, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	c := player.Config{Camera: text[0], Relays: addresses(text[1:]), Network: &network, Wall: &wall, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	c.Delay = time.Duration(delay * 1e6)
 	players[id] = player.New(instant(now), c, browser(id))
 }
@@ -66,6 +67,11 @@ func prefer(id, highest uint32, reports bool) { players[id].Prefer(media.Layer(h
 
 //go:wasmexport allowDelay
 func allowDelay(id uint32, delay float64) { players[id].AllowDelay(time.Duration(delay * 1e6)) }
+
+//go:wasmexport put
+func put(id uint32, now float64, place, fits uint32) {
+	players[id].Put(instant(now), player.Place(place), media.Layer(fits))
+}
 
 //go:wasmexport stepped
 func stepped(id uint32, now float64, connection, step uint32) {

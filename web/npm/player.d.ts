@@ -145,6 +145,8 @@ export interface PlayerAttributes {
   'offer-delay'?: number | `${number}`;
   /** The base layer, and no buttons. */
   thumbnail?: boolean | '';
+  /** Shares the link with the page's other players that have this: the one that is no thumbnail comes first. */
+  wall?: boolean | '';
   /** No video. Its value is shown as the reason. */
   paused?: string;
   /** Fills `state.report`, four times a second. */

@@ -6,7 +6,6 @@ import { pointAt } from './links.js';
 import { byId, el, homeRelays, knownRelays, learnAllRelays, learnRelays, listCameras, poll, refill, renewals, settings, token, upstreamRelays, writeHash } from './page.js';
 import { showTelemetry } from './player/telemetry.js';
 import { loading } from './player/watch.js';
-import { Thrift } from './thrift.js';
 
 const MAX_LISTED = 100; // the list shares the link with the video
 const HEAD_START = 250; // for a camera that the link names, ahead of the list
@@ -25,11 +24,18 @@ const delayed = new Set(settings.getAll('delayed'));
 let delay = settings.get('delay');
 let maxDelay = 0;
 const players = new Map();
-const thrift = new Thrift();
+let thrift; // only for the plain player: the full one shares the link out by itself
 let lastUsed = []; // the relays of the last picture that moved
 let guardingEdge; // on an edge's page, a promise that lasts as long as the page
 
 loading.addEventListener('change', () => loading.outdated && location.reload());
+
+function followLoading() {
+  if (loading.cannot) import('./thrift.js').then(({ Thrift }) => { thrift ??= new Thrift(); }, () => {});
+}
+
+loading.addEventListener('change', followLoading);
+followLoading();
 renewals.addEventListener('change', () => players.forEach((player) => { player.token = token; }));
 
 const sought = () => byId('filter').value.trim();
@@ -102,8 +108,6 @@ function tile(name) {
   return el('steadycast-player', { camera: name, token, onclick: () => name === focused || focus(name) }, remove);
 }
 
-// The other pictures are held to the base layer, so the focused one gets all
-// the room that is left, and the feeds do not compete for it.
 function renderWall() {
   const playing = [...players.values()].map(liveState).find(({ moving }) => moving);
   if (playing) lastUsed = [playing.relay, playing.standby].filter(Boolean);
@@ -119,6 +123,8 @@ function renderWall() {
     player.delay = delayed.has(name) ? delay ?? maxDelay : 0;
     player.autoDelay = searched === undefined ? agreedDelay() : Math.min(agreedDelay(), maxDelay);
     player.setAttribute('offer-delay', maxDelay);
+    player.toggleAttribute('wall', true);
+    if (!player.isConnected) player.toggleAttribute('thumbnail', name !== focused); // or it would start as the large one
     if (!player.isConnected) byId('wall').append(Object.assign(player, { relays: relays.join(' ') }));
     // The list may be from before some relays died and others came back. Those that a player is told of later, it tries last.
     // While it loads it keeps this page's relay, or it would take the list for another cluster's and drop its still.
@@ -135,7 +141,7 @@ function renderWall() {
     player.classList.toggle('focused', name === focused);
     player.toggleAttribute('thumbnail', name !== focused);
     if (maxLayer) player.maxLayer = maxLayer;
-    if (name !== focused && ++others > thrift.allowed) player.setAttribute('paused', `To leave room for the main picture.${maxLayer === '0' ? ' Choose Auto to look for more.' : ''}`);
+    if (name !== focused && ++others > (thrift?.allowed ?? Infinity)) player.setAttribute('paused', `To leave room for the main picture.${maxLayer === '0' ? ' Choose Auto to look for more.' : ''}`);
     else player.removeAttribute('paused');
   }
 }
@@ -199,7 +205,7 @@ setInterval(() => {
   const isListed = (camera) => cameras.some(({ name }) => name === camera);
   const playing = [...players].filter(([name, player]) => name !== focused && isListed(name) && !player.hasAttribute('paused'));
   const othersMove = playing.length > 0 && playing.every(([, player]) => liveState(player).moving);
-  thrift.observe(performance.now(), { ...liveState(players.get(focused)), unlisted: !isListed(focused), othersMove }, players.size - 1);
+  thrift?.observe(performance.now(), { ...liveState(players.get(focused)), unlisted: !isListed(focused), othersMove }, players.size - 1);
   renderWall();
 }, 250);
 

@@ -10,7 +10,7 @@ const MOST_WAIT = 160_000;
 const NOT_THE_LINK = [Why.NO_CAMERA, Why.NO_CODEC, Why.LATE_SOURCE, Why.TOO_FAR, Why.FAR_CAMERA];
 
 /**
- * Decides how many of a wall's small pictures may play. They are on the base
+ * Decides how many of a wall's small pictures may play, where the player is plain WHEP. They are on the base
  * layer already, so when the link cannot carry that for all, the only way to
  * serve the focused camera first is to pause some.
  */

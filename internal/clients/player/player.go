@@ -6,11 +6,13 @@
 package player
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/clients/viewer"
+	"github.com/steadycast/steadycast/internal/clients/wall"
 	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -46,6 +48,7 @@ type Config struct {
 	Delay  time.Duration // as in viewer.Config
 	// Network is shared by the players of a page.
 	Network *Network
+	Wall    *Wall // likewise; nil if it has none
 	Rand    *rand.Rand
 }
 
@@ -56,12 +59,15 @@ type Player struct {
 	carriers carriers
 	screen   screen
 	caption  caption
+	wall     *Wall
+	picture  wall.Picture
 
 	layer               media.Layer // of the last frame
 	preferred, bearable media.Layer // the highest that the inspector wants, and that the device decodes in time
 
 	heardAt, videoAt units.Instant // when the last datagram came, and the last of video
 	tellAt, reportAt units.Instant
+	dueAt            units.Instant // what Advance last returned
 
 	timeline, toldTimeline uint32 // of the last frame: now, and when the page was last told
 }
@@ -71,6 +77,7 @@ func New(now units.Instant, c Config, browser Browser) *Player {
 	p := &Player{browser: browser, reportAt: units.Never, preferred: media.MaxLayers - 1, bearable: media.MaxLayers - 1}
 	p.viewer = viewer.New(viewer.Config{Camera: c.Camera, Relays: c.Relays, Rand: c.Rand, Delay: c.Delay, Lead: toDecode, Deliver: p.deliver}, &p.carriers)
 	p.screen.sleep.Woke, p.screen.sleep.Grace = p.viewer.Slept, media.GraceFor(c.Delay)
+	p.wall, p.picture.Viewer = cmp.Or(c.Wall, new(Wall)), p.viewer
 	p.carriers = carriers{browser: browser, machine: p.viewer, network: c.Network}
 	if n := c.Network; n.left != nil && now.Sub(n.leftAt) < hopWithin {
 		p.viewer.Succeed(n.left)
@@ -82,7 +89,7 @@ func New(now units.Instant, c Config, browser Browser) *Player {
 // Prefer sets the highest layer wanted, and whether the Browser gets Reports.
 func (p *Player) Prefer(highest media.Layer, reports bool) {
 	p.preferred = highest
-	p.viewer.Limit(min(highest, p.bearable))
+	p.viewer.Limit(min(highest, p.bearable, p.picture.Highest()))
 	if p.reportAt = units.Never; reports {
 		p.reportAt = 0
 	}
@@ -100,6 +107,7 @@ func (p *Player) Learn(relays []session.Address) { p.viewer.Learn(relays) }
 // Close ends all connections, for good.
 func (p *Player) Close() {
 	p.viewer.Close()
+	p.Put(p.carriers.now, Apart, 0)
 	p.carriers.network.left, p.carriers.network.leftAt = p.viewer, p.carriers.now
 }
 
@@ -129,6 +137,7 @@ func (p *Player) Refused(now units.Instant, connection session.ID, status int, d
 // Receive takes a datagram, which is valid until it returns.
 func (p *Player) Receive(now, arrived units.Instant, connection session.ID, datagram []byte) {
 	p.heardAt = now
+	p.wall.noteWait(now, now.Sub(arrived))
 	if kind, body, ok := control.Parse(datagram); ok && kind == control.KindStatus && p.reportAt != units.Never {
 		p.browser.Report(body)
 	} else if isVideo(datagram) {
@@ -144,7 +153,8 @@ func (p *Player) Advance(now units.Instant) units.Instant {
 	p.carriers.advance(now)
 	p.screen.follow(now, p.viewer.Dates())
 	p.bearable = p.screen.burden.highest(now, p.layer)
-	p.viewer.Limit(min(p.preferred, p.bearable))
+	p.followWall(now)
+	p.viewer.Limit(min(p.preferred, p.bearable, p.picture.Highest()))
 	next := p.viewer.Advance(now)
 	if now >= p.reportAt {
 		p.reportAt = now.Add(reportEvery)
@@ -157,7 +167,8 @@ func (p *Player) Advance(now units.Instant) units.Instant {
 	if now >= p.tellAt {
 		p.tellAt = now.Add(tellEvery)
 	}
-	return min(next, p.carriers.due(), p.reportAt, p.tellAt)
+	p.dueAt = max(now, min(next, p.carriers.due(), p.reportAt, p.tellAt))
+	return p.dueAt
 }
 
 func (p *Player) deliver(now units.Instant, frame media.Frame, from viewer.Source) bool {

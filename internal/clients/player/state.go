@@ -71,6 +71,9 @@ func (p *Player) state(now units.Instant) State {
 	if stats.Why == control.Capped && p.bearable < p.preferred {
 		s.Reduced = "This device cannot decode more in time"
 	}
+	if stats.Why == control.Capped && p.picture.Highest() < min(p.preferred, p.bearable) {
+		s.Reduced = "Your connection has no room for more beside the small pictures"
+	}
 	s.Notice, s.Rival = stats.Notice(), stats.Rival
 	s.Silent = now.Sub(p.heardAt) >= time.Second
 	if c := p.carriers.call(stats.Session); c != nil {
@@ -89,6 +92,8 @@ func (p *Player) state(now units.Instant) State {
 	}
 	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.FarCamera || stats.Why == control.LateSource || stats.Why == control.TooSlow)
 	switch {
+	case p.picture.Paused() && s.Refusal == "":
+		s.Headline, s.Cause = "Paused", "To leave room for the main picture."
 	case p.screen.motion.until != 0:
 		s.Headline = "Picture stopped"
 	case known != "" || stats.Answering && stats.Why == control.Undelivered:

@@ -110,7 +110,7 @@ func (v *Viewer) sight(now units.Instant) sight {
 	why := l.Pong.Why
 	age, anyCame := v.gate.Behind(now)
 	switch distant := why == control.TooFar || why == control.FarCamera || why == control.LateSource; {
-	case why == control.NoCamera || why == control.NoCodec:
+	case why == control.NoCamera, why == control.NoCodec, why == control.Suspended, why == control.Paused, v.wish.Paused:
 		return unknown
 	case v.gate.Grace() > 0 && anyCame && age <= youngEnough, v.gate.Grace() == 0 && anyCame && !v.proof.frozen(now):
 		return timely

@@ -51,7 +51,7 @@ func (v *Viewer) steer(now units.Instant) units.Instant {
 
 	l := v.lines.Active
 	silent := now.Sub(v.videoAt)
-	unexplained := silent >= l.Patience() && silent < doubtFor && l.Pong.Why != control.Suspended
+	unexplained := silent >= l.Patience() && silent < doubtFor && l.Pong.Why != control.Suspended && l.Pong.Why != control.Paused
 	v.lines.Doubt = v.playout == nil || unexplained || v.offered != 0 || l.Route.Leaving
 	next := units.Never
 	if due := v.lease.due(); now < due {

@@ -69,6 +69,9 @@ type Stats struct {
 
 // Viewer is a session.Machine.
 type Viewer struct {
+	// Small is set by a wall for its small pictures: see [control.Wish]. It counts from the next Limit.
+	Small bool
+
 	config Config
 	shell  session.Shell
 	lines  *failover.Lines
@@ -79,21 +82,22 @@ type Viewer struct {
 	videoAt   units.Instant    // when the active line last brought video, or was activated
 	bestSince units.Instant    // when the relay last gave another reason than Best
 
-	epoch    control.Epoch
-	lease    lease
-	proof    proof
-	proofAt  units.Instant // when next to repeat an activation
-	offered  units.Instant // since when a standby has had the camera that the active relay lacks
-	statusAt units.Instant // when next it may ask about a late source
-	wish     wish
-	now      units.Instant // of the last Advance
-	handover *handover
-	aside    *aside // nil unless another Viewer has its turn
-	remnant  remnant
-	transit  transit
-	senders  publishers
-	subflows subflows
-	auto     autoDelay
+	epoch     control.Epoch
+	lease     lease
+	proof     proof
+	proofAt   units.Instant // when next to repeat an activation
+	offered   units.Instant // since when a standby has had the camera that the active relay lacks
+	statusAt  units.Instant // when next it may ask about a late source
+	wish      wish
+	now       units.Instant // of the last Advance
+	handover  *handover
+	aside     *aside // nil unless another Viewer has its turn
+	remnant   remnant
+	transit   transit
+	senders   publishers
+	subflows  subflows
+	auto      autoDelay
+	inherited inheritance
 
 	excuseUntil units.Instant
 	unshownAt   units.Instant // when Deliver last turned a frame down
@@ -274,7 +278,7 @@ func (v *Viewer) Advance(now units.Instant) units.Instant {
 		v.playout.Quiet = v.lines.Active.Grant.Quiet != 0
 		next = v.playout.Advance(now)
 	}
-	next = min(next, v.gate.Advance(now), v.steer(now), v.repeatWish(now))
+	next = min(next, v.gate.Advance(now), v.steer(now), v.repeatWish(now), v.claimInheritance(now))
 	if l := v.lines.Active; l != nil {
 		l.Grant.WayBack = v.gate.WayBack(now) // a new relay must know how much time its frames have
 		l.Grant.Urgent = v.gate.Urgent()

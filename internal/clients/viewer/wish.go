@@ -20,11 +20,12 @@ type wish struct {
 	every time.Duration
 }
 
-// Limit asks for no layer above highest, from this relay and any later one. Call Advance after it.
+// Limit asks for no layer above highest, from this relay and any later one. NoLayer pauses the video. Call Advance after it.
 func (v *Viewer) Limit(highest media.Layer) {
-	if w := &v.wish; w.made && w.Cap != highest || !w.made && highest < media.MaxLayers-1 {
-		*w = wish{Wish: control.Wish{Cap: highest}, made: true, every: repeatEvery}
-		v.proof.proven = min(v.proof.proven, highest) // a relay starts before it hears the wish
+	wanted := control.Wish{Cap: max(highest, media.Base), Paused: highest == media.NoLayer, Small: v.Small && highest > media.Base}
+	if w := &v.wish; w.made && w.Wish != wanted || !w.made && wanted != (control.Wish{Cap: media.MaxLayers - 1}) {
+		*w = wish{Wish: wanted, made: true, every: repeatEvery}
+		v.proof.proven = min(v.proof.proven, wanted.Cap) // a relay starts before it hears the wish
 	}
 }
 

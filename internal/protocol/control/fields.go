@@ -19,7 +19,7 @@ type Query struct{}
 func (Query) appendJSON(b []byte) []byte { return tinyjson.Append(b, nil) }
 
 func (w Wish) appendJSON(b []byte) []byte {
-	return tinyjson.Append(b, []tinyjson.Field{tinyjson.Int("cap", &w.Cap)})
+	return tinyjson.Append(b, []tinyjson.Field{tinyjson.Int("cap", &w.Cap), tinyjson.Bool("paused", &w.Paused).OmitEmpty(), tinyjson.Bool("small", &w.Small).OmitEmpty()})
 }
 
 func (s Standing) appendJSON(b []byte) []byte {
@@ -68,6 +68,7 @@ func (p *Proof) fields() []tinyjson.Field {
 		tinyjson.Bytes("link", &p.Link).OmitEmpty(),
 		tinyjson.Bool("refused", &p.Refused).OmitEmpty(),
 		tinyjson.Bool("excused", &p.Excused).OmitEmpty(),
+		tinyjson.Bool("inherited", &p.Inherited).OmitEmpty(),
 		tinyjson.Bool("roomy", &p.Roomy).OmitEmpty(),
 		tinyjson.Int("packet_rate", &p.PacketRate).OmitEmpty(),
 		tinyjson.Int("rtt_ms", &p.RTTMs).OmitEmpty(),

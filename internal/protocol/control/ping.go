@@ -130,6 +130,7 @@ const (
 	FarCamera              // the way from the camera's region takes too long for a frame to be provably on time
 	RelayBusy              // the relay is short of CPU
 	Suspended              // the relay has no CPU even for the base layer, and keeps the viewer waiting
+	Paused                 // the viewer asked for no video
 )
 
 // These are the least sizes. Words beyond them are left off while they are zero.

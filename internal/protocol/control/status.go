@@ -47,6 +47,8 @@ type Proof struct {
 	// Excused, to a relay that is already sending, says that it has just been silent while
 	// the standby answered. The link was not to blame, and the viewer is owed its layer as after a move.
 	Excused bool `json:"excused,omitempty"`
+	// Inherited, to a relay that is already sending, says that Link is of another viewer on the same link, which is giving Layer up.
+	Inherited bool `json:"inherited,omitempty"`
 	// Roomy is all that a newcomer may know of its link: see session.Terms.
 	Roomy bool `json:"roomy,omitempty"`
 	// On a WebSocket the viewer adds how many packets of video it has been getting a
@@ -61,4 +63,8 @@ type Proof struct {
 type Wish struct {
 	// Cap is the highest layer wanted: for a metered link, or a small tile.
 	Cap media.Layer `json:"cap"`
+	// Paused asks for no video at all, and keeps the session.
+	Paused bool `json:"paused,omitempty"`
+	// Small says that it is a wall's small picture, which asks for more than the base layer only while the large one has its best.
+	Small bool `json:"small,omitempty"`
 }

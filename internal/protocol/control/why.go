@@ -20,6 +20,7 @@ var whyWords = [...]string{
 	FarCamera:   "the camera's region is too far away to prove that a picture is on time",
 	RelayBusy:   "the relay is too busy to send more",
 	Suspended:   "the relay is too busy to send any video, and will go on when it has room",
+	Paused:      "the viewer has paused the video, to leave room for another picture",
 }
 
 // String returns the reason in plain words.

@@ -18,6 +18,7 @@ type chooser struct {
 
 	heldBack  bool // a Brief ceiling has lowered its layer
 	suspended bool // see SpareRelay
+	paused    bool // by the viewer's wish
 	restart   restart
 	outage    outage
 	shortage  shortage
@@ -34,6 +35,10 @@ func (ch *chooser) decide(now units.Instant) bool {
 	if ch.link.Terms.Formats[ch.link.Camera.Codec].Media == 0 { // the session may be older than the camera, so its offer was not refused
 		const again = 100 * time.Millisecond // since the camera may change its codec for this viewer
 		ch.plan.decision = bwe.Decision{Layer: media.NoLayer, Why: control.NoCodec, Next: now.Add(again)}
+		return false
+	}
+	if ch.paused {
+		ch.plan.decision = bwe.Decision{Layer: media.NoLayer, Why: control.Paused, Next: now.Add(time.Second)}
 		return false
 	}
 	if ch.suspended {
@@ -75,6 +80,9 @@ func (ch *chooser) need(now units.Instant) Demand {
 	s := &ch.track.stream
 	d := Demand{Layers: media.LayerSet(0).With(s.layer).With(ch.plan.decision.Layer) | ch.evidence(now), Keyframe: media.NoLayer}
 	d.VP8 = s.lacks[media.H264] && ch.link.Camera.Codec == media.H264
+	if ch.paused {
+		d.Layers = d.Layers.With(media.Base) // so that it still comes to this relay when the pause ends
+	}
 	// A keyframe that could not be sent in time would cost the camera for nothing.
 	doubted := ch.track.outlook.inDoubt(now) && s.layer != media.NoLayer && !s.switching()
 	waiting := (s.needsKeyframe() || doubted) && (ch.link.leased(now) || now.Sub(ch.link.Gauge.Reported) < overdue) && ch.track.pacing.blockedUntil(now) <= now.Add(ch.track.stream.age)

@@ -48,7 +48,7 @@ func spanOf(during Interval, s Sample) Span {
 
 // good reports whether the viewer was sent all that it wanted.
 func (s Span) good() bool {
-	return s.Layer != media.NoLayer && (s.Why == control.Best || s.Why == control.Capped)
+	return s.Layer != media.NoLayer && (s.Why == control.Best || s.Why == control.Capped) || s.Why == control.Paused
 }
 
 func (s Span) reason() string {

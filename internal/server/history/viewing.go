@@ -28,7 +28,7 @@ const noRecord = "not known: no relay that answers has a record of this time"
 
 func (s Span) picture() Picture {
 	switch {
-	case s.Layer == media.NoLayer:
+	case s.Layer == media.NoLayer && s.Why != control.Paused:
 		return Stopped
 	case s.Why == control.Undelivered, s.Broken:
 		return Undelivered

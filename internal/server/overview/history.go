@@ -58,13 +58,16 @@ type Viewer struct {
 	player player
 }
 
+// stopped reports whether it wants video, and is sent none.
+func (v Viewer) stopped() bool { return v.Layer == media.NoLayer && v.Why != control.Paused }
+
 // dark is the seconds in which it had no picture.
 func (v Viewer) dark() int { return v.Stopped + v.Undelivered }
 
 // outage is dark, if it has no picture now and that is more than a hiccup.
 func (v Viewer) outage() int {
 	const hiccup = 3
-	if lacking := v.Layer == media.NoLayer || v.Why == control.Undelivered || v.Why == control.TooSlow; lacking && v.dark() > hiccup {
+	if lacking := v.stopped() || v.Why == control.Undelivered || v.Why == control.TooSlow; lacking && v.dark() > hiccup {
 		return v.dark()
 	}
 	return 0
@@ -148,7 +151,9 @@ func (v *Viewer) count(samples []Sample) {
 	layers, short, last := v.MeanLayer*float64(v.Shown), v.Shortfall*float64(v.Shown), media.NoLayer
 	for i, s := range samples {
 		if s.Layer == media.NoLayer {
-			v.Stopped += min(i, 1) // any newcomer may be caught before its first keyframe
+			if s.Why != control.Paused {
+				v.Stopped += min(i, 1) // any newcomer may be caught before its first keyframe
+			}
 			continue
 		}
 		if s.broken || s.Why == control.Undelivered {
@@ -251,9 +256,9 @@ func addUp(all []Uplink) (sums []Uplink) {
 // Tally counts the viewers on each layer, and those with no video.
 func (vs Viewers) Tally() (onLayer [media.MaxLayers]int, stopped int) {
 	for _, v := range vs.bySession {
-		if v.Layer == media.NoLayer {
+		if v.stopped() {
 			stopped++
-		} else {
+		} else if v.Layer != media.NoLayer {
 			onLayer[v.Layer]++
 		}
 	}

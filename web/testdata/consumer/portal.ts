@@ -10,7 +10,7 @@ const members: Kinds<Omit<SteadycastPlayer, keyof HTMLElement>> = {
   camera: 'string', token: 'string', relays: 'string', maxLayer: 'number', delay: 'number', autoDelay: 'number', state: 'object', hold: 'function', step: 'function', skip: 'function',
   resume: 'function', zoom: 'function', still: 'function', sharpStill: 'function', getStats: 'function', press: 'function',
 };
-const attributes: Record<keyof PlayerAttributes, 0> = { camera: 0, token: 0, relays: 0, 'max-layer': 0, thumbnail: 0, paused: 0, reports: 0, delay: 0, 'auto-delay': 0, 'offer-delay': 0 };
+const attributes: Record<keyof PlayerAttributes, 0> = { camera: 0, token: 0, relays: 0, 'max-layer': 0, thumbnail: 0, wall: 0, paused: 0, reports: 0, delay: 0, 'auto-delay': 0, 'offer-delay': 0 };
 const frame: Kinds<Frame> = { age: 'number', basis: 'string', publisher: 'string', run: 'number', delayed: 'boolean' };
 const held: Kinds<HeldFrame> = {
   time: 'number', basis: 'string', publisher: 'string', run: 'number', timestamp: 'number', width: 'number', height: 'number',
