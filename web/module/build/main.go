@@ -69,7 +69,8 @@ func build() (wasm []byte, functions []function, err error) {
 	const failover = "-gcflags=github.com/steadycast/steadycast/internal/clients/failover=-l"
 	const json = "-gcflags=github.com/steadycast/steadycast/internal/base/tinyjson=-l"
 	const control = "-gcflags=github.com/steadycast/steadycast/internal/protocol/control=-l"
-	if _, err := goTool("build", "-buildmode=c-shared", "-gcflags=runtime=-l", failover, json, control, "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
+	const wall = "-gcflags=github.com/steadycast/steadycast/internal/clients/wall=-l"
+	if _, err := goTool("build", "-buildmode=c-shared", "-gcflags=runtime=-l", failover, json, control, wall, "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", file, module); err != nil {
 		return nil, nil, err
 	}
 	wasm, err = os.ReadFile(file)

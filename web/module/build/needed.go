@@ -20,7 +20,10 @@ var rarelyRun = regexp.MustCompile(`^runtime/(mgc|trace|proc\.|panic\.|time\.|mp
 var everyday = regexp.MustCompile(`(?i)^runtime\.(.*defer|\(\*_panic\)|proc(un)?pin)|^(internal/)?sync`)
 
 // neverRun matches those of them that run only for a trace, a CPU profile or a GODEBUG setting. The module can have none of those.
-var neverRun = regexp.MustCompile(`^runtime/(trace(buf|stack|cpu|event|map|region|string|type|allocfree)|mcheckmark|profbuf)\.go|^internal/bisect/`)
+var neverRun = regexp.MustCompile(`^runtime/(trace(buf|stack|cpu|event|map|region|string|type|allocfree|status)|mcheckmark|profbuf)\.go|^internal/bisect/`)
+
+// neverCalled matches those of other files that only read metrics, or start or end a trace.
+var neverCalled = regexp.MustCompile(`^runtime\.(initMetrics|traceAdvance|StartTrace|StopTrace|ReadTrace|readTrace0)`)
 
 // need is when a function is sent.
 type need uint8
@@ -38,7 +41,7 @@ func sortByNeed(wasm []byte, functions []function) ([]need, error) {
 	for i, f := range functions {
 		switch {
 		case ran[i], everyday.MatchString(f.name):
-		case neverRun.MatchString(f.file):
+		case neverRun.MatchString(f.file), neverCalled.MatchString(f.name):
 			needs[i] = never
 		case rarelyRun.MatchString(f.file):
 			needs[i] = later
