@@ -73,6 +73,7 @@ svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-widt
 :host([thumbnail]) #top #notice { overflow: hidden; white-space: nowrap; text-overflow: ellipsis; }
 @container (max-width: 480px) { #top, #bottom { gap: 3px; font-size: 12px; } #top > *, #bottom > * { padding-inline: 6px; } #badge { letter-spacing: 0; line-height: 15px; } #publisher { display: none; } }
 @container (max-width: 480px) { #bottom { flex-wrap: wrap; } #bottom #reduced { position: absolute; bottom: 100%; left: 6px; max-width: 85%; } }
+@container (max-width: 480px) { :is(.live, .near, .streaming, .recording) #delay { display: none; } } /* a second row of buttons would cover half of the picture */
 @container (max-width: 290px) { #frame:not(.held) :is(#figures, #reduced, #quality, #full) { display: none; } } /* a tile of an even grid */
 @container (max-width: 240px) { #cause { display: -webkit-box; overflow: hidden; -webkit-box-orient: vertical; -webkit-line-clamp: 2; line-height: 13px; } #stopped { gap: 0; padding: 28px 6px 2px; } #stopped b { font-size: 12px; } :host([thumbnail]) #stopped { padding-right: 32px; } #top > * { padding: 3px 5px; } }
 #bottom button > svg { margin: auto; }
