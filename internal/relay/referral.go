@@ -38,6 +38,7 @@ func (r *Relay) referrals(now units.Instant, name string) []session.Address {
 
 // claimSeat seats a viewer at its first request for video, and reports whether it could.
 func (w *watcher) claimSeat(now units.Instant) bool {
+	w.held = false
 	if w.primary != "" {
 		w.r.exodus = exodus{w.domain, now.Add(suspectFor)}
 	}

@@ -45,6 +45,7 @@ func (r *Relay) measureRegions(now units.Instant) units.Instant {
 	r.regions.least, r.regions.nearest = least, slices.SortedFunc(maps.Keys(least), func(a, b string) int {
 		return cmp.Or(cmp.Compare(least[a], least[b]), cmp.Compare(a, b))
 	})
+	r.reviewRefuges(now)
 	return now.Add(time.Second)
 }
 
@@ -149,6 +150,13 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 	fallbacks := fleet.Fallbacks(self, r.describe(now, c.standby))
 	if len(afar) > 0 && !dry { // a viewer that its standby has no seat for takes the next
 		sources = fallbacks[:1]
+	}
+	// The hash's choice then comes second, for a viewer whose handshake with the first loses a packet.
+	if refuge, i := c.plannedRefuge(now, self, fleet), slices.IndexFunc(fallbacks, r.far); refuge != "" && i >= 0 {
+		fallbacks = slices.Concat(fallbacks[:i], []session.Address{refuge}, fallbacks[i:])
+		if len(afar) > 0 && !dry {
+			afar = slices.Insert(afar, 0, refuge)
+		}
 	}
 	return r.putFirst(slices.Concat([]session.Address{c.standby}, sources, afar), fallbacks)
 }

@@ -6,6 +6,30 @@ import (
 	"github.com/steadycast/steadycast/lab/check"
 )
 
+// The survivors end four fifths full. Each relay that turns a viewer away costs it 0.9 s.
+func TestALostRegionsViewersFindSeatsAtTheirFirstTry(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 3, `
+duration: 17s
+relay_capacity: 20
+backbone: {delay: 1ms}
+zones: [{name: eu/a, relays: 2}, {name: eu/b, relays: 2}, {name: eu/c, relays: 2}, {name: us/a, relays: 2}, {name: us/b, relays: 2}, {name: us/c, relays: 2}]
+distances: [{between: [eu, us], delay: 40ms}]
+links: {line: {capacity: 5Mbps, delay: [20ms, 35ms]}}
+cameras:
+  - {name: eu, in: eu, count: 20, path: [line], layers: [100kbps]}
+  - {name: us, in: us, count: 10, path: [line], layers: [100kbps]}
+viewers:
+  - {name: eu, in: eu, count: 60, path: [line], watch: {cameras: eu, zipf: 1.2}, join: {at: 1s, over: 3s}}
+  - {name: us, in: us, count: 36, path: [line], watch: {cameras: us, zipf: 1.2}, join: {at: 1s, over: 3s}}
+faults: [{at: 11s, do: isolate, zone: eu}]`, func(p placed) {
+		p.kept(check.Failover, check.Fresh)
+		if slowest := p.Failover.Max; slowest > 2400 {
+			p.Errorf("the slowest failover took %.0f ms", slowest)
+		}
+	})
+}
+
 // The policers have room for the top layer and a quarter more, and the long way loses a packet now and then.
 func TestParityCostsWebSocketsAbroadNoLayerBehindAPolicer(t *testing.T) {
 	t.Parallel()

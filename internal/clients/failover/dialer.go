@@ -114,6 +114,7 @@ type dialer struct {
 	heard               bool          // a dial of this race has made a step
 	slowed              bool          // one has shown a jam
 	deserted            bool          // there is an active line, but it is silent
+	bothSilent          bool          // so is every spare line, of which there is one at least, and the Route says Tight
 	jam                 jam
 }
 
@@ -228,7 +229,7 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 			d.nextDial, stuck = max(d.nextDial, now.Add(d.jam.patience(now)-stalled)), true
 		}
 	}
-	if now < d.nextDial {
+	if now < d.nextDial && !d.doubtsRegion(now) {
 		return min(d.nextDial, again)
 	}
 	var best *candidate
@@ -265,6 +266,9 @@ func (d *dialer) race(now units.Instant, lines func(session.Address) standing) u
 	d.nextDial = now.Add(min(hedge+time.Duration(d.raced)*hedge/3, slowestHedge))
 	if d.raced++; d.raced == 1 {
 		d.racedFrom = now
+	}
+	if d.doubtsRegion(now) {
+		return now
 	}
 	if stuck {
 		d.backOff(now)
@@ -426,7 +430,7 @@ func (d *dialer) refused(now units.Instant, id session.ID, why session.Refusal) 
 		return
 	case why.Reason == session.Denied:
 		d.stop()
-	case why.Relay != "" && d.rank(why.Relay) >= min(len(d.order), soonTried):
+	case why.Relay != "" && (d.regional || d.rank(why.Relay) >= min(len(d.order), soonTried)):
 		d.prefer([]session.Address{why.Relay})
 	}
 	d.refusal = &why

@@ -45,6 +45,12 @@ func (h *home) told() session.Address {
 	return h.relay
 }
 
+// doubtsRegion reports whether a race's second dial follows its first at once. The active line and the standby have fallen silent
+// together, though they lead to two zones. So the first dial, to a third, may well be in vain, and the next is to another region.
+func (d *dialer) doubtsRegion(now units.Instant) bool {
+	return d.raced == 1 && d.bothSilent && now >= d.jam.until
+}
+
 // wayOut returns a relay that the viewer has only learnt of, for every other dial of a change of cameras once two hang, or else nil.
 // Those that it was given come first, to keep it in its region. If that has failed, to try them all would take many seconds.
 func (d *dialer) wayOut(now units.Instant) (best *candidate) {

@@ -68,6 +68,7 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 		ls.Drop(stalest)
 	}
 	ls.dialer.deserted = active != nil && ls.silent(now, active)
+	ls.dialer.bothSilent = ls.dialer.deserted && active.Route.Tight && ls.allSparesSilent(now)
 	return ls.dialer.race(now, func(relay session.Address) standing {
 		found := unconnected
 		for _, l := range append([]*Line{active}, ls.spares...) {
@@ -81,6 +82,11 @@ func (ls *Lines) search(now units.Instant, active *Line) units.Instant {
 		}
 		return found
 	})
+}
+
+// allSparesSilent reports whether there are spare lines, and none answers.
+func (ls *Lines) allSparesSilent(now units.Instant) bool {
+	return len(ls.spares) > 0 && ls.Spare(func(l *Line) bool { return !ls.silent(now, l) }) == nil
 }
 
 // keepStandby is the work of calm times: to have one spare line, that answers,

@@ -86,6 +86,7 @@ func ParseRoute(body []byte) (r Route, err error) {
 		tinyjson.Bool("impaired", &r.Impaired),
 		tinyjson.Bool("cut_off", &r.CutOff),
 		tinyjson.Bool("regional", &r.Regional),
+		tinyjson.Bool("tight", &r.Tight),
 		tinyjson.Int("spread_ms", &r.SpreadMs),
 		tinyjson.Bool("crowded", &r.Crowded),
 	})

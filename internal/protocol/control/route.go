@@ -28,6 +28,9 @@ type Route struct {
 	CutOff bool `json:"cut_off,omitempty"`
 	// Regional says that some relays are in other regions, and would keep a viewer who came to them first.
 	Regional bool `json:"regional,omitempty"`
+	// Tight says that the next region would be short of seats if this one failed. A viewer may then have to try
+	// two relays there, so one whose relay and standby fall silent together dials the next two Relays at once.
+	Tight bool `json:"tight,omitempty"`
 	// SpreadMs says that the relay is busy. A client that has lost a line to a fault then dials its next standby
 	// at a random time within so many milliseconds, since a whole zone's clients may need one.
 	SpreadMs int `json:"spread_ms,omitempty"`

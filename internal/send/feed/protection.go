@@ -110,10 +110,14 @@ func (g *protection) planParity(now units.Instant, handedOverLow bool) {
 	if g.measureRoom(now, selector.Wire(*rung), tcp, handedOverLow); presumed {
 		g.room.keepClearOf(cmp.Or(g.link.capacity(), g.room.link))
 	}
-	if layer > media.Base && g.link.carrier.hidesLimit() {
+	hidden := layer > media.Base && g.link.carrier.hidesLimit()
+	if hidden {
 		g.room.rate = min(g.room.rate, g.room.video.Times(alwaysFits))
 	}
 	g.fit(rung, wanted, usuallyRepaired)
+	if hidden {
+		g.wanted = 0 // a policer shows no queue, so the link only seems to stand idle
+	}
 	g.room.short = g.rate == g.room.rate && !presumed
 }
 
