@@ -292,6 +292,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Which seats are kept, and for whom](keeping-seats.md)
 - [A zone lost on real machines](a-zone-lost-on-real-machines.md)
 - [Where the time goes, at full size](where-the-time-goes.md)
+- [The whole target, in virtual time](the-world-in-virtual-time.md)
 
 ## Pages and clients
 
