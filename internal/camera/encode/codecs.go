@@ -28,8 +28,8 @@ var codecs = [media.Codecs]struct {
 			effort = "-preset superfast -threads 1"
 		}
 		profile := "baseline"
-		if t.high {
-			profile = "high"
+		if t.high { // with its larger transform, smaller intra blocks take a sixth of the CPU and gain nothing
+			profile = "high -partitions none"
 		}
 		return fmt.Sprintf(`%s -tune zerolatency -profile:v %s -forced-idr 1 -sc_threshold 0
 			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, effort, profile, t.bitrate.Times(t.keyframe/t.fps), t.fps)

@@ -3,7 +3,6 @@
 package pass
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -55,63 +54,66 @@ type Judge struct {
 
 	format error // by the last SPS
 	meter  media.Meter
-	rung   media.Rung // as of the last IDR picture, so that it has whole intervals
-	began  time.Time
-	idrs   []time.Time // the last few
+	rung   media.Rung      // as of the last IDR picture, so that it has whole intervals
+	now    time.Duration   // how much video has come, by its timestamps, since arrivals come in bursts
+	idrs   []time.Duration // when the last few did
 	queue  time.Duration
 	last   time.Duration // the timestamp of the unit before
 
+	begun             bool
 	why               error
-	unfitAt, passedAt time.Time
+	unfitAt, passedAt time.Duration
 	hold              time.Duration
 }
 
 // Add takes the next unit, and returns nil if that may be passed, or else why not.
 func (j *Judge) Add(u ingest.Unit, s Stream) error {
-	if j.began.IsZero() {
-		j.began, j.why, j.format = u.Arrived, ErrUnmeasured, ErrUnmeasured
+	if !j.begun {
+		j.begun, j.last, j.why, j.format = true, u.DTS, ErrUnmeasured, ErrUnmeasured
 	}
 	j.measure(u)
-	switch fault := j.fault(u.Arrived, s); {
+	switch fault := j.fault(s); {
 	case fault == ErrUnmeasured && j.why == ErrUnmeasured:
 	case fault != nil:
-		if j.why == nil && u.Arrived.Sub(j.passedAt) > longestHold {
+		if j.why == nil && j.now-j.passedAt > longestHold {
 			j.hold = 0
 		}
 		if j.why == nil {
 			j.hold = min(max(4*j.hold, firstHold), longestHold)
 		}
-		j.why, j.unfitAt = fault, u.Arrived
-	case j.why != nil && u.Arrived.Sub(j.unfitAt) > max(j.hold, encode.KeyframeEvery):
-		j.why, j.passedAt = nil, u.Arrived
+		j.why, j.unfitAt = fault, j.now
+	case j.why == ErrUnmeasured, j.why != nil && j.now-j.unfitAt > max(j.hold, encode.KeyframeEvery):
+		j.why, j.passedAt = nil, j.now
 	}
 	return j.why
 }
 
 func (j *Judge) measure(u ingest.Unit) {
-	idr := IsIDR(u)
+	idr, step := IsIDR(u), min(max(0, u.DTS-j.last), time.Second)
+	j.now, j.last = j.now+step, u.DTS
+	now := units.Instant(1).Add(j.now)
 	if idr {
-		j.idrs = append(j.idrs[max(0, len(j.idrs)-mostKeyframes):], u.Arrived)
+		j.idrs = append(j.idrs[max(0, len(j.idrs)-mostKeyframes):], j.now)
 	}
 	if u.Key || j.format == nil {
 		j.format = formatFault(u, j.Top)
 	}
 	size := units.Bytes(len(u.Data))
-	j.meter.Add(j.instant(u.Arrived), media.Timestamp(container.Ticks(u.DTS)), size, idr)
+	j.meter.Add(now, media.Timestamp(container.Ticks(u.DTS)), size, idr)
 	if idr {
-		j.rung = j.meter.Rung(j.instant(u.Arrived))
+		j.rung = j.meter.Rung(now)
 		j.rung.Keyframe = max(j.rung.Keyframe, size)
 	}
 	link := max(j.rung.Rate, j.Top.Bitrate.Times(1-rateMargin)).Times(headroom)
-	if u.Arrived.Sub(j.began) < encode.KeyframeEvery { // an encoder begins below its rate
+	if j.now < encode.KeyframeEvery { // an encoder begins below its rate
 		link = j.Top.Bitrate.Times((1 + rateMargin) * headroom)
 	}
-	j.queue = min(max(0, j.queue-max(0, u.DTS-j.last))+link.TimeFor(size), 2*media.Deadline)
-	j.last = u.DTS
+	j.queue = min(max(0, j.queue-step)+link.TimeFor(size), 2*media.Deadline)
 }
 
-func (j *Judge) fault(now time.Time, s Stream) error {
+func (j *Judge) fault(s Stream) error {
 	n := len(j.idrs)
+	often := n > 3 && j.idrs[n-1]-j.idrs[0] < time.Duration(n-1)*keyframeWindow/mostKeyframes
 	switch rate := j.rung.Rate; {
 	case j.format != nil:
 		return j.format
@@ -119,13 +121,13 @@ func (j *Judge) fault(now time.Time, s Stream) error {
 		return errReordered
 	case s.Rate > encode.MaxRate:
 		return errFast
-	case now.Sub(cmp.Or(j.lastIDR(), j.began)) > encode.KeyframeEvery+time.Second:
+	case j.now-j.lastIDR() > encode.KeyframeEvery+time.Second:
 		return errSeldom
-	case n > 3 && j.idrs[n-1].Sub(j.idrs[0]) < time.Duration(n-1)*keyframeWindow/mostKeyframes:
+	case often && (n > mostKeyframes || j.why != nil): // a change of scene is no habit
 		return errOften
 	case s.Age+j.queue+onward > media.Deadline:
 		return errLate
-	case !j.measured(now):
+	case !j.measured():
 		return ErrUnmeasured
 	case rate < j.Top.Bitrate.Times(1-rateMargin) || rate > j.Top.Bitrate.Times(1+rateMargin):
 		return errRate
@@ -134,27 +136,25 @@ func (j *Judge) fault(now time.Time, s Stream) error {
 }
 
 // measured reports whether a whole interval between keyframes has been seen.
-func (j *Judge) measured(now time.Time) bool {
-	return len(j.idrs) > 1 && now.Sub(j.began) > leastMeasured
+func (j *Judge) measured() bool {
+	return len(j.idrs) > 1 && j.now > leastMeasured
 }
 
-func (j *Judge) lastIDR() time.Time {
+func (j *Judge) lastIDR() time.Duration {
 	if len(j.idrs) == 0 {
-		return time.Time{}
+		return 0
 	}
 	return j.idrs[len(j.idrs)-1]
 }
 
-func (j *Judge) instant(t time.Time) units.Instant { return units.Instant(1).Add(t.Sub(j.began)) }
-
 // Passed returns what relays are to know of the layer, which is nothing while it is encoded.
 func (j *Judge) Passed() client.Passed {
-	if j.why != nil || j.began.IsZero() {
+	if j.why != nil || !j.begun {
 		return client.Passed{}
 	}
 	var longest time.Duration
 	for i := 1; i < len(j.idrs); i++ {
-		longest = max(longest, j.idrs[i].Sub(j.idrs[i-1]))
+		longest = max(longest, j.idrs[i]-j.idrs[i-1])
 	}
 	return client.Passed{Bitrate: int(j.rung.Rate), Keyframe: int(j.rung.Keyframe), Periodic: longest < period}
 }

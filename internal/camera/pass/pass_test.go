@@ -30,21 +30,21 @@ func TestOnlyWhatBrowsersShowLikeTheLayersBelowIsPassed(t *testing.T) {
 	t.Parallel()
 	const turned = "-bsf:v h264_metadata=display_orientation=insert:rotate="
 	for options, want := range map[string]error{
-		"":                           nil,
-		"-profile:v baseline":        nil,
-		"-s 1080x1920 -aspect 9:16":  nil,
-		"-colorspace bt709":          nil,
-		"-pix_fmt yuv420p10le":       errProfile,
-		"-pix_fmt yuv422p":           errProfile,
-		"-pix_fmt gray":              errProfile,
-		"-flags +ildct":              errProfile,
-		"-s 2560x1440":               errLarge,
-		"-vf setsar=4/3":             errAspect,
-		"-color_range pc":            errColours,
-		"-colorspace bt2020nc":       errColours,
-		"-color_trc arib-std-b67":    errColours,
-		turned + "90":                errTurned,
-		turned + "0:flip=horizontal": errTurned,
+		"":                                     nil,
+		"-profile:v baseline":                  nil,
+		"-s 1080x1920 -aspect 9:16":            nil,
+		"-colorspace bt709":                    nil,
+		"-pix_fmt yuv420p10le":                 errProfile,
+		"-pix_fmt yuv422p":                     errProfile,
+		"-pix_fmt gray":                        errProfile,
+		"-flags +ildct":                        errProfile,
+		"-s 2560x1440":                         errLarge,
+		"-vf setsar=4/3":                       errAspect,
+		"-color_range pc":                      errColours,
+		"-colorspace bt2020nc":                 errColours,
+		"-vf setparams=color_trc=arib-std-b67": errColours,
+		turned + "90":                          errTurned,
+		turned + "0:flip=horizontal":           errTurned,
 		"-x264-params nal-hrd=cbr -b:v 1M -maxrate 1M -bufsize 1M": nil,
 	} {
 		if got := formatFault(keyframeOf(t, options), top); got != want {
@@ -90,7 +90,7 @@ func fly(j *Judge, idr ingest.Unit, spells ...spell) (verdicts []error, changes 
 				u.Data = bytes.Replace(u.Data, []byte(startCode+"\x65"), []byte(startCode+"\x61"), 1)
 			}
 			u.Data, u.DTS = slices.Concat(u.Data, make([]byte, int(size)-len(u.Data))), time.Duration(n)*frameTime
-			u.Arrived = time.Unix(1e9, 0).Add(u.DTS)
+			u.Arrived = time.Unix(1e9, 0).Add(u.DTS.Truncate(3 * time.Second)) // in bursts
 			next := j.Add(u, s.Stream)
 			if (next == nil) != (why == nil) {
 				changes++
