@@ -1130,7 +1130,7 @@ components:
       required: [name, state, version, cores, room, pilots, decoders, cut_off, draining, processes, heard_ms]
       properties:
         name: {type: string}
-        holder: {type: string, description: The name in its token.}
+        holder: {type: string, description: "The name in its token, or else one that is made from what that may publish."}
         zone: {type: string}
         state: {type: string, description: "`ready`, `full`, `cut_off`, `draining`, `stopped` or `silent`."}
         version: {type: string}

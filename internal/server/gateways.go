@@ -1,8 +1,11 @@
 package server
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,7 +48,8 @@ func (b *gatewayBook) hear(now time.Time, pass token.Pass, asked url.Values) {
 	if b.byHolder == nil {
 		b.byHolder = map[string]map[string]heardGateway{}
 	}
-	named := b.byHolder[pass.Subject]
+	holder := reporterOf(pass)
+	named := b.byHolder[holder]
 	if _, known := named[report.Name]; !known {
 		if b.count >= mostGateways || len(named) >= mostGatewaysOfHolder || named == nil && len(b.byHolder) >= mostGatewayHolders {
 			return
@@ -54,9 +58,17 @@ func (b *gatewayBook) hear(now time.Time, pass token.Pass, asked url.Values) {
 	}
 	if named == nil {
 		named = map[string]heardGateway{}
-		b.byHolder[pass.Subject] = named
+		b.byHolder[holder] = named
 	}
 	named[report.Name] = heardGateway{report, now}
+}
+
+// reporterOf tells tokens that have no name apart by what they may publish, which a renewal keeps.
+func reporterOf(pass token.Pass) string {
+	if pass.Subject != "" {
+		return pass.Subject
+	}
+	return fmt.Sprintf("unnamed-%.8x", sha256.Sum256(fmt.Appendf(nil, "%q", slices.Sorted(slices.Values(pass.Publish)))))
 }
 
 // list also forgets those that have long gone.

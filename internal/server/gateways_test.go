@@ -45,6 +45,21 @@ func TestAnyRelayListsEachGatewayOnceByItsLastReport(t *testing.T) {
 	}
 }
 
+func TestAPublisherWithNoNameCannotSpeakForAGatewayWithNone(t *testing.T) {
+	f := newFirm(t)
+	r := f.lone()
+	unnamed := func(cameras ...string) string {
+		return testkit.Must(f.signer.Sign("", token.Grant{Publish: cameras}, time.Now().Add(time.Hour)))
+	}
+	report(r, unnamed("a-*", "b-*"), `{"name": "north", "room": 1}`)
+	report(r, unnamed("b-*", "a-*"), `{"name": "north", "room": 2}`)
+	report(r, unnamed("a-1"), `{"name": "north", "room": 4}`)
+	eventually(t, "only the renewed token has replaced the first report", func() bool {
+		all := f.overview(r).Gateways
+		return len(all) == 2 && all[0].Room+all[1].Room == 6
+	})
+}
+
 func TestATokenThatReportsManyGatewaysHidesNoOther(t *testing.T) {
 	f := newFirm(t)
 	r, many := f.lone(), testkit.Must(f.signer.Sign("many", token.Everything, time.Now().Add(time.Hour)))
