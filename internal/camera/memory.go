@@ -1,10 +1,6 @@
 package camera
 
-import (
-	"time"
-
-	"github.com/steadycast/steadycast/internal/camera/dating"
-)
+import "github.com/steadycast/steadycast/internal/camera/dating"
 
 // Memory returns what another process needs to know of a camera's lateness, or nil if no call has shown any pictures.
 func (p *Past) Memory() *dating.Memory { return dating.Newer(p.own.Load(), p.inherited.Load()) }
@@ -15,11 +11,6 @@ func (p *Past) Inherit(m *dating.Memory) {
 		p.inherited.Store(m)
 		p.late.Store(m.Late)
 	}
-}
-
-// Post takes telemetry that was read at some time, having waited so long.
-func (p *Past) Post(at time.Time, waited time.Duration, object string) {
-	p.telemetry.PostLate(at, waited, object)
 }
 
 // recall returns the dater for a call that has its turn.

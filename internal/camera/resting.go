@@ -39,6 +39,8 @@ type Resting struct {
 	Describe    func(layer int, d client.Passed)
 	// Past, if set, is shared with the camera's other calls.
 	Past *Past
+	// Posts, if set, has the telemetry that is posted for this call.
+	Posts *telemetry.Log
 	// Proofreading, if set, lets a recorded camera's pictures be read to their ends while nobody watches.
 	Proofreading *verify.Allowance
 	// Afterlife, if set, ends a recorded call that has been replaced, and is being drained.
@@ -71,8 +73,7 @@ type Past struct {
 	// See memory.go.
 	own, inherited atomic.Pointer[dating.Memory]
 
-	drained   drained
-	telemetry telemetry.Log
+	drained drained
 }
 
 // take waits until no other call has it. A call that was replaced before it got this far must not wait out its successor's flight.
@@ -116,7 +117,7 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	if r.Recorder != nil {
 		r.Observers = append(slices.Clip(r.Observers), r.Recorder)
 	}
-	call.Telemetry = cmp.Or(r.Past, new(Past)).telemetry.Connection()
+	call.Telemetry = cmp.Or(r.Posts, new(telemetry.Log)).Connection()
 	call.Lost, call.Spare = r.tellOfLoss, r.tellOfSpare
 	r.observers = source.Observers{All: r.Observers, Connection: 1, Telemetry: call.Telemetry, Lossless: r.Source.Lossless}
 	r.demand.asked, r.Wanted = r.Wanted, r.demand.grants

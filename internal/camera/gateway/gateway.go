@@ -239,6 +239,7 @@ func (g *Gateway) seat(call *ingest.Call, k key) error {
 	p := g.newPilot(call, k)
 	p.redial = g.redialOf(now, k.camera)
 	p.camera.Past, g.pilots[k.camera] = &p.redial.past, p
+	p.camera.Posts = p.redial.postsFor(k.id)
 	p.redial.calledAt = now
 	p.redial.calls++
 	g.calls++

@@ -23,6 +23,8 @@ const (
 	// mostPosters bounds the connections to that port.
 	mostPosters  = 1024
 	postPatience = 10 * time.Second
+	// siblingPatience is how long a process may be silent and still be given posts. It speaks four times a second.
+	siblingPatience = 3 * time.Second
 )
 
 var (
@@ -114,7 +116,7 @@ func (g *Gateway) route(p post) error {
 		if peer.Status.Cameras[p.Camera].Key != p.Key {
 			continue
 		}
-		if g.siblings.group.Send(peer.ID, p) {
+		if time.Since(peer.Status.At.Local()) < siblingPatience && g.siblings.group.Send(peer.ID, p) {
 			err = nil
 		} else if err != nil {
 			err = errPostsWait
@@ -131,7 +133,7 @@ func (g *Gateway) keepPost(p post) bool {
 	if pilot == nil || pilot.key.id != p.Key || pilot.life.Err() != nil {
 		return false
 	}
-	pilot.redial.past.Post(p.At.Local(), p.Waited, p.Object)
+	pilot.camera.Posts.PostLate(p.At.Local(), p.Waited, p.Object)
 	return true
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -17,6 +18,28 @@ func postTo(g *Gateway, key, body string) (status int, said string) {
 	answer := testkit.Must(http.DefaultClient.Do(request))
 	defer answer.Body.Close()
 	return answer.StatusCode, string(testkit.Must(io.ReadAll(answer.Body)))
+}
+
+func TestAPositionOutlastsARedialOnlyByTheKeyThatPostedIt(t *testing.T) {
+	r := newRig(t)
+	g := r.gateway(func(c *Config) { c.Telemetry = "127.0.0.1:0" })
+	stolen, _ := keyFor("drone")
+	own, _ := keyFor("drone")
+	var shown atomic.Value
+	viewer := testkit.Must(client.Watch(client.WatchConfig{Relays: r.relays, Camera: "drone", OnFrame: func(f client.Frame) { shown.Store(f.Telemetry.JSON) }}))
+	defer viewer.Close()
+	picture := r.watch("drone")
+	call := func(width int32, key, want string) {
+		r.fly(g, fmt.Sprint(width), key)
+		picture(width)
+		eventually(t, fmt.Sprintf("its pictures have %q", want), func() bool { return shown.Load() == want })
+	}
+	call(96, stolen, "")
+	if status, said := postTo(g, stolen, `{"latitude": 66.6}`); status != http.StatusNoContent {
+		t.Fatal(status, said)
+	}
+	call(104, stolen, `{"latitude":66.6}`)
+	call(96, own, "")
 }
 
 func TestAPositionThatIsPostedByAPilotsKeyGoesWithItsPicturesAlone(t *testing.T) {

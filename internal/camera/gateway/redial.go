@@ -25,10 +25,21 @@ type redial struct {
 	calls   int
 	endedAt time.Time
 	posts   *rate.Limiter
+	// posted came by the key whose ID is postedBy.
+	posted   *telemetry.Log
+	postedBy string
 }
 
 func newRedial() *redial {
 	return &redial{posts: rate.NewLimiter(telemetry.MostPostsASecond, telemetry.MostPostsASecond)}
+}
+
+// postsFor returns what a call by some key is to show. That has nothing of another key's, which may have been revoked.
+func (r *redial) postsFor(keyID string) *telemetry.Log {
+	if r.postedBy != keyID {
+		r.posted, r.postedBy = new(telemetry.Log), keyID
+	}
+	return r.posted
 }
 
 // leave takes the cores that a call had as it ended.

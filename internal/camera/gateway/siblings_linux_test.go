@@ -87,6 +87,26 @@ func TestBothProcessesHeedRevocationsEvenIfNoRelayAnswersTheNewOne(t *testing.T)
 	eventually(t, "the old one's pilot is hung up on", flying)
 }
 
+func TestAPostForAProcessThatIsStuckIsRefused(t *testing.T) {
+	r, address := newRig(t), cameratest.FreeAddress()
+	next := r.generations(func(c *Config) { c.Telemetry = address })
+	old := next()
+	key, _ := keyFor("drone")
+	r.fly(old, "96", key)
+	r.awaitLog("a pilot has connected")
+	g := next()
+	answered := func(want int) func() bool {
+		return func() bool { status, _ := postTo(g, key, `{}`); return status == want }
+	}
+	eventually(t, "a post is passed on", answered(http.StatusNoContent))
+	func() {
+		old.saying.Lock()
+		defer old.saying.Unlock()
+		eventually(t, "a post is refused", answered(http.StatusServiceUnavailable))
+	}()
+	eventually(t, "a post is passed on again", answered(http.StatusNoContent))
+}
+
 func TestTheOldProcessTakesCallsAgainIfTheNewOneEnds(t *testing.T) {
 	r := newRig(t)
 	next := r.generations(func(*Config) {})
