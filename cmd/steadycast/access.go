@@ -12,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/textfile"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -57,6 +58,13 @@ func (a access) check() error {
 	_, badRelay := whip.ParseAddresses(a.Relay)
 	_, badToken := a.token()
 	return cmp.Or(badRelay, client.CheckPaths(a.paths), badToken)
+}
+
+// expired reports whether the token says that it has.
+func (a access) expired() bool {
+	text, _ := a.token()
+	pass, _ := token.Inspect(text)
+	return !pass.Expires.IsZero() && time.Now().After(pass.Expires)
 }
 
 // publishing returns a camera.Publication's Start.

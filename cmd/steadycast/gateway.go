@@ -141,7 +141,7 @@ func (c *serveGatewayCommand) config(ctx context.Context, log *slog.Logger, secr
 	return gateway.Config{
 		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: secrets,
 		Telemetry: c.Telemetry, DrainFor: c.Drain.DrainFor, UpgradeDrainFor: c.Drain.UpgradeDrainFor,
-		Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
+		TokenExpired: c.Access.expired(), Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
 		Camera: camera.Config{Source: source, Codec: c.firstCodec(), Ladder: c.Encoding.Layers, Log: log},
 	}
 }

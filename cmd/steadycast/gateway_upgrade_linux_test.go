@@ -18,6 +18,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/gateways"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // unit plays systemd's part for the gateway's unit: it runs its commands under its filter, and follows its main process.
@@ -151,11 +152,13 @@ func TestAGatewayIsUpgradedUnderItsUnitAndLosesNoCallAndNoFrame(t *testing.T) {
 	late.lag = time.Second
 	late.mu.Unlock()
 
+	u.write("expired", []byte(testkit.Must(token.NewSigner().Sign("gateway", token.Everything, time.Now().Add(-time.Hour)))))
 	for _, tc := range []struct{ flags, env, says string }{
 		{"--tls-key nowhere", "A=1", "--tls-key"},
 		{"--admin " + strings.TrimPrefix(u.relay, "http://"), "A=1", "address already in use"},
 		{"", "STEADYCAST_GATEWAY_SECRET=" + strings.ToLower(airfieldSecret), "another secret"},
 		{"", "STEADYCAST_RELAY=http://" + unusedAddress(), "no relay answers"},
+		{"--token-file expired", "A=1", "token has expired"},
 	} {
 		if status, p := u.reload(tc.flags, tc.env); status == 0 || !p.said(tc.says)() || u.main.Load() != int64(first.Process.Pid) {
 			t.Fatalf("a reload with %s %s exits with %d, and the main process is %d", tc.flags, tc.env, status, u.main.Load())

@@ -16,14 +16,18 @@ const (
 )
 
 var (
-	errClosed  = errors.New("the gateway is stopping")
-	errNoRelay = errors.New("no relay answers this process, though one answers the running gateway, which goes on; check --relay and the token")
+	errClosed   = errors.New("the gateway is stopping")
+	errOldToken = errors.New("the token has expired, so nobody could watch this process's pilots; the running gateway goes on")
+	errNoRelay  = errors.New("no relay answers this process, though one answers the running gateway, which goes on; check --relay and the token")
 )
 
 // TakeOver has this process read the ports in place of its siblings, once it has shown that it can do their work.
 // A gateway with no siblings has read them since Start. If ctx ends first, the siblings go on, and Wait returns at once.
 func (g *Gateway) TakeOver(ctx context.Context) error {
 	if before, found := handover.Newest(g.siblings.peers(), 0); found && before.Status.Heard && !before.Status.Stopping {
+		if g.config.TokenExpired {
+			return errOldToken
+		}
 		select {
 		case <-g.caughtUp:
 		case <-time.After(relayPatience):
