@@ -38,4 +38,7 @@ A relay of an earlier version keeps the grace with which the session began. The 
 The first threshold was 2 s of darkness, and the picture then started with its usual 500 ms in hand. In Chromium the change beside Cubic cost 5.6 s.
 With 1.5 s, and without that cushion, the simulator's cost fell from 4.8 s to 3.6.
 
+The simulator passed at 360 ms while Chromium stayed dark for 94% of the time. Frames passed the gate at about 380 ms, so the viewer took them for a live picture, and the screen then refused each.
+The player now tells the viewer of that.
+
 One test was wrong at first. It made a near link far again, and expected darkness. But the viewer still had its bound from the near link, which proved the frames to be 300 ms old, and it rightly showed them.

@@ -26,3 +26,16 @@ func TestALiveFrameInTheDecoderGetsNoGraceThatCameAfterIt(t *testing.T) {
 		t.Error("it was drawn 500 ms old, and is not marked as delayed")
 	}
 }
+
+func TestFramesThatPassTheGateAndAreTooOldForTheScreenCountAsNoLivePicture(t *testing.T) {
+	for age, want := range map[time.Duration]bool{100 * ms: false, 385 * ms: true} {
+		o := newOnlooker()
+		for range 30 {
+			o.wait(30 * ms)
+			o.draw(o.now, int64(o.now)+1, o.now.Add(-age), o.now, 0)
+		}
+		if o.starved(o.now) != want {
+			t.Errorf("with frames %v old, starved is not %v", age, want)
+		}
+	}
+}

@@ -179,6 +179,9 @@ func (p *Player) deliver(now units.Instant, frame media.Frame, from viewer.Sourc
 		p.screen.undecoded(now)
 		return false
 	}
+	if p.screen.starved(now) {
+		p.viewer.TooLateToShow(now)
+	}
 	p.screen.cadence.note(frame)
 	p.screen.allow(now, frame.Grace)
 	return true

@@ -28,6 +28,7 @@ type screen struct {
 	captured units.Instant
 	// When the decoder last refused a frame, or made one late.
 	undecodedAt units.Instant
+	refusedAt   units.Instant // a frame that came too old, though it was decoded at once
 	// Whether the viewer can date frames, and when it last ceased to.
 	dated       bool
 	disprovedAt units.Instant
@@ -51,6 +52,11 @@ func (s *screen) allow(now units.Instant, grace time.Duration) {
 	}
 }
 
+// starved reports whether the picture stands still for frames that pass the gate with no time left to be shown.
+func (s *screen) starved(now units.Instant) bool {
+	return now > s.motion.until && now.Sub(s.refusedAt) < scrap
+}
+
 // undecoded notes a frame that the decoder refused, or made late.
 func (s *screen) undecoded(now units.Instant) {
 	s.undecodedAt = now
@@ -66,6 +72,8 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 	if !playout.Fresh(now.Add(toShow), captured, s.motion.grace) {
 		if now.Sub(delivered) >= slowDecode {
 			s.undecoded(now)
+		} else {
+			s.refusedAt = now
 		}
 		return false
 	}

@@ -39,6 +39,7 @@ type autoDelay struct {
 	hold       time.Duration
 	seenAt     units.Instant
 	returnedAt units.Instant
+	tooLateAt  units.Instant // see TooLateToShow
 }
 
 // see takes how things have been since it was last called.
@@ -78,6 +79,10 @@ func (v *Viewer) AllowDelay(delay time.Duration) {
 	}
 }
 
+// TooLateToShow says that the frame which is being delivered follows others that were in time here, and too old at the screen.
+// Unlike other methods, it may be called from Deliver.
+func (v *Viewer) TooLateToShow(now units.Instant) { v.auto.tooLateAt = now }
+
 // chooseDelay asks the relay for the grace that the picture needs now.
 func (v *Viewer) chooseDelay(now units.Instant) {
 	if media.GraceFor(v.config.Delay) != 0 {
@@ -112,6 +117,8 @@ func (v *Viewer) sight(now units.Instant) sight {
 	switch distant := why == control.TooFar || why == control.FarCamera || why == control.LateSource; {
 	case why == control.NoCamera, why == control.NoCodec, why == control.Suspended, why == control.Paused, v.wish.Paused:
 		return unknown
+	case v.gate.Grace() == 0 && now.Sub(v.auto.tooLateAt) < freeze:
+		return late
 	case v.gate.Grace() > 0 && anyCame && age <= youngEnough, v.gate.Grace() == 0 && anyCame && !v.proof.frozen(now):
 		return timely
 	case distant && !anyCame:
