@@ -135,6 +135,7 @@ An entry tells how things stood when it was written. [The documents](../docs) de
 - [Links that fade without stalling](links-that-fade.md)
 - [A margin from the link's own variation](a-margin-from-the-links-own-variation.md)
 - [Layers that follow the uplink](layers-that-follow-the-uplink.md)
+- [Whose queue it is](whose-queue-it-is.md)
 - [Two modems](two-modems.md)
 - [Rough readings, and waits behind others' queues](rough-readings.md)
 - [Single viewers' bugs that fresh luck uncovers](single-viewers-under-fresh-luck.md)
