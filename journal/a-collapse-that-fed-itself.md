@@ -51,6 +51,8 @@ The rig's kill, with loads of 68 to 75% before it, watched for 30 s on an idle m
 Taking viewers back by the loop's lateness, and not by its load, showed no clear gain here or in `sim`, and [is not in the product](a-collapse-that-fed-itself-readmit.diff).
 Two things are known to feed it still. Layers are given back while viewers are dark, which can overload the loop again. And about a third of all offers are given up before they are served.
 
+[Suspending viewers](suspending-viewers.md) takes this further.
+
 ## Joins at a crowded relay
 
 `TestNobodyElseNoticesAZoneLostAtPeak` broke `base_flows` on some other seeds, and the fault had no part in it. The last of 330 joins in 8 s took 2.0 to 3.7 s. There were two causes:

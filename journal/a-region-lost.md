@@ -62,6 +62,11 @@ The second scenario has fifty of those, on 1 to 6 Mbps, whose region is cut off 
 
 ## What is left
 
-`world-small` itself has not been run to its end with any of this, so its 95% is not shown, and its known misses stand as they were.
+`world-small` gave the worst 1% 94.3% on seed 701, with the plan but with parity in idle time. Without that parity it gave 93.9, 95.5 and 95.2% on the fresh seeds 702 to 704, where one or two failovers of 2,550 took over 3 s.
+Those runs are from before the rule for a region that is down. Its known misses stand as they were, since its own seed was not run.
+
+- On seed 702 one WebSocket kept too high a layer for 68 s, from the loss of its zone on. The other 29 had 95.8%.
+- Most of the rest are cellular viewers whose layer only just fits. For two seconds after its own failover a camera's pictures are late, so they lose a layer, and take 3 to 5 s to regain it.
+- At a round trip of 125 ms, a WebSocket's probe passes through a policer's bucket and reads too much, so the viewer climbs and freezes.
 
 A WebSocket whose layer takes 91 to 93% of a thin policer can still keep it for half a minute, with or without a fault ([the sounding](a-sounding-that-ran-out-of-time.md)). One viewer in fifty did so, on two seeds of three.

@@ -52,6 +52,21 @@ With all that, kills at 72 to 76% load still collapsed, though no longer for goo
 
 In the simulator the first gains nothing (329, 323 and 241, 286), since its relays seldom drop a write. The second and third together give 330, 325 at 55%, and 267, 296 at 40%. They were not tried apart.
 
+## What is left
+
+Real kills, watched for 25 s. The machine's other cores were overloaded in most, so trust only large differences. Each entry is the load before the kill, and the viewers who were frozen in the last second, of 330.
+
+| build | runs |
+|---|---|
+| before | 82%: 149; 77%: 160. Neither had a second with under 33 frozen |
+| all of the above | 68%: 3; 76%: 73; 79%: 288 |
+| and fewer reports from calm viewers, on a busier machine | 65%: 208; 68%: 39; 71%: 33; 55%: 72; 72%: 0 |
+
+So past about two thirds, where the survivors are asked for more than they have, pictures still stop in waves. Most waves now end within ten seconds, and nobody is refused for good.
+A wave begins with about 150 ms of lateness. Cameras then leave for the other relay, which is as full, and must be pulled from there. Cameras do not yet wait longer on a crowded relay, as viewers do.
+
+At half load four kills of four that could be judged passed before that last change, and two of three after. The one that failed was at 55%, with 61 bystanders frozen.
+
 ## What it costs
 
 - A viewer of a crowded relay begins to look for another 180 ms later when that relay dies.
