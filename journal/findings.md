@@ -42,6 +42,20 @@ In a model of the link, a window that shrank by a whole part for each late one t
 The page knows a held frame's time only by its own clock, so it asks the camera, by the `HEAD` of a still. That time was expected to be the recording's own. It was 7 to 9 ms earlier, for 14 frames of an RTMP source, so the page opened one frame early each time.
 The live picture and the recorder each tie the source's timestamps to the clock by themselves. The page now takes the nearest frame. At 60 frames a second that difference would still be a frame. A recording that stored each frame's live timestamp would make it exact.
 
+Through a gateway, at 30 frames a second, six held frames of six opened at the very frame.
+
+## Times
+
+With a directory for a store, pictures of 500 kB, and one core for the relay and its client. These are single runs, and the recording was a small one.
+
+| Findings | One is saved in | Their list | Their report |
+|--:|--:|--:|--:|
+| 1 | 33 ms | 2 ms | 0.05 s |
+| 50 | 22 ms | 5 ms | 0.9 s, 25 MB |
+| 500 | 22 ms | 36 ms | 9.4 s, 252 MB |
+
+From <kbd>Enter</kbd>, pressed at once, until "Saved" took 0.8 to 0.9 s through a gateway, with the fetching of the sharp still. A list costs an S3 store one `GET` for each finding, and has not been timed against a distant one.
+
 ## The fault test
 
 `TestNoConfirmedFindingIsLostOrDoubledAndNobodySeesMoreWhileRelaysAndTheStoreFail` has the relays, the store and the faults of [the test of links](sharing-one-flight.md). Authors save, repeat and withdraw findings, links are made and revoked, and staff and guests ask for lists, pictures and reports.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server/findings"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
@@ -136,4 +138,39 @@ func TestFindingsAreOfTheFrameThatWasMarkedAndAreSavedOnlyOnceTheStoreHasThemAnd
 	must(t, b.Do(chromedp.Navigate("file://"+filepath.Join(dir, "report.html"))))
 	b.await(fmt.Sprintf(`$('h2').textContent === %q && document.images.length === 2 && $('img').naturalWidth === 1280 && document.body.innerText.includes('which is an estimate')`, "1. "+markup))
 	b.look("report")
+}
+
+func TestAFindingWithNoSharpStillSaysSoAndOneThatIsRefusedCanBeDownloaded(t *testing.T) {
+	store := t.TempDir()
+	r, _ := startRelayWith(t, token.NewSigner(), "--store="+store, "--share")
+	r.publish("mast")
+	page := func(span token.Span) string {
+		return r.url + "/#camera=mast&max-layer=0&token=" + r.token(token.Grant{Watch: []string{"mast"}, Recordings: &span, Inspection: token.WholeInspection}, time.Hour)
+	}
+	b := openAfter(t, seeInspection, page(token.Span{From: time.Now().Add(time.Hour)}))
+	b.reach(`movingHeight() && $('#findings')`)
+	b.markFinding("Too early", func() {})
+	b.await(`$('#findings-saving').textContent.includes('Not saved: that is not allowed') && $('.steadycast-unsaved')`)
+	b.look("finding-refused")
+	b.await(`(notice.append(document.createElement('form')), $('#findings .actions').checkVisibility() && !$('#cameras').checkVisibility())`) // as when a token ends
+	b.run(`$('#findings .actions').lastChild.click()`)
+	b.await(`saved.length === 2 && !$('#findings .actions button')`)
+
+	b.leave(fmt.Sprintf(`location = %q`, page(token.Span{})))
+	b.reach(`movingHeight() && $('#findings') && $('#recorded')?.textContent === 'No recent recording'`)
+	b.run(`WebSocket = class { constructor() { setTimeout(() => this.onclose()); } close() {} }; undefined`) // as behind a proxy that passes none
+	b.awaitFrames(5)
+	for n := 1; n <= 2; n++ { // the relay has a sharper copy of a keyframe, and two frames in a row are not both one
+		b.run(`players()[0].step(-1)`)
+		b.markFinding("As shown", func() {})
+		b.await(fmt.Sprintf(`$('#findings-saving').textContent.split('Saved, at').length > %d`, n))
+	}
+	b.await(`$('#findings-saving').textContent.includes('Saved, at 320×180, as it was shown')`)
+	stored := testkit.Must(filepath.Glob(filepath.Join(store, archive.SharedFolder, "findings/v1/mast/*/*")))
+	isAsShown := func(name string) bool {
+		return bytes.Contains(testkit.Must(os.ReadFile(name)), []byte(`"dated_by":"viewer","of":"screen"`))
+	}
+	if len(stored) != 2 || !slices.ContainsFunc(stored, isAsShown) {
+		t.Errorf("the store has %q", stored)
+	}
 }

@@ -28,5 +28,6 @@ export function ringed(picture, point) {
 
 /** Promises that the page has the style for these, or that it cannot be had. */
 export const styled = new Promise((resolve) => {
-  document.head.append(el('link', { rel: 'stylesheet', href: new URL('style.css', import.meta.url), onload: resolve, onerror: resolve }));
+  // A <link> that fails has the live page load again, which would stop its picture and lose what is held.
+  document.head.append(el('style', { onload: resolve, onerror: resolve }, `@import "${new URL('style.css', import.meta.url)}";`));
 });
