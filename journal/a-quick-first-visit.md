@@ -18,6 +18,9 @@ In Chromium behind `steadycast link`, at 800 kbps and a round trip of 50 ms. Eac
 | The page's first scripts minified, from 78 kB to 58; and the still asked for before they have come | 3.4 s | 5.9 s |
 | The still's keyframe asked for as urgent; 15 kB more of Go's tables in the second part | 1.3 to 1.4 s | 5.1 to 5.7 s, in four runs |
 
+With the wall's code and others' the first part then grew from 369 to 376 kB. On three cores of a busier host, four more runs took 5.8 to 6.2 s, so the aim has no margin.
+Go's table of powers of ten, about 11 kB by its size, could still move to the second part.
+
 Dialling ahead took the time from a ready module to its first answer from 435 ms to 120.
 The still must be across before the module's download fills the queue. When it lost that race it took over 2 s more, which we put down to a lost packet and TCP's timeout.
 

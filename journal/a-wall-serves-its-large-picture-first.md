@@ -29,6 +29,10 @@ In the simulator, for 160 s. LTE is AT&T's driving trace, on 8 to 12 seeds. The 
 On 6 Mbps the result was bistable. After any pause the large picture's relay found the freed room, climbed, and the small pictures never all came back. The last rule mends that.
 Its price is the large picture's rate there, 316 kbps where it had up to 1,680.
 
+On twelve other seeds of LTE the figures were 9.8% and 50%. On a steady link of 1 Mbps with nine pictures, two other seeds had the large one dark for 3.1 and 3.7% of the first half minute, where the test allows 3. We take that for the trials of one more picture.
+
+In Chromium, nine pictures paused nothing on 40 or 5 Mbps, and four swaps took 0.54 to 0.67 s. On 2 Mbps about half of the small ones were paused, and the large one did not stop.
+
 ## Small pictures above the base layer
 
 At first that cost the large picture its layer for 13 to 20 s, on a link of 20 Mbps. The relay took four viewers with a choice of layers, at one address, for a crowd, and started them all from the base layer.
