@@ -89,3 +89,33 @@ The queue has a price: at 55%, about 15 of 110 failovers take a second or two lo
 
 Sealing a thin link's frame waited as long for memory as the cipher took: a context, its map, the map's group, the stream's state, the cipher, its salt and its keys.
 Pion exports none of them. So their addresses are read once by reflection, and all are prefetched two trains ahead. Nothing is read or written through those addresses.
+
+## Where it stands, and what is in the way
+
+[The figures](../docs/performance.md#viewers-for-each-core) are 1.58 to 1.66 times `5e48cfb0` on thin links, for a target of 1.6, and 1.28 to 1.37 on the top layer, for 1.4.
+On a faster host, where the same relays were only 42 to 46% busy, they were 1.55 to 1.64 and 1.24 to 1.25.
+In another set of three the host was noisy. Thin links gave 1.44, 1.79 and 1.51. On the top layer, at one address and with joins over 15 s, both relays left most viewers a layer low in two runs.
+
+With every relay acting as a busy one, 348 cases of the survey on seeds 121 to 126 broke 30, for 32 before. Smoothness fell by 0.3 points, and the rate by 0.4%.
+An earlier build, without the recent keyframe, broke 54 of 580 for 50. `make same LARGEST=8000` found 215 reports the same, and none different.
+
+**One core.** On the top layer half of the time is the kernel's or the cipher's, and nothing else is over 8%. These were counted and not built. The gains are estimates from the profile.
+
+| | sends a second, of 13,000 | gain | why not |
+|---|--:|--:|---|
+| A Pong and its acknowledgement ride with a frame | 1,200 | 2% | The Pong waits up to 33 ms, which the viewer takes for a queue unless it is told. The frame's last packet must be padded |
+| A camera gets 10 reports a second, not 25 | 750 | 1% | Its rate control times the reports, so it needs the same agreement as a viewer |
+| A standby pings every 2 s | 150 | 0.5% | A dead standby is noticed later |
+| Always setting DF, so that the kernel draws no IP ID | | 1.5% | Narrow routes rely on fragments |
+| A profile-guided build | | 4% | [Build time](each-send.md) |
+
+The first four together might bring the top layer to 1.4.
+
+**Eight cores** let in 3,161 to 3,288 for a target of 3,400, at a p99 of 30 ms for a target of 10. `5e48cfb0` let in 2,645, at 21 ms. Nothing was built for this.
+In three profiles the kernel's sending was 26% and sealing 17%, as on one core. Spinning for locks was 2%, and Control 2%, which is 10% of the time for which all eight loops are held. No collection of garbage showed in them.
+With 2,400 viewers the p99 is 16 ms. We have not traced which frames are late. The suspects are Control, and a packet's wait for two turns of 4 to 8 ms when one loop reads it for another.
+A socket for each loop would remove the second. Late first pictures there are untraced too, and `5e48cfb0` has as many.
+
+Our first eight-core run overflowed the veth, which one thread delivered. It now has a thread for each eight cores.
+
+One case of the survey, `crowds/no-address` on seed 105, collapsed into repairs with these changes. It does so on 1 of 48 salts without them, and on none of those 48 with them.
