@@ -39,6 +39,10 @@ In the simulator, 25 viewers watched for 330 s on 4.6 to 10 Mbps, 10 to 85 ms on
 | 8, as in both clips | 5, 0 | 2, 0 | 16, 13 |
 | 9.5 | 3, 1 | 1, 0 | 14, 10 |
 
+**Real processes then showed two more faults.** On 5.5 Mbps at 2% loss a viewer was frozen for a tenth of the time, in gaps that each ended with the pilot's next keyframe.
+By our reading of the code, its requests had lost their urgency, as a chronic asker's do on a layer with large keyframes. A passed layer is now exempt.
+And the frames after a pilot's keyframe are large too, unlike the simulator's. So the gateway states the largest burst in place of the keyframe, and a late keyframe counts even with 80 ms to spare.
+
 The cost is that such a viewer stays on the middle layer, where `right_layer` asks for the top. That is an SSIM of .80 at 15 frames a second, against an encoded top layer's .83 at 30.
 To encode for everyone whenever one such viewer came was not built: it would take the others from 1.0 to .83.
 
@@ -60,3 +64,16 @@ One pilot loops `forest` by RTMP to a gateway on six cores of a busy AMD EPYC, w
 With both lower layers at 15 frames a second, half of the pictures go to no encoder. A third chain of filters makes 96×56 pixels of those, which is enough to prove a sharp still.
 Go's scheduler took a quarter of the gateway's own time, since a pipe of 64 kB wakes each end twenty times for a picture. Larger pipes count against a limit for each user, beyond which new ones are tiny, so sockets are used.
 One table for CABAC's decisions took 8% off the check of each picture's syntax.
+
+| Runs that alternated: base alone; all layers | `5e48cfb0` | Now |
+|---|---|---|
+| `forest` | .66, .82, .81; 1.31, 1.48, and one that fell behind | .43, .50, .60; .72, .79, .74 |
+| A pilot of 8 Mbps, who is encoded | .80, .87, .86; 1.37, 1.31, 1.32 | .61, .58, .56; 1.18, 1.19, 1.17 |
+| Recorded | .66, .67; 1.23, 1.27 | .46, .48; .69, .71 |
+| Recorded and unwatched | .16, .17 | .17, .18 |
+| Unwatched, in one run | | .07 |
+| SSIM at viewers on 600 kbps, 2 Mbps and no limit | .23, .56, .83 | .49, .78, 1.0 |
+
+The aims were two thirds and a half. The base layer alone takes .61 to .74 of what it did, and all layers .53 to .56.
+What is left on all layers is decoding (about .19), scaling (.08), the check of syntax (.10), x264 (.18), and copies, packets and wakings (.15).
+After those runs x264 lost its small intra blocks, which by itself took 15% off the middle layer's encoder at the same SSIM. `area` in place of `bicubic` would save .02 for .009 of SSIM, and was not taken.

@@ -4,6 +4,7 @@ package pass
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -54,9 +55,10 @@ type Judge struct {
 
 	format error // by the last SPS
 	meter  media.Meter
-	rung   media.Rung      // as of the last IDR picture, so that it has whole intervals
-	now    time.Duration   // how much video has come, by its timestamps, since arrivals come in bursts
-	idrs   []time.Duration // when the last few did
+	rung   media.Rung                 // as of the last IDR picture, so that it has whole intervals
+	now    time.Duration              // how much video has come, by its timestamps, since arrivals come in bursts
+	idrs   []time.Duration            // when the last few did
+	bursts [mostKeyframes]units.Bytes // the most that has queued since each of the last IDR pictures, from the newest
 	queue  time.Duration
 	last   time.Duration // the timestamp of the unit before
 
@@ -102,13 +104,15 @@ func (j *Judge) measure(u ingest.Unit) {
 	j.meter.Add(now, media.Timestamp(container.Ticks(u.DTS)), size, idr)
 	if idr {
 		j.rung = j.meter.Rung(now)
-		j.rung.Keyframe = max(j.rung.Keyframe, size)
+		copy(j.bursts[1:], j.bursts[:])
+		j.bursts[0] = 0
 	}
 	link := max(j.rung.Rate, j.Top.Bitrate.Times(1-rateMargin)).Times(headroom)
 	if j.now < encode.KeyframeEvery { // an encoder begins below its rate
 		link = j.Top.Bitrate.Times((1 + rateMargin) * headroom)
 	}
 	j.queue = min(max(0, j.queue-step)+link.TimeFor(size), 2*media.Deadline)
+	j.bursts[0] = max(j.bursts[0], link.In(j.queue))
 }
 
 func (j *Judge) fault(s Stream) error {
@@ -147,7 +151,7 @@ func (j *Judge) lastIDR() time.Duration {
 	return j.idrs[len(j.idrs)-1]
 }
 
-// Passed returns what relays are to know of the layer, which is nothing while it is encoded.
+// Passed returns what relays are to know of the layer, which is nothing while it is encoded. A keyframe counts with the large frames that follow it.
 func (j *Judge) Passed() client.Passed {
 	if j.why != nil || !j.begun {
 		return client.Passed{}
@@ -156,5 +160,5 @@ func (j *Judge) Passed() client.Passed {
 	for i := 1; i < len(j.idrs); i++ {
 		longest = max(longest, j.idrs[i]-j.idrs[i-1])
 	}
-	return client.Passed{Bitrate: int(j.rung.Rate), Keyframe: int(j.rung.Keyframe), Periodic: longest < period}
+	return client.Passed{Bitrate: int(j.rung.Rate), Keyframe: int(slices.Max(j.bursts[:])), Periodic: longest < period}
 }

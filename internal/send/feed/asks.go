@@ -44,7 +44,7 @@ func (a *asks) allow(now units.Instant, l media.Layer, waiting bool) bool {
 
 // chronic reports whether the viewer's requests for a layer have lost the right to be urgent.
 // Large keyframes close together freeze others, whose links only just fit the layer. Small
-// ones do not, and the base layer is the last resort of a viewer who has no picture.
+// ones do not, and the base layer is the last resort of a viewer who has no picture. A passed layer answers with a small one.
 func (a *asks) chronic(now units.Instant, l media.Layer, rung *media.Rung) bool {
-	return a.habit.Sub(now) > chronicBurst*chronicEvery && l > media.Base && rung.Keyframe > largeKeyframe*rung.Rate.In(rung.Interval)
+	return a.habit.Sub(now) > chronicBurst*chronicEvery && l > media.Base && !rung.Passed && rung.Keyframe > largeKeyframe*rung.Rate.In(rung.Interval)
 }

@@ -49,3 +49,14 @@ func TestOnlyAChronicAskerOfLargeKeyframesWaitsItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestOnAPassedLayerStaysUrgent(t *testing.T) {
+	now := units.Instant(time.Hour)
+	a := asks{habit: now.Add(2 * chronicBurst * chronicEvery)}
+	for _, passed := range []bool{false, true} {
+		rung := media.Rung{Rate: 4 * units.Mbps, Interval: time.Second / 30, Keyframe: 130_000, Passed: passed}
+		if a.chronic(now, 2, &rung) == passed {
+			t.Errorf("passed: %v, and so is chronic", passed)
+		}
+	}
+}

@@ -24,6 +24,7 @@ type lateLayer struct {
 	keyframe units.Instant // when its late keyframe was sent, so that each counts once
 	forgiven units.Instant // when all will have been forgotten
 	needs    time.Duration // the slack at which its ceiling is lifted
+	margin   time.Duration // so much slack counts as none
 }
 
 // late notes that a frame of a layer was late, after the keyframe sent then.
@@ -47,18 +48,20 @@ func (l *lateLayer) lateFromAfar(sent units.Instant, layer media.Layer, keyframe
 }
 
 // latePassed is late for a passed layer, whose next keyframe is as large and is soon due. One is enough.
+// Its encoder does not make the frames after a keyframe smaller, so those can be late though the sum leaves some slack.
 func (l *lateLayer) latePassed(now units.Instant, layer media.Layer, keyframe units.Instant) {
+	const margin = 80 * time.Millisecond
 	was := l.keyframe
 	if l.late(now, layer, keyframe); l.keyframe != was {
-		l.forgiven = now.Add(mostLate * lateEvery)
+		l.forgiven, l.margin = now.Add(mostLate*lateEvery), margin
 	}
 }
 
 // update takes the time that each layer's keyframes have to spare.
 func (l *lateLayer) update(now units.Instant, slacks *slacks, c *selector.Ceilings) {
 	switch slack := slacks[l.layer]; {
-	case l.forgiven.Sub(now) > (mostLate-1)*lateEvery && slack < wobble:
-		l.forgiven, l.needs = now, max(slack, 0)+wobble
+	case l.forgiven.Sub(now) > (mostLate-1)*lateEvery && slack < l.margin+wobble:
+		l.forgiven, l.needs = now, max(slack, 0)+l.margin+wobble
 		c.Withhold(selector.LateKeyframes, l.layer, now.Add(lateFor))
 	case slack >= l.needs || l.needs == 0: // or another layer has been late since
 		c.Lift(selector.LateKeyframes)
