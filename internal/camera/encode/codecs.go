@@ -27,12 +27,13 @@ var codecs = [media.Codecs]struct {
 		if t.live { // at a live layer's rate this is as sharp, for a third less CPU
 			effort = "-preset superfast -threads 1"
 		}
+		const leastBuffer = 13_000 // bits. x264 counts the 700 bytes that name its version, and with less its first frames are grey
 		profile := "baseline"
 		if t.high { // with its larger transform, smaller intra blocks take a sixth of the CPU and gain nothing
 			profile = "high -partitions none"
 		}
 		return fmt.Sprintf(`%s -tune zerolatency -profile:v %s -forced-idr 1 -sc_threshold 0
-			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, effort, profile, t.bitrate.Times(t.keyframe/t.fps), t.fps)
+			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, effort, profile, max(t.bitrate.Times(t.keyframe/t.fps), leastBuffer), t.fps)
 	}, readFLV},
 	client.VP8: {"libvpx", func(t tuning) string {
 		// Its threads wait for each other by spinning, which a busy machine cannot afford.
