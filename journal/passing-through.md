@@ -72,12 +72,13 @@ One table for CABAC's decisions took 8% off the check of each picture's syntax.
 | Runs that alternated: base alone; all layers | `5e48cfb0` | Now |
 |---|---|---|
 | `forest` | .66, .82, .81; 1.31, 1.48, and one that fell behind | .43, .50, .60; .72, .79, .74 |
+| The same, later, with the last change below | .64, .60; 1.13, 1.17 | .47, .46; .69, .74 |
 | A pilot of 8 Mbps, who is encoded | .80, .87, .86; 1.37, 1.31, 1.32 | .61, .58, .56; 1.18, 1.19, 1.17 |
 | Recorded | .66, .67; 1.23, 1.27 | .46, .48; .69, .71 |
 | Recorded and unwatched | .16, .17 | .17, .18 |
 | Unwatched, in one run | | .07 |
-| SSIM at viewers on 600 kbps, 2 Mbps and no limit | .23, .56, .83 | .49, .78, 1.0 |
+| SSIM at viewers on 600 kbps, 2 Mbps and no limit | .23, .56, .83 | .49, .78 to .80, 1.0 |
 
-The aims were two thirds and a half. The base layer alone takes .61 to .74 of what it did, and all layers .53 to .56.
+The aims were two thirds and a half. On `forest`, the base layer alone takes .61 to .76 of what it did, and all layers .53 to .63. So the first is met in only some runs, and the second in none.
 What is left on all layers is decoding (about .19), scaling (.08), the check of syntax (.10), x264 (.18), and copies, packets and wakings (.15).
-After those runs x264 lost its small intra blocks, which by itself took 15% off the middle layer's encoder at the same SSIM. `area` in place of `bicubic` would save .02 for .009 of SSIM, and was not taken.
+After the first runs x264 lost its small intra blocks, which by itself took 15% off the middle layer's encoder at the same SSIM. `area` in place of `bicubic` would save .02 for .009 of SSIM, and was not taken.
