@@ -161,12 +161,14 @@ func TestADirectionFindsItsPhoneOnAnotherRelayOnceAndNotAfterARevocation(t *test
 func TestABadDirectionIsRefusedWithItsFaultAndTooManyAtOnce(t *testing.T) {
 	f := newFirm(t)
 	r := f.lone()
+	whole := greyJPEG(64, 64)
+	cut := testkit.Must(json.Marshal(directing.Draft{Pointer: &directing.Pointer{JPEG: whole[:len(whole)-10]}}))
 	for body, want := range map[string]string{
 		``: "send JSON", `{"txt": "a"}`: "txt", `{"text": " "}`: "needs a text", `{"text": "a\u2028b"}`: "U+2028", `{"text": "a", "id": "x"}`: "its id",
 		`{"text": "a", "from": "the boss"}`: "from", `{"pointer": {"jpeg": "PHN2Zz4="}}`: "must be a JPEG",
 		`{"text": "` + strings.Repeat("é", 201) + `"}`: "201 characters", `{"text": "` + strings.Repeat("a", 200<<10) + `"}`: "128 KB",
 		strings.Replace(pointerAt(8, 0), `,"y":0`, "", 1): "needs x and y", `{"text": "a"} x`: "follows the JSON",
-		pointerAt(1921, 0): "1921×8", pointerAt(8, 1.5): "from 0 to 1",
+		pointerAt(1921, 0): "1921×8", pointerAt(8, 1.5): "from 0 to 1", string(cut): "cut short",
 	} {
 		f.wantAnswer(fmt.Sprintf("%.40s", body), call("POST", r.url+"/api/directions/drone", f.token(directs("drone")), body), 400, want)
 	}

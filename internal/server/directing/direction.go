@@ -7,12 +7,10 @@
 package directing
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"image/jpeg"
 	"io"
 	"regexp"
 	"strings"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/oneline"
 	"github.com/steadycast/steadycast/internal/base/strictjson"
+	"github.com/steadycast/steadycast/internal/server/jpegfile"
 )
 
 const (
@@ -93,12 +92,10 @@ func (d Draft) validate() error {
 }
 
 func (p Pointer) validate() error {
-	switch size, err := jpeg.DecodeConfig(bytes.NewReader(p.JPEG)); {
-	case err != nil || min(size.Width, size.Height) == 0:
-		return errors.New("its pointer's jpeg must be a JPEG file, in base64")
-	case max(size.Width, size.Height) > longestSide:
-		return fmt.Errorf("its picture is %d×%d, and no side may be over %d", size.Width, size.Height, longestSide)
-	case p.X == nil || p.Y == nil || min(*p.X, *p.Y) < 0 || max(*p.X, *p.Y) > 1:
+	if _, _, err := jpegfile.Measure(p.JPEG, longestSide); err != nil {
+		return fmt.Errorf("its pointer's picture %w", err)
+	}
+	if p.X == nil || p.Y == nil || min(*p.X, *p.Y) < 0 || max(*p.X, *p.Y) > 1 {
 		return errors.New("its pointer needs x and y, which go from 0 to 1, across and down")
 	}
 	return nil

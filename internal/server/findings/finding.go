@@ -17,7 +17,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"image/jpeg"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,6 +27,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/strictjson"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/values"
+	"github.com/steadycast/steadycast/internal/server/jpegfile"
 )
 
 const (
@@ -188,14 +188,9 @@ func (p Position) validate() error {
 }
 
 func describe(picture []byte) (Picture, error) {
-	switch size, err := jpeg.DecodeConfig(bytes.NewReader(picture)); {
-	case err != nil || min(size.Width, size.Height) == 0:
-		return Picture{}, errors.New("its picture must be a JPEG file")
-	case bytes.LastIndex(picture, []byte{0xff, 0xd9}) < bytes.LastIndex(picture, []byte{0xff, 0xda}): // the ends of the image, and of its last header
-		return Picture{}, errors.New("its picture is cut short")
-	case max(size.Width, size.Height) > longestSide:
-		return Picture{}, fmt.Errorf("its picture is %d×%d, and no side may be over %d", size.Width, size.Height, longestSide)
-	default:
-		return Picture{sumOf(picture), len(picture), size.Width, size.Height}, nil
+	width, height, err := jpegfile.Measure(picture, longestSide)
+	if err != nil {
+		return Picture{}, fmt.Errorf("its picture %w", err)
 	}
+	return Picture{sumOf(picture), len(picture), width, height}, nil
 }
