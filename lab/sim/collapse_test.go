@@ -12,11 +12,16 @@ import (
 
 // atPeak runs the fleet of zone-lost-at-peak.yaml for so many seconds, with other faults.
 func atPeak(t *testing.T, seed, seconds int, faults ...string) placed {
+	return atPeakOn(t, "32%", seed, seconds, faults...)
+}
+
+// atPeakOn takes the relays' share of a core.
+func atPeakOn(t *testing.T, cpu string, seed, seconds int, faults ...string) placed {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes some seconds")
 	}
 	fleet, _, _ := strings.Cut(string(testkit.Must(os.ReadFile(filepath.Join(root, "zones/zone-lost-at-peak.yaml")))), "faults:")
-	fleet = strings.Replace(fleet, "duration: 40s", fmt.Sprintf("duration: %ds", seconds), 1)
+	fleet = strings.NewReplacer("duration: 40s", fmt.Sprintf("duration: %ds", seconds), "relay_cpu: 32%", "relay_cpu: "+cpu).Replace(fleet)
 	return runPlaced(t, parse(t, fmt.Sprintf("%sseed: %d\nfaults: [%s]", fleet, seed, strings.Join(faults, ", "))))
 }
 
@@ -49,25 +54,30 @@ func TestAZoneLostFromFullRelaysStartsNoCollapse(t *testing.T) {
 	}
 }
 
+// At 26%, the joins leave every relay over 70% busy.
 func TestNewcomersToCrowdedRelaysHaveAPictureInTime(t *testing.T) {
-	for _, seed := range []int{15, 25} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			p := atPeak(t, seed, 22)
-			for _, broken := range p.Broken() {
-				t.Errorf("%s broke: %v", broken, p.Promises[broken.String()].Examples)
-			}
-			p.allStandByInAnotherZone(21)
-		})
+	for _, cpu := range []string{"32%", "26%"} {
+		for _, seed := range []int{15, 25} {
+			t.Run(fmt.Sprint(cpu, ",seed=", seed), func(t *testing.T) {
+				p := atPeakOn(t, cpu, seed, 22)
+				for _, broken := range p.Broken() {
+					t.Errorf("%s broke: %v", broken, p.Promises[broken.String()].Examples)
+				}
+				p.allStandByInAnotherZone(21)
+			})
+		}
 	}
 }
 
-// On these seeds the survivors used to send twenty viewers away, and then refuse them for good.
+// Survivors that stay full must still take back the viewers whom they could not feed at first.
 func TestFullRelaysThatKeepUpLeaveNobodyDark(t *testing.T) {
-	for _, seed := range []int{4, 6} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			p := atPeak(t, seed, 40, "{at: 14s, do: degrade, zone: eu, cpu: 65%}", "{at: 22s, do: kill, zone: eu/c}")
-			p.atLeastWatch(99, 38, 40)
-		})
+	for _, cpu := range []string{"65%", "55%"} {
+		for _, seed := range []int{4, 6} {
+			t.Run(fmt.Sprint(cpu, ",seed=", seed), func(t *testing.T) {
+				p := atPeak(t, seed, 40, "{at: 14s, do: degrade, zone: eu, cpu: "+cpu+"}", "{at: 22s, do: kill, zone: eu/c}")
+				p.atLeastWatch(99, 38, 40)
+			})
+		}
 	}
 }
 
