@@ -43,7 +43,7 @@ func (p placed) atLeastWatch(percent, from, until int) {
 	}
 }
 
-// At 55%, the relays are over 90% busy before the zone is lost. The other two can carry everybody on the base layer, but not beside a storm of offers.
+// At 55%, the relays are 75 to 95% busy before the zone is lost. The other two can carry everybody on the base layer, but not beside a storm of offers.
 func TestAZoneLostFromFullRelaysStartsNoCollapse(t *testing.T) {
 	for _, cpu := range []string{"65%", "55%"} {
 		t.Run(cpu, func(t *testing.T) {
