@@ -1200,6 +1200,8 @@ components:
         doubt: {type: number, description: "The rate's standard error, as a share of it."}
         keyframe: {type: integer, description: In bytes.}
         interval: {type: integer, format: int64, description: Nanoseconds between frames.}
+        passed: {type: boolean, description: It is a pilot's own video that a gateway passes through.}
+        periodic: {type: boolean, description: Its keyframes come every second or two without being asked for.}
     SourceDelay:
       type: object
       description: The parts of a picture's age, in nanoseconds, as cameras.md describes them.
