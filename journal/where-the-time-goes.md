@@ -22,7 +22,7 @@ Each second, each VM noted its kernel's accounts of CPU, of waiting for a core, 
 A packet socket on each relay's VM took the time of every packet of video as it left. Clocks were compared by echoes, to about 3 ms. One relay in sixteen was profiled three times.
 NAT on the relays' VMs gave each session an address of its own.
 
-## The table
+## The first table
 
 At `571f0def`. **The cluster collapsed about 20 s in, before any fault, and never came back.** 53% of all watching had no picture, and 16,525 viewers never had one.
 Its hosts took 17% of the cores on average, and up to 70% of one VM's. A relay has finished a phase when the last of its clients has. Times are in seconds, and a join's are from that client's own start.
@@ -84,18 +84,113 @@ And every relay [follows every rate group](every-relay-follows-every-rate-group.
 The routes are the same: a test compares them with the plain rule on 20,000 fleets, and seven simulations gave the same reports. What is left is two thirds cache misses, in looking up each peer.
 Not built: reviewing only the first few relays of each zone, or only when a beat has come. Both would change routes.
 
+## The second table
+
+The same job at `bfa4ad18`, with those changes, [the work on storms](a-storm-among-relays.md) and whole frames on busy relays, on 256 other VMs whose hosts took as much.
+**It collapsed again at about 22 s, though less deeply.** 40% of all watching had no picture, 688 viewers never had one, and clients gave up 0.8 million offers. What each change gave there cannot be told apart.
+
+| Phase | Limit | Typical client | Slowest 1% | Half of the relays | 90% | The last |
+|---|--:|--:|--:|--:|--:|--:|
+| 10,000 cameras connect at once | 0.20 | 0.45 | 3.6 | 2.3 | 4.0 | 4.2 |
+| A join, to the first frame | 0.32 | 1.00 | never | 88 | 103 | never |
+| The same, to the right layer | 0.6 | 4.2 | never | never | never | never |
+| The same, to a standby | 0.5 | 4.0 | 88 | 51 | never | never |
+| A frame, from its capture | 0.07 | 0.153 | 0.304 | | | 0.369 |
+| The zone's loss: picture back | 0.43 | 3.3 | never | 52 | 69 | never |
+| Layer back | 0.43 | 4.1 | never | 35 | never | never |
+| Standby back | 0.63 | 15 | 45 | 37 | 55 | never |
+| The zone's return: ready | 0.4 | | | 8 | 8 | 8 |
+| Half of its viewers back | 1 | | | 15 | 41 | never |
+
+| | Computing | In the kernel | The tunnel | Taken by the host | Measuring | Disk | Idle | Threads waiting for a core | Loops held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cameras connect | 6% | 3% | 7% | 15% | 2% | 0.1% | 68% | 0.2 | 6% |
+| Joining | 11% | 5% | 14% | 17% | 2% | 0 | 50% | 0.5 | 27% |
+| The peak | 19% | 8% | 19% | 15% | 2% | 0.1% | 37% | 1.6 | 42% |
+| The loss | 21% | 8% | 20% | 13% | 2% | 0.1% | 35% | 2.1 | 42% |
+| The return | 25% | 9% | 20% | 10% | 2% | 0.1% | 34% | 2.6 | 45% |
+
+**The bottleneck moved to the sessions between relays.** From 18 to 22 s, what a relay sent on them rose from 0.6 to 2.0 MB a second, and its resendings from 170 to 1,000 a second. A session that goes unacknowledged for 2 s is given up.
+At 24 s a relay had 110 of its 158, and **at 120 s it had 47**, though its loops were only 40 ms behind. With no NATS it then heard only 55 peers, and each that came or went had every camera rank the relays anew.
+The first run had the same surge at the same second. We think that it is the rate groups' tallies, since a relay's own messages doubled just then, and each goes to all 158; we did not count them by subject.
+Of the relays' CPU at the peak, work that holds the other loops took 22% (routes 5%, tallies 3%, ranking 2%), sending 15%, garbage 7%, and rewriting the file of members 3%.
+
+### What stands in the way
+
+1. **Messages that go from each relay to all.** Tallies, and a subscription for each viewer's address, should stay in a region, or go by one relay. Whether NATS alone would carry them was not tried.
+2. **Direct sessions that do not come back** while relays are crowded.
+3. **Work that holds every loop,** and loops that wake because they wait for it. All eight were at work for 380 viewers.
+4. **The test machines.** 92 of the 97 machines of clients said that they were too busy for their timings to count. Hosts that take a sixth of the cores, and at times most of a VM's, freeze pictures whatever the relays do.
+
+The target's own 36 relays would have a fourth of these peers each. Nothing here shows that they would collapse, nor that they would not.
+
+## The third table: 60 relays
+
+The fleet of the brief, at `bfa4ad18`: 3,000 cameras and 18,000 viewers in the same thin mix, on 60 relays in three zones of one region, with 36 machines of clients. They were the quieter of 164 VMs in a test of 12 s, but their hosts then took 8 to 10%.
+**It did not collapse.** These are of the kill.
+
+| Phase | Limit | Typical client | Slowest 1% | Half of the relays | 90% | The last | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 3,000 cameras connect | 0.20 | 0.33 | 0.69 | 0.66 | 0.71 | 0.75 | All of the slowest 1% were on one machine of clients |
+| A join, to the first frame | 0.32 | 0.64 | 1.38 | 1.7 | 2.4 | 3.2 | Over half on two such machines, which their hosts robbed. Most joins are also redirected once, for three more round trips |
+| The same, to the right layer | 0.6 | 1.8 | 32 | 16 | 54 | never | Robbed machines of clients; three viewers never climbed |
+| The same, to a standby | 0.5 | 1.8 | 6.8 | 3.2 | 8.7 | 12 | Over half on one relay. A busy one has its viewers take turns |
+| A frame, from its capture | 0.07 | 0.103 | 0.234 | | | 0.371 | |
+| The zone's loss: picture back | 0.43 | 0.63 | 21 | 20 | 27 | 28 | All on one machine of clients, whose tunnel dropped packets. On the 19 quiet ones the last took 1.7 s |
+| Layer back | 0.43 | 0.61 | 31 | 0.93 | 31 | never | The same machine, and one like it |
+| Standby back | 0.63 | 8.1 | 17 | 16 | 17 | 30 | Waiting their turns, by design; then the same machine |
+| The zone's return: ready | 0.01 | | | 2 | 3 | 3 | |
+| Half of its viewers back | 1 | | | 32 | over 45 | over 45 | Moves wait for 15 s of calm, and go a camera at a time |
+
+| | Computing | In the kernel | The tunnel | Taken by the host | Measuring | Disk | Idle | Threads waiting for a core | Loops held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cameras connect | 4% | 2% | 6% | 6% | 2% | 0 | 79% | 0.1 | 3% |
+| Joining | 7% | 4% | 12% | 8% | 2% | 0 | 65% | 0.2 | 7% |
+| The peak | 7% | 4% | 14% | 5% | 2% | 0 | 65% | 0.2 | 8% |
+| The loss | 12% | 6% | 16% | 6% | 2% | 0 | 55% | 0.4 | 13% |
+| Standbys are dialled, 63 to 75 s | 12% | 6% | 16% | 7% | 2% | 0 | 54% | 0.5 | 15% |
+| The return | 10% | 5% | 16% | 5% | 2% | 0 | 58% | 0.3 | 12% |
+
+Here relays were mostly idle, and clients waited for round trips and turns. The typical join, frame and failover are within twice their limits. During the loss, sending took 21% of the relays' CPU, and garbage and held work 12% each.
+
+### Every run of that cluster
+
+[`zone-lost.yaml`](../lab/drill/zone-lost.yaml) ran at the same time on 36 more of its VMs. Each machine made its own fault, the cut by a firewall.
+A quiet machine of clients is one that never stalled for 100 ms, dropped packets, or lost 30% of its cores for a second. That was decided after the runs, and leaves out no relay.
+
+| | Failovers: p50, p99, longest | No picture | Worst 1% | Bystanders who ever froze | On quiet machines: the longest failover; bystanders |
+|---|---|--:|--:|--:|---|
+| 60 relays, kill | 0.63, 20.8, 27.7 s | 4.4% | 30% | 17% | 1.7 s; 0.3% |
+| pause | 0.60, 19.3, 48.1 s | 6.9% | 11% | 32% | 1.2 s; 16% |
+| cut | 0.62, 3.2, 8.6 s | 1.7% | 59% | 27% | 6.3 s; 14% |
+| 20 relays, kill | 0.53, 1.35, 1.50 s | 0.9% | 73% | 67% | 1.5 s; 62% |
+| pause | 0.55, 2.2, 3.9 s | 4.2% | 34% | 59% | 3.9 s; 51% |
+| cut, with 15 of the 16 parts | 0.55, 4.5, 8.2 s | 5.6% | 35% | 87% | 8.2 s; 82% |
+
+Before these, a kill and a pause of each were void, since their starting time had passed. One machine missed the last start in the same way. **No run met the targets** of 95% and 1%.
+
+- With 60 relays, all but 17 of 161,000 freezes that were no failover came within two seconds of a stall, a drop, a delay or a robbery on a machine of their path. Over four fifths were at the clients' end. That is coincidence in time, not proof.
+- **With 20 relays the runs are worse than [the earlier ones](a-zone-lost-on-real-machines.md#the-second-question), and trouble spreads.** A survivor's 540 viewers of the fuller mix fill its tunnel. It finds that it loses packets, and hands its viewers on.
+  That fills others to their 600 seats, which their tunnels cannot carry either. By the end 20 to 45% of the relays called themselves impaired by loss, long after the zone was back.
+  Relays can see that now because each session has its own address. They were not given `--egress`, which is the setting for such a limit. But a relay should not be emptied onto peers that the load will break in turn.
+- One relay was not ready again at the end of the 60 relays' cut. We did not trace it.
+
+A survivor took 1.45 cores for 450 viewers of the thin mix while they failed over, and 1.7 to 1.8 for 540 of the fuller one: about 305 viewers a core, for the roofline's 2,500. Its tunnel took 1.3 to 1.4 more.
+
 ## Stale packets and second feeds
 
-They are the test network's, but for eight frames.
+They are the test network's, but for eleven frames.
 
 | Run | Frames that arrived 400 ms old | Left that old | Two relays' packets overlapped, on arrival | As they left |
 |---|--:|--:|--:|--:|
 | 1, 2, 3 and 6 below | 5,644 | 1 | 2 | 0 |
-| The full size | 100,959 | 7 | 1 | 0 |
+| The first at full size | 100,959 | 7 | 1 | 0 |
+| The second | 180,878 | 3 | 21 | 0 |
+| The six of 60 and 20 relays | 292,975 | 0 | 261 | 0 |
 
-The tap saw 480 million packets. The one frame left at 427 ms, and the seven at 451 to 495 ms, within 50 ms of each other, from a relay whose host was taking half of its cores and stopped it for 105 ms.
+The tap saw 1.4 billion packets. The one frame left at 427 ms, and the three at 400, 401 and 422. The seven left at 451 to 495 ms, within 50 ms of each other, from a relay whose host was taking half of its cores and stopped it for 105 ms.
 That fits [a core that is taken after the last check](whether-packets-leave-late.md), in the system call or the kernel's queue, though the tap cannot prove it. No viewer was handed a frame older than 371 ms.
-In the worst overlap the old relay's last packets were a second in the tunnel, and the checker then counted all that its successor sent.
+In the first run's overlap the old relay's last packets were a second in the tunnel, and the checker then counted all that its successor sent.
 
 ## The rehearsals
 
