@@ -55,6 +55,13 @@ To encode for everyone whenever one such viewer came was not built: it would tak
 A pilot's SPS may name no colours, which browsers guess by the size, and may not say that nothing is reordered, for which a decoder may hold several frames back. Both are written into it.
 SEI messages and filler are left out. Full range, other matrices, turned pictures and pixels that are not square are encoded, since players differ on them and the layers would then differ too.
 
+A source whose display orientation came only with keyframes flipped at each: ffmpeg 5.1 turns only the H.264 picture that has the mark. It holds H.265's, and ffmpeg 9 holds both.
+So the last mark is now repeated in each picture that a decoder is fed, for stills too, until another mark or a whole interval between IDR pictures with none. Recordings keep the source's bytes.
+To end it at any IDR picture with none, as the standard does, failed: `h264_metadata` writes it after the slices of later keyframes, and a copy by ffmpeg moves it to the next picture.
+The judge therefore looks after the slices too, or it would pass such a source unturned above turned layers. A decoder that starts on a keyframe whose mark has moved gives that one picture unturned.
+`-noautorotate` also gave one orientation, but the wrong one, and would have spoiled the sources that were right.
+A file is not fed to its decoder, so it still flips with 5.1. To mend that takes a probe of its first picture before each start, which was not built.
+
 ## Cores
 
 One pilot loops `forest` by RTMP to a gateway on six cores of a busy AMD EPYC, with ffmpeg 5.1. These are single runs, one after another.

@@ -91,13 +91,17 @@ func (d *Decoder) framer(stdin io.Writer, first ingest.Unit) (write func(ingest.
 	if blank := Blanks[first.Codec]; blank != "" {
 		container.WriteIVF(stdin, nil, serialTicks(0), []byte(strings.Repeat(blank, 10)))
 	}
+	var explicit Explicit
 	return func(u ingest.Unit) error {
-		return container.WriteIVF(stdin, nil, d.Input.scaling.mark(d.serials.next(u.PTS), u.PTS), WithColours(u))
+		return container.WriteIVF(stdin, nil, d.Input.scaling.mark(d.serials.next(u.PTS), u.PTS), explicit.Data(u))
 	}
 }
 
-// WithColours returns a unit's Data for a decoder. Any SPS of H.264 then names its colours, or the decoder would keep those of the last that did.
-func WithColours(u ingest.Unit) []byte {
+// Explicit writes into H.264 what one decoder would otherwise get wrong.
+type Explicit struct{ orientation bitstream.Orientation }
+
+// Data takes each unit in turn. Each picture then has its orientation, and any SPS names its colours, or the decoder would keep those of the last that did.
+func (e *Explicit) Data(u ingest.Unit) []byte {
 	if u.Codec != ingest.H264 {
 		return u.Data
 	}
@@ -105,7 +109,7 @@ func WithColours(u ingest.Unit) []byte {
 	if u.Format != nil {
 		defaults = bitstream.Defaults{Matrix: container.MatrixNumber(u.Format.Matrix), FullRange: u.Format.FullRange}
 	}
-	return defaults.Apply(u.Data)
+	return e.orientation.Apply(defaults.Apply(u.Data))
 }
 
 // feed returns why the stream ended, or nil if ffmpeg did.

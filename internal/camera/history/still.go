@@ -123,8 +123,9 @@ func recipeFor(frames []coded, proof *proof) recipe {
 			if blank := decode.Blanks[codec]; blank != "" {
 				container.WriteIVF(w, nil, frames[0].id.Ticks-origin, []byte(strings.Repeat(blank, 10)))
 			}
+			var explicit decode.Explicit
 			for _, f := range frames {
-				container.WriteIVF(w, nil, f.id.Ticks-origin, decode.WithColours(ingest.Unit{Codec: codec, Data: f.data})) // if ffmpeg has ended, it says why
+				container.WriteIVF(w, nil, f.id.Ticks-origin, explicit.Data(ingest.Unit{Codec: codec, Data: f.data})) // if ffmpeg has ended, it says why
 			}
 		},
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"iter"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -31,7 +30,7 @@ func formatFault(u ingest.Unit, top encode.Layer) error {
 		return errCodec
 	}
 	described := !u.Key
-	for unit := range headers(u.Data) {
+	for unit := range verify.NALUnits(u.Data, false) { // a mark may follow the slices
 		switch kindOf(unit) {
 		case h264.NALUTypeSPS:
 			if err := spsFault(avc.ParseSPS(unit), top); err != nil {
@@ -74,22 +73,8 @@ func spsFault(sps *h264.SPS, top encode.Layer) error {
 
 // turns reports whether an SEI unit has a display orientation (H.264 §D.1.27) other than upright.
 func turns(sei []byte) bool {
-	const orientation = 47
-	rest := h264.EmulationPreventionRemove(sei[1:])
-	number := func() (n int) {
-		for more := true; more && len(rest) > 0; rest = rest[1:] {
-			n, more = n+int(rest[0]), rest[0] == 0xff
-		}
-		return n
-	}
-	for len(rest) > 2 {
-		kind, size := number(), number()
-		if f := (bitstream.Fields{Data: rest}); kind == orientation && f.Fixed(1) == 0 && f.Fixed(2)+f.Fixed(16) != 0 {
-			return true
-		}
-		rest = rest[min(size, len(rest)):]
-	}
-	return false
+	f := bitstream.Fields{Data: bitstream.OrientationIn(sei)}
+	return len(f.Data) > 0 && f.Fixed(1) == 0 && f.Fixed(2)+f.Fixed(16) != 0
 }
 
 func kindOf(unit []byte) h264.NALUType {
@@ -114,17 +99,6 @@ func IsIDR(u ingest.Unit) bool {
 		}
 	}
 	return false
-}
-
-// headers gives the NAL units before a picture's first slice.
-func headers(picture []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for unit := range verify.NALUnits(picture, false) {
-			if isSlice(unit) || !yield(unit) {
-				return
-			}
-		}
-	}
 }
 
 // Frame returns what viewers are sent of a unit: its slices, and parameter sets that leave a decoder nothing to guess or to wait for.

@@ -51,6 +51,11 @@ func TestOnlyWhatBrowsersShowLikeTheLayersBelowIsPassed(t *testing.T) {
 			t.Errorf("%s: %v, want %v", options, got, want)
 		}
 	}
+	late := keyframeOf(t, "")
+	late.Data = append(late.Data, startCode+"\x06\x2f\x03\x10\x00\x09\x80"...)
+	if got := formatFault(late, top); got != errTurned {
+		t.Errorf("a mark after the slices: %v", got)
+	}
 	if got := formatFault(ingest.Unit{Codec: ingest.H265, Key: true}, top); got != errCodec {
 		t.Errorf("H.265: %v", got)
 	}
