@@ -43,7 +43,8 @@ In the simulator, 25 viewers watched for 330 s on 4.6 to 10 Mbps, 10 to 85 ms on
 By our reading of the code, its requests had lost their urgency, as a chronic asker's do on a layer with large keyframes. A passed layer is now exempt.
 And the frames after a pilot's keyframe are large too, unlike the simulator's. So the gateway states the largest burst in place of the keyframe, and a late keyframe counts even with 80 ms to spare.
 After that, three real viewers on 5.5 to 6.5 Mbps at 2% loss had at most one freeze, of 0.2 s, in their first 110 s, and two of them stepped down to the middle layer. The machine was then starved, two gateways said so, and the 160 s in all were 1.0, 1.3 and 4.1% frozen, with up to five changes of layer.
-So no clean run of 300 s has been made on real processes. One on 10 Mbps with a round trip of 100 ms had no freeze and no change in 190 s.
+Two later runs of 300 s at 2% loss had cores to spare. On 5.5 Mbps the viewer stayed under the top layer, and never froze. On 6.5 Mbps it had the top layer for 40% of the time, froze once for 0.34 s, and stepped down for good.
+So `steady` and `base_flows` held, and `right_layer` did not. One on 10 Mbps with a round trip of 100 ms had no freeze and no change in 190 s.
 
 Through three real relays, a viewer of the passed layer had a hole of 0.53 s when its relay was killed. Going in and out of pass-through, and changing to VP8, left it gaps of under 30 ms. A viewer with no H.264 had its first picture in 0.4 s.
 
