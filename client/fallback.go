@@ -155,6 +155,7 @@ func (f *fallback) handBack() {
 }
 
 func (f *fallback) passToEdge(baton viewer.Baton) {
+	f.screen.setEdgeAside(false)
 	f.turn, f.lingerTo = edgesTurn, time.Now().Add(f.config.Delay+lingerFor)
 	f.edge.do(func(now units.Instant) { f.edge.machine.TakeOver(now, baton) })
 }
@@ -182,6 +183,7 @@ func (f *fallback) join() {
 		f.edge.machine.StandAside(now)
 		baton.Wait = f.edge.machine.Baton(now).Wait
 	})
+	f.screen.setEdgeAside(true)
 	f.screen.inviteCluster()
 	cluster, err := watch(c, &claim{&f.screen, true}, baton)
 	if err != nil {

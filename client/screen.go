@@ -10,8 +10,9 @@ import (
 // screen makes one stream of the frames of an edge's Viewer and the cluster's. It never goes back in time, and changes only at a keyframe.
 type screen struct {
 	mu       sync.Mutex // held while a frame is judged and shown
-	invited  bool       // the cluster may show frames; the edge's next ends that
+	invited  bool       // the cluster may show frames; the edge's next ends that, unless it is aside
 	returned bool       // it has just been ended so
+	aside    bool       // the edge's Viewer has no relay, so its frames are delayed ones that it still held
 
 	shownBy   *claim
 	shownAt   units.Instant
@@ -29,6 +30,12 @@ func (s *screen) inviteCluster() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.invited, s.returned = true, false
+}
+
+func (s *screen) setEdgeAside(aside bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.aside = aside
 }
 
 // edgeHasReturned reports, once, that the edge has had a frame since the cluster was invited.
@@ -52,7 +59,7 @@ func (c *claim) offer(clock func() units.Instant, frame media.Frame, show func()
 }
 
 func (c *claim) admits(now units.Instant, frame media.Frame) bool {
-	if c.invited && !c.ofCluster {
+	if c.invited && !c.ofCluster && !c.aside {
 		c.invited, c.returned = false, true // the cluster's frames come sooner, so the edge's would never be later
 	}
 	if c.ofCluster && !c.invited {

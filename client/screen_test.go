@@ -41,6 +41,27 @@ func TestAScreenChangesItsViewerOnlyAtALaterKeyframe(t *testing.T) {
 	}
 }
 
+func TestDelayedFramesThatAFailedEdgeLeftBehindDoNotShutTheClusterOut(t *testing.T) {
+	var s screen
+	edge, cluster := &claim{&s, false}, &claim{&s, true}
+	shows := func(by *claim, timestamp media.Timestamp) bool {
+		frame := media.Frame{Keyframe: true, Timestamp: timestamp}
+		return by.offer(func() units.Instant { return 1 }, frame, func() bool { return true })
+	}
+	s.setEdgeAside(true)
+	s.inviteCluster()
+	if !shows(edge, 3000) || s.edgeHasReturned() {
+		t.Error("a frame that was still held is not shown, or is taken for the edge's return")
+	}
+	if !shows(cluster, 6000) {
+		t.Error("the cluster is shut out")
+	}
+	s.setEdgeAside(false)
+	if !shows(edge, 9000) || !s.edgeHasReturned() || shows(cluster, 12000) {
+		t.Error("the edge's return does not end the cluster's turn")
+	}
+}
+
 func TestAFallbackThatWouldShowTheEdgeTheClustersTokenIsRefused(t *testing.T) {
 	const edge, cluster = "https://edge.invalid", "https://cluster.invalid"
 	for want, fallback := range map[string]Fallback{
