@@ -48,6 +48,7 @@ type Stats struct {
 	Relay, Standby session.Address // empty while there is none
 	Session        session.ID      // the active one
 	// Answering says that the relay's answer is not overdue, and StandbyAnswering that the standby's has just come.
+	// With no relay, any spare line counts as the standby.
 	Answering, StandbyAnswering bool
 	Frozen                      bool               // no frame has been delivered of late
 	Layer                       media.Layer        // of the last frame delivered
@@ -169,6 +170,9 @@ func (v *Viewer) Stats() Stats {
 	}
 	if l := v.lines.Standby(); l != nil {
 		stats.Standby, stats.StandbyAnswering = l.Relay, l.Fresh(v.now)
+		if v.lines.Active == nil { // a dead relay's line may stand before one that answers
+			stats.StandbyAnswering = v.lines.Spare(func(l *failover.Line) bool { return l.Fresh(v.now) }) != nil
+		}
 	}
 	return stats
 }
