@@ -147,3 +147,17 @@ That failure is not traced: none came in the runs whose seconds we kept. `make t
 - Near saturation, one hiccup of 200 ms takes every layer for several seconds.
 - Longer turns hold the measured load near 75%, so past that it says little of how much room is left.
 - Separate machines, several loops, pages and WebSockets were not tried under this load.
+
+## With the savings of a busy relay
+
+These runs came after [quiet viewers](quiet-viewers.md) and [suspension](suspending-viewers.md), at a setting of 50%. Each cell has five seeds.
+
+| build | kill | pause | cut |
+|---|---|---|---|
+| `b711059a`, beside a whole run of the tests; seeds 901 to 915 | 44%: 0, 0, 0, 0; 41%: 0, 0, 0, 0; 47%: 2, 0, 0, 0; 45%: 4, 0, 0, 0 **fails**; 48%: 3, 0, 16, 0 **fails** | 48%: 0, 0, 0, 0; 46%: 4, 0, 0, 0 **fails**; 51%: 40, 74, 97, 0 **fails**; 47%: 0, 0, 0, 0; 43%: 21, 35, 71, 0 **fails** | 46%: 0, 0, 0, 0; 44%: 0, 0, 0, 0; 49%: 3, 0, 0, 0 **fails**; 48%: 0, 0, 0, 0; 45%: 0, 0, 0, 0 |
+| `b711059a`, five rigs on an idle machine; seeds from 920, 930 and 940 | 47%: 4, 4, 4, 0 **fails**; 47%: 0, 0, 0, 0; 40%: 51, 83, 98, 0 (not judged); 39%: 28, 37, 68, 0 (not judged); 43%: 0, 0, 0, 0 | 41%: 1, 0, 0, 0; 39%: 3, 0, 0, 0 (not judged); 37%: 0, 0, 0, 0 (not judged); 37%: 1, 0, 0, 0 (not judged); 39%: 0, 0, 0, 0 (not judged) | 46%: 0, 0, 0, 0; 45%: 41, 77, 107, 8 **fails**; 41%: 1, 0, 0, 0; 48%: 0, 0, 0, 0; 45%: 0, 0, 0, 0 |
+| `038b6b1f`, three minutes later, on the same seeds | 50%: 0, 0, 0, 0; 47%: 0, 0, 0, 0; 48%: 0, 0, 61, 0 **fails**; 46%: 0, 0, 0, 0; 43%: 0, 0, 0, 0 | 44%: 0, 0, 0, 0; 51%: 2, 0, 0, 0; 49%: 0, 0, 0, 0; 43%: 4, 0, 0, 0 **fails**; 48%: 0, 0, 0, 0 | 50%: 0, 0, 0, 0; 51%: 0, 0, 0, 0; 54%: 0, 0, 0, 0; 50%: 1, 0, 0, 0; 55%: 2, 3, 99, 6 **fails** |
+
+**It is worse.** Five runs of thirty froze 21 to 51 bystanders, and none of the old build's fifteen froze over four. The old build had two runs in which many lost a layer, with hardly a freeze.
+In the two that we read, a survivor reached 97 to 100% at 11 and 15 s, and over 70 viewers froze within two seconds. The cause is not traced.
+The rig slows a core until the relay is half busy, so the new build's handshakes and collections ran on a slower core. It may also be that a relay which has already made its savings has none left for a spike.
