@@ -33,6 +33,9 @@ func (p *proxy) RoundTrip(request *http.Request) (*http.Response, error) {
 	switch {
 	case p.named[request.URL.Host] == nil:
 		return nil, errNoRelay
+	case request.URL.Query().Get("quality") == "preview":
+		// On the screen, the still that a page shows while it loads could not be told from video.
+		return &http.Response{StatusCode: http.StatusNotFound, Header: http.Header{}, Body: http.NoBody}, nil
 	case p.page != "" && request.URL.Path == "/":
 		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/html"}}, Body: io.NopCloser(strings.NewReader(p.page))}, nil
 	}
