@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release player-package test test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
+.PHONY: check same release player-package test test-with-nothing-beside test-side-by-side test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age %/camera/container %/camera/verify,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
@@ -22,10 +22,17 @@ endif
 
 test:
 	@$(MAKE) -j1 tools lint
+	@$(MAKE) -j1 --keep-going test-with-nothing-beside test-side-by-side
+
+# A hypervisor takes time from a machine whose cores are all busy, and a drill fails if it loses a fifth of a second.
+test-with-nothing-beside:
+	@MAKEFLAGS= $(SOME_CORES) $(MAKE) test-drills
+
+test-side-by-side:
 	@$(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-on-some-cores test-on-other-cores
 
 test-on-some-cores:
-	@MAKEFLAGS= $(SOME_CORES) $(MAKE) --keep-going test-player test-drills test-real-time test-survey
+	@MAKEFLAGS= $(SOME_CORES) $(MAKE) --keep-going test-player test-real-time test-survey
 
 test-on-other-cores:
 	@MAKEFLAGS= $(OTHER_CORES) $(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-units test-sim
