@@ -12,10 +12,13 @@ const onLivePage = Boolean(document.getElementById('wall'));
 let refused = false;
 document.getElementById('notice')?.addEventListener('refused', () => { refused = true; });
 
+function playerState() {
+  return /** @type {(Element & {state: {denied?: boolean, moving?: boolean}}) | null} */ (document.querySelector('steadycast-player'))?.state;
+}
+
 /** Reports whether the list of cameras or the picture has been refused. Neither then asks again. */
 function wasTurnedAway() {
-  const player = /** @type {(Element & {state: {denied?: boolean}}) | null} */ (document.querySelector('steadycast-player'));
-  return Boolean(document.querySelector('#notice form') || player?.state.denied);
+  return Boolean(document.querySelector('#notice form') || playerState()?.denied);
 }
 
 /**
@@ -40,8 +43,9 @@ function tell(link, now) {
   api('/api/me').then(({ link, now }) => {
     const ahead = Date.parse(now) - Date.now();
     const begun = Date.parse(link.from) + LEEWAY;
-    const openedEarly = onLivePage && performance.timeOrigin + ahead < begun;
+    let openedEarly = onLivePage && performance.timeOrigin + ahead < begun;
     const update = () => {
+      if (playerState()?.moving && !wasTurnedAway()) openedEarly = false; // a later refusal has another cause
       if (openedEarly && Date.now() + ahead > begun && wasTurnedAway()) location.reload();
       tell(link, refused ? Infinity : Date.now() + ahead);
     };
