@@ -99,7 +99,7 @@ test-floods:
 	STEADYCAST_FLOODS=1 go test -count 1 -parallel 1 -v ./internal/server -run 'Dear|Boasts|LiesAboutJitter|FetchingTheModule|TrickleOfJunk|FloodOfSTUN'
 	STEADYCAST_FLOODS=1 go test -count 1 -v ./lab/bench -run StormThatComesAllAtOnce
 
-# A zone lost at peak, on real processes: see docs/lab.md. It needs root and six idle cores, and takes 45 s for each fault and seed.
+# A zone lost at peak, on real processes: see docs/reference/lab.md. It needs root and six idle cores, and takes 45 s for each fault and seed.
 FAULTS := kill pause cut
 SEEDS := 1
 LOAD := 0.5
@@ -109,7 +109,7 @@ test-peak:
 		echo "$$fault, seed $$seed"; $$dir/peak --binary $(or $(BINARY),$$dir/steadycast) --fault $$fault --seed $$seed --load $(LOAD) || status=1; \
 	done; done; exit $$status
 
-# The scenarios that are too large for make test, or need the traces that docs/scenarios.md names. They take an hour of CPU.
+# The scenarios that are too large for make test, or need the traces that docs/reference/scenarios.md names. They take an hour of CPU.
 TRACES := mahimahi/traces
 test-long:
 	STEADYCAST_TRACES=$(abspath $(TRACES)) go test -count 1 -timeout 0 -parallel 4 ./lab/sim -run 'InTheLongScenarios|TwoModemsThatFadeTogether|OfSixteenOnRecordedLTE'
@@ -134,7 +134,7 @@ survey-limits:
 # Static binaries in dist/, each packed with the licence, the guides, all that they link to, and deploy/. That one's files are
 # named, since whoever has tried compose.yaml has a signing key beside them.
 DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast-gateway.service steadycast.service steadycast.yaml)
-GUIDES := README.md CHANGELOG.md $(wildcard docs/*.md docs/*.yaml docs/img/*)
+GUIDES := README.md CHANGELOG.md $(wildcard docs/*.md docs/*.yaml docs/*/*)
 LINKED = $(filter-out LICENSE $(GUIDES) deploy deploy/%,$(shell scripts/linked-files $(filter %.md,$(GUIDES))))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 release:

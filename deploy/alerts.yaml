@@ -1,5 +1,5 @@
 # Prometheus rules, for relays scraped on their --admin port by a job named steadycast, and gateways by one named steadycast-gateway.
-# docs/troubleshooting.md says what to do about each.
+# docs/guides/troubleshooting.md says what to do about each.
 groups:
   - name: steadycast
     rules:

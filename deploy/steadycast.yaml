@@ -42,7 +42,7 @@ keys: /etc/steadycast/steadycast.pub
 
 ### Signing in
 
-# Let people sign in to the pages by OpenID Connect, as a public client. See docs/signing-in.md.
+# Let people sign in to the pages by OpenID Connect, as a public client. See docs/guides/signing-in.md.
 #oidc-issuer: https://login.example.com
 #oidc-client-id: steadycast-pages
 # What each of the provider's groups may do. A change applies within two seconds.
@@ -83,7 +83,7 @@ capacity: 600
 
 ### Edge
 
-# For the two relays of an office or a vessel, which only dial out: see docs/edges.md.
+# For the two relays of an office or a vessel, which only dial out: see docs/guides/edges.md.
 # Their secret and peers are their own, and never the cluster's. They need a state-dir.
 #upstream: [https://relay-1.example.com, https://relay-2.example.com]
 #edge-token: /etc/steadycast/edge.token
@@ -95,24 +95,24 @@ capacity: 600
 # when told. Give all relays the same list.
 #sites: [office 203.0.113.0/24 900Mbps, depot 198.51.100.7 198.51.100.9]
 
-# Your word that no path takes over so many times as long toward a viewer as back. Far viewers need it: see docs/deployment.md.
+# Your word that no path takes over so many times as long toward a viewer as back. Far viewers need it: see docs/guides/deployment.md.
 #max-asymmetry: 2
 
-# Let viewers choose a picture that is marked DELAYED, and up to this old, where a live one cannot be had. 0 refuses: see docs/delayed.md.
+# Let viewers choose a picture that is marked DELAYED, and up to this old, where a live one cannot be had. 0 refuses: see docs/guides/delayed.md.
 #max-delay: 3s
 
 # Where cameras upload their recordings. Its keys are in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 #store: https://s3.eu-west-1.amazonaws.com/BUCKET
 # Let groups that may share make links, and record every download. The relay's keys must then
-# be allowed to write to the store, under steadycast.shared/ alone. See docs/sharing.md.
+# be allowed to write to the store, under steadycast.shared/ alone. See docs/guides/sharing.md.
 #share: true
 
 ### History and webhooks
 
-# The memory for the history of viewings: see docs/history.md.
+# The memory for the history of viewings: see docs/guides/history.md.
 #history-mb: 64
 
-# Where to post when a camera comes up, goes down or is late: see docs/webhooks.md. Give all relays the same.
+# Where to post when a camera comes up, goes down or is late: see docs/guides/webhooks.md. Give all relays the same.
 # Make the secret with: echo whsec_$(openssl rand -base64 32)
 #webhook: https://portal.example.com/hooks/steadycast
 #webhook-secret: whsec_SECRET

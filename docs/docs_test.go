@@ -45,7 +45,7 @@ func anchors(document string) (all []string) {
 }
 
 func TestEveryLinkLeadsSomewhere(t *testing.T) {
-	for _, document := range glob("*.md", "docs/*.md", "journal/*.md", "scenarios/*.md") {
+	for _, document := range glob("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*/*.md", "scenarios/*.md") {
 		for _, link := range captures(`\]\(([^:)]+)\)`, read(document)) {
 			target, anchor, _ := strings.Cut(link, "#")
 			if target == "" {
@@ -65,7 +65,7 @@ func TestEveryTestThatIsCitedExists(t *testing.T) {
 	for _, file := range testFiles() {
 		tests = append(tests, captures(`(?m)^func (\w+)`, read(file))...)
 	}
-	for _, document := range glob("*.md", "docs/*.md") {
+	for _, document := range glob("*.md", "docs/*.md", "docs/*/*.md") {
 		for _, cited := range captures("`((?:Test|Fuzz)\\w+)`", read(document)) {
 			if !slices.Contains(tests, cited) {
 				t.Errorf("%s cites %s", document, cited)

@@ -73,12 +73,12 @@ The prototype sent any frame of up to 1.6 times the usual size whole if nothing 
 
 The second limit applies only if all of these hold:
 
-- The relay is [busy](../docs/zones.md#when-the-relays-are-busy). One with time to spare gains nothing, and its packets stay where they were.
+- The relay is [busy](../docs/guides/zones.md#when-the-relays-are-busy). One with time to spare gains nothing, and its packets stay where they were.
 - The policy knows or suspects no neighbour, download, policer, short queue or fading, and the layer does not nearly fill the link.
 - The frame is no keyframe, no probe is running, and the carrier is UDP.
 
 Without the test for neighbours, 85% of frames on a shared link left whole. With it 8% do, as on an idle relay.
-The allowance stops short of a frame's time, and keeps most packets under the 20 ms at which [a relay suspects its own network](../docs/bad-relays.md).
+The allowance stops short of a frame's time, and keeps most packets under the 20 ms at which [a relay suspects its own network](../docs/guides/bad-relays.md).
 
 With every relay acting as a busy one, the survey's 580 cases on seeds 101 to 110 had a good picture 97.81% of the time, for 97.74 without whole frames (+0.07 ±0.13).
 Four cases broke that had held, and three were mended. The four are of four kinds, and none lost over 0.2 points of good picture. We did not trace them.

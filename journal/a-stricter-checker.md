@@ -2,7 +2,7 @@
 
 **The problem.** "Never frozen" and "freezes nobody" were judged only where neither the viewer's path nor its camera's had any loss. Every camera of `harrowgate.yaml`
 loses 0.1%, so in the whole fleet they applied to nobody. An outside reading also found excuses that our documents did not name.
-[docs/promises.md](../docs/promises.md#two-readings) has the outcome. All figures here are Go viewers and ideal encoders in `sim`, on the system of 89b2a63.
+[docs/promises.md](../docs/reference/promises.md#two-readings) has the outcome. All figures here are Go viewers and ideal encoders in `sim`, on the system of 89b2a63.
 
 ## Two verdicts from one record
 

@@ -7,4 +7,4 @@
 **Cause.** The controls for looking again load just after the first picture, from the relay that served the page. The test waits for a picture and a standby, and then kills a relay.
 The standby usually comes last. When the picture did, the kill came within the load. No telemetry was wrong.
 
-**Fix.** The test waits for the controls first. Its assertions are as they were. A page in that case asks for a reload, as [the guide](../docs/looking-again.md) says.
+**Fix.** The test waits for the controls first. Its assertions are as they were. A page in that case asks for a reload, as [the guide](../docs/guides/looking-again.md) says.

@@ -11,7 +11,7 @@ from a datagram was tried, and hid it: the same reports in smaller datagrams lef
 in them, and drops what is over the session's limit. That is beneath every carrier, and holds for viewers, publishers and pulls. A camera's packets are
 counted too, and a pull pays for what it has sent again: by NACKs or by restarting a layer it could draw the same packets dozens of times.
 What never reaches the relay's machine is bounded in `transport/share.go`: ICE checks, a data channel's own chunks, and the reading of ICE-TCP,
-which could fill the loop's inbox. A WebSocket's bytes are paced, for frames that make no message. [The bounds](../docs/security.md#what-a-session-can-cost).
+which could fill the loop's inbox. A WebSocket's bytes are paced, for frames that make no message. [The bounds](../docs/reference/security.md#what-a-session-can-cost).
 
 A datagram is charged as of when it arrived, so the heap that waits after a stall is no burst. No session in the pinned scenarios used a twentieth of its burst.
 

@@ -8,7 +8,7 @@ On different relays both stayed, and each had some of the viewers.
 **Cause.** "Later" meant "attached last on this relay", and between relays the higher epoch, which only counts one publisher's moves.
 The earlier was never told.
 
-**Fix** (`relay/rivals.go`, `relay/inquiry.go`; [the protocol](../docs/protocol.md#one-name)). Each offer says which run of a publisher it is from, and how long ago that
+**Fix** (`relay/rivals.go`, `relay/inquiry.go`; [the protocol](../docs/reference/protocol.md#one-name)). Each offer says which run of a publisher it is from, and how long ago that
 began, so no two clocks are compared. Of those that have sent video in the last 1.5 s, a relay uses only the one that began last. It tells the others, who repeat that
 to their next relay, which then waits for the later one. Relays compare publishers over pulls, so NATS is not needed.
 

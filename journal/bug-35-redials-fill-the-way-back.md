@@ -13,7 +13,7 @@ A first fix, which spared the dial that was furthest on, brought them back in 10
 - Behind 350 to 400 ms of queue video comes in scraps, and each gap drew an ICE check: 11 kbps, for good.
 - Only a slow handshake counted as a jam. A crowd whose sessions were open, or whose queue was short, never saw one.
 
-**Fix.** A viewer in a jam sends less than one in calm times, so if the crowd's steady traffic fits, the queue drains. [The protocol](../docs/protocol.md) has the rules: `failover/jam.go` and `queue.go`, and `session/lag.go` for ICE and DTLS.
+**Fix.** A viewer in a jam sends less than one in calm times, so if the crowd's steady traffic fits, the queue drains. [The protocol](../docs/reference/protocol.md) has the rules: `failover/jam.go` and `queue.go`, and `session/lag.go` for ICE and DTLS.
 Silence alone is still no jam, and dials that get no answer are not slowed.
 
 Seconds from the outage's end until the last viewer's picture has no more gaps of 500 ms; least and most of 20 seeds, and before on one:

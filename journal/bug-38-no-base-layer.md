@@ -10,7 +10,7 @@ In the other half of the time a comparison with a timestamp of zero let anything
 **Fix.** The relay answers such a refusal with its lowest live layer. The viewer lets the picture start on that, once and on that session.
 It does not count as proven, so a relay that has the base layer is still held to it.
 
-**What it cost.** A change of [protocol](../docs/protocol.md): a relay may send a Proof with `refused`. An older viewer ignores that, and stays dark. Such a join takes two keyframes.
+**What it cost.** A change of [protocol](../docs/reference/protocol.md): a relay may send a Proof with `refused`. An older viewer ignores that, and stays dark. Such a join takes two keyframes.
 `safe_restart` says "base if none", which a camera with no base layer cannot give.
 
 **Tests.** `TestACameraWhoseBaseLayerHasStoppedCanStillBeWatched`, `TestACamerasLowestLayerIsAllowedButNotProven`.

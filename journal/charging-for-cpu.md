@@ -19,7 +19,7 @@ The ranks of handshakes are copied from package `server`.
 
 ## The prices
 
-[The lab's page](../docs/lab.md#relays-that-pay-for-their-work) derives each. They were fixed from the bench's published figures before the first run of a fault, and not changed afterwards.
+[The lab's page](../docs/reference/lab.md#relays-that-pay-for-their-work) derives each. They were fixed from the bench's published figures before the first run of a fault, and not changed afterwards.
 
 | Viewers a core | real | model |
 |---|--:|--:|

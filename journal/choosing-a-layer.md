@@ -2,7 +2,7 @@
 
 **The problem.** GCC's target stays under 1.5 times what is sent, and layers are three or four times apart, so it cannot
 climb. And a layer at 86 to 99% of a link raises no queue, so it cannot step down in time either. `plain-gcc` climbs on trial,
-and [the table](../docs/results.md) shows the flicker.
+and [the table](../docs/reference/results.md) shows the flicker.
 
 ## The design
 

@@ -165,7 +165,7 @@ layer from Pongs that pass through the page, so a keyframe that overtook both wa
 that waited for a lost one, while later ones still came, did not seem frozen.
 
 Both wanted something that travels with the frame. A keyframe's size is not its layer, a camera's timestamps are too uneven to show a hole, and Firefox has no
-dependency descriptor. But every browser shows a frame's contributing sources, so the relay writes [a label](../docs/protocol.md) there, for four bytes a packet.
+dependency descriptor. But every browser shows a frame's contributing sources, so the relay writes [a label](../docs/reference/protocol.md) there, for four bytes a packet.
 The proof moved into the gate's worker too, since the page's copy could be a Pong out of date.
 
 A test in Chromium makes the player overstate its proof, climbs, and kills the relay: the top layer's keyframe is refused, and the picture comes back on the base.

@@ -58,7 +58,7 @@ Each bug has a file of its own here. This is the list of what they changed, with
 
 ## Protocol and API
 
-Old and new relays and clients work together, but for what is said here. [The protocol](../docs/protocol.md) has the details.
+Old and new relays and clients work together, but for what is said here. [The protocol](../docs/reference/protocol.md) has the details.
 
 - A new message, Plea, moves a camera off a relay that others cannot pull from: one whose proxy is dead, or that is cut off as one of two relays or sites. The publisher must be upgraded too.
 - A new message, RollCall, lets that camera move about a second sooner when it has viewers who must follow it. With an older viewer among them it takes as long as before.
@@ -112,7 +112,7 @@ Old and new relays and clients work together, but for what is said here. [The pr
 
 ## Bounds
 
-- What one session sends is [bounded](../docs/security.md), and a camera to 10,000 packets a second. A viewer's padding is at most 8 Mbps and twice its video, after a burst of 4 to 16 MB.
+- What one session sends is [bounded](../docs/reference/security.md), and a camera to 10,000 packets a second. A viewer's padding is at most 8 Mbps and twice its video, after a burst of 4 to 16 MB.
 - One address gets 25 MB/s of static files, after 512 MB. Offers of over 16 KB share 25 a second.
 - A panic in one session's code closes that session, and counts in `steadycast_panics_total`. One in admission, presence, a drain or a handshake still ends the relay.
 

@@ -38,7 +38,7 @@ That looked like a trade that had to be made, and at first we took 600 ms.
 
 From inside, a relay cannot tell reports that are late from viewers who have gone. But one whose reports are late can still talk to
 its neighbours, and a dead one cannot. So a relay pledges to use the last 550 ms of a lease only while the viewer's standby vouches
-for it, on a session between the two relays (`control.Bond`, [the protocol](../docs/protocol.md#bonds)). The standby knows what it
+for it, on a session between the two relays (`control.Bond`, [the protocol](../docs/reference/protocol.md#bonds)). The standby knows what it
 has vouched, so it knows when it may start. Nothing is assumed about clocks or one-way delays, and a standby that is handed a bond
 that it does not know waits out the whole lease.
 

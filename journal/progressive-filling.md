@@ -55,7 +55,7 @@ So the group averages it over four ramps, and then empties the bucket once in si
 
 ## The first results
 
-`steadycast survey crowds --seeds 1-40 --policy bounds` at `c9dae4b`, beside [the beat's baseline](../docs/results.md). Seeds 1 to 24 were worked on.
+`steadycast survey crowds --seeds 1-40 --policy bounds` at `c9dae4b`, beside [the beat's baseline](../docs/reference/results.md). Seeds 1 to 24 were worked on.
 
 | kind | broken: beat | ramp | worst 1%: beat | ramp | kbps: beat | ramp |
 |---|--:|--:|--:|--:|--:|--:|

@@ -1,7 +1,7 @@
 # Where the promises left room
 
 A checker needs a yes or a no where a sentence allows two readings. The rule was to take the one that asks more of the system, unless that would blame it for chance.
-[docs/promises.md](../docs/promises.md) states the outcome. These are the reasons. The readings of a stall and of a bystander have since been [made stricter](a-stricter-checker.md).
+[docs/promises.md](../docs/reference/promises.md) states the outcome. These are the reasons. The readings of a stall and of a bystander have since been [made stricter](a-stricter-checker.md).
 
 **What is a fall in capacity on a trace?** Two seconds after each fall are not counted, and a trace's rate changes every second. Both readings, on one record of `field-vans` (seed 4):
 

@@ -65,7 +65,7 @@ The card is easier to decode than a real scene, since nothing moves. That flatte
 
 In one run on a clean link, Chromium decoded and never showed 13% of the player's frames. (It painted only 30 times a second; we did not find out why. Two more runs lost next to none.) Counting those as missed would cap good-picture time at 87%, and calling them gaps would break `decodable` 500 times a run.
 The promises say that a frame is delivered when it reaches the decoder, and the row of 20 proves that it did. So the checker takes the frames that an intact picture needed as delivered with it, and all else stays as it was.
-Smoothness still sees them: 79% in that run, against the Go viewer's 95%. [The promises](../docs/promises.md#in-a-browser) have the rules, and every excuse.
+Smoothness still sees them: 79% in that run, against the Go viewer's 95%. [The promises](../docs/reference/promises.md#in-a-browser) have the rules, and every excuse.
 
 A page with planted faults is in the tests, as a `<video>` and as an `OffscreenCanvas`: a freeze, 20 wrong bytes, the same in the last frame before a keyframe, and frames held for 450 ms.
 

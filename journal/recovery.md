@@ -1,6 +1,6 @@
 # Recovery as a property
 
-`TestEverythingComesBackAfterABadSpell` makes up a bad spell (`search.Spell`), follows it with calm, and wants every viewer on the right layer within 30 s. [The lab](../docs/lab.md) says how to run it.
+`TestEverythingComesBackAfterABadSpell` makes up a bad spell (`search.Spell`), follows it with calm, and wants every viewer on the right layer within 30 s. [The lab](../docs/reference/lab.md) says how to run it.
 
 **What is asked.** The layer is the one that `right_layer` asks for, but only if its keyframes can be on time with 50 ms to spare, counting round trips as the relay must ([bug 61](bug-61-too-far-or-too-large.md)).
 A camera that ignores requests adds its keyframe period to the 30 s. A gap of over a second counts as having no picture; so does a picture of under half the frames. Lesser freezes are not judged here.

@@ -1,7 +1,7 @@
 # v0.1.0
 
 The tag is commit `12c7ac3`: the first at which the whole job works, from a camera through a cluster that loses relays to a browser.
-Later versions are measured against it. It does not keep every promise everywhere; [the results](../docs/results.md) say where not.
+Later versions are measured against it. It does not keep every promise everywhere; [the results](../docs/reference/results.md) say where not.
 
 | | Seeds held | Worst 1%, on the worst seed | |
 |---|--:|--:|---|

@@ -46,7 +46,7 @@ That added a change of layer in one case of the survey, and such queues never ha
 
 The queue never falls under about 210 ms, and the viewer counts the round trip of 50 ms. That leaves a frame about 130 ms of age in the troughs, and 45 ms at the crests.
 In the comparison that showed 86 to 92% frozen, the agent logged 110 to 140 ms of its own, so frames were on time only in the troughs.
-In the simulator, on 6 Mbps, frames that count as 27 ms old at the relay give 3% without a picture, and 60 ms give 18%. No way of sending mends that: the frames must be younger, or the viewer must take [a delayed picture](../docs/delayed.md).
+In the simulator, on 6 Mbps, frames that count as 27 ms old at the relay give 3% without a picture, and 60 ms give 18%. No way of sending mends that: the frames must be younger, or the viewer must take [a delayed picture](../docs/guides/delayed.md).
 
 We ran that again with real processes: raw pictures on a pipe, and Chromium behind `steadycast link` on 6 Mbps, for 45 s, twice.
 At `5e48cfb0` the page was frozen for 99 and 100% of the time, and the agent's oldest frames were 150 to 200 ms old. Now they are about 80 ms old, and the page is frozen for 46 and 50%.

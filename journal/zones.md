@@ -2,7 +2,7 @@
 
 **The problem.** A relay knew neither where it was nor what failed with it. In `scenarios/zones/regions.yaml` the hash sent two cameras in three abroad, and local viewers had
 the top layer for 53 to 57% of the time. When a third of the fleet went dark, a third of those hit lost their standby too, and a fifth were not back in 3 s.
-One relay of `hot-5000-zone.yaml` got 4,000 offers in a second. [The guide](../docs/zones.md) has today's rules and figures.
+One relay of `hot-5000-zone.yaml` got 4,000 offers in a second. [The guide](../docs/guides/zones.md) has today's rules and figures.
 
 ## Clients are told nothing
 

@@ -17,7 +17,7 @@ links:
   bursts-200: {capacity: 5Mbps, delay: 100ms, loss: {rate: 2%, burst: 3}}
   jitter: {capacity: 5Mbps, delay: 35ms, jitter: 9ms, jitter_reorders: true} # spread as widely as 0 to 30 ms
   cubic: {capacity: 6Mbps, delay: 20ms, queue: {kind: droptail, size: 200ms}, cross: [{kind: tcp, flavour: cubic}]}
-  tmobile: {trace: ../traces/TMobile-LTE-short.down, delay: 25ms, queue: {kind: droptail, size: 500ms}} # see docs/scenarios.md
+  tmobile: {trace: ../traces/TMobile-LTE-short.down, delay: 25ms, queue: {kind: droptail, size: 500ms}} # see docs/reference/scenarios.md
 cameras:
   - {name: clean-40}
   - {name: clean-250}

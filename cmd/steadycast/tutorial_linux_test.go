@@ -101,7 +101,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 		listener.Close()
 	}
 	var steps []string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(testkit.Must(os.ReadFile("../../docs/tutorial.md"))), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(testkit.Must(os.ReadFile("../../docs/start/tutorial.md"))), -1) {
 		steps = append(steps, block[1])
 	}
 	if len(steps) != 6 {

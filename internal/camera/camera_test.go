@@ -227,7 +227,7 @@ func TestCallersThatSayNothingDoNotKeepTheDroneOut(t *testing.T) {
 	}
 }
 
-// Run with -v, this also measures the delays in docs/cameras.md.
+// Run with -v, this also measures the delays in docs/guides/cameras.md.
 func TestRealSourcesReachChromium(t *testing.T) {
 	for _, tc := range []struct {
 		name, source, push string

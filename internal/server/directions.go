@@ -26,7 +26,7 @@ const (
 	questionRate, leastRelays = 500, 10
 )
 
-// directions serves experts and their pilots' phones. docs/directing.md describes it.
+// directions serves experts and their pilots' phones. docs/guides/directing.md describes it.
 type directions struct {
 	door          *door
 	refusals      *refusals

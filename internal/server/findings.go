@@ -36,7 +36,7 @@ var (
 // One holder may make so many requests about findings a second, and all together so many.
 const findingRate, findingBurst, allFindingsRate = 3, 60, 50
 
-// findingRoutes serves findings. docs/findings.md describes it.
+// findingRoutes serves findings. docs/guides/findings.md describes it.
 type findingRoutes struct {
 	door       *door
 	log        *slog.Logger

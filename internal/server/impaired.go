@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/relay"
 )
 
-// This file tells the operator of a relay that has found itself impaired. See docs/bad-relays.md.
+// This file tells the operator of a relay that has found itself impaired. See docs/guides/bad-relays.md.
 
 // readiness is whether the relay takes new sessions, and its impairment if that is why not.
 type readiness struct {

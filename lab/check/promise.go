@@ -10,7 +10,7 @@ import (
 // Promise is one of the things that must hold.
 type Promise int
 
-// The promises, in the order of docs/promises.md.
+// The promises, in the order of docs/reference/promises.md.
 const (
 	Decodable Promise = iota
 	Fresh

@@ -19,7 +19,7 @@ const (
 	framesKept = 512
 )
 
-// events passes a run's record on, and writes what happened to each viewer as a few lines: see docs/lab.md.
+// events passes a run's record on, and writes what happened to each viewer as a few lines: see docs/reference/lab.md.
 // A verdict says how many froze. These say who, when and on which relay, at a thousandth of the record's size.
 type events struct {
 	record.Sink

@@ -1,4 +1,4 @@
-# The whole fleet on real machines, for `drill --relays --part`: see docs/lab.md.
+# The whole fleet on real machines, for `drill --relays --part`: see docs/reference/lab.md.
 # Nobody hops or shares a link, so each part is judged where it runs. The mix of
 # layers keeps a relay near 50,000 packets a second, for a network that carries no more.
 name: fleet

@@ -1,4 +1,4 @@
-# The target on real machines, for `drill --crowds --relays --part`: see docs/lab.md. It has the size and the regions of
+# The target on real machines, for `drill --crowds --relays --part`: see docs/reference/lab.md. It has the size and the regions of
 # scenarios/zones/harrowgate-world.yaml. Nobody hops or shares a link, so each part is judged where it runs. The many relays and the thin
 # mix of layers are for a network that carries 70,000 packets a second from each.
 name: world

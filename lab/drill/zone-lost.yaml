@@ -1,4 +1,4 @@
-# A zone lost on real machines, for `drill --relays --part`: see docs/lab.md. Each relay has 60% of its seats taken.
+# A zone lost on real machines, for `drill --relays --part`: see docs/reference/lab.md. Each relay has 60% of its seats taken.
 name: zone-lost
 seed: 1
 duration: 160s

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command peak loads three real relays in three zones until each is about half busy, breaks one, and judges what the viewers saw.
-// docs/lab.md describes it. It exits with 0 if the run passes, 1 if it fails, and 2 if it could not be judged.
+// docs/reference/lab.md describes it. It exits with 0 if the run passes, 1 if it fails, and 2 if it could not be judged.
 package main
 
 import (

@@ -117,7 +117,7 @@ func parse(line string, s *scenario.Scenario) (event, error) {
 		}
 		tell = func(to Sink) { to.Fault(e) }
 	default:
-		return event{}, fmt.Errorf("%.20q is no kind of event; see docs/record.md", name)
+		return event{}, fmt.Errorf("%.20q is no kind of event; see docs/reference/record.md", name)
 	}
 	if f.err == nil && f.rest != "" {
 		f.err = fmt.Errorf("%.20q is left over", f.rest)

@@ -1,6 +1,6 @@
 // Package record is what an onlooker saw of a run: what cameras captured, what
 // crossed the wire, what viewers were handed, and which faults hit. It is all
-// that the checker knows. docs/record.md describes its file form.
+// that the checker knows. docs/reference/record.md describes its file form.
 //
 // Every At is true time since the start of the scenario. Cameras, viewers and
 // relays are numbered from 0, in the order of the resolved scenario.

@@ -154,7 +154,7 @@ func (r *resolver) trace(n node) *netem.Trace {
 	trace, err := netem.LoadTrace(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		complain := func() {
-			n.fail("there is no %s; put the trace there, or name its directory with --traces (docs/scenarios.md says where to get traces)", path)
+			n.fail("there is no %s; put the trace there, or name its directory with --traces (docs/reference/scenarios.md says where to get traces)", path)
 		}
 		if r.Only != nil {
 			r.lacking[n.text] = complain // it may be nobody's who is kept

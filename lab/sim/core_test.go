@@ -9,7 +9,7 @@ import (
 	"github.com/steadycast/steadycast/lab/sim"
 )
 
-// The loads stand for those of steadycast bench, and the figures are those in docs/lab.md.
+// The loads stand for those of steadycast bench, and the figures are those in docs/reference/lab.md.
 func TestAChargedRelayCarriesAsManyViewersAsARealOne(t *testing.T) {
 	t.Parallel()
 	for _, tc := range []struct {

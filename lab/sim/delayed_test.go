@@ -115,7 +115,7 @@ func TestADelayedPictureOutlivesItsRelays(t *testing.T) {
 		for i, v := range s.Viewers {
 			limit := 3 * time.Second
 			if strings.Contains(v.Name, "ship") || v.Group == "aboard" {
-				limit = 5 * time.Second // as docs/delayed.md says, for a viewer who is 600 ms away
+				limit = 5 * time.Second // as docs/guides/delayed.md says, for a viewer who is 600 ms away
 			}
 			for _, stop := range seen.all[i] {
 				if v.Deadline != 0 && stop.To > 15*time.Second && stop.Length() > limit {

@@ -25,7 +25,7 @@ const (
 )
 
 // measured is for a core of an AMD EPYC virtual machine, with garbage collection spread over the rest.
-// docs/lab.md derives each price from the figures of steadycast bench in docs/performance.md.
+// docs/reference/lab.md derives each price from the figures of steadycast bench in docs/performance.md.
 var measured = prices{
 	turn: 43 * time.Microsecond, report: 14 * time.Microsecond, packet: 2400 * time.Nanosecond, train: 13 * time.Microsecond,
 	steps: [stepKinds]time.Duration{

@@ -125,7 +125,7 @@ func (l lane) takes(frame units.Bytes) time.Duration {
 	return l.roundTrip + 3*l.Jitter + l.Batch + l.capacity.TimeFor(frame*105/100)
 }
 
-// rightLayers returns the layers that a viewer may be on in the calm, as docs/promises.md has them. But a
+// rightLayers returns the layers that a viewer may be on in the calm, as docs/reference/promises.md has them. But a
 // layer is required only if its keyframes can be on time, with 50 ms to spare. If none can, least is NoLayer.
 func (s *spell) rightLayers(viewer int) (least, most media.Layer) {
 	camera, v := &s.scenario.Cameras[0], &s.scenario.Viewers[viewer]

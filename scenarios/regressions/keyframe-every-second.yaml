@@ -1,4 +1,4 @@
-# The camera makes a keyframe every second, as docs/cameras.md advises for some encoders. Links of 6 Mbps dip for 15 s, to where a
+# The camera makes a keyframe every second, as docs/guides/cameras.md advises for some encoders. Links of 6 Mbps dip for 15 s, to where a
 # layer only just fits. No probe was sent again, and the viewers kept the lower layer for good.
 seed: 1
 duration: 300s

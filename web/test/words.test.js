@@ -42,7 +42,7 @@ test('an empty list of viewers claims no more than was asked and answered', () =
 test('a removal warns of the wait at the next start, and names its way out as the guide does', () => {
   const [file] = /start-[a-z]+/.exec(REMOVAL);
   assert.match(REMOVAL, /--peers.*admit nobody/);
-  assert.ok(readFileSync(new URL('../../docs/revoking.md', import.meta.url), 'utf8').includes(file));
+  assert.ok(readFileSync(new URL('../../docs/guides/revoking.md', import.meta.url), 'utf8').includes(file));
 });
 
 test('a search leaves a relay that is paused or has failed, and waits for one that is slow', async (t) => {

@@ -2,7 +2,7 @@
 // what only a page needs: a way to carry datagrams into it, the last word at the
 // screen, and what to tell the inspector. It does no I/O.
 //
-// web/module compiles it to WebAssembly, and docs/player.md describes the shell around it.
+// web/module compiles it to WebAssembly, and docs/guides/player.md describes the shell around it.
 package player
 
 import (

@@ -1,5 +1,5 @@
 // Package control is what Steadycast's own clients and relays say to each
-// other beside the video. docs/protocol.md describes it for other clients.
+// other beside the video. docs/reference/protocol.md describes it for other clients.
 //
 // A message travels in an RTCP APP packet (RFC 3550 §6.7), alone but for CutPing. Browsers
 // cannot send those, so for them the same bytes cross an unreliable data

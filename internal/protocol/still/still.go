@@ -1,7 +1,7 @@
 // Package still is what is said of a sharp still: one frame, at the best quality that its camera or relay has kept.
 //
 // A relay asks the publisher in a control message. The picture itself travels by HTTP, beside the video.
-// docs/stills.md is for users, and docs/protocol.md for other publishers.
+// docs/guides/stills.md is for users, and docs/reference/protocol.md for other publishers.
 package still
 
 import (

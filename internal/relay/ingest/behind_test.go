@@ -9,7 +9,7 @@ import (
 )
 
 // A plain WHIP encoder is on time, then falls behind and stays there. Its timestamps run on, so the relay has
-// all that it needs to see the delay: docs/cameras.md excepts only "a delay that never changes".
+// all that it needs to see the delay: docs/guides/cameras.md excepts only "a delay that never changes".
 func TestAStrangerThatFallsBehindStaysLate(t *testing.T) {
 	for _, behind := range []time.Duration{second, 5 * second} {
 		b := publish(t, new(media.Camera), 500)

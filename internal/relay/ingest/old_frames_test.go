@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// docs/cameras.md: "The estimate sees through a queue or a backlog". Each of these
+// docs/guides/cameras.md: "The estimate sees through a queue or a backlog". Each of these
 // senders is first seen on time, so its timestamps show all that it then falls behind.
 func TestAStrangerIsLateForAsLongAsItIsBehind(t *testing.T) {
 	step := func(size time.Duration) func(time.Duration) time.Duration {

@@ -184,7 +184,7 @@ func (r *relay) watch(d time.Duration) (records [media.MaxLayers]record) {
 	return records
 }
 
-// leastGap is what docs/promises.md allows before a frame of that size.
+// leastGap is what docs/reference/promises.md allows before a frame of that size.
 func (r *rig) leastGap(size int) time.Duration {
 	if r.capacity == 0 {
 		return 0

@@ -11,7 +11,7 @@ import { Rota } from './rota.js';
 import { upload } from './upload.js';
 
 /**
- * @typedef {object} Evidence All of a finding but its ring and its note. docs/findings.md has the fields.
+ * @typedef {object} Evidence All of a finding but its ring and its note. docs/guides/findings.md has the fields.
  * @property {ImageBitmap} image
  * @property {Blob} [jpeg] The camera's own file of that.
  * @property {{time: string, basis: string, dated_by: string, of: string, filmed_by?: string, take?: string}} frame

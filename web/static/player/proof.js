@@ -1,5 +1,5 @@
 // @ts-check
-// On http:// a relay's proof does the work of a certificate. docs/protocol.md has the challenge and its rules.
+// On http:// a relay's proof does the work of a certificate. docs/reference/protocol.md has the challenge and its rules.
 
 /**
  * @typedef {{relay: string, direct: boolean, key: string, signature: string, endorsement?: string, marks?: string[], next_marks?: string[]}} Proof

@@ -11,7 +11,7 @@ import { sentence, utc, write } from './words.js';
 /** @import { Interval } from './periods.js' */
 
 /**
- * @typedef {object} Finding As docs/findings.md describes it.
+ * @typedef {object} Finding As docs/guides/findings.md describes it.
  * @property {string} id
  * @property {number} at Its time.
  * @property {string} note
