@@ -21,11 +21,11 @@ type Network struct {
 	HTTP http.RoundTripper
 	// PlainHTTP lets the token go to http:// relays on other machines, as STEADYCAST_PLAIN_HTTP=true does.
 	// That spares them certificates. It is off because anybody on the way can read the token, so turn it on
-	// only in a network that you trust. See journal/proved-connections.md.
+	// only in a network that you trust. See journal/decisions/access/proved-connections.md.
 	PlainHTTP bool
 	// Paths, if there are any, are used side by side in place of the system's route. With two modems, a van's time
 	// without a picture fell from 4.6% to 0.67%. There are none by default, since only the program knows which
-	// interfaces may carry video. An HTTP of the program's own keeps to its own route. See journal/two-modems.md.
+	// interfaces may carry video. An HTTP of the program's own keeps to its own route. See journal/decisions/layers/two-modems.md.
 	Paths []Path
 	// ClockOffset and ClockDriftPPM make the client's clock wrong, and fast or
 	// slow. The times in Frames stay true.

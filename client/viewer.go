@@ -28,7 +28,7 @@ type WatchConfig struct {
 	// Delay asks for a delayed picture, whose frames may be so old in place of 400 ms, and are marked Delayed. It is from
 	// over 400 ms to 30 s. The relay's --max-delay may allow less, and without that the picture stays live: see [ViewerStats.Delay].
 	// It keeps a picture moving from a satellite link or a slow radio, where a live one has none. It is off because the picture
-	// is then always nearly that old. Turn it on where live cannot be had. See journal/a-delayed-picture.md.
+	// is then always nearly that old. Turn it on where live cannot be had. See journal/decisions/clients/a-delayed-picture.md.
 	Delay time.Duration
 	// ReportsPerSecond is how often the relay is told what has arrived, from 1 to 1000. Zero means 20.
 	ReportsPerSecond int
@@ -36,7 +36,7 @@ type WatchConfig struct {
 	Network          Network
 	// Scatter sends the first offer to any of Relays, as one name for them all would, so that a crowd's offers do not all reach
 	// one relay. It is off because it mostly costs a redirect, of three round trips. Turn it on where hundreds of Viewers
-	// a second open one camera, with the same Relays. See journal/zones.md.
+	// a second open one camera, with the same Relays. See journal/decisions/cluster/zones.md.
 	Scatter bool
 	// Fallback is where to watch from while the edge that Relays names has failed.
 	Fallback Fallback

@@ -4,6 +4,7 @@ package docs
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"slices"
@@ -45,7 +46,7 @@ func anchors(document string) (all []string) {
 }
 
 func TestEveryLinkLeadsSomewhere(t *testing.T) {
-	for _, document := range glob("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*/*.md", "scenarios/*.md") {
+	for _, document := range glob("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "journal/*/*/*.md", "scenarios/*.md") {
 		for _, link := range captures(`\]\(([^:)]+)\)`, read(document)) {
 			target, anchor, _ := strings.Cut(link, "#")
 			if target == "" {
@@ -100,10 +101,14 @@ func TestEveryExpectedFailureIsAKnownIssue(t *testing.T) {
 }
 
 func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
-	index := read("journal/README.md")
-	for _, entry := range glob("journal/*.md") {
-		if name := path.Base(entry); name != "README.md" && !strings.Contains(index, "]("+name+")") {
-			t.Errorf("journal/README.md lacks %s", name)
+	for _, kind := range []string{"decisions", "bugs"} {
+		if want := testkit.Must(exec.Command("../scripts/journal-index", kind).Output()); read("journal/"+kind+"/README.md") != string(want) {
+			t.Errorf("the index of %s is out of date: run scripts/journal-index", kind)
+		}
+	}
+	for _, entry := range glob("journal/*.md", "journal/*/*.md") {
+		if path.Base(entry) != "README.md" {
+			t.Errorf("%s belongs in journal/decisions/PART or journal/bugs/PART", entry)
 		}
 	}
 }

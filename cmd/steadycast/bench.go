@@ -29,7 +29,7 @@ type benchCommand struct {
 	Joins     int     `placeholder:"N" help:"Measure no video, but this many joins, idle standbys and refusals, such as 2000."`
 	AtOnce    int     `placeholder:"N" help:"How many offers of --storm or --joins are open at a time (default: 32)."`
 	// Native measures Go clients, of which a core carried 507 for 492 pages, in one run each. It is off because
-	// inspectors use the page. Turn it on to compare with an older build. See journal/what-a-page-costs.md.
+	// inspectors use the page. Turn it on to compare with an older build. See journal/decisions/speed/what-a-page-costs.md.
 	Native  bool          `help:"Viewers connect as the Go client does, and not as the page. Builds that are older than the page's tunnel need it."`
 	Ramp    time.Duration `placeholder:"TIME" help:"How long viewers take to join (default: a second for each 100)."`
 	Settle  time.Duration `default:"30s" help:"From then until the measurement. Links count as steady after 30s."`

@@ -27,43 +27,43 @@ type cameraCommand struct {
 	Keep   recordFlags `embed:"" group:"Recording:"`
 
 	// Listen serves a camera that can only push; there is no measured gain. It is off because it opens a port,
-	// and most sources are dialled. Turn it on for a drone's RTMP or SRT. See journal/camera-agent.md.
+	// and most sources are dialled. Turn it on for a drone's RTMP or SRT. See journal/decisions/cameras/camera-agent.md.
 	Listen bool `help:"Wait for the camera to push to SOURCE, as drones do."`
 	// Open serves a camera that can send no key; there is no measured gain. It is off because whoever reaches the port is
-	// then shown as this camera. Turn it on where only the camera can. See journal/the-cameras-side-trusts-nobody.md.
+	// then shown as this camera. Turn it on where only the camera can. See journal/decisions/cameras/the-cameras-side-trusts-nobody.md.
 	Open              bool              `help:"Listen to other machines with no secret. Anybody who can reach the port can then be shown as this camera."`
 	SourceFingerprint []tap.Fingerprint `placeholder:"SHA256" help:"Take only this certificate from an rtsps://, rtmps:// or https:// source, whoever has signed it. A refusal prints the value."`
 	Codec             string            `default:"vp8" enum:"vp8,h264" help:"vp8, which every browser plays, or h264."`
 	Encoding          layering          `embed:""`
 	// Telemetry says where a camera was whose stream has no KLV; there is no measured gain. It is off because it opens a port.
-	// Give it where a program beside the agent knows that, as a crawler's cable reel does. See journal/telemetry.md.
+	// Give it where a program beside the agent knows that, as a crawler's cable reel does. See journal/decisions/telemetry/telemetry.md.
 	Telemetry string `placeholder:"URL" env:"STEADYCAST_TELEMETRY" help:"Listen there, as at http://127.0.0.1:8090, for JSON such as a position. It travels with the pictures, as the source's KLV does."`
 	// SourceDelay counts a delay that nothing in the stream reveals, so that late pictures are not called live. The
 	// gain is the figure given, and was not measured apart. It is off because only the operator can know that. Give it
-	// behind a radio link or a forwarder. See journal/source-age.md.
+	// behind a radio link or a forwarder. See journal/decisions/cameras/source-age.md.
 	SourceDelay time.Duration `placeholder:"TIME" help:"How old pictures are when they reach this machine. It counts toward the 400 ms."`
 	// SourceClock reveals a backlog before the source, even one that was always there. With it, a source that fell 2 s
 	// behind showed no frame over 219 ms old; that case was not measured without it. It is off because a clock that is
 	// 3 s slow looks like a backlog of 3 s, and would leave a healthy camera dark. Turn it on where NTP keeps both
-	// clocks. See journal/source-age.md and journal/bug-18-sender-reports.md.
+	// clocks. See journal/decisions/cameras/source-age.md and journal/bugs/cameras/bug-18-sender-reports.md.
 	SourceClock bool `help:"The clock of an RTSP, HLS or MJPEG source is synchronised with this machine's: date its pictures by it."`
 	// SourceRecorded gives a picture to a recording whose stream names its encoder's lookahead: 492 ms at x264's
 	// veryfast, and 1,158 ms at medium. It is off because a live encoder's lookahead is real delay, which then passes
-	// for fresh: 1.2 s did as 40 ms. Turn it on only for a file that is pushed with -c copy. See journal/source-age.md
-	// and journal/bug-19-delay-known-and-not-counted.md.
+	// for fresh: 1.2 s did as 40 ms. Turn it on only for a file that is pushed with -c copy. See journal/decisions/cameras/source-age.md
+	// and journal/bugs/cameras/bug-19-delay-known-and-not-counted.md.
 	SourceRecorded bool `help:"The source plays a recording as it is: do not count what its encoder held back when that was made."`
 	// SourceLossless gives a picture to a bare stream in datagrams. It is off because a lost datagram can then garble
 	// pictures unnoticed: 2 of 20 did in H.264, and every cut that was tried in H.265. Turn it on only for a sender that
-	// cannot use MPEG-TS, on a link that loses nothing. See journal/a-picture-that-lost-a-part.md. It also gives a picture to VP8,
+	// cannot use MPEG-TS, on a link that loses nothing. See journal/bugs/cameras/a-picture-that-lost-a-part.md. It also gives a picture to VP8,
 	// VP9 and AV1, in which a loss before a media server is never noticed. Turn it on for those if they come straight from their encoder.
-	// And it spares an encoder that skips one picture in seven from being dark for 19% of the time: journal/withholding-after-any-gap.md.
+	// And it spares an encoder that skips one picture in seven from being dark for 19% of the time: journal/decisions/cameras/withholding-after-any-gap.md.
 	SourceLossless bool `help:"Nothing is lost unseen on the source's way here: show VP8, VP9, AV1, a bare stream over UDP, SRT or RIST, and what follows a skipped picture, though a loss could garble it unnoticed."`
 	// SourceUnchecked gives a picture to an encoder that breaks its standard in a way that ffmpeg forgives, and spares the check's CPU.
 	// It is off because a picture that lost a part can then be shown. Turn it on only if the log keeps saying that a picture lacks
-	// a part, on a link that loses nothing. See journal/reading-a-picture-to-its-end.md.
+	// a part, on a link that loses nothing. See journal/decisions/cameras/reading-a-picture-to-its-end.md.
 	SourceUnchecked bool `help:"Do not check that each picture is well formed, though one that lost a part could then be shown."`
 	// SourceClients settles whether a silent connection that is recorded keeps its camera from serving another. A camera that serves
-	// one looks like a forwarder whose far link is out, so there is no default. See journal/how-many-clients-a-camera-serves.md.
+	// one looks like a forwarder whose far link is out, so there is no default. See journal/decisions/cameras/how-many-clients-a-camera-serves.md.
 	SourceClients string `enum:",1,many" default:"" placeholder:"1|many" help:"How many clients a pulled camera serves at once. With 1, a silent connection soon makes way for a new call. With many, it is kept for what a forwarder may have queued."`
 }
 

@@ -27,7 +27,7 @@ type drillCommand struct {
 	Seed *uint64 `placeholder:"N" help:"In place of the file's."`
 	Out  string  `placeholder:"DIR" help:"Where to write report.html, report.json and the relays' logs."`
 	// Record is as for sim: off for its size, and on to have a run judged again. That gain has no figure. See
-	// journal/checker-that-streams.md.
+	// journal/decisions/lab/checker-that-streams.md.
 	Record  bool             `help:"Also keep the record there."`
 	Traces  string           `placeholder:"DIR" help:"Where the scenario's traces are."`
 	Only    []string         `placeholder:"GROUP" help:"Leave out the viewers of all other groups. A name may be a pattern, such as far-*."`
@@ -35,16 +35,16 @@ type drillCommand struct {
 	Policy  string           `enum:"steadycast,plain-gcc,base-only" default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 
 	// MaxAsymmetry is off as a relay's is. Turn it on for far viewers: server.Config has the gain, from
-	// journal/asymmetry.md.
+	// journal/decisions/ages/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays this --max-asymmetry."`
 	// KernelTCP runs WebSockets on Linux's own TCP, and not the model's: one scenario had 1 breach there, for 3. It is
 	// off because it needs a network namespace. Turn it on, by the script, to check a change to how TCP is fed. See
-	// journal/tcp-window.md.
+	// journal/decisions/tcp/tcp-window.md.
 	KernelTCP bool `name:"kernel-tcp" hidden:"" help:"For scripts/kernel-drill."`
 	// Crowds is drill.Options', which says what it gains and why it is off.
 	Crowds bool `help:"Run cameras and viewers many to a loop, for far less CPU. Every frame is still checked."`
 	// Events is off because nothing reads it but a person. Turn it on to learn who froze, when and where. See
-	// journal/where-the-time-goes.md.
+	// journal/decisions/speed/where-the-time-goes.md.
 	Events string `placeholder:"FILE" help:"List there each viewer's sessions, pictures and late packets."`
 
 	Relays []string   `group:"Relays that are already up" placeholder:"URL" help:"Use these, and start none. Faults are then yours to inflict."`

@@ -66,7 +66,7 @@ type serveGatewayCommand struct {
 	Encoding    layering `embed:""`
 	PassThrough bool     `default:"true" negatable:"" help:"Send a pilot's own H.264 as the top layer, while its rate and keyframes fit (the default)."`
 	// Hardware should spare a watched camera's decoder its half core; that has not been measured. It is off because it has never run on a GPU,
-	// whose driver may garble a picture, or pass a damaged one, without a word. Turn it on once you have seen yours right. See journal/the-gateway.md.
+	// whose driver may garble a picture, or pass a damaged one, without a word. Turn it on once you have seen yours right. See journal/decisions/gateway/the-gateway.md.
 	Hardware bool `help:"Decode with a GPU, if ffmpeg finds one, though that may not report a damaged picture."`
 	// SourceDelay is cameraCommand's, which says what it gains and why it is off.
 	SourceDelay time.Duration `placeholder:"TIME" help:"How old every pilot's pictures are when they are sent. It counts toward the 400 ms."`

@@ -11,7 +11,7 @@ import (
 // pathFlags name the modems of a client command.
 type pathFlags struct {
 	// Path took a van's time without a picture from 4.6% to 0.67%. It is off because only the operator knows which
-	// interfaces may carry video. Give it on a machine with two modems. See journal/two-modems.md.
+	// interfaces may carry video. Give it on a machine with two modems. See journal/decisions/layers/two-modems.md.
 	Path        []string `env:"STEADYCAST_PATH" placeholder:"INTERFACE" help:"Use this interface, such as wwan0, or the one with this address. Give it for each modem, and the video goes over them all."`
 	MeteredPath []string `env:"STEADYCAST_METERED_PATH" placeholder:"INTERFACE" help:"Like --path, but it carries video only while the others fail."`
 }

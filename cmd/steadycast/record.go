@@ -16,7 +16,7 @@ import (
 )
 
 // recordFlags keep every frame that reaches the agent, where watch --save lacked 17 s of 60 on a dipping link. They are off because
-// only the operator has a disk and a store. Give them wherever video is evidence. See journal/a-whole-recording.md.
+// only the operator has a disk and a store. Give them wherever video is evidence. See journal/decisions/recording/a-whole-recording.md.
 type recordFlags struct {
 	Record     string        `placeholder:"DIR" help:"Keep the source's own video there, late frames too, in MP4 pieces."`
 	Store      string        `placeholder:"URL" help:"Upload the pieces to https://HOST/BUCKET in the uplink's spare room, with $$AWS_ACCESS_KEY_ID and $$AWS_SECRET_ACCESS_KEY. Those that it has given back are deleted from DIR when its disk is short of room."`

@@ -18,22 +18,22 @@ type searchCommand struct {
 	Seeds sweep.Seeds `default:"1-20" help:"Make up one scenario for each of these."`
 	Out   string      `placeholder:"DIR" help:"Where to write each failure, as a small scenario file."`
 	// Shared and Faults add to the plain cases, and are off so that a failure has few causes. Turn them on after a
-	// change to crowds or to failover. What they add was not measured apart. See journal/random-search.md.
+	// change to crowds or to failover. What they add was not measured apart. See journal/bugs/lab/random-search.md.
 	Shared bool `help:"Also try links that several viewers share."`
 	Faults bool `help:"Also try several relays, and faults among them."`
 	// These four each replace the plain cases, which is why they are off. Turn on the one for the part that you
-	// changed. None has a gain of its own to measure; what each found is in journal/fault-search.md (Cluster),
-	// journal/random-search.md (Uplinks, Encoders) and journal/shared-uplinks.md (Crowds).
+	// changed. None has a gain of its own to measure; what each found is in journal/bugs/failover/fault-search.md (Cluster),
+	// journal/bugs/lab/random-search.md (Uplinks, Encoders) and journal/decisions/shared-links/shared-uplinks.md (Crowds).
 	Cluster  bool `help:"Instead, try short scenarios of plain links, small relays and many faults."`
 	Uplinks  bool `help:"Instead, try one camera on a hard uplink."`
 	Encoders bool `help:"Instead, try one camera of an odd kind, and plain links."`
 	Crowds   bool `help:"Instead, survey crowds of 2 to 1,000 behind one link, and sum up by kind."`
 	// Told is off as a relay's --sites is. Turn it on to try named sites: of 132 crowds, 79, 88 and 107 kept every
-	// promise, in the order of its values. See journal/named-sites.md.
+	// promise, in the order of its values. See journal/decisions/shared-links/named-sites.md.
 	Told search.Told `enum:"nothing,addresses,capacity" default:"nothing" help:"What the relays are told of each crowd, as a named site: nothing, addresses or capacity."`
 	Kind string      `placeholder:"links/far" help:"Instead, try the cases of one of the survey's kinds."`
 	// Survey tells which failures matter, a gain that has no figure. It is off because it leaves no small case to work
-	// on. Turn it on to weigh a change. See journal/random-search.md.
+	// on. Turn it on to weigh a change. See journal/bugs/lab/random-search.md.
 	Survey  bool `help:"Boil nothing down, but sum up as the survey command does."`
 	Workers int  `placeholder:"N" help:"The most cores to use."`
 }

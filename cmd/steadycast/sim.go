@@ -29,7 +29,7 @@ type simCommand struct {
 	Seeds sweep.Seeds `placeholder:"1-20" xor:"seed,viewer" help:"Run once for each seed, side by side, and print a table."`
 	Out   string      `placeholder:"DIR" help:"Where to write report.html and report.json; with --seeds, in DIR/seed-N."`
 	// Record lets another checker judge the run again; that gain has no figure. It is off for its size: the fleet's
-	// record would be about 40 GB. Turn it on to look into a verdict. See journal/checker-that-streams.md.
+	// record would be about 40 GB. Turn it on to look into a verdict. See journal/decisions/lab/checker-that-streams.md.
 	Record  bool     `help:"Also write the record there, for steadycast check."`
 	Policy  string   `default:"steadycast" help:"What chooses layers: steadycast, or the baseline plain-gcc or base-only."`
 	Traces  string   `placeholder:"DIR" help:"Where the scenario's traces are, if not where it says."`
@@ -39,7 +39,7 @@ type simCommand struct {
 	Profile string   `placeholder:"FILE" help:"Write a CPU profile, for go tool pprof."`
 
 	// MaxAsymmetry is off as a relay's is. Turn it on for far viewers: server.Config has the gain, from
-	// journal/asymmetry.md.
+	// journal/decisions/ages/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays this --max-asymmetry."`
 
 	policy feed.NewPolicy

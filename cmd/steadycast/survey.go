@@ -30,16 +30,16 @@ type surveyCommand struct {
 	Out     string      `placeholder:"DIR" help:"Where to write survey.html, survey.json and each case's scenario."`
 	Workers int         `placeholder:"N" help:"The most cores to use. The result is the same with any number."`
 	// List and Print are off because they run nothing, and have no gain to measure. Turn them on to find a kind's
-	// name, or to take a case to sim. journal/survey.md has the kinds.
+	// name, or to take a case to sim. journal/decisions/lab/survey.md has the kinds.
 	List   bool   `help:"Run nothing, but list the kinds."`
 	Print  bool   `help:"Run nothing, but print the cases, as scenarios for sim."`
 	Limits string `placeholder:"FILE" help:"Fail if a population's figure is past its limit in this file."`
 	// Tighten makes the gate keep a gain, to within three standard errors; it has no figure of its own. It is off
-	// because it rewrites the file that judges. Turn it on after a gain, by make survey-limits. See journal/survey.md.
+	// because it rewrites the file that judges. Turn it on after a gain, by make survey-limits. See journal/decisions/lab/survey.md.
 	Tighten bool `xor:"against" help:"Also move those limits as near to the figures as chance allows, or make the file. None is loosened."`
 
 	// MaxAsymmetry is off as a relay's is. Turn it on for far viewers: server.Config has the gain, from
-	// journal/asymmetry.md.
+	// journal/decisions/ages/asymmetry.md.
 	MaxAsymmetry wayback.Asymmetry `placeholder:"N" help:"Give the relays of both sides this --max-asymmetry."`
 }
 

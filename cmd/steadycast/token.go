@@ -46,7 +46,7 @@ type signCommand struct {
 	Recordings []string `sep:"none" placeholder:"SPAN" help:"The time of which it opens those cameras' recordings: all; FROM/TO, as in 2027-01-08T10:00:00Z/2027-01-08T12:00:00Z; FROM, with no end; or how far back, such as 48h. Without it, from now on."`
 	// Operate gains the operator's page and API, which has no figure. It is off because they show every camera and who
 	// watches it. Turn it on in the tokens of those who run the cluster. No journal entry weighs it;
-	// journal/relay-shell.md says how that API is served.
+	// journal/decisions/operations/relay-shell.md says how that API is served.
 	Operate  bool          `help:"The holder may read the operator's page and API."`
 	Edge     string        `placeholder:"NAME" help:"The holder is this edge. Its relays may pull what --watch names, and forward what --publish names."`
 	At       string        `placeholder:"EDGE" help:"The token is good at this edge, and nowhere else."`

@@ -53,7 +53,7 @@ func OpenS3(address string) (*S3, error) {
 	s, options := &S3{}, u.Query()
 	s.bucket, s.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
 	// plain-http spares a store its certificate; there is no measured gain. It is off because whoever has the address
-	// then gets the video, and can confirm it falsely. Turn it on in a network that you trust. See journal/a-whole-recording.md.
+	// then gets the video, and can confirm it falsely. Turn it on in a network that you trust. See journal/decisions/recording/a-whole-recording.md.
 	region, plain := cmp.Or(options.Get("region"), s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION")), options.Get("plain-http") == "true"
 	options.Del("region")
 	options.Del("plain-http")

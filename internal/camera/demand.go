@@ -118,7 +118,7 @@ func (r *Resting) keepDecoding(ctx context.Context) {
 	})
 }
 
-// coresFor returns about what it takes to decode the stream and encode all those layers. journal/the-gateway.md has the measurements.
+// coresFor returns about what it takes to decode the stream and encode all those layers. journal/decisions/gateway/the-gateway.md has the measurements.
 func coresFor(s decode.Shape, codec client.Codec, layers encode.Ladder) float64 {
 	const decoding = 0.55 // for each load, with the check and the scaling
 	encoding := [...]float64{client.VP8: 0.9, client.H264: 0.7}[codec]

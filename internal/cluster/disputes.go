@@ -9,7 +9,7 @@ import (
 )
 
 // dispute is the reason to think that a camera's name may have two publishers, whatever its best claim says.
-// A relay that a publisher has just come to has yet to hear of the other. See journal/a-rival-after-a-failover.md.
+// A relay that a publisher has just come to has yet to hear of the other. See journal/bugs/shared-links/a-rival-after-a-failover.md.
 type dispute struct {
 	witnesses []session.Address // the relays that claim that it has two
 	until     units.Instant

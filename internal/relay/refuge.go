@@ -13,7 +13,7 @@ import (
 // A viewer that needs its seat asks within heldFor of its session's opening. One that is only looking for its camera does not.
 const heldFor = 500 * time.Millisecond
 
-// refuges is the relay's plan for the loss of a region that would crowd another. journal/a-region-lost.md has the trials.
+// refuges is the relay's plan for the loss of a region that would crowd another. journal/decisions/cluster/a-region-lost.md has the trials.
 type refuges struct {
 	among   map[string]float64 // where each camera's viewers are among the relay's, from 0 to 1; nil until that is asked
 	chosen  map[string]session.Address

@@ -11,7 +11,7 @@ import (
 
 // A viewer whose session is closed dials again and again, and to refuse those offers costs as much as its video did.
 // So a loop for which even the base layer is too much keeps the sessions, and suspends their video, which is soon undone.
-// A suspended viewer is sent away only if another relay can take it. See journal/suspending-viewers.md.
+// A suspended viewer is sent away only if another relay can take it. See journal/decisions/cluster/suspending-viewers.md.
 const (
 	// A loop that is ruinous late suspends dropRate of its viewers a second. One that is half as late suspends a quarter as many.
 	ruinous = 200 * time.Millisecond

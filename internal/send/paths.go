@@ -33,7 +33,7 @@ const (
 //
 // The receiver knows nothing of that: it reports all packets in one sequence, and those that are overtaken as missing.
 // So each path is measured here, by its own packets. The Ledger is told of a packet once its own path has
-// decided its fate, and sees one link that keeps order. journal/two-modems.md has the trials.
+// decided its fate, and sees one link that keeps order. journal/decisions/layers/two-modems.md has the trials.
 type paths struct {
 	shell  session.Paths
 	routes [session.MaxPaths]route

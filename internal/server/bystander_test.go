@@ -35,7 +35,7 @@ func (f *firm) quiet() *firm {
 // the relay's process, so on a busy machine, or under the race detector, the attacker alone would cost the
 // bystander frames. There a flood is short, and is judged only by what the relay counts.
 // Turn it on after a change to what a session may send. The gain, that frames are judged too, has no figure. See
-// journal/bug-09-dear-reports.md.
+// journal/bugs/access/bug-09-dear-reports.md.
 var inEarnest = os.Getenv("STEADYCAST_FLOODS") != ""
 
 // besideABystander runs an attack for a time, while somebody watches the camera "mast", which the attack

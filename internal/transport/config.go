@@ -20,7 +20,7 @@ type Config struct {
 	// TCP also takes ICE-TCP on the UDP port's number, for viewers whose
 	// network blocks UDP.
 	// That gain was not measured apart. It is off because an endpoint that only dials has no port; a relay turns it
-	// on. See journal/one-feed-over-tcp.md.
+	// on. See journal/decisions/tcp/one-feed-over-tcp.md.
 	TCP bool
 	// Advertise lists the addresses that answers name, best first: the public
 	// ones, behind a NAT. A zero port stands for the port listened on. Empty
@@ -32,7 +32,7 @@ type Config struct {
 	// woken for each datagram.
 	// A packet then cost 6.2 to 7.6 us, for 9.2 to 9.8, though the load generator grew lighter in the same change. It
 	// is off because a client would only lose the millisecond; relays and the bench turn it on. See
-	// journal/forwarding-cost.md.
+	// journal/decisions/speed/forwarding-cost.md.
 	Crowded bool
 	// Workers is how many goroutines share encrypting and sending when there is
 	// too much for the loop alone. Zero leaves it all to the loop.
@@ -56,7 +56,7 @@ type Config struct {
 	// AsPage has viewers dial as the page does, for a tunnel: video comes inside
 	// audio, and reports go up a data channel. It is for measuring what pages cost a relay.
 	// It is off because it gains a Go viewer nothing, and costs a relay about 7% of the viewers on a core; only the
-	// bench turns it on. See journal/what-a-page-costs.md.
+	// bench turns it on. See journal/decisions/speed/what-a-page-costs.md.
 	AsPage bool
 
 	// socket stands in for the UDP socket of each dialled session, in tests.

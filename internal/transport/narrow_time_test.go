@@ -60,7 +60,7 @@ func TestAViewerLeavesANarrowPathNoLaterThanItDid(t *testing.T) {
 	}
 }
 
-// journal/small-mtu.md says why this is open.
+// journal/bugs/clients/small-mtu.md says why this is open.
 func TestAViewerLeavesANarrowPathInTime(t *testing.T) {
 	for name, tc := range map[string]struct {
 		largest, video int

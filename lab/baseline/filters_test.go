@@ -62,7 +62,7 @@ func detect(filter gcc.Filter, lane netem.Lane, layer units.Bitrate, overload fl
 	return alarms, delay
 }
 
-// With -v this prints the comparison in journal/gcc.md.
+// With -v this prints the comparison in journal/decisions/layers/gcc.md.
 func TestBothFiltersFindAFallOnACleanLink(t *testing.T) {
 	for _, layer := range []units.Bitrate{300 * units.Kbps, 3500 * units.Kbps} {
 		for _, lane := range []netem.Lane{{}, {Jitter: 5 * ms, Batch: 8 * ms}, {Jitter: 15 * ms, Batch: 10 * ms}} {

@@ -14,7 +14,7 @@ import (
 
 // The fixed hysteresis: a layer is left when the target has been under its rate
 // for downAfter, and the next is tried when all has been well for upAfter.
-// These gave the most good picture of the pairs tried: see journal/gcc.md.
+// These gave the most good picture of the pairs tried: see journal/decisions/layers/gcc.md.
 const downAfter, upAfter = 500 * time.Millisecond, 5 * time.Second
 
 // plainGCC is the draft's estimator with trial climbs. The estimate never

@@ -9,7 +9,7 @@ import (
 )
 
 // Only make test-floods has the idle cores by which a freeze can be laid to the relay. Elsewhere the storm
-// is small, and only its answers are judged. See journal/storms-of-joins.md.
+// is small, and only its answers are judged. See journal/decisions/speed/storms-of-joins.md.
 func TestAStormThatComesAllAtOnceIsServedAndFreezesNobody(t *testing.T) {
 	o, inEarnest := small(), os.Getenv("STEADYCAST_FLOODS") != ""
 	o.Command, o.Secure, o.Storm, o.AtOnce, o.Settle = built(t), true, 20, 20, 8*time.Second

@@ -41,7 +41,7 @@ type Options struct {
 	KernelTCP bool
 
 	// Crowds runs most clients many to a loop, for a third of the CPU. It is off because those are not the programs of package
-	// client, and their ICE and DTLS cross no link. Turn it on for hundreds of clients. See journal/crowds-in-a-drill.md.
+	// client, and their ICE and DTLS cross no link. Turn it on for hundreds of clients. See journal/decisions/lab/crowds-in-a-drill.md.
 	Crowds bool
 
 	// Relays, if set, are the URLs of relays that are already up, and Token is

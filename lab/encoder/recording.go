@@ -1,6 +1,6 @@
 // Package encoder has recordings of what real encoders made of a scene that
 // moves and rests in turn, and replays them with keyframes at any moment.
-// The command in recorder makes them, and journal/real-encoders.md has the
+// The command in recorder makes them, and journal/decisions/lab/real-encoders.md has the
 // replay's figures beside the encoders' own.
 package encoder
 

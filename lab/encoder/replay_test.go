@@ -98,7 +98,7 @@ func imitate(m *Model, other Track) Track {
 
 var heldOut = flag.String("recordings", "testdata", "a directory of other recordings, each named for its encoder")
 
-// With -v, this prints the figures of journal/real-encoders.md.
+// With -v, this prints the figures of journal/decisions/lab/real-encoders.md.
 func TestAReplayIsLikeARecordingThatItWasNotMadeFrom(t *testing.T) {
 	files := testkit.Must(filepath.Glob(filepath.Join(*heldOut, "*.txt")))
 	if len(files) == 0 {

@@ -117,7 +117,7 @@ viewers:
 `)
 }
 
-// journal/a-bucket-that-hides-a-limit.md says why this is open.
+// journal/bugs/layers/a-bucket-that-hides-a-limit.md says why this is open.
 func TestAPolicerThatWasNeverSeenIsFoundWhenItFalls(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a spell takes seconds under the race detector")

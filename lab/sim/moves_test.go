@@ -31,7 +31,7 @@ viewers:
 	return s.longestGap(0, times[0]-time.Second)
 }
 
-// The 22nd schedule of random faults, cut down. journal/bug-64-the-22nd-schedule.md says why this is open.
+// The 22nd schedule of random faults, cut down. journal/bugs/lab/bug-64-the-22nd-schedule.md says why this is open.
 func TestTwoChangesOfAddressInARowFreezeNobody(t *testing.T) {
 	t.Parallel()
 	if testkit.KnownBug(t, `two changes froze it`) {

@@ -200,7 +200,7 @@ func TestACameraStaysWithViewersWhoDoNotHearTheirStandby(t *testing.T) {
 	})
 }
 
-// The cut comes when that standby has just been counted. journal/a-camera-that-nobody-could-pull.md says why this is open.
+// The cut comes when that standby has just been counted. journal/bugs/failover/a-camera-that-nobody-could-pull.md says why this is open.
 func TestACameraStaysWithViewersWhoHaveJustStoppedHearingTheirStandby(t *testing.T) {
 	if testkit.KnownBug(t, `(?s)viewer 0 had no picture.*the camera moved`) {
 		return

@@ -14,7 +14,7 @@ import (
 )
 
 // usualSpells are the first that also held with other luck, and then some in which a bug once kept
-// a viewer stuck. journal/recovery.md says what becomes of those that are left out.
+// a viewer stuck. journal/decisions/lab/recovery.md says what becomes of those that are left out.
 const usualSpells = "1-2,4-8,10-19,21,23-35,38-51,94,145,158,176,212,227,282,341,404,423,502,639,1317,1470,50285,50875"
 
 // Whatever happened before, 30 s after its link turns steady a viewer is on the right layer.
@@ -98,7 +98,7 @@ func missedIn(t *testing.T, seed uint64) []outcome {
 	return missed
 }
 
-// journal/recovery.md says what is wrong in each of these.
+// journal/decisions/lab/recovery.md says what is wrong in each of these.
 func TestNobodyStaysStuckAfterABadSpell(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a spell takes seconds under the race detector")

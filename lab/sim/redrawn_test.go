@@ -26,7 +26,7 @@ func TestAWebSocketOutgrowsTheWindowThatAnOldLossLeftIt(t *testing.T) {
 	overOnAnyDraw(t, 3951, 100)
 }
 
-// journal/searches-that-ended-too-soon.md says what is wrong in each.
+// journal/bugs/tcp/searches-that-ended-too-soon.md says what is wrong in each.
 func TestShortQueuesAndBucketsHoldNobodyOnAWrongLayerAfterABadSpell(t *testing.T) {
 	wholeScenario(t)
 	for seed, symptom := range map[uint64]string{

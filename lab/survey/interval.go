@@ -37,7 +37,7 @@ func resample(n int) [][]int {
 // intervalAround is Student's interval, with a standard error from the bootstrap.
 // Both sides are worked out from the same draw, so how hard its cases are cancels
 // out. The bootstrap's own percentiles cry wolf too often when a few cases make
-// the whole difference, as they mostly do: see journal/survey.md.
+// the whole difference, as they mostly do: see journal/decisions/lab/survey.md.
 func intervalAround(difference float64, ours, theirs statistic, draws [][]int) *Interval {
 	var count, sum, squares float64
 	for _, times := range draws {

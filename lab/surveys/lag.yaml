@@ -1,4 +1,4 @@
-# Every kind of link on relays that lag. See journal/a-relay-that-lags.md, and try each fault by itself.
+# Every kind of link on relays that lag. See journal/bugs/layers/a-relay-that-lags.md, and try each fault by itself.
 name: lag
 seed: 9
 duration: 100s

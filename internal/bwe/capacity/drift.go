@@ -6,7 +6,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
-// The constants were chosen on recorded drives, and against steady links of every kind: see journal/links-that-fade.md.
+// The constants were chosen on recorded drives, and against steady links of every kind: see journal/decisions/layers/links-that-fade.md.
 const (
 	// The rate has moved once a reading is surely leastMove times over or under the one at its last move.
 	leastMove = 1.2

@@ -67,7 +67,7 @@ func TestAPolicerThatDoesNotStandUpIsNotBelievedAgainForAWhile(t *testing.T) {
 	}
 }
 
-// journal/fades-that-pass-for-a-policer.md says why this is open.
+// journal/bugs/tcp/fades-that-pass-for-a-policer.md says why this is open.
 func TestFadesCostAWebSocketNoLayer(t *testing.T) {
 	if testkit.KnownBug(t, `passed for a policer`) {
 		return

@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// The constants were searched for on recorded links: see journal/a-margin-from-the-links-own-variation.md.
+// The constants were searched for on recorded links: see journal/decisions/layers/a-margin-from-the-links-own-variation.md.
 const (
 	// The rate is read over each spell of the time that a frame may wait, since a queue rides out any shorter dip.
 	spell = media.Deadline

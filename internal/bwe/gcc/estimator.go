@@ -5,7 +5,7 @@
 //
 // Package bwe uses the stages up to the detector, and has a rate controller of its own, since
 // layers cannot creep upward. The whole, Estimator, is the lab's baseline.
-// journal/gcc.md says where it departs from the draft, and why.
+// journal/decisions/layers/gcc.md says where it departs from the draft, and why.
 package gcc
 
 import (

@@ -6,7 +6,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
-// See journal/whose-queue-it-is.md.
+// See journal/decisions/layers/whose-queue-it-is.md.
 const (
 	// A queue is judged once it has been over deepFrom for deepFor, and the answer stands until it is under deepUpTo.
 	// It must also have passed maxUsual, under which any queue that stands is already taken for the link's habit.

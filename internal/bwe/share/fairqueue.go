@@ -10,7 +10,7 @@ import (
 // Behind a fair queue, a rate group with leftovers finds its link full by its heavy members alone. Whoever pads slower is
 // spared until they have stopped, and then reads a far higher level. Such neighbours would form a second group, and keep the top layer.
 // What they have in common with the heavy members is the rate at which each one's own flow was held back.
-// See journal/a-restart-in-an-overfilled-crowd.md.
+// See journal/bugs/shared-links/a-restart-in-an-overfilled-crowd.md.
 
 // heaviest returns the weight of those who pad for the highest layer, or one unless it is a rate group behind a fair queue.
 func (g *Group) heaviest() float64 {

@@ -1,5 +1,5 @@
 // Package age works out when a source's pictures were taken, and what their
-// delay is made of. It does no I/O. journal/source-age.md has its assumptions,
+// delay is made of. It does no I/O. journal/decisions/cameras/source-age.md has its assumptions,
 // and what each would cost if it were false.
 package age
 

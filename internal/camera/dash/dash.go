@@ -1,5 +1,5 @@
 // Package dash reads a manifest of MPEG-DASH (ISO/IEC 23009-1), and says which segments of video it offers. It does no I/O.
-// Package hls follows those as it does a playlist's. journal/reading-dash-in-go.md has the reasons.
+// Package hls follows those as it does a playlist's. journal/decisions/cameras/reading-dash-in-go.md has the reasons.
 package dash
 
 import (

@@ -15,7 +15,7 @@ import (
 )
 
 // scaling is how a decoder's pictures are made ready for the encoders. The zero scaling suits any source.
-// journal/scaling-for-the-wanted-layers.md has what each field saves.
+// journal/decisions/cameras/scaling-for-the-wanted-layers.md has what each field saves.
 type scaling struct {
 	// colours are the stream's. A quick filter converts BT.709.
 	colours

@@ -53,7 +53,7 @@ type tuning struct {
 }
 
 // vp8Speed returns libvpx's, of which a higher one is quicker and coarser. Above 6 it loses track of
-// motion once it is short of bits, and may then take twice its rate. journal/sharp-layers.md has the figures.
+// motion once it is short of bits, and may then take twice its rate. journal/decisions/cameras/sharp-layers.md has the figures.
 func (t tuning) vp8Speed() int {
 	const (
 		ampleBits    = 0.11      // for each pixel
@@ -69,7 +69,7 @@ func (t tuning) vp8Speed() int {
 }
 
 // vp8Finest returns the least quantiser. libvpx polishes a still picture down to it, and encodes the first frame of a movement
-// with it. That frame takes about 300 ms of the bitrate, by a line fitted to the measurements in journal/sharp-layers.md.
+// with it. That frame takes about 300 ms of the bitrate, by a line fitted to the measurements in journal/decisions/cameras/sharp-layers.md.
 func (t tuning) vp8Finest() int {
 	const slope, intercept, least, most = 51, -7.5, 6, 32
 	return min(max(int(slope*float64(t.pixels)/float64(t.bitrate)+intercept+0.5), least), most)

@@ -22,7 +22,7 @@ type Layer struct {
 // Ladder is the layers from Base upward. An empty one means the default.
 type Ladder []Layer
 
-// The named ladders have the same bitrates and top layer. journal/sharp-layers.md compares them.
+// The named ladders have the same bitrates and top layer. journal/decisions/cameras/sharp-layers.md compares them.
 var (
 	// detail spends the lower layers' bits on pixels, which is what shows a crack.
 	detail = Ladder{{360, 15, 300 * units.Kbps}, {720, 15, 1200 * units.Kbps}, {720, mostFPS, 3500 * units.Kbps}}

@@ -10,7 +10,7 @@ import (
 
 // ffmpeg cannot be told of a new bitrate while it runs. But libvpx gives each picture the bits of the time since the last,
 // and that time is ours to make up. So a layer is trimmed to a share of its rate by stamping its pictures that much closer together.
-// Capture times go round the encoder, and do not change. See journal/layers-that-follow-the-uplink.md.
+// Capture times go round the encoder, and do not change. See journal/decisions/layers/layers-that-follow-the-uplink.md.
 
 // Trims reports whether a codec's encoders can follow Settings.Bitrate. x264 would have to hold each picture back until the next.
 func Trims(codec client.Codec) bool { return codec == client.VP8 }

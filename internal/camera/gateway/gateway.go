@@ -1,5 +1,5 @@
 // Package gateway takes the streams of many pilots on one RTMP port and one SRT port, and publishes each as the camera that
-// its key names. Gateways share a secret and no state, so any of them takes any key. journal/the-gateway.md has the design.
+// its key names. Gateways share a secret and no state, so any of them takes any key. journal/decisions/gateway/the-gateway.md has the design.
 package gateway
 
 import (

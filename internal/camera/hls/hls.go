@@ -2,7 +2,7 @@
 // It asks again for a segment that fails, follows a packager that restarts, and outlives a server that is down. It parses no video.
 //
 // playlist.go, variant.go and manifest.go read the lists, choice.go says which rendition to read, position.go which segments are new, and schedule.go when to ask for more.
-// fetch.go makes one request, and segment.go makes it again. journal/reading-hls-in-go.md has the reasons.
+// fetch.go makes one request, and segment.go makes it again. journal/decisions/cameras/reading-hls-in-go.md has the reasons.
 package hls
 
 import (

@@ -1,5 +1,5 @@
 // Package ingest reads a live source's own video, as access units: by RTSP, RTMP, RTP or HTTP, or in any container by SRT, UDP, TCP or a pipe.
-// It decodes nothing. journal/reading-cameras-with-libraries.md says which library does what, and why.
+// It decodes nothing. journal/decisions/cameras/reading-cameras-with-libraries.md says which library does what, and why.
 package ingest
 
 import (

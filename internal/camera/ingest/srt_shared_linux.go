@@ -22,7 +22,7 @@ import (
 // packets, whatever becomes of the other processes. The shared socket then gets only handshakes.
 //
 // The library takes no socket but its own. So its socket is connected to itself, where it can still send but receives nothing,
-// and what our sockets receive is put in the library's queue. See journal/a-gateway-drains.md.
+// and what our sockets receive is put in the library's queue. See journal/decisions/gateway/a-gateway-drains.md.
 
 // receiveBuffer is what the library asks for its own socket. The kernel gives at most net.core.rmem_max.
 const receiveBuffer = 12 << 20

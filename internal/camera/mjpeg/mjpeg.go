@@ -1,7 +1,7 @@
 // Package mjpeg reads the JPEG pictures that a camera sends one after another by HTTP, as the parts of multipart/x-mixed-replace or bare.
 //
 // It does not use mime/multipart. That ends a part only when the next begins, which is a picture later, and refuses what many cameras
-// send: a boundary other than the one that they declare, none at all, or lines that are no headers. journal/reading-mjpeg-in-go.md has more.
+// send: a boundary other than the one that they declare, none at all, or lines that are no headers. journal/decisions/cameras/reading-mjpeg-in-go.md has more.
 package mjpeg
 
 import (

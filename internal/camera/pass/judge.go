@@ -1,5 +1,5 @@
 // Package pass decides when a source's own H.264 is the top layer, in place of an encoder's. It does no I/O.
-// journal/passing-through.md has the reasons for its limits.
+// journal/decisions/cameras/passing-through.md has the reasons for its limits.
 package pass
 
 import (

@@ -88,7 +88,7 @@ func (s Feed) Patience() time.Duration {
 }
 
 // Decoding returns how long ffmpeg keeps even the quickest picture, given the
-// time between pictures. journal/camera-agent.md has the measurements.
+// time between pictures. journal/decisions/cameras/camera-agent.md has the measurements.
 func (s Feed) Decoding(interval time.Duration) time.Duration {
 	const work = 10 * time.Millisecond
 	switch scheme := address.Parse(s.Name).Scheme; {

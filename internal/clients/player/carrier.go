@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
-// Carrier is a way of getting datagrams into a page. journal/carriers-into-the-page.md compares them.
+// Carrier is a way of getting datagrams into a page. journal/decisions/clients/carriers-into-the-page.md compares them.
 type Carrier uint8
 
 // The carriers, best first.

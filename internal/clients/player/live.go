@@ -9,7 +9,7 @@ import (
 
 // An inspector is told two things of a picture: whether it moves, and whether it is provably no older
 // than the deadline. For a near viewer they end together. A far one's frames may each be drawn in time, and
-// yet pass the deadline while they wait for the next. journal/one-viewer.md has the other ways that we tried.
+// yet pass the deadline while they wait for the next. journal/decisions/clients/one-viewer.md has the other ways that we tried.
 
 const (
 	// toMark is how long the page takes to change its badge: a timer, and then the compositor.

@@ -10,7 +10,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/wire"
 )
 
-// journal/small-mtu.md says why these are open.
+// journal/bugs/clients/small-mtu.md says why these are open.
 
 // pictureWithin is how long a viewer may be without a picture.
 const pictureWithin = 2 * time.Second

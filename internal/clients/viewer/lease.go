@@ -11,7 +11,7 @@ import (
 const (
 	// leaseSlack is what a lease allows beyond the round trip and the wait for
 	// a report: for queues, lost reports, and a relay that reads them late.
-	// journal/lease.md has the trade against the time that a failover takes.
+	// journal/decisions/failover/lease.md has the trade against the time that a failover takes.
 	leaseSlack   = 750 * time.Millisecond
 	longestLease = 1500 * time.Millisecond
 	// A pledge lasts for a round trip and betweenPongs, and so reaches the next.

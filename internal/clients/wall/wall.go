@@ -1,5 +1,5 @@
 // Package wall shares one link among the pictures of a page: the large one first, and small ones with what it leaves.
-// It does no I/O. See journal/a-wall-serves-its-large-picture-first.md.
+// It does no I/O. See journal/decisions/clients/a-wall-serves-its-large-picture-first.md.
 package wall
 
 import (

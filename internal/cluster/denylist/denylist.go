@@ -1,5 +1,5 @@
 // Package denylist decides how a relay keeps its copy of the cluster's revocations: which peers it
-// compares that with, and when it knows enough to admit clients. journal/revocation.md has the design.
+// compares that with, and when it knows enough to admit clients. journal/decisions/access/revocation.md has the design.
 package denylist
 
 import (

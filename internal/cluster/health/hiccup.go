@@ -2,7 +2,7 @@ package health
 
 // A machine's way out may choke for a fraction of a second, as when its host is busy. Every viewer's estimator takes that for
 // its own link, gives up a layer, and waits 10 s or more to try again. Only the relay can see that all paths choked at once.
-// journal/a-hiccup-at-the-relay.md has the runs. All these count samples.
+// journal/decisions/cluster/a-hiccup-at-the-relay.md has the runs. All these count samples.
 const (
 	// A hiccup shows on the paths to all peers, and to widespread of the viewers, who must be at least leastViewers.
 	leastViewers = 8

@@ -7,7 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
-// journal/leaving-a-bad-relay.md has the runs behind these.
+// journal/decisions/cluster/leaving-a-bad-relay.md has the runs behind these.
 const (
 	// SampleEvery is how often a Monitor is given a Sample. It remembers window of them, and
 	// suspects what leastBad of them show. One hiccup shows in three at most.

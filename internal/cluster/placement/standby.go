@@ -101,7 +101,7 @@ func (f Fleet) Refuge(primary Relay) Fleet {
 
 // Fallbacks returns what follows the standby in a client's route. First comes a second standby, for a client that the first has
 // no seat for, in a third zone if there is one. Next is the nearest other region, for the day when the whole region fails.
-// It ends once there are enough for a route. Each camera asks ten times a second, so it copies nothing: see journal/where-the-time-goes.md.
+// It ends once there are enough for a route. Each camera asks ten times a second, so it copies nothing: see journal/decisions/speed/where-the-time-goes.md.
 func (f Fleet) Fallbacks(primary, standby Relay) []session.Address {
 	standbys, room := f.tierFor(primary), 0
 	spare := func(r Relay) bool { return standbys.has(r) && r.Address != standby.Address }

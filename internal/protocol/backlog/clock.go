@@ -1,6 +1,6 @@
 // Package backlog holds one rule, for the agent's sources and for plain WHIP encoders:
 // a source that has fallen behind its own timestamps is late until they show that it
-// has caught up. It does no I/O. journal/source-age.md has its assumptions.
+// has caught up. It does no I/O. journal/decisions/cameras/source-age.md has its assumptions.
 package backlog
 
 import "time"

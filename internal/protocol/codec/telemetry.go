@@ -13,7 +13,7 @@ import (
 // Telemetry travels inside its frame, where decoders skip it, so it is repaired, pulled and failed over with it, and no relay
 // need know. In H.264 it is an SEI message of unregistered user data. VP8 has no such place, so there it follows the last partition.
 //
-// A viewer has every frame since a keyframe. So it is sent in each keyframe, and otherwise only when it changes. See journal/telemetry.md.
+// A viewer has every frame since a keyframe. So it is sent in each keyframe, and otherwise only when it changes. See journal/decisions/telemetry/telemetry.md.
 
 const (
 	// telemetryID is a random UUID, which stands for this version of the format. Like the text after it, it has no zero byte to be escaped.

@@ -8,7 +8,7 @@ import (
 )
 
 // A viewer may choose a delayed picture, if the operator allows it. Its grace is how far past
-// the Deadline its frames may then be. Everybody else's is zero. See journal/a-delayed-picture.md.
+// the Deadline its frames may then be. Everybody else's is zero. See journal/decisions/clients/a-delayed-picture.md.
 
 // LongestDelay is the greatest age that can be allowed.
 const LongestDelay = 30 * time.Second

@@ -26,7 +26,7 @@ const (
 //
 // Chromium takes each stall for congestion, and cuts its estimate to the little that got through. A few stalls bring that to 50 kbps on a
 // link of 1 Mbps, and it regains only 8% a second. It then makes four frames a second, and paces each keyframe out too slowly to be shown.
-// No lower rate would have avoided a stall, and its congestion window still holds it back during one. See journal/a-browser-on-a-poor-uplink.md.
+// No lower rate would have avoided a stall, and its congestion window still holds it back during one. See journal/decisions/clients/a-browser-on-a-poor-uplink.md.
 type discount struct {
 	// The last packet's departure by the sender's clock, and its arrival.
 	left    time.Duration

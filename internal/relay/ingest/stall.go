@@ -13,7 +13,7 @@ const longestStall = 8 * time.Second
 // stall follows the draining of what queued up while a browser's uplink was out.
 //
 // Packets that overflowed that queue are too old to be shown. A browser that was asked for
-// them would pace them out ahead of its fresh frames. See journal/a-browser-on-a-poor-uplink.md.
+// them would pace them out ahead of its fresh frames. See journal/decisions/clients/a-browser-on-a-poor-uplink.md.
 type stall struct {
 	timelyAt units.Instant // when a frame last began to arrive within the deadline
 	late     bool          // the newest did not

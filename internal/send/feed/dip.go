@@ -9,7 +9,7 @@ import (
 
 // A few losses close together leave TCP's window too small for the layer, and the stream falls
 // behind. The link's rate says nothing of that, and the reports say it a round trip late. So the
-// feed goes by what waits in the kernel. journal/tcp-window.md has the trials.
+// feed goes by what waits in the kernel. journal/decisions/tcp/tcp-window.md has the trials.
 
 const (
 	// What waits in the kernel must still leave in time if the window falls to one part in

@@ -93,7 +93,7 @@ func (tr *track) videoDue(now units.Instant, p *media.Packet) units.Instant {
 
 // sendsWhole reports whether an ordinary frame may leave unpaced, as far as the link has been seen to take it.
 // On a thin link that saves a third of all sends, but it puts the frame's wait where others would feel it.
-// So only a busy relay does it, and only on a calm link. See journal/a-frame-at-a-time.md.
+// So only a busy relay does it, and only on a calm link. See journal/decisions/speed/a-frame-at-a-time.md.
 func (tr *track) sendsWhole() bool {
 	ln := tr.link
 	if !ln.Trains.Thrifty() || !tr.plan.decision.Calm {

@@ -8,7 +8,7 @@ import (
 )
 
 // repairTime returns how much of the deadline a layer's keyframes must leave for a repair. A passed layer's come every
-// second or two, in a hundred packets, so on a link that loses any most need one. journal/passing-through.md has the figures.
+// second or two, in a hundred packets, so on a link that loses any most need one. journal/decisions/cameras/passing-through.md has the figures.
 func (ch *chooser) repairTime(now units.Instant, l media.Layer) time.Duration {
 	const lossy, noticed = 0.002, 20 * time.Millisecond
 	if !ch.plan.view.Ladder[l].Passed {

@@ -24,7 +24,7 @@ const (
 //
 // Its Pongs ask, and the viewer's Pings grant that with a longer lease. The feed then chooses frame by frame. A packet
 // that states its departure may be reported with the next Ping. Any other is reported as soon as ever, and so is one that
-// shows the viewer a loss or a queue. So the two ends need agree on no state. See journal/quiet-viewers.md.
+// shows the viewer a loss or a queue. So the two ends need agree on no state. See journal/decisions/speed/quiet-viewers.md.
 type quiet struct {
 	granted  time.Duration // by the epoch in force
 	troubled units.Instant // when a report last told of a loss or a queue

@@ -23,7 +23,7 @@ const (
 )
 
 // subflows is the carrier that is several TCP connections. Each packet goes to the next that will send it at once,
-// so to the rest of the feed they are datagrams, of which a loss delays several. journal/several-connections.md has the trials.
+// so to the rest of the feed they are datagrams, of which a loss delays several. journal/decisions/tcp/several-connections.md has the trials.
 type subflows struct {
 	datagrams
 	shell session.SubflowSender
@@ -144,7 +144,7 @@ func (s *subflows) erases(link parity.Path) (parity.Path, bool) {
 }
 
 // Over TCP a probe passes through a policer's bucket, so the capacity that a viewer brings is often too high. Abroad, the long way's
-// first loss opens subflows, and parity for the usual loss would then overflow the policer. journal/a-region-lost.md has the trials.
+// first loss opens subflows, and parity for the usual loss would then overflow the policer. journal/decisions/cluster/a-region-lost.md has the trials.
 func (s *subflows) hidesLimit() bool {
 	const rareLoss = 0.01
 	return s.link.abroad && (!s.losses.Measured() || s.losses.Share() < rareLoss)

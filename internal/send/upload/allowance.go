@@ -8,7 +8,7 @@ import (
 	"github.com/steadycast/steadycast/internal/bwe/selector"
 )
 
-// The constants were chosen on recorded uplinks: see journal/layers-that-follow-the-uplink.md.
+// The constants were chosen on recorded uplinks: see journal/decisions/layers/layers-that-follow-the-uplink.md.
 const (
 	// Trimmed layers take trimFill of a link, which leaves room to clear a keyframe and to probe.
 	trimFill = 0.85

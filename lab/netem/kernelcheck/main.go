@@ -19,7 +19,7 @@ func main() {
 	dir := flag.String("dir", "lab/netem/kernelcheck/testdata", "where the kernel's figures are kept")
 	// Measuring holds the model to this kernel, a gain that has no figure. It is off because it needs a namespace, and
 	// replaces what the tests go by. Turn it on, by scripts/netem-check, for a new kernel or a new case. See
-	// journal/links-beside-the-kernel.md.
+	// journal/decisions/lab/links-beside-the-kernel.md.
 	measure := flag.Bool("measure", false, "measure the kernel first, and replace those figures")
 	flag.Parse()
 	log.SetFlags(0)

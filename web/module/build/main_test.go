@@ -45,7 +45,7 @@ func TestTheCommittedModuleIsThatOfTheseSources(t *testing.T) {
 func TestTheModuleStaysSmall(t *testing.T) {
 	const limit, firstLimit = 550_000, 400_000
 	if first, rest := len(asSent(0)), len(asSent(1)); first+rest > limit || first > firstLimit {
-		t.Errorf("the module is %d and then %d bytes; want at most %d first, and %d in all. journal/module-size.md has what takes room", first, rest, firstLimit, limit)
+		t.Errorf("the module is %d and then %d bytes; want at most %d first, and %d in all. journal/decisions/clients/module-size.md has what takes room", first, rest, firstLimit, limit)
 	}
 	imported := strings.Fields(testkit.Must(goTool("list", "-deps", module)))
 	for _, heavy := range []string{"fmt", "os", "encoding/json", "net/netip"} {

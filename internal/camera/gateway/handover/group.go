@@ -1,6 +1,6 @@
 // Package handover lets the processes of one gateway find each other on their machine, and share its ports.
 // Every process holds every port, and only the newest reads them. So a port is never closed, and if the newest process dies,
-// the one before it reads the ports again. Only Linux can do this. journal/a-gateway-drains.md has the design.
+// the one before it reads the ports again. Only Linux can do this. journal/decisions/gateway/a-gateway-drains.md has the design.
 package handover
 
 import (
