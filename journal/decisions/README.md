@@ -89,6 +89,7 @@
 - [Silence is not "no"](cluster/silence-is-not-no.md)
 - [Suspending viewers](cluster/suspending-viewers.md)
 - [The last peer's hiccup](cluster/the-last-peers-hiccup.md)
+- [The whole fleet](cluster/the-whole-fleet.md)
 - [The whole target, in virtual time](cluster/the-world-in-virtual-time.md)
 - [Viewers as the messengers of a split (not taken)](cluster/viewers-as-the-messengers-of-a-split.md)
 - [Relays that know their zone](cluster/zones.md)
