@@ -4,7 +4,7 @@
 A UDP socket read the endpoint's routes, a batch read a session's keys, and the endpoint took a TCP connection's lock.
 Several loops behind one port, or several connections for one viewer, would have had to change all of it at once.
 
-**Now.** [The architecture](../../../docs/design/architecture.md#the-transport) says what each part owns.
+**Now.** [The architecture](../../../docs/design/inside-a-relay.md#the-transport) says what each part owns.
 `Endpoint` has 10 methods of its own, `listener` 15, `dialler` 24 and `engine` 65. They are embedded, so the exported names are as before.
 About 3,100 lines are in `udp`, `tcp`, `outbox`, `seal` and `link`. The whole grew by about 500: imports, comments on what is now exported, and names kept for callers.
 
