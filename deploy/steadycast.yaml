@@ -95,7 +95,7 @@ capacity: 600
 # when told. Give all relays the same list.
 #sites: [office 203.0.113.0/24 900Mbps, depot 198.51.100.7 198.51.100.9]
 
-# Your word that no path takes over so many times as long toward a viewer as back. Far viewers need it: see docs/guides/deployment.md.
+# Your word that no path takes over so many times as long toward a viewer as back. Far viewers need it: see docs/guides/far-viewers.md.
 #max-asymmetry: 2
 
 # Let viewers choose a picture that is marked DELAYED, and up to this old, where a live one cannot be had. 0 refuses: see docs/guides/delayed.md.

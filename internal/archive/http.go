@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Path is where a relay lists a camera's recording, whose name follows. docs/guides/recording.md describes the API.
+// Path is where a relay lists a camera's recording, whose name follows. docs/reference/recording-api.md describes the API.
 const Path = "/api/recordings/"
 
 // LabelHeaders are those that a Label is sent in.

@@ -1,5 +1,5 @@
 // Package archive is a camera's whole recording as it is stored, in a directory or in S3: the pieces' format,
-// what they say is recorded and missing, and clips of them. docs/guides/recording.md describes the layout.
+// what they say is recorded and missing, and clips of them. docs/reference/recording-format.md describes the layout.
 package archive
 
 import (

@@ -118,7 +118,7 @@ func (i *inspection) judge() {
 	}
 }
 
-// Run with -v, this also measures the ages in docs/guides/cameras.md.
+// Run with -v, this also measures the ages in docs/reference/feature-measurements.md.
 func TestAViewerIsToldThePicturesTrueAge(t *testing.T) {
 	const (
 		rtmp, rtsp, srt = "-f flv -tcp_nodelay 1 rtmp://FAR/live/drone", "-f rtsp -rtsp_transport tcp rtsp://FAR/main", "-f mpegts srt://FAR"

@@ -10,9 +10,9 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
-// mergeByTheGuide runs the commands that docs/guides/recording.md gives.
+// mergeByTheGuide runs the commands that docs/guides/recording-storage.md gives.
 func (r *rig) mergeByTheGuide(from string) {
-	guide := string(testkit.Must(os.ReadFile("../../../docs/guides/recording.md")))
+	guide := string(testkit.Must(os.ReadFile("../../../docs/guides/recording-storage.md")))
 	row := regexp.MustCompile(`\| Restore or merge one \|.*`).FindString(guide)
 	for _, command := range regexp.MustCompile("rsync [^`]*").FindAllString(row, -1) {
 		command = strings.NewReplacer("BACKUP", `"$1"`, "DIR", `"$2"`).Replace(command)

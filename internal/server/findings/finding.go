@@ -7,7 +7,7 @@
 //	pictures/v1/CAMERA/SHA256.jpg             its frame, which is written first
 //
 // An ID is the frame's time and the hash of the Finding's bytes. So a finding that is sent twice is stored once, no
-// write can replace one with another, and damage shows. docs/guides/findings.md describes the format.
+// write can replace one with another, and damage shows. docs/reference/collaboration-api.md describes the format.
 package findings
 
 import (

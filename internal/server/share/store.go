@@ -8,7 +8,7 @@
 //	makers/v1/MAKER/EXPIRES-ID.json  empty; a person's links, by the hash of their name
 //	downloads/v1/AGE/AGE-CAMERA.RANDOM.json  one clip that was sent
 //
-// docs/guides/sharing.md describes the format.
+// docs/reference/collaboration-api.md describes the format.
 package share
 
 import (

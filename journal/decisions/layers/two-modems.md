@@ -60,7 +60,7 @@ Cells are no picture % · kbps, on `scenarios/cellular/two-modems-*.yaml`. Each 
 
 ## The result
 
-[The guide](../../../docs/guides/modems.md#what-it-gains) has the figures. A seed chooses where each trace begins, and so how often both are out at once. Means of three therefore differ:
+[The guide](../../../docs/reference/feature-measurements.md#two-modems) has the figures. A seed chooses where each trace begins, and so how often both are out at once. Means of three therefore differ:
 
 | Seeds | Drone | Van |
 |---|---|---|

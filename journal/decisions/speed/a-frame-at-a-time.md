@@ -73,7 +73,7 @@ The prototype sent any frame of up to 1.6 times the usual size whole if nothing 
 
 The second limit applies only if all of these hold:
 
-- The relay is [busy](../../../docs/guides/zones.md#when-the-relays-are-busy). One with time to spare gains nothing, and its packets stay where they were.
+- The relay is [busy](../../../docs/reference/placement.md#when-the-relays-are-busy). One with time to spare gains nothing, and its packets stay where they were.
 - The policy knows or suspects no neighbour, download, policer, short queue or fading, and the layer does not nearly fill the link.
 - The frame is no keyframe, no probe is running, and the carrier is UDP.
 

@@ -11,7 +11,7 @@ import { knock } from '../knock.js';
  * @property {string} token
  * @property {string[]} [relays] Whom to ask in turn, once it has stopped watching the camera.
  *
- * @typedef {object} Description The header Steadycast-Still: see docs/guides/stills.md.
+ * @typedef {object} Description The header Steadycast-Still: see docs/reference/stills-api.md.
  * @property {{values: object, age_ms: number, by_arrival?: boolean}} [telemetry]
  * @property {number} run
  * @property {number} timestamp

@@ -79,7 +79,7 @@ export class Review {
     };
   }
 
-  /** The frame that is held, as docs/guides/looking-again.md describes it. */
+  /** The frame that is held, as docs/reference/player-api.md describes it. */
   get held() {
     if (!this.#hold) return undefined;
     const { timeline, cursor: { shown: index } } = this.#hold;

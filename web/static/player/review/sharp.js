@@ -116,7 +116,7 @@ export class Stills {
   }
 
   /**
-   * Promises a sharp still to a portal, as docs/guides/stills.md describes it.
+   * Promises a sharp still to a portal, as docs/reference/player-api.md describes it.
    * @param {Choice} choice
    * @param {Pick<Order, 'best' | 'signal' | 'onProgress'>} options
    */
