@@ -56,6 +56,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot write its state directory, so it has revocations only in memory."}
 
+      - alert: CertificateFailing
+        expr: steadycast_certificate_failing > 0 or steadycast_gateway_certificate_failing > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot get a certificate that is due, or cannot save it. Its log says why."}
+
+      - alert: CertificateEnding
+        expr: (steadycast_certificate_expiry_timestamp_seconds > 0 or steadycast_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 6 * 3600
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "The certificate of {{ $labels.instance }} ends within six hours, and has not been renewed."}
+
       - alert: AwaitingRevocations
         expr: steadycast_revocations_awaited > 0
         for: 1m

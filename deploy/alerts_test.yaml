@@ -218,6 +218,18 @@ tests:
         eval_time: 25m
         exp_samples: [{labels: '{alertname="FileBroken"}', value: 1}, {labels: '{alertname="NoKeys"}', value: 1}, {labels: '{alertname="StateUnsaved"}', value: 1}]
 
+  - name: a relay cannot renew its certificate, a gateway's is about to end, and a third machine has no ACME
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_certificate_failing{instance="a"}', values: 1x30}
+      - {series: 'steadycast_certificate_expiry_timestamp_seconds{instance="a"}', values: 2000000x30}
+      - {series: 'steadycast_gateway_certificate_failing{instance="b"}', values: 1x30}
+      - {series: 'steadycast_gateway_certificate_expiry_timestamp_seconds{instance="b"}', values: 10000x30}
+      - {series: 'steadycast_certificate_failing{instance="c"}', values: 0x30}
+      - {series: 'steadycast_certificate_expiry_timestamp_seconds{instance="c"}', values: 0x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="CertificateEnding"}', value: 1}, {labels: '{alertname="CertificateFailing"}', value: 2}]}
+
   - name: a gateway is upgraded and another drains, with a full disk that the store has all of
     interval: 1m
     input_series:

@@ -40,6 +40,19 @@ keys: /etc/steadycast/steadycast.pub
 # adds HTTPS. They are then only as safe as that network.
 #plain-http: true
 
+### Certificates
+
+# In place of tls-cert: get one for the name in url, and renew it. You thereby accept the authority's terms.
+# It needs a secret and a state-dir. See docs/guides/certificates.md.
+#acme: https://acme.example.com/directory
+# More names, such as one that leads to any of the relays.
+#acme-names: [video.example.com]
+# Port 80 of each name must lead here, or here on another relay of the cluster.
+#acme-listen: ":80"
+#acme-email: ops@example.com
+# Only if the authority has given you one. Prefer STEADYCAST_ACME_EAB to a file that others can read.
+#acme-eab: ID:KEY
+
 ### Signing in
 
 # Let people sign in to the pages by OpenID Connect, as a public client. See docs/guides/signing-in.md.

@@ -56,7 +56,7 @@ type serveGatewayCommand struct {
 	RTMP      string  `name:"rtmp" default:":1935" placeholder:"HOST:PORT" help:"For RTMP and RTMPS; empty for neither (default: ${default})."`
 	SRT       string  `name:"srt" default:":9000" placeholder:"HOST:PORT" help:"For SRT; empty for none (default: ${default})."`
 	Admin     string  `placeholder:"HOST:PORT" help:"For /metrics, /healthz, /readyz and profiles, which ask for no token: keep it private."`
-	Telemetry string  `placeholder:"HOST:PORT" help:"For positions that are posted to /telemetry with a pilot's stream key. It is HTTPS if there is a --tls-cert."`
+	Telemetry string  `placeholder:"HOST:PORT" help:"For positions that are posted to /telemetry with a pilot's stream key. It is HTTPS if there is a certificate."`
 	TLSCert   string  `name:"tls-cert" placeholder:"FILE" help:"Take RTMPS too, with this certificate chain. Renewals apply without a restart."`
 	TLSKey    string  `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
 	Cores     float64 `help:"How many it may plan to use, beyond which it refuses newcomers (default: all)."`
@@ -75,6 +75,7 @@ type serveGatewayCommand struct {
 	LogFormat      string `default:"text" enum:"text,json" help:"text or json."`
 
 	Place     placeFlags  `embed:"" group:"In /cluster:"`
+	ACME      acmeFlags   `embed:"" group:"Certificates:" envprefix:"STEADYCAST_"`
 	Drain     drainFlags  `embed:"" group:"Stopping and upgrading:"`
 	Keep      recordFlags `embed:"" group:"Recording:"`
 	recorders *archiver.Fleet
@@ -82,7 +83,7 @@ type serveGatewayCommand struct {
 }
 
 func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (err error) {
-	if err := errors.Join(c.Place.check(), c.Drain.check()); err != nil {
+	if err := errors.Join(c.Place.check(), c.Drain.check(), c.ACME.check(c.TLSCert)); err != nil {
 		return badInput(err)
 	}
 	overseers := findOverseers()
@@ -92,7 +93,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	wait := drainOnSIGTERM()
 	log, done := openLog(c.LogFormat, slog.LevelInfo)
 	defer done()
-	for _, secret := range []string{"STEADYCAST_GATEWAY_SECRET", "STEADYCAST_TOKEN"} {
+	for _, secret := range []string{"STEADYCAST_GATEWAY_SECRET", "STEADYCAST_TOKEN", "STEADYCAST_ACME_EAB"} {
 		os.Unsetenv(secret) // ffmpeg parses whatever a pilot sends
 	}
 	if err := c.Access.check(); err != nil && !c.Keep.outlives(err) {
@@ -114,6 +115,11 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	revoked.reporter = &reporter{placeFlags: c.Place, siblings: c.siblings}
 	config.Revoked, config.Revocations = revoked.saved.Load, revoked.follow
 	config.Siblings, config.Recorders, config.Serving = c.siblings, c.recorders, overseers.serving
+	stopRenewing, err := c.ACME.start(&config, log)
+	if err != nil {
+		return badInput(err)
+	}
+	defer stopRenewing()
 	g, err := gateway.Start(config)
 	if err != nil {
 		return badInput(err)

@@ -19,6 +19,7 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/send/feed"
 	"github.com/steadycast/steadycast/internal/send/wayback"
+	"github.com/steadycast/steadycast/internal/server/acme"
 	"github.com/steadycast/steadycast/internal/server/signin"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
@@ -54,6 +55,10 @@ type Config struct {
 	// tokens are then only as safe as the network. Turn it on behind a proxy on another machine that adds HTTPS, or in a
 	// network that you trust. See journal/decisions/access/proved-connections.md.
 	PlainHTTP bool `group:"Access" env:"PLAIN_HTTP" name:"plain-http" help:"Take and send tokens over plain HTTP between machines, as from a proxy that adds HTTPS. They are then only as safe as that network."`
+
+	// ACME spares getting and renewing certificates, which has no figure. It is off because it needs a public name, port 80,
+	// and the operator's consent to an authority's terms. Turn it on in place of TLSCert. See journal/decisions/operations/certificates.md.
+	ACME acme.Config `embed:"" group:"Certificates"`
 
 	// SignIn spares people pasting tokens, which has no figure. It is off because only the operator has a provider.
 	// Give every relay the same. See journal/decisions/access/signing-in.md.
@@ -221,6 +226,9 @@ func (c Config) validate() error {
 		return mistake("--other-secret: %w", c.OtherSecret.Validate())
 	case c.clustered() && c.nameless():
 		return mistake("a relay in a cluster needs a name that others can reach it by; give --url, such as https://relay-1.example.com")
+	}
+	if _, err := c.certificates(); err != nil {
+		return mistake("%w", err)
 	}
 	if err := c.SignIn.Validate(); err != nil {
 		return mistake("%w", err)

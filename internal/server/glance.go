@@ -60,6 +60,8 @@ func (s *Server) health(needsReady bool) handler {
 		switch state, err := s.ready.take(s); {
 		case err != nil:
 			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay is stuck, or has stopped"})
+		case needsReady && s.certificates.Lacking(time.Now()):
+			reply(w, http.StatusServiceUnavailable, whip.Problem{Error: "the relay has no valid certificate; its log says why"})
 		case needsReady && s.door.behind.Load():
 			reply(w, catchingUp.status, catchingUp.Problem)
 		case needsReady && s.door.shut():

@@ -34,6 +34,8 @@ func (s *Server) serveAdmin() error {
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", s.api(s.health(false))) // here a probe needs no certificate
+	mux.Handle("GET /readyz", s.api(s.health(true)))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
@@ -45,7 +47,7 @@ func (s *Server) serveAdmin() error {
 // has the same few dozen series at any load; those are for the operator's API.
 func (s *Server) collect(out chan<- prometheus.Metric) {
 	m, latest := metrics{}, s.sample.Load()
-	m.gauge("ready", "1 if the relay takes new sessions.", truth(latest.snapshot.Ready && !s.door.shut()))
+	m.gauge("ready", "1 if the relay takes new sessions.", truth(latest.snapshot.Ready && !s.admitsNobody()))
 	m.relay(latest)
 	m.health(latest.snapshot, s.config.egress())
 	bus := s.bus.Stats()
@@ -63,6 +65,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	m.gauge("direct_peers", "Other relays that this one would still hear without NATS.", float64(latest.snapshot.Mesh.Peers))
 	m.gauge("unreachable_peers", "Other relays that this one hears, and that do not answer it at their URLs.", float64(s.unreachablePeers()))
 	m.files(s.files, s.door)
+	m.certificates(s.certificates)
 	m.denials(s.denials)
 	m.edges(latest.edges)
 	m.upstream(s.upstream)

@@ -18,6 +18,7 @@ import (
 	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/server/acme"
 	"github.com/steadycast/steadycast/internal/server/bus"
 	"github.com/steadycast/steadycast/internal/server/history"
 	"github.com/steadycast/steadycast/internal/transport"
@@ -33,6 +34,7 @@ type Addrs struct {
 	UDP   string          `json:"udp"`
 	Bus   string          `json:"bus,omitempty"`
 	Admin string          `json:"admin,omitempty"`
+	ACME  string          `json:"acme,omitempty"`
 }
 
 // Server is a running relay.
@@ -70,6 +72,8 @@ type Server struct {
 	refusals *refusals
 	panics   *panics
 	files    []reloader
+
+	certificates *acme.Keeper // nil without --acme
 
 	recordings *recordings // nil without a store
 	sharing    *sharing
@@ -147,6 +151,9 @@ func (s *Server) open() (err error) {
 	}
 	openSharing(s)
 	s.openState()
+	if err := s.openCertificates(); err != nil {
+		return err
+	}
 	s.denials.keepPostdated()
 	guarded := whip.TrustSecret(s.config.Secret, s.config.plainHTTP(), s.config.secrets()[1:]...).Guard(s.config.Lab.HTTP)
 	credential := func(r session.Request) string { return s.config.Secret.Credential(pullScope(r.Camera), time.Now()) }

@@ -123,6 +123,7 @@ func (g *Gateway) addGauges() {
 		options := prometheus.GaugeOpts{Name: prefix + "state", Help: "1 for the state that it is in.", ConstLabels: prometheus.Labels{"state": string(state)}}
 		promauto.With(g.counters.registry).NewGaugeFunc(options, func() float64 { return map[bool]float64{true: 1}[g.Report().State == state] })
 	}
+	g.config.Certificates.addGauges(gauge)
 	if g.config.Recorders == nil {
 		return
 	}

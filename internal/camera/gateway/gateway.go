@@ -31,9 +31,10 @@ import (
 
 // Config is a gateway's settings.
 type Config struct {
-	RTMP, SRT, Admin string // where to listen; empty for nowhere
-	Telemetry        string // the same, for posts
-	TLSCert, TLSKey  string // files
+	RTMP, SRT, Admin string        // where to listen; empty for nowhere
+	Telemetry        string        // the same, for posts
+	TLSCert, TLSKey  string        // files
+	Certificates     *Certificates // in place of those
 	Secrets          []token.Secret
 	Cores            float64
 	PassThrough      bool
@@ -61,7 +62,7 @@ type Config struct {
 // Gateway is one that is listening.
 type Gateway struct {
 	// Addrs are where.
-	Addrs struct{ RTMP, SRT, Admin, Telemetry string }
+	Addrs struct{ RTMP, SRT, Admin, Telemetry, ACME string }
 
 	config       Config
 	log          *slog.Logger
@@ -122,7 +123,7 @@ func Start(c Config) (*Gateway, error) {
 	for _, peer := range peers {
 		g.heed(peer.Status)
 	}
-	if err := errors.Join(g.serveRTMP(), g.serveSRT(), g.serveAdmin(), g.servePosts()); err != nil {
+	if err := errors.Join(g.serveRTMP(), g.serveSRT(), g.serveAdmin(), g.servePosts(), g.serveChallenges()); err != nil {
 		g.Close()
 		if slices.ContainsFunc(peers, isMute) {
 			err = fmt.Errorf("%w; a process of this gateway does not answer, as when it is paused", err)

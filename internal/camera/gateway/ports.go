@@ -16,6 +16,9 @@ import (
 
 // secure returns nil if the gateway has no certificate.
 func (g *Gateway) secure() *tls.Config {
+	if c := g.config.Certificates; c != nil {
+		return &tls.Config{GetCertificate: c.Get}
+	}
 	if g.config.TLSCert == "" {
 		return nil
 	}

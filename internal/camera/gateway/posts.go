@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/connlimit"
@@ -63,7 +62,7 @@ func (g *Gateway) servePosts() error {
 		w.Header().Set("Access-Control-Max-Age", "86400")
 	})
 	g.serveHTTP(listener, &http.Server{
-		Handler: mux, ConnState: limitConnections(mostPosters), ReadTimeout: postPatience, WriteTimeout: postPatience, MaxHeaderBytes: 16 << 10,
+		Handler: mux, ConnState: connlimit.ConnState(mostPosters), ReadTimeout: postPatience, WriteTimeout: postPatience, MaxHeaderBytes: 16 << 10,
 	})
 	return nil
 }
@@ -135,23 +134,4 @@ func (g *Gateway) keepPost(p post) bool {
 	}
 	pilot.camera.Posts.PostLate(p.At.Local(), p.Waited, p.Object)
 	return true
-}
-
-// limitConnections returns a server's ConnState. Beyond the limit it hangs up on one from the network that holds most, so a stranger's flood ends only its own.
-func limitConnections(most int) func(net.Conn, http.ConnState) {
-	var mu sync.Mutex
-	open := connlimit.New[net.Conn](most)
-	return func(conn net.Conn, state http.ConnState) {
-		mu.Lock()
-		defer mu.Unlock()
-		switch state {
-		case http.StateNew:
-			from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
-			if evicted, full := open.Add(conn, from.Addr()); full {
-				go evicted.Close() // TLS writes as it closes
-			}
-		case http.StateClosed:
-			open.Remove(conn)
-		}
-	}
 }

@@ -73,7 +73,7 @@ func hearRTMPCall(raw net.Conn, secure *tls.Config, refused func(net.Addr, strin
 	var socket net.Conn = peeked{raw, said}
 	if first, _ := said.Peek(1); len(first) == 1 && first[0] == tlsHandshake {
 		if secure == nil {
-			refused(call.From, "it speaks RTMPS, and there is no --tls-cert")
+			refused(call.From, "it speaks RTMPS, and there is no --tls-cert or --acme")
 			return nil, errRefused
 		}
 		socket, call.Protocol = tls.Server(socket, secure), "rtmps"
