@@ -158,6 +158,7 @@
 ## operations
 
 - [A history of viewings, with no database](operations/a-history-of-viewings.md)
+- [Certificates by ACME, with no shared state](operations/certificates.md)
 - [What integrators get: an OpenAPI file and an npm package](operations/for-integrators.md)
 - [The relay's shell: HTTP, access and the bus](operations/relay-shell.md)
 - [A relay answers from the address that was called](operations/the-address-that-was-called.md)
