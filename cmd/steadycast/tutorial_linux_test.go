@@ -92,28 +92,63 @@ func getFromTutorial(url, bearer string, into any) bool {
 	return answer.StatusCode == http.StatusOK && (into == nil || json.NewDecoder(answer.Body).Decode(into) == nil)
 }
 
-func TestTheTutorialWorksAsWritten(t *testing.T) {
-	for _, port := range []string{"8081", "8082", "8083"} {
+// stepsOf returns the shell commands of a page of docs/start, which listen on those ports.
+func stepsOf(t *testing.T, page string, count int, ports ...string) (steps []string) {
+	for _, port := range ports {
 		listener, err := net.Listen("tcp", "127.0.0.1:"+port)
 		if err != nil {
 			t.Skip("the tutorial's ports are in use: ", err)
 		}
 		listener.Close()
 	}
-	var steps []string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(testkit.Must(os.ReadFile("../../docs/start/tutorial.md"))), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(testkit.Must(os.ReadFile("../../docs/start/"+page))), -1) {
 		steps = append(steps, block[1])
 	}
-	if len(steps) != 6 {
-		t.Fatalf("the tutorial has %d steps, and this test types 6", len(steps))
+	if len(steps) != count {
+		t.Fatalf("%s has %d steps, and this test types %d", page, len(steps), count)
 	}
-	tm := openTerminal(t)
-	tm.enter(steps[0])
-	tm.enter(steps[1])
-	pages := regexp.MustCompile(`(http://\S+)#token=(\S+)`).FindAllStringSubmatch(tm.enter(steps[2]), -1)
+	return steps
+}
+
+// enterForPages types a step that prints the inspector's page and the operator's. Each has its address at 1, and its token at 2.
+func (tm *terminal) enterForPages(step string) [][]string {
+	tm.Helper()
+	pages := regexp.MustCompile(`(http://\S+)#token=(\S+)`).FindAllStringSubmatch(tm.enter(step), -1)
 	if len(pages) != 2 {
-		t.Fatalf("its pages are %v", pages)
+		tm.Fatalf("its pages are %v", pages)
 	}
+	return pages
+}
+
+func TestTheFirstPictureWorksAsWritten(t *testing.T) {
+	steps := stepsOf(t, "first-picture.md", 6, "8080", "8189")
+	tm := openTerminal(t)
+	for _, step := range steps[:3] {
+		tm.enter(step)
+	}
+	// A reader takes some seconds to type the next step, in which the camera starts.
+	tm.enter("until grep -q 'pictures are sent' camera.log; do sleep 0.1; done")
+	if figures := tm.enter(steps[3]); !regexp.MustCompile(`:\d\d  \d +[1-9]\d* .* LIVE `).MatchString(figures) {
+		t.Error("watch had no live picture")
+	}
+	pages := tm.enterForPages(steps[4])
+	if !getFromTutorial(pages[0][1], "", nil) || !getFromTutorial(pages[1][1], "", nil) || !getFromTutorial(pages[0][1]+"api/cameras", pages[0][2], nil) {
+		t.Error("a page is not served, or the inspector's token is refused")
+	}
+	var view overview.Cluster
+	if !getFromTutorial(pages[0][1]+"api/cluster", pages[1][2], &view) || len(view.Cameras) != 1 {
+		t.Errorf("the operator is shown the cameras %v", view.Cameras)
+	}
+	tm.enter(steps[5] + "wait")
+}
+
+func TestTheTutorialWorksAsWritten(t *testing.T) {
+	steps := stepsOf(t, "tutorial.md", 9, "8081", "8082", "8083", "1935", "9101")
+	tm := openTerminal(t)
+	for _, step := range steps[:4] {
+		tm.enter(step)
+	}
+	pages := tm.enterForPages(steps[4])
 	// shown waits until a relay shows the operator which ones are ready, and returns the number of the camera's.
 	shown := func(by string, ready int) (home string) {
 		t.Helper()
@@ -136,15 +171,20 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	}
 
 	killed := tm.awaitPicture("123")
-	tm.enter(strings.ReplaceAll(steps[3], "relay-1", "relay-"+killed))
+	tm.enter(strings.ReplaceAll(steps[5], "relay-1", "relay-"+killed))
 	survivor := tm.awaitPicture(strings.Replace("123", killed, "", 1))
 	shown(survivor, 2)
 	tm.enter("relay " + killed)
 
 	upgraded := shown(survivor, 3)
-	tm.enter(strings.NewReplacer("relay-2", "relay-"+upgraded, "relay 2", "relay "+upgraded).Replace(steps[4]))
+	tm.enter(strings.NewReplacer("relay-2", "relay-"+upgraded, "relay 2", "relay "+upgraded).Replace(steps[6]))
 	shown(upgraded, 3)
 	tm.awaitPicture("123")
 
-	tm.enter(steps[5] + "wait")
+	if said := tm.enter(steps[7]); !strings.Contains(said, "recorded   h264 1280x720") || strings.Contains(said, "HOLE") {
+		t.Error("the pilot's video is not listed as recorded with no hole")
+	}
+	tm.enter("ffmpeg -nostdin -v error -xerror -i takeoff.mp4 -f null -")
+
+	tm.enter(steps[8] + "wait")
 }
