@@ -1095,7 +1095,7 @@ components:
       description: A relay's word on its health. It is present only while some relay of its region has or suspects trouble.
       required: [steady_ms, spare]
       properties:
-        suspects: {type: string, enum: [packet_loss, flapping, cpu, egress], description: Trouble that may be its own.}
+        suspects: {type: string, enum: [packet_loss, flapping, cpu, egress, load], description: Trouble that may be its own.}
         impaired: {type: string, enum: [packet_loss, flapping, cpu], description: Trouble that its peers' reports have shown to be its own.}
         viewers: {$ref: "#/components/schemas/NetworkTally"}
         cameras: {$ref: "#/components/schemas/NetworkTally"}

@@ -10,7 +10,8 @@ import (
 )
 
 // An impaired relay moves its cameras and viewers to peers that say that they are well and have room. So does one
-// that is over its egress limit, until it is under. Stock clients cannot be moved, and are left alone.
+// that is over its egress limit, or full of other relays' viewers, but only as many as it must.
+// Stock clients cannot be moved, and are left alone.
 
 const (
 	// An evacuation does not wait for longer than hurriedAim for every client to stand by on its target.
@@ -37,17 +38,20 @@ func (r *Relay) spareForEvacuees() int {
 }
 
 // evacuees returns how many viewers should leave, and whether cameras should go even if they have none.
-func (r *Relay) evacuees(region health.Region) (viewers int, all bool) {
+func (r *Relay) evacuees(now units.Instant, region health.Region) (viewers int, all bool) {
 	cause := r.health.Impaired()
 	relieved := cause == health.CPU && !r.health.withdrawn && r.lowered() == 0
 	if cause != "" && !relieved && region.MostlyReady() {
 		return r.seats.taken, true
 	}
+	if r.health.Full(now) {
+		return max(r.egress.excess, r.health.Excess(r.asPeer(), region)), false
+	}
 	return r.egress.excess, false
 }
 
 func (r *Relay) evacuate(now units.Instant, peers []session.Address, region health.Region) {
-	owed, all := r.evacuees(region)
+	owed, all := r.evacuees(now, region)
 	if r.health.report == nil || r.draining() || r.reach.cutOff {
 		return
 	}
@@ -64,7 +68,7 @@ func (r *Relay) evacuate(now units.Instant, peers []session.Address, region heal
 		}
 	}
 	spare := map[session.Address]int{}
-	seats, _ := region.Seats(r.seats.taken)
+	seats, _ := region.Seats(r.asPeer())
 	for i, peer := range peers {
 		if now >= counted[peer] && r.describe(now, peer).Open {
 			spare[peer] = seats[i]

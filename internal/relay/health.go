@@ -75,7 +75,7 @@ func (r *Relay) watchHealth(now units.Instant) {
 }
 
 func (r *Relay) sampleHealth(now units.Instant) health.Sample {
-	s := health.Sample{Viewers: health.Census{}, Cameras: health.Census{}, PeersLossy: r.peersLossy(now)}
+	s := health.Sample{Viewers: health.Census{}, Cameras: health.Census{}, Seated: r.seats.taken, PeersLossy: r.peersLossy(now)}
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
 			if !w.terms.WebSocket { // TCP hides its losses
@@ -138,9 +138,14 @@ func (r *Relay) nearPeers(now units.Instant) (peers []session.Address, region he
 			continue
 		}
 		ready := load.Ready && r.cluster.Usable(peer) && !r.outOfReach(now, peer)
-		peers, region = append(peers, peer), append(region, health.Peer{Ready: ready, Viewers: load.Viewers, Report: load.Health})
+		peers, region = append(peers, peer), append(region, health.Peer{Ready: ready, Viewers: load.Viewers, Capacity: load.Capacity, Report: load.Health})
 	}
 	return peers, region
+}
+
+// asPeer returns the relay as its peers have last heard of it, but for its viewers, which are as of now.
+func (r *Relay) asPeer() health.Peer {
+	return health.Peer{Ready: true, Viewers: r.seats.taken, Capacity: r.capacity(), Report: r.health.report}
 }
 
 func (r *Relay) reviewHealth(now units.Instant) {
@@ -154,15 +159,15 @@ func (r *Relay) reviewHealth(now units.Instant) {
 		r.cluster.Announce(now)
 	}
 	r.evacuate(now, peers, region)
-	r.tellFeedsOfHealth()
+	r.tellFeedsOfHealth(now)
 }
 
-// tellFeedsOfHealth keeps an impaired relay's measures of viewers' links from going with them.
-func (r *Relay) tellFeedsOfHealth() {
-	calm, impaired := r.health.Calm() && !r.health.hiccups.UnderWay(), r.health.Impaired() != ""
+// tellFeedsOfHealth keeps an impaired or full relay's measures of viewers' links from going with them.
+func (r *Relay) tellFeedsOfHealth(now units.Instant) {
+	calm, lossy := r.health.Calm() && !r.health.hiccups.UnderWay(), r.health.Impaired() != "" || r.health.Full(now)
 	for _, c := range r.cameras {
 		for _, w := range c.watchers {
-			if w.feed.Disown(impaired && c.move.hurried); calm && !impaired {
+			if w.feed.Disown(lossy && c.move.hurried); calm && !lossy {
 				w.feed.RelayWell()
 			}
 		}
@@ -176,7 +181,7 @@ func (r *Relay) mayWithdraw(now units.Instant, peers []session.Address, region h
 	case r.health.Impaired() == "":
 		return false
 	case !r.health.withdrawn:
-		_, seats := region.Seats(r.seats.taken)
+		_, seats := region.Seats(r.asPeer())
 		return region.MostlyWell() && seats > r.seats.taken
 	case r.reach.cutOff && now.Sub(r.reach.heard) < aloneFor, now.Sub(r.reach.healed) < dialTimeout:
 		return true

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster/health"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -40,7 +41,7 @@ func (r *Relay) capacity() int { return r.seats.taken + r.free() }
 
 // room returns how many more viewers it can carry and still keep its promises.
 func (r *Relay) room() int {
-	if r.lag.behind() || r.reach.cutOff || r.health.Impaired() != "" {
+	if r.lag.behind() || r.reach.cutOff || r.health.Impaired() != "" || r.health.report.Suspicion() == health.Load {
 		return 0
 	}
 	return min(r.free()-r.seats.backing.most(), r.spare(roomy), r.roomBesideKeptCPU())

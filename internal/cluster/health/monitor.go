@@ -33,6 +33,7 @@ const (
 // Sample is what a relay has measured of itself.
 type Sample struct {
 	Viewers, Cameras Census
+	Seated           int  // viewers
 	PeersLossy       bool // see Report
 	// Short says that it holds layers back and has no CPU to return them, and Behind that its frames are late even so.
 	Short, Behind bool
@@ -88,6 +89,7 @@ type Monitor struct {
 	viewers, cameras clients
 	peersLossy       bool
 	short, behind    history
+	burden           burden
 
 	outages  [flaps]units.Instant // when the last few began, the newest first
 	outageAt units.Instant        // when it was last in one
@@ -107,6 +109,7 @@ func (m *Monitor) Note(now units.Instant, s Sample) {
 	m.peersLossy = s.PeersLossy
 	m.viewers.note(s.Viewers, s.PeersLossy, m.onProbation(now))
 	m.cameras.note(s.Cameras, s.PeersLossy, m.onProbation(now))
+	m.burden.note(s.Seated)
 	m.short.note(s.Short)
 	m.behind.note(s.Short && s.Behind)
 }
@@ -164,22 +167,28 @@ func (m *Monitor) Hold() time.Duration { return m.hold }
 
 // Report returns the relay's word, but for its Spare.
 func (m *Monitor) Report(now units.Instant) Report {
+	suspects := m.Suspects(now)
+	if m.Full(now) && (suspects == "" || suspects == PacketLoss) {
+		suspects = Load
+	}
 	return Report{
-		Suspects: m.Suspects(now), Impaired: m.impaired, Viewers: m.viewers.tally(), Cameras: m.cameras.tally(),
+		Suspects: suspects, Impaired: m.impaired, Viewers: m.viewers.tally(), Cameras: m.cameras.tally(),
 		PeersLossy: m.peersLossy, SteadyMs: now.Sub(max(m.shakenAt, m.outageAt)).Milliseconds(),
 	}
 }
 
 // Judge begins, prolongs or ends an impairment.
 func (m *Monitor) Judge(now units.Instant, region Region) {
+	m.burden.review(now, region)
 	own := m.ownFault(now, region)
 	switch {
+	case m.impaired == "" && m.blameLoad(now, region):
 	case m.impaired == "" && own != "":
 		if !m.onProbation(now) {
 			m.hold = 0
 		}
 		m.impaired, m.hold = own, min(max(2*m.hold, leastHold), mostHold)
-		m.until = now.Add(m.hold)
+		m.until, m.burden.fullUntil = now.Add(m.hold), 0
 	case m.impaired == "":
 	case m.impaired == CPU && region.sharesShortage(func(r *Report) bool { return r.Impaired == CPU }): // they decided at once
 		m.impaired, m.hold = "", 0

@@ -1,8 +1,9 @@
 // Package health decides whether a relay's trouble is its own fault. It does no I/O.
 //
-//	Trail, Census  which paths lose packets, by network       paths
-//	Report         what relays tell each other about that     report
-//	Monitor        suspicion, the peers' word, and the hold   monitor, witness
+//	Trail, Census  which paths lose packets, by network        paths
+//	Report         what relays tell each other about that      report
+//	Monitor        suspicion, the peers' word, and the hold    monitor, witness
+//	burden         whether other relays' viewers are to blame  burden
 //
 // A relay first suspects itself, and says so. Its peers then report how their own paths are. Only if
 // they are well is the relay impaired. While nobody suspects anything, nothing is sent.
@@ -18,6 +19,8 @@ const (
 	CPU        Cause = "cpu"
 	// Egress is a relay over the limit that its operator has stated. That is a full relay, and never an impaired one.
 	Egress Cause = "egress"
+	// Load is a relay that loses packets while it carries other relays' viewers. That is a full relay too.
+	Load Cause = "load"
 )
 
 // Impairments are the causes for which a relay can be impaired.
@@ -54,6 +57,14 @@ type Report struct {
 
 // Troubled reports whether the relay has or suspects any trouble. A nil Report has none.
 func (r *Report) Troubled() bool { return r != nil && (r.Suspects != "" || r.Impaired != "") }
+
+// Suspicion returns Suspects, which is empty for a nil Report.
+func (r *Report) Suspicion() Cause {
+	if r == nil {
+		return ""
+	}
+	return r.Suspects
+}
 
 // Impairment returns Impaired, which is empty for a nil Report.
 func (r *Report) Impairment() Cause {

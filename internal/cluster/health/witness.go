@@ -7,13 +7,15 @@ import (
 
 // Peer is another relay of the region, as last heard.
 type Peer struct {
-	Ready   bool // it takes sessions, and can be reached
-	Viewers int
-	Report  *Report // nil if it has given none, as one of an earlier version never does
+	Ready             bool // it takes sessions, and can be reached
+	Viewers, Capacity int
+	Report            *Report // nil if it has given none, as one of an earlier version never does
 }
 
 // Well reports whether the peer says that it has no trouble.
 func (p Peer) Well() bool { return p.Ready && p.Report != nil && !p.Report.Troubled() }
+
+func (p Peer) full() bool { return p.Ready && p.Report.Suspicion() == Load }
 
 // Region is all the other relays of a relay's region, even those that are down, unless they have said goodbye.
 type Region []Peer
@@ -45,10 +47,25 @@ func (r Region) sharesShortage(short func(*Report) bool) bool {
 	return 5*r.count(func(p Peer) bool { return p.Report != nil && short(p.Report) }) > len(r)
 }
 
-// Seats returns how many viewers each peer can take from a relay that has so many. All relays
-// in trouble hear the same reports, so each counts on a part of the spare seats, by its viewers.
-func (r Region) Seats(viewers int) (each []int, total int) {
-	own, all := max(viewers, 1), max(viewers, 1)
+// level returns the share of their seats that the relays in service would have taken, if their viewers were spread evenly.
+func (r Region) level(self Peer) float64 {
+	viewers, seats := self.Viewers, self.Capacity
+	for _, p := range r {
+		if p.Ready {
+			viewers, seats = viewers+p.Viewers, seats+p.Capacity
+		}
+	}
+	return float64(viewers) / float64(max(seats, 1))
+}
+
+// Seats returns how many viewers each peer can take from a relay. All relays in trouble hear the same reports, so each counts
+// on a part of the spare seats, by its viewers. Once load has made any relay lose packets, no peer is filled past the region's level.
+func (r Region) Seats(self Peer) (each []int, total int) {
+	level := 1.0
+	if self.full() || slices.ContainsFunc(r, Peer.full) {
+		level = r.level(self)
+	}
+	own, all := max(self.Viewers, 1), max(self.Viewers, 1)
 	for _, p := range r {
 		if p.Report.Troubled() {
 			all += max(p.Viewers, 0)
@@ -56,8 +73,15 @@ func (r Region) Seats(viewers int) (each []int, total int) {
 	}
 	each = make([]int, len(r))
 	for i, p := range r {
-		if p.Well() && p.Report.Spare > 0 {
-			each[i] = max(p.Report.Spare*own/all, 1)
+		if !p.Well() {
+			continue
+		}
+		spare := p.Report.Spare
+		if level < 1 {
+			spare = min(spare, int(level*float64(p.Capacity))-p.Viewers)
+		}
+		if spare > 0 {
+			each[i] = max(spare*own/all, 1)
 			total += each[i]
 		}
 	}

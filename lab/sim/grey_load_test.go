@@ -1,0 +1,53 @@
+package sim_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/cluster/health"
+	"github.com/steadycast/steadycast/lab/sim"
+)
+
+// sixRelays is two in each zone, with twice greyFleet's viewers.
+var sixRelays = strings.ReplaceAll(greyZones, "}", ", relays: 2}") + "relay_capacity: 64" + strings.NewReplacer(
+	"count: 6, path: [up]", "count: 12, path: [up]", "count: 15, path: [up]", "count: 36, path: [up]",
+	"count: 9,", "count: 18,", "count: 15, path: [for", "count: 30, path: [for", "count: 12, path: [for", "count: 24, path: [for", "count: 60", "count: 120",
+).Replace(greyFleet)
+
+// Every relay's network carries its own viewers, but not a lost zone's too, and nobody has told it so.
+func TestRelaysThatLosePacketsUnderALostZonesLoadDoNotEmptyThemselvesOntoEachOther(t *testing.T) {
+	t.Parallel()
+	for name, limit := range map[string]string{"shaped": "42Mbps, queue: 10ms", "policed": "38Mbps"} {
+		t.Run(name, func(t *testing.T) {
+			faults := "faults: [{at: 20s, do: degrade, relay: random, count: 6, egress: " + limit + "}, {at: 20s, do: kill, zone: eu/c, for: 20s}]"
+			g := runGrey(t, 56, sixRelays+faults, sim.Options{})
+			if impaired := g.impaired(); len(impaired) > 0 {
+				t.Errorf("%v were impaired", impaired)
+			}
+			full := 0
+			for i := range 4 {
+				during, after := g.relay(38, i), g.relay(56, i)
+				if during.Health.Suspicion() != health.Load {
+					continue
+				}
+				// Once the zone is back, it takes what they carried for it.
+				if full++; after.Viewers >= during.Viewers || after.Viewers < g.relay(greyAt, i).Viewers-2 {
+					t.Errorf("relay %d had %d viewers, then %d, and now has %d", i, g.relay(greyAt, i).Viewers, during.Viewers, after.Viewers)
+				}
+			}
+			if full < 2 {
+				t.Errorf("only %d survivors called themselves full", full)
+			}
+		})
+	}
+}
+
+func TestClientsLeaveABadRelayThatCarriesALostZonesViewers(t *testing.T) {
+	roomy := strings.Replace(sixRelays, "relay_capacity: 64", "relay_capacity: 80", 1)
+	g := runGrey(t, 44, roomy+degrade("loss: 10%")+"  - {at: 12s, do: kill, zone: eu/c}", sim.Options{})
+	if before, now := g.relay(11, bad).Viewers, g.relay(greyAt, bad).Viewers; now < before+5 {
+		t.Fatalf("the bad relay had %d viewers before the zone was lost, and %d after", before, now)
+	}
+	g.allGoodAgain()
+	g.emptied(health.PacketLoss)
+}
