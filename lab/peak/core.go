@@ -6,15 +6,11 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"os/exec"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/steadycast/steadycast/internal/base/orphan"
 )
 
 // core is one that a relay has to itself, and that can be made slower. A few hundred clients then
@@ -26,15 +22,6 @@ type core struct {
 
 // slowCore takes part of a core, in slices of under a millisecond at real-time priority, until ctx ends.
 func slowCore(ctx context.Context, number int) (*core, error) {
-	// A virtual core that sleeps is slow to wake, so this one never does.
-	spinner := exec.CommandContext(ctx, "taskset", "-c", strconv.Itoa(number), "chrt", "--idle", "0", "sh", "-c", "while :; do :; done")
-	var err error
-	if spinner.SysProcAttr, err = orphan.Prevent(ctx); err != nil {
-		return nil, err
-	}
-	if err := spinner.Start(); err != nil {
-		return nil, err
-	}
 	c, began := new(core), make(chan error)
 	go func() {
 		runtime.LockOSThread() // for good, so that no other goroutine gets its priority

@@ -133,17 +133,17 @@ func (v *verdict) status() int {
 }
 
 func (v *verdict) print(out io.Writer) {
-	fmt.Fprintln(out, "second  load of each relay  offers  frozen  low  no standby")
+	fmt.Fprintln(out, "second  load of each relay  stolen  offers  frozen  low  no standby")
 	for at := -3 * time.Second; at < v.watched(); at += time.Second {
 		s, frozen, low := v.seconds[(before+at)/time.Second], 0, 0
 		for i, viewer := range v.viewers {
 			p := viewer.between(at, at+time.Second, 0)
 			frozen, low = frozen+count(p.gap > freeze), low+count(p.lowest < v.owed[i])
 		}
-		fmt.Fprintf(out, "%6d  %.2f  %8d  %6d  %3d  %10d\n", at/time.Second, s.load, s.offers, frozen, low, v.withoutStandby(at+time.Second, v.lost))
+		fmt.Fprintf(out, "%6d  %.2f  %7.0f%%  %6d  %6d  %3d  %10d\n", at/time.Second, s.load, 100*s.stolen, s.offers, frozen, low, v.withoutStandby(at+time.Second, v.lost))
 	}
-	fmt.Fprintf(out, "load %.0f%%; bystanders frozen %d of %d; frozen after %v: %d; off their layer after %v: %d; no standby at %v: %d; worst 1%% good %.0f%%; wrong frames %d of %d\n",
-		100*v.load, v.frozen, v.bystanders, pictureBy, v.late, layerBy, v.low, standbyBy, v.bare, 100*v.worstGood, v.wrong, v.frames)
+	fmt.Fprintf(out, "load %.0f%%; bystanders frozen %d of %d; frozen after %v: %d; off their layer after %v: %d; no standby at %v: %d; worst 1%% good %.0f%%; wrong frames %d of %d; the host took %.1f%%\n",
+		100*v.load, v.frozen, v.bystanders, pictureBy, v.late, layerBy, v.low, standbyBy, v.bare, 100*v.worstGood, v.wrong, v.frames, 100*v.stolen)
 	if v.grey {
 		fmt.Fprintf(out, "everybody had a good picture from %.1f s; %d of the victim's %d viewers were there at the end\n", v.goodFrom.Seconds(), v.stayed, v.hit)
 	}

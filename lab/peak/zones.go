@@ -12,10 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/lab/awake"
 	"github.com/steadycast/steadycast/lab/cluster"
 )
 
@@ -42,21 +41,16 @@ func urlOf(relay int) string { return fmt.Sprintf("https://%v:24443", relayIP(re
 
 // startZones gives the relays the first cores, and keeps this process to the next three.
 func startZones(ctx context.Context, o options, credentials *cluster.Credentials, dir string) (z *zones, err error) {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return nil, err
+	allowed := awake.Allowed()
+	if len(allowed) < relays+crowds {
+		return nil, fmt.Errorf("it needs %d cores, and has %d", relays+crowds, len(allowed))
 	}
-	if allowed.Count() < relays+crowds {
-		return nil, fmt.Errorf("it needs %d cores, and has %d", relays+crowds, allowed.Count())
-	}
-	z = new(zones)
-	for number := 0; len(z.numbers) < relays+crowds; number++ {
-		if allowed.IsSet(number) {
-			z.numbers = append(z.numbers, number)
-		}
-	}
+	z = &zones{numbers: allowed[:relays+crowds]}
 	ours := z.numbers[relays:]
 	if err := shell(fmt.Sprintf("taskset -apc %d,%d,%d %d", ours[0], ours[1], ours[2], os.Getpid())); err != nil {
+		return nil, err
+	}
+	if err := awake.Keep(ctx, z.numbers...); err != nil {
 		return nil, err
 	}
 	if err := buildNetwork(); err != nil {
