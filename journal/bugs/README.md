@@ -243,6 +243,7 @@
 - [A relay that had just been cut off answered 404 for a camera that it had sent away](cluster/a-404-just-after-a-cut.md)
 - [A camera that never had a picture was listed after a restart](cluster/a-blank-camera-was-listed-after-a-restart.md)
 - [A camera that moved got 404, or was left out of lists](cluster/a-camera-between-two-claims.md)
+- [A cascade of lossy relays](cluster/a-cascade-of-lossy-relays.md)
 - [A relay that had not found its cluster spoke for it](cluster/a-cluster-of-one.md)
 - [A dead camera was listed again](cluster/a-dead-camera-was-listed-again.md)
 - [Without NATS, a dead relay's cameras stayed listed](cluster/a-dead-relays-cameras-without-nats.md)
@@ -375,6 +376,7 @@
 
 ## lab
 
+- [A drill that stalled](lab/a-drill-that-stalled.md)
 - [A test took a replaced decoder for a caller that was kept out](lab/a-replaced-decoder-passed-for-a-caller-kept-out.md)
 - [A run passed without its relays' record](lab/a-run-passed-without-its-relays-record.md)
 - [A test killed the page's relay before the controls had come](lab/a-test-killed-the-pages-relay-too-soon.md)
