@@ -70,3 +70,58 @@ func TestARelayThatIsPressedPutsOffCollecting(t *testing.T) {
 		}
 	}
 }
+
+// heap plays Go's part: it starts a collection itself with a twentieth of its room left, and whoever allocates then does the marking.
+type heap struct {
+	governor
+	live, held, allocated uint64
+	byGo, byUs            int // collections
+}
+
+func (h *heap) run(looksLong int, load float64, garbagePerSecond uint64) {
+	for range looksLong {
+		h.held, h.allocated = h.held+garbagePerSecond/looks, h.allocated+garbagePerSecond/looks
+		h.weigh(load)
+		percent, _ := h.look(h.allocated, h.live)
+		told, collect := h.lead(percent, h.live, h.held)
+		switch room := h.live * uint64(told) / 100; {
+		case h.held >= h.live+room-room/20:
+			h.byGo, h.held = h.byGo+1, h.live
+		case collect:
+			h.byUs, h.held = h.byUs+1, h.live
+		}
+	}
+}
+
+// The figures are those of a survivor in make test-peak.
+func TestABusyRelayNeverLeavesACollectionToGo(t *testing.T) {
+	const mib = 1 << 20
+	h := heap{live: 24 * mib, held: 24 * mib}
+	h.run(10*looks, 0.1, mib)
+	if h.byGo == 0 || h.byUs > 0 {
+		t.Errorf("Go collected an idle relay's garbage %d times, and the relay %d times", h.byGo, h.byUs)
+	}
+	h.run(looks, 0.45, 0)
+	h.byGo = 0
+	for _, step := range []struct {
+		rule        string
+		looks       int
+		load        float64
+		garbage     uint64 // MiB a second
+		least, most int    // collections
+		mostHeld    uint64 // MiB, at the end
+	}{
+		{"one that is half busy keeps its heap as small as ever", 30 * looks, 0.45, 1, 5, 8, 30},
+		{"a failover's burst is not held up", 4, 1, 20, 0, 0, 40},
+		{"nor are the standbys that follow", 12 * looks, 0.8, 5, 0, 0, 100},
+		{"the room then shrinks to less than their garbage", 30 * looks, 0.7, 0, 1, 1, 24},
+		{"a loop with no time to spare waits, but not for ever", 25 * looks, 1, 4, 1, 1, 50},
+		{"a storm is kept up with", 10 * looks, 0.9, 200, 10, 20, 24 + 128 + 20},
+	} {
+		h.byUs = 0
+		h.run(step.looks, step.load, step.garbage*mib)
+		if h.byGo > 0 || h.byUs < step.least || h.byUs > step.most || h.held > step.mostHeld*mib {
+			t.Errorf("%s: Go collected %d times, and the relay %d times; it holds %d MiB", step.rule, h.byGo, h.byUs, h.held/mib)
+		}
+	}
+}
