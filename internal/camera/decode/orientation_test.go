@@ -5,8 +5,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
+	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 func TestAKeyframesOrientationHoldsForThePicturesAfterIt(t *testing.T) {
@@ -29,6 +34,32 @@ func TestAKeyframesOrientationHoldsForThePicturesAfterIt(t *testing.T) {
 					t.Errorf("%s, %s: picture %d is white in corner %d, want %d; damaged: %v", filepath.Base(name), mark, n, got, corner, p.Damaged)
 				}
 			}
+		}
+	}
+}
+
+// In FLV that was copied from MPEG-TS, the mark of each keyframe but the first is with the next picture.
+func TestAMarkThatComesAPictureLateTurnsItsKeyframeAndEndsWithIt(t *testing.T) {
+	t.Parallel()
+	const inOrder = whiteCorner + " -tune zerolatency"
+	whole := joined(t, "ab.ts", generated(t, "a.ts", inOrder+marked+"rotate=180"), generated(t, "b.ts", inOrder))
+	units, r := unitsIn(t, copied(t, "ab.flv", "-i "+whole))[4:], new(source.Replay)
+	if bitstream.Marked(units[0].Data) || !bitstream.Marked(units[1].Data) {
+		t.Fatal("the mark is not late")
+	}
+	r.Add(source.Unit{Unit: units[0]}, false)
+	feed := source.Feed{Source: source.Source{Name: source.Called}, Link: new(tap.Tap)}
+	testkit.Must(0, feed.ReadFrom(t.Context(), r, patience))
+	time.AfterFunc(3*frameTime, func() {
+		for _, u := range units[1:] {
+			r.Add(source.Unit{Unit: u}, false)
+		}
+	})
+	d := testkit.Must(InputOf(feed, Output{}, encode.MaxRate).Start(t.Context(), patience))
+	defer d.End(nil)
+	for n := range units {
+		if got, want := brightestCorner(testkit.Must(d.Next())), []int{3, 0, 0}[n/8]; got != want {
+			t.Errorf("picture %d is white in corner %d, want %d", n, got, want)
 		}
 	}
 }
