@@ -28,6 +28,7 @@ type packets struct {
 	extra  int
 	// A packet whose timestamps ffmpeg has changed has lost its PTS, and so has another format than the first.
 	format, ordered *container.Format
+	images          bool  // it is one file of a picture after another, such as png_pipe reads
 	unstamped       bool  // some packet has had no PTS
 	given           int64 // the last decoding timestamp, as ffmpeg wrote it
 	lost            bool  // the last packet was marked as corrupt
@@ -130,6 +131,7 @@ func (r *packets) begin(extra []byte) {
 	f := r.header
 	f.Extra = extra
 	r.log.describe(&f)
+	r.images = strings.HasSuffix(f.Container, "pipe") && f.Container != container.Y4M
 	if r.untimed() {
 		f.Container = container.Bare
 	}
@@ -143,5 +145,5 @@ func (r *packets) begin(extra []byte) {
 // untimed reports whether the codec and the time base are those of a demuxer that counts pictures.
 func (r *packets) untimed() bool {
 	const bareStreams, pictures = 1_200_000, 25
-	return r.base.Seconds == 1 && (r.base.Ticks == bareStreams || r.base.Ticks == pictures && r.header.Codec == "mjpeg")
+	return r.base.Seconds == 1 && (r.base.Ticks == bareStreams || r.base.Ticks == pictures && (r.images || r.header.Codec == "mjpeg"))
 }
