@@ -37,7 +37,7 @@ func (s Input) fedBy(next func(context.Context) (ingest.Unit, error), rate float
 		s.Probe = append(s.Probe, "-f", "ivf")
 	}
 	if s.Format != nil {
-		options, filters := lookOf(s.Format)
+		options, filters := lookOf(s.First)
 		s.Probe, s.before = append(s.Probe, options...), s.Format.Recolouring()+filters
 	}
 	shape := ShapeOf(s.First)
@@ -60,8 +60,8 @@ func (s Input) fedBy(next func(context.Context) (ingest.Unit, error), rate float
 }
 
 // lookOf returns ffmpeg's options for the decoder, and the filters after it, that say what a container has said.
-func lookOf(f *container.Format) (options []string, filters string) {
-	look := f.Look
+func lookOf(first ingest.Unit) (options []string, filters string) {
+	look := first.Format.Look
 	if look.FullRange {
 		options = append(options, "-color_range", "pc")
 	}
@@ -74,8 +74,9 @@ func lookOf(f *container.Format) (options []string, filters string) {
 	turn := [...]string{"", "transpose=clock,", "hflip,vflip,", "transpose=cclock,"}[look.Turns]
 	wide, high := look.Aspect[0], look.Aspect[1]
 	aspect := fmt.Sprintf("%d/%d", wide, high)
-	if f.Codec == string(ingest.H264) { // Explicit has had the decoder turn its pictures, and their pixels with them
-		turned := fmt.Sprintf("if(eq(w,h),%d,eq(w,%d)*eq(h,%d))", look.Turns%2, f.Height, f.Width)
+	if first.Codec == ingest.H264 { // Explicit has had the decoder turn its pictures, and their pixels with them
+		coded := ShapeOf(first)
+		turned := fmt.Sprintf("if(eq(w,h),%d,lt((w-h)*(%d),0))", look.Turns%2, coded.Width-coded.Height)
 		turn, aspect = "", fmt.Sprintf("'if(%s,%d/%d,%s)'", turned, high, wide, aspect)
 	}
 	if wide > 0 && high > 0 && wide != high {

@@ -1,6 +1,8 @@
 package decode
 
 import (
+	"context"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -61,5 +64,24 @@ func TestAMarkThatComesAPictureLateTurnsItsKeyframeAndEndsWithIt(t *testing.T) {
 		if got, want := brightestCorner(testkit.Must(d.Next())), []int{3, 0, 0}[n/8]; got != want {
 			t.Errorf("picture %d is white in corner %d, want %d", n, got, want)
 		}
+	}
+}
+
+func TestAStreamIsTurnedByItsContainerOrElseByItsMarks(t *testing.T) {
+	t.Parallel()
+	const fragmented = " -tune zerolatency -aspect 10:3 -movflags empty_moov+frag_every_frame"
+	for mark, corner := range map[string]int{"": 1, marked + "rotate=-90": 1, marked + "rotate=90": 2} {
+		file := testkit.Must(os.Open(turnedByAQuarter(t, generated(t, "a.mp4", whiteCorner+fragmented+mark))))
+		stream := testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{AnyFormat: true}, file))
+		first := testkit.Must(stream.Read())
+		in := Input{Feed: source.Feed{Link: new(tap.Tap), First: first, Codec: first.Codec, Format: first.Format}}
+		d := testkit.Must(in.fedBy(func(context.Context) (ingest.Unit, error) { return stream.Read() }, encode.MaxRate).Start(t.Context(), patience))
+		for n := range 10 {
+			if p := testkit.Must(d.Next()); brightestCorner(p) != corner || p.height < 3*p.width {
+				t.Errorf("%q: picture %d is %dx%d, and white in corner %d", mark, n, p.width, p.height, brightestCorner(p))
+			}
+		}
+		stream.Close(nil)
+		d.End(nil)
 	}
 }

@@ -152,7 +152,7 @@ func needsNoEarlier(u ingest.Unit) bool {
 
 // Input returns ffmpeg's arguments for reading what Feed writes, and the filters, each with a comma after it, that come first.
 func (r *Rewritten) Input() (args []string, filters string) {
-	options, filters := lookOf(r.first.Format)
+	options, filters := lookOf(r.first.Unit)
 	options = append(options, "-c:v", string(r.first.Codec)) // older versions have no tag for H.265
 	args = slices.Concat(strings.Fields("-probesize 32 -analyzeduration 0 -fpsprobesize 0 -fflags +noparse -copyts"), options, strings.Fields("-f ivf -i pipe:0"))
 	// A picture that has only a decoding timestamp gets that of the unit which pushes it out, and one may push out several.
