@@ -173,7 +173,7 @@ groups:
         annotations: {summary: "The gateway {{ $labels.instance }} refuses new pilots, or lacks the cores for a layer that is wanted. Add a gateway."}
 
       - alert: NoGatewayReady
-        expr: sum(steadycast_gateway_state{state="ready"}) == 0
+        expr: sum(steadycast_gateway_state{state="ready"} unless ignoring(state) steadycast_gateway_takes_pilots == 0) == 0
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Every gateway is full, draining or cut off, so a new pilot cannot be shown."}
@@ -183,6 +183,12 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "An older process of the gateway {{ $labels.instance }} is paused or stuck, and may hold up uploads. Wake it, or kill it."}
+
+      - alert: TranscodingPeerFailing
+        expr: steadycast_gateway_transcode_peers_failing > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway {{ $labels.instance }} cannot use one of its --transcode-peers. Its log says why."}
 
       - alert: RecordingUnsaved
         expr: steadycast_gateway_recording_unsaved_seconds > 15

@@ -258,6 +258,17 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="GatewayDown"}', value: 1}, {labels: '{alertname="GatewayProcessStuck"}', value: 1}]}
 
+  - name: the only gateway that is ready takes no pilots, and the other cannot reach it
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_gateway_state{instance="a",state="ready"}', values: 0x30}
+      - {series: 'steadycast_gateway_takes_pilots{instance="a"}', values: 1x30}
+      - {series: 'steadycast_gateway_transcode_peers_failing{instance="a"}', values: 1x30}
+      - {series: 'steadycast_gateway_state{instance="b",state="ready"}', values: 1x30}
+      - {series: 'steadycast_gateway_takes_pilots{instance="b"}', values: 0x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="NoGatewayReady"}', value: 1}, {labels: '{alertname="TranscodingPeerFailing"}', value: 1}]}
+
   - name: one gateway's token is refused, and no relay answers an idle one
     interval: 1m
     input_series:

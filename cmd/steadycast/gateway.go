@@ -74,12 +74,18 @@ type serveGatewayCommand struct {
 	SourceLossless bool   `help:"Nothing is lost unseen on any pilot's way here: show VP9, AV1 and what follows a skipped picture, though a loss could garble them unnoticed."`
 	LogFormat      string `default:"text" enum:"text,json" help:"text or json."`
 
-	Place     placeFlags  `embed:"" group:"In /cluster:"`
-	ACME      acmeFlags   `embed:"" group:"Certificates:" envprefix:"STEADYCAST_"`
-	Drain     drainFlags  `embed:"" group:"Stopping and upgrading:"`
-	Keep      recordFlags `embed:"" group:"Recording:"`
+	Place     placeFlags     `embed:"" group:"In /cluster:"`
+	ACME      acmeFlags      `embed:"" group:"Certificates:" envprefix:"STEADYCAST_"`
+	Transcode transcodeFlags `embed:"" prefix:"transcode-" group:"Sharing transcoding with other gateways:"`
+	Drain     drainFlags     `embed:"" group:"Stopping and upgrading:"`
+	Keep      recordFlags    `embed:"" group:"Recording:"`
 	recorders *archiver.Fleet
 	siblings  *gateway.Siblings
+}
+
+type transcodeFlags struct {
+	Listen string   `placeholder:"HOST:PORT" help:"Transcode for other gateways that have the same secret and --zone, as on :7935."`
+	Peers  []string `placeholder:"HOST:PORT" help:"The gateways that may transcode for this one when it has no room. Every address of a name is one."`
 }
 
 func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (err error) {
@@ -132,7 +138,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	if c.recorders != nil {
 		go c.recorders.Proofread(life, g.Proofreading())
 	}
-	log.Info("waiting for pilots", "rtmp", g.Addrs.RTMP, "srt", g.Addrs.SRT, "admin", g.Addrs.Admin, "telemetry", g.Addrs.Telemetry,
+	log.Info("waiting for pilots", "rtmp", g.Addrs.RTMP, "srt", g.Addrs.SRT, "admin", g.Addrs.Admin, "telemetry", g.Addrs.Telemetry, "transcode", g.Addrs.Transcode,
 		"cores", config.Cores, "decoder", cmp.Or(config.Camera.Source.Hardware, "software"), "pid", os.Getpid())
 	return errors.Join(wait(g), g.Finish())
 }
@@ -148,7 +154,8 @@ func (c *serveGatewayCommand) config(ctx context.Context, log *slog.Logger, secr
 		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: secrets,
 		Telemetry: c.Telemetry, DrainFor: c.Drain.DrainFor, UpgradeDrainFor: c.Drain.UpgradeDrainFor,
 		TokenExpired: c.Access.expired(), Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
-		Camera: camera.Config{Source: source, Codec: c.firstCodec(), Ladder: c.Encoding.Layers, Log: log},
+		Transcoding: gateway.Transcoding{Listen: c.Transcode.Listen, Peers: c.Transcode.Peers, Zone: c.Place.Zone},
+		Camera:      camera.Config{Source: source, Codec: c.firstCodec(), Ladder: c.Encoding.Layers, Log: log},
 	}
 }
 

@@ -63,7 +63,7 @@ func (r *reporter) started() *gateway.Gateway {
 
 func (r *reporter) put(parameters url.Values, g *gateway.Gateway, report gateways.Report) {
 	machine, _ := os.Hostname() // the port alone then names it
-	_, port, _ := net.SplitHostPort(cmp.Or(g.Addrs.RTMP, g.Addrs.SRT))
+	_, port, _ := net.SplitHostPort(cmp.Or(g.Addrs.RTMP, g.Addrs.SRT, g.Addrs.Transcode))
 	report.Name, report.Zone, report.Version = cmp.Or(r.Name, machine+":"+port), r.Zone, version()
 	text, _ := json.Marshal(report) // its numbers are finite
 	parameters.Set(gateways.Parameter, string(text))

@@ -23,6 +23,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/pass"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
+	"github.com/steadycast/steadycast/internal/camera/transcode"
 	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
@@ -32,8 +33,8 @@ type Resting struct {
 	Camera
 	// Alive is called twice a second while the source sends pictures that could be shown.
 	Alive func()
-	// Reserve asks to hold so many cores from now on, and reports whether it may. Fewer than before must be granted.
-	Reserve func(cores float64) bool
+	// Crew makes the layers. It needs its Reserve, and to work at other gateways its Pool and Camera. Run sets the rest.
+	Crew transcode.Crew
 	// PassThrough makes the source's own H.264 the top layer while that fits. It needs Describe, which is a client.Publisher's.
 	PassThrough bool
 	Describe    func(layer int, d client.Passed)
@@ -48,16 +49,10 @@ type Resting struct {
 	// Intake, if set, is given a recorded call.
 	Intake *source.Intake
 
-	leastThreads int // with which it is decoded, however small its pictures are
-	observers    source.Observers
-	filming      source.Filming
-	write        func(client.Frame)
-	link         *decode.Decoder // with no ffmpeg: what the units' headers show
-	replay       source.Replay
-	shape        atomic.Pointer[decode.Shape]
-	// Of the last picture: whether its decoder had no time to spare, and by how much that made it too late.
-	strained atomic.Bool
-	behind   atomic.Int64
+	observers source.Observers
+	filming   source.Filming
+	link      *decode.Decoder // with no ffmpeg: what the units' headers show
+	replay    source.Replay
 
 	demand  demand
 	passing passing
@@ -104,23 +99,20 @@ var (
 	errNoMPEGTS = errors.New("it sends no MPEG-TS; with ffmpeg, give -f mpegts")
 )
 
-// Strained reports whether the camera is being decoded with no time to spare. Only Linux can tell.
-func (r *Resting) Strained() bool { return r.strained.Load() }
-
 // Run answers the call, and gives write each frame that is wanted. It returns why the connection ended.
 func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.Frame)) (err error) {
-	defer r.demand.decoding.Wait()
+	defer r.Crew.Rest()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	defer ingest.Contain(&err)
-	r.write, r.Ladder = write, r.Ladder.OrUsual()
+	r.Ladder = r.Ladder.OrUsual()
 	if r.Recorder != nil {
 		r.Observers = append(slices.Clip(r.Observers), r.Recorder)
 	}
 	call.Telemetry = cmp.Or(r.Posts, new(telemetry.Log)).Connection()
 	call.Lost, call.Spare = r.tellOfLoss, r.tellOfSpare
 	r.observers = source.Observers{All: r.Observers, Connection: 1, Telemetry: call.Telemetry, Lossless: r.Source.Lossless}
-	r.demand.asked, r.Wanted = r.Wanted, r.demand.grants
+	r.hireCrew(write)
 	life, end := r.lifeOfCall(ctx)
 	defer end()
 	stream, err := call.Answer(life, r.observers.Unit)
@@ -144,10 +136,8 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 
 // startAnew forgets the stream so far, in place of hanging up on one that is recorded.
 func (r *Resting) startAnew() {
-	if r.demand.rest != nil {
-		r.rest()
-	}
-	r.demand.granted.Store(0)
+	r.Crew.Rest()
+	r.demand.checked = false
 	r.replay = source.Replay{}
 }
 
@@ -204,11 +194,10 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		}
 		seen.Rate = pace.Rate
 		dated.Passable = r.judge(u, pass.Stream{Reordered: r.link.Reordered() > 0, Rate: pace.Rate, Age: age})
-		r.shape.Store(new(seen))
 		r.replay.Add(dated, r.link.Gradual.Load())
 		if dates.Following() {
 			past.remember()
-			dates.AddUnseen(r.meetDemand(ctx, p.Arrived))
+			dates.AddUnseen(r.meetDemand(ctx, p.Arrived, seen))
 			if err := dates.Review(p.Arrived, 0); err != nil {
 				return err
 			}
@@ -227,9 +216,9 @@ func costOf(u ingest.Unit) int { return max(len(u.Data), mostBytesASecond/source
 
 // read returns the next unit. A stream that is kept through a long silence gives back its cores meanwhile.
 func (r *Resting) read(ctx context.Context, stream *ingest.Stream) (ingest.Unit, error) {
-	if r.demand.rest != nil {
+	if r.Crew.Working() {
 		rested := make(chan struct{})
-		timer := time.AfterFunc(source.CalledPatience, func() { r.rest(); close(rested) })
+		timer := time.AfterFunc(source.CalledPatience, func() { r.Crew.Rest(); close(rested) })
 		defer func() {
 			if !timer.Stop() {
 				<-rested
@@ -260,7 +249,7 @@ func (r *Resting) heed(seen *decode.Shape, u ingest.Unit) (decode.Picture, error
 
 // proofread tells the recorder what a decoder would, if there is none.
 func (r *Resting) proofread(p *verify.Proofreader, u ingest.Unit) {
-	if r.Recorder == nil || r.Source.Unchecked || r.demand.rest != nil {
+	if r.Recorder == nil || r.Source.Unchecked || r.demand.checked {
 		p.Skip()
 	} else if read, broken := p.Read(u, r.Proofreading); verify.ReadWhole(string(u.Codec)) {
 		r.Recorder.Picture(source.Picture{ID: source.ID{Connection: r.observers.Connection, Ticks: container.Ticks(u.PTS)}, Damaged: broken, Malformed: broken, Unread: !read})

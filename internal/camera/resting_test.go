@@ -23,6 +23,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/history"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/transcode"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
@@ -40,7 +41,7 @@ func answer(t *testing.T, protocol string, set func(*called)) *called {
 	c := &called{made: prepare(t, source.Source{Name: "test"}, client.H264)}
 	c.Config = Config{Source: source.Source{Name: source.Called}, Codec: client.H264, Log: c.made.Log, Wanted: func(int) bool { return c.watched.Load() }}
 	c.Alive = func() { c.alive.Add(1) }
-	c.Reserve = func(cores float64) bool {
+	c.Crew.Reserve = func(cores float64) bool {
 		c.decoders.Store(int32(math.Ceil(cores)))
 		return true
 	}
@@ -144,8 +145,8 @@ func TestACameraMakesTheLowestLayersThatThereAreCoresFor(t *testing.T) {
 	t.Parallel()
 	var room, blamed atomic.Bool
 	c := answer(t, "rtmp", func(c *called) {
-		base := coresFor(decode.Shape{Width: 640, Height: 360, Rate: 31}, client.H264, encode.Ladder{}.OrUsual()[:1])
-		c.Reserve = func(cores float64) bool { return cores == 0 || room.Load() && cores <= base }
+		base := transcode.Cores(decode.Shape{Width: 640, Height: 360, Rate: 31}, client.H264, encode.Ladder{}.OrUsual()[:1])
+		c.Crew.Reserve = func(cores float64) bool { return cores == 0 || room.Load() && cores <= base }
 		c.Explain = func(delay media.SourceDelay) { blamed.Store(delay.Overloaded) }
 	})
 	c.watched.Store(true)
@@ -177,7 +178,7 @@ func TestALossWhileACameraRestedIsNotShownWhenItWakes(t *testing.T) {
 	play := func(threads int, damage string) *checksums {
 		whole := new(checksums)
 		c := answer(t, "rtmp", func(c *called) {
-			c.Observers, c.leastThreads = []source.Observer{whole}, threads
+			c.Observers, c.Crew.LeastThreads = []source.Observer{whole}, threads
 			c.Wanted = func(layer int) bool { return layer == 0 && (damage == "null" || c.alive.Load() >= 2) }
 		})
 		background(t, func(ctx context.Context) {

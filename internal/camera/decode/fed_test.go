@@ -127,7 +127,7 @@ func decodeHalvingOddOnes(t *testing.T, units []ingest.Unit) *Decoder {
 
 func TestLargePicturesAreDecodedOnSeveralCores(t *testing.T) {
 	for s, want := range map[Shape]int{{Width: 1920, Height: 1080, Rate: 31}: 1, {Width: 1920, Height: 1080, Rate: 60}: 2, {Width: 3840, Height: 2160, Rate: 30}: 3} {
-		if got := s.frameThreads(); got != want {
+		if got := s.FrameThreads(); got != want {
 			t.Errorf("%+v: %d threads", s, got)
 		}
 	}

@@ -51,7 +51,7 @@ func (sc scaling) chains() int {
 
 // scalingFor returns the cheapest for a stream of H.264 or H.265 that the source's decoder is fed.
 func (s Input) scalingFor(stream Shape) scaling {
-	sc := scaling{colours: stream.colours, alone: stream.frameThreads() <= 1}
+	sc := scaling{colours: stream.colours, alone: stream.FrameThreads() <= 1}
 	ladder := s.Ladder.OrUsual()
 	largest, _ := ladder.Top().Size(stream.Width, stream.Height)
 	smallest, _ := ladder[0].Size(stream.Width, stream.Height)
@@ -86,6 +86,14 @@ func (sc scaling) filter(top encode.Layer, d detail) string {
 		return encode.Shrink(top, 2, "area") + colours
 	}
 	return encode.Shrink(top, 1, top.Method()) + colours
+}
+
+// Filters returns each that a picture of a stream with units may have been scaled by.
+func Filters(top encode.Layer) (all []string) {
+	for d := range detail(details) {
+		all = append(all, scaling{}.filter(top, d), scaling{colours: colours{bt709: true}}.filter(top, d))
+	}
+	return all
 }
 
 // mark takes a unit's serial number, which is a multiple of four, and adds the detail that its picture is to have. ffmpeg takes no command

@@ -46,8 +46,8 @@ func (s Shape) Load() float64 {
 	return float64(cmp.Or(s.Width*s.Height, fullHD)) / fullHD * min(s.Rate, FastestRate) / 30
 }
 
-// frameThreads returns how many pictures to decode at once. Each after the first delays them all by a frame.
-func (s Shape) frameThreads() int {
+// FrameThreads returns how many pictures to decode at once. Each after the first delays them all by a frame.
+func (s Shape) FrameThreads() int {
 	const perThread, most = 1.5, 6
 	return min(int(math.Ceil(s.Load()/perThread)), most)
 }

@@ -53,6 +53,7 @@ type Encoders struct {
 
 	keyframeWanted [media.MaxLayers]atomic.Bool
 	keyframeAsked  [media.MaxLayers]atomic.Bool
+	requests       [media.MaxLayers]atomic.Uint32
 	splicers       [media.MaxLayers]splicer
 	codec          atomic.Pointer[client.Codec] // once it has been changed
 	takeHalves     atomic.Uint32                // a media.LayerSet: see layers.takeHalves
@@ -72,12 +73,13 @@ type Stats struct {
 
 // RequestKeyframe makes a layer's next frame a keyframe. It never waits.
 func (c *Encoders) RequestKeyframe(layer int) {
+	c.requests[layer].Add(1)
 	c.keyframeAsked[layer].Store(true)
 	c.keyframeWanted[layer].Store(true)
 }
 
-// KeyframeAsked reports whether there is a request for TakeKeyframeRequest.
-func (c *Encoders) KeyframeAsked(layer int) bool { return c.keyframeAsked[layer].Load() }
+// KeyframeRequests counts them, for a camera whose layers other Encoders make.
+func (c *Encoders) KeyframeRequests(layer int) uint32 { return c.requests[layer].Load() }
 
 // TakeKeyframeRequest reports whether there has been one since the last call. It is for a maker of frames that is no encoder.
 func (c *Encoders) TakeKeyframeRequest(layer int) bool { return c.keyframeAsked[layer].Swap(false) }

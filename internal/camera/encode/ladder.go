@@ -80,6 +80,15 @@ func (l *Ladder) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// String returns what UnmarshalText reads.
+func (l Ladder) String() string {
+	var items []string
+	for _, layer := range l {
+		items = append(items, fmt.Sprintf("%dp%d:%.3fkbps", layer.Lines, cmp.Or(layer.FPS, mostFPS), float64(layer.Bitrate)/1000))
+	}
+	return strings.Join(items, ",")
+}
+
 // OrUsual returns the default in place of an empty one.
 func (l Ladder) OrUsual() Ladder {
 	if len(l) == 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/transcode"
 	"github.com/steadycast/steadycast/internal/protocol/gateways"
 )
 
@@ -29,7 +30,7 @@ var reasons = map[error]string{
 type counters struct {
 	registry                     *prometheus.Registry
 	connections, denied, skipped prometheus.Counter
-	refusals, frames             *prometheus.CounterVec
+	refusals, frames, moves      *prometheus.CounterVec
 }
 
 func newCounters() counters {
@@ -44,6 +45,10 @@ func newCounters() counters {
 		skipped:     counter("frames_skipped_total", "Frames that were wanted and not made: late, damaged, from before a first viewer, or an encoder was behind.").WithLabelValues(),
 		refusals:    counter("refusals_total", "Callers who were turned away.", "reason"),
 		frames:      counter("frames_total", "Frames that were made.", "layer"),
+		moves:       counter("transcode_moves_total", "Times that a camera's transcoding has changed gateway.", "reason"),
+	}
+	for _, reason := range []transcode.Reason{transcode.ForRoom, transcode.ForDrain, transcode.ForFailure} {
+		c.moves.WithLabelValues(string(reason))
 	}
 	for _, reason := range reasons {
 		c.refusals.WithLabelValues(reason)
@@ -119,6 +124,11 @@ func (g *Gateway) addGauges() {
 	gauge("processes", "Its processes: more than 1 after an upgrade, until the older ones have drained.", func() float64 { return float64(g.Report().Processes) })
 	gauge("process_silence_seconds", "How long ago the most silent of its other processes last spoke.", func() float64 { return g.siblingSilence(time.Now()).Seconds() })
 	gauge("relay_silence_seconds", "How long ago a relay last said which stream keys are revoked.", func() float64 { return g.relaySilence(time.Now()).Seconds() })
+	gauge("takes_pilots", "0 if it only transcodes for other gateways.", func() float64 { return map[bool]float64{true: 1}[g.config.RTMP != "" || g.config.SRT != ""] })
+	gauge("transcode_peers", "Addresses in --transcode-peers that have a gateway which takes work.", func() float64 { working, _ := g.helpers.Count(); return float64(working) })
+	gauge("transcode_peers_failing", "Those that do not answer, are refused, or have just failed.", func() float64 { _, failing := g.helpers.Count(); return float64(failing) })
+	gauge("transcode_cameras_sent", "Its pilots' cameras that another gateway transcodes.", func() float64 { sent, _ := g.shared(); return float64(sent) })
+	gauge("transcode_cameras_taken", "Other gateways' cameras that it transcodes, or stands by for.", func() float64 { _, taken := g.shared(); return float64(taken) })
 	for _, state := range []gateways.State{gateways.Ready, gateways.Full, gateways.CutOff, gateways.Draining} {
 		options := prometheus.GaugeOpts{Name: prefix + "state", Help: "1 for the state that it is in.", ConstLabels: prometheus.Labels{"state": string(state)}}
 		promauto.With(g.counters.registry).NewGaugeFunc(options, func() float64 { return map[bool]float64{true: 1}[g.Report().State == state] })

@@ -85,7 +85,7 @@ func (d *drain) takesCalls(now time.Time) bool {
 
 // remains is what a draining process may wait for.
 type remains struct {
-	calls      int
+	calls      int       // with other gateways' cameras
 	older      int       // processes. A service manager may kill those once the newest has exited
 	acceptedAt time.Time // the last RTMP caller, who may be yet to give a key
 }

@@ -24,6 +24,8 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/gateway/handover"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/transcode"
+	"github.com/steadycast/steadycast/internal/camera/transcode/link"
 	"github.com/steadycast/steadycast/internal/camera/verify"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -38,6 +40,7 @@ type Config struct {
 	Secrets          []token.Secret
 	Cores            float64
 	PassThrough      bool
+	Transcoding      Transcoding
 	// Pilots are kept for DrainFor after Drain, and for UpgradeDrainFor once a newer process has the ports.
 	DrainFor, UpgradeDrainFor time.Duration
 	// Siblings, if set, is from Meet. Otherwise the gateway replaces only one that is stopping.
@@ -62,7 +65,7 @@ type Config struct {
 // Gateway is one that is listening.
 type Gateway struct {
 	// Addrs are where.
-	Addrs struct{ RTMP, SRT, Admin, Telemetry, ACME string }
+	Addrs struct{ RTMP, SRT, Admin, Telemetry, ACME, Transcode string }
 
 	config       Config
 	log          *slog.Logger
@@ -78,6 +81,8 @@ type Gateway struct {
 	counters     counters
 	proofreading *verify.Allowance
 	logRation    *rate.Limiter // for refusals, which strangers can cause
+	helpers      *link.Peers   // nil if it has none
+	shedding     *rate.Limiter
 
 	siblings          *Siblings
 	callers, requests handover.Gate   // for the pilots' ports, and for HTTP
@@ -88,13 +93,15 @@ type Gateway struct {
 	acceptedAt        atomic.Int64 // a handover.Time: of the last RTMP caller
 	heardAt           atomic.Int64 // the same, of a relay's last answer
 
-	mu      sync.Mutex
-	drain   drain
-	since   handover.Time     // this process has read the ports
-	lostAt  handover.Time     // a sibling last failed to record a frame
-	calls   int               // with those that have been replaced, and are still read
-	pilots  map[string]*pilot // by camera
-	redials map[string]*redial
+	mu       sync.Mutex
+	drain    drain
+	since    handover.Time     // this process has read the ports
+	lostAt   handover.Time     // a sibling last failed to record a frame
+	calls    int               // with those that have been replaced, and are still read
+	pilots   map[string]*pilot // by camera
+	redials  map[string]*redial
+	guests   map[*guest]struct{}
+	deniedAt time.Time // a layer last had no room
 }
 
 // Start opens a gateway's ports, or shares those of its siblings. See TakeOver.
@@ -104,7 +111,7 @@ func Start(c Config) (*Gateway, error) {
 		siblings: c.Siblings, news: make(chan struct{}, 1), drain: drain{limit: c.DrainFor, upgradeLimit: c.UpgradeDrainFor},
 		counters: newCounters(), logRation: rate.NewLimiter(5, 100), proofreading: verify.NewAllowance(c.Cores * (1 - usable) / 2),
 	}
-	if err := errors.Join(c.check(), g.readFiles()); err != nil {
+	if err := errors.Join(c.check(), c.Transcoding.check(), g.readFiles()); err != nil {
 		return nil, err
 	}
 	if g.siblings == nil {
@@ -113,7 +120,8 @@ func Start(c Config) (*Gateway, error) {
 			return nil, err
 		}
 	}
-	g.pilots, g.redials = map[string]*pilot{}, map[string]*redial{}
+	g.pilots, g.redials, g.guests = map[string]*pilot{}, map[string]*redial{}, map[*guest]struct{}{}
+	g.shedding = rate.NewLimiter(rate.Every(shedEvery), 1)
 	g.life, g.end = context.WithCancelCause(context.Background())
 	g.open, g.shut = context.WithCancel(g.life)
 	g.draining, g.drained = context.WithCancel(g.life)
@@ -123,7 +131,7 @@ func Start(c Config) (*Gateway, error) {
 	for _, peer := range peers {
 		g.heed(peer.Status)
 	}
-	if err := errors.Join(g.serveRTMP(), g.serveSRT(), g.serveAdmin(), g.servePosts(), g.serveChallenges()); err != nil {
+	if err := errors.Join(g.shareTranscoding(), g.serveRTMP(), g.serveSRT(), g.serveAdmin(), g.servePosts(), g.serveChallenges()); err != nil {
 		g.Close()
 		if slices.ContainsFunc(peers, isMute) {
 			err = fmt.Errorf("%w; a process of this gateway does not answer, as when it is paused", err)
@@ -154,8 +162,8 @@ func (g *Gateway) followRevocations() {
 
 func (c Config) check() error {
 	switch {
-	case c.RTMP == "" && c.SRT == "":
-		return errors.New("a gateway needs --rtmp or --srt")
+	case c.RTMP == "" && c.SRT == "" && c.Transcoding.Listen == "":
+		return errors.New("a gateway needs --rtmp or --srt, or --transcode-listen if it only transcodes for others")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("give both --tls-cert and --tls-key, or neither")
 	case c.Camera.Source.Delay < 0:
@@ -273,7 +281,7 @@ func (g *Gateway) makeWay(now time.Time, name, protocol string) error {
 	case g.drain.phase == stopping:
 		return errDraining
 	default:
-		return room.forPilot(protocol)
+		return room.forPilotWith(protocol, g.helpers.MostRoom())
 	}
 }
 
@@ -293,12 +301,22 @@ func (g *Gateway) unseat(p *pilot) {
 
 // room adds up the needs of the pilots at all the gateway's processes. The lock is held.
 func (g *Gateway) room() room {
-	r := room{cores: g.config.Cores, usual: camera.UsualCores(g.config.Camera.Codec, g.config.Camera.Ladder)}
+	r := room{cores: g.config.Cores, usual: transcode.UsualCores(g.config.Camera.Codec, g.config.Camera.Ladder)}
 	for _, p := range g.pilots {
 		r.add(p.status())
 	}
 	for _, c := range g.elsewhere() {
 		r.add(c)
 	}
+	for visitor := range g.guests {
+		r.addDecoder(visitor.cores, visitor.strained.Load())
+	}
+	return r
+}
+
+// roomBeside also counts the cores that are kept for other cameras than p's, which may be nil. The lock is held.
+func (g *Gateway) roomBeside(now time.Time, p *pilot) room {
+	r := g.room()
+	r.resting += g.keptFrom(now, p)
 	return r
 }

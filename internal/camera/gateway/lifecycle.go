@@ -144,7 +144,7 @@ func (g *Gateway) steer() {
 	now, peers := time.Now(), g.siblings.peers()
 	g.mu.Lock()
 	changed := g.drain.review(now, newerOf(peers, g.since))
-	d, left := g.drain, remains{calls: g.calls, acceptedAt: handover.Time(g.acceptedAt.Load()).Local()}
+	d, left := g.drain, remains{calls: g.calls + len(g.guests), acceptedAt: handover.Time(g.acceptedAt.Load()).Local()}
 	for _, p := range peers {
 		if d.newer == noNewer && (p.Since != 0 || p.Status.Stopping) {
 			left.older++

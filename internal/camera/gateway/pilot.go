@@ -39,7 +39,11 @@ type pilot struct {
 func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 	p := &pilot{gateway: g, call: call, key: k, log: g.log.With("camera", k.camera)}
 	p.life, p.hangUp = context.WithCancelCause(g.life)
-	p.camera.Config, p.camera.Reserve, p.camera.PassThrough = g.config.Camera, p.reserve, g.config.PassThrough
+	p.camera.Config, p.camera.PassThrough = g.config.Camera, g.config.PassThrough
+	p.camera.Crew.Camera, p.camera.Crew.Reserve = k.camera, p.reserve
+	if g.helpers != nil {
+		p.camera.Crew.Pool = pool{g.helpers, p}
+	}
 	p.camera.Log, p.camera.Source.Name = p.log, source.Called
 	p.camera.Proofreading, p.camera.Intake = g.proofreading, &g.intake
 	return p
@@ -106,7 +110,7 @@ func (p *pilot) attend(live *camera.Publication) (err error) {
 		case <-p.life.Done():
 			return nil
 		}
-		p.gateway.counters.count(p.camera.TakeStats())
+		p.gateway.counters.count(p.camera.Crew.TakeStats())
 		p.cutOff.Store(!live.Connected())
 	}
 	return err
@@ -116,17 +120,22 @@ func (p *pilot) reserve(cores float64) bool {
 	g := p.gateway
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now, room := time.Now(), g.room()
-	room.resting += g.keptFrom(now, p)
-	if cores > max(p.cores, p.redial.kept(now)) && room.forDecoder(p.cores, cores) != nil {
+	now := time.Now()
+	if cores > max(p.cores, p.redial.kept(now)) && g.roomBeside(now, p).forDecoder(p.cores, cores) != nil {
 		g.counters.denied.Inc()
+		g.deniedAt = now
 		return false
 	}
+	p.hold(cores)
+	return true
+}
+
+// hold needs the gateway's lock.
+func (p *pilot) hold(cores float64) {
 	if p.cores != cores {
 		p.cores = cores
-		g.changed()
+		p.gateway.changed()
 	}
-	return true
 }
 
 // supervise returns why a publisher has stopped, or nil once the pilot has gone.

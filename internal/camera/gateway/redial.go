@@ -81,7 +81,7 @@ func (g *Gateway) keptFrom(now time.Time, p *pilot) (cores float64) {
 		if other := g.pilots[name]; other != nil {
 			unused -= other.cores
 		}
-		if r != p.redial {
+		if p == nil || r != p.redial {
 			cores += max(0, unused)
 		}
 	}

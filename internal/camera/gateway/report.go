@@ -44,7 +44,7 @@ func (g *Gateway) state() (gateways.State, error) {
 	case r.pilots > 0 && r.cutOff == r.pilots:
 		return gateways.CutOff, errCutOff
 	}
-	if err := r.forPilot("srt"); err != nil {
+	if err := r.forPilotWith("srt", g.helpers.MostRoom()); err != nil {
 		return gateways.Full, err
 	}
 	return gateways.Ready, nil

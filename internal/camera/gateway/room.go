@@ -26,16 +26,37 @@ type room struct {
 
 func (r *room) add(call cameraStatus) {
 	r.pilots++
-	r.resting, r.decoding = r.resting+restingCores[call.Protocol], r.decoding+call.Cores
-	if call.Cores > 0 {
-		r.watched++
-	}
+	r.resting += restingCores[call.Protocol]
+	r.addDecoder(call.Cores, call.Strained)
 	if call.CutOff {
 		r.cutOff++
 	}
-	if call.Strained {
+}
+
+func (r *room) addDecoder(cores float64, strained bool) {
+	r.decoding += cores
+	if cores > 0 {
+		r.watched++
+	}
+	if strained {
 		r.strained++
 	}
+}
+
+// left returns the cores that another gateway's camera could have.
+func (r room) left() float64 {
+	if r.holds(r.resting+r.decoding) != nil {
+		return 0
+	}
+	return usable*r.cores - r.resting - r.decoding
+}
+
+// forPilotWith is forPilot for a gateway whose roomiest helper has so many cores. If that could make the layers, the pilot need only be read here.
+func (r room) forPilotWith(protocol string, helper float64) error {
+	if helper >= r.usual && r.resting+restingCores[protocol] <= usable*r.cores {
+		return nil
+	}
+	return r.forPilot(protocol)
 }
 
 // forPilot says why there is none for another stream. Some is always kept for watching a camera.

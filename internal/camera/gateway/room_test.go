@@ -4,11 +4,11 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/transcode"
 )
 
 func TestAGatewayTakesOnNoMoreThanItsCoresHold(t *testing.T) {
-	usual := camera.UsualCores(client.VP8, nil)
+	usual := transcode.UsualCores(client.VP8, nil)
 	fleet := func(cores float64, pilots, watched, strained int) room {
 		return room{cores, usual, pilots, watched, strained, float64(pilots) * restingCores["rtmp"], float64(watched) * usual, 0}
 	}

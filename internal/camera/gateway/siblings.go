@@ -42,14 +42,17 @@ var (
 	errOtherSecret = errors.New("the running gateway has another secret, so its pilots' keys would be refused; give STEADYCAST_GATEWAY_SECRET as NEW,OLD, or stop it first")
 )
 
-// Meet finds the processes that have a gateway's RTMP address, or its SRT address if it has none.
+// Meet finds the processes that have the first that a gateway has of its RTMP, SRT and transcoding addresses.
 // Unless this one is to take over, it fails if they are not stopping.
 func Meet(c Config, takeOver bool) (*Siblings, error) {
 	s, name := &Siblings{revoked: revocation.Of()}, "rtmp "+c.RTMP
 	if c.RTMP == "" {
 		name = "srt " + c.SRT
 	}
-	if _, port, _ := net.SplitHostPort(cmp.Or(c.RTMP, c.SRT)); port == "0" || port == "" { // each process gets another
+	if c.RTMP == "" && c.SRT == "" {
+		name = "transcode " + c.Transcoding.Listen
+	}
+	if _, port, _ := net.SplitHostPort(cmp.Or(c.RTMP, c.SRT, c.Transcoding.Listen)); port == "0" || port == "" { // each process gets another
 		name = ""
 	}
 	var err error

@@ -77,7 +77,7 @@ func (g *Gateway) status(now time.Time, accompanied bool) status {
 
 // status needs the gateway's lock.
 func (p *pilot) status() cameraStatus {
-	return cameraStatus{Cores: p.cores, Key: p.key.id, Protocol: p.call.Protocol, Strained: p.camera.Strained(), CutOff: p.cutOff.Load()}
+	return cameraStatus{Cores: p.cores, Key: p.key.id, Protocol: p.call.Protocol, Strained: p.camera.Crew.Strained(), CutOff: p.cutOff.Load()}
 }
 
 // heed takes a sibling's status, so that a pilot who calls again finds the same gateway at either process.

@@ -2,7 +2,6 @@
 package history
 
 import (
-	"hash/crc32"
 	"log/slog"
 	"slices"
 	"sync"
@@ -46,7 +45,6 @@ type History struct {
 // keptPicture ties a time of capture to the source's frame.
 type keptPicture struct {
 	skipped   time.Duration // see Picture
-	rewritten bool
 	captured  time.Time
 	received  time.Time
 	id        source.ID
@@ -103,10 +101,8 @@ func (h *History) Picture(p source.Picture) {
 	if p.Captured.IsZero() || p.Damaged {
 		return
 	}
-	kept := keptPicture{skipped: p.Skipped, rewritten: p.Rewritten, captured: p.Captured, received: time.Now(), telemetry: p.Telemetry, id: p.ID, proof: proof{filter: p.Filter, interlaced: p.Interlaced}}
-	for row := 0; row < p.Height; row += 2 {
-		kept.proof.sum = crc32.Update(kept.proof.sum, crc32.IEEETable, p.I420[row*p.Width:][:p.Width])
-	}
+	kept := keptPicture{skipped: p.Skipped, captured: p.Captured, received: time.Now(), telemetry: p.Telemetry, id: p.ID, proof: proof{filter: p.Filter, interlaced: p.Interlaced}}
+	kept.proof.sum = p.Checksum()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, u := range slices.Backward(h.units.frames) {

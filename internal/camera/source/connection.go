@@ -129,7 +129,7 @@ func (c *connection) outwaits(s dialer) bool {
 	switch {
 	case c.over(), s.held():
 		return false
-	case !s.Remote(), c.replay.newest().Segmented: // a pipe's writer cannot call again, and a playlist would bring its last segments twice
+	case !s.Remote(), c.replay.Newest().Segmented: // a pipe's writer cannot call again, and a playlist would bring its last segments twice
 		return true
 	}
 	soundGoesOn := time.Since(c.stream.LastHeard()) < ConnectPatience/2 // and another connection would lack its header
@@ -163,7 +163,7 @@ func (c *connection) owes() bool {
 }
 
 // silence returns how long ago its last unit came.
-func (c *connection) silence() time.Duration { return time.Since(c.replay.newest().Arrived) }
+func (c *connection) silence() time.Duration { return time.Since(c.replay.Newest().Arrived) }
 
 // feed starts at a writer's first unit, or where the recording needs it to, or else on the last keyframe.
 func (c *connection) feed(ctx context.Context, s dialer) (Feed, error) {

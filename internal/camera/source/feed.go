@@ -52,7 +52,7 @@ func (s *Feed) ReadFrom(ctx context.Context, r *Replay, patience time.Duration) 
 	}
 	s.Codec, s.Format = s.First.Codec, s.First.Format
 	if s.Joins {
-		newest := r.newest()
+		newest := r.Newest()
 		if s.Stalled() {
 			newest = s.stalledAt
 		}

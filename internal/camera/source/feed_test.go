@@ -86,7 +86,7 @@ func TestAStalledSourceIsKeptForADelayedViewerThoughNothingRecordsIt(t *testing.
 		for _, err := sent.Read(); err == nil; _, err = sent.Read() {
 			units++
 		}
-		eventually(t, "all has come", func() bool { return old.replay.newest().Nth == units })
+		eventually(t, "all has come", func() bool { return old.replay.Newest().Nth == units })
 		old.replay.mu.Lock()
 		for n := range old.replay.units {
 			old.replay.units[n].Arrived = time.Now().Add(-SourcePatience)

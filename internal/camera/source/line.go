@@ -116,20 +116,20 @@ func (l *Line) Review(why error, worked bool) {
 	if c == nil {
 		return
 	}
-	l.mayBeSlow = errors.Is(why, ffmpeg.ErrSilent) && c.replay.newest().Nth < showsInterval
+	l.mayBeSlow = errors.Is(why, ffmpeg.ErrSilent) && c.replay.Newest().Nth < showsInterval
 	if c.over() || isClosed(c.settled) {
 		l.hangUp()
 		return
 	}
-	if c.replay.newest().Segmented || !s.Remote() || s.keeping() && c.alone(s) { // it calls again by itself, or cannot, or must end first
+	if c.replay.Newest().Segmented || !s.Remote() || s.keeping() && c.alone(s) { // it calls again by itself, or cannot, or must end first
 		l.wanted = newDecoder
 		return
 	}
 	silent := c.silence() > SourcePatience*2/3
 	// A call that has failed meanwhile changes nothing.
-	stillStalled := c.stalledAt.Nth == c.replay.newest().Nth
+	stillStalled := c.stalledAt.Nth == c.replay.Newest().Nth
 	if c.stalledAt = (Unit{}); silent && (worked || stillStalled) && s.Remote() && (s.Pushed() || !s.Listens()) {
-		c.stalledAt = c.replay.newest()
+		c.stalledAt = c.replay.Newest()
 	}
 	unfit := !worked || why == ErrLate || why == ErrUnmended || why == ErrOtherCodec || why == ErrStandsStill || errors.Is(why, ErrRecount)
 	switch l.wanted = newDecoder; {
@@ -179,7 +179,7 @@ func (l *Line) connect(ctx context.Context, s dialer) (c *connection, err error)
 	case l.wanted == newDecoder, l.wanted == eitherOne && l.present.silence() < time.Second:
 		return l.present, nil
 	case s.Listens() && !s.Pushed(): // a port that takes datagrams ends its stream itself, if the next sender has another format
-		if _, err := l.present.replay.await(ctx, l.present.replay.newest().Nth+1); err == nil {
+		if _, err := l.present.replay.Await(ctx, l.present.replay.Newest().Nth+1); err == nil {
 			return l.present, nil
 		}
 	default:
@@ -191,7 +191,7 @@ func (l *Line) connect(ctx context.Context, s dialer) (c *connection, err error)
 
 // seek tries for another connection, while the present one is still read.
 func (l *Line) seek(ctx context.Context, s dialer) (*connection, error) {
-	old, last := l.present, l.present.replay.newest().Nth
+	old, last := l.present, l.present.replay.Newest().Nth
 	if l.wanted == eitherOne && old.silence() < time.Second { // it has gone on just now
 		return old, nil
 	}
@@ -202,7 +202,7 @@ func (l *Line) seek(ctx context.Context, s dialer) (*connection, error) {
 	var watching sync.WaitGroup
 	if l.wanted == eitherOne {
 		watching.Go(func() {
-			if _, err := old.replay.await(waiting, last+1); err == nil {
+			if _, err := old.replay.Await(waiting, last+1); err == nil {
 				cancel(ingest.ErrNotNeeded)
 			}
 		})
@@ -211,7 +211,7 @@ func (l *Line) seek(ctx context.Context, s dialer) (*connection, error) {
 	stop()
 	if watching.Wait(); err != nil || life.Err() != nil {
 		giveUp()
-		if l.changeover.cancel(s.observers.Connection); old.over() || old.replay.newest().Nth == last && l.wanted == eitherOne {
+		if l.changeover.cancel(s.observers.Connection); old.over() || old.replay.Newest().Nth == last && l.wanted == eitherOne {
 			return nil, cmp.Or(l.refusals.review(s, old, call), err, life.Err())
 		}
 		return old, nil

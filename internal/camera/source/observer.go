@@ -1,6 +1,7 @@
 package source
 
 import (
+	"hash/crc32"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/container"
@@ -38,8 +39,6 @@ type Picture struct {
 	Unread bool
 	// Skipped is how much of a file was played before its connection, whose timestamps begin at zero.
 	Skipped time.Duration
-	// Rewritten says that its file is fed to the decoder, as decode.Rewritten. Its timestamp and Skipped then add up to its place in that.
-	Rewritten bool
 	// Bare says that its connection gives no units.
 	Bare bool
 	// I420 is the picture at the top layer's size or less, as ffmpeg's Filter made it. It lasts only for the call.
@@ -47,6 +46,17 @@ type Picture struct {
 	I420          []byte
 	Width, Height int
 	Interlaced    bool // it was, and its odd rows have been filtered since
+	// Sum stands for the pixels of one that another gateway has decoded.
+	Sum uint32
+}
+
+// Checksum returns that of its luma's even rows, which deinterlacing leaves alone.
+func (p Picture) Checksum() uint32 {
+	sum := p.Sum
+	for row := 0; row < p.Height; row += 2 {
+		sum = crc32.Update(sum, crc32.IEEETable, p.I420[row*p.Width:][:p.Width])
+	}
+	return sum
 }
 
 // Observers are those of one connection.

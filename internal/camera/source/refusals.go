@@ -96,7 +96,7 @@ func (r *refusals) inTheWay(call failedCall, heard time.Time) bool {
 
 // review takes a call that has failed, and has the silent connection make way if it should. It returns an error if that may cost video.
 func (r *refusals) review(s dialer, silent *connection, call failedCall) error {
-	last := silent.replay.newest()
+	last := silent.replay.Newest()
 	r.clients = s.Clients
 	if r.overhear(call.ended, silent.stream.LastHeard()); !r.inTheWay(call, last.Arrived) || silent.over() {
 		return r.advice(s, silent, call)
@@ -129,7 +129,7 @@ func (r *refusals) doubt() error {
 
 // mayHaveLost returns an error if such a connection has ended with no more video.
 func (r *refusals) mayHaveLost() error {
-	if c := r.doubted; r.lost == nil && c != nil && c.over() && c.replay.newest().Nth == r.last.Nth {
+	if c := r.doubted; r.lost == nil && c != nil && c.over() && c.replay.Newest().Nth == r.last.Nth {
 		return r.doubt()
 	}
 	return r.lost

@@ -1,0 +1,76 @@
+# Gateways share their transcoding
+
+**The problem.** A pilot's connection cannot move, and a watched camera takes 0.75 cores where an unwatched one takes 0.02. So a gateway that had admitted its pilots could run out of cores
+when viewers came, while the next machine stood idle. A machine that was added helped only pilots who called later, and one could be removed only when its pilots had landed.
+
+**The design.** A `Transcoder` takes units and returns verdicts and frames. `Local` is the old decoder and encoders, moved. The link runs a `Local` on another gateway.
+A `Crew` stays with the pilot, runs two transcoders during a move, and changes each layer over at a keyframe. A gateway that is alone goes through the same crew.
+
+## Where the seam is
+
+| Option | Why, or why not |
+|---|---|
+| Run each ffmpeg remotely, with its pipes over the link | Nothing else changes, but raw 720p30 is 330 Mbps each way, and the decoder's checks watch its process and its log from close by |
+| Forward the pilot's stream, and let the helper publish | The helper would date pictures by its own clock and hold the camera's name. A move would be a change of publisher, which takes seconds |
+| Only the encoders remote | Raw pictures again, and with pass-through the decoder is the larger half |
+| **Units out, verdicts and frames back** | 4 Mbps out and 1.5 back. A passed frame comes back as its number alone |
+
+The check of each picture's syntax runs beside the decoder, at the helper. It needs the decoder's complaints in order, and it is a seventh of the cost. The pilot's gateway still reads the headers,
+and sends a frame only if that unit was in time and its picture was reported whole. When a helper is lost, the recorder is told that pictures went unread, and reads those pieces later.
+
+A frame has no date on the link. The helper gets times as offsets, and places them on its own clock by the quickest message. That clock only decides which pictures are not worth encoding.
+
+A still is decoded again at the pilot's gateway, and proved by the helper's checksum. The first idea was to send the helper's filter with it. That text would have gone into another machine's ffmpeg, so an index is sent.
+Twelve stills were all proved, six of them with ffmpeg 9 at the helper and 5.1 at the pilot's gateway. Processors of different families were not tried.
+
+## Trust and discovery
+
+| Option | Why, or why not |
+|---|---|
+| The relays' list of gateways | Any publish token can add a row. With mutual TLS a false row would get no video, but it could still have gateways call any address |
+| A certificate authority of the operator's | More set-up, and certificates that expire during a flight |
+| A bearer token over TLS | Proves only one side |
+| **Names from a flag, and an Ed25519 certificate derived from the gateways' secret** | The standard library does all of it. A DNS name is what Kubernetes and autoscaling groups already keep |
+
+With `NEW,OLD`, neither "always show the first" nor "always show the last" works through both steps of a change. The caller tries each secret, and names it by SNI.
+
+## A move
+
+A new maker may take a layer only with a keyframe that is later than the last frame. A transcoder at home is always a little ahead of a helper, so the helper's keyframe would never be later.
+
+| Option | Why, or why not |
+|---|---|
+| Stop the old one at an agreed unit | The new one's keyframe may come a picture or two later, since layers of 15 frames choose their own pictures, and a passed layer needs a whole picture first |
+| **Hold the old one's frame until the new one has answered that picture, for 100 ms at most** | No frame is missing, and nothing is lost if the new one fails meanwhile |
+
+## A failure
+
+Heartbeats would miss a hung ffmpeg, and a timeout on frames would blame the helper for the pilot's silence. The crew counts the units that a helper owes instead.
+A false alarm costs one keyframe, since the old transcoder goes on until the new one has taken over. So the alarm can be early: about 0.2 s at 30 frames a second.
+
+The rest of the hole is the new decoder's way from the pilot's last keyframe. One thread decodes `forest` at 154 pictures a second, so a keyframe every 2 s leaves no slack, and every 8 s would take over 2 s.
+
+| Option | Why, or why not |
+|---|---|
+| More threads while it catches up | ffmpeg cannot drop them afterwards, and each delays every picture by a frame. The check of syntax is one thread in any case |
+| **Start the encoders while the decoder catches up** | Done, by the last transcoder's size. Its gain was not measured by itself |
+| A standby for every camera | A second decoder, for pilots who do not need one |
+| **A standby if there is over 1.5 s of 1080p30 between keyframes, and spare room** | See below |
+| A standby at home beyond `--cores` | It would meet 1 s with one helper too, but for ever break the operator's limit |
+
+## The result
+
+One recorded pilot loops `forest`, which has a keyframe every 2 s. One viewer has a wide link and one has 600 kbps. Three gateways, a relay and the viewers share five cores of an AMD EPYC whose load was 50 to 90.
+The figures are the longer of the two viewers' longest waits for a frame, in seconds.
+
+| The helper | Two helpers, so a standby | One helper, and no room for a standby |
+|---|---|---|
+| Has no fault | .17 | .13 |
+| Gets SIGTERM | .15 | .16, .11 |
+| Is upgraded | .14 | .15 |
+| Is killed | .18 | .39, **1.08** |
+| Is paused | .18 | **1.13** |
+| Is cut off by a firewall | .18 | .42 |
+| Has its ffmpegs paused | .18 | |
+
+In virtual time, 40 seeds of eight faults each passed, with four cameras whose keyframes are 1 to 8 s apart.
