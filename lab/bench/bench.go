@@ -237,7 +237,7 @@ func (b *bench) begin(ctx context.Context, clients *sync.WaitGroup) {
 	b.from = b.until.Add(-b.Measure)
 	publishing, watching := b.cast()
 	transport.Reserve(len(publishing) + len(watching) + stormLoops)
-	dialer := b.server.dialer(b.Foreign, false)
+	dialer := b.server.dialer(b.Foreign, false, b.apartFrom())
 	for _, c := range publishing {
 		clients.Go(func() { b.play(ctx, c, transport.Config{Signal: dialer.Signal, Crowded: true}) })
 	}
@@ -252,12 +252,20 @@ func (b *bench) viewersWay(dialer *whip.Dialer) transport.Config {
 		return transport.Config{Upgrade: dialer.Upgrade, Crowded: true}
 	}
 	way := transport.Config{Signal: dialer.Signal, Crowded: true, AsPage: !b.Native && b.Foreign == nil}
-	if b.Mix != Field && !b.Apart {
+	if b.apartFrom() == nil {
 		return way
 	}
 	return way.WithSockets(func() (net.PacketConn, error) {
 		return net.ListenUDP("udp4", &net.UDPAddr{IP: crowd.NewAddress(b.address())})
 	})
+}
+
+// apartFrom returns the relay's address if each client is to have one of its own, and otherwise nil.
+func (o Options) apartFrom() net.IP {
+	if o.Mix != Field && !o.Apart {
+		return nil
+	}
+	return o.address()
 }
 
 func (o Options) address() net.IP {

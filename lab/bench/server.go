@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 	"github.com/steadycast/steadycast/lab/cluster"
+	"github.com/steadycast/steadycast/lab/crowd"
 )
 
 const cameraMark = "{camera}"
@@ -80,8 +82,14 @@ func (b *bench) findServer(ctx context.Context) (err error) {
 }
 
 // dialer returns one that makes each offer on a new connection, as separate clients do.
-func (s *server) dialer(f *Foreign, forged bool) *whip.Dialer {
+// If apart is set, each connection has an address of its own, since a relay rations the offers of any one.
+func (s *server) dialer(f *Foreign, forged bool, apart net.IP) *whip.Dialer {
 	connections := &http.Transport{DisableKeepAlives: true}
+	if apart != nil {
+		connections.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: crowd.NewAddress(apart)}}).DialContext(ctx, network, address)
+		}
+	}
 	switch {
 	case f != nil:
 		return whip.NewDialer(readdresser{f, connections}, func(session.Request) string { return f.Token })

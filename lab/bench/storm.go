@@ -39,7 +39,7 @@ var (
 // returns how long each took. Those that were let in stand by until ctx ends.
 func (b *bench) storm(ctx context.Context, clients *sync.WaitGroup, kind offer, n int) ([]time.Duration, error) {
 	answers := make(chan time.Duration, n)
-	way := b.viewersWay(b.server.dialer(b.Foreign, kind.forged))
+	way := b.viewersWay(b.server.dialer(b.Foreign, kind.forged, b.apartFrom()))
 	way.AsPage = way.AsPage && kind.request.Steered
 	for i := range stormLoops {
 		endpoint, err := transport.Listen(way)
