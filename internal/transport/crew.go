@@ -139,7 +139,9 @@ func (e *Endpoint) enter(now units.Instant) units.Instant {
 	if !e.controlling {
 		if !e.calling.TryLock() {
 			e.outbox.Flush() // which takes about as long as a Control
+			began := Now()
 			lock(&e.calling)
+			e.waited += max(Now().Sub(began)-spinFor, 0)
 		}
 		e.now = max(e.now, e.crew.controlledAt)
 		e.outbox.Hold(e.crew.several())

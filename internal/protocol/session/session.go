@@ -71,7 +71,7 @@ type Server interface {
 // Work is a shell's load.
 type Work struct {
 	Loop  float64 // the share of its loop's time that went on what nothing else can do
-	Cores float64 // that, and all encrypting and sending
+	Cores float64 // that, less its waits for other loops, and all encrypting and sending
 }
 
 // Sender sends on open sessions.
