@@ -7,7 +7,6 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/health"
-	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -64,29 +63,26 @@ func (r *Relay) watchHealth(now units.Instant) {
 	if r.reach.heard != 0 && (r.reach.cutOff && !r.reach.lone || gap > longStall) {
 		h.Outage(now)
 	}
-	if now.Sub(h.sampledAt) < health.SampleEvery || r.config.Heedless {
-		return
+	taking := &r.first().census
+	if !taking.open {
+		if now.Sub(h.sampledAt) < health.SampleEvery || r.config.Heedless {
+			return
+		}
+		r.measureEgress(now)
+		r.beginCensus(now)
+		h.sampledAt = now
+		if r.several {
+			return
+		}
 	}
-	r.measureEgress(now)
-	r.reviewHiccups(now)
-	h.Note(now, r.sampleHealth(now))
-	h.sampledAt = now
+	r.reviewHiccups(now, taking.sum.choke)
+	h.Note(now, r.sampleHealth(taking))
+	*taking = censusTaking{}
 	r.reviewHealth(now)
 }
 
-func (r *Relay) sampleHealth(now units.Instant) health.Sample {
-	s := health.Sample{Viewers: health.Census{}, Cameras: health.Census{}, Seated: r.seats.taken, PeersLossy: r.peersLossy(now)}
-	for _, c := range r.cameras {
-		for _, w := range c.watchers {
-			if !w.terms.WebSocket { // TCP hides its losses
-				s.Viewers.Add(w.network(s.PeersLossy), &w.trail, health.Counts(w.feed.Delivery()), w.feed.Layer())
-			}
-		}
-		if p := c.publisher(); p != nil && p.ingest != nil {
-			packets, gaps := p.ingest.Gaps()
-			s.Cameras.Add(r.networkOf(p.ingest.Terms.Remote), &p.trail, health.Counts{Packets: packets, Lost: gaps}, media.Base)
-		}
-	}
+func (r *Relay) sampleHealth(taken *censusTaking) health.Sample {
+	s := health.Sample{Viewers: taken.sum.viewers, Cameras: taken.sum.cameras, Seated: r.seats.taken, PeersLossy: taken.peersLossy}
 	for _, l := range r.loops {
 		lowered, behind := l.strain.overload.depth > 0, l.lag.behind()
 		s.Short = s.Short || lowered && (behind || l.strain.means[0].Loop >= stillShort)
@@ -165,13 +161,15 @@ func (r *Relay) reviewHealth(now units.Instant) {
 // tellFeedsOfHealth keeps an impaired or full relay's measures of viewers' links from going with them.
 func (r *Relay) tellFeedsOfHealth(now units.Instant) {
 	calm, lossy := r.health.Calm() && !r.health.hiccups.UnderWay(), r.health.Impaired() != "" || r.health.Full(now)
-	for _, c := range r.cameras {
-		for _, w := range c.watchers {
-			if w.feed.Disown(lossy && c.move.hurried); calm && !lossy {
-				w.feed.RelayWell()
+	r.onEachLoop(now, func(l *Relay, _ units.Instant) {
+		for _, c := range l.cameras {
+			for _, w := range l.watchersOf(c) {
+				if w.feed.Disown(lossy && c.move.hurried); calm && !lossy {
+					w.feed.RelayWell()
+				}
 			}
 		}
-	}
+	})
 }
 
 // mayWithdraw reports whether the relay is to be out of service. It leaves only if the others can take all of

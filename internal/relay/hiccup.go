@@ -8,8 +8,8 @@ import (
 )
 
 // reviewHiccups gives back the layers that viewers have lost to a brief fault of this relay's network. See health.Hiccups.
-func (r *Relay) reviewHiccups(now units.Instant) {
-	wave := r.health.hiccups.Note(r.sampleChoke())
+func (r *Relay) reviewHiccups(now units.Instant, choke health.Choke) {
+	wave := r.health.hiccups.Note(choke)
 	if wave == 0 || r.health.Impaired() != "" {
 		return
 	}
@@ -26,7 +26,8 @@ func (r *Relay) reviewHiccups(now units.Instant) {
 	}
 }
 
-func (r *Relay) sampleChoke() (choke health.Choke) {
+// peersChoked reports whether the paths to all near sentinels have just lost or delayed Pings.
+func (r *Relay) peersChoked() bool {
 	peers, choked := 0, 0
 	for _, relay := range r.reach.sentinels {
 		if n := r.neighbours[relay]; n != nil && n.open && !r.far(relay) {
@@ -35,16 +36,5 @@ func (r *Relay) sampleChoke() (choke health.Choke) {
 			}
 		}
 	}
-	choke.Peers = peers > 0 && choked == peers
-	for _, c := range r.cameras {
-		for _, w := range c.watchers {
-			if w.terms.WebSocket { // TCP hides its losses
-				continue
-			}
-			if choke.Viewers++; w.trail.Choked(health.Counts(w.feed.Delivery())) {
-				choke.Choked++
-			}
-		}
-	}
-	return choke
+	return peers > 0 && choked == peers
 }

@@ -26,7 +26,13 @@ func (b loopBus) Subscribe(subject string) { b.r.direct.Subscribe(subject) }
 
 func (b loopBus) Unsubscribe(subject string) {
 	name, isGroup := strings.CutPrefix(subject, share.Subject)
-	if !isGroup || !slices.ContainsFunc(b.r.loops, func(l *Relay) bool { return l != b.r && l.groups[name] != nil }) {
+	if b.r.apart() {
+		b.r.later(0, func(units.Instant) {
+			if b.r.groups[name] == nil {
+				b.Unsubscribe(subject)
+			}
+		})
+	} else if !isGroup || !slices.ContainsFunc(b.r.loops, func(l *Relay) bool { return l != b.r && l.groups[name] != nil }) {
 		b.r.direct.Unsubscribe(subject)
 	}
 }

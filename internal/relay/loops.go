@@ -30,8 +30,6 @@ const (
 	tasksApart, packetsApart = 32, 48
 	// mostWaiting bounds the datagrams that wait for a Control.
 	mostWaiting = 8192
-	// The relay speaks to its peers once it has heard all that waited, or else after longestMute. They would all give up one that never caught up.
-	longestMute = 50 * time.Millisecond
 	// askAgain is how often a loop passes on that its feeds need a surety.
 	askAgain = vouchEvery / 4
 )
@@ -106,6 +104,26 @@ func (r *Relay) postpones(t *agenda.Task) bool {
 	return r.apart()
 }
 
+// ownTask returns a task that runs on this loop, while the others go on.
+func (r *Relay) ownTask(run func(now units.Instant) units.Instant) *agenda.Task {
+	t := &agenda.Task{Run: run}
+	r.agenda.Bind(t)
+	return t
+}
+
+// onEachLoop has f run on each loop that has a camera or a viewer. Among several they do so at the same time, once Control is over.
+func (r *Relay) onEachLoop(now units.Instant, f func(l *Relay, now units.Instant)) {
+	for _, l := range r.loops {
+		switch {
+		case l.weight == 0:
+		case r.several:
+			r.config.Post(l.index, func(now units.Instant) { f(l, now) })
+		default:
+			f(l, now)
+		}
+	}
+}
+
 // park has a task that is due run in Control, unless it is set anew before then.
 func (r *Relay) park(t *agenda.Task) {
 	const parked = units.Never - 1
@@ -166,12 +184,11 @@ func (r *Relay) catchUp(now units.Instant) {
 	}
 	r.closeAllCondemned(now)
 	r.needPartners(now)
-	caughtUp := len(w.calls) == 0
-	if caughtUp {
-		w.since, w.last = 0, now
+	if len(w.calls) > 0 {
+		return
 	}
-	if r == r.first() && (caughtUp || now.Sub(max(w.since, r.machineRan)) >= longestMute) {
-		r.machineDue, r.machineRan = r.advanceMachine(now), now
+	if w.since, w.last = 0, now; r == r.first() {
+		r.machineDue = r.advanceMachine(now)
 	}
 }
 

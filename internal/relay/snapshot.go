@@ -50,7 +50,6 @@ type Snapshot struct {
 	Hold      time.Duration `json:"-"` // for how long it must show no trouble, if it is impaired
 	Egress    units.Bitrate `json:"-"` // of video; zero unless it has a limit
 	Mesh      mesh.Stats    `json:"-"`
-	Heard     Heard         `json:"-"`
 	Peers     []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard   []Load        `json:"-"`     // those that it remembers, as they last were
 	Sources   []CameraState `json:"sources"`
@@ -126,6 +125,17 @@ func (r *Relay) Load() Load {
 
 // Snapshot returns the relay's state. It shares no memory with the relay.
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
+	var parts []LoopCameras
+	for _, l := range r.loops {
+		parts = append(parts, l.CamerasAt(now))
+	}
+	s := r.Outline(now)
+	s.AddCameras(parts)
+	return s
+}
+
+// Outline is a Snapshot without Sources and Unfit, which take too long to look at while all loops are held.
+func (r *Relay) Outline(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.isolated(now),
 		Skew: r.beat.Offset(), Peers: r.cluster.Loads(now), Unheard: r.cluster.LastLoads(now),
@@ -136,45 +146,16 @@ func (r *Relay) Snapshot(now units.Instant) Snapshot {
 		s.Lag = max(s.Lag, l.lag.recent(now))
 		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
 	}
-	s.Mesh, s.Heard, s.Links = r.direct.Stats(), r.direct.heard, r.links(now)
+	s.Mesh, s.Links = r.direct.Stats(), r.links(now)
 	s.Lowered, s.Suspended, s.Hold, s.Egress = r.lowered(), r.suspended(), r.health.Hold(), r.egress.rate
 	s.Counts.BadMessages += s.Mesh.Malformed
-	for _, c := range r.camerasByName() {
-		if p := c.publisher(); p != nil && p.ingest != nil {
-			if why := p.ingest.Unfit(now); why != "" {
-				s.Unfit = append(s.Unfit, Unfit{p.id, c.name, why})
-			}
-		}
+	for _, c := range r.cameras {
 		if p := c.sendingInVain(now); p != nil {
 			s.Outranked[c.name] = p.name
-		}
-		if !c.claimed && len(c.upstreams) == 0 {
-			continue
 		}
 		if p := c.publisher(); p != nil && r.isEdge() && r.Publishes(c.name) && (c.uplink == nil || now.Sub(c.uplink.answeredAt) > standbySilence) {
 			s.Unforwarded[c.name] = now.Sub(p.began)
 		}
-		state := CameraState{Name: c.name, Ladder: c.video.Ladder(now), Pulls: len(c.downstreams), Delay: c.video.Delay(now)}
-		state.Run, state.Description = c.video.Timeline, c.video.Description(now)
-		state.ContestedUnknown = c.video.Rival(now).Unknown
-		if c.flowing(now) {
-			state.Age = c.video.ArrivalAge
-		}
-		if origin := c.origin(now); origin != r.config.Address {
-			state.Upstream = origin
-		}
-		silent := c.outlet.silent(now)
-		state.Resting = state.Resting && !silent
-		for l := range state.Ladder {
-			state.Ladder[l].Live = state.Ladder[l].Live && !silent
-			state.Ladder[l].Resting = state.Ladder[l].Resting && !silent
-		}
-		for _, w := range c.watchers {
-			if layer := w.feed.Layer(); layer != media.NoLayer && !silent {
-				state.Viewers[layer]++
-			}
-		}
-		s.Sources = append(s.Sources, state)
 	}
 	return s
 }

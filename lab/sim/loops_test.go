@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -83,6 +84,26 @@ func TestThePromisesHoldOnSeveralLoops(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASnapshotCountsTheViewersOfEveryLoop(t *testing.T) {
+	t.Parallel()
+	runOnLoops(t, 1, fmt.Sprintf(atHome, ""), func(c *crew) {
+		fed, counted := map[string]int{}, map[string]int{}
+		for _, v := range c.loops[0].relay.Viewers() {
+			fed[v.Camera]++
+		}
+		for _, camera := range c.loops[0].relay.Snapshot(c.host.now()).Sources {
+			for _, viewers := range camera.Viewers {
+				if viewers > 0 {
+					counted[camera.Name] += viewers
+				}
+			}
+		}
+		if !maps.Equal(fed, counted) {
+			t.Errorf("it feeds %v, and counts %v", fed, counted)
+		}
+	})
 }
 
 // The relay's other loops go on answering for it, so only the stalled loop's own leases keep its viewers from having two feeds.

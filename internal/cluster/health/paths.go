@@ -103,6 +103,14 @@ func (c Census) Add(n Network, t *Trail, total Counts, layer media.Layer) {
 	}
 }
 
+// Merge adds the paths of another Census of the same sample.
+func (c Census) Merge(other Census) {
+	for n, p := range other {
+		had := c[n]
+		c[n] = paths{had.plus(p.Counts), had.proven || p.proven, had.lowered || p.lowered}
+	}
+}
+
 // lowered returns how many networks have a viewer who has lately lost a layer.
 func (c Census) lowered() (n int) {
 	for _, p := range c {
