@@ -26,6 +26,7 @@ const (
 	stormRate, stormRoom = 64 << 20, 64 << 20
 	// Once video takes pressedShare of the CPU, and for pressedFor after, there is room for pressedSeconds of
 	// garbage, up to pressedRoom. That outlasts the handshakes of a lost zone's standbys.
+	// A larger heap may have as much room as is live, since each of its collections delays video for longer.
 	pressedShare, pressedFor    = 0.6, 15 * looks
 	pressedSeconds, pressedRoom = 32, 128 << 20
 	// From busyShare of the CPU, and for pressedFor after, Go's limit is runway past the room, or half the live heap if that is more.
@@ -97,7 +98,7 @@ func (g *governor) look(allocated, live uint64) (percent int, giveBack bool) {
 	g.peak = max(float64(rate), g.peak*(1-1.0/pressedFor))
 	room := min(rate/2, stormRoom)
 	if g.pressed > 0 {
-		room = min(uint64(g.peak*pressedSeconds), pressedRoom)
+		room = min(uint64(g.peak*pressedSeconds), max(pressedRoom, live))
 	}
 	room = uint64(1) << bits.Len64(room) / 2 // a power of two, since each change stops the world
 	if g.storm = rate >= stormRate || g.storm && rate >= stormRate/4; g.storm {

@@ -40,6 +40,19 @@ func TestAHeapOfSessionsHasMoreRoomThanOneOfVideo(t *testing.T) {
 	}
 }
 
+func TestALargeHeapThatIsPressedMayDouble(t *testing.T) {
+	const mib, live, garbage = 1 << 20, 512 << 20, 40 // MiB a second
+	var g governor
+	var percent int
+	for look := range uint64(2 * looks) {
+		g.weigh(0.8)
+		percent, _ = g.look(look*garbage*mib/looks, live)
+	}
+	if percent != 100 {
+		t.Errorf("it has %d%% of room", percent)
+	}
+}
+
 func TestARelayThatIsPressedPutsOffCollecting(t *testing.T) {
 	const mib, live = 1 << 20, 32 << 20
 	var g governor
