@@ -24,7 +24,9 @@ const (
 	challengePath = "/.well-known/acme-challenge/"
 	// challengePatience is for a whole request, either way.
 	challengePatience = 5 * time.Second
-	// mostChallengers bounds the connections to the port. An authority opens about five for each name.
+	// vantagePoints is from how many places an authority asks. A balancer may give each to another machine.
+	vantagePoints = 5
+	// mostChallengers bounds the connections to the port.
 	mostChallengers = 256
 )
 
@@ -82,8 +84,10 @@ func (a *authority) answerTo(token string) string { return token + "." + a.thumb
 // rehearse puts a challenge to each name, as the authority would. Authorities allow only a few that fail in an hour.
 func (a *authority) rehearse(ctx context.Context, names []string) error {
 	for _, name := range names {
-		if err := a.challenge(ctx, name); err != nil {
-			return fmt.Errorf("port 80 of %s does not lead to --acme-listen: %w", name, err)
+		for range vantagePoints {
+			if err := a.challenge(ctx, name); err != nil {
+				return fmt.Errorf("port 80 of %s does not lead to --acme-listen: %w", name, err)
+			}
 		}
 	}
 	return nil

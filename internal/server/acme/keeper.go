@@ -20,6 +20,8 @@ const (
 	reviewEvery = 250 * time.Millisecond
 	// adviceEvery is how often the authority is asked whether to renew early, as RFC 9773 §4.3.2 suggests.
 	adviceEvery = 6 * time.Hour
+	// quietFor is how long a rehearsal may fail unlogged, since the first can come before the port is open.
+	quietFor = 3 * time.Second
 	// diskPatience is how long a start or a stop waits for the disk.
 	diskPatience = 2 * time.Second
 )
@@ -200,7 +202,9 @@ func (k *Keeper) fresh(ctx context.Context, s *slot, names []string) bool {
 func (k *Keeper) renew(ctx context.Context, s *slot) (renewed, namesAtFault bool) {
 	unreached := k.authority.rehearse(ctx, s.names)
 	if unreached != nil && !s.orderBlind(time.Now()) {
-		k.complain(ctx, s, unreached)
+		if s.unreachedFor(time.Now()) >= quietFor {
+			k.complain(ctx, s, unreached)
+		}
 		return false, true
 	}
 	c, err := k.order(ctx, s)

@@ -49,6 +49,20 @@ func TestASharedNameThatLeadsNowhereCostsNoOwnNameAndNoFailedChallenge(t *testin
 	}
 }
 
+func TestNoChallengeIsAskedForWhileOneMachineBehindANameIsDown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, acmetest.Config{})
+	up := w.machine("up.test").start()
+	up.await("up.test", nil)
+	w.Point(shared, up.at, up.at, "127.0.0.1:1")
+	m := w.machine("relay.test", shared).start()
+	m.await("relay.test", nil)
+	w.Point(shared, up.at, m.at)
+	if m.await(shared, nil); w.ca.Count(acmetest.Failed) > 0 {
+		t.Error("a challenge failed")
+	}
+}
+
 func TestAMachineWithAnotherSecretCannotProveAName(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, acmetest.Config{})

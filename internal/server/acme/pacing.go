@@ -11,9 +11,11 @@ const (
 	// A name that does not answer here may answer the authority, as behind a NAT that takes no packet back in.
 	// So after blindWait it is ordered all the same, and then after twice as long each time.
 	blindWait = time.Minute
-	// countedWait doubles with each failure. Let's Encrypt allows five for a name in an hour.
-	countedWait = 2 * time.Minute
 )
+
+// countedWaits follow failed challenges, of which Let's Encrypt allows five for a name in an hour.
+// The first is short, since a new site's machines come up one by one behind their shared name.
+var countedWaits = []time.Duration{20 * time.Second, 100 * time.Second, 500 * time.Second, longestWait}
 
 // pacing says when to try again for one certificate. Its zero value has had no failure.
 type pacing struct {
@@ -40,12 +42,20 @@ func (p *pacing) orderBlind(now time.Time) bool {
 	return true
 }
 
+// unreachedFor returns how long ago a rehearsal first failed, or at least blindWait.
+func (p *pacing) unreachedFor(now time.Time) time.Duration {
+	if p.blinds > 0 {
+		return blindWait
+	}
+	return now.Sub(p.blindAt) + blindWait
+}
+
 // failed follows an order whose rehearsal had passed. Waits are spread, since machines that share a name can spoil each other's orders.
 func (p *pacing) failed(now time.Time, kind failure) {
 	var wait time.Duration
 	switch kind {
 	case counted:
-		wait = doubled(countedWait, p.counted)
+		wait = countedWaits[min(p.counted, len(countedWaits)-1)]
 		p.counted++
 	case refused:
 		wait = doubled(time.Second, p.uncounted)

@@ -30,6 +30,8 @@ The page's module has the same bytes with and without this change.
 - **A second certificate, for the own name alone, only while a shared name cannot be proved.** A balancer sends nothing to a relay that is not ready, and a relay is not ready without a certificate. Without this a new site on Kubernetes would never start.
 - **Each order is rehearsed.** The account is shared, so its five failed challenges an hour are too. Three relays that wait for one balancer would use them up in the first minute.
   As a strict condition, the rehearsal would never certify a machine behind a NAT with no way back in. So a machine orders all the same after a minute, and then after twice as long each time.
+- **A rehearsal asks five times, and the first wait after a failed challenge is 20 s.** At first it asked once, and waited 2 minutes. In the test of a whole site, the first relay's rehearsal reached itself,
+  and the authority reached a relay that had not started. A third of the shared name's visitors would then have had a wrong certificate for those minutes.
 - **Waits are spread at random.** When an order fails, acmez deactivates its authorizations, which another machine's order may be using.
 - **An order that names what it replaces is tried again without that.** After a change of secret the old certificate is another account's, and the authority refuses. Pebble answers 500 for one that it does not know, so the status cannot decide.
 - **The file has a checksum.** A chain that has lost its last certificate still parses, and no client takes it.

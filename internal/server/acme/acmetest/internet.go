@@ -24,12 +24,12 @@ type Internet struct {
 
 	mu       sync.Mutex
 	machines map[string][]string
-	turn     int
+	turns    map[string]int
 }
 
 // NewInternet returns one on which no name has a machine.
 func NewInternet(t testing.TB) *Internet {
-	i := &Internet{names: testkit.Must(net.Listen("tcp", "127.0.0.1:0")), machines: map[string][]string{}}
+	i := &Internet{names: testkit.Must(net.Listen("tcp", "127.0.0.1:0")), machines: map[string][]string{}, turns: map[string]int{}}
 	i.balancer = httptest.NewServer(http.HandlerFunc(i.balance))
 	t.Cleanup(func() {
 		i.names.Close()
@@ -72,8 +72,8 @@ func (i *Internet) balance(w http.ResponseWriter, r *http.Request) {
 		name = r.Host
 	}
 	i.mu.Lock()
-	i.turn++
-	machines, turn := i.machines[name], i.turn
+	i.turns[name]++
+	machines, turn := i.machines[name], i.turns[name]
 	i.mu.Unlock()
 	if len(machines) == 0 {
 		http.Error(w, "no machine is ready", http.StatusServiceUnavailable)
