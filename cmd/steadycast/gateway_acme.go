@@ -20,7 +20,7 @@ func (f acmeFlags) check(certFile string) error {
 	if f.On() && certFile != "" {
 		return errors.New("--acme gets the certificate that --tls-cert would give; give one of the two")
 	}
-	return f.Validate()
+	return f.Check()
 }
 
 // start gives a gateway its certificates, which are kept under the user's state directory.

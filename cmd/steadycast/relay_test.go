@@ -70,3 +70,9 @@ func TestKeysThatAreGivenTwiceAreBothUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayNeedsNoNameForACMEBesideItsURL(t *testing.T) {
+	if _, err := kong.Must(&commands{}).Parse([]string{"relay", "--url", "https://relay.test", "--acme", "https://ca.test/dir"}); err != nil {
+		t.Error(err)
+	}
+}

@@ -17,7 +17,7 @@ import (
 func (c Config) certificates() (acme.Config, error) {
 	config := c.ACME
 	if !config.On() {
-		return config, config.Validate()
+		return config, config.Check()
 	}
 	address, _ := whip.ParseAddress(c.URL) // one that is bad has no scheme
 	own, _ := url.Parse(string(address))
@@ -36,7 +36,7 @@ func (c Config) certificates() (acme.Config, error) {
 		return config, fmt.Errorf("--url: %w", err)
 	}
 	config.Names = append([]string{name}, config.Names...)
-	return config, config.Validate()
+	return config, config.Check()
 }
 
 func (s *Server) openCertificates() error {

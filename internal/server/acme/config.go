@@ -38,8 +38,8 @@ type Config struct {
 // On reports whether an authority is to be asked.
 func (c Config) On() bool { return c.Directory != "" }
 
-// Validate returns an error that names the flag at fault.
-func (c Config) Validate() error {
+// Check returns an error that names the flag at fault. If it were called Validate, kong would call it before a relay has added its own name.
+func (c Config) Check() error {
 	if !c.On() {
 		if len(c.Names) > 0 || c.Email != "" || c.Binding != "" {
 			return errors.New("--acme-names, --acme-email and --acme-eab need --acme, with the URL of your authority's directory")

@@ -29,7 +29,7 @@ func TestBadSettingsNameTheirFlag(t *testing.T) {
 	} {
 		c := Config{Directory: "https://ca.test/dir", Names: []string{shared}, Listen: ":80"}
 		spoil(&c)
-		if err := c.Validate(); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {
+		if err := c.Check(); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -70,10 +70,10 @@ func (s *slot) adopt(c *certificate) bool {
 
 // Start loads what is in the folder, and keeps it renewed until Close. It does not wait for the authority.
 func Start(c Config, secret token.Secret, dir string, log *slog.Logger) (*Keeper, error) {
-	if err := errors.Join(c.Validate(), secret.Validate()); err != nil {
+	if err := errors.Join(c.Check(), secret.Validate()); err != nil {
 		return nil, err
 	}
-	names, _ := c.names() // which Validate has tried
+	names, _ := c.names() // which Check has tried
 	newSlot := func(file string, names []string) *slot {
 		return &slot{names: names, path: filepath.Join(dir, file), complaints: rate.Sometimes{Interval: time.Minute}}
 	}
