@@ -57,6 +57,9 @@ func (w *watcher) advanceActivation(now units.Instant) units.Instant {
 func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 	ping, err := control.ParsePing(body)
 	w.grace = ping.Grace
+	if w.grace > 0 {
+		w.outlet.delayed = true
+	}
 	switch w.echoCheck(&ping); {
 	case err != nil:
 		w.r.counts.BadMessages++

@@ -18,9 +18,9 @@ func (c *camera) reviewGrace(now units.Instant) {
 	if c.r.config.MaxDelay == 0 {
 		return
 	}
-	var grace time.Duration
-	for _, w := range c.watchers {
-		grace = max(grace, w.feed.Grace())
+	grace := c.outlet.longestGrace()
+	for _, o := range c.remotes {
+		grace = max(grace, o.longestGrace())
 	}
 	for _, d := range c.downstreams {
 		if d.sender != nil && (d.need.Viewers > 0 || d.uplink != nil) { // or two relays that pull from each other would keep it up
@@ -38,6 +38,17 @@ func (c *camera) reviewGrace(now units.Instant) {
 			c.r.agenda.Set(&u.Task, now)
 		}
 	}
+}
+
+// longestGrace looks at no feed if it need not, since the other loops wait meanwhile.
+func (o *outlet) longestGrace() (grace time.Duration) {
+	if !o.delayed {
+		return 0
+	}
+	for _, w := range o.watchers {
+		grace = max(grace, w.feed.Grace())
+	}
+	return grace
 }
 
 // stalled reports whether a publisher whose video has paused is still here, and says that it will go on for delayed viewers.

@@ -18,6 +18,7 @@ type outlet struct {
 	watchers []*watcher // those that have a feed
 	audience int        // viewers' sessions, standbys too
 	round    round
+	delayed  bool // some viewer has asked for a delayed picture, if only once
 
 	// A remote one's copy.
 	serial         uint64
