@@ -204,6 +204,7 @@
 - [Splitting the endpoint](speed/splitting-the-endpoint.md)
 - [Storms of joins](speed/storms-of-joins.md)
 - [Wakes, small sends and huge pages](speed/wakes-sends-and-pages.md)
+- [Three slow failovers, and whether fewer reports caused them](speed/was-it-the-quiet-mode.md)
 - [The WebRTC shell](speed/webrtc-shell.md)
 - [What a page costs a relay](speed/what-a-page-costs.md)
 - [What a WebSocket costs a relay](speed/what-a-websocket-costs.md)
