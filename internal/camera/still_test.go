@@ -91,13 +91,14 @@ const (
 
 func TestAStillIsTheSourcesOwnFrame(t *testing.T) {
 	for name, src := range map[string][2]string{
-		"RTMP":            {pushedRTMP, quickH264 + "-f flv"},
-		"B-frames":        {pushedRTMP, quickH264 + "-bf 1 -x264-params b-adapt=0:open-gop=1 -f flv"},
-		"gradual refresh": {pushedRTMP, quickH264 + "-intra-refresh 1 -f flv"},
-		"interlaced":      {pushedRTMP, quickH264 + "-flags +ildct -f flv"},
-		"H.265":           {"tcp://HOST", "-c:v libx265 -preset ultrafast -tune zerolatency -g 6 -f mpegts"},
-		"MP4":             {".mp4", "-c:v libx264 -preset superfast -g 6"},
-		"Matroska":        {".mkv", "-c:v libx264 -preset superfast -g 6"},
+		"RTMP":             {pushedRTMP, quickH264 + "-f flv"},
+		"B-frames":         {pushedRTMP, quickH264 + "-bf 1 -x264-params b-adapt=0:open-gop=1 -f flv"},
+		"gradual refresh":  {pushedRTMP, quickH264 + "-intra-refresh 1 -f flv"},
+		"interlaced":       {pushedRTMP, quickH264 + "-flags +ildct -f flv"},
+		"H.265":            {"tcp://HOST", "-c:v libx265 -preset ultrafast -tune zerolatency -g 6 -f mpegts"},
+		"MP4":              {".mp4", "-c:v libx264 -preset superfast -g 6"},
+		"a rewritten file": {".mp4", "-c:v libx264 -preset superfast -g 6 -bsf:v h264_metadata=display_orientation=insert:rotate=0"},
+		"Matroska":         {".mkv", "-c:v libx264 -preset superfast -g 6"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, past := numbered(t, src[0], src[1])

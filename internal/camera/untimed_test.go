@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
@@ -31,4 +32,15 @@ func TestASourceWithNoTimestampsNeedNotKeepAUsualRate(t *testing.T) {
 		i.awaitPicture()
 	})
 
+}
+
+func TestImagesInARowHaveNoTimestamps(t *testing.T) {
+	t.Parallel()
+	for _, codec := range []string{"png", "ppm"} {
+		d := testkit.Must(open(t.Context(), pipeOf(t, generated(t, "images", "testsrc2=s=64x64:d=1 -c:v "+codec+" -f image2pipe"))))
+		if p := testkit.Must(d.Next()); !p.Unit.Untimed {
+			t.Errorf("ffmpeg's count of the %s images passes for their timestamps", codec)
+		}
+		d.End(nil)
+	}
 }

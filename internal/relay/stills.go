@@ -139,6 +139,18 @@ func (r *Relay) ViewerRoom(now units.Instant, id session.ID) (scavenge.Room, boo
 	return w.feed.Spare(now), true
 }
 
+// FirstFrameAge returns how old the first frame is by now that a session has been sent of a camera, or 0 if it has been sent none.
+func (r *Relay) FirstFrameAge(now units.Instant, id session.ID, camera string) time.Duration {
+	w, ok := r.parties[id].(*watcher)
+	if !ok || w.feed == nil || w.camera != r.cameras[camera] {
+		return 0
+	}
+	if captured, sent := w.feed.FirstCaptured(); sent {
+		return now.Sub(captured)
+	}
+	return 0
+}
+
 // StillGate returns the relay of the cluster that an edge should ask for a still, or "" if any will do. Only one that sends it video can tell what the link has to spare.
 // If none sends this relay any, it is one that sends to another of the edge's.
 func (r *Relay) StillGate(now units.Instant, camera string) session.Address {

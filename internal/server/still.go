@@ -91,7 +91,11 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 		}
 		q.Rate = room.Likely()
 	}
-	body, no := s.boundStills(entitled.pass, camera, admitted).fetch(ctx, q, func() (stillBody, *problem) { return s.fetchStill(ctx, q, false) })
+	bound := boundStills(entitled.pass, camera, admitted)
+	if link.session != 0 {
+		bound = s.shownTo(ctx, link.session, bound)
+	}
+	body, no := bound.fetch(ctx, q, func() (stillBody, *problem) { return s.fetchStill(ctx, q, false) })
 	if no != nil {
 		return no
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/still"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/relay"
@@ -24,11 +25,21 @@ type stillBound struct {
 }
 
 // boundStills takes the time since which the holder is known to have been let in, which may be now.
-func (s *stills) boundStills(pass token.Pass, camera string, admitted time.Time) stillBound {
+func boundStills(pass token.Pass, camera string, admitted time.Time) stillBound {
 	if pass.Issued.Unix() > 0 && pass.Issued.Before(admitted) {
 		admitted = pass.Issued
 	}
-	return stillBound{pass, camera, admitted.Add(-max(media.Deadline, s.config.MaxDelay))} // so old a frame is still shown
+	return stillBound{pass, camera, admitted.Add(-media.Deadline)} // so old a frame is still shown
+}
+
+// shownTo widens a bound to the first frame that a session has been sent, which in a delayed picture may be from before its token.
+func (s *stills) shownTo(ctx context.Context, id session.ID, b stillBound) stillBound {
+	const clocksWander = 50 * time.Millisecond
+	age, _ := ask(ctx, s.Server, func(r *relay.Relay, now units.Instant) time.Duration { return r.FirstFrameAge(now, id, b.camera) })
+	if first := time.Now().Add(-age - clocksWander); first.Before(b.liveFrom) {
+		b.liveFrom = first
+	}
+	return b
 }
 
 // fetch passes on a still that is within bounds. A camera's newest may be older than a new token, as a keyframe or

@@ -79,6 +79,7 @@
 - [A relay with no keys said that it was ready](access/ready-with-no-keys.md)
 - [Renew forgot a good token](access/renew-forgot-a-good-token.md)
 - [Signing in again lost the wall](access/signing-in-again-lost-the-wall.md)
+- [A token fetched stills from 3 s before it was made](access/stills-from-before-a-token.md)
 - [The operator's page took its token to localhost](access/the-operators-page-dialled-localhost.md)
 - [The browser's player forgot a good token for one that came too soon](access/the-page-forgot-a-good-token.md)
 - [Clients took their tokens to a web server that had a relay's old address](access/tokens-to-a-stranger.md)

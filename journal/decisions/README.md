@@ -31,6 +31,7 @@
 
 - [The camera agent](cameras/camera-agent.md)
 - [A picture is damaged until it is proved whole](cameras/damaged-until-proved-whole.md)
+- [Files that a decoder misreads are fed to it as units](cameras/files-that-a-decoder-misreads.md)
 - [How many clients a camera serves](cameras/how-many-clients-a-camera-serves.md)
 - [One pipeline for every live source](cameras/one-pipeline.md)
 - [Parameter sets are asked for, and never lent across a loss](cameras/parameter-sets-by-fir.md)

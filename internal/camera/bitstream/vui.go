@@ -7,10 +7,13 @@ import (
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"github.com/steadycast/steadycast/internal/camera/intact/hevc"
 )
 
-// Defaults are written into an SPS of H.264 that does not say such things itself. Decoders guess differently about what is left unsaid,
-// and ffmpeg's keeps the colours of an earlier SPS.
+// Defaults are written into a header that does not say such things itself. Decoders guess differently about what is left unsaid,
+// and ffmpeg's keeps the colours of an earlier one.
 type Defaults struct {
 	Matrix    int // its number in ITU-T H.273 §8.3, or 0 for BT.601
 	FullRange bool
@@ -20,36 +23,91 @@ type Defaults struct {
 
 const bt709, unspecified, bt601Matrix = 1, 2, 6
 
-// Apply takes a picture with start codes, and returns it or a copy.
+// Apply takes a picture of H.264 with start codes, and returns it or a copy.
 func (d Defaults) Apply(picture []byte) []byte {
+	return eachSPS(picture, d.fill, func(header byte) (sps, slice bool) {
+		kind := h264.NALUType(header & 0x1f)
+		return kind == h264.NALUTypeSPS, kind <= h264.NALUTypeIDR
+	})
+}
+
+// ApplyToH265 is Apply for that. ffmpeg 9 gives a picture that names no colours those of the newest SPS, which may be of a later picture.
+func (d Defaults) ApplyToH265(picture []byte) []byte {
+	return eachSPS(picture, d.fillH265, func(header byte) (sps, slice bool) {
+		kind := h265.NALUType(header >> 1)
+		return kind == h265.NALUType_SPS_NUT, kind < h265.NALUType_VPS_NUT
+	})
+}
+
+func eachSPS(picture []byte, fill func(sps []byte) []byte, kindOf func(header byte) (sps, slice bool)) []byte {
 	for at := 0; ; {
 		before, rest, found := bytes.Cut(picture[at:], []byte(startCode))
 		if !found || len(rest) == 0 {
 			return picture
 		}
 		at += len(before) + len(startCode)
-		switch kind := h264.NALUType(rest[0] & 0x1f); {
-		case kind <= h264.NALUTypeIDR: // parameter sets come before the slices
+		switch isSPS, isSlice := kindOf(rest[0]); {
+		case isSlice: // parameter sets come before those
 			return picture
-		case kind == h264.NALUTypeSPS:
+		case isSPS:
 			sps, _, _ := bytes.Cut(rest, []byte(startCode))
 			sps = bytes.TrimRight(sps, "\x00")
-			if filled := d.fill(sps); !bytes.Equal(filled, sps) {
+			if filled := fill(sps); !bytes.Equal(filled, sps) {
 				picture = slices.Concat(picture[:at], filled, picture[at+len(sps):])
 			}
 		}
 	}
 }
 
+// fillH265 follows H.265 §E.2.1. It leaves an SPS alone that cannot be read, or is of another layer.
+func (d Defaults) fillH265(sps []byte) []byte {
+	const header, laterFlags = 2, 7
+	if len(sps) < header || sps[0]&1|sps[1]>>3 != 0 {
+		return sps
+	}
+	before, ok := hevc.BitsBeforeVUI(sps[header:])
+	c := copier{from: Fields{Data: h264.EmulationPreventionRemove(sps), bad: !ok}}
+	for n := 0; n < 8*header+before && !c.from.bad; n++ {
+		c.flag()
+	}
+	c.put(1, 1)
+	if c.from.Fixed(1) == 1 {
+		c.fillVUI(d)
+	} else {
+		rest := c.from
+		c.from = Fields{Data: []byte{0}}
+		c.fillVUI(d)
+		c.put(0, laterFlags)
+		c.from = rest
+	}
+	if c.copyRest(); c.from.bad {
+		return sps
+	}
+	return escaped(c.to)
+}
+
 // fill follows H.264 §E.1.1. It leaves an SPS alone that cannot be read.
 func (d Defaults) fill(sps []byte) []byte {
-	const extendedSAR, anyFormat = 255, 5
 	c := copier{from: Fields{Data: h264.EmulationPreventionRemove(sps)}}
 	references := c.copyToVUI()
 	if c.from.Fixed(1) == 0 { // so read one that says nothing
 		c.from = Fields{Data: []byte{0, 0x40}, bad: c.from.bad}
 	}
 	c.put(1, 1)
+	c.fillVUI(d)
+	if d.InOrder {
+		c.copyToRestriction()
+		c.restrict(references)
+	}
+	if c.copyRest(); c.from.bad {
+		return sps
+	}
+	return escaped(c.to)
+}
+
+// fillVUI copies its start, which is alike in H.264 and H.265.
+func (c *copier) fillVUI(d Defaults) {
+	const extendedSAR = 255
 	if c.flag() && c.fixed(8) == extendedSAR {
 		c.fixed(16)
 		c.fixed(16)
@@ -57,6 +115,12 @@ func (d Defaults) fill(sps []byte) []byte {
 	if c.flag() { // overscan
 		c.flag()
 	}
+	c.fillSignal(d)
+}
+
+// fillSignal follows video_signal_type, which MPEG-4 part 2 has too.
+func (c *copier) fillSignal(d Defaults) {
+	const anyFormat = 5
 	format, fullRange, colours := anyFormat, d.FullRange, [...]int{bt709, bt709, cmp.Or(d.Matrix, bt601Matrix)} // primaries, transfer and matrix
 	if c.from.Fixed(1) == 1 {
 		format, fullRange = c.from.Fixed(3), c.from.Fixed(1) == 1
@@ -71,14 +135,6 @@ func (d Defaults) fill(sps []byte) []byte {
 	c.put(1<<3|format, 4)
 	c.putFlag(fullRange)
 	c.put(1<<24|colours[0]<<16|colours[1]<<8|colours[2], 25)
-	if d.InOrder {
-		c.copyToRestriction()
-		c.restrict(references)
-	}
-	if c.copyRest(); c.from.bad {
-		return sps
-	}
-	return escaped(c.to)
 }
 
 // copyToRestriction follows §E.1.1 and §E.1.2, from the chroma's location.

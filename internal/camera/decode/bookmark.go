@@ -63,15 +63,18 @@ func (s Input) resumeFile(ctx context.Context) (*Decoder, error) {
 	return nil, ffmpeg.ErrCrashed
 }
 
-// skipping takes a file's usual arguments. It returns those, and the filters, that begin at the bookmark with a timestamp of zero.
+// skipping returns where to seek in a file, and the filters that then begin at the bookmark with a timestamp of zero.
 // ffmpeg misjudges a loop's length after a seek, so it is then given only the rest of the file.
-func (s Input) skipping(input []string) (_ []string, filters string) {
+func (s Input) skipping() (seek time.Duration, filters string) {
 	const rounding = 2 * time.Millisecond
-	skipped := s.From
-	if skipped > seekMargin && !isBareFile(s.Name) {
-		input, skipped = []string{"-ss", fmt.Sprintf("%dus", (skipped - seekMargin).Microseconds()), "-i", "file:" + s.Name}, seekMargin
+	if s.From <= 0 {
+		return 0, ""
 	}
-	return input, fmt.Sprintf("select='gte(t,%f)',setpts=PTS-round(%f/TB),", (skipped - rounding).Seconds(), skipped.Seconds())
+	if s.From > seekMargin && !isBareFile(s.Name) {
+		seek = s.From - seekMargin
+	}
+	skipped := s.From - seek
+	return seek, fmt.Sprintf("select='gte(t,%f)',setpts=PTS-round(%f/TB),", (skipped - rounding).Seconds(), skipped.Seconds())
 }
 
 func isBareFile(name string) bool {

@@ -91,21 +91,15 @@ const (
 
 // Start starts ffmpeg, which has so long for its first picture.
 func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, error) {
-	input := s.args()
-	again, fed := s.repeat()
-	if fed != nil {
-		if input = fed; again == nil {
-			s.before = closeGaps
-		}
+	reading, stopReading := context.WithCancel(ctx)
+	input, again, err := s.open(reading, patience)
+	if err != nil {
+		stopReading()
+		return nil, err
 	}
-	s.before += s.FileColours()
-	if s.From > 0 {
-		var skip string
-		input, skip = s.skipping(input)
-		s.before += skip
-	}
-	args := slices.Concat(strings.Fields(ffmpeg.LogAll), input, s.outputs(source.BestVideoOfFile(s.Name)))
+	args := slices.Concat(strings.Fields(ffmpeg.LogAll), input, s.outputs(s.video()))
 	d := &Decoder{Child: ffmpeg.New(ctx, patience, args...), Input: s, File: s.File(), Link: s.Link}
+	context.AfterFunc(d.Life, stopReading)
 	d.Lossless, d.Unchecked, d.Lossy = s.Lossless, s.Unchecked, s.Lossy()
 	if s.spared() {
 		d.Watchdog.Stop()
@@ -114,7 +108,7 @@ func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, err
 	if again != nil {
 		d.Stdin = again
 		context.AfterFunc(d.Life, func() { again.Close() })
-	} else if s.StandardInput() && s.next == nil {
+	} else if s.StandardInput() && s.next == nil && s.rewritten == nil {
 		d.Stdin = os.Stdin
 	}
 	if s.Joins {
@@ -126,8 +120,8 @@ func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, err
 	stamps, stamped, stampsErr := os.Pipe()
 	d.pipes = append(d.pipes, stamps, stamped)
 	var stdin io.WriteCloser
-	err := errors.Join(picturesErr, stderrErr, stampsErr)
-	if err == nil && s.next != nil {
+	err = errors.Join(picturesErr, stderrErr, stampsErr)
+	if err == nil && (s.next != nil || s.rewritten != nil) {
 		stdin, err = d.StdinPipe()
 	}
 	if err == nil {
@@ -143,11 +137,15 @@ func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, err
 	go d.sortStderr(stderr, stamped)
 	go d.stalls.watch(d.Life)
 	if stdin != nil {
-		d.fed, d.serials = make(chan struct{}), new(serials)
+		d.fed = make(chan struct{})
+		feed := func() error { return s.rewritten.Feed(d.Life, stdin) }
+		if s.next != nil {
+			d.serials, feed = new(serials), func() error { return d.feed(stdin, s.First, s.next) }
+		}
 		go func() {
 			defer close(d.fed)
 			defer stdin.Close()
-			if err := d.feed(stdin, s.First, s.next); err != nil && d.Life.Err() == nil {
+			if err := feed(); err != nil && d.Life.Err() == nil {
 				d.hungUp.Store(&err)
 			}
 		}()

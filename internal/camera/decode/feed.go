@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
@@ -38,7 +37,7 @@ func (s Input) fedBy(next func(context.Context) (ingest.Unit, error), rate float
 		s.Probe = append(s.Probe, "-f", "ivf")
 	}
 	if s.Format != nil {
-		options, filters := lookOf(s.Format.Look)
+		options, filters := lookOf(s.First)
 		s.Probe, s.before = append(s.Probe, options...), s.Format.Recolouring()+filters
 	}
 	shape := ShapeOf(s.First)
@@ -61,7 +60,8 @@ func (s Input) fedBy(next func(context.Context) (ingest.Unit, error), rate float
 }
 
 // lookOf returns ffmpeg's options for the decoder, and the filters after it, that say what a container has said.
-func lookOf(look container.Look) (options []string, filters string) {
+func lookOf(first ingest.Unit) (options []string, filters string) {
+	look := first.Format.Look
 	if look.FullRange {
 		options = append(options, "-color_range", "pc")
 	}
@@ -71,14 +71,22 @@ func lookOf(look container.Look) (options []string, filters string) {
 	if look.Fields != "" {
 		options = append(options, "-field_order", look.Fields)
 	}
-	if width, height := look.Aspect[0], look.Aspect[1]; width > 0 && height > 0 && width != height {
-		filters = fmt.Sprintf("setsar=%d/%d:max=10000,", width, height)
+	turn := [...]string{"", "transpose=clock,", "hflip,vflip,", "transpose=cclock,"}[look.Turns]
+	wide, high := look.Aspect[0], look.Aspect[1]
+	aspect := fmt.Sprintf("%d/%d", wide, high)
+	if first.Codec == ingest.H264 { // Explicit has had the decoder turn its pictures, and their pixels with them
+		coded := ShapeOf(first)
+		turned := fmt.Sprintf("if(eq(w,h),%d,lt((w-h)*(%d),0))", look.Turns%2, coded.Width-coded.Height)
+		turn, aspect = "", fmt.Sprintf("'if(%s,%d/%d,%s)'", turned, high, wide, aspect)
 	}
-	return options, filters + [...]string{"", "transpose=clock,", "hflip,vflip,", "transpose=cclock,"}[look.Turns]
+	if wide > 0 && high > 0 && wide != high {
+		filters = "setsar=" + aspect + ":max=10000,"
+	}
+	return options, filters + turn
 }
 
 // framer takes a stream's first unit, and writes what comes before it. It returns what writes each unit.
-func (d *Decoder) framer(stdin io.Writer, first ingest.Unit) (write func(ingest.Unit) error) {
+func (d *Decoder) framer(stdin io.Writer, first ingest.Unit, explicit *Explicit) (write func(ingest.Unit) error) {
 	if FourCCs[first.Codec] == "" {
 		stdin.Write(container.NUTHeader(first.Format, container.TicksPerSecond)) // if a write fails, so does the next
 		return func(u ingest.Unit) error {
@@ -91,30 +99,17 @@ func (d *Decoder) framer(stdin io.Writer, first ingest.Unit) (write func(ingest.
 	if blank := Blanks[first.Codec]; blank != "" {
 		container.WriteIVF(stdin, nil, serialTicks(0), []byte(strings.Repeat(blank, 10)))
 	}
-	var explicit Explicit
 	return func(u ingest.Unit) error {
 		return container.WriteIVF(stdin, nil, d.Input.scaling.mark(d.serials.next(u.PTS), u.PTS), explicit.Data(u))
 	}
 }
 
-// Explicit writes into H.264 what one decoder would otherwise get wrong.
-type Explicit struct{ orientation bitstream.Orientation }
-
-// Data takes each unit in turn. Each picture then has its orientation, and any SPS names its colours, or the decoder would keep those of the last that did.
-func (e *Explicit) Data(u ingest.Unit) []byte {
-	if u.Codec != ingest.H264 {
-		return u.Data
-	}
-	var defaults bitstream.Defaults
-	if u.Format != nil {
-		defaults = bitstream.Defaults{Matrix: container.MatrixNumber(u.Format.Matrix), FullRange: u.Format.FullRange}
-	}
-	return e.orientation.Apply(defaults.Apply(u.Data))
-}
-
 // feed returns why the stream ended, or nil if ffmpeg did.
 func (d *Decoder) feed(stdin io.Writer, u ingest.Unit, next func(context.Context) (ingest.Unit, error)) (err error) {
-	for write := d.framer(stdin, u); err == nil; u, err = next(d.Life) {
+	var explicit Explicit
+	units := lookahead[ingest.Unit]{next: next}
+	markDue := d.Input.Units != nil && !d.Input.Units.Unmarked() // with the first, for all that is known
+	for write := d.framer(stdin, u, &explicit); err == nil; u, err = units.read(d.Life) {
 		if u.Format != d.Input.Format || u.Format != nil && u.Codec != d.Input.Codec {
 			return source.ErrOtherFormat
 		}
@@ -125,6 +120,8 @@ func (d *Decoder) feed(stdin io.Writer, u ingest.Unit, next func(context.Context
 		if !d.Input.scaling.suits(u) {
 			return errOtherColours
 		}
+		explicit.Foresee(u, markDue, func() (ingest.Unit, error) { return units.peek(d.Life) })
+		markDue = false
 		if d.awaitVetted(); u.Key {
 			d.awaitCatchingUp()
 			d.drainDamaged()

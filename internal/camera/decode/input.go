@@ -3,6 +3,8 @@ package decode
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"time"
@@ -32,6 +34,8 @@ type Input struct {
 	before       string        // filters that come first
 	From         time.Duration // where a file is resumed
 	bookmark     *bookmark     // if it is a file that is recorded
+	rewrites     bool          // it is a file that its survey has found to need that
+	rewritten    *Rewritten
 	// next gives the units after the first. It is nil if ffmpeg opens the source.
 	next func(context.Context) (ingest.Unit, error)
 }
@@ -43,6 +47,38 @@ func InputOf(f source.Feed, o Output, rate float64) Input {
 		s = s.fedBy(f.Units.Read, rate)
 	}
 	return s
+}
+
+// open returns ffmpeg's arguments for reading it, and any bytes for its standard input. It adds the filters that those need.
+func (s *Input) open(ctx context.Context, patience time.Duration) (input []string, stdin io.ReadCloser, err error) {
+	seek, skip := s.skipping()
+	switch {
+	case s.rewrites:
+		ctx, giveUp := context.WithCancelCause(ctx)
+		defer ffmpeg.NewWatchdog(patience, func() { giveUp(ffmpeg.ErrSilent) }).Stop()
+		if s.rewritten, err = OpenRewritten(ctx, s.Source, seek, seek == 0); err != nil {
+			return nil, nil, ffmpeg.InWords(err)
+		}
+		input, s.before = s.rewritten.Input()
+	case seek > 0:
+		input = []string{"-ss", fmt.Sprintf("%dus", seek.Microseconds()), "-i", "file:" + s.Name}
+	default:
+		if stdin, input = s.repeat(); input == nil {
+			input = s.args()
+		} else if stdin == nil {
+			s.before = closeGaps
+		}
+	}
+	s.before += s.FileColours() + skip
+	return input, stdin, nil
+}
+
+// video returns ffmpeg's name for the stream to decode.
+func (s Input) video() string {
+	if s.rewrites {
+		return source.FirstVideo
+	}
+	return source.BestVideoOfFile(s.Name)
 }
 
 // args returns ffmpeg's arguments for reading it.
@@ -78,6 +114,7 @@ type Decoders struct {
 	Line     *source.Line
 	Output   Output
 	bookmark bookmark
+	survey   *survey // if the source is a file
 }
 
 // Open returns when the next one's first picture is there.
@@ -90,10 +127,30 @@ func (o *Decoders) Open(ctx context.Context) (*Decoder, error) {
 	if f.Keeping {
 		s.bookmark = &o.bookmark
 	}
+	isFile := f.Units == nil && f.File() != nil
+	s.rewrites = isFile && o.surveyed(ctx, f.Source).verdict()
+	var d *Decoder
 	if o.bookmark.wanted {
-		return s.resumeFile(ctx)
+		d, err = s.resumeFile(ctx)
+	} else {
+		d, err = s.Start(ctx, source.ConnectPatience)
 	}
-	return s.Start(ctx, source.ConnectPatience)
+	if err == nil && isFile && !s.rewrites {
+		go o.survey.watch(d)
+	}
+	return d, err
+}
+
+// surveyed returns the survey of a file as it is now.
+func (o *Decoders) surveyed(ctx context.Context, s source.Source) *survey {
+	if o.survey != nil {
+		if !s.Written(o.survey.file) {
+			return o.survey
+		}
+		o.survey.stop()
+	}
+	o.survey = startSurvey(ctx, s)
+	return o.survey
 }
 
 // Resumes takes why one has ended, and reports whether the next is to go on at once.

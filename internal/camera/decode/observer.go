@@ -32,6 +32,9 @@ func (d *Decoder) Observe(p Picture, dated, late bool) {
 	}
 	shown.Malformed = p.Damaged && (d.Doubts(verify.PartMissing) || d.Doubts(verify.DecodingFailed))
 	shown.Bare, shown.Skipped = !d.Input.RecordsUnits(), d.Input.From
+	if r := d.Input.rewritten; r != nil {
+		shown.Rewritten, shown.Skipped = true, shown.Skipped-r.looped(shown.Skipped+p.Stamp)
+	}
 	if shown.Interlaced = p.interlaced; dated {
 		shown.Captured, shown.Telemetry = p.Captured, p.Telemetry
 	}

@@ -45,6 +45,7 @@ type History struct {
 // keptPicture ties a time of capture to the source's frame.
 type keptPicture struct {
 	skipped   time.Duration // see Picture
+	rewritten bool
 	captured  time.Time
 	received  time.Time
 	id        source.ID
@@ -101,7 +102,7 @@ func (h *History) Picture(p source.Picture) {
 	if p.Captured.IsZero() || p.Damaged {
 		return
 	}
-	kept := keptPicture{skipped: p.Skipped, captured: p.Captured, received: time.Now(), telemetry: p.Telemetry, id: p.ID, proof: proof{filter: p.Filter, interlaced: p.Interlaced}}
+	kept := keptPicture{skipped: p.Skipped, rewritten: p.Rewritten, captured: p.Captured, received: time.Now(), telemetry: p.Telemetry, id: p.ID, proof: proof{filter: p.Filter, interlaced: p.Interlaced}}
 	kept.proof.sum = p.Checksum()
 	h.mu.Lock()
 	defer h.mu.Unlock()

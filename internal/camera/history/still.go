@@ -46,7 +46,9 @@ func (h *History) Still(ctx context.Context, request client.StillRequest) (clien
 	if picture.captured.IsZero() {
 		return client.Still{}, client.ErrFrameGone
 	}
-	if r, ok := h.loop.recipe(ctx, h.source, picture); ok {
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	if r, ok := h.loop.recipe(reading, h.source, picture); ok {
 		recipes = slices.Insert(recipes, 0, r)
 	}
 	err := client.ErrFrameGone
@@ -124,8 +126,12 @@ func recipeFor(frames []coded, proof *proof) recipe {
 				container.WriteIVF(w, nil, frames[0].id.Ticks-origin, []byte(strings.Repeat(blank, 10)))
 			}
 			var explicit decode.Explicit
-			for _, f := range frames {
-				container.WriteIVF(w, nil, f.id.Ticks-origin, explicit.Data(ingest.Unit{Codec: codec, Data: f.data})) // if ffmpeg has ended, it says why
+			for n, f := range frames {
+				u := ingest.Unit{Codec: codec, Data: f.data}
+				if n+1 < len(frames) {
+					explicit.Foresee(u, true, func() (ingest.Unit, error) { return ingest.Unit{Codec: codec, Data: frames[n+1].data}, nil })
+				}
+				container.WriteIVF(w, nil, f.id.Ticks-origin, explicit.Data(u)) // if ffmpeg has ended, it says why
 			}
 		},
 	}

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/source"
 )
@@ -32,6 +35,14 @@ func (l *fileLoop) recipe(ctx context.Context, s source.Source, p keptPicture) (
 	}
 	const rounding = 0.002
 	at := p.skipped.Seconds() + float64(p.id.Ticks)/container.TicksPerSecond
+	if p.rewritten {
+		file, err := decode.OpenRewritten(ctx, s, time.Duration(max(0, at-rounding)*float64(time.Second)), false)
+		if err != nil {
+			return recipe{}, false
+		}
+		input, filters := file.Input()
+		return recipe{input: input, stdin: func(w io.Writer) { _ = file.Feed(ctx, w) }, choose: filters + "select='gte(t,0)'", proof: &p.proof}, true
+	}
 	at -= l.period * float64(int((at-l.first+rounding)/l.period))
 	return recipe{input: []string{"-ss", fmt.Sprintf("%f", max(0, at-rounding)), "-i", "file:" + s.Name}, video: source.BestVideoOfFile(s.Name), choose: s.FileColours() + "null", proof: &p.proof}, true
 }

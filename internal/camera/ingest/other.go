@@ -179,7 +179,7 @@ func (s *Stream) remux(next pieces) error {
 // packetVideo makes units of packets that each have a whole picture.
 type packetVideo struct {
 	flvVideo
-	stream *Stream
+	stream *Stream // or nil, if its assembler has been given where to emit
 	format *container.Format
 	failed error
 	// When the last packet came from ffmpeg, and whether that was soon after the one before.
@@ -229,11 +229,15 @@ func (v *packetVideo) describe(f *container.Format) {
 		codec = MPEG2
 	}
 	if codec != v.codec || !bytes.Equal(f.Extra, v.format.Extra) {
-		v.flvVideo = flvVideo{assembler: v.stream.assembler()}
+		v.flvVideo = flvVideo{assembler: assembler{emit: v.emit}}
+		if v.stream != nil {
+			v.assembler = v.stream.assembler()
+		}
 		v.setCodec(codec, nil)
 	}
-	v.format = f
-	v.stream.beginFormat(f)
+	if v.format = f; v.stream != nil {
+		v.stream.beginFormat(f)
+	}
 	switch {
 	case len(f.Extra) == 0:
 	case codec == H264, codec == H265:

@@ -38,7 +38,7 @@ func formatFault(u ingest.Unit, top encode.Layer) error {
 			}
 			described = true
 		case h264.NALUTypeSEI:
-			if turns(unit) {
+			if bitstream.Turns(bitstream.OrientationIn(unit)) {
 				return errTurned
 			}
 		}
@@ -69,12 +69,6 @@ func spsFault(sps *h264.SPS, top encode.Layer) error {
 		return errColours
 	}
 	return nil
-}
-
-// turns reports whether an SEI unit has a display orientation (H.264 §D.1.27) other than upright.
-func turns(sei []byte) bool {
-	f := bitstream.Fields{Data: bitstream.OrientationIn(sei)}
-	return len(f.Data) > 0 && f.Fixed(1) == 0 && f.Fixed(2)+f.Fixed(16) != 0
 }
 
 func kindOf(unit []byte) h264.NALUType {

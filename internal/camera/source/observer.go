@@ -39,6 +39,8 @@ type Picture struct {
 	Unread bool
 	// Skipped is how much of a file was played before its connection, whose timestamps begin at zero.
 	Skipped time.Duration
+	// Rewritten says that its file is fed to the decoder, as decode.Rewritten. Its timestamp and Skipped then add up to its place in that.
+	Rewritten bool
 	// Bare says that its connection gives no units.
 	Bare bool
 	// I420 is the picture at the top layer's size or less, as ffmpeg's Filter made it. It lasts only for the call.

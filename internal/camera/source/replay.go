@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/verify"
@@ -51,6 +52,7 @@ type Replay struct {
 	// The first unit that is kept for a ledger, if any is, and the last that a decoder has been given.
 	kept, given int
 	failed      error // why there will be none
+	unmarked    bool  // neither a keyframe nor the unit after it had a display orientation, the last time that both came
 }
 
 // Add takes the next unit. A gradual keyframe only begins a refresh, so the one before it is needed too.
@@ -61,7 +63,11 @@ func (r *Replay) Add(u Unit, gradual bool) {
 		r.resumed = u.Arrived
 	}
 	if n := len(r.units); n > 0 {
-		r.steps = [2]time.Duration{u.DTS - r.units[n-1].DTS, r.steps[0]}
+		last := r.units[n-1]
+		r.steps = [2]time.Duration{u.DTS - last.DTS, r.steps[0]}
+		if last.Key && u.Codec == ingest.H264 {
+			r.unmarked = !bitstream.Marked(last.Data) && !bitstream.Marked(u.Data)
+		}
 	}
 	r.units, r.bytes = append(r.units, u), r.bytes+len(u.Data)
 	if u.Key && gradual && r.key > r.dropped {
@@ -341,3 +347,10 @@ func (o *showingOrder) next(own Unit, depth int) (u Unit) {
 
 // Newest returns the last unit that has come, whether or not it has been read.
 func (r *Reader) Newest() Unit { return r.replay.Newest() }
+
+// Unmarked reports whether the stream has shown that its keyframes have no display orientation, not even one that comes a picture late.
+func (r *Reader) Unmarked() bool {
+	r.replay.mu.Lock()
+	defer r.replay.mu.Unlock()
+	return r.replay.unmarked
+}

@@ -31,3 +31,4 @@ No frame was late. With the range converted, and nothing else changed, the oldes
 | A VP8 file that is marked as BT.709 or full range was taken for limited BT.601, and so was JPEG that is marked as BT.709 | Those decoders overwrite the container's word | We read the file's header, and `setparams` says it again |
 
 ffmpeg reads a file by itself, so the first fault remains in one file that was joined from parts with different headers.
+[It was mended later](files-that-a-decoder-misreads.md).

@@ -27,6 +27,7 @@ type sps struct {
 	minPCM, maxPCM                 int
 	shortTerm                      [][]reference
 	longTermUsed                   []bool
+	beforeVUI                      int // bits
 }
 
 // ctbs returns how many coding tree blocks cover so many samples.
@@ -73,13 +74,22 @@ func readSPS(b *entropy.Bits) (id int, s *sps) {
 		}
 	}
 	s.temporalMV = b.Flag()
-	if profile > lastPlainProfile {
-		if b.Skip(1); b.Flag() {
+	b.Skip(1)
+	if s.beforeVUI = b.Taken(); profile > lastPlainProfile {
+		if b.Flag() {
 			skipVUI(b, subLayers)
 		}
 		s.unsupported = usesExtensions(b) || s.unsupported
 	}
 	return id, s
+}
+
+// BitsBeforeVUI takes what follows an SPS's NAL header, and returns where vui_parameters_present_flag is, once that is unescaped.
+func BitsBeforeVUI(payload []byte) (int, bool) {
+	var b entropy.Bits
+	b.Reset(payload)
+	_, s := readSPS(&b)
+	return s.beforeVUI, b.OK()
 }
 
 // Main, Main 10 and Main Still Picture have no extensions, so their VUI, which cameras often get wrong, need not be read.

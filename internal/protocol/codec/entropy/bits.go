@@ -69,6 +69,9 @@ func (b *Bits) Peek(n int) uint32 {
 // Skip passes over so many bits.
 func (b *Bits) Skip(n int) { b.at += n }
 
+// Taken returns how many bits have been read or skipped.
+func (b *Bits) Taken() int { return b.at }
+
 // Align reads the rest of a byte.
 func (b *Bits) Align() int { return b.U(-b.at & 7) }
 
