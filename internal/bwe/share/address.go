@@ -45,14 +45,16 @@ func (g *Group) company(now units.Instant) (active, passive int) {
 // introduce has the first members take each other for neighbours, until they know better.
 // One picture among thumbnails has none: to it they are like other constant traffic.
 func (g *Group) introduce(now units.Instant) {
+	if g.byRate || g.introduced && (g.named || g.large()) {
+		return
+	}
 	switch active, passive := g.company(now); {
-	case g.byRate:
 	case !g.introduced && (g.named || active > 1 && !g.mayBeItself(active)):
 		g.introduced, g.introducedAt = true, now
 		for m := range g.each {
 			m.sharing.introduce()
 		}
-	case g.introduced && !g.named && !g.isolated && active == 1 && (passive > 0 || len(g.tallies) == 1) && !g.link.Capacity.Full:
+	case g.introduced && !g.isolated && active == 1 && (passive > 0 || len(g.tallies) == 1) && !g.link.Capacity.Full:
 		g.estrange()
 	}
 }

@@ -92,14 +92,6 @@ func (g *Group) moves(n int) {
 	g.unheard.moved += n
 }
 
-func (g *Group) headcount() headcount {
-	h := headcount{moved: g.unheard.moved}
-	for i := range g.tallies {
-		h.heads += g.tallies[i].heads()
-	}
-	return h
-}
-
 // file puts another relay's tally in place of its last, and reports whether it had a fresh one.
 func (g *Group) file(t *tally) (followed bool) {
 	u, before := &g.unheard, len(g.tallies)
@@ -109,8 +101,14 @@ func (g *Group) file(t *tally) (followed bool) {
 	}
 	u.moved += min(max(t.Moved-last.Moved, -mostMembers), mostMembers)
 	u.returned = u.returned || !followed && t.Whole > 0 && u.witness
-	*last = *t
-	last.then = g.headcount()
+	if g.large() {
+		g.revise(last, t)
+		*last = *t
+	} else {
+		*last = *t
+		g.addUp()
+	}
+	last.then = headcount{g.heads, u.moved}
 	return followed
 }
 
@@ -152,7 +150,7 @@ func (g *Group) ageTallies(now units.Instant, cutOff bool) {
 
 // seenSince returns how many viewers have come from unheard relays since a tally, less those who may have gone to them.
 func (g *Group) seenSince(t *tally) int {
-	now := g.headcount()
+	now := headcount{g.tallies.heads(), g.unheard.moved}
 	moved := now.moved - t.then.moved
 	if t.lasted() < redialTakes {
 		g.unheard.redialed = max(now.heads-t.then.heads-moved, 0)

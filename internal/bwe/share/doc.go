@@ -30,6 +30,7 @@
 //
 //	Allocate: who has which layer?
 //	  tally.go       what each relay's members have and want
+//	  large.go       how hundreds of them are added up
 //	  age.go         what a tally counts for once it is stale
 //	  wake.go        a relay that was paused sends no old one
 //	  allot.go       from the capacity to layers, a few changes at a time
