@@ -75,7 +75,7 @@ func (l *link) giveUp() {
 
 func (l *link) opened(now units.Instant) {
 	m := l.mesh
-	l.stream, l.interest = newStream(now), map[digest]struct{}{}
+	l.stream, l.interest = newStream(now, m.manners()), map[digest]struct{}{}
 	var hello []byte
 	for _, subject := range slices.Sorted(maps.Keys(m.subscriptions)) {
 		hello = appendInterest(hello, subscribes, subject)
@@ -169,6 +169,9 @@ func (l *link) act(now units.Instant, kind recordKind, body []byte) bool {
 
 func (l *link) advance(now units.Instant) units.Instant {
 	m := l.mesh
+	if l.stream != nil {
+		l.stream.manners = m.manners()
+	}
 	if l.unwanted || l.stream == nil || l.stream.broken(now) {
 		m.config.Shell.Close(l.id)
 		m.Closed(now, l.id)

@@ -11,6 +11,7 @@
 //	dial.go    keeping one session with each peer
 //	link.go    what two relays say on it
 //	stream.go  repairing what it loses
+//	large.go   doing so more gently among many peers
 package mesh
 
 import (
@@ -43,6 +44,9 @@ type Config struct {
 	Told func(peer session.Address, message []byte)
 	// Crowded, if set, reports whether the relay has little time for handshakes. Its peers are then likely to have as little.
 	Crowded func(now units.Instant) bool
+	// Local, if set, reports whether a subject is only for near peers once the mesh is large, and Far whether a peer is not.
+	Local func(subject string) bool
+	Far   func(peer session.Address) bool
 	// Joined is told that what is published now reaches a peer, which may have missed what was before.
 	Joined func(now units.Instant, peer session.Address)
 }
@@ -124,8 +128,9 @@ func (m *Mesh) Publish(subject string, message []byte) {
 // Forward sends the peers a message as some Mesh gave it to its broker. They take it once, however many forward it.
 func (m *Mesh) Forward(subject string, stamped []byte) {
 	record, key := appendMessage(nil, subject, stamped), digestOf(subject)
+	local := m.large() && m.config.Local != nil && m.config.Local(subject)
 	for _, l := range m.links {
-		if _, wants := l.interest[key]; wants {
+		if _, wants := l.interest[key]; wants && !(local && m.config.Far(l.peer)) {
 			l.write(m.now, record)
 		}
 	}

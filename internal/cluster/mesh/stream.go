@@ -23,8 +23,15 @@ const (
 	patience = 2 * time.Second
 )
 
+// manners is how much gentler than usual a stream is with its far end.
+type manners struct {
+	morePatience time.Duration
+	unrepeated   int // of a full window, at a timeout
+}
+
 // stream carries bytes in order over a session that loses and reorders datagrams.
 type stream struct {
+	manners
 	unsent  []byte
 	flushAt units.Instant // when they must go
 	flight  []sent        // unacknowledged, in order
@@ -49,8 +56,8 @@ type sent struct {
 	repeated bool
 }
 
-func newStream(now units.Instant) *stream {
-	return &stream{sentAt: now, flushAt: units.Never, resendAt: units.Never, ackAt: units.Never, early: map[uint32][]byte{}}
+func newStream(now units.Instant, m manners) *stream {
+	return &stream{manners: m, sentAt: now, flushAt: units.Never, resendAt: units.Never, ackAt: units.Never, early: map[uint32][]byte{}}
 }
 
 func (s *stream) write(by units.Instant, data []byte) {
@@ -111,7 +118,7 @@ func (s *stream) timeout() time.Duration {
 }
 
 func (s *stream) broken(now units.Instant) bool {
-	return len(s.flight) > 0 && now.Sub(s.flight[0].at) >= patience
+	return len(s.flight) > 0 && now.Sub(s.flight[0].at) >= patience+s.morePatience
 }
 
 // flush sends what is due, and returns how many segments it repeated.
@@ -121,11 +128,12 @@ func (s *stream) flush(now units.Instant, send func(control.Segment)) (repeated 
 		send(segment)
 	}
 	if now >= s.resendAt {
-		for i := range s.flight {
+		repeated = min(len(s.flight), window-s.unrepeated)
+		for i := range repeated {
 			s.flight[i].repeated = true
 			emit(control.Segment{Number: s.oldest() + uint32(i), Data: s.flight[i].data})
 		}
-		repeated, s.backoff = len(s.flight), min(2*s.timeout(), longestTimeout)
+		s.backoff = min(2*s.timeout(), longestTimeout)
 		s.resendAt = now.Add(s.timeout())
 	}
 	for now >= s.nextSegment() {
@@ -158,7 +166,7 @@ func (s *stream) nextSegment() units.Instant {
 func (s *stream) due() units.Instant {
 	due := min(s.resendAt, s.ackAt, s.nextSegment())
 	if len(s.flight) > 0 {
-		due = min(due, s.flight[0].at.Add(patience))
+		due = min(due, s.flight[0].at.Add(patience+s.morePatience))
 	}
 	return due
 }
