@@ -23,6 +23,10 @@ const (
 	// Standbys cost no picture, and are moved after reseatAfter, by when beats have the loads that a fault has left.
 	// All relays act on the same beats, so each round moves only reseatShare of those that have no seat.
 	reseatAfter, reseatShare = 3 * time.Second, 0.2
+	// A move shows in beats after about moveShows. In a smallRegion, those that begin meanwhile are few enough to do no harm.
+	moveShows, smallRegion = 2 * time.Second, 18
+	// Turns to move go round a region in steps of a prime that is larger than any, so that each relay has one.
+	stride = 4099
 	// Fewer viewers than leastSplit are not worth a pull.
 	leastSplit = 4
 	// A viewer with a round trip over farMs may be handed over a layer lower, and is slow to climb.
@@ -147,9 +151,9 @@ func (c *camera) welcomeAt(to placement.Relay) bool {
 	return to.Room >= c.seated || to.Address == c.standby && to.Free >= c.seated
 }
 
-// level starts a move that evens out the region's load, and reports whether there is one.
+// level starts a move that evens out the region's load, or leaves that to another relay. It reports whether there is one to make.
 func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera, tolerance float64) bool {
-	mean, overbooked := region.Load(), region.Standbys(self).Overbooked()
+	mean, overbooked, found := region.Load(), region.Standbys(self).Overbooked(), false
 	for _, i := range r.config.Rand.Perm(len(region)) { // or all would choose the emptiest
 		var best *camera
 		to, most := region[i], 0.0
@@ -162,12 +166,31 @@ func (r *Relay) level(now units.Instant, self placement.Relay, region placement.
 				best, most = c, gain
 			}
 		}
-		if best != nil {
+		if best == nil {
+			continue
+		}
+		if found = true; r.takesTurn(now, to, region, best.seated) {
 			best.moveTo(now, to.Address)
-			return true
+			break
 		}
 	}
-	return false
+	return found
+}
+
+// takesTurn reports whether this relay is among those that may now send so many viewers to another. In a large region,
+// one that is low would otherwise be sent a camera by each of the rest, before any had heard of the others' moves.
+// The turn goes round by the cluster's clock, to as many at a time as would make up half of what that one lacks.
+func (r *Relay) takesTurn(now units.Instant, to placement.Relay, region placement.Fleet, viewers int) bool {
+	if len(region) <= smallRegion {
+		return true
+	}
+	place := func(relay session.Address) int {
+		return len(region.Where(func(p placement.Relay) bool { return p.Address < relay }))
+	}
+	senders := max(int((region.Load()-to.Load(0))*float64(to.Weight))/max(2*viewers, 1), 1)
+	turn, _ := r.beat.Count(now, moveShows)
+	n := int64(len(region))
+	return (int64(place(r.config.Address)+place(to.Address))+(turn%n+n)*stride)%n < int64(senders)
 }
 
 // split moves part of a hot camera's viewers, if loads are uneven and they fit on no other relay together.
