@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe/share"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/cluster/mesh"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -20,12 +22,30 @@ type direct struct {
 	r        *Relay
 	peersOf  uint64        // the version of the cluster's membership that the Mesh has
 	regained units.Instant // the relay's, when the Mesh was last told
+	heard    Heard
+}
+
+// Heard counts the messages that a relay has taken from others, by whichever way they came.
+type Heard struct{ Presence, RateGroups, OtherGroups, Other int64 }
+
+func (h *Heard) note(subject string) {
+	switch {
+	case strings.HasPrefix(subject, cluster.Subject):
+		h.Presence++
+	case share.IsRateSubject(subject):
+		h.RateGroups++
+	case strings.HasPrefix(subject, share.Subject):
+		h.OtherGroups++
+	default:
+		h.Other++
+	}
 }
 
 func newDirect(now units.Instant, r *Relay, broker session.Bus) *direct {
 	d := &direct{r: r}
 	d.Mesh = mesh.New(now, mesh.Config{
 		Self: r.config.Address, Shell: d, Broker: broker, Heard: r.hear, Told: r.config.Told, Crowded: r.pressure.crowded,
+		Local: share.IsRateSubject, Far: r.far, // viewers behind one bottleneck are served from one region
 		Joined: func(now units.Instant, peer session.Address) { r.cluster.Greet(now, peer) },
 	})
 	d.SetPeers(now, r.config.Peers)

@@ -30,6 +30,8 @@ const (
 	tasksApart, packetsApart = 32, 48
 	// mostWaiting bounds the datagrams that wait for a Control.
 	mostWaiting = 8192
+	// The relay speaks to its peers once it has heard all that waited, or else after longestMute. They would all give up one that never caught up.
+	longestMute = 50 * time.Millisecond
 	// askAgain is how often a loop passes on that its feeds need a surety.
 	askAgain = vouchEvery / 4
 )
@@ -184,11 +186,12 @@ func (r *Relay) catchUp(now units.Instant) {
 	}
 	r.closeAllCondemned(now)
 	r.needPartners(now)
-	if len(w.calls) > 0 {
-		return
+	caughtUp := len(w.calls) == 0
+	if caughtUp {
+		w.since, w.last = 0, now
 	}
-	if w.since, w.last = 0, now; r == r.first() {
-		r.machineDue = r.advanceMachine(now)
+	if r == r.first() && (caughtUp || now.Sub(max(w.since, r.machineRan)) >= longestMute) {
+		r.machineDue, r.machineRan = r.advanceMachine(now), now
 	}
 }
 

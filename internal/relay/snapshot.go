@@ -50,6 +50,7 @@ type Snapshot struct {
 	Hold      time.Duration `json:"-"` // for how long it must show no trouble, if it is impaired
 	Egress    units.Bitrate `json:"-"` // of video; zero unless it has a limit
 	Mesh      mesh.Stats    `json:"-"`
+	Heard     Heard         `json:"-"`
 	Peers     []Load        `json:"peers"` // the other relays that it hears, by address
 	Unheard   []Load        `json:"-"`     // those that it remembers, as they last were
 	Sources   []CameraState `json:"sources"`
@@ -146,7 +147,7 @@ func (r *Relay) Outline(now units.Instant) Snapshot {
 		s.Lag = max(s.Lag, l.lag.recent(now))
 		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
 	}
-	s.Mesh, s.Links = r.direct.Stats(), r.links(now)
+	s.Mesh, s.Heard, s.Links = r.direct.Stats(), r.direct.heard, r.links(now)
 	s.Lowered, s.Suspended, s.Hold, s.Egress = r.lowered(), r.suspended(), r.health.Hold(), r.egress.rate
 	s.Counts.BadMessages += s.Mesh.Malformed
 	for _, c := range r.cameras {

@@ -52,7 +52,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	m.health(latest.snapshot, s.config.egress())
 	bus := s.bus.Stats()
 	m.bus(bus)
-	m.mesh(latest.snapshot.Mesh)
+	m.mesh(latest.snapshot.Mesh, latest.snapshot.Heard)
 	m.counts(latest.snapshot.Counts)
 	for i, loop := range latest.loops {
 		m.transport(loop)
@@ -90,7 +90,10 @@ func (m metrics) bus(bus bus.Stats) {
 	})
 }
 
-func (m metrics) mesh(mesh mesh.Stats) {
+func (m metrics) mesh(mesh mesh.Stats, heard relay.Heard) {
+	m.counters("peer_messages_total", "Messages taken from other relays, by their subject.", "subject", map[string]float64{
+		"presence": float64(heard.Presence), "rate_group": float64(heard.RateGroups), "address_group": float64(heard.OtherGroups), "other": float64(heard.Other),
+	})
 	m.counter("direct_bytes_total", "Bytes sent on the direct sessions that carry relays' messages.", float64(mesh.Bytes))
 	m.counters("direct_datagrams_total", "Datagrams sent on those sessions.", "kind", map[string]float64{
 		"first": float64(mesh.Datagrams - mesh.Resent), "resent": float64(mesh.Resent),
