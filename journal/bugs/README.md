@@ -246,6 +246,7 @@
 - [A camera that moved got 404, or was left out of lists](cluster/a-camera-between-two-claims.md)
 - [A cascade of lossy relays](cluster/a-cascade-of-lossy-relays.md)
 - [A relay that had not found its cluster spoke for it](cluster/a-cluster-of-one.md)
+- [A collapse at 159 relays](cluster/a-collapse-at-159-relays.md)
 - [A dead camera was listed again](cluster/a-dead-camera-was-listed-again.md)
 - [Without NATS, a dead relay's cameras stayed listed](cluster/a-dead-relays-cameras-without-nats.md)
 - [A drain dropped a stock encoder's camera from complete lists](cluster/a-drain-dropped-a-stock-camera-from-lists.md)
@@ -263,6 +264,7 @@
 - [A relay that had lost only NATS hid its cameras, and their rivals](cluster/a-relay-off-the-bus.md)
 - [A camera that restarted as its relay died got 404](cluster/a-restart-as-its-relay-died.md)
 - [A restarted camera was unlisted for up to 5 s](cluster/a-restarted-camera-was-unlisted.md)
+- [A rush onto one low relay](cluster/a-rush-onto-one-low-relay.md)
 - [A relay that was short of CPU went dark for all, and shed nobody](cluster/a-starved-relay-shed-nobody.md)
 - [A relay that had lost most of its CPU was dark for 25 s](cluster/a-starved-relay-was-slow-to-shed.md)
 - [A thin member's pulls from several relays flapped](cluster/a-thin-members-pulls-flapped.md)
