@@ -1,23 +1,21 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release player-package test test-with-nothing-beside test-side-by-side test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
+.PHONY: check same release player-package test test-with-nothing-beside test-side-by-side test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-widest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age %/camera/container %/camera/verify,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
 	./web/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/bench/... ./lab/link/...))
-# Whole scenarios in virtual time take ten times as long under the race
-# detector, so it sees only the short ones.
 SIM := ./lab/sim/...
 # A drill is a whole cluster of processes with its clients, or several browsers, which is more than a lane carries.
 DRILLS := ./lab/drill/...
 UNITS = $(filter-out $(shell go list $(REAL_TIME) $(DRILLS) $(SIM)),$(shell go list ./...))
 
-# A large machine gives three eighths of its cores to the tests on the real clock, and runs
+# A large machine gives nearly half of its cores to the tests on the real clock, and runs
 # those in virtual time meanwhile on the rest. A small one does one thing at a time.
 CORES := $(shell scripts/cores | wc -l)
 ifeq ($(shell [ $(CORES) -ge 16 ] && echo large),large)
-AT_ONCE := 3
-SOME_CORES := taskset -c $(shell scripts/cores | head -n $$(($(CORES) * 3 / 8)) | paste -sd,)
-OTHER_CORES := taskset -c $(shell scripts/cores | tail -n +$$(($(CORES) * 3 / 8 + 1)) | paste -sd,)
+AT_ONCE := 5
+SOME_CORES := taskset -c $(shell scripts/cores | head -n $$(($(CORES) * 15 / 32)) | paste -sd,)
+OTHER_CORES := taskset -c $(shell scripts/cores | tail -n +$$(($(CORES) * 15 / 32 + 1)) | paste -sd,)
 endif
 
 test:
@@ -74,18 +72,25 @@ test-units:
 test-player:
 	node --test --test-reporter=dot web/test/*.test.js
 
-# These would end last, so they start first, and the others give way to them.
-LONGEST := 'TestThePromisesHoldInTheScenarios/^(office|stampede)|TestAWebSocketNearAnEdgeIsBack'
-test-sim: test-sim-longest test-sim-others test-sim-race
+# These take one core each and would end last, so the others give way to them.
+LONGEST := TestThePromisesHoldInTheScenarios/^(office|stampede)
+# These have many cases each, and are over half of the work, so they may use all the cores.
+WIDEST := TestThePromisesHold(InTheScenarios|WhereABug)|TestAWebSocketNearAnEdgeIsBack|TestNobodyInACrowdWithNoAddressTakesTooMuchOnAnySeed
+test-sim: test-sim-longest test-sim-widest test-sim-others test-sim-race
 
 test-sim-longest:
-	GOGC=400 go test -timeout 3h $(SIM) -run $(LONGEST)
+	GOGC=400 go test -timeout 3h $(SIM) -run '$(LONGEST)'
+
+test-sim-widest:
+	GOGC=400 nice -n 19 go test -timeout 3h $(SIM) -run '$(WIDEST)' -skip '$(LONGEST)'
 
 test-sim-others:
-	scripts/test-sim -timeout 60m -skip $(LONGEST)
+	scripts/test-sim -timeout 60m -skip '$(WIDEST)'
 
+# A simulation of under 400 clients runs on one goroutine. So the race detector, under which it takes ten times
+# as long, sees those that ask for several workers or loops, and those of faults, which share packages' variables side by side.
 test-sim-race:
-	scripts/test-sim -race -short -timeout 30m
+	GOGC=400 go test -race -short -timeout 30m $(SIM) -run 'OnAnyNumberOfCores|OnSeveralLoops|WhileRelaysFail'
 
 test-drills:
 	@scripts/test-real-time --alone $(DRILLS)
