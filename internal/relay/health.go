@@ -30,6 +30,7 @@ type wellbeing struct {
 	withdrawn  bool           // it is impaired, and the others can do without it
 	sampledAt  units.Instant
 	watchedAt  units.Instant
+	stalls     int64 // of all loops, by the last sample
 	evacuation evacuation
 	hiccups    health.Hiccups
 }
@@ -83,10 +84,16 @@ func (r *Relay) watchHealth(now units.Instant) {
 
 func (r *Relay) sampleHealth(taken *censusTaking) health.Sample {
 	s := health.Sample{Viewers: taken.sum.viewers, Cameras: taken.sum.cameras, Seated: r.seats.taken, PeersLossy: taken.peersLossy}
+	var stalls int64
 	for _, l := range r.loops {
 		lowered, behind := l.strain.overload.depth > 0, l.lag.behind()
 		s.Short = s.Short || lowered && (behind || l.strain.means[0].Loop >= stillShort)
 		s.Behind = s.Behind || behind
+		stalls += l.counts.Stalls
+	}
+	s.Stalled, r.health.stalls = stalls > r.health.stalls, stalls
+	if r.config.Stolen != nil {
+		s.Stolen = r.config.Stolen()
 	}
 	return s
 }
@@ -134,7 +141,7 @@ func (r *Relay) nearPeers(now units.Instant) (peers []session.Address, region he
 			continue
 		}
 		ready := load.Ready && r.cluster.Usable(peer) && !r.outOfReach(now, peer)
-		peers, region = append(peers, peer), append(region, health.Peer{Ready: ready, Viewers: load.Viewers, Capacity: load.Capacity, Report: load.Health})
+		peers, region = append(peers, peer), append(region, health.Peer{Ready: ready, Viewers: load.Viewers, Room: load.Room, Capacity: load.Capacity, Report: load.Health})
 	}
 	return peers, region
 }

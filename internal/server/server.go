@@ -21,6 +21,7 @@ import (
 	"github.com/steadycast/steadycast/internal/server/acme"
 	"github.com/steadycast/steadycast/internal/server/bus"
 	"github.com/steadycast/steadycast/internal/server/history"
+	"github.com/steadycast/steadycast/internal/server/steal"
 	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
@@ -64,6 +65,7 @@ type Server struct {
 	statement glance[cluster.Statement]
 	detours   detours
 	reach     reachability
+	steal     steal.Meter
 
 	crowd    *crowd
 	door     *door
@@ -183,6 +185,9 @@ func (s *Server) open() (err error) {
 	}
 	s.goroutines.Go(s.takeBack)
 	s.goroutines.Go(s.keepHouse)
+	if s.config.clustered() {
+		s.goroutines.Go(func() { s.steal.Run(s.life) })
+	}
 	s.goroutines.Go(s.keepPulling)
 	s.goroutines.Go(s.denials.keep)
 	return nil

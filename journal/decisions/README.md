@@ -83,6 +83,7 @@
 - [What coordination costs a relay, as the fleet grows](cluster/coordination-cost.md)
 - [Which seats are kept, and for whom](cluster/keeping-seats.md)
 - [Leaving a bad relay](cluster/leaving-a-bad-relay.md)
+- [Leaving a busy host](cluster/leaving-a-busy-host.md)
 - [Moving one camera](cluster/moving-one-camera.md)
 - [One copy for each region, and viewers near home](cluster/one-copy-for-each-region.md)
 - [Viewers go to their camera, not to the emptiest relay](cluster/placement.md)

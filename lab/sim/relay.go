@@ -55,7 +55,7 @@ func (r *relay) start() {
 	config := relays.Config{
 		Address: m.addresses[r.index], Peers: r.peers(), Ask: r.ask, Capacity: m.scenario.ZoneOf(r.index).RelayCapacity, Policy: m.Policy,
 		Zone: placement.Zone(r.place), TCP: r.host, Sites: m.scenario.SiteList(netip.Addr.Unmap), Asymmetry: m.Asymmetry, Seal: token.Secret("sim").Mark,
-		MaxDelay: m.scenario.MaxDelay(), Egress: m.Egress[r.index], Thrifty: m.Busy, Heedless: m.Heedless[r.index], Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
+		MaxDelay: m.scenario.MaxDelay(), Egress: m.Egress[r.index], Thrifty: m.Busy, Heedless: m.Heedless[r.index], Stolen: m.Stolen[r.index], Rand: rand.New(rand.NewPCG(m.scenario.Seed, r.starts<<32|uint64(r.index))),
 		Revoked: func(mark string) bool { return r.revoked.Revokes(mark) },
 	}
 	if config.Edge = r.edge(); config.Edge.Name != "" {

@@ -34,6 +34,8 @@ type Options struct {
 	Egress map[int]units.Bitrate
 	// Heedless has relays.Config.Heedless for some relays, by their numbers.
 	Heedless map[int]bool
+	// Stolen has relays.Config.Stolen for some relays, by their numbers. It slows nothing: faults must do that.
+	Stolen map[int]func() float64
 	// Behind has [synthetic.Camera.Behind] for some groups of cameras.
 	Behind map[string]func(at time.Duration) time.Duration
 	// Busy has every relay measure a load at which it acts as a busy one, though nothing is late. STEADYCAST_BUSY=1 sets it for all runs.

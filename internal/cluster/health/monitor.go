@@ -37,6 +37,9 @@ type Sample struct {
 	PeersLossy       bool // see Report
 	// Short says that it holds layers back and has no CPU to return them, and Behind that its frames are late even so.
 	Short, Behind bool
+	// Stalled says that it has since the last sample. Stolen is the share of the CPU time that its machine wanted which the host withheld.
+	Stalled bool
+	Stolen  float64
 }
 
 // history has a bit for each sample of the window, the newest lowest.
@@ -90,6 +93,7 @@ type Monitor struct {
 	peersLossy       bool
 	short, behind    history
 	burden           burden
+	robbery          robbery
 
 	outages  [flaps]units.Instant // when the last few began, the newest first
 	outageAt units.Instant        // when it was last in one
@@ -110,6 +114,7 @@ func (m *Monitor) Note(now units.Instant, s Sample) {
 	m.viewers.note(s.Viewers, s.PeersLossy, m.onProbation(now))
 	m.cameras.note(s.Cameras, s.PeersLossy, m.onProbation(now))
 	m.burden.note(s.Seated)
+	m.robbery.note(s, m.impaired == CPU)
 	m.short.note(s.Short)
 	m.behind.note(s.Short && s.Behind)
 }
@@ -146,7 +151,7 @@ func (m *Monitor) starved() bool {
 // Suspects returns the trouble that the relay's own measurements show, if any. A relay that is short of CPU loses packets too.
 func (m *Monitor) Suspects(now units.Instant) Cause {
 	switch {
-	case m.starved():
+	case m.starved(), m.robbery.suspect():
 		return CPU
 	case m.flapping(now):
 		return Flapping
@@ -180,6 +185,7 @@ func (m *Monitor) Report(now units.Instant) Report {
 // Judge begins, prolongs or ends an impairment.
 func (m *Monitor) Judge(now units.Instant, region Region) {
 	m.burden.review(now, region)
+	m.robbery.review(m.burden.viewers[0], region)
 	own := m.ownFault(now, region)
 	switch {
 	case m.impaired == "" && m.blameLoad(now, region):

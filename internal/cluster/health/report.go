@@ -4,6 +4,7 @@
 //	Report         what relays tell each other about that      report
 //	Monitor        suspicion, the peers' word, and the hold    monitor, witness
 //	burden         whether other relays' viewers are to blame  burden
+//	robbery        whether its host keeps it waiting           robbery
 //
 // A relay first suspects itself, and says so. Its peers then report how their own paths are. Only if
 // they are well is the relay impaired. While nobody suspects anything, nothing is sent.
@@ -34,7 +35,7 @@ func (c Cause) Explain() string {
 	case Flapping:
 		return "it keeps losing touch with its peers, which stay in touch with each other; check its network and its host"
 	case CPU:
-		return "it is too short of CPU for its viewers' layers, and its peers are not; give it cores of its own"
+		return "it is too short of CPU for its viewers' layers, or its host keeps it waiting for a core, and its peers are well; give it cores of its own"
 	}
 	return string(c)
 }

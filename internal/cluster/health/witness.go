@@ -9,6 +9,7 @@ import (
 type Peer struct {
 	Ready             bool // it takes sessions, and can be reached
 	Viewers, Capacity int
+	Room              int     // its free seats, less those that it keeps for a failure
 	Report            *Report // nil if it has given none, as one of an earlier version never does
 }
 
