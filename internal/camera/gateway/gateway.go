@@ -309,7 +309,9 @@ func (g *Gateway) room() room {
 		r.add(c)
 	}
 	for visitor := range g.guests {
-		r.addDecoder(visitor.cores, visitor.strained.Load())
+		if !visitor.standby.Load() {
+			r.addDecoder(visitor.cores, visitor.strained.Load())
+		}
 	}
 	return r
 }

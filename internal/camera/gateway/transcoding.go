@@ -51,6 +51,7 @@ func (t Transcoding) check() error {
 type guest struct {
 	cores    float64 // under the gateway's lock
 	strained atomic.Bool
+	standby  atomic.Bool // so its cores are not counted in the gateway's room, and it leaves once others have them
 }
 
 // shareTranscoding comes before any pilot.
@@ -91,7 +92,18 @@ func (g *Gateway) linkState() link.State {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	state.Room, state.Leaving = g.roomBeside(time.Now(), nil).left(), g.drain.phase != serving
+	state.Spare = state.Room - g.standingBy()
 	return state
+}
+
+// standingBy returns the cores of the guests who only do that. The lock is held.
+func (g *Gateway) standingBy() (cores float64) {
+	for visitor := range g.guests {
+		if visitor.standby.Load() {
+			cores += visitor.cores
+		}
+	}
+	return cores
 }
 
 func (g *Gateway) takeGuest() link.Guest {
@@ -102,7 +114,11 @@ func (g *Gateway) takeGuest() link.Guest {
 	reserve := func(cores float64) bool {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if cores > visitor.cores && cores-visitor.cores > g.roomBeside(time.Now(), nil).left() {
+		left := g.roomBeside(time.Now(), nil).left()
+		if visitor.standby.Load() {
+			left -= g.standingBy()
+		}
+		if cores > visitor.cores && cores-visitor.cores > left {
 			return false
 		}
 		visitor.cores = cores
@@ -114,7 +130,7 @@ func (g *Gateway) takeGuest() link.Guest {
 		delete(g.guests, visitor)
 		g.changed()
 	}
-	return link.Guest{Transcoder: transcode.Local{Reserve: reserve}, Strained: visitor.strained.Store, Leave: leave}
+	return link.Guest{Transcoder: transcode.Local{Reserve: reserve}, Standby: visitor.standby.Store, Strained: visitor.strained.Store, Leave: leave}
 }
 
 // shared counts this process's cameras that are at a helper, and its guests.

@@ -67,7 +67,7 @@ func (c *Crew) Review(ctx context.Context, o Orders) Progress {
 	c.orders = o
 	c.placing.restart.add(newest)
 	for _, s := range c.shifts() {
-		s.pace.review(now, newest.Nth, o)
+		s.pace.review(now, newest.Nth, o, &c.placing.restart)
 	}
 	c.place(ctx, now)
 	for _, s := range c.shifts() {

@@ -3,8 +3,8 @@ package transcode
 import "time"
 
 const (
-	// A transcoder has stalled if it has owed a picture for stallAfter, and given none. Its first may take firstWithin.
-	stallAfter, firstWithin = 100 * time.Millisecond, 3 * time.Second
+	// A transcoder has stalled if it has owed a picture for stallAfter, and given none. Its first may take firstWithin, beyond its way from the keyframe.
+	stallAfter, firstWithin = 100 * time.Millisecond, 2500 * time.Millisecond
 	// It lags if it has been over mostLag behind for lagAfter, and has not gained.
 	mostLag, lagAfter = 200 * time.Millisecond, 500 * time.Millisecond
 	// Its encoders have failed if they give no frame of mostUnframed's worth of pictures. They may take firstWithin to start.
@@ -42,9 +42,12 @@ func (p *pace) frame(now time.Time) {
 }
 
 // review takes the number of a unit that has just come.
-func (p *pace) review(now time.Time, newest int, o Orders) {
+func (p *pace) review(now time.Time, newest int, o Orders, r *restart) {
 	span := func(pictures int) time.Duration {
 		return time.Duration(float64(pictures) / max(o.Shape.Rate, 1) * float64(time.Second))
+	}
+	if r.broken {
+		p.answered = newest
 	}
 	owed := newest - p.answered - o.Reordered - o.Shape.FrameThreads() - 1
 	p.owingAt = since(p.owingAt, now, owed > 0)
@@ -55,7 +58,7 @@ func (p *pace) review(now time.Time, newest int, o Orders) {
 	p.stalledFor = 0
 	switch {
 	case p.pictureAt.IsZero():
-		p.stalledFor = max(0, now.Sub(p.began)-firstWithin)
+		p.stalledFor = max(0, now.Sub(p.began)-r.takes(o))
 	case owed > 0:
 		p.stalledFor = max(0, min(now.Sub(p.owingAt), now.Sub(p.pictureAt))-stallAfter)
 	}

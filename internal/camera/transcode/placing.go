@@ -20,7 +20,9 @@ type Pool interface {
 	MayShed() bool
 	// Helper returns the one with the most room, if that is so many cores, but not the one that is given. It returns nil if there is none.
 	Helper(cores float64, not Transcoder) Transcoder
-	// Holds reports whether a helper has room for so many more.
+	// Standby is Helper for a camera that takes only its decoder's cores for now, out of those that nothing else uses.
+	Standby(cores, decoding float64, not Transcoder) Transcoder
+	// Holds reports whether a standby's helper still has room for its camera, and has not given the standby's cores to another.
 	Holds(helper Transcoder, cores float64) bool
 	// Blame has a helper given no work for a while.
 	Blame(helper Transcoder)
@@ -39,8 +41,8 @@ const (
 )
 
 const (
-	// A planned move begins once the next shift has made frames for warmUp, which must be within warmWithin. It then ends within moveWithin.
-	warmUp, warmWithin, moveWithin = 400 * time.Millisecond, 8 * time.Second, 1500 * time.Millisecond
+	// A planned move begins once the next shift has made frames for warmUp, which must be within warmWithin of its first picture. It then ends within moveWithin.
+	warmUp, warmWithin, moveWithin = 400 * time.Millisecond, 4 * time.Second, 1500 * time.Millisecond
 	// A helper that has stalled is given up after deadAfter, even if nothing has replaced it.
 	deadAfter = 2 * time.Second
 	// A better place is looked for every lookEvery, but not for settleFor after a move, or one that failed.
@@ -65,9 +67,11 @@ type placing struct {
 type restart struct {
 	keyAt         time.Time
 	last, present time.Duration // between keyframes
+	broken        bool          // something has been lost since the last, so a decoder may give no picture
 }
 
 func (r *restart) add(u source.Unit) {
+	r.broken = !u.Key && (r.broken || u.Lost)
 	if !r.keyAt.IsZero() {
 		r.present = u.Arrived.Sub(r.keyAt)
 	}
@@ -76,14 +80,17 @@ func (r *restart) add(u source.Unit) {
 	}
 }
 
-// takesLong reports whether that needs a standby. One that is there is kept a little further down.
-func (r *restart) takesLong(o Orders, hasStandby bool) bool {
-	work := float64(max(r.last, r.present)) * o.Shape.Load()
+// work returns how long a stretch of 1080p30 would take as long to decode.
+func (r *restart) work(o Orders) time.Duration {
+	work := time.Duration(float64(max(r.last, r.present)) * o.Shape.Load())
 	if o.Gradual {
-		work *= 2
+		return 2 * work
 	}
-	return work > float64(longestRestart) || hasStandby && work > float64(longestRestart)/2
+	return work
 }
+
+// takes returns more than a new decoder needs for its first picture.
+func (r *restart) takes(o Orders) time.Duration { return firstWithin + r.work(o)/2 }
 
 // ailing is false at home, since no other place is more to be trusted.
 func (s *shift) ailing() bool { return s.helper != nil && s.pace.ailing }
@@ -178,7 +185,7 @@ func (c *Crew) reviewNext(now time.Time) {
 	case !s.warmAt.IsZero():
 	case s.pace.keepsUp(now, warmUp) && (s.why != ForRoom || s.status.Granted&wanted == wanted):
 		s.warmAt = now
-	case now.Sub(s.began) > warmWithin:
+	case now.Sub(s.began) > c.placing.restart.takes(c.orders)+warmWithin:
 		c.end(s)
 		c.placing.lookAt = now.Add(settleFor)
 	}
@@ -263,14 +270,15 @@ func (c *Crew) look(ctx context.Context, now time.Time) {
 // reviewStandby keeps one where there is room that nobody else needs.
 func (c *Crew) reviewStandby(ctx context.Context, now time.Time) {
 	s, decoding := c.next, c.orders.cores(c.Ladder, 0)
-	needed := c.placing.restart.takesLong(c.orders, s != nil)
+	work := c.placing.restart.work(c.orders)
+	needed := work > longestRestart || s != nil && work > longestRestart/2
 	switch {
 	case s == nil && needed:
-		if helper := c.Pool.Helper(decoding+c.need(), c.lead.helper); helper != nil || c.Pool.Spare(decoding) {
+		if helper := c.Pool.Standby(c.need(), decoding, c.lead.helper); helper != nil || c.Pool.Spare(decoding) {
 			c.next = c.start(ctx, now, &shift{helper: helper, standby: true})
 		}
 	case s == nil || !s.standby:
-	case !needed, s.status.Leaving, s.helper == nil && !c.Pool.Spare(decoding), s.helper != nil && !c.Pool.Holds(s.helper, c.need()-decoding):
+	case !needed, s.status.Leaving, s.helper == nil && !c.Pool.Spare(decoding), s.helper != nil && !c.Pool.Holds(s.helper, c.need()):
 		c.end(s)
 		c.placing.lookAt = now.Add(settleFor)
 	}

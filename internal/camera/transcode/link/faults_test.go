@@ -166,3 +166,37 @@ func TestAHelperWhoseLinkBecomesTooSlowIsLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestAPilotsLossIsNotHeldAgainstItsHelper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		z := newZone(t, 0, secret)
+		z.add(0, func(*helper) {}, secret)
+		time.Sleep(3 * time.Second)
+		f := z.fly("drone", 250, false)
+		time.Sleep(2 * time.Second)
+		f.loses.Store(true)
+		time.Sleep(10 * time.Second)
+		if _, moved := z.moves.Load(transcode.ForFailure); moved || f.crew.TakeStats().Frames[top] < 120 {
+			t.Errorf("it has moved (%v), or its picture is not back", moved)
+		}
+	})
+}
+
+func TestAStandbyGivesWayToACameraThatNeedsItsCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		z := newZone(t, 0, secret)
+		small := func(h *helper) { h.plan = 1.4 }
+		helpers := []*helper{z.add(0, small, secret), z.add(1, small, secret)}
+		time.Sleep(3 * time.Second)
+		first := z.fly("first", 60, false)
+		time.Sleep(5 * time.Second)
+		if helpers[0].jobs.Load() != 1 || helpers[1].jobs.Load() != 1 {
+			t.Fatal("it has no standby")
+		}
+		second := z.fly("second", 60, false)
+		time.Sleep(2 * time.Second)
+		if wait := max(first.longestWait(), second.longestWait()); wait > noHole || min(helpers[0].left(), helpers[1].left()) < 0 {
+			t.Errorf("a viewer waits %v, and the helpers have %v and %v cores left", wait, helpers[0].left(), helpers[1].left())
+		}
+	})
+}

@@ -56,10 +56,12 @@ func (m model) Run(ctx context.Context, job *transcode.Job) error {
 		return err
 	}
 	made, joined, flowing := &modelLayers{job: job, name: fmt.Sprint(models.Add(1))}, job.Units.Newest().Nth, false
+	broken := false
 	for time.Sleep(starts); err == nil && ctx.Err() == nil; u, err = job.Units.Await(ctx, u.Nth+1) {
 		time.Sleep(decodes)
 		waitWhile(ctx, m.hung)
-		if u.Nth < joined {
+		broken = !u.Key && (broken || u.Lost) // for which H.265's decoder gives nothing
+		if u.Nth < joined || broken {
 			continue
 		}
 		if err := grant(); err != nil {
@@ -114,6 +116,7 @@ type flight struct {
 	crew      transcode.Crew
 	began     time.Time
 	wanted    atomic.Uint32
+	loses     atomic.Bool // something before its next unit
 	keyframes [media.MaxLayers]atomic.Uint32
 
 	mu        sync.Mutex
@@ -149,7 +152,7 @@ func (z *zone) fly(name string, group int, passable bool) *flight {
 			if key {
 				builtOn = 0
 			}
-			u := ingest.Unit{Codec: ingest.H264, PTS: time.Duration(n) * step, DTS: time.Duration(n) * step, Key: key, Arrived: time.Now()}
+			u := ingest.Unit{Codec: ingest.H264, PTS: time.Duration(n) * step, DTS: time.Duration(n) * step, Key: key, Lost: f.loses.Swap(false), Arrived: time.Now()}
 			u.Data = fmt.Appendf([]byte("\x00\x00\x01\x41"), label, name, n, "pilot", builtOn)
 			f.crew.Units.Add(source.Unit{Unit: u, Dated: f.filmed(n), Passable: passable}, false)
 			progress := f.crew.Review(z.life, transcode.Orders{Wanted: media.LayerSet(f.wanted.Load()), Codec: client.H264, Shape: decode.Shape{Width: 1920, Height: 1080, Rate: 30}})

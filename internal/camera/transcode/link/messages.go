@@ -35,9 +35,11 @@ type State struct {
 	// ID is the same at all of a gateway's addresses and processes.
 	ID   string `json:"id"`
 	Zone string `json:"zone"`
-	// Room is in cores. A gateway that is Leaving takes no job.
-	Room    float64 `json:"room"`
-	Leaving bool    `json:"leaving"`
+	// Room is in cores, with those of standbys, which give way. Spare is without those, and is negative once they are to.
+	Room  float64 `json:"room"`
+	Spare float64 `json:"spare"`
+	// Leaving says that it takes no job.
+	Leaving bool `json:"leaving"`
 }
 
 // opening is a job's first message.

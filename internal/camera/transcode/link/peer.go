@@ -34,7 +34,7 @@ type peer struct {
 	askNow  chan struct{}
 
 	// These are under the lock of its Peers.
-	state       State
+	said, state State // the second is less what has been given to it since
 	fault       error // of the last question
 	blamedUntil time.Time
 	blamedFor   time.Duration
@@ -83,7 +83,7 @@ func (p *peer) hear(state State, err error) {
 	if state.ID != p.state.ID {
 		p.blamedUntil = time.Time{}
 	}
-	p.state = state
+	p.said, p.state = state, state
 }
 
 // follow keeps its state, and logs each change between working and failing.

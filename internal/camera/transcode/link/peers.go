@@ -141,7 +141,7 @@ func (p *Peers) keep(ctx context.Context, addresses []string, complain *rate.Som
 func (p *Peers) Helper(cores float64, not transcode.Transcoder) transcode.Transcoder {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	best := p.roomiest(not)
+	best := p.best(not, roomOf)
 	if best == nil || best.state.Room < cores {
 		return nil
 	}
@@ -149,13 +149,28 @@ func (p *Peers) Helper(cores float64, not transcode.Transcoder) transcode.Transc
 	return best
 }
 
-// roomiest needs the lock.
-func (p *Peers) roomiest(not transcode.Transcoder) (best *peer) {
+// Standby is a transcode.Pool's.
+func (p *Peers) Standby(cores, decoding float64, not transcode.Transcoder) transcode.Transcoder {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	best := p.best(not, func(s State) float64 { return min(s.Spare-decoding, s.Room-cores) })
+	if best == nil || best.state.Room < cores || best.state.Spare < decoding {
+		return nil
+	}
+	best.state.Spare -= decoding
+	return best
+}
+
+func roomOf(s State) float64 { return s.Room }
+
+// best returns the one that has the most of something, and takes work. It needs the lock.
+func (p *Peers) best(not transcode.Transcoder, measure func(State) float64) (best *peer) {
 	other, _ := not.(*peer)
 	now := time.Now()
 	for _, address := range slices.Sorted(maps.Keys(p.peers)) {
 		each := p.peers[address]
-		if each.takesWork(now) && (other == nil || each.state.ID != other.state.ID) && (best == nil || each.state.Room > best.state.Room) {
+		allowed := each.takesWork(now) && (other == nil || each.state.ID != other.state.ID)
+		if allowed && (best == nil || measure(each.state) > measure(best.state)) {
 			best = each
 		}
 	}
@@ -169,7 +184,7 @@ func (p *Peers) MostRoom() float64 {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if best := p.roomiest(nil); best != nil {
+	if best := p.best(nil, roomOf); best != nil {
 		return best.state.Room
 	}
 	return 0
@@ -179,7 +194,8 @@ func (p *Peers) MostRoom() float64 {
 func (p *Peers) Holds(helper transcode.Transcoder, cores float64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return helper.(*peer).state.Room >= cores
+	state := helper.(*peer).said
+	return state.Room >= cores && state.Spare >= 0
 }
 
 // Blame is a transcode.Pool's.

@@ -38,6 +38,9 @@ type remote struct {
 
 // runAt has a helper do a job, until ctx ends or that fails.
 func runAt(ctx context.Context, web *http.Client, address string, job *transcode.Job) error {
+	if _, err := job.Units.Await(ctx, 0); err != nil { // the helper would not wait for a keyframe
+		return err
+	}
 	dialling, stop := context.WithTimeout(ctx, answersWithin)
 	defer stop()
 	conn, answer, err := websocket.Dial(dialling, "wss://"+address+jobPath, &websocket.DialOptions{HTTPClient: web})

@@ -36,9 +36,11 @@ type Server struct {
 // Guest is a place for one job.
 type Guest struct {
 	transcode.Transcoder
-	// Strained is told with each picture whether its decoder has no time to spare, and Leave that the job has ended.
+	// Standby is told with all orders whether the job only stands by, and Strained with each picture whether its decoder has no time to spare.
+	Standby  func(bool)
 	Strained func(bool)
-	Leave    func()
+	// Leave is told that the job has ended.
+	Leave func()
 }
 
 // HTTP returns the server that answers for it. Its jobs end with ctx.

@@ -115,6 +115,7 @@ func (v *visit) take(ctx context.Context) error {
 	}
 	v.clock.hear(time.Now(), w.Sent)
 	v.last.Store(w)
+	v.guest.Standby(w.Standby)
 	v.job.Direct(transcode.Orders{
 		Wanted: media.LayerSet(w.Wanted), Standby: w.Standby, Codec: client.Codec(w.Codec), Passed: units.Bitrate(w.Passed),
 		Shape: decode.Shape{Width: w.Width, Height: w.Height, Rate: w.Rate}, Reordered: w.Reordered, Gradual: w.Gradual,

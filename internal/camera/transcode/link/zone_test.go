@@ -46,6 +46,7 @@ func (c *cores) change(held *float64, to, beyond float64) bool {
 // helper is a gateway that only transcodes. It is its own net.Listener.
 type helper struct {
 	cores
+	standbys          cores // of those, with no plan
 	address, id, zone string
 	delay             atomic.Int64 // each way
 	life              context.Context
@@ -171,7 +172,7 @@ func (z *zone) add(nth int, set func(*helper), secrets ...token.Secret) *helper 
 	set(h)
 	z.helpers[h.address] = h
 	server := &Server{Log: z.log.With("helper", nth), Take: h.take, State: func() State {
-		return State{ID: h.id, Zone: h.zone, Room: h.left(), Leaving: h.leaving.Load()}
+		return State{ID: h.id, Zone: h.zone, Room: h.left() - h.standbys.left(), Spare: h.left(), Leaving: h.leaving.Load()}
 	}}
 	web := server.HTTP(h.life)
 	web.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)
@@ -184,11 +185,19 @@ func (z *zone) add(nth int, set func(*helper), secrets ...token.Secret) *helper 
 }
 
 func (h *helper) take() Guest {
-	var held float64
+	var held, standing float64
+	var standby atomic.Bool
+	reserve := func(to float64) bool {
+		if standby.Load() {
+			return h.change(&held, to, 0) && h.standbys.change(&standing, to, h.plan)
+		}
+		h.standbys.change(&standing, 0, 0)
+		return h.change(&held, to, -h.standbys.left())
+	}
 	h.jobs.Add(1)
-	g := Guest{Transcoder: h.transcoder, Strained: func(bool) {}, Leave: func() { h.jobs.Add(-1) }}
+	g := Guest{Transcoder: h.transcoder, Standby: standby.Store, Strained: func(bool) {}, Leave: func() { h.jobs.Add(-1) }}
 	if g.Transcoder == nil {
-		g.Transcoder = model{reserve: func(to float64) bool { return h.change(&held, to, 0) }, hung: &h.hung}
+		g.Transcoder = model{reserve, &h.hung}
 	}
 	return g
 }
