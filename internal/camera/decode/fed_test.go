@@ -176,3 +176,22 @@ func TestAWriterThatNamesNoColoursHasNotThoseOfTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestADecoderThatANewKeyframeOvertakesAsItJoinsShowsThatKeyframe(t *testing.T) {
+	t.Parallel()
+	const group = 25
+	units, r := unitsIn(t, encodeTo(t, "flight.flv", "-s 160x90 -r 25 -t 2 -c:v libx264 -preset ultrafast -g 25")), new(source.Replay)
+	feed, began := source.Feed{Source: source.Source{Name: source.Called}, Link: new(tap.Tap), Resumed: true}, time.Now()
+	for n, u := range units {
+		if n == group {
+			testkit.Must(0, feed.ReadFrom(t.Context(), r, patience))
+		}
+		u.Arrived = began.Add(u.DTS)
+		r.Add(source.Unit{Unit: u}, false)
+	}
+	d := testkit.Must(InputOf(feed, Output{}, encode.MaxRate).Start(t.Context(), patience))
+	defer d.End(nil)
+	if p := testkit.Must(d.Next()); p.Stamp != units[group].PTS || p.Damaged {
+		t.Errorf("its first picture is at %v, and the keyframe at %v; damaged: %v", p.Stamp, units[group].PTS, p.Damaged)
+	}
+}

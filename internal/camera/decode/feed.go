@@ -134,6 +134,9 @@ func (d *Decoder) feed(stdin io.Writer, u ingest.Unit, next func(context.Context
 				d.Kill(err)
 			}
 		}(u)
+		if u.Lost && d.Input.Joins && d.Input.Units.SkippedTo.Load() > 0 { // a newer keyframe has replaced those that were only to be built on
+			d.serials.pass(d.Input.BuiltOn)
+		}
 		d.feeding.Store(true)
 		if write(u) != nil {
 			return nil

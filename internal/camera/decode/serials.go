@@ -32,6 +32,13 @@ func (s *serials) next(stamp time.Duration) (ticks int64) {
 	return serialTicks(s.given)
 }
 
+// pass leaves out any of the first so many numbers that are yet to be given.
+func (s *serials) pass(units int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.given = max(s.given, units)
+}
+
 // stampOf takes what the decoder has given a picture. If that is no unit's, the picture passes for the oldest that is known.
 func (s *serials) stampOf(given time.Duration) time.Duration {
 	s.mu.Lock()

@@ -98,6 +98,9 @@ func (v *visit) open(ctx context.Context) error {
 		if err := v.take(ctx); err != nil {
 			return err
 		}
+		if u := v.last.Load().Unit; u != nil && u.Key && u.Lost { // the rest may have been left out
+			break
+		}
 	}
 	v.log.Info("another gateway's camera has come", "standby", v.job.Orders().Standby)
 	return nil
