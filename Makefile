@@ -3,7 +3,7 @@
 
 # These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
 REAL_TIME = $(filter-out %/camera/age %/camera/container %/camera/verify,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
-	./web/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/bench/... ./lab/link/...))
+	./web/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/bench/... ./lab/link/... ./deploy))
 SIM := ./lab/sim/...
 # A drill is a whole cluster of processes with its clients, or several browsers, which is more than a lane carries.
 DRILLS := ./lab/drill/...
@@ -138,7 +138,8 @@ survey-limits:
 
 # Static binaries in dist/, each packed with the licence, the guides, all that they link to, and deploy/. That one's files are
 # named, since whoever has tried compose.yaml has a signing key beside them.
-DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast-gateway.service steadycast.service steadycast.yaml)
+DEPLOY := $(addprefix deploy/,Dockerfile Dockerfile.dockerignore alerts.yaml alerts_test.yaml cloud-init.yaml compose.yaml dashboard.json steadycast-camera@.service steadycast-gateway.service steadycast.service steadycast.yaml \
+	$(addprefix chart/,Chart.yaml values.schema.json values.yaml) $(addprefix chart/templates/,NOTES.txt _gateway.tpl _helpers.tpl _settings.tpl checks.yaml gateways.yaml relays.yaml transcoders.yaml))
 GUIDES := README.md CHANGELOG.md $(wildcard docs/*.md docs/*.yaml docs/*/*)
 LINKED = $(filter-out LICENSE $(GUIDES) deploy deploy/%,$(shell scripts/linked-files $(filter %.md,$(GUIDES))))
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64

@@ -31,6 +31,7 @@ func TestAReleaseHasTheFilesOfDeployAndNoSecretThatLiesBesideThem(t *testing.T) 
 	write("CHANGELOG.md", "")
 	write("deploy/steadycast.key", "a signing key")
 	write("deploy/.env", "the cluster's secret")
+	write("deploy/chart/steadycast.key", "a signing key")
 	write("go", "#!/bin/sh\n[ $1 != build ] || touch dist/steadycast dist/steadycast.exe\n")
 	write("shasum", "#!/bin/sh\n")
 
@@ -48,10 +49,11 @@ func TestAReleaseHasTheFilesOfDeployAndNoSecretThatLiesBesideThem(t *testing.T) 
 			}
 		}
 	}
-	for _, file := range testkit.Must(os.ReadDir(filepath.Join(dir, "deploy"))) {
-		wanted := slices.Contains([]string{"", ".dockerignore", ".yaml", ".json", ".service"}, filepath.Ext(file.Name()))
-		if got := slices.Contains(packed, "deploy/"+file.Name()); got != wanted {
-			t.Errorf("deploy/%s is in the release: %v", file.Name(), got)
+	testkit.Must(0, fs.WalkDir(os.DirFS(dir), "deploy", func(file string, entry fs.DirEntry, err error) error {
+		wanted := slices.Contains([]string{"", ".dockerignore", ".yaml", ".json", ".service", ".tpl", ".txt"}, filepath.Ext(file))
+		if got := slices.Contains(packed, file); !entry.IsDir() && got != wanted {
+			t.Errorf("%s is in the release: %v", file, got)
 		}
-	}
+		return err
+	}))
 }

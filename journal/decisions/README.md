@@ -161,6 +161,7 @@
 ## operations
 
 - [A history of viewings, with no database](operations/a-history-of-viewings.md)
+- [A chart and a cloud-init file for a whole site](operations/a-whole-site.md)
 - [Certificates by ACME, with no shared state](operations/certificates.md)
 - [What integrators get: an OpenAPI file and an npm package](operations/for-integrators.md)
 - [The relay's shell: HTTP, access and the bus](operations/relay-shell.md)
