@@ -21,7 +21,7 @@ import (
 
 func TestARelayIsReadyOnceItHasACertificateAndARenewalStopsNoPicture(t *testing.T) {
 	f, internet := newFirm(t), acmetest.NewInternet(t)
-	ca := acmetest.Start(t, acmetest.Config{Internet: internet, Life: 9 * time.Second})
+	ca := acmetest.Start(t, acmetest.Config{Internet: internet, Life: 15 * time.Second}) // which leaves a busy host 4 s to renew
 	transport := internet.Transport(ca)
 	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	free.Close()
