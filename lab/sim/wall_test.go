@@ -167,3 +167,19 @@ func TestTheLargePictureOfSixteenOnRecordedLTE(t *testing.T) {
 		t.Error("want 11% at most")
 	}
 }
+
+func TestAWallsPausedPicturesLeaveARelayThatHasDied(t *testing.T) {
+	onWalls(t, func(t *testing.T, seed uint64) {
+		p := openWall(t, seed, 9, "capacity: 1Mbps, steps: [{at: 25s, capacity: 40Mbps}]", ample, media.Base)
+		p.watch(15 * time.Second)
+		last := p.pictures[8]
+		dead := last.Viewer.Stats().Relay
+		p.byAddress[dead].kill()
+		if p.watch(20 * time.Second); !last.Paused() || last.Viewer.Stats().Relay == dead {
+			t.Errorf("seed %d: 5 s after %s died, the last picture is at %s, and is paused: %v", seed, dead, last.Viewer.Stats().Relay, last.Paused())
+		}
+		if p.watch(55 * time.Second); p.smallDark(50*time.Second) > 0 {
+			t.Errorf("seed %d: 25 s after the link had room, %d play", seed, p.playing())
+		}
+	})
+}

@@ -18,6 +18,8 @@ const (
 	dryFor, offeredFor = 450 * time.Millisecond, 130 * time.Millisecond
 	// A standby whose Pings are this late is not counted on.
 	unanswered = 250 * time.Millisecond
+	// A paused picture bears with its relay for this long. It has nothing to lose, and the full link that paused it drops Pongs at random.
+	pausedPatience = 3 * time.Second
 	// After scoutAfter, a relay that is adrift is not waited for: others are dialled.
 	scoutAfter = time.Second
 	// For excuseFor after a relay alone was silent, it is told so if it blames the link.
@@ -85,7 +87,8 @@ func (v *Viewer) sendProofAhead(now units.Instant) {
 
 // outclassed reports whether a spare line's relay is well, and the active one's is not.
 func (v *Viewer) outclassed(now units.Instant) bool {
-	return v.lines.Better(now) != nil || v.lines.Active.Route.Dry && v.lines.Refuge(now) != nil
+	patient := v.wish.Paused && v.lines.Active.Late(now) < pausedPatience
+	return !patient && v.lines.Better(now) != nil || v.lines.Active.Route.Dry && v.lines.Refuge(now) != nil
 }
 
 // takeSpare activates the best spare line, and reports whether there was one.

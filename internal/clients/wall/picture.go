@@ -33,6 +33,7 @@ type Picture struct {
 	usual     time.Duration // its age with no queue
 	measured  bool          // that is known
 	resumedAt units.Instant // when it was last paused or excused
+	queuedAt  units.Instant // when a quarter of its time to spare had last gone
 }
 
 // Highest returns the highest layer that its viewer is to ask for, or NoLayer if it is to pause.
@@ -69,8 +70,12 @@ func (p *Picture) judge(now units.Instant, alone bool) {
 		p.usual += creep
 	}
 	p.usual = min(p.usual, age)
+	queued, spare := age-p.usual, media.Deadline+p.progress.Grace-p.usual
+	if queued > spare/4 {
+		p.queuedAt = now
+	}
 	p.verdict = onTime
-	if age > (p.usual+media.Deadline+p.progress.Grace)/2 { // half of its time to spare has gone
+	if queued > spare/2 {
 		p.verdict = behind
 	}
 }

@@ -11,6 +11,9 @@ import (
 const (
 	// Small pictures come back one at a time, since each begins with a keyframe.
 	resumeEvery = 400 * time.Millisecond
+	// The next also waits until the queue has been gone for drainedFor. If the last was one too many, another
+	// would overflow the queue before a pause could take effect. A queue that outlasts mostToDrain and does no harm is the link's own.
+	drainedFor, mostToDrain = 200 * time.Millisecond, 2 * time.Second
 	// A crowding is put down to a picture that came back within blameFor. One too many may take that long to fill the queue.
 	blameFor = 4 * time.Second
 	// The wait before more are tried doubles with each trial that fails.
@@ -39,8 +42,9 @@ func (q *quota) rising() bool { return q.binds && (q.fits == 0 || q.allowed+1 < 
 // forget says that it is the link that has changed, and it may soon change back.
 func (q *quota) forget() { q.fits, q.wait, q.step = 0, 0, 0 }
 
-// decide takes how many small pictures there are and how many play. roomy says that the large one has room to spare, or needs none.
-func (q *quota) decide(now units.Instant, small, playing int, crowded, roomy bool) {
+// decide takes how many small pictures there are and how many play. roomy says that the large one has room to spare, or needs none,
+// and queuedAt when its frames last waited in a queue.
+func (q *quota) decide(now units.Instant, small, playing int, crowded, roomy bool, queuedAt units.Instant) {
 	q.crowded = crowded
 	calm := now.Sub(q.changedAt)
 	switch {
@@ -50,7 +54,7 @@ func (q *quota) decide(now units.Instant, small, playing int, crowded, roomy boo
 	case q.allowed >= small:
 		q.binds = false
 	case q.rising():
-		if calm >= resumeEvery {
+		if drained := now.Sub(queuedAt) >= drainedFor; calm >= resumeEvery && drained || calm >= mostToDrain {
 			q.allowed, q.changedAt, q.grownAt = q.allowed+1, now, now
 		}
 	case calm >= max(q.wait, blameFor) || roomy && calm >= leastWait:

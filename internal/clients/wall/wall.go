@@ -25,6 +25,7 @@ type Wall struct {
 	detail    detail
 	restraint restraint
 	stalled   bool // in the link's last crowding
+	widened   bool // since then
 
 	// What the large picture last had while it moved, for the next.
 	legacy       viewer.Legacy
@@ -103,7 +104,12 @@ func (w *Wall) Advance(now units.Instant) {
 	if crowded && !w.quota.crowded && playing > 0 {
 		w.blame(now, playing, large)
 	}
-	w.quota.decide(now, small, playing, crowded, roomy)
+	if w.quota.binds && !w.stalled && large.verdict == onTime && large.progress.Layer >= w.restraint.highest+2 {
+		// No small picture's room would pay for two layers. All may come back, and the large one need not make way for them.
+		w.quota.forget()
+		w.restraint.highest, w.widened = large.progress.Layer, true
+	}
+	w.quota.decide(now, small, playing, crowded, roomy, large.queuedAt)
 	if crowded && now.Sub(heard) > stall {
 		w.quota.forget()
 		w.restraint, w.stalled = restraint{}, true
@@ -118,8 +124,8 @@ func (w *Wall) Advance(now units.Instant) {
 // blame puts a crowding down to the large picture's last climb, or else to the number of small ones.
 func (w *Wall) blame(now units.Instant, playing int, large *Picture) {
 	swapped := now < w.swappedUntil // two pictures had a high layer for a moment
-	climbed := large.progress.Layer > media.Base && !w.quota.binds && !swapped
-	w.stalled = false
+	climbed := large.progress.Layer > media.Base && (!w.quota.binds || w.widened) && !swapped
+	w.stalled, w.widened = false, false
 	w.restraint.crowdedAt(now, large.progress.Layer, climbed)
 	if climbed || swapped {
 		w.quota.forget()

@@ -29,9 +29,28 @@ In the simulator, for 160 s. LTE is AT&T's driving trace, on 8 to 12 seeds. The 
 On 6 Mbps the result was bistable. After any pause the large picture's relay found the freed room, climbed, and the small pictures never all came back. The last rule mends that.
 Its price is the large picture's rate there, 316 kbps where it had up to 1,680.
 
-On twelve other seeds of LTE the figures were 9.8% and 50%. On a steady link of 1 Mbps with nine pictures, two other seeds had the large one dark for 3.1 and 3.7% of the first half minute, where the test allows 3. We take that for the trials of one more picture.
+On twelve other seeds of LTE the figures were 9.8% and 50%. On a steady link of 1 Mbps with nine pictures, two other seeds had the large one dark for 3.1 and 3.7% of the first half minute, where the test allows 3. We took that for the trials of one more picture, [wrongly](#three-faults-that-other-seeds-showed).
 
 In Chromium, nine pictures paused nothing on 40 or 5 Mbps, and four swaps took 0.54 to 0.67 s. On 2 Mbps about half of the small ones were paused, and the large one did not stop.
+
+## Three faults that other seeds showed
+
+**Small pictures came back into a growing queue.** On 1 Mbps three fit. The fourth had begun to fill the queue when the fifth was resumed, 400 ms later, and the queue overflowed before a pause could act.
+The table has nine pictures on a link that falls to 1 Mbps, over 24 seeds. The second figure is for a steady 2 Mbps, over 4.
+
+| Rule | Large picture dark: mean, and worst | On 2 Mbps: small ones dark |
+|---|--:|--:|
+| Before | 2.09%, 4.0% | 50% |
+| **The next waits until the large picture has had three quarters of its time to spare for 200 ms** | 0.29%, 1.8% | 59%; but 54% against 55% over 12 seeds |
+| That, and a trial ends once 40% of that time has gone, and not half | 0.04%, 1.0% | 76% |
+
+The wait is at most 2 s, or a link with jitter would never get its pictures back. Waiting also for the last one's first frame gained nothing that we could measure.
+On 24 seeds that we had not worked on, the mean was 0.9% and the worst 4.2%. In that run the first stop, as the link fell, took 2.1 s, and one trial cost 0.8 s more. A trial of one picture too many can still stop the large one.
+
+**A paused picture changed relays**, with two salts of twelve. The full queue dropped its relay's Pongs, and by chance not its standby's. A paused picture now bears with a silent relay for 3 s.
+
+**When the link came back, the large picture fell from the top layer to the base layer and rose again, up to three times.** Each batch of returning pictures brought back the limit from the last crowding, and the batches were seconds apart.
+A large picture that is two layers above that limit now shows that the link has widened. It keeps its layer, and the rest come back 400 ms apart. In two runs the wall was whole 3.4 and 16 s sooner.
 
 ## Small pictures above the base layer
 
