@@ -397,6 +397,7 @@
 - [Documents that were false, or had been weakened (partly open)](lab/bug-70-documents-that-were-false.md)
 - [What fails when the drills have only three cores](lab/drills-on-three-cores.md)
 - [The fixes up to `b42cf987`, and what each cost](lab/fixes-and-their-costs.md)
+- [Pages reloaded in a new network namespace](lab/pages-reloaded-in-a-new-namespace.md)
 - [What the random search found](lab/random-search.md)
 - [Six older plans of faults, run again](lab/six-older-plans-run-again.md)
 - [Tests under several times their load](lab/tests-under-several-times-their-load.md)
