@@ -69,7 +69,11 @@ func TestAPictureAndAFailoverNeedOnlyTheFirstPartOfTheModule(t *testing.T) {
 	address := front(t, first, func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
 		switch isRest := strings.HasSuffix(request.URL.Path, "/rest-of-viewer.wasm"); {
 		case isRest && !request.URL.Query().Has("now"):
-			<-request.Context().Done()
+			for request.Context().Err() == nil { // it never ends, and never stalls, or another relay would be asked
+				w.Write([]byte{0})
+				http.NewResponseController(w).Flush()
+				time.Sleep(200 * time.Millisecond)
+			}
 		case isRest:
 			hurried.Add(1)
 			web.Handler().ServeHTTP(w, request) // its relay may be dead by now
@@ -89,12 +93,42 @@ func TestAPictureAndAFailoverNeedOnlyTheFirstPartOfTheModule(t *testing.T) {
 		t.Fatal("the viewer stood still for the rest of the module; see rarelyRun in module/build/needed.go")
 	}
 
-	// Enough garbage for the collector, which is in the rest.
-	b.run(`for (let i = 0; i < 2000; i++) players()[0].relays = %q + ' '.repeat(i %% 2) + ' https://' + 'x'.repeat(8000)`, second.url)
-	b.run(`globalThis.since = 0; players()[0].addEventListener('frame', () => since++)`)
-	b.await(`since > 30 && liveHeight()`)
+	b.outliveACollection(second.url)
 	if hurried.Load() != 1 {
 		t.Errorf("the rest was fetched in a hurry %d times, want once", hurried.Load())
+	}
+}
+
+// outliveACollection makes enough garbage for the collector, which is in the rest, and waits for the picture to go on.
+func (b tab) outliveACollection(relay string) {
+	b.t.Helper()
+	b.run(`for (let i = 0; i < 2000; i++) players()[0].relays = %q + ' '.repeat(i %% 2) + ' https://' + 'x'.repeat(8000)`, relay)
+	b.run(`globalThis.since = 0; players()[0].addEventListener('frame', () => since++)`)
+	b.await(`since > 30 && liveHeight()`)
+}
+
+func TestTheRestOfTheModuleComesFromAnotherRelayIfThePagesOwnIsGone(t *testing.T) {
+	for name, fail := range map[string]func(*http.Request){
+		"it is killed":    func(*http.Request) { panic(http.ErrAbortHandler) },
+		"it falls silent": func(request *http.Request) { <-request.Context().Done() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
+			first, second := startPair(t)
+			second.publish("mast")
+			address := front(t, first, func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+				isRest := strings.HasSuffix(request.URL.Path, "/rest-of-viewer.wasm")
+				if isRest {
+					fail(request)
+				}
+				return isRest
+			})
+			b := open(t, address+"/#camera=mast&max-layer=0&token="+first.token(token.Everything, time.Hour))
+			b.await(`liveHeight() && players()[0].state.standby`)
+			must(t, first.process.Kill())
+			b.await(fmt.Sprintf(`inWorker(() => performance.getEntriesByName('%s/static/player/rest-of-viewer.wasm').some(({ responseStatus }) => responseStatus === 200))`, second.url))
+			b.outliveACollection(second.url)
+		})
 	}
 }
 

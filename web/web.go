@@ -48,7 +48,8 @@ var zippedText = sync.OnceValue(func() map[string][]byte {
 	firstPage, _ := files.ReadFile("static/index.html")
 	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
 		if text, _ := files.ReadFile(name); strings.HasSuffix(name, ".js") || strings.HasSuffix(name, ".css") {
-			if strings.HasSuffix(name, ".js") && bytes.Contains(firstPage, []byte(name)) {
+			early := bytes.Contains(firstPage, []byte(name)) || strings.HasPrefix(name, "static/player/review/")
+			if strings.HasSuffix(name, ".js") && early {
 				text = minified(text)
 			}
 			zipped[name] = zip(text)
@@ -58,7 +59,7 @@ var zippedText = sync.OnceValue(func() map[string][]byte {
 	return zipped
 })
 
-// minified is for the scripts that a first picture waits for, and takes off a third of what is sent.
+// minified is for the scripts that a first picture waits for or shares the link with, and takes off a third of what is sent.
 func minified(script []byte) []byte {
 	var small bytes.Buffer
 	if js.Minify(minify.New(), &small, bytes.NewReader(slices.Clone(script)), nil) != nil {

@@ -19,7 +19,7 @@ In Chromium behind `steadycast link`, at 800 kbps and a round trip of 50 ms. Eac
 | The still's keyframe asked for as urgent; 15 kB more of Go's tables in the second part | 1.3 to 1.4 s | 5.1 to 5.7 s, in four runs |
 
 With the wall's code and others' the first part then grew from 369 to 376 kB. On three cores of a busier host, four more runs took 5.8 to 6.2 s, so the aim has no margin.
-Go's table of powers of ten, about 11 kB by its size, could still move to the second part.
+[A margin](#a-margin) was won later.
 
 Dialling ahead took the time from a ready module to its first answer from 435 ms to 120.
 The still must be across before the module's download fills the queue. When it lost that race it took over 2 s more, which we put down to a lost packet and TCP's timeout.
@@ -43,6 +43,51 @@ The build rehearses the module in wazero. A committed list of functions would ha
 The stubs and the second compression cost about 20 kB in all. Leaving out what only a trace or a `GODEBUG` setting runs gave 14 back.
 
 The rest would stop the new picture on a thin link, so the page asks for it to be spread over about twice as long as the first part took. Ranges would have needed no help from the relay, but a browser cannot decode a range of Brotli.
+
+## A margin
+
+Blanking each kind of operand in the first part's code, and compressing it again, showed what takes room. Of 253 kB, return addresses took 34, the offsets of loads and stores 39, the numbers of locals 27, and the depths of branches 24.
+Go pushes a return address that holds its function's number, and after each call branches out by a depth that differs every time. So no two calls look alike.
+
+| Change to the code, each by itself | Saves, kB, at Brotli's quality 10 |
+|---|--:|
+| The function's number comes from a new local, the last | 7 |
+| The same, with that local third in every function | 13 |
+| The branch that unwinds is a return | 11 |
+| **Both of those** | 24 |
+| Also 32-bit sums for addresses, and no alignment hints | 1 more, so we left them |
+
+Separate streams for each kind of operand would save more, but the file would no longer be WebAssembly, and the page would need a decoder.
+
+| | First part, kB | Rest, kB | Live at 0.8 Mbps |
+|---|--:|--:|--:|
+| Before | 376 | 172 | 5.76 s, in one run |
+| Calls made alike | 356 | 160 | 5.35 to 5.57 s, in five |
+| The powers of ten wait for the rest | 345 | 171 | 5.26 to 5.59 s, in six |
+
+With `steadycast camera`, the new picture then stopped for over a second in three runs of four. The controls for looking again are twelve files, 27 kB with the other late scripts, and were imported at the first frame. They raised the frames' age by over 100 ms.
+After a slow download they are now minified, and fetched one at a time. The next four runs had no stop.
+
+## If the page's relay dies before the rest has come
+
+The rest could come only from the relay that served the page, and the collector then ended the player. It now comes from the relay that brings the video, once the first download has stood still for 3 s.
+That is code from an address that a relay has named, so the first part holds the rest's SHA-256, and the browser checks it. A relay of another version fails that check, and is not asked again for a minute.
+The download that cannot wait still goes to the first address alone, since a synchronous request has no such check.
+
+## Far links
+
+With a round trip of 600 ms, the first delayed picture took 15.3 s:
+
+| Step | Seconds |
+|---|--:|
+| The page, and 35 scripts on six connections of HTTP/1.1 | 5.5 |
+| The module, in TCP's slow start | 3.3 |
+| The rest of the dial | 2.4 |
+| Until the relay says that it is too far | 1.3 |
+| Asking for a delay, a keyframe, and time in hand for repairs | 2.7 |
+
+The dial began only 0.7 s before the module was ready, since slow start makes the time that is left look long. It now begins with the download's first bytes if those took 250 ms, which gains about 1 s.
+HTTP/2 would gain about 3.5 s, but the relay's limits count connections, and its WebSockets need HTTP/1.1. Fetching the module beside the scripts would gain about 1 s more, and put off the still on a link that is also thin.
 
 ## What we left
 

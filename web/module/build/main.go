@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"log"
@@ -43,7 +44,10 @@ func buildParts() (first, rest []byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	first, rest, err = split(wasm, needs, func(memory []byte) error { return withholdRecords(memory, needs) })
+	first, rest, err = split(wasm, needs, func(memory []byte) error {
+		withholdPowers(memory, functions, needs)
+		return withholdRecords(memory, needs)
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -54,7 +58,14 @@ func buildParts() (first, rest []byte, err error) {
 	sign := func(part []byte) []byte {
 		return appendSection(appendSection(part, "go", runtime.Version()), "sources", digest)
 	}
-	return sign(first), sign(rest), err
+	rest = sign(rest)
+	return sign(appendSection(first, "rest", integrity(rest))), rest, err
+}
+
+// integrity returns a file's digest as fetch takes it. With that of the rest, a page can take it from any relay.
+func integrity(file []byte) string {
+	digest := sha256.Sum256(file)
+	return "sha256-" + base64.StdEncoding.EncodeToString(digest[:])
 }
 
 // build returns the whole module, and its functions.
@@ -75,6 +86,9 @@ func build() (wasm []byte, functions []function, err error) {
 	}
 	wasm, err = os.ReadFile(file)
 	if err != nil {
+		return nil, nil, err
+	}
+	if wasm, err = makeCallsAlike(wasm); err != nil {
 		return nil, nil, err
 	}
 	wasm, err = joinSegments(wasm, func(memory []byte) (err error) {

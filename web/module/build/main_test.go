@@ -81,3 +81,13 @@ func TestJoinedSegmentsFillMemoryAlike(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestTheFirstPartHasTheDigestOfTheRestAndNoPowersOfTen(t *testing.T) {
+	both := parts(t)
+	if !bytes.Contains(both[0], appendSection(nil, "rest", integrity(both[1]))) {
+		t.Error("a page could not check the rest, if another relay sent it")
+	}
+	if bytes.Contains(both[0], mostPower) || !bytes.Contains(both[1], mostPower) {
+		t.Error("the powers of ten are not in the rest alone; see withholdPowers")
+	}
+}

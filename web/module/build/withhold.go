@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"regexp"
 	"slices"
 )
 
@@ -108,4 +109,26 @@ func holdsMaps(data []byte, pointerMaps, offsets []uint32) bool {
 		i, _ := slices.BinarySearch(offsets, offset)
 		return i+1 < len(offsets) && offsets[i+1] < end
 	})
+}
+
+// Package strconv has 696 powers of ten, of 16 bytes each, which do not compress. These are the first and the last.
+var leastPower, mostPower = power(0xfa8fd5a0081c0288, 0x1732c869cd60e453), power(0xd13eb46469447567, 0x4b7195f2d2d1a9fb)
+
+func power(high, low uint64) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, high), low)
+}
+
+var readsPowers = regexp.MustCompile(`strconv/(atof|ftoa)`)
+
+// withholdPowers blanks that table, if all that parses or prints a float waits too.
+func withholdPowers(memory []byte, functions []function, needs []need) {
+	for i, f := range functions {
+		if needs[i] == atOnce && readsPowers.MatchString(f.file) {
+			return
+		}
+	}
+	from, to := bytes.Index(memory, leastPower), bytes.Index(memory, mostPower)
+	if from >= 0 && to == from+695*len(leastPower) {
+		clear(memory[from : to+len(mostPower)])
+	}
 }

@@ -7,6 +7,8 @@ const FIRST = new URL('viewer.wasm', import.meta.url);
 const REST = new URL('rest-of-viewer.wasm', import.meta.url);
 // If the first took longer than QUICK, the rest is spread over so many times as long. That leaves the video four fifths of the link.
 const [QUICK, SPREAD] = [600, 2.2];
+// The rest is asked of another relay once its download has stood still for STALLED. One that fails, or has another version, is left alone for ASK_AGAIN.
+const [STALLED, ASK_AGAIN] = [3000, 60_000];
 const NEWLINE = 10;
 // Behind a balancer, the next try may reach a relay that has yet to be upgraded.
 const TRIES_FOR_OURS = 4;
@@ -21,10 +23,11 @@ function isAnothers({ status, url, headers }) {
 }
 
 /** Returns a part of the module, however many tries that takes, and calls onProgress with the share that has come. */
-async function download(url, onProgress, headers) {
+async function download(url, onProgress, options) {
   for (let others = 0; others < TRIES_FOR_OURS;) {
+    options?.signal.throwIfAborted();
     try {
-      const response = await fetch(url, { headers });
+      const response = await fetch(url, options);
       if (isAnothers(response)) others++;
       else if (response.status < 500) return await read(response, onProgress);
     } catch {
@@ -46,6 +49,33 @@ async function read(response, onProgress) {
   return new Blob(chunks).arrayBuffer();
 }
 
+/**
+ * Returns the rest, from where the first came or, if that has failed, from any of the relays that are in use by then.
+ * The browser holds another relay's file to the digest that the first part has of it.
+ */
+function downloadRest(spread, integrity, relaysInUse) {
+  const [done, asked] = [new AbortController(), new Set()];
+  const headers = spread ? { Accept: `application/wasm; spread-ms=${spread}` } : {};
+  let [movedAt, timer] = [performance.now()];
+  const askOf = async (relay) => {
+    asked.add(relay);
+    const response = await fetch(`${relay}/static/player/rest-of-viewer.wasm`, { headers, integrity, signal: done.signal });
+    return response.arrayBuffer();
+  };
+  return new Promise((resolve) => {
+    download(REST, (share) => { if (share) movedAt = performance.now(); }, { headers, signal: done.signal }).then(resolve, () => {});
+    timer = setInterval(() => {
+      const relay = relaysInUse().find((one) => !asked.has(one) && !REST.href.startsWith(`${one}/`));
+      if (!relay || performance.now() - movedAt < STALLED) return;
+      movedAt = performance.now() + spread; // one at a time, since each takes a fifth of the link
+      askOf(relay).then(resolve, () => setTimeout(() => asked.delete(relay), ASK_AGAIN));
+    }, RETRY_AFTER);
+  }).finally(() => {
+    clearInterval(timer);
+    done.abort();
+  });
+}
+
 /** Returns a file at once, however long the thread must stand still for it. */
 function downloadNow(url) {
   const request = Object.assign(new XMLHttpRequest(), { responseType: 'arraybuffer' });
@@ -61,21 +91,20 @@ export class Module {
   #imports;
   #whole = false;
 
-  /** `browser` has the functions that it imports. onExit is called, several times, if it panics. */
-  async load(browser, onProgress, onExit) {
+  /** `browser` has the functions that it imports. onExit is called, several times, if it panics. relaysInUse returns those that bring video. */
+  async load(browser, onProgress, onExit, relaysInUse) {
     const loadRest = () => this.#whole || this.#hurryRest(onExit);
     this.#imports = { browser: new Proxy(browser, { get: (_, name) => (name === 'loadRest' ? loadRest : browser[name]) }), wasi_snapshot_preview1: this.#system(onExit) };
     const began = performance.now();
     const first = await download(FIRST, onProgress);
     const took = performance.now() - began;
-    const rest = download(REST, () => {}, took > QUICK ? { Accept: `application/wasm; spread-ms=${Math.round(SPREAD * took)}` } : {});
-    const ready = WebAssembly.instantiate(first, this.#imports).then(({ instance }) => {
-      this.go = instance.exports;
-      this.go._initialize();
-      this.#inbox = this.go.inbox();
-    });
-    Promise.all([rest.then((bytes) => WebAssembly.compile(bytes)), ready]).then(([compiled]) => this.#addRest(compiled)).catch(() => {}); // it is asked for again once it is needed
-    await ready;
+    const { instance, module } = await WebAssembly.instantiate(first, this.#imports);
+    const digest = new TextDecoder().decode(WebAssembly.Module.customSections(module, 'rest')[0]);
+    downloadRest(took > QUICK ? Math.round(SPREAD * took) : 0, digest, relaysInUse)
+      .then((bytes) => WebAssembly.compile(bytes)).then((compiled) => this.#addRest(compiled)).catch(() => {}); // it is asked for again once it is needed
+    this.go = instance.exports;
+    this.go._initialize();
+    this.#inbox = this.go.inbox();
   }
 
   #addRest(compiled) {
