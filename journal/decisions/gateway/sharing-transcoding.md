@@ -58,19 +58,35 @@ The rest of the hole is the new decoder's way from the pilot's last keyframe. On
 | **A standby if there is over 1.5 s of 1080p30 between keyframes, and spare room** | See below |
 | A standby at home beyond `--cores` | It would meet 1 s with one helper too, but for ever break the operator's limit |
 
+A standby first held its cores as any camera does, and so could keep a new camera out. Now a helper reports its room with and without its standbys, and they leave when the second is negative.
+
+A decoder of H.265 may give no picture between a loss and the next keyframe, which looked like a stall. Units after a known loss are no longer owed.
+
+## An old fault that this found
+
+Some holes were 1.1 s even with a keyframe every second. The first guess was the busy machine. A trace showed a new decoder that gave its first picture after a whole second, and was then not behind at all.
+A decoder that joins leaves out as many pictures as it has to go through, by their serial numbers. If a new keyframe came as it started, its reader skipped there, and it left out that many new pictures instead.
+A first viewer could wait as long for the same reason. The serial numbers now jump with the reader. The longest holes without a standby went from 1.08, 1.13 and 1.15 s to 1.00 s, in 18 faults.
+
 ## The result
 
-One recorded pilot loops `forest`, which has a keyframe every 2 s. One viewer has a wide link and one has 600 kbps. Three gateways, a relay and the viewers share five cores of an AMD EPYC whose load was 50 to 90.
-The figures are the longer of the two viewers' longest waits for a frame, in seconds.
+One recorded pilot loops `forest`, which has a keyframe every 2 s. One viewer has a wide link and one has 600 kbps. Three gateways, a relay and the viewers share five cores of an AMD EPYC whose load was 50 to 240.
+Each figure is the worse viewer's, in seconds. A wait is between two frames' arrivals, and a gap is between their captures. The gap can be the longer, since a passed keyframe arrives late in any case.
 
-| The helper | Two helpers, so a standby | One helper, and no room for a standby |
+| The helper | Two helpers, so a standby: waits; gap | One helper, and no room for a standby: waits; gaps |
 |---|---|---|
-| Has no fault | .17 | .13 |
-| Gets SIGTERM | .15 | .16, .11 |
-| Is upgraded | .14 | .15 |
-| Is killed | .18 | .39, **1.08** |
-| Is paused | .18 | **1.13** |
-| Is cut off by a firewall | .18 | .42 |
-| Has its ffmpegs paused | .18 | |
+| Has no fault | .15, .15; .07 | |
+| Gets SIGTERM | .14, .15; .07 | .12; .07 |
+| Is upgraded | .12, .14; .07 | |
+| Is killed | .15, .16; .10 | .81, .21, .18, .31, .68, .23, .65; .73, .34, .74 |
+| Is paused | .18, .18; .23 | .28, .22, .97, .74, .44, .37, .34; .57, .47, .43 |
+| Is cut off by a firewall | .18, .18; .23 | .37, .31, .85, .99; .90, 1.00 |
+| Has its ffmpegs paused | .18, .18; .27 | |
 
-In virtual time, 40 seeds of eight faults each passed, with four cameras whose keyframes are 1 to 8 s apart.
+Gaps were measured only in the later runs. At 15 frames a second, .07 is no missing frame.
+
+- With a keyframe every 8.3 s and a standby, the waits were .18 killed, .18 paused and .14 drained.
+- An H.265 pilot with B-frames by SRT, whose pictures were already 320 ms old, waited .99 when its helper was paused.
+- The pilot's gateway took .12 to .14 cores, with its recording and two links. The helper that made the base layer and passed the top one took .40 to .42, and the standby .34 to .37.
+- The test on real processes passed seeds 1 to 6, three at a time on five cores, and one of them with the race detector. No planned move left out a picture, and no failure more than 6 of 15 a second.
+- In virtual time, 40 seeds of eight faults each passed, with four cameras whose keyframes are 1 to 8 s apart.
