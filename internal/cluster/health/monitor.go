@@ -185,8 +185,10 @@ func (m *Monitor) Report(now units.Instant) Report {
 // Judge begins, prolongs or ends an impairment.
 func (m *Monitor) Judge(now units.Instant, region Region) {
 	m.burden.review(now, region)
-	m.robbery.review(m.burden.viewers[0], region)
-	own := m.ownFault(now, region)
+	if m.robbery.review(now, m.burden.viewers[0], region) {
+		m.impaired, m.hold = "", 0
+	}
+	own, wasImpaired := m.ownFault(now, region), m.impaired != ""
 	switch {
 	case m.impaired == "" && m.blameLoad(now, region):
 	case m.impaired == "" && own != "":
@@ -203,6 +205,7 @@ func (m *Monitor) Judge(now units.Instant, region Region) {
 	case now >= m.until:
 		m.impaired = ""
 	}
+	m.robbery.left = m.impaired == CPU && !m.starved() && (m.robbery.left || !wasImpaired)
 }
 
 // ownFault returns what the relay suspects, if its peers' reports show that the fault is not theirs too.

@@ -1,5 +1,11 @@
 package health
 
+import (
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/units"
+)
+
 // A virtual machine's host may keep its cores waiting for milliseconds each time that they wake. The relay is then neither
 // busy nor behind, but its viewers cannot climb, and a collection of garbage freezes them all.
 // See journal/decisions/cluster/leaving-a-busy-host.md.
@@ -10,25 +16,34 @@ const (
 	leastRobbed, robbedWindow = 4, 6
 	// Hosts are often busy, so it needs enough peers to show that theirs are not, and to take its viewers easily.
 	leastWitnesses = 9
+	// One that was needed back stays for stayFor, or it would leave again by the room that it has brought.
+	stayFor = time.Minute
 )
 
 // robbery is what the samples have shown of the relay's host.
 type robbery struct {
 	samples    history
 	affordable bool // the region can do without it
+	left       bool // it is impaired, and for this alone
+	staysUntil units.Instant
 }
 
-// review notes whether the region can. Its pictures are only at risk, so it must not leave the others short of seats for the loss of a zone,
-// which keep half as many again as they fill. Once a zone is down, those seats are in use.
-func (r *robbery) review(viewers int, region Region) {
+// review notes whether the region can, and reports whether it needs the relay back. Its pictures are only at risk, so it must not leave the others
+// short of seats for the loss of a zone, for which they keep half as many again as they fill. Once a zone is down, those seats are in use.
+func (r *robbery) review(now units.Instant, viewers int, region Region) (needed bool) {
 	room := 0
 	for _, p := range region {
 		if p.Ready {
 			room += p.Room
 		}
 	}
-	down := region.count(func(p Peer) bool { return !p.Ready && p.Report.Impairment() == "" })
-	r.affordable = len(region) >= leastWitnesses && (2*room >= 3*viewers || 5*down > len(region))
+	zoneDown := 5*region.count(func(p Peer) bool { return !p.Ready && p.Report.Impairment() == "" }) > len(region)
+	needed = r.left && room < 0 && !zoneDown
+	if needed {
+		r.staysUntil = now.Add(stayFor)
+	}
+	r.affordable = len(region) >= leastWitnesses && now >= r.staysUntil && (2*room >= 3*viewers || zoneDown)
+	return needed
 }
 
 // note takes a sample. A relay that has handed its clients on no longer stalls, so the host's word is then enough.

@@ -38,5 +38,6 @@ In the second run, 49 of the worst 72 viewers were on one machine of clients. Tw
 ## What it costs
 
 - **It uses up seats.** Up to eight of 36 relays were out of service at once, and some survivors of the zone were full. So we then added that a relay leaves only if its peers keep room for the loss of a zone, or one is already down.
+- In the run of 159 relays, a fifth left before any viewer had come, and one region was then short of seats for the 20 s of their hold. So such a relay now returns as soon as its peers have no room, and then stays for a minute.
 - Load is evened out only after 15 s in which no relay has come or gone. On busy hosts that is rare, so a zone that has returned fills slowly: to half of its share in a minute.
 - It needs nine peers in the region. Smaller clusters, and the lab's drills on one machine, are as they were.
