@@ -11,10 +11,14 @@ const (
 	// A busy loop waits for busyGather at least. It is busy from busyFrom of its time, over about busyReports, and until that is under busyUntil.
 	// Its relay is thrifty for all of that time, and its pacers then make up for the wait.
 	busyGather, busyFrom, busyUntil, busyReports = 4 * time.Millisecond, 0.3, 0.15, 10
+	// Among several loops a packet also waits for the others, and to read the port costs each less. So one waits only for sharedGather.
+	sharedGather = 2 * time.Millisecond
 )
 
 // Gather is how long a loop lets datagrams gather between its turns.
 type Gather struct {
+	Several bool // loops are at work
+
 	patience time.Duration
 	share    float64 // of late
 	busy     bool
@@ -30,8 +34,11 @@ func (g *Gather) Worked(share float64) {
 
 // For returns the least time from the beginning of one turn to that of the next.
 func (g *Gather) For() time.Duration {
-	if g.busy {
-		return max(LeastGather+g.patience, busyGather)
+	least := LeastGather
+	if g.busy && g.Several {
+		least = sharedGather
+	} else if g.busy {
+		least = busyGather
 	}
-	return LeastGather + g.patience
+	return max(LeastGather+g.patience, least)
 }

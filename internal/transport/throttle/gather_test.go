@@ -29,3 +29,15 @@ func TestALoopThatIsNearlyFullLetsMoreGatherUntilItHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyLoopAmongSeveralWaitsLessUnlessItIsNearlyFull(t *testing.T) {
+	for share, want := range map[float64]time.Duration{0.1: LeastGather, 0.6: sharedGather, 1: LeastGather + mostPatience} {
+		g := Gather{Several: true}
+		for range 5 * busyReports {
+			g.Worked(share)
+		}
+		if got := g.For(); got != want {
+			t.Errorf("at %v of its time it waits %v, not %v", share, got, want)
+		}
+	}
+}
