@@ -44,14 +44,20 @@ const hugePage = 2 << 20
 //
 // Go splits one whenever it gives a part back, as it does all over the heap once a crowd has joined.
 // The kernel would take many minutes to mend them.
+//
+// On a virtual machine one can take 50 ms, if the host has to find memory for it. So it waits while the heap grows, as it does when a lost zone's clients come.
 func (r Region) Keep(ctx context.Context) {
 	if mode, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); err != nil || strings.Contains(string(mode), "[never]") {
 		return
 	}
-	released, before := []metrics.Sample{{Name: "/memory/classes/heap/released:bytes"}}, uint64(0)
+	released := []metrics.Sample{{Name: "/memory/classes/heap/released:bytes"}}
+	var before, mendedAt uint64
 	for tick := time.Tick(3 * time.Second); ctx.Err() == nil; <-tick {
-		if metrics.Read(released); released[0].Value.Uint64() != before {
-			before = released[0].Value.Uint64()
+		metrics.Read(released)
+		now := released[0].Value.Uint64()
+		growing := now+hugePage < before
+		if before = now; now != mendedAt && !growing {
+			mendedAt = now
 			r.mend()
 		}
 	}
