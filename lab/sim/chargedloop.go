@@ -73,9 +73,9 @@ func (l *chargedLoop) work() (took time.Duration) {
 	case l.unread > 0:
 		return l.read()
 	case !l.advanced:
-		l.advanced = true
 		l.reportWork(server)
-		l.due = l.nextAdvance(server.Advance(l.now()))
+		next := server.Advance(l.now())
+		l.advanced, l.due = next != session.AtOnce, l.nextAdvance(next)
 	default:
 		l.turning, l.busy = false, l.busy+l.Now()-l.began
 		l.budget.Lagged(wallAt(l.Now()), l.Now()-min(l.began, l.dueBefore))

@@ -29,6 +29,10 @@ const Overhead units.Bytes = 20 + 8 + 16
 // grown too old since, or the viewer may have gone to another relay.
 const StaleAfter = 30 * time.Millisecond
 
+// AtOnce is what a Server's Advance returns to be called again with a fresh now, before anything more is read.
+// A shell may treat it as any other time that has passed.
+const AtOnce units.Instant = -1
+
 // Machine is a state machine that a shell drives.
 type Machine interface {
 	// Opened says that a session's handshake is done. It may now be sent on.
