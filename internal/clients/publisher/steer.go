@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// After this long without a report the lines are probed, for up to doubtFor.
-	quiet, doubtFor = 120 * time.Millisecond, 3 * time.Second
-	// After giveUp the publisher moves, if its standby does better. It needs no
+	// After the line's Patience without a report the lines are probed, for up to doubtFor.
+	doubtFor = 3 * time.Second
+	// After probeFor of that the publisher moves, if its standby does better. It needs no
 	// lease, since each frame goes to one relay only. It moves a little before
 	// its viewers can, so that they find it there.
-	giveUp = 370 * time.Millisecond
+	probeFor = 250 * time.Millisecond
 	// repairFor is how long the line left by a handover stays open.
 	repairFor = 400 * time.Millisecond
 	// restless is how long a handover waits for a good moment.
@@ -41,7 +41,8 @@ func (p *Publisher) steer(now units.Instant) units.Instant {
 	if confirmed := sender.Confirmed(); confirmed != p.confirmed {
 		p.confirmed, p.heardAt, p.deliveredAt = confirmed, now, max(p.deliveredAt, confirmed)
 	}
-	silent := now.Sub(p.heardAt)
+	silent, quiet := now.Sub(p.heardAt), l.Patience()
+	giveUp := quiet + probeFor
 	p.lines.Doubt = silent >= quiet && silent < doubtFor || l.Route.Leaving
 	p.scout(l.Route)
 	if !l.Route.Leaving {
