@@ -34,6 +34,7 @@ func (b *Budget) Worked(now time.Time, loop int, work session.Work) { b.leftover
 // Lagged says how long after it was due such a loop has finished its turn.
 func (b *Budget) Lagged(now time.Time, by time.Duration) {
 	if by >= lagging {
+		b.leftover.lagged = now
 		b.ration.until = now.Add(rationedFor + min(by, time.Second)) // its next turn may take as long
 	}
 	if load := b.leftover.load; by >= overloadedBy && load >= overloadedShare || by >= saturatedBy && load >= saturatedShare {

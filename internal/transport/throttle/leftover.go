@@ -16,6 +16,9 @@ const (
 	trueCost, loopCost = 2.0, 0.3
 	// However little is left, each slot may work for leastShare of the time, which replaces a zone's standbys within 15 s.
 	leastShare = 0.1
+	// A loop's turns grow cheaper as it fills. So one that works for under restsBelow of its time, and has not lagged
+	// for punctualFor, has more room than it measures. All slots together may then work for at least punctualShare.
+	restsBelow, punctualFor, punctualShare = 0.95, time.Second, 0.15
 	// leftoverBurst is the work that may be done at once for each core. Video takes the longer to catch up the less
 	// time it has to spare, so from tightShare the burst shrinks, down to leastBurst.
 	leftoverBurst, leastBurst, tightShare = 40 * time.Millisecond, 8 * time.Millisecond, 0.5
@@ -31,6 +34,7 @@ type leftover struct {
 	lately  float64   // the same, smoothed
 	rate    float64   // of work to time, or zero while video leaves enough for all the slots
 	until   time.Time // the rate holds
+	lagged  time.Time // when a loop last did
 	owed    time.Duration
 	at      time.Time // as of which that is
 }
@@ -72,6 +76,9 @@ func (l *leftover) note(now time.Time, loop int, work session.Work) {
 	l.lately += (l.load - l.lately) / 4
 	if l.load >= busyShare {
 		left := min((fullShare*cores-used)/trueCost, (fullShare-busiest)/loopCost)
+		if l.load < restsBelow && now.Sub(l.lagged) >= punctualFor {
+			left = max(left, punctualShare)
+		}
 		l.rate = max(left, leastShare*float64(max(l.cores/2, 1)))
 	}
 }

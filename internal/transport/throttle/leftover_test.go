@@ -33,6 +33,7 @@ func TestAStormGetsOnlyTheTimeThatVideoLeaves(t *testing.T) {
 	}{
 		{"an idle relay holds nothing back", 1, []session.Work{{Loop: 0.2, Cores: 0.2}}, 0.9, 1},
 		{"a busy one gives it what is left", 1, []session.Work{{Loop: 0.6, Cores: 0.6}}, 0.28, 0.32},
+		{"one that is nearly full but never late a little more than is left", 1, []session.Work{{Loop: 0.8, Cores: 0.8}}, 0.28, 0.32},
 		{"a full one enough to end", 1, []session.Work{{Loop: 1, Cores: 1}}, 0.18, 0.22},
 		{"all loops count", 4, []session.Work{{Loop: 0.5, Cores: 1.5}, {Loop: 0.5, Cores: 1.5}}, 0.55, 0.67},
 		{"spare cores do not help one hot loop", 8, []session.Work{{Loop: 0.8, Cores: 1}}, 0.8, 0.9},
