@@ -130,7 +130,7 @@ func (g *protection) canProtect(rung *media.Rung) bool {
 func (g *protection) pathOf(rung *media.Rung) parity.Path {
 	way := parity.Path{
 		Packets: packetRate(rung), Interval: rung.Interval,
-		RTT: g.link.Gauge.RTT + g.waited, Spare: g.plan.view.Room,
+		RTT: g.link.Gauge.RTT + g.affordableWait(), Spare: g.plan.view.Room,
 	}
 	if capacity := g.link.capacity(); capacity > 0 {
 		// A loss shows when the next packet has crossed the link, and its repair must cross too.
@@ -191,6 +191,15 @@ func (g *protection) presumedWait() time.Duration {
 		return 0
 	}
 	if strained, _ := g.link.Trains.Strained(); strained {
+		return 0
+	}
+	return g.waited
+}
+
+// affordableWait returns how much of the reports' wait is a reason for parity on a path that does lose packets.
+// On a saturated relay none is, since that parity would be a fifth of its packets, and would keep it late.
+func (g *protection) affordableWait() time.Duration {
+	if _, saturated := g.link.Trains.Strained(); saturated {
 		return 0
 	}
 	return g.waited
