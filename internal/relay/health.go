@@ -98,11 +98,11 @@ func (r *Relay) sampleHealth(taken *censusTaking) health.Sample {
 	return s
 }
 
-// network returns a viewer's. Those who seem to share a bottleneck count as one, whatever their
+// network returns a viewer's. Those of one camera who seem to share a bottleneck count as one, whatever their
 // addresses, unless the paths to the relay's peers show that the bottleneck may be its own.
 func (w *watcher) network(peersLossy bool) health.Network {
 	if !peersLossy && w.feed.Member().SuspectsNeighbours() {
-		return health.Crowd
+		return health.Crowd(w.camera.name)
 	}
 	return w.r.networkOf(w.terms.Remote)
 }

@@ -1,9 +1,12 @@
 package sim_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster/health"
 	"github.com/steadycast/steadycast/lab/sim"
 )
@@ -47,6 +50,17 @@ func TestClientsLeaveABadRelayThatCarriesALostZonesViewers(t *testing.T) {
 	g := runGrey(t, 44, roomy+degrade("loss: 10%")+"  - {at: 12s, do: kill, zone: eu/c}", sim.Options{})
 	if before, now := g.relay(11, bad).Viewers, g.relay(greyAt, bad).Viewers; now < before+5 {
 		t.Fatalf("the bad relay had %d viewers before the zone was lost, and %d after", before, now)
+	}
+	g.allGoodAgain()
+	g.emptied(health.PacketLoss)
+}
+
+// A policer drops none of the Pings between relays, and its viewers all seem to share one link.
+func TestAPolicedRelayIsNotTakenForACrowdsLink(t *testing.T) {
+	text := string(testkit.Must(os.ReadFile(filepath.Join(root, "zones/zone-lost-at-peak.yaml"))))
+	g := runGrey(t, 36, strings.NewReplacer("duration: 40s", "", "at: 24s, do: kill,", "at: 20s, do: degrade, from: viewers, egress: 45Mbps,").Replace(text), sim.Options{})
+	if r := g.relay(greyAt+6, bad); r.Health.Impairment() == "" {
+		t.Errorf("after 6 s the policed relay says %+v", r.Health)
 	}
 	g.allGoodAgain()
 	g.emptied(health.PacketLoss)

@@ -66,11 +66,12 @@ func (t *Trail) Spoilt(total Counts) bool {
 type Network struct {
 	site   string
 	prefix netip.Prefix
-	crowd  bool
+	crowd  string // the camera that they watch
 }
 
-// Crowd is the Network of clients who have no address in common, but seem to share a link.
-var Crowd = Network{crowd: true}
+// Crowd returns the Network of a camera's viewers who have no address in common, but seem to share a link. Each camera's count
+// as one, since cameras are spread over the relays: a link that many cameras' viewers share would show on the peers too.
+func Crowd(camera string) Network { return Network{crowd: camera} }
 
 // NetworkOf returns a client's: its site, if the operator has named one, or else its address's prefix.
 func NetworkOf(site string, address netip.Addr) Network {
