@@ -71,7 +71,7 @@ func newFleet(o options, relays []session.Address, credentials *cluster.Credenti
 	}
 	for i := range s.Viewers {
 		spec := &s.Viewers[i]
-		v := &viewer{fleet: f, spec: spec, camera: f.cameras[spec.Watches[0].Camera], story: story{target: targets[spec.Group]}}
+		v := &viewer{fleet: f, spec: spec, camera: f.cameras[spec.Watches[0].Camera], story: story{target: targets[spec.Group], camera: spec.Watches[0].Camera}}
 		f.viewers = append(f.viewers, v)
 		f.add(&spec.Client, spec.Watches[0].At, false, credentials, v.begin)
 	}

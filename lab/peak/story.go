@@ -16,6 +16,7 @@ const freeze = 200 * time.Millisecond
 // story is what one client saw. Its times count from the fault.
 type story struct {
 	target media.Layer // that its link carries
+	camera int         // that a viewer watches
 	places []place
 	shown  []shown
 	last   original

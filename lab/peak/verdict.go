@@ -19,6 +19,9 @@ const passed, failed, unjudged = 0, 1, 2
 // What is promised, from the fault: a picture, the layer that it had, and a standby.
 const pictureBy, layerBy, standbyBy = 3 * time.Second, 10 * time.Second, 15 * time.Second
 
+// A viewer on another relay has no video while its camera leaves the victim. It needs no failover of its own, so it has only cameraBy.
+const cameraBy = time.Second
+
 // measurements is all that a run has measured.
 type measurements struct {
 	cameras, viewers []story
@@ -30,6 +33,9 @@ type measurements struct {
 func (r measurements) watched() time.Duration {
 	return time.Duration(len(r.seconds))*time.Second - before
 }
+
+// cameraOn returns the relay that a viewer's camera was on at the fault.
+func (r measurements) cameraOn(viewer story) int { return r.cameras[viewer.camera].placeAt(0).active }
 
 // second is what was measured in one.
 type second struct {
@@ -47,6 +53,7 @@ type verdict struct {
 
 	load, stolen            float64
 	bystanders, frozen, hit int           // the last were on the victim
+	through                 int           // were elsewhere, but their cameras were on it
 	late, low, bare         int           // who missed each promise
 	goodFrom                time.Duration // for everybody
 	stayed                  int           // on the victim, to the end
@@ -75,12 +82,14 @@ func judge(r measurements, wantedLoad float64, lost bool) *verdict {
 		troubled += count(s.between(-calm*time.Second, 0, 0).gap > freeze)
 		unsettled += count(owed < s.target)
 		v.hit += count(wasOn == victim)
-		v.frozen += count(wasOn != victim && p.gap > freeze)
-		v.late += count(p.thawed > pictureBy)
+		through := r.cameraOn(s) == victim && wasOn != victim
+		v.through += count(through)
+		v.frozen += count(wasOn != victim && !through && p.gap > freeze)
+		v.late += count(p.thawed > pictureBy || through && p.thawed > cameraBy)
 		v.low += count(p.spoilt > layerBy)
 		v.goodFrom, v.stayed = max(v.goodFrom, p.spoilt), v.stayed+count(s.placeAt(r.watched()).active == victim)
 	}
-	v.bystanders = len(r.viewers) - v.hit
+	v.bystanders = len(r.viewers) - v.hit - v.through
 	slices.Sort(good)
 	worst := good[:max(len(good)/100, 1)]
 	for _, share := range worst {
@@ -142,13 +151,26 @@ func (v *verdict) print(out io.Writer) {
 		}
 		fmt.Fprintf(out, "%6d  %.2f  %7.0f%%  %6d  %6d  %3d  %10d\n", at/time.Second, s.load, 100*s.stolen, s.offers, frozen, low, v.withoutStandby(at+time.Second, v.lost))
 	}
-	fmt.Fprintf(out, "load %.0f%%; bystanders frozen %d of %d; frozen after %v: %d; off their layer after %v: %d; no standby at %v: %d; worst 1%% good %.0f%%; wrong frames %d of %d; the host took %.1f%%\n",
-		100*v.load, v.frozen, v.bystanders, pictureBy, v.late, layerBy, v.low, standbyBy, v.bare, 100*v.worstGood, v.wrong, v.frames, 100*v.stolen)
+	fmt.Fprintf(out, "load %.0f%%; bystanders frozen %d of %d; frozen after %v: %d; off their layer after %v: %d; no standby at %v: %d; worst 1%% good %.0f%%; wrong frames %d of %d; the host took %.1f%%; %d more had only their camera on the victim\n",
+		100*v.load, v.frozen, v.bystanders, pictureBy, v.late, layerBy, v.low, standbyBy, v.bare, 100*v.worstGood, v.wrong, v.frames, 100*v.stolen, v.through)
 	if v.grey {
 		fmt.Fprintf(out, "everybody had a good picture from %.1f s; %d of the victim's %d viewers were there at the end\n", v.goodFrom.Seconds(), v.stayed, v.hit)
 	}
+	v.printFrozen(out)
 	for _, doubt := range v.doubts {
 		fmt.Fprintln(out, "in doubt:", doubt)
 	}
 	fmt.Fprintln(out, [...]string{passed: "PASS", failed: "FAIL", unjudged: "NOT JUDGED"}[v.status()])
+}
+
+// printFrozen describes the first few viewers who froze, though they were not on the victim.
+func (v *verdict) printFrozen(out io.Writer) {
+	left := 10
+	for i, s := range v.viewers {
+		if p, was := s.between(0, v.watched(), 0), s.placeAt(0); left > 0 && was.active != victim && p.gap > freeze {
+			left--
+			fmt.Fprintf(out, "viewer %d, on relay %d, froze for %d ms, and last thawed at %.2f s on relay %d; its camera, number %d, was on relay %d\n",
+				i, was.active, p.gap.Milliseconds(), p.thawed.Seconds(), s.placeAt(p.thawed).active, s.camera, v.cameraOn(s))
+		}
+	}
 }

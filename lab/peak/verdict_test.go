@@ -50,6 +50,15 @@ func TestWhichRunsPass(t *testing.T) {
 			}
 		}
 	}
+	freezeThroughCamera := func(until time.Duration) func(*measurements) {
+		return func(r *measurements) {
+			r.cameras = append(r.cameras, story{places: slices.Clone(r.viewers[victim].places)})
+			for i := range 8 {
+				r.viewers[relays*i].camera = 1
+				r.viewers[relays*i].stop(10*ms, until)
+			}
+		}
+	}
 	for _, tc := range []struct {
 		rule   string
 		change func(*measurements)
@@ -58,6 +67,8 @@ func TestWhichRunsPass(t *testing.T) {
 		{"the victim's viewers may freeze briefly", func(*measurements) {}, passed},
 		{"and so may 1% of the others", freezeBystanders(2, time.Second), passed},
 		{"but no more", freezeBystanders(3, time.Second), failed},
+		{"those whose camera was on the victim wait for it", freezeThroughCamera(500 * ms), passed},
+		{"but for no more than a second", freezeThroughCamera(1200 * ms), failed},
 		{"nobody may freeze after 3 s", freezeBystanders(1, 4*time.Second), failed},
 		{"nor stay dark to the end", func(r *measurements) { r.viewers[victim].stop(0, time.Hour) }, failed},
 		{"a layer may be lost for a while", func(r *measurements) { r.viewers[0].lower(9 * time.Second) }, passed},
