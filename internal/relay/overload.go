@@ -126,12 +126,13 @@ func (p period) seconds() float64 { return min(p.elapsed, time.Second/3).Seconds
 func (r *Relay) shed(now units.Instant, p period) {
 	o, suspension := &r.strain.overload, &r.strain.suspension
 	sparing := o.depth > 0 || len(suspension.viewers) > 0
+	if len(suspension.viewers) > 0 { // no viewer keeps a higher layer while another waits for any
+		o.depth, o.restoredAt = deepest, 0
+	}
 	switch {
 	case !o.weigh(now, p):
 		if len(suspension.viewers) == 0 {
 			o.restore(now, p)
-		} else { // no viewer keeps a higher layer while another waits for any
-			o.depth, o.restoredAt = min(o.depth+fastestShed*p.seconds(), deepest), 0
 		}
 	case o.depth < deepest:
 		o.lower(now, p)

@@ -18,6 +18,8 @@ const (
 	// A full loop's turns only grow longer and cheaper, so its load does not show whether it has room. Its lateness does.
 	// One that is never late resumes resumeRate of its viewers a second, and one that is harmless late resumes leastResumed viewers.
 	resumeRate, leastResumed = 0.2, 2.0
+	// Until a resumption has overloaded it, it goes untriedHaste times as fast. Most who wait then are a failover's newcomers, for whom lower layers have made room.
+	untriedHaste = 2
 	// Its worst lateness is forgotten over lateMemory.
 	lateMemory = 500 * time.Millisecond
 	// A full loop that is overloaded within relapseSoon of resuming somebody waits twice as long each time before it tries again.
@@ -70,6 +72,9 @@ func (s *suspension) resume(now units.Instant, p period, viewers int) {
 		return
 	}
 	rate := max(resumeRate*(1-s.late.Seconds()/harmless.Seconds()), restoreGain*(full.loop-p.lately))
+	if s.hold == 0 {
+		rate *= untriedHaste
+	}
 	s.credit += max(rate*float64(viewers), leastResumed) * p.seconds()
 	for ; s.credit >= 1 && len(s.viewers) > 0; s.credit-- {
 		s.remove(s.viewers[len(s.viewers)-1])

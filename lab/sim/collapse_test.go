@@ -43,9 +43,9 @@ func (p placed) atLeastWatch(percent, from, until int) {
 	}
 }
 
-// At 55%, the relays are 75 to 95% busy before the zone is lost. The other two can carry everybody on the base layer, but not beside a storm of offers.
+// At 55%, the relays are 80% busy before the zone is lost, and at 45% they are 94%. The other two can carry everybody on the base layer, but not beside a storm of offers.
 func TestAZoneLostFromFullRelaysStartsNoCollapse(t *testing.T) {
-	for _, cpu := range []string{"65%", "55%"} {
+	for _, cpu := range []string{"65%", "55%", "48%", "45%"} {
 		t.Run(cpu, func(t *testing.T) {
 			p := atPeak(t, 1, 40, "{at: 14s, do: degrade, zone: eu, cpu: "+cpu+"}", "{at: 22s, do: kill, zone: eu/c}")
 			p.atLeastWatch(90, 25, 40)
@@ -113,5 +113,24 @@ faults:
 	}
 	if watching < 760 {
 		t.Errorf("only %d of 800 viewers have a picture", watching)
+	}
+}
+
+// Its peers are as full, and would have to pull each camera that came to them.
+func TestCamerasStayWithACrowdedRelayThatIsOnlyLate(t *testing.T) {
+	p := atPeakOn(t, "26%", 1, 16, "{at: 14s, do: pause, relay: 0, for: 300ms}")
+	for i, c := range p.at[16].Cameras {
+		if before := p.at[14].Cameras[i]; c.Relay != before.Relay {
+			t.Errorf("camera %d went from %s to %s", i, before.Relay, c.Relay)
+		}
+	}
+}
+
+// A whole turn's packets take its core longer than a decision to send them lasts.
+func TestASlowRelayThatCatchesUpDropsNoPacketsOfItsOwn(t *testing.T) {
+	p := atPeakOn(t, "26%", 1, 16, "{at: 14s, do: pause, relay: 0, for: 150ms}")
+	before, after := p.at[14].Relays[0].Counts.Feeds, p.at[16].Relays[0].Counts.Feeds
+	if repair, video := after.Repair-before.Repair, after.Video-before.Video; repair > video/1000 {
+		t.Errorf("on links that lose nothing it sent %v of repairs for %v of video", repair, video)
 	}
 }

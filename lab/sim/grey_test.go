@@ -234,10 +234,15 @@ func TestBusyRelaysTakeInALossyOnesClients(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	peak := strings.NewReplacer("duration: 40s", "", "relay_cpu: 32%", "relay_cpu: 50%", "at: 24s, do: kill,", "at: 20s, do: degrade, loss: 10%,").Replace(string(text))
-	g := runGrey(t, 38, peak, sim.Options{})
-	g.allGoodAgain()
-	g.emptied(health.PacketLoss)
+	t.Parallel()
+	for _, cpu := range []string{"50%", "32%"} { // on which the relays are a third busy, and half
+		t.Run(cpu, func(t *testing.T) {
+			peak := strings.NewReplacer("duration: 40s", "", "relay_cpu: 32%", "relay_cpu: "+cpu, "at: 24s, do: kill,", "at: 20s, do: degrade, loss: 10%,").Replace(string(text))
+			g := runGrey(t, 38, peak, sim.Options{})
+			g.allGoodAgain()
+			g.emptied(health.PacketLoss)
+		})
+	}
 }
 
 func TestARelayDrainsToAnImpairedOneIfThereIsNoOther(t *testing.T) {
