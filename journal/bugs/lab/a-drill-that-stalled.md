@@ -29,3 +29,5 @@ Those four runs were within three minutes, while the machine's other 26 cores we
 The drills' tests run a spinner at the idle priority on each core that they may use. It gives way at once to any other thread. No limit of any test has changed.
 
 It does not help against a host that takes a core that is running. In the runs above some packets were still over 100 ms late, which the tests excuse only for the length of the stall.
+
+It is no advice for relays. On 52 virtual machines that shared their hosts, one run with spinners on all cores was far worse than one without: the worst 1% had a good picture for 27% of the time, for 92%.
