@@ -132,7 +132,7 @@ func (r *Relay) shed(now units.Instant, p period) {
 	switch {
 	case !o.weigh(now, p):
 		if len(suspension.viewers) == 0 {
-			o.restore(now, p)
+			r.restoreLayers(now, p)
 		}
 	case o.depth < deepest:
 		o.lower(now, p)
@@ -156,6 +156,17 @@ func (r *Relay) shed(now units.Instant, p period) {
 	for _, c := range r.cameras {
 		for _, w := range r.watchersOf(c) {
 			w.feed.SpareRelay(o.ceiling(w))
+		}
+	}
+}
+
+// restoreLayers gives some back. As it begins to, it forgets how late they arrived, which was its own doing.
+func (r *Relay) restoreLayers(now units.Instant, p period) {
+	o := &r.strain.overload
+	first := o.restoredAt == 0
+	if o.restore(now, p); first && o.restoredAt != 0 {
+		for _, c := range r.cameras {
+			c.video.ForgetArrivals()
 		}
 	}
 }

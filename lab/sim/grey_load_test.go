@@ -65,3 +65,13 @@ func TestAPolicedRelayIsNotTakenForACrowdsLink(t *testing.T) {
 	g.allGoodAgain()
 	g.emptied(health.PacketLoss)
 }
+
+// While the relays are starved, they take the cameras' keyframes late. That says nothing of the cameras.
+func TestLayersAreBackWithinTenSecondsOfAStarvation(t *testing.T) {
+	text := string(testkit.Must(os.ReadFile(filepath.Join(root, "zones/zone-lost-at-peak.yaml"))))
+	starved := strings.NewReplacer("duration: 40s", "", "relay_cpu: 32%", "relay_cpu: 50%", "at: 24s, do: kill, zone: eu/c", "at: 20s, do: degrade, zone: eu, cpu: 12%, for: 8s")
+	g := runGrey(t, 38, starved.Replace(text), sim.Options{})
+	if during, after := g.spoilt(27), g.spoilt(38); len(during) < 100 || len(after) > 0 {
+		t.Errorf("%d viewers were low or frozen during it, and %v are 10 s after", len(during), after)
+	}
+}
