@@ -267,6 +267,7 @@
 - [A rush onto one low relay](cluster/a-rush-onto-one-low-relay.md)
 - [A relay that was short of CPU went dark for all, and shed nobody](cluster/a-starved-relay-shed-nobody.md)
 - [A relay that had lost most of its CPU was dark for 25 s](cluster/a-starved-relay-was-slow-to-shed.md)
+- [A survivor that stalled](cluster/a-survivor-that-stalled.md)
 - [A thin member's pulls from several relays flapped](cluster/a-thin-members-pulls-flapped.md)
 - [All relays were cut off from each other (in part)](cluster/all-relays-cut-off.md)
 - [A camera with no picture got 201 at one relay and 404 at the rest](cluster/an-idle-camera-got-two-answers.md)

@@ -1,0 +1,60 @@
+# A survivor that stalled
+
+## The problem
+
+After [a zone was lost at half load](../../decisions/cluster/a-zone-lost-at-peak.md#with-the-savings-of-a-busy-relay), about one run in six froze dozens of bystanders, often 10 to 15 s after the fault. No kill passed at 72%.
+
+We had each relay write a line every 100 ms: its CPU, its lateness, its packets by kind and cause, its collections and its page faults. Each cause below stood out in those lines.
+
+## The causes
+
+| Cause | How it showed | What we do |
+|---|---|---|
+| **The loop did the collector's marking.** Go starts a collection with a twentieth of the room left, or with none if the room has just shrunk. Whoever allocates must then mark | Every stall of the first six runs came with a collection: at the failover, or 12 to 15 s later, when the standbys' garbage had filled the room. `gctrace` gave 47 ms of assists in a collection of 65. One turn took 257 ms | A busy relay keeps Go's limit 64 MiB away, and starts collections itself. It waits a second first, so a failover's burst starts none. Assists are then zero, and a collection makes the loop 35 to 45 ms late |
+| **A loop that was catching up dropped its own packets.** A turn sent 1,000 packets by one reading of the clock. On a slow core that takes over 30 ms, after which a packet is stale | Nearly every wave began with about 200 packets sent again, on links that lose none | A busy relay reads the clock again after every 128 packets |
+| **Huge pages were mended while the heap grew** | A survivor lost 50 ms of CPU, with no collection and no steal, at the mender's tick. A fresh huge page takes up to 50 ms on this virtual machine. That link is inferred, not traced | The mender waits until the heap has stopped growing |
+| **Cameras left a relay that was only late** | At 330 ms of lateness a survivor went from 26 cameras to 5. Its peer then had 50, and collapsed too | A crowded relay's cameras wait 180 ms longer, as its viewers already did |
+| **Parity for the relay's own lateness,** on paths that do lose packets | In the simulator a late relay's parity rose to a fifth of its packets | A saturated relay leaves its reports' wait out of that reckoning |
+| **Viewers who waited were resumed slowly** | 58 of a failover's newcomers waited for 3 s, while the loop was not late at all | All layers go at once while anybody waits. Resuming is twice as fast until that has once proved too fast |
+| **Handshakes had their least share beside a loop that was never late** | On 7 to 10 of 16 seeds, some join to relays that were 75% busy took over 2 s | They get 15% beside such a loop, and not 10%. That left none of 16 |
+| **A policed relay passed for a crowd's link** | 125 of its 133 viewers counted as one network. It found its fault after 15 s, or after 3 s if eight others happened to be left | Such viewers count once for each camera |
+| **A starved relay blamed its cameras** for keyframes that it had read late | Ten viewers of 330 stayed low until 18 s after the CPU was back | It forgets those readings when it begins to give layers back. All are back within 10 s |
+
+## What each gains
+
+In the simulator, which has no collector and no huge pages. Every relay keeps a share of its CPU from 14 s, and a zone is killed at 22 s.
+Each entry is the viewer-seconds without a picture from then to 40 s, on seeds 1 and 6. The failover itself costs about 130.
+
+| | 55% | 48% | 40% |
+|---|--:|--:|--:|
+| before | 189, 184 | 288, 439 | 1,420, 584 |
+| only cameras that wait | 194, 140 | 288, 395 | 835, 591 |
+| only resuming twice as fast | 175, 169 | 301, 384 | 1,437, 577 |
+| both | 179, 139 | 288, 376 | 847, 634 |
+| both, and turns in pieces | 133, 138 | 225, 181 | 493, 523 |
+
+At 45%, where the relays are 91 to 97% busy before the kill, 269 to 293 of 330 viewers had a picture in the third second with cameras that wait and pieces, on four seeds.
+Faster resuming made that 281 to 292, and dropping all layers at once 298 to 317.
+
+Without the parity, a full relay with 3% loss that lost a third of its CPU had 120 to 130 of its 130 pictures in the second second, on ten runs. With it, that was 50 to 121.
+
+## What failed, and wrong guesses
+
+- **We guessed at suspension, quiet viewers and whole frames.** None had a part. The savings did matter in one way: the rig gives a cheaper relay a slower core, on which a collection takes longer.
+- **Shorter turns, with reading in between.** Reading then starved the sending, and the loop no longer saw that it was late: under half of the viewers had a picture for most of a run. The pieces of one turn must follow each other.
+- **Turns sized to 30 ms by the measured cost of a packet** gained little, and on real processes still dropped packets. Other threads take the core in mid-turn.
+- **Lowering layers gently from 50% of stalled time** gained only at 40%, and next to nothing once turns were in pieces. It would also lower a loop that is a little late for good, which costs no frame.
+- **Resuming a camera's viewers together,** and **forgetting old lateness sooner,** each changed the losses by under 8%, and were not kept.
+- **Lower priority for the collector's threads** was not built, for the reasons that we had before.
+
+## The rig's bystanders
+
+With those causes gone, some runs still failed, with four to eight bystanders frozen for about 300 ms at the fault. Each was watching, from a survivor, a camera on the lost relay.
+The camera must fail over first, so no relay could avoid that. The checker of scenarios has never called such a viewer a bystander. The rig now counts them apart, and fails if one freezes after the first second.
+
+## What it costs
+
+- A crowded relay's cameras fail over 180 ms later when it does die.
+- A busy relay holds a second's more garbage, and in a storm up to 16 MiB more.
+- Viewers on lossy paths get no extra parity while their relay is saturated and late.
+- While one viewer waits for a loop, all others on it are on the base layer at once, and not 0.4 s later.
