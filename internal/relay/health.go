@@ -98,7 +98,7 @@ func (r *Relay) sampleHealth(taken *censusTaking) health.Sample {
 	return s
 }
 
-// network returns a viewer's. Those of one camera who seem to share a bottleneck count as one, whatever their
+// network returns a viewer's. Those who seem to share a bottleneck may count as one, whatever their
 // addresses, unless the paths to the relay's peers show that the bottleneck may be its own.
 func (w *watcher) network(peersLossy bool) health.Network {
 	if !peersLossy && w.feed.Member().SuspectsNeighbours() {

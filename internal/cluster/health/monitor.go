@@ -111,6 +111,7 @@ func NewMonitor(now units.Instant) Monitor { return Monitor{shakenAt: now} }
 // Note takes a Sample.
 func (m *Monitor) Note(now units.Instant, s Sample) {
 	m.peersLossy = s.PeersLossy
+	s.Viewers.joinCrowd()
 	m.viewers.note(s.Viewers, s.PeersLossy, m.onProbation(now))
 	m.cameras.note(s.Cameras, s.PeersLossy, m.onProbation(now))
 	m.burden.note(s.Seated)

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -69,8 +70,7 @@ type Network struct {
 	crowd  string // the camera that they watch
 }
 
-// Crowd returns the Network of a camera's viewers who have no address in common, but seem to share a link. Each camera's count
-// as one, since cameras are spread over the relays: a link that many cameras' viewers share would show on the peers too.
+// Crowd returns the Network of a camera's viewers who have no address in common, but seem to share a link. See joinCrowd.
 func Crowd(camera string) Network { return Network{crowd: camera} }
 
 // NetworkOf returns a client's: its site, if the operator has named one, or else its address's prefix.
@@ -109,6 +109,20 @@ func (c Census) Merge(other Census) {
 	for n, p := range other {
 		had := c[n]
 		c[n] = paths{had.plus(p.Counts), had.proven || p.proven, had.lowered || p.lowered}
+	}
+}
+
+// joinCrowd counts all the Crowds as one network, unless they watch many cameras. Cameras are spread
+// over the relays, so a link that the viewers of many share would show on the peers too.
+func (c Census) joinCrowd() {
+	crowds := slices.DeleteFunc(slices.Collect(maps.Keys(c)), func(n Network) bool { return n.crowd == "" })
+	if len(crowds) < 2 || len(crowds) >= leastNetworks {
+		return
+	}
+	for _, n := range crowds[1:] {
+		all, p := c[crowds[0]], c[n]
+		c[crowds[0]] = paths{all.plus(p.Counts), all.proven || p.proven, all.lowered || p.lowered}
+		delete(c, n)
 	}
 }
 

@@ -17,7 +17,7 @@ We had each relay write a line every 100 ms: its CPU, its lateness, its packets 
 | **Parity for the relay's own lateness,** on paths that do lose packets | In the simulator a late relay's parity rose to a fifth of its packets | A saturated relay leaves its reports' wait out of that reckoning |
 | **Viewers who waited were resumed slowly** | 58 of a failover's newcomers waited for 3 s, while the loop was not late at all | All layers go at once while anybody waits. Resuming is twice as fast until that has once proved too fast |
 | **Handshakes had their least share beside a loop that was never late** | On 7 to 10 of 16 seeds, some join to relays that were 75% busy took over 2 s | They get 15% beside such a loop, and not 10%. That left none of 16 |
-| **A policed relay passed for a crowd's link** | 125 of its 133 viewers counted as one network. It found its fault after 15 s, or after 3 s if eight others happened to be left | Such viewers count once for each camera |
+| **A policed relay passed for a crowd's link** | 125 of its 133 viewers counted as one network. It found its fault after 15 s, or after 3 s if eight others happened to be left | If such viewers watch eight cameras or more, they count once for each camera |
 | **A starved relay blamed its cameras** for keyframes that it had read late | Ten viewers of 330 stayed low until 18 s after the CPU was back | It forgets those readings when it begins to give layers back. All are back within 10 s |
 
 ## What each gains
