@@ -26,6 +26,7 @@ type benchCommand struct {
 	WebSocket bool    `name:"websocket" help:"Viewers use a WebSocket, and not UDP."`
 	Secure    bool    `help:"The relay uses TLS and checks tokens."`
 	AllLayers bool    `help:"Cameras send every layer, and not only those that are watched."`
+	Detail    bool    `help:"The two lower layers have 15 frames a second, as with the camera agent's default, and not 30."`
 	Joins     int     `placeholder:"N" help:"Measure no video, but this many joins, idle standbys and refusals, such as 2000."`
 	AtOnce    int     `placeholder:"N" help:"How many offers of --storm or --joins are open at a time (default: 32)."`
 	// Native measures Go clients, of which a core carried 507 for 492 pages, in one run each. It is off because
@@ -60,7 +61,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Viewers: c.Viewers, Cameras: cmp.Or(c.Cameras, (c.Viewers+5)/6), Zipf: c.Zipf, Rush: c.Rush, Native: c.Native,
 		Ramp: cmp.Or(c.Ramp, time.Duration(c.Viewers)*time.Second/100), Settle: c.Settle, Measure: c.Measure,
 		Command: []string{cmp.Or(c.Binary, self)}, Relays: c.Relays, Cores: c.Cores, Capacity: c.Capacity,
-		Loops: c.Loops, Address: c.Address, AllLayers: c.AllLayers,
+		Loops: c.Loops, Address: c.Address, AllLayers: c.AllLayers, Detail: c.Detail,
 		Storm: c.Storm, AtOnce: c.AtOnce, Mix: bench.Mix(c.Mix), Apart: c.Apart, WebSocket: c.WebSocket, Secure: c.Secure,
 		Profile: c.Profile, Progress: os.Stderr,
 	}

@@ -65,6 +65,8 @@ type Options struct {
 	Profile, Metrics string
 	// AllLayers has cameras send layers that nobody watches.
 	AllLayers bool
+	// Detail halves the frame rate of the two lower layers, as the agent and the gateway do by default.
+	Detail bool
 	// Foreign, if set, is a server to load in place of our own.
 	Foreign *Foreign
 
@@ -110,7 +112,11 @@ func (o Options) scenario() (*scenario.Scenario, error) {
 	settling := camerasFirst + o.Ramp
 	fmt.Fprintf(&text, "name: bench\nduration: %v\nrelays: %d\nrelay_capacity: %d\n", settling+o.Settle+o.Measure, o.Relays, o.Viewers+o.Rush)
 	links, pathFor := o.Mix.links()
-	fmt.Fprintf(&text, "%scameras: [{name: camera, count: %d, path: [], all_layers: %t}]\nviewers:\n", links, o.Cameras, o.AllLayers)
+	strides := ""
+	if o.Detail {
+		strides = ", keep_every: [2, 2, 1]"
+	}
+	fmt.Fprintf(&text, "%scameras: [{name: camera, count: %d, path: [], all_layers: %t%s}]\nviewers:\n", links, o.Cameras, o.AllLayers, strides)
 	group := func(name string, count int, at, over time.Duration) {
 		for layer, count := range o.Mix.split(count) {
 			if path := pathFor[layer]; count > 0 {

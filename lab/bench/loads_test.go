@@ -72,3 +72,17 @@ func TestInTheFieldOnlyItsLinkKeepsAViewerOnItsLayer(t *testing.T) {
 		t.Errorf("got %+v", r)
 	}
 }
+
+func TestWithDetailALowerLayerIsWholeAtHalfTheFrames(t *testing.T) {
+	t.Parallel()
+	o := small()
+	o.Command, o.Mix, o.Detail = built(t), Base, true
+	r, err := Run(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Against 30 frames a second it would have half at the most, and with 30 it would have twice too many.
+	if r.OnTop < 0.6 || r.OnTop > 1.2 {
+		t.Errorf("got %+v", r)
+	}
+}

@@ -61,7 +61,7 @@ type Result struct {
 
 func (b *bench) result(s samples, floor time.Duration) *Result {
 	r := &Result{Relays: b.Relays, Cameras: b.Cameras, Mix: cmp.Or(b.Mix, Top), Floor: float64(floor) / float64(time.Microsecond), Faults: []string{}}
-	packets, topFrames := 0, 0
+	packets, topFrames, framesDue := 0, 0, 0.0
 	for _, v := range b.viewers {
 		if v.player == nil {
 			r.TurnedAway++
@@ -69,6 +69,8 @@ func (b *bench) result(s samples, floor time.Duration) *Result {
 		}
 		r.Viewers++
 		packets, topFrames = packets+v.packets, topFrames+v.topFrames
+		camera := &b.scenario.Cameras[0]
+		framesDue += b.Measure.Seconds() * camera.FPS / float64(camera.Stride(int(v.layer)))
 	}
 	if packets == 0 {
 		r.Faults = append(r.Faults, "no video came")
@@ -77,7 +79,7 @@ func (b *bench) result(s samples, floor time.Duration) *Result {
 	kernel := s.last.kernel - s.first.kernel
 	cpu := s.last.cpuSince(s.first)
 	viewers := float64(r.Viewers)
-	r.OnTop = float64(topFrames) / (viewers * b.scenario.Cameras[0].FPS * b.Measure.Seconds())
+	r.OnTop = float64(topFrames) / framesDue
 	r.PacketsPerSecond = float64(packets) / b.Measure.Seconds()
 	r.Cores, r.KernelShare = cpu.Seconds()/s.last.at.Sub(s.first.at).Seconds(), kernel.Seconds()/cpu.Seconds()
 	r.ViewersPerCore, r.PerPacket = viewers/r.Cores, 1e6*r.Cores/r.PacketsPerSecond
