@@ -200,6 +200,7 @@
 - [A ramp on a full relay](speed/a-ramp-on-a-full-relay.md)
 - [A relay takes more viewers than its cores carry](speed/bug-55-more-viewers-than-cores.md)
 - [What each send costs, and what would make it cheaper](speed/each-send.md)
+- [Eight cores: slow first pictures, and the slowest frames](speed/eight-cores.md)
 - [What forwarding costs](speed/forwarding-cost.md)
 - [Loops behind one port](speed/loops-behind-one-port.md)
 - [Quiet viewers, longer turns, and what a busy relay has left](speed/quiet-viewers.md)

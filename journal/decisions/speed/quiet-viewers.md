@@ -111,7 +111,7 @@ An earlier build, without the recent keyframe, broke 54 of 580 for 50. `make sam
 
 The first four together might bring the top layer to 1.4.
 
-**Eight cores** let in 3,161 to 3,288 for a target of 3,400, at a p99 of 30 ms for a target of 10. `5e48cfb0` let in 2,645, at 21 ms. Nothing was built for this.
+**Eight cores** let in 3,161 to 3,288 for a target of 3,400, at a p99 of 30 ms for a target of 10. `5e48cfb0` let in 2,645, at 21 ms. [Both were traced later](eight-cores.md).
 In three profiles the kernel's sending was 26% and sealing 17%, as on one core. Spinning for locks was 2%, and Control 2%, which is 10% of the time for which all eight loops are held. No collection of garbage showed in them.
 With 2,400 viewers the p99 is 16 ms. We have not traced which frames are late. The suspects are Control, and a packet's wait for two turns of 4 to 8 ms when one loop reads it for another.
 A socket for each loop would remove the second. Late first pictures there are untraced too, and `5e48cfb0` has as many.
