@@ -85,9 +85,6 @@ func TestASmallerPictureOfTheSameShapeKeepsItsEncoders(t *testing.T) {
 
 // ffmpeg makes its filters anew for each size, and the one that paces a file then lets a picture go at once.
 func TestAFileWhoseSizeChangesKeepsItsPace(t *testing.T) {
-	if testkit.KnownBug(t, `came too soon`) {
-		return
-	}
 	d := testkit.Must(open(t.Context(), source.Source{Name: filmOfSizes(t, "240x136", "160x88")}))
 	defer d.End(nil)
 	var earliest time.Duration

@@ -125,6 +125,7 @@
 - [A device's dead decoder](cameras/a-devices-dead-decoder.md)
 - [A first decoder that started late skipped to a later keyframe](cameras/a-first-decoder-that-started-late.md)
 - [H.265 that was joined between keyframes was shown as grey garbage](cameras/a-join-between-keyframes.md)
+- [A joined file lost its pace](cameras/a-joined-file-lost-its-pace.md)
 - [A healthy MJPEG camera went dark for good](cameras/a-jpeg-passed-for-an-sps.md)
 - [A keyframe that had lost its first slices mended a loss](cameras/a-keyframe-with-no-head.md)
 - [A frame with a large SEI vanished](cameras/a-large-sei-lost-its-frame.md)

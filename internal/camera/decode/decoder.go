@@ -78,6 +78,8 @@ type Decoder struct {
 	// each, if set, is shown each picture before next returns it.
 	Each     func(Picture)
 	Counter  Counter
+	paced    bool
+	pace     pace
 	busyness busyness
 	stalls   Stalls
 
@@ -98,7 +100,7 @@ func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, err
 		return nil, err
 	}
 	args := slices.Concat(strings.Fields(ffmpeg.LogAll), input, s.outputs(s.video()))
-	d := &Decoder{Child: ffmpeg.New(ctx, patience, args...), Input: s, File: s.File(), Link: s.Link}
+	d := &Decoder{Child: ffmpeg.New(ctx, patience, args...), Input: s, File: s.File(), Link: s.Link, paced: s.needsPace()}
 	context.AfterFunc(d.Life, stopReading)
 	d.Lossless, d.Unchecked, d.Lossy = s.Lossless, s.Unchecked, s.Lossy()
 	if s.spared() {
@@ -316,6 +318,9 @@ func (d *Decoder) read() (Picture, error) {
 		return Picture{}, err
 	}
 	p := *d.announced
+	if d.paced {
+		d.Pause(d.pace.wait(time.Now(), p.Stamp))
+	}
 	p.Arrived, d.announced = time.Now(), nil
 	d.awaited.Store(false)
 	p.Stalled, p.Busy = d.stalls.Until(p.Arrived), d.busyness.until(p.Arrived)

@@ -158,16 +158,17 @@ func (o *Decoders) Resumes(why error) bool {
 	return o.Line.Resumes(why) || (errors.Is(why, ffmpeg.ErrCrashed) || why == ffmpeg.ErrSilent) && o.bookmark.want()
 }
 
-// filters returns what is done to each picture. A source that has no pace of its
-// own is given one after decoding: a decoder holds pictures back, and lets them
-// all go at the end of a file.
+// filters returns what is done to each picture.
 func (s Input) filters() string {
 	fit := s.before + s.scaling.filter(s.Ladder.Top(), whole)
-	if s.Streamed() || s.Device() {
-		return fit
-	}
 	if s.Name == "test" {
 		return fit + "," + source.PatternsPace
 	}
-	return fit + ",realtime"
+	return fit
+}
+
+// needsPace reports whether it has none of its own. It is given one after decoding:
+// a decoder holds pictures back, and lets them all go at the end of a file.
+func (s Input) needsPace() bool {
+	return !s.Streamed() && !s.Device() && s.Name != "test"
 }

@@ -45,7 +45,7 @@ A stream that changes between 480x272 and 320x180 has no gap over 150 ms by SRT,
 A larger picture or another shape still freezes, and `TestAChangeOfSizeDoesNotStopThePicture` is expected to fail. That is not undone, since a picture that is stretched or shrunk for a whole flight is worse.
 The old encoders would have to run until the new ones have caught up, which has not been tried.
 
-A file also gains a picture's time at each change of size, since ffmpeg makes the filter that paces it anew. At 25 frames a second it was dark for 1.9 s after four changes. That is not mended, and `TestAFileWhoseSizeChangesKeepsItsPace` is expected to fail.
+A file also gains a picture's time at each change of size, since ffmpeg makes the filter that paces it anew. At 25 frames a second it was dark for 1.9 s after four changes. That was [mended later](a-joined-file-lost-its-pace.md).
 
 **One more,** found by a tester of those mends. A sender that was restarted, named its lookahead, and sent a new SPS within 3 s had that lookahead forgotten: 805 ms passed for 244.
 A new SPS at a jump now means another encoder only if none has named its settings at that jump (`TestALookaheadThatARestartedSenderNamesAgainOutlivesItsNextSPS`).
