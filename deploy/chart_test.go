@@ -68,6 +68,9 @@ func TestMistakesInValuesAreNamed(t *testing.T) {
 			"has a private key", "signIn.groups together", "a Secret of their own", "203.0.113.1 is given twice", "before Kubernetes 1.35",
 			"relays.settings.secret would be stored", "gateways.flags.token would be stored", "relays.settings.open is the chart's", "gateways.flags.drain-for is the chart's",
 		}},
+		{render, `{trustedRoots: BEGIN EC PRIVATE KEY, relays: {settings: {nats: ["nats://a.example.com", "nats://relay:password@b.example.com"]}}}`, []string{
+			"trustedRoots has a private key", "relays.settings.nats would be stored",
+		}},
 	} {
 		out, err := helm(t, tc.command, strings.ReplaceAll(tc.values, "\t", " "))
 		for _, want := range tc.want {

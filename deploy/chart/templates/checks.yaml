@@ -8,6 +8,7 @@
   (list (and $gateways (not $v.image.gateway)) "image.gateway is missing: build deploy/Dockerfile with --target gateway, or set gateways.replicas to 0")
   (list (not (or $v.publicKeys $v.keyURLs)) "publicKeys is missing: run `steadycast token keygen`, and give --set-file publicKeys=steadycast.pub")
   (list (contains "PRIVATE KEY" $v.publicKeys) "publicKeys has a private key: give steadycast.pub, and keep steadycast.key to yourself")
+  (list (contains "PRIVATE KEY" $v.trustedRoots) "trustedRoots has a private key: give only the authority's certificate")
   (list (not $v.relays.list) "relays.list is empty: give each relay as {name: relay-1.example.com, address: 203.0.113.1}")
   (list (not (or $v.acme.directory $v.relays.tlsSecretName)) "relays need certificates: give acme.directory, or relays.tlsSecretName")
   (list (and (not $v.zone) (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version)) "before Kubernetes 1.35 a pod cannot learn its node's zone: give one for the whole site, such as zone: eu/a")
@@ -32,8 +33,8 @@
 {{- $ours := list "config" "listen" "url" "udp" "advertise" "admin" "keys" "open" "state-dir" "peers" "zone" "store" "tls-cert" "tls-key" "acme" "acme-names" "acme-listen" "acme-email"
   "oidc-issuer" "oidc-client-id" "oidc-groups" "remove-on-stop" "rtmp" "srt" "telemetry" "name" "relay" "token-file" "record" "drain-for" "take-over" "detach" "transcode-listen" "transcode-peers" }}
 {{- range $where, $given := dict "relays.settings" $v.relays.settings "gateways.flags" $v.gateways.flags "transcoders.flags" $v.transcoders.flags }}
-  {{- range $key, $_ := $given }}
-    {{- if has $key $secrets }}
+  {{- range $key, $value := $given }}
+    {{- if or (has $key $secrets) (regexMatch "://[^/,]*@" (toString $value)) }}
       {{- $wrong = append $wrong (printf "%s.%s would be stored in the clear: put it in the Secret that secretName names" $where $key) }}
     {{- else if has $key $ours }}
       {{- $wrong = append $wrong (printf "%s.%s is the chart's to set: leave it out, and see values.yaml" $where $key) }}
