@@ -117,6 +117,7 @@
 
 ## lab
 
+- [A reader tries the manual](lab/a-reader-tries-the-manual.md)
 - [A stricter checker](lab/a-stricter-checker.md)
 - [Charging a simulated relay for its CPU](lab/charging-for-cpu.md)
 - [A checker that keeps almost nothing](lab/checker-that-streams.md)
