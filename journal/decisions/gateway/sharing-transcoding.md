@@ -90,3 +90,29 @@ Gaps were measured only in the later runs. At 15 frames a second, .07 is no miss
 - The pilot's gateway took .12 to .14 cores, with its recording and two links. The helper that made the base layer and passed the top one took .40 to .42, and the standby .34 to .37.
 - The test on real processes passed seeds 1 to 6, three at a time on five cores, and one of them with the race detector. No planned move left out a picture, and no failure more than 6 of 15 a second.
 - In virtual time, 40 seeds of eight faults each passed, with four cameras whose keyframes are 1 to 8 s apart.
+
+## Cores
+
+A gateway alone, after this change, on six cores of a quiet AMD EPYC with ffmpeg 5.1. Three runs of each version alternated. The third pair waited two to five times as long for its host's cores as the others.
+
+| | `5e48cfb0` | Now | Each pair's ratio | Aim |
+|---|---|---|---|---|
+| Base alone | .602, .629, .636 | .429, .439, .538 | .71, .70, .85 | .67 |
+| All layers | 1.122, 1.140, 1.257 | .652, .616, .751 | .58, .54, .60 | .5 |
+| Unwatched | .040, .037, .037 | .039, .042, .052 | | |
+| Recorded and unwatched | .155, .151, .157 | .151, .156, .187 | | |
+| Recorded, base alone | .607, .637, .635 | .415, .449, .546 | | |
+| Recorded, all layers | 1.099, 1.161, 1.242 | .678, .638, .797 | | |
+| 8 Mbps, base alone | .733, .778, .779 | .538, .576, .671 | | |
+| 8 Mbps, all layers | 1.244, 1.256, 1.392 | 1.187, 1.083, 1.400 | .95, .86, 1.01 | 1 |
+
+The guess that a quiet machine would close the gap was wrong. A profile of all layers has, of the time outside the kernel: H.264's decoder 35%, x264 27%, Go 24%, and scaling 9%. Over half of Go's part is the check of syntax.
+Half the old cost needs about .08 cores less. None of these was taken:
+
+| Way | Would save, as estimated | Why not |
+|---|--:|---|
+| Leave out the check of syntax | .09 | It is what finds a picture that has lost a part |
+| A quicker preset of x264 for the middle layer | .05 | It spends the sharpness that the layers were changed for |
+| Skip the decoder's loop filter | .03 | The error grows from picture to picture, and stills could not be proved |
+| Scale by `area` | .02 | .009 of SSIM, and not enough |
+| A quarter off CABAC's decisions in Go | .01 | Not enough |
