@@ -29,7 +29,7 @@ func (r *Relay) spareForEvacuees() int {
 	if r.short(true) || r.lowered() > 0 {
 		return 0
 	}
-	spare := r.free()
+	spare := r.freeUnderEgress()
 	limit := full.cores * float64(r.config.Cores)
 	if used, _ := r.cpu(); used > 0 && limit > 0 {
 		spare = min(spare, int((limit-used)/used*float64(max(r.seats.taken, leastSample))))

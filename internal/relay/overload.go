@@ -177,7 +177,7 @@ func (o *overload) ceiling(w *watcher) media.Layer {
 		return media.NoLayer
 	}
 	place := float64(uint64(w.id)/uint64(len(w.r.loops))*0x9e3779b97f4a7c15>>32) / (1 << 32)
-	return deepest - media.Layer(o.depth+place)
+	return deepest - media.Layer(max(o.depth, w.r.egress.depth)+place)
 }
 
 // handOn closes the sessions of viewers whose standbys have room, which they take up at once.

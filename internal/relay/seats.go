@@ -34,7 +34,15 @@ func (b backing) most() (most int) {
 }
 
 // free returns how many more viewers the relay can carry at all.
-func (r *Relay) free() int { return min(r.config.Capacity-r.seats.taken, r.egressSeats()) }
+func (r *Relay) free() int {
+	if r.lendsEgress() {
+		return r.config.Capacity - r.seats.taken
+	}
+	return r.freeUnderEgress()
+}
+
+// freeUnderEgress returns how many more it can carry with no layer lowered for its egress.
+func (r *Relay) freeUnderEgress() int { return min(r.config.Capacity-r.seats.taken, r.egressSeats()) }
 
 // capacity returns how many viewers the relay can carry. It is under Config.Capacity only for want of egress.
 func (r *Relay) capacity() int { return r.seats.taken + r.free() }
@@ -44,7 +52,7 @@ func (r *Relay) room() int {
 	if r.lag.behind() || r.reach.cutOff || r.health.Impaired() != "" || r.health.report.Suspicion() == health.Load {
 		return 0
 	}
-	return min(r.free()-r.seats.backing.most(), r.spare(roomy), r.roomBesideKeptCPU())
+	return min(r.freeUnderEgress()-r.seats.backing.most(), r.spare(roomy), r.roomBesideKeptCPU())
 }
 
 // sit gives the viewer a seat in place of the promise of one, and reports whether there was one.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/health"
 	"github.com/steadycast/steadycast/lab/sim"
 )
@@ -42,6 +43,24 @@ func TestRelaysThatLosePacketsUnderALostZonesLoadDoNotEmptyThemselvesOntoEachOth
 				t.Errorf("only %d survivors called themselves full", full)
 			}
 		})
+	}
+}
+
+func TestRelaysThatKnowTheirLimitLowerLayersForALostZonesViewers(t *testing.T) {
+	const limit = 42 * units.Mbps
+	o := sim.Options{Egress: map[int]units.Bitrate{0: limit, 1: limit, 2: limit, 3: limit, 4: limit, 5: limit}}
+	g := runGrey(t, 36, sixRelays+"faults: [{at: 20s, do: degrade, relay: random, count: 6, egress: 42Mbps, queue: 10ms}, {at: 20s, do: kill, zone: eu/c}]", o)
+	for second := greyAt + 8; second <= g.seconds; second++ {
+		for i, v := range g.at[second].Viewers {
+			if v.Frames == g.at[second-1].Viewers[i].Frames {
+				t.Errorf("at %d s viewer %d has no picture: %v", second, i, v.Refusal)
+			}
+		}
+		for _, r := range g.at[second].Relays {
+			if r.Egress > limit {
+				t.Errorf("at %d s %s sends %v", second, r.Address, r.Egress)
+			}
+		}
 	}
 }
 

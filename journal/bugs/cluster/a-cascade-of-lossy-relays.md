@@ -43,9 +43,20 @@ The parts of the rule were not run apart. These runs came before the two repairs
   A count is now higher only by 3% and four viewers. A relay is also impaired after all if its loss has lasted for 8 s without a break, while most peers carry as much and are well.
 - **A relay that had just handed its excess on was no longer burdened,** but its window still held the losses. So it called itself impaired. It now stays full for 20 s.
 
+## With the limit stated
+
+We had meant to advise `--egress` for such networks, and tried it on the same scenario at 42 Mbps. It was worse than saying nothing.
+The survivors had no free seat, so they refused the lost zone's viewers, and 9 to 24 of those had no picture until the zone was back. The survivors still went over their limits, since the setting lowered no layer. 99 viewers froze.
+
+Now a relay lowers layers from 95% of its limit, and while a peer is down it seats viewers up to its `--capacity`. Nobody was dark after 4 s, and 11 froze. The two changes were not run apart, since the second needs the first.
+On five other seeds, a relay was still over its limit, or one or two viewers missed a second, up to 7 s after the fault. The test therefore asks for both from 8 s.
+
+That redrew the test of `--egress`, and showed an older fault. A relay with seven viewers of the base layer offered seven more seats, was given top-layer viewers, lost packets, and called itself impaired.
+Its forecast for a newcomer now always counts four viewers of the top layer with its own.
+
 ## What it costs
 
 - A survivor with a real fault is left later: all its viewers had a good picture after 13 s, where other faults take 5 to 10.
 - If two survivors have a real fault and carry more than most of their peers, both stay until the load has evened out.
 - The first relay to reach its limit while no peer is missing still empties itself. The peers that this pushes over their limits are then full, and it goes no further.
-- A full relay's viewers still lose layers, and about a fifth of them freeze once. Only `--egress` avoids that.
+- A full relay's viewers still lose layers, and about a fifth of them freeze once. `--egress` avoids most of those freezes.
