@@ -47,3 +47,7 @@ func (p *Publisher) Bitrate(layer int) int {
 	}
 	return int(p.bitrates[layer].Load())
 }
+
+// Thin reports whether an Adaptive publisher's uplink has no room for some layer's entry in Bitrates. One frame that
+// is far larger than the others then freezes the picture, so encoders should make none. It never waits.
+func (p *Publisher) Thin() bool { return p.thin.Load() }

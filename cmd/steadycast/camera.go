@@ -112,7 +112,7 @@ func (c *cameraCommand) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	live.Persistent, source.Explain, source.Deadline = recorder != nil, live.Explain, live.Deadline
-	source.Connected, source.Bitrate = live.Connected, live.Bitrate
+	source.Connected, source.Bitrate, source.Thin = live.Connected, live.Bitrate, live.Thin
 	source.Wanted = func(layer int) bool { return live.Wanted(layer) || history.Wants(layer) }
 
 	ctx, stop := context.WithCancel(ctx)

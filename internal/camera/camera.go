@@ -40,6 +40,8 @@ type Config struct {
 	// Bitrate, if set, is asked for each picture how many bits a second a layer is to make, if that is under its Ladder's.
 	// It must not wait, and needs a Codec that [encode.Trims].
 	Bitrate func(layer int) int
+	// Thin, if set, is asked for each picture whether the uplink has no room for an outsize frame: see [client.Publisher.Thin].
+	Thin func() bool
 	// Deadline, if set, is asked about pictures that are too old to be live: see [client.Publisher.Deadline].
 	Deadline age.Deadline
 	// Explain, if set, is told what the source's delay is made of: every second
@@ -240,7 +242,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *encode.FrameRate, src *deco
 }
 
 func (c *Camera) settings() encode.Settings {
-	return encode.Settings{Codec: c.Codec, Ladder: c.Ladder, Options: c.Options, Wanted: c.Wanted, Bitrate: c.Bitrate, Deadline: c.Deadline, Log: c.Log}
+	return encode.Settings{Codec: c.Codec, Ladder: c.Ladder, Options: c.Options, Wanted: c.Wanted, Bitrate: c.Bitrate, Thin: c.Thin, Deadline: c.Deadline, Log: c.Log}
 }
 
 func (c *Camera) wants(layer int) bool { return c.IsWanted(c.settings(), layer) }

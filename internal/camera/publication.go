@@ -94,6 +94,12 @@ func (p *Publication) Bitrate(layer int) int {
 	return 0
 }
 
+// Thin is the publisher's.
+func (p *Publication) Thin() bool {
+	publisher := p.Publisher()
+	return publisher != nil && publisher.Thin()
+}
+
 // Connected reports whether there is a publisher, and it reaches a relay.
 func (p *Publication) Connected() bool {
 	publisher := p.Publisher()

@@ -71,9 +71,12 @@ func (t tuning) vp8Speed() int {
 // vp8Finest returns the least quantiser. libvpx polishes a still picture down to it, and encodes the first frame of a movement
 // with it. That frame takes about 300 ms of the bitrate, by a line fitted to the measurements in journal/decisions/cameras/sharp-layers.md.
 func (t tuning) vp8Finest() int {
-	const slope, intercept, least, most = 51, -7.5, 6, 32
-	return min(max(int(slope*float64(t.pixels)/float64(t.bitrate)+intercept+0.5), least), most)
+	const slope, intercept, least = 51, -7.5, 6
+	return min(max(int(slope*float64(t.pixels)/float64(t.bitrate)+intercept+0.5), least), mostFinest)
 }
+
+// mostFinest is the least quantiser of a layer that is short of bits. With more, a still picture would lose detail.
+const mostFinest = 32
 
 // maxFrame is far beyond any real frame, and is all that an FLV tag can hold.
 const maxFrame = 1<<24 - 1

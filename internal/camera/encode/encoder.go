@@ -44,6 +44,7 @@ type encoder struct {
 	live          bool                       // its frames are for viewers, and not for a recording
 	high          bool                       // see Settings
 	fromJPEG      bool                       // its pictures are the source's own, and not the decoder's
+	refines       bool                       // it has the filters for a refinement
 
 	in             chan Picture
 	keyframeWanted *atomic.Bool
@@ -113,13 +114,19 @@ func (e *encoder) args() []string {
 	if e.fromJPEG {
 		input, scale = "-threads 1 -fpsprobesize 0 -fflags +noparse", fit(e.Layer)
 	}
+	if e.refines {
+		scale += coarseBands(container.TicksPerSecond)
+	}
 	return strings.Fields(fmt.Sprintf(`
 		%[2]s -probesize 32 -analyzeduration 0 -f ivf -i pipe:0 -fps_mode passthrough -enc_time_base 1:%[1]d
 		-filter_threads 1 -vf %[3]s,`+nameColours+` -c:v %[4]s -b:v %[5]d -maxrate %[5]d
 		-g %[6]d -force_key_frames expr:mod(round(t*%[1]d),2) %[7]s -flush_packets 1 pipe:1`,
 		container.TicksPerSecond, input, scale, codecs[e.codec].library, bitrate,
-		int(e.rate*KeyframeEvery.Seconds()), options))
+		e.keyframePeriod(), options))
 }
+
+// keyframePeriod returns the frames after which the encoder makes a keyframe unasked.
+func (e *encoder) keyframePeriod() int { return int(e.rate * KeyframeEvery.Seconds()) }
 
 // run runs one ffmpeg until it fails. The encoders are set to give one frame
 // for each picture, in order, so a queue carries the capture times and telemetry round them.
@@ -138,7 +145,8 @@ func (e *encoder) run(ctx context.Context) error {
 	captures := make(chan capture, InFlight)
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
-	feeding.Go(func() { e.feed(child, stdin, captures) })
+	marks := &marker{encoder: e}
+	feeding.Go(func() { e.feed(child, stdin, captures, marks) })
 
 	for frames := bufio.NewReader(stdout); ; {
 		frame, err := codecs[e.codec].read(frames)
@@ -146,6 +154,7 @@ func (e *encoder) run(ctx context.Context) error {
 			return child.Close(err)
 		}
 		child.Watchdog.Reset(EncoderPatience)
+		marks.refinement.made.Add(int64(len(frame.Data)))
 		select {
 		case of := <-captures:
 			frame.Captured, frame.Telemetry = of.at, of.telemetry
@@ -174,17 +183,14 @@ func (p Picture) halvings() int {
 }
 
 // feed writes pictures as IVF, until the encoder has gone.
-func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- capture) {
+func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- capture, marks *marker) {
 	halvings := e.halvings()
 	header := container.IVFHeader("I420", e.width>>halvings, e.height>>halvings)
 	halved := make([]byte, min(halvings, 1)*e.width*e.height*3/8)
-	for stamp := uint64(0); ; {
+	for {
 		p, ok := e.await(child, captures)
 		if !ok {
 			return
-		}
-		if len(header) == 0 {
-			stamp += e.step(p.share)
 		}
 		select {
 		case captures <- capture{p.Captured, p.Telemetry}:
@@ -192,10 +198,7 @@ func (e *encoder) feed(child *ffmpeg.Child, stdin io.Writer, captures chan<- cap
 			p.Pixels.Release()
 			return
 		}
-		marked := stamp
-		if e.keyframeWanted.Swap(false) && stamp > 0 { // the first is a keyframe anyway, and sets the origin
-			marked++
-		}
+		marked := marks.next(p, e.keyframeWanted.Swap(false))
 		i420 := p.Pixels.I420
 		for n := p.halvings(); n < halvings; n++ {
 			halve(halved, i420, e.width>>n, e.height>>n)

@@ -25,6 +25,7 @@ type Settings struct {
 	Options  func(units.Bitrate) string
 	Wanted   func(layer int) bool
 	Bitrate  func(layer int) int
+	Thin     func() bool
 	Deadline age.Deadline
 	Log      *slog.Logger
 }
@@ -42,6 +43,7 @@ type Picture struct {
 	Telemetry client.Telemetry
 
 	share float64 // of the usual bits, that the encoder which is offered it is to spend
+	thin  bool    // the uplink has no room for some layer's stated rate
 }
 
 // Whole reports whether it has the top layer's size.

@@ -51,6 +51,7 @@ func (c *Encoders) StartLayers(ctx context.Context, s Settings, ladder Ladder, w
 			encoder: encoder{
 				codec: s.Codec, options: s.Options, live: true, high: s.High, Layer: layer, width: width, height: height,
 				rate: rate / float64(stride), stride: stride, in: make(chan Picture, 1), keyframeWanted: &c.keyframeWanted[n],
+				refines: s.Thin != nil && s.Options == nil && Trims(s.Codec),
 			},
 			thin:      thinning{every: stride, interval: time.Duration(stride) * l.thin.interval},
 			overshoot: overshoot{bitrate: layer.Bitrate},
@@ -97,6 +98,7 @@ func (l *Layers) Offer(p Picture, live bool) {
 	l.camera.takeHalves.Store(uint32(l.takeHalves(p)))
 	l.camera.strides.Store(&l.strides)
 	rushes, began := l.rush.has(age, l.settings.Deadline.Delayed()), time.Now()
+	p.thin = l.settings.Thin != nil && l.settings.Thin()
 	for n, e := range l.encoders {
 		p.share = l.settings.share(n, e.Bitrate)
 		switch due := e.thin.keeps(p.Stamp); { // wanted or not, so that layers of one frame rate have the same pictures

@@ -2,6 +2,7 @@ package encode
 
 import (
 	"math"
+	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -30,4 +31,42 @@ func (s Settings) share(layer int, stated units.Bitrate) float64 {
 // step returns the ticks from the last picture to one that is to have a share of the usual bits. They are even.
 func (e *encoder) step(share float64) uint64 {
 	return 2 * uint64(max(1, math.Round(share*container.TicksPerSecond/e.rate/2)))
+}
+
+// marker makes up the timestamps of one run of an encoder, which carry all that ffmpeg is to know of a picture.
+type marker struct {
+	*encoder
+	refinement    refinement
+	stamp         uint64
+	sinceKeyframe int // zero before the first picture
+}
+
+// next returns a picture's timestamp.
+func (m *marker) next(p Picture, keyframe bool) uint64 {
+	if m.sinceKeyframe == 0 { // the first is a keyframe anyway, and sets the origin
+		m.sinceKeyframe++
+		return 0
+	}
+	if keyframe || m.sinceKeyframe >= m.keyframePeriod() {
+		m.sinceKeyframe = 0
+	}
+	share, coarse := p.share, 0
+	if m.refines {
+		t := m.tuning(m.Bitrate.Times(share))
+		budget := t.bitrate.In(time.Duration(float64(time.Second) / t.fps))
+		coarse = m.refinement.next(p, m.sinceKeyframe == 0, t.vp8Finest() == mostFinest, budget)
+		if m.refinement.paces() {
+			share = 1
+		}
+	}
+	m.stamp += max(m.step(share), 2*markTicks)
+	marked := m.stamp
+	if m.refines {
+		marked += 2*uint64(coarse) - marked%markTicks
+	}
+	if keyframe {
+		marked++
+	}
+	m.sinceKeyframe++
+	return marked
 }

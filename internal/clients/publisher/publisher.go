@@ -31,6 +31,8 @@ type Config struct {
 	// SetRate, if set, is told each new rate of an encoder above the base, which a thin uplink holds under its
 	// entry in Rates. Without it, such a layer is shed whole. It must not call the Publisher.
 	SetRate func(layer media.Layer, rate units.Bitrate)
+	// SetThin, if set, is told whenever the uplink comes to lack room for some layer's entry in Rates, or ceases to. It needs SetRate.
+	SetThin func(thin bool)
 	// Relays are some relays of the cluster, in any order. One is enough: it names others.
 	Relays []session.Address
 	// RequestKeyframe asks the encoder to make a layer's next frame a keyframe.
@@ -70,6 +72,7 @@ type Publisher struct {
 	stagger stagger
 	paused  media.LayerSet                 // as the encoder was last told
 	rates   [media.MaxLayers]units.Bitrate // likewise
+	thin    bool                           // likewise
 	vp8At   units.Instant                  // when that was last needed
 	// ahead is the highest keyframe lately asked for, and when it will have left.
 	ahead struct {
@@ -266,6 +269,10 @@ func (p *Publisher) trimEncoder(now units.Instant) {
 			p.rates[l] = rate
 			p.config.SetRate(media.Layer(l), rate)
 		}
+	}
+	if thin := p.lacksRoom(now, p.config.Layers); thin != p.thin && p.config.SetThin != nil {
+		p.thin = thin
+		p.config.SetThin(thin)
 	}
 }
 

@@ -23,8 +23,13 @@ func (p *Publisher) Room(now units.Instant, layers int) Room {
 	const lately = 3 * time.Second
 	if l := p.lines.Active; l != nil {
 		if sender := p.sender(l.Session); sender != nil && sender.Confirmed() != 0 && now.Sub(sender.Confirmed()) < lately {
-			return Room{Room: sender.Spare(now), Unused: sender.Unused(now), Measured: true, Shed: p.source.Carried() < layers || p.source.Trimmed(now)}
+			return Room{Room: sender.Spare(now), Unused: sender.Unused(now), Measured: true, Shed: p.lacksRoom(now, layers)}
 		}
 	}
 	return Room{}
+}
+
+// lacksRoom reports whether any of the lowest so many layers is left out, or held under its rate.
+func (p *Publisher) lacksRoom(now units.Instant, layers int) bool {
+	return p.source.Carried() < layers || p.source.Trimmed(now)
 }

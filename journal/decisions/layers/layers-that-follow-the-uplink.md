@@ -59,4 +59,4 @@ Shortages then added nothing on such links, and were taken out again.
 After a fall to 1 Mbps that ends, a viewer takes the trimmed middle layer meanwhile, and is back on the top one up to 13 s later than from the base.
 On steady links of 1.7 to 3 Mbps nothing is gained, since a top layer that rests must have room beside the middle one.
 On the Irish drives some cameras are never found to vary, and wait 17 s for a layer after repeated fades. They make up the worst 1%, which was 94% on one seed.
-When a still scene begins to move, the encoder's first frame is as large as ever. On 0.9 and 1.4 Mbps the trimmed middle layer then freezes for about half a second, which breaks `base_flows`. On 0.9 Mbps the base layer alone did not freeze.
+When a still scene begins to move, the encoder's first frame is as large as ever. On 0.9 and 1.4 Mbps the trimmed middle layer then freezes for about half a second, which breaks `base_flows`. On 0.9 Mbps the base layer alone did not freeze. That has [since been mended](../cameras/a-still-scene-on-a-thin-uplink.md).
