@@ -12,6 +12,9 @@ const (
 	leastMove = 1.2
 	// A link drifts once it has moved three times within movesWithin. One that steps from rate to rate does not.
 	movesWithin = 10 * time.Second
+	// A fast one gives readings only in its fades, so a viewer's has longer for them, and its range is kept for longer at one rate.
+	// A camera's uplink would then follow each relapse of a link that steps, and take all its viewers along.
+	viewersMovesWithin, viewersRangeMemory = 18 * time.Second, 45 * time.Second
 	// A reading that straddles a step lies between its two rates, so moves within oneMove count once.
 	oneMove = 500 * time.Millisecond
 	// It must also have ranged by more than a share of a fair queue does, as neighbours come and go.
@@ -44,11 +47,15 @@ type drift struct {
 	lone             float64          // the mean of the slow readings
 }
 
-// add takes a reading of the link.
-func (d *drift) add(now units.Instant, r reading) {
+// add takes a reading of a camera's link, or of a viewer's.
+func (d *drift) add(now units.Instant, r reading, toViewer bool) {
+	within, memory := movesWithin, movesWithin
+	if toViewer {
+		within, memory = viewersMovesWithin, viewersRangeMemory
+	}
 	still := now.Sub(d.moves[0])
 	moved := r.low > d.last.high.Times(leastMove) || r.high.Times(leastMove) < d.last.low
-	if d.slowest == 0 || !moved && still > movesWithin {
+	if d.slowest == 0 || !moved && still > memory {
 		d.slowest, d.fastest = r.most, r.low
 	}
 	d.slowest, d.fastest = min(d.slowest, r.most), max(d.fastest, r.low)
@@ -65,7 +72,7 @@ func (d *drift) add(now units.Instant, r reading) {
 	if moved {
 		d.last = r
 	}
-	restless := d.moves[2] != 0 && now.Sub(d.moves[2]) < movesWithin
+	restless := d.moves[2] != 0 && now.Sub(d.moves[2]) < within
 	slow := d.slowest < ample && (d.shaped == 0 || d.slowest < d.shaped.Times(underShaper))
 	wide := slow && d.fastest > d.slowest.Times(leastRange)
 	fades := wide && d.lone >= leastLone && now >= d.shared

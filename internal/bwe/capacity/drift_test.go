@@ -59,3 +59,24 @@ func TestOnlyALinkWhoseRateKeepsMovingDrifts(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewersLinkHasLongerToShowThatItFades(t *testing.T) {
+	for _, tc := range []struct {
+		link            string
+		does            func(*radio)
+		camera, viewers bool
+	}{
+		{"dips for a second, 13 s apart", func(r *radio) { r.through(1, 2.5); r.through(12, 9); r.through(1, 2.5) }, false, true},
+		{"steps every 15 s", func(r *radio) { r.through(15, 9, 2, 9, 4, 2, 6) }, false, false},
+	} {
+		for toViewer, want := range map[bool]bool{false: tc.camera, true: tc.viewers} {
+			r := newRadio(9*units.Mbps, 0)
+			r.ToViewer = toViewer
+			r.run(2)
+			tc.does(r)
+			if r.Drifts() != want {
+				t.Errorf("a link that %s, to a viewer (%v): drifts = %v", tc.link, toViewer, r.Drifts())
+			}
+		}
+	}
+}

@@ -59,3 +59,21 @@ The price on the even drives is 0.3 points more time with no picture, and 1.15 m
 - **Vetoing a link that seems to carry a download** delayed real fades by up to 20 s, since a fade raises the queue as TCP does.
 - **Forgetting a link that had settled** lost it at the first fade after each fast stretch, in which no packet waits and there are no readings.
 - **We hoped to end with one estimator.** Frames still cannot see a bucket or place a link at a layer's edge, so the probes stay, and this adds a second way into the frames' estimate.
+
+## Fast links with rare fades
+
+The worst viewers were then on fast drives that fade about twice a minute. A fast link gives pairs only in its fades, so three moves never came within 10 s, and the range was forgotten between fades.
+A viewer's link now has 18 s for its moves, and keeps its range for 45 s. These are the worst 1% on the rough drives that were tuned on, as means of three or four seeds. Dark time and changes of layer stayed within 0.05.
+
+| Time for the moves; for the range | Worst 1% | |
+|---|--:|---|
+| 10 s; 10 s | 91.4 | Before |
+| 10 s; 60 s | 94.0 | |
+| 18 s; 18 s | 95.4 | |
+| **18 s; 45 s** | 95.9 | |
+| 25 s; 25 s | 95.7 | RFC 8867 §5.3 passed for fading, and lost 13% of its video |
+| 30 s; 30 s, for cameras too | 96.1 | An uplink that relapses every 15 s changed layers 26 times, where following each relapse makes 20 |
+| Three different rates within 30 s, however long apart the moves | 95.0 | More to explain, and more dark time on links that step |
+| The frames' estimate always | 97.4 | The most that any detector could give |
+
+Cameras keep 10 s, since even 18 s left a stepping uplink a layer low. A higher trust in even links (0.9 for 0.78) gave 94.7 by itself and 6% more video, but with more dark time and more changes, so it was not taken.
