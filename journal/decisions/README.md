@@ -29,6 +29,7 @@
 
 ## cameras
 
+- [A still scene on a thin uplink](cameras/a-still-scene-on-a-thin-uplink.md)
 - [The camera agent](cameras/camera-agent.md)
 - [A picture is damaged until it is proved whole](cameras/damaged-until-proved-whole.md)
 - [Files that a decoder misreads are fed to it as units](cameras/files-that-a-decoder-misreads.md)
@@ -145,6 +146,7 @@
 - [A belief over links, or a pair of bounds](layers/belief-or-bounds.md)
 - [A player with no transport-wide feedback](layers/bug-60-a-player-without-feedback.md)
 - [Choosing a layer on a link of one's own](layers/choosing-a-layer.md)
+- [Early drops beside a download](layers/early-drops-beside-a-download.md)
 - [Frames are probes](layers/frames-are-probes.md)
 - [GCC: where it departs from the draft, and which filter](layers/gcc.md)
 - [Layers that follow the uplink](layers/layers-that-follow-the-uplink.md)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/clients/playout"
 	"github.com/steadycast/steadycast/internal/clients/publisher"
 	"github.com/steadycast/steadycast/internal/clients/viewer"
 	"github.com/steadycast/steadycast/internal/protocol/media"
@@ -53,14 +54,26 @@ func startViewer(h *host, spec *scenario.Viewer) {
 	m := h.sim
 	h.idle = map[*host]idle{}
 	cameraOf := func(w scenario.Watch) string { return m.scenario.Cameras[w.Camera].Name }
-	machine := viewer.New(viewer.Config{
+	var lead time.Duration
+	if m.Screen != nil {
+		lead = m.Screen.Lead
+	}
+	var machine *viewer.Viewer
+	machine = viewer.New(viewer.Config{
 		Camera: cameraOf(spec.Watches[0]), Relays: m.nearest(&spec.Client, spec.Watches[0].At), ReportsPerSecond: spec.ReportsPerSecond,
-		Scatter: m.scenario.ByName(), Delay: spec.Deadline, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
-		Deliver: func(_ units.Instant, frame media.Frame, from viewer.Source) bool {
+		Lead: lead, Scatter: m.scenario.ByName(), Delay: spec.Deadline, Rand: rand.New(rand.NewPCG(spec.Seed, 0)),
+		Deliver: func(now units.Instant, frame media.Frame, from viewer.Source) bool {
 			m.sink.Deliver(record.Delivery{
 				At: h.Now(), Viewer: h.index, Relay: m.byAddress[from.Relay].index, Session: uint64(from.Session),
 				Stamp: uint32(frame.Timestamp), Size: units.Bytes(len(frame.Data)), Digest: record.Digest(frame.Data),
 			})
+			switch {
+			case m.Screen == nil:
+			case playout.Fresh(now.Add(m.Screen.Lead), frame.Captured, frame.Grace):
+				m.Screen.Drawn(h.Now(), h.index)
+			default:
+				machine.TooLateToShow(now, m.Screen.Lead)
+			}
 			return true
 		},
 	}, h)

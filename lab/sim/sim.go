@@ -38,6 +38,8 @@ type Options struct {
 	Stolen map[int]func() float64
 	// Behind has [synthetic.Camera.Behind] for some groups of cameras.
 	Behind map[string]func(at time.Duration) time.Duration
+	// Screen, if set, makes every viewer like the page, which does not draw a frame that would be too old at the screen.
+	Screen *Screen
 	// Busy has every relay measure a load at which it acts as a busy one, though nothing is late. STEADYCAST_BUSY=1 sets it for all runs.
 	Busy bool
 	// Overloaded, if set, says when busy relays measure that they are saturated and behind, though still nothing is late.
@@ -52,6 +54,13 @@ type Options struct {
 	Observe func(at time.Duration, viewer, relay int, state relays.ViewerState)
 	// Census, if set, is told where everybody is, once every second of virtual time.
 	Census func(Census)
+}
+
+// Screen is what lies between a viewer and its inspector.
+type Screen struct {
+	Lead time.Duration // that a frame takes to be decoded and shown
+	// Drawn is told of each frame that is. It may be called from several goroutines at once.
+	Drawn func(at time.Duration, viewer int)
 }
 
 // Before time zero the cluster forms and the cameras connect, as they would

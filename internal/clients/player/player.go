@@ -180,7 +180,7 @@ func (p *Player) deliver(now units.Instant, frame media.Frame, from viewer.Sourc
 		return false
 	}
 	if p.screen.starved(now) {
-		p.viewer.TooLateToShow(now)
+		p.viewer.TooLateToShow(now, p.screen.decoding+toShow)
 	}
 	p.screen.cadence.note(frame)
 	p.screen.allow(now, frame.Grace)

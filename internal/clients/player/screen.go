@@ -26,6 +26,8 @@ type screen struct {
 	burden  burden
 	// captured is that of the frame on the screen.
 	captured units.Instant
+	// decoding is how long frames have lately taken from the gate until they could be drawn.
+	decoding time.Duration
 	// When the decoder last refused a frame, or made one late.
 	undecodedAt units.Instant
 	refusedAt   units.Instant // a frame that came too old, though it was decoded at once
@@ -69,6 +71,7 @@ func (s *screen) draw(now units.Instant, wall int64, captured, delivered units.I
 	if captured <= s.disprovedAt || delivered < s.gracedAt {
 		return false
 	}
+	s.decoding += (min(now.Sub(delivered), toDecode) - s.decoding) / 16
 	if !playout.Fresh(now.Add(toShow), captured, s.motion.grace) {
 		if now.Sub(delivered) >= slowDecode {
 			s.undecoded(now)

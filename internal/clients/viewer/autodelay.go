@@ -80,8 +80,11 @@ func (v *Viewer) AllowDelay(delay time.Duration) {
 }
 
 // TooLateToShow says that the frame which is being delivered follows others that were in time here, and too old at the screen.
-// Unlike other methods, it may be called from Deliver.
-func (v *Viewer) TooLateToShow(now units.Instant) { v.auto.tooLateAt = now }
+// A frame takes lead to get there. Unlike other methods, it may be called from Deliver.
+func (v *Viewer) TooLateToShow(now units.Instant, lead time.Duration) {
+	v.auto.tooLateAt = now
+	v.wish.askForLead(lead)
+}
 
 // chooseDelay asks the relay for the grace that the picture needs now.
 func (v *Viewer) chooseDelay(now units.Instant) {

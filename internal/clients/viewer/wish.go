@@ -22,11 +22,35 @@ type wish struct {
 
 // Limit asks for no layer above highest, from this relay and any later one. NoLayer pauses the video. Call Advance after it.
 func (v *Viewer) Limit(highest media.Layer) {
-	wanted := control.Wish{Cap: max(highest, media.Base), Paused: highest == media.NoLayer, Small: v.Small && highest > media.Base}
-	if w := &v.wish; w.made && w.Wish != wanted || !w.made && wanted != (control.Wish{Cap: media.MaxLayers - 1}) {
-		*w = wish{Wish: wanted, made: true, every: repeatEvery}
+	wanted := control.Wish{Cap: max(highest, media.Base), Paused: highest == media.NoLayer, Small: v.Small && highest > media.Base, LeadMs: v.wish.LeadMs}
+	if v.wish.change(wanted) {
 		v.proof.proven = min(v.proof.proven, wanted.Cap) // a relay starts before it hears the wish
 	}
+}
+
+// askForLead tells relays how long a frame takes from Deliver to the screen, if that is well over what they were told.
+func (w *wish) askForLead(lead time.Duration) {
+	const worthTelling = 5
+	if wanted, ms := w.present(), int(lead/time.Millisecond); ms > wanted.LeadMs+worthTelling {
+		wanted.LeadMs = ms
+		w.change(wanted)
+	}
+}
+
+func (w *wish) present() control.Wish {
+	if !w.made {
+		return control.Wish{Cap: media.MaxLayers - 1}
+	}
+	return w.Wish
+}
+
+// change reports whether the wish was another.
+func (w *wish) change(wanted control.Wish) bool {
+	if wanted == w.present() {
+		return false
+	}
+	*w = wish{Wish: wanted, made: true, every: repeatEvery}
+	return true
 }
 
 // AskForStatus asks the active relay for its view of the link, which comes as a control.KindStatus.

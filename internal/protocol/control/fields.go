@@ -19,7 +19,10 @@ type Query struct{}
 func (Query) appendJSON(b []byte) []byte { return tinyjson.Append(b, nil) }
 
 func (w Wish) appendJSON(b []byte) []byte {
-	return tinyjson.Append(b, []tinyjson.Field{tinyjson.Int("cap", &w.Cap), tinyjson.Bool("paused", &w.Paused).OmitEmpty(), tinyjson.Bool("small", &w.Small).OmitEmpty()})
+	return tinyjson.Append(b, []tinyjson.Field{
+		tinyjson.Int("cap", &w.Cap), tinyjson.Bool("paused", &w.Paused).OmitEmpty(), tinyjson.Bool("small", &w.Small).OmitEmpty(),
+		tinyjson.Int("lead_ms", &w.LeadMs).OmitEmpty(),
+	})
 }
 
 func (s Standing) appendJSON(b []byte) []byte {

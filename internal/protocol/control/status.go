@@ -67,4 +67,6 @@ type Wish struct {
 	Paused bool `json:"paused,omitempty"`
 	// Small says that it is a wall's small picture, which asks for more than the base layer only while the large one has its best.
 	Small bool `json:"small,omitempty"`
+	// LeadMs is how long before its deadline a frame must arrive to be decoded and shown. It is said once frames have been too late for that.
+	LeadMs int `json:"lead_ms,omitempty"`
 }

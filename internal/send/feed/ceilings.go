@@ -31,6 +31,7 @@ func (ch *chooser) holdBack(now units.Instant) {
 	ch.limitRestart(now)
 	ch.limitFarOpening(now)
 	ch.limitBacklog(now)
+	ch.limitNearCrest(now)
 	if highest := ch.plan.view.Ceilings.Highest(now, selector.Brief); highest < ch.plan.decision.Layer {
 		ch.plan.decision.Layer, ch.heldBack = highest, true
 	}

@@ -86,6 +86,9 @@ func (ch *chooser) need(now units.Instant) Demand {
 	// A keyframe that could not be sent in time would cost the camera for nothing.
 	doubted := ch.track.outlook.inDoubt(now) && s.layer != media.NoLayer && !s.switching()
 	waiting := (s.needsKeyframe() || doubted) && (ch.link.leased(now) || now.Sub(ch.link.Gauge.Reported) < overdue) && ch.track.pacing.blockedUntil(now) <= now.Add(ch.track.stream.age)
+	if now < ch.link.pausedUntil { // the feed has stopped the picture itself, which earlyDrop rations
+		ch.asks = asks{}
+	}
 	if ch.asks.allow(now, s.wanted, waiting) {
 		d.Keyframe, d.Urgent = s.wanted, s.layer == media.NoLayer || ch.plan.decision.Urgent || doubted
 		if ch.link.lag.recent(now) {

@@ -17,6 +17,7 @@ const (
 
 // crest is the top of a download's cycle, where its queue has made the frames late. It lingers there
 // for seconds, until a packet is lost, and the less the feed sends the longer. One burst brings that loss forward.
+// In a deep queue earlyDrop takes over, and acts before frames are late.
 type crest struct {
 	nudged units.Instant
 	owed   units.Bytes
@@ -24,6 +25,10 @@ type crest struct {
 
 // noteCrest takes the time that a reported frame had to spare.
 func (tr *track) noteCrest(now units.Instant, spare time.Duration) {
+	download := tr.plan.decision.Elastic && tr.link.Gauge.Tide.Running && tr.mayDropEarly()
+	if tr.earlyDrop.note(now, spare-tr.link.lead, &tr.link.Gauge, download) {
+		return
+	}
 	late := -nearMiss < spare && spare < 0
 	if late && tr.plan.decision.Elastic && tr.link.Gauge.Queue > leastCrest && now.Sub(tr.crest.nudged) > nudgeEvery && !tr.link.Gauge.Ordered {
 		tr.crest = crest{now, min(tr.link.capacity().In(nudgeLasts), mostNudge)}

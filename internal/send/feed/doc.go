@@ -23,7 +23,7 @@
 //	  protection.go  how much parity losses.go calls for and room.go allows; parity.go sends it
 //	  opening.go     the first round trip after a failover; trial.go, its first seconds
 //	  handover.go    stopping or starting at a keyframe; moved.go, a change of address
-//	  credittest.go  the padding that tests the way back; crest.go, the burst that makes a download yield
+//	  credittest.go  the padding that tests the way back; crest.go and earlydrop.go, the bursts that make a download yield
 //
 //	carriers: what takes the packets to the viewer?
 //	  carrier.go     the choice, and UDP

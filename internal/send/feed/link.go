@@ -31,13 +31,15 @@ type link struct {
 	delivery Delivery
 	sound    soundProofs
 
-	wayBack   *wayback.Bound     // nil unless the operator has stated an Asymmetry
-	credited  time.Duration      // what the viewer says that it holds of that
-	waning    bool               // and that this feed does not renew
-	retesting bool               // and keeps a layer back until it has proved again
-	told      time.Duration      // the Transit of its last Ping
-	abroad    bool               // a fault has brought the viewer from another region
-	kernel    session.Connection // as last read
+	wayBack     *wayback.Bound     // nil unless the operator has stated an Asymmetry
+	credited    time.Duration      // what the viewer says that it holds of that
+	waning      bool               // and that this feed does not renew
+	retesting   bool               // and keeps a layer back until it has proved again
+	told        time.Duration      // the Transit of its last Ping
+	lead        time.Duration      // that the viewer needs to show a frame: see control.Wish
+	pausedUntil units.Instant      // see earlyDrop
+	abroad      bool               // a fault has brought the viewer from another region
+	kernel      session.Connection // as last read
 
 	head []byte // reused from one control message to the next
 }
@@ -66,7 +68,13 @@ func (ln *link) ahead(now units.Instant) time.Duration {
 
 // queued returns the queue that a packet sent now will meet, as far as the
 // reports and the bytes in flight agree.
-func (ln *link) queued(now units.Instant) time.Duration { return min(ln.Gauge.Queue, ln.ahead(now)) }
+func (ln *link) queued(now units.Instant) time.Duration {
+	queue := min(ln.Gauge.Queue, ln.ahead(now))
+	if ln.pausedUntil != 0 && ln.Ledger.Acked() < ln.pausedUntil { // no report has yet shown what the pause drained
+		return queue * 3 / 4
+	}
+	return queue
+}
 
 // deadline returns the greatest age at which the viewer shows a frame.
 func (ln *link) deadline() time.Duration { return media.Deadline + ln.Grace }

@@ -47,6 +47,9 @@ func (pc *pacing) blockedUntil(now units.Instant) units.Instant {
 	if g.Reported != 0 && since != units.Never && now.Sub(max(since.Add(g.RTT+pc.returnWait()), g.Reported, pc.link.lag.woke)) > pc.link.patience(now) {
 		return units.Never
 	}
+	if now < pc.link.pausedUntil {
+		return pc.link.pausedUntil
+	}
 	if pc.paused(now) {
 		return units.Never
 	}
@@ -97,7 +100,7 @@ func (pc *pacing) hurried(now units.Instant, rate units.Bitrate) units.Bitrate {
 
 // needed returns the rate at which so much of p's frame is just on time.
 func (pc *pacing) needed(now units.Instant, p *media.Packet, rest units.Bytes) units.Bitrate {
-	left := pc.link.spare(p.Captured, now.Add(pc.link.Gauge.Queue)) - 2*pc.link.Gauge.Margin()
+	left := pc.link.spare(p.Captured, now.Add(pc.link.Gauge.Queue)) - 2*pc.link.Gauge.Margin() - pc.link.lead
 	return onWire(rest).Over(max(left, time.Millisecond))
 }
 

@@ -60,6 +60,7 @@ func (tr *track) reported(now, arrived units.Instant, samples []path.Sample) {
 	tr.takeOpening(now, samples)
 	tr.pacing.watchForCollapse(now, samples)
 	tr.pacing.overflow.reported(now, samples, g.Received())
+	tr.earlyDrop.reported(samples)
 	tr.lookBack(now, tr.repairs.reported(samples))
 	tr.protection.count(samples, g, now.Sub(arrived))
 }

@@ -23,6 +23,7 @@ type track struct {
 	trial      trial
 	reception  reception
 	crest      crest
+	earlyDrop  earlyDrop
 	switched   bool // and the new layer's first frame is not all sent
 }
 
