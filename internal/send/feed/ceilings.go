@@ -44,12 +44,12 @@ func (ch *chooser) holdTo(now units.Instant, r selector.Reason, highest media.La
 }
 
 // why returns what people are told. A picture is not the best until that layer's keyframe has come,
-// and one that has broken off is not starting.
+// nor while a higher layer has yet to have a rate. One that has broken off is not starting.
 func (ch *chooser) why() control.Why {
 	switch why := ch.reason(); {
 	case why == control.Starting && ch.track.stream.layer == media.NoLayer && ch.track.stream.sentAt != 0:
 		return control.Undelivered
-	case why != control.Best || ch.track.stream.layer >= ch.plan.decision.Layer:
+	case why != control.Best || ch.track.stream.layer >= max(ch.plan.decision.Layer, ch.plan.view.Ladder.Highest(media.MaxLayers-1)):
 		return why
 	}
 	return control.Starting

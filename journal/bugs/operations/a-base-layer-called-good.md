@@ -9,3 +9,8 @@
 **Tests.** `TestABaseLayerIsNotTheBestWhileAHigherOneWakes`.
 
 **Cost, and what is left.** The viewer itself is still told "best" in that moment.
+
+## The viewer's own reason
+
+A reader of the manual then saw `watch` print layer 0 beside "the camera's best picture", in its first second. The feed now says "starting" too while a higher layer is live.
+`TestAViewerIsNotToldThatItHasTheBestWhileAHigherLayerHasYetToHaveARate` fails without that, which also confirms the cause above. The operators' rule stays, since it reads the ladder at the moment of the sample.
