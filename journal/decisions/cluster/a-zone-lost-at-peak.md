@@ -159,5 +159,5 @@ These runs came after [quiet viewers](../speed/quiet-viewers.md) and [suspension
 | `038b6b1f`, three minutes later, on the same seeds | 50%: 0, 0, 0, 0; 47%: 0, 0, 0, 0; 48%: 0, 0, 61, 0 **fails**; 46%: 0, 0, 0, 0; 43%: 0, 0, 0, 0 | 44%: 0, 0, 0, 0; 51%: 2, 0, 0, 0; 49%: 0, 0, 0, 0; 43%: 4, 0, 0, 0 **fails**; 48%: 0, 0, 0, 0 | 50%: 0, 0, 0, 0; 51%: 0, 0, 0, 0; 54%: 0, 0, 0, 0; 50%: 1, 0, 0, 0; 55%: 2, 3, 99, 6 **fails** |
 
 **It is worse.** Five runs of thirty froze 21 to 51 bystanders, and none of the old build's fifteen froze over four. The old build had two runs in which many lost a layer, with hardly a freeze.
-In the two that we read, a survivor reached 97 to 100% at 11 and 15 s, and over 70 viewers froze within two seconds. The cause is not traced.
+In the two that we read, a survivor reached 97 to 100% at 11 and 15 s, and over 70 viewers froze within two seconds. [The causes were traced later](../../bugs/cluster/a-survivor-that-stalled.md).
 The rig slows a core until the relay is half busy, so the new build's handshakes and collections ran on a slower core. It may also be that a relay which has already made its savings has none left for a spike.
