@@ -46,6 +46,7 @@ The real agent played those clips behind `steadycast link`, to a Go viewer, for 
 | After | 0, on the base layer | 0, on the base layer | 0 | 1 | 0 |
 
 That one freeze came while the scene moved and the encoder was 200 ms behind.
+In a second run on 900 kbps, `flight` was on the middle layer throughout, with no freeze. `forest` froze four times, at frames under 5 kB, while the host held its encoder up for as long as 650 ms.
 
 ## What it costs
 

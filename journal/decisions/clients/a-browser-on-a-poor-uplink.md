@@ -64,3 +64,9 @@ We did not trace those. A browser's ages count from arrival, so a wait before it
 
 Beside three busy loops on three cores, Chromium takes 270 to 430 ms to encode each 720p frame in VP8, and 30 ms in H.264. It makes 2 to 5 frames a second, so the top layer cannot be on time, and the relay is right to withhold it.
 libvpx's threads spin while they wait for each other, which is the likely cause. The test is unchanged.
+
+## Measured again
+
+With the same twelve starts, other footage and a busy host, three rounds had 18.3, 18.5 and 19.7%. No older build ran beside them, so we do not know whether the host, the footage or the code accounts for the rise from 16%.
+After the trace's clean outages the picture was back within 0.1 s. Most of the rest is where the link is all but stopped before or after an outage: 2.7 s for a gap of 1.1, and 6.5 s for one of 5.6. We found nothing there to mend at the relay.
+In two runs of 38 Chromium's smallest stream was given the rank of layer 1 for the whole run. We did not trace that.

@@ -42,6 +42,26 @@ Simulated, with a viewer like the page, on 6 Mbps. Each row adds to the one abov
 
 A Go viewer on the top layer gained nothing from that at first. The pause must make room for the whole keyframe, and the relay must not give that keyframe up by a reading of the queue from before the pause. With both, it went from 10.6% to 6%.
 
+## Numbers
+
+Five Go viewers on 10 Mbps, among others of the same cameras, as means of seeds 911 to 915, which nothing was tuned on.
+
+| | No picture | kbps | Changes a minute | Worst 1% | Padding |
+|---|--:|--:|--:|--:|--:|
+| Before | 12.0% | 2,276 | 2.4 | 65.2% | 2.8% |
+| After | 7.2% | 2,713 | 2.9 | 79.5% | 8.1% |
+
+**The target of 5% is missed.** Other links, with a viewer like the page, on two to four seeds: 20 Mbps went from 15% to 5%, 3 Mbps from 29% to 10%, a queue of 350 ms from 75% to 10%, Reno from 11% to 5%, and three downloads from 29% to 13%.
+
+These are Chromium behind the real agent, for 60 s each. The host's load was 140 to 250 on 32 cores, so frames were often slow to encode and to draw. Before and after ran side by side, but for the last runs.
+
+| No picture | Before | After |
+|---|---|---|
+| A source paced by `realtime` | 38, 43, 20% | 16, 29, 16, 37, 23, 11% |
+| A source paced by `-re`, as in the first measurement | 51, 53, 46% | 22, 30, 14, 24% |
+
+At a load of about 50, six runs of an earlier build had 8 to 21%. **The target of 10% is missed** on a busy machine.
+
 ## What failed
 
 - **A burst that counts as loss.** The estimator took it for congestion, and viewers got a third to three quarters less video. It is now kept from the estimator.

@@ -77,3 +77,5 @@ A viewer's link now has 18 s for its moves, and keeps its range for 45 s. These 
 | The frames' estimate always | 97.4 | The most that any detector could give |
 
 Cameras keep 10 s, since even 18 s left a stepping uplink a layer low. A higher trust in even links (0.9 for 0.78) gave 94.7 by itself and 6% more video, but with more dark time and more changes, so it was not taken.
+
+On the held-back drives, seeds 901 to 905 went from 92.4% to 94.6%, and seeds 911 to 915 had 94.7% with and without. Dark time did not change. **The target of 95% is missed.**
