@@ -69,7 +69,10 @@ func (s *Input) open(ctx context.Context, patience time.Duration) (input []strin
 			s.before = closeGaps
 		}
 	}
-	s.before += s.FileColours() + skip
+	if s.rewritten == nil || s.rewritten.first.Codec != ingest.H265 { // or some of its parts name their own
+		s.before += s.FileColours()
+	}
+	s.before += skip
 	return input, stdin, nil
 }
 

@@ -297,3 +297,16 @@ func TestAFileThatNeedsNoRewritingIsLeftToItsDecoder(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileOfH265HasItsContainersColoursUnlessItNamesItsOwn(t *testing.T) {
+	const inAContainerOf709 = ",format=yuv420p,setparams=colorspace=bt709:color_primaries=bt709:color_trc=bt709 -colorspace bt709 -color_primaries bt709 -color_trc bt709" +
+		sixOf + "libx265 -preset ultrafast -x265-params pools=none:frame-threads=1:log-level=error -movflags +write_colr -bsf:v hevc_metadata=matrix_coefficients="
+	for _, tc := range []struct{ name, matrix, stated string }{
+		{"unnamed.mp4", "bt709", "2"}, {"unnamed.mkv", "bt709", "2"}, {"own.mp4", "bt601", "6"}, {"own.mkv", "bt601", "6"},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			t.Parallel()
+			play(t, generated(t, tc.name, green+tc.matrix+inAContainerOf709+tc.stated), 8, wantGreen(t))
+		})
+	}
+}

@@ -9,10 +9,12 @@ import (
 
 	"github.com/abema/go-mp4"
 
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/container"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
-// FileColours returns container.Format.Recolouring for the source, if it is a file.
+// FileColours returns the filters, each with a comma after it, that give a file's pictures the colours which only its container names.
 func (s Source) FileColours() string {
 	if s.File() == nil {
 		return ""
@@ -25,7 +27,7 @@ func (s Source) FileColours() string {
 	const telling, tracksWithin = 16, 256 << 10
 	head, _ := io.ReadAll(io.LimitReader(file, tracksWithin))
 	if container.IsMP4(head) {
-		return jpegsInMP4(file).Recolouring()
+		return recolouring(colouredInMP4(file))
 	}
 	if len(head) < telling {
 		return ""
@@ -36,11 +38,23 @@ func (s Source) FileColours() string {
 	}
 	d.Emit = func(container.Packet) {}
 	_ = d.Write(head) // it has no Format if that fails
-	return cmp.Or(d.Format, new(container.Format)).Recolouring()
+	return recolouring(cmp.Or(d.Format, new(container.Format)))
 }
 
-// jpegsInMP4 returns the format of a track of JPEGs that names its matrix, or an empty one.
-func jpegsInMP4(file io.ReadSeeker) *container.Format {
+// recolouring adds to the format's own. ffmpeg's decoder of H.265 forgets the container's matrix, even if the header names none.
+func recolouring(f *container.Format) string {
+	if ingest.Codec(f.Codec) != ingest.H265 || f.Matrix == "" {
+		return f.Recolouring()
+	}
+	header := ingest.SetsIn(ingest.H265, f.Extra)
+	if bytes.Equal(bitstream.Defaults{Matrix: container.MatrixNumber(f.Matrix)}.ApplyToH265(header), bitstream.Defaults{}.ApplyToH265(header)) {
+		return ""
+	}
+	return "setparams=colorspace=" + f.Matrix + ","
+}
+
+// colouredInMP4 returns the format of a track of JPEGs or H.265 that names its matrix, or an empty one.
+func colouredInMP4(file io.ReadSeeker) *container.Format {
 	const longest, firstEntry = 64 << 10, 20
 	path := mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeTrak(), mp4.BoxTypeMdia(), mp4.BoxTypeMinf(), mp4.BoxTypeStbl(), mp4.BoxTypeStsd()}
 	boxes, _ := mp4.ExtractBox(file, nil, path)
@@ -51,9 +65,13 @@ func jpegsInMP4(file io.ReadSeeker) *container.Format {
 		if len(colour) < 7 || len(entries) < firstEntry+4 {
 			continue
 		}
+		look := container.Look{Matrix: container.MatrixOf(int(binary.BigEndian.Uint16(colour[5:])))}
 		switch string(entries[firstEntry:][:4]) {
 		case "jpeg", "mjpa", "mp4v": // the last may be MPEG-4 too, whose decoder would take the same matrix
-			return &container.Format{Codec: "mjpeg", Look: container.Look{Matrix: container.MatrixOf(int(binary.BigEndian.Uint16(colour[5:])))}}
+			return &container.Format{Codec: "mjpeg", Look: look}
+		case "hvc1", "hev1":
+			_, header, _ := bytes.Cut(entries, []byte("hvcC"))
+			return &container.Format{Codec: string(ingest.H265), Extra: header, Look: look}
 		}
 	}
 	return new(container.Format)

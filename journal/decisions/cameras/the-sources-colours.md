@@ -29,6 +29,7 @@ No frame was late. With the range converted, and nothing else changed, the oldes
 | Up to 25 levels off after a writer that names BT.709 gave way to one that names nothing | ffmpeg's decoder of H.264 keeps the last matrix and range that any SPS named | Every SPS that a decoder is fed names both. A new decoder would have done too, but costs a freeze, and one that is recorded would go over the change again |
 | Black pictures after a change from one named matrix or range to another. The test of the first fix found this | In ffmpeg 5.1 the `colorspace` filter is not set up again correctly | A decoder that has that filter ends at such a change |
 | A VP8 file that is marked as BT.709 or full range was taken for limited BT.601, and so was JPEG that is marked as BT.709 | Those decoders overwrite the container's word | We read the file's header, and `setparams` says it again |
+| A file of H.265 whose container alone names BT.709 was 23 levels off, in MP4 and Matroska. An independent test found this | That decoder overwrites the container's matrix too, and so does ffmpeg's probe | The same, if the file's first header names none. A joined file, of which only some parts name theirs, still goes by its headers alone |
 
 ffmpeg reads a file by itself, so the first fault remains in one file that was joined from parts with different headers.
 [It was mended later](files-that-a-decoder-misreads.md).
