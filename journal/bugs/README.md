@@ -318,6 +318,7 @@
 - [What an edge had revoked before its upgrade had no copy](edges/bug-an-edges-older-revocations-had-no-copy.md)
 - [An edge and a member that could never be heard were awaited for good](edges/bug-phantoms-in-the-state-file.md)
 - [One thin camera took the top layer from a whole edge](edges/one-thin-camera-capped-an-edge.md)
+- [Probes freeze a thin edge](edges/probes-freeze-a-thin-edge.md)
 - [The cluster spoke for an edge by its last report](edges/the-cluster-trusted-an-edges-last-report.md)
 - [An edge's cameras stayed a layer low on a wide link](edges/two-cameras-voided-each-others-probes.md)
 - [Two publishers on one edge were not contested in the cluster](edges/two-publishers-on-one-edge.md)
