@@ -17,7 +17,6 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/wire"
-	"github.com/steadycast/steadycast/lab/awake"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -28,9 +27,6 @@ var asRelay = []string{os.Args[0], "as-relay"}
 
 func TestMain(m *testing.M) {
 	if !slices.Equal(os.Args, asRelay) {
-		if err := awake.Keep(context.Background(), awake.Allowed()...); err != nil {
-			fmt.Fprintln(os.Stderr, "timings may suffer:", err)
-		}
 		os.Exit(m.Run())
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)

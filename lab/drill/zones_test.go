@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/lab/awake"
 	"github.com/steadycast/steadycast/lab/check"
 	"github.com/steadycast/steadycast/lab/record"
 	"github.com/steadycast/steadycast/lab/scenario"
@@ -27,6 +28,9 @@ func TestViewersOutliveAZoneThatIsKilledPausedOrCutOff(t *testing.T) { outliveZo
 func TestCrowdsOutliveAZoneThatIsKilledPausedOrCutOff(t *testing.T) { outliveZones(t, true) }
 
 func outliveZones(t *testing.T, crowds bool) {
+	if err := awake.Keep(t.Context(), awake.Allowed()...); err != nil {
+		t.Log("timings may suffer:", err)
+	}
 	s := testkit.Must(scenario.Load("testdata/zone-lost.yaml", scenario.Options{}))
 	checker, cameras := check.New(s), check.New(s)
 	seen := &witness{Sink: captures{checker, cameras}}

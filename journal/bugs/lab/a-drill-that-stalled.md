@@ -26,7 +26,9 @@ Those four runs were within three minutes, while the machine's other 26 cores we
 
 ## What we do
 
-The drills' tests run a spinner at the idle priority on each core that they may use. It gives way at once to any other thread. No limit of any test has changed.
+The two zone drills run a spinner at the idle priority on each core that they may use. It gives way at once to any other thread. No limit of any test has changed.
+
+At first all the drills' tests had spinners, and two failed in a whole run. One checks that a drill leaves no child process, and found the spinners. In the other, Firefox showed none of the planted single frames of damage. That did not happen again in two runs with spinners, so its cause is not known. Those tests run as they did before, with none.
 
 It does not help against a host that takes a core that is running. In the runs above some packets were still over 100 ms late, which the tests excuse only for the length of the stall.
 
