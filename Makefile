@@ -90,7 +90,7 @@ test-sim-others:
 # A simulation of under 400 clients runs on one goroutine. So the race detector, under which it takes ten times
 # as long, sees those that ask for several workers or loops, and those of faults, which share packages' variables side by side.
 test-sim-race:
-	GOGC=400 go test -race -short -timeout 30m $(SIM) -run 'OnAnyNumberOfCores|OnSeveralLoops|WhileRelaysFail'
+	GOGC=400 go test -race -short -timeout 30m $(SIM) -run 'OnAnyNumberOfCores|OnSeveralLoops|EveryLoop|WhileRelaysFail'
 
 test-drills:
 	@scripts/test-real-time --alone $(DRILLS)
