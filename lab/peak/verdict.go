@@ -53,7 +53,7 @@ type verdict struct {
 
 	load, stolen            float64
 	bystanders, frozen, hit int           // the last were on the victim
-	through                 int           // were elsewhere, but their cameras were on it
+	through                 int           // of the frozen bystanders, those whose cameras were on the victim
 	late, low, bare         int           // who missed each promise
 	goodFrom                time.Duration // for everybody
 	stayed                  int           // on the victim, to the end
@@ -83,13 +83,13 @@ func judge(r measurements, wantedLoad float64, lost bool) *verdict {
 		unsettled += count(owed < s.target)
 		v.hit += count(wasOn == victim)
 		through := r.cameraOn(s) == victim && wasOn != victim
-		v.through += count(through)
-		v.frozen += count(wasOn != victim && !through && p.gap > freeze)
+		v.through += count(through && p.gap > freeze)
+		v.frozen += count(wasOn != victim && p.gap > freeze)
 		v.late += count(p.thawed > pictureBy || through && p.thawed > cameraBy)
 		v.low += count(p.spoilt > layerBy)
 		v.goodFrom, v.stayed = max(v.goodFrom, p.spoilt), v.stayed+count(s.placeAt(r.watched()).active == victim)
 	}
-	v.bystanders = len(r.viewers) - v.hit - v.through
+	v.bystanders = len(r.viewers) - v.hit
 	slices.Sort(good)
 	worst := good[:max(len(good)/100, 1)]
 	for _, share := range worst {
@@ -151,7 +151,7 @@ func (v *verdict) print(out io.Writer) {
 		}
 		fmt.Fprintf(out, "%6d  %.2f  %7.0f%%  %6d  %6d  %3d  %10d\n", at/time.Second, s.load, 100*s.stolen, s.offers, frozen, low, v.withoutStandby(at+time.Second, v.lost))
 	}
-	fmt.Fprintf(out, "load %.0f%%; bystanders frozen %d of %d; frozen after %v: %d; off their layer after %v: %d; no standby at %v: %d; worst 1%% good %.0f%%; wrong frames %d of %d; the host took %.1f%%; %d more had only their camera on the victim\n",
+	fmt.Fprintf(out, "load %.0f%%; bystanders frozen %d of %d; frozen after %v: %d; off their layer after %v: %d; no standby at %v: %d; worst 1%% good %.0f%%; wrong frames %d of %d; the host took %.1f%%; %d of the frozen had their camera on the victim\n",
 		100*v.load, v.frozen, v.bystanders, pictureBy, v.late, layerBy, v.low, standbyBy, v.bare, 100*v.worstGood, v.wrong, v.frames, 100*v.stolen, v.through)
 	if v.grey {
 		fmt.Fprintf(out, "everybody had a good picture from %.1f s; %d of the victim's %d viewers were there at the end\n", v.goodFrom.Seconds(), v.stayed, v.hit)

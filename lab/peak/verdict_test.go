@@ -50,10 +50,10 @@ func TestWhichRunsPass(t *testing.T) {
 			}
 		}
 	}
-	freezeThroughCamera := func(until time.Duration) func(*measurements) {
+	freezeThroughCamera := func(viewers int, until time.Duration) func(*measurements) {
 		return func(r *measurements) {
 			r.cameras = append(r.cameras, story{places: slices.Clone(r.viewers[victim].places)})
-			for i := range 8 {
+			for i := range viewers {
 				r.viewers[relays*i].camera = 1
 				r.viewers[relays*i].stop(10*ms, until)
 			}
@@ -67,8 +67,9 @@ func TestWhichRunsPass(t *testing.T) {
 		{"the victim's viewers may freeze briefly", func(*measurements) {}, passed},
 		{"and so may 1% of the others", freezeBystanders(2, time.Second), passed},
 		{"but no more", freezeBystanders(3, time.Second), failed},
-		{"those whose camera was on the victim wait for it", freezeThroughCamera(500 * ms), passed},
-		{"but for no more than a second", freezeThroughCamera(1200 * ms), failed},
+		{"those whose camera was on the victim count too", freezeThroughCamera(3, 500*ms), failed},
+		{"they may wait for it", freezeThroughCamera(2, 500*ms), passed},
+		{"but for no more than a second", freezeThroughCamera(2, 1200*ms), failed},
 		{"nobody may freeze after 3 s", freezeBystanders(1, 4*time.Second), failed},
 		{"nor stay dark to the end", func(r *measurements) { r.viewers[victim].stop(0, time.Hour) }, failed},
 		{"a layer may be lost for a while", func(r *measurements) { r.viewers[0].lower(9 * time.Second) }, passed},

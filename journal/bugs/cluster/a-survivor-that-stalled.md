@@ -100,7 +100,8 @@ That is the likeliest cause of the remaining failures. A fresh huge page is the 
 ## The rig's bystanders
 
 With those causes gone, some runs still failed, with four to eight bystanders frozen for about 300 ms at the fault. Each was watching, from a survivor, a camera on the lost relay.
-The camera must fail over first, so no relay could avoid that. The checker of scenarios has never called such a viewer a bystander. The rig now counts them apart, and fails if one freezes after the first second.
+The camera must fail over first, so no relay could avoid that. The checker of scenarios has never called such a viewer a bystander. For the second set of runs above, the rig counted them apart, and failed only if one froze after the first second.
+An independent reading found that looser than the target, which counts every viewer who was not on the lost relay. So the rig counts them as bystanders again, keeps the limit of one second, and prints how many of the frozen they are.
 
 ## What it costs
 
