@@ -156,6 +156,9 @@ func TestAHelperWhoseLinkBecomesTooSlowIsLeft(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		f := z.fly("drone", 30, false)
 		time.Sleep(3 * time.Second)
+		if !f.crew.Away() {
+			t.Fatal("the camera is not at the helper")
+		}
 		for range 250 { // so gradually that it never stalls
 			h.delay.Add(int64(time.Millisecond))
 			time.Sleep(10 * time.Millisecond)

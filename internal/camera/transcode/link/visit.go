@@ -61,11 +61,11 @@ func (v *visit) run(life context.Context) error {
 	v.end = end
 	var speaking sync.WaitGroup
 	speaking.Go(func() { end(v.speak(life, ctx.Done())) })
-	err := v.open(life)
+	err := contain.Call(func() error { return v.open(life) })
 	if err == nil {
 		go func() { // until the connection is closed
 			for ctx.Err() == nil {
-				if err := v.take(life); err != nil {
+				if err := contain.Call(func() error { return v.take(life) }); err != nil {
 					end(err)
 				}
 			}
