@@ -177,6 +177,38 @@ Before these, a kill and a pause of each were void, since their starting time ha
 
 A survivor took 1.45 cores for 450 viewers of the thin mix while they failed over, and 1.7 to 1.8 for 540 of the fuller one: about 305 viewers a core, for the roofline's 2,500. Its tunnel took 1.3 to 1.4 more.
 
+## The fourth table: 60 relays again
+
+The same job at `7eda1cbe`, as [`fleet-zone-lost.yaml`](../../../lab/drill/fleet-zone-lost.yaml), with 72 smaller machines of clients. [The whole fleet](../cluster/the-whole-fleet.md) has the rig and every run. The hosts took 7.5%.
+These are of the kill, and the limits are as before.
+
+| Phase | Limit | Typical client | Slowest 1% | Half of the relays | 90% | The last | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 3,000 cameras connect | 0.20 | 0.29 | 0.68 | 0.67 | 0.70 | 0.92 | 28 of the slowest 30 were on two machines of clients |
+| A join, to the first frame | 0.32 | 0.61 | 1.25 | 2.0 | 3.3 | 3.9 | No machine stands out. Nearly every join is redirected once, for three more round trips |
+| The same, to the right layer | 0.6 | 1.7 | 22 | 14 | 21 | 25 | All of the slowest 1% were on three relays. Not traced |
+| The same, to a standby | 0.5 | 1.7 | 2.8 | 3.0 | 4.9 | 5.9 | Spread over many machines |
+| A frame, from its capture | 0.07 | 0.098 | 0.186 | | | 0.368 | |
+| The zone's loss: picture back | 0.43 | 0.53 | 1.9 | 1.3 | 2.8 | 3.8 | Over half of the slowest 1% were on one machine of clients, which its host robbed |
+| Layer back | 0.43 | 0.54 | 1.4 | 0.67 | 1.3 | 3.3 | Three relays, two of which were leaving busy hosts |
+| Standby back | 0.63 | 7.2 | 20 | 14 | 21 | 22 | Waiting their turns, by design. Six survivors were out of service, so the rest had few seats |
+| The zone's return: ready | 0.01 | | | 2 | 3 | 3 | |
+| Half of its viewers back | 1 | | | over 45 | over 45 | over 45 | Moves wait for 15 s in which no relay has come or gone, and relays kept leaving busy hosts |
+
+| A survivor's eight cores | Computing | In the kernel | The tunnel | Taken by the host | Measuring | Disk | Idle | Threads waiting for a core | Loops held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cameras connect | 4% | 2% | 5% | 6% | 1% | 0 | 83% | 0.1 | 3% |
+| Joining | 6% | 4% | 11% | 13% | 1% | 0 | 63% | 0.2 | 6% |
+| The peak | 6% | 4% | 13% | 13% | 1% | 0 | 58% | 0.3 | 8% |
+| The loss | 9% | 6% | 16% | 14% | 1% | 0 | 51% | 0.5 | 12% |
+| Standbys are dialled, 63 to 75 s | 9% | 5% | 15% | 12% | 1% | 0 | 53% | 0.5 | 11% |
+| The return | 8% | 5% | 15% | 11% | 1% | 0 | 56% | 0.4 | 10% |
+
+The relays are mostly idle, and the typical join, frame and failover are within twice their limits. The tail is slower machines: every one of the 7,865 freezes that were no failover came within two seconds of a robbery or a stall on a machine of its path.
+That is coincidence in time, on hosts where it is common, and not proof. During the loss, sending took 27% of two relays' CPU, and held work 9%.
+
+**What stands in the way** of the targets here is hosts that withhold cores. A relay can leave such a host, but only after 2 s, and a machine of clients cannot. At 159 relays it is [still a collapse](../../bugs/cluster/a-collapse-at-159-relays.md#it-collapsed-again).
+
 ## Stale packets and second feeds
 
 They are the test network's, but for eleven frames.
