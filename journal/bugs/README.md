@@ -634,6 +634,7 @@
 - [SRT's recordings were dated late by its latency](recording/srt-recordings-were-dated-late.md)
 - [The live decoder decided what was recorded](recording/the-decoder-decided-what-was-recorded.md)
 - [The last good copy was deleted or overwritten](recording/the-last-good-copy-was-deleted.md)
+- [The last picture of a flight](recording/the-last-picture-of-a-flight.md)
 - [The live encoder decided what was recorded](recording/the-live-encoder-decided-what-was-recorded.md)
 - [The page of recordings, and keyframes that are no IDR pictures](recording/the-page-and-keyframes-that-are-no-idr.md)
 - [The page of recordings, with VP9, open GOPs and pixels that are not square](recording/the-page-of-recordings-and-odd-sources.md)
