@@ -69,4 +69,25 @@ libvpx's threads spin while they wait for each other, which is the likely cause.
 
 With the same twelve starts, other footage and a busy host, three rounds had 18.3, 18.5 and 19.7%. No older build ran beside them, so we do not know whether the host, the footage or the code accounts for the rise from 16%.
 After the trace's clean outages the picture was back within 0.1 s. Most of the rest is where the link is all but stopped before or after an outage: 2.7 s for a gap of 1.1, and 6.5 s for one of 5.6. We found nothing there to mend at the relay.
-In two runs of 38 Chromium's smallest stream was given the rank of layer 1 for the whole run. We did not trace that.
+
+We then ran `038b6b1f` and the last code alternately. Each figure is the mean of six starts 20 s apart, run at once on five cores that other work shared. The host has 32, and its load is in brackets.
+
+| Frozen, % | First | Second | Third | Mean |
+|---|--:|--:|--:|--:|
+| `038b6b1f` | 17.3 (107) | 17.7 (100) | 19.8 (36) | 18.2 |
+| The last code | 19.8 (101) | 19.4 (70) | 16.9 (38) | 18.7 |
+
+The older build no longer has 16% on this rig either, and the two differ by less than their rounds do. So this shows no rise that is due to the code, and cannot rule out one of a point or two.
+
+## The smallest stream as layer 1 or 2
+
+In 2 of the 38 earlier runs, and 4 of these 36, the viewer had no layer 0 from the tenth second, though Chromium mostly sent only 180p. Three of the four were of `038b6b1f`.
+
+`ingest/ranking.go` places a stream by its rate after 400 ms, and two trade places only while both are live. Chromium starts its larger streams at a few frames a second, and soon stops them.
+One that was measured under the smallest then stays below it, for as long as it sends too little. We did not log the relay's rates: this is from Chromium's statistics, the viewer's layers, and a test that ends in the same state.
+
+A viewer is sent the lowest live layer if its own is not live, and the page takes the height from the picture. So the picture, its height and its age do not depend on the rank.
+But the page calls 180p Medium or High, and a viewer who is capped at Low gets a larger stream while that is sent. Once the larger one flows, the order is right within 3 s (`TestAStreamThatBeganStarvedMovesUpOnceItFlows`).
+
+**Not mended.** The cure is to rank by the keyframes' sizes, and by rate only between equals. But the choice of a layer takes rates to rise with the layer, and the simulator's keyframes state sizes too, so that needs the whole suite.
+`TestABrowsersSmallestStreamIsTheBaseThoughALargerOneBeganStarved` is marked as a known bug.
