@@ -60,17 +60,19 @@ Not built:
 
 On a quiet host, with all of the above and that `sysctl`, three runs let in all 3,450 and counted. Their p99 was 12.1, 20.7 and 11.5 ms.
 With 250 KiB for each viewer, a collection comes about once in the 16 s that were measured.
+There is no figure for `12c7ac3`. In its one run on eight cores no video came, and we did not find out why.
 
 ## One core: the last figures are lower
 
 In alternating runs, one core carried 1.53 to 1.55 times the viewers of `5e48cfb0` on thin links, and 1.06 to 1.23 times on the top layer. [Runs side by side](quiet-viewers.md) had given 1.58 to 1.66, and 1.28 to 1.37.
 Part of that is the code. Side by side on the top layer, `c5d76ccd` carried 599 and 611 where `be7a0fa3` carried 617 and 634. With the `sysctl` it carried 865 and 879, for 901, and `5e48cfb0` 684.
 We did not trace those 3%. The rest is the host or the method: `12c7ac3` alone ranged from 503 to 632.
+With the `sysctl`, three more alternating runs gave 1.50 to 1.73 on thin links, and 1.23 to 1.30 on the top layer.
 
-With the default layers, whose lower two have half the frames, we expected a core to carry more viewers. It carries a tenth fewer. We did not trace that either.
+With the default layers, whose lower two have half the frames, we expected a core to carry more viewers. It carries 3 to 11% fewer. We did not trace that either.
 A frame of twice the size may be too large to [leave whole](a-frame-at-a-time.md#whole-frames) on a thin link.
 
-Six rigs at once on a slow host filled each relay to 70 or 80%. Three of eight such runs froze pictures or lost layers, and none of four with `5e48cfb0`, which had let in far fewer. An earlier set on a host that was taking 6% of the cores was worse.
+Six rigs at once on a slow host filled each relay to 70 or 80%. Four of twelve such runs broke a promise, three of them over a hundred times. None of five with `5e48cfb0` did, which had let in far fewer. An earlier set on a host that was taking 6% of the cores was worse.
 
 ## One core: what is in the way of the roofline
 
