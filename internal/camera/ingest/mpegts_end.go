@@ -8,15 +8,25 @@ import (
 )
 
 // end takes the end of the link. A last picture with no mark may be whole, or cut off by the hang-up, and only its bits say which.
+// If they cannot, and it was the source that hung up, the picture counts as lost.
 func (d *demuxer) end() {
-	if d.open && !d.spoiled && d.provesWhole(d.unit.Data) {
-		d.flush(false)
+	if d.open && !d.spoiled {
+		cutOff := len(d.rest) > 0 || d.inHeader || d.left > 0
+		switch verdict := d.judge(d.unit.Data); {
+		case verdict == intact.Whole:
+			d.flush(false)
+		case verdict == intact.Unknown && !cutOff && d.stream != nil && !d.stream.stopping():
+			d.omit(unclosedEnd)
+		}
 	}
 	d.assembler.end()
 }
 
-// provesWhole reports whether a picture's slices can be read to their ends, and cover it.
-func (t *track) provesWhole(picture []byte) bool {
+// stopping reports whether the connection is being ended from our side.
+func (s *Stream) stopping() bool { return s.finishing.Load() || s.life.Err() != nil }
+
+// judge tells whether a picture's slices can be read to their ends, and cover it.
+func (t *track) judge(picture []byte) intact.Verdict {
 	var units [][]byte
 	for unit := range bytes.SplitSeq(append(slices.Concat(t.sets...), picture...), []byte(startCode)) {
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
@@ -24,5 +34,11 @@ func (t *track) provesWhole(picture []byte) bool {
 		}
 	}
 	var checker intact.Checker
-	return t.codec == H264 && checker.H264(units) == intact.Whole || t.codec == H265 && checker.H265(units) == intact.Whole
+	switch t.codec {
+	case H264:
+		return checker.H264(units)
+	case H265:
+		return checker.H265(units)
+	}
+	return intact.Unknown
 }

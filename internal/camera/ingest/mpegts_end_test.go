@@ -3,8 +3,6 @@ package ingest
 import (
 	"bytes"
 	"testing"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 const (
@@ -37,9 +35,7 @@ func TestALastPictureWithNoEndMarkIsReadIfItIsWhole(t *testing.T) {
 }
 
 func TestALastPictureOfMPEG2WithNoEndMarkIsReadOrCountedAsLost(t *testing.T) {
-	if testkit.KnownBug(t, `got 19 units of 20, and was told of no loss`) {
-		return
-	}
+	t.Parallel()
 	if units, w := readAll(t, withoutLastMark(encoded("-c:v mpeg2video"+shortFlight))); units != shortFlightFrames && w.losses == nil {
 		t.Errorf("got %d units of %d, and was told of no loss", units, shortFlightFrames)
 	}

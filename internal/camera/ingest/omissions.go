@@ -39,6 +39,7 @@ const (
 	otherStream omission = "are video in MPEG-TS, but not the first that its table lists as H.264, H.265, MPEG-2 or MPEG-4"
 	noSets      omission = "came before any parameter sets or keyframe; have the source repeat those every second"
 	tooLarge    omission = "make a picture of over 8 MB; lower the source's bitrate"
+	unclosedEnd omission = "make a last picture with no mark of its end, which may be whole or cut off, and is left out"
 	noPicture   omission = "make no whole picture"
 )
 
