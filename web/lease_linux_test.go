@@ -62,7 +62,8 @@ func TestAPageThatHasStoppedIsNotFedAndOneThatComesBackIs(t *testing.T) {
 				return path == "/"
 			})
 			if !eval[bool](b, `'cached' in globalThis`) {
-				b.t.Fatal("the page was loaded afresh, so this says nothing of the back/forward cache")
+				b.t.Fatal("the page was loaded afresh, so this says nothing of the back/forward cache:",
+					eval[string](b, `JSON.stringify(performance.getEntriesByType('navigation')[0].notRestoredReasons)`))
 			}
 			b.await(`liveHeight()`)
 		}
