@@ -44,6 +44,13 @@ func (b tab) awaitDecoding() {
 	b.await(`record.frames > 20`)
 }
 
+// awaitLateParts waits for what a page loads after its first picture. Chromium caches no page that has a request outstanding.
+func (b tab) awaitLateParts() {
+	b.t.Helper()
+	b.await(`inWorker(() => performance.getEntriesByType('resource').some(({ name }) => name.endsWith('/rest-of-viewer.wasm')))`)
+	b.await(`performance.getEntriesByType('resource').some(({ name, initiatorType }) => name.endsWith('/review/review.js') && initiatorType !== 'fetch')`)
+}
+
 // noGoodbye keeps from the player every word that its page is about to stop.
 const noGoodbye = `for (const type of ['pagehide', 'freeze']) addEventListener(type, (event) => event.stopImmediatePropagation(), true)`
 
@@ -84,6 +91,7 @@ func TestAPageThatHasStoppedIsNotFedAndOneThatComesBackIs(t *testing.T) {
 			onWire(t, func(w *wire) {
 				b, relay := w.browse(tc.script)
 				if tc.upgrade {
+					b.awaitLateParts()
 					w.signal(relay, syscall.SIGTERM)
 					b.await(fmt.Sprintf(`liveHeight() && players()[0].state.relay === %q`, w.urls()[1-relay]))
 				}
