@@ -24,6 +24,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/cameratest"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -80,11 +81,8 @@ func (s site) list(flags string) (l archive.Listing) {
 	return l
 }
 
-func unusedAddress() string {
-	l := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return l.Addr().String()
-}
+// unusedAddress is below the ports that the system gives out, so no other socket takes it before its program listens, or between restarts.
+func unusedAddress() string { return cameratest.FreeAddress() }
 
 // ranCommand runs one, if a site has started this process for that.
 func ranCommand() bool {
