@@ -139,6 +139,7 @@ type Stream struct {
 	udp      *udpPort  // nil on any other link
 	arrived  time.Time // there, of the last datagram that was read
 	unread   time.Duration
+	rtp      atomic.Pointer[rtpVideo] // if its video comes so
 	called   time.Time
 	awaited  time.Duration
 	life     context.Context
@@ -194,7 +195,11 @@ func open(ctx context.Context, c Config, connect func(*Stream) (func() error, er
 			s.loseIfUnsupported(s.failed)
 		}()
 		defer Contain(&s.failed)
-		if s.failed = read(); s.life.Err() != nil {
+		s.failed = read()
+		if video := s.rtp.Load(); video != nil {
+			video.end()
+		}
+		if s.life.Err() != nil {
 			s.failed = context.Cause(s.life)
 		}
 	}()

@@ -10,7 +10,7 @@ import (
 // end takes the end of the link. A last picture with no mark may be whole, or cut off by the hang-up, and only its bits say which.
 // If they cannot, and it was the source that hung up, the picture counts as lost.
 func (d *demuxer) end() {
-	if d.open && !d.spoiled {
+	if d.open && !d.spoiled && d.read(d.unit.Data).head {
 		cutOff := len(d.rest) > 0 || d.inHeader || d.left > 0
 		switch verdict := d.judge(d.unit.Data); {
 		case verdict == intact.Whole:
@@ -20,6 +20,15 @@ func (d *demuxer) end() {
 		}
 	}
 	d.assembler.end()
+}
+
+// end takes the end of a session. Only MPEG-TS can leave a whole picture without its mark.
+func (v *rtpVideo) end() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.payload.unpack == nil {
+		v.ts.end()
+	}
 }
 
 // stopping reports whether the connection is being ended from our side.
@@ -34,11 +43,12 @@ func (t *track) judge(picture []byte) intact.Verdict {
 		}
 	}
 	var checker intact.Checker
-	switch t.codec {
-	case H264:
-		return checker.H264(units)
-	case H265:
-		return checker.H265(units)
+	check := map[Codec]func([][]byte) intact.Verdict{H264: checker.H264, H265: checker.H265}[t.codec]
+	if check == nil {
+		return intact.Unknown
 	}
-	return intact.Unknown
+	if check(units) == intact.Whole {
+		return intact.Whole
+	}
+	return check(units) // a Checker calls the first untidy end broken, and the second unknown, since it may be the encoder's habit
 }

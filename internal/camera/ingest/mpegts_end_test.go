@@ -2,7 +2,10 @@ package ingest
 
 import (
 	"bytes"
+	"slices"
 	"testing"
+
+	"github.com/pion/rtp"
 )
 
 const (
@@ -25,8 +28,8 @@ func TestALastPictureWithNoEndMarkIsReadIfItIsWhole(t *testing.T) {
 	t.Parallel()
 	for _, codec := range []string{x264, "-c:v libx265 -bf 0 -x265-params log-level=none"} {
 		ts := encoded(codec + shortFlight)
-		if units, _ := readAll(t, withoutLastMark(ts)); units != shortFlightFrames {
-			t.Errorf("%s: got %d units of %d", codec, units, shortFlightFrames)
+		if units, w := readAll(t, withoutLastMark(ts)); units != shortFlightFrames || w.losses != nil {
+			t.Errorf("%s: got %d units of %d, and was told %+v", codec, units, shortFlightFrames, w)
 		}
 		if units, w := readAll(t, ts[:len(ts)-tsPacket]); units != shortFlightFrames-1 || w.losses != nil {
 			t.Errorf("%s: with the last cut off, got %d units, and was told %+v", codec, units, w)
@@ -38,5 +41,41 @@ func TestALastPictureOfMPEG2WithNoEndMarkIsReadOrCountedAsLost(t *testing.T) {
 	t.Parallel()
 	if units, w := readAll(t, withoutLastMark(encoded("-c:v mpeg2video"+shortFlight))); units != shortFlightFrames && w.losses == nil {
 		t.Errorf("got %d units of %d, and was told of no loss", units, shortFlightFrames)
+	}
+}
+
+func TestALastPictureWithNoEndMarkIsReadInRTPToo(t *testing.T) {
+	t.Parallel()
+	const mp2t = 33
+	s := bench(t)
+	v, units := s.newRTPVideo(staticFormats[mp2t], reorderedOverTCP), 0
+	for n, packet := range slices.Collect(slices.Chunk(withoutLastMark(encoded(x264+shortFlight)), tsPacket)) {
+		v.take(&rtp.Packet{Header: rtp.Header{PayloadType: mp2t, SequenceNumber: uint16(n)}, Payload: packet}, true)
+		units += len(waiting(s))
+	}
+	s.rtp.Load().end()
+	if last := len(waiting(s)); units != shortFlightFrames-1 || last != 1 {
+		t.Errorf("got %d units of %d, and %d more at the end", units, shortFlightFrames, last)
+	}
+}
+
+func TestAnEndWithNoPictureOrByOurOwnStopIsNoLoss(t *testing.T) {
+	t.Parallel()
+	for _, tc := range []struct {
+		rule, last string
+		ours, lost bool
+	}{
+		{"the source leaves a picture open", "\x00\x00\x01\x00\x00\x0f\xff\xf8\x00\x00\x01\x01slice", false, true},
+		{"we stop", "\x00\x00\x01\x00\x00\x0f\xff\xf8\x00\x00\x01\x01slice", true, false},
+		{"only the end of a sequence is open", "\x00\x00\x01\xb7", false, false},
+	} {
+		s, w := bench(t), new(told)
+		w.heed(&s.config)
+		s.finishing.Store(tc.ours)
+		d := demuxer{assembler: s.assembler()}
+		d.codec, d.open, d.unit.Data = MPEG2, true, []byte(tc.last)
+		if d.end(); (w.losses != nil) != tc.lost {
+			t.Errorf("%s: it was told %+v", tc.rule, w)
+		}
 	}
 }

@@ -40,6 +40,7 @@ func (s *Stream) newRTPVideo(f format.Format, reordered int) *rtpVideo {
 	v.ts.klv.log = s.config.Telemetry
 	v.payload, _ = payloadOf(f) // MPEG-TS has none
 	v.ts.setCodec(v.payload.codec, v.payload.sets)
+	s.rtp.Store(v)
 	return v
 }
 

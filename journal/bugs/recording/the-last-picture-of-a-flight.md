@@ -23,3 +23,5 @@ The next picture shows where such a one ended. The last of a stream has no next,
 
 **What is left.** Only H.264 and H.265 can be proved whole. If the source hangs up after a picture that cannot be judged, and that no length shows to be cut off, it is left out and counted as lost (`TestALastPictureOfMPEG2WithNoEndMarkIsReadOrCountedAsLost`).
 So ffmpeg's MPEG-2 by SRT, which is often cut off there, often ends with exit status 1. Our own stop counts nothing, since it could as well have come a picture sooner.
+
+**A second reading** found three more cases, now mended: MPEG-TS in RTP never reached that end; a careless encoder's whole picture passed for broken; and a last packet with no picture in it was counted as lost. The second has no test.
