@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math"
 	"slices"
 	"time"
@@ -103,23 +104,32 @@ func box(kind mp4.BoxType, content []byte) []byte {
 }
 
 // Salvage returns the piece that the first Size bytes of a file make. Its Size is zero if none do.
-func Salvage(data []byte) (whole Piece) {
-	var sum uint32
-	for r := bytes.NewReader(data); ; {
+func Salvage(data []byte) Piece { return salvage(section(data)) }
+
+func salvage(file *io.SectionReader) (whole Piece) {
+	const longestCheckpoint = 4096
+	sum, buffer := crc32.NewIEEE(), make([]byte, min(file.Size()+1, streamBuffer))
+	for r := rewound(file); ; {
 		box, err := mp4.ReadBoxInfo(r)
-		if err != nil || box.Size < box.HeaderSize+crc32.Size && box.Type == mp4.BoxTypeFree() || box.Size < box.HeaderSize || box.Size > uint64(len(data))-box.Offset {
+		if err != nil || box.Size < box.HeaderSize || box.Size > uint64(file.Size())-box.Offset {
 			return whole
 		}
-		if box.SeekToEnd(r); box.Type != mp4.BoxTypeFree() {
+		if box.Type != mp4.BoxTypeFree() {
+			box.SeekToEnd(r)
 			continue
 		}
-		end := box.Offset + box.Size - crc32.Size
-		sum = crc32.Update(sum, crc32.IEEETable, data[whole.Size:end])
-		p, ok := ParseKey(string(bytes.TrimPrefix(data[box.Offset+box.HeaderSize:end], []byte(checkpointPrefix))))
-		if !ok || sum != binary.BigEndian.Uint32(data[end:]) {
+		if box.Size < box.HeaderSize+crc32.Size || box.Size > longestCheckpoint {
 			return whole
 		}
-		whole, whole.Size = p, int64(end+crc32.Size)
+		content, end := make([]byte, box.Size-box.HeaderSize), int64(box.Offset+box.Size)
+		io.ReadFull(r, content) // what cannot be read fails its checksum
+		io.CopyBuffer(sum, io.NewSectionReader(file, whole.Size, end-crc32.Size-whole.Size), buffer)
+		key, stated := content[:len(content)-crc32.Size], content[len(content)-crc32.Size:]
+		p, ok := ParseKey(string(bytes.TrimPrefix(key, []byte(checkpointPrefix))))
+		if !ok || sum.Sum32() != binary.BigEndian.Uint32(stated) {
+			return whole
+		}
+		whole, whole.Size = p, end
 	}
 }
 
@@ -127,8 +137,11 @@ func Salvage(data []byte) (whole Piece) {
 var ErrCorrupt = errors.New("a piece of the recording has been damaged since it was written")
 
 // Verify checks a file against its checksums and its name.
-func Verify(p Piece, data []byte) error {
-	if whole := Salvage(data); whole.Size != int64(len(data)) || whole.Key() != p.Key() {
+func Verify(p Piece, data []byte) error { return VerifyFile(p, section(data)) }
+
+// VerifyFile is Verify for one that is not in memory. One that cannot be read fails too.
+func VerifyFile(p Piece, file *io.SectionReader) error {
+	if whole := salvage(file); whole.Size != file.Size() || whole.Key() != p.Key() {
 		return p.corrupt()
 	}
 	return nil

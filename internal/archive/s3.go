@@ -106,7 +106,7 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 		Creds: s.keys, Secure: s.secure, Region: s.region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
 		Transport: watchedTransport{&awaitingTransport{RoundTripper: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: Patience,
-			IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 16, DisableCompression: true,
+			IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 64, DisableCompression: true,
 			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 				conn, err := dialer.DialContext(ctx, network, address)
 				if err != nil {
@@ -252,11 +252,18 @@ func (s *S3) PutIfAbsent(ctx context.Context, camera string, p Piece, data []byt
 }
 
 func (s *S3) put(ctx context.Context, key string, data []byte, options minio.PutObjectOptions) error {
-	weak, strong := md5.Sum(data), sha256.Sum256(data)
+	return s.putFrom(ctx, key, section(data), options)
+}
+
+func (s *S3) putFrom(ctx context.Context, key string, file *io.SectionReader, options minio.PutObjectOptions) error {
+	weak, strong := md5.New(), sha256.New()
+	if _, err := io.Copy(io.MultiWriter(weak, strong), rewound(file)); err != nil {
+		return err
+	}
 	options.ContentType, options.DisableContentSha256 = cmp.Or(options.ContentType, "video/mp4"), true // for the sum of the whole, and not of each chunk
 	stored, err := retry(ctx, func() (minio.UploadInfo, error) {
-		return s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)),
-			base64.StdEncoding.EncodeToString(weak[:]), hex.EncodeToString(strong[:]), options)
+		return s.client.PutObject(ctx, s.bucket, key, rewound(file), file.Size(),
+			base64.StdEncoding.EncodeToString(weak.Sum(nil)), hex.EncodeToString(strong.Sum(nil)), options)
 	})
 	if err == nil && stored.ETag == "" {
 		return errors.New("what answered was no S3 store")
