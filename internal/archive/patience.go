@@ -87,7 +87,7 @@ func isTemporary(err error) bool {
 	if broken, ok := errors.AsType[*net.OpError](err); ok {
 		return broken.Op != "dial" && !broken.Timeout()
 	}
-	return errors.Is(err, errStalled) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return errors.Is(err, errStalled) || errors.Is(err, errNotTheStore) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // retry repeats a request while it fails for a reason that may pass.

@@ -101,12 +101,15 @@ func (s S3) Through(wrap func(*net.TCPConn) net.Conn) *S3 {
 }
 
 func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
+	// A connection that is closed holds its port for a minute, and with thousands of those each new one costs a search.
+	// So there is room for all that a relay's links can have in use at once.
+	const mostIdle = 2048
 	dialer := net.Dialer{Timeout: Patience}
 	s.client, err = minio.NewCore(s.host, &minio.Options{
 		Creds: s.keys, Secure: s.secure, Region: s.region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
-		Transport: watchedTransport{&awaitingTransport{RoundTripper: &http.Transport{
+		Transport: genuineTransport{watchedTransport{&awaitingTransport{RoundTripper: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: Patience,
-			IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 64, DisableCompression: true,
+			IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: mostIdle, DisableCompression: true,
 			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 				conn, err := dialer.DialContext(ctx, network, address)
 				if err != nil {
@@ -117,7 +120,7 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 				}
 				return wrap(conn.(*net.TCPConn)), nil
 			},
-		}}},
+		}}}},
 	})
 	if err == nil { // or the library calls another of AWS's hosts than the URL has
 		s.client.SetS3EnableDualstack(strings.Contains(s.host, ".dualstack."))
@@ -176,24 +179,16 @@ func (s *S3) cameras(ctx context.Context) (names []string, err error) {
 // Pieces implements Store.
 func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq2[Piece, error] {
 	return func(yield func(Piece, error) bool) {
-		// Most callers want a few, and a page costs the store in proportion to its length.
-		const firstPage = 32
 		folder := s.folder(camera)
-		options := minio.ListObjectsOptions{Prefix: folder, StartAfter: folder + keyAt(from), Recursive: true, MaxKeys: firstPage, FetchOwner: new(false)}
-		var failures retries
 		var marks []Piece // those that may be of pieces still to come
-		var last minio.ObjectInfo
-		for seen, more := 0, true; more; options.MaxKeys = 1000 {
-			more = false
-			for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
-				if object.Err != nil {
-					if more = failures.again(ctx, object.Err); more {
-						break
-					}
-					yield(Piece{}, s.failed(object.Err))
-					return
-				}
-				options.StartAfter, failures = object.Key, retries{}
+		last := minio.ObjectInfo{Key: folder + keyAt(from)}
+		for length := shortestPage; ; length = longestPage { // most callers want a few
+			objects, err := s.page(ctx, folder, last.Key, length)
+			if err != nil {
+				yield(Piece{}, err)
+				return
+			}
+			for _, object := range objects {
 				p, ok := ParseKey(strings.TrimPrefix(object.Key, folder))
 				if marked, isMark := parseMark(strings.TrimPrefix(object.Key, folder)); isMark {
 					marks = append(slices.DeleteFunc(marks, func(m Piece) bool { return marked.Start.Sub(m.Start) >= redated }), marked)
@@ -202,14 +197,10 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 				if p.Size = object.Size; ok && !slices.ContainsFunc(marks, p.hiddenBy) && !yield(p, nil) {
 					return
 				}
-				if seen++; seen == firstPage {
-					more = true
-					break
-				}
 			}
-		}
-		if ctx.Err() != nil { // at which the library ends its list as if it were whole
-			yield(Piece{}, ctx.Err())
+			if len(objects) < length {
+				return
+			}
 		}
 	}
 }
@@ -261,13 +252,10 @@ func (s *S3) putFrom(ctx context.Context, key string, file *io.SectionReader, op
 		return err
 	}
 	options.ContentType, options.DisableContentSha256 = cmp.Or(options.ContentType, "video/mp4"), true // for the sum of the whole, and not of each chunk
-	stored, err := retry(ctx, func() (minio.UploadInfo, error) {
+	_, err := retry(ctx, func() (minio.UploadInfo, error) {
 		return s.client.PutObject(ctx, s.bucket, key, rewound(file), file.Size(),
 			base64.StdEncoding.EncodeToString(weak.Sum(nil)), hex.EncodeToString(strong.Sum(nil)), options)
 	})
-	if err == nil && stored.ETag == "" {
-		return errors.New("what answered was no S3 store")
-	}
 	return s.failed(err)
 }
 

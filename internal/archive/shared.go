@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"mime"
+	"net/http"
 	"path"
 	"strings"
 
@@ -25,7 +26,36 @@ func (f SharedS3) name(key string) string {
 
 // Put returns nil once the store has confirmed an object, whose key's extension gives its type.
 func (f SharedS3) Put(ctx context.Context, key string, data []byte) error {
-	return f.s.put(ctx, f.name(key), data, minio.PutObjectOptions{ContentType: mime.TypeByExtension(path.Ext(key))})
+	return f.s.put(ctx, f.name(key), data, optionsFor(key))
+}
+
+func optionsFor(key string) minio.PutObjectOptions {
+	return minio.PutObjectOptions{ContentType: mime.TypeByExtension(path.Ext(key))}
+}
+
+// PutOnce is Put, but leaves an object that has the key already. At a store without conditional writes, the last of two calls at once prevails.
+func (f SharedS3) PutOnce(ctx context.Context, key string, data []byte) error {
+	if has, err := f.has(ctx, key); has || err != nil {
+		return err
+	}
+	options := optionsFor(key)
+	options.SetMatchETagExcept("*")
+	err := f.s.put(ctx, f.name(key), data, options)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusNotImplemented, http.StatusBadRequest:
+		return f.Put(ctx, key, data)
+	}
+	if err != nil {
+		if has, _ := f.has(ctx, key); has { // another's came first
+			return nil
+		}
+	}
+	return err
+}
+
+func (f SharedS3) has(ctx context.Context, key string) (bool, error) {
+	objects, err := f.s.page(ctx, f.name(key), "", 1)
+	return len(objects) == 1 && objects[0].Key == f.name(key), err
 }
 
 // Get returns the first bytes of an object.
@@ -42,21 +72,21 @@ func (f SharedS3) Get(ctx context.Context, key string, most int64) ([]byte, erro
 }
 
 // List returns the first keys in and below a folder that sort after one. They are relative to that folder.
-func (f SharedS3) List(ctx context.Context, folder, after string, most int) ([]string, error) {
+func (f SharedS3) List(ctx context.Context, folder, after string, most int) (keys []string, _ error) {
 	prefix := f.name(folder) + "/"
-	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + after, Recursive: true, MaxKeys: min(most, 1000), FetchOwner: new(false)}
-	return retry(ctx, func() (keys []string, _ error) {
-		for object := range f.s.client.ListObjectsIter(ctx, f.s.bucket, options) {
-			if object.Err != nil {
-				return nil, f.s.failed(object.Err)
-			}
-			if !strings.HasSuffix(object.Key, "/") {
-				keys = append(keys, strings.TrimPrefix(object.Key, prefix))
-			}
-			if len(keys) == most {
-				break
+	for last := prefix + after; ; {
+		wanted := most - len(keys)
+		objects, err := f.s.page(ctx, prefix, last, wanted)
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range objects {
+			if last = object.Key; !strings.HasSuffix(last, "/") {
+				keys = append(keys, strings.TrimPrefix(last, prefix))
 			}
 		}
-		return keys, ctx.Err() // at which the library ends its list as if it were whole
-	})
+		if len(objects) < wanted || len(keys) == most {
+			return keys, nil
+		}
+	}
 }

@@ -1,0 +1,48 @@
+package archive
+
+import (
+	"context"
+	"io/fs"
+	"net/http"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// The lengths of a listing's pages. A page costs the store in proportion to its length, and
+// the shortest is long enough that a store which keeps no order cannot seem to by chance.
+const shortestPage, longestPage = 32, 1000
+
+// ErrUnsorted is why a store cannot be listed: what it left out of a page could not be told from what it lacks.
+var ErrUnsorted = &Refusal{Status: http.StatusServiceUnavailable, Why: "the store lists its keys out of order, so nobody can tell what it lacks; use one that sorts them, as S3 does"}
+
+// page returns the first objects under a prefix whose keys sort after one. There are fewer than most only at the end.
+func (s *S3) page(ctx context.Context, prefix, after string, most int) ([]minio.ObjectInfo, error) {
+	length := max(most, shortestPage)
+	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: min(length, longestPage), FetchOwner: new(false)}
+	var objects []minio.ObjectInfo
+	var failures retries
+	for again := true; again; {
+		again = false
+		previous := ""
+		for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+			switch {
+			case object.Err != nil:
+				if again = failures.again(ctx, object.Err); !again {
+					return nil, s.failed(object.Err)
+				}
+			case object.Key < previous:
+				return nil, kindOfError{ErrUnsorted, fs.ErrPermission} // an uploader then goes on as if it might not list
+			case object.Key > options.StartAfter: // some stores begin at the start, whatever they are asked
+				objects, failures = append(objects, object), retries{}
+				options.StartAfter = object.Key
+			}
+			if previous = object.Key; again || len(objects) == length {
+				break
+			}
+		}
+	}
+	if ctx.Err() != nil { // at which the library ends its list as if it were whole
+		return nil, ctx.Err()
+	}
+	return objects[:min(most, len(objects))], nil
+}
