@@ -111,11 +111,7 @@ func Start(c Config) (*Server, error) {
 	s.roll.question, s.roll.goodFor = (*relay.Relay).Relays, 20*time.Millisecond
 	s.statement.question, s.statement.goodFor = (*relay.Relay).Statement, 20*time.Millisecond
 	s.life, s.stop = context.WithCancelCause(context.Background())
-	err := s.openRecordings()
-	if err == nil {
-		err = s.open()
-	}
-	if err != nil {
+	if err := s.open(); err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -151,8 +147,11 @@ func (s *Server) open() (err error) {
 	if err := s.openDenials(); err != nil {
 		return err
 	}
-	openSharing(s)
 	s.openState()
+	if err := s.openRecordings(); err != nil {
+		return err
+	}
+	openSharing(s)
 	if err := s.openCertificates(); err != nil {
 		return err
 	}

@@ -44,6 +44,9 @@ func openSharing(s *Server) {
 			complain.Do(func() { s.log.Warn("links and downloads cannot be read or saved", "why", err) })
 		},
 	}
+	if s.recordings.disk != nil { // so that the folder is known to have been there, though nobody has asked for it
+		s.goroutines.Go(func() { s.recordings.shared.List(s.life, "none", "", 1) })
+	}
 	s.sharing.downloads = share.NewDownloads(shell)
 	if s.door.people != nil {
 		shell.Groups = s.door.people.Groups

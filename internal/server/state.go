@@ -57,6 +57,14 @@ func (s *Server) openState() {
 	}
 }
 
+// file returns the path of one in the state's directory, or nothing if there is none.
+func (st *state) file(name string) string {
+	if st.dir == "" {
+		return ""
+	}
+	return filepath.Join(st.dir, name)
+}
+
 // namedByChance reports whether the relay's name has whichever port was free. No later process has that name.
 func (c Config) namedByChance() bool {
 	_, port, _ := net.SplitHostPort(c.Listen)

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/base/mounted"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/server/share"
 )
@@ -31,7 +33,8 @@ const (
 // recordings is a store, within those bounds.
 type recordings struct {
 	store                 archive.Store
-	shared                share.Store // the one folder that a relay may write to
+	shared                share.Store   // the one folder that a relay may write to
+	disk                  *mounted.Disk // nil for a bucket
 	pace                  *rate.Limiter
 	listing, small, large *semaphore.Weighted
 	glancing              *semaphore.Weighted // as listing, for live pages, which must not keep anybody from a recording
@@ -39,20 +42,33 @@ type recordings struct {
 	complain              rate.Sometimes
 }
 
+// openRecordings follows openState.
 func (s *Server) openRecordings() error {
 	if s.config.Store == "" {
 		return nil
 	}
-	store, err := openStore(s.config.Store, archive.OpenStore, s.log)
+	disk := &mounted.Disk{Path: s.config.Store, Note: s.state.file("store-disk.json")}
+	store, err := openStore(s.config.Store, func(place string) (archive.Store, error) {
+		if !strings.Contains(place, "://") {
+			if err := disk.Check(); errors.Is(err, mounted.ErrAway) {
+				s.log.Error("the --store is away; live video does not wait for it", "why", err)
+				return archive.Dir(place), nil
+			}
+		}
+		return archive.OpenStore(place)
+	}, s.log)
 	if err != nil {
 		return mistake("--store: %w", err)
 	}
 	s.recordings = &recordings{
 		store:    archive.Unrevoked(store, func() *revocation.List { return s.door.revoked.Load() }),
-		shared:   share.In(store),
+		shared:   share.NotedIn(store, s.state.file("shared-disk.json")),
 		complain: rate.Sometimes{Interval: 10 * time.Second}, pace: rate.NewLimiter(storeRate, storeRate/16),
 		listing: semaphore.NewWeighted(listers), small: semaphore.NewWeighted(smallClipMemory), large: semaphore.NewWeighted(largeClipMemory),
 		glancing: semaphore.NewWeighted(listers),
+	}
+	if _, onDisk := store.(archive.Dir); onDisk {
+		s.recordings.disk = disk
 	}
 	return nil
 }
@@ -79,10 +95,18 @@ func openStore(place string, open func(string) (archive.Store, error), log *slog
 	}
 }
 
+// away returns an error while a directory's disk is not there. It is asked after a reading, which then does not count.
+func (r *recordings) away() error {
+	if r.disk == nil {
+		return nil
+	}
+	return r.disk.Check()
+}
+
 // Cameras implements archive.Store.
 func (r *recordings) Cameras(ctx context.Context) ([]string, error) {
 	names, err := r.store.Cameras(ctx)
-	return names, cmp.Or(err, r.pay(ctx, 2*openCost+len(names)*listCost))
+	return names, cmp.Or(r.away(), err, r.pay(ctx, 2*openCost+len(names)*listCost))
 }
 
 // Pieces implements archive.Store.
@@ -90,9 +114,12 @@ func (r *recordings) Pieces(ctx context.Context, camera string, from time.Time) 
 	return func(yield func(archive.Piece, error) bool) {
 		r.pace.WaitN(ctx, 2*openCost) // if ctx has ended, the store says so
 		for p, err := range r.store.Pieces(ctx, camera, from) {
-			if err = cmp.Or(err, r.pace.WaitN(ctx, listCost)); !yield(p, err) || err != nil {
+			if err = cmp.Or(r.away(), err, r.pace.WaitN(ctx, listCost)); !yield(p, err) || err != nil {
 				return
 			}
+		}
+		if err := r.away(); err != nil {
+			yield(archive.Piece{}, err)
 		}
 	}
 }
@@ -102,7 +129,11 @@ func (r *recordings) Open(ctx context.Context, camera string, p archive.Piece) (
 	if err := r.pay(ctx, int(p.Size)+openCost); err != nil {
 		return nil, err
 	}
-	return r.store.Open(ctx, camera, p)
+	file, err := r.store.Open(ctx, camera, p)
+	if err != nil {
+		return nil, cmp.Or(r.away(), err)
+	}
+	return file, nil
 }
 
 // pay waits for so many bytes in turns, so that a small piece does not wait for a large one.

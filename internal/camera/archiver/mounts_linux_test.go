@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/steadycast/steadycast/internal/base/mounted"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
@@ -174,8 +175,8 @@ func TestOnlyADirectoryThatCannotBeMeantIsRefusedAtTheStart(t *testing.T) {
 	awaited, unlisted := filepath.Join(r.Dir, "my disk"), filepath.Join(r.Dir, "my")
 	r.check(os.Mkdir(awaited, 0o700))
 	r.check(os.Mkdir(unlisted, 0o700))
-	fstab = filepath.Join(t.TempDir(), "fstab")
-	r.check(os.WriteFile(fstab, []byte("/dev/sda1 / ext4\n#/dev/sdb1 "+unlisted+" ext4\n/dev/sdc1 "+strings.ReplaceAll(awaited, " ", `\040`)+" ext4 nofail\n"), 0o600))
+	mounted.Fstab = filepath.Join(t.TempDir(), "fstab")
+	r.check(os.WriteFile(mounted.Fstab, []byte("/dev/sda1 / ext4\n#/dev/sdb1 "+unlisted+" ext4\n/dev/sdc1 "+strings.ReplaceAll(awaited, " ", `\040`)+" ext4 nofail\n"), 0o600))
 	kernel(t, "mount --bind "+r.Dir+" "+r.Dir+"; mount -o remount,bind,ro "+r.Dir)
 	defer kernel(t, "umount -l "+r.Dir)
 	for dir, refused := range map[string]bool{awaited + "/rec": false, awaited: false, r.Dir: false, unlisted: true, unlisted + "/rec": true} {
@@ -223,8 +224,8 @@ func TestADiskThatFstabDoesNotNameIsAwaitedIfAUnitDoesOrItWasRecordedOn(t *testi
 	r.check(os.Mkdir(media+"/unit", 0o700))
 	r.check(os.Symlink("unit/rec", media+"/link"))
 	r.check(os.MkdirAll(media+"/marked/NOT_MOUNTED", 0o700))
-	mountUnits = t.TempDir() + "/unit.mount"
-	r.check(os.WriteFile(mountUnits, []byte("[Mount]\nWhere="+media+"/unit\nWhere="+media+"/marked\n"), 0o600))
+	mounted.Units = t.TempDir() + "/unit.mount"
+	r.check(os.WriteFile(mounted.Units, []byte("[Mount]\nWhere="+media+"/unit\nWhere="+media+"/marked\n"), 0o600))
 	kernel(t, "mount --bind "+media+" "+media+"; mount -o remount,bind,ro "+media)
 	defer kernel(t, "umount -l "+media)
 	for dir, refused := range map[string]bool{"/card/rec": false, "/unit/rec": false, "/link": false, "/marked/rec": false, "/crad/rec": true} {

@@ -168,7 +168,7 @@ func (b Book) Withdraw(ctx context.Context, by Access, id string) error {
 		return fmt.Errorf("%w: only its author and operators can withdraw a finding", ErrForbidden)
 	}
 	withdrawal, _ := json.Marshal(map[string]any{"version": version, "by": by.Name, "at": archive.Time{Time: time.Now()}})
-	return b.failed(b.Store.Put(ctx, keyOf(by.Camera, id, withdrawalSuffix), withdrawal))
+	return b.failed(b.Store.PutOnce(ctx, keyOf(by.Camera, id, withdrawalSuffix), withdrawal))
 }
 
 // Query is a time of frames, with both ends included. A zero end sets no bound.

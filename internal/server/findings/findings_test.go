@@ -36,6 +36,13 @@ func (m *memory) Put(_ context.Context, key string, data []byte) error {
 	return nil
 }
 
+func (m *memory) PutOnce(ctx context.Context, key string, data []byte) error {
+	if _, err := m.Get(ctx, key, 1); err == nil {
+		return nil
+	}
+	return m.Put(ctx, key, data)
+}
+
 func (m *memory) Get(_ context.Context, key string, _ int64) ([]byte, error) {
 	if m.objects[key] == nil || m.refuses != "" && strings.Contains(key, m.refuses) {
 		return nil, errors.New("no answer")
@@ -231,5 +238,16 @@ func TestAReportSaysWhatItLacksAndIsBrokenOffIfThatIsNotKnown(t *testing.T) {
 	err := b.Write(t.Context(), &out, testkit.Must(b.Plan(t.Context(), ada, Query{})), cutFrom)
 	if _, unopened := zip.NewReader(bytes.NewReader(out.Bytes()), int64(out.Len())); err == nil || unopened == nil {
 		t.Errorf("a store that fails gives %v, and a file that opens with %v", err, unopened)
+	}
+}
+
+func TestASecondWithdrawalChangesNothing(t *testing.T) {
+	b, m := newBook()
+	id := testkit.Must(b.Keep(t.Context(), ada, draft(""), grey(8))).ID
+	testkit.Must(0, b.Withdraw(t.Context(), ada, id))
+	before := maps.Clone(m.objects)
+	testkit.Must(0, b.Withdraw(t.Context(), Access{Camera: ada.Camera, Name: "olga", Operates: true}, id))
+	if !maps.EqualFunc(before, m.objects, bytes.Equal) {
+		t.Errorf("the withdrawal is now %s", m.objects[keyOf(ada.Camera, id, withdrawalSuffix)])
 	}
 }

@@ -3,6 +3,7 @@ package share
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -179,22 +180,24 @@ func (l *Links) Revoke(ctx context.Context, by token.Pass, id string) (Link, err
 	if !linkID.MatchString(id) {
 		return Link{}, fmt.Errorf("%w: a link's ID is 32 hexadecimal digits", ErrNotFound)
 	}
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	// A store that is just quick enough to keep a link working must be able to end it too. Each step has two requests.
+	looking, cancel := context.WithTimeout(ctx, 2*leaseLife)
 	defer cancel()
-	s, err := l.look(ctx, id, nil)
+	s, err := l.look(looking, id, nil)
 	if err != nil {
 		return Link{}, err
 	}
+	ctx, cancel = context.WithTimeout(ctx, 2*leaseLife)
+	defer cancel()
 	if s.grant == nil || !mayManage(by, s.grant.Maker.Name) {
 		return Link{}, fmt.Errorf("%w: you have no link with that ID", ErrNotFound)
 	}
-	// One that is there already is written again, since whoever wrote it may have died before it was safe.
-	revocation := struct {
+	revocation, _ := json.Marshal(struct {
 		versioned
 		By string    `json:"by"`
 		At time.Time `json:"at"`
-	}{versioned{version}, by.Subject, time.Now().UTC()}
-	if err := write(ctx, l.shell.Store, folderOf(id)+"/"+revokedFile, revocation); err != nil {
+	}{versioned{version}, by.Subject, time.Now().UTC()})
+	if err := l.shell.Store.PutOnce(ctx, folderOf(id)+"/"+revokedFile, revocation); err != nil {
 		return Link{}, l.shell.failed(err)
 	}
 	s.revoked = true

@@ -54,6 +54,13 @@ func (m *memory) Put(_ context.Context, key string, data []byte) error {
 	return nil
 }
 
+func (m *memory) PutOnce(ctx context.Context, key string, data []byte) error {
+	if _, err := m.Get(ctx, key, 1); err == nil {
+		return nil
+	}
+	return m.Put(ctx, key, data)
+}
+
 func (m *memory) Get(_ context.Context, key string, _ int64) ([]byte, error) {
 	m.Lock()
 	defer m.Unlock()

@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/base/mounted"
 	"github.com/steadycast/steadycast/internal/server/durable"
 )
 
@@ -43,6 +44,8 @@ const (
 type Store interface {
 	// Put returns nil once an object will outlast a crash. Nobody ever sees a part of one.
 	Put(ctx context.Context, key string, data []byte) error
+	// PutOnce is Put, but leaves an object that has the key already.
+	PutOnce(ctx context.Context, key string, data []byte) error
 	// Get returns the first bytes of an object.
 	Get(ctx context.Context, key string, most int64) ([]byte, error)
 	// List returns the first keys in and below a folder that sort after one. They are relative to that folder.
@@ -50,11 +53,16 @@ type Store interface {
 }
 
 // In returns the shared folder of a store of recordings.
-func In(recordings archive.Store) Store {
+func In(recordings archive.Store) Store { return NotedIn(recordings, "") }
+
+// NotedIn is In, with a file in which a directory's disk is remembered for the next process.
+func NotedIn(recordings archive.Store, note string) Store {
 	if s3, ok := recordings.(*archive.S3); ok {
 		return s3.Shared()
 	}
-	return dir{string(recordings.(archive.Dir)), semaphore.NewWeighted(mostDiskCalls)}
+	root := string(recordings.(archive.Dir))
+	disk := &mounted.Disk{Path: filepath.Join(root, archive.SharedFolder), Lasting: true, Note: note}
+	return dir{root, disk, semaphore.NewWeighted(mostDiskCalls)}
 }
 
 // versioned is the start of every object.
@@ -105,6 +113,7 @@ func readEach[T any](ctx context.Context, keys []string, get func(context.Contex
 // dir is the Store of a directory of recordings, which may be a share that hangs.
 type dir struct {
 	root  string
+	disk  *mounted.Disk
 	calls *semaphore.Weighted
 }
 
@@ -119,9 +128,10 @@ func onDisk[T any](ctx context.Context, d dir, call func() (T, error)) (none T, 
 	done := make(chan error, 1)
 	go func() {
 		defer d.calls.Release(1)
-		_, err := os.Stat(d.root) // without it, what is missing may only be out of reach
+		err := d.check()
 		if err == nil {
 			result, err = call()
+			err = cmp.Or(d.check(), err) // the disk may have gone meanwhile
 		}
 		done <- err
 	}()
@@ -133,11 +143,33 @@ func onDisk[T any](ctx context.Context, d dir, call func() (T, error)) (none T, 
 	}
 }
 
+// check fails if what is missing may only be out of reach.
+func (d dir) check() error {
+	_, err := os.Stat(d.root)
+	return cmp.Or(d.disk.Check(), err)
+}
+
 func (d dir) path(key string) string {
 	return filepath.Join(d.root, archive.SharedFolder, filepath.Clean(filepath.FromSlash("/"+key)))
 }
 
 func (d dir) Put(ctx context.Context, key string, data []byte) error {
+	return d.put(ctx, key, data, os.Rename)
+}
+
+func (d dir) PutOnce(ctx context.Context, key string, data []byte) error {
+	return d.put(ctx, key, data, func(own, name string) error {
+		defer os.Remove(own)
+		os.Link(own, name) // which replaces nothing, but not every file system has it
+		if _, err := os.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return os.Rename(own, name)
+	})
+}
+
+// put flushes the name of an object that was there already too, since whoever wrote it may have died before that.
+func (d dir) put(ctx context.Context, key string, data []byte, publish func(own, name string) error) error {
 	_, err := onDisk(ctx, d, func() (any, error) {
 		name := d.path(key)
 		own := name + unfinished + rand.Text() // another relay may be writing the same key
@@ -146,7 +178,7 @@ func (d dir) Put(ctx context.Context, key string, data []byte) error {
 		}
 		err := durable.Replace(own, func(w io.Writer) error { _, err := w.Write(data); return err })
 		if err == nil {
-			err = os.Rename(own, name)
+			err = publish(own, name)
 		}
 		for above := name; err == nil && above != filepath.Clean(d.root); {
 			above = filepath.Dir(above)

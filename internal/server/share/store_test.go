@@ -1,6 +1,8 @@
 package share
 
 import (
+	"bytes"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/archive/s3test"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 func TestADirectoryAndABucketListAlikeAndTakeNoWriteOutsideTheSharedFolder(t *testing.T) {
@@ -32,5 +35,32 @@ func TestADirectoryAndABucketListAlikeAndTakeNoWriteOutsideTheSharedFolder(t *te
 		if _, err := os.Stat(filepath.Join(root, "drone-1")); err == nil {
 			t.Errorf("%s: a key led out of the shared folder", place)
 		}
+	}
+}
+
+func TestAnObjectThatIsPutOnceIsNeverReplaced(t *testing.T) {
+	s3test.UseKeys()
+	for _, place := range []string{s3test.Start(t).URL, t.TempDir()} {
+		store := In(testkit.Must(archive.OpenStore(place)))
+		for _, by := range []string{"ada", "olga"} {
+			if err := store.PutOnce(t.Context(), "f/revoked.json", []byte(by)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, keys := testkit.Must(store.Get(t.Context(), "f/revoked.json", 9)), testkit.Must(store.List(t.Context(), "f", "", 9)); string(got) != "ada" || len(keys) != 1 {
+			t.Errorf("%s has %q, in %q", place, got, keys)
+		}
+	}
+}
+
+func TestASecondRevocationChangesNothing(t *testing.T) {
+	store := newMemory()
+	links := NewLinks(shellOf(store))
+	id := testkit.Must(links.Make(t.Context(), ada(), anHour())).ID
+	testkit.Must(links.Revoke(t.Context(), ada(), id))
+	before := maps.Clone(store.objects)
+	testkit.Must(links.Revoke(t.Context(), token.Pass{Subject: "olga", Grant: token.Grant{Operate: true}}, id))
+	if !maps.EqualFunc(before, store.objects, bytes.Equal) {
+		t.Errorf("the store has %s", store.objects)
 	}
 }

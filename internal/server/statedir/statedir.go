@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/gofrs/flock"
+	"github.com/steadycast/steadycast/internal/base/mounted"
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/server/durable"
@@ -52,13 +53,13 @@ type Dir struct {
 	file durable.File
 	has  *denylist.State // what the file holds; nil if it is damaged
 	// aside has the files that were found damaged, by name. One may have been a copy that was still being written.
-	aside   map[string]*durable.File
-	devices []uint64 // as devicesOf gave them when it was taken
+	aside map[string]*durable.File
+	disk  mounted.Disk
 }
 
 // Lock makes a directory if need be, and takes it. The first Keep finds what it holds.
 func Lock(path string) (*Dir, error) {
-	d := &Dir{path: path, lock: flock.New(filepath.Join(path, "lock")), file: durable.File{Path: filepath.Join(path, File)}}
+	d := &Dir{path: path, disk: mounted.Disk{Path: path}, lock: flock.New(filepath.Join(path, "lock")), file: durable.File{Path: filepath.Join(path, File)}}
 	if err := d.take(); err != nil {
 		return nil, err
 	}
@@ -66,6 +67,9 @@ func Lock(path string) (*Dir, error) {
 }
 
 func (d *Dir) take() error {
+	if err := d.disk.Check(); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
@@ -73,7 +77,6 @@ func (d *Dir) take() error {
 	if locked, err := d.lock.TryLock(); !locked {
 		return cmp.Or(err, fmt.Errorf("another relay is using %s; give each a directory of its own", d.path))
 	}
-	d.devices = devicesOf(d.path)
 	return nil
 }
 
@@ -96,6 +99,16 @@ func (d *Dir) Held() bool {
 	held, _ := d.lock.Stat()
 	there, _ := os.Stat(d.lock.Path())
 	return d.lock.Locked() && os.SameFile(held, there)
+}
+
+// Hold takes the directory again if it is no longer Held, as after it was deleted, or its disk was mounted anew.
+// It fails while that disk is unmounted, since what was written in its place would be hidden by its return.
+func (d *Dir) Hold() error {
+	if d.Held() {
+		return nil
+	}
+	d.lock.Close() // some systems do not mount a disk again while anything of it is open
+	return d.take()
 }
 
 // Close lets go of the directory.

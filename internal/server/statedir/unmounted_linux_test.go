@@ -13,7 +13,8 @@ import (
 func TestTheBarePlaceOfAnUnmountedDiskIsNotTakenForIt(t *testing.T) {
 	disk, place := testkit.Must(os.MkdirTemp("/dev/shm", "disk")), filepath.Join(t.TempDir(), "mnt")
 	defer os.RemoveAll(disk)
-	if devicesOf(disk)[0] == devicesOf(place)[0] {
+	device := func(path string) uint64 { return uint64(testkit.Must(os.Stat(path)).Sys().(*syscall.Stat_t).Dev) }
+	if device(disk) == device(filepath.Dir(place)) {
 		t.Skip("there is no second filesystem")
 	}
 	path := filepath.Join(place, "state")

@@ -1,0 +1,41 @@
+package server_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server"
+)
+
+func TestAStoreWhoseDiskIsAwayIsNeitherEmptyNorWrittenTo(t *testing.T) {
+	s := sharer{firm: newFirm(t), store: t.TempDir() + "/store"}
+	s.Provider = s.provider()
+	config := server.Config{SignIn: s.Config, Store: s.store, Share: true, StateDir: t.TempDir()}
+	testkit.Must(0, os.Mkdir(s.store, 0o700))
+	s.relay = s.start(config)
+	ada, author := s.SignIn("ada", "hosts"), s.token(keeps("drone-1", token.Span{}))
+	link := s.link(ada, liveTerms("drone-1", time.Hour))
+	s.relay.Close()
+
+	testkit.Must(0, os.Rename(s.store, s.store+".away"))
+	testkit.Must(0, os.Mkdir(s.store, 0o700)) // as a container sees a share that its host lacks
+	s.relay = s.start(config)
+	s.wantAnswer("a sign-in", s.ask("GET", "/api/me", ada, ""), 200, "ada")
+	finding, kind := findingForm(draftAt("2027-01-08T23:59:47Z", "A crack"), greyJPEG(8, 8))
+	for what, got := range map[string]response{
+		"a new finding":   call("POST", s.url+"/api/findings/drone-1", author, finding, "Content-Type", kind),
+		"the findings":    call("GET", s.url+"/api/findings/drone-1", author, ""),
+		"a new link":      call("POST", s.url+"/api/links", ada, liveTerms("drone-1", time.Hour)),
+		"the older links": call("GET", s.url+"/api/links", ada, ""),
+		"a guest":         call("GET", s.url+"/api/me", link.Token, ""),
+	} {
+		s.wantAnswer(what, got, 503, "store")
+	}
+
+	testkit.Must(0, os.Remove(s.store))
+	testkit.Must(0, os.Rename(s.store+".away", s.store))
+	s.wantAnswer("a guest, once it is back", s.ask("GET", "/api/me", link.Token, ""), 200, "link from ada")
+}
