@@ -1,7 +1,7 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release player-package test test-with-nothing-beside test-side-by-side test-on-some-cores test-on-other-cores tools lint test-units test-player test-sim test-sim-longest test-sim-widest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
+.PHONY: check same release player-package test test-virtual-time tools lint test-units test-player test-sim test-sim-longest test-sim-widest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
 
-# These packages run on the real clock, so nothing that would starve them may run on their cores. The longest come first.
+# These packages run on the real clock, so nothing may run beside them. The longest come first.
 REAL_TIME = $(filter-out %/camera/age %/camera/container %/camera/verify,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
 	./web/... ./internal/camera/... ./internal/server/... ./internal/transport/... ./lab/bench/... ./lab/link/... ./deploy))
 SIM := ./lab/sim/...
@@ -9,31 +9,22 @@ SIM := ./lab/sim/...
 DRILLS := ./lab/drill/...
 UNITS = $(filter-out $(shell go list $(REAL_TIME) $(DRILLS) $(SIM)),$(shell go list ./...))
 
-# A large machine gives nearly half of its cores to the tests on the real clock, and runs
-# those in virtual time meanwhile on the rest. A small one does one thing at a time.
+# A hypervisor takes time from a machine whose cores are all busy. So the tests on the real clock run first, with
+# nothing beside them, and a large machine keeps some cores idle. Those in virtual time then have all of it.
 CORES := $(shell scripts/cores | wc -l)
 ifeq ($(shell [ $(CORES) -ge 16 ] && echo large),large)
-AT_ONCE := 5
-SOME_CORES := taskset -c $(shell scripts/cores | head -n $$(($(CORES) * 15 / 32)) | paste -sd,)
-OTHER_CORES := taskset -c $(shell scripts/cores | tail -n +$$(($(CORES) * 15 / 32 + 1)) | paste -sd,)
+AT_ONCE := 7
+first_cores = taskset -c $(shell scripts/cores | head -n $$(($(CORES) * $(1))) | paste -sd,)
+DRILL_CORES := $(call first_cores,15 / 32)
+LANE_CORES := $(call first_cores,3 / 4)
 endif
 
 test:
 	@$(MAKE) -j1 tools lint
-	@$(MAKE) -j1 --keep-going test-with-nothing-beside test-side-by-side
+	@$(MAKE) -j1 --keep-going test-drills test-player test-real-time test-virtual-time
 
-# A hypervisor takes time from a machine whose cores are all busy, and a drill fails if it loses a fifth of a second.
-test-with-nothing-beside:
-	@MAKEFLAGS= $(SOME_CORES) $(MAKE) test-drills
-
-test-side-by-side:
-	@$(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-on-some-cores test-on-other-cores
-
-test-on-some-cores:
-	@MAKEFLAGS= $(SOME_CORES) $(MAKE) --keep-going test-player test-real-time test-survey
-
-test-on-other-cores:
-	@MAKEFLAGS= $(OTHER_CORES) $(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-units test-sim
+test-virtual-time:
+	@$(MAKE) -j$(or $(AT_ONCE),1) --keep-going test-units test-sim test-survey
 
 # For every day: what runs in virtual time, but for whole scenarios, and with no race detector.
 check:
@@ -93,10 +84,10 @@ test-sim-race:
 	GOGC=400 go test -race -short -timeout 30m $(SIM) -run 'OnAnyNumberOfCores|OnSeveralLoops|EveryLoop|WhileRelaysFail'
 
 test-drills:
-	@scripts/test-real-time --alone $(DRILLS)
+	@$(DRILL_CORES) scripts/test-real-time --alone $(DRILLS)
 
 test-real-time:
-	@SKIP='$(CLOCKLESS)' scripts/test-real-time $(REAL_TIME)
+	@SKIP='$(CLOCKLESS)' $(LANE_CORES) scripts/test-real-time $(REAL_TIME)
 
 # The floods at full length, in which a bystander must get 98% of its frames. They
 # need four idle cores, so make test runs them briefly and judges by counts.
