@@ -35,6 +35,8 @@ type Question struct {
 	Peer   session.Address
 	Topic  Topic
 	Camera string // for AboutDelays; empty means all
+	// JustStarted asks the peer to add the cameras that it has LastSeenOn this relay to those that its Statement has as Awaited.
+	JustStarted bool
 
 	asked units.Instant
 	to    *peer
@@ -108,7 +110,7 @@ func (n *Node) ask(now units.Instant, p *peer, topic Topic, camera string, round
 	if p.asking[topic].pending++; round != nil {
 		round.waiting++
 	}
-	n.config.Ask(Question{Peer: p.Address, Topic: topic, Camera: camera, asked: now, to: p, round: round})
+	n.config.Ask(Question{Peer: p.Address, Topic: topic, Camera: camera, JustStarted: n.JustStarted(now), asked: now, to: p, round: round})
 }
 
 // begin starts the clock of a round whose Questions have been asked.
@@ -204,7 +206,7 @@ func (n *Node) identify(p *peer, a Answer) {
 	case a.Listener == Nobody && p.standing == Retired:
 		if !p.said.down && n.recent(a.asked, p) { // those that it could not hand over are dialling again
 			for _, claim := range p.claims {
-				n.vanish(a.asked, claim, true)
+				n.vanish(a.asked, p.Address, claim, true)
 			}
 		}
 		p.said = said{at: a.asked, down: true}

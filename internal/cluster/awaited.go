@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A camera whose relays have just restarted is connected to none until it dials again. Or it has been switched off meanwhile.
@@ -42,6 +43,23 @@ func (d *Directory) Awaited() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.awaited)), d.claimed)
 }
 
+// LastSeenOn returns the cameras that were sending to a peer when it last said, and that no other relay has claimed.
+// If that one has restarted with an empty disk, or with none, these are what it would have awaited.
+func (d *Directory) LastSeenOn(relay session.Address) (cameras []string) {
+	for _, claim := range d.find(relay).claims {
+		if _, own := d.own[claim.Camera]; !own && !claim.Dry && d.locations[claim.Camera].Relay == relay {
+			cameras = append(cameras, claim.Camera)
+		}
+	}
+	for camera, v := range d.vanished {
+		if v.from == relay && !d.claimed(camera) {
+			cameras = append(cameras, camera)
+		}
+	}
+	slices.Sort(cameras)
+	return cameras
+}
+
 func (d *Directory) awaits(camera string) bool {
 	_, awaited := d.awaited[camera]
 	return awaited && !d.claimed(camera)
@@ -65,8 +83,8 @@ func (n *Node) reviewAwaited(now units.Instant) {
 	maps.DeleteFunc(n.awaited, func(camera string, _ bool) bool { return n.claimed(camera) })
 }
 
-// justStarted reports whether cameras may have yet to find that this relay admits them.
-func (d *Directory) justStarted(now units.Instant) bool {
+// JustStarted reports whether cameras may have yet to find that this relay admits them.
+func (d *Directory) JustStarted(now units.Instant) bool {
 	return now.Sub(d.started) < ExpectedFor || now < d.awaitUntil
 }
 

@@ -87,3 +87,21 @@ func TestARelayWhoseDiskLacksACameraHeedsThePeerThatAwaitsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyDeniesACameraWhoseRelayIsBackWithAnEmptyDisk(t *testing.T) {
+	for _, busDown := range []bool{false, true} {
+		w, a, b := twoWithCameras()
+		w.busDown, a.dead = busDown, true
+		a = w.join("a", "b")
+		w.run(time.Second)
+		a.told("b", Answer{OK: true, Statement: Statement{Address: "b", Here: []string{"mast"}, Awaited: b.LastSeenOn("a")}})
+		b.told("a", Answer{OK: true, Statement: Statement{Address: "a", JustStarted: a.JustStarted(w.now)}})
+		if a.denies("drone") || b.denies("drone") || a.listsAll() {
+			t.Errorf("the Bus is down: %t; its relay denies it: %t, and the peer: %t", busDown, a.denies("drone"), b.denies("drone"))
+		}
+		w.busDown = false
+		if w.run(2 * ExpectedFor); !a.denies("drone") || !b.denies("drone") || !a.listsAll() {
+			t.Errorf("the Bus was down: %t, and the camera is awaited for good", busDown)
+		}
+	}
+}

@@ -169,7 +169,7 @@ func (d *Directory) enter(now units.Instant, c *Catalogue, p *peer, state State)
 		add(byStatement, slices.DeleteFunc(slices.Clone(p.said.here), func(claim Claim) bool { return p.claims.has(claim.Camera) }))
 	}
 	// This relay's disk may lack a camera that the peer's has.
-	if stated && inDoubt && slices.ContainsFunc(p.said.awaited, func(c Claim) bool { return !d.claimed(c.Camera) }) || mute && d.justStarted(now) {
+	if stated && inDoubt && slices.ContainsFunc(p.said.awaited, func(c Claim) bool { return !d.claimed(c.Camera) }) || mute && d.JustStarted(now) {
 		c.unaccounted = true
 	}
 	switch deaf := d.Deaf(now); {

@@ -48,9 +48,9 @@ type Directory struct {
 	own       map[string]Claim
 	locations map[string]Location // claimed by peers
 	sightings map[string]sighting
-	// vanished has the cameras whose claims were withdrawn while they were sending, and until when lists expect each.
-	// It may be failing over, or giving way to a spare, and word of the next claim comes later.
-	vanished   map[string]units.Instant
+	// vanished has the cameras whose claims were withdrawn while they were sending.
+	// Each may be failing over, or giving way to a spare, and word of the next claim comes later.
+	vanished   map[string]vanishing
 	faded      map[string]units.Instant // when a peer last said of each camera that it had stopped sending
 	orphanedAt units.Instant            // when a relay that is starting or leaving last withdrew a camera's only claim
 	missedAt   units.Instant            // when a claim was last withdrawn after a long silence
@@ -58,6 +58,12 @@ type Directory struct {
 	draining   bool
 	// Moved, if set, is called when a peer claims a camera that was elsewhere.
 	Moved func(now units.Instant, camera string)
+}
+
+// vanishing is the relay whose claim on a camera has been withdrawn, and until when lists expect that camera.
+type vanishing struct {
+	from  session.Address
+	until units.Instant
 }
 
 // maxCameras bounds the directory, at a hundred times the fleet that we plan for.
@@ -94,7 +100,7 @@ func (n *Node) Repeat(camera string) {
 // Disclaim says that a camera no longer publishes to this relay.
 func (n *Node) Disclaim(camera string) {
 	if claim, ok := n.own[camera]; ok {
-		n.vanish(n.nextBeat.Add(-n.Beat()), claim, !n.woke)
+		n.vanish(n.nextBeat.Add(-n.Beat()), n.self, claim, !n.woke)
 		delete(n.own, camera)
 		n.beats = 0
 	}
@@ -150,13 +156,13 @@ func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 }
 
 // vanish notes that a claim has been withdrawn. Unless word of it was recent, its camera may have died long ago, so lists ask for it instead.
-func (d *Directory) vanish(at units.Instant, claim Claim, recent bool) {
+func (d *Directory) vanish(at units.Instant, from session.Address, claim Claim, recent bool) {
 	switch {
 	case claim.Dry && !claim.Video.Contested: // or its rival is about to take over
 	case !recent:
 		d.missedAt = at
 	case len(d.vanished) < maxCameras:
-		d.vanished[claim.Camera] = at.Add(max(ExpectedFor, d.patience()))
+		d.vanished[claim.Camera] = vanishing{from, at.Add(max(ExpectedFor, d.patience()))}
 	}
 }
 
@@ -164,7 +170,7 @@ func (d *Directory) vanish(at units.Instant, claim Claim, recent bool) {
 func (d *Directory) vanishIfSilent(now units.Instant, p *peer) {
 	if went := p.heardAt.Add(d.Beat()); !d.current(now, p) && !p.longSilent && now.Sub(went) < ExpectedFor {
 		for _, claim := range p.claims {
-			d.vanish(went, claim, true)
+			d.vanish(went, p.Address, claim, true)
 		}
 	}
 }
@@ -176,7 +182,7 @@ func (d *Directory) recent(now units.Instant, p *peer) bool {
 
 // Unsettled reports whether a camera may be between two claims, since some relay has just started or is leaving.
 func (d *Directory) Unsettled(now units.Instant) bool {
-	return d.draining || d.justStarted(now) || d.orphanedAt != 0 && now.Sub(d.orphanedAt) < ExpectedFor
+	return d.draining || d.JustStarted(now) || d.orphanedAt != 0 && now.Sub(d.orphanedAt) < ExpectedFor
 }
 
 // weigh makes a peer's claim the camera's location, unless another's is better.
@@ -212,7 +218,7 @@ func (d *Directory) unlocate(now units.Instant, camera string, from *peer) {
 	if d.locations[camera].Relay != from.Address {
 		return
 	}
-	d.vanish(now, d.locations[camera].Claim, d.recent(now, from))
+	d.vanish(now, from.Address, d.locations[camera].Claim, d.recent(now, from))
 	delete(d.locations, camera)
 	d.weighOthers(now, camera, from)
 }

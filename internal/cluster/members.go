@@ -116,7 +116,7 @@ func (ps *Peers) SetForgetful(forgetful bool) { ps.forgetful = forgetful }
 // Records returns what to tell a peer, with this relay's own standing first. A relay
 // that was only named is left out, since the name may mean something else there.
 func (n *Node) Records(now units.Instant) []Record {
-	records := []Record{{Address: n.self, Standing: standingOf(n.config.Load()), Forgetful: n.forgetful, JustStarted: n.justStarted(now)}}
+	records := []Record{{Address: n.self, Standing: standingOf(n.config.Load()), Forgetful: n.forgetful, JustStarted: n.JustStarted(now)}}
 	for _, p := range n.all {
 		if p.standingAt != onlyNamed {
 			records = append(records, Record{Address: p.Address, Standing: p.standing, AgeMs: now.Sub(p.standingAt).Milliseconds() + 1})

@@ -121,7 +121,7 @@ type Node struct {
 // Join starts listening to the cluster.
 func Join(now units.Instant, c Config) *Node {
 	n := &Node{config: c, edges: map[string]*edge{}, nextBeat: now, nextAt: units.Never, repeatAt: units.Never}
-	n.Directory = Directory{Peers: newPeers(now, c), own: map[string]Claim{}, locations: map[string]Location{}, sightings: map[string]sighting{}, vanished: map[string]units.Instant{}, faded: map[string]units.Instant{}, disputes: disputes{}}
+	n.Directory = Directory{Peers: newPeers(now, c), own: map[string]Claim{}, locations: map[string]Location{}, sightings: map[string]sighting{}, vanished: map[string]vanishing{}, faded: map[string]units.Instant{}, disputes: disputes{}}
 	n.caughtUp = len(c.Seeds) > 0 && len(n.list) == 0
 	c.Bus.Subscribe(inbox(c.Self))
 	c.Bus.Subscribe(Subject)

@@ -37,6 +37,8 @@ type Statement struct {
 	Idle     []string        `json:"idle"`     // those that have started on it and send no video, which their standbys cannot know
 	// Awaited are those that its last process knew of, and that may be dialling again.
 	Awaited []string `json:"awaited,omitempty"`
+	// JustStarted says that it may have had others, which only its peers remember.
+	JustStarted bool `json:"just_started,omitempty"`
 	// Outranked are those with a publisher on an edge, which is shown once another has stopped.
 	Outranked []string `json:"outranked,omitempty"`
 
@@ -68,6 +70,9 @@ func (d *Directory) takeStatement(now units.Instant, p *peer, asked units.Instan
 	}
 	if d.calledItself(asked, p, s.Address) {
 		p.contact.alias, s = p.contact.Answers(now), Statement{}
+	}
+	if s.JustStarted {
+		s.Awaited = slices.Concat(s.Awaited, d.LastSeenOn(p.Address))
 	}
 	if p.said = s.kept(asked); p.gone { // or what it has denied would count again whenever it could not be asked
 		d.withdraw(now, p, p.said.here)

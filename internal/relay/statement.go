@@ -11,7 +11,7 @@ import (
 
 // Statement returns what this relay can say of cameras at first hand.
 func (r *Relay) Statement(now units.Instant) cluster.Statement {
-	t := cluster.Statement{Address: r.config.Address, Here: []string{}, Awaited: r.cluster.Awaited(), Videos: map[string]media.Description{}}
+	t := cluster.Statement{Address: r.config.Address, Here: []string{}, Awaited: r.cluster.Awaited(), JustStarted: r.cluster.JustStarted(now), Videos: map[string]media.Description{}}
 	for name, c := range r.cameras {
 		_, located := r.cluster.Locate(name)
 		alive := func(s *source) bool { return now.Sub(s.heard) < standbySilence }

@@ -39,7 +39,11 @@ func (s *Server) put(q cluster.Question, ready bool) (a relay.Answer) {
 	case cluster.AboutAddress:
 		a.Listener = listeners[s.peers.Identify(ctx, q.Peer)]
 	case cluster.AboutCameras:
-		a.OK = s.askPeer(ctx, q.Peer, "/peer/cameras", url.Values{"expected": {"1"}}, &a.Statement) == nil
+		parameters := url.Values{"expected": {"1"}}
+		if q.JustStarted {
+			parameters.Set("started", string(s.addrs.URL))
+		}
+		a.OK = s.askPeer(ctx, q.Peer, "/peer/cameras", parameters, &a.Statement) == nil
 	case cluster.AboutMembers:
 		parameters := url.Values{}
 		if ready {
@@ -117,8 +121,15 @@ func (s *Server) followDiscovery() {
 	}
 }
 
-func (s *Server) ownCameras(context.Context, url.Values) (any, *problem) {
+func (s *Server) ownCameras(ctx context.Context, parameters url.Values) (any, *problem) {
 	own, err := s.statement.take(s)
+	if asker := session.Address(parameters.Get("started")); asker != "" && err == nil {
+		ctx, cancel := context.WithTimeout(ctx, loopPatience)
+		defer cancel()
+		own.Awaited, err = ask(ctx, s, func(r *relay.Relay, _ units.Instant) []string {
+			return append(r.Cluster().LastSeenOn(asker), own.Awaited...)
+		})
+	}
 	if err != nil {
 		return nil, stuck
 	}

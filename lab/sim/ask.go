@@ -5,6 +5,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	relays "github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/lab/scenario"
 	"github.com/steadycast/steadycast/lab/vtime"
@@ -27,7 +28,7 @@ func (r *relay) ask(q cluster.Question) {
 	r.request(peer, func() {
 		if m.scenario.CanDial(r.place, peer.place) {
 			peer.whenAwake(func() {
-				a := peer.answer(q)
+				a := peer.answer(q, m.addresses[r.index])
 				peer.request(r, func() { settle(a) })
 			})
 		}
@@ -50,7 +51,7 @@ func (r *relay) request(to *relay, f func()) {
 	}))
 }
 
-func (r *relay) answer(q cluster.Question) (a relays.Answer) {
+func (r *relay) answer(q cluster.Question, asker session.Address) (a relays.Answer) {
 	if r.process == nil || r.shut {
 		a.Listener = cluster.Nobody
 		return a
@@ -58,6 +59,9 @@ func (r *relay) answer(q cluster.Question) (a relays.Answer) {
 	switch a.OK, a.Listener = true, cluster.SomeRelay; q.Topic {
 	case cluster.AboutCameras:
 		a.Statement = r.process.Statement(r.now())
+		if q.JustStarted {
+			a.Statement.Awaited = append(a.Statement.Awaited, r.process.Cluster().LastSeenOn(asker)...)
+		}
 	case cluster.AboutMembers:
 		a.Records = r.process.Cluster().Records(r.now())
 	case cluster.AboutDelays:
