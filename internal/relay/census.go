@@ -17,6 +17,7 @@ type census struct {
 type censusTaking struct {
 	open       bool // the loops have been asked
 	peersLossy bool
+	pings      health.Counts
 	sum        census
 }
 
@@ -24,8 +25,8 @@ type censusTaking struct {
 func (r *Relay) beginCensus(now units.Instant) {
 	first := r.first()
 	sum := census{viewers: health.Census{}, cameras: health.Census{}, choke: health.Choke{Peers: r.peersChoked()}}
-	peersLossy := r.peersLossy(now)
-	first.census = censusTaking{open: true, peersLossy: peersLossy, sum: sum}
+	peersLossy, pings := r.peersLossy(now)
+	first.census = censusTaking{open: true, peersLossy: peersLossy, pings: pings, sum: sum}
 	r.onEachLoop(now, func(l *Relay, _ units.Instant) {
 		own := l.countClients(peersLossy)
 		if l == first {

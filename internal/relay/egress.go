@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/base/units"
-	"github.com/steadycast/steadycast/internal/cluster/health"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // Shares of Config.Egress. The rest is for keyframes and probes. A relay has no free seat from egressFull.
@@ -25,7 +25,7 @@ type egress struct {
 	seated int     // then
 	excess int     // viewers to hand on
 	depth  float64 // layers that it has taken from each, on average
-	needed bool    // some peer is down
+	needed bool    // some peer, of any region, is not serving
 }
 
 func (r *Relay) measureEgress(now units.Instant) {
@@ -61,8 +61,7 @@ func (r *Relay) capEgress(now units.Instant, rate units.Bitrate) {
 	case left > 0:
 		e.depth = max(e.depth-max(egressRestore, left/2), 0)
 	}
-	_, region := r.nearPeers(now)
-	e.needed = slices.ContainsFunc(region, func(p health.Peer) bool { return !p.Ready })
+	e.needed = slices.ContainsFunc(r.Relays(now), func(peer session.Address) bool { return peer != r.config.Address && !r.serves(now, peer) })
 	if left <= 0 {
 		e.excess = max(e.excess, int(math.Ceil(egressHandOn*e.depth*float64(e.seated))))
 	}
@@ -78,10 +77,10 @@ func (r *Relay) capEgress(now units.Instant, rate units.Bitrate) {
 	}
 }
 
-// lendsEgress reports whether the relay seats viewers past its limit, and lowers layers to carry them. It does while a peer is down,
-// or its viewers are arriving, since a lower layer for many is better than no picture for some.
-func (r *Relay) lendsEgress() bool {
-	return r.egress.depth < deepest && (r.egress.needed || r.lag.now < r.exodus.until)
+// lendsEgress reports whether the relay seats viewers past its limit, and lowers layers to carry them. A lower layer for many is better
+// than no picture for some. So it does for a viewer who is failing over, whatever is believed of that one's relay, and for all while a peer is away.
+func (r *Relay) lendsEgress(failingOver bool) bool {
+	return r.egress.depth < deepest && (failingOver || r.egress.needed || r.lag.now < r.exodus.until)
 }
 
 // perViewer returns what a viewer takes, in bits a second. One is taken to be on the top layer until there are enough to measure.

@@ -83,7 +83,7 @@ func (r *Relay) watchHealth(now units.Instant) {
 }
 
 func (r *Relay) sampleHealth(taken *censusTaking) health.Sample {
-	s := health.Sample{Viewers: taken.sum.viewers, Cameras: taken.sum.cameras, Seated: r.seats.taken, PeersLossy: taken.peersLossy}
+	s := health.Sample{Viewers: taken.sum.viewers, Cameras: taken.sum.cameras, Seated: r.seats.taken, PeersLossy: taken.peersLossy, Pings: taken.pings}
 	var stalls int64
 	for _, l := range r.loops {
 		lowered, behind := l.strain.overload.depth > 0, l.lag.behind()
@@ -115,14 +115,15 @@ func (r *Relay) networkOf(client netip.AddrPort) health.Network {
 	return health.NetworkOf(name, client.Addr())
 }
 
-// peersLossy reports whether the paths to all near sentinels that answer have lately lost or delayed Pings.
-func (r *Relay) peersLossy(now units.Instant) bool {
+// peersLossy reports whether the paths to all near sentinels that answer have lately lost or delayed Pings, and counts their Pings since the last sample.
+func (r *Relay) peersLossy(now units.Instant) (lossy bool, pings health.Counts) {
 	paths, spoilt := 0, 0
 	for _, relay := range r.reach.sentinels {
 		n := r.neighbours[relay]
 		if n == nil || !n.open || r.far(relay) {
 			continue
 		}
+		pings = pings.Plus(n.pings.trail.Since(n.pings.Counts))
 		if paths++; n.pings.trail.Spoilt(n.pings.Counts) {
 			n.pings.spoiltAt = now
 		}
@@ -130,7 +131,7 @@ func (r *Relay) peersLossy(now units.Instant) bool {
 			spoilt++
 		}
 	}
-	return paths > 0 && spoilt == paths
+	return paths > 0 && spoilt == paths, pings
 }
 
 // nearPeers returns the other relays of the region that have not said goodbye, and how they are.
@@ -140,10 +141,14 @@ func (r *Relay) nearPeers(now units.Instant) (peers []session.Address, region he
 		if peer == r.config.Address || load.Draining || r.far(peer) {
 			continue
 		}
-		ready := load.Ready && r.cluster.Usable(peer) && !r.outOfReach(now, peer)
-		peers, region = append(peers, peer), append(region, health.Peer{Ready: ready, Viewers: load.Viewers, Room: load.Room, Capacity: load.Capacity, Report: load.Health})
+		peers, region = append(peers, peer), append(region, health.Peer{Ready: r.serves(now, peer), Viewers: load.Viewers, Room: load.Room, Capacity: load.Capacity, Report: load.Health})
 	}
 	return peers, region
+}
+
+// serves reports whether a peer takes sessions. The last beat of one that has died still says so.
+func (r *Relay) serves(now units.Instant, peer session.Address) bool {
+	return r.cluster.Usable(peer) && !r.outOfReach(now, peer)
 }
 
 // asPeer returns the relay as its peers have last heard of it, but for its viewers, which are as of now.
@@ -156,7 +161,7 @@ func (r *Relay) reviewHealth(now units.Instant) {
 	peers, region := r.nearPeers(now)
 	h.Judge(now, region)
 	before, wasWithdrawn := h.report, h.withdrawn
-	h.withdrawn = r.mayWithdraw(now, peers, region)
+	h.withdrawn = r.mayWithdraw(now, region)
 	h.report = r.healthReport(now, region)
 	if isNews(before, h.report) || h.withdrawn != wasWithdrawn {
 		r.cluster.Announce(now)
@@ -181,7 +186,7 @@ func (r *Relay) tellFeedsOfHealth(now units.Instant) {
 
 // mayWithdraw reports whether the relay is to be out of service. It leaves only if the others can take all of
 // its viewers, and returns as soon as they need it, however it is: a bad picture is better than none.
-func (r *Relay) mayWithdraw(now units.Instant, peers []session.Address, region health.Region) bool {
+func (r *Relay) mayWithdraw(now units.Instant, region health.Region) bool {
 	switch {
 	case r.health.Impaired() == "":
 		return false
@@ -191,10 +196,7 @@ func (r *Relay) mayWithdraw(now units.Instant, peers []session.Address, region h
 	case r.reach.cutOff && now.Sub(r.reach.heard) < aloneFor, now.Sub(r.reach.healed) < dialTimeout:
 		return true
 	}
-	return region.MostlyReady() && slices.ContainsFunc(peers, func(peer session.Address) bool {
-		load := r.cluster.LastLoad(peer)
-		return load.Ready && load.Viewers < load.Capacity
-	})
+	return region.MostlyReady() && slices.ContainsFunc(region, func(p health.Peer) bool { return p.Ready && p.Viewers < p.Capacity })
 }
 
 // healthReport returns the relay's word, or nil if nobody has trouble.

@@ -34,8 +34,11 @@ func (b backing) most() (most int) {
 }
 
 // free returns how many more viewers the relay can carry at all.
-func (r *Relay) free() int {
-	if r.lendsEgress() {
+func (r *Relay) free() int { return r.freeFor(false) }
+
+// freeFor is free for viewers who are failing over, or for others.
+func (r *Relay) freeFor(failingOver bool) int {
+	if r.lendsEgress(failingOver) {
 		return r.config.Capacity - r.seats.taken
 	}
 	return r.freeUnderEgress()
@@ -68,7 +71,8 @@ func (w *watcher) occupy() bool {
 	if w.seated {
 		return true
 	}
-	if w.r.free() <= 0 && (w.primary == "" || !w.r.offers.yield()) && !w.takeLentSeat() {
+	failingOver := w.redialled || w.primary != "" && w.handover == nil
+	if w.r.freeFor(failingOver) <= 0 && (w.primary == "" || !w.r.offers.yield()) && !w.takeLentSeat() {
 		return false
 	}
 	w.arrived()

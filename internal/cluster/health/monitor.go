@@ -28,13 +28,16 @@ const (
 	// A relay stays impaired until it has shown nothing for leastHold, and for twice as long each time, up to mostHold.
 	// With no clients it cannot show a throttle or a slow core, so it finds out only by taking some again.
 	leastHold, mostHold = 20 * time.Second, 10 * time.Minute
+	// Its Pings can show a loss. That is still the fault that impaired it while they lose stillLosing, which is over lossyShare each way.
+	stillLosing = 0.05
 )
 
 // Sample is what a relay has measured of itself.
 type Sample struct {
 	Viewers, Cameras Census
-	Seated           int  // viewers
-	PeersLossy       bool // see Report
+	Seated           int    // viewers
+	PeersLossy       bool   // see Report
+	Pings            Counts // to its peers, since the last sample
 	// Short says that it holds layers back and has no CPU to return them, and Behind that its frames are late even so.
 	Short, Behind bool
 	// Stalled says that it has since the last sample. Stolen is the share of the CPU time that its machine wanted which the host withheld.
@@ -91,6 +94,7 @@ func (c *clients) tally() (sum Tally) {
 type Monitor struct {
 	viewers, cameras clients
 	peersLossy       bool
+	pings            [window]Counts
 	short, behind    history
 	burden           burden
 	robbery          robbery
@@ -111,6 +115,8 @@ func NewMonitor(now units.Instant) Monitor { return Monitor{shakenAt: now} }
 // Note takes a Sample.
 func (m *Monitor) Note(now units.Instant, s Sample) {
 	m.peersLossy = s.PeersLossy
+	copy(m.pings[1:], m.pings[:])
+	m.pings[0] = s.Pings
 	s.Viewers.joinCrowd()
 	m.viewers.note(s.Viewers, s.PeersLossy, m.onProbation(now))
 	m.cameras.note(s.Cameras, s.PeersLossy, m.onProbation(now))
@@ -201,12 +207,21 @@ func (m *Monitor) Judge(now units.Instant, region Region) {
 	case m.impaired == "":
 	case m.impaired == CPU && region.sharesShortage(func(r *Report) bool { return r.Impaired == CPU }): // they decided at once
 		m.impaired, m.hold = "", 0
-	case own != "", m.peersLossy && region.blamesPeerPaths():
+	case own != "", m.impaired == PacketLoss && m.losesPings() && region.blamesPeerPaths():
 		m.until = now.Add(m.hold)
 	case now >= m.until:
 		m.impaired = ""
 	}
 	m.robbery.left = m.impaired == CPU && !m.starved() && (m.robbery.left || !wasImpaired)
+}
+
+// losesPings reports whether the paths to all peers have lost more over the window than paths that impair no relay do.
+func (m *Monitor) losesPings() bool {
+	var sum Counts
+	for _, c := range m.pings {
+		sum = sum.Plus(c)
+	}
+	return m.peersLossy && sum.Lost > 0 && float64(sum.Lost) >= stillLosing*float64(sum.Packets)
 }
 
 // ownFault returns what the relay suspects, if its peers' reports show that the fault is not theirs too.

@@ -23,7 +23,8 @@ type Counts struct {
 	Queued        int64 // they arrived, but had waited in a queue
 }
 
-func (c Counts) plus(d Counts) Counts {
+// Plus adds two Counts.
+func (c Counts) Plus(d Counts) Counts {
 	return Counts{c.Packets + d.Packets, c.Lost + d.Lost, c.Queued + d.Queued}
 }
 
@@ -51,6 +52,9 @@ func (t *Trail) advance(total Counts) Counts {
 	t.proven = t.proven || total.Packets >= provenPackets && float64(total.Lost) < provenShare*float64(total.Packets)
 	return recent
 }
+
+// Since returns a path's Counts since its last sample. It must be asked before the next is taken.
+func (t *Trail) Since(total Counts) Counts { return total.minus(t.old) }
 
 // Choked reports whether a path has lost or delayed any packet since its last sample. It must be asked before the next is taken.
 func (t *Trail) Choked(total Counts) bool {
@@ -100,7 +104,7 @@ func (c Census) Add(n Network, t *Trail, total Counts, layer media.Layer) {
 	copy(t.layers[1:], t.layers[:])
 	t.layers[0] = layer
 	if recent := t.advance(total); recent.Packets >= leastPackets {
-		c[n] = paths{c[n].plus(recent), c[n].proven || t.proven, c[n].lowered || layer < slices.Max(t.layers[:])}
+		c[n] = paths{c[n].Plus(recent), c[n].proven || t.proven, c[n].lowered || layer < slices.Max(t.layers[:])}
 	}
 }
 
@@ -108,7 +112,7 @@ func (c Census) Add(n Network, t *Trail, total Counts, layer media.Layer) {
 func (c Census) Merge(other Census) {
 	for n, p := range other {
 		had := c[n]
-		c[n] = paths{had.plus(p.Counts), had.proven || p.proven, had.lowered || p.lowered}
+		c[n] = paths{had.Plus(p.Counts), had.proven || p.proven, had.lowered || p.lowered}
 	}
 }
 
@@ -121,7 +125,7 @@ func (c Census) joinCrowd() {
 	}
 	for _, n := range crowds[1:] {
 		all, p := c[crowds[0]], c[n]
-		c[crowds[0]] = paths{all.plus(p.Counts), all.proven || p.proven, all.lowered || p.lowered}
+		c[crowds[0]] = paths{all.Plus(p.Counts), all.proven || p.proven, all.lowered || p.lowered}
 		delete(c, n)
 	}
 }
