@@ -80,7 +80,7 @@ func (d *dialler) dial(id session.ID, relay session.Address, request session.Req
 	c.offer, c.withdraw = context.WithCancel(p.ctx)
 	c.stepped.Store(int64(d.engine.now)) // and no later, or to begin would pass for a step
 	p.caller, d.tryingSince = c, cmp.Or(d.tryingSince, d.engine.now)
-	d.engine.allowFragments(p, request)
+	d.engine.suit(p, request)
 	c.triedWebSocket = d.config.Upgrade != nil && (d.config.Signal == nil || d.fallback.skipsUDP(d.engine.now, request))
 	skipsUDP := c.triedWebSocket
 	d.engine.background.Go(func() {

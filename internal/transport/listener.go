@@ -92,7 +92,7 @@ func (l *listener) admit(request session.Request, agreed jsep.Agreement, local *
 		p := to.add(id, party)
 		p.Agreement, p.role, p.wantsChannel = agreed, request.Role, agreed.DataChannel && request.Steered
 		to.ufrags[party.Ufrag] = p
-		to.allowFragments(p, request)
+		to.suit(p, request)
 	})
 	return id, nil
 }

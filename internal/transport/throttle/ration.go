@@ -12,17 +12,24 @@ const (
 	rationedFor = 250 * time.Millisecond
 	// Each slot then works for one part in rationShare of the time, after rationBurst in all.
 	rationShare, rationBurst = 16, 250 * time.Millisecond
+	// While video leaves spareCores, the ration is a whole core at the least. A host that keeps pausing the loops
+	// makes them lag for good, and a sixteenth of each slot would then admit hardly anybody.
+	spareCores = 2.5
 )
 
 // ration is the work that handshakes may do while video lags.
 type ration struct {
 	slots int
+	ample bool // video leaves spareCores, so handshakes are not what makes it late
 	until time.Time
 	paid  time.Time // when all the work that was done under it will have been earned
 }
 
 // earning returns how long it takes to earn so much work.
 func (r *ration) earning(work time.Duration) time.Duration {
+	if r.ample && r.slots < rationShare {
+		return work
+	}
 	return work * rationShare / time.Duration(r.slots)
 }
 
