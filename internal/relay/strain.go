@@ -177,7 +177,7 @@ func (r *Relay) spare(l limit) int {
 	}
 	// Those who are here come first. While any is held to the base, those who were sent away must not come straight back.
 	for _, loop := range r.loops {
-		if o := &loop.strain.overload; l == roomy && o.depth > 0 || o.depth > deepest-1 && !o.relieved {
+		if o := &loop.strain.overload; l == roomy && o.depth > 0 || (o.atBase() || o.yields) && !o.relieved {
 			viewers = min(viewers, 0)
 		}
 	}

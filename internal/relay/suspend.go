@@ -64,11 +64,12 @@ func (s *suspension) owe(now units.Instant, p period, fed int) {
 }
 
 // resume takes any period of a loop that has so many viewers, and gives their video back to as many as it seems to have room for.
-func (s *suspension) resume(now units.Instant, p period, viewers int) {
+// A loop that is at ease has room however late it is, since its viewers are not what holds it up.
+func (s *suspension) resume(now units.Instant, p period, viewers int, atEase bool) {
 	// Writes that grow stale are dropped, and each such loss ends a viewer's calm. A loop that is near to that has no room.
 	writing := min(p.write, session.StaleAfter) * harmless / session.StaleAfter
 	s.late = max(p.longest, writing, time.Duration(float64(s.late)*math.Exp(-p.elapsed.Seconds()/lateMemory.Seconds())))
-	if len(s.viewers) == 0 || s.late >= harmless || now < s.heldUntil && p.lately >= full.loop {
+	if len(s.viewers) == 0 || s.late >= harmless && !atEase || now < s.heldUntil && p.lately >= full.loop {
 		return
 	}
 	rate := max(resumeRate*(1-s.late.Seconds()/harmless.Seconds()), restoreGain*(full.loop-p.lately))
