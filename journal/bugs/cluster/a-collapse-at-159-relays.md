@@ -58,7 +58,7 @@ So it is not known whether 159 relays hold together on hosts of their own. The n
 
 ## Not built, or not kept
 
-- **A camera keeps its route across zones for a quarter of a beat,** in fleets of over 64 relays. [That was built](a-collapse-at-159-relays-kept-routes.diff), and would look at the relays a sixth as often among 159.
+- **A camera keeps its route across zones for a quarter of a beat,** in fleets of over 64 relays. [That was kept later](a-robbed-relay-shut-itself.md). It would look at the relays a sixth as often among 159.
   In one simulation of 159 relays and 1,800 viewers it saved 9% of all the CPU, but the longest failover of a lost zone grew from 1.5 to 1.8 s. No real run was left to show that it is worth that.
 - **One tally for each relay, and not for each loop.** It would be up to eight times fewer. But the parties take turns by their places in one list, so it would change every run with several loops.
 - **Cells of a few dozen relays within a region.** That would bound what a relay hears at any size. But a crowd in two cells would hand out its leftovers twice.
