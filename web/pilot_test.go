@@ -77,6 +77,7 @@ func TestAPilotIsShownTheFrameThatWasPointedAtAndThePhonesCameraAndMessagesOutli
 	expert.run(`$('#marker-text').value = %q`, markup)
 	expert.look("point")
 	expert.run(`clickAt($('#marker canvas'), 0.25, 0.75)`)
+	expert.press(kb.Enter)
 	expert.await(`$('#pilot-sent li').textContent.includes('Shown to <b>Bo') && !$('#pilot :is(img, b)')`)
 	phone.await(fmt.Sprintf(`$('#directions bdi').textContent === %q && $('#directions small').textContent.includes('<i>Ada') && $('#directions').querySelectorAll('img, i').length === 2`, markup))
 	phone.await(`((ring, picture) => Math.hypot((ring.x + ring.width / 2 - picture.x) / picture.width - 0.25, (ring.y + ring.height / 2 - picture.y) / picture.height - 0.75) < 0.01)(

@@ -107,8 +107,8 @@ async function point() {
     const { camera, shot, middle } = await chooseFrame();
     const jpeg = jpegOf(shot.image, PICTURE).then(base64Of);
     const marked = await mark({
-      title: `To the pilot of ${camera}`, hint: 'A click on the frame sends it, with a ring there.', placeholder: 'A message with it, if you like', verb: 'Send',
-      maxLength: MOST_LENGTH, atOnce: true, image: shot.image, point: middle, text: input.value,
+      title: `To the pilot of ${camera}`, hint: 'Click to move the ring, and press Enter to send it.', placeholder: 'A message with it, if you like', verb: 'Send',
+      maxLength: MOST_LENGTH, image: shot.image, point: middle, text: input.value,
     });
     if (!marked) return;
     input.value = '';

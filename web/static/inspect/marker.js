@@ -13,7 +13,6 @@ import { moveRing, ringed } from './ring.js';
  * @property {string} placeholder
  * @property {string} verb On the button that confirms.
  * @property {number} maxLength
- * @property {boolean} [atOnce] A click on the picture confirms too.
  * @property {ImageBitmap} image
  * @property {Promise<ImageBitmap | undefined>} [sharper] The same frame, to take its place.
  * @property {Point} [point] Where the ring starts.
@@ -34,7 +33,8 @@ export const oneLine = (/** @type {string} */ text) => text.replace(/[\p{Cc}\p{Z
  * @param {Task} task
  * @returns {Promise<Point & {text: string} | undefined>}
  */
-export function mark({ title, hint, placeholder, verb, maxLength, atOnce, image, sharper, point = { x: 0.5, y: 0.5 }, text = '' }) {
+export function mark({ title, hint, placeholder, verb, maxLength, image, sharper, point = { x: 0.5, y: 0.5 }, text = '' }) {
+  if (document.querySelector('#marker[open]')) return Promise.resolve(undefined); // it was asked for twice, as by a double click
   const canvas = el('canvas');
   const draw = (/** @type {ImageBitmap | undefined} */ picture) => {
     if (!picture) return;
@@ -46,30 +46,44 @@ export function mark({ title, hint, placeholder, verb, maxLength, atOnce, image,
 
   const figure = Object.assign(ringed(canvas, point), { tabIndex: 0, role: 'application', ariaLabel: 'The frame. The arrow keys move the ring.' });
   const input = el('input', { id: 'marker-text', value: text, placeholder, maxLength, ariaLabel: placeholder, autocomplete: 'off' });
+  const confirm = el('button', { id: 'marker-confirm', className: 'primary' }, verb);
   const dialog = el('dialog', { id: 'marker', className: 'card', ariaLabel: title },
     el('p', {}, el('b', {}, title), ' ', el('span', { className: 'faint' }, hint)), figure,
-    el('form', { method: 'dialog' }, input, el('button', { id: 'marker-confirm', value: 'yes', className: 'primary' }, verb), el('button', {}, 'Cancel')));
+    el('form', { method: 'dialog' }, input, confirm, el('button', {}, 'Cancel')));
   const move = (/** @type {number} */ x, /** @type {number} */ y) => moveRing(figure, point = { x: within(x), y: within(y) });
 
   figure.onclick = ({ clientX, clientY }) => {
     const { left, top, width, height } = canvas.getBoundingClientRect();
     move((clientX - left) / width, (clientY - top) / height);
-    if (atOnce) dialog.close('yes');
-    else input.focus();
+    input.focus();
   };
+  // The second half of a double click on the button that opened this lands on whatever is now under it.
+  let pressed = false;
+  for (const type of ['mousedown', 'click']) {
+    dialog.addEventListener(type, (/** @type {MouseEvent} */ event) => {
+      pressed ||= event.detail < 2;
+      if (pressed) return;
+      event.preventDefault();
+      event.stopPropagation();
+    }, true);
+  }
   dialog.onkeydown = (/** @type {KeyboardEvent} */ event) => {
     event.stopPropagation(); // or the page would take it for its own
     const arrow = (event.target === figure || !input.value) && ARROWS.get(event.key);
     if (arrow) move(point.x + STEP * arrow[0], point.y + STEP * arrow[1]);
-    if (event.key === 'Enter' && event.target === figure) dialog.close('yes');
+  };
+  // At keydown, the rest of the stroke would press the button that opened this.
+  figure.onkeypress = (/** @type {KeyboardEvent} */ { key }) => {
+    if (key === 'Enter') confirm.click();
   };
   document.body.append(dialog);
   dialog.showModal();
   (matchMedia('(pointer: coarse)').matches ? figure : input).focus(); // a phone's keyboard would cover the frame
   return new Promise((resolve) => {
+    confirm.onclick = () => resolve({ ...point, text: oneLine(input.value) }); // `close` comes later, and the page may be gone by then
     dialog.onclose = () => {
       dialog.remove();
-      resolve(dialog.returnValue ? { ...point, text: oneLine(input.value) } : undefined);
+      resolve(undefined);
     };
   });
 }
