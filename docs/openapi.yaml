@@ -144,6 +144,22 @@ paths:
           description: A public client of OpenID Connect, which uses PKCE.
           content: {application/json: {schema: {$ref: "#/components/schemas/SignIn"}}}
         5XX: {$ref: "#/components/responses/Unavailable"}
+  /api/signout:
+    post:
+      operationId: signOut
+      summary: End one's own sign-in at every relay
+      description: |
+        The token is an ID token, which may have expired. Relays then refuse every token with its name and `auth_time`. The person's links keep working.
+        422 if the token has no `auth_time`. 501 without --oidc-issuer. 507 if 10,000 sign-outs of the last 30 days are in force.
+      tags: [people]
+      parameters:
+        - {name: earlier, in: query, description: The `auth_time` of other sign-ins of this person that are to end too., schema: {type: array, maxItems: 8, items: {type: integer}}}
+      responses:
+        "200":
+          description: It is in force on this relay, and on those that answer it. `confirmed` is as for a revocation.
+          content: {application/json: {schema: {type: object, required: [confirmed], properties: {confirmed: {type: boolean}}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unavailable"}
   /api/me:
     get:
       operationId: describeHolder
@@ -1372,7 +1388,7 @@ components:
       type: object
       required: [kind, id]
       properties:
-        kind: {type: string, enum: [token, name, stream_key]}
+        kind: {type: string, enum: [token, name, stream_key, sign_out], description: Only POST /api/signout makes the last.}
         id: {type: string}
         at: {type: integer, format: int64, description: "Unix seconds. In a request, it may be left out."}
         expires: {type: integer, format: int64, description: "When what it names expires, if that is known."}

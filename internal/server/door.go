@@ -113,6 +113,9 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	if err == nil && d.revoked.Load().Revokes(pass) {
 		err = token.ErrRevoked
 	}
+	if err == nil && d.revoked.Load().SignedOut(pass) {
+		err = signin.ErrSignedOut
+	}
 	if err == token.ErrRevoked && pass.Link != nil {
 		err = share.ErrRevoked
 	}
@@ -235,6 +238,8 @@ func (d *door) lapsed(pass token.Pass, now time.Time) error {
 		return token.ErrExpired
 	case d.revoked.Load().Revokes(pass):
 		return token.ErrRevoked
+	case d.revoked.Load().SignedOut(pass):
+		return signin.ErrSignedOut
 	case pass.Person != nil:
 		return d.people.Lapsed(pass)
 	case pass.KeyID != "" && !d.keys.current().Has(pass.KeyID):

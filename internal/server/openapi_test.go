@@ -219,6 +219,7 @@ func TestAClustersAnswersAreAsTheOpenAPIFileSays(t *testing.T) {
 	var link share.Link
 	host := provider.SignIn("ada", "hosts")
 	json.Unmarshal([]byte(e.until("token", "POST", r.url+"/api/links", host, liveTerms("drone", time.Hour), "Content-Type", "application/json").body), &link)
+	e.until("confirmed", "POST", r.url+"/api/signout?earlier=1", provider.SignIn("leaver"), "")
 	e.until(link.ID, "GET", r.url+"/api/me", link.Token, "")
 	e.until(link.ID, "GET", r.url+"/api/links?maker=ada", host, "")
 	e.until(link.ID, "DELETE", r.url+"/api/links/"+link.ID, host, "")

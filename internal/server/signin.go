@@ -25,10 +25,12 @@ func openSignIn(s *Server) error {
 	return nil
 }
 
+var nobodySignsIn = refuse(http.StatusNotImplemented, "nobody signs in at this relay, since it was started without --oidc-issuer")
+
 // describeSignIn tells anybody where a page signs in.
 func (d *door) describeSignIn(w http.ResponseWriter, r *http.Request) *problem {
 	if d.people == nil {
-		return refuse(http.StatusNotImplemented, "nobody signs in at this relay, since it was started without --oidc-issuer")
+		return nobodySignsIn
 	}
 	client, err := d.people.Client(r.Context())
 	if err != nil {

@@ -93,6 +93,7 @@ type List struct {
 	entries    map[target]Entry
 	streamKeys map[string]string // their IDs, by the same in lower case
 	horizon    int64             // entries that expired before this have been dropped
+	signOuts   int               // of the entries
 	encoded    []byte
 	digest     string
 }
@@ -115,6 +116,8 @@ func build(horizon int64, entries []Entry) *List {
 			if e.At = e.widerAt(old); e.Expires != 0 && (old.Expires == 0 || old.Expires > e.Expires) {
 				e.Expires = old.Expires
 			}
+		} else if e.Kind == SignOut {
+			l.signOuts++
 		}
 		l.entries[target{e.Kind, e.ID}] = e
 		if e.Kind == StreamKey {
@@ -180,12 +183,17 @@ var ErrFull = fmt.Errorf("%d revocations are in force, which is the limit; withd
 // so that a relay whose clock jumps forgets nothing by itself.
 func (l *List) Add(now time.Time, e Entry) (*List, error) {
 	next := l.Merge(Of(e))
-	if next.Len() > max(MaxEntries, l.Len()) {
-		if next = build(max(l.horizon, now.Add(-clockSlack).Unix()), next.Entries()); next.Len() > MaxEntries {
-			return nil, ErrFull
-		}
+	if next.counted(e.Kind) <= max(MaxEntries, l.counted(e.Kind)) {
+		return next, nil
 	}
-	return next, nil
+	next = build(max(l.horizon, now.Add(-clockSlack).Unix()), next.Entries())
+	switch {
+	case next.counted(e.Kind) <= MaxEntries:
+		return next, nil
+	case e.Kind == SignOut:
+		return nil, ErrFullOfSignOuts
+	}
+	return nil, ErrFull
 }
 
 // Unexpired returns the List of the entries that may still revoke something, by any clock that is near now.

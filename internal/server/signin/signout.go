@@ -1,0 +1,34 @@
+package signin
+
+import (
+	"errors"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/steadycast/steadycast/internal/protocol/token"
+)
+
+// ErrSignedOut is why every token of a sign-in is refused, once its person has ended it. The pages look for these words.
+var ErrSignedOut = errors.New("you have signed out; sign in again")
+
+// Signer returns whose an ID token is, and when they gave their password, which is zero if it does not say.
+// The token may have expired, and needs no rights: another address may still be able to renew its sign-in.
+func (p *Provider) Signer(text string) (name string, signedIn time.Time, err error) {
+	var said jwt.RegisteredClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(text, &said); err != nil || said.ExpiresAt == nil {
+		return "", signedIn, token.ErrMalformed
+	}
+	at := time.Now()
+	if !at.Before(said.ExpiresAt.Time) {
+		at = said.ExpiresAt.Add(-time.Second)
+	}
+	p.shell.Checking <- struct{}{}
+	defer func() { <-p.shell.Checking }()
+	identity, err := p.current().keys.CheckIdentity(text, p.config.Issuer, p.config.ClientID, at)
+	if err != nil {
+		return "", signedIn, err
+	}
+	name, err = p.config.nameIn(identity.Claims)
+	return name, identity.Issued, err
+}
