@@ -32,6 +32,7 @@ const groupsFile = `
 inspectors: {watch: [mast], recordings: 24h, share: true}
 operators: {operate: true}
 pilots: {pilot: [mast*]}
+surveyors: {watch: [mast], recordings: 24h, findings: true, share: true}
 engineers: {watch: [drone], recordings: 24h, findings: true, share: true}
 `
 
@@ -41,6 +42,7 @@ type workplace struct {
 	url, issuer string
 	relays      []relay
 	flight      flight
+	flags       [][]string // of each relay
 
 	mu    sync.Mutex
 	front int // the relay that the address leads to
@@ -65,8 +67,9 @@ func startWorkplace(t *testing.T, life time.Duration, flags ...string) *workplac
 	must(t, os.WriteFile(groups, []byte(groupsFile), 0o600))
 	t.Setenv("STEADYCAST_SECRET", string(token.NewSecret()))
 	for _, origin := range origins[1:] {
-		r, _ := startRelayWith(t, signer, append([]string{"--listen=" + strings.TrimPrefix(origin, "http://"), "--peers=" + strings.Join(origins[1:], ","),
-			"--state-dir=" + t.TempDir(), "--store=" + w.flight.dir, "--share", "--oidc-issuer=" + w.issuer, "--oidc-client-id=pages", "--oidc-groups=" + groups}, flags...)...)
+		w.flags = append(w.flags, append([]string{"--listen=" + strings.TrimPrefix(origin, "http://"), "--peers=" + strings.Join(origins[1:], ","),
+			"--state-dir=" + t.TempDir(), "--store=" + w.flight.dir, "--share", "--oidc-issuer=" + w.issuer, "--oidc-client-id=pages", "--oidc-groups=" + groups}, flags...))
+		r, _ := startRelayWith(t, signer, w.flags[len(w.relays)]...)
 		w.relays = append(w.relays, r)
 	}
 	balancer.Start()
@@ -123,6 +126,14 @@ func (w *workplace) kill(address string) {
 	for w.relays[w.front].process == nil {
 		w.front++
 	}
+}
+
+// restart brings a relay that was killed back, on its own disk.
+func (w *workplace) restart(i int) {
+	r, _ := startRelayWith(w.t, w.relays[i].signer, w.flags[i]...)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.relays[i] = r
 }
 
 // reach is await for a condition that may hold only on a later page.

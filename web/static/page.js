@@ -44,6 +44,13 @@ const readSettings = () => new URLSearchParams(`${location.hash.slice(1)}&${loca
 
 export const settings = readSettings();
 
+/** Takes a setting out of the address. */
+function dropSetting(name, state = history.state) {
+  const without = (part) => part.slice(1).split('&').filter((pair) => !new URLSearchParams(pair).has(name)).join('&');
+  history.replaceState(state, '', Object.assign(new URL(location), { search: without(location.search), hash: without(location.hash) }));
+  settings.delete(name);
+}
+
 /** Moves the token out of the address, which people share, to where this tab finds it after a reload. */
 function takeToken() {
   let text = settings.get('token') ?? history.state?.token;
@@ -51,9 +58,7 @@ function takeToken() {
     text ??= sessionStorage.getItem('steadycast-token');
     if (text !== null) sessionStorage.setItem('steadycast-token', text);
   } catch { /* storage may be blocked, and history.state is enough for a reload */ }
-  const without = (part) => part.slice(1).split('&').filter((pair) => !new URLSearchParams(pair).has('token')).join('&');
-  history.replaceState({ token: text }, '', Object.assign(new URL(location), { search: without(location.search), hash: without(location.hash) }));
-  settings.delete('token');
+  dropSetting('token', { token: text });
   return text ?? '';
 }
 
@@ -65,8 +70,6 @@ export let token = tokenIn(takeToken().replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu,
 
 // A browser loads nothing for a link that differs only after the #, such as one with a new token.
 addEventListener('hashchange', () => location.reload());
-
-let ownHash = location.hash;
 
 /** Fires `change` when a renewal has replaced the token. */
 export const renewals = new EventTarget();
@@ -80,28 +83,35 @@ function hasSignedIn() {
 /** Whether the token is that of a sign-in at the provider. One that a link has brought comes first. */
 export const signedIn = !token && hasSignedIn();
 
+let session; // the module
+
 if (signedIn) {
   // A relay that has died or been upgraded since it served this page has no such file.
-  const { follow } = await import('./signin/session.js').catch(() => new Promise(() => setTimeout(() => location.reload(), 1000)));
-  await follow((next) => {
+  session = await import('./signin/session.js').catch(() => new Promise(() => setTimeout(() => location.reload(), 1000)));
+  await session.follow((next) => {
     if (next === token) return;
     token = next;
     renewals.dispatchEvent(new Event('change'));
-  });
+  }, (settings.get('signin') ?? '').split('.').map(Number).filter((time) => time > 1));
 }
 
-/** Returns what signs in another of our pages, in its address. A sign-in is not handed over: another relay's page gets its own. */
-export const handOver = () => (signedIn ? { signin: '1' } : { ...token && { token } });
+/** Returns what signs in another of our pages, in its address. A sign-in is not handed over: another relay's page gets its own, and is told which others to end with it. */
+export const handOver = () => (signedIn ? { signin: session.signInsOf(session.stored()).join('.') || '1' } : { ...token && { token } });
 
 /** Returns the address that signs in at the provider, and comes back to this place. With `afresh`, the provider asks who it is. */
 export function signInAddress({ at = '.', afresh = false } = {}) {
   const place = readSettings();
-  place.delete('signin');
+  if (place.get('signin') === '1') place.delete('signin');
   const next = `${location.pathname.split('/').at(-1) || './'}#${place}`;
   return `${at}/signin#${new URLSearchParams({ next, ...afresh && { afresh } })}`;
 }
 
 if (!token && settings.has('signin')) location.replace(signInAddress());
+
+// Or the page would go to the provider again, as soon as its person had signed out.
+if (token && settings.has('signin')) dropSetting('signin');
+
+let ownHash = location.hash;
 
 const hasLink = token.startsWith('link_');
 
@@ -229,6 +239,7 @@ export async function poll(interval, refresh) {
       notice.hidden = true;
     } catch (error) {
       if (shown !== token) continue;
+      if (signedIn && error.status === 401 && /signed out/.test(error.message)) return session.leave(); // at another address
       notice.hidden = false;
       const [said, plain] = [error.message, plainly(error.message)].map((text) => text.replace(/^./, (first) => first.toUpperCase()));
       notice.textContent = error.status === 401 && !token ? SIGN_IN : plain;

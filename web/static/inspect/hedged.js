@@ -30,10 +30,10 @@ export class Refusal extends Error {
  * If none is good, it promises the last that came, or is rejected.
  * @template T
  * @param {string} path
- * @param {{method?: string, body?: string, after: number, patience: number, isGood?: (answer: T) => boolean, onSilence?: () => void}} how `onSilence` is called for a request that may have been heard, and got no answer.
+ * @param {{method?: string, body?: string, keepalive?: boolean, after: number, patience: number, isGood?: (answer: T) => boolean, onSilence?: () => void}} how `onSilence` is called for a request that may have been heard, and got no answer.
  * @returns {Promise<T>}
  */
-export function hedged(path, { method, body, after, patience, isGood = () => true, onSilence }) {
+export function hedged(path, { method, body, keepalive, after, patience, isGood = () => true, onSilence }) {
   const relays = [...new Set([lastGood, ...knownRelays()])].filter(Boolean).slice(0, MOST_TRIED);
   let [resolve, reject] = /** @type {[(answer: T) => void, (error: Error) => void]} */ ([() => {}, () => {}]);
   /** @type {Promise<T>} */
@@ -54,7 +54,7 @@ export function hedged(path, { method, body, after, patience, isGood = () => tru
     asking++;
     try {
       const signal = AbortSignal.any([over.signal, AbortSignal.timeout(patience)]);
-      const response = await fetchWithToken(relay + path, token, { method, body, signal, headers: { 'Content-Type': 'application/json' } });
+      const response = await fetchWithToken(relay + path, token, { method, body, keepalive, signal, headers: { 'Content-Type': 'application/json' } });
       const answer = await response.json();
       if (!response.ok) throw new Refusal(answer.error, response.status);
       [conclude, answered] = [() => resolve(answer), true];

@@ -3,7 +3,7 @@
 
 import { el, learnAllRelays } from '../page.js';
 import { plainly } from '../player/tokenwords.js';
-import { keepFinding } from './keeper.js';
+import { keepFinding, resumeFindings } from './keeper.js';
 import { covers } from './rights.js';
 import { styled } from './ring.js';
 import { addCard, addKey, chooseFrame, followCamera } from './wall.js';
@@ -36,16 +36,22 @@ function fromScreen({ image, telemetry, basis = 'arrival', earliest, drawn = Dat
   return { image, telemetry, lack, frame: { time: new Date((earliest || drawn) + ahead).toISOString(), basis, dated_by: 'viewer', of: 'screen' } };
 }
 
-/** @param {number} ahead */
-async function markFrame(ahead) {
+/** @param {HTMLElement} row */
+function show(row) {
+  list.prepend(row);
+  card.hidden = false;
+}
+
+/** @param {import('./rights.js').Me} me */
+async function markFrame({ name: author, ahead }) {
   const fetching = new AbortController();
   try {
     const { camera, shot, middle, sharpen } = await chooseFrame();
     // A camera that keeps no stills gives another frame, on which the ring would be in the wrong place.
-    const evidence = sharpen(fetching.signal).then(
+    const sharper = sharpen(fetching.signal).then(
       (sharp) => (sharp.still && !sharp.offset ? fromCamera(sharp, sharp.still) : fromScreen(shot, ahead, 'the camera keeps no sharper copy of that frame')),
       ({ message }) => fromScreen(shot, ahead, plainly(message).replace(/\.$/, '')));
-    await keepFinding({ camera, image: shot.image, evidence, point: middle, show: (row) => list.prepend(row) });
+    await keepFinding({ author, camera, shown: fromScreen(shot, ahead, 'its page was closed before the sharp frame came'), sharper, point: middle, show });
   } catch (error) {
     list.prepend(el('li', { className: 'bad' }, `Nothing was marked. ${/** @type {Error} */ (error).message}`));
   }
@@ -53,14 +59,15 @@ async function markFrame(ahead) {
 }
 
 /** @param {import('./rights.js').Me} me */
-export async function offerFindings({ findings, ahead }) {
+export async function offerFindings(me) {
   learnAllRelays();
   await styled;
-  button.onclick = () => markFrame(ahead);
+  button.onclick = () => markFrame(me);
   followCamera((camera) => {
-    button.hidden = !covers(findings, camera);
+    button.hidden = !covers(me.findings, camera);
     card.hidden = button.hidden && !list.children.length;
   });
   addCard(card);
-  addKey('m', 'Mark a finding', () => button.hidden || markFrame(ahead));
+  if (me.findings) addKey('m', 'Mark a finding', () => button.hidden || markFrame(me));
+  resumeFindings(me.name, show);
 }

@@ -8,12 +8,14 @@ const BETWEEN_FILES = 250;
 const STYLE = `
 :where(.steadycast-unsaved) { position: fixed; inset: auto 10px min(100px, 26vh) auto; z-index: 2147483647; display: flex; align-items: start; gap: 10px; box-sizing: border-box; max-width: min(560px, 100% - 20px); padding: 10px 12px; border-radius: 10px; background: #ffd58a; color: #2b1d00; font: 13px/1.35 system-ui, sans-serif; cursor: auto; }
 :where(.steadycast-unsaved) > div { display: grid; gap: 6px; max-height: 22vh; overflow: auto; overflow-wrap: anywhere; }
+:where(.steadycast-unsaved) [role=alert]:not(:empty) { display: grid; gap: inherit; }
+:where(.steadycast-unsaved) :empty { display: none; }
 :where(.steadycast-unsaved) > button { flex: none; padding: 6px 10px; border: 0; border-radius: 6px; background: #2b1d00; color: #fff; font: inherit; cursor: pointer; }`;
 
 let owed = 0;
 /** @type {Promise<unknown>} */
 let rested = Promise.resolve();
-/** @type {{box: HTMLElement, list: HTMLElement} | undefined} */
+/** @type {{box: HTMLElement, standing: HTMLElement, list: HTMLElement, dismiss: HTMLElement} | undefined} */
 let warnings;
 
 /** @param {Event} event */
@@ -28,6 +30,16 @@ export function guardUnsaved() {
   return () => {
     if (!--owed) removeEventListener('beforeunload', askFirst);
   };
+}
+
+/** Reports whether leaving the page would interrupt a save. */
+export const hasUnsaved = () => owed > 0;
+
+/** Loads the page again without asking, since what is on it may no longer be shown. */
+export function reloadRegardless() {
+  owed = Infinity;
+  removeEventListener('beforeunload', askFirst);
+  location.reload();
 }
 
 /**
@@ -54,22 +66,37 @@ export function warnUnsaved(text) {
   keepInSight();
 }
 
+/**
+ * Shows a line in the same place, which cannot be dismissed. It stays until it is replaced, or is given no text.
+ * @param {string} text
+ */
+export function remindUnsaved(text) {
+  warnings ??= newWarnings();
+  if (warnings.standing.textContent !== text) warnings.standing.textContent = text;
+  keepInSight();
+}
+
 function newWarnings() {
-  const [box, list, dismiss] = ['div', 'div', 'button'].map((tag) => document.createElement(tag));
+  const [box, lines, standing, list, dismiss] = ['div', 'div', 'b', 'div', 'button'].map((tag) => document.createElement(tag));
   const style = new CSSStyleSheet();
   style.replaceSync(STYLE);
   document.adoptedStyleSheets = [...document.adoptedStyleSheets, style];
-  document.addEventListener('fullscreenchange', () => list.children.length && keepInSight());
-  Object.assign(box, { className: 'steadycast-unsaved', slot: 'over' }).append(Object.assign(list, { role: 'alert' }), dismiss);
+  document.addEventListener('fullscreenchange', keepInSight);
+  lines.append(Object.assign(standing, { role: 'status' }), Object.assign(list, { role: 'alert' }));
+  Object.assign(box, { className: 'steadycast-unsaved', slot: 'over' }).append(lines, dismiss);
   dismiss.textContent = 'Dismiss';
   dismiss.onclick = () => {
     list.replaceChildren();
-    box.remove();
+    keepInSight();
   };
-  return { box, list };
+  return { box, standing, list, dismiss };
 }
 
 // In full screen, only what is inside that element can be seen.
 function keepInSight() {
-  if (warnings) (document.fullscreenElement ?? document.body).append(warnings.box);
+  if (!warnings) return;
+  const [{ box, standing, list, dismiss }, parent] = [warnings, document.fullscreenElement ?? document.body];
+  dismiss.hidden = !list.children.length;
+  if (dismiss.hidden && !standing.textContent) box.remove();
+  else if (box.parentNode !== parent) parent.append(box);
 }

@@ -2,7 +2,7 @@
 // Flights and findings, on the page of recordings. It is loaded after the rest.
 
 import { hedged } from '../inspect/hedged.js';
-import { keepFinding } from '../inspect/keeper.js';
+import { keepFinding, resumeFindings } from '../inspect/keeper.js';
 import { covers, whoAmI } from '../inspect/rights.js';
 import { ringed, styled } from '../inspect/ring.js';
 import { addKey } from '../inspect/wall.js';
@@ -85,12 +85,15 @@ export async function offerLogbook(camera, parts, playback, middle) {
   follow();
   setInterval(follow, 1000);
 
+  const show = (/** @type {HTMLElement} */ row) => parts.saving.prepend(row);
+  if (!me.link) resumeFindings(me.name, show, () => logbook.refresh());
+
   async function markFrame() {
     const { shown, missing } = playback;
     if (!shown?.presented || missing) return parts.saving.prepend(el('li', { className: 'bad' }, 'Nothing was marked. There is no picture.'));
     const evidence = evidenceOf(shown);
     if (playback.playing) playback.pause();
-    const kept = await keepFinding({ camera, image: (await evidence).image, evidence, point: middle(), show: (row) => parts.saving.prepend(row) });
+    const kept = await keepFinding({ author: me.name, camera, shown: await evidence, point: middle(), show });
     return kept ? logbook.refresh() : undefined;
   }
   if (!mayKeep) return;

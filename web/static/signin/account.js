@@ -1,17 +1,20 @@
 // @ts-check
 // Who is signed in, at the top of each page, and a warning if that cannot be renewed.
 
-import { api, el, signInAddress } from '../page.js';
+import { api, el, learnAllRelays, signInAddress } from '../page.js';
 import { offerSharing } from '../share/dialog.js';
 import { announce } from './banner.js';
-import { signOut, stored } from './session.js';
+import { stored } from './session.js';
+import { signOut } from './signout.js';
 
 const WARN_WITHIN = 10 * 60_000;
 
+/** @type {string | undefined} */
+let author;
 const name = el('span', { id: 'account', className: 'faint' });
 const header = /** @type {HTMLElement} */ (document.querySelector('header'));
 const nav = header.querySelector('nav') ?? header.appendChild(el('nav'));
-nav.append(name, el('button', { id: 'sign-out', onclick: signOut }, 'Sign out'));
+nav.append(name, el('button', { id: 'sign-out', onclick: () => signOut(author) }, 'Sign out'));
 
 function warn() {
   const { refresh, renewAt = 0, endsAt = 0 } = stored() ?? {};
@@ -28,6 +31,8 @@ setInterval(warn, 1000);
 (function learnName() {
   api('/api/me').then((me) => {
     Object.assign(name, { textContent: me.name, title: me.name });
+    author = me.findings && me.name;
+    learnAllRelays(); // any can take a sign-out
     if (me.share) name.before(offerSharing(me));
   }, () => setTimeout(learnName, 5000));
 })();

@@ -2,7 +2,7 @@
 // The page that leads to the provider, and that the provider leads back to: the authorization code flow with PKCE
 // (RFC 7636). What it must remember is in this tab, so any relay at this address can serve either half.
 
-import { claimsOf, redeem, store, wasSignedOut } from './session.js';
+import { claimsOf, datedBy, following, redeem, signInsOf, store, stored, wasSignedOut } from './session.js';
 
 /**
  * @typedef {object} Attempt
@@ -74,10 +74,15 @@ async function finish(attempt) {
   if (answer.has('error')) throw new Error(`The provider says: ${answer.get('error_description') ?? answer.get('error')}`);
   const session = await redeem(client, { grant_type: 'authorization_code', code: answer.get('code') ?? '', redirect_uri: here, code_verifier: verifier });
   if (claimsOf(session.token).nonce !== nonce) throw new Error('The provider’s answer is to another sign-in.');
+  const me = await fetch('api/me', { headers: { Authorization: `Bearer ${session.token}` }, signal: AbortSignal.timeout(5000) }).catch(() => undefined);
+  // The provider may still know the last person, who has signed out at another address.
+  if (me?.status === 401 && prompt !== 'login' && /signed out/.test(await me.text())) return begin(client, next, 'login');
   // OpenID Connect Core §11 lets a provider keep a refresh token back until it has been told to ask for consent.
   const withheld = !session.refresh && client.scope.includes('offline_access');
   if (withheld && prompt !== 'consent') return begin(client, next, 'consent');
-  store(session);
+  const before = stored();
+  const earlier = before && claimsOf(before.token).sub === claimsOf(session.token).sub ? signInsOf(before) : [];
+  store(following(datedBy(session, Date.parse(me?.headers.get('Date') ?? '')), earlier));
   sessionStorage.removeItem('steadycast-token'); // one that was pasted here would come first
   return location.replace(next);
 }

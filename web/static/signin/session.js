@@ -2,6 +2,8 @@
 // A sign-in, which all the tabs of this address share. It is got and renewed at the provider itself, so no relay's death
 // can lose a refresh token that has just been rotated, and no relay ever sees one.
 
+import { reloadRegardless } from '../player/saving.js';
+
 /**
  * @typedef {object} Client What `GET /api/signin` gives.
  * @property {string} issuer
@@ -10,6 +12,7 @@
  * @property {string} authorization_endpoint
  * @property {string} token_endpoint
  * @property {string} [revocation_endpoint]
+ * @property {number} [lag] Added by the page: how old the provider's new tokens seem to a relay, in milliseconds. Some date them back.
  *
  * @typedef {object} Session Its times are by this browser's clock, which may be wrong.
  * @property {1} version
@@ -18,13 +21,18 @@
  * @property {string} [refresh] Gone once the provider has refused it.
  * @property {number} renewAt
  * @property {number} endsAt
+ * @property {number[]} [earlier] When its person gave their password for sign-ins that this browser may still have at other addresses.
  */
 
 const KEY = 'steadycast-signin'; // page.js looks for it too
 const SIGNED_OUT = 'steadycast-signed-out';
 const PATIENCE = 20_000; // long, since the answer may have the only copy of the next refresh token
 const RETRY = 2000;
+const DATED_TO = 1000; // tokens and answers alike
+const MOST_EARLIER = 8; // as at a relay
 const SPREAD = 1000; // for what one tab has stored to reach the others
+
+let forgotten = false; // by this tab, which leaves when it is ready
 
 /** @returns {Session | undefined} */
 export function stored() {
@@ -45,9 +53,25 @@ export function store(session) {
 /**
  * Returns what a token says of itself. Relays check its signature.
  * @param {string} token
- * @returns {{sub: string, iat: number, exp: number, nonce?: string}}
+ * @returns {{sub: string, iat: number, exp: number, auth_time?: number, nonce?: string}}
  */
 export const claimsOf = (token) => JSON.parse(atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/')));
+
+/**
+ * Returns when the password was given for a session, and for those before it.
+ * @param {Session | undefined} session
+ */
+export const signInsOf = (session) => (session ? [claimsOf(session.token).auth_time ?? 0, ...session.earlier ?? []].filter(Boolean) : []);
+
+/**
+ * Returns a session that, when it is signed out of, ends some others too.
+ * @param {Session} session
+ * @param {number[]} times
+ */
+export function following(session, times) {
+  const others = new Set([...session.earlier ?? [], ...times].filter((time) => Number.isInteger(time) && time > 0 && time !== claimsOf(session.token).auth_time));
+  return { ...session, earlier: [...others].sort((a, b) => b - a).slice(0, MOST_EARLIER) };
+}
 
 /** The provider has said no, and would again. */
 class Refusal extends Error {}
@@ -69,8 +93,20 @@ export async function redeem(client, grant) {
   if (!response.ok) throw new Refusal(`The provider says: ${answer.error_description ?? answer.error}`);
   if (!answer.id_token) throw new Refusal('The provider gave no ID token.');
   const { iat, exp } = claimsOf(answer.id_token);
-  const life = 1000 * (exp - iat);
+  const life = Math.max(RETRY, 1000 * (exp - iat) - (client.lag ?? 0));
   return { version: 1, client, token: answer.id_token, refresh: answer.refresh_token ?? grant.refresh_token, renewAt: asked + life / 2, endsAt: asked + life };
+}
+
+/**
+ * Returns a new session with the times that a relay's clock gives it.
+ * @param {Session} session
+ * @param {number} now By that clock.
+ * @returns {Session}
+ */
+export function datedBy(session, now) {
+  const lag = now - 1000 * claimsOf(session.token).iat;
+  if (!(lag > DATED_TO)) return session;
+  return { ...session, client: { ...session.client, lag }, renewAt: session.renewAt - lag / 2, endsAt: session.endsAt - lag };
 }
 
 /** @type {(session: Session | undefined) => session is Session & {refresh: string}} */
@@ -84,7 +120,8 @@ async function renew() {
     if (error instanceof Refusal) return { ...old, refresh: undefined };
     throw error;
   });
-  if (stored()?.token === old.token) store(next); // or somebody has signed in or out meanwhile
+  const present = stored();
+  if (present?.token === old.token) store({ ...next, earlier: present.earlier }); // or somebody has signed in or out meanwhile
 }
 
 /** @type {(time: number) => Promise<void>} */
@@ -105,14 +142,20 @@ const renewInTurn = () => new Promise((done) => {
 /**
  * Keeps the session renewed, and tells of each token. It settles once there is one to begin with.
  * @param {(token: string) => void} onToken
+ * @param {number[]} earlier The sign-ins of the page that led here.
  */
-export async function follow(onToken) {
+export async function follow(onToken, earlier) {
   const first = stored();
   if (!first) return;
+  if (earlier.some((time) => !signInsOf(first).includes(time))) navigator.locks.request(KEY, () => {
+    const present = stored();
+    if (present) store(following(present, earlier));
+  });
   const tell = () => {
+    if (forgotten) return;
     const { token } = stored() ?? {};
     if (token && claimsOf(token).sub === claimsOf(first.token).sub) onToken(token);
-    else location.reload(); // what is on the page was another person's
+    else reloadRegardless(); // what is on the page was another person's
   };
   if (Date.now() >= first.endsAt) await renewInTurn();
   tell();
@@ -125,14 +168,20 @@ export async function follow(onToken) {
 /** Reports whether the last person here signed out, so that the next must say who they are. */
 export const wasSignedOut = () => localStorage.getItem(SIGNED_OUT) !== null;
 
-/** Forgets the session in every tab, and has the provider withdraw its refresh token (RFC 7009). */
-export function signOut() {
+/** Forgets the session in every tab at this address, and has the provider withdraw its refresh token (RFC 7009). */
+export function forgetSession() {
   const { client, refresh } = stored() ?? {};
+  forgotten = true;
   localStorage.setItem(SIGNED_OUT, '1');
   localStorage.removeItem(KEY);
   if (client?.revocation_endpoint && refresh) {
     const body = new URLSearchParams({ token: refresh, client_id: client.client_id });
     fetch(client.revocation_endpoint, { method: 'POST', body, keepalive: true }).catch(() => {}); // nobody else has it
   }
-  location.reload();
+}
+
+/** Forgets a session that has ended, and shows the page to whoever comes next. */
+export function leave() {
+  forgetSession();
+  reloadRegardless();
 }

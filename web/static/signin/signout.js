@@ -1,0 +1,44 @@
+// @ts-check
+// Signing out: here at once, and then through any relay at every other address.
+
+import { Refusal, hedged } from '../inspect/hedged.js';
+import { entriesOf } from '../inspect/outbox.js';
+import { el } from '../page.js';
+import { hasUnsaved, reloadRegardless } from '../player/saving.js';
+import { forgetSession, stored } from './session.js';
+
+const RETRY = 1000;
+
+/**
+ * Reports whether the person means to go, though something may be unsaved.
+ * @param {string | undefined} author Their name, if they may keep findings.
+ */
+async function mayGo(author) {
+  const { length } = author ? await entriesOf(author).catch(() => []) : [];
+  if (!length) return !hasUnsaved() || confirm('Something is still being saved, and would be lost. Sign out all the same?');
+  const [which, it] = length > 1 ? [`${length} findings are`, 'them'] : ['A finding is', 'it'];
+  return confirm(`${which} not saved yet. This browser keeps ${it}, and sends ${it} when you next sign in at ${location.host}. Sign out all the same?`);
+}
+
+/** @param {string | undefined} author */
+export async function signOut(author) {
+  if (!await mayGo(author)) return;
+  const earlier = new URLSearchParams(stored()?.earlier?.map((time) => ['earlier', `${time}`]));
+  forgetSession();
+  const status = el('p', { id: 'signing-out', role: 'status' }, 'Signing out…');
+  for (const player of document.querySelectorAll('steadycast-player')) player.remove();
+  document.documentElement.append(el('dialog', { className: 'card door', open: true }, status));
+  document.body.hidden = true;
+  for (;;) {
+    const failure = await hedged(`/api/signout?${earlier}`, { method: 'POST', keepalive: true, after: 500, patience: 8000 }).then(() => undefined, (error) => error);
+    if (!failure) break;
+    status.textContent = `You are signed out at ${location.host}, but not yet at the other relays’ addresses: ${failure.message}. `;
+    if (failure instanceof Refusal && failure.isFinal) {
+      status.append('Sign out at any other that you have used, and at your provider.', el('button', { className: 'primary', onclick: reloadRegardless }, 'Go on'));
+      return;
+    }
+    status.append('Keep this page open. It is still trying.');
+    await new Promise((resolve) => { setTimeout(resolve, RETRY); });
+  }
+  reloadRegardless();
+}
