@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -110,7 +111,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 		return badInput(err)
 	}
 	defer c.siblings.Leave()
-	if c.recorders, err = c.Keep.startFleet(log, c.siblings); err != nil {
+	if c.recorders, err = c.Keep.startFleet(log, c.siblings, config.Memory.Backlog()); err != nil {
 		return badInput(err)
 	} else if c.recorders != nil {
 		defer func() { err = errors.Join(err, c.recorders.Close()) }()
@@ -135,12 +136,23 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 		return err
 	}
 	revoked.reporter.gateway.Store(g)
+	go limitHeap(life, g)
 	if c.recorders != nil {
 		go c.recorders.Proofread(life, g.Proofreading())
 	}
 	log.Info("waiting for pilots", "rtmp", g.Addrs.RTMP, "srt", g.Addrs.SRT, "admin", g.Addrs.Admin, "telemetry", g.Addrs.Telemetry, "transcode", g.Addrs.Transcode,
-		"cores", config.Cores, "decoder", cmp.Or(config.Camera.Source.Hardware, "software"), "pid", os.Getpid())
+		"cores", config.Cores, "memory_mib", config.Memory.Bytes>>20, "decoder", cmp.Or(config.Camera.Source.Hardware, "software"), "pid", os.Getpid())
 	return errors.Join(wait(g), g.Finish())
+}
+
+// limitHeap has Go collect its garbage before the gateway's memory runs out, until ctx ends. GOMEMLIMIT takes its place.
+func limitHeap(ctx context.Context, g *gateway.Gateway) {
+	for tick, set := time.Tick(time.Second), int64(0); ctx.Err() == nil && os.Getenv("GOMEMLIMIT") == ""; <-tick {
+		if limit := g.HeapLimit(); limit != set {
+			debug.SetMemoryLimit(limit)
+			set = limit
+		}
+	}
 }
 
 // config returns what the flags alone say.
@@ -153,6 +165,7 @@ func (c *serveGatewayCommand) config(ctx context.Context, log *slog.Logger, secr
 	return gateway.Config{
 		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: secrets,
 		Telemetry: c.Telemetry, DrainFor: c.Drain.DrainFor, UpgradeDrainFor: c.Drain.UpgradeDrainFor,
+		Memory:       gateway.Memory{Bytes: gateway.FindMemory(c.Cores), Records: c.Keep.Record != ""},
 		TokenExpired: c.Access.expired(), Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
 		Transcoding: gateway.Transcoding{Listen: c.Transcode.Listen, Peers: c.Transcode.Peers, Zone: c.Place.Zone},
 		Camera:      camera.Config{Source: source, Codec: c.firstCodec(), Ladder: c.Encoding.Layers, Log: log},

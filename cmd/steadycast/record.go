@@ -70,12 +70,12 @@ func (f recordFlags) start(name string, source *camera.Camera, publisher func() 
 }
 
 // startFleet is start for a gateway.
-func (f recordFlags) startFleet(log *slog.Logger, siblings archiver.Siblings) (*archiver.Fleet, error) {
+func (f recordFlags) startFleet(log *slog.Logger, siblings archiver.Siblings, mostQueued int) (*archiver.Fleet, error) {
 	c, err := f.config(log)
 	if err != nil || f.Record == "" {
 		return nil, err
 	}
-	c.Siblings = siblings
+	c.Siblings, c.MostQueued = siblings, mostQueued
 	fleet, err := archiver.StartFleet(c)
 	if err != nil {
 		return nil, fmt.Errorf("--record: %w", err)

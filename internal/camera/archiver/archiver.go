@@ -41,8 +41,11 @@ type Config struct {
 	// Siblings, if set, are other processes that record in Dir too.
 	Siblings Siblings
 
-	fleet        *Fleet // that it is one of, if any
-	polls, walks turns  // that one's
+	// MostQueued, if set, is a fleet's bound on the bytes that wait for the disk, in place of 1 GiB.
+	MostQueued int
+
+	fleet                          *Fleet // that it is one of, if any
+	polls, walks, backlogs, wholes turns  // that one's
 }
 
 const (
@@ -62,10 +65,12 @@ const (
 type Archiver struct {
 	Config
 	vetting
+	writer
 	began     time.Time
 	disk      *disk
 	uploader  *uploader // nil without a store
 	unfetched time.Time // when the store last failed to give a piece for checking
+	life      context.Context
 	stop      context.CancelFunc
 	closing   chan struct{}
 	written   chan struct{} // closed once all is
@@ -73,8 +78,16 @@ type Archiver struct {
 	meanwhile func()        // if set, what run goes on doing while the disk fails
 	inAll     *atomic.Int64 // queued, by all in its fleet
 	yielding  atomic.Bool   // another process is to send the rest
+	tended    atomic.Bool   // its folder has been claimed once, so its chores may begin
+
+	// These are for a fleet: see rest.go.
+	awake     atomic.Bool // it has a writer
+	schedules [mostChores]schedule
+	lookedAt  time.Time
+	vetted    int64 // the inventory's stockings, by then
 
 	mu         sync.Mutex
+	live       func() *client.Publisher // the newest connection's, in a fleet
 	queue      []unit
 	queued     int       // bytes, with those being written
 	unsavedAt  time.Time // when the oldest of those came
@@ -107,21 +120,28 @@ func start(c Config, inAll *atomic.Int64) (*Archiver, error) {
 	if c.Store != nil {
 		a.uploader = newUploader(a.disk)
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	a.stop = stop
+	a.life, a.stop = context.WithCancel(context.Background())
+	a.awake.Store(true)
 	claimed := make(chan error, 1)
 	go func() {
-		defer close(a.written)
-		defer a.disk.close()
 		err := a.disk.claim()
-		if claimed <- err; !a.refuses(err) || time.Since(a.began) > time.Second {
-			a.run(ctx)
+		if a.refuses(err) && time.Since(a.began) < time.Second {
+			a.stop()
+			claimed <- err
+			a.finish()
+			return
+		}
+		rests := a.rest()
+		if claimed <- nil; a.fleet == nil {
+			go a.tendAlone(a.life)
+		}
+		if !rests {
+			a.run(a.life)
 		}
 	}()
 	select {
 	case err := <-claimed:
-		if a.refuses(err) {
-			stop()
+		if err != nil {
 			return nil, err
 		}
 	case <-time.After(time.Second):
@@ -212,9 +232,9 @@ func (a *Archiver) Lost(why error) {
 var ErrNeedsH264 = errors.New("this source gives the agent no compressed video that MP4 can hold; add --codec h264, and its top layer is recorded instead")
 
 func (a *Archiver) enqueue(u unit) {
-	size := len(u.Data) + unitOverhead
+	size := u.size()
 	full := func(queued, limit int) bool { return queued+size > limit || a.dropping && queued > limit/2 }
-	if full(a.queued, a.limit) || full(int(a.inAll.Load()), mostQueuedInAll) {
+	if full(a.queued, a.limit) || full(int(a.inAll.Load()), cmp.Or(a.MostQueued, mostQueuedInAll)) {
 		if !a.dropping {
 			a.Log.Error("the recording has a hole from now on, since the disk is full or too slow; the live picture goes on")
 		}
@@ -238,113 +258,12 @@ func (a *Archiver) enqueue(u unit) {
 	if a.queued == 0 {
 		a.unsavedAt = time.Now()
 	}
+	u.queuedAt = time.Since(a.began)
+	defer a.wake()
 	a.queue, a.queued = append(a.queue, u), a.queued+size
 	a.inAll.Add(int64(size))
 	for ; u.arrived-a.queue[a.located].arrived > locateAfter; a.located++ {
 		a.queue[a.located].locate()
-	}
-}
-
-// run writes what is queued, until Close.
-func (a *Archiver) run(ctx context.Context) {
-	cutters := lanes{all: []*lane{{cutter: cutter{cause: archive.Restart, roaming: a.fleet != nil}}}}
-	a.recallKeys(ctx)
-	if a.meanwhile = a.readForStore; !a.persist(ctx, a.disk.claim) {
-		return
-	}
-	tending := sync.OnceFunc(func() { go a.tend(ctx) }) // even if recovery fails, since that may need the room which this makes
-	if !a.persist(ctx, func() (err error) {
-		defer tending()
-		if err = a.disk.claim(); err == nil {
-			cutters.newest().last, err = a.disk.recover()
-		}
-		return err
-	}) {
-		return
-	}
-	a.readNotes() // its disk may have come only now
-	a.onDisk, a.meanwhile = a.disk.claims, func() { a.vet(&cutters) }
-	var unread unreadPieces
-	var counts recount
-	var proofs proofreading
-	for tick, closing := time.Tick(flushEvery), false; !closing; {
-		select {
-		case <-tick:
-		case <-a.closing:
-			closing = true
-		}
-		cutters.noteEnds()
-		a.mu.Lock()
-		units, size, now, passedOver := a.queue, a.queued, time.Since(a.began), a.passedOver
-		a.queue, a.located, a.passedOver = nil, 0, false
-		a.mu.Unlock()
-		if !a.Unchecked {
-			units = proofs.pass(units)
-		}
-		units = counts.pass(units, now, closing)
-		for i, u := range units {
-			c := cutters.of(u)
-			if !a.noteKey(ctx, c, u.streamKey) {
-				return
-			}
-			if err := c.survive(u, c.add); err != nil {
-				a.complain.Do(func() { a.Log.Error("a frame is not recorded", "why", err) })
-			}
-			units[i] = unit{}
-		}
-		a.vet(&cutters)
-		writes := cutters.flush(now, closing)
-		if a.disk.take(writes); !a.persist(ctx, a.disk.save) || closing && !a.persist(ctx, a.disk.save) { // the second syncs the last name
-			return
-		}
-		if err := a.carryNotes(); err != nil {
-			a.complain.Do(func() { a.Log.Error("the disk has no note of which key its video came by", "why", err) })
-		}
-		a.noteUnread(unread.after(writes, passedOver))
-		a.mu.Lock()
-		if lost := cutters.lost(closing); lost > a.unkept {
-			a.unkept = lost
-			a.fleet.noteLoss()
-			a.complain.Do(func() { a.Log.Error("frames are not being recorded", "because", errUnkept, "frames", lost) })
-		}
-		a.queued, a.holding = a.queued-size, len(counts.waiting) > counts.early || cutters.holdFrames()
-		a.unsavedAt = a.began.Add(now)
-		a.inAll.Add(-int64(size))
-		a.mu.Unlock()
-	}
-}
-
-// tend uploads and deletes pieces until ctx ends, once the folder is this process's.
-func (a *Archiver) tend(ctx context.Context) {
-	if !a.disk.awaitLock(ctx) {
-		return
-	}
-	if a.uploader != nil {
-		go a.uploader.run(ctx)
-	}
-	a.disk.tend(ctx)
-}
-
-// persist repeats a step until it works, or ctx ends.
-func (a *Archiver) persist(ctx context.Context, step func() error) bool {
-	for complained := false; ; {
-		err := step()
-		if err == nil {
-			if complained {
-				a.Log.Info("the recording is being written again")
-			}
-			return true
-		}
-		a.complain.Do(func() {
-			complained = true
-			a.Log.Error("the recording cannot be written, and waits in memory; the live picture goes on", "why", err)
-		})
-		if a.meanwhile != nil {
-			a.meanwhile()
-		}
-		if !sleep(ctx, flushEvery) {
-			return false
-		}
 	}
 }
 
@@ -360,16 +279,15 @@ func sleep(ctx context.Context, d time.Duration) bool {
 // Close finishes the last piece, and gives the store a moment. It fails if any frame is not on the disk.
 func (a *Archiver) Close() error {
 	defer a.stop()
+	a.mu.Lock()
 	close(a.closing)
-	select {
-	case <-a.written:
-	case <-time.After(closePatience):
-		a.mu.Lock()
-		waiting := a.queued > 0 || a.holding
-		a.mu.Unlock()
-		if waiting {
-			return errors.New("the end of the recording is lost, since the disk is full or has stalled")
-		}
+	if !a.awake.Swap(true) {
+		go a.finish()
+	}
+	a.mu.Unlock()
+	if !a.awaitWritten() {
+		a.fleet.noteLoss()
+		return errors.New("the end of the recording is lost, since the disk is full or has stalled")
 	}
 	if a.uploader != nil && !a.disk.guest.Load() && !a.yielding.Load() {
 		if a.disk.shared.Load() {
@@ -390,6 +308,27 @@ func (a *Archiver) Close() error {
 		hidden = errHidden
 	}
 	return errors.Join(hidden, a.layerLost, lacks(a.dropped, errDisk), lacks(a.unkept, errUnkept), lacks(a.unencoded, ErrNeedsH264))
+}
+
+// awaitWritten reports whether every frame is. It waits for as long as a backlog shrinks.
+func (a *Archiver) awaitWritten() bool {
+	for {
+		before, _ := a.unwritten()
+		select {
+		case <-a.written:
+			return true
+		case <-time.After(closePatience):
+		}
+		if left, holding := a.unwritten(); left >= before || left == 0 {
+			return left == 0 && !holding
+		}
+	}
+}
+
+func (a *Archiver) unwritten() (bytes int, holding bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.queued, a.holding
 }
 
 var errDisk = errors.New("the disk was full or too slow; steadycast recording list says when")

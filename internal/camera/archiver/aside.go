@@ -77,6 +77,9 @@ type vetting struct {
 	unswept sync.Map
 	marking sync.Mutex // held while marks are written
 	judge   storeJudge
+	// These are keepStoreTold's.
+	toldAt   time.Time
+	tellWait time.Duration
 }
 
 func (v *vetting) addNote(recorder string, note *keyNote) {
@@ -116,13 +119,10 @@ func (a *Archiver) beside(folder, name string) string {
 }
 
 // recallKeys reads the notes of earlier runs.
-func (a *Archiver) recallKeys(ctx context.Context) {
+func (a *Archiver) recallKeys() {
 	a.notes = map[string]*keyNote{}
 	a.readNotes()
-	if a.moved.Store(true); a.Store != nil && a.fleet != nil {
-		go a.keepStoreTold(ctx)
-		go a.keepStoreJudged(ctx)
-	}
+	a.moved.Store(true)
 }
 
 // readNotes adds those that it lacks, which a restored backup may have brought.
@@ -166,20 +166,20 @@ func (a *Archiver) writeNote(recorder string, revoked bool) error {
 }
 
 // carryNotes gives them to a disk that has replaced the last.
-func (a *Archiver) carryNotes() error {
+func (a *Archiver) carryNotes() {
 	if a.onDisk == a.disk.claims {
-		return nil
+		return
 	}
 	for recorder, note := range a.notes {
 		if _, err := os.Stat(a.beside(notesFolder, recorder)); err == nil {
 			continue
 		}
 		if err := a.writeNote(recorder, note.swept != 0); err != nil {
-			return err
+			a.complain.Do(func() { a.Log.Error("the disk has no note of which key its video came by", "why", err) })
+			return
 		}
 	}
 	a.onDisk = a.disk.claims
-	return nil
 }
 
 // vet sets aside what came by keys that were revoked, and drops the notes of good keys once they are settled.

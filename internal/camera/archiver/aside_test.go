@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -131,7 +132,7 @@ func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskHangs(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	pieces, sound := r.flight()
-	a := &Archiver{Config: r.Config, disk: r.disk, closing: make(chan struct{}), inAll: new(atomic.Int64)}
+	a := &Archiver{Config: r.Config, disk: r.disk, closing: make(chan struct{}), written: make(chan struct{}), inAll: new(atomic.Int64)}
 	a.Store, a.fleet, a.Log = testkit.Must(archive.OpenS3(s3test.Start(t).URL)), &Fleet{}, slog.New(slog.DiscardHandler)
 	for _, p := range pieces {
 		r.check(a.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
@@ -140,6 +141,7 @@ func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskHangs(t *testing.T) {
 	r.takeStock()
 	r.sync = func(*os.File) error { select {} }
 	go a.run(t.Context())
+	go repeat(t.Context(), func(ctx context.Context) time.Duration { return max(second, a.keepStoreJudged(ctx)) })
 	revoked := pieces[1].Start.Add(3 * second)
 	a.fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: revoked.Unix()}), true)
 	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * ms) {

@@ -13,21 +13,19 @@ import (
 )
 
 // keepStoreTold has the store's marks follow the disk's. The store may lose some, so that is checked each minute.
-func (a *Archiver) keepStoreTold(ctx context.Context) {
-	var toldAt time.Time
-	for wait := time.Second; sleep(ctx, wait); {
-		news := a.moved.Swap(false)
-		if !news && time.Since(toldAt) < time.Minute {
-			continue
-		}
-		if err := a.tellStore(ctx, news); err != nil && ctx.Err() == nil {
-			a.Log.Warn("the store may still list a revoked key's video", "why", err)
-			a.moved.Store(true)
-			wait = min(2*wait, time.Minute)
-		} else {
-			toldAt, wait = time.Now(), time.Second
-		}
+func (a *Archiver) keepStoreTold(ctx context.Context) time.Duration {
+	news := a.moved.Swap(false)
+	if !news && time.Since(a.toldAt) < time.Minute {
+		return 0
 	}
+	if err := a.tellStore(ctx, news); err != nil && ctx.Err() == nil {
+		a.Log.Warn("the store may still list a revoked key's video", "why", err)
+		a.moved.Store(true)
+		a.tellWait = min(2*max(a.tellWait, time.Second), time.Minute)
+	} else {
+		a.toldAt, a.tellWait = time.Now(), 0
+	}
+	return a.tellWait
 }
 
 // tellStore searches a camera that has never had a mark only if there is news.

@@ -123,3 +123,7 @@ func flipped(data []byte) []byte {
 func (r *rig) flip(key string) {
 	r.check(os.WriteFile(r.path(key), flipped(testkit.Must(os.ReadFile(r.path(key)))), 0))
 }
+
+func (m *memory) PutFile(ctx context.Context, camera string, p archive.Piece, file *io.SectionReader) error {
+	return m.Put(ctx, camera, p, testkit.Must(io.ReadAll(file)))
+}

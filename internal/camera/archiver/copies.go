@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -16,14 +17,24 @@ import (
 // A piece has a copy on the disk and one in the store, and either may be damaged or gone.
 // A damaged copy never replaces another, and ours is deleted only once the store's has been read back.
 
-var errUnreadable = errors.New("a piece of the recording cannot be read from the disk")
+var (
+	errUnreadable = errors.New("a piece of the recording cannot be read from the disk")
+	errGone       = errors.New("a piece of the recording has gone from the disk, and the store lacks it")
+)
 
-// fetch returns the store's copy.
-func (u *uploader) fetch(ctx context.Context, p archive.Piece) (data []byte, err error) {
-	if p.Size, err = u.store.Size(ctx, u.Camera, p); err != nil {
+// stored returns a piece with the size of the store's copy.
+func (u *uploader) stored(ctx context.Context, p archive.Piece) (_ archive.Piece, err error) {
+	if p.Size, err = u.store.Size(ctx, u.Camera, p); err == nil && p.Size < 0 {
+		err = fs.ErrNotExist
+	}
+	return p, err
+}
+
+// fetch returns that copy.
+func (u *uploader) fetch(ctx context.Context, p archive.Piece) ([]byte, error) {
+	p, err := u.stored(ctx, p)
+	if err != nil {
 		return nil, err
-	} else if p.Size < 0 {
-		return nil, fs.ErrNotExist
 	}
 	return archive.Read(ctx, u.store, u.Camera, p)
 }
@@ -42,29 +53,54 @@ func (u *uploader) send(ctx context.Context, p *kept) (put bool, err error) {
 	if err := u.markUnread(ctx, p); err != nil {
 		return false, err
 	}
-	ours, unread := os.ReadFile(u.path(p.Key()))
-	switch damage := archive.Verify(p.Piece, ours); {
-	case errors.Is(unread, fs.ErrNotExist):
-		u.Log.Warn("a piece of the recording has gone from the disk, and the store lacks it", "from", archive.Time{Time: p.Start})
+	ours, closeOurs := u.open(p)
+	defer closeOurs()
+	found := ours.Size()
+	if archive.VerifyFile(p.Piece, ours) == nil {
+		put, err = true, u.store.PutFile(ctx, u.Camera, p.Piece, ours)
+	} else {
+		u.wholes.take(func() { put, err = u.sendUnsound(ctx, p, size, hidden) })
+	}
+	if errors.Is(err, errGone) {
+		u.Log.Warn(err.Error(), "from", archive.Time{Time: p.Start})
 		u.forget(p)
 		return false, nil
-	case unread != nil:
-		return false, fmt.Errorf("%w: %w", errUnreadable, unread)
-	case damage == nil:
-		put, err = true, u.store.Put(ctx, u.Camera, p.Piece, ours)
-	case size < 0 || hidden: // most of it may still play
-		u.Log.Error("uploading it as it is", "though", damage)
-		put, err = true, u.sendDamaged(ctx, p.Piece, ours, hidden)
-	}
-	if err != nil {
+	} else if err != nil {
 		return false, err
 	}
 	p.suspect.Store(false)
-	if u.setSent(p, true); int64(len(ours)) != p.Size { // it was found while it was being copied in
+	if u.setSent(p, true); found != p.Size { // it was found while it was being copied in
 		u.forget(p)
 		u.outdated.Store(true)
 	}
 	return put, nil
+}
+
+// open returns our copy, which is empty if it cannot be opened.
+func (d *disk) open(p *kept) (_ *io.SectionReader, close func() error) {
+	file, _ := os.Open(d.path(p.Key()))
+	var size int64
+	if info, err := file.Stat(); err == nil {
+		size = info.Size()
+	}
+	return io.NewSectionReader(file, 0, size), file.Close
+}
+
+// sendUnsound finds out why our copy has failed its check. The store's has that size.
+func (u *uploader) sendUnsound(ctx context.Context, p *kept, size int64, hidden bool) (put bool, err error) {
+	ours, unread := os.ReadFile(u.path(p.Key()))
+	switch damage := archive.Verify(p.Piece, ours); {
+	case errors.Is(unread, fs.ErrNotExist):
+		return false, errGone
+	case unread != nil:
+		return false, fmt.Errorf("%w: %w", errUnreadable, unread)
+	case damage == nil:
+		return true, u.store.Put(ctx, u.Camera, p.Piece, ours)
+	case size < 0 || hidden: // most of it may still play
+		u.Log.Error("uploading it as it is", "though", damage)
+		return true, u.sendDamaged(ctx, p.Piece, ours, hidden)
+	}
+	return false, nil
 }
 
 // sendDamaged uploads a piece that the store has just said it lacks, or whose presence is hidden from us.
@@ -80,7 +116,23 @@ func (u *uploader) sendDamaged(ctx context.Context, p archive.Piece, data []byte
 
 // proven reports whether the store has just given back a piece's very bytes, or sound ones where ours are not. If not, the piece waits to be sent.
 func (u *uploader) proven(ctx context.Context, p *kept) (bool, error) {
-	theirs, err := u.fetch(ctx, p.Piece)
+	ours, closeOurs := u.open(p)
+	defer closeOurs()
+	theirs, err := u.stored(ctx, p.Piece)
+	var same bool
+	if err == nil && ours.Size() > 0 {
+		same, err = archive.Matches(ctx, u.store, u.Camera, theirs, ours)
+	}
+	var damage error
+	if err == nil && !same && archive.VerifyFile(p.Piece, ours) != nil {
+		u.wholes.take(func() {
+			var data []byte
+			if data, err = archive.Read(ctx, u.store, u.Camera, theirs); err == nil {
+				damage = archive.Verify(p.Piece, data) // if both are damaged, each may have what the other lacks
+				same = damage == nil
+			}
+		})
+	}
 	if p.forbiddenAt.Store(nil); errors.Is(err, fs.ErrPermission) { // it may be missing, or the keys may not read
 		u.setSent(p, false)
 		p.putOff(time.Hour)
@@ -89,15 +141,8 @@ func (u *uploader) proven(ctx context.Context, p *kept) (bool, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, archive.ErrCorrupt) {
 		return false, err
 	}
-	if err == nil {
-		ours, unread := os.ReadFile(u.path(p.Key()))
-		if unread == nil && bytes.Equal(ours, theirs) {
-			return true, nil
-		}
-		if archive.Verify(p.Piece, ours) != nil { // if both are damaged, each may have what the other lacks
-			err := archive.Verify(p.Piece, theirs)
-			return err == nil, err
-		}
+	if same || damage != nil {
+		return same, damage
 	}
 	p.suspect.Store(true)
 	u.setSent(p, false)

@@ -119,7 +119,7 @@ type duplex struct {
 	takes time.Duration
 }
 
-func (d duplex) Put(context.Context, string, archive.Piece, []byte) error {
+func (d duplex) PutFile(context.Context, string, archive.Piece, *io.SectionReader) error {
 	time.Sleep(d.takes)
 	return nil
 }

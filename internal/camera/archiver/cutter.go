@@ -31,6 +31,7 @@ const (
 type unit struct {
 	ingest.Unit
 	arrived    time.Duration // by a clock that is never set, and before it was Held
+	queuedAt   time.Duration // by the same clock
 	receipt    receipt
 	epoch      time.Time // what the wall clock now says that the zero of that was
 	basis      string    // unless it says when it was Captured
@@ -50,6 +51,8 @@ type unit struct {
 	called     time.Duration // its source was then, as it arrived
 	stated     time.Duration // and is known to take pictures so far apart, or 0
 }
+
+func (u *unit) size() int { return len(u.Data) + unitOverhead }
 
 // locate looks up its telemetry by the live picture's date, in case that is forgotten before it is written.
 func (u *unit) locate() {

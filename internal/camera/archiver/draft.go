@@ -120,7 +120,7 @@ func (d *draft) index() {
 
 // take moves pending frames to the written, and brings the length and the flaws up to date.
 func (d *draft) take(n int) (frames []archive.Frame) {
-	frames, d.pending = d.pending[:n], d.pending[n:]
+	frames, d.pending = d.pending[:n], slices.Clone(d.pending[n:]) // or it would keep the others' bytes
 	for _, f := range frames {
 		f.Data = nil
 		d.frames = append(d.frames, f)

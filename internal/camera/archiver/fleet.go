@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera"
@@ -22,7 +24,11 @@ type Fleet struct {
 	config Config
 	queued atomic.Int64
 	heard  atomic.Pointer[heardList]
-	pacer  *pacer // for all, since they share one uplink
+	store  *archive.S3 // with one pacer for all, since they share one uplink
+
+	complain  rate.Sometimes
+	logRation *rate.Limiter
+	floor     floor
 
 	mu      sync.Mutex
 	members map[string]*member
@@ -39,15 +45,18 @@ type Fleet struct {
 type member struct {
 	archiver    func() (*Archiver, error)
 	started     atomic.Pointer[Archiver] // for those who must not wait for it
-	publisher   func() *client.Publisher // the last connection's
 	connections int
 }
 
 // StartFleet takes a Config with no Camera or Publisher, and takes up the cameras that its directory has.
 func StartFleet(c Config) (*Fleet, error) {
-	f := &Fleet{config: c, members: map[string]*member{}}
-	f.config.fleet, f.pacer = f, newPacer(f.room)
+	f := &Fleet{config: c, members: map[string]*member{}, logRation: rate.NewLimiter(1, 100)}
+	f.config.fleet, f.complain.Interval = f, time.Minute
 	f.config.polls, f.config.walks = make(turns, pollsAtOnce), make(turns, pollsAtOnce)
+	f.config.backlogs, f.config.wholes = make(turns, wholesAtOnce), make(turns, wholesAtOnce)
+	if c.Store != nil {
+		f.store = c.Store.Through(newPacer(f.room).wrapOneOfMany)
+	}
 	if err := f.await(f.takeUp); err != nil {
 		return nil, err
 	}
@@ -55,7 +64,22 @@ func StartFleet(c Config) (*Fleet, error) {
 	f.stop = stop
 	go f.findRestored(ctx)
 	go f.watchSpace(ctx)
+	f.watchFloor(ctx)
+	f.startChores(ctx)
 	return f, nil
+}
+
+// all returns the cameras that have started.
+func (f *Fleet) all() []*Archiver {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	all := make([]*Archiver, 0, len(f.members))
+	for _, m := range f.members {
+		if a := m.started.Load(); a != nil {
+			all = append(all, a)
+		}
+	}
+	return all
 }
 
 // await does not wait long for a step, since a stalled disk must cost no live picture. If that fails later, so does Close.
@@ -172,16 +196,13 @@ func (f *Fleet) room() client.Room {
 
 // Uplink returns what this process's live pictures leave of it.
 func (f *Fleet) Uplink() (room client.Room) {
-	var publishers []func() *client.Publisher
-	f.mu.Lock()
-	for _, m := range f.members {
-		if m.publisher != nil {
-			publishers = append(publishers, m.publisher)
+	for _, a := range f.all() {
+		if a.awake.Load() {
+			a.mu.Lock()
+			live := a.live
+			a.mu.Unlock()
+			room = leftByBoth(room, roomOf(live))
 		}
-	}
-	f.mu.Unlock()
-	for _, publisher := range publishers {
-		room = leftByBoth(room, roomOf(publisher))
 	}
 	return room
 }
@@ -196,8 +217,8 @@ func (f *Fleet) Connect(name string, publisher func() *client.Publisher) (Record
 		f.refused = fmt.Errorf("%s was not recorded: %w", name, err)
 		return nil, err
 	}
-	m.publisher, m.connections = publisher, m.connections+1
-	return connection{a, m.connections}, nil
+	m.connections++
+	return connection{a, m.connections, publisher}, nil
 }
 
 // Recorder takes one connection's video, and word of what that has lost.
@@ -208,12 +229,18 @@ type Recorder interface {
 
 type connection struct {
 	*Archiver
-	number int
+	number    int
+	publisher func() *client.Publisher
 }
 
 func (c connection) Unit(id source.ID, u ingest.Unit) {
 	id.Connection = c.number
 	c.Archiver.Unit(id, u)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.number == c.Archiver.connection && c.awake.Load() {
+		c.live = c.publisher
+	}
 }
 
 // Picture passes on only what is known of the source's own video. No layer is recorded in a fleet, whose cameras may rest.
@@ -224,7 +251,7 @@ func (c connection) Picture(p source.Picture) {
 
 // Close closes every camera's Archiver at once.
 func (f *Fleet) Close() (all error) {
-	f.stop()
+	defer f.stop()
 	f.mu.Lock()
 	f.closed = true
 	closed := make(chan error, len(f.members))
@@ -242,6 +269,7 @@ func (f *Fleet) Close() (all error) {
 		all = errors.Join(all, <-closed)
 	}
 	f.yielding.Wait()
+	all = errors.Join(all, f.floor.close())
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return errors.Join(f.refused, all)

@@ -27,15 +27,7 @@ func (f *Fleet) Health() Health {
 	if free := f.freeRatio.Load(); free != nil {
 		h.Free = *free
 	}
-	var all []*Archiver
-	f.mu.Lock()
-	for _, m := range f.members {
-		if a := m.started.Load(); a != nil {
-			all = append(all, a)
-		}
-	}
-	f.mu.Unlock()
-	for _, a := range all {
+	for _, a := range f.all() {
 		h.Unsaved = max(h.Unsaved, a.unsavedFor(now))
 		if a.uploader != nil && !a.disk.guest.Load() {
 			h.Unsent = max(h.Unsent, a.uploader.backlog())

@@ -28,9 +28,10 @@ type kept struct {
 
 // inventory is those, oldest first. A slice that it has given out is never changed.
 type inventory struct {
-	outdated    atomic.Bool // the folder may have pieces that it lacks
-	stocked     atomic.Bool // it has been filled
-	everStocked atomic.Bool // and stays set while it is filled again
+	outdated    atomic.Bool  // the folder may have pieces that it lacks
+	stocked     atomic.Bool  // it has been filled
+	everStocked atomic.Bool  // and stays set while it is filled again
+	stockings   atomic.Int64 // how often it has been
 
 	mu     sync.Mutex
 	pieces []*kept
@@ -66,7 +67,10 @@ func (d *disk) takeStock() {
 	}
 	d.stocked.Store(true)
 	d.everStocked.Store(true)
+	d.stockings.Add(1)
 }
+
+func (v *inventory) needsStock() bool { return v.outdated.Load() || !v.everStocked.Load() }
 
 func oldestFirst(a, b *kept) int {
 	return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Recorder, b.Recorder), cmp.Compare(a.Length, b.Length), cmp.Compare(a.Size, b.Size))

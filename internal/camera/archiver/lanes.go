@@ -59,7 +59,7 @@ func (ls *lanes) cutterOf(u unit) *cutter {
 	return &l.cutter
 }
 
-// noteEnds comes before the queue is taken.
+// noteEnds is for when all of the queue is taken.
 func (ls *lanes) noteEnds() {
 	for _, l := range ls.all {
 		l.over = !isOpen(l.ended)

@@ -33,14 +33,27 @@ type mounts struct {
 	hidden   atomic.Int32 // folders that have not been emptied
 }
 
-// mayBeCovered tells a folder that a disk has been mounted over from one whose own disk has gone, that was moved, or that a link has turned from.
-func (p place) mayBeCovered() bool {
-	if p.Root == nil || p.known == "" || p.known != pathOf(p.Root) {
+// openPlace returns none if it cannot. Its pieces then only stay where they are.
+func openPlace(folder string) (p place) {
+	if root, err := os.OpenRoot(folder); err == nil {
+		p = place{root, pathOf(root)}
+	}
+	return p
+}
+
+// isAt reports whether a path still leads to it.
+func (p place) isAt(path string) bool {
+	if p.Root == nil {
 		return false
 	}
 	here, _ := p.Stat(".")
-	there, _ := os.Stat(p.known)
-	return !os.SameFile(here, there)
+	there, _ := os.Stat(path)
+	return os.SameFile(here, there)
+}
+
+// mayBeCovered tells a folder that a disk has been mounted over from one whose own disk has gone, that was moved, or that a link has turned from.
+func (p place) mayBeCovered() bool {
+	return p.Root != nil && p.known != "" && p.known == pathOf(p.Root) && !p.isAt(p.known)
 }
 
 // pathOf returns where an open folder is now, or nothing if the system does not say. Only Linux does.
@@ -56,10 +69,7 @@ func pathOf(folder *os.Root) string {
 // moveIn is called once the camera's folder has been claimed anew.
 func (d *disk) moveIn() {
 	old := d.place
-	d.place = place{}
-	if root, err := os.OpenRoot(filepath.Join(d.Dir, d.Camera)); err == nil { // without it, its pieces only stay where they are
-		d.place.Root, d.place.known = root, pathOf(root)
-	}
+	d.place = openPlace(filepath.Join(d.Dir, d.Camera))
 	if !old.mayBeCovered() {
 		old.close()
 		return
@@ -110,15 +120,20 @@ func (d *disk) empty(folder *os.Root) error {
 		if free, size := space(d.path("")); free < leastFree(size)/2 {
 			return errors.New("the disk has no room for it beside new video")
 		}
-		data, err := folder.ReadFile(name)
-		if err == nil {
-			err = d.writeWhole(to, data)
-		}
+		d.wholes.take(func() {
+			var data []byte
+			if data, err = folder.ReadFile(name); err == nil {
+				err = d.writeShared(to, data)
+			}
+		})
 		there, missing := os.Stat(to)
 		if here, _ := folder.Stat(name); err != nil || missing != nil || os.SameFile(here, there) { // the disk may have gone again
 			return errors.Join(err, missing)
 		}
 		d.outdated.Store(true)
-		return folder.Remove(name)
+		if err := folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
 	})
 }

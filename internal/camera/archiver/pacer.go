@@ -61,7 +61,7 @@ func (s *share) observe(now units.Instant, room client.Room) {
 type pacer struct {
 	room  func() client.Room
 	began time.Time
-	// shared, if set, takes its place while any picture is live. Otherwise each of a fleet goes at its own full speed.
+	// shared, if set, takes its place while any picture is live. Otherwise each of a fleet's connections goes at its own full speed.
 	shared *pacer
 
 	mu    sync.Mutex
@@ -127,6 +127,13 @@ func (p *pacer) await(ready int) int {
 }
 
 func (p *pacer) wrap(conn *net.TCPConn) net.Conn { return &pacedConn{Conn: conn, tcp: conn, pacer: p} }
+
+// wrapOneOfMany is wrap for a fleet's.
+func (p *pacer) wrapOneOfMany(conn *net.TCPConn) net.Conn {
+	own := newPacer(func() client.Room { return client.Room{} })
+	own.shared = p
+	return own.wrap(conn)
+}
 
 type pacedConn struct {
 	net.Conn

@@ -1,6 +1,6 @@
 package archiver
 
-// Every camera that has ever flown keeps looking at the disk, and each call to one that has stalled holds a thread.
+// Each call to a disk that has stalled holds a thread.
 // So a fleet's cameras take turns at what can wait. Writing video takes no turn.
 
 // pollsAtOnce is for brief looks, and as many again for going through folders.

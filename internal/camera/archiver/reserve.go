@@ -19,11 +19,13 @@ func (d *disk) reservePath() string { return filepath.Join(d.Dir, ".reserve") }
 func leastFree(size uint64) uint64 { return min(1<<30, size/10) }
 
 // short counts the room that the reserve lacks, or one that was used would never have it back.
-func (d *disk) short() (is bool) {
+func (d *disk) short() bool { return d.shortAt(d.path("")) }
+
+func (d *disk) shortAt(folder string) (is bool) {
 	d.polls.take(func() {
-		free, size := space(d.path(""))
+		free, size := space(folder)
 		_, lacks := d.reserve(size)
-		is = free < leastFree(size)+uint64(lacks) || fewInodes(d.path(""))
+		is = free < leastFree(size)+uint64(lacks) || fewInodes(folder)
 	})
 	return is
 }

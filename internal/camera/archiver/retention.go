@@ -99,36 +99,39 @@ func (d *disk) expiring(began time.Time) (old []*kept) {
 }
 
 // expireEvery is how often pieces are looked over for their age.
-func (d *disk) expireEvery() time.Duration { return min(d.Keep/100, time.Minute) }
+func (c Config) expireEvery() time.Duration { return min(c.Keep/100, time.Minute) }
 
-// tend keeps the inventory and the ages up to date until ctx ends. With no store it deletes what has expired; with one, the uploader does.
+// upkeep is when tendOnce first ran, and when it last did each of its jobs.
+type upkeep struct{ began, stocked, saved, expired time.Time }
+
+// tend is tendOnce for an agent, each second until ctx ends.
 func (d *disk) tend(ctx context.Context) {
-	began := time.Now()
-	var stocked, saved, expired time.Time
-	once := func() {
-		d.followSiblings()
-		if all, _ := d.lists(); d.outdated.Load() || time.Since(stocked) > reviewEvery(len(all)) {
-			d.takeStock()
-			stocked = time.Now()
-		}
-		if d.Keep > 0 && time.Since(saved) > min(d.Keep/unseenShare, 10*time.Minute) {
-			if err := d.saveAges(); err != nil {
-				d.Log.Warn("the pieces' ages cannot be saved, so after a restart they may be kept for longer", "why", err)
-			}
-			saved = time.Now()
-		}
-		if d.Store == nil && time.Since(expired) > d.expireEvery() {
-			var failed error
-			for _, p := range d.expiring(began) {
-				failed = cmp.Or(d.remove(p), failed)
-			}
-			if expired = time.Now(); failed != nil {
-				d.Log.Error("an old piece of the recording cannot be deleted", "why", failed)
-				expired = expired.Add(time.Minute)
-			}
-		}
+	repeat(ctx, func(context.Context) time.Duration { d.tendOnce(); return time.Second })
+}
+
+// tendOnce brings the inventory and the ages up to date. With no store it deletes what has expired; with one, the uploader does.
+func (d *disk) tendOnce() {
+	at := &d.upkeep
+	at.began = cmp.Or(at.began, time.Now())
+	d.followSiblings()
+	if all, _ := d.lists(); d.outdated.Load() || time.Since(at.stocked) > reviewEvery(len(all)) {
+		d.takeStock()
+		at.stocked = time.Now()
 	}
-	for wait := time.Duration(0); sleep(ctx, wait); wait = time.Second {
-		d.walks.take(once)
+	if d.Keep > 0 && time.Since(at.saved) > min(d.Keep/unseenShare, 10*time.Minute) {
+		if err := d.saveAges(); err != nil {
+			d.Log.Warn("the pieces' ages cannot be saved, so after a restart they may be kept for longer", "why", err)
+		}
+		at.saved = time.Now()
+	}
+	if d.Store == nil && time.Since(at.expired) > d.expireEvery() {
+		var failed error
+		for _, p := range d.expiring(at.began) {
+			failed = cmp.Or(d.remove(p), failed)
+		}
+		if at.expired = time.Now(); failed != nil {
+			d.Log.Error("an old piece of the recording cannot be deleted", "why", failed)
+			at.expired = at.expired.Add(time.Minute)
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // While a gateway is upgraded, two of its processes record in one directory, and a pilot who calls again can be at both.
 // No two runs give a file the same name, so both may write. Only the one that has a camera's lock uploads, deletes and repairs.
-// The other is a guest, which takes the lock when it is free.
+// The other is a guest, which takes the lock when it is free. While a camera rests, the newer process has it: see Yield.
 
 // Siblings are the other processes of a gateway.
 type Siblings interface {
@@ -31,19 +31,6 @@ func (d *disk) stayAsGuest() error {
 	}
 	d.guest.Store(true)
 	return nil
-}
-
-// awaitLock returns true once the disk is no guest, or false if ctx ends first. A guest needs its inventory to judge stream keys.
-func (d *disk) awaitLock(ctx context.Context) bool {
-	for d.guest.Load() {
-		if !d.everStocked.Load() || d.outdated.Load() {
-			d.walks.take(d.takeStock)
-		}
-		if !sleep(ctx, flushEvery) {
-			return false
-		}
-	}
-	return true
 }
 
 // followSiblings has stock taken once none is writing, so that their last pieces are uploaded.

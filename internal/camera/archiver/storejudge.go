@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 )
@@ -23,16 +21,24 @@ type storeJudge struct {
 	marked   map[string]bool      // by Piece.Key
 }
 
-func (a *Archiver) keepStoreJudged(ctx context.Context) {
-	complain := rate.Sometimes{Interval: time.Minute}
-	for wait := time.Second; sleep(ctx, wait); {
-		if err := a.judgeStore(ctx); err != nil && ctx.Err() == nil {
-			complain.Do(func() { a.Log.Warn("the store may still list a revoked key's video", "why", err) })
-			wait = min(2*wait, seldom)
-		} else {
-			wait = time.Second
+func (a *Archiver) keepStoreJudged(ctx context.Context) time.Duration {
+	if err := a.judgeStore(ctx); err != nil && ctx.Err() == nil {
+		a.fleet.complain.Do(func() { a.Log.Warn("the store may still list a revoked key's video", "why", err) })
+		return seldom / 2
+	}
+	return 0
+}
+
+func (a *Archiver) hasRevokedKey() bool {
+	heard := a.fleet.heard.Load()
+	for _, note := range a.judge.notes.Range {
+		if heard == nil {
+			break
+		} else if _, revoked := heard.Find(revocation.StreamKey, note.(*keyNote).id); revoked {
+			return true
 		}
 	}
+	return false
 }
 
 // judgeStore must not overlap with itself.

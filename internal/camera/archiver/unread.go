@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,11 +63,8 @@ func (a *Archiver) noteUnread(names []string) {
 // Proofread reads those pieces within an allowance, until ctx ends.
 func (f *Fleet) Proofread(ctx context.Context, allowance *verify.Allowance) {
 	for sleep(ctx, 5*time.Second) {
-		f.mu.Lock()
-		members := slices.Collect(maps.Values(f.members))
-		f.mu.Unlock()
-		for _, m := range members {
-			if a, err := m.archiver(); err == nil && !a.disk.guest.Load() {
+		for _, a := range f.all() {
+			if a.ownsFolder() {
 				a.proofread(ctx, allowance)
 			}
 		}
@@ -120,6 +116,7 @@ func (a *Archiver) proofread(ctx context.Context, allowance *verify.Allowance) {
 			os.Remove(path)
 		} else {
 			os.Rename(path, path+readSuffix)
+			a.disk.remark.Store(true)
 		}
 	}
 }
@@ -195,6 +192,7 @@ func (d *disk) departed(note string) (pieces []*kept) {
 // updateMarks tells the store which pieces have been read, once it has any twin that was made of them, and of notes that came late.
 func (u *uploader) updateMarks(ctx context.Context) error {
 	var notes []fs.DirEntry
+	u.remark.Store(false)
 	u.polls.take(func() { notes, _ = os.ReadDir(u.unreadNote("")) }) // there may be none
 	if len(notes) == 0 || !u.stocked.Load() {
 		return nil

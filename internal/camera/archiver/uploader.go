@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
 	"sync/atomic"
@@ -20,6 +21,7 @@ type bucket interface {
 	archive.Store
 	Size(ctx context.Context, camera string, p archive.Piece) (int64, error)
 	Put(ctx context.Context, camera string, p archive.Piece, data []byte) error
+	PutFile(ctx context.Context, camera string, p archive.Piece, file *io.SectionReader) error
 	PutIfAbsent(ctx context.Context, camera string, p archive.Piece, data []byte) error
 	MarkUnchecked(ctx context.Context, camera string, p archive.Piece, unchecked bool) error
 }
@@ -33,15 +35,17 @@ type uploader struct {
 	refused time.Time   // when a piece last failed, unless the store has taken one since
 
 	began, compared, probed, expired, marked time.Time
-	old                                      []*kept // expired, and yet to be deleted
+	old                                      []*kept       // expired, and yet to be deleted
+	sendWait, clearWait                      time.Duration // after failures
+	saidUnsent, saidWaiting, saidKept        time.Time
 	saidUnlisted                             rate.Sometimes
 }
 
 func newUploader(d *disk) *uploader {
-	p := newPacer(func() client.Room { return roomOf(d.Publisher) })
 	if d.fleet != nil {
-		p.shared = d.fleet.pacer
+		return &uploader{disk: d, store: d.fleet.store, began: time.Now()}
 	}
+	p := newPacer(func() client.Room { return roomOf(d.Publisher) })
 	return &uploader{disk: d, store: d.Store.Through(p.wrap)}
 }
 
@@ -57,49 +61,70 @@ func backOff(wait time.Duration, own bool) time.Duration {
 }
 
 func (u *uploader) run(ctx context.Context) {
-	complain, report := &rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
 	u.began = time.Now()
 	go u.keepClearing(ctx)
-	for wait := time.Duration(0); sleep(ctx, wait); {
-		busy, err := u.sendNext(ctx)
-		unreadable := errors.Is(err, errUnreadable)
-		failed := u.failing.Swap(err != nil && !unreadable)
-		switch {
-		case ctx.Err() != nil:
-		case err != nil:
-			wait = backOff(wait, unreadable)
-			complain.Do(func() {
-				u.Log.Warn("the store has not taken the recording, which waits on the disk", "waiting", u.backlog(), "why", err)
-			})
-		case failed && (busy || u.backlog() == 0):
-			wait, complain = 0, &rate.Sometimes{Interval: time.Minute}
-			u.Log.Info("the store is taking the recording again", "waiting", u.backlog())
-		case busy:
-			if wait = 0; u.backlog() > time.Minute {
-				report.Do(func() {
-					u.Log.Info("uploading the recording in the uplink's spare room", "waiting", u.backlog())
-				})
-			}
-		default:
-			wait = often
-		}
-	}
+	repeat(ctx, u.sendStep)
 }
 
 // keepClearing runs beside the uploads, since a piece is read back before it is deleted, and the uplink must not idle meanwhile.
-func (u *uploader) keepClearing(ctx context.Context) {
-	complain := rate.Sometimes{Interval: time.Minute}
-	for wait := often; sleep(ctx, wait); {
-		switch busy, err := u.clearNext(ctx); {
-		case err != nil && ctx.Err() == nil:
-			wait = backOff(wait, errors.Is(err, archive.ErrArchived) || errors.Is(err, archive.ErrCorrupt))
-			complain.Do(func() { u.Log.Warn("the store has not given back a piece, which stays on the disk", "why", err) })
-		case busy:
-			wait = 0
-		default:
-			wait = often
-		}
+func (u *uploader) keepClearing(ctx context.Context) { repeat(ctx, u.clearStep) }
+
+// maySay allows a line a minute, and fewer if many of a fleet's cameras have the same to say.
+func (u *uploader) maySay(last *time.Time) bool {
+	if time.Since(*last) < time.Minute || u.fleet != nil && !u.fleet.logRation.Allow() {
+		return false
 	}
+	*last = time.Now()
+	return true
+}
+
+func (u *uploader) hasWork() bool {
+	return u.failing.Load() || !u.answers.Load() || u.next() != nil || u.remark.Load()
+}
+
+func (u *uploader) sendStep(ctx context.Context) time.Duration {
+	busy, err := u.sendNext(ctx)
+	unreadable := errors.Is(err, errUnreadable)
+	failed := u.failing.Swap(err != nil && !unreadable)
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		if u.sendWait = backOff(u.sendWait, unreadable); u.maySay(&u.saidUnsent) {
+			u.Log.Warn("the store has not taken the recording, which waits on the disk", "waiting", u.backlog(), "why", err)
+		}
+	case failed && (busy || u.backlog() == 0):
+		if !u.saidUnsent.IsZero() {
+			u.Log.Info("the store is taking the recording again", "waiting", u.backlog())
+		}
+		u.sendWait, u.saidUnsent = 0, time.Time{}
+	case busy:
+		if u.sendWait = 0; u.backlog() > time.Minute && u.maySay(&u.saidWaiting) {
+			u.Log.Info("uploading the recording in the uplink's spare room", "waiting", u.backlog())
+		}
+	default:
+		u.sendWait = often
+	}
+	return u.sendWait
+}
+
+func (u *uploader) clearStep(ctx context.Context) time.Duration {
+	switch busy, err := u.clearNext(ctx); {
+	case err != nil && ctx.Err() == nil:
+		u.clearWait = u.unreleased(err, u.clearWait, &u.saidKept)
+	case busy:
+		u.clearWait = 0
+	default:
+		u.clearWait = often
+	}
+	return u.clearWait
+}
+
+// unreleased logs why a piece stays, and returns the next wait.
+func (u *uploader) unreleased(err error, wait time.Duration, said *time.Time) time.Duration {
+	if u.maySay(said) {
+		u.Log.Warn("the store has not given back a piece, which stays on the disk", "why", err)
+	}
+	return backOff(wait, errors.Is(err, archive.ErrArchived) || errors.Is(err, archive.ErrCorrupt))
 }
 
 // sendNext sends a piece, or returns false if none is due.
@@ -190,21 +215,30 @@ func (u *uploader) next() *kept {
 	return nil
 }
 
-// spare returns a piece that has been sent, and is too old or in the way, or nil.
+// spare returns a piece that has been sent, and is too old or in the way, or nil. A fleet makes room for all its cameras: see keepRoom.
 func (u *uploader) spare() (p *kept) {
-	mayGo := func(p *kept) bool { return p.due() && u.isSent(p) }
 	if len(u.old) == 0 && time.Since(u.expired) > u.expireEvery() {
 		u.old, u.expired = u.expiring(u.began), time.Now()
 	}
 	for len(u.old) > 0 {
-		if p, u.old = u.old[0], u.old[1:]; mayGo(p) {
+		if p, u.old = u.old[0], u.old[1:]; u.mayGo(p) {
 			return p
 		}
 	}
-	if all, _ := u.lists(); len(all) > 0 && u.short() {
-		if p = firstInTurn(all, mayGo); p == nil {
-			p = longestForbidden(all)
-		}
+	if all, _ := u.lists(); len(all) > 0 && u.fleet == nil && u.short() {
+		return u.inTheWay(nil)
+	}
+	return nil
+}
+
+func (u *uploader) mayGo(p *kept) bool { return p.due() && u.isSent(p) }
+
+// inTheWay returns the piece to delete for room, beside some that are going already, or nil.
+func (u *uploader) inTheWay(going map[*kept]bool) *kept {
+	all, _ := u.lists()
+	if p := firstInTurn(all, func(p *kept) bool { return !going[p] && u.mayGo(p) }); p != nil {
+		return p
+	} else if p = longestForbidden(all); !going[p] {
 		return p
 	}
 	return nil

@@ -23,7 +23,7 @@ const prefix = "steadycast_gateway_"
 // reasons are the labels of refusals. Any other is "malformed".
 var reasons = map[error]string{
 	errNoKey: "key", errWrongKey: "key", errGuessing: "guessing", errExpired: "expired", errRevoked: "revoked", errFull: "full", errStrained: "full",
-	errDraining: "draining",
+	errNoMemory: "full", errDraining: "draining",
 }
 
 // counters name no camera, so a gateway has the same series at any load.
@@ -119,7 +119,9 @@ func (g *Gateway) addGauges() {
 	ofRoom("pilots_cut_off", "Those whose cameras reach no relay.", func(r room) float64 { return float64(r.cutOff) })
 	ofRoom("decoders", "Cameras that are being decoded.", func(r room) float64 { return float64(r.watched) })
 	ofRoom("decoders_strained", "Those of them with no time to spare.", func(r room) float64 { return float64(r.strained) })
-	ofRoom("load_ratio", "The part of its room that is promised.", func(r room) float64 { return (r.resting + r.decoding + g.standingBy()) / (usable * r.cores) })
+	ofRoom("load_ratio", "The part of its room that is promised.", func(r room) float64 {
+		return max((r.resting+r.decoding+g.standingBy())/(usable*r.cores), r.memory.load(r.pilots, r.watched))
+	})
 	gauge("pilots_draining", "Pilots who are held by a process that takes no new ones.", func() float64 { return float64(g.Report().Draining) })
 	gauge("processes", "Its processes: more than 1 after an upgrade, until the older ones have drained.", func() float64 { return float64(g.Report().Processes) })
 	gauge("process_silence_seconds", "How long ago the most silent of its other processes last spoke.", func() float64 { return g.siblingSilence(time.Now()).Seconds() })

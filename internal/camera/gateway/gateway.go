@@ -39,6 +39,7 @@ type Config struct {
 	Certificates     *Certificates // in place of those
 	Secrets          []token.Secret
 	Cores            float64
+	Memory           Memory
 	PassThrough      bool
 	Transcoding      Transcoding
 	// Pilots are kept for DrainFor after Drain, and for UpgradeDrainFor once a newer process has the ports.
@@ -186,6 +187,13 @@ func (c Config) check() error {
 // Proofreading returns the time that the gateway has for reading recorded pictures to their ends.
 func (g *Gateway) Proofreading() *verify.Allowance { return g.proofreading }
 
+// HeapLimit returns how large this process's heap may grow, beside its decoders and its siblings.
+func (g *Gateway) HeapLimit() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.config.Memory.heapLimit(g.room().watched, len(g.elsewhere()))
+}
+
 // readFiles keeps what it had of one that is bad.
 func (g *Gateway) readFiles() error {
 	if g.config.TLSCert == "" || g.config.TLSKey == "" {
@@ -301,7 +309,7 @@ func (g *Gateway) unseat(p *pilot) {
 
 // room adds up the needs of the pilots at all the gateway's processes. The lock is held.
 func (g *Gateway) room() room {
-	r := room{cores: g.config.Cores, usual: transcode.UsualCores(g.config.Camera.Codec, g.config.Camera.Ladder)}
+	r := room{cores: g.config.Cores, memory: g.config.Memory, usual: transcode.UsualCores(g.config.Camera.Codec, g.config.Camera.Ladder)}
 	for _, p := range g.pilots {
 		r.add(p.status())
 	}

@@ -4,6 +4,7 @@ import "errors"
 
 var (
 	errFull     = errors.New("the gateway is full")
+	errNoMemory = errors.New("the gateway is full: it has no memory for another pilot")
 	errStrained = errors.New("the gateway is full: its decoders have no time to spare")
 	errCutOff   = errors.New("none of its cameras reaches a relay")
 )
@@ -14,7 +15,7 @@ const usable = 0.8
 // restingCores is about what it takes to read a stream of 1080p, and to keep its sessions with two relays.
 var restingCores = map[string]float64{"rtmp": 0.015, "rtmps": 0.015, "srt": 0.025}
 
-// room is what a gateway's cores are promised to.
+// room is what a gateway's cores and memory are promised to.
 type room struct {
 	cores float64
 	usual float64 // for one watched camera
@@ -22,6 +23,8 @@ type room struct {
 	pilots, watched, strained int
 	resting, decoding         float64 // cores
 	cutOff                    int     // pilots whose cameras reach no relay
+
+	memory Memory
 }
 
 func (r *room) add(call cameraStatus) {
@@ -53,6 +56,9 @@ func (r room) left() float64 {
 
 // forPilotWith is forPilot for a gateway whose roomiest helper has so many cores. If that could make the layers, the pilot need only be read here.
 func (r room) forPilotWith(protocol string, helper float64) error {
+	if r.pilots > 0 && !r.memory.holds(r.pilots+1, max(1, r.watched)) {
+		return errNoMemory
+	}
 	if helper >= r.usual && r.resting+restingCores[protocol] <= usable*r.cores {
 		return nil
 	}
