@@ -1034,7 +1034,7 @@ components:
         filmed_by: {type: string, format: date-time, description: All its frames had reached the agent by then. It is left out if arrivals were not stored.}
         silences_over_ms: {type: integer, description: Each of its silences that is longer than this is listed.}
         bytes: {type: integer, format: int64}
-        unchecked: {type: boolean, description: "A gateway is yet to read its pictures, so it may have damage that no hole tells of."}
+        unchecked: {type: boolean, description: "Its agent or gateway is yet to read its pictures, so it may have damage that no hole tells of."}
     Hole:
       type: object
       required: [from, to]

@@ -113,9 +113,15 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 	defer c.siblings.Leave()
 	if c.recorders, err = c.Keep.startFleet(log, c.siblings, config.Memory.Backlog()); err != nil {
 		return badInput(err)
-	} else if c.recorders != nil {
-		defer func() { err = errors.Join(err, c.recorders.Close()) }()
 	}
+	var g *gateway.Gateway
+	defer func() {
+		if c.recorders != nil && g != nil {
+			err = errors.Join(err, g.CloseRecorders())
+		} else if c.recorders != nil {
+			err = errors.Join(err, c.recorders.Close())
+		}
+	}()
 	life, end := context.WithCancel(context.WithoutCancel(ctx)) // which outlasts a drain
 	defer end()
 	revoked := c.openRevokedKeys(life, log)
@@ -127,7 +133,7 @@ func (c *serveGatewayCommand) Run(ctx context.Context, parent *gatewayCommand) (
 		return badInput(err)
 	}
 	defer stopRenewing()
-	g, err := gateway.Start(config)
+	g, err = gateway.Start(config)
 	if err != nil {
 		return badInput(err)
 	}

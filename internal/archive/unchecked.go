@@ -10,7 +10,7 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// A gateway may have had no time yet to check a piece's pictures for missing parts. Its directory then has a note
+// A recorder may have had no time yet to check a piece's pictures for missing parts. Its directory then has a note
 // of that. A bucket has a mark, which is listed just before the piece, and is emptied later, since nothing is deleted there.
 
 const uncheckedSuffix, uncheckedText = ".check", "Its pictures are yet to be checked.\n"
@@ -51,7 +51,7 @@ func (s *S3) MarkUnchecked(ctx context.Context, camera string, p Piece, unchecke
 func (l Listing) Unchecked() (times []Hole) {
 	for _, s := range l.Spans {
 		if s.Unchecked {
-			times = append(times, Hole{Period: s.Period, Why: "it is recorded, but its gateway has yet to check that no picture lacks a part"})
+			times = append(times, Hole{Period: s.Period, Why: "it is recorded, but its recorder has yet to check that no picture lacks a part"})
 		}
 	}
 	return times

@@ -25,7 +25,6 @@ type demand struct {
 	// When a layer was last wanted, when there were last cores for any and for all, and when the log last spoke of that.
 	wantedAt, grantedAt, metAt, saidAt time.Time
 	aliveAt                            time.Time
-	checked                            bool // a decoder reads its pictures to their ends
 }
 
 // hireCrew comes before the first unit.
@@ -48,7 +47,6 @@ func (r *Resting) meetDemand(ctx context.Context, now time.Time, shape decode.Sh
 		r.Crew.Rest()
 	}
 	progress, wanted := r.Crew.Review(ctx, orders), bits.OnesCount8(uint8(orders.Wanted))
-	d.checked = progress.Checking
 	if progress.Made == wanted || d.metAt.IsZero() {
 		d.metAt = now
 	} else if now.Sub(d.metAt) > roomWithin && now.Sub(d.saidAt) > time.Minute {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
-	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/dating"
 	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/encode"
@@ -24,7 +23,6 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/camera/transcode"
-	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // Resting is a camera that is decoded only while a layer is wanted, for one connection of a source that has called.
@@ -42,8 +40,6 @@ type Resting struct {
 	Past *Past
 	// Posts, if set, has the telemetry that is posted for this call.
 	Posts *telemetry.Log
-	// Proofreading, if set, lets a recorded camera's pictures be read to their ends while nobody watches.
-	Proofreading *verify.Allowance
 	// Afterlife, if set, ends a recorded call that has been replaced, and is being drained.
 	Afterlife context.Context
 	// Intake, if set, is given a recorded call.
@@ -54,6 +50,7 @@ type Resting struct {
 	link      *decode.Decoder // with no ffmpeg: what the units' headers show
 	replay    source.Replay
 
+	heardAt atomic.Pointer[time.Time]
 	demand  demand
 	passing passing
 }
@@ -134,10 +131,12 @@ func (r *Resting) Run(ctx context.Context, call *ingest.Call, write func(client.
 	return ffmpeg.InWords(err)
 }
 
+// HeardAt returns when a recorded call last brought a unit, or zero.
+func (r *Resting) HeardAt() time.Time { return *cmp.Or(r.heardAt.Load(), new(time.Time)) }
+
 // startAnew forgets the stream so far, in place of hanging up on one that is recorded.
 func (r *Resting) startAnew() {
 	r.Crew.Rest()
-	r.demand.checked = false
 	r.replay = source.Replay{}
 }
 
@@ -163,7 +162,6 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 	var settling decode.Settling
 	var pace encode.FrameRate
 	var seen decode.Shape
-	var proofs verify.Proofreader
 	for {
 		u, err := r.read(ctx, stream)
 		if err != nil {
@@ -171,6 +169,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		}
 		if watchdog.Reset(patience); r.Recorder != nil {
 			r.filming.Of(u)
+			r.heardAt.Store(new(time.Now()))
 		}
 		p, err := r.heed(&seen, u)
 		if err != nil {
@@ -206,7 +205,6 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 			r.demand.aliveAt = p.Arrived
 			r.Alive()
 		}
-		r.proofread(&proofs, u)
 		throttle.WaitN(ctx, costOf(u)) // if ctx has ended, so does the next read
 	}
 }
@@ -245,13 +243,4 @@ func (r *Resting) heed(seen *decode.Shape, u ingest.Unit) (decode.Picture, error
 		return decode.Picture{}, errTooLarge
 	}
 	return decode.Picture{Stamp: dts, Arrived: u.Arrived, Stalled: decode.ProcessStalls().Until(u.Arrived)}, nil
-}
-
-// proofread tells the recorder what a decoder would, if there is none.
-func (r *Resting) proofread(p *verify.Proofreader, u ingest.Unit) {
-	if r.Recorder == nil || r.Source.Unchecked || r.demand.checked {
-		p.Skip()
-	} else if read, broken := p.Read(u, r.Proofreading); verify.ReadWhole(string(u.Codec)) {
-		r.Recorder.Picture(source.Picture{ID: source.ID{Connection: r.observers.Connection, Ticks: container.Ticks(u.PTS)}, Damaged: broken, Malformed: broken, Unread: !read})
-	}
 }

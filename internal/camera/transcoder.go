@@ -138,7 +138,7 @@ type jpegEncoder struct {
 	layer     encode.Layer
 	unchecked bool
 	stepped   encode.Stepped
-	checker   verify.UnitChecker
+	checker   verify.Proofreader
 
 	rate       float64
 	steps      []time.Duration // since that was measured

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -66,23 +68,24 @@ type Archiver struct {
 	Config
 	vetting
 	writer
-	began     time.Time
-	disk      *disk
-	uploader  *uploader // nil without a store
-	unfetched time.Time // when the store last failed to give a piece for checking
-	life      context.Context
-	stop      context.CancelFunc
-	closing   chan struct{}
-	written   chan struct{} // closed once all is
-	complain  rate.Sometimes
-	meanwhile func()        // if set, what run goes on doing while the disk fails
-	inAll     *atomic.Int64 // queued, by all in its fleet
-	yielding  atomic.Bool   // another process is to send the rest
-	tended    atomic.Bool   // its folder has been claimed once, so its chores may begin
+	began        time.Time
+	disk         *disk
+	uploader     *uploader         // nil without a store
+	ownAllowance *verify.Allowance // an agent's
+	unfetched    time.Time         // when the store last failed to give a piece for checking
+	life         context.Context
+	stop         context.CancelFunc
+	closing      chan struct{}
+	written      chan struct{} // closed once all is
+	complain     rate.Sometimes
+	meanwhile    func()        // if set, what run goes on doing while the disk fails
+	inAll        *atomic.Int64 // queued, by all in its fleet
+	yielding     atomic.Bool   // another process is to send the rest
+	tended       atomic.Bool   // its folder has been claimed once, so its chores may begin
 
 	// These are for a fleet: see rest.go.
 	awake     atomic.Bool // it has a writer
-	schedules [mostChores]schedule
+	schedules [schedules]schedule
 	lookedAt  time.Time
 	vetted    int64 // the inventory's stockings, by then
 
@@ -94,9 +97,10 @@ type Archiver struct {
 	holding    bool      // some of those that it no longer counts wait for a later flush
 	located    int       // of the queue's units
 	limit      int
-	malformed  bool // the last picture was
-	judged     bool // the last unit is, with no word from the live decoder
-	passedOver bool // a picture has been, unread, since the last flush
+	malformed  bool      // the last picture was
+	judged     bool      // the last unit is, with no word from the live decoder
+	keyframes  [16]int64 // the last ones' ticks
+	vouchedAt  time.Time // the live decoder last found a picture whole
 	dropping   bool
 	dropped    int
 	layerLost  error
@@ -122,6 +126,9 @@ func start(c Config, inAll *atomic.Int64) (*Archiver, error) {
 	}
 	a.life, a.stop = context.WithCancel(context.Background())
 	a.awake.Store(true)
+	if c.fleet == nil {
+		a.ownAllowance = verify.NewAllowance(agentsAllowance)
+	}
 	claimed := make(chan error, 1)
 	go func() {
 		err := a.disk.claim()
@@ -161,7 +168,11 @@ func (a *Archiver) Unit(id source.ID, u ingest.Unit) {
 	if id.Connection < a.connection && !isOpen(u.Ended) {
 		return
 	}
-	next := unit{Unit: u, basis: string(a.Basis), streamKey: a.keys[id.Connection], connection: id.Connection}
+	next := unit{Unit: u, basis: string(a.Basis), streamKey: a.keys[id.Connection], connection: id.Connection, ticks: id.Ticks}
+	if u.Key {
+		copy(a.keyframes[1:], a.keyframes[:])
+		a.keyframes[0] = id.Ticks
+	}
 	if a.Basis == client.Capture { // until its first report
 		next.basis = string(client.Arrival)
 	}
@@ -187,11 +198,11 @@ func (a *Archiver) Unit(id source.ID, u ingest.Unit) {
 func (a *Archiver) Picture(p source.Picture) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p.Unread {
-		a.passedOver = true
-		return
+	if !p.Damaged && !p.Malformed && !p.Bare {
+		a.vouch(p.ID.Connection, p.ID.Ticks)
 	}
-	if p.Malformed && !p.Bare && !a.judged && !a.malformed && p.ID.Connection == a.connection && !a.dropping {
+	news := !a.malformed || slices.Contains(a.keyframes[:], p.ID.Ticks) // the cutter takes a keyframe for a repair
+	if p.Malformed && news && !p.Bare && !a.judged && p.ID.Connection == a.connection && !a.dropping {
 		a.enqueue(unit{Unit: ingest.Unit{PTS: time.Duration(p.ID.Ticks) * 100 * time.Microsecond / 9}, verdict: true, connection: a.connection})
 	}
 	a.malformed = p.Malformed

@@ -10,8 +10,8 @@ import (
 // and its cameras take turns there. An agent has one camera, and only repeats the same steps.
 
 const (
-	// uploadsAtOnce is high since one may go no faster than scavenge.Fastest. Each holds a few buffers, and no piece.
-	uploadsAtOnce = 64
+	// mostUploads is high since one may go no faster than scavenge.Fastest. Each holds a few buffers, and no piece.
+	mostUploads = 64
 	// wholesAtOnce is for what needs whole pieces in memory: backlogs for the disk, and copies that are damaged.
 	wholesAtOnce = 4
 	// requestsAtOnce is for each of the other jobs that ask the store.
@@ -29,65 +29,94 @@ func repeat(ctx context.Context, do step) {
 
 // chore is a job that each of a fleet's cameras needs.
 type chore struct {
-	atOnce int
-	every  time.Duration // the cameras are gone through
-	do     func(*Archiver, context.Context) time.Duration
+	schedule int // of each camera's. Chores that have the same never run for one camera at once
+	atOnce   func() int
+	every    time.Duration // the cameras are gone through
+	do       func(*Archiver, context.Context) time.Duration
 	// urgent reports with no I/O whether a resting camera has work. Otherwise that has a step only now and then.
 	urgent func(*Archiver) bool
+	// only, if set, reports whether a camera has this chore at all.
+	only func(*Archiver) bool
 }
 
-const mostChores = 6
+const (
+	forLooking = iota
+	forTending
+	forUploading
+	forExpiring
+	forTelling
+	forJudging
+	schedules
+)
 
-// schedule is one camera's, for one chore.
+// schedule is one camera's.
 type schedule struct {
-	busy       atomic.Bool // the rest belongs to its step while it is
+	busy       atomic.Bool // the rest belongs to whoever has set it
 	last, next time.Time
 }
 
 func (f *Fleet) startChores(ctx context.Context) {
+	always := func(n int) func() int { return func() int { return n } }
+	requests := always(requestsAtOnce)
 	chores := []chore{
-		{pollsAtOnce, flushEvery, (*Archiver).look, (*Archiver).needsLook},
-		{2 * pollsAtOnce, often, (*Archiver).tend, func(a *Archiver) bool { return a.disk.needsStock() }},
+		{forLooking, always(pollsAtOnce), flushEvery, (*Archiver).look, (*Archiver).needsLook, nil},
+		{forTending, always(pollsAtOnce), often, (*Archiver).tend, func(a *Archiver) bool { return a.disk.needsStock() }, nil},
 	}
 	if f.config.Store != nil {
+		sends := func(a *Archiver) bool { return a.uploader.answers.Load() && a.uploader.next() != nil }
 		chores = append(chores,
-			chore{uploadsAtOnce, often, (*Archiver).upload, func(a *Archiver) bool { return a.uploader.hasWork() }},
-			chore{requestsAtOnce, time.Second, (*Archiver).expire, func(a *Archiver) bool { return len(a.uploader.old) > 0 }},
-			chore{requestsAtOnce, time.Second, (*Archiver).keepStoreTold, func(a *Archiver) bool { return a.moved.Load() }},
-			chore{requestsAtOnce, time.Second, (*Archiver).keepStoreJudged, (*Archiver).hasRevokedKey})
+			chore{forUploading, f.pacer.uploadsAtOnce, often, (*Archiver).upload, sends, sends},
+			chore{forUploading, requests, often, (*Archiver).review, func(a *Archiver) bool { return a.uploader.needsReview() }, func(a *Archiver) bool { return !sends(a) }},
+			chore{forExpiring, requests, time.Second, (*Archiver).expire, func(a *Archiver) bool { return len(a.uploader.old) > 0 }, nil},
+			chore{forTelling, requests, time.Second, (*Archiver).keepStoreTold, func(a *Archiver) bool { return a.moved.Load() }, nil},
+			chore{forJudging, requests, time.Second, (*Archiver).keepStoreJudged, (*Archiver).hasRevokedKey, nil})
 		go f.keepRoom(ctx)
 	}
-	for n, c := range chores {
-		go f.keepDoing(ctx, n, c)
+	for _, c := range chores {
+		go f.keepDoing(ctx, c)
 	}
 }
 
-// keepDoing gives each camera that is due a turn at the nth chore.
-func (f *Fleet) keepDoing(ctx context.Context, n int, c chore) {
+// keepDoing gives each camera that is due a turn.
+func (f *Fleet) keepDoing(ctx context.Context, c chore) {
 	restFor := 10 * time.Second
 	if f.config.Keep > 0 {
 		restFor = min(restFor, f.config.expireEvery())
 	}
-	pool := make(chan struct{}, c.atOnce)
+	var running atomic.Int32
+	ended := make(chan struct{}, 1)
 	for wait := time.Duration(0); sleep(ctx, wait); wait = c.every {
 		now := time.Now()
 		for _, a := range f.all() {
-			s := &a.schedules[n]
-			if s.busy.Load() || a.life.Err() != nil || now.Before(s.next) || !a.awake.Load() && now.Sub(s.last) < restFor && !c.urgent(a) {
+			for int(running.Load()) >= c.atOnce() {
+				select {
+				case <-ended:
+				case <-time.After(time.Second):
+				case <-ctx.Done():
+					return
+				}
+				now = time.Now()
+			}
+			s := &a.schedules[c.schedule]
+			if s.busy.Swap(true) {
 				continue
 			}
-			select {
-			case pool <- struct{}{}:
-			case <-ctx.Done():
-				return
+			due := !now.Before(s.next) && (a.awake.Load() || now.Sub(s.last) >= restFor || c.urgent(a))
+			if !due || a.life.Err() != nil || c.only != nil && !c.only(a) {
+				s.busy.Store(false)
+				continue
 			}
-			s.busy.Store(true)
+			running.Add(1)
 			go func() {
-				defer func() { <-pool }()
-				defer s.busy.Store(false)
 				s.last = time.Now()
 				wait := c.do(a, a.life)
 				s.next = time.Now().Add(wait)
+				s.busy.Store(false)
+				running.Add(-1)
+				select {
+				case ended <- struct{}{}:
+				default:
+				}
 			}()
 		}
 	}
@@ -110,6 +139,13 @@ func (a *Archiver) tend(context.Context) time.Duration {
 
 func (a *Archiver) upload(ctx context.Context) time.Duration {
 	return a.turnAt(ctx, a.uploader.sendStep)
+}
+
+// review has a pool of its own, since nothing can be deleted until the store has been asked, and uploads may take minutes.
+func (a *Archiver) review(ctx context.Context) time.Duration {
+	return a.turnAt(ctx, func(ctx context.Context) time.Duration {
+		return max(ms, a.uploader.outcome(ctx, false, a.uploader.prepare(ctx)))
+	})
 }
 
 func (a *Archiver) expire(ctx context.Context) time.Duration {
@@ -138,5 +174,6 @@ func (a *Archiver) tendAlone(ctx context.Context) {
 	if a.uploader != nil {
 		go a.uploader.run(ctx)
 	}
+	go keepProofreading(ctx, a.ownAllowance, func() []*Archiver { return []*Archiver{a} })
 	a.disk.tend(ctx)
 }

@@ -153,11 +153,10 @@ func (u *uploader) proven(ctx context.Context, p *kept) (bool, error) {
 func (u *uploader) release(ctx context.Context, p *kept) error {
 	proven, err := u.proven(ctx, p)
 	if proven {
-		_ = u.markUnread(ctx, p)       // new video needs the room, whatever the store says
-		if u.noteDeparture(p) != nil { // a full disk has room for that only afterwards
-			defer u.noteDeparture(p)
+		_ = u.markUnread(ctx, p) // it was marked before it was sent, and new video needs the room
+		if err = u.remove(p); err == nil {
+			u.dropNotes(p, true)
 		}
-		return u.remove(p)
 	} else if err == nil {
 		u.Log.Warn("the store has lost or damaged a piece, which is sent again", "from", archive.Time{Time: p.Start})
 	}

@@ -45,6 +45,9 @@ type unit struct {
 	beside     bool          // it is its connection's first, and the one before has not ended
 	unstepped  bool          // it is from before a step in the timestamps
 	paused     bool          // it follows a suspectedPause
+	ticks      int64         // of its source.ID
+	checked    bool          // the live decoder has found it whole
+	decoding   bool          // that is running, and has yet to come to it
 	verdict    bool          // it is no picture, but says that an earlier one with its PTS is malformed
 	moved      time.Duration // or else by how much that was out
 	untimed    bool          // its source has no timestamps
@@ -82,6 +85,11 @@ type cutter struct {
 	roaming bool
 	unkept  unkept
 	note    *keyNote // of the stream key that its pieces come by, if any
+
+	// check, if set, reports whether a unit lacks a part.
+	check    func(*verify.Proofreader, unit, *draft) bool
+	reader   *verify.Proofreader
+	finished []*amendable
 
 	continuity verify.Continuity
 	rush       telemetry.Rush
@@ -146,6 +154,7 @@ func (c *cutter) admit(u unit) {
 	if d == nil {
 		c.onTrial, c.squeezing, c.sinceKey, c.pause = 0, false, 0, nil
 		c.rebase, c.newest, c.offset, u.Lost = 0, u.PTS, u.arrived-u.PTS, false
+		c.reader = new(verify.Proofreader)
 		c.continuity, c.rush, c.overtaken = verify.Continuity{}, telemetry.Rush{}, u.PTS
 		c.began, c.reordered = u.arrived, u.NoDTS && (u.Codec == ingest.MPEG2 || u.Codec == ingest.MPEG4) // whose headers are not read
 		c.firstOffset, c.awaited = c.offset, u.arrived-u.called
@@ -192,6 +201,10 @@ func (c *cutter) admit(u unit) {
 		c.sinceKey, c.keyInterval = 0, c.sinceKey
 	}
 	c.sinceKey++
+	if c.check != nil && c.check(c.reader, u, d) {
+		garbled, blame = true, archive.Loss
+		c.continuity.Break()
+	}
 	if garbled {
 		d.damage(u.PTS-d.first, blame)
 	} else if d.damaged && d.mended == 0 {
@@ -241,14 +254,6 @@ func (c *cutter) soFar() archive.Piece {
 	}
 	c.emit(len(c.open.pending), false)
 	return c.open.Piece
-}
-
-// condemn takes the timestamp of a picture that the live decoder has found to be malformed.
-func (c *cutter) condemn(stamp time.Duration) {
-	if d := c.open; d != nil && stamp+c.rebase >= d.first-ms && stamp+c.rebase <= c.newest+ms {
-		d.damage(stamp+c.rebase-d.first, archive.Loss)
-		c.continuity.Break()
-	}
 }
 
 func (u unit) datedBy() string {
@@ -384,6 +389,7 @@ func (c *cutter) finish() {
 			}
 		}
 		c.untimed.remember(c.open)
+		c.finished = append(c.finished[max(0, len(c.finished)-mostAmendable+1):], amendableOf(c.open))
 		c.last, c.closed, c.open = c.open.Piece, c.open, nil
 	}
 }

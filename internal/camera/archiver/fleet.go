@@ -16,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -24,10 +25,12 @@ type Fleet struct {
 	config Config
 	queued atomic.Int64
 	heard  atomic.Pointer[heardList]
-	store  *archive.S3 // with one pacer for all, since they share one uplink
+	store  *archive.S3
+	pacer  *pacer // for all, since they share one uplink
 
 	complain  rate.Sometimes
 	logRation *rate.Limiter
+	allowance atomic.Pointer[verify.Allowance] // see Proofread
 	floor     floor
 
 	mu      sync.Mutex
@@ -55,7 +58,8 @@ func StartFleet(c Config) (*Fleet, error) {
 	f.config.polls, f.config.walks = make(turns, pollsAtOnce), make(turns, pollsAtOnce)
 	f.config.backlogs, f.config.wholes = make(turns, wholesAtOnce), make(turns, wholesAtOnce)
 	if c.Store != nil {
-		f.store = c.Store.Through(newPacer(f.room).wrapOneOfMany)
+		f.pacer = newPacer(f.room)
+		f.store = c.Store.Through(f.pacer.wrapOneOfMany)
 	}
 	if err := f.await(f.takeUp); err != nil {
 		return nil, err

@@ -23,9 +23,17 @@ type floor struct {
 func (f *Fleet) watchFloor(ctx context.Context) {
 	ctx, f.floor.stop = context.WithCancel(ctx)
 	f.floor.done = make(chan struct{})
+	opened := make(chan struct{})
+	defer func() {
+		select {
+		case <-opened:
+		case <-time.After(time.Second): // the disk has stalled
+		}
+	}()
 	go func() {
 		defer close(f.floor.done)
-		for f.followFloor(); sleep(ctx, flushEvery); {
+		f.followFloor()
+		for close(opened); sleep(ctx, flushEvery); {
 			f.followFloor()
 		}
 		f.followFloor()

@@ -39,7 +39,7 @@ func (f *Fleet) Health() Health {
 func (a *Archiver) unsavedFor(now time.Time) time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.queued == 0 {
+	if a.queued == 0 && !a.holding {
 		return 0
 	}
 	return max(now.Sub(a.unsavedAt), 1)

@@ -18,6 +18,8 @@ type kept struct {
 	made     time.Time // by the clock that is never set, so that no step of the other expires it
 	modified time.Time // by the wall clock, as it was then
 
+	unreadable atomic.Bool // its pictures cannot be checked, since its file is damaged
+
 	// The rest is the uploader's.
 	failures    atomic.Int32
 	retryAt     atomic.Pointer[time.Time]
@@ -68,6 +70,7 @@ func (d *disk) takeStock() {
 	d.stocked.Store(true)
 	d.everStocked.Store(true)
 	d.stockings.Add(1)
+	d.unread.Store(true)
 }
 
 func (v *inventory) needsStock() bool { return v.outdated.Load() || !v.everStocked.Load() }

@@ -46,7 +46,7 @@ func (ls *lanes) cutterOf(u unit) *cutter {
 		return &ls.all[i].cutter
 	}
 	last := ls.newest()
-	l := &lane{cutter: cutter{roaming: last.roaming, unkept: unkept{begun: last.unkept.begun}}, connection: u.connection}
+	l := &lane{cutter: cutter{roaming: last.roaming, check: last.check, unkept: unkept{begun: last.unkept.begun}}, connection: u.connection}
 	switch {
 	case u.connection < last.connection: // whose first unit has been overtaken
 		l.last, ls.all = archive.Piece{Recorder: archive.NewRecorder(), Number: last.last.Number}, slices.Insert(ls.all, 0, l)

@@ -1,8 +1,10 @@
 package archiver
 
 import (
+	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/client"
@@ -63,6 +65,7 @@ type pacer struct {
 	began time.Time
 	// shared, if set, takes its place while any picture is live. Otherwise each of a fleet's connections goes at its own full speed.
 	shared *pacer
+	most   atomic.Int64 // a units.Bitrate, which all the uploads may have together
 
 	mu    sync.Mutex
 	share share
@@ -97,7 +100,11 @@ func (p *pacer) look() (now units.Instant) {
 	const askEvery = 10 * time.Millisecond
 	if now = units.Instant(time.Second + time.Since(p.began)); now.Sub(p.asked) >= askEvery {
 		p.asked = now
-		p.share.observe(now, p.room())
+		if p.share.observe(now, p.room()); p.share.room.Measured {
+			p.most.Store(int64(p.share.room.Most))
+		} else {
+			p.most.Store(math.MaxInt64)
+		}
 	}
 	return now
 }
@@ -107,6 +114,12 @@ func (p *pacer) seesPicture() bool {
 	defer p.mu.Unlock()
 	p.look()
 	return p.share.room.Measured
+}
+
+// uploadsAtOnce returns how many a fleet should have. More than the uplink has room for would only finish later, all of them.
+func (p *pacer) uploadsAtOnce() int {
+	const least, each = 4, 8 * units.Mbps
+	return int(min(mostUploads, least+p.most.Load()/int64(each)))
 }
 
 // await returns how many of some bytes may go, once any may.

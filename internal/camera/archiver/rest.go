@@ -29,8 +29,10 @@ func (a *Archiver) rest() bool {
 	if a.queued > 0 || !isOpen(a.closing) {
 		return false
 	}
-	if a.proofs, a.live = (proofreading{}), nil; a.ended != nil && a.recovered {
-		a.cutters.newest().interrupt(archive.Source) // which lets go of the last piece's frames
+	if a.live = nil; a.ended != nil && a.recovered { // so nothing more is needed of its last call
+		l := a.cutters.newest()
+		l.interrupt(archive.Source)
+		l.reader, l.finished, a.counts.gone = nil, nil, nil
 	}
 	a.awake.Store(false)
 	return true

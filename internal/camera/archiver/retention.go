@@ -127,7 +127,11 @@ func (d *disk) tendOnce() {
 	if d.Store == nil && time.Since(at.expired) > d.expireEvery() {
 		var failed error
 		for _, p := range d.expiring(at.began) {
-			failed = cmp.Or(d.remove(p), failed)
+			if err := d.remove(p); err != nil {
+				failed = err
+			} else {
+				d.dropNotes(p, false)
+			}
 		}
 		if at.expired = time.Now(); failed != nil {
 			d.Log.Error("an old piece of the recording cannot be deleted", "why", failed)

@@ -83,6 +83,7 @@ func (d *disk) trySave() error {
 		to := d.path(u.piece.Key())
 		switch err := os.Rename(d.path(u.key()), to); {
 		case err == nil:
+			u.piece.Unchecked = false // from now on only its note says
 			d.add(&kept{Piece: u.piece, made: time.Now(), modified: time.Now().Round(0)})
 			d.changed(filepath.Dir(to))
 		case isFull(err) || !d.isIntact(u):
@@ -106,6 +107,11 @@ func (d *disk) put(u *unsaved) error {
 	if !d.isIntact(u) {
 		if err := d.makeWay(u); err != nil {
 			return err
+		}
+		if u.piece.Unchecked { // this may be another disk than has its note
+			if err := d.noteUnread(u.piece); err != nil {
+				return err
+			}
 		}
 		u.written = 0
 		d.changed(d.path(""))

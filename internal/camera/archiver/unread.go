@@ -1,9 +1,9 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,66 +15,56 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
-// A gateway may have no time to read a picture to its end as it comes. An empty file then names its piece, which is read when there is.
+// There may be no time to read a picture to its end as it comes. An empty file then names its piece, which is read when there is.
 
 // A note holds a byte once the store has its mark. It takes readSuffix when its piece has been read, until the store knows that too.
-// If its piece is deleted from the disk meanwhile, a line is added with that one's key.
 const readSuffix = ".read"
 
-// soughtFor is how long a store is asked for a piece that it no longer gives.
-const soughtFor = 30 * 24 * time.Hour
-
-var errUnfetched = errors.New("only the store has it")
+// proofreadTurn is how long one camera's pieces are read, before the next camera's are.
+const proofreadTurn = 30 * time.Second
 
 func (d *disk) unreadNote(name string) string {
 	return filepath.Join(archive.Dir(d.Dir).UnreadFolder(d.Camera), name)
 }
 
-// unreadPieces finds those pieces. A picture is passed over within a flush of when it is written.
-type unreadPieces struct {
-	before []string // written by the last flush
-	lately bool     // one was passed over before that
+// noteUnread writes one, which the next save syncs.
+func (d *disk) noteUnread(p archive.Piece) error {
+	if err := d.makeDir(d.unreadNote("")); err != nil {
+		return err
+	}
+	note, err := os.OpenFile(d.unreadNote(p.UnreadName()), os.O_WRONLY|os.O_CREATE, 0o640)
+	if err != nil {
+		return err
+	}
+	d.changed(d.unreadNote(""))
+	d.unread.Store(true)
+	return note.Close()
 }
 
-// after takes a flush, and whether a picture has been passed over since the last.
-func (u *unreadPieces) after(writes []write, passedOver bool) (names []string) {
-	var now []string
-	for _, w := range writes {
-		now = append(now, w.piece.UnreadName())
-	}
-	if passedOver || u.lately {
-		names = slices.Compact(slices.Concat(u.before, now))
-	}
-	if u.lately = passedOver; now != nil {
-		u.before = now
-	}
-	return names
-}
-
-// noteUnread gives up on a disk that is failing, since video must not wait for it.
-func (a *Archiver) noteUnread(names []string) {
-	for _, name := range names {
-		if os.MkdirAll(a.disk.unreadNote(""), 0o750) == nil {
-			_ = os.WriteFile(a.disk.unreadNote(name), nil, 0o640)
-		}
-	}
-}
-
-// Proofread reads those pieces within an allowance, until ctx ends.
+// Proofread gives the fleet an allowance for reading pictures, and reads those pieces with what is left of it, until ctx ends.
 func (f *Fleet) Proofread(ctx context.Context, allowance *verify.Allowance) {
+	f.allowance.Store(allowance)
+	keepProofreading(ctx, allowance, f.all)
+}
+
+func keepProofreading(ctx context.Context, allowance *verify.Allowance, cameras func() []*Archiver) {
 	for sleep(ctx, 5*time.Second) {
-		for _, a := range f.all() {
-			if a.ownsFolder() {
-				a.proofread(ctx, allowance)
+		for _, a := range cameras() {
+			if a.ownsFolder() && a.disk.unread.Swap(false) && a.proofread(ctx, allowance) {
+				a.disk.unread.Store(true)
 			}
 		}
 	}
 }
 
-func (a *Archiver) proofread(ctx context.Context, allowance *verify.Allowance) {
+// proofread gives the camera a turn, and reports whether it had any note.
+func (a *Archiver) proofread(ctx context.Context, allowance *verify.Allowance) bool {
 	notes, _ := os.ReadDir(a.disk.unreadNote("")) // there may be none
 	if len(notes) == 0 || !a.disk.stocked.Load() {
-		return
+		return len(notes) > 0
+	}
+	complain := func(err error) {
+		a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
 	}
 	all, _ := a.disk.lists()
 	longest := map[string]*kept{}
@@ -83,65 +73,87 @@ func (a *Archiver) proofread(ctx context.Context, allowance *verify.Allowance) {
 			longest[name] = p
 		}
 	}
-	mayFetch := time.Since(a.unfetched) > time.Minute
+	turnEnds := time.Now().Add(proofreadTurn)
 	for _, note := range notes {
-		p, departed := longest[note.Name()], a.disk.departed(note.Name())
-		for _, gone := range departed {
-			if p == nil || p.Length < gone.Length {
-				p = gone
+		name, read := strings.CutSuffix(note.Name(), readSuffix)
+		p, path := longest[name], a.disk.unreadNote(note.Name())
+		switch {
+		case strings.HasPrefix(name, bookmarkPrefix), p == nil && a.disk.adoptDeparture(note.Name()), read:
+		case p == nil:
+			if info, err := note.Info(); err == nil && time.Since(info.ModTime()) > 24*time.Hour && !a.disk.hasPiece(name) {
+				os.Remove(path)
+			}
+		case time.Now().After(turnEnds):
+		default:
+			// One that is damaged cannot be read, and stays unchecked.
+			if err := a.amend(ctx, p, allowance); err == nil {
+				a.disk.noteRead(path)
+			} else if ctx.Err() != nil {
+				return true
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				complain(err)
 			}
 		}
-		if strings.HasSuffix(note.Name(), readSuffix) || departed != nil && !mayFetch {
-			continue
-		} else if p == nil {
-			if info, err := note.Info(); err != nil || time.Since(info.ModTime()) < 24*time.Hour { // it may still be open
-				continue
-			}
-		} else if err := a.amend(ctx, p, allowance); ctx.Err() != nil {
-			return
-		} else if errors.Is(err, errUnfetched) {
-			a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
-			gone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrArchived)
-			a.unfetched, mayFetch = time.Now(), gone // a store that is away must not hold up what is on the disk
-			if info, lost := note.Info(); errors.Is(err, archive.ErrCorrupt) || gone && lost == nil && time.Since(info.ModTime()) > soughtFor {
-				os.Remove(a.disk.unreadNote(note.Name())) // and the store's mark stays
-			}
-			continue
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, archive.ErrCorrupt) {
-			a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
-			mayFetch = mayFetch && departed == nil // the disk has room once the last twin has been sent
-			continue
+	}
+	if a.uploader != nil && time.Since(a.unfetched) > time.Minute { // a store that is away must not hold up what is on the disk
+		if err := a.proofreadStore(ctx, allowance, turnEnds); err != nil && ctx.Err() == nil {
+			a.unfetched = time.Now()
+			complain(err)
 		}
-		if path := a.disk.unreadNote(note.Name()); a.Store == nil { // if it stays, its piece is read again
-			os.Remove(path)
-		} else {
-			os.Rename(path, path+readSuffix)
-			a.disk.remark.Store(true)
+	}
+	return true
+}
+
+// hasPiece reports whether a note's piece is among the unfinished.
+func (d *disk) hasPiece(note string) bool {
+	for key := range archive.Dir(d.Dir).UnfinishedKeys(d.Camera) {
+		if strings.HasSuffix(key, note+".mp4") {
+			return true
 		}
+	}
+	return false
+}
+
+// noteRead takes a note's path. If that stays, its piece is read again.
+func (d *disk) noteRead(path string) {
+	if d.Store == nil {
+		os.Remove(path)
+	} else if os.Rename(path, path+readSuffix) == nil {
+		d.remark.Store(true)
 	}
 }
 
 func (a *Archiver) amend(ctx context.Context, p *kept, allowance *verify.Allowance) error {
-	data, err := os.ReadFile(a.disk.path(p.Key()))
-	if errors.Is(err, fs.ErrNotExist) && a.uploader != nil {
-		if data, err = a.uploader.fetch(ctx, p.Piece); err == nil {
-			err = archive.Verify(p.Piece, data)
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", errUnfetched, err)
-		}
+	if p.unreadable.Load() {
+		return fs.ErrNotExist
 	}
+	data, err := os.ReadFile(a.disk.path(p.Key()))
 	if err != nil {
 		return err
 	}
-	broken := allowance.Proofreader(ctx, p.Codec)
-	twin, data, err := archive.Amend(p.Piece, data, func(f archive.Frame) bool { return broken(f.Data, f.Key) })
-	if err != nil || data == nil || twin.Key() == p.Key() || ctx.Err() != nil {
+	twin, data, err := amended(ctx, p.Piece, data, allowance)
+	if p.unreadable.Store(errors.Is(err, archive.ErrCorrupt)); err != nil || data == nil {
 		return err
 	}
-	defer a.disk.outdated.Store(true)
-	defer a.disk.amended.Store(true)
-	return a.disk.writeWhole(a.disk.path(twin.Key()), data)
+	return a.disk.writeTwin(twin, data)
+}
+
+// amended reads a piece's pictures. It returns no bytes unless they have damage that its name lacks.
+func amended(ctx context.Context, p archive.Piece, data []byte, allowance *verify.Allowance) (archive.Piece, []byte, error) {
+	broken := allowance.Proofreader(ctx, p.Codec)
+	twin, data, err := archive.Amend(p, data, func(f archive.Frame) bool { return broken(f.Data, f.Key) })
+	if err = cmp.Or(err, ctx.Err()); err != nil || twin.Key() == p.Key() {
+		return p, nil, err
+	}
+	return twin, data, nil
+}
+
+func (d *disk) writeTwin(twin archive.Piece, data []byte) error {
+	err := d.writeShared(d.path(twin.Key()), data)
+	if twin.Unchecked = false; err == nil {
+		d.add(&kept{Piece: twin, made: time.Now(), modified: time.Now().Round(0)})
+	}
+	return err
 }
 
 // adoptMarks makes notes of the marks that a bucket's copy has brought, so that their pieces are read too.
@@ -167,28 +179,6 @@ func (u *uploader) markUnread(ctx context.Context, p *kept) error {
 	return err
 }
 
-// noteDeparture lets a piece that is about to be deleted be read from the store, and have its mark taken away there.
-func (d *disk) noteDeparture(p *kept) (failed error) {
-	for _, name := range []string{p.UnreadName(), p.UnreadName() + readSuffix} {
-		if note, err := os.OpenFile(d.unreadNote(name), os.O_WRONLY|os.O_APPEND, 0); err == nil {
-			_, err = note.WriteString("\n" + p.Key())
-			failed = errors.Join(failed, err, note.Close())
-		}
-	}
-	return failed
-}
-
-// departed returns the pieces of a note that only the store has.
-func (d *disk) departed(note string) (pieces []*kept) {
-	keys, _ := os.ReadFile(d.unreadNote(note)) // it may have gone
-	for key := range strings.FieldsSeq(string(keys)) {
-		if p, ok := archive.ParseKey(key); ok {
-			pieces = append(pieces, &kept{Piece: p})
-		}
-	}
-	return pieces
-}
-
 // updateMarks tells the store which pieces have been read, once it has any twin that was made of them, and of notes that came late.
 func (u *uploader) updateMarks(ctx context.Context) error {
 	var notes []fs.DirEntry
@@ -197,9 +187,6 @@ func (u *uploader) updateMarks(ctx context.Context) error {
 	if len(notes) == 0 || !u.stocked.Load() {
 		return nil
 	}
-	if slices.ContainsFunc(notes, func(note fs.DirEntry) bool { return strings.HasSuffix(note.Name(), readSuffix) }) && u.amended.Swap(false) {
-		u.takeStock()
-	}
 	all, _ := u.lists()
 	named := map[string][]*kept{}
 	for _, p := range all {
@@ -207,10 +194,13 @@ func (u *uploader) updateMarks(ctx context.Context) error {
 	}
 	for _, note := range notes {
 		name, read := strings.CutSuffix(note.Name(), readSuffix)
+		if len(named[name]) == 0 && (!read || u.adoptDeparture(note.Name())) {
+			continue
+		}
 		if info, err := note.Info(); err != nil || !read && info.Size() > 0 || slices.ContainsFunc(named[name], func(p *kept) bool { return !u.isSent(p) }) {
 			continue
 		}
-		for _, p := range append(u.departed(note.Name()), named[name]...) {
+		for _, p := range named[name] {
 			err := u.markUnread(ctx, p)
 			if read {
 				err = u.store.MarkUnchecked(ctx, u.Camera, p.Piece, false)

@@ -28,7 +28,7 @@ func TestAFullDiskStillNotesWhereAPieceThatIsYetToBeReadHasGone(t *testing.T) {
 	u.takeStock()
 	p := u.next()
 	testkit.Must(u.send(t.Context(), p))
-	if err := u.release(t.Context(), p); err != nil || len(u.departed(p.UnreadName())) != 1 {
-		t.Errorf("its note does not name it: %v", err)
+	if err := u.release(t.Context(), p); err != nil || !exists(u.bookmarkPath(p.Start)) {
+		t.Errorf("no bookmark leads to it: %v", err)
 	}
 }

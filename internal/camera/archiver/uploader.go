@@ -78,12 +78,17 @@ func (u *uploader) maySay(last *time.Time) bool {
 	return true
 }
 
-func (u *uploader) hasWork() bool {
-	return u.failing.Load() || !u.answers.Load() || u.next() != nil || u.remark.Load()
+func (u *uploader) needsReview() bool {
+	return u.failing.Load() || !u.answers.Load() || u.remark.Load()
 }
 
 func (u *uploader) sendStep(ctx context.Context) time.Duration {
 	busy, err := u.sendNext(ctx)
+	return u.outcome(ctx, busy, err)
+}
+
+// outcome logs that of a step, and returns the wait for the next.
+func (u *uploader) outcome(ctx context.Context, busy bool, err error) time.Duration {
 	unreadable := errors.Is(err, errUnreadable)
 	failed := u.failing.Swap(err != nil && !unreadable)
 	switch {
@@ -92,7 +97,7 @@ func (u *uploader) sendStep(ctx context.Context) time.Duration {
 		if u.sendWait = backOff(u.sendWait, unreadable); u.maySay(&u.saidUnsent) {
 			u.Log.Warn("the store has not taken the recording, which waits on the disk", "waiting", u.backlog(), "why", err)
 		}
-	case failed && (busy || u.backlog() == 0):
+	case failed && (busy || u.backlog() == 0), busy && !u.saidUnsent.IsZero() && u.fleet != nil:
 		if !u.saidUnsent.IsZero() {
 			u.Log.Info("the store is taking the recording again", "waiting", u.backlog())
 		}
@@ -127,14 +132,23 @@ func (u *uploader) unreleased(err error, wait time.Duration, said *time.Time) ti
 	return backOff(wait, errors.Is(err, archive.ErrArchived) || errors.Is(err, archive.ErrCorrupt))
 }
 
+// prepare finds what the store lacks, and brings its marks up to date. A mark that fails holds up no piece.
+func (u *uploader) prepare(ctx context.Context) error {
+	err := u.review(ctx)
+	u.answers.Store(err == nil)
+	if err == nil && time.Since(u.marked) > seldom {
+		u.marked = time.Now()
+		if unmarked := u.updateMarks(ctx); u.next() == nil {
+			return unmarked
+		}
+	}
+	return err
+}
+
 // sendNext sends a piece, or returns false if none is due.
 func (u *uploader) sendNext(ctx context.Context) (busy bool, err error) {
-	err = u.review(ctx)
-	u.answers.Store(err == nil)
+	err = u.prepare(ctx)
 	p := u.next()
-	if err == nil && p == nil && time.Since(u.marked) > seldom {
-		u.marked, err = time.Now(), u.updateMarks(ctx)
-	}
 	if err != nil || p == nil {
 		return false, err
 	}

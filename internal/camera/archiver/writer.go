@@ -12,8 +12,6 @@ import (
 type writer struct {
 	cutters   lanes
 	counts    recount
-	proofs    proofreading
-	unread    unreadPieces
 	recovered bool
 }
 
@@ -22,9 +20,8 @@ type batch struct {
 	units []unit
 	size  int
 	// now is when it was taken. If more units wait, it is when its last came, since those would not have been there yet.
-	now        time.Duration
-	more       bool
-	passedOver bool
+	now  time.Duration
+	more bool
 }
 
 // run writes what is queued, until Close, or until a fleet's camera can rest.
@@ -78,7 +75,7 @@ func (a *Archiver) prepare() error {
 	if err != nil {
 		return err
 	}
-	a.cutters = lanes{all: []*lane{{cutter: cutter{last: last, cause: archive.Restart, roaming: a.fleet != nil}}}}
+	a.cutters = lanes{all: []*lane{{cutter: cutter{last: last, cause: archive.Restart, roaming: a.fleet != nil, check: a.check}}}}
 	a.readNotes() // its disk may have come only now
 	a.onDisk, a.recovered = a.disk.claims, true
 	return nil
@@ -93,11 +90,14 @@ func (a *Archiver) takeBatch() (b batch) {
 	}
 	b.units, b.more, b.now = slices.Clone(a.queue[:n]), n < len(a.queue), time.Since(a.began)
 	clear(a.queue[:n])
-	a.queue, a.located, b.passedOver = a.queue[n:], max(0, a.located-n), a.passedOver
+	a.queue, a.located = a.queue[n:], max(0, a.located-n)
+	for i := n - 1; i >= 0 && time.Since(a.vouchedAt) < flushEvery && b.now-b.units[i].queuedAt < flushEvery; i-- {
+		b.units[i].decoding = true
+	}
 	if b.more {
 		b.now = b.units[n-1].queuedAt
 	} else {
-		a.queue, a.passedOver = nil, false
+		a.queue = nil
 		a.cutters.noteEnds()
 	}
 	return b
@@ -110,11 +110,7 @@ func (a *Archiver) writeBatch(ctx context.Context, b batch, last bool) bool {
 	if b.size > pieceBytes/8 {
 		encoding = a.backlogs
 	}
-	units := b.units
-	if !a.Unchecked {
-		units = a.proofs.pass(units)
-	}
-	units = a.counts.pass(units, b.now, last)
+	units := a.counts.pass(b.units, b.now, last)
 	clear(b.units)
 	for i, u := range units {
 		c := a.cutters.of(u)
@@ -129,17 +125,14 @@ func (a *Archiver) writeBatch(ctx context.Context, b batch, last bool) bool {
 		units[i] = unit{}
 	}
 	a.vet(&a.cutters)
-	var noted []string
-	encoding.take(func() {
-		writes := a.cutters.flush(b.now, last)
-		noted = a.unread.after(writes, b.passedOver)
-		a.disk.take(writes)
-	})
+	encoding.take(func() { a.disk.take(a.cutters.flush(b.now, last)) })
 	if !a.persist(ctx, a.disk.save) || last && !a.persist(ctx, a.disk.save) { // the second syncs the last name
 		return false
 	}
 	a.carryNotes()
-	a.noteUnread(noted)
+	if err := a.heedLateVerdicts(); err != nil {
+		a.complain.Do(func() { a.Log.Error("a malformed picture cannot be listed", "why", err) })
+	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -88,6 +88,8 @@ type remains struct {
 	calls      int       // with other gateways' cameras
 	older      int       // processes. A service manager may kill those once the newest has exited
 	acceptedAt time.Time // the last RTMP caller, who may be yet to give a key
+	leftAt     time.Time // the last pilot, who may call again
+	unsaved    bool      // some video waits in this process's memory for the disk
 }
 
 // over reports whether it should end now, and whether that is because its time is up.
@@ -98,9 +100,10 @@ func (d *drain) over(now time.Time, r remains) (over, late bool) {
 		if spent < lingers || now.Sub(r.acceptedAt) < ingest.NamedWithin {
 			return false, false
 		}
-		return r.calls == 0 || spent >= d.upgradeLimit, r.calls > 0
+		return r.calls == 0 && !r.unsaved || spent >= d.upgradeLimit, r.calls > 0
 	case stopping:
-		return r.calls == 0 && r.older == 0 || spent >= d.limit, r.calls > 0
+		awaited := d.hasPorts() && now.Sub(r.leftAt) <= keptFor
+		return r.calls == 0 && r.older == 0 && !r.unsaved && !awaited || spent >= d.limit, r.calls > 0
 	}
 	return false, false
 }

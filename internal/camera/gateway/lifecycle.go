@@ -91,6 +91,13 @@ func (g *Gateway) Close() {
 	}
 }
 
+// CloseRecorders comes after Close. It fails if any frame is not recorded, and the siblings then hear of that.
+func (g *Gateway) CloseRecorders() error {
+	err := g.config.Recorders.Close()
+	g.review()
+	return err
+}
+
 // resign leaves the ports to any sibling.
 func (g *Gateway) resign() {
 	g.mu.Lock()
@@ -145,6 +152,14 @@ func (g *Gateway) steer() {
 	g.mu.Lock()
 	changed := g.drain.review(now, newerOf(peers, g.since))
 	d, left := g.drain, remains{calls: g.calls + len(g.guests), acceptedAt: handover.Time(g.acceptedAt.Load()).Local()}
+	if d.phase == relieved || d.phase == stopping {
+		left.unsaved = g.config.Recorders != nil && g.config.Recorders.Health().Unsaved > 0
+		for _, r := range g.redials {
+			if r.leftAt.After(left.leftAt) {
+				left.leftAt = r.leftAt
+			}
+		}
+	}
 	for _, p := range peers {
 		if d.newer == noNewer && (p.Since != 0 || p.Status.Stopping) {
 			left.older++

@@ -20,6 +20,7 @@ import (
 var (
 	errReplaced  = camera.ErrReplaced
 	errDisplaced = fmt.Errorf("%w, at another gateway or publisher", camera.ErrReplaced)
+	errMoved     = errors.New("it is silent, and another gateway or publisher has its camera")
 )
 
 // pilot is one connection, and its camera.
@@ -45,7 +46,7 @@ func (g *Gateway) newPilot(call *ingest.Call, k key) *pilot {
 		p.camera.Crew.Pool = pool{g.helpers, p}
 	}
 	p.camera.Log, p.camera.Source.Name = p.log, source.Called
-	p.camera.Proofreading, p.camera.Intake = g.proofreading, &g.intake
+	p.camera.Intake = &g.intake
 	return p
 }
 
@@ -159,14 +160,23 @@ func (p *pilot) supervise(publisher *client.Publisher) error {
 		} else if now.Relay != last.Relay {
 			p.log.Info("connected", "relay", now.Relay)
 		}
-		if last = now; name.lost(now) {
+		last = now
+		switch lost := name.lost(now); {
+		case lost && p.camera.Recorder == nil:
 			p.hangUp(errDisplaced)
+		case name.abandoned(time.Now(), lost, p.camera.HeardAt()):
+			p.hangUp(errMoved)
 		}
 	}
 }
 
 // tenure follows whose a camera's name is, second by second. The relays decide that, so gateways need not know of each other.
-type tenure struct{ held, displaced int }
+type tenure struct {
+	held, displaced int
+	// Once a recorded pilot has lost it: when that was, and for how long its link may still bring what was queued.
+	lostAt   time.Time
+	patience time.Duration
+}
 
 // lost reports whether a publisher that had the name has it no longer. One that never had it is
 // outranked, and stays as a spare: if it were hung up on, it would only call again.
@@ -178,4 +188,19 @@ func (t *tenure) lost(s client.PublisherStats) bool {
 		t.held++
 	}
 	return t.held >= settled && t.displaced >= settled
+}
+
+// abandoned reports whether a recorded pilot who has lost the name has moved elsewhere. One that goes on sending is only outranked.
+func (t *tenure) abandoned(now time.Time, lost bool, heardAt time.Time) bool {
+	switch {
+	case !lost:
+		t.lostAt = time.Time{}
+	case t.lostAt.IsZero():
+		t.lostAt, t.patience = now, max(source.CalledPatience, source.RetransmitsWithin(now.Sub(cmp.Or(heardAt, now))))
+	case heardAt.After(t.lostAt):
+		*t = tenure{}
+	default:
+		return now.Sub(t.lostAt) > t.patience
+	}
+	return false
 }

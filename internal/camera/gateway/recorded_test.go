@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"os/exec"
 	"slices"
 	"strings"
@@ -12,29 +13,22 @@ import (
 
 	srt "github.com/datarhei/gosrt"
 
+	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/camera"
+	"github.com/steadycast/steadycast/internal/camera/archiver"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
 // tally counts the units of one call.
-type tally struct {
-	atomic.Int32
-	malformed, unread atomic.Int32
-}
+type tally struct{ atomic.Int32 }
 
 func (k *tally) Unit(source.ID, ingest.Unit) { k.Add(1) }
 
-func (k *tally) Picture(p source.Picture) {
-	if p.Unread {
-		k.unread.Add(1)
-	}
-	if p.Malformed {
-		k.malformed.Add(1)
-	}
-}
+func (*tally) Picture(source.Picture) {}
 
 func (r *rig) recordingGateway() (*Gateway, *[6]tally) {
 	var calls [6]tally
@@ -90,13 +84,20 @@ func TestARecordedPilotMayChangeItsCodec(t *testing.T) {
 	shown(104)
 }
 
-// cutShort sends a second of video, of which one picture lacks its end, and returns what the recorder is told.
-func cutShort(t *testing.T, allowance *verify.Allowance) *tally {
-	r := newRig(t)
-	g, calls := r.recordingGateway()
-	g.mu.Lock()
-	g.proofreading = cmp.Or(allowance, g.proofreading)
-	g.mu.Unlock()
+// cutShort sends a second of video, of which one picture lacks its end, and returns what is listed.
+func cutShort(t *testing.T, allowance *verify.Allowance) archive.Listing {
+	r, dir := newRig(t), t.TempDir()
+	fleet := testkit.Must(archiver.StartFleet(archiver.Config{Dir: dir, Basis: client.Arrival, Log: testkit.Logger(t)}))
+	g := r.gateway(func(c *Config) {
+		publish := c.Publish
+		c.Publish = func(name, id string, source *camera.Camera) *camera.Publication {
+			source.Recorder = testkit.Must(fleet.Connect(name, nil))
+			return publish(name, id, source)
+		}
+	})
+	over, stop := context.WithCancel(t.Context())
+	stop() // so that nothing is read afterwards
+	fleet.Proofread(over, cmp.Or(allowance, g.Proofreading()))
 	key, _ := keyFor("drone")
 	video := testkit.Must(exec.Command("ffmpeg", strings.Fields(film("96")[len("-re"):]+"-frames:v 30 -f h264 -")...).Output())
 	units := bytes.SplitAfter(video, []byte("\x00\x00\x00\x01"))
@@ -105,19 +106,20 @@ func cutShort(t *testing.T, allowance *verify.Allowance) *tally {
 	pilot.Stdin = bytes.NewReader(slices.Concat(units...))
 	testkit.Must(0, pilot.Run())
 	r.awaitLog("a pilot has gone")
-	return &calls[0]
+	testkit.Must(0, fleet.Close())
+	return testkit.Must(archive.List(t.Context(), archive.Dir(dir), "drone", time.Time{}, time.Time{}, time.Now()))
 }
 
 func TestAPictureThatLacksItsEndIsListedThoughNobodyWatches(t *testing.T) {
-	if cutShort(t, nil).malformed.Load() == 0 {
-		t.Error("it passes for whole")
+	if l := cutShort(t, nil); !slices.ContainsFunc(l.Holes, func(h archive.Hole) bool { return h.Cause == archive.Loss }) {
+		t.Errorf("it passes for whole: %+v", l)
 	}
 }
 
 // The recorder then lists it: see TestAPictureThatThereWasNoTimeToReadIsListedLater.
 func TestAGatewayWithNoTimeToSpareLeavesEachPictureToItsRecorder(t *testing.T) {
-	if left := cutShort(t, verify.NewAllowance(0)).unread.Load(); left != 30 {
-		t.Errorf("%d of 30 pass for whole", 30-left)
+	if l := cutShort(t, verify.NewAllowance(0)); len(l.Spans) == 0 || len(l.Unchecked()) != len(l.Spans) {
+		t.Errorf("some pass for whole: %+v", l)
 	}
 }
 
@@ -147,5 +149,30 @@ func TestAReplacedCallEndsWithItsKeyOrAsTheOldestOfTooMany(t *testing.T) {
 	eventually(t, "the revoked one is", ended[4])
 	if ended[3]() {
 		t.Error("it was only by its silence, as for the one before")
+	}
+}
+
+func TestARecordedPilotWhoLosesItsCameraIsKeptWhileItSends(t *testing.T) {
+	began := time.Unix(1e9, 0)
+	for rule, tc := range map[string]struct {
+		sends func(second int) bool
+		kept  bool
+	}{
+		"an outranked one is a spare":              {func(int) bool { return true }, true},
+		"whose link may then be out":               {func(s int) bool { return s < 20 || s > 50 }, true},
+		"so is one that was replaced in a dropout": {func(s int) bool { return s < 5 || s > 15 }, true},
+		"one that stays silent has moved":          {func(s int) bool { return s < 5 }, false},
+	} {
+		name, heardAt, kept := tenure{}, began, true
+		for s := range 60 {
+			now := began.Add(time.Duration(s) * time.Second)
+			if tc.sends(s) {
+				heardAt = now
+			}
+			kept = !name.abandoned(now, name.lost(client.PublisherStats{Relay: "a", Displaced: s > 5}), heardAt) && kept
+		}
+		if kept != tc.kept {
+			t.Errorf("%s: it is kept: %v", rule, kept)
+		}
 	}
 }

@@ -35,8 +35,6 @@ type Picture struct {
 	Damaged, Late bool
 	// Malformed says that it is Damaged by what its own bits show, or those of one that it is built on.
 	Malformed bool
-	// Unread says that it was neither decoded nor read to its end, for lack of time. It then has only an ID.
-	Unread bool
 	// Skipped is how much of a file was played before its connection, whose timestamps begin at zero.
 	Skipped time.Duration
 	// Rewritten says that its file is fed to the decoder, as decode.Rewritten. Its timestamp and Skipped then add up to its place in that.

@@ -46,7 +46,6 @@ type Crew struct {
 	stats      encode.Stats
 	placing    placing
 	denied     bool // the last transcoder had no room, and there is no other
-	unchecked  bool // another gateway has failed, and no picture has been decoded since
 }
 
 // Progress is how a crew is doing.
@@ -54,9 +53,7 @@ type Progress struct {
 	// Made counts the wanted layers that have cores. Denied says that there are none even to decode it.
 	Made   int
 	Denied bool
-	// Checking says that some decoder reads each picture to its end.
-	Checking bool
-	Behind   time.Duration // see Picture
+	Behind time.Duration // see Picture
 }
 
 // Review takes the orders that go with the newest unit, which has been added to Units. Transcoders that it starts end with ctx.
@@ -80,7 +77,7 @@ func (c *Crew) Review(ctx context.Context, o Orders) Progress {
 	if c.lead == nil {
 		return Progress{Denied: c.denied}
 	}
-	return Progress{Made: bits.OnesCount8(uint8(c.lead.status.Granted & o.Wanted)), Denied: c.denied, Checking: !c.unchecked, Behind: c.lead.behind}
+	return Progress{Made: bits.OnesCount8(uint8(c.lead.status.Granted & o.Wanted)), Denied: c.denied, Behind: c.lead.behind}
 }
 
 // Working reports whether it has a transcoder.
@@ -97,7 +94,7 @@ func (c *Crew) Rest() {
 		c.end(s)
 	}
 	c.layers, c.observed, c.size = [media.MaxLayers]splicer{}, [mostAwaited]int{}, Size{}
-	c.placing.displaced, c.denied, c.unchecked = false, false, false
+	c.placing.displaced, c.denied = false, false
 	c.away.Store(false)
 	c.mu.Unlock()
 	c.running.Wait()

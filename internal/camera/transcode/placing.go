@@ -121,7 +121,6 @@ func (c *Crew) need() float64 { return c.orders.cores(c.Ladder, c.orders.Wanted)
 // reviewLead ends one that has failed.
 func (c *Crew) reviewLead() {
 	s := c.lead
-	c.unchecked = c.unchecked || s.helper != nil && (s.returned || s.pace.stalledFor > 0)
 	if !s.returned && (s.helper == nil || s.pace.stalledFor < deadAfter) {
 		c.placing.displaced = c.placing.displaced && s.pace.firstFrameAt.IsZero()
 		return

@@ -88,7 +88,6 @@ func (s *shift) Picture(p Picture) {
 	}
 	if s == c.lead {
 		c.stats.Skipped += p.Unmade
-		c.unchecked = false
 	}
 	shown := p.Picture
 	shown.ID.Connection, shown.Captured = c.Observers.Connection, time.Time{}

@@ -18,9 +18,17 @@ func NewAllowance(cores float64) *Allowance {
 	return &Allowance{rate.NewLimiter(rate.Limit(cores*second), int(cores*second))}
 }
 
-// spend runs a job, unless none is left.
-func (a *Allowance) spend(job func()) bool {
-	if a == nil || a.micros.Tokens() <= 0 {
+// Spend runs a job, unless none is left. Pictures are of use only if all of their piece's are read, so one that begins a piece needs some to spare.
+func (a *Allowance) Spend(job func(), begins bool) bool {
+	if begins {
+		return a.spendAbove(0.25, job)
+	}
+	return a.spendAbove(0, job)
+}
+
+// spendAbove runs a job if more than that part of a second's is left.
+func (a *Allowance) spendAbove(part float64, job func()) bool {
+	if a == nil || a.micros.Tokens() <= part*float64(a.micros.Burst()) {
 		return false
 	}
 	began := time.Now()
@@ -29,40 +37,42 @@ func (a *Allowance) spend(job func()) bool {
 	return true
 }
 
-// Proofreader reads a recorded camera's pictures to their ends while no decoder does. That can
-// take fifteen times what the camera otherwise needs, so it is done only within an allowance.
+// Proofreader reads one connection's pictures to their ends. That can take fifteen times what an unwatched camera otherwise needs.
+// Its zero value is ready.
 type Proofreader struct {
-	parts   parts
-	reading bool // since the last keyframe
+	parts parts
+	wary  bool
 }
 
-// Read reports whether a unit was read, and if so whether it lacks a part.
-func (p *Proofreader) Read(u ingest.Unit, a *Allowance) (read, broken bool) {
-	p.reading = (p.reading || u.Key) && ReadWhole(string(u.Codec)) && a.spend(func() { broken = p.broken(string(u.Codec), u.Data, u.Key) })
-	return p.reading, broken
-}
+// Broken takes the next unit, and reports whether it lacks a part.
+func (p *Proofreader) Broken(u ingest.Unit) bool { return p.broken(string(u.Codec), u.Data, u.Key) }
 
 func (p *Proofreader) broken(codec string, data []byte, key bool) bool {
 	defer ingest.Contain(new(error)) // which must not end a recording
-	return p.parts.broken(codec, data, key) || p.parts.checker.Tainted()
+	p.wary = p.parts.broken(codec, data, key) || p.parts.checker.Tainted()
+	return p.wary
 }
 
-// UnitChecker reads one connection's pictures to their ends. Its zero value is ready.
-type UnitChecker struct{ Proofreader }
+// Wary reports whether the last picture was broken. Only by reading the next ones can it tell when that has stopped spoiling them.
+func (p *Proofreader) Wary() bool { return p.wary }
 
-// Broken takes the next unit, and reports whether it lacks a part.
-func (c *UnitChecker) Broken(u ingest.Unit) bool { return c.broken(string(u.Codec), u.Data, u.Key) }
+// Skim takes the place of Broken, for a unit that something else checks. It reads only the parameter sets.
+func (p *Proofreader) Skim(u ingest.Unit) {
+	defer ingest.Contain(new(error))
+	if p.wary {
+		*p = Proofreader{}
+	}
+	p.parts.skim(string(u.Codec), u.Data, u.Key)
+}
 
-// Proofreader returns what takes each of an MP4 file's samples, and reports whether it lacks a part. It waits for the allowance, until ctx ends.
+// Proofreader returns what takes each of an MP4 file's samples, and reports whether it lacks a part.
+// It waits for what live pictures leave of the allowance, until ctx ends.
 func (a *Allowance) Proofreader(ctx context.Context, codec string) func(sample []byte, key bool) bool {
 	p := Proofreader{parts: parts{lengthSize: 4}}
 	return func(sample []byte, key bool) (broken bool) {
-		for ctx.Err() == nil && !a.spend(func() { broken = p.broken(codec, sample, key) }) {
+		for ctx.Err() == nil && !a.spendAbove(0.5, func() { broken = p.broken(codec, sample, key) }) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		return broken
 	}
 }
-
-// Skip takes the place of read, for a unit that something else checks.
-func (p *Proofreader) Skip() { p.reading = false }

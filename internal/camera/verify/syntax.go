@@ -51,6 +51,19 @@ func (p *parts) broken(codec string, packet []byte, key bool) bool {
 	return codec == "mjpeg" && p.checker.JPEG(packet) == intact.Broken
 }
 
+// skim takes the next packet, and has only its parameter sets read.
+func (p *parts) skim(codec string, packet []byte, key bool) {
+	except := func(isSlice func(header byte) bool) [][]byte {
+		return slices.DeleteFunc(p.split(codec, packet, key), func(unit []byte) bool { return len(unit) == 0 || isSlice(unit[0]) })
+	}
+	switch codec {
+	case "h264":
+		p.checker.H264(except(func(header byte) bool { return header&0x1f <= 5 }))
+	case "hevc":
+		p.checker.H265(except(func(header byte) bool { return header>>1&0x3f < 32 }))
+	}
+}
+
 // split heeds a record only once, since ffmpeg repeats the first after the stream has replaced it.
 func (p *parts) split(codec string, packet []byte, key bool) [][]byte {
 	if p.units = p.units[:0]; key && hasRecord(packet) {

@@ -6,7 +6,7 @@ import { isDamage } from './periods.js';
 
 const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known', omitted: 'Left out', withheld: 'Not open to this token' };
 
-export const UNCHECKED = 'Its gateway has yet to check that no picture lacks a part.';
+export const UNCHECKED = 'Its recorder has yet to check that no picture lacks a part.';
 
 /** @param {import('./store.js').Period} period */
 export const titleOf = (period) => (isDamage(period) ? 'May be damaged' : KINDS[period.withheld ? 'withheld' : period.kind]) + (period.kind === 'hole' && period.take ? ` in take ${period.take}` : '');

@@ -88,11 +88,6 @@ func mixFaults(t *testing.T, random *rand.Rand) {
 			}
 		}
 	}
-	for _, f := range flights {
-		if numbers := f.passedOver(); numbers != nil {
-			t.Errorf("nothing checks %s's recorded pictures %v", f.crew.Camera, numbers)
-		}
-	}
 	if _, moved := z.moves.Load(transcode.ForFailure); !moved {
 		t.Error("no fault has met a camera")
 	}

@@ -119,11 +119,9 @@ type flight struct {
 	loses     atomic.Bool // something before its next unit
 	keyframes [media.MaxLayers]atomic.Uint32
 
-	mu        sync.Mutex
-	viewers   [media.MaxLayers]viewer
-	judged    map[int]bool // by a decoder, for the recorder
-	unchecked []int        // the units at which the recorder was told to check for itself
-	sent      int
+	mu      sync.Mutex
+	viewers [media.MaxLayers]viewer
+	judged  map[int]bool // by a decoder, for the recorder
 }
 
 type viewer struct {
@@ -155,12 +153,7 @@ func (z *zone) fly(name string, group int, passable bool) *flight {
 			u := ingest.Unit{Codec: ingest.H264, PTS: time.Duration(n) * step, DTS: time.Duration(n) * step, Key: key, Lost: f.loses.Swap(false), Arrived: time.Now()}
 			u.Data = fmt.Appendf([]byte("\x00\x00\x01\x41"), label, name, n, "pilot", builtOn)
 			f.crew.Units.Add(source.Unit{Unit: u, Dated: f.filmed(n), Passable: passable}, false)
-			progress := f.crew.Review(z.life, transcode.Orders{Wanted: media.LayerSet(f.wanted.Load()), Codec: client.H264, Shape: decode.Shape{Width: 1920, Height: 1080, Rate: 30}})
-			f.mu.Lock()
-			if f.sent = n; !progress.Checking {
-				f.unchecked = append(f.unchecked, n)
-			}
-			f.mu.Unlock()
+			f.crew.Review(z.life, transcode.Orders{Wanted: media.LayerSet(f.wanted.Load()), Codec: client.H264, Shape: decode.Shape{Width: 1920, Height: 1080, Rate: 30}})
 		}
 	})
 	return f
@@ -212,22 +205,4 @@ func (f *flight) longestWait() (longest time.Duration) {
 		longest, v.wait = max(longest, v.wait, time.Since(v.at)), 0
 	}
 	return longest
-}
-
-// passedOver returns the pictures that no decoder has judged, and that the recorder was not told to check within a second.
-func (f *flight) passedOver() (numbers []int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	told := map[int]bool{}
-	for _, n := range f.unchecked {
-		for near := n - 30; near <= n+30; near++ {
-			told[near] = true
-		}
-	}
-	for n := 30; n < f.sent-30; n++ {
-		if !f.judged[n] && !told[n] {
-			numbers = append(numbers, n)
-		}
-	}
-	return numbers
 }
