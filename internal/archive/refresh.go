@@ -7,18 +7,15 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"github.com/steadycast/steadycast/internal/protocol/nal"
 	"github.com/steadycast/steadycast/internal/protocol/sei"
 )
 
 // refreshOf returns after how many pictures a decoder that starts at a keyframe of H.264 has a whole one.
 // That is none, unless it only begins a gradual refresh (H.264 §D.2.8).
 func refreshOf(keyframe []byte) int {
-	var units h264.AVCC
-	if units.Unmarshal(keyframe) != nil {
-		return 0
-	}
-	for _, unit := range units {
-		if len(unit) > 0 && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSEI {
+	for _, unit := range nal.FromAVCC(keyframe) {
+		if h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSEI {
 			if pictures, err := bits.ReadGolombUnsigned(sei.RecoveryPoint(unit), new(0)); err == nil {
 				return int(pictures)
 			}

@@ -1,13 +1,13 @@
 package recording
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/protocol/nal"
 )
 
 // describe reads from a keyframe what a player must know before it.
@@ -28,7 +28,7 @@ func describe(keyframe client.Frame) (track, error) {
 
 func describeH264(keyframe []byte) (track, error) {
 	byType := map[h264.NALUType][]byte{}
-	for _, unit := range split(keyframe) {
+	for _, unit := range nal.FromAnnexB(keyframe) {
 		byType[h264.NALUType(unit[0]&0x1f)] = unit
 	}
 	sps, pps := byType[h264.NALUTypeSPS], byType[h264.NALUTypePPS]
@@ -53,15 +53,5 @@ func sample(f client.Frame) ([]byte, error) {
 	if f.Codec != client.H264 {
 		return f.Data, nil
 	}
-	return h264.AVCC(split(f.Data)).Marshal()
-}
-
-// split returns an access unit's NAL units. The library's own refuses more than 50.
-func split(frame []byte) (units [][]byte) {
-	for unit := range bytes.SplitSeq(frame, []byte{0, 0, 1}) {
-		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
-			units = append(units, unit)
-		}
-	}
-	return units
+	return h264.AVCC(nal.FromAnnexB(f.Data)).Marshal()
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/protocol/codec"
 	"github.com/steadycast/steadycast/internal/protocol/media"
+	"github.com/steadycast/steadycast/internal/protocol/nal"
 )
 
 // OfKeyframe returns a keyframe of that time as a still, without decoding it. Its size is left zero if its headers cannot be read.
@@ -33,9 +34,7 @@ func OfKeyframe(f *media.Frame, at time.Time) (Description, []byte) {
 }
 
 func sizeOfH264(keyframe []byte) (width, height int) {
-	var units h264.AnnexB
-	units.Unmarshal(keyframe) // if that fails, there are none
-	for _, unit := range units {
+	for _, unit := range nal.FromAnnexB(keyframe) {
 		var sps h264.SPS
 		if sps.Unmarshal(unit) == nil {
 			return sps.Width(), sps.Height()
