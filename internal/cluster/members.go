@@ -149,6 +149,14 @@ func (n *Node) Merge(now, asked units.Instant, records []Record) {
 	}
 }
 
+// AskedBy takes the request of a relay that is ready, which has been on its way for up to so long unless this one was paused.
+// One that had left is back, which without the Bus nothing else would tell.
+func (n *Node) AskedBy(now units.Instant, relay session.Address, patience time.Duration) {
+	if n.Standing(relay) != "" {
+		n.Merge(now, n.sentSince(now), []Record{{Address: relay, Standing: Member, AgeMs: patience.Milliseconds()}})
+	}
+}
+
 // askWhoHasJoined asks a peer for the members, as part of a round, if some may have come while it was not heard.
 func (n *Node) askWhoHasJoined(now units.Instant, p *peer, round *Round) {
 	missed := p.namedAt < p.backlogUntil.Add(-n.Beat()) && now.Sub(p.backlogUntil) < ExpectedFor

@@ -111,6 +111,7 @@ type Node struct {
 	caughtUp bool
 	beats    int
 	nextBeat units.Instant
+	pause    pause
 	woke     bool         // its last beat ended a long pause
 	next     announcement // what is waiting to be said
 	nextAt   units.Instant
@@ -145,7 +146,7 @@ func (n *Node) Heard(now units.Instant, message []byte) error {
 	}
 	n.vanishIfSilent(now, n.find(a.Address))
 	wasIsolated := n.Isolated(now)
-	p := n.heard(now, a.Load)
+	p := n.heard(now, n.dateBeat(now, n.find(a.Address)), a.Load)
 	if p == nil {
 		return errors.New("cluster: too many relays")
 	}
@@ -192,6 +193,7 @@ func (n *Node) Advance(now units.Instant) units.Instant {
 	}
 	switch {
 	case now >= n.nextBeat:
+		n.sentSince(now) // which notes a pause
 		n.next.Roster = n.next.Roster || n.beats%rosterEvery == 0
 		n.next.Call = n.next.Call || !n.caughtUp
 		n.beats++

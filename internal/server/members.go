@@ -15,7 +15,6 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 	"github.com/steadycast/steadycast/internal/server/overview"
-	"github.com/steadycast/steadycast/internal/transport"
 	"github.com/steadycast/steadycast/internal/transport/whip"
 )
 
@@ -38,12 +37,11 @@ func (s *Server) mergeRecords(ctx context.Context, asked units.Instant, records 
 }
 
 func (s *Server) ownRecords(ctx context.Context, parameters url.Values) (any, *problem) {
-	// One that had left is back, which without NATS nothing else would tell.
-	if from := session.Address(parameters.Get("from")); s.sample.Load().snapshot.Standings[from] != "" {
-		s.mergeRecords(ctx, transport.Now(), cluster.Record{Address: from, Standing: cluster.Member, AgeMs: peerPatience.Milliseconds()})
-	}
-	var records []cluster.Record
-	if s.endpoint.Do(ctx, func(now units.Instant) { records = s.relay.Cluster().Records(now) }) != nil {
+	records, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record {
+		r.Cluster().AskedBy(now, session.Address(parameters.Get("from")), peerPatience)
+		return r.Cluster().Records(now)
+	})
+	if err != nil {
 		return nil, stuck
 	}
 	return records, nil
