@@ -109,7 +109,7 @@ func (d *door) check(r *http.Request) (token.Pass, *problem) {
 	if err == token.ErrMissing && d.edge != "" {
 		err = fmt.Errorf("%w; %s%s", err, token.ThisIsTheEdge, d.edge)
 	}
-	d.postdated.note(time.Now(), pass)
+	d.postdated.note(time.Now(), pass, d.revoked.Load())
 	if err == nil && d.revoked.Load().Revokes(pass) {
 		err = token.ErrRevoked
 	}

@@ -26,7 +26,15 @@ type sighted struct {
 	at   time.Time
 }
 
-func (p *postdated) note(now time.Time, pass token.Pass) {
+// note takes a token that is shown to a relay which has a list. A revocation is dated by the later of two clocks, so
+// the sighting is dated after the one that is in force, or the name's new token would pass for one that it had missed.
+func (p *postdated) note(now time.Time, pass token.Pass, list *revocation.List) {
+	if pass.Subject == "" || !pass.Issued.After(now) {
+		return
+	}
+	if e, ok := list.Find(revocation.Name, pass.Subject); ok && now.Unix() <= e.At {
+		now = time.Unix(e.At+1, 0)
+	}
 	if p.add(now, pass) {
 		select {
 		case p.fresh <- sighted{pass, now}:
@@ -35,11 +43,8 @@ func (p *postdated) note(now time.Time, pass token.Pass) {
 	}
 }
 
-// add reports whether a token is postdated, and was not known.
+// add reports whether a token was not known.
 func (p *postdated) add(now time.Time, pass token.Pass) bool {
-	if pass.Subject == "" || !pass.Issued.After(now) {
-		return false
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
