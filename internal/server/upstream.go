@@ -263,6 +263,12 @@ func (u *upstream) confirm(ctx context.Context, camera string, own *session.Refu
 	if u == nil || own == nil {
 		return own
 	}
+	if grant := u.token.current().Grant; grant.MayPublish(camera) && !grant.MayPull(camera) { // the site's own
+		if own.Reason != session.NoCamera {
+			return own
+		}
+		return &session.Refusal{Reason: session.NoCamera, Detail: "at this edge, which may not fetch that camera from the cluster, " + own.Detail}
+	}
 	no := &session.Refusal{Reason: session.Unreachable, Detail: "it is out of touch"}
 	if !u.down() {
 		_, no = u.get(ctx, upstreamPatience, edgeCamerasPath+"/"+camera, url.Values{}, &struct{}{})
