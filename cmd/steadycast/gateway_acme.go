@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/steadycast/steadycast/internal/camera/gateway"
@@ -23,7 +24,7 @@ func (f acmeFlags) check(certFile string) error {
 	return f.Check()
 }
 
-// start gives a gateway its certificates, which are kept under the user's state directory.
+// start gives a gateway its certificates, which are kept under the user's state directory, in a folder for each first name.
 func (f acmeFlags) start(c *gateway.Config, log *slog.Logger) (stop func(), _ error) {
 	secret := cmp.Or(c.Secrets...)
 	if !f.On() || secret.Validate() != nil { // which the gateway refuses, in its own words
@@ -34,7 +35,15 @@ func (f acmeFlags) start(c *gateway.Config, log *slog.Logger) (stop func(), _ er
 		return nil, fmt.Errorf("--acme has nowhere to keep certificates; set XDG_STATE_HOME: %w", err)
 	}
 	name, _ := acme.ParseName(f.Names[0]) // which check has tried
-	keeper, err := acme.Start(f.Config, secret, filepath.Join(home, "steadycast", "certificates", name), log)
+	root := filepath.Join(home, "steadycast", "certificates")
+	folders, _ := os.ReadDir(root) // there are none at the first start
+	var former []string
+	for _, folder := range folders {
+		if folder.Name() != name {
+			former = append(former, filepath.Join(root, folder.Name()))
+		}
+	}
+	keeper, err := acme.Start(f.Config, secret, filepath.Join(root, name), log, former...)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,9 @@ type Keeper struct {
 	log       *slog.Logger
 	// all is for every name. first is for the first name alone, and is ordered only while one of the others cannot be proved:
 	// a shared name may lead to a machine that is down, or to a balancer that waits for this one to be ready.
-	all, first       *slot
+	all, first *slot
+	// former are those of other folders. They are served for names that have no other, and never renewed.
+	former           []*slot
 	overdue, unsaved atomic.Bool
 
 	stop  context.CancelFunc
@@ -69,18 +72,22 @@ func (s *slot) adopt(c *certificate) bool {
 }
 
 // Start loads what is in the folder, and keeps it renewed until Close. It does not wait for the authority.
-func Start(c Config, secret token.Secret, dir string, log *slog.Logger) (*Keeper, error) {
+// formerDirs are folders that other settings may have used.
+func Start(c Config, secret token.Secret, dir string, log *slog.Logger, formerDirs ...string) (*Keeper, error) {
 	if err := errors.Join(c.Check(), secret.Validate()); err != nil {
 		return nil, err
 	}
 	names, _ := c.names() // which Check has tried
-	newSlot := func(file string, names []string) *slot {
+	newSlot := func(dir, file string, names []string) *slot {
 		return &slot{names: names, path: filepath.Join(dir, file), complaints: rate.Sometimes{Interval: time.Minute}}
 	}
 	life, stop := context.WithCancel(context.Background())
 	k := &Keeper{
 		authority: newAuthority(c, secret), log: log, stop: stop, saved: make(chan struct{}),
-		all: newSlot("all-names.pem", names), first: newSlot("first-name.pem", names[:1]),
+		all: newSlot(dir, allNames, names), first: newSlot(dir, firstName, names[:1]),
+	}
+	for _, dir := range formerDirs {
+		k.former = append(k.former, newSlot(dir, allNames, nil), newSlot(dir, firstName, nil))
 	}
 	loaded, renewed := make(chan struct{}), make(chan struct{}, 1)
 	go func() {
@@ -107,19 +114,31 @@ func (k *Keeper) Close() {
 
 func (k *Keeper) slots() []*slot { return []*slot{k.all, k.first} }
 
-// best returns the certificate for a name that lasts longest, or nil.
-func (k *Keeper) best(name string) (best *certificate) {
-	for _, s := range k.slots() {
-		if c := s.held.Load(); c.covers(name) && (best == nil || c.ends().After(best.ends())) {
+// fits reports whether a certificate is one that these settings would order for some names.
+func (k *Keeper) fits(c *certificate, names ...string) bool {
+	return c.covers(names...) && c.directory == k.authority.config.Directory
+}
+
+// best returns a name's certificate, or nil: a valid one of its own from the present authority if there is one, and of equals the one that lasts longest.
+func (k *Keeper) best(name string) *certificate {
+	if c := longest(k.slots(), func(c *certificate) bool { return k.fits(c, name) && time.Now().Before(c.ends()) }); c != nil {
+		return c
+	}
+	return longest(slices.Concat(k.slots(), k.former), func(c *certificate) bool { return c.covers(name) })
+}
+
+func longest(slots []*slot, wanted func(*certificate) bool) (best *certificate) {
+	for _, s := range slots {
+		if c := s.held.Load(); wanted(c) && (best == nil || c.ends().After(best.ends())) {
 			best = c
 		}
 	}
 	return best
 }
 
-// GetCertificate is for a tls.Config. A client that gives none of our names, such as a probe, is taken to mean the first.
+// GetCertificate is for a tls.Config. A client that gives none of our names, such as a probe, is taken to mean the first that has one.
 func (k *Keeper) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	for _, name := range []string{hello.ServerName, k.first.names[0]} {
+	for _, name := range append([]string{hello.ServerName}, k.all.names...) {
 		if c := k.best(name); c != nil {
 			return c.pair, nil
 		}
@@ -127,22 +146,27 @@ func (k *Keeper) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, e
 	return nil, errors.New("the authority has yet to issue a certificate")
 }
 
-// Status returns when the first name's certificate ends, which is zero if there is none, and whether a certificate
+// Status returns when the first of its names loses its certificate, which is zero if none has one, and whether a certificate
 // is due and cannot be had, or cannot be saved. A nil Keeper has none, and no trouble.
 func (k *Keeper) Status() (ends time.Time, failing bool) {
 	if k == nil {
 		return time.Time{}, false
 	}
-	if c := k.best(k.first.names[0]); c != nil {
-		ends = c.ends()
+	for _, name := range k.all.names {
+		if c := k.best(name); c != nil && (ends.IsZero() || c.ends().Before(ends)) {
+			ends = c.ends()
+		}
 	}
 	return ends, k.overdue.Load() || k.unsaved.Load()
 }
 
 // Lacking reports whether a client that calls the first name would find no certificate, or one that has ended.
 func (k *Keeper) Lacking(now time.Time) bool {
-	ends, _ := k.Status()
-	return k != nil && now.After(ends)
+	if k == nil {
+		return false
+	}
+	c := k.best(k.first.names[0])
+	return c == nil || now.After(c.ends())
 }
 
 func (k *Keeper) keepRenewing(ctx context.Context, renewed chan<- struct{}) {
@@ -183,7 +207,7 @@ func (k *Keeper) review(ctx context.Context) (renewed bool) {
 // fresh reports whether a slot has a certificate for some names that is not yet due.
 func (k *Keeper) fresh(ctx context.Context, s *slot, names []string) bool {
 	c, now := s.held.Load(), time.Now()
-	if !c.covers(names...) || c.directory != k.authority.config.Directory || now.After(c.ends().Add(-c.third())) {
+	if !k.fits(c, names...) || now.After(c.ends().Add(-c.third())) {
 		return false
 	}
 	if s.advice.of != c {
@@ -244,7 +268,7 @@ func (k *Keeper) complain(ctx context.Context, s *slot, why error) {
 		return
 	}
 	s.complaints.Do(func() {
-		if ends, _ := k.Status(); time.Now().Before(ends) {
+		if ends, _ := k.Status(); !k.Lacking(time.Now()) {
 			k.log.Warn("no new certificate yet; going on with the one that is held", "names", s.names, "until", ends, "error", why)
 		} else {
 			k.log.Error("there is no valid certificate yet, so nobody can connect by TLS", "names", s.names, "error", why)
