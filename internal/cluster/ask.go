@@ -213,6 +213,9 @@ func (n *Node) identify(p *peer, a Answer) {
 	case p.said.down:
 		p.said = said{}
 	}
+	if a.Listener == SomeRelay && !p.known && p.standing != Removed && p.aliasOf == "" { // after a long split, that one has stopped dialling too
+		n.redial(p)
+	}
 }
 
 // OneWay takes a Question's round trip, and returns how long the Answer was on its way: half the quickest

@@ -143,8 +143,7 @@ func (n *Node) Merge(now, asked units.Instant, records []Record) {
 			n.withdraw(now, p, nil)
 			n.forget(p)
 		case r.Standing == Member && !p.known && now.Sub(at) < forgetAfter: // it is worth dialling
-			n.add(p)
-			p.gone, p.outdated, p.heardOn = true, true, n.busTime
+			n.redial(p)
 		}
 	}
 }

@@ -43,3 +43,19 @@ func TestWordThatWaitedInASocketUndoesNoRemoval(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberThatAnswersAfterALongSplitIsDialledAgain(t *testing.T) {
+	w := newWorld("a", "b", "beyond", "removed")
+	a := w.members[0]
+	w.members[2].dead, w.members[3].dead = true, true
+	w.run(forgetAfter + time.Minute)
+	a.remove("removed")
+	if a.finding("beyond", Unknown); a.Knows("beyond") {
+		t.Fatal("it is dialled while it is silent")
+	}
+	a.finding("beyond", SomeRelay)
+	a.finding("removed", SomeRelay)
+	if w.run(time.Minute); !a.Knows("beyond") || a.Knows("removed") {
+		t.Errorf("the member is dialled: %t, and the relay that was removed: %t", a.Knows("beyond"), a.Knows("removed"))
+	}
+}
