@@ -19,13 +19,14 @@ const egressShed, egressRestore, egressHandOn = 0.3, 0.05, 0.1
 
 // egress is the video that a relay sends to viewers and to other relays. It is measured only if the operator has stated a limit.
 type egress struct {
-	rate   units.Bitrate // smoothed
-	sent   units.Bytes   // to viewers, by at
-	at     units.Instant
-	seated int     // then
-	excess int     // viewers to hand on
-	depth  float64 // layers that it has taken from each, on average
-	needed bool    // some peer, of any region, is not serving
+	rate    units.Bitrate // smoothed
+	sent    units.Bytes   // to viewers, by at
+	at      units.Instant
+	seated  int     // then
+	carried [6]int  // at each of the last samples
+	excess  int     // viewers to hand on
+	depth   float64 // layers that it has taken from each, on average
+	needed  bool    // some peer, of any region, is not serving
 }
 
 func (r *Relay) measureEgress(now units.Instant) {
@@ -44,6 +45,8 @@ func (r *Relay) measureEgress(now units.Instant) {
 	}
 	e.rate += (rate - e.rate).Times(weight)
 	e.sent, e.at, e.seated, e.excess = sent, now, r.seats.taken, 0
+	copy(e.carried[1:], e.carried[:])
+	e.carried[0] = e.seated
 	if over := min(rate, e.rate); over > limit.Times(egressOver) {
 		e.excess = min(int(math.Ceil(float64(over-limit.Times(egressFull))/e.perViewer())), e.seated)
 	}
@@ -94,6 +97,9 @@ func (e *egress) perNewcomer() float64 {
 	const presumed = leastSample / 4
 	return max(float64(e.rate+viewerRate.Times(presumed))/float64(e.seated+presumed), e.perViewer())
 }
+
+// vacatedSeats returns how many viewers have left in the last few seconds. They may be back, as after a hop, and the relay was carrying them.
+func (r *Relay) vacatedSeats() int { return slices.Max(r.egress.carried[:]) - r.seats.taken }
 
 // egressSeats returns how many more viewers the limit has room for.
 func (r *Relay) egressSeats() int {

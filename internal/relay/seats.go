@@ -41,7 +41,7 @@ func (r *Relay) freeFor(failingOver bool) int {
 	if r.lendsEgress(failingOver) {
 		return r.config.Capacity - r.seats.taken
 	}
-	return r.freeUnderEgress()
+	return min(r.config.Capacity-r.seats.taken, max(r.egressSeats(), r.vacatedSeats()))
 }
 
 // freeUnderEgress returns how many more it can carry with no layer lowered for its egress.

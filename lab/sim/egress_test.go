@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -52,5 +53,20 @@ func TestAStatedEgressLeavesNobodyDarkWhoseRelayHasGone(t *testing.T) {
 				t.Errorf("the other relay sends %v", sent)
 			}
 		})
+	}
+}
+
+func TestAViewerWhoHopsKeepsItsSeatUnderAStatedEgress(t *testing.T) {
+	hopping := strings.Replace(topFleet, "over: 8s}}]", "over: 1s}, hop_every: 30s}]", 1)
+	g := runGrey(t, 40, "relays: 1"+hopping, sim.Options{Egress: map[int]units.Bitrate{0: 72 * units.Mbps}})
+	if r := g.relay(11, 0); r.Viewers < 15 || r.Egress < 55*units.Mbps {
+		t.Fatalf("at first it sends %v to %d viewers", r.Egress, r.Viewers)
+	}
+	for second := 12; second <= g.seconds; second++ {
+		for i, v := range g.at[second].Viewers {
+			if v.Frames == g.at[second-2].Viewers[i].Frames {
+				t.Errorf("at %d s viewer %d has had no picture for 2 s: %v", second, i, v.Refusal)
+			}
+		}
 	}
 }
