@@ -191,13 +191,30 @@ func (s *Server) takeBackHistory(ctx context.Context, peers []session.Address) {
 func (s *Server) handOnHistory(ctx context.Context, peers []session.Address) {
 	answers, _ := s.askWhatIsHeld(ctx, peers)
 	members := inRing(staying(answers))
-	eachAtOnce(s.history.Relays(), func(_ int, of session.Address) {
-		eachAtOnce(history.Holders(members, of), func(_ int, holder session.Address) {
-			if !s.offerHistory(ctx, holder, of) {
-				s.log.Info("a relay did not take its copy of the history", "peer", holder, "of", of)
+	eachAtOnce(s.history.Relays(), func(_ int, of session.Address) { s.handOnRecord(ctx, of, slices.Clone(members)) })
+}
+
+// handOnRecord passes over each holder that does not take a relay's record, since it may have begun to leave too.
+func (s *Server) handOnRecord(ctx context.Context, of session.Address, members []history.Member) {
+	var given []session.Address
+	for ctx.Err() == nil {
+		due := slices.DeleteFunc(history.Holders(members, of), func(holder session.Address) bool { return slices.Contains(given, holder) })
+		if len(due) == 0 {
+			break
+		}
+		taken := make([]bool, len(due))
+		eachAtOnce(due, func(i int, holder session.Address) { taken[i] = s.offerHistory(ctx, holder, of) })
+		for i, holder := range due {
+			if taken[i] {
+				given = append(given, holder)
+			} else {
+				members = slices.DeleteFunc(members, func(m history.Member) bool { return m.Address == holder })
 			}
-		})
-	})
+		}
+	}
+	if len(given) == 0 && len(members) > 0 {
+		s.log.Warn("no relay has taken a copy of the history in time", "of", of)
+	}
 }
 
 func (s *Server) ownHistoryChanges(_ context.Context, parameters url.Values) (any, *problem) {

@@ -1,0 +1,57 @@
+package server_test
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session"
+	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/server/history"
+)
+
+// leavingToo has the first two relays that are offered a relay's own history answer that they have just begun to stop.
+type leavingToo struct {
+	mu    sync.Mutex
+	hosts []string
+}
+
+func (l *leavingToo) RoundTrip(r *http.Request) (*http.Response, error) {
+	l.mu.Lock()
+	offered := r.URL.Path == "/peer/history/take" && r.URL.Query().Get("of") == r.URL.Query().Get("from")
+	if offered && len(l.hosts) < 2 {
+		l.hosts = append(l.hosts, r.URL.Host)
+	}
+	refused := offered && slices.Contains(l.hosts, r.URL.Host)
+	l.mu.Unlock()
+	if refused {
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: io.NopCloser(strings.NewReader("{}")), Request: r}, nil
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestAHistoryGoesToTheNextRelayIfItsKeepersAreLeavingToo(t *testing.T) {
+	f := newFirm(t)
+	for range 3 {
+		f.start(beside(server.Config{}, f.relays...))
+	}
+	others := slices.Clone(f.relays)
+	leaver := f.whenReady(f.start(beside(server.Config{Lab: server.Lab{HTTP: new(leavingToo)}}, others...)))
+	holds := func(r relay) bool {
+		held := get[struct{ Holdings history.Holdings }](r.url+"/peer/history/held", f.secret.Credential("report", time.Now()))
+		return len(held.Holdings[session.Address(leaver.url)]) > 0
+	}
+	eventually(t, "it knows the others, and has a history", func() bool { return len(f.overview(leaver).Relays) == 4 && holds(leaver) })
+	for _, r := range others {
+		eventually(t, "they know it", func() bool { return len(f.overview(r).Relays) == 4 })
+	}
+	eventually(t, "its keepers have copies", func() bool { return len(slices.DeleteFunc(slices.Clone(others), holds)) <= 1 })
+	waysToStop["drained"](leaver)
+	if without := slices.DeleteFunc(others, holds); len(without) > 0 {
+		t.Errorf("%s was not given it", without[0].url)
+	}
+}
