@@ -146,7 +146,9 @@ func (c *Crew) dismiss(s *shift) {
 	if c.end(s); why == nil || errors.Is(why, ErrNoRoom) {
 		return
 	}
-	if s.helper != nil {
+	// A stream that no transcoder can decode says nothing of this one.
+	decodable := !s.pace.pictureAt.IsZero() || c.lead != nil && c.lead.pace.pictureAt.After(s.began)
+	if s.helper != nil && (s.returned || decodable) {
 		c.Pool.Blame(s.helper)
 	}
 	c.Log.Warn("a transcoder has failed", "at", s.place(), "because", why)

@@ -139,7 +139,12 @@ func (z *zone) fly(name string, group int, passable bool) *flight {
 	f.crew = transcode.Crew{
 		Settings: transcode.Settings{Camera: name, Ladder: encode.Ladder{}.OrUsual(), Log: z.log.With("camera", name)},
 		Units:    new(source.Replay), Reserve: room.reserve, Pool: room, Write: f.show, Observers: source.Observers{All: []source.Observer{f}},
-		Home:      func(reserve func(float64) bool) transcode.Transcoder { return model{reserve, new(atomic.Bool)} },
+		Home: func(reserve func(float64) bool) transcode.Transcoder {
+			if z.atHome != nil {
+				return z.atHome
+			}
+			return model{reserve, new(atomic.Bool)}
+		},
 		Keyframes: func(layer int) uint32 { return f.keyframes[layer].Load() },
 	}
 	z.running.Go(func() {

@@ -22,6 +22,7 @@ const (
 
 var (
 	errItself  = errors.New("it is this gateway")
+	errZone    = errors.New("it is in another zone")
 	errVersion = errors.New("it does not speak version 1 of the link")
 )
 
@@ -144,7 +145,7 @@ func (p *peer) ask() (state State, err error) {
 	case state.ID == p.peers.ID():
 		return state, errItself
 	case state.Zone != p.peers.Zone:
-		return state, fmt.Errorf("its --zone is %q, and this gateway's is %q", state.Zone, p.peers.Zone)
+		return state, fmt.Errorf("%w: its --zone is %q, and this gateway's is %q", errZone, state.Zone, p.peers.Zone)
 	}
 	return state, nil
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -206,6 +207,7 @@ func (p *Peers) Blame(helper transcode.Transcoder) {
 }
 
 // Count returns how many addresses have a gateway that takes work if it has room, and how many are failing. This gateway's own are neither.
+// Peers that include it are the whole site's gateways, so those of other zones are then no mistake.
 func (p *Peers) Count() (working, failing int) {
 	if p == nil {
 		return 0, 0
@@ -213,10 +215,12 @@ func (p *Peers) Count() (working, failing int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
+	wholeSite := slices.ContainsFunc(slices.Collect(maps.Values(p.peers)), func(each *peer) bool { return each.fault == errItself })
 	for _, each := range p.peers {
 		switch {
 		case each.takesWork(now):
 			working++
+		case wholeSite && errors.Is(each.fault, errZone):
 		case each.fault != nil && each.fault != errItself, now.Before(each.blamedUntil):
 			failing++
 		}

@@ -113,6 +113,8 @@ type zone struct {
 	home    cores
 	peers   *Peers
 	moves   sync.Map // of the reasons
+	// atHome, if set, stands in for the model there.
+	atHome transcode.Transcoder
 
 	mu      sync.Mutex
 	helpers map[string]*helper
