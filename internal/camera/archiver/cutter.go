@@ -147,7 +147,7 @@ func (c *cutter) admit(u unit) {
 		c.unkept.add(u, c.lost || u.Key)
 		return
 	}
-	if d != nil && key && !u.unstepped && !u.untimed && c.jumps(u, d.step) && c.inBacklog(u, d.step) { // only its end will show how much time has passed
+	if d != nil && key && !u.unstepped && !u.untimed && !c.bearsOut(u, d) && c.jumps(u, d.step) && c.inBacklog(u, d.step) { // only its end will show how much time has passed
 		c.interrupt(archive.Clock)
 		d = nil
 	}
@@ -175,6 +175,7 @@ func (c *cutter) admit(u unit) {
 		if u.PTS = c.steady(u, d); ahead > 0 {
 			u.arrived = max(u.arrived, u.PTS+c.offset)
 		}
+		u.PTS = c.heedCapture(u, d)
 	}
 	blame := c.blame(u)
 	if back, spreads := c.continuity.Spreads(); c.open != nil && back > 0 {
@@ -282,7 +283,7 @@ func (c *cutter) endsBefore(u unit, header parameters, key bool) bool {
 	mayDrain := (first && (d.gain > 0 || c.rush.Draining() || u.Segmented) || queueing) && soFar < telemetry.LongestDrain
 	hurried := mayDrain && d.Reencoded && header.width == d.width && header.height == d.height // a backlog changes our own encoder's settings
 	return length >= pieceLength-d.step/2 && d.pause == nil && !mayDrain || d.bytes >= pieceBytes || flawed ||
-		!reflect.DeepEqual(header, d.parameters) && !hurried || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap
+		!reflect.DeepEqual(header, d.parameters) && !hurried || u.datedBy() != d.Basis || u.epoch.Sub(d.epoch).Abs() > archive.MaxOverlap || c.leavesLine(u)
 }
 
 // begin opens a piece for a unit, or returns false if no header can be made for it.
@@ -322,6 +323,9 @@ func (c *cutter) begin(u unit, header parameters, key bool) bool {
 func (c *cutter) date() {
 	d, before := c.open, c.closed
 	offset, gain := c.evenGain()
+	if gain == 0 && before != nil && before.gain > 0 && d.stalled && d.keepsTime(before.gain) { // so that one may have gained more than any frame showed
+		c.offset = max(c.offset, min(before.quickest, d.quickest))
+	}
 	if d.gain = gain; gain == 0 {
 		offset = c.offset
 	}

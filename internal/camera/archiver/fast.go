@@ -25,7 +25,7 @@ func (c *cutter) evenGain() (offset time.Duration, gain float64) {
 		return 0, 0
 	}
 	if d.Basis == "capture" || length < gainShows || d.stalled && c.closed != nil && c.closed.gain > 0 {
-		if c.closed != nil && c.closed.Basis == d.Basis {
+		if c.closed != nil && c.closed.Basis == d.Basis && !d.keepsTime(c.closed.gain) {
 			gain = c.closed.gain
 		}
 		return d.offset, gain
@@ -51,6 +51,25 @@ func (c *cutter) evenGain() (offset time.Duration, gain float64) {
 		return 0, 0
 	}
 	return offset.Round(time.Microsecond), gain
+}
+
+// keepsTime reports whether its frames show that their timestamps have no such gain: in each of some seconds in a row, one came as quickly as any.
+func (d *draft) keepsTime(gain float64) bool {
+	near := time.Duration(gain * float64(gainShows) / 4)
+	var from, last time.Duration
+	touched := false
+	for n, stamp := range d.stamps() {
+		if d.arrivals[n]-stamp-d.quickest > near {
+			continue
+		}
+		if !touched || stamp-last > time.Second {
+			from = stamp
+		}
+		if touched, last = true, stamp; last-from >= gainShows {
+			return true
+		}
+	}
+	return false
 }
 
 // passed returns how much time so much of its timestamps' is.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
@@ -116,5 +117,22 @@ func TestFittedTimesShowTheirDoubtAsLateness(t *testing.T) {
 	r.send(plain().units[:251], func(_ int, u *unit) bool { u.arrived = u.arrived * 9 / 10; return true })
 	if r.stop(); r.last.Late.Round(100*ms) != second {
 		t.Errorf("it has gained a second, and is %v late", r.last.Late)
+	}
+}
+
+func TestAQueueThatHasDrainedLeavesNoGainForAStallToPassOn(t *testing.T) {
+	t.Parallel()
+	v := encode(ingest.H264, "96x64", 90, plainH264)
+	for stall := 33 * second; stall < 42*second; stall += 2 * second {
+		r := newRig(t)
+		r.send(v.units, func(_ int, u *unit) bool {
+			if u.arrived = max(u.arrived, 4*second+u.arrived*7/8); u.arrived > stall {
+				u.arrived = max(u.arrived, stall+second)
+			}
+			return true
+		})
+		if r.stop(); (r.last.End().Sub(dusk) - 90*second).Abs() > archive.MaxOverlap {
+			t.Errorf("with a stall at %v, a flight of 90 s ends at %v", stall, r.last.End().Sub(dusk))
+		}
 	}
 }

@@ -18,6 +18,10 @@ func (c *cutter) steady(u unit, d *draft) time.Duration {
 	if u.unstepped {
 		return u.PTS + c.oldRebase
 	}
+	if c.bearsOut(u, d) {
+		c.squeezing, c.lastStamp = false, u.PTS
+		return u.PTS + c.rebase
+	}
 	c.undoStep(u, d.step)
 	stamp, step := u.PTS+c.rebase, d.step
 	// The last may be the one that was out, and a little ahead.

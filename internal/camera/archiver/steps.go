@@ -38,7 +38,7 @@ func (c *cutter) outOfPlace(u unit) bool {
 	if c.mayHavePaused(u) {
 		return true
 	}
-	if d == nil || u.verdict || u.after != "" || u.Lost || !c.reordered || !c.isSettled(u) || isHole(u.arrived+u.Held-c.arrived, 4*d.step) {
+	if d == nil || u.verdict || c.bearsOut(u, d) || u.after != "" || u.Lost || !c.reordered || !c.isSettled(u) || isHole(u.arrived+u.Held-c.arrived, 4*d.step) {
 		return false
 	}
 	stamp := u.PTS + c.rebase

@@ -1,0 +1,39 @@
+package archiver
+
+import (
+	"testing"
+	"time"
+)
+
+func TestATimeThatIsCalledProvedIsItsFramesOwn(t *testing.T) {
+	t.Parallel()
+	for _, tc := range []struct {
+		rule           string
+		from           int           // the frame before which
+		gap            time.Duration // the camera's clock goes on by so much
+		stamped, waits bool          // and its timestamps do, and its arrivals
+		segmented      bool
+	}{
+		{"after a picture that the camera had kept", 1, 3 * second, true, false, false},
+		{"after a dropout within a backlog", 30, 2 * second, true, false, true},
+		{"after a pause that its timestamps leave out", 100, 4 * second, false, true, true},
+		{"after such a pause between keyframes", 110, 4 * second, false, false, true},
+		{"after its clock was set forward", 100, second, false, false, false},
+	} {
+		t.Run(tc.rule, func(t *testing.T) {
+			taken := func(i int) time.Duration { return time.Duration(i)*frame + time.Duration(min(1, i/tc.from))*tc.gap }
+			r := newRig(t)
+			r.send(plain().units, func(i int, u *unit) bool {
+				u.Captured, u.Segmented = dusk.Add(taken(i)), tc.segmented
+				if u.arrived += tc.gap; tc.waits {
+					u.arrived = taken(i)
+				}
+				if tc.stamped {
+					u.PTS += taken(i) - time.Duration(i)*frame
+				}
+				return true
+			})
+			r.wantTimes(plain(), ms, taken)
+		})
+	}
+}
