@@ -111,3 +111,13 @@ func TestTheAlertsUseOnlyMetricsThatAGatewayHas(t *testing.T) {
 		t.Error(metrics)
 	}
 }
+
+func TestACameraThatHangsKeepsNoGatewayFromClosing(t *testing.T) {
+	r := newRig(t)
+	g, hang := r.gateway(func(*Config) {}), make(chan struct{})
+	defer close(hang)
+	g.running.Go(func() { <-hang })
+	if g.Close(); !r.logged("has not ended") {
+		t.Error("its log does not say so")
+	}
+}

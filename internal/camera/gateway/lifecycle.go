@@ -13,6 +13,7 @@ const (
 	reviewEvery = 250 * time.Millisecond
 	// relayPatience is how long a gateway may go without a relay's answer, which it asks for twice a second.
 	relayPatience = 5 * time.Second
+	closePatience = 10 * time.Second
 )
 
 var (
@@ -80,11 +81,17 @@ func (g *Gateway) Finish() error {
 	return g.intake.Finish()
 }
 
-// Close hangs up on every pilot.
+// Close hangs up on every pilot. It does not wait long for a camera that hangs, which must not keep the recorders from being closed.
 func (g *Gateway) Close() {
 	g.resign()
 	g.end(errClosed)
-	g.running.Wait()
+	ended := make(chan struct{})
+	go func() { g.running.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(closePatience):
+		g.log.Error("a camera has not ended, which is a bug that should be reported; the gateway stops without it")
+	}
 	g.review()
 	if g.config.Siblings == nil {
 		g.siblings.Leave()
