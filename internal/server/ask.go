@@ -45,7 +45,7 @@ func (s *Server) put(q cluster.Question, ready bool) (a relay.Answer) {
 		}
 		a.OK = s.askPeer(ctx, q.Peer, "/peer/cameras", parameters, &a.Statement) == nil
 	case cluster.AboutMembers:
-		parameters := url.Values{}
+		parameters := url.Values{"asker": {string(s.addrs.URL)}}
 		if ready {
 			parameters.Set("from", string(s.addrs.URL))
 		}

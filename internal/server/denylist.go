@@ -67,10 +67,11 @@ func (s *Server) openDenials() (err error) {
 			return fmt.Errorf("--state-dir: %w", err)
 		}
 		s.closers = append(s.closers, d.close)
+		s.recallJoining()
 	}
 	s.denials, d.replica = d, denylist.New(transport.Now(), s.addrs.URL, d.saved)
 	d.with(func(r *denylist.Replica) {
-		if d.dir != nil && !s.config.clustered() {
+		if d.dir != nil && !s.clustered() {
 			r.Start()
 		}
 	})
@@ -168,7 +169,7 @@ func (d *denials) recallMembers() {
 	for _, member := range d.saved.Members {
 		records = append(records, cluster.Record{Address: member, Standing: cluster.Member, AgeMs: math.MaxInt64})
 	}
-	if d.dir != nil && d.config.clustered() {
+	if d.dir != nil && d.clustered() {
 		d.endpoint.Post(d.heedDoor)
 		d.mergeRecords(d.life, transport.Now(), records...)
 	}
@@ -177,8 +178,9 @@ func (d *denials) recallMembers() {
 func (d *denials) members(ctx context.Context) (denylist.Members, error) {
 	return ask(ctx, d.Server, func(r *relay.Relay, now units.Instant) (m denylist.Members) {
 		standings := r.Cluster().Standings()
-		m.Complete = !d.config.clustered() || r.Cluster().KnowsAllMembers()
+		m.Complete = !d.clustered() || r.Cluster().KnowsAllMembers()
 		m.Expected = len(d.config.BusRoutes)+len(d.config.NATS) > 0
+		m.AllNamed = d.config.BusListen == "" && len(d.config.NATS) == 0
 		m.Removed = slices.DeleteFunc(slices.Clone(d.namedPeers), func(peer session.Address) bool { return standings[peer] != cluster.Removed })
 		maps.DeleteFunc(standings, func(_ session.Address, s cluster.Standing) bool { return s == cluster.Removed })
 		m.All, m.Edges = slices.Sorted(maps.Keys(standings)), r.Cluster().Edges()
@@ -245,6 +247,9 @@ func (d *denials) answerPeer(w http.ResponseWriter, r *http.Request) *problem {
 	var m denylist.Message
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, revocation.MaxJSON)).Decode(&m); err != nil {
 		return refuse(http.StatusBadRequest, "the revocations cannot be read: %v", err)
+	}
+	if no := d.meet(r.Context(), m.Relay); no != nil {
+		return no
 	}
 	reply(w, http.StatusOK, d.answer(r.Context(), m))
 	return nil

@@ -208,7 +208,7 @@ func (s *stills) serveStillToEdge(w http.ResponseWriter, r *http.Request) *probl
 	ctx, cancel := s.stillContext(w, r)
 	defer cancel()
 	defer s.abortIfRevoked(r, pass)()
-	bound := boundStills(pass, q.Camera, s.sessions.pullingSince(pass, q.Camera, time.Now()))
+	bound := s.boundStills(pass, q.Camera, s.sessions.pullingSince(pass, q.Camera, time.Now()))
 	return s.sendAcross(ctx, w, connOf(r), q.Holder, q, func(q stillQuery) (stillBody, *problem) {
 		return bound.fetch(ctx, q, func() (stillBody, *problem) { return s.tryStill(ctx, q, time.Now().Add(stillPatience)) })
 	})

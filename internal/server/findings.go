@@ -113,7 +113,7 @@ func (fr *findingRoutes) admit(r *http.Request, kind workload) (by inspector, re
 	if !ok {
 		return by, nil, refuse(http.StatusTooManyRequests, "a relay has room for %d %s at once, and %d of yours; try again in a moment", kind.perRelay, kind.name, kind.perToken)
 	}
-	return inspector{findings.Access{Camera: camera, Name: pass.Subject, Span: span, Operates: pass.Operate}, pass}, release, nil
+	return inspector{findings.Access{Camera: camera, Name: pass.Subject, Span: span, Operates: pass.Operate}, pass.ForDownloads()}, release, nil
 }
 
 var errBadQuery = errors.New("the query is bad")

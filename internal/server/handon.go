@@ -38,7 +38,7 @@ func (s *Server) takeBack() {
 	ctx, cancel := context.WithTimeout(s.life, takeBackWithin)
 	defer cancel()
 	defer s.state.awaitLoads(ctx)
-	if !s.config.clustered() {
+	if !s.clustered() {
 		return
 	}
 	peers, found := s.freshPeers(ctx)

@@ -37,6 +37,9 @@ func (s *Server) mergeRecords(ctx context.Context, asked units.Instant, records 
 }
 
 func (s *Server) ownRecords(ctx context.Context, parameters url.Values) (any, *problem) {
+	if no := s.meet(ctx, session.Address(cmp.Or(parameters.Get("asker"), parameters.Get("from")))); no != nil {
+		return nil, no
+	}
 	records, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record {
 		r.Cluster().AskedBy(now, session.Address(parameters.Get("from")), peerPatience)
 		return r.Cluster().Records(now)

@@ -13,7 +13,7 @@ import (
 // openMembers tells the relay of the members and edges that the last process knew, before anybody is served.
 func (s *Server) openMembers() {
 	// --peers names relays that know the rest. With only NATS, nothing but the disk tells of a member that is silent.
-	forgetful := (s.state.lost || s.state.dir != "") && len(s.namedPeers) == 0 && s.config.clustered()
+	forgetful := (s.state.lost || s.state.dir != "") && len(s.namedPeers) == 0 && s.clustered()
 	_ = s.endpoint.Do(s.life, func(units.Instant) { s.relay.Cluster().SetForgetful(forgetful) }) // it fails only as the relay stops
 	if s.state.dir == "" {
 		return
@@ -31,7 +31,7 @@ func (s *Server) recallMembers(known memberfile.Known, whole bool) {
 	}
 	_ = s.endpoint.Do(s.life, func(now units.Instant) {
 		node := s.relay.Cluster()
-		if node.RecallEdgeWords(now, known.Edges); s.config.clustered() {
+		if node.RecallEdgeWords(now, known.Edges); s.clustered() {
 			node.Merge(now, now, known.Relays)
 			node.RecallTrueNames(now, known.TrueNames)
 		}

@@ -56,7 +56,7 @@ func (s *Server) offer(role session.Role) handler {
 			return id, refusal
 		}
 		key, no := s.enrol(w, r, &accepted, admit)
-		if missing && (s.config.clustered() || s.upstream != nil || len(s.sample.Load().snapshot.Edges) > 0) { // asking takes a while, and so holds no place of its token's
+		if missing && (s.clustered() || s.upstream != nil || len(s.sample.Load().snapshot.Edges) > 0) { // asking takes a while, and so holds no place of its token's
 			confirm := s.confirmMissingAtLength
 			if want.Steered {
 				confirm = s.confirmMissing
@@ -98,7 +98,7 @@ func (s *Server) entitle(r *http.Request, want session.Request) (resource, *prob
 	if no != nil {
 		return resource{}, no
 	}
-	if relay.IsMesh(want) && !s.config.clustered() {
+	if relay.IsMesh(want) && !s.clustered() {
 		return resource{}, refuse(http.StatusConflict, "this relay is in no cluster; give it --peers, --nats or --bus-listen")
 	}
 	return resource{request: want, pass: pass, holder: holderOf(r, pass), began: time.Now()}, nil

@@ -31,7 +31,7 @@ func (s *Server) ownerOf(key string) (owner session.Address, anothers bool) {
 	madeBy := func(relay session.Address) bool {
 		return slices.Contains(s.config.secrets().Marks(random+" "+string(relay)), mark)
 	}
-	if !ok || len(key) > longest || len(key) != len(s.marked(random, s.addrs.URL)) || madeBy(s.addrs.URL) || !s.config.clustered() {
+	if !ok || len(key) > longest || len(key) != len(s.marked(random, s.addrs.URL)) || madeBy(s.addrs.URL) || !s.clustered() {
 		return "", false
 	}
 	peers, err := s.roll.take(s) // the sample lacks those that were first heard in the last second

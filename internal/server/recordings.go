@@ -49,7 +49,7 @@ func (s *Server) forRecordings(serve func(*recordings, http.ResponseWriter, *htt
 		if err != nil {
 			return refuse(http.StatusForbidden, "%v", err)
 		}
-		request.Within = archive.Window(span)
+		request.Within, pass = archive.Window(span), pass.ForDownloads()
 		http.NewResponseController(w).SetWriteDeadline(time.Time{})
 		defer s.abortIfRevoked(r, pass)()
 		w = passWriter{w, func() error { return s.door.lapsed(pass, time.Now()) }}
@@ -110,6 +110,9 @@ func (s *Server) recordedCameras(w http.ResponseWriter, r *http.Request) *proble
 	names, more, err := s.recordings.recordedIn(ctx, pass, names, limit)
 	if err != nil {
 		return s.explainStore(w, r, err)
+	}
+	if err := s.door.lapsed(pass.ForDownloads(), time.Now()); err != nil {
+		return refuse(statusOf(err), "%v", err)
 	}
 	if limit > 0 && limit < len(names) {
 		names, more = names[:limit], true
@@ -184,10 +187,20 @@ type passWriter struct {
 	lapsed func() error
 }
 
-func (w passWriter) Write(b []byte) (int, error) {
+func (w passWriter) check() {
 	if w.lapsed() != nil {
 		panic(http.ErrAbortHandler) // so that what was sent cannot pass for all of it
 	}
+}
+
+// WriteHeader is all that the answer to a HEAD has.
+func (w passWriter) WriteHeader(status int) {
+	w.check()
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w passWriter) Write(b []byte) (int, error) {
+	w.check()
 	http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(3 * requestLimit))
 	return w.ResponseWriter.Write(b)
 }

@@ -88,6 +88,8 @@ type Server struct {
 	historyCursors     cursors
 	takenBack, leaving atomic.Bool // see handon.go
 
+	joined atomic.Bool // see meeting.go
+
 	life       context.Context
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
@@ -184,7 +186,7 @@ func (s *Server) open() (err error) {
 	}
 	s.goroutines.Go(s.takeBack)
 	s.goroutines.Go(s.keepHouse)
-	if s.config.clustered() {
+	if s.clustered() {
 		s.goroutines.Go(func() { s.steal.Run(s.life) })
 	}
 	s.goroutines.Go(s.keepPulling)

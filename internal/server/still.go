@@ -78,7 +78,7 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 	if key != "" {
 		viewer, here := s.sessions.find(key)
 		if !here {
-			return s.passStillOn(ctx, w, r)
+			return s.passStillOn(ctx, w, r, entitled.pass)
 		}
 		if viewer.request.Camera == camera {
 			admitted = viewer.began // perhaps with a token that has since been renewed
@@ -91,7 +91,7 @@ func (s *stills) serveStill(w http.ResponseWriter, r *http.Request) *problem {
 		}
 		q.Rate = room.Likely()
 	}
-	bound := boundStills(entitled.pass, camera, admitted)
+	bound := s.boundStills(entitled.pass, camera, admitted)
 	if link.session != 0 {
 		bound = s.shownTo(ctx, link.session, bound)
 	}
@@ -178,7 +178,7 @@ func stillHolder(r *http.Request, pass token.Pass) string {
 }
 
 // passStillOn has a session's own relay answer, since only that one knows its link. A balancer may choose any.
-func (s *stills) passStillOn(ctx context.Context, w http.ResponseWriter, r *http.Request) *problem {
+func (s *stills) passStillOn(ctx context.Context, w http.ResponseWriter, r *http.Request, pass token.Pass) *problem {
 	query := r.URL.Query()
 	owner, _ := s.ownerOf(query.Get("session"))
 	if owner == "" || query.Has("passed") {
@@ -192,6 +192,9 @@ func (s *stills) passStillOn(ctx context.Context, w http.ResponseWriter, r *http
 		return noVideo
 	}
 	defer response.Body.Close()
+	if err := s.door.lapsed(pass, time.Now()); err != nil {
+		return refuse(statusOf(err), "%v", err)
+	}
 	for name, values := range response.Header {
 		w.Header()[name] = values
 	}

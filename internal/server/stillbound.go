@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -19,17 +20,22 @@ const newerPatience, newerEvery = stillPatience / 2, time.Second
 // stillBound says which frames of a camera's last minute a token may have stills of:
 // those that its holder could have watched live, and those that it opens as recordings.
 type stillBound struct {
+	door     *door
 	pass     token.Pass
 	camera   string
 	liveFrom time.Time
 }
 
 // boundStills takes the time since which the holder is known to have been let in, which may be now.
-func boundStills(pass token.Pass, camera string, admitted time.Time) stillBound {
-	if pass.Issued.Unix() > 0 && pass.Issued.Before(admitted) {
-		admitted = pass.Issued
+func (s *stills) boundStills(pass token.Pass, camera string, admitted time.Time) stillBound {
+	made := pass.Issued
+	if pass.Person != nil { // who may have signed in long before they were given this camera
+		made = pass.Person.Renewed
 	}
-	return stillBound{pass, camera, admitted.Add(-media.Deadline)} // so old a frame is still shown
+	if made.Unix() > 0 && made.Before(admitted) {
+		admitted = made
+	}
+	return stillBound{s.door, pass, camera, admitted.Add(-media.Deadline)} // so old a frame is still shown
 }
 
 // shownTo widens a bound to the first frame that a session has been sent, which in a delayed picture may be from before its token.
@@ -47,8 +53,20 @@ func (s *stills) shownTo(ctx context.Context, id session.ID, b stillBound) still
 func (b stillBound) fetch(ctx context.Context, q stillQuery, fetch func() (stillBody, *problem)) (stillBody, *problem) {
 	for end := time.Now().Add(newerPatience); ; time.Sleep(newerEvery) {
 		body, no := fetch()
-		if no != nil || b.allows(body.Description) {
+		if err := b.door.lapsed(b.pass, time.Now()); err != nil { // the answer may have taken long, and even a refusal tells of the camera
+			if no == nil {
+				body.close()
+			}
+			return stillBody{}, refuse(statusOf(err), "%v", err)
+		}
+		if no != nil {
 			return body, no
+		}
+		if t := body.Telemetry; t != nil && !b.allows(body.filmed.Add(-time.Duration(t.AgeMs)*time.Millisecond)) {
+			body.Telemetry = nil // it may be of an earlier flight
+		}
+		if b.allows(body.filmed) {
+			return body, nil
 		}
 		body.close()
 		if q.Run != 0 || ctx.Err() != nil || time.Now().After(end) {
@@ -57,13 +75,9 @@ func (b stillBound) fetch(ctx context.Context, q stillQuery, fetch func() (still
 	}
 }
 
-func (b stillBound) allows(d still.Description) bool {
-	filmed := time.Now().Add(-time.Duration(d.AgeMs) * time.Millisecond)
-	if d.AgeMs == 0 { // the camera's relay is yet to be upgraded, so there is only the camera's clock
-		filmed = d.Time
-	}
+func (b stillBound) allows(t time.Time) bool {
 	span, err := b.pass.OpensOf(b.camera)
-	return !filmed.Before(b.liveFrom) || err == nil && span.Has(filmed)
+	return !t.Before(b.liveFrom) || err == nil && span.Has(t)
 }
 
 func (b stillBound) refusal() *problem {
@@ -74,11 +88,25 @@ func (b stillBound) refusal() *problem {
 }
 
 // date gives a still the age of its frame by this relay's clock, since a camera's may be wrong.
-func (s *stills) date(ctx context.Context, camera string, d *still.Description) *problem {
-	age, err := ask(ctx, s.Server, func(r *relay.Relay, now units.Instant) time.Duration { return r.FrameAge(now, camera, d.Frame) })
+func (s *stills) date(ctx context.Context, camera string, body stillBody) (stillBody, *problem) {
+	asked := time.Now()
+	age, err := ask(ctx, s.Server, func(r *relay.Relay, now units.Instant) time.Duration { return r.FrameAge(now, camera, body.Frame) })
 	if err != nil || age == 0 {
-		return cameraUnreached
+		return stillBody{}, cameraUnreached
 	}
-	d.AgeMs = max(1, age.Milliseconds())
-	return nil
+	body.AgeMs, body.filmed = max(1, age.Milliseconds()), asked.Add(-age)
+	return body, nil
+}
+
+// askedAgeHeader tells another relay how old a still's frame was when its question came, in milliseconds.
+// That relay counts it back from when it asked, so no delay of either way makes the frame younger.
+const askedAgeHeader = "Steadycast-Age-When-Asked"
+
+// filmedAt returns the earliest that the frame of another relay's answer can be of.
+func filmedAt(asked time.Time, header http.Header, d still.Description) time.Time {
+	ms, err := strconv.ParseInt(header.Get(askedAgeHeader), 10, 64)
+	if err != nil { // its age at the answer is greater
+		ms = d.AgeMs
+	}
+	return asked.Add(-time.Duration(ms) * time.Millisecond)
 }

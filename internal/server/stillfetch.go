@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -37,7 +39,8 @@ type stillQuery struct {
 // stillBody is a still, from some byte on.
 type stillBody struct {
 	still.Description
-	from int
+	filmed time.Time // by this relay's clock, and no later than the truth
+	from   int
 	io.Reader
 	close func()
 }
@@ -138,13 +141,16 @@ func (s *stills) peerStill(ctx context.Context, way stillWay, q stillQuery) (sti
 	if peer == relay.Upstream {
 		dialer, target, credential = s.upstream.stillAt(way.gate, q.Camera)
 	}
-	response, err := dialer.Transfer(ctx, http.MethodGet, target+"query="+url.QueryEscape(string(text)), credential, http.Header{}, nil, 0)
+	began, connected := time.Now(), new(atomic.Int64) // no question leaves before its connection is made
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(int64(time.Since(began))) }})
+	response, err := dialer.Transfer(traced, http.MethodGet, target+"query="+url.QueryEscape(string(text)), credential, http.Header{}, nil, 0)
 	if err != nil {
 		return stillBody{}, cameraUnreached
 	}
 	context.AfterFunc(ctx, func() { response.Body.Close() })
 	if d, err := still.Parse(response.Header.Get(still.Header)); err == nil && q.answers(d, response.ContentLength) {
-		return stillBody{Description: d, from: q.Start(d), Reader: response.Body}, nil
+		filmed := filmedAt(began.Add(time.Duration(connected.Load())), response.Header, d)
+		return stillBody{Description: d, filmed: filmed, from: q.Start(d), Reader: response.Body}, nil
 	}
 	switch said, ok := whip.ProblemOf(response); {
 	case !ok && response.StatusCode == http.StatusNotFound:

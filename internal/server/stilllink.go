@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -63,6 +64,7 @@ func (l *farLink) measure(ctx context.Context, s *stills) {
 
 // sendAcross answers with the still that fetch gets, sized and paced for a link. With no name, there is none to spare.
 func (s *stills) sendAcross(ctx context.Context, w http.ResponseWriter, conn net.Conn, link string, q stillQuery, fetch func(stillQuery) (stillBody, *problem)) *problem {
+	asked := time.Now()
 	pace := func(body stillBody) io.Reader { return body }
 	if link != "" {
 		l := s.cross(ctx, link)
@@ -82,6 +84,7 @@ func (s *stills) sendAcross(ctx context.Context, w http.ResponseWriter, conn net
 	}
 	body, no := fetch(q)
 	if no == nil {
+		w.Header().Set(askedAgeHeader, strconv.FormatInt(asked.Sub(body.filmed).Milliseconds(), 10))
 		body.writeHeader(w)
 		stream(w, pace(body))
 	}

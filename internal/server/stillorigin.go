@@ -72,8 +72,7 @@ func (s *stills) ownStill(ctx context.Context, q stillQuery) (stillBody, *proble
 			d, data := still.OfKeyframe(news.Keyframe, time.Now().Add(-transport.Now().Sub(news.Keyframe.Captured)))
 			d.FilmedBy = time.Now()
 			d.OffsetMs = news.Offset.Milliseconds()
-			no := s.date(ctx, q.Camera, &d)
-			return stillBody{Description: d, from: q.Start(d), Reader: bytes.NewReader(data[q.Start(d):])}, no
+			return s.date(ctx, q.Camera, stillBody{Description: d, from: q.Start(d), Reader: bytes.NewReader(data[q.Start(d):])})
 		}
 		select {
 		case u := <-uploads:
@@ -85,8 +84,7 @@ func (s *stills) ownStill(ctx context.Context, q stillQuery) (stillBody, *proble
 			if u.Source == still.Keyframe || !q.answers(u.Description, length) {
 				return stillBody{}, refuse(http.StatusBadGateway, "the camera sent another still than was asked for")
 			}
-			no := s.date(ctx, q.Camera, &u.Description)
-			return stillBody{Description: u.Description, from: q.Start(u.Description), Reader: u}, no
+			return s.date(ctx, q.Camera, stillBody{Description: u.Description, from: q.Start(u.Description), Reader: u})
 		case <-time.After(100 * time.Millisecond):
 		case <-ctx.Done():
 			return stillBody{}, cameraUnreached

@@ -14,6 +14,9 @@ import (
 // need know. In H.264 it is an SEI message of unregistered user data. VP8 has no such place, so there it follows the last partition.
 //
 // A viewer has every frame since a keyframe. So it is sent in each keyframe, and otherwise only when it changes. See journal/decisions/telemetry/telemetry.md.
+//
+// Every viewer gets the same bytes, and a new one may have no right to an earlier flight's position. So stale values are not repeated.
+// A keyframe then has only their age, by which a viewer that has them already knows to keep them.
 
 const (
 	// telemetryID is a random UUID, which stands for this version of the format. Like the text after it, it has no zero byte to be escaped.
@@ -39,16 +42,29 @@ type reading struct {
 	frame media.Timestamp
 }
 
-func (r *reading) advance(f *media.Frame) {
-	if r.Age, r.frame = min(r.Age+f.Timestamp.Sub(r.frame).Abs(), longestAge), f.Timestamp; f.Keyframe || r.JSON == "" {
+// advance returns the reading as of a frame, though a keyframe clears it.
+func (r *reading) advance(f *media.Frame) (aged media.Telemetry) {
+	r.Age, r.frame = min(r.Age+f.Timestamp.Sub(r.frame).Abs(), longestAge), f.Timestamp
+	aged = r.Telemetry
+	if f.Keyframe || r.JSON == "" {
 		r.Telemetry = media.Telemetry{}
 	}
+	return aged
 }
 
 // TelemetryWriter serves one layer of a publisher. The zero value is ready to use.
 type TelemetryWriter struct {
 	told   reading
+	last   reading // the last frame's, told or not
 	credit float64 // bytes
+}
+
+// isOver reports whether a frame's values are stale, and have not just come. Those of a source that lags are stale as they come.
+func (w *TelemetryWriter) isOver(f *media.Frame) bool {
+	last, since := w.last, f.Timestamp.Sub(w.last.frame).Abs()
+	w.last = reading{f.Telemetry, f.Timestamp}
+	justCame := last.JSON != "" && last.JSON != f.Telemetry.JSON && since < media.TelemetryLasts && f.Telemetry.Age <= last.Age+since
+	return f.Telemetry.JSON != "" && f.Telemetry.Stale() && !justCame
 }
 
 // Embed returns a frame's Data, with its Telemetry if viewers need that and the layer has room.
@@ -58,7 +74,8 @@ func (w *TelemetryWriter) Embed(f media.Frame) []byte {
 	w.told.advance(&f)
 	f.Telemetry.Age = min(f.Telemetry.Age, longestAge)
 	same := f.Telemetry.JSON == w.told.JSON && f.Telemetry.ByArrival == w.told.ByArrival && (f.Telemetry.Age-w.told.Age).Abs() < sameReading
-	if same || w.credit < 0 && !f.Keyframe {
+	over := w.isOver(&f)
+	if same || (over || w.credit < 0) && !f.Keyframe {
 		return f.Data
 	}
 	w.told.Telemetry = f.Telemetry
@@ -66,7 +83,10 @@ func (w *TelemetryWriter) Embed(f media.Frame) []byte {
 	if f.Telemetry.ByArrival {
 		text = append(text, byArrival)
 	}
-	text = append(strconv.AppendInt(text, f.Telemetry.Age.Milliseconds(), 10), " "+f.Telemetry.JSON...)
+	text = strconv.AppendInt(text, f.Telemetry.Age.Milliseconds(), 10)
+	if !over {
+		text = append(text, " "+f.Telemetry.JSON...)
+	}
 	if !f.Keyframe {
 		w.credit -= float64(len(vp8Lead) + len(text))
 	}
@@ -93,10 +113,10 @@ type TelemetryReader struct{ last reading }
 
 // Extract takes each frame from a keyframe on. It fills in the Telemetry, and leaves the Data as its encoder made it.
 func (r *TelemetryReader) Extract(f *media.Frame) {
-	r.last.advance(f)
+	had := r.last.advance(f)
 	var text string
 	if f.Data, text = cutTelemetry(f.Codec, f.Data); text != "" {
-		r.last.Telemetry = parseTelemetry(text)
+		r.last.Telemetry = parseTelemetry(text, had)
 	}
 	f.Telemetry = r.last.Telemetry
 }
@@ -118,9 +138,12 @@ func cutTelemetry(c media.Codec, frame []byte) (rest []byte, text string) {
 	return append(frame[:start], frame[end:]...), text
 }
 
-func parseTelemetry(text string) media.Telemetry {
-	age, values, _ := strings.Cut(text, " ")
+func parseTelemetry(text string, had media.Telemetry) media.Telemetry {
+	age, values, hasValues := strings.Cut(text, " ")
 	ms, err := strconv.ParseUint(age, 10, 32)
+	if !hasValues && (had.Age-time.Duration(ms)*time.Millisecond).Abs() < sameReading {
+		values = had.JSON
+	}
 	if err != nil || values == "" {
 		return media.Telemetry{}
 	}

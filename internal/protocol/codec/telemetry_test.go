@@ -37,7 +37,7 @@ func TestTelemetryOfAnyLengthComesWithItsFrame(t *testing.T) {
 	for c := range media.Codec(media.Codecs) {
 		for size := range media.MaxTelemetry + 1 {
 			f := picture(c, size%2, 50)
-			f.Telemetry = media.Telemetry{JSON: strings.Repeat("x", size), Age: time.Duration(size) * time.Second}
+			f.Telemetry = media.Telemetry{JSON: strings.Repeat("x", size), Age: time.Duration(2*size) * time.Millisecond}
 			if got, _ := carry(t, new(TelemetryWriter), new(TelemetryReader), f); got.Telemetry != f.Telemetry {
 				t.Fatalf("%v: %d bytes came as %+v", c, size, got.Telemetry)
 			}
@@ -80,6 +80,42 @@ func TestAThinLayerCarriesFewerReadingsEachWithItsTrueAge(t *testing.T) {
 			if got, _ := carry(t, &w, &r, picture(c, frames+1, size)); got.Telemetry != (media.Telemetry{}) {
 				t.Errorf("%v: a frame with none has %+v", c, got.Telemetry)
 			}
+		}
+	}
+}
+
+func TestStaleValuesStayWithAViewerThatHadThemAndReachNoOther(t *testing.T) {
+	const secret, interval = `{"site":"another client's"}`, 40 * time.Millisecond
+	for c := range media.Codec(media.Codecs) {
+		var w, rested TelemetryWriter
+		var r TelemetryReader
+		for n := range 400 {
+			f := picture(c, n, 1500)
+			f.Telemetry = media.Telemetry{JSON: secret, Age: time.Duration(n) * interval}
+			got, cost := carry(t, &w, &r, f)
+			if got.Telemetry != f.Telemetry || f.Telemetry.Stale() && cost >= len(telemetryID+secret) {
+				t.Fatalf("%v: frame %d has %+v, in %d bytes", c, n, got.Telemetry, cost)
+			}
+			if n >= 100 && bytes.Contains(rested.Embed(f), []byte(secret)) {
+				t.Fatalf("%v: a layer that begins late has them in frame %d", c, n)
+			}
+		}
+		f := picture(c, 400, 1500)
+		f.Telemetry = media.Telemetry{JSON: "{}", Age: 5 * time.Second}
+		if got, _ := carry(t, new(TelemetryWriter), &r, f); got.Telemetry.JSON != "" {
+			t.Errorf("%v: other stale values are shown as %+v", c, got.Telemetry)
+		}
+	}
+}
+
+func TestValuesThatAreStaleAsTheyComeAreSent(t *testing.T) {
+	var w TelemetryWriter
+	var r TelemetryReader
+	for n := range 200 {
+		f := picture(media.H264, n, 17_500)
+		f.Telemetry = media.Telemetry{JSON: fmt.Sprint(n), Age: 100 * time.Second}
+		if got, _ := carry(t, &w, &r, f); n > 0 && got.Telemetry != f.Telemetry {
+			t.Fatalf("frame %d has %+v", n, got.Telemetry)
 		}
 	}
 }

@@ -14,7 +14,8 @@ type Identity struct {
 	// Pass allows nothing yet. Its Issued is when the person last proved who they are, and zero if the token does not say.
 	// No renewal changes that or its ID, so none gets past a revocation.
 	Pass
-	Claims map[string]any
+	Renewed time.Time // its "iat"
+	Claims  map[string]any
 }
 
 // ErrOtherClient is why an ID token with a good signature is refused.
@@ -49,6 +50,17 @@ type identityClaims struct {
 	Party    string           `json:"azp"`
 }
 
+// providerLead is how far a provider's clock may be ahead of this one. No expiry has such leeway.
+const providerLead = 2 * time.Minute
+
+// GetNotBefore implements jwt.Claims.
+func (c identityClaims) GetNotBefore() (*jwt.NumericDate, error) {
+	if c.NotBefore == nil {
+		return nil, nil
+	}
+	return jwt.NewNumericDate(c.NotBefore.Add(-providerLead)), nil
+}
+
 func (c identityClaims) isFor(issuer, clientID string) bool {
 	askedByClient := c.Party == clientID || c.Party == "" && len(c.Audience) == 1
 	return c.Issuer == issuer && c.Subject != "" && askedByClient
@@ -59,13 +71,14 @@ func (c identityClaims) identity(text, keyID string) (Identity, error) {
 	if _, _, err := jwt.NewParser().ParseUnverified(text, all); err != nil {
 		return Identity{}, ErrMalformed
 	}
+	renewed := describe(text, c.RegisteredClaims).Issued
 	c.IssuedAt = c.AuthTime
 	pass := describe(text, c.RegisteredClaims)
 	pass.KeyID = keyID
 	if id, ok := signInID(text); ok {
 		pass.ID = id
 	}
-	return Identity{pass, all}, nil
+	return Identity{pass, renewed, all}, nil
 }
 
 // signInID returns the ID that all the tokens of one sign-in share. A token with a grant of its own is of no sign-in.

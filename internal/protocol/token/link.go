@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 )
 
 // A link is shown in place of a token. It is a random text that says nothing: what it allows is stored, under its ID.
@@ -17,8 +18,18 @@ var linkText = regexp.MustCompile(`^` + linkPrefix + `[A-Z2-7]{26}$`)
 type Link struct {
 	Camera string
 	Opens  *Span // of that camera's recordings; nil is none
+	// Expires is when the link does. The Pass ends sooner while it allows watching: with the link's span.
+	Expires time.Time
 	// Maker is the sign-in that made it, whose revocation ends it.
 	Maker Pass
+}
+
+// ForDownloads returns the Pass on which recordings and findings are sent. A link's outlasts its live span, and allows no watching.
+func (p Pass) ForDownloads() Pass {
+	if p.Link != nil {
+		p.Watch, p.Expires = nil, p.Link.Expires
+	}
+	return p
 }
 
 // NewLink returns the text of one, which has 128 random bits.

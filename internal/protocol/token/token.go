@@ -102,6 +102,8 @@ type Pass struct {
 type Person struct {
 	Groups []string // those that the relay knows
 	Share  []string // patterns of the cameras for which they may make links
+	// Renewed is when their ID token was made, and so since when they are known to have those groups. It is zero if that does not say.
+	Renewed time.Time
 	// Openings stand in for Grant.Recordings, since each group opens its own time of its own cameras.
 	Openings []Opening
 }

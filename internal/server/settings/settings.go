@@ -15,11 +15,9 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/lexer"
-	"github.com/goccy/go-yaml/parser"
-	"github.com/goccy/go-yaml/token"
 
 	"github.com/steadycast/steadycast/internal/base/textfile"
+	"github.com/steadycast/steadycast/internal/base/yamltext"
 )
 
 // File is the type of the flag that names the file.
@@ -62,7 +60,7 @@ func (f File) Locate(err error) error {
 // parse returns the file's value for each flag that it has one for. Its errors
 // begin with a line number.
 func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
-	documents, err := parseDocuments(text)
+	documents, err := yamltext.Documents(text)
 	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
 		return nil, fmt.Errorf("%d: %s", syntax.GetToken().Position.Line, syntax.GetMessage()+textfile.Invisible(text))
 	} else if err != nil {
@@ -92,22 +90,6 @@ func parse(text []byte, flags []*kong.Flag) (map[*kong.Flag]any, error) {
 		}
 	}
 	return values, nil
-}
-
-// parseDocuments gives the parser one at a time, since it drops all that follow an empty one.
-func parseDocuments(text []byte) (documents []*ast.DocumentNode, _ error) {
-	tokens, start := lexer.Tokenize(string(text)), 0
-	for i := range len(tokens) + 1 {
-		if i < len(tokens) && tokens[i].Type != token.DocumentHeaderType && tokens[i].Type != token.DocumentEndType {
-			continue
-		}
-		file, err := parser.Parse(tokens[start:i], 0)
-		if err != nil {
-			return nil, err
-		}
-		documents, start = append(documents, file.Docs...), i+1
-	}
-	return documents, nil
 }
 
 // valueFor returns a node as it would be written on the command line, having

@@ -146,7 +146,7 @@ func (g Grant) pass(id string, groups signin.Groups, now time.Time) (token.Pass,
 	}
 	pass := token.Pass{
 		ID: id, Subject: fmt.Sprintf("%s (link from %s)", g.Label, g.Maker.Name), Issued: g.Made, Expires: g.Expires,
-		Grant: token.Grant{Sessions: mostSessions}, Link: &token.Link{Camera: g.Camera, Maker: g.Maker.pass()},
+		Grant: token.Grant{Sessions: mostSessions}, Link: &token.Link{Camera: g.Camera, Expires: g.Expires, Maker: g.Maker.pass()},
 	}
 	if g.isLive(now) {
 		pass.Watch, pass.Issued, pass.Expires = []string{g.Camera}, latest(g.Made, g.From), g.To

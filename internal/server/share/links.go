@@ -230,8 +230,14 @@ func (l *Links) current(id string) (token.Pass, error) {
 
 // Lapsed returns why the Pass of a link no longer holds, or nil. It never waits. Whoever uses a Pass must call it every few seconds.
 func (l *Links) Lapsed(pass token.Pass) error {
-	_, err := l.current(pass.ID)
-	return err
+	now, err := l.current(pass.ID)
+	if err != nil || len(pass.Watch) > 0 {
+		return err
+	}
+	if pass.Link.Opens != nil && now.Link.Opens == nil || len(now.Findings) < len(pass.Findings) {
+		return ErrOrphaned
+	}
+	return nil
 }
 
 // Describe returns the link of a Pass.

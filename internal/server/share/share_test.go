@@ -250,3 +250,21 @@ func TestASearchOfManyDownloadsGoesOnWhereItStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestALinksDownloadOutlastsItsLiveSpanButNotItsMakersRight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		groups, shell := maps.Clone(hosts), shellOf(newMemory())
+		shell.Groups = func() signin.Groups { return groups }
+		links, terms := NewLinks(shell), anHour()
+		terms.Recordings, terms.Expires = true, terms.To.Add(time.Hour)
+		pass := testkit.Must(links.Check(t.Context(), testkit.Must(links.Make(t.Context(), ada(), terms)).Token))
+		download := pass.ForDownloads()
+		if !pass.Expires.Equal(terms.To) || !download.Expires.Equal(terms.Expires) || download.MayWatch("drone-1") {
+			t.Errorf("it watches until %v, and downloads with %+v", pass.Expires, download)
+		}
+		groups["hosts"] = signin.Group{Watch: []string{"drone-*"}, Share: true}
+		if live, recorded := links.Lapsed(pass), links.Lapsed(download); live != nil || recorded != ErrOrphaned {
+			t.Errorf("once its maker has no recordings, watching has %v, and a download %v", live, recorded)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -43,6 +44,7 @@ func (p *Provider) Check(ctx context.Context, text string) (token.Pass, error) {
 	case pass.Grant.Empty():
 		return token.Pass{}, fmt.Errorf("the account %s is in no group that has rights here; %w", identity.Subject, ErrNoRights)
 	default:
+		pass.Person.Renewed = identity.Renewed
 		return pass, nil
 	}
 }
@@ -67,10 +69,11 @@ func (p *Provider) Lapsed(pass token.Pass) error {
 // nameIn falls back on no other claim. A person chooses their own scopes, and could then shed a name that is revoked.
 func (c Config) nameIn(claims map[string]any) (string, error) {
 	name, _ := claims[c.nameClaim()].(string)
+	verified, said := claims["email_verified"]
 	switch {
 	case name == "" || len(name) > token.MaxID:
 		return "", fmt.Errorf("the provider gives you no name of 1 to %d bytes, in the claim %s; %w", token.MaxID, c.nameClaim(), ErrNoRights)
-	case c.nameClaim() == "email" && fmt.Sprint(claims["email_verified"]) == "false": // some providers quote it
+	case c.nameClaim() == "email" && said && !strings.EqualFold(fmt.Sprint(verified), "true"): // some providers quote it
 		return "", fmt.Errorf("the provider has not verified that %s is your address; %w", name, ErrNoRights)
 	}
 	return name, nil

@@ -9,6 +9,8 @@ import (
 
 	"github.com/goccy/go-yaml"
 
+	"github.com/steadycast/steadycast/internal/base/textfile"
+	"github.com/steadycast/steadycast/internal/base/yamltext"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -30,9 +32,9 @@ type Group struct {
 
 // ParseGroups reads the file. A blank one gives nobody any right.
 func ParseGroups(text []byte) (Groups, error) {
-	var groups Groups
-	if err := yaml.UnmarshalWithOptions(text, &groups, yaml.DisallowUnknownField()); err != nil {
-		return nil, fmt.Errorf(`%s; write each group as in "inspectors: {watch: [turbine-*], recordings: 720h}"`, yaml.FormatError(err, false, false))
+	groups, err := decodeGroups(text)
+	if err != nil {
+		return nil, fmt.Errorf(`%s; write each group as in "inspectors: {watch: [turbine-*], recordings: 720h}"`, yaml.FormatError(err, false, false)+textfile.Invisible(text))
 	}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if err := groups[name].validate(); err != nil {
@@ -40,6 +42,27 @@ func ParseGroups(text []byte) (Groups, error) {
 		}
 	}
 	return groups, nil
+}
+
+func decodeGroups(text []byte) (Groups, error) {
+	documents, err := yamltext.Documents(text)
+	all := Groups{}
+	for _, document := range documents {
+		var groups Groups
+		if document.Body == nil {
+			continue
+		}
+		if err := yaml.NodeToValue(document.Body, &groups, yaml.DisallowUnknownField()); err != nil {
+			return nil, err
+		}
+		for name, g := range groups {
+			if _, twice := all[name]; twice {
+				return nil, fmt.Errorf("the group %q is given twice", name)
+			}
+			all[name] = g
+		}
+	}
+	return all, err
 }
 
 func (g Group) grant() token.Grant {

@@ -1,0 +1,39 @@
+package server_test
+
+import (
+	"net"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/lab/footage"
+)
+
+func TestALoneRelayCountsOneThatItHasAnswered(t *testing.T) {
+	f, dir := newFirm(t), t.TempDir()
+	first := f.whenReady(f.start(server.Config{StateDir: dir}))
+	second := f.whenReady(f.start(server.Config{StateDir: t.TempDir(), Peers: []string{first.url}}))
+	if receipt := f.revoke(first, f.token(watching("*"))); receipt.Confirmed && len(receipt.Saved) != 2 {
+		t.Errorf("it confirms without the second: %+v", receipt)
+	}
+	f.publish(second, "drone", footage.Pipeline())
+	f.awaitListed(first, "drone")
+
+	second.Close()
+	if receipt := f.revoke(first, f.token(watching("*"))); receipt.Confirmed {
+		t.Errorf("with the second gone: %+v", receipt)
+	}
+	first.Close()
+	first = f.start(server.Config{StateDir: dir, Listen: first.Addrs().HTTP})
+	f.wantAnswer("after a restart", call("GET", first.url+"/api/relays", f.token(watching("*")), ""), 503, "admits nobody")
+}
+
+func TestANewRelayWhosePeersNameOnlyItselfStarts(t *testing.T) {
+	f := newFirm(t)
+	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	free.Close()
+	r := f.whenReady(f.start(server.Config{Listen: free.Addr().String(), StateDir: t.TempDir(), Peers: []string{"http://" + free.Addr().String()}}))
+	if receipt := f.revoke(r, f.token(watching("*"))); !receipt.Confirmed {
+		t.Errorf("it gives %+v", receipt)
+	}
+}
