@@ -207,6 +207,7 @@ paths:
                 required: [links]
                 properties:
                   links: {type: array, items: {$ref: "#/components/schemas/SharedLink"}}
+                  unreadable: {type: array, items: {type: string}, description: "The IDs of those that this relay cannot read. They can be revoked."}
         4XX: {$ref: "#/components/responses/Refused"}
         5XX: {$ref: "#/components/responses/Unavailable"}
   /api/links/{id}:
@@ -860,7 +861,7 @@ components:
       required: [findings]
       properties:
         findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
-        unreadable: {type: array, items: {type: string}, description: "The IDs of those that are damaged, or of a later release."}
+        unreadable: {type: array, items: {type: string}, description: "The IDs of those that the store cannot read, or that are damaged or of a later release."}
         next: {type: string, description: Give it as `after` to go on.}
     LinkTerms:
       type: object
@@ -894,7 +895,8 @@ components:
       properties:
         downloads: {type: array, items: {$ref: "#/components/schemas/Download"}}
         next: {type: string, description: "There may be more, even if this answer has none."}
-        unreadable: {type: integer, description: "Records that may match, and are damaged or of a later release."}
+        unreadable: {type: integer, description: "Records that may match, and that the store cannot read, or that are damaged or of a later release."}
+        unreadable_keys: {type: array, items: {type: string}, description: "Their keys, under `steadycast.shared/downloads/v1/`."}
     Download:
       type: object
       description: A clip that a relay agreed to send, whether to be played or saved.

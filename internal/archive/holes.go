@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -85,24 +87,47 @@ func (p Piece) filmed() []Period {
 	return parts
 }
 
-func without(parts []Period, cuts ...Period) []Period {
-	for _, cut := range cuts {
-		var left []Period
-		for _, part := range parts {
-			if !cut.To.After(part.From.Time) || !cut.From.Before(part.To.Time) {
-				left = append(left, part)
-				continue
+// without returns what is left of some parts, in their order. A long list has thousands of both, so each part meets only the cuts that touch it.
+func without(parts []Period, cuts ...Period) (left []Period) {
+	cuts = united(cuts)
+	for _, part := range parts {
+		first := sort.Search(len(cuts), func(i int) bool { return cuts[i].To.After(part.From.Time) })
+		remains := true
+		for _, cut := range cuts[first:] {
+			if !remains || !cut.From.Before(part.To.Time) {
+				break
 			}
 			if cut.From.After(part.From.Time) {
 				left = append(left, Period{part.From, cut.From})
 			}
-			if cut.To.Before(part.To.Time) {
-				left = append(left, Period{cut.To, part.To})
-			}
+			part.From, remains = cut.To, cut.To.Before(part.To.Time)
 		}
-		parts = left
+		if remains {
+			left = append(left, part)
+		}
 	}
-	return parts
+	return left
+}
+
+// united returns some periods in order, with those that overlap as one.
+func united(periods []Period) (all []Period) {
+	inOrder := func(a, b Period) int { return cmp.Or(a.From.Compare(b.From.Time), a.To.Compare(b.To.Time)) }
+	for _, p := range slices.SortedFunc(slices.Values(periods), inOrder) {
+		if last := len(all) - 1; last < 0 || !p.From.Before(all[last].To.Time) {
+			all = append(all, p)
+		} else if p.To.After(all[last].To.Time) {
+			all[last].To = p.To
+		}
+	}
+	return all
+}
+
+func periodsOf(holes []Hole) []Period {
+	periods := make([]Period, len(holes))
+	for i, h := range holes {
+		periods[i] = h.Period
+	}
+	return periods
 }
 
 // withinGaps takes the pieces from a time on. For each gap between takes that reaches back

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -39,5 +41,33 @@ func TestTheRestOfAPieceThatWasCopiedOnlyInPartIsNotKnown(t *testing.T) {
 	}, dusk, dusk.Add(20*s))
 	if len(l.Spans) != 2 || len(l.Unknown) != 1 || l.Unknown[0].Period != period(dusk.Add(2*s), dusk.Add(10*s)) {
 		t.Errorf("it lists %+v", l)
+	}
+}
+
+func TestCuttingManyPeriodsAtOnceLeavesWhatCuttingEachDoesInLinearSpace(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	some := func(n, within int) (all []Period) {
+		for range n {
+			from := dusk.Add(time.Duration(random.IntN(within)) * time.Second)
+			all = append(all, period(from, from.Add(time.Duration(random.IntN(6))*time.Second)))
+		}
+		return all
+	}
+	for range 2000 {
+		parts, cuts := some(3, 12), some(4, 12)
+		want := parts
+		for _, cut := range cuts {
+			want = without(want, cut)
+		}
+		if got := without(parts, cuts...); !slices.Equal(got, want) {
+			t.Fatalf("%v without %v is %v, and not %v", parts, cuts, got, want)
+		}
+	}
+	l := Listing{Period: period(dusk, dusk.Add(24*time.Hour))}
+	for _, when := range some(4000, 86400) {
+		l.Holes = append(l.Holes, Hole{Period: when})
+	}
+	if n := testing.AllocsPerRun(1, func() { l.Of("") }); n > 1000 {
+		t.Errorf("%d holes take %v allocations", len(l.Holes), n)
 	}
 }

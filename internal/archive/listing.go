@@ -93,10 +93,7 @@ func (l Listing) Sound(within Period, take string, except ...Period) (parts []Pe
 			parts = append(parts, period(from, to))
 		}
 	}
-	for _, h := range l.HolesIn(take) {
-		parts = without(parts, h.Period)
-	}
-	return without(parts, except...)
+	return without(parts, append(periodsOf(l.HolesIn(take)), except...)...)
 }
 
 // HolesIn returns those of a take, or of all if that is empty.
@@ -109,13 +106,11 @@ func (l Listing) Of(take string) Listing {
 	l.Holes, l.TakeHoles = l.HolesIn(take), nil
 	l.Spans = slices.DeleteFunc(slices.Clone(l.Spans), func(s Span) bool { return take != "" && s.Take != take })
 	l.Silences = slices.DeleteFunc(slices.Clone(l.Silences), func(s Silence) bool { return take != "" && s.Take != "" && s.Take != take })
-	rest := []Period{l.Period}
-	for _, h := range slices.Concat(l.Holes, l.Unknown) {
-		rest = without(rest, h.Period)
-	}
+	rest := without([]Period{l.Period}, periodsOf(slices.Concat(l.Holes, l.Unknown))...)
+	l.Unknown = slices.Clip(l.Unknown)
 	for _, when := range without(rest, l.Sound(l.Period, take)...) {
 		if when.To.After(when.From.Time) {
-			l.Unknown = append(slices.Clip(l.Unknown), Hole{Period: when, Why: "only another take is known to have this time"})
+			l.Unknown = append(l.Unknown, Hole{Period: when, Why: "only another take is known to have this time"})
 		}
 	}
 	return l

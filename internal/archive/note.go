@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/json"
 	"io"
+	"slices"
 
 	"github.com/abema/go-mp4"
 )
@@ -25,11 +26,6 @@ func noteOf(clip io.ReadSeeker) (n note) {
 // Held returns the times of which a clip has frames.
 func Held(clip io.ReadSeeker) []Period {
 	n := noteOf(clip)
-	held := []Period{{n.Start, n.End}}
-	for _, h := range append(n.Holes, n.Unknown...) {
-		if !h.Cause.Damages() {
-			held = without(held, h.Period)
-		}
-	}
-	return held
+	empty := slices.DeleteFunc(append(n.Holes, n.Unknown...), func(h Hole) bool { return h.Cause.Damages() })
+	return without([]Period{{n.Start, n.End}}, periodsOf(empty)...)
 }

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +51,12 @@ func routeDirections(s *Server, handle func(string, handler)) {
 				relays = append(relays, peerForDirections(s.peers, s.config.Secret, address))
 			}
 		}
-		return relays, err
+		catalogue, stalled := s.catalogue.take(s)
+		unasked := func(member session.Address) bool { return !slices.Contains(addresses, member) }
+		if catalogue.Partial || slices.ContainsFunc(catalogue.Unreached, unasked) {
+			relays = append(relays, directing.Unknown)
+		}
+		return relays, cmp.Or(err, stalled)
 	}
 	handle("GET /api/directions/{camera}", ds.forExperts(ds.checks, ds.find))
 	handle("POST /api/directions/{camera}", ds.forExperts(ds.sends, ds.send))

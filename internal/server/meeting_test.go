@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/lab/footage"
 )
@@ -36,4 +37,12 @@ func TestANewRelayWhosePeersNameOnlyItselfStarts(t *testing.T) {
 	if receipt := f.revoke(r, f.token(watching("*"))); !receipt.Confirmed {
 		t.Errorf("it gives %+v", receipt)
 	}
+}
+
+func TestARelayThatKnowsNoOtherDeniesNoPilot(t *testing.T) {
+	f := newFirm(t)
+	r := f.whenReady(f.start(server.Config{BusListen: "127.0.0.1:0"}))
+	expert := f.token(token.Grant{Watch: []string{"drone"}, Inspection: token.Inspection{Direct: []string{"drone"}}})
+	f.wantAnswer("the pilots", call("GET", r.url+"/api/directions/drone", expert, ""), 200, `"complete":false`)
+	f.wantAnswer("a direction", call("POST", r.url+"/api/directions/drone", expert, `{"text": "Higher"}`), 200, `"unreached"`)
 }

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/cluster/denylist"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server/share"
@@ -24,15 +26,16 @@ const sharersAtOnce = 8
 // sharing serves links, and the record of downloads.
 type sharing struct {
 	door      *door
+	denials   *denials
 	log       *slog.Logger
 	relay     session.Address
 	downloads *share.Downloads // nil without --share
 	turns     *semaphore.Weighted
 }
 
-// openSharing follows openDoor, and needs the relay's name.
+// openSharing follows openDenials and openRecordings.
 func openSharing(s *Server) {
-	s.sharing = &sharing{door: s.door, log: s.log, relay: s.addrs.URL, turns: semaphore.NewWeighted(sharersAtOnce)}
+	s.sharing = &sharing{door: s.door, denials: s.denials, log: s.log, relay: s.addrs.URL, turns: semaphore.NewWeighted(sharersAtOnce)}
 	if !s.config.Share {
 		return
 	}
@@ -120,19 +123,31 @@ func (sh *sharing) makeLink(w http.ResponseWriter, r *http.Request, pass token.P
 }
 
 func (sh *sharing) listLinks(w http.ResponseWriter, r *http.Request, pass token.Pass) error {
-	return inTurn(sh, w, http.StatusOK, func() (any, error) {
-		links, err := sh.door.links.List(r.Context(), pass, cmp.Or(r.URL.Query().Get("maker"), pass.Subject))
-		return map[string]any{"links": links}, err
+	return inTurn(sh, w, http.StatusOK, func() (share.Listing, error) {
+		return sh.door.links.List(r.Context(), pass, cmp.Or(r.URL.Query().Get("maker"), pass.Subject))
 	})
 }
 
 func (sh *sharing) revokeLink(w http.ResponseWriter, r *http.Request, pass token.Pass) error {
 	link, err := sh.door.links.Revoke(context.WithoutCancel(r.Context()), pass, r.PathValue("id"))
 	if err == nil {
+		sh.remember(link)
 		sh.log.Info("link revoked", "token_id", link.ID, "name", pass.Subject)
 		reply(w, http.StatusOK, link)
 	}
 	return err
+}
+
+// remember puts a revoked link in the relays' own list too, so that no old copy of the store brings it back.
+// The store's word is enough otherwise, so half of that list is left to operators.
+func (sh *sharing) remember(link share.Link) {
+	now, list := time.Now(), sh.door.revoked.Load()
+	e := revocation.Entry{Kind: revocation.Token, ID: link.ID, At: now.Unix(), Expires: link.Expires.Unix() + 1}
+	if _, known := list.Find(e.Kind, e.ID); known || sh.denials.dir == nil || !link.Expires.After(now) || list.Len() >= revocation.MaxEntries/2 {
+		return
+	}
+	sh.denials.with(func(r *denylist.Replica) { r.Merge(revocation.Of(e)) })
+	sh.denials.save() // which is tried again, as peers are told, within a second
 }
 
 func (sh *sharing) searchDownloads(w http.ResponseWriter, r *http.Request) *problem {

@@ -31,6 +31,8 @@ func (s *stills) boundStills(pass token.Pass, camera string, admitted time.Time)
 	made := pass.Issued
 	if pass.Person != nil { // who may have signed in long before they were given this camera
 		made = pass.Person.Renewed
+	} else if pass.Link != nil {
+		made = pass.Link.LiveFrom
 	}
 	if made.Unix() > 0 && made.Before(admitted) {
 		admitted = made

@@ -19,14 +19,16 @@ func (s *Server) abortIfRevoked(r *http.Request, pass token.Pass) (done func()) 
 		return func() {}
 	}
 	before := tcp.Written(conn)
+	begun := func() bool { return tcp.Written(conn) > before } // until then the client is left to get a status
+	// A token may be that of an upload, which no status would stop.
+	revoked := func() bool { return s.door.revoked.Load().Revokes(pass) && (pass.Link == nil || begun()) }
 	go func() {
 		for tick := time.Tick(500 * time.Millisecond); ; {
 			select {
 			case <-ended:
 				return
 			case now := <-tick:
-				begun := tcp.Written(conn) > before // until then the client is left to get a status
-				if s.door.revoked.Load().Revokes(pass) || begun && s.door.lapsed(pass, now) != nil {
+				if revoked() || begun() && s.door.lapsed(pass, now) != nil {
 					tcp.Abort(conn)
 					return
 				}
@@ -42,7 +44,7 @@ func (s *Server) abortIfRevoked(r *http.Request, pass token.Pass) (done func()) 
 				left, movedAt = now, time.Now()
 			}
 		}
-		if s.door.revoked.Load().Revokes(pass) || time.Since(movedAt) >= longestDrain {
+		if revoked() || time.Since(movedAt) >= longestDrain {
 			tcp.Abort(conn)
 		}
 	}

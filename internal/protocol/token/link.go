@@ -18,6 +18,8 @@ var linkText = regexp.MustCompile(`^` + linkPrefix + `[A-Z2-7]{26}$`)
 type Link struct {
 	Camera string
 	Opens  *Span // of that camera's recordings; nil is none
+	// LiveFrom is since when it may be watched, while it may.
+	LiveFrom time.Time
 	// Expires is when the link does. The Pass ends sooner while it allows watching: with the link's span.
 	Expires time.Time
 	// Maker is the sign-in that made it, whose revocation ends it.

@@ -2,6 +2,7 @@ package directing
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ type Relay struct {
 	Pilots  func(ctx context.Context, camera string) ([]Pilot, error)
 	Deliver func(context.Context, *Direction) (Receipt, error)
 }
+
+// Unknown stands for the relays that may exist, and that there is no way to ask.
+var Unknown = Relay{Pilots: func(context.Context, string) ([]Pilot, error) { return nil, errors.New("not all relays are known") }}
 
 // Relay returns the one that has ps.
 func (ps *Phones) Relay() Relay {

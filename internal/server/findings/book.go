@@ -9,8 +9,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server/share"
@@ -23,11 +21,10 @@ const (
 	MostListed = 500
 
 	mostStoredBytes = 64 << 10
-	readsAtOnce     = 16
 )
 
 // ErrDamaged is why something that the store lists cannot be given.
-var ErrDamaged = errors.New("the store's copy is missing, damaged, or of a later release")
+var ErrDamaged = share.ErrUnreadable
 
 // Book is all the findings of a store.
 type Book struct {
@@ -44,13 +41,9 @@ type Access struct {
 	Operates bool
 }
 
-func (b Book) failed(err error) error {
-	if err == nil {
-		return nil
-	}
-	b.Complain(err)
-	return share.ErrStore
-}
+func (b Book) failed(err error) error { return share.Explain(err, b.Complain) }
+
+var errAltered = errors.New("it is not what its name says")
 
 // Keep returns nil once the store has a finding and its picture. If it fails, the finding may be there or not, and can be sent again.
 func (b Book) Keep(ctx context.Context, by Access, draft, picture []byte) (Kept, error) {
@@ -93,15 +86,15 @@ func (b Book) look(ctx context.Context, camera, id string) (listed, withdrawn bo
 
 // read returns a listed finding as somebody may see it.
 func (b Book) read(ctx context.Context, by Access, id string) (Kept, error) {
-	key := keyOf(by.Camera, id, findingSuffix)
-	stored, err := b.Store.Get(ctx, key, mostStoredBytes)
+	var f Finding
+	err := share.Read(ctx, b.Store, keyOf(by.Camera, id, findingSuffix), mostStoredBytes, func(stored []byte) error {
+		if !utf8.Valid(stored) || json.Unmarshal(stored, &f) != nil || f.Version != version || f.Camera != by.Camera || f.Ring == nil || idOf(f.Time.Time, stored) != id {
+			return errAltered
+		}
+		return nil
+	})
 	if err != nil {
 		return Kept{}, b.failed(err)
-	}
-	var f Finding
-	if !utf8.Valid(stored) || json.Unmarshal(stored, &f) != nil || f.Version != version || f.Camera != by.Camera || f.Ring == nil || idOf(f.Time.Time, stored) != id {
-		b.Complain(fmt.Errorf("%s: %w", key, ErrDamaged))
-		return Kept{}, ErrDamaged
 	}
 	if f.Position != nil && f.Time.Add(-f.Position.age()).Before(by.Span.From) { // it may be one from an earlier flight
 		f.Position = nil
@@ -142,18 +135,15 @@ func (b Book) Picture(ctx context.Context, by Access, id string) ([]byte, error)
 func (b Book) pictureOf(ctx context.Context, k Kept) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	folder, name := picturesOf(k.Camera), k.Picture.SHA256+".jpg"
-	picture, err := b.Store.Get(ctx, folder+"/"+name, MostPictureBytes)
-	if err != nil {
-		if next, unlisted := b.Store.List(ctx, folder, k.Picture.SHA256, 1); unlisted != nil || slices.Contains(next, name) {
-			return nil, b.failed(err)
+	var picture []byte
+	err := share.Read(ctx, b.Store, picturesOf(k.Camera)+"/"+k.Picture.SHA256+".jpg", MostPictureBytes, func(stored []byte) error {
+		if sumOf(stored) != k.Picture.SHA256 {
+			return errAltered
 		}
-	}
-	if sumOf(picture) != k.Picture.SHA256 {
-		b.Complain(fmt.Errorf("%s/%s: %w", folder, name, ErrDamaged))
-		return nil, ErrDamaged
-	}
-	return picture, nil
+		picture = stored
+		return nil
+	})
+	return picture, b.failed(err)
 }
 
 // Withdraw returns nil once the store has that. The finding stays there, and is in no list or report.
@@ -161,7 +151,7 @@ func (b Book) Withdraw(ctx context.Context, by Access, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	k, _, err := b.find(ctx, by, id)
-	if err != nil {
+	if err != nil && (err != ErrDamaged || !by.Operates) { // nobody is known to be the author of a damaged one
 		return err
 	}
 	if k.Author != by.Name && !by.Operates {
@@ -180,7 +170,7 @@ type Query struct {
 // Listing is some findings, in the order of their frames.
 type Listing struct {
 	Findings []Kept `json:"findings"`
-	// Unreadable has the IDs of those that are damaged, or of a later release.
+	// Unreadable has the IDs of those that cannot be read.
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Next, if there is one, says where to go on. There may be more, even if none has been found so far.
 	Next string `json:"next,omitempty"`
@@ -190,36 +180,20 @@ type Listing struct {
 func (b Book) List(ctx context.Context, by Access, q Query) (Listing, error) {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	ids, next, err := b.listIDs(ctx, by, q)
+	ids, err := b.listIDs(ctx, by, q)
 	if err != nil {
 		return Listing{}, err
 	}
-	all := make([]Kept, len(ids))
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(readsAtOnce)
-	for i, id := range ids {
-		reading.Go(func() (err error) {
-			if all[i], err = b.read(ctx, by, id); err == ErrDamaged { // which must not hide the others
-				return nil
-			}
-			return err
-		})
+	next := ""
+	if len(ids) > MostListed {
+		ids, next = ids[:MostListed], ids[MostListed-1]
 	}
-	if err := reading.Wait(); err != nil {
-		return Listing{}, err
-	}
-	l := Listing{Findings: []Kept{}, Next: next}
-	for i, k := range all {
-		if k.ID == "" {
-			l.Unreadable = append(l.Unreadable, ids[i])
-		} else {
-			l.Findings = append(l.Findings, k)
-		}
-	}
-	return l, nil
+	all, unreadable, err := share.ReadEach(ctx, ids, func(ctx context.Context, id string) (Kept, error) { return b.read(ctx, by, id) })
+	return Listing{all, unreadable, next}, err
 }
 
-func (b Book) listIDs(ctx context.Context, by Access, q Query) (ids []string, next string, _ error) {
+// listIDs returns one more than MostListed, if there are more.
+func (b Book) listIDs(ctx context.Context, by Access, q Query) (ids []string, _ error) {
 	const page = 1000 // keys
 	after := max(inFolder(stampOf(q.From)), inFolder(stampOf(by.Span.From)))
 	if idPattern.MatchString(q.After) {
@@ -228,7 +202,7 @@ func (b Book) listIDs(ctx context.Context, by Access, q Query) (ids []string, ne
 	for {
 		keys, err := b.Store.List(ctx, folderOf(by.Camera), after, page)
 		if err != nil {
-			return nil, "", b.failed(err)
+			return nil, b.failed(err)
 		}
 		for _, key := range keys { // a withdrawal comes just after its finding
 			parts := keyPattern.FindStringSubmatch(key)
@@ -239,17 +213,17 @@ func (b Book) listIDs(ctx context.Context, by Access, q Query) (ids []string, ne
 			switch t, ok := timeOf(id); {
 			case !ok || t.Before(q.From) || t.Before(by.Span.From):
 			case !by.Span.Has(t) || !q.To.IsZero() && t.After(q.To):
-				return ids, "", nil
+				return ids, nil
 			case parts[2] == withdrawalSuffix:
 				ids = slices.DeleteFunc(ids, func(other string) bool { return other == id })
-			case len(ids) == MostListed:
-				return ids, ids[len(ids)-1], nil
+			case len(ids) > MostListed:
+				return ids, nil
 			default:
 				ids = append(ids, id)
 			}
 		}
 		if len(keys) < page {
-			return ids, "", nil
+			return ids, nil
 		}
 		after = keys[len(keys)-1]
 	}

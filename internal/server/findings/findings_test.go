@@ -251,3 +251,34 @@ func TestASecondWithdrawalChangesNothing(t *testing.T) {
 		t.Errorf("the withdrawal is now %s", m.objects[keyOf(ada.Camera, id, withdrawalSuffix)])
 	}
 }
+
+func TestAReportOfTheMostFindingsIsSentThoughAWithdrawnOneFollows(t *testing.T) {
+	b, _ := newBook()
+	var last Kept
+	for i := range MostListed + 1 {
+		last = testkit.Must(b.Keep(t.Context(), ada, draft(fmt.Sprintf(`, "time": "2027-01-08T10:00:00.%03dZ"`, i)), grey(8)))
+	}
+	if _, err := b.Plan(t.Context(), ada, Query{}); err != ErrTooMany {
+		t.Errorf("with one more: %v", err)
+	}
+	testkit.Must(0, b.Withdraw(t.Context(), ada, last.ID))
+	if r, err := b.Plan(t.Context(), ada, Query{}); err != nil || len(r.Findings) != MostListed {
+		t.Errorf("once that is withdrawn: %v", err)
+	}
+}
+
+func TestAFindingThatTheStoreCannotReadIsNamedAndCanBeWithdrawn(t *testing.T) {
+	dir := t.TempDir()
+	b := Book{share.In(archive.Dir(dir)), func(error) {}}
+	bad := testkit.Must(b.Keep(t.Context(), ada, draft(""), grey(8)))
+	testkit.Must(b.Keep(t.Context(), ada, draft(""), grey(16)))
+	file := dir + "/" + archive.SharedFolder + "/" + keyOf(ada.Camera, bad.ID, findingSuffix)
+	testkit.Must(0, errors.Join(os.Remove(file), os.Symlink(file, file))) // which even root cannot open
+	if l, err := b.List(t.Context(), ada, Query{}); err != nil || len(l.Findings) != 1 || !slices.Equal(l.Unreadable, []string{bad.ID}) {
+		t.Errorf("the list is %+v, %v", l, err)
+	}
+	testkit.Must(0, b.Withdraw(t.Context(), Access{Camera: ada.Camera, Name: "olga", Operates: true}, bad.ID))
+	if l := testkit.Must(b.List(t.Context(), ada, Query{})); len(l.Unreadable) > 0 {
+		t.Errorf("once it is withdrawn, the list is %+v", l)
+	}
+}

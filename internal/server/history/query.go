@@ -1,7 +1,6 @@
 package history
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/base/lookup"
@@ -16,20 +15,10 @@ type Query struct {
 
 // Picks returns the test of whether a Part is of the Query's name, camera and players.
 func (q Query) Picks() func(*Part) bool {
-	name, camera := lookup.For(q.Name), lookup.For(q.Camera)
-	address := name
-	if pasted, err := netip.ParseAddrPort(q.Name); err == nil { // as the list of viewers shows it
-		address = lookup.For(pasted.Addr().String())
-	}
-	named := func(p *Part) bool {
-		if p.Name == "" && q.Name != "" {
-			return address.In(p.Address.String())
-		}
-		return name.In(p.Name)
-	}
+	person, camera := lookup.ForPerson(q.Name), lookup.For(q.Camera)
 	return func(p *Part) bool {
 		_, listed := slices.BinarySearch(q.Players, p.Viewing)
-		return (listed || len(q.Players) == 0) && camera.In(p.Camera) && named(p)
+		return (listed || len(q.Players) == 0) && camera.In(p.Camera) && person.Is(p.Name, p.Address)
 	}
 }
 

@@ -3,9 +3,9 @@ package share
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,8 +69,9 @@ type Found struct {
 	Downloads []Download `json:"downloads"`
 	// Next, if there is one, says where to go on searching. There may be more, even if none has been found so far.
 	Next string `json:"next,omitempty"`
-	// Unreadable counts the records that may match, and are damaged or of a later release.
-	Unreadable int `json:"unreadable,omitempty"`
+	// Unreadable counts the records that may match, and cannot be read. UnreadableKeys has their keys, within the folder of downloads.
+	Unreadable     int      `json:"unreadable,omitempty"`
+	UnreadableKeys []string `json:"unreadable_keys,omitempty"`
 }
 
 // Search reads the records that match by their keys, which have the time and the camera.
@@ -79,38 +80,26 @@ func (ds *Downloads) Search(ctx context.Context, q Query) (Found, error) {
 	if err != nil {
 		return Found{}, ds.shell.failed(err)
 	}
-	found, beyond := Found{Downloads: []Download{}}, keyAt(q.From-1)
+	found, beyond := Found{}, keyAt(q.From)+"~" // which sorts after every key of that moment
 	if len(keys) == mostSearched && keys[len(keys)-1] < beyond {
 		found.Next = keys[len(keys)-1]
 	}
 	var wanted []string
-	camera, name := lookup.For(q.Camera), lookup.For(q.Name)
+	camera, person := lookup.For(q.Camera), lookup.ForPerson(q.Name)
 	for _, key := range keys {
 		_, rest, _ := strings.Cut(key, "-")
 		if its, _, _ := strings.Cut(rest, "."); key < beyond && camera.In(its) {
 			wanted = append(wanted, key)
 		}
 	}
-	records, err := readEach(ctx, wanted, ds.read)
+	records, unreadable, err := ReadEach(ctx, wanted, func(ctx context.Context, key string) (Download, error) {
+		d, err := read[Download](ctx, ds.shell.Store, downloadsFolder+"/"+key)
+		return d, ds.shell.failed(err)
+	})
 	if err != nil {
-		return Found{}, ds.shell.failed(err)
+		return Found{}, err
 	}
-	for _, d := range records {
-		if d == nil {
-			found.Unreadable++
-		} else if name.In(d.Name) {
-			found.Downloads = append(found.Downloads, *d)
-		}
-	}
+	found.Unreadable, found.UnreadableKeys = len(unreadable), unreadable
+	found.Downloads = slices.DeleteFunc(records, func(d Download) bool { return !person.Is(d.Name, d.Address) })
 	return found, nil
-}
-
-// read returns nil for a record that cannot be understood, which must not hide the others.
-func (ds *Downloads) read(ctx context.Context, key string) (*Download, error) {
-	d, err := read[Download](ctx, ds.shell.Store, downloadsFolder+"/"+key)
-	if errors.Is(err, errDamaged) {
-		ds.shell.Complain(err)
-		return nil, nil
-	}
-	return &d, err
 }

@@ -135,6 +135,14 @@ func (g Grant) isLive(now time.Time) bool {
 	return begun && now.Before(g.To)
 }
 
+// holder returns the link's Pass, with all by which it can be revoked, and no rights yet.
+func (g Grant) holder(id string) token.Pass {
+	return token.Pass{
+		ID: id, Subject: fmt.Sprintf("%s (link from %s)", g.Label, g.Maker.Name), Issued: g.Made, Expires: g.Expires,
+		Grant: token.Grant{Sessions: mostSessions}, Link: &token.Link{Camera: g.Camera, Expires: g.Expires, Maker: g.Maker.pass()},
+	}
+}
+
 // pass returns what the link allows at a time.
 func (g Grant) pass(id string, groups signin.Groups, now time.Time) (token.Pass, error) {
 	rights := g.Maker.rights(groups, now)
@@ -144,12 +152,9 @@ func (g Grant) pass(id string, groups signin.Groups, now time.Time) (token.Pass,
 	case !rights.MayWatch(g.Camera):
 		return token.Pass{}, ErrOrphaned
 	}
-	pass := token.Pass{
-		ID: id, Subject: fmt.Sprintf("%s (link from %s)", g.Label, g.Maker.Name), Issued: g.Made, Expires: g.Expires,
-		Grant: token.Grant{Sessions: mostSessions}, Link: &token.Link{Camera: g.Camera, Expires: g.Expires, Maker: g.Maker.pass()},
-	}
+	pass := g.holder(id)
 	if g.isLive(now) {
-		pass.Watch, pass.Issued, pass.Expires = []string{g.Camera}, latest(g.Made, g.From), g.To
+		pass.Watch, pass.Link.LiveFrom, pass.Expires = []string{g.Camera}, latest(g.Made, g.From), g.To
 	}
 	if own, err := rights.OpensOf(g.Camera); g.Recordings && err == nil && own.From.Before(g.To) {
 		pass.Link.Opens = &token.Span{From: latest(g.From, own.From), To: g.To}

@@ -3,6 +3,7 @@ package share
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	leaseLife = 3 * time.Second
 	// A link that is in use is asked about so often. The questions overlap, so one that is lost costs nothing.
 	renewEvery = time.Second
+	// The questions go in so many turns, since hundreds at once would hold up the video. A turn has room for a little over its share.
+	turns       = 20
+	mostInATurn = mostLeases / turns * 5 / 4
 	// idleAfter is how long after its last use a link is forgotten.
 	idleAfter = 15 * time.Second
 	// mostLeases bounds the links in use on one relay, and so its requests to the store each second.
@@ -40,6 +44,7 @@ type leases struct {
 type lease struct {
 	standing
 	asked, used time.Time
+	due         time.Time // when to ask again
 }
 
 func (ls *leases) init(look func(context.Context, string, *Grant) (standing, error)) {
@@ -74,7 +79,7 @@ func (ls *leases) note(id string, s standing, asked time.Time) {
 	switch {
 	case s.grant == nil: // whatever lease there is runs out
 	case l == nil && len(ls.byID) < mostLeases:
-		ls.byID[id] = &lease{s, asked, asked}
+		ls.byID[id] = &lease{s, asked, asked, asked.Add(renewEvery)}
 	case l != nil:
 		l.revoked, l.asked = l.revoked || s.revoked, latest(l.asked, asked)
 	}
@@ -116,7 +121,7 @@ func (ls *leases) await(ctx context.Context, id string) error {
 func (ls *leases) run(ctx context.Context) {
 	var renewing sync.WaitGroup
 	defer renewing.Wait()
-	for tick := time.Tick(renewEvery); ; {
+	for tick := time.Tick(renewEvery / turns); ; {
 		select {
 		case <-tick:
 			for id, grant := range ls.due(time.Now()) {
@@ -128,17 +133,23 @@ func (ls *leases) run(ctx context.Context) {
 	}
 }
 
-// due forgets the idle links, and returns the others that may still open something.
+// due forgets the idle links, and returns those whose turn it is, of the others that may still open something.
 func (ls *leases) due(now time.Time) map[string]*Grant {
+	const early = renewEvery / turns / 2 // so that a tick's jitter does not cost a turn
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	due := map[string]*Grant{}
+	var waiting []string
 	for id, l := range ls.byID {
 		if now.Sub(l.used) > idleAfter {
 			delete(ls.byID, id)
-		} else if !l.revoked {
-			due[id] = l.grant
+		} else if !l.revoked && l.due.Sub(now) < early {
+			waiting = append(waiting, id)
 		}
+	}
+	slices.SortFunc(waiting, func(a, b string) int { return ls.byID[a].due.Compare(ls.byID[b].due) })
+	due := map[string]*Grant{}
+	for _, id := range waiting[:min(len(waiting), mostInATurn)] {
+		due[id], ls.byID[id].due = ls.byID[id].grant, now.Add(renewEvery)
 	}
 	return due
 }

@@ -41,13 +41,7 @@ type Shell struct {
 	Complain func(error)           // of the store
 }
 
-func (s Shell) failed(err error) error {
-	if err == nil {
-		return nil
-	}
-	s.Complain(err)
-	return ErrStore
-}
+func (s Shell) failed(err error) error { return Explain(err, s.Complain) }
 
 // Links makes, lists, checks and revokes them. Run must be running.
 type Links struct {
@@ -94,7 +88,7 @@ func (l *Links) look(ctx context.Context, id string, known *Grant) (standing, er
 	if known == nil {
 		grant, err := read[Grant](ctx, l.shell.Store, folderOf(id)+"/"+grantFile)
 		if err != nil {
-			return standing{}, l.shell.failed(err)
+			return standing{revoked: slices.Contains(files, revokedFile)}, l.shell.failed(err)
 		}
 		known = &grant
 	}
@@ -102,8 +96,7 @@ func (l *Links) look(ctx context.Context, id string, known *Grant) (standing, er
 }
 
 func (l *Links) describe(id string, s standing) Link {
-	pass := token.Pass{ID: id, Link: &token.Link{Maker: s.grant.Maker.pass()}}
-	return Link{ID: id, Terms: s.grant.Terms, Maker: s.grant.Maker.Name, Revoked: s.revoked || l.shell.Revokes(pass)}
+	return Link{ID: id, Terms: s.grant.Terms, Maker: s.grant.Maker.Name, Revoked: s.revoked || l.shell.Revokes(s.grant.holder(id))}
 }
 
 // Make returns a link once the store has it. If it fails, nobody has the text of whatever was written.
@@ -114,18 +107,15 @@ func (l *Links) Make(ctx context.Context, by token.Pass, terms Terms) (Link, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	switch ids, err := l.idsOf(ctx, by.Subject); {
-	case err != nil:
+	if err := l.hasRoom(ctx, by.Subject); err != nil {
 		return Link{}, err
-	case len(ids) >= mostLinks:
-		return Link{}, ErrTooMany
 	}
 	text := token.NewLink()
 	id, _ := token.LinkID(text)
-	// The maker's list comes first, so that no link works which they could not find and revoke.
-	err = write(ctx, l.shell.Store, fmt.Sprintf("%s/%013d-%s.json", makersFolder(by.Subject), grant.Expires.UnixMilli(), id), versioned{version})
+	// The maker's list comes last, so that a failure leaves nothing there that counts toward the limit unseen.
+	err = write(ctx, l.shell.Store, folderOf(id)+"/"+grantFile, grant)
 	if err == nil {
-		err = write(ctx, l.shell.Store, folderOf(id)+"/"+grantFile, grant)
+		err = write(ctx, l.shell.Store, fmt.Sprintf("%s/%013d-%s.json", makersFolder(by.Subject), grant.Expires.UnixMilli(), id), versioned{version})
 	}
 	if err != nil {
 		return Link{}, l.shell.failed(err)
@@ -135,7 +125,23 @@ func (l *Links) Make(ctx context.Context, by token.Pass, terms Terms) (Link, err
 	return link, nil
 }
 
-// idsOf returns those of a person's links that have not expired. Relays that make some at once can pass the limit by a few.
+// hasRoom counts only the entries that have a grant, since an earlier release left others. Requests at once can pass the limit by a few.
+func (l *Links) hasRoom(ctx context.Context, maker string) error {
+	ids, err := l.idsOf(ctx, maker)
+	if err != nil || len(ids) < mostLinks {
+		return err
+	}
+	made, _, err := ReadEach(ctx, ids, func(ctx context.Context, id string) (bool, error) {
+		s, err := l.look(ctx, id, &Grant{})
+		return s.grant != nil, err
+	})
+	if len(slices.DeleteFunc(made, func(made bool) bool { return !made })) >= mostLinks {
+		return ErrTooMany
+	}
+	return err
+}
+
+// idsOf returns those of a person's links that have not expired.
 func (l *Links) idsOf(ctx context.Context, maker string) (ids []string, _ error) {
 	keys, err := l.shell.Store.List(ctx, makersFolder(maker), fmt.Sprintf("%013d", time.Now().UnixMilli()), 5*mostLinks)
 	for _, key := range keys {
@@ -151,25 +157,49 @@ func mayManage(pass token.Pass, maker string) bool {
 	return pass.Operate || pass.Person != nil && pass.Subject == maker
 }
 
-// List returns a person's links that have not expired, the first to do so first.
-func (l *Links) List(ctx context.Context, by token.Pass, maker string) ([]Link, error) {
+// Listing is a person's links that have not expired, the first to do so first.
+type Listing struct {
+	Links []Link `json:"links"`
+	// Unreadable has the IDs of those that this relay cannot read, and that have not been revoked. Another relay may honour them.
+	Unreadable []string `json:"unreadable,omitempty"`
+}
+
+// List returns a person's links.
+func (l *Links) List(ctx context.Context, by token.Pass, maker string) (Listing, error) {
 	if !mayManage(by, maker) {
-		return nil, fmt.Errorf("%w: only their maker and operators can list links", ErrForbidden)
+		return Listing{}, fmt.Errorf("%w: only their maker and operators can list links", ErrForbidden)
 	}
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	ids, err := l.idsOf(ctx, maker)
 	if err != nil {
-		return nil, err
+		return Listing{}, err
 	}
-	found, err := readEach(ctx, ids, func(ctx context.Context, id string) (standing, error) { return l.look(ctx, id, nil) })
-	links := []Link{}
-	for i, s := range found {
-		if s.grant != nil {
-			links = append(links, l.describe(ids[i], s))
+	links, unreadable, err := ReadEach(ctx, ids, func(ctx context.Context, id string) (Link, error) {
+		switch s, err := l.look(ctx, id, nil); {
+		case s.grant != nil:
+			return l.describe(id, s), nil
+		case s.revoked:
+			return Link{}, nil
+		default:
+			return Link{}, err
 		}
+	})
+	return Listing{slices.DeleteFunc(links, func(link Link) bool { return link.ID == "" }), unreadable}, err
+}
+
+// lookToRevoke is look, but for a grant that cannot be read it returns one that has only its maker, if that is who asks.
+func (l *Links) lookToRevoke(ctx context.Context, by token.Pass, id string) (standing, error) {
+	s, err := l.look(ctx, id, nil)
+	if err != ErrUnreadable {
+		return s, err
 	}
-	return links, err
+	s.grant = &Grant{}
+	own, err := l.idsOf(ctx, by.Subject)
+	if slices.Contains(own, id) {
+		s.grant.Maker.Name = by.Subject
+	}
+	return s, err
 }
 
 // Revoke returns nil once the store has the revocation. If it fails, the link may be revoked or not.
@@ -183,7 +213,7 @@ func (l *Links) Revoke(ctx context.Context, by token.Pass, id string) (Link, err
 	// A store that is just quick enough to keep a link working must be able to end it too. Each step has two requests.
 	looking, cancel := context.WithTimeout(ctx, 2*leaseLife)
 	defer cancel()
-	s, err := l.look(looking, id, nil)
+	s, err := l.lookToRevoke(looking, by, id)
 	if err != nil {
 		return Link{}, err
 	}

@@ -174,7 +174,7 @@ func TestAPersonHasABoundedNumberOfLinksUntilSomeExpire(t *testing.T) {
 		}
 		time.Sleep(time.Hour + time.Second)
 		testkit.Must(links.Make(t.Context(), ada(), anHour()))
-		if listed := testkit.Must(links.List(t.Context(), ada(), "ada")); len(listed) != 1 {
+		if listed := testkit.Must(links.List(t.Context(), ada(), "ada")).Links; len(listed) != 1 {
 			t.Errorf("%d are listed", len(listed))
 		}
 	})
@@ -210,7 +210,7 @@ func TestWhatTheFirstVersionStoredStillOpens(t *testing.T) {
 		if _, err := links.Check(t.Context(), "link_"+strings.Repeat("B", 26)); err != ErrRevoked {
 			t.Errorf("the revoked one: %v", err)
 		}
-		if listed := testkit.Must(links.List(t.Context(), ada(), "ada")); len(listed) != 2 || listed[0].Revoked == listed[1].Revoked {
+		if listed := testkit.Must(links.List(t.Context(), ada(), "ada")).Links; len(listed) != 2 || listed[0].Revoked == listed[1].Revoked {
 			t.Errorf("the list: %+v", listed)
 		}
 		search := func() Found {

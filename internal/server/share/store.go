@@ -17,14 +17,12 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/steadycast/steadycast/internal/archive"
@@ -33,9 +31,8 @@ import (
 )
 
 const (
-	version     = 1
-	mostBytes   = 64 << 10 // of an object
-	readsAtOnce = 16       // for one answer
+	version   = 1
+	mostBytes = 64 << 10 // of an object
 	// mostDiskCalls bounds the goroutines that a disk which hangs can hold.
 	mostDiskCalls = 256
 )
@@ -76,38 +73,6 @@ func write(ctx context.Context, s Store, key string, object any) error {
 		return err
 	}
 	return s.Put(ctx, key, data)
-}
-
-// read refuses a later version, which may have a bound that this one would not keep.
-func read[T any](ctx context.Context, s Store, key string) (object T, _ error) {
-	data, err := s.Get(ctx, key, mostBytes)
-	if err != nil {
-		return object, err
-	}
-	var head versioned
-	if err := cmp.Or(json.Unmarshal(data, &head), json.Unmarshal(data, &object)); err != nil {
-		return object, fmt.Errorf("%s is %w: %w", key, errDamaged, err)
-	}
-	if head.Version != version {
-		return object, fmt.Errorf("%s is %w: it has version %d", key, errDamaged, head.Version)
-	}
-	return object, nil
-}
-
-var errDamaged = errors.New("damaged, or of a later release")
-
-// readEach calls get for several keys at once, and returns the results in their order.
-func readEach[T any](ctx context.Context, keys []string, get func(context.Context, string) (T, error)) ([]T, error) {
-	all := make([]T, len(keys))
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(readsAtOnce)
-	for i, key := range keys {
-		reading.Go(func() (err error) {
-			all[i], err = get(ctx, key)
-			return err
-		})
-	}
-	return all, reading.Wait()
 }
 
 // dir is the Store of a directory of recordings, which may be a share that hangs.

@@ -1,0 +1,31 @@
+package server_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/server"
+)
+
+func TestAnOldCopyOfTheStoreBringsNoRevokedLinkBack(t *testing.T) {
+	s := sharer{firm: newFirm(t), store: t.TempDir()}
+	s.Provider = s.provider()
+	config := server.Config{SignIn: s.Config, Store: s.store, Share: true, StateDir: t.TempDir()}
+	s.relay = s.start(config)
+	ada := s.SignIn("ada", "hosts")
+	link, other := s.link(ada, liveTerms("drone-1", time.Hour)), s.link(ada, liveTerms("drone-1", time.Hour))
+	s.wantAnswer("a revocation", s.ask("DELETE", "/api/links/"+link.ID, ada, ""), 200, link.ID)
+	eventually(t, "it is saved", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(config.StateDir, "revocations.json"))
+		return bytes.Contains(saved, []byte(link.ID))
+	})
+	s.relay.Close()
+	testkit.Must(0, os.Remove(filepath.Join(s.store, "steadycast.shared/links/v1", link.ID, "revoked.json")))
+	s.relay = s.start(config)
+	s.wantAnswer("the revoked link", s.ask("GET", "/api/me", link.Token, ""), 401, "revoked")
+	s.wantAnswer("another", s.ask("GET", "/api/me", other.Token, ""), 200, "link from ada")
+}
