@@ -2,6 +2,7 @@
 package deploy
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -100,5 +101,40 @@ func TestOnlySettingsThatNeedARestartChangeThePods(t *testing.T) {
 	}
 	if pods(strings.ReplaceAll(signIn, "%", "a")+"relays: {settings: {capacity: 700}}") == before {
 		t.Error("a change of capacity restarts no pod")
+	}
+}
+
+func TestTheAdminPortsAreOpenOnlyToANamespaceThatIsNamed(t *testing.T) {
+	for values, want := range map[string]int{"": 0, "monitoringNamespace: monitoring": 3} {
+		out := testkit.Must(helm(t, render, "transcoders: {replicas: 1}\nrelays: {settings: {bus-listen: ':6222'}}\n"+values))
+		if strings.Count(out, "kind: NetworkPolicy") != 3 || strings.Count(out, "ports: [{port: 9189}]") != want || !strings.Contains(out, "ports: [{port: 6222}]") {
+			t.Errorf("with %q: %.3000s", values, out)
+		}
+	}
+}
+
+func TestOnlyTranscodersAreSparedTheAuthoritysBinding(t *testing.T) {
+	out := testkit.Must(helm(t, render, "transcoders: {replicas: 1}"))
+	deployment, _, _ := strings.Cut(out[strings.Index(out, "kind: Deployment"):], "\n---")
+	if blank := `{name: STEADYCAST_ACME_EAB, value: ""}`; strings.Count(out, blank) != 1 || !strings.Contains(deployment, blank) {
+		t.Error(deployment)
+	}
+}
+
+func TestACameraThatHelmHasReadAsANumberIsRefused(t *testing.T) {
+	out, err := helm(t, render, `signIn: {issuer: "https://login.example.com", clientID: pages, groups: {crew: {watch: [0012]}}}`)
+	if err == nil || !strings.Contains(out, "/signIn/groups/crew/watch/0") {
+		t.Errorf("%v: %.2000s", err, out)
+	}
+}
+
+func TestNothingKillsARelayBeforeItsLongestStop(t *testing.T) {
+	const longestStop = 25 + 3 + 6
+	for file, setting := range map[string]string{"steadycast.service": "TimeoutStopSec=", "compose.yaml": "stop_grace_period: "} {
+		var seconds int
+		_, value, _ := strings.Cut(string(testkit.Must(os.ReadFile(file))), setting)
+		if fmt.Sscanf(value, "%d", &seconds); seconds <= longestStop {
+			t.Errorf("%s allows %d s", file, seconds)
+		}
 	}
 }

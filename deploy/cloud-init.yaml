@@ -91,8 +91,9 @@ write_files:
       set -euo pipefail
       cd /etc/steadycast
       fail() { echo "steadycast-setup: $*" >&2; exit 1; }
+      # A value with no quotes is given some, since it may have spaces or an &.
       # shellcheck source=/dev/null
-      . ./site
+      . <(sed -E 's/\r$//; s/^(\w+)=([^"'\''#[:space:]]([^"'\''#]*[^"'\''#[:space:]])?)(\s+#.*)?\s*$/\1="\2"/' site)
 
       me=${MACHINE:-$(uname -n)} relays='' role='' helpers=() flags=''
       while read -r row_name row_role row_zone row_address; do

@@ -28,7 +28,7 @@ func (s *site) fillIn() string {
 	s.write("release/steadycast", launcher)
 	sum := s.sh("tar -czf %[1]s/release.tar.gz -C .. deploy/steadycast.service deploy/steadycast-gateway.service -C %[1]s/release steadycast; sha256sum <%[1]s/release.tar.gz", s.dir)
 	return strings.NewReplacer(
-		"RELEASE_URL=\n", "RELEASE_URL=http://"+services+"/release.tar.gz\n", "RELEASE_SHA256=\n", "RELEASE_SHA256="+sum[:64]+"\n", "ACME=\n", "ACME="+s.ca.Directory+"\n",
+		"RELEASE_URL=\n", "RELEASE_URL=http://"+services+"/release.tar.gz?signed&until=never\n", "RELEASE_SHA256=\n", "RELEASE_SHA256="+sum[:64]+"  release.tar.gz\n", "ACME=\n", "ACME="+s.ca.Directory+"\n",
 		"# Here goes the public key from `steadycast token keygen`.", strings.ReplaceAll(string(s.signer.PublicPEM()), "\n", "\n      "),
 		"# Replace this line with the gateways' token.", s.gatewayToken,
 		"STEADYCAST_SECRET=\n", "STEADYCAST_SECRET="+string(s.relaySecret)+"\n", "GATEWAY_SECRET=\n", "GATEWAY_SECRET="+string(s.gatewaySecret)+"\n",

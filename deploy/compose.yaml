@@ -9,7 +9,7 @@ x-relay: &relay
   build: {context: .., dockerfile: deploy/Dockerfile}
   read_only: true
   restart: unless-stopped
-  stop_grace_period: 30s # for the drain
+  stop_grace_period: 40s # for the drain, handing on the history, and the last save
 
 x-settings: &settings
   STEADYCAST_KEYS: /keys/steadycast.pub

@@ -65,9 +65,14 @@ func (c *clipCommand) unsaved(l archive.Listing) (err error) {
 	if l.Limited != "" {
 		why += ", or it needs a frame of a time that the token does not open"
 	}
+	checked := map[string]bool{}
 	for _, span := range l.Of(c.Take).Spans {
-		l.Spans = []archive.Span{span}
-		for _, when := range l.Sound(l.Period, span.Take, slices.Concat(c.held[""], c.held[span.Take])...) {
+		take := span.Take
+		if checked[take] {
+			continue
+		}
+		checked[take] = true
+		for _, when := range l.Sound(l.Period, take, slices.Concat(c.held[""], c.held[take])...) {
 			if when.To.Sub(when.From.Time) > archive.MaxOverlap {
 				err = errors.Join(err, fmt.Errorf("the time from %s to %s is recorded, but is in no file: %s", when.From, when.To, why))
 			}

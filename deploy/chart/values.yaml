@@ -30,6 +30,7 @@ signIn:
   issuer: ""
   clientID: ""
   # What each group may do, such as inspectors: {watch: [turbine-*]}. A change needs no restart.
+  # Put quotes round a name such as "007" or "no", since Helm reads those as a number and a boolean.
   groups: {}
 
 relays:
@@ -96,5 +97,5 @@ loadBalancers:
   # Ask for each address by loadBalancerIP. Turn it off if your cloud takes addresses by annotations instead.
   requestAddress: true
 
-# If set, only pods of this namespace may reach the admin ports, which ask for no token. Empty leaves them open to the whole cluster.
+# Only pods of this namespace may reach the admin ports, which ask for no token. Empty admits none.
 monitoringNamespace: ""

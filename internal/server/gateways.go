@@ -40,17 +40,30 @@ func (b *gatewayBook) hear(now time.Time, pass token.Pass, asked url.Values) {
 		return
 	}
 	report, err := gateways.Parse(asked.Get(gateways.Parameter))
-	if err != nil {
-		return
+	if err == nil {
+		b.note(reporterOf(pass), heardGateway{report, now})
 	}
+}
+
+// recall takes those that the last process had listed at a time.
+func (b *gatewayBook) recall(at time.Time, all []overview.Gateway) {
+	for _, g := range all {
+		b.note(g.Holder, heardGateway{g.Report, at.Add(-time.Duration(g.HeardMs) * time.Millisecond)})
+	}
+}
+
+func (b *gatewayBook) note(holder string, report heardGateway) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.byHolder == nil {
 		b.byHolder = map[string]map[string]heardGateway{}
 	}
-	holder := reporterOf(pass)
 	named := b.byHolder[holder]
-	if _, known := named[report.Name]; !known {
+	last, known := named[report.Name]
+	if known && report.at.Before(last.at) {
+		return
+	}
+	if !known {
 		if b.count >= mostGateways || len(named) >= mostGatewaysOfHolder || named == nil && len(b.byHolder) >= mostGatewayHolders {
 			return
 		}
@@ -60,7 +73,7 @@ func (b *gatewayBook) hear(now time.Time, pass token.Pass, asked url.Values) {
 		named = map[string]heardGateway{}
 		b.byHolder[holder] = named
 	}
-	named[report.Name] = heardGateway{report, now}
+	named[report.Name] = report
 }
 
 // reporterOf tells tokens that have no name apart by what they may publish, which a renewal keeps.

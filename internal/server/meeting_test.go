@@ -1,10 +1,15 @@
 package server_test
 
 import (
+	"bytes"
 	"net"
+	"net/url"
+	"os"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/protocol/gateways"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/lab/footage"
@@ -45,4 +50,18 @@ func TestARelayThatKnowsNoOtherDeniesNoPilot(t *testing.T) {
 	expert := f.token(token.Grant{Watch: []string{"drone"}, Inspection: token.Inspection{Direct: []string{"drone"}}})
 	f.wantAnswer("the pilots", call("GET", r.url+"/api/directions/drone", expert, ""), 200, `"complete":false`)
 	f.wantAnswer("a direction", call("POST", r.url+"/api/directions/drone", expert, `{"text": "Higher"}`), 200, `"unreached"`)
+}
+
+func TestARelayRemembersAGatewayAcrossItsRestart(t *testing.T) {
+	f, config := newFirm(t), server.Config{StateDir: t.TempDir()}
+	r := f.whenReady(f.start(config))
+	report := url.Values{"kind": {"stream_key"}, gateways.Parameter: {`{"name": "gateway-1", "state": "ready"}`}}
+	f.wantAnswer("a report", call("GET", r.url+revocation.Path+"?"+report.Encode(), f.token(token.Everything), ""), 200, "")
+	eventually(t, "it is saved", func() bool {
+		saved, _ := os.ReadFile(config.StateDir + "/members/members-1.json")
+		return bytes.Contains(saved, []byte("gateway-1"))
+	})
+	r.Close()
+	r = f.whenReady(f.start(config))
+	eventually(t, "it is listed", func() bool { return len(f.overview(r).Gateways) == 1 })
 }

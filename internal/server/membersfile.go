@@ -26,6 +26,7 @@ func (s *Server) openMembers() {
 
 func (s *Server) recallMembers(known memberfile.Known, whole bool) {
 	s.upstream.recallSpares(known.Upstream)
+	s.gateways.recall(known.At, known.Gateways)
 	for _, e := range known.Reports {
 		s.edges.hear(known.At.Add(-time.Duration(e.HeardMs)*time.Millisecond), e)
 	}
@@ -50,6 +51,7 @@ func (s *Server) noteMembers() *memberfile.Known {
 	})
 	if err == nil {
 		known.Reports, known.Upstream = s.edges.list(known.At), s.upstream.knownSpares()
+		known.Gateways = s.gateways.list(known.At)
 		s.state.known.Store(known)
 	}
 	return s.state.known.Load()

@@ -101,6 +101,10 @@ env:
   {{- end }}
   - {name: XDG_STATE_HOME, value: /state}
   - {name: XDG_CACHE_HOME, value: /state/cache}
+  {{- if eq (last .) "transcoder" }}
+  # It has the gateways' Secret, and asks no authority.
+  - {name: STEADYCAST_ACME_EAB, value: ""}
+  {{- end }}
   {{- if $root.Values.trustedRoots }}
   - {name: SSL_CERT_FILE, value: /etc/steadycast/roots.pem}
   {{- end }}
@@ -165,7 +169,6 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {{- include "steadycast.selector" . | nindent 6 }}
-{{- if (first .).Values.monitoringNamespace }}
 ---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
@@ -179,6 +182,12 @@ spec:
   ingress:
     {{- if eq (last .) "relay" }}
     - ports: [{port: 8080}, {port: 8443}, {port: 8189}, {port: 8189, protocol: UDP}]
+    {{- with get (first .).Values.relays.settings "bus-listen" }}
+    - ports: [{port: {{ splitList ":" . | last }}}]
+      from:
+        - podSelector:
+            matchLabels: {{- include "steadycast.selector" $ | nindent 14 }}
+    {{- end }}
     {{- else }}
     - ports: [{port: 8080}, {port: 8443}, {port: 1935}, {port: 9000, protocol: UDP}]
     - ports: [{port: 7935}]
@@ -186,9 +195,10 @@ spec:
         - podSelector:
             matchLabels: {{- include "steadycast.anyGateway" (first .) | nindent 14 }}
     {{- end }}
+    {{- if (first .).Values.monitoringNamespace }}
     - ports: [{port: 9189}]
       from:
         - namespaceSelector:
             matchLabels: {kubernetes.io/metadata.name: {{ quote (first .).Values.monitoringNamespace }}}
-{{- end }}
+    {{- end }}
 {{- end }}

@@ -23,10 +23,11 @@ const (
 
 // Known is what a relay knows at one time, from which all its ages count back.
 type Known struct {
-	At      time.Time
-	Relays  []cluster.Record
-	Edges   []cluster.EdgeWord
-	Reports []overview.Edge
+	At       time.Time
+	Relays   []cluster.Record
+	Edges    []cluster.EdgeWord
+	Reports  []overview.Edge
+	Gateways []overview.Gateway
 
 	TrueNames map[session.Address]session.Address // by alias
 	Cameras   map[string]bool                     // true for the relay's own
@@ -49,7 +50,8 @@ type entry struct {
 	Alias  *alias            `json:"alias,omitempty"`
 	Camera *camera           `json:"camera,omitempty"`
 
-	Upstream *Upstream `json:"upstream,omitempty"`
+	Gateway  *overview.Gateway `json:"gateway,omitempty"`
+	Upstream *Upstream         `json:"upstream,omitempty"`
 }
 
 type alias struct {
@@ -92,6 +94,9 @@ func (f *File) Load() error {
 		case e.Report != nil:
 			e.Report.HeardMs += since
 			k.Reports = append(k.Reports, *e.Report)
+		case e.Gateway != nil:
+			e.Gateway.HeardMs += since
+			k.Gateways = append(k.Gateways, *e.Gateway)
 		case e.Alias != nil:
 			k.TrueNames[e.Alias.Address] = e.Alias.Of
 		case e.Camera != nil:
@@ -119,6 +124,9 @@ func (f *File) Save() error {
 	}
 	for _, r := range k.Reports {
 		entries, facts[fmt.Sprintln("report", r.Name, r.Relay)] = append(entries, entry{Saved: at, Report: &r}), at-r.HeardMs
+	}
+	for _, g := range k.Gateways {
+		entries, facts[fmt.Sprintln("gateway", g.Holder, g.Name, g.State)] = append(entries, entry{Saved: at, Gateway: &g}), at-g.HeardMs
 	}
 	for address, of := range k.TrueNames {
 		entries, facts[fmt.Sprintln("alias", address, of)] = append(entries, entry{Saved: at, Alias: &alias{address, of}}), 0
