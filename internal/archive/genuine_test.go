@@ -109,3 +109,20 @@ func TestAnErrorWithTheStatus200IsAskedAgain(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+func TestAStoreThatReplacesNothingHasWhatIsSentAgain(t *testing.T) {
+	t.Parallel()
+	s := storeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+			return
+		}
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		io.WriteString(w, "a frame")
+	})
+	for data, has := range map[string]bool{"a frame": true, "a": false, "another": false} {
+		if err := s.Shared().Put(t.Context(), "a.jpg", []byte(data)); err == nil != has {
+			t.Errorf("%q: %v", data, err)
+		}
+	}
+}

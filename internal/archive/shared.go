@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"mime"
 	"net/http"
@@ -26,7 +28,14 @@ func (f SharedS3) name(key string) string {
 
 // Put returns nil once the store has confirmed an object, whose key's extension gives its type.
 func (f SharedS3) Put(ctx context.Context, key string, data []byte) error {
-	return f.s.put(ctx, f.name(key), data, optionsFor(key))
+	err := f.s.put(ctx, f.name(key), data, optionsFor(key))
+	if answer, refused := errors.AsType[minio.ErrorResponse](err); refused && answer.StatusCode < http.StatusInternalServerError {
+		// A store that replaces nothing, as under an object lock, may have these very bytes.
+		if stored, unread := f.Get(ctx, key, int64(len(data))+1); unread == nil && bytes.Equal(stored, data) {
+			return nil
+		}
+	}
+	return err
 }
 
 func optionsFor(key string) minio.PutObjectOptions {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"mime"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
+	"github.com/steadycast/steadycast/internal/server/share"
 )
 
 func (s *Server) routeRecordings(mux *router) {
@@ -155,11 +157,33 @@ func (r *recordings) cut(ctx context.Context, request archive.Request, use func(
 		return err
 	}
 	defer release()
-	clip, err := plan.Cut(ctx, r)
+	var clip *archive.Clip
+	err = share.Insist(func() (err error) {
+		clip, err = plan.Cut(ctx, r)
+		return err
+	}, func(failure error) bool {
+		_, explained := errors.AsType[*archive.Refusal](failure)
+		return !explained && !errors.Is(failure, archive.ErrCorrupt) && r.isWell(ctx, request)
+	})
 	if err != nil {
 		return err
 	}
 	return use(clip)
+}
+
+// isWell reports whether the store lists a camera's pieces, and says of one that it lacks that there is none.
+func (r *recordings) isWell(ctx context.Context, request archive.Request) bool {
+	for _, err := range r.Pieces(ctx, request.Camera, request.From) {
+		if err != nil {
+			return false
+		}
+		break
+	}
+	file, err := r.Open(ctx, request.Camera, archive.Piece{})
+	if err == nil {
+		file.Close()
+	}
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // clip sends one if allow, which is shown it first, returns nil.

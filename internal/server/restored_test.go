@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,4 +29,14 @@ func TestAnOldCopyOfTheStoreBringsNoRevokedLinkBack(t *testing.T) {
 	s.relay = s.start(config)
 	s.wantAnswer("the revoked link", s.ask("GET", "/api/me", link.Token, ""), 401, "revoked")
 	s.wantAnswer("another", s.ask("GET", "/api/me", other.Token, ""), 200, "link from ada")
+}
+
+func TestAPieceThatCannotBeReadCostsAReportOnlyItsClip(t *testing.T) {
+	s := newKeeper(t)
+	ada := s.SignIn("ada", "engineers")
+	s.keep("drone-1", ada, draftAt("2027-01-08T23:59:47Z", "A crack"), greyJPEG(8, 8))
+	for _, piece := range testkit.Must(filepath.Glob(s.store + "/drone-1/v1/*/*/*.mp4")) {
+		testkit.Must(0, errors.Join(os.Remove(piece), os.Symlink(s.store, piece))) // which even root cannot read
+	}
+	s.wantAnswer("the report", s.ask("GET", "/api/findings/drone-1/report", ada, ""), 200, "the store cannot read a piece")
 }

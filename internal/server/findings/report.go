@@ -22,7 +22,7 @@ const (
 	mostClips = 6
 )
 
-// Cutter cuts a clip, and shows it to use. If the recording is why there is none, its error is an *archive.Refusal or archive.ErrCorrupt.
+// Cutter cuts a clip, and shows it to use. If the recording is why there is none, its error is an *archive.Refusal, archive.ErrCorrupt or ErrDamaged.
 type Cutter func(ctx context.Context, request archive.Request, use func(*archive.Clip) error) error
 
 // Report is the index of a report's files, and is among them as findings.json.
@@ -159,6 +159,8 @@ func addClips(ctx context.Context, files *bundle, e *Entry, by Access, cut Cutte
 			e.Lacks = append(e.Lacks, "No clip: it needs video of a time that whoever downloaded this could not open")
 		case refused || errors.Is(err, archive.ErrCorrupt):
 			e.Lacks = append(e.Lacks, "No clip: "+err.Error())
+		case errors.Is(err, ErrDamaged):
+			e.Lacks = append(e.Lacks, "No clip: the store cannot read a piece of it")
 		case err != nil:
 			return err
 		}

@@ -169,13 +169,15 @@ func (l *Links) List(ctx context.Context, by token.Pass, maker string) (Listing,
 	if !mayManage(by, maker) {
 		return Listing{}, fmt.Errorf("%w: only their maker and operators can list links", ErrForbidden)
 	}
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	listing, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	ids, err := l.idsOf(ctx, maker)
+	ids, err := l.idsOf(listing, maker)
 	if err != nil {
 		return Listing{}, err
 	}
 	links, unreadable, err := ReadEach(ctx, ids, func(ctx context.Context, id string) (Link, error) {
+		ctx, cancel := context.WithTimeout(ctx, 2*Patience)
+		defer cancel()
 		switch s, err := l.look(ctx, id, nil); {
 		case s.grant != nil:
 			return l.describe(id, s), nil

@@ -9,13 +9,14 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	readsAtOnce = 16 // for one answer
+	readsAtOnce = 64 // for one answer, so that 200 links take seven round trips to a far store
 	// A failure is the object's own once it has come so often, or twice and for so long, with the store well after each.
 	mostTries, longestTrying = 8, time.Second
 )
@@ -23,32 +24,46 @@ const (
 // ErrUnreadable is wrapped by a failure that is one object's own. Any other failure is the store's.
 var ErrUnreadable = errors.New("the store's copy is missing, damaged, or of a later release")
 
+// errContent is a failure that no further try would mend.
+var errContent = errors.New("its content is wrong")
+
+// Insist repeats a reading that fails while the store is otherwise well. If the failure lasts, the error wraps ErrUnreadable.
+func Insist(try func() error, well func(failure error) bool) error {
+	for tries, began := 1, time.Now(); ; tries++ {
+		err := try()
+		if err == nil || !well(err) {
+			return err
+		}
+		if tries == mostTries || errors.Is(err, errContent) || tries > 1 && time.Since(began) > longestTrying {
+			return fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+	}
+}
+
 // Read shows the first bytes of an object to decode, which fails if they are not what they should be.
 func Read(ctx context.Context, s Store, key string, most int64, decode func([]byte) error) error {
 	folder, name := path.Split(key)
-	for tries, began := 1, time.Now(); ; tries++ {
+	err := Insist(func() error {
 		data, err := s.Get(ctx, key, most)
-		served := err == nil
-		if served {
-			if err = decode(data); err == nil {
-				return nil
+		if err == nil {
+			if err = decode(data); err != nil {
+				return fmt.Errorf("%w: %w", errContent, err)
 			}
 		}
-		// Whatever answered may not have been the store, so that must now list, and say of another object that there is none.
-		next, unlisted := s.List(ctx, path.Clean(folder), name[:len(name)-len(path.Ext(name))], 2)
-		if unlisted != nil {
-			return cmp.Or(ctx.Err(), err)
+		return err
+	}, func(failure error) bool {
+		// Whatever answered may not have been the store. So that must list, and say of another object that there is none.
+		next, err := s.List(ctx, path.Clean(folder), strings.TrimSuffix(name, path.Ext(name)), 2)
+		if err != nil || errors.Is(failure, errContent) || !slices.Contains(next, name) {
+			return err == nil
 		}
-		if !served && slices.Contains(next, name) {
-			if _, absent := s.Get(ctx, key+".absent", 1); !errors.Is(absent, fs.ErrNotExist) {
-				return err
-			}
-			if tries < mostTries && (tries == 1 || time.Since(began) < longestTrying) {
-				continue
-			}
-		}
-		return fmt.Errorf("%s: %w: %w", key, ErrUnreadable, err)
+		_, err = s.Get(ctx, key+".absent", 1)
+		return errors.Is(err, fs.ErrNotExist)
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", key, err)
 	}
+	return nil
 }
 
 // read refuses a later version, which may have a bound that this one would not keep.

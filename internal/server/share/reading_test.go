@@ -144,3 +144,22 @@ func TestRenewalsAreSpreadOverTheSecond(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullListOfLinksComesFromAFarStoreAndASlowOneCanRevoke(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemory()
+		links := NewLinks(shellOf(store))
+		var last Link
+		for range mostLinks {
+			last = testkit.Must(links.Make(t.Context(), ada(), anHour()))
+		}
+		store.delay(400 * time.Millisecond)
+		if got, err := links.List(t.Context(), ada(), "ada"); err != nil || len(got.Links) != mostLinks {
+			t.Errorf("it lists %d, %v", len(got.Links), err)
+		}
+		store.delay(4 * time.Second) // for a listing and a reading
+		if _, err := links.Revoke(t.Context(), ada(), last.ID); err != nil {
+			t.Error(err)
+		}
+	})
+}

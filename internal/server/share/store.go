@@ -124,7 +124,6 @@ func (d dir) Put(ctx context.Context, key string, data []byte) error {
 
 func (d dir) PutOnce(ctx context.Context, key string, data []byte) error {
 	return d.put(ctx, key, data, func(own, name string) error {
-		defer os.Remove(own)
 		os.Link(own, name) // which replaces nothing, but not every file system has it
 		if _, err := os.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -141,7 +140,8 @@ func (d dir) put(ctx context.Context, key string, data []byte, publish func(own,
 		if err := os.MkdirAll(filepath.Dir(name), 0o770); err != nil {
 			return nil, err
 		}
-		err := durable.Replace(own, func(w io.Writer) error { _, err := w.Write(data); return err })
+		defer os.Remove(own)
+		err := create(own, data)
 		if err == nil {
 			err = publish(own, name)
 		}
@@ -152,6 +152,16 @@ func (d dir) put(ctx context.Context, key string, data []byte, publish func(own,
 		return nil, err
 	})
 	return err
+}
+
+// create lets the group read too, since relays on several machines may be different users.
+func create(name string, data []byte) error {
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o660)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return cmp.Or(err, file.Sync(), file.Close())
 }
 
 func (d dir) Get(ctx context.Context, key string, most int64) ([]byte, error) {

@@ -64,3 +64,12 @@ func TestASecondRevocationChangesNothing(t *testing.T) {
 		t.Errorf("the store has %s", store.objects)
 	}
 }
+
+func TestADirectorysObjectsAreAsOpenToItsGroupAsItsFoldersAre(t *testing.T) {
+	root := t.TempDir()
+	testkit.Must(0, In(archive.Dir(root)).Put(t.Context(), "f/a", nil))
+	folder := filepath.Join(root, archive.SharedFolder, "f")
+	if got, want := testkit.Must(os.Stat(folder+"/a")).Mode().Perm(), testkit.Must(os.Stat(folder)).Mode().Perm()&0o666; got != want {
+		t.Errorf("its mode is %v, and not %v", got, want)
+	}
+}
