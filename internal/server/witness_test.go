@@ -179,6 +179,10 @@ func TestWithoutNATSACameraIsNotDroppedAsSoonAsItsRelayIsSilent(t *testing.T) {
 			missed.Store(true)
 			return nil, errors.New("no answer")
 		}
+		if r.URL.Path == "/peer/members" { // unnamed, it is not counted, and so gets neither a session nor a standby by which to know better
+			r = r.Clone(r.Context())
+			r.URL.RawQuery = ""
+		}
 		return http.DefaultTransport.RoundTrip(r)
 	})
 	other := f.start(c)
