@@ -117,14 +117,14 @@ type SRTListener struct {
 // ListenSRT opens one.
 func ListenSRT(address string, refused func(net.Addr, string)) (SRTListener, error) {
 	config, events := gatewaySRT(refused)
-	listener, err := listenSRT(address, config)
+	listener, err := listenSRT(address, config, events)
 	return SRTListener{Listener: listener, events: events}, err
 }
 
 // gatewaySRT returns a listener's settings. Its own wish for latency is small, so that each caller's decides.
 // One that has none, as ffmpeg comes, gets SRT's usual 120 ms, or no lost packet could be repeated in time.
 func gatewaySRT(refused func(net.Addr, string)) (srt.Config, *srtEvents) {
-	config := srt.DefaultConfig()
+	config := usualSRT()
 	config.ReceiverLatency, config.PeerLatency = 20*time.Millisecond, 20*time.Millisecond
 	events := newSRTEvents(tap.Access{Refused: refused})
 	config.Logger = events
@@ -157,11 +157,12 @@ func (l SRTListener) Serve(ctx context.Context, take func(*Call)) error {
 			if err != nil {
 				return nil, err
 			}
+			read := s.readSRT(conn, l.events)
 			if l.shared != nil {
 				l.shared.readCall(s.life, conn)
 			}
 			go s.limitRate(bytesReceived(conn))
-			return s.readSRT(conn, l.events), nil
+			return read, nil
 		}
 		take(call)
 	}

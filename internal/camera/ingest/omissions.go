@@ -37,9 +37,11 @@ const (
 	otherTrack  omission = "are of another track than the first, which has stopped"
 	unnamedRTP  omission = "are RTP with no parameter sets that would name a codec; send H.264 or H.265, with those at each keyframe"
 	otherStream omission = "are video in MPEG-TS, but not the first that its table lists as H.264, H.265, MPEG-2 or MPEG-4"
+	noTable     omission = "are video in MPEG-TS that no table describes; have the source repeat its PAT and PMT every half second"
 	noSets      omission = "came before any parameter sets or keyframe; have the source repeat those every second"
 	tooLarge    omission = "make a picture of over 8 MB; lower the source's bitrate"
 	unclosedEnd omission = "make a last picture with no mark of its end, which may be whole or cut off, and is left out"
+	overrunSRT  omission = "came by SRT faster than this machine could read them"
 	noPicture   omission = "make no whole picture"
 )
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"context"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -9,19 +10,24 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
-	"github.com/datarhei/gosrt/packet"
 
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
+// usualSRT leaves drift to srtDrift.
+func usualSRT() srt.Config {
+	c := srt.DefaultConfig()
+	c.DriftTracer = false
+	return c
+}
+
 // SRTConfig reads a URL's options, which have ffmpeg's names and units. Those that only a sender heeds are ignored.
 func SRTConfig(rest string) (srt.Config, error) {
-	c := srt.DefaultConfig()
+	c := usualSRT()
 	micros := func(to ...*time.Duration) func(uint64) {
 		return func(n uint64) {
 			for _, d := range to {
@@ -75,50 +81,31 @@ func (s *Stream) openSRT() (func() error, error) {
 	if s.config.Listen {
 		return cmp.Or(s.config.Port, NewPort(s.life)).await(s, config)
 	}
-	events := newSRTEvents(tap.Access{})
-	config.Logger = events
-	conn, err := srt.DialWithContext(s.life, "srt", tap.Address(s.config.URL), config)
+	conn, events, err := dialSRT(s.life, tap.Address(s.config.URL), config)
 	if err != nil {
 		return nil, err
 	}
 	return s.readSRT(conn, events), nil
 }
 
-func (s *Stream) readSRT(conn srt.Conn, events *srtEvents) func() error {
-	var turns atomic.Int64
-	events.drains.Store(conn.SocketId(), func() {
-		s.draining.Store(true)
-		drainSRT(s.life, conn, &turns)
-	})
-	s.closesWithIt(conn)
-	s.hangUp = func() { conn.Close() }
-	s.Link.Note(func(h *tap.Heard) { h.Pending = true })
-	timing := new(srtTiming)
-	go timing.watch(s.life, conn, s.Link)
-	var last packet.Packet
-	next := func() (piece, error) {
-		turns.Add(1)
-		p, err := conn.ReadPacket()
-		turns.Add(1)
-		if err != nil {
-			return piece{}, err
-		}
-		timing.due(uint32(p.Header().PktTsbpdTime) - p.Header().Timestamp)
-		timing.delivered(time.Now(), p.Header().Timestamp)
-		timing.note(s.Link)
-		lost := last != nil && !last.Header().PacketSequenceNumber.Inc().Equals(p.Header().PacketSequenceNumber)
-		if last != nil {
-			last.Decommission()
-		}
-		last = p
-		return piece{data: p.Data(), lost: lost}, nil
+func dialSRT(ctx context.Context, address string, config srt.Config) (srt.Conn, *srtEvents, error) {
+	events := newSRTEvents(tap.Access{})
+	config.Logger = events
+	conn, err := srt.DialWithContext(ctx, "srt", address, config)
+	if err == nil {
+		events.readSocketOf(conn)
 	}
-	return func() error { return s.readPlain(next, true) }
+	return conn, events, err
 }
 
-func listenSRT(address string, config srt.Config) (srt.Listener, error) {
+func listenSRT(address string, config srt.Config, events *srtEvents) (srt.Listener, error) {
+	config.Logger = events
 	config.ListenerControl = func(_, _ string, socket syscall.RawConn) error { return socket.Control(unshare) }
-	return srt.Listen("srt", address, config)
+	listener, err := srt.Listen("srt", address, config)
+	if err == nil {
+		events.readSocketOf(listener)
+	}
+	return listener, err
 }
 
 func judgeSRT(call srt.ConnRequest, config srt.Config) (refusal string, code srt.RejectionReason) {

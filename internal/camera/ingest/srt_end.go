@@ -3,8 +3,6 @@ package ingest
 import (
 	"context"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	srt "github.com/datarhei/gosrt"
 
@@ -18,11 +16,23 @@ import (
 type srtEvents struct {
 	srt.Logger
 	access tap.Access
-	drains sync.Map // a func() for each connection, by its socket's id
+	calls  sync.Map // each *srtCall, by its socket's id
+
+	open      context.Context // until the library closes its socket
+	markEnded context.CancelFunc
 }
 
 func newSRTEvents(access tap.Access) *srtEvents {
-	return &srtEvents{Logger: srt.NewLogger(nil), access: access}
+	e := &srtEvents{Logger: srt.NewLogger(nil), access: access}
+	e.open, e.markEnded = context.WithCancel(context.Background())
+	return e
+}
+
+// call returns nil unless that connection is being read.
+func (e *srtEvents) call(socket uint32) *srtCall {
+	found, _ := e.calls.Load(socket)
+	c, _ := found.(*srtCall)
+	return c
 }
 
 // Print implements srt.Logger. The library does not say who the callers are that it turns away by itself.
@@ -30,32 +40,17 @@ func (e *srtEvents) Print(topic string, socket uint32, _ int, message func() str
 	switch topic {
 	case "handshake:recv:error":
 		e.access.Refuse(nil, message()+"; SRT needs version 1.4.1 or later in live mode, with tlpktdrop and nakreport left on")
+	case "data:recv:dump":
+		if c := e.call(socket); c != nil {
+			c.look()
+		}
 	case "connection:close":
-		if message() != "stopping all routines and channels" {
-			return
+		if c := e.call(socket); c != nil && message() == "stopping all routines and channels" {
+			c.drain()
 		}
-		if drain, ok := e.drains.LoadAndDelete(socket); ok {
-			drain.(func())()
-		}
-	}
-}
-
-// drainSRT returns once all that a connection holds has been read. Its reader adds to turns before and after each packet.
-func drainSRT(life context.Context, conn srt.Conn, turns *atomic.Int64) {
-	const look, slack = 20 * time.Millisecond, 5 * time.Second
-	var stats srt.Statistics
-	if life.Err() != nil { // it is we who hang up
-		return
-	}
-	// A newer call may take its place meanwhile, which need not cost it its end.
-	for began, emptyAt := time.Now(), int64(-1); life.Err() == nil || time.Since(began) < slack; time.Sleep(look) {
-		conn.Stats(&stats)
-		now := turns.Load()
-		if now == emptyAt || time.Since(began) > time.Duration(stats.Instantaneous.MsRecvTsbPdDelay)*time.Millisecond+slack {
-			return
-		}
-		if stats.Instantaneous.PktRecvBuf == 0 && now%2 == 1 {
-			emptyAt = now
+	case "listen", "dial":
+		if message() == "closing socket" {
+			e.markEnded()
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // Port is where one source pushes SRT or UDP. It stays open between calls, so that a flight can begin while the last one's end is still being read.
 type Port struct {
 	life  context.Context
-	calls chan srt.Conn           // that has been let in
+	calls chan *srtCall           // that has been let in
 	left  atomic.Pointer[udpPort] // by a stream whose sender was succeeded
 	bare  atomic.Pointer[track]   // the last bare stream
 
@@ -26,7 +26,7 @@ type Port struct {
 }
 
 // NewPort returns one that is opened by its first stream, and closed when ctx ends.
-func NewPort(ctx context.Context) *Port { return &Port{life: ctx, calls: make(chan srt.Conn, 1)} }
+func NewPort(ctx context.Context) *Port { return &Port{life: ctx, calls: make(chan *srtCall, 1)} }
 
 // await gives a stream the next caller.
 func (p *Port) await(s *Stream, config srt.Config) (read func() error, err error) {
@@ -35,11 +35,11 @@ func (p *Port) await(s *Stream, config srt.Config) (read func() error, err error
 		return nil, err
 	}
 	select {
-	case conn := <-p.calls:
+	case call := <-p.calls:
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.present, p.waiting = s, false
-		return s.readSRT(conn, p.events), nil
+		return call.readInto(s), nil
 	case <-open.Done():
 		return nil, context.Cause(open)
 	case <-s.life.Done():
@@ -54,8 +54,7 @@ func (p *Port) listen(c Config, config srt.Config) (context.Context, error) {
 		return p.open, nil
 	}
 	events := newSRTEvents(c.Access)
-	config.Logger = events
-	listener, err := listenSRT(tap.Address(c.URL), config)
+	listener, err := listenSRT(tap.Address(c.URL), config, events)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +90,16 @@ func (p *Port) admit(call srt.ConnRequest) {
 	if err != nil {
 		return
 	}
-	if connected { // SRT keeps no queue, so nothing is lost
-		last.Close(errors.New("it fell silent, and another sender has called"))
+	adopted, err := p.events.adopt(conn)
+	if err != nil {
+		return
+	}
+	if connected { // SRT's sender keeps no queue, but it may be we who were held up
+		go func() {
+			last.hangUp()
+			last.Close(errors.New("it fell silent, and another sender has called"))
+		}()
 	}
 	p.waiting = true
-	p.calls <- conn
+	p.calls <- adopted
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"reflect"
 	"strings"
 	"syscall"
 
@@ -81,33 +80,23 @@ func ShareSRT(address string, port SharedPort, secret string, refused func(net.A
 		listener.Close()
 		return SRTListener{}, err
 	}
-	return SRTListener{Listener: listener, events: events, shared: &sharedSRT{port, queue}}, nil
+	return SRTListener{Listener: listener, events: events, shared: &sharedSRT{port, queue, events}}, nil
 }
 
 // adapt sets the secret of a listener's cookies, and returns its queue of packets. The library exports neither. It must not be accepting yet.
 func adapt(listener srt.Listener, secret string) (chan packet.Packet, error) {
 	queue, cookie := unexported[chan packet.Packet](listener, "rcvQueue"), unexported[*srtnet.SYNCookie](listener, "syncookie")
-	unknown := errors.New("this build's SRT library cannot share a port")
 	if queue == nil || cookie == nil {
-		return nil, unknown
+		return nil, errOtherSRTLibrary
 	}
 	for _, name := range []string{"secret1", "secret2", "daddr"} {
 		text := unexported[string](*cookie, name)
 		if text == nil {
-			return nil, unknown
+			return nil, errOtherSRTLibrary
 		}
 		*text = secret
 	}
 	return *queue, nil
-}
-
-// unexported returns a field of the struct that a pointer leads to, or nil if it has none of that name and type.
-func unexported[T any](pointer any, name string) *T {
-	field := reflect.ValueOf(pointer).Elem().FieldByName(name)
-	if !field.IsValid() || field.Type() != reflect.TypeFor[T]() {
-		return nil
-	}
-	return (*T)(field.Addr().UnsafePointer())
 }
 
 func connectToItself(socket syscall.RawConn, local net.UDPAddr) (failed error) {
@@ -127,8 +116,9 @@ func connectToItself(socket syscall.RawConn, local net.UDPAddr) (failed error) {
 
 // sharedSRT brings packets to a listener that receives none by itself.
 type sharedSRT struct {
-	port  SharedPort
-	queue chan<- packet.Packet
+	port   SharedPort
+	queue  chan<- packet.Packet
+	events *srtEvents
 }
 
 // readPort returns once the shared socket has been closed, or ctx has ended.
@@ -182,15 +172,20 @@ func (s *sharedSRT) readCall(ctx context.Context, call srt.Conn) {
 	}()
 }
 
-// deliver waits for room in the queue, and meanwhile the kernel keeps what comes.
+// deliver waits for room in a queue, and meanwhile the kernel keeps what comes. The library would not wait for a call's own.
 func (s *sharedSRT) deliver(ctx context.Context, datagram []byte, from, to *net.UDPAddr) {
 	p, err := packet.NewPacketFromData(from, datagram)
 	if err != nil || len(datagram) == 0 {
 		return
 	}
 	p.Header().LocalAddr = to
+	queue, closed := s.queue, (<-chan struct{})(nil)
+	if c := s.events.call(p.Header().DestinationSocketId); c != nil && c.isFor(p) {
+		queue, closed = c.inside.arrivals, c.closed
+	}
 	select {
-	case s.queue <- p:
+	case queue <- p:
+	case <-closed:
 	case <-ctx.Done():
 	}
 }

@@ -29,7 +29,9 @@ const (
 
 // srtTiming compares when packets reach the library with when it hands them on.
 type srtTiming struct {
-	agreed atomic.Int64 // the latency
+	agreed     atomic.Int64 // the latency
+	roundTrip  atomic.Int64 // the library's average
+	correction atomic.Int64 // for drift, in microseconds
 
 	mu     sync.Mutex
 	counts []srtCount // that include a packet which has not been handed on
@@ -38,8 +40,8 @@ type srtTiming struct {
 	// When the source's clock read zero, by the quickest packet to arrive, and to be handed on.
 	byArrival, byDelivery time.Time
 
-	// The library moves its clock for what it takes to be drift, and takes half of a queue on the way back for that too.
-	// So once it has, the time that packets are held is measured over the last moments.
+	// Once the library's clock has been moved for drift, the time that packets are held is measured over the last moments.
+	drift                srtDrift
 	began                time.Time
 	firstDue             uint32 // how long after its timestamp the first packet was to be handed on, in microseconds
 	moved                time.Duration
@@ -77,6 +79,7 @@ func (t *srtTiming) delivered(now time.Time, micros uint32) {
 	since := now.Sub(t.began)
 	t.arrivals.Add(units.Instant(1).Add(since), t.counts[0].at.Sub(t.began)-sent, srtMoment)
 	t.deliveries.Add(units.Instant(1).Add(since), since-sent, srtMoment)
+	t.correction.Store(t.drift.take(now, t.counts[0].at.Sub(t.began)-sent, time.Duration(t.roundTrip.Load())).Microseconds())
 	early := since < srtWatched
 	if zero := t.counts[0].at.Add(-sent); t.byArrival.IsZero() || zero.Before(t.byArrival) && early {
 		t.byArrival = zero
@@ -132,12 +135,14 @@ func (t *srtTiming) watch(life context.Context, conn srt.Conn, link *tap.Tap) {
 		now := time.Now()
 		held := t.arrived(now, stats.Accumulated.PktRecvUnique)
 		latency := time.Duration(stats.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
+		average := time.Duration(stats.Instantaneous.MsRTT * float64(time.Millisecond))
 		t.agreed.Store(int64(latency))
+		t.roundTrip.Store(int64(average))
 		if t.note(link); !sampled.IsZero() && now.Sub(sampled) > srtWatched {
 			tick.Reset(srtLookLater)
 			continue
 		}
-		if roundTrip.take(time.Duration(stats.Instantaneous.MsRTT * float64(time.Millisecond))); sampled.IsZero() && roundTrip.least > 0 {
+		if roundTrip.take(average); sampled.IsZero() && roundTrip.least > 0 {
 			sampled = now
 		}
 		if !sampled.IsZero() && now.Sub(sampled) >= srtSettles {
