@@ -3,6 +3,8 @@ package ingest
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/intact"
 )
 
 // assembler joins the parts that a container brings into units.
@@ -22,6 +24,7 @@ type assembler struct {
 	lost     bool // since the last that was emitted
 	needsKey bool // the next picture is of another encoder than the last
 	misled   bool
+	tried    trial
 	unmarked int // units in a row
 	// Pictures in a row that have yielded no unit, and that were of another stream.
 	barren, strays int
@@ -47,6 +50,9 @@ func (a *assembler) setCodec(codec Codec, sets []byte) {
 func (a *assembler) begin(stamps Unit) {
 	if stamps.PTS != a.unit.PTS || !a.open && !a.released {
 		a.flush(false)
+		if a.tried == doubted {
+			a.tried = tried
+		}
 		a.resume(stamps.DTS)
 		a.unit, a.open, a.released, a.spoiled = stamps, true, false, false
 	}
@@ -93,8 +99,32 @@ func (a *assembler) goesOn() {
 
 // mark says that the container takes the picture to have ended.
 func (a *assembler) mark() {
-	if !a.misled {
+	a.misled = a.misled || a.tried == doubted
+	if a.tried == untried && a.open && !a.spoiled {
+		a.try()
+	}
+	if !a.misled && a.tried != doubted {
 		a.flush(true)
+	}
+}
+
+// trial is how far a stream's first keyframe has shown what its marks are worth.
+type trial uint8
+
+const (
+	untried trial = iota
+	doubted       // it had a mark before it was whole, so it waits for the next picture
+	tried
+)
+
+// try reads a first keyframe at its mark. To learn from its later slices that the mark was false would cost every picture that is built on it.
+func (a *assembler) try() {
+	c := a.read(a.unit.Data)
+	if !c.picture || !c.key {
+		return
+	}
+	if a.tried = tried; a.judge(a.unit.Data) == intact.Broken {
+		a.tried = doubted
 	}
 }
 

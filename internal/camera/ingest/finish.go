@@ -9,7 +9,7 @@ import (
 const FinishPatience = 10 * time.Second
 
 // ErrUnread says that it took longer.
-var ErrUnread = errors.New("the recording lacks its end, since a source's backlog was still being read 10 s after the stop")
+var ErrUnread = errors.New("the recording lacks its end, since a source's backlog could not be read to its end after the stop")
 
 // Finish returns once all that has reached this machine has been observed. The stream must still be read meanwhile, and be closed after it.
 func (s *Stream) Finish() error {
@@ -20,6 +20,9 @@ func (s *Stream) Finish() error {
 	if err := s.awaitPace(); err != nil {
 		return err
 	}
+	if video := s.rtp.Load(); video != nil {
+		video.giveUpMissing()
+	}
 	drain := s.drain.Load()
 	if drain == nil {
 		return nil
@@ -29,12 +32,23 @@ func (s *Stream) Finish() error {
 	if s.config.Trails { // only its silence can show that such a link holds no more
 		patience *= 3
 	}
-	select {
-	case <-s.ended:
-		return nil
-	case <-time.After(patience):
-		return ErrUnread
+	return AwaitEnd(s.ended, patience, func() int64 { return 0 })
+}
+
+// AwaitEnd returns ErrUnread once a count of progress has stood still for so long. The time is counted in steps, so that a pause of ours is only one.
+func AwaitEnd(ended <-chan struct{}, patience time.Duration, progress func() int64) error {
+	const step = 100 * time.Millisecond
+	for waited, last := time.Duration(0), progress(); waited < patience; waited += step {
+		select {
+		case <-ended:
+			return nil
+		case <-time.After(step):
+		}
+		if now := progress(); now != last {
+			waited, last = 0, now
+		}
 	}
+	return ErrUnread
 }
 
 // awaitPace returns once units come no faster than they were filmed.

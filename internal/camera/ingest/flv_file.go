@@ -35,6 +35,7 @@ func (s *Stream) readFLV(next pieces) error {
 			f.interrupt()
 		}
 		if err = cmp.Or(f.write(p.data), err); err != nil {
+			f.endMarked()
 			return err
 		}
 	}

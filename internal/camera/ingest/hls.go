@@ -183,6 +183,9 @@ func (r *segments) readMPEGTS(body io.Reader) error {
 			break
 		}
 	}
+	if failed := d.stopWaiting(); failed != nil {
+		return failed
+	}
 	if d.codec == "" {
 		return ErrNoVideo
 	}

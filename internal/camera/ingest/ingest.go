@@ -278,6 +278,9 @@ func (s *Stream) emit(u Unit) {
 	if u.Format != nil { // it is recorded only if it is read
 		life = s.afterlife
 	}
+	if len(s.units) < cap(s.units) {
+		life = context.Background()
+	}
 	select {
 	case s.units <- u:
 	case <-life.Done():

@@ -2,16 +2,14 @@ package ingest
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/asticode/go-astits"
 )
 
-// Sections are those of ISO/IEC 13818-1. The tables are parsed by astits, as in mediacommon. Pictures are not read
-// by either, since they drop a damaged one without a word, and mediacommon waits for sound that may never come.
+// Sections are those of ISO/IEC 13818-1. Pictures are read by neither astits nor mediacommon,
+// since they drop a damaged one without a word, and mediacommon waits for sound that may never come.
 
 const (
 	tsPacket, syncByte = 188, 0x47
@@ -36,10 +34,11 @@ type demuxer struct {
 	firstCount uint8             // of the video, since its count was last not known
 	last       [tsPacket]byte    // of the video
 
-	tables          map[uint16][]byte // the packets of each, by PID
-	listed          bool              // some programme's table has come
-	program, video  uint16            // the PIDs of the chosen table, and of its video
-	header          []byte            // of a PES packet, while it is incomplete
+	programmes      programmes
+	untabled        untabled
+	listed          bool   // some programme's table has come
+	video           uint16 // its PID
+	header          []byte // of a PES packet, while it is incomplete
 	inHeader, inPES bool
 	left            int  // of its bytes, if it says
 	decrypted       bool // its reader has the key of SAMPLE-AES
@@ -119,8 +118,15 @@ func (d *demuxer) packet(p []byte) error {
 		end := min(1+int(payload[0]), len(payload))
 		adaptation, payload = payload[1:end], payload[end:]
 	}
+	isTable, starts := d.programmes.isTable(pid), p[1]&begins != 0
+	if d.programmes.waits && !isTable {
+		return d.hold(p, payload, starts)
+	}
 	if len(adaptation) > 0 && adaptation[0]&restarts != 0 {
 		d.counts[pid] = 0
+	}
+	if starts && !d.listed && d.codec == "" && isVideoPES(payload) { // after a join, the tables are yet to come
+		d.takeUntabled(pid, payload)
 	}
 	isVideo := pid == d.video && d.codec != ""
 	if pid == stuffing || p[3]&hasPayload == 0 || isVideo && [tsPacket]byte(p) == d.last { // one may be sent twice
@@ -135,11 +141,13 @@ func (d *demuxer) packet(p []byte) error {
 		if skipped {
 			d.hint()
 		}
-		if p[1]&begins != 0 {
-			d.otherPES(payload)
+		if starts && d.listed && isVideoPES(payload) {
+			d.stray(otherStream)
 		}
-		d.takeKLV(pid, p[1]&begins != 0, p)
-		return d.table(pid, p[1]&begins != 0, p)
+		if d.takeKLV(pid, starts, p); !isTable || p[1]&damaged != 0 {
+			return nil
+		}
+		return d.table(pid, payload, starts)
 	}
 	d.atSeam = false
 	if d.last = [tsPacket]byte(p); skipped || p[1]&damaged != 0 {
@@ -149,18 +157,15 @@ func (d *demuxer) packet(p []byte) error {
 		d.losePES()
 		d.tell(encrypted)
 	} else if p[1]&damaged == 0 {
-		d.pes(payload, p[1]&begins != 0, p[3]&adapted != 0 && padded(adaptation))
+		d.pes(payload, starts, p[3]&adapted != 0 && padded(adaptation))
 	}
 	return nil
 }
 
-// otherPES takes the start of a PES packet that is not the video's. Its own header says whether it is video, whatever the tables do.
-func (d *demuxer) otherPES(start []byte) {
+// isVideoPES takes the start of a PES packet. Its own header says whether it is video, whatever the tables do.
+func isVideoPES(start []byte) bool {
 	const videoStreams, streamMask = 0xe0, 0xf0
-	isVideo := len(start) > len(startCode) && bytes.HasPrefix(start, []byte(startCode)) && start[len(startCode)]&streamMask == videoStreams
-	if isVideo && d.listed { // after a join, the tables are yet to come
-		d.stray(otherStream)
-	}
+	return len(start) > len(startCode) && bytes.HasPrefix(start, []byte(startCode)) && start[len(startCode)]&streamMask == videoStreams
 }
 
 // padded reports whether an adaptation field fills up its packet, as that which ends a PES packet must (§2.4.3.5).
@@ -177,66 +182,6 @@ func padded(adaptation []byte) bool {
 	return len(adaptation) > 1
 }
 
-// table takes a packet that may say where the video is.
-func (d *demuxer) table(pid uint16, begins bool, p []byte) error {
-	const longest = 6 * tsPacket
-	if _, named := d.tables[pid]; !named && pid != astits.PIDPAT {
-		return nil
-	}
-	packets := d.tables[pid]
-	if begins || len(packets) >= longest {
-		packets = nil
-	}
-	if d.tables == nil {
-		d.tables = map[uint16][]byte{}
-	}
-	d.tables[pid] = append(packets, p...)
-	if packets = d.tables[pid]; pid != astits.PIDPAT {
-		packets = slices.Concat(d.tables[astits.PIDPAT], packets)
-	}
-	parser := astits.NewDemuxer(context.Background(), bytes.NewReader(packets), astits.DemuxerOptPacketSize(tsPacket))
-	for parsed, err := parser.NextData(); err == nil; parsed, err = parser.NextData() {
-		switch {
-		case parsed.PAT != nil:
-			listed := false
-			for _, program := range parsed.PAT.Programs {
-				if _, named := d.tables[program.ProgramMapID]; !named {
-					d.tables[program.ProgramMapID] = nil
-				}
-				listed = listed || program.ProgramMapID == d.program
-			}
-			if !listed {
-				d.program = 0
-			}
-		case parsed.PMT != nil && (d.program == 0 || d.program == pid):
-			return d.choose(pid, parsed.PMT)
-		}
-	}
-	return nil
-}
-
-func (d *demuxer) choose(program uint16, table *astits.PMTData) (err error) {
-	d.listed = true
-	for _, stream := range table.ElementaryStreams {
-		if codec := d.codecOf(stream.StreamType); codec != "" {
-			if d.setCodec(codec, nil); stream.ElementaryPID != d.video {
-				d.leaveVideo()
-			}
-			if d.klv.follow(table); d.stamper == nil {
-				d.stamper = new(stamper)
-			}
-			d.program, d.video = program, stream.ElementaryPID
-			return nil
-		}
-		if stream.StreamType.IsVideo() {
-			err = Unsupported(stream.StreamType.String())
-		} else if slices.ContainsFunc(stream.ElementaryStreamDescriptors, namesAV1) { // whose PES packets pass for private data
-			err = Unsupported("AV1 in MPEG-TS")
-		}
-	}
-	return err
-}
-
 // leaveVideo is for a change of PID. Between two whole segments that loses nothing, if the new video begins with a keyframe.
 func (d *demuxer) leaveVideo() {
 	if !d.atSeam {
@@ -244,10 +189,6 @@ func (d *demuxer) leaveVideo() {
 		return
 	}
 	d.inPES, d.released, d.needsKey = false, false, true
-}
-
-func namesAV1(d *astits.Descriptor) bool {
-	return d.Registration != nil && d.Registration.FormatIdentifier == binary.BigEndian.Uint32([]byte("AV01"))
 }
 
 // pes takes a payload of the video (§2.4.3.6).

@@ -7,28 +7,47 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/intact"
 )
 
-// end takes the end of the link. A last picture with no mark may be whole, or cut off by the hang-up, and only its bits say which.
-// If they cannot, and it was the source that hung up, the picture counts as lost.
+// end takes the end of the link.
 func (d *demuxer) end() {
-	if d.open && !d.spoiled && d.read(d.unit.Data).head {
-		cutOff := len(d.rest) > 0 || d.inHeader || d.left > 0
-		switch verdict := d.judge(d.unit.Data); {
-		case verdict == intact.Whole:
-			d.flush(false)
-		case verdict == intact.Unknown && !cutOff && d.stream != nil && !d.stream.stopping():
-			d.omit(unclosedEnd)
-		}
-	}
-	d.assembler.end()
+	_ = d.stopWaiting() // the programme that waits has a codec that is read
+	d.endPicture(len(d.rest) > 0 || d.inHeader || d.left > 0)
 }
 
-// end takes the end of a session. Only MPEG-TS can leave a whole picture without its mark.
+// endPicture takes the end of the link, and whether that is known to be within a picture.
+// A last picture with no mark may be whole, or cut off by the hang-up, and only its bits say which.
+// If they cannot, and it was the source that hung up, the picture counts as lost.
+func (a *assembler) endPicture(cutOff bool) {
+	if a.open && !a.spoiled && a.read(a.unit.Data).head {
+		switch verdict := a.judge(a.unit.Data); {
+		case verdict == intact.Whole:
+			a.flush(false)
+		case verdict == intact.Unknown && !cutOff && a.stream != nil && !a.stream.stopping():
+			a.omit(unclosedEnd)
+		}
+	}
+	a.end()
+}
+
+// endMarked is endPicture for a container that has a mark for each picture, unless its sender has shown otherwise.
+func (a *assembler) endMarked() { a.endPicture(!a.misled && a.unmarked == 0) }
+
+// end takes the end of a session.
 func (v *rtpVideo) end() {
+	v.giveUpMissing()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.payload.unpack == nil {
 		v.ts.end()
+	} else {
+		v.ts.endMarked()
 	}
+}
+
+// giveUpMissing passes on the packets that wait for one.
+func (v *rtpVideo) giveUpMissing() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.numbers.release(0)
 }
 
 // stopping reports whether the connection is being ended from our side.

@@ -8,7 +8,7 @@ import (
 )
 
 // How many packets may overtake one before it is given up. Over TCP a server may pass on two that were swapped before it.
-const reorderedOverTCP, reorderedOverUDP = 1, 16
+const reorderedOverTCP, reorderedOverUDP, reorderedInAPull = 1, 16, 64
 
 // numbering puts a video's RTP packets in order, and finds where some are missing. Over TCP too a server leaves
 // packets out for a client that was slow, and may pass on the gaps and restarts of its own source.
@@ -45,10 +45,16 @@ func (n *numbering) take(p *rtp.Packet) {
 	if n.follows(p) { // so any that is earlier came after it was given up
 		n.held = slices.DeleteFunc(n.held, func(h *rtp.Packet) bool { return int16(h.SequenceNumber-p.SequenceNumber) < 0 || h.SSRC != p.SSRC })
 	}
-	for n.held = append(n.held, p); len(n.held) > 0; {
+	n.held = append(n.held, p)
+	n.release(n.room)
+}
+
+// release passes on what is in order, and gives up the missing packets that more than so many have overtaken.
+func (n *numbering) release(room int) {
+	for len(n.held) > 0 {
 		next := slices.IndexFunc(n.held, n.follows)
 		lost := next < 0
-		if lost && len(n.held) <= n.room {
+		if lost && len(n.held) <= room {
 			return
 		} else if lost {
 			next = slices.Index(n.held, slices.MinFunc(n.held, func(a, b *rtp.Packet) int { return cmp.Compare(int16(a.SequenceNumber-b.SequenceNumber), 0) }))

@@ -135,7 +135,9 @@ func (s *Stream) reading(name string, codec Codec, read func(pieces) error) func
 func codecInMPEGTS(start []byte) (codec Codec, undecided bool) {
 	d := &demuxer{assembler: assembler{emit: func(Unit) {}}}
 	err := d.write(start)
-	return d.codec, d.codec == "" && err == nil
+	undecided = d.codec == "" && err == nil
+	_ = d.stopWaiting() // its caller may wait no longer
+	return d.codec, undecided
 }
 
 func (s *Stream) beginFormat(f *container.Format) {

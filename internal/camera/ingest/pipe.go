@@ -33,7 +33,7 @@ func CodecAt(start []byte) (codec Codec, undecided bool) {
 		err := f.write(start)
 		return f.codec, f.codec == "" && err == nil
 	}
-	d := &demuxer{tables: map[uint16][]byte{}}
+	d := &demuxer{assembler: assembler{emit: func(Unit) {}}}
 	for ; len(start) >= tsPacket; start = start[tsPacket:] {
 		if start[0] != syncByte || d.packet(start[:tsPacket]) != nil || d.codec != "" {
 			return d.codec, false

@@ -79,7 +79,8 @@ func (r *chunkReader) readHeader() (*chunkStream, error) {
 	switch {
 	case r.err != nil:
 		return nil, r.err
-	case s == nil && format != whole, s != nil && len(s.body) > 0 && format != sameAll:
+	case s == nil && format > sameStream, // librtmp begins its control messages with that, from a timestamp of 0
+		s != nil && len(s.body) > 0 && format != sameAll:
 		return nil, errors.New("a chunk's header does not follow from the one before")
 	case s == nil && len(r.streams) == mostChunkStreams:
 		return nil, fmt.Errorf("it uses over %d chunk streams", mostChunkStreams)

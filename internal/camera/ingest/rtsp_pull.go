@@ -59,7 +59,7 @@ func (s *Stream) pullRTSP(protocol gortsplib.Protocol) (func() error, error) {
 	call := &rtspCall{stream: s}
 	client := &gortsplib.Client{
 		Scheme: u.Scheme, Host: u.Host, Protocol: &protocol, AnyPortEnable: true, UserAgent: "steadycast",
-		DialContext: call.dial, DialTLSContext: call.dial, ListenPacket: listenRoomily, OnRequest: call.ask, OnResponse: call.answered,
+		DialContext: call.dial, DialTLSContext: call.dial, ListenPacket: call.listen, OnRequest: call.ask, OnResponse: call.answered,
 		OnTransportSwitch: func(error) {}, OnPacketsLost: func(uint64) {}, OnDecodeError: func(error) {}, // the numbering shows each loss
 	}
 	call.client = client
@@ -67,7 +67,7 @@ func (s *Stream) pullRTSP(protocol gortsplib.Protocol) (func() error, error) {
 		return nil, err
 	}
 	context.AfterFunc(s.life, client.Close)
-	if err := s.setUp(client, u); err != nil {
+	if err := s.setUp(call, u); err != nil {
 		if client.Close(); call.moved != "" {
 			return nil, Moved{call.moved}
 		}
@@ -82,7 +82,8 @@ func (s *Stream) pullRTSP(protocol gortsplib.Protocol) (func() error, error) {
 	}, nil
 }
 
-func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
+func (s *Stream) setUp(call *rtspCall, u *base.URL) error {
+	client, sockets := call.client, map[*description.Media]*emptiedConn{}
 	session, described, err := client.Describe(u)
 	if err != nil {
 		return err
@@ -104,6 +105,9 @@ func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
 		hearUnnamed(m)
 		var refusal liberrors.ErrClientBadStatusCode
 		switch _, err := client.Setup(session.BaseURL, m, 0, 0); {
+		case err == nil && !overTCP:
+			sockets[m] = call.sockets[len(call.sockets)-2]
+			sockets[m].take = func(packet []byte) { video.takeBytes(packet, m) }
 		case err == nil || m != chosen:
 		case errors.As(err, &refusal) && refusal.Code == base.StatusUnsupportedTransport && overTCP, errors.As(err, new(liberrors.ErrClientServerRequestedUDP)):
 			return fmt.Errorf("%w (%w)", errNoTCP, err)
@@ -111,7 +115,18 @@ func (s *Stream) setUp(client *gortsplib.Client, u *base.URL) error {
 			return err
 		}
 	}
-	client.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) { video.takeFrom(m, p) })
+	if !overTCP {
+		video.numbers.room = reorderedInAPull
+	}
+	// The library would keep the datagrams that wait for a lost one, even at the end. So it only says, by the first, who the sender is.
+	client.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) {
+		if socket := sockets[m]; socket == nil {
+			video.takeFrom(m, p)
+		} else if socket.sender == nil {
+			socket.sender = socket.last
+			video.takeFrom(m, p)
+		}
+	})
 	client.OnPacketRTCPAny(video.report)
 	return nil
 }
@@ -127,15 +142,6 @@ func hearUnnamed(m *description.Media) {
 	}
 }
 
-// listenRoomily asks for room for a keyframe. The library's own option fails if the system allows less.
-func listenRoomily(network, address string) (net.PacketConn, error) {
-	conn, err := net.ListenPacket(network, address)
-	if err == nil {
-		conn.(*net.UDPConn).SetReadBuffer(tap.KeyframeRoom)
-	}
-	return conn, err
-}
-
 // rtspCall follows a client's requests and their answers.
 type rtspCall struct {
 	stream  *Stream
@@ -143,6 +149,7 @@ type rtspCall struct {
 	request *base.Request
 	asked   time.Time
 	moved   string
+	sockets []*emptiedConn // the last two are for RTP and RTCP of the stream that was last set up
 	playing atomic.Bool
 }
 
@@ -151,7 +158,16 @@ func (c *rtspCall) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return withCRLF(c.stream.overhear(socket)), nil
+	return withCRLF(c.stream.overhear(readToItsEnd{socket})), nil
+}
+
+func (c *rtspCall) listen(network, address string) (net.PacketConn, error) {
+	socket, err := listenEmptied(c.stream.life, network, address)
+	if err != nil {
+		return nil, err
+	}
+	c.sockets = append(c.sockets, socket)
+	return socket, nil
 }
 
 func (c *rtspCall) ask(r *base.Request) { c.request, c.asked = r, time.Now() }

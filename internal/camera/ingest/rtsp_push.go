@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,8 @@ type rtspPush struct {
 	setUp    int // streams
 	channels map[int]*description.Media
 	direct   atomic.Bool // datagrams come from the caller's own address
+	sockets  []net.PacketConn
+	reading  sync.WaitGroup // them
 }
 
 func (s *Stream) awaitRTSP() (func() error, error) {
@@ -58,7 +61,7 @@ func (s *Stream) awaitRTSP() (func() error, error) {
 // admitRTSP reads a caller's requests up to the first that names the source's path.
 func (s *Stream) admitRTSP(socket net.Conn) (p *rtspPush, err error) {
 	rationed := &io.LimitedReader{R: withCRLF(socket), N: mostUnadmitted}
-	p = &rtspPush{stream: s, socket: socket, Conn: conn.NewConn(bufio.NewReader(rationed), socket), channels: map[int]*description.Media{}}
+	p = &rtspPush{stream: s, socket: socket, Conn: conn.NewConn(bufio.NewReader(rationed), readToItsEnd{socket}), channels: map[int]*description.Media{}}
 	for err == nil {
 		switch p.first, err = p.ReadRequest(); {
 		case err != nil:
@@ -77,6 +80,7 @@ func (s *Stream) admitRTSP(socket net.Conn) (p *rtspPush, err error) {
 }
 
 func (p *rtspPush) serve() (err error) {
+	defer p.emptySockets()
 	for message := any(p.first); err == nil; message, err = p.Read() {
 		switch m := message.(type) {
 		case *base.Request:
@@ -181,11 +185,11 @@ func (p *rtspPush) mediaAt(url string) *description.Media {
 // listenUDP takes a port for RTP and the next for RTCP, or returns nil.
 func (p *rtspPush) listenUDP(of *description.Media) *[2]int {
 	for port := firstUDPPort; port < lastUDPPort; port += 2 {
-		packets, err := listenRoomily("udp", fmt.Sprint(":", port))
+		packets, err := listenEmptied(p.stream.life, "udp", fmt.Sprint(":", port))
 		if err != nil {
 			continue
 		}
-		reports, err := net.ListenPacket("udp", fmt.Sprint(":", port+1))
+		reports, err := listenEmptied(p.stream.life, "udp", fmt.Sprint(":", port+1))
 		if err != nil {
 			packets.Close()
 			continue
@@ -195,11 +199,20 @@ func (p *rtspPush) listenUDP(of *description.Media) *[2]int {
 		p.video.mu.Unlock()
 		for _, socket := range []net.PacketConn{packets, reports} {
 			p.stream.closesWithIt(socket)
-			go p.readUDP(socket, of)
+			p.sockets = append(p.sockets, socket)
+			p.reading.Go(func() { p.readUDP(socket, of) })
 		}
 		return &[2]int{port, port + 1}
 	}
 	return nil
+}
+
+// emptySockets returns once the datagrams that have come have been read.
+func (p *rtspPush) emptySockets() {
+	for _, socket := range p.sockets {
+		socket.SetReadDeadline(time.Now())
+	}
+	p.reading.Wait()
 }
 
 // readUDP hears any host until the caller's has been heard, since a proxy or a NAT may give a source two addresses.
