@@ -43,6 +43,9 @@ func (s dialer) call(ctx context.Context, config ingest.Config) (*connection, er
 	if err != nil {
 		return nil, err
 	}
+	if config.Listen && s.admitted != nil {
+		s.admitted()
+	}
 	return s.take(ctx, stream)
 }
 
@@ -143,16 +146,13 @@ func (c *connection) hangUp() { c.stream.Close(nil) }
 
 // finish comes before a stop. It returns once the recorder has all that has reached this machine.
 func (c *connection) finish() error {
-	if err := c.stream.Finish(); err != nil || !c.stream.HasFormat() {
+	err := c.stream.Finish()
+	if !c.stream.HasFormat() {
 		return err
 	}
 	c.hangUp()
-	select {
-	case <-c.settled:
-		return nil
-	case <-time.After(ingest.FinishPatience):
-		return ingest.ErrUnread
-	}
+	// No more can come, so the decoder has as long as it needs, and one that hangs has time to be replaced.
+	return cmp.Or(ingest.AwaitEnd(c.settled, ConnectPatience+ingest.FinishPatience, c.ledger.decoded.Load), err)
 }
 
 func (c *connection) over() bool { return isClosed(c.ended) }

@@ -21,7 +21,7 @@ type dialer struct {
 	observers Observers // of the next connection
 	refused   func(from net.Addr, why string)
 	// These are told how far a call has got.
-	reached, answered func()
+	reached, answered, admitted func()
 }
 
 func (s dialer) keeping() bool { return s.Recorder != nil }

@@ -2,6 +2,7 @@ package source
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/container"
@@ -26,6 +27,7 @@ type ledger struct {
 	replay *Replay
 	lost   func(why error)
 	writer
+	decoded atomic.Int64 // pictures, by all its decoders
 
 	told  int       // the last unit whose wait has been told of
 	heard time.Time // when that came
@@ -62,9 +64,11 @@ func (l *ledger) begin(first Unit, connection int, called time.Time) int {
 
 // Admits takes the unit of a decoder's next picture, and reports whether that is new.
 func (l *ledger) Admits(u Unit) bool {
-	switch {
-	case l == nil:
+	if l == nil {
 		return true
+	}
+	l.decoded.Add(1)
+	switch {
 	case !l.catchingUp:
 	case u.Nth <= l.highest:
 		l.catchingUp = u.Nth != l.last

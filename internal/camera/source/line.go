@@ -207,6 +207,7 @@ func (l *Line) seek(ctx context.Context, s dialer) (*connection, error) {
 			}
 		})
 	}
+	s.admitted = stop // a sender that has called again has no more for the old connection than what was queued
 	c, call, err := s.dialAgain(life)
 	stop()
 	if watching.Wait(); err != nil || life.Err() != nil {
