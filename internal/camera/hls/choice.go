@@ -85,7 +85,7 @@ func (c *choice) grown(rank int, list *playlist) (before *playlist) {
 	}
 	g.last = list.last()
 	c.seen[rank] = g
-	if g.times < leastGrowth {
+	if lastOfIt := list.ended && g.times > 0; g.times < leastGrowth && !lastOfIt {
 		return nil
 	}
 	return g.from
@@ -128,8 +128,8 @@ func (f *Follower) PassOver(ctx context.Context) bool {
 
 // lookAround changes to another rendition, if it is time to look at any and one should be read instead.
 func (f *Follower) lookAround(ctx context.Context) {
-	if f.position.list.ended {
-		return
+	if f.position.list.ended && len(f.position.wanted) == 0 { // there is nothing to wait for
+		f.choice.servedAt = time.Time{}
 	}
 	ranks, starved := f.choice.due(time.Now(), f.Target())
 	patience := f.Target()
@@ -141,8 +141,9 @@ func (f *Follower) lookAround(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		before := f.choice.grown(rank, list)
-		if !starved && !f.position.leadsInto(list) || before == nil || !f.hasNewest(ctx, list, patience) {
+		before, leadsInto := f.choice.grown(rank, list), f.position.leadsInto(list)
+		hasNoMore := list.ended && (!leadsInto || list.last() < f.position.next())
+		if !starved && !leadsInto || before == nil || hasNoMore || !f.hasNewest(ctx, list, patience) {
 			continue
 		}
 		now := time.Now()

@@ -52,9 +52,9 @@ func (a *answer) endsUnmarked() bool {
 
 // fetcher asks for resources, and keeps the last key.
 type fetcher struct {
-	get    Getter
-	keyURL string
-	block  cipher.Block
+	get   Getter
+	key   resource
+	block cipher.Block
 }
 
 // open fails, then or later, if the server is silent for longer than its patience.
@@ -119,24 +119,25 @@ func (f *fetcher) keyOf(ctx context.Context, r resource, patience time.Duration)
 	default:
 		return nil, errors.New("its segments are encrypted by another method than AES-128 or SAMPLE-AES")
 	}
-	if r.key.uri == f.keyURL && f.block != nil {
+	key := resource{base: r.base, uri: r.key.uri}
+	if f.block != nil && key.same(f.key) {
 		return f.block, nil
 	}
-	secret, err := f.secretOf(ctx, r, patience)
+	secret, err := f.secretOf(ctx, key, patience)
 	if err != nil {
 		return nil, err
 	}
-	f.keyURL = r.key.uri
+	f.key = key
 	f.block, err = aes.NewCipher(secret[:min(len(secret), aes.BlockSize)])
 	return f.block, err
 }
 
-// secretOf returns the bytes of a resource's key, which its playlist may have in place of a name (RFC 2397).
-func (f *fetcher) secretOf(ctx context.Context, r resource, patience time.Duration) ([]byte, error) {
-	if _, encoded, found := strings.Cut(r.key.uri, ";base64,"); found && strings.HasPrefix(r.key.uri, "data:") {
+// secretOf returns the bytes of a key, which its playlist may have in place of a name (RFC 2397).
+func (f *fetcher) secretOf(ctx context.Context, key resource, patience time.Duration) ([]byte, error) {
+	if _, encoded, found := strings.Cut(key.uri, ";base64,"); found && strings.HasPrefix(key.uri, "data:") {
 		return base64.StdEncoding.DecodeString(encoded)
 	}
-	secret, _, err := f.whole(ctx, resource{base: r.base, uri: r.key.uri}, patience)
+	secret, _, err := f.whole(ctx, key, patience)
 	return secret, err
 }
 

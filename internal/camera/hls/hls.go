@@ -197,7 +197,9 @@ func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (ad
 		return f.position.restart(now, list), nil
 	}
 	witness, was, doubted := f.position.witness(list)
-	if !doubted {
+	if !doubted && f.position.wentBack(list) {
+		return f.position.followBehind(now, list), nil
+	} else if !doubted {
 		return f.position.follow(now, list), nil
 	}
 	f.fetcher.forgetKey()
@@ -290,7 +292,7 @@ func (f *Follower) initOf(ctx context.Context, e entry, patience time.Duration) 
 	if e.init.uri == "" {
 		return nil, nil
 	}
-	if f.initData == nil || e.init.uri != f.init.uri || e.init.offset != f.init.offset {
+	if f.initData == nil || !e.init.same(f.init) {
 		data, _, err := f.fetcher.whole(ctx, e.init, patience)
 		if err != nil {
 			return nil, err

@@ -150,11 +150,11 @@ func (p *position) unforetell(unmade func(wanted) bool) {
 	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool { return !w.due.IsZero() && unmade(w) })
 }
 
-var errLeftOver = fmt.Errorf("a segment's file is from before its packager began again: %w", io.EOF)
+var errLeftOver = fmt.Errorf("a segment's file is from before its presentation began: %w", io.EOF)
 
 // isLeftOver reports whether the answer for a segment that is due by the clock is an older file of that name, which its packager has yet to write over.
 func (p *position) isLeftOver(e entry, h http.Header) bool {
 	modified, err := http.ParseTime(h.Get("Last-Modified"))
-	afterRestart := p.former != nil && e.number >= 0
-	return afterRestart && !e.due.IsZero() && err == nil && modified.Before(p.list.epoch.Truncate(time.Second))
+	ofThisRun := e.number >= 0
+	return ofThisRun && !e.due.IsZero() && err == nil && modified.Before(p.list.epoch.Truncate(time.Second))
 }

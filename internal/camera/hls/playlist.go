@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -42,12 +43,26 @@ type resource struct {
 	offset, length uint64 // or all of it, if the length is 0
 	key            key
 	rank           int // of the rendition that is read, if it is a manifest
+	byQuery        bool
 }
 
-// name leaves out the query, in which a server may put a new token each time.
+// name leaves out the query, in which a server may put a new token each time, unless nothing else tells segments apart.
 func (r resource) name() string {
-	path, _, _ := strings.Cut(r.uri, "?")
+	path := r.uri
+	if !r.byQuery {
+		path, _, _ = strings.Cut(path, "?")
+	}
 	return path + "@" + strconv.FormatUint(r.offset, 10)
+}
+
+// same reports whether two are the same bytes of the same URL. Two renditions may give one name to different files.
+func (r resource) same(other resource) bool {
+	if r.uri != other.uri || r.offset != other.offset {
+		return false
+	}
+	here, err := r.url()
+	there, otherErr := other.url()
+	return err == nil && otherErr == nil && here.String() == there.String()
 }
 
 // url allows for a name with a colon, such as one made of the time of day, which would pass for a scheme.
@@ -105,6 +120,33 @@ func (p *playlist) at(number int64) (entry, bool) {
 	return p.segments[number-p.first()], true
 }
 
+// places returns where each name is first listed.
+func (p *playlist) places() map[string]int {
+	places := make(map[string]int, len(p.segments))
+	for at, e := range slices.Backward(p.segments) {
+		places[e.name()] = at
+	}
+	return places
+}
+
+// nameByQueries is for a list whose segments may differ in nothing else, as those of a script do.
+func (p *playlist) nameByQueries() {
+	if n := len(p.segments); n == 1 || n > 1 && p.segments[n-1].name() == p.segments[n-2].name() {
+		for at := range p.segments {
+			p.segments[at].byQuery = true
+		}
+	}
+}
+
+// usualLength returns the mean of its segments'. The target duration is only a bound, and may be ten times that.
+func (p *playlist) usualLength() time.Duration {
+	var sum time.Duration
+	for _, e := range p.segments {
+		sum += cmp.Or(e.duration, p.target)
+	}
+	return min(max(sum/time.Duration(len(p.segments)), time.Millisecond), p.target)
+}
+
 // parser has what the tags so far say of the next URI.
 type parser struct {
 	playlist
@@ -130,6 +172,7 @@ func parse(text []byte, base *url.URL) (*playlist, error) {
 		}
 	}
 	p.target = min(max(p.target, leastTarget), mostTarget)
+	p.nameByQueries()
 	return &p.playlist, nil
 }
 

@@ -35,14 +35,14 @@ type had struct {
 // position is a follower's place in the media sequence. It does no I/O.
 //
 // A playlist whose numbers go back may be from a packager that has restarted, or be an old copy from a cache.
-// Within the last list's numbers, the bytes of a segment that has been read tell which. Below them, only a restart grows.
+// The bytes of a segment that has been read tell which. If it lists none of those, only a restart grows, or ends.
 type position struct {
 	list        *playlist // the last that was believed
 	grewAt      time.Time
 	wanted      []wanted
 	serial      int
 	had         []had     // oldest first
-	behind      *playlist // the first of those in a row that are wholly before list
+	behind      *playlist // the first of those in a row that have gone back from list
 	former      *playlist // the last of the sequence before, while a cache may have it
 	restartedAt time.Time
 	leapt       bool // its numbers did then, forward
@@ -85,7 +85,7 @@ func (p *position) isFormer(now time.Time, list *playlist) bool {
 		return false
 	}
 	if ahead := list.last() - p.list.last() - 1; ahead > 0 {
-		return !p.couldHaveFilmed(now, ahead)
+		return !p.couldHaveFilmed(now, list, ahead)
 	}
 	return p.leapt
 }
@@ -97,18 +97,30 @@ func (p *position) witness(list *playlist) (e entry, was had, doubted bool) {
 	if settled := !wentBack && !renamed; settled && !(p.stalled && grown) {
 		return entry{}, had{}, false
 	}
+	var places map[string]int
+	if renamed {
+		places = list.places()
+	}
 	for _, was := range slices.Backward(p.had) {
 		e, listed := list.at(was.number)
-		if renamed && e.name() != was.name { // it may have another number now
-			if at := slices.IndexFunc(list.segments, func(e entry) bool { return e.name() == was.name }); at >= 0 {
-				return list.segments[at], was, true
-			}
+		if at, named := places[was.name]; named && e.name() != was.name { // it has another number now
+			return list.segments[at], was, true
 		}
 		if listed {
 			return e, was, true
 		}
 	}
 	return entry{}, had{}, false
+}
+
+// wentBack reports whether a playlist ends before the last, unless its dates show it to be an old copy.
+// A manifest may do so only because the clock had offered too much.
+func (p *position) wentBack(list *playlist) bool {
+	newest := list.segments[len(list.segments)-1]
+	was, _ := p.list.at(newest.number)
+	oldCopy := !newest.date.IsZero() && newest.date.Equal(was.date)
+	unforetells := list.ended && !p.list.segments[len(p.list.segments)-1].due.IsZero()
+	return list.last() < p.list.last() && !oldCopy && !unforetells
 }
 
 // agrees reports whether a playlist gives the same names as another to the numbers that both have.
@@ -146,7 +158,7 @@ func (p *position) follow(now time.Time, list *playlist) (added []wanted) {
 	case list.last() < p.list.last():
 		p.behind = nil
 		return nil
-	case skipped > 0 && !p.couldHaveFilmed(now, skipped):
+	case skipped > 0 && !p.couldHaveFilmed(now, list, skipped):
 		return p.restart(now, list)
 	case skipped > 0:
 		p.lost(fmt.Errorf("%d of its segments had left the playlist before that could be read again", skipped))
@@ -168,9 +180,9 @@ func (p *position) follow(now time.Time, list *playlist) (added []wanted) {
 }
 
 // couldHaveFilmed reports whether there has been time for so many segments. Some packagers number a new sequence by the time of day.
-func (p *position) couldHaveFilmed(now time.Time, segments int64) bool {
-	const shortest = 4 // a segment is taken to last the target duration divided by this, or longer
-	return segments <= int64(now.Sub(p.grewAt)*shortest/p.list.target)
+func (p *position) couldHaveFilmed(now time.Time, list *playlist, segments int64) bool {
+	const shortest = 4 // a segment is taken to last the usual length divided by this, or longer
+	return segments <= int64(now.Sub(p.grewAt)*shortest/min(p.list.usualLength(), list.usualLength()))
 }
 
 func (p *position) followBehind(now time.Time, list *playlist) (added []wanted) {
@@ -194,9 +206,8 @@ func (p *position) restart(now time.Time, list *playlist) (added []wanted) {
 		p.unforetell(func(w wanted) bool { return w.date.Add(w.duration).After(list.epoch) })
 	}
 	waiting := len(p.wanted)
-	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool {
-		return slices.ContainsFunc(list.segments, func(e entry) bool { return e.name() == w.name() })
-	})
+	places := list.places()
+	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool { _, reused := places[w.name()]; return reused })
 	overwritten := waiting - len(p.wanted)
 	if overwritten > 0 {
 		p.lost(fmt.Errorf("its packager began again, and wrote over %d segments that had not been read", overwritten))

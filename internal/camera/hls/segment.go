@@ -185,9 +185,9 @@ func (s *Segment) wait(why error) error {
 	}
 	w := f.position.wanted[0]
 	followed := w.number < f.position.list.last() || f.position.list.ended
-	notFound := errors.Is(why, tap.Status(http.StatusNotFound))
+	notFound := errors.Is(why, tap.Status(http.StatusNotFound)) || errors.Is(why, errLeftOver)
 	// Only the clock offers such a segment, and its packager may be about to write it.
-	early := !w.due.IsZero() && !followed && (notFound || errors.Is(why, errLeftOver))
+	early := !w.due.IsZero() && !followed && notFound
 	if f.owesAll() && !early {
 		f.retrying.Store(&why)
 	}

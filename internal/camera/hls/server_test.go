@@ -31,6 +31,7 @@ type packager struct {
 	name     func(n int) string
 	number   func(n int) int
 	restarts []int
+	byQuery  bool // its segments have one path
 	bytes    func(n int) []byte
 	// fault, if set, may answer a request in its place, or return nil and nil.
 	fault func(ctx context.Context, path string, nth int) (*http.Response, error)
@@ -76,7 +77,7 @@ func (p *packager) get(ctx context.Context, u *url.URL, _ string) (answer *http.
 	for n := p.made(0) - 1; answer == nil && err == nil; n-- {
 		if n < 0 {
 			err = tap.Status(http.StatusNotFound)
-		} else if name, _, _ := strings.Cut(p.name(n), "?"); name == path {
+		} else if name, _, _ := strings.Cut(p.name(n), "?"); name == path && (!p.byQuery || p.name(n) == u.RequestURI()[1:]) {
 			answer = whole(string(p.bytes(n)))
 		}
 	}

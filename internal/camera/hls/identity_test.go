@@ -1,0 +1,145 @@
+package hls
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+func TestASecondFlightIsReadThoughItNeverReachesTheSegmentsThatWereRead(t *testing.T) {
+	const joined, second, made = 30, 34, 44
+	for _, seenOnlyEnded := range []bool{false, true} {
+		inVirtualTime(t, fmt.Sprint(seenOnlyEnded), func(t *testing.T, p *packager) {
+			p.began, p.window, p.restarts = p.began.Add(-(joined-3)*length), 1000, []int{second}
+			p.number = func(n int) int { return n % second }
+			p.name = func(n int) string { return fmt.Sprintf("s%d.ts", n%second) }
+			p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+				switch now := p.made(0); {
+				case !isList(path) || !seenOnlyEnded || now <= second:
+					return nil, nil
+				case now < made:
+					return nil, unavailable
+				}
+				return whole(p.list(made) + "#EXT-X-ENDLIST\n"), nil
+			}
+			f := p.follow(t, made)
+			if len(f.got) != made-joined+fromEnd || f.got[len(f.got)-1] != made-1 || f.lost != nil {
+				t.Errorf("it gives %v, and loses %v", f.got, f.lost)
+			}
+		})
+	}
+}
+
+func TestAnOldCopyFromBeforeAJoinIsNoSecondFlight(t *testing.T) {
+	const joined, made = 30, 40
+	inVirtualTime(t, "", func(t *testing.T, p *packager) {
+		p.began, p.window = p.began.Add(-(joined-3)*length), 1000
+		p.fault = func(_ context.Context, path string, nth int) (*http.Response, error) {
+			if isList(path) && nth%3 == 0 {
+				return whole(p.list(p.made(20 * length))), nil
+			}
+			return nil, nil
+		}
+		if f := p.follow(t, made); len(f.got) != made-joined+fromEnd {
+			t.Errorf("it gives %v", f.got)
+		}
+	})
+}
+
+func TestARenditionThatHasEndedGivesWayToOneThatGoesOn(t *testing.T) {
+	for _, lesserEnds := range []int{10, 12, 30} {
+		inVirtualTime(t, fmt.Sprint(lesserEnds), func(t *testing.T, p *packager) {
+			p.offerTwo(func(_ context.Context, rendition, file string) (*http.Response, error) {
+				if end := map[string]int{"best": 10, "lesser": lesserEnds}[rendition]; isList(file) && p.made(0) >= end {
+					return whole(p.list(end) + "#EXT-X-ENDLIST\n"), nil
+				}
+				return nil, nil
+			})
+			p.follow(t, 40).want(t, lesserEnds)
+		})
+	}
+}
+
+func TestEachRenditionIsDecryptedWithItsOwnKeyOfOneName(t *testing.T) {
+	inVirtualTime(t, "", func(t *testing.T, p *packager) {
+		p.window = 10
+		p.offerTwo(func(_ context.Context, rendition, file string) (*http.Response, error) {
+			secret, made := fmt.Sprintf("%16s", rendition), p.made(0)
+			if rendition == "best" {
+				made = min(made, 10)
+			}
+			if isList(file) {
+				return whole(strings.Replace(p.list(made), "#EXTINF", "#EXT-X-KEY:METHOD=AES-128,URI=\"key\",IV=0x0\n#EXTINF", 1)), nil
+			} else if file == "key" {
+				return whole(secret), nil
+			}
+			plain := video(testkit.Must(strconv.Atoi(strings.Trim(file, "s.t"))))
+			padding := aes.BlockSize - len(plain)%aes.BlockSize
+			sealed := append(plain, bytes.Repeat([]byte{byte(padding)}, padding)...)
+			cipher.NewCBCEncrypter(testkit.Must(aes.NewCipher([]byte(secret))), make([]byte, aes.BlockSize)).CryptBlocks(sealed, sealed)
+			return whole(string(sealed)), nil
+		})
+		p.follow(t, 30).want(t, 30)
+	})
+}
+
+func TestAFileOfAFlightFromBeforeTheJoinIsNotTakenForASegmentThatIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const late, earlier = 500 * time.Millisecond, 100
+		p := &publisher{packager: newPackager(), layout: layouts[byClock]}
+		p.fault = func(ctx context.Context, path string, nth int) (*http.Response, error) {
+			if isList(path) {
+				return p.answer(ctx, path, nth)
+			}
+			n := testkit.Must(strconv.Atoi(path[1:])) - 1
+			written := p.filmed(n + 1).Add(late)
+			if written.After(time.Now()) {
+				n, written = n+earlier, written.Add(-time.Hour)
+			}
+			answer := whole(string(video(n)))
+			answer.Header = http.Header{"Last-Modified": {written.UTC().Format(http.TimeFormat)}}
+			return answer, nil
+		}
+		p.follow(t, 20).want(t, 20)
+	})
+}
+
+func TestSegmentsThatLeftTheListAreLostThoughItsTargetDurationIsLong(t *testing.T) {
+	inVirtualTime(t, "", func(t *testing.T, p *packager) {
+		p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+			if made := p.made(0); made > 10 && made < 30 {
+				return nil, unavailable
+			} else if isList(path) {
+				return whole(strings.Replace(p.list(made), "DURATION:2", "DURATION:20", 1)), nil
+			}
+			return nil, nil
+		}
+		if f := p.follow(t, 50); len(f.got) == 50 || len(f.lost) != 1 {
+			t.Errorf("it gives %v, and tells of these losses: %v", f.got, f.lost)
+		}
+	})
+}
+
+func TestSegmentsMayDifferOnlyInTheirQueryWhileTheSequenceStandsStill(t *testing.T) {
+	for _, window := range []int{1, 6} {
+		inVirtualTime(t, fmt.Sprint(window), func(t *testing.T, p *packager) {
+			p.window, p.number = window, func(int) int { return 0 }
+			p.name = func(n int) string { return fmt.Sprint("get?n=", n) }
+			p.byQuery = true
+			f := p.follow(t, 20)
+			if first := max(0, 3-window); len(f.got) != 20-first || f.got[0] != first || f.lost != nil {
+				t.Errorf("it gives %v, and loses %v", f.got, f.lost)
+			}
+		})
+	}
+}
