@@ -123,7 +123,7 @@ func (a *assembler) try() {
 	if !c.picture || !c.key {
 		return
 	}
-	if a.tried = tried; a.judge(a.unit.Data) == intact.Broken {
+	if a.tried = tried; a.hasSPS(a.unit.Data) && a.judge(a.unit.Data) == intact.Broken {
 		a.tried = doubted
 	}
 }

@@ -3,6 +3,8 @@ package ingest
 import (
 	"errors"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
 // FinishPatience is how long a backlog may take to be read at a stop.
@@ -21,7 +23,9 @@ func (s *Stream) Finish() error {
 		return err
 	}
 	if video := s.rtp.Load(); video != nil {
-		video.giveUpMissing()
+		if err := contain.Call(func() error { video.giveUpMissing(); return nil }); err != nil {
+			return err
+		}
 	}
 	drain := s.drain.Load()
 	if drain == nil {

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
 	"github.com/steadycast/steadycast/internal/camera/intact"
+	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
 
 // end takes the end of the link.
@@ -53,14 +56,30 @@ func (v *rtpVideo) giveUpMissing() {
 // stopping reports whether the connection is being ended from our side.
 func (s *Stream) stopping() bool { return s.finishing.Load() || s.life.Err() != nil }
 
-// judge tells whether a picture's slices can be read to their ends, and cover it.
-func (t *track) judge(picture []byte) intact.Verdict {
-	var units [][]byte
+// isSPS tells, for the codecs that have one, whether a NAL unit is a sequence parameter set that can be read.
+var isSPS = map[Codec]func([]byte) bool{
+	H264: func(unit []byte) bool { return avc.ParseSPS(unit) != nil },
+	H265: func(unit []byte) bool { return new(h265.SPS).Unmarshal(unit) == nil },
+}
+
+// hasSPS reports whether anything says how large a picture is.
+func (t *track) hasSPS(picture []byte) bool {
+	return isSPS[t.codec] != nil && slices.ContainsFunc(t.withSets(picture), isSPS[t.codec])
+}
+
+// withSets returns the NAL units of the stream's parameter sets, and then a picture's.
+func (t *track) withSets(picture []byte) (units [][]byte) {
 	for unit := range bytes.SplitSeq(append(slices.Concat(t.sets...), picture...), []byte(startCode)) {
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
 			units = append(units, unit)
 		}
 	}
+	return units
+}
+
+// judge tells whether a picture's slices can be read to their ends, and cover it.
+func (t *track) judge(picture []byte) intact.Verdict {
+	units := t.withSets(picture)
 	var checker intact.Checker
 	check := map[Codec]func([][]byte) intact.Verdict{H264: checker.H264, H265: checker.H265}[t.codec]
 	if check == nil {

@@ -9,12 +9,10 @@ import (
 	"time"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/pion/rtp"
 
 	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/tap"
-	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 )
 
 // UDP, TCP and SRT do not say what they carry, so that is told from their first bytes.
@@ -187,13 +185,10 @@ func formatOf(datagram []byte) format.Format {
 	if len(p.Payload)%tsPacket == 0 && aligned(p.Payload, len(p.Payload)) {
 		return &dynamicTS{kind: p.PayloadType}
 	}
-	for f, isSPS := range map[format.Format]func([]byte) bool{
-		&format.H264{PayloadTyp: p.PayloadType}: func(unit []byte) bool { return avc.ParseSPS(unit) != nil },
-		&format.H265{PayloadTyp: p.PayloadType}: func(unit []byte) bool { return new(h265.SPS).Unmarshal(unit) == nil },
-	} {
+	for f, codec := range map[format.Format]Codec{&format.H264{PayloadTyp: p.PayloadType}: H264, &format.H265{PayloadTyp: p.PayloadType}: H265} {
 		trial, _ := payloadOf(f)
 		units, _ := trial.unpack(&p)
-		if slices.ContainsFunc(bytes.Split(units, []byte("\x00"+startCode)), isSPS) {
+		if slices.ContainsFunc(bytes.Split(units, []byte("\x00"+startCode)), isSPS[codec]) {
 			return f
 		}
 	}
