@@ -42,21 +42,29 @@ func (a *rtmpAcks) setWindow(size uint32) {
 	}
 }
 
+func (a *rtmpAcks) owed() uint64 { return a.received.Count() - a.last }
+
 func (a *rtmpAcks) sendIfDue() {
-	if count := a.received.Count(); count-a.last > a.every {
-		a.last = count
-		_ = a.write(&message.Acknowledge{Value: uint32(count)}) // if the peer has gone, what it sent is still read
+	if a.owed() > a.every {
+		a.send()
 	}
 }
 
-// windowWatch reads a caller's socket, and has it acknowledged from now on if it stops at the end of its first window.
-type windowWatch struct {
-	net.Conn
-	acks *rtmpAcks
+func (a *rtmpAcks) send() {
+	a.last = a.received.Count()
+	_ = a.write(&message.Acknowledge{Value: uint32(a.last)}) // if the peer has gone, what it sent is still read
 }
 
-func (w windowWatch) Read(b []byte) (int, error) {
-	if count := w.acks.received.Count(); w.acks.last > 0 || count < firstWindow-acknowledgeEvery || count > firstWindow+acknowledgeEvery {
+// windowWatch reads a caller's socket, and acknowledges it if it stops at the end of a window of the first size.
+// The link may stall there by chance, so only after a second time is it acknowledged before it stops.
+type windowWatch struct {
+	net.Conn
+	acks  *rtmpAcks
+	stops int
+}
+
+func (w *windowWatch) Read(b []byte) (int, error) {
+	if owed := w.acks.owed(); owed < firstWindow-acknowledgeEvery || owed > firstWindow+acknowledgeEvery {
 		return w.Conn.Read(b)
 	}
 	w.SetReadDeadline(time.Now().Add(awaitsAck))
@@ -65,7 +73,9 @@ func (w windowWatch) Read(b []byte) (int, error) {
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return n, err
 	}
-	w.acks.setWindow(firstWindow)
-	w.acks.sendIfDue()
+	if w.stops++; w.stops == 2 {
+		w.acks.setWindow(firstWindow)
+	}
+	w.acks.send()
 	return w.Conn.Read(b)
 }
