@@ -40,23 +40,30 @@ func (d Defaults) ApplyToH265(picture []byte) []byte {
 }
 
 func eachSPS(picture []byte, fill func(sps []byte) []byte, kindOf func(header byte) (sps, slice bool)) []byte {
+	var filled []byte // the picture up to copied, once any has changed
+	copied := 0
 	for at := 0; ; {
 		before, rest, found := bytes.Cut(picture[at:], []byte(startCode))
 		if !found || len(rest) == 0 {
-			return picture
+			break
 		}
 		at += len(before) + len(startCode)
-		switch isSPS, isSlice := kindOf(rest[0]); {
-		case isSlice: // parameter sets come before those
-			return picture
-		case isSPS:
-			sps, _, _ := bytes.Cut(rest, []byte(startCode))
-			sps = bytes.TrimRight(sps, "\x00")
-			if filled := fill(sps); !bytes.Equal(filled, sps) {
-				picture = slices.Concat(picture[:at], filled, picture[at+len(sps):])
-			}
+		isSPS, isSlice := kindOf(rest[0])
+		if isSlice { // parameter sets come before those
+			break
+		} else if !isSPS {
+			continue
+		}
+		sps, _, _ := bytes.Cut(rest, []byte(startCode))
+		sps = bytes.TrimRight(sps, "\x00")
+		if other := fill(sps); !bytes.Equal(other, sps) {
+			filled, copied = append(append(filled, picture[copied:at]...), other...), at+len(sps)
 		}
 	}
+	if filled == nil {
+		return picture
+	}
+	return append(filled, picture[copied:]...)
 }
 
 // fillH265 follows H.265 §E.2.1. It leaves an SPS alone that cannot be read, or is of another layer.

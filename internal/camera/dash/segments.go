@@ -21,6 +21,8 @@ const (
 // ErrTooMany says that a manifest has over MostSegments.
 var ErrTooMany = fmt.Errorf("its manifest has over %d segments", MostSegments)
 
+var errLongName = fmt.Errorf("its manifest has a name of over %d bytes", longestName)
+
 // Link is a URL, or a range of its bytes. With no URI it is the base itself.
 type Link struct {
 	Base *url.URL
@@ -159,6 +161,9 @@ func (r Representation) oldest(of run, now time.Time) int64 {
 // Segments returns those that a representation offers at a time by its server's clock.
 func (r Representation) Segments(now time.Time) (all []Segment, err error) {
 	a := r.addressing
+	if max(len(a.Media), len(a.InitTemplate), len(r.id)) > longestName { // before any is multiplied by another
+		return nil, errLongName
+	}
 	if a.Media == "" && len(a.URLs) == 0 {
 		return r.wholeFile(), nil
 	}
@@ -167,8 +172,8 @@ func (r Representation) Segments(now time.Time) (all []Segment, err error) {
 		return nil, err
 	}
 	name, init, first := r.namer(a.Media), r.init(), *cmp.Or(a.First, new(int64(1)))
-	if len(a.Media) > longestName || len(name(first, 0)) > longestName {
-		return nil, fmt.Errorf("its manifest has a name of over %d bytes", longestName)
+	if len(name(first, 0)) > longestName || len(init.URI) > longestName {
+		return nil, errLongName
 	}
 	var before int64 // segments, in earlier runs
 	for _, of := range runs {

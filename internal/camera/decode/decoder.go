@@ -26,6 +26,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/tap"
 	"github.com/steadycast/steadycast/internal/camera/telemetry"
 	"github.com/steadycast/steadycast/internal/camera/verify"
+	"github.com/steadycast/steadycast/internal/protocol/session/contain"
 )
 
 // Picture is one raw frame. Its pixels last until the decoder's next, unless they are held.
@@ -147,7 +148,7 @@ func (s Input) Start(ctx context.Context, patience time.Duration) (*Decoder, err
 		go func() {
 			defer close(d.fed)
 			defer stdin.Close()
-			if err := feed(); err != nil && d.Life.Err() == nil {
+			if err := contain.Call(feed); err != nil && d.Life.Err() == nil {
 				d.hungUp.Store(&err)
 			}
 		}()

@@ -66,6 +66,9 @@ func Follow(ctx context.Context, c Config, text []byte, at *url.URL) (*Follower,
 	if err != nil {
 		return nil, err
 	}
+	if list.ended && list.trimmed {
+		return nil, errTooMany
+	}
 	f.begin(list)
 	return f, nil
 }
@@ -328,9 +331,9 @@ func (f *Follower) owesAll() bool { return f.begun || f.position.list.ended }
 
 // giveUp passes over the first segment that is wanted.
 func (f *Follower) giveUp(why error) {
-	defer f.retrying.Store(nil)
-	if f.owesAll() {
+	if f.owesAll() { // or it is a loss only if no segment ever comes
 		f.config.Lost(fmt.Errorf("one of its segments could not be had: %w", why))
+		f.retrying.Store(nil)
 	}
 	f.position.done(checksum{}, false)
 	f.afterLoss = true

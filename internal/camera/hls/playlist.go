@@ -29,7 +29,13 @@ const (
 	leastTarget, mostTarget = 200 * time.Millisecond, 2 * time.Minute
 )
 
-var errNoPlaylist = errors.New("its answer is no playlist")
+// mostVariants may be in a master playlist.
+const mostVariants = 256
+
+var (
+	errNoPlaylist = errors.New("its answer is no playlist")
+	errTooMany    = fmt.Errorf("its playlist has over %d segments", dash.MostSegments)
+)
 
 // IsPlaylist reports whether some bytes begin one.
 func IsPlaylist(start []byte) bool {
@@ -106,6 +112,7 @@ type playlist struct {
 	segments []entry
 	target   time.Duration
 	ended    bool
+	trimmed  bool      // it had too many segments, and the oldest are left out
 	epoch    time.Time // when a live manifest says that its presentation began
 }
 
@@ -167,6 +174,8 @@ func parse(text []byte, base *url.URL) (*playlist, error) {
 			if err := p.tag(tag, strings.TrimSpace(value)); err != nil {
 				return nil, fmt.Errorf("its playlist has a malformed %s", tag)
 			}
+		case line != "" && len(p.variants) == mostVariants && p.variant != nil:
+			return nil, fmt.Errorf("its master playlist has over %d renditions", mostVariants)
 		case line != "":
 			p.uri(line)
 		}
@@ -223,6 +232,9 @@ func (p *parser) uri(uri string) {
 	}
 	if n := len(p.segments); n > 0 && e.date.IsZero() {
 		e.date = p.segments[n-1].dateAfter(e)
+	}
+	if len(p.segments) == dash.MostSegments {
+		p.segments, p.trimmed = slices.Delete(p.segments, 0, dash.MostSegments/2), true
 	}
 	p.segments, p.target = append(p.segments, e), max(p.target, e.duration)
 	p.next = entry{resource: resource{base: e.base, offset: e.offset + e.length, key: p.next.key}, number: e.number + 1, init: e.init}

@@ -205,6 +205,9 @@ func (p *position) restart(now time.Time, list *playlist) (added []wanted) {
 	if list.epoch.After(p.list.epoch) {
 		p.unforetell(func(w wanted) bool { return w.date.Add(w.duration).After(list.epoch) })
 	}
+	if list.trimmed {
+		p.lost(errTooMany)
+	}
 	waiting := len(p.wanted)
 	places := list.places()
 	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool { _, reused := places[w.name()]; return reused })

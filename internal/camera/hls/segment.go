@@ -188,7 +188,7 @@ func (s *Segment) wait(why error) error {
 	notFound := errors.Is(why, tap.Status(http.StatusNotFound)) || errors.Is(why, errLeftOver)
 	// Only the clock offers such a segment, and its packager may be about to write it.
 	early := !w.due.IsZero() && !followed && notFound
-	if f.owesAll() && !early {
+	if (f.owesAll() || s.tries >= leastTries) && !early {
 		f.retrying.Store(&why)
 	}
 	neverMade := !w.due.IsZero() && time.Since(w.due) > mostRetried && notFound

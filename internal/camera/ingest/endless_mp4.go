@@ -55,9 +55,15 @@ func (s *Stream) readMP4(next pieces) error {
 	}
 }
 
+// turnsOf returns how many quarter turns clockwise a track asks for.
+func turnsOf(header mp4.Tkhd) int {
+	const one = 1 << 16
+	return map[[2]int32]int{{0, one}: 1, {-one, 0}: 2, {0, -one}: 3}[[2]int32(header.Matrix[:2])]
+}
+
 // lookOf takes the body of moov, and the number of its video's track.
 func lookOf(movie []byte, id uint32) (look container.Look, err error) {
-	const beforeBoxes, one, fullRange = 8 + boxHeader + 78, 1 << 16, 0x80
+	const beforeBoxes, fullRange = 8 + boxHeader + 78, 0x80
 	for _, track := range boxesIn(movie, "trak") {
 		var header mp4.Tkhd
 		if !parseIn(track, &header, "tkhd") || header.TrackID != id {
@@ -66,7 +72,7 @@ func lookOf(movie []byte, id uint32) (look container.Look, err error) {
 		if sizes := new(mp4.Stsz); parseIn(track, sizes, "mdia", "minf", "stbl", "stsz") && sizes.SampleCount > 0 {
 			return look, errNotEmpty
 		}
-		look.Turns = map[[2]int32]int{{0, one}: 1, {-one, 0}: 2, {0, -one}: 3}[[2]int32(header.Matrix[:2])]
+		look.Turns = turnsOf(header)
 		entry := bytes.Join(boxesIn(track, "mdia", "minf", "stbl", "stsd"), nil)
 		entry = entry[min(beforeBoxes, len(entry)):]
 		if aspect := bytes.Join(boxesIn(entry, "pasp"), nil); len(aspect) == 8 {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/camera/hls"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -50,19 +51,22 @@ func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
 	for {
 		err := s.readRendition(follower)
 		if !errors.Is(err, ErrNoVideo) || !follower.PassOver(s.life) {
+			if s.emitted.Load() == 0 && s.life.Err() != nil && !s.finishing.Load() {
+				s.loseIfRetrying()
+			}
 			return err
 		}
 	}
 }
 
-// loseIfRetrying comes at a stop, after which a segment that has failed is not asked for again.
+// loseIfRetrying comes at a stop, or as a playlist that has brought nothing is given up, after which a segment that has failed is not asked for again.
 func (s *Stream) loseIfRetrying() {
 	follower := s.follower.Load()
 	if follower == nil {
 		return
 	}
 	if why := follower.Retrying(); why != nil {
-		s.lost(fmt.Errorf("one of its segments could not be had before the stop: %w", why))
+		s.lost(fmt.Errorf("one of its segments could not be had in time: %w", why))
 	}
 }
 
@@ -137,6 +141,9 @@ func (r *segments) readWebM(body io.Reader) error {
 func (r *segments) readAfterInit(body io.Reader, read func(io.Reader) error, soFar func() progress) error {
 	if err := read(bytes.NewReader(r.present.Init)); err != nil {
 		return err
+	}
+	if canBeMarked := r.mp4.codec == H264 || r.mp4.codec == H265; r.mp4.turns != 0 && !canBeMarked && !r.begun {
+		return errors.New("its pictures are to be turned") // so ffmpeg reads the playlist
 	}
 	r.soFar = soFar
 	r.present.MayBeCut = func() bool { return r.begun && r.seam.mayBeCut(r.present, soFar()) }
@@ -213,6 +220,7 @@ func (r *segments) emit(u Unit) {
 		step = u.DTS - r.dts
 	}
 	r.decrypt(&u)
+	r.turn(&u)
 	if r.first && !r.heldOver {
 		if u.Anew = r.begun && r.beginsAnew(step); u.Anew {
 			r.listing = listing{}
@@ -250,6 +258,17 @@ func (r *segments) decrypt(u *Unit) {
 	}
 	if key != nil && u.Codec == H264 && !r.present.MP4 {
 		u.Data = decryptH264(u.Data, key)
+	}
+}
+
+// turn writes into a picture how its MP4 says that it is to be turned, since its recording keeps only the picture.
+func (r *segments) turn(u *Unit) {
+	switch turns := r.mp4.turns; {
+	case !r.present.MP4 || turns == 0:
+	case u.Codec == H264 && !bitstream.Marked(u.Data):
+		u.Data = (&bitstream.Orientation{Turns: turns}).Apply(u.Data)
+	case u.Codec == H265:
+		u.Data = bitstream.TurnH265(u.Data, turns)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -80,6 +81,9 @@ func (s dialer) take(ctx context.Context, stream *ingest.Stream) (*connection, e
 		stream.Close(err)
 		s.tellOfCrash(err)
 		c.settle()
+		if failed := stream.Link.Heard().Failed; err == ErrNoStart && failed != nil {
+			err = fmt.Errorf("%w, and %v", ffmpeg.ErrSilent, s.Discreet(failed))
+		}
 		return nil, ffmpeg.InWords(err)
 	}
 	if !s.Web() { // any other may have been waited for long before it began

@@ -7,8 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/cookiejar"
 	"net/url"
+	"regexp"
 	"sync"
 	"time"
 )
@@ -19,10 +19,11 @@ const mostServers = 8
 // Client asks an http:// or https:// source, and the servers to which its redirects and playlists lead.
 // It checks their certificates, gives the source's password only to the source, keeps cookies, and times the link.
 type Client struct {
-	tap    *Tap
-	life   context.Context
-	client http.Client
-	conns  sync.Map // each key is a net.Conn that is open
+	tap     *Tap
+	life    context.Context
+	client  http.Client
+	cookies cookies
+	conns   sync.Map // each key is a net.Conn that is open
 
 	mu      sync.Mutex
 	servers map[string]*server // by scheme and address
@@ -36,9 +37,8 @@ type server struct {
 
 // NewClient returns one whose connections end with life.
 func (t *Tap) NewClient(life context.Context) *Client {
-	jar, _ := cookiejar.New(nil) // it fails for no options
-	c := &Client{tap: t, life: life, servers: map[string]*server{}}
-	c.client = http.Client{Transport: c, Jar: jar}
+	c := &Client{tap: t, life: life, cookies: newCookies(), servers: map[string]*server{}}
+	c.client = http.Client{Transport: c}
 	return c
 }
 
@@ -91,13 +91,21 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 	if user == nil && origin(*r.URL) == origin(c.tap.outer) {
 		user = c.tap.access.Credentials()
 	}
+	r.URL.RawQuery = unfit.ReplaceAllStringFunc(r.URL.RawQuery, url.PathEscape)
+	c.cookies.addTo(r)
 	s := c.serverOf(r.URL)
 	answer, err := s.login.send(s.transport, r, user)
-	if err == nil && c.tap.access.Answered != nil {
+	if err != nil {
+		return nil, err
+	}
+	if c.cookies.keep(r, answer); c.tap.access.Answered != nil {
 		c.tap.access.Answered()
 	}
-	return answer, err
+	return answer, nil
 }
+
+// unfit finds what a request's line cannot have. net/url escapes that only in the path.
+var unfit = regexp.MustCompile(`[^!-~]`)
 
 func origin(u url.URL) string { return u.Scheme + "://" + Address(u) }
 
@@ -112,7 +120,7 @@ func (c *Client) serverOf(u *url.URL) *server {
 		clear(c.servers)
 	}
 	s := &server{transport: &http.Transport{
-		Proxy: http.ProxyURL(operatorsProxy(u.Host)), DialContext: c.dial, TLSClientConfig: c.tap.trust(u.Hostname()),
+		Proxy: http.ProxyURL(operatorsProxy(Address(*u))), DialContext: c.dial, TLSClientConfig: c.tap.trust(u.Hostname()),
 		TLSHandshakeTimeout: dialPatience, IdleConnTimeout: idleFor, MaxResponseHeaderBytes: longestHead,
 	}}
 	c.servers[origin(*u)] = s

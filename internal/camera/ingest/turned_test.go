@@ -1,0 +1,42 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+// turned returns the folder of a playlist in MP4 whose track is to be turned clockwise.
+func turned(t *testing.T, encoder string) string {
+	const one, zero, minusOne = "\x00\x01\x00\x00", "\x00\x00\x00\x00", "\xff\xff\x00\x00"
+	folder := packaged(t, encoder+" -hls_segment_type fmp4")
+	init := testkit.Must(os.ReadFile(filepath.Join(folder, "init.mp4")))
+	track := init[bytes.Index(init, []byte("tkhd")):]
+	copy(track[bytes.Index(track, []byte(one+zero+zero+zero+one)):], zero+one+zero+minusOne+zero)
+	testkit.Must(0, os.WriteFile(filepath.Join(folder, "init.mp4"), init, 0o600))
+	return folder
+}
+
+func TestAPlaylistsPicturesAreTurnedAsItsMP4Says(t *testing.T) {
+	for bare, encoder := range map[string]string{"h264": x264, "hevc": x265} {
+		folder := turned(t, encoder)
+		var video []byte
+		for _, u := range openWeb(t, filesOf(folder), at("/v.m3u8")).take(t, pictures) {
+			video = append(video, u.Data...)
+		}
+		var file []byte
+		for _, name := range append([]string{filepath.Join(folder, "init.mp4")}, testkit.Must(filepath.Glob(folder+"/*.m4s"))...) {
+			file = append(file, testkit.Must(os.ReadFile(name))...)
+		}
+		if want := decodedBy(file, "-i -"); len(want) == 0 || !bytes.Equal(decodedBy(video, "-f "+bare+" -i -"), want) {
+			t.Errorf("%s is not shown as ffmpeg shows its file", bare)
+		}
+	}
+	if _, err := openWeb(t, filesOf(turned(t, "-c:v libvpx-vp9 -g 10")), at("/v.m3u8")).Read(); !errors.As(err, new(OtherSource)) {
+		t.Errorf("a codec that has no such mark is not left to ffmpeg: %v", err)
+	}
+}
