@@ -22,8 +22,13 @@ func (p Place) Same(other Place) bool {
 	if p.countsLike(other) {
 		return p.number == other.number
 	}
+	return p.Period == other.Period && p.Overlaps(other)
+}
+
+// Overlaps reports whether its middle is within another segment, of whichever period.
+func (p Place) Overlaps(other Place) bool {
 	middle := p.start + p.Duration/2
-	return p.Period == other.Period && other.start <= middle && middle < other.start+other.Duration
+	return other.start <= middle && middle < other.start+other.Duration
 }
 
 // After returns how many segments later than another it is. That is not positive if it is no later, and is an estimate unless both have numbers.

@@ -40,6 +40,8 @@ type Segment struct {
 	Date time.Time
 	// Nominal says that its length is only the usual one.
 	Nominal bool
+	// Sliver says that it is offered only because its period is stated to be a moment longer than the segments before it, as when sound outlasts the video.
+	Sliver bool
 	// Due is set if the manifest does not list it, but says when each will be there. It is by the server's clock.
 	Due time.Time
 }
@@ -212,6 +214,8 @@ func (r Representation) segmentAt(ticks int64, of run) Segment {
 	if of.foretold {
 		s.Due = p.epoch.Add(s.start + s.Duration)
 	}
+	const moment = 100 * time.Millisecond
+	s.Sliver = a.Timeline == nil && a.Media != "" && p.length > 0 && p.start+p.length-s.start < moment
 	s.Date = r.dateOf(ticks)
 	return s
 }

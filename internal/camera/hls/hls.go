@@ -42,6 +42,8 @@ type Follower struct {
 	position  position
 	schedule  schedule
 	lastPoll  time.Duration // took so long, up to half of mostPatience
+	answered  time.Time     // when the playlist last came
+	blind     time.Duration // the longest that it has failed for, since one was believed
 	failing   bool          // the playlist is
 	begun     bool          // a segment has been given
 	endsLines bool          // the last playlist ended its last line
@@ -60,7 +62,7 @@ var errEmpty = fmt.Errorf("its playlist has no segment yet: %w", io.EOF)
 // Follow takes the text that a URL has brought, and the URL to which redirects had led.
 // A live playlist is joined three segments from its end, and one that has ended at its start.
 func Follow(ctx context.Context, c Config, text []byte, at *url.URL) (*Follower, error) {
-	f := &Follower{config: c, fetcher: fetcher{get: c.Get}, resolved: time.Now()}
+	f := &Follower{config: c, fetcher: fetcher{get: c.Get}, resolved: time.Now(), answered: time.Now()}
 	f.choice.noVideo = map[int]bool{}
 	list, err := f.resolve(ctx, text, at, mostPatience)
 	if err != nil {
@@ -83,6 +85,12 @@ func (f *Follower) begin(list *playlist) {
 
 // Target returns the longest that a segment should last.
 func (f *Follower) Target() time.Duration { return f.position.list.target }
+
+// Ended reports whether the playlist says that it will have no more segments.
+func (f *Follower) Ended() bool { return f.position.list.ended }
+
+// Exhausted reports whether every segment that is listed has been given, or told as lost.
+func (f *Follower) Exhausted() bool { return len(f.position.wanted) == 0 }
 
 // patience returns how long a server may be silent before it is asked again.
 func (f *Follower) patience() time.Duration { return max(leastPatience, f.Target()*3/2, 2*f.lastPoll) }
@@ -172,12 +180,25 @@ func (f *Follower) reload(ctx context.Context, now time.Time) (*playlist, error)
 // poll asks for the playlist once.
 func (f *Follower) poll(ctx context.Context) {
 	defer f.lookAround(ctx)
-	asked := time.Now()
+	asked, before := time.Now(), f.position.list
 	list, err := f.reload(ctx, asked)
 	f.lastPoll = min(time.Since(asked), mostPatience/2)
 	var added []wanted
 	if err == nil {
 		added, err = f.place(ctx, asked, list)
+	}
+	if err == nil && f.failing {
+		f.blind = max(f.blind, asked.Sub(f.answered))
+	}
+	if len(added) > 0 && added[0].restarts && f.missedTheEnd(ctx, before, list, f.blind) {
+		f.config.Lost(errUnseen)
+		added[0].afterLoss = true
+	}
+	if err == nil {
+		f.answered = asked
+	}
+	if f.position.list == list { // which has all that there is
+		f.blind = 0
 	}
 	if f.failing = err != nil; f.failing {
 		f.position.stalled = true

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/tap"
 )
 
 func TestASecondFlightIsReadThoughItNeverReachesTheSegmentsThatWereRead(t *testing.T) {
@@ -141,5 +142,60 @@ func TestSegmentsMayDifferOnlyInTheirQueryWhileTheSequenceStandsStill(t *testing
 				t.Errorf("it gives %v, and loses %v", f.got, f.lost)
 			}
 		})
+	}
+}
+
+func TestSegmentsThatNoListShowedBeforeARestartAreToldAsLost(t *testing.T) {
+	const fails, back = 20, 27
+	for rule, tc := range map[string]struct {
+		stops, restarts int
+		lost            bool
+	}{
+		"its packager went on for a while": {24, 24, true},
+		"it stopped with its server":       {fails, 24, false},
+	} {
+		inVirtualTime(t, rule, func(t *testing.T, p *packager) {
+			p.restarts, p.number = []int{tc.restarts}, func(n int) int { return n % tc.restarts }
+			p.name = func(n int) string { return fmt.Sprintf("s%03d.m4s", n%tc.restarts) }
+			p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+				if made := p.made(0); made > fails && made < back {
+					return nil, unavailable
+				} else if path == p.name(tc.stops) && tc.stops < tc.restarts {
+					return nil, tap.Status(http.StatusNotFound)
+				}
+				return nil, nil
+			}
+			if f := p.follow(t, 35); len(f.got) != 35-(tc.restarts-fails) || (f.lost != nil) != tc.lost {
+				t.Errorf("it gives %v, and tells of these losses: %v", f.got, f.lost)
+			}
+		})
+	}
+}
+
+func TestAFinishedManifestGivesEachOfItsSegmentsOnceAndOwesNoOther(t *testing.T) {
+	const template = `<SegmentTemplate timescale="10" duration="20" media="s$Number$.ts" startNumber="%d" presentationTimeOffset="%d"/>`
+	for rule, periods := range map[string]string{
+		"it is stated to be a moment longer": periodWith(`duration="PT6.036S"`, fmt.Sprintf(template, 0, 0)),
+		"two periods share a segment": periodWith(`id="a" duration="PT3S"`, timeline(`media="s$Number$.ts" startNumber="0"`, 0, 2)) +
+			periodWith(`id="b" start="PT3S" duration="PT3S"`, timeline(`media="s$Number$.ts" startNumber="1" presentationTimeOffset="30"`, 1, 3)),
+	} {
+		inVirtualTime(t, rule, func(t *testing.T, p *packager) {
+			p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+				if isList(path) {
+					return whole("<MPD>" + periods + "</MPD>"), nil
+				} else if path == "s3.ts" {
+					return nil, tap.Status(http.StatusNotFound)
+				}
+				return nil, nil
+			}
+			p.follow(t, 40).want(t, 3)
+		})
+	}
+}
+
+func TestAPlaylistWithVariablesIsRefusedByName(t *testing.T) {
+	_, err := parse([]byte("#EXTM3U\n#EXT-X-DEFINE:NAME=\"a\",VALUE=\"b\"\n#EXTINF:1,\n{$a}.ts\n"), nil)
+	if !tap.Passing(err) || !strings.Contains(err.Error(), "EXT-X-DEFINE") {
+		t.Errorf("got %v", err)
 	}
 }

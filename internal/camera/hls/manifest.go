@@ -59,7 +59,10 @@ func playlistOf(text []byte, head *http.Response, rank int) (*playlist, error) {
 			return nil, err
 		}
 		for _, s := range segments {
-			e := entry{resource: resourceOf(s.Link), init: resourceOf(s.Init), place: s.Place, duration: s.Duration, date: s.Date, nominal: s.Nominal}
+			e := entry{resource: resourceOf(s.Link), init: resourceOf(s.Init), place: s.Place, duration: s.Duration, date: s.Date, nominal: s.Nominal, sliver: s.Sliver}
+			if n := len(list.segments); n > 0 && e.place.Overlaps(list.segments[n-1].place) && e.same(list.segments[n-1].resource) {
+				continue // a period may end within it, and the next one then has it too
+			}
 			if !s.Due.IsZero() {
 				e.due = now.Add(s.Due.Sub(theirs))
 			}

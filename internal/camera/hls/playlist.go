@@ -102,8 +102,9 @@ type entry struct {
 	nominal       bool // its duration is rounded to seconds, or is only the usual one
 
 	// Of a manifest's segment: where it is, and when it should be there, if only the clock says that it is.
-	place dash.Place
-	due   time.Time
+	place  dash.Place
+	due    time.Time
+	sliver bool // see dash.Segment
 }
 
 // playlist has variants or segments.
@@ -159,6 +160,7 @@ type parser struct {
 	playlist
 	next    entry
 	variant *variant
+	defines bool
 }
 
 // parse passes over tags that it does not know, and dates that it cannot read.
@@ -181,6 +183,9 @@ func parse(text []byte, base *url.URL) (*playlist, error) {
 		}
 	}
 	p.target = min(max(p.target, leastTarget), mostTarget)
+	if slices.ContainsFunc(p.segments, func(e entry) bool { return p.defines && strings.Contains(e.uri, "{$") }) {
+		return nil, passing{errors.New("its playlist names segments by way of EXT-X-DEFINE, which is not read")}
+	}
 	p.nameByQueries()
 	return &p.playlist, nil
 }
@@ -209,6 +214,8 @@ func (p *parser) tag(tag, value string) (err error) {
 		p.next.date = dateOf(value)
 	case "#EXT-X-DISCONTINUITY":
 		p.next.discontinuous = true
+	case "#EXT-X-DEFINE":
+		p.defines = true
 	case "#EXT-X-GAP":
 		p.next.gap = true
 	case "#EXT-X-ENDLIST":

@@ -175,6 +175,10 @@ func (s *Segment) wait(why error) error {
 	if !f.begun && !tap.Passing(why) {
 		return why
 	}
+	if w := f.position.wanted[0]; w.sliver && s.given.size == 0 && f.position.list.ended && errors.Is(why, tap.Status(http.StatusNotFound)) {
+		f.position.done(checksum{}, false)
+		return ErrLost
+	}
 	f.fail(why)
 	s.tries++
 	if errors.Is(why, errStalled) {

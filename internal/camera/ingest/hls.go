@@ -39,17 +39,25 @@ type segments struct {
 	soFar     func() progress // of the present segment
 }
 
-// readHLS ends only with the stream, once it has brought a unit.
-func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
+func (s *Stream) follow(c hls.Config, text []byte, at *url.URL) (*hls.Follower, error) {
 	c.Lost, c.Failed = s.lost, func(why error) { s.Link.Note(func(h *tap.Heard) { h.Failed = why }) }
 	c.Chosen = s.config.Rendition
 	follower, err := hls.Follow(s.life, c, text, at)
+	s.follower.Store(follower)
+	return follower, err
+}
+
+// readHLS ends only with the stream, once it has brought a unit.
+func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
+	follower, err := s.follow(c, text, at)
 	if err != nil {
 		return err
 	}
-	s.follower.Store(follower)
 	for {
 		err := s.readRendition(follower)
+		if s.emitted.Load() == 0 && hasOtherCodec(err) && s.config.AnyFormat && !s.config.Synchronised {
+			return s.readJoined(c, text, at)
+		}
 		if !errors.Is(err, ErrNoVideo) || !follower.PassOver(s.life) {
 			if s.emitted.Load() == 0 && s.life.Err() != nil && !s.finishing.Load() {
 				s.loseIfRetrying()
@@ -117,7 +125,7 @@ func (r *segments) read(segment *hls.Segment) error {
 	if err == nil {
 		return nil
 	}
-	if !r.begun && err == ErrNoVideo {
+	if !r.begun && (err == ErrNoVideo || hasOtherCodec(err)) {
 		return err
 	}
 	if !r.begun {
@@ -143,7 +151,7 @@ func (r *segments) readAfterInit(body io.Reader, read func(io.Reader) error, soF
 		return err
 	}
 	if canBeMarked := r.mp4.codec == H264 || r.mp4.codec == H265; r.mp4.turns != 0 && !canBeMarked && !r.begun {
-		return errors.New("its pictures are to be turned") // so ffmpeg reads the playlist
+		return errTurned
 	}
 	r.soFar = soFar
 	r.present.MayBeCut = func() bool { return r.begun && r.seam.mayBeCut(r.present, soFar()) }

@@ -102,6 +102,8 @@ type Config struct {
 	Lost func(why error)
 	// Spare, if set, is told once that the source has a further video, which is not read. It must not wait.
 	Spare func()
+	// Repeats, if set, outlasts the stream. It serves a playlist whose codec only ffmpeg reads.
+	Repeats *Repeats
 	// Rendition, if set, is told of each change among those of a master playlist. The best has the rank 0. It must not wait.
 	Rendition func(rank int)
 }
@@ -152,6 +154,7 @@ type Stream struct {
 
 	format             *container.Format // of the units to come
 	anyCodec           bool              // its link brings no RTP, and its MPEG-TS may have a codec that only ffmpeg knows
+	joined             bool              // it is a playlist's segments, one after another
 	remuxing           bool              // so its link is read by another goroutine
 	formatted, remuxed atomic.Bool
 	emitted            atomic.Int64

@@ -175,7 +175,11 @@ func (s *Stream) remux(next pieces) error {
 	s.remuxing = true
 	defer func() { s.remuxing = false }()
 	b, v := remux.Bytes{Lost: s.lost}, packetVideo{stream: s}
-	return b.Read(s.afterlife, &pieceReader{next: next}, v.takeRemuxed)
+	return b.Read(s.afterlife, &pieceReader{next: next}, func(p remux.Packet) {
+		if !s.joined || !s.config.Repeats.has(p) {
+			v.takeRemuxed(p)
+		}
+	})
 }
 
 // packetVideo makes units of packets that each have a whole picture.

@@ -136,7 +136,7 @@ func (c *connection) outwaits(s dialer) bool {
 	switch {
 	case c.over(), s.held():
 		return false
-	case !s.Remote(), c.replay.Newest().Segmented: // a pipe's writer cannot call again, and a playlist would bring its last segments twice
+	case !s.Remote(), c.replay.Newest().Segmented, c.stream.IsPlaylist(): // a pipe's writer cannot call again, and a playlist would bring its last segments twice
 		return true
 	}
 	soundGoesOn := time.Since(c.stream.LastHeard()) < ConnectPatience/2 // and another connection would lack its header

@@ -69,6 +69,9 @@ func (s dialer) dialURL(ctx context.Context) (*connection, error) {
 		place, ok := a.Place()
 		config := s.config()
 		config.URL, config.Access, config.Listen, config.Synchronised = place, s.access(a), s.Pushed(), s.Synchronised
+		if s.line != nil {
+			config.Repeats = &s.line.repeats
+		}
 		if a.Scheme == "udp" || a.Scheme == "rtp" {
 			var err error
 			if config.Binding, _, err = a.Binding(ctx, net.DefaultResolver.LookupNetIP); err != nil {

@@ -4,7 +4,7 @@
 
 **Cause.** The reader of segments did not look at the track's matrix.
 
-**Fix.** A playlist's pictures are recorded as they come, with no container of their own. So the turn is written into each picture of H.264 or H.265, as a display orientation, which the decoder and a player of the recording both heed. A mark of the stream's own still takes its place. A playlist that is to be turned and has another codec is left to ffmpeg.
+**Fix.** A playlist's pictures are recorded as they come, with no container of their own. So the turn is written into each picture of H.264 or H.265, as a display orientation, which the decoder and a player of the recording both heed. A mark of the stream's own still takes its place. A playlist that is to be turned and has another codec is read as one endless MP4.
 
 Decoding and encoding such a source again, as an endless MP4 is, would have cost its recording the camera's own video.
 
