@@ -181,7 +181,7 @@ func TestPacketsThatWaitForALostOneAreReadAtTheEnd(t *testing.T) {
 	}
 }
 
-func TestDatagramsThatWaitForALostOneAreReadAsAPulledCameraEnds(t *testing.T) {
+func TestAPulledCamerasDatagramsAreReadHoweverLargeAndThoughOneIsLost(t *testing.T) {
 	var asked headers.Transport
 	s := testkit.Must(pulled(t, soundAndVideo, func(r *base.Request) (string, string) {
 		if asked.Unmarshal(r.Header["Transport"]); asked.Protocol == headers.TransportProtocolTCP {
@@ -192,13 +192,13 @@ func TestDatagramsThatWaitForALostOneAreReadAsAPulledCameraEnds(t *testing.T) {
 		sender := testkit.Must(net.Dial("udp", fmt.Sprint("127.0.0.1:", asked.ClientPorts[0])))
 		defer sender.Close()
 		for _, n := range []uint16{1, 3, 2, 5, 6} {
-			sender.Write(slicePacket(n, 90*uint32(n)))
+			sender.Write(append(slicePacket(n, 90*uint32(n)), bytes.Repeat([]byte{1}, 2000)...))
 		}
 		socket.Close()
 	}))
 	<-s.ended
-	if got := outline(waiting(s)); got != "1 2 3 !5 6" {
-		t.Errorf("got %s", got)
+	if got := waiting(s); outline(got) != "1 2 3 !5 6" || len(got[0].Data) < 2000 {
+		t.Errorf("got %s", outline(got))
 	}
 }
 

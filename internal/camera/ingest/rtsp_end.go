@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +24,10 @@ type emptiedConn struct {
 	// Since it began to end. Short waits are counted, and not time, so that a pause of ours does not pass for an empty socket.
 	waits, bytes int
 
-	// Take, if set, is given each datagram from the sender, once that is known. Last is where the last came from. They are the reader's.
+	// Take, if set, is given each datagram from the sender, once that is known. These are all the reader's.
 	take         func([]byte)
-	sender, last *net.UDPAddr
+	sender, from *net.UDPAddr
+	last         []byte
 }
 
 // listenEmptied asks for room for a keyframe. The library's own option fails if the system allows less.
@@ -54,10 +56,7 @@ func (c *emptiedConn) ReadFrom(b []byte) (int, net.Addr, error) {
 		} else if ending {
 			c.UDPConn.SetReadDeadline(time.Now().Add(wait))
 		}
-		n, from, err := c.ReadFromUDP(b)
-		if c.last = from; err == nil && c.sender != nil && from.Port == c.sender.Port && from.IP.Equal(c.sender.IP) {
-			c.take(bytes.Clone(b[:n]))
-		}
+		n, from, err := c.read(b)
 		if ending {
 			c.bytes += n
 		}
@@ -65,6 +64,31 @@ func (c *emptiedConn) ReadFrom(b []byte) (int, net.Addr, error) {
 			return n, from, err
 		}
 		c.waits++
+	}
+}
+
+// read gives take a datagram whole, and its caller as much as that accepts. The library drops one that fills its buffer of 1,473 bytes.
+func (c *emptiedConn) read(b []byte) (int, net.Addr, error) {
+	if c.take == nil {
+		return c.UDPConn.ReadFrom(b)
+	}
+	c.last = slices.Grow(c.last[:0], maxDatagram)[:maxDatagram]
+	n, from, err := c.ReadFromUDP(c.last)
+	if err != nil {
+		return 0, nil, err
+	}
+	c.last, c.from = c.last[:n], from
+	if c.sender != nil && from.Port == c.sender.Port && from.IP.Equal(c.sender.IP) {
+		c.take(bytes.Clone(c.last))
+	}
+	return copy(b[:len(b)-1], c.last), from, nil
+}
+
+// trustLast says that the last datagram was from the sender.
+func (c *emptiedConn) trustLast() {
+	if c.sender == nil {
+		c.sender = c.from
+		c.take(bytes.Clone(c.last))
 	}
 }
 

@@ -118,13 +118,12 @@ func (s *Stream) setUp(call *rtspCall, u *base.URL) error {
 	if !overTCP {
 		video.numbers.room = reorderedInAPull
 	}
-	// The library would keep the datagrams that wait for a lost one, even at the end. So it only says, by the first, who the sender is.
+	// The library would keep the datagrams that wait for a lost one, even at the end, and drop large ones. So it only says, by the first, who the sender is.
 	client.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) {
 		if socket := sockets[m]; socket == nil {
 			video.takeFrom(m, p)
-		} else if socket.sender == nil {
-			socket.sender = socket.last
-			video.takeFrom(m, p)
+		} else {
+			socket.trustLast()
 		}
 	})
 	client.OnPacketRTCPAny(video.report)

@@ -6,6 +6,6 @@
 
 **Fix.** A session's sockets are read until they are empty. A failed write is no error, since the reader meets the connection's end by itself. The packets that wait are passed on at the end, and at a stop. In a pull the library now only says who the sender is, and our numbering puts the datagrams in order, with the library's room of 64.
 
-**Tests.** `TestDatagramsThatWaitAtAnRTSPTeardownAreRead`, `TestDatagramsThatWaitAsAnRTSPServerHangsUpAreRead`, `TestRTSPIsReadToItsEndThoughItsRequestsCannotBeAnswered`, `TestPacketsThatWaitForALostOneAreReadAtTheEnd` and `TestDatagramsThatWaitForALostOneAreReadAsAPulledCameraEnds`.
+**Tests.** `TestDatagramsThatWaitAtAnRTSPTeardownAreRead`, `TestDatagramsThatWaitAsAnRTSPServerHangsUpAreRead`, `TestRTSPIsReadToItsEndThoughItsRequestsCannotBeAnswered`, `TestPacketsThatWaitForALostOneAreReadAtTheEnd` and `TestAPulledCamerasDatagramsAreReadHoweverLargeAndThoughOneIsLost`.
 
 **Cost.** A session by UDP ends 50 ms later, or in a pull that much for each socket.
