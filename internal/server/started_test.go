@@ -13,7 +13,7 @@ import (
 
 func TestARelayThatHasJustStartedIsToldWhichCamerasItHad(t *testing.T) {
 	f := newFirm(t)
-	home := f.start(server.Config{BusListen: "127.0.0.1:0"})
+	home := f.whenReady(f.start(server.Config{BusListen: "127.0.0.1:0"}))
 	other := f.start(server.Config{BusListen: "127.0.0.1:0", BusRoutes: []string{home.Addrs().Bus}})
 	eventually(t, "ready", func() bool { return len(f.overview(other).Relays) == 2 })
 	bareEncoder{offer: "ffmpeg", path: "/whip/drone?insist=1", payloadType: 106, layers: []int{1}}.publish(f, home)
