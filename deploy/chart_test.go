@@ -138,3 +138,13 @@ func TestNothingKillsARelayBeforeItsLongestStop(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupWhoseNameLooksLikeANumberKeepsThatName(t *testing.T) {
+	if testkit.KnownBug(t, `the group 007 is now 7`) {
+		return
+	}
+	out, err := helm(t, render, `signIn: {issuer: "https://login.example.com", clientID: pages, groups: {007: {operate: true}}}`)
+	if err == nil && strings.Contains(out, `groups.yaml: "\"7\":`) {
+		t.Error("the group 007 is now 7")
+	}
+}

@@ -126,3 +126,15 @@ func TestAStoreThatReplacesNothingHasWhatIsSentAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerThatCountsFailuresIsShownEach(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	s := storeAt(t, func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		http.Error(w, "<Error><Code>InternalError</Code></Error>", http.StatusInternalServerError)
+	})
+	if _, err := s.Shared().Get(WithoutRetries(t.Context()), "a.json", 9); err == nil || asked.Load() != 1 {
+		t.Errorf("after %d requests: %v", asked.Load(), err)
+	}
+}

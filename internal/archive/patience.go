@@ -57,6 +57,13 @@ func (c watchedConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+type withoutRetries struct{}
+
+// WithoutRetries returns a context in which no request to a store is repeated, for a caller that counts its failures.
+func WithoutRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutRetries{}, true)
+}
+
 // retries counts the failures of one request.
 type retries struct{ failures, stalls int }
 
@@ -67,7 +74,7 @@ func (r *retries) again(ctx context.Context, err error) bool {
 	if errors.Is(err, errStalled) {
 		r.stalls++
 	}
-	if r.failures++; r.failures > most || r.stalls > 1 || !isTemporary(err) {
+	if r.failures++; r.failures > most || r.stalls > 1 || !isTemporary(err) || ctx.Value(withoutRetries{}) != nil {
 		return false
 	}
 	select {

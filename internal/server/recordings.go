@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"mime"
 	"net/http"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
-	"github.com/steadycast/steadycast/internal/server/share"
 )
 
 func (s *Server) routeRecordings(mux *router) {
@@ -157,33 +155,14 @@ func (r *recordings) cut(ctx context.Context, request archive.Request, use func(
 		return err
 	}
 	defer release()
-	var clip *archive.Clip
-	err = share.Insist(func() (err error) {
-		clip, err = plan.Cut(ctx, r)
-		return err
-	}, func(failure error) bool {
-		_, explained := errors.AsType[*archive.Refusal](failure)
-		return !explained && !errors.Is(failure, archive.ErrCorrupt) && r.isWell(ctx, request)
-	})
+	clip, err := plan.Cut(ctx, r)
+	if _, explained := errors.AsType[*archive.Refusal](err); err != nil && !explained && !errors.Is(err, archive.ErrCorrupt) {
+		clip, err = plan.Cut(archive.WithoutRetries(ctx), insistent{r}) // to tell one piece's fault from the store's
+	}
 	if err != nil {
 		return err
 	}
 	return use(clip)
-}
-
-// isWell reports whether the store lists a camera's pieces, and says of one that it lacks that there is none.
-func (r *recordings) isWell(ctx context.Context, request archive.Request) bool {
-	for _, err := range r.Pieces(ctx, request.Camera, request.From) {
-		if err != nil {
-			return false
-		}
-		break
-	}
-	file, err := r.Open(ctx, request.Camera, archive.Piece{})
-	if err == nil {
-		file.Close()
-	}
-	return errors.Is(err, fs.ErrNotExist)
 }
 
 // clip sends one if allow, which is shown it first, returns nil.

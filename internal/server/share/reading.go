@@ -10,15 +10,17 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/steadycast/steadycast/internal/archive"
 )
 
 const (
 	readsAtOnce = 64 // for one answer, so that 200 links take seven round trips to a far store
-	// A failure is the object's own once it has come so often, or twice and for so long, with the store well after each.
-	mostTries, longestTrying = 8, time.Second
+	// A failure is the object's own once it has come so often, with two good answers after each. A store
+	// that fails any share of its requests by chance does that less than once in 50,000 times.
+	mostTries = 8
 )
 
 // ErrUnreadable is wrapped by a failure that is one object's own. Any other failure is the store's.
@@ -28,22 +30,23 @@ var ErrUnreadable = errors.New("the store's copy is missing, damaged, or of a la
 var errContent = errors.New("its content is wrong")
 
 // Insist repeats a reading that fails while the store is otherwise well. If the failure lasts, the error wraps ErrUnreadable.
-func Insist(try func() error, well func(failure error) bool) error {
-	for tries, began := 1, time.Now(); ; tries++ {
-		err := try()
-		if err == nil || !well(err) {
-			return err
-		}
-		if tries == mostTries || errors.Is(err, errContent) || tries > 1 && time.Since(began) > longestTrying {
+// Only the first try has the store's own retries, which would make a store that fails by chance seem well.
+func Insist(ctx context.Context, try func(context.Context) error, well func(ctx context.Context, failure error) bool) error {
+	err := try(ctx)
+	ctx = archive.WithoutRetries(ctx)
+	for tries := 1; err != nil && well(ctx, err); tries++ {
+		if tries == mostTries || errors.Is(err, errContent) {
 			return fmt.Errorf("%w: %w", ErrUnreadable, err)
 		}
+		err = try(ctx)
 	}
+	return err
 }
 
 // Read shows the first bytes of an object to decode, which fails if they are not what they should be.
 func Read(ctx context.Context, s Store, key string, most int64, decode func([]byte) error) error {
 	folder, name := path.Split(key)
-	err := Insist(func() error {
+	err := Insist(ctx, func(ctx context.Context) error {
 		data, err := s.Get(ctx, key, most)
 		if err == nil {
 			if err = decode(data); err != nil {
@@ -51,7 +54,7 @@ func Read(ctx context.Context, s Store, key string, most int64, decode func([]by
 			}
 		}
 		return err
-	}, func(failure error) bool {
+	}, func(ctx context.Context, failure error) bool {
 		// Whatever answered may not have been the store. So that must list, and say of another object that there is none.
 		next, err := s.List(ctx, path.Clean(folder), strings.TrimSuffix(name, path.Ext(name)), 2)
 		if err != nil || errors.Is(failure, errContent) || !slices.Contains(next, name) {

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -160,6 +161,49 @@ func TestAFullListOfLinksComesFromAFarStoreAndASlowOneCanRevoke(t *testing.T) {
 		store.delay(4 * time.Second) // for a listing and a reading
 		if _, err := links.Revoke(t.Context(), ada(), last.ID); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAnObjectWhoseReadingHangsHidesNoOther(t *testing.T) {
+	if testkit.KnownBug(t, `the whole list fails`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemory()
+		links := NewLinks(shellOf(store))
+		testkit.Must(links.Make(t.Context(), ada(), anHour()))
+		bad := folderOf(testkit.Must(links.Make(t.Context(), ada(), anHour())).ID) + "/" + grantFile
+		hanging := faulty{store, func(_, key string) bool {
+			if key == bad {
+				time.Sleep(time.Minute)
+			}
+			return key == bad
+		}}
+		if _, err := NewLinks(shellOf(hanging)).List(t.Context(), ada(), "ada"); err != nil {
+			t.Errorf("the whole list fails: %v", err)
+		}
+	})
+}
+
+func TestRequestsAtOnceDoNotPassTheLimitOfLinks(t *testing.T) {
+	if testkit.KnownBug(t, `she has 20\d links`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemory()
+		links := NewLinks(shellOf(store))
+		for range mostLinks - 1 {
+			testkit.Must(links.Make(t.Context(), ada(), anHour()))
+		}
+		store.delay(time.Millisecond)
+		var making sync.WaitGroup
+		for range 4 {
+			making.Go(func() { links.Make(t.Context(), ada(), anHour()) })
+		}
+		making.Wait()
+		if n := len(testkit.Must(links.List(t.Context(), ada(), "ada")).Links); n > mostLinks {
+			t.Errorf("she has %d links", n)
 		}
 	})
 }
