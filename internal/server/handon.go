@@ -17,7 +17,10 @@ import (
 // So they outlive a replacement of each relay in turn, however quick. Neither wait holds up video.
 
 const (
+	// Each ends so long after it began, or after a part of a large history last moved.
 	takeBackWithin, handOnWithin = 5 * time.Second, 3 * time.Second
+	// handedOnBy, from the signal, ends the second in any case. It leaves time for the last save before a supervisor kills the relay.
+	handedOnBy = 28 * time.Second
 	// findPeersWithin is the part of the first in which a relay that was named no peers waits to hear of some.
 	findPeersWithin = 3 * time.Second
 )
@@ -35,7 +38,7 @@ func (s *Server) freshPeers(ctx context.Context) (peers []session.Address, found
 
 func (s *Server) takeBack() {
 	defer s.takenBack.Store(true)
-	ctx, cancel := context.WithTimeout(s.life, takeBackWithin)
+	ctx, cancel := s.whileHistoryMoves(s.life, takeBackWithin)
 	defer cancel()
 	defer s.state.awaitLoads(ctx)
 	if !s.clustered() {
@@ -51,9 +54,27 @@ func (s *Server) takeBack() {
 	taking.Wait()
 }
 
-func (s *Server) handOn() {
+// whileHistoryMoves returns a context that ends once no part of a large history has come or gone for so long.
+func (s *Server) whileHistoryMoves(parent context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		for wait := patience; wait > 0; wait = patience - time.Since(s.began) + time.Duration(s.historyMovedAt.Load()) {
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+func (s *Server) handOn(signalled time.Time) {
 	s.leaving.Store(true)
-	ctx, cancel := context.WithTimeout(s.life, handOnWithin)
+	atLatest, stop := context.WithTimeout(s.life, max(handOnWithin, handedOnBy-time.Since(signalled)))
+	defer stop()
+	ctx, cancel := s.whileHistoryMoves(atLatest, handOnWithin)
 	defer cancel()
 	peers, _ := s.freshPeers(ctx)
 	var handing sync.WaitGroup

@@ -55,3 +55,23 @@ func TestAHistoryGoesToTheNextRelayIfItsKeepersAreLeavingToo(t *testing.T) {
 		t.Errorf("%s was not given it", without[0].url)
 	}
 }
+
+func TestARelayIsNotReadyWhileALargeHistoryKeepsComing(t *testing.T) {
+	f := newFirm(t)
+	first := f.whenReady(f.start(beside(server.Config{})))
+	eventually(t, "it has a history", func() bool {
+		return len(get[struct{ Holdings history.Holdings }](first.url+"/peer/history/held", f.secret.Credential("report", time.Now())).Holdings) > 0
+	})
+	copiedAt := time.Now().Add(8 * time.Second)
+	slowly := roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path != "/peer/history/changes" || time.Now().After(copiedAt) {
+			return http.DefaultTransport.RoundTrip(r)
+		}
+		time.Sleep(100 * time.Millisecond)
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"more": true}`)), Request: r}, nil
+	})
+	f.whenReady(f.start(beside(server.Config{Lab: server.Lab{HTTP: slowly}}, first)))
+	if early := time.Until(copiedAt); early > 0 {
+		t.Errorf("it is ready %v before it has the whole copy", early)
+	}
+}

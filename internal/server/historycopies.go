@@ -144,6 +144,7 @@ func (s *Server) copyBatch(ctx context.Context, c copying) (more, answered bool)
 		return false, false
 	}
 	s.history.Apply(b)
+	s.noteMove(b)
 	s.historyCursors.set(c, b.Next)
 	return b.More, true
 }
@@ -218,8 +219,17 @@ func (s *Server) handOnRecord(ctx context.Context, of session.Address, members [
 }
 
 func (s *Server) ownHistoryChanges(_ context.Context, parameters url.Values) (any, *problem) {
-	return s.history.Changes(
+	b := s.history.Changes(
 		history.Cursor{Run: unsigned(parameters, "run"), Serial: unsigned(parameters, "serial")},
 		history.Selection{Relay: session.Address(parameters.Get("of")), Before: int64(unsigned(parameters, "before"))},
-	), nil
+	)
+	s.noteMove(b)
+	return b, nil
+}
+
+// noteMove notes a Batch that is part of a large copy.
+func (s *Server) noteMove(b history.Batch) {
+	if b.More {
+		s.historyMovedAt.Store(int64(time.Since(s.began)))
+	}
 }

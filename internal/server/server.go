@@ -86,7 +86,8 @@ type Server struct {
 	state              state
 	historyBegan       time.Time
 	historyCursors     cursors
-	takenBack, leaving atomic.Bool // see handon.go
+	takenBack, leaving atomic.Bool  // see handon.go
+	historyMovedAt     atomic.Int64 // likewise; a time since began
 
 	joined atomic.Bool // see meeting.go
 
@@ -267,7 +268,7 @@ func (s *Server) drain() {
 		}
 	}
 	s.log.Info("drained", "took", time.Since(began).Round(time.Millisecond))
-	s.handOn()
+	s.handOn(began)
 	if s.config.RemoveOnStop {
 		s.log.Info("removed from the cluster", "untold", s.tellOfRemoval(s.life, s.addrs.URL))
 	}
