@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
@@ -17,6 +18,8 @@ type Edge struct {
 	Upstream []session.Address
 	// Substitutes, if set, returns relays of the cluster that answer, while none of Upstream does.
 	Substitutes func() []session.Address
+	// Spares, if set, returns others of the cluster, while Upstream answers. They are for when that carries no video.
+	Spares func() []session.Address
 	// Rank, if set, returns the rank under which the cluster shows a camera of the edge's, or zero if that is not forwarded.
 	Rank func(camera string) uint32
 }
@@ -31,6 +34,17 @@ func (e *Edge) substitutes() []session.Address {
 		return nil
 	}
 	return e.Substitutes()
+}
+
+// sparesAfter is how long a camera tries the gates in vain before it tries the spares too. It outlasts a handshake by satellite.
+const sparesAfter = 4 * time.Second
+
+// spares returns those for a camera that has tried the gates in vain for so long.
+func (e *Edge) spares(camera string, inVain time.Duration) []session.Address {
+	if e.Spares == nil || inVain < sparesAfter {
+		return nil
+	}
+	return placement.Order(camera, e.Spares())
 }
 
 func (r *Relay) isEdge() bool { return r.config.Edge.Name != "" }

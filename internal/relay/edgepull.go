@@ -15,11 +15,11 @@ import (
 const hedgeAfter, slowestHedge = 300 * time.Millisecond, time.Second
 
 type edgePull struct {
-	hedges        int // dials since a relay of the cluster last answered
-	hedgeAt       units.Instant
-	namesakeUntil units.Instant // see edgerival.go
-	onPeerAt      units.Instant
-	crossing      namesakeVideo
+	hedges              int // dials since a relay of the cluster last answered
+	hedgedFrom, hedgeAt units.Instant
+	namesakeUntil       units.Instant // see edgerival.go
+	onPeerAt            units.Instant
+	crossing            namesakeVideo
 }
 
 // inEdge reports whether the camera publishes to one of the edge's relays, and the cluster has none of that name with a better right.
@@ -113,7 +113,10 @@ func (c *camera) dialCluster(now units.Instant) {
 	if slices.ContainsFunc(c.upstreams, hopeful) || now < c.hedgeAt {
 		return
 	}
-	order := r.config.Edge.gates(c.name)
+	if c.hedges == 0 {
+		c.hedgedFrom = now
+	}
+	order := append(r.config.Edge.gates(c.name), r.config.Edge.spares(c.name, now.Sub(c.hedgedFrom))...)
 	relay := order[c.hedges%len(order)]
 	c.hedges++
 	c.hedgeAt = now.Add(min(time.Duration(c.hedges)*reviewEvery, slowestHedge))

@@ -38,6 +38,7 @@ type uplink struct {
 	run        control.Run
 	began      units.Instant // the camera's publisher
 	madeAt     units.Instant
+	inVainFrom units.Instant // when it was made, or last in touch or refused
 	awaiting   bool          // the camera is being handed over to this relay
 	epoch      control.Epoch // the camera's here; Standby until it is released
 	noWorseAt  units.Instant // when it last reached the cluster as well as the camera's standby does
@@ -64,10 +65,19 @@ func (c *camera) reviewUplink(now units.Instant) {
 	if u := c.uplink; sending && !u.released() && control.Run(c.video.Timeline) == run {
 		u.release(now, s.epoch)
 	}
-	if substitutes := c.r.config.Edge.substitutes(); len(substitutes) > 0 && !c.uplink.inTouch(now) {
-		c.uplink.publisher.Enlist(substitutes)
-	}
+	c.uplink.enlistOthers(now)
 	c.uplink.reviewReach(now, s)
+}
+
+// enlistOthers gives an uplink that does not reach the cluster more relays to try.
+func (u *uplink) enlistOthers(now units.Instant) {
+	if u.inTouch(now) || !u.released() || u.denied() {
+		u.inVainFrom = now
+	}
+	edge := &u.camera.r.config.Edge
+	if others := append(edge.substitutes(), edge.spares(u.camera.name, now.Sub(u.inVainFrom))...); len(others) > 0 && !u.inTouch(now) {
+		u.publisher.Enlist(others)
+	}
 }
 
 // release has it start, given the camera's epoch here.
@@ -133,7 +143,7 @@ func (c *camera) forwardable(now units.Instant) (*source, control.Run) {
 
 func (c *camera) newUplink(now units.Instant, run control.Run, began units.Instant, codec media.Codec, eitherCodec bool) *uplink {
 	r := c.r
-	u := &uplink{camera: c, run: run, began: began, madeAt: now, noWorseAt: now.Add(dialTimeout)}
+	u := &uplink{camera: c, run: run, began: began, madeAt: now, inVainFrom: now, noWorseAt: now.Add(dialTimeout)}
 	u.publisher = publisher.Forward(publisher.Forwarding{
 		Camera: c.name, Codec: codec, EitherCodec: eitherCodec, Run: uint32(run), Video: &c.video,
 		Relays: r.config.Edge.gates(c.name), Lateness: r.config.Lateness, Rand: r.config.Rand,

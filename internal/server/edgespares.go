@@ -77,6 +77,15 @@ func (u *upstream) knownSpares() *memberfile.Upstream {
 	return u.spares.Load()
 }
 
+// sparesForVideo is relay.Edge.Spares. It has none just after an outage of the link, or video would settle far from the named relays.
+func (u *upstream) sparesForVideo() []session.Address {
+	known := u.spares.Load()
+	if known == nil || !u.gates.steady() {
+		return nil
+	}
+	return slices.DeleteFunc(wellFormed(known.Spares...), u.gates.names)
+}
+
 // seekSpares follows a report that failed.
 func (u *upstream) seekSpares(report url.Values) {
 	if known := u.spares.Load(); known != nil && u.gates.namedAllFail() {

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -15,10 +16,11 @@ const mostSubstitutes = 4
 type gates struct {
 	named []session.Address
 
-	mu        sync.Mutex
-	failing   []session.Address // of the named
-	answering []session.Address // of the rest, the latest last
-	beyondCut session.Address   // one of the rest, while it hears more of the cluster than the named do
+	mu          sync.Mutex
+	failing     []session.Address // of the named
+	answering   []session.Address // of the rest, the latest last
+	allFailedAt time.Time         // the named, at the last
+	beyondCut   session.Address   // one of the rest, while it hears more of the cluster than the named do
 }
 
 func (g *gates) answered(relay session.Address) { g.note(relay, true) }
@@ -27,6 +29,9 @@ func (g *gates) failed(relay session.Address)   { g.note(relay, false) }
 func (g *gates) note(relay session.Address, answered bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.allFail() {
+		g.allFailedAt = time.Now()
+	}
 	same := func(a session.Address) bool { return a == relay }
 	g.failing, g.answering = slices.DeleteFunc(g.failing, same), slices.DeleteFunc(g.answering, same)
 	switch named := g.names(relay); {
@@ -53,7 +58,19 @@ func (g *gates) prefer(relay session.Address) {
 func (g *gates) namedAllFail() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.allFail()
+}
+
+func (g *gates) allFail() bool {
 	return !slices.ContainsFunc(g.named, func(a session.Address) bool { return !slices.Contains(g.failing, a) })
+}
+
+// steady reports whether some of the named answer, and have done so for long enough that video should have come back too.
+func (g *gates) steady() bool {
+	const recovery = 5 * time.Second
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.allFail() && time.Since(g.allFailedAt) > recovery
 }
 
 // substitutes returns some relays that answer, if none of the named will do.

@@ -81,7 +81,7 @@ func (s *Server) openUpstream() (err error) {
 		return mistake("--edge-token: %w", err)
 	}
 	u.Name, u.Rank = u.token.current().Edge, u.rank
-	u.gates.named, u.Substitutes = u.Upstream, u.gates.substitutes
+	u.gates.named, u.Substitutes, u.Spares = u.Upstream, u.gates.substitutes, u.sparesForVideo
 	u.trust = whip.TrustGiven(u.Upstream, s.config.PlainHTTP)
 	u.dialer = whip.NewDialer(u.trust.Guard(s.config.Lab.HTTP), func(session.Request) string { return u.token.current().Text })
 	s.upstream, s.door.edge = u, u.Name
