@@ -156,6 +156,10 @@ func (d *denials) mayLack() bool {
 func (d *denials) whyBehind() string {
 	var awaited []session.Address
 	d.with(func(r *denylist.Replica) { awaited = r.Awaited() })
+	if len(awaited) == 0 && d.config.BusListen == "" && len(d.config.NATS) == 0 {
+		return fmt.Sprintf("--peers names no other relay, and this one cannot tell a new cluster from a lost disk; if there are others, start them or name them; "+
+			"if there are none, leave --peers out, or create the file %s", filepath.Join(d.config.StateDir, statedir.StartFile))
+	}
 	return fmt.Sprintf("this relay's list may be old, and no relay has answered that knows what is revoked (silent: %v); "+
 		"start the others, or to go on without their revocations, create the file %s", awaited, filepath.Join(d.config.StateDir, statedir.StartFile))
 }
@@ -180,7 +184,6 @@ func (d *denials) members(ctx context.Context) (denylist.Members, error) {
 		standings := r.Cluster().Standings()
 		m.Complete = !d.clustered() || r.Cluster().KnowsAllMembers()
 		m.Expected = len(d.config.BusRoutes)+len(d.config.NATS) > 0
-		m.AllNamed = d.config.BusListen == "" && len(d.config.NATS) == 0
 		m.Removed = slices.DeleteFunc(slices.Clone(d.namedPeers), func(peer session.Address) bool { return standings[peer] != cluster.Removed })
 		maps.DeleteFunc(standings, func(_ session.Address, s cluster.Standing) bool { return s == cluster.Removed })
 		m.All, m.Edges = slices.Sorted(maps.Keys(standings)), r.Cluster().Edges()

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -34,13 +35,30 @@ func TestALoneRelayCountsOneThatItHasAnswered(t *testing.T) {
 	f.wantAnswer("after a restart", call("GET", first.url+"/api/relays", f.token(watching("*")), ""), 503, "admits nobody")
 }
 
-func TestANewRelayWhosePeersNameOnlyItselfStarts(t *testing.T) {
-	f := newFirm(t)
+// It may be the one that all the others name, back with an empty disk.
+func TestANewRelayWhosePeersNameOnlyItselfSaysHowToStartIt(t *testing.T) {
+	f, dir := newFirm(t), t.TempDir()
 	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	free.Close()
-	r := f.whenReady(f.start(server.Config{Listen: free.Addr().String(), StateDir: t.TempDir(), Peers: []string{"http://" + free.Addr().String()}}))
-	if receipt := f.revoke(r, f.token(watching("*"))); !receipt.Confirmed {
-		t.Errorf("it gives %+v", receipt)
+	r := f.start(server.Config{Listen: free.Addr().String(), StateDir: dir, Peers: []string{"http://" + free.Addr().String()}})
+	eventually(t, "it says why it waits", func() bool { return strings.Contains(f.log.String(), "leave --peers out") })
+	f.wantAnswer("meanwhile", call("GET", r.url+"/api/relays", f.token(watching("*")), ""), 503, "admits nobody")
+	f.write(dir + "/start-empty")
+	f.whenReady(r)
+}
+
+func TestANewRelayWhosePeersNameOnlyItselfStarts(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it waits for the operator`) {
+		return
+	}
+	f := alone(t)
+	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	free.Close()
+	r := f.start(server.Config{Listen: free.Addr().String(), StateDir: t.TempDir(), Peers: []string{"http://" + free.Addr().String()}})
+	ready := func() bool { return call("GET", r.url+"/readyz", "", "").StatusCode == 200 }
+	eventually(t, "it starts, or says why not", func() bool { return ready() || strings.Contains(f.log.String(), "admitting nobody") })
+	if !ready() {
+		t.Error("it waits for the operator")
 	}
 }
 

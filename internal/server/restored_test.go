@@ -3,19 +3,30 @@ package server_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/cluster/denylist"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/server/statedir"
 )
 
 func TestAnOldCopyOfTheStoreBringsNoRevokedLinkBack(t *testing.T) {
 	s := sharer{firm: newFirm(t), store: t.TempDir()}
 	s.Provider = s.provider()
 	config := server.Config{SignIn: s.Config, Store: s.store, Share: true, StateDir: t.TempDir()}
+	var roomless []revocation.Entry // these take no room from a link
+	for i := range revocation.MaxEntries / 2 {
+		roomless = append(roomless, revocation.SignOutOf(time.Now(), fmt.Sprint(i), time.Now()), revocation.Entry{Kind: revocation.Token, ID: fmt.Sprint(i), At: 1, Expires: 2})
+	}
+	dir := testkit.Must(statedir.Lock(config.StateDir))
+	testkit.Must(0, dir.Save(denylist.State{List: revocation.Of(roomless...)}))
+	dir.Close()
 	s.relay = s.start(config)
 	ada := s.SignIn("ada", "hosts")
 	link, other := s.link(ada, liveTerms("drone-1", time.Hour)), s.link(ada, liveTerms("drone-1", time.Hour))

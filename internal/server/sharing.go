@@ -47,8 +47,9 @@ func openSharing(s *Server) {
 			complain.Do(func() { s.log.Warn("links and downloads cannot be read or saved", "why", err) })
 		},
 	}
-	if s.recordings.disk != nil { // so that the folder is known to have been there, though nobody has asked for it
-		s.goroutines.Go(func() { s.recordings.shared.List(s.life, "none", "", 1) })
+	if s.recordings.disk != nil { // so that the folder is known to have been there, though only another relay has been asked for it
+		look := func() { s.recordings.shared.List(s.life, "none", "", 1) }
+		s.goroutines.Go(func() { look(); s.every(time.Second, look) })
 	}
 	s.sharing.downloads = share.NewDownloads(shell)
 	if s.door.people != nil {
@@ -143,10 +144,15 @@ func (sh *sharing) revokeLink(w http.ResponseWriter, r *http.Request, pass token
 func (sh *sharing) remember(link share.Link) {
 	now, list := time.Now(), sh.door.revoked.Load()
 	e := revocation.Entry{Kind: revocation.Token, ID: link.ID, At: now.Unix(), Expires: link.Expires.Unix() + 1}
-	if _, known := list.Find(e.Kind, e.ID); known || sh.denials.dir == nil || !link.Expires.After(now) || list.Len() >= revocation.MaxEntries/2 {
+	if _, known := list.Find(e.Kind, e.ID); known || sh.denials.dir == nil || !link.Expires.After(now) {
 		return
 	}
-	sh.denials.with(func(r *denylist.Replica) { r.Merge(revocation.Of(e)) })
+	inForce := list.Unexpired(now).Only(func(e revocation.Entry) bool { return e.Kind != revocation.SignOut })
+	list, err := list.Add(now, e)
+	if err != nil || inForce.Len() >= revocation.MaxEntries/2 {
+		return
+	}
+	sh.denials.with(func(r *denylist.Replica) { r.Merge(list) })
 	sh.denials.save() // which is tried again, as peers are told, within a second
 }
 

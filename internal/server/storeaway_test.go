@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,4 +39,20 @@ func TestAStoreWhoseDiskIsAwayIsNeitherEmptyNorWrittenTo(t *testing.T) {
 	testkit.Must(0, os.Remove(s.store))
 	testkit.Must(0, os.Rename(s.store+".away", s.store))
 	s.wantAnswer("a guest, once it is back", s.ask("GET", "/api/me", link.Token, ""), 200, "link from ada")
+}
+
+func TestARelayThatIsNeverAskedLearnsOfTheSharedFolder(t *testing.T) {
+	f, config := newFirm(t), server.Config{Store: t.TempDir(), Share: true, StateDir: t.TempDir()}
+	r := f.whenReady(f.start(config))
+	noted := func(text string) func() bool {
+		return func() bool {
+			note, _ := os.ReadFile(config.StateDir + "/shared-disk.json")
+			return strings.Contains(string(note), text)
+		}
+	}
+	eventually(t, "it has seen none", noted(`"existed":false`))
+	testkit.Must(0, os.Mkdir(config.Store+"/steadycast.shared", 0o700))
+	eventually(t, "it has seen another relay's", noted(`"existed":true`))
+	testkit.Must(0, os.Remove(config.Store+"/steadycast.shared"))
+	f.wantAnswer("the findings", call("GET", r.url+"/api/findings/drone-1", f.token(keeps("drone-1", token.Span{})), ""), 503, "store")
 }

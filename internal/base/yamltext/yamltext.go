@@ -23,11 +23,16 @@ func Documents(text []byte) (documents []*ast.DocumentNode, _ error) {
 		if i < len(tokens) && tokens[i].Type != token.DocumentHeaderType && tokens[i].Type != token.DocumentEndType {
 			continue
 		}
-		file, err := parser.Parse(tokens[start:i], 0)
+		part := tokens[start:i]
+		start = i + 1
+		if directive := slices.IndexFunc(part, func(t *token.Token) bool { return t.Type == token.DirectiveType }); directive >= 0 && i < len(tokens) {
+			part = part[:directive] // such as %YAML 1.2, which is of the next document
+		}
+		file, err := parser.Parse(part, 0)
 		if err != nil {
 			return nil, err
 		}
-		documents, start = append(documents, file.Docs...), i+1
+		documents = append(documents, file.Docs...)
 	}
 	return documents, nil
 }

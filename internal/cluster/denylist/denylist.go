@@ -92,7 +92,6 @@ type Replica struct {
 	asks      bool // Advance has been called, as it never is on a relay that keeps no state
 	knowsAll  bool // of the members
 	expected  bool // as in Members
-	allNamed  bool // likewise
 	peers     map[session.Address]*peer
 	spotCheck units.Instant
 }
@@ -140,14 +139,13 @@ type Members struct {
 	Removed  []session.Address // those that the settings still name, and that are not in All
 	Complete bool              // no more are expected to be found
 	Expected bool              // the settings lead to some, though none may be known
-	AllNamed bool              // the settings lead to none but those that they name
 	Edges    []token.Pass
 }
 
 // SetMembers takes them whenever they may have changed.
 func (r *Replica) SetMembers(m Members) {
 	known := r.peers
-	r.state.Edges, r.expected, r.allNamed = m.Edges, m.Expected, m.AllNamed
+	r.state.Edges, r.expected = m.Edges, m.Expected
 	r.knowsAll, r.state.Members, r.peers = m.Complete, m.Heard, make(map[session.Address]*peer, len(m.All))
 	for _, address := range m.All {
 		r.peers[address] = cmp.Or(known[address], &peer{next: r.began})
@@ -215,7 +213,7 @@ func (r *Replica) heardEnough(now units.Instant) bool {
 	}
 	if alone := len(answered)+silent == 1; alone {
 		noneToFind := r.knowsAll || !r.expected
-		return (r.state.Founded || r.allNamed) && noneToFind && now.Sub(r.began) >= Listen
+		return r.state.Founded && noneToFind && now.Sub(r.began) >= Listen
 	}
 	return someCaughtUp || r.knowsAll && silent == 0
 }

@@ -19,7 +19,7 @@ func TestEveryNameInTheFileOfGroupsIsTheTextThatWasWritten(t *testing.T) {
 }
 
 func TestEveryDocumentOfTheFileOfGroupsCounts(t *testing.T) {
-	groups, err := ParseGroups([]byte("1.10: &o {operate: true}\nb: *o\n---\nc: {operate: true}\n"))
+	groups, err := ParseGroups([]byte("# ours\n%YAML 1.2\n---\n1.10: &o {operate: true}\nb: *o\n---\nc: {operate: true}\n"))
 	if names := slices.Sorted(maps.Keys(groups)); err != nil || !slices.Equal(names, []string{"1.10", "b", "c"}) {
 		t.Errorf("it has %q, %v", names, err)
 	}

@@ -4,7 +4,7 @@
 
 **Cause.** The guide was written before the shared folder, and a link's revocation was only in the store.
 
-**Fix.** The guide restores findings, pictures and downloads, and never links. In case somebody restores all the same, a relay also puts each revoked link in the cluster's list of revocations, until it expires.
+**Fix.** The guide restores findings, pictures and downloads, and never links. In case somebody restores all the same, a relay also puts each revoked link in the cluster's list of revocations, until it expires. At first sign-outs and expired entries counted toward the half of that list which links may take, as an independent test found.
 
 **Test.** `TestAnOldCopyOfTheStoreBringsNoRevokedLinkBack`.
 
