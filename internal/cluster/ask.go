@@ -38,9 +38,10 @@ type Question struct {
 	// JustStarted asks the peer to add the cameras that it has LastSeenOn this relay to those that its Statement has as Awaited.
 	JustStarted bool
 
-	asked units.Instant
-	to    *peer
-	round *Round
+	asked   units.Instant
+	to      *peer
+	round   *Round
+	routine bool
 }
 
 // Listener is what answers at an address.
@@ -88,6 +89,7 @@ func (r *Round) review(now units.Instant) (over bool) {
 // asking is one peer's Questions on one topic.
 type asking struct {
 	pending   int
+	waits     bool          // a routine one does, for its turn
 	settledAt units.Instant // when the last was answered, or failed
 	owedSince units.Instant // when the first was asked that no answer has followed, or zero
 }
@@ -103,14 +105,22 @@ func (a asking) older(now units.Instant, than time.Duration) bool {
 
 // ask puts a Question to a peer, as part of a round unless that is nil.
 func (n *Node) ask(now units.Instant, p *peer, topic Topic, camera string, round *Round) {
-	if n.config.Ask == nil || p.asking[topic].pending == mostPending {
-		return
+	n.put(now, Question{Topic: topic, Camera: camera, to: p, round: round})
+}
+
+// put gives the shell a Question, and reports whether it could.
+func (n *Node) put(now units.Instant, q Question) bool {
+	a := &q.to.asking[q.Topic]
+	if n.config.Ask == nil || a.pending == mostPending {
+		return false
 	}
-	p.asking[topic].owedSince = cmp.Or(p.asking[topic].owedSince, now)
-	if p.asking[topic].pending++; round != nil {
-		round.waiting++
+	a.owedSince = cmp.Or(a.owedSince, now)
+	if a.pending++; q.round != nil {
+		q.round.waiting++
 	}
-	n.config.Ask(Question{Peer: p.Address, Topic: topic, Camera: camera, JustStarted: n.JustStarted(now), asked: now, to: p, round: round})
+	q.Peer, q.JustStarted, q.asked = q.to.Address, n.JustStarted(now), now
+	n.config.Ask(q)
+	return true
 }
 
 // begin starts the clock of a round whose Questions have been asked.
@@ -140,7 +150,9 @@ func (ps *Peers) Unanswered(now units.Instant, relay session.Address, topic Topi
 // Answered takes the shell's Answer.
 func (n *Node) Answered(now units.Instant, a Answer) {
 	p := a.to
-	p.asking[a.Topic].pending--
+	if p.asking[a.Topic].pending--; a.routine {
+		n.routines.pending--
+	}
 	if p.asking[a.Topic].settledAt = now; a.OK {
 		p.asking[a.Topic].owedSince = 0
 	}
@@ -171,14 +183,19 @@ func (n *Node) Poll(now units.Instant) {
 	n.gossip(now)
 	for _, p := range n.unheard { // so that its dead cameras are forgotten, and an alias is found out, though nobody asks for a list
 		if p.asking[AboutCameras].due(now, askEvery) {
-			n.ask(now, p, AboutCameras, "", nil)
+			n.askInTurn(now, p, AboutCameras)
 		}
 	}
 	for _, p := range n.all {
-		if every := n.lookEvery(now, p); every != 0 && p.asking[AboutAddress].due(now, every) {
+		switch every := n.lookEvery(now, p); {
+		case every == 0 || !p.asking[AboutAddress].due(now, every):
+		case every < askEvery: // which lists wait for
 			n.ask(now, p, AboutAddress, "", nil)
+		default:
+			n.askInTurn(now, p, AboutAddress)
 		}
 	}
+	n.askRoutines(now)
 }
 
 // lookEvery returns how often to look at what listens at a peer's address, or zero.

@@ -191,6 +191,7 @@ type membership struct {
 	// Until these, Discovery has not been clear for long enough to have found everybody.
 	blindUntil, foreignUntil units.Instant
 	joinRound                *Round
+	joinRounds               int
 	gossipAt                 units.Instant
 	gossips                  uint32
 }
@@ -222,7 +223,7 @@ func (n *Node) gossip(now units.Instant) {
 	switch {
 	case n.joining:
 		n.joinRound = newRound()
-		for _, p := range peers {
+		for _, p := range n.joinSample(peers) {
 			n.ask(now, p, AboutMembers, "", n.joinRound)
 		}
 		n.begin(now, n.joinRound, Patience)

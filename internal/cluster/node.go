@@ -107,6 +107,7 @@ type Node struct {
 
 	rounds             []*Round // that are not over
 	lastCall, nextCall *Round
+	routines           routines
 
 	caughtUp bool
 	beats    int

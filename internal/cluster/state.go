@@ -197,7 +197,7 @@ func (ps *Peers) Probe(now units.Instant, dial func(session.Address)) {
 	ps.unheard = ps.unheard[:0]
 	for _, p := range ps.list {
 		c := &p.contact
-		if p.gone && (!c.failed || now.Sub(c.DialledAt) >= probeEvery) {
+		if p.gone && (!c.failed || now.Sub(c.DialledAt) >= probeEvery) && ps.hasTurnToProbe(now, p) {
 			dial(p.Address)
 		}
 		answersAlone := p.gone && c.Answers(now) && now.Sub(c.RegainedAt) > regainAfter

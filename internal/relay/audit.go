@@ -47,7 +47,7 @@ func (r *Relay) keepAuditing(now units.Instant) {
 		a.nextAt, a.asked = now.Add(r.cluster.Beat()), map[session.Address]bool{}
 	}
 	if now.Sub(r.reach.began) < catchingUp {
-		r.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) (isNew bool) {
+		r.cluster.AuditDelays(now, func(peer session.Address) (isNew bool) {
 			isNew, a.asked[peer] = !a.asked[peer], true
 			return isNew
 		})
@@ -55,6 +55,7 @@ func (r *Relay) keepAuditing(now units.Instant) {
 	if now >= a.nextAt {
 		a.nextAt = now.Add(r.cluster.Beat())
 		creditors := r.Creditors(now)
-		r.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) bool { return !r.hears(now, peer) || slices.Contains(creditors, peer) })
+		r.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) bool { return slices.Contains(creditors, peer) })
+		r.cluster.AuditDelays(now, func(peer session.Address) bool { return !r.hears(now, peer) && !slices.Contains(creditors, peer) })
 	}
 }
