@@ -85,7 +85,7 @@ func (w *watcher) ping(now, arrived units.Instant, body []byte) {
 // The time is used to fetch the camera.
 func (w *watcher) mustWait(now, arrived units.Instant, ping control.Ping) bool {
 	if w.startAt == 0 {
-		w.startAt = max(w.r.callIn(now, ping.Bond, ping.Wait), w.warmup.opens)
+		w.startAt = max(w.r.callIn(now, ping.Bond, ping.Wait), w.warmup.opens).Add(w.joinInflux(now))
 		w.camera.seek(now)
 	}
 	w.kept, w.keptAt = ping, arrived

@@ -48,6 +48,7 @@ type strain struct {
 	at       units.Instant
 	sent     feed.Counts // by then
 	means    [len(memories)]mean
+	lately   float64 // as in its last period
 	settled  settled
 	limited  int // newcomers whose links have been found to carry no more than they are sent
 	trains   probe.Quota
@@ -125,6 +126,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 			share = max(share, (used-s.means[0].Cores+work.Cores)/cores)
 		}
 	}
+	s.lately = lately
 	r.shed(now, period{elapsed, share, lately, s.means[0].video / max(s.means[0].seated, 1), r.lag.takeStalls()})
 	if s.overload.relieved && s.overload.depth > 0 {
 		s.means[1] = s.means[0] // what it measured while it waited for its core says nothing of the load now

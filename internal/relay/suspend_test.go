@@ -77,3 +77,27 @@ func TestAViewerThatHasLostItsRelayWaitsOnAFullOneOnlyIfAllAreFull(t *testing.T)
 		t.Error("it is admitted, though a peer has room")
 	}
 }
+
+func TestLayersAreTakenInProportionToTheViewersWhoWait(t *testing.T) {
+	for newcomers, want := range map[int][2]float64{1: {0, 0.5}, 50: {deepest, deepest}} {
+		s := &swamped{bench: newBench(1000)}
+		var ids []session.ID
+		for range 100 + newcomers {
+			id, _ := s.offer(insister)
+			ids = append(ids, id)
+		}
+		start := func(ids []session.ID) {
+			for _, id := range ids {
+				s.ping(id, 1, s.now)
+			}
+		}
+		start(ids[:100])
+		s.work(3*time.Second, 45*ms)
+		if start(ids[100:]); s.suspended() != newcomers {
+			t.Fatalf("%d of %d newcomers wait", s.suspended(), newcomers)
+		}
+		if s.work(300*ms, 45*ms); s.lowered() < want[0] || s.lowered() > want[1] {
+			t.Errorf("%d newcomers took %v layers from each of 100 viewers", newcomers, s.lowered())
+		}
+	}
+}
