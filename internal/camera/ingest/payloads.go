@@ -5,9 +5,6 @@ import (
 	"slices"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
-	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpav1"
-	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
-	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph265"
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpmjpeg"
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpvp8"
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpvp9"
@@ -25,21 +22,13 @@ type payload struct {
 func payloadOf(f format.Format) (payload, error) {
 	switch f := f.(type) {
 	case *format.H264:
-		const stapB, mtap16, mtap24, fuA, fuB = 25, 26, 27, 28, 29
-		d, err := f.CreateDecoder()
-		unpack := nalUnits(d.Decode, rtph264.ErrMorePacketsNeeded, func(p []byte) (bool, byte) { return p[0]&0x1f == fuA, p[1] })
-		return payload{H264, annexB(f.SPS, f.PPS), except(unpack, func(first byte) byte { return first & 0x1f }, stapB, mtap16, mtap24, fuB)}, err
+		_, err := f.CreateDecoder() // which refuses the modes that are not read
+		return payload{H264, annexB(f.SPS, f.PPS), h264InRTP.unpacker()}, err
 	case *format.H265:
-		const fu, paci = 49, 50
-		d, err := f.CreateDecoder()
-		unpack := nalUnits(d.Decode, rtph265.ErrMorePacketsNeeded, func(p []byte) (bool, byte) { return p[0]>>1&0x3f == fu, p[2] })
-		return payload{H265, annexB(f.VPS, f.SPS, f.PPS), except(unpack, func(first byte) byte { return first >> 1 & 0x3f }, paci)}, err
+		_, err := f.CreateDecoder()
+		return payload{H265, annexB(f.VPS, f.SPS, f.PPS), h265InRTP.unpacker()}, err
 	case *format.AV1:
-		d, err := f.CreateDecoder()
-		return payload{AV1, nil, patiently(func(p *rtp.Packet) ([]byte, error) {
-			units, err := d.Decode(p)
-			return joinOBUs(units), err
-		}, rtpav1.ErrMorePacketsNeeded)}, err
+		return payload{AV1, nil, av1Unpacker()}, nil
 	case *format.VP8:
 		d, err := f.CreateDecoder()
 		return payload{VP8, nil, patiently(d.Decode, rtpvp8.ErrMorePacketsNeeded)}, err
@@ -65,47 +54,6 @@ func patiently(unpack func(*rtp.Packet) ([]byte, error), more error) func(*rtp.P
 			return nil, nil
 		}
 		return data, err
-	}
-}
-
-var (
-	errUnfinished  = errors.New("the last NAL unit lacks its end")
-	errInterleaved = errors.New("its type of packet is not read")
-	errShort       = errors.New("a header is cut short")
-)
-
-// except refuses the types of packet that carry pictures in a way that the library does not read.
-func except(unpack func(*rtp.Packet) ([]byte, error), typeOf func(first byte) byte, unread ...byte) func(*rtp.Packet) ([]byte, error) {
-	return func(p *rtp.Packet) ([]byte, error) {
-		if slices.Contains(unread, typeOf(p.Payload[0])) {
-			return nil, errInterleaved
-		}
-		return unpack(p)
-	}
-}
-
-// nalUnits unpacks H.264 or H.265. Their fragments show that a unit has lost its first or its last, even if a server has
-// numbered the rest without a gap. The library tells only of the first. With errUnfinished, this packet's bytes are still good.
-func nalUnits(decode func(*rtp.Packet) ([][]byte, error), more error, fragment func([]byte) (is bool, flags byte)) func(*rtp.Packet) ([]byte, error) {
-	const start, end = 0x80, 0x40
-	var open bool
-	return func(p *rtp.Packet) ([]byte, error) {
-		if len(p.Payload) < 3 { // no slice, and no parameter set
-			return nil, nil
-		}
-		is, flags := fragment(p.Payload)
-		unfinished := open && (!is || flags&start != 0)
-		open = is && flags&end == 0
-		marked := *p
-		marked.Marker = true // or the library would say where pictures end, which is the assembler's job
-		units, err := decode(&marked)
-		switch {
-		case err != nil && !errors.Is(err, more):
-			return nil, err
-		case unfinished:
-			return annexB(units...), errUnfinished
-		}
-		return annexB(units...), nil
 	}
 }
 

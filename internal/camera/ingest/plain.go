@@ -167,12 +167,19 @@ func (s *Stream) readRTP(next pieces, kind uint8) error {
 		read, f = append(read[max(0, len(read)-beforeSPS):], piece{data: bytes.Clone(p.data)}), formatOf(p.data)
 	}
 	s.expect(f, nil)
-	for video, next := s.newRTPVideo(f, reorderedOverUDP), next.after(read); ; {
+	video, sender := s.newRTPVideo(f, reorderedOverUDP), oneSender{kind: f.PayloadType(), beside: s.passOver}
+	for next := next.after(read); ; {
 		p, err := next()
+		due := sender.rest()
+		if err == nil {
+			due = sender.take(p)
+		}
+		for _, p := range due {
+			video.takeBytes(p.data, nil)
+		}
 		if err != nil {
 			return err
 		}
-		video.takeBytes(bytes.Clone(p.data), nil)
 	}
 }
 

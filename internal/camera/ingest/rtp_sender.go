@@ -1,0 +1,64 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pion/rtp"
+)
+
+// leastSilence is how long a sender must have stopped for, before another with the same format is taken for its restart.
+const leastSilence = 300 * time.Millisecond
+
+// oneSender keeps a port's video to one SSRC, since a second camera that is pointed there would be shown and recorded as the first.
+// The other's packets are kept until it is known whether it runs beside the first or in its place. It does no I/O.
+type oneSender struct {
+	kind   uint8 // the video's payload type
+	beside func()
+
+	ssrc      uint32
+	heard     time.Time
+	pause     time.Duration // its longest between two packets
+	contested bool          // another has run beside it
+	others    []piece       // since it was heard, with the times that they came
+	bytes     int
+}
+
+// take returns the datagrams that are now to be read, which are its caller's to keep.
+func (o *oneSender) take(p piece) []piece {
+	var h rtp.Header
+	p.data, p.came = bytes.Clone(p.data), cmp.Or(p.arrived, time.Now()).Add(-p.unread)
+	if _, err := h.Unmarshal(p.data); err != nil || isRTCP(p.data) || h.PayloadType != o.kind {
+		return []piece{p}
+	}
+	silence := p.came.Sub(cmp.Or(o.heard, p.came))
+	if o.heard.IsZero() || h.SSRC == o.ssrc {
+		if len(o.others) > 0 {
+			o.contested = true
+			o.beside()
+		}
+		o.ssrc, o.heard, o.pause, o.others, o.bytes = h.SSRC, p.came, max(o.pause, silence), nil, 0
+		return []piece{p}
+	}
+	o.others, o.bytes = append(o.others, p), o.bytes+len(p.data)+datagramOverhead
+	patience := min(max(leastSilence, 2*o.pause), senderPatience)
+	if o.contested {
+		patience = senderPatience
+	}
+	if silence < patience && o.bytes < mostUnread {
+		return nil
+	}
+	taken := slices.DeleteFunc(o.others, func(other piece) bool { return !bytes.Equal(other.data[8:12], p.data[8:12]) })
+	*o = oneSender{kind: o.kind, beside: o.beside, ssrc: h.SSRC, heard: p.came}
+	return taken
+}
+
+// rest returns what waits at the end, unless that ran beside the video.
+func (o *oneSender) rest() []piece {
+	if o.contested {
+		return nil
+	}
+	return o.others
+}

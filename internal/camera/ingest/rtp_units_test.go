@@ -1,0 +1,54 @@
+package ingest
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/pion/rtp"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
+)
+
+func TestAPacketMayHaveAnyNumberOfUnits(t *testing.T) {
+	const units = 100
+	for f, tc := range map[format.Format]struct{ header, unit, want string }{
+		&format.H264{}: {"\x18", "\x00\x02\x41s", "\x00\x00\x00\x01\x41s"},
+		&format.H265{}: {"\x60\x01", "\x00\x03\x02\x01s", "\x00\x00\x00\x01\x02\x01s"},
+		&format.AV1{}:  {"\x00", "\x02\x20t", "\x22\x01t"},
+	} {
+		p := &rtp.Packet{Header: rtp.Header{Marker: true}, Payload: append([]byte(tc.header), bytes.Repeat([]byte(tc.unit), units)...)}
+		if got, err := testkit.Must(payloadOf(f)).unpack(p); !bytes.Equal(got, bytes.Repeat([]byte(tc.want), units)) {
+			t.Errorf("%s gives %d bytes: %v", f.Codec(), len(got), err)
+		}
+	}
+}
+
+func TestAV1IsUnpackedAsTheLibraryPacksIt(t *testing.T) {
+	f := &format.AV1{PayloadTyp: video}
+	sent := [][]byte{{0x08, 1}, append([]byte{0x30}, bytes.Repeat([]byte("frame"), 1000)...), {0x20, 2}, {0x20, 3}, {0x20, 4}, {0x20, 5}}
+	unpack := testkit.Must(payloadOf(f)).unpack
+	var got []byte
+	for _, p := range testkit.Must(testkit.Must(f.CreateEncoder()).Encode(sent)) {
+		got = append(got, testkit.Must(unpack(p))...)
+	}
+	if !bytes.Equal(got, joinOBUs(sent)) {
+		t.Errorf("it gives %d bytes for %d", len(got), len(joinOBUs(sent)))
+	}
+}
+
+func TestAPortKeepsToOneSenderOfRTPUntilThatHasStopped(t *testing.T) {
+	t.Parallel()
+	first, second := datagramsOf(x264+" -ssrc 1 -f rtp", "rtp"), datagramsOf(x264+" -vf noise=alls=60 -qp 10 -ssrc 2 -f rtp", "rtp")
+	alike := func(a, b Unit) bool { return bytes.Equal(a.Data, b.Data) }
+	want, _ := received(t, sending{0, first})
+	if got, _ := received(t, sending{0, first}, sending{500 * ms, second[:len(second)/4]}); !slices.EqualFunc(got, want, alike) {
+		t.Errorf("beside another sender, it gives %s", outline(got))
+	}
+	next, _ := received(t, sending{0, second})
+	if got, _ := received(t, sending{0, first}, sending{2*time.Second + ms, second}); !slices.EqualFunc(got, append(want, next...), alike) {
+		t.Errorf("after a restart, it gives %s", outline(got))
+	}
+}

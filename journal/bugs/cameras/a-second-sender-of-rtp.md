@@ -1,0 +1,11 @@
+# A second sender of RTP displaced a camera that was still sending
+
+**Found by** an independent test. A second camera was pointed at an `rtp://` port for 6 s. It was shown and recorded under the first one's name, the first one's 194 frames were dropped, and the log said nothing.
+
+**Cause.** A port was kept only against a sender of another format. Seventeen packets in a row from another SSRC passed for a loss and a restart.
+
+**Fix.** A port keeps to one SSRC. Another's packets wait until the first has been silent for 300 ms, or twice its longest pause, and are then all read. If the first speaks meanwhile, they are a further video, which the log names, and from then on it takes 3 s of silence. Waiting 3 s at once would have darkened every sender that restarts.
+
+**Test.** `TestAPortKeepsToOneSenderOfRTPUntilThatHasStopped`.
+
+**Cost, and what is left.** A sender that restarts at once is shown up to 300 ms later. Two senders of bare MPEG-TS to one port are still mixed, which shows as a loss.
