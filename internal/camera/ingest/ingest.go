@@ -83,6 +83,8 @@ type Config struct {
 	tap.Access
 	// Listen waits for the source to call.
 	Listen bool
+	// Admitted, if set, is then told that it has, before the source is. It may be told twice.
+	Admitted func()
 	// Port, if set, keeps an SRT or UDP source's port open from one stream to the next.
 	Port *Port
 	// Binding is where udp:// and rtp:// listen.
@@ -189,6 +191,7 @@ func open(ctx context.Context, c Config, connect func(*Stream) (func() error, er
 		s.Close(err)
 		return nil, err
 	}
+	s.admit()
 	go func() {
 		defer end()
 		defer close(s.ended)
@@ -237,6 +240,12 @@ func (s *Stream) Close(why error) { s.end(why) }
 func (s *Stream) OnClose(f func()) { context.AfterFunc(s.life, f) }
 
 func (s *Stream) closesWithIt(c io.Closer) { s.OnClose(func() { c.Close() }) }
+
+func (s *Stream) admit() {
+	if s.config.Listen && s.config.Admitted != nil {
+		s.config.Admitted()
+	}
+}
 
 // lost tells of video that will yield no unit.
 func (s *Stream) lost(why error) {

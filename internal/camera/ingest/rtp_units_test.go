@@ -21,7 +21,7 @@ func TestAPacketMayHaveAnyNumberOfUnits(t *testing.T) {
 	} {
 		p := &rtp.Packet{Header: rtp.Header{Marker: true}, Payload: append([]byte(tc.header), bytes.Repeat([]byte(tc.unit), units)...)}
 		if got, err := testkit.Must(payloadOf(f)).unpack(p); !bytes.Equal(got, bytes.Repeat([]byte(tc.want), units)) {
-			t.Errorf("%s gives %d bytes: %v", f.Codec(), len(got), err)
+			t.Errorf("%T gives %d bytes: %v", f, len(got), err)
 		}
 	}
 }
@@ -41,10 +41,10 @@ func TestAV1IsUnpackedAsTheLibraryPacksIt(t *testing.T) {
 
 func TestAPortKeepsToOneSenderOfRTPUntilThatHasStopped(t *testing.T) {
 	t.Parallel()
-	first, second := datagramsOf(x264+" -ssrc 1 -f rtp", "rtp"), datagramsOf(x264+" -vf noise=alls=60 -qp 10 -ssrc 2 -f rtp", "rtp")
+	first, second := datagramsOf(x264+" -ssrc 1 -f rtp", "rtp"), datagramsOf(x264+" -vf scale=480:270,noise=alls=60:allf=t -qp 20 -ssrc 2 -f rtp", "rtp")
 	alike := func(a, b Unit) bool { return bytes.Equal(a.Data, b.Data) }
 	want, _ := received(t, sending{0, first})
-	if got, _ := received(t, sending{0, first}, sending{500 * ms, second[:len(second)/4]}); !slices.EqualFunc(got, want, alike) {
+	if got, _ := received(t, sending{0, first}, sending{500 * ms, second}); !slices.EqualFunc(got, want, alike) {
 		t.Errorf("beside another sender, it gives %s", outline(got))
 	}
 	next, _ := received(t, sending{0, second})

@@ -44,9 +44,6 @@ func (s dialer) call(ctx context.Context, config ingest.Config) (*connection, er
 	if err != nil {
 		return nil, err
 	}
-	if config.Listen && s.admitted != nil {
-		s.admitted()
-	}
 	return s.take(ctx, stream)
 }
 

@@ -45,7 +45,7 @@ func (s dialer) dial(ctx context.Context) (*connection, error) {
 
 // config returns what package ingest is told of any source.
 func (s dialer) config() ingest.Config {
-	return ingest.Config{AnyFormat: true, Observe: s.observers.Unit, Telemetry: s.observers.Telemetry, Port: s.port, Lost: s.Lost, Spare: s.Spare, Rendition: s.Rendition}
+	return ingest.Config{AnyFormat: true, Observe: s.observers.Unit, Telemetry: s.observers.Telemetry, Port: s.port, Admitted: s.admitted, Lost: s.Lost, Spare: s.Spare, Rendition: s.Rendition}
 }
 
 func (s dialer) tellOfLoss(why error) {

@@ -43,7 +43,6 @@ func TestACallerThatWasLetInIsKeptThoughItsOldConnectionsQueueArrives(t *testing
 
 	go connect()
 	second := call()
-	time.Sleep(frameTime) // the agent knows of the call only after it has answered
 	film(first, 40)
 	eventually(t, "the queue has arrived", func() bool { return old.replay.Newest().Nth == 2 })
 	select {
