@@ -300,7 +300,7 @@ func (a *Archiver) Close() error {
 		a.fleet.noteLoss()
 		return errors.New("the end of the recording is lost, since the disk is full or has stalled")
 	}
-	if a.uploader != nil && !a.disk.guest.Load() && !a.yielding.Load() {
+	if a.uploader != nil && a.ownsFolder() && !a.yielding.Load() {
 		if a.disk.shared.Load() {
 			a.disk.outdated.Store(true)
 		}

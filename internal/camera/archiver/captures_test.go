@@ -3,6 +3,8 @@ package archiver
 import (
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestATimeThatIsCalledProvedIsItsFramesOwn(t *testing.T) {
@@ -35,5 +37,19 @@ func TestATimeThatIsCalledProvedIsItsFramesOwn(t *testing.T) {
 			})
 			r.wantTimes(plain(), ms, taken)
 		})
+	}
+}
+
+func TestAClockThatIsSetBackBetweenKeyframesDatesTheFramesUntilTheNext(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it ends at 5s`) {
+		return
+	}
+	r := newRig(t)
+	r.send(plain().units[:125], func(i int, u *unit) bool {
+		u.Captured = dusk.Add(time.Duration(i)*frame - time.Duration(min(1, i/110))*300*ms)
+		return true
+	})
+	if r.stop(); r.last.End().Sub(dusk) != 4700*ms {
+		t.Errorf("it ends at %v", r.last.End().Sub(dusk))
 	}
 }

@@ -61,6 +61,9 @@ func TestACameraThatHasGoneKeepsNothingOpenAndIsRecordedWhenItReturns(t *testing
 				t.Errorf("%d files are open", openIn(r.Dir))
 			}
 		}
+		if _, err := StartFleet(r.Config); err != errTaken {
+			t.Errorf("another gateway in its directory gets %v", err)
+		}
 		r.check(fleet.Close())
 		r.wantListed(11*second, "h264 0-1, h264 10-11, unknown 1-10")
 	})

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/time/rate"
 
 	"github.com/steadycast/steadycast/client"
@@ -61,7 +62,9 @@ func StartFleet(c Config) (*Fleet, error) {
 		f.pacer = newPacer(f.room)
 		f.store = c.Store.Through(f.pacer.wrapOneOfMany)
 	}
+	f.floor.lock = flock.New(c.Dir, flock.SetFlag(os.O_RDONLY))
 	if err := f.await(f.takeUp); err != nil {
+		f.floor.lock.Close()
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -124,6 +127,9 @@ func (f *Fleet) takeUp() error {
 		}
 	}
 	names, err := archive.Dir(dir).Cameras(context.Background())
+	if ours, unlockable := f.floor.lock.TryLock(); !ours && unlockable == nil && len(names) > 0 && !f.config.hasMetSiblings() {
+		return errTaken
+	}
 	for _, name := range names {
 		if err == nil && token.CheckCamera(name) == nil {
 			_, _, err = f.started(name)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -16,6 +18,8 @@ type floor struct {
 	done   chan struct{}
 	hidden atomic.Bool // some of what a disk has covered is yet to be moved onto it
 
+	// lock is on the directory itself. It keeps another gateway from starting there, as the locks of resting cameras cannot.
+	lock    *flock.Flock
 	place   place
 	covered []place
 }
@@ -40,6 +44,7 @@ func (f *Fleet) watchFloor(ctx context.Context) {
 		for _, p := range append(f.floor.covered, f.floor.place) {
 			p.close()
 		}
+		f.floor.lock.Close()
 	}()
 }
 
@@ -52,8 +57,10 @@ func (f *Fleet) followFloor() {
 		} else {
 			fl.place.close()
 		}
+		fl.lock.Close()
 		fl.place = openPlace(f.config.Dir)
 	}
+	fl.lock.TryLock() // a sibling may have it, and not every system locks a directory
 	for len(fl.covered) > 0 {
 		if err := f.uncover(fl.covered[0]); err != nil {
 			f.complain.Do(func() { f.config.Log.Error(errHidden.Error(), "why", err) })

@@ -24,9 +24,11 @@ type Siblings interface {
 
 func (c Config) siblingMayWrite() bool { return c.Siblings != nil && c.Siblings.MayWrite(c.Camera) }
 
+func (c Config) hasMetSiblings() bool { return c.Siblings != nil && c.Siblings.Met() }
+
 // stayAsGuest is for a lock that another process has. It fails unless that may be a sibling.
 func (d *disk) stayAsGuest() error {
-	if !d.guest.Load() && (d.Siblings == nil || !d.Siblings.Met()) {
+	if !d.guest.Load() && !d.hasMetSiblings() {
 		return errTaken
 	}
 	d.guest.Store(true)

@@ -231,3 +231,24 @@ func TestANoteThatNamesADeletedPieceBecomesTheBookmark(t *testing.T) {
 		t.Errorf("it has %v", testkit.Must(os.ReadDir(r.unreadNote(""))))
 	}
 }
+
+func TestDamageThatOnlyADecoderCanFindIsNotListedAsSoundWhenNoneRuns(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `it is listed as sound`) {
+		return
+	}
+	v := encode(ingest.MPEG2, "96x64", 1, "-c:v mpeg2video -g 25 -f mpegts")
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		for i, u := range v.units {
+			if u.Arrived = time.Now(); i == 10 {
+				u = cutShort(u)
+			}
+			a.Unit(source.ID{Connection: 1}, u)
+			time.Sleep(frame)
+		}
+		r.check(a.Close())
+		if l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk.Add(second), dusk)); len(l.Holes)+len(l.Unchecked()) == 0 {
+			t.Errorf("it is listed as sound: %+v", l.Spans)
+		}
+	})
+}

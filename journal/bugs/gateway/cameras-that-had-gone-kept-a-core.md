@@ -10,4 +10,4 @@
 
 **Test.** `TestACameraThatHasGoneKeepsNothingOpenAndIsRecordedWhenItReturns`.
 
-**Cost.** A resting camera has no lock. So a second gateway that is given the same directory by mistake is refused only while a camera there is being written, and `recording upload` may run beside a gateway. Whoever writes a camera still takes its lock first.
+**Cost.** A resting camera has no lock. So `recording upload`, or an agent, may now take its folder beside a gateway. A lock on the directory itself still keeps a second gateway out, but not on Windows or NFS. Whoever writes a camera still takes its lock first.
