@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -128,10 +129,7 @@ func TestAShortDiskCostsOnlyTheOldestPiecesOfAllCameras(t *testing.T) {
 	free, size := space(dir)
 	_, lacks := d.reserve(size)
 	testkit.Must(0, os.WriteFile(dir+"/other", make([]byte, free-leastFree(size)-uint64(lacks)+4096), 0o600))
-	eventually(t, "it has room again", func() bool { return !d.shortAt(dir) })
-	if exists(files[0]) {
-		t.Error("the oldest piece is still there")
-	}
+	eventually(t, "the oldest piece has made room", func() bool { return !d.shortAt(dir) && !exists(files[0]) })
 	for n, file := range files[requestsAtOnce+1:] {
 		if !exists(file) {
 			t.Errorf("piece %d of %d is deleted too", requestsAtOnce+1+n, len(files))
@@ -181,7 +179,9 @@ func TestADiskThatIsMountedLateGetsWhatAGuestOrARestingCameraRecordedBeneathIt(t
 	dir := t.TempDir()
 	files := layCameras(t, dir, 3)
 	fleet := testkit.Must(StartFleet(Config{Dir: dir, Siblings: new(sibling), Log: slog.New(slog.DiscardHandler)}))
-	eventually(t, "its cameras rest", func() bool { return openIn(dir) == 0 })
+	eventually(t, "its cameras rest", func() bool {
+		return openIn(dir) == 0 && !slices.ContainsFunc(fleet.all(), func(a *Archiver) bool { return !a.tended.Load() })
+	})
 	kernel(t, "mount -t tmpfs -o size=40m tmpfs "+dir)
 	defer syscall.Unmount(dir, syscall.MNT_DETACH)
 	testkit.Must(0, fleet.Close())
