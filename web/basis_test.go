@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"fmt"
+	"image"
 	"regexp"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/footage"
 )
@@ -60,6 +62,19 @@ func TestTheBadgeAndTheStillSayOnlyWhatIsProvedAndNameThePublisher(t *testing.T)
 	}
 }
 
+// hasUnprovedSign reports whether the badge's corner has a patch of that sign's paper.
+func hasUnprovedSign(screen image.Image) bool {
+	paper := 0
+	for y := range 60 {
+		for x := range 130 {
+			if r, g, b, _ := screen.At(x, y).RGBA(); r>>8<<16|g>>8<<8|b>>8 == 0xd5dbe3 {
+				paper++
+			}
+		}
+	}
+	return paper > 500
+}
+
 func TestAnUnprovedPictureThatTakesOverWhileThePageIsBusyIsNotLive(t *testing.T) {
 	r := startRelay(t)
 	r.publishAs("lens", client.Capture)
@@ -68,7 +83,8 @@ func TestAnUnprovedPictureThatTakesOverWhileThePageIsBusyIsNotLive(t *testing.T)
 	b.run(`document.body.replaceChildren()`)
 	embed(b, r)
 	b.await(`liveHeight()`)
-	screen := film(b)
+	picture := filmPictures(b)
+	screen := func() look { return lookAt(picture()) }
 	sees(t, screen, look{green: true, coloured: true})
 
 	holder := newHolder(t)
@@ -76,7 +92,10 @@ func TestAnUnprovedPictureThatTakesOverWhileThePageIsBusyIsNotLive(t *testing.T)
 	b.run(`setTimeout(() => until(() => liveHeight() && (waitFor(%q), true), Infinity)); 0`, holder.url)
 	holder.await()
 	r.publishAs("radio", client.Arrival)
-	sees(t, screen, look{coloured: true})
+	testkit.Poll{Every: 50 * time.Millisecond, Patience: patience}.Until(t, "the sign says STREAMING", func() bool {
+		now := picture() // NEAR LIVE has the same look, and the first publisher may go from that back to LIVE
+		return lookAt(now) == look{coloured: true} && hasUnprovedSign(now)
+	})
 	for range 20 {
 		if time.Sleep(100 * time.Millisecond); screen().green {
 			t.Fatal("the badge says LIVE again")

@@ -42,6 +42,11 @@ func lookAt(screen image.Image) (l look) {
 
 // film returns the latest look of the screen, as the compositor has it. A screenshot would wait for the page.
 func film(b tab) func() look {
+	screen := filmPictures(b)
+	return func() look { return lookAt(screen()) }
+}
+
+func filmPictures(b tab) func() image.Image {
 	var latest atomic.Pointer[[]byte]
 	must(b.t, b.Do(chromedp.Func(func(ctx context.Context, session *chromedp.Target) error {
 		frames := cdp.Events(b.t.Context(), session, cdpage.ScreencastFrame)
@@ -57,13 +62,13 @@ func film(b tab) func() look {
 		_, err := cdp.Call(ctx, session, cdpage.StartScreencast, cdpage.StartScreencastParams{Format: cdpage.StartScreencastFormatPng, SendLastFrame: new(true)})
 		return err
 	})))
-	return func() look {
+	return func() image.Image {
 		if latest.Load() == nil {
-			return look{}
+			return &image.RGBA{}
 		}
 		screen, err := png.Decode(bytes.NewReader(*latest.Load()))
 		must(b.t, err)
-		return lookAt(screen)
+		return screen
 	}
 }
 
