@@ -156,7 +156,7 @@ paths:
         - {name: earlier, in: query, description: The `auth_time` of other sign-ins of this person that are to end too., schema: {type: array, maxItems: 8, items: {type: integer}}}
       responses:
         "200":
-          description: It is in force on this relay, and on those that answer it. `confirmed` is as for a revocation.
+          description: It is in force on this relay, and on those that answer it. `confirmed` is as for a revocation, and false if it had ended already.
           content: {application/json: {schema: {type: object, required: [confirmed], properties: {confirmed: {type: boolean}}}}}
         4XX: {$ref: "#/components/responses/Refused"}
         5XX: {$ref: "#/components/responses/Unavailable"}

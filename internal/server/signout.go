@@ -22,7 +22,7 @@ func (d *denials) signOut(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
-	name, signedIn, err := d.door.people.Signer(text)
+	name, signedIn, err := d.door.people.Signer(r.Context(), text)
 	switch {
 	case err != nil:
 		return refuse(statusOf(err), "%v", err)
@@ -33,17 +33,14 @@ func (d *denials) signOut(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
-	before := d.door.revoked.Load()
-	if before.SignedOut(token.Pass{Subject: name, Issued: signedIn, Person: &token.Person{}}) {
-		times = nil // what has ended can end nothing else
+	now, list, own := time.Now(), d.door.revoked.Load(), revocation.Of()
+	if list.SignedOut(token.Pass{Subject: name, Issued: signedIn, Person: &token.Person{}}) {
+		reply(w, http.StatusOK, map[string]bool{"confirmed": false}) // what has ended can end nothing else, nor keep every relay busy
+		return nil
 	}
-	now, list, own := time.Now(), before, revocation.Of()
 	var e revocation.Entry
 	for _, at := range append(times, signedIn) {
 		e = revocation.SignOutOf(now, name, at)
-		if known, ok := before.Find(e.Kind, e.ID); ok {
-			e = known // a request that is repeated writes to no disk
-		}
 		if list, err = list.Add(now, e); err != nil {
 			return refuse(http.StatusInsufficientStorage, "%v", err)
 		}

@@ -19,6 +19,9 @@ func TestASignOutEndsOnlyItsOwnSignInsAndAllTheirRenewals(t *testing.T) {
 	}
 	signOut := func(query, text string) response { return call("POST", r.url+"/api/signout"+query, text, "") }
 	f.wantAnswer("another provider's token", signOut("", f.provider().Sign(jwt.MapClaims{"iss": p.Config.Issuer})), 401, "")
+	down := f.provider()
+	down.Down.Store(true)
+	f.wantAnswer("a relay that has yet to read the keys", call("POST", f.start(server.Config{SignIn: down.Config}).url+"/api/signout", down.Sign(nil), ""), 503, "")
 	f.wantAnswer("a token that is of no sign-in", signOut("", f.token(watching("drone"))), 401, "")
 	f.wantAnswer("no auth_time", signOut("", of("ada", nil, 600)), 422, "does not say when")
 	f.wantAnswer("a bad time", signOut("?earlier=x", of("ada", now-10, 600)), 400, "auth_time")

@@ -24,13 +24,7 @@ func (p *Provider) MayHaveMade(text string) bool {
 
 // Check returns what an ID token allows.
 func (p *Provider) Check(ctx context.Context, text string) (token.Pass, error) {
-	identity, err := p.verify(text)
-	if err == token.ErrUntrusted { // a provider may sign with a key as soon as it has published it
-		read := p.reread(ctx)
-		if identity, err = p.verify(text); err == token.ErrUntrusted && !read {
-			err = ErrUnreached
-		}
-	}
+	identity, err := p.identify(ctx, text, time.Now)
 	if err != nil {
 		return token.Pass{}, err
 	}
@@ -49,10 +43,21 @@ func (p *Provider) Check(ctx context.Context, text string) (token.Pass, error) {
 	}
 }
 
-func (p *Provider) verify(text string) (token.Identity, error) {
+func (p *Provider) identify(ctx context.Context, text string, now func() time.Time) (token.Identity, error) {
+	identity, err := p.verify(text, now)
+	if err == token.ErrUntrusted { // a provider may sign with a key as soon as it has published it
+		read := p.reread(ctx)
+		if identity, err = p.verify(text, now); err == token.ErrUntrusted && !read {
+			err = ErrUnreached
+		}
+	}
+	return identity, err
+}
+
+func (p *Provider) verify(text string, now func() time.Time) (token.Identity, error) {
 	p.shell.Checking <- struct{}{}
 	defer func() { <-p.shell.Checking }()
-	return p.current().keys.CheckIdentity(text, p.config.Issuer, p.config.ClientID, time.Now())
+	return p.current().keys.CheckIdentity(text, p.config.Issuer, p.config.ClientID, now())
 }
 
 // Groups returns what each may do now.

@@ -1,6 +1,7 @@
 package signin
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -14,7 +15,7 @@ var ErrSignedOut = errors.New("you have signed out; sign in again")
 
 // Signer returns whose an ID token is, and when they gave their password, which is zero if it does not say.
 // The token may have expired, and needs no rights: another address may still be able to renew its sign-in.
-func (p *Provider) Signer(text string) (name string, signedIn time.Time, err error) {
+func (p *Provider) Signer(ctx context.Context, text string) (name string, signedIn time.Time, err error) {
 	var said jwt.RegisteredClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(text, &said); err != nil || said.ExpiresAt == nil {
 		return "", signedIn, token.ErrMalformed
@@ -23,9 +24,7 @@ func (p *Provider) Signer(text string) (name string, signedIn time.Time, err err
 	if !at.Before(said.ExpiresAt.Time) {
 		at = said.ExpiresAt.Add(-time.Second)
 	}
-	p.shell.Checking <- struct{}{}
-	defer func() { <-p.shell.Checking }()
-	identity, err := p.current().keys.CheckIdentity(text, p.config.Issuer, p.config.ClientID, at)
+	identity, err := p.identify(ctx, text, func() time.Time { return at })
 	if err != nil {
 		return "", signedIn, err
 	}
