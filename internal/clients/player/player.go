@@ -59,11 +59,15 @@ type Player struct {
 	carriers carriers
 	screen   screen
 	caption  caption
+	refusal  caption
 	wall     *Wall
 	picture  wall.Picture
 
 	layer               media.Layer // of the last frame
 	preferred, bearable media.Layer // the highest that the inspector wants, and that the device decodes in time
+
+	mayDelay  bool          // the inspector has agreed to a delayed picture where there is no live one
+	distantAt units.Instant // when a relay first blamed distance since then
 
 	heardAt, videoAt units.Instant // when the last datagram came, and the last of video
 	tellAt, reportAt units.Instant
@@ -98,6 +102,7 @@ func (p *Player) Prefer(highest media.Layer, reports bool) {
 // AllowDelay is viewer.Viewer's.
 func (p *Player) AllowDelay(delay time.Duration) {
 	p.screen.sleep.Grace = max(p.screen.sleep.Grace, media.GraceFor(delay))
+	p.mayDelay = media.GraceFor(delay) > 0
 	p.viewer.AllowDelay(delay)
 }
 

@@ -57,6 +57,14 @@ var stopped = [...]string{
 		"Its operator can set --max-asymmetry, or run a relay nearer you.",
 }
 
+const (
+	buffering = "Buffering the delayed picture."
+	// toDelay is how long a picture that distance keeps from being live may take to come delayed.
+	toDelay = 6 * time.Second
+	// outage is a silence that no full link explains.
+	outage = 2 * time.Second
+)
+
 // wordsFor returns nothing for a reason that a later relay may have added.
 func wordsFor(words []string, why control.Why) string {
 	if int(why) >= len(words) {
@@ -68,6 +76,9 @@ func wordsFor(words []string, why control.Why) string {
 func (p *Player) state(now units.Instant) State {
 	stats := p.viewer.Stats()
 	s := State{Relay: stats.Relay, Standby: stats.Standby, Why: stats.Why, Failovers: stats.Failovers, Reduced: wordsFor(reduced[:], stats.Why)}
+	if stats.Why == control.Capped && p.preferred == media.MaxLayers-1 {
+		s.Reduced = reduced[control.Starting] // the relay has yet to hear that a limit has gone
+	}
 	if stats.Why == control.Capped && p.bearable < p.preferred {
 		s.Reduced = "This device cannot decode more in time"
 	}
@@ -85,15 +96,17 @@ func (p *Player) state(now units.Instant) State {
 	if judged := p.screen.badge.freshUntil != 0; judged && now > p.screen.badge.until && now < p.screen.motion.until {
 		s.Reduced = "At times the picture may be over 400 ms old"
 	}
-	known := p.caption.hold(now, cmp.Or(s.Refusal, p.knownCause(now, stats)), now < p.screen.motion.until)
+	known := p.caption.hold(now, cmp.Or(p.refusal.steady(now, s.Refusal, s.Denied), p.knownCause(now, stats)), now < p.screen.motion.until)
 	s.Cause = cmp.Or(known, p.symptom(now, stats))
 	if stats.GraceRefused {
 		s.Cause += " " + viewer.NoDelay
 	}
 	p.screen.motion.marginal = known != "" && (stats.Why == control.TooFar || stats.Why == control.FarCamera || stats.Why == control.LateSource || stats.Why == control.TooSlow)
-	switch {
-	case p.picture.Paused() && s.Refusal == "":
+	switch unheard := !stats.Answering && now.Sub(p.heardAt) >= outage; {
+	case p.picture.Paused() && s.Refusal == "" && !unheard:
 		s.Headline, s.Cause = "Paused", "To leave room for the main picture."
+	case p.awaitsDelay(now, stats):
+		s.Headline, s.Cause = "Connecting", buffering
 	case p.screen.motion.until != 0:
 		s.Headline = "Picture stopped"
 	case known != "" || stats.Answering && stats.Why == control.Undelivered:
@@ -102,6 +115,18 @@ func (p *Player) state(now units.Instant) State {
 		s.Headline = "Connecting"
 	}
 	return s
+}
+
+// awaitsDelay reports whether the first picture is about to come delayed, so that distance is nothing to complain of.
+func (p *Player) awaitsDelay(now units.Instant, stats viewer.Stats) bool {
+	if !p.mayDelay || stats.GraceRefused || !stats.Answering || p.screen.motion.until != 0 {
+		return false
+	}
+	if p.distantAt == 0 && (stats.Why == control.TooFar || stats.Why == control.FarCamera) {
+		p.distantAt = now
+	}
+	isDistance := p.caption.cause == stopped[control.TooFar] || p.caption.cause == stopped[control.FarCamera]
+	return isDistance && now.Sub(p.distantAt) < toDelay
 }
 
 // knownCause returns why there is no picture, if there is evidence for it.
@@ -123,7 +148,7 @@ func (p *Player) knownCause(now units.Instant, stats viewer.Stats) string {
 func (p *Player) symptom(now units.Instant, stats viewer.Stats) string {
 	switch hasMoved := p.screen.motion.until != 0; {
 	case stats.Answering && stats.Grace > 0 && !hasMoved && stats.Why != control.Undelivered && now.Sub(p.videoAt) < longestGap:
-		return "Buffering the delayed picture."
+		return buffering
 	case stats.Answering && (hasMoved || stats.Why == control.Undelivered) && now.Sub(p.videoAt) < longestGap:
 		return "Frames are arriving late or incomplete."
 	case stats.Answering:
@@ -132,6 +157,8 @@ func (p *Player) symptom(now units.Instant, stats viewer.Stats) string {
 		return "Reaching a relay."
 	case stats.StandbyAnswering:
 		return "The relay has stopped answering. Moving to another."
+	case now.Sub(p.heardAt) < time.Second: // as on a link that downloads have filled
+		return "The relay’s answers are late. Your connection may be full."
 	default:
 		return "No relay is answering. Your connection may be down."
 	}
@@ -148,6 +175,18 @@ func (c *caption) hold(now units.Instant, cause string, moving bool) string {
 	const holdFor = 2 * time.Second
 	if cause != "" || moving || now.Sub(c.at) >= holdFor {
 		c.cause, c.at = cause, now
+	}
+	return c.cause
+}
+
+// steady keeps a refusal on the screen for long enough to read, while relays that are tried in turn each give another.
+func (c *caption) steady(now units.Instant, refusal string, final bool) string {
+	const toRead = 3 * time.Second
+	if refusal == "" {
+		return ""
+	}
+	if final || c.cause == "" || now.Sub(c.at) >= toRead {
+		c.cause, c.at = refusal, now
 	}
 	return c.cause
 }
