@@ -173,12 +173,17 @@ func (b tab) look(name string) {
 	for _, size := range [][2]int64{{390, 844}, {1440, 900}} {
 		call(b, emulation.SetDeviceMetricsOverride, emulation.SetDeviceMetricsOverrideParams{Width: size[0], Height: size[1], DeviceScaleFactor: 1})
 		b.await(fmt.Sprintf(`innerWidth === %d && document.documentElement.scrollWidth <= innerWidth`, size[0]))
-		if dir := os.Getenv("STEADYCAST_SCREENSHOTS"); dir != "" {
-			must(b.t, b.Do(chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
-				picture, err := chromedp.Run(ctx, chromedp.CaptureScreenshot())
-				return cmp.Or(err, os.WriteFile(filepath.Join(dir, fmt.Sprintf("%s-%d.png", name, size[0])), picture, 0o600))
-			})))
-		}
+		b.shoot(fmt.Sprintf("%s-%d", name, size[0]))
+	}
+}
+
+// shoot leaves a picture of the page in STEADYCAST_SCREENSHOTS, if that is set.
+func (b tab) shoot(name string) {
+	if dir := os.Getenv("STEADYCAST_SCREENSHOTS"); dir != "" {
+		must(b.t, b.Do(chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
+			picture, err := chromedp.Run(ctx, chromedp.CaptureScreenshot())
+			return cmp.Or(err, os.WriteFile(filepath.Join(dir, name+".png"), picture, 0o600))
+		})))
 	}
 }
 

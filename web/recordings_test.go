@@ -30,6 +30,11 @@ func (f flight) at(frame int) time.Time { return f.start.Add(time.Duration(frame
 func recordFlight(t *testing.T) flight { return recordFlightFrom(t, time.Now().Add(-time.Hour)) }
 
 func recordFlightFrom(t *testing.T, start time.Time) flight {
+	return recordFlightWith(t, start, h264Period)
+}
+
+// recordFlightWith takes how many frames apart the keyframes are, which is a multiple of h264Period.
+func recordFlightWith(t *testing.T, start time.Time, group int) flight {
 	f := flight{t.TempDir(), start}
 	frames := h264Cards(t, 0)[:900]
 	recorder, err := archiver.Start(archiver.Config{Dir: f.dir, Camera: "mast", Basis: client.Capture, Codec: client.H264, Log: slog.New(slog.DiscardHandler)})
@@ -37,7 +42,7 @@ func recordFlightFrom(t *testing.T, start time.Time) flight {
 	for n, data := range frames {
 		if n < 300 || n >= 450 {
 			now := time.Now()
-			recorder.Frame(camera.Reencoded{Unit: ingest.Unit{Codec: ingest.H264, Data: data, Key: n%h264Period == 0, PTS: f.at(n).Sub(f.start), NoDTS: true, Arrived: now, Held: now.Sub(f.at(n))}})
+			recorder.Frame(camera.Reencoded{Unit: ingest.Unit{Codec: ingest.H264, Data: data, Key: n%group == 0, PTS: f.at(n).Sub(f.start), NoDTS: true, Arrived: now, Held: now.Sub(f.at(n))}})
 		}
 	}
 	must(t, recorder.Close())

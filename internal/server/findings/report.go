@@ -74,7 +74,7 @@ func (b Book) Plan(ctx context.Context, by Access, q Query) (*Report, error) {
 		return nil, fmt.Errorf("%w of %s in that time, among those that you may see", ErrNotFound, by.Camera)
 	}
 	r := &Report{Version: version, Camera: by.Camera, From: archive.Time{Time: q.From}, To: archive.Time{Time: q.To}, Findings: []Entry{}, Unreadable: l.Unreadable, by: by}
-	if q.From.Before(by.Span.From) || !by.Span.To.IsZero() && (q.To.IsZero() || !by.Span.Has(q.To)) {
+	if q.From.Before(by.Span.From) || !by.Span.To.IsZero() && (q.To.IsZero() || q.To.After(by.Span.To)) {
 		r.Limited = "Whoever downloaded it could see only some of the time that was asked for."
 	}
 	for _, k := range l.Findings {

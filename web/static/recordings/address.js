@@ -18,8 +18,8 @@ const text = (value) => (typeof value === 'number' ? new Date(value).toISOString
 /** @param {Place} place */
 export const address = (place) => `#${new URLSearchParams(Object.entries(place).filter(([, value]) => value).map(([name, value]) => [name, text(value)]))}`;
 
-/** @type {(name: string) => number} A time of the address, or NaN. */
-export const timeIn = (name) => Date.parse(settings.get(name)?.match(/^\d{4}-.*(Z|[+-]\d\d:\d\d)$/)?.[0] ?? '');
+/** @type {(name: string) => number} A time of the address, or NaN. A bare + in it is read as a space. */
+export const timeIn = (name) => Date.parse(settings.get(name)?.replace(/ (?=\d\d:\d\d$)(?<=:\d\d(\.\d+)? )/, '+').match(/^\d{4}-.*(Z|[+-]\d\d:\d\d)$/)?.[0] ?? '');
 
 /**
  * Puts a place in the address.

@@ -3,8 +3,8 @@
 import { el } from '../page.js';
 import { guardUnsaved, saveFile } from '../player/saving.js';
 import { timesOf } from './arrivals.js';
-import { takesToSave } from './periods.js';
-import { clip, list } from './store.js';
+import { ROUNDING, isSpoilt, nextSpoilt, spansOf, takesToSave } from './periods.js';
+import { NewDamage, OUTAGE, clip, list } from './store.js';
 import { verdict } from './verdict.js';
 import { sentence, utc, write } from './words.js';
 
@@ -40,7 +40,7 @@ export class Clipper {
   mark(end, time) {
     if (time !== this[end]) this.chooseAnew();
     this[end] = time;
-    if (this.from > this.to) this[end === 'from' ? 'to' : 'from'] = NaN;
+    if (this.from > this.to) [this.from, this.to] = end === 'to' ? [this.to, this.from] : [this.from, NaN]; // a later start begins another clip
     this.#show();
   }
 
@@ -90,13 +90,28 @@ export class Clipper {
     attempt.owed = takesToSave(attempt.periods, marks, attempt.take).map((take) => ({ take, from: marks.from }));
     while (attempt.owed.length) {
       const [{ take, from }] = attempt.owed;
-      const part = await clip({ camera: this.#camera, from, to: marks.to, take }, { signal, onProgress, patience: patienceFor(marks.to - from) });
-      await saveFile(part.file);
-      receipts.append(...receipt(part));
-      files.push({ from: part.start, to: part.end, take });
-      if (part.next <= marks.to) attempt.owed[0].from = part.next;
+      const spoilt = nextSpoilt(attempt.periods, from, take);
+      const to = Math.min(marks.to, (spoilt?.from ?? Infinity) - ROUNDING);
+      let next = spoilt?.to ?? Infinity;
+      const hasSpoilt = attempt.periods.some(isSpoilt);
+      if (from <= to && (!hasSpoilt || spansOf(attempt.periods, take).some((span) => span.to > from && span.from <= to))) {
+        const options = { signal, onProgress, patience: patienceFor(to - from), outlasts: OUTAGE };
+        const part = await clip({ camera: this.#camera, from, to, take }, options).catch((error) => (error instanceof NewDamage ? undefined : Promise.reject(error)));
+        if (!part) {
+          attempt.periods = await list(this.#camera, marks.from, marks.to + 1);
+          continue;
+        }
+        await saveFile(part.file);
+        receipts.append(...receipt(part));
+        files.push({ from: part.start, to: part.end, take });
+        if (part.next <= to) ({ next } = part);
+      }
+      if (next <= marks.to) attempt.owed[0].from = next;
       else attempt.owed.shift();
     }
+    if (files.length) return;
+    attempt.owed = [{ take: attempt.take, from: marks.from }];
+    throw new Error('All of its video is damaged in the store.');
   }
 
   #show() {

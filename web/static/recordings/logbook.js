@@ -4,8 +4,8 @@
 import { el, refill } from '../page.js';
 import { guardUnsaved, saveFile } from '../player/saving.js';
 import { PAUSE, flightsOf } from './flights.js';
-import { spansOf } from './periods.js';
-import { between, get, list } from './store.js';
+import { ROUNDING, spansOf } from './periods.js';
+import { OUTAGE, between, get, list } from './store.js';
 import { sentence, utc, write } from './words.js';
 
 /** @import { Interval } from './periods.js' */
@@ -36,6 +36,8 @@ const lengthOf = (ms) => (ms < 120_000 ? `${Math.round(ms / 1000)} s` : `${Math.
 export class Logbook {
   /** @type {Interval[]} */
   #spans = [];
+  /** @type {import('./store.js').Period[]} */
+  #withheld = [];
   /** @type {Finding[]} */
   #findings = [];
   #unreadable = 0;
@@ -67,7 +69,7 @@ export class Logbook {
   follow(time) {
     if (this.#range.from <= time && time < this.#range.to) return;
     [this.#spans, this.#findings, this.#range] = [[], [], { from: Math.max(0, time - DAY), to: time + DAY }];
-    this.#listedAt = 0;
+    [this.#withheld, this.#listedAt] = [[], 0];
     this.refresh();
   }
 
@@ -85,8 +87,9 @@ export class Logbook {
     try {
       const [periods, found] = await Promise.all([list(this.#camera, part.from, part.to), this.#page.mayRead ? this.#listFindings(range) : undefined]);
       if (own !== this.#loads) return;
-      const outside = this.#spans.filter(({ from, to }) => from < part.from || to > part.to);
-      [this.#spans, this.#range] = [[...outside, ...spansOf(periods)], range];
+      const isOutside = (/** @type {Interval} */ { from, to }) => from < part.from || to > part.to;
+      [this.#spans, this.#range] = [[...this.#spans.filter(isOutside), ...spansOf(periods)], range];
+      this.#withheld = [...this.#withheld.filter(isOutside), ...periods.filter(({ withheld }) => withheld)];
       [this.#findings, this.#unreadable] = [found?.findings ?? [], found?.unreadable ?? 0];
       if (part.to === range.to) this.#listedAt = now;
       this.#draw(found?.failure);
@@ -116,7 +119,9 @@ export class Logbook {
     refill(this.#parts.flights, flights.slice(0, MOST_LISTED).map((flight) => this.#row(flight)));
     const [from, to] = [this.#range.from, this.#range.to].map((time) => utc(time, 0, 16));
     const remarks = [failure, this.#unreadable && `${this.#unreadable} of the findings cannot be read.`, flights.length > MOST_LISTED && `Only the last ${MOST_LISTED} are shown.`];
-    write(this.#parts, { listed: `${flights.length ? 'Listed' : 'None'} from ${from}${this.#range.to < this.#listedAt ? ` to ${to}` : ' on'}, in UTC.`, unlisted: remarks.filter(Boolean).join(' ') });
+    const { why } = this.#withheld.at(-1) ?? {};
+    const listed = `${flights.length ? 'Listed' : why ? 'None that you may open' : 'None'} from ${from}${this.#range.to < this.#listedAt ? ` to ${to}` : ' on'}, in UTC.`;
+    write(this.#parts, { listed: why ? `${listed} Withheld: ${sentence(why)}` : listed, unlisted: remarks.filter(Boolean).join(' ') });
     this.#parts.further.hidden = false;
   }
 
@@ -124,13 +129,27 @@ export class Logbook {
   #row({ from, to, recorded, findings }) {
     const isCut = from < this.#range.from + PAUSE || to > this.#range.to - PAUSE;
     const isLive = this.#spans.some((span) => span.from >= from && span.to <= to && Math.abs(this.#listedAt - span.to) < LATELY);
-    const about = recorded ? `${lengthOf(to - from)}${isCut ? ', and it may go on beyond this list' : ''}` : 'No recording is in the store';
+    const isCropped = this.#withheld.some((period) => period.to >= from - ROUNDING && period.from <= to + ROUNDING);
+    const beyond = isCropped ? ', and more of it may be withheld' : isCut ? ', and it may go on beyond this list' : '';
+    const about = recorded ? `${lengthOf(to - from)}${beyond}` : 'No recording is in the store';
     return el('li', {},
       el('button', { 'data-key': `flight ${from}`, onclick: () => this.#page.goTo(from) },
-        el('b', {}, `${utc(from, 5, 16)} – ${utc(to, utc(to, 0, 10) === utc(from, 0, 10) ? 11 : 5, 16)}`), el('small', {}, about), ...isLive ? [el('small', { className: 'on' }, 'Being recorded')] : []),
+        el('b', {}, `${utc(from, 5, 16)} – ${utc(to, utc(to, 0, 10) === utc(from, 0, 10) ? 11 : 5, 16)}`), el('small', {}, about), ...isLive ? [el('small', { className: 'on' }, 'Recorded in the last minute')] : []),
       ...findings.map((finding) => el('button', { className: 'finding', 'data-key': finding.id, onclick: () => this.#page.open(finding) },
         el('bdi', {}, finding.note || '(no note)'), el('small', {}, `${finding.estimated ? 'About ' : ''}${utc(finding.at, 11, 19)}, by `, el('bdi', {}, finding.author)))),
       ...findings.length ? [el('button', { className: 'report', 'data-key': `report ${from}`, onclick: () => this.#report(from, to) }, 'Download the report')] : []);
+  }
+
+  /**
+   * Promises a flight's ends as they are now. It may have gone on since it was listed, and have further findings.
+   * @param {Interval} listed
+   */
+  async #present({ from, to }) {
+    const end = Math.max(this.#range.to, to + DAY);
+    const [periods, found] = await Promise.all([list(this.#camera, to, end), this.#listFindings({ from: this.#range.from, to: end })]);
+    if (found.failure) throw new Error(found.failure);
+    const same = flightsOf([...this.#spans, ...spansOf(periods)], found.findings).filter((flight) => flight.from <= to && flight.to >= from);
+    return between(Math.min(from, ...same.map((flight) => flight.from)), Math.max(to, ...same.map((flight) => flight.to)));
   }
 
   /**
@@ -144,7 +163,9 @@ export class Logbook {
     try {
       say('Making the report…');
       const onProgress = (/** @type {number} */ _, /** @type {number} */ loaded) => say(`Fetching the report: ${(loaded / 1e6).toFixed(1)} MB`);
-      const { headers, body } = await get(`/api/findings/${this.#camera}/report?${between(from, to)}`, { patience: REPORT_PATIENCE, pause: REPORT_PATIENCE, onProgress });
+      const path = `/api/findings/${this.#camera}/report?${await this.#present({ from, to })}`;
+      const { headers, body } = await get(path, { patience: REPORT_PATIENCE, pause: REPORT_PATIENCE, outlasts: OUTAGE, onProgress });
+      this.refresh();
       const name = /filename="?([^"]+)/.exec(headers.get('Content-Disposition') ?? '')?.[1] ?? `${this.#camera}.zip`;
       await saveFile(new File([body], name, { type: 'application/zip' }));
       say(`Saved ${name}. Unpack it, and open report.html, which says if a clip is missing.`, 'good');

@@ -2,7 +2,7 @@
 // The page of recordings. It has no live picture, so it can be taken for none, and its downloads crowd out none.
 
 import { pointAt } from '../links.js';
-import { api, el, handOver, learnAllRelays, poll, settings } from '../page.js';
+import { api, el, handOver, hasLink, learnAllRelays, poll, settings } from '../page.js';
 import { Magnifier } from '../player/review/magnifier.js';
 import { showTelemetry } from '../player/telemetry.js';
 import { address, bookmark, timeIn } from './address.js';
@@ -13,7 +13,7 @@ import { heldTime } from './held.js';
 import { Playback } from './playback.js';
 import { isDamage, rivalTakes, seenIn } from './periods.js';
 import { telemetryAt } from './readings.js';
-import { livingRelay, newest } from './store.js';
+import { livingRelay, nearest, newest } from './store.js';
 import { UNCHECKED, sentence, titleOf, utc, write } from './words.js';
 
 const SKIP = 5000;
@@ -92,6 +92,16 @@ async function goToNewest() {
 }
 
 /**
+ * A guest's link opens at the start of its span, which may be long before the flight's.
+ * @param {number} time
+ */
+async function openAt(time) {
+  await playback.goTo(time);
+  const first = hasLink && playback.missing && await nearest(camera, time, 1);
+  if (first && playback.time === time) await playback.goTo(first);
+}
+
+/**
  * Does what a key does, and reports whether it does anything.
  * @param {string} key
  */
@@ -143,11 +153,13 @@ parts.pick.onsubmit = (/** @type {Event} */ event) => {
     history.pushState(history.state, ''); // so that Back returns to the time that is left
     playback.goTo(time);
   } else {
-    leaveFor('recordings', { camera: fields.camera.value, time });
+    leaveFor('recordings', { camera: fields.camera.value, time: picking ? time : NaN }); // one that was not typed is the last camera's
   }
 };
 
+parts.length.onpointerdown = parts.length.onkeydown = (/** @type {Event} */ { type }) => { parts.length.dataset.by = type; };
 parts.length.onchange = () => {
+  if (parts.length.dataset.by !== 'keydown') parts.length.blur(); // so that the arrow keys step again
   if (!playback.time) return;
   bar.centre(playback.time);
   playback.goTo(playback.time);
@@ -195,8 +207,12 @@ poll(10_000, async () => {
   if (!camera) return write(parts, { headline: 'Choose a camera', cause: 'One that is switched off still has its recordings.' });
   const asked = timeIn('time');
   if (settings.has('time') && !(asked > 0)) throw new Error('The link’s time is not one such as 2027-01-08T10:40:12Z. Choose a time.');
+  write(parts, { headline: 'Loading', cause: 'Asking the store what is recorded.' });
   const held = await heldTime(camera);
   parts.guessed.hidden = !settings.has('held') || Boolean(held);
-  const going = !asked ? goToNewest() : settings.has('held') ? playback.goNear(held ?? asked) : playback.goTo(asked);
-  return going.finally(loadLogbook);
+  const going = !asked ? goToNewest() : settings.has('held') ? playback.goNear(held ?? asked) : openAt(asked);
+  return going.finally(() => {
+    if (!playback.time) write(parts, { headline: '', cause: '' }); // the notice says why
+    loadLogbook();
+  });
 });

@@ -35,6 +35,32 @@ export const isUnchecked = (periods, marks, take) => spansOf(periods, take).some
 const less = (intervals, cuts) => cuts.reduce((left, cut) => left.flatMap(({ from, to }) => [{ from, to: Math.min(to, cut.from) }, { from: Math.max(from, cut.to), to }])
   .filter(({ from, to }) => from < to), intervals);
 
+/** @type {(period: Period) => boolean} Whether it is a piece that the store has, and that cannot be read. */
+export const isSpoilt = ({ cause }) => cause === 'spoilt';
+
+/**
+ * Returns the periods, with a hole in place of a piece that cannot be read.
+ * @param {Period[]} periods
+ * @param {Interval & {take?: string}} piece
+ * @returns {Period[]}
+ */
+export function spoil(periods, { from, to, take }) {
+  const meeting = spansOf(periods).filter((span) => span.from < to && span.to > from);
+  const hit = spansOf(meeting, take);
+  if (!hit.length) return periods;
+  const why = 'the store’s copy has changed since it was written';
+  const rest = periods.flatMap((period) => (hit.includes(period) ? less([period], [{ from, to }]).map((part) => ({ ...period, ...part })) : [period]));
+  return [...rest, { kind: 'hole', cause: 'spoilt', from, to, why, ...hit.length < meeting.length && { take } }];
+}
+
+/**
+ * Returns the first piece that cannot be read, at a time or after it.
+ * @param {Period[]} periods
+ * @param {number} time
+ * @param {string} [take]
+ */
+export const nextSpoilt = (periods, time, take) => seenIn(periods, take).filter((period) => isSpoilt(period) && period.to > time).sort((a, b) => a.from - b.from).at(0);
+
 /**
  * Returns the nearest time that has a frame, from `time` on or back, if there is one.
  * @param {Period[]} periods

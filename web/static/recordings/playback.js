@@ -1,8 +1,8 @@
 // @ts-check
 
 import { Part } from './part.js';
-import { ROUNDING, damageBeyondHole, isBlank, isDamage, nearestFrame, onward, playFrom, seenIn, spansOf } from './periods.js';
-import { clip, nearest } from './store.js';
+import { ROUNDING, damageBeyondHole, isBlank, isDamage, nearestFrame, nextSpoilt, onward, playFrom, seenIn, spansOf } from './periods.js';
+import { NewDamage, clip, nearest } from './store.js';
 
 /** @import { Bar } from './bar.js' */
 /** @import { Period } from './store.js' */
@@ -185,8 +185,10 @@ export class Playback {
     return this.#seek(time, signal, heading).catch((error) => {
       if (this.#blameDamage()) return this.#show(time, signal, heading);
       const later = time + (this.playing ? PLAYING : STANDING);
+      // A guest's link opens at the start of its span, and the span's first picture is its first keyframe.
+      const beginsSpan = !heading && this.#bar.at(time - ROUNDING).some(({ withheld }) => withheld);
       const mayFindKeyframe = WITHOUT_KEYFRAME.includes(error.status) && spansOf(this.#bar.at(later)).length;
-      if (heading > 0 && mayFindKeyframe) return this.#show(later, signal, heading);
+      if ((heading > 0 || beginsSpan) && mayFindKeyframe) return this.#show(later, signal, 1);
       throw error;
     });
   }
@@ -245,9 +247,12 @@ export class Playback {
     if (!span) return undefined;
     const kept = this.#parts.findLast((part) => part.has(time, span.take));
     if (kept) return kept.ready.then(() => kept);
-    const damage = Math.min(...seenIn(this.#undecodable, span.take).filter(({ to }) => to > time).map(({ from }) => from - ROUNDING));
+    const spoilt = nextSpoilt(this.#bar.periods, time, span.take) ?? [];
+    const damage = Math.min(...seenIn(this.#undecodable, span.take).concat(spoilt).filter(({ to }) => to > time).map(({ from }) => from - ROUNDING));
     const wanted = { camera: this.#camera, from: Math.max(span.from, time - lead), to: Math.max(time, Math.min(time + (this.playing || lead ? PLAYING : STANDING), damage)), take: span.take };
-    const part = new Part(await clip(wanted, { signal, onProgress }), span.take, () => this.#played(part));
+    const cut = await clip(wanted, { signal, onProgress }).catch((error) => (error instanceof NewDamage ? undefined : Promise.reject(error)));
+    if (!cut) return this.#bar.refresh().then(() => this.#find({ time, take, lead }, signal, onProgress));
+    const part = new Part(cut, span.take, () => this.#played(part));
     part.video.ontimeupdate = () => this.#played(part);
     part.onEnded = () => this.#ended(part);
     part.video.addEventListener('error', () => part === this.shown && this.loading === undefined && this.goTo(this.frameTime + 1)); // which goes on, or says why not

@@ -2,14 +2,14 @@
 
 import { plainly } from '../player/tokenwords.js';
 
-import { isDamage } from './periods.js';
+import { isDamage, isSpoilt } from './periods.js';
 
-const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known', omitted: 'Left out', withheld: 'Not open to this token' };
+const KINDS = { recorded: 'Recorded', hole: 'Not recorded', unknown: 'Not known', omitted: 'Left out', withheld: 'Not open to this token', spoilt: 'Damaged' };
 
 export const UNCHECKED = 'Its recorder has yet to check that no picture lacks a part.';
 
 /** @param {import('./store.js').Period} period */
-export const titleOf = (period) => (isDamage(period) ? 'May be damaged' : KINDS[period.withheld ? 'withheld' : period.kind]) + (period.kind === 'hole' && period.take ? ` in take ${period.take}` : '');
+export const titleOf = (period) => (isDamage(period) ? 'May be damaged' : KINDS[period.withheld ? 'withheld' : isSpoilt(period) ? 'spoilt' : period.kind]) + (period.kind === 'hole' && period.take ? ` in take ${period.take}` : '');
 
 /** @type {(time: number, from?: number, to?: number) => string} Some of `2027-01-08 10:41:07.233`. */
 export const utc = (time, from = 0, to = 23) => new Date(time).toISOString().replace('T', ' ').slice(from, to);
