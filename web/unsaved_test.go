@@ -40,10 +40,10 @@ func (b tab) leaveWhenAsked() {
 // clickOn presses the mouse on the middle of an element, and leaves it there. The count is 2 for the second half of a double click.
 func (b tab) clickOn(element string) (again func()) {
 	b.t.Helper()
-	at := eval[[2]float64](b, fmt.Sprintf(`((e) => (e.scrollIntoView({ block: 'nearest' }), e = e.getBoundingClientRect(), [e.x + e.width / 2, e.y + e.height / 2]))(%s)`, element))
+	x, y := b.point(element, 0.5)
 	click := func(count int64) {
 		for _, half := range []input.DispatchMouseEventType{input.DispatchMouseEventTypeMousePressed, input.DispatchMouseEventTypeMouseReleased} {
-			call(b, input.DispatchMouseEvent, input.DispatchMouseEventParams{Type: half, X: at[0], Y: at[1], Button: input.MouseButtonLeft, ClickCount: count})
+			call(b, input.DispatchMouseEvent, input.DispatchMouseEventParams{Type: half, X: x, Y: y, Button: input.MouseButtonLeft, ClickCount: count})
 		}
 	}
 	click(1)

@@ -107,7 +107,10 @@ function showCluster({ relays, zones, edges, gateways, links, cameras, uplinks, 
   const members = relays.filter((r) => !r.retired);
   reach = members.some((r) => r.error) ? ' on the relays that answer' : '';
   if (fleet) reach += ' on this page';
-  const viewers = sum(relays.map((r) => (r.error ? 0 : r.viewers)));
+  const sessions = sum(relays.map((r) => (r.error ? 0 : r.viewers)));
+  // A relay that drains counts a viewer for some seconds after another has taken it, and sends it nothing.
+  const moving = Math.min(Math.max(0, sessions - sum(onLayer)), sum(relays.map((r) => (r.draining && !r.error ? r.viewers : 0))));
+  const viewers = sessions - moving;
   const dark = Math.max(0, viewers - sum(onLayer));
   const figures = fleet ? {
     'Relays ready': tinted(fleet.ready < fleet.relays ? 'bad' : '', `${fleet.ready} of ${fleet.relays}`),
@@ -118,6 +121,7 @@ function showCluster({ relays, zones, edges, gateways, links, cameras, uplinks, 
     Cameras: (cameras ?? []).filter((c) => c.relay || sum(c.viewers)).length + (omitted?.cameras ?? 0), // one that has gone is listed while viewers wait for it
     Viewers: viewers,
     'Sent no video': tinted(dark ? 'bad' : '', dark),
+    ...moving && { 'May have moved': tinted('fair', moving) },
     ...Object.fromEntries(LAYER_NAMES.map((name, layer) => [`On ${name}`, onLayer[layer]])),
   };
   refill(byId('figures'), Object.entries(figures).map(([title, value]) => el('div', {}, el('h2', {}, title), el('b', {}, value))));
@@ -199,7 +203,7 @@ function showViewers({ viewers, total }, whenEmpty) {
     Relay: (v) => host(v.relay),
     Layer: (v) => layerName(v.layer),
     Why: (v) => tinted('prose', v.reason),
-    'None sent': (v) => tinted(v.stopped_s ? 'bad' : '', `${v.stopped_s} s`),
+    'None sent': (v) => tinted(v.stopped_s ? 'bad' : '', `${v.stopped_s} s${v.stopped_s >= 119 ? ' or more' : ''}`), // a relay keeps two minutes
     'Late or lost': (v) => tinted('bad', v.undelivered_s ? `${v.undelivered_s} s` : ''),
     Changes: (v) => v.changes,
     Capacity: (v) => formatRate(v.capacity),

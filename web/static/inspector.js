@@ -141,7 +141,9 @@ function renderWall() {
     player.classList.toggle('focused', name === focused);
     player.toggleAttribute('thumbnail', name !== focused);
     if (maxLayer) player.maxLayer = maxLayer;
-    if (name !== focused && ++others > (thrift?.allowed ?? Infinity)) player.setAttribute('paused', `To leave room for the main picture.${maxLayer === '0' ? ' Choose Auto to look for more.' : ''}`);
+    const unlisted = absent().includes(name) && whyAbsent(name) === 'not sending';
+    player.toggleAttribute('data-unlisted', unlisted);
+    if (name !== focused && !unlisted && ++others > (thrift?.allowed ?? Infinity)) player.setAttribute('paused', `To leave room for the main picture.${maxLayer === '0' ? ' Choose Auto to look for more.' : ''}`);
     else player.removeAttribute('paused');
   }
 }

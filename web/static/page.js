@@ -3,7 +3,7 @@
 import aliases from './player/aliases.js';
 import { fetchWithToken, isMisnamed } from './player/http.js';
 import { ForeignRelay } from './player/proof.js';
-import { plainly } from './player/tokenwords.js';
+import { holder, plainly } from './player/tokenwords.js';
 
 /** Makes an element. A property with a dash in its name is an attribute. */
 export function el(tag, properties = {}, ...children) {
@@ -74,7 +74,7 @@ addEventListener('hashchange', () => location.reload());
 /** Fires `change` when a renewal has replaced the token. */
 export const renewals = new EventTarget();
 
-function hasSignedIn() {
+export function hasSignedIn() {
   try {
     return localStorage.getItem('steadycast-signin') !== null;
   } catch { return false; } // storage may be blocked
@@ -82,6 +82,8 @@ function hasSignedIn() {
 
 /** Whether the token is that of a sign-in at the provider. One that a link has brought comes first. */
 export const signedIn = !token && hasSignedIn();
+
+holder.signedIn = signedIn;
 
 let session; // the module
 
@@ -113,7 +115,7 @@ if (token && settings.has('signin')) dropSetting('signin');
 
 let ownHash = location.hash;
 
-const hasLink = token.startsWith('link_');
+export const hasLink = token.startsWith('link_');
 
 /** Loads what no picture needs. */
 function loadExtras() {
@@ -206,7 +208,7 @@ export async function listCameras(query, show) {
     const all = [...(near.unreached ?? []).flatMap((relay) => beyond.get(relay) ?? []), ...near.cameras];
     const complete = near.complete !== false || (near.knows_all !== false && (near.unreached?.every((relay) => beyond.has(relay)) ?? false));
     const forbidden = new URLSearchParams(query).getAll('also').filter((_, i) => allowed?.[i] === false);
-    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => (a.name < b.name ? -1 : 1)), complete, Boolean(near.recordings), near.max_delay_ms ?? 0, forbidden);
+    show([...new Map(all.map((camera) => [camera.name, dialable(camera)])).values()].sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true })), complete, Boolean(near.recordings), near.max_delay_ms ?? 0, forbidden);
   };
   near = await api(path);
   allowed = near.also_allowed;
@@ -245,7 +247,7 @@ export async function poll(interval, refresh) {
       notice.textContent = error.status === 401 && !token ? SIGN_IN : plain;
       if (signedIn && error.status === 401) notice.textContent = /revoked/.test(said) ? 'Your sign-in has been revoked.' : `Your sign-in has ended. ${said.split(';')[0]}.`;
       else if (signedIn && error.status === 403 && plain !== said) notice.textContent = 'None of your groups may open this page.';
-      else if (token && plain !== said) notice.append(el('details', {}, el('summary', {}, 'For whoever makes the tokens'), said));
+      else if (token && !signedIn && plain !== said) notice.append(el('details', {}, el('summary', {}, 'For whoever makes the tokens'), said));
       if (error.status === 401 || error.status === 403) {
         if (document.fullscreenElement) document.exitFullscreen(); // all else is inert meanwhile
         notice.append(tokenForm());
@@ -278,9 +280,9 @@ async function offerProvider(notice, { afresh }) {
   }
 }
 
-/** Loads the page again with a token, at the same place. */
-export function signIn(text) {
-  const present = readSettings();
+/** Loads the page again with a token, at the same place unless `place` names a camera. With '', a sign-in at the provider counts again. */
+export function signIn(text, place = new URLSearchParams()) {
+  const present = place.has('camera') ? place : readSettings();
   present.set('token', text);
   history.replaceState(null, '', `${location.pathname}#${present}`);
   location.reload();
@@ -290,7 +292,8 @@ function tokenForm() {
   const input = el('input', { type: 'password', placeholder: 'Paste your token', required: true, 'aria-label': 'Token' });
   const onsubmit = (event) => {
     event.preventDefault();
-    signIn(tokenIn(input.value.trim()));
+    const text = input.value.trim();
+    signIn(tokenIn(text), new URLSearchParams(/[#?]([^>]*)/.exec(text)?.[1].replace('#', '&')));
   };
   return el('form', { onsubmit }, input, el('button', {}, 'Sign in'));
 }

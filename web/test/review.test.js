@@ -183,3 +183,9 @@ test('one finger drags, and two pinch about their middle', () => {
   assert.deepEqual(gesture([[1, 2]], [[3, 4]]), [1, [1, 2], [3, 4]]);
   assert.deepEqual(gesture([[0, 0], [10, 0]], [[0, 0], [30, 0]]), [3, [5, 0], [15, 0]]);
 });
+
+test('a layer with half the pictures has no gaps but those of its own rate', () => {
+  const low = range(50, 80).map((n) => 2 * n).filter((n) => n !== 130);
+  const timeline = new Timeline(play([...range(0, 100), ...low, ...range(160, 260)], { alter: (n) => ({ layer: low.includes(n) ? 0 : 2 }) }).copy().frames);
+  assert.deepEqual(timeline.frames.flatMap(({ number }, i) => (timeline.gapBefore(i) ? [number] : [])), [132]);
+});

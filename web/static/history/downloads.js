@@ -56,6 +56,7 @@ export async function showDownloads(parent, query, earlier = { downloads: [], un
       Address: ({ first }) => first.address,
     })] : [], ...answer.next ? [further] : []);
   } catch (error) {
-    show(el('p', { className: 'faint' }, `Not known: ${/** @type {Error} */ (error).message}`));
+    if (/started without --share/.test(/** @type {Error} */ (error).message)) parent.replaceChildren(); // this site keeps no such record
+    else show(el('p', { className: 'faint' }, `Not known: ${/** @type {Error} */ (error).message}`));
   }
 }

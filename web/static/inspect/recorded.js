@@ -2,12 +2,13 @@
 // The live page's link to the recordings: it leads to the frame that is held, and says whether the camera is being recorded.
 
 import { detail } from '../links.js';
-import { el } from '../page.js';
+import { api, el, knownRelays, learnAllRelays } from '../page.js';
 import { Refusal, hedged } from './hedged.js';
 import { styled } from './ring.js';
 import { focusedPlayer, followCamera } from './wall.js';
 
 const ASK_EVERY = 30_000;
+const [MOST_TRIED, NEXT_AFTER] = [4, 1000];
 
 const link = /** @type {HTMLAnchorElement} */ (document.getElementById('recordings'));
 const sign = el('span', { id: 'recorded', role: 'status', hidden: true });
@@ -37,9 +38,37 @@ async function ask() {
   if (sign.textContent !== text) sign.replaceChildren(el('span', {}, text));
 }
 
+/** Promises the first relay to answer. The next is asked as soon as one fails, or is slow. */
+function livingRelay() {
+  let turn = Promise.resolve();
+  return Promise.any(knownRelays().slice(0, MOST_TRIED).map((relay) => {
+    const asked = turn.then(() => api('/api/relays', relay)).catch((error) => { if (!(error.status < 500)) throw error; }); // a refusal is an answer
+    turn = turn.then(() => new Promise((next) => {
+      const timer = setTimeout(next, NEXT_AFTER);
+      asked.then(() => clearTimeout(timer), () => next());
+    }));
+    return asked.then(() => relay);
+  }));
+}
+
+/**
+ * The relay that the link names may have died a moment ago, and the browser's error page would cost the live picture too.
+ * @param {MouseEvent} event
+ */
+function follow(event) {
+  if (event.defaultPrevented || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
+  event.preventDefault();
+  const { hash } = link; // which has the token only now
+  livingRelay().then((relay) => location.assign(`${relay}/recordings${hash}`), () => {
+    Object.assign(/** @type {HTMLElement} */ (document.getElementById('notice')), { hidden: false, textContent: 'No relay answers, so the recordings cannot be opened now.' });
+  });
+}
+
 /** @param {import('./rights.js').Me} me */
 export async function followRecording({ ahead }) {
   for (const type of ['held', 'resumed']) addEventListener(type, () => pointAtHeld(ahead), true);
+  learnAllRelays();
+  link.addEventListener('click', follow);
   await styled;
   link.before(sign);
   followCamera(() => {

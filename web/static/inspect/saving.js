@@ -21,7 +21,7 @@ const unsaved = new Map();
 function remind() {
   const why = [...unsaved.values()].findLast(Boolean);
   const which = unsaved.size > 1 ? `${unsaved.size} findings` : [...unsaved.keys()][0]?.title;
-  remindUnsaved(which ? `Not saved yet: ${which}.${why ? ` ${why.replace(/^./, (first) => first.toUpperCase())}.` : ''}` : '');
+  remindUnsaved(unsaved, which ? `Not saved yet: ${which}.${why ? ` ${why.replace(/^./, (first) => first.toUpperCase())}.` : ''}` : '');
 }
 
 /** One finding on its way, and the row that says how that goes. */

@@ -58,7 +58,9 @@ export const STYLE = `
 #frame:not(.live) .near-sign, #frame:not(.live, .near) .unproved-sign, #frame:not(.live, .near, .streaming, .recording, .delayed) .stale-sign { opacity: 0; }
 #signs > .doubt-sign { width: 140px; border-radius: 6px; background: #ff6b6b; color: #2b0505; font-size: 12px; font-weight: 700; line-height: 27px; text-align: center; }
 #frame:not(.unchecked) .doubt-sign { visibility: hidden; }
-#name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; }
+/* Names differ at their ends, so it is the start that is cut. */
+#name { overflow: hidden; font-weight: 600; text-overflow: ellipsis; direction: rtl; }
+#name::before, #name::after { content: '\\200e'; }
 #publisher { flex-shrink: 1000; overflow: hidden; text-overflow: ellipsis; }
 #figures { margin-left: auto; }
 #top #notice { position: absolute; top: 100%; max-width: 85%; background: #ffd58a; color: #2b1d00; white-space: normal; overflow-wrap: anywhere; }
@@ -74,7 +76,7 @@ svg { display: block; width: 18px; fill: none; stroke: currentColor; stroke-widt
 @container (max-width: 480px) { #top, #bottom { gap: 3px; font-size: 12px; } #top > *, #bottom > * { padding-inline: 6px; } #badge { letter-spacing: 0; line-height: 15px; } #publisher { display: none; } }
 @container (max-width: 480px) { #bottom { flex-wrap: wrap; } #bottom #reduced { position: absolute; bottom: 100%; left: 6px; max-width: 85%; } }
 @container (max-width: 480px) { :is(.live, .near, .streaming, .recording) #delay { display: none; } } /* a second row of buttons would cover half of the picture */
-@container (max-width: 290px) { #frame:not(.held) :is(#figures, #reduced, #quality, #full) { display: none; } } /* a tile of an even grid */
+@container (max-width: 290px) { #frame:not(.held) :is(#figures, #reduced, #full, #always) { display: none; } #offer { margin: 0; padding: 4px 6px; font-size: 12px; } #stopped:has(#offer:not([hidden])) { place-content: start center; padding-top: 32px; } #stopped:has(#offer:not([hidden])) > :is(b, #cause) { display: none; } } /* a tile of an even grid */
 @container (max-width: 240px) { #cause { display: -webkit-box; overflow: hidden; -webkit-box-orient: vertical; -webkit-line-clamp: 2; line-height: 13px; } #stopped { gap: 0; padding: 28px 6px 2px; } #stopped b { font-size: 12px; } :host([thumbnail]) #stopped { padding-right: 32px; } #top > * { padding: 3px 5px; } }
 #bottom button > svg { margin: auto; }
 @media (pointer: coarse) { #bottom button { height: 40px; min-width: min(40px, 11.5cqw); } }`;

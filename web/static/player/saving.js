@@ -13,6 +13,8 @@ const STYLE = `
 :where(.steadycast-unsaved) > button { flex: none; padding: 6px 10px; border: 0; border-radius: 6px; background: #2b1d00; color: #fff; font: inherit; cursor: pointer; }`;
 
 let owed = 0;
+/** @type {Map<object, string>} */
+const reminders = new Map();
 /** @type {Promise<unknown>} */
 let rested = Promise.resolve();
 /** @type {{box: HTMLElement, standing: HTMLElement, list: HTMLElement, dismiss: HTMLElement} | undefined} */
@@ -67,12 +69,16 @@ export function warnUnsaved(text) {
 }
 
 /**
- * Shows a line in the same place, which cannot be dismissed. It stays until it is replaced, or is given no text.
+ * Shows a line in the same place, which cannot be dismissed. It stays until its owner replaces it, or gives it no text.
+ * @param {object} owner
  * @param {string} text
  */
-export function remindUnsaved(text) {
+export function remindUnsaved(owner, text) {
+  if (text === (reminders.get(owner) ?? '')) return;
+  if (text) reminders.set(owner, text);
+  else reminders.delete(owner);
   warnings ??= newWarnings();
-  if (warnings.standing.textContent !== text) warnings.standing.textContent = text;
+  warnings.standing.textContent = [...reminders.values()].join(' ');
   keepInSight();
 }
 

@@ -46,6 +46,7 @@ const timeOf = (field) => new Date(field.value).toISOString();
 const say = (text, className = 'faint') => { Object.assign(status, { className, textContent: text.replace(/^./, (first) => first.toUpperCase()) }); };
 
 let hasFindings = false;
+let ahead = 0; // the relays' clock, of this device's
 
 function showExpiry() {
   expiry.hidden = expires.disabled = !recordings.checked;
@@ -87,7 +88,7 @@ async function make(event) {
     const terms = { label: label.value, camera: camera.value, from: timeOf(from), to: timeOf(to), ...recordings.checked && { recordings: true, expires: timeOf(expires), ...findings.checked && { findings: true } } };
     /** @type {Link} */
     const link = await askAnyRelay('POST', '/api/links', terms);
-    const page = Date.parse(link.to) > Date.now() ? `#camera=${link.camera}` : recordingsOf(link);
+    const page = Date.parse(link.to) > Date.now() + ahead ? `#camera=${link.camera}` : recordingsOf(link);
     [address.value, made.hidden] = [`${await bestAddress()}/${page}&token=${link.token}`, false];
     say('Whoever has this link can use it. Copy it now: it is not shown again.', 'good');
     address.focus();
@@ -102,7 +103,7 @@ async function copy() {
   await navigator.clipboard.writeText(address.value).then(() => say('Copied.', 'good'), () => address.focus());
 }
 
-/** @param {Link} link */
+/** @param {Pick<Link, 'id' | 'label'>} link */
 async function revoke(link) {
   say('Revoking…');
   await askAnyRelay('DELETE', `/api/links/${link.id}`).then(
@@ -118,8 +119,10 @@ async function showLinks() {
   const row = (/** @type {Link} */ link) => el('li', {},
     el('span', {}, el('b', {}, link.label), el('small', { className: 'faint' }, termsOf(link))),
     link.revoked ? el('span', { className: 'faint' }, 'Revoked') : el('button', { onclick: () => revoke(link) }, 'Revoke'));
+  const unreadableRow = (/** @type {string} */ id) => el('li', {},
+    el('span', {}, el('b', {}, id), el('small', { className: 'bad' }, 'The store’s copy of this link cannot be read.')), el('button', { onclick: () => revoke({ id, label: id }) }, 'Revoke'));
   const rows = await askAnyRelay('GET', '/api/links').then(
-    ({ links }) => (links.length ? links.map(row) : [el('li', { className: 'faint' }, 'You have none that have not expired.')]),
+    ({ links, unreadable = [] }) => (links.length + unreadable.length ? [...links.map(row), ...unreadable.map(unreadableRow)] : [el('li', { className: 'faint' }, 'You have none that have not expired.')]),
     ({ message }) => [el('li', { className: 'bad' }, `They cannot be listed: ${message}`)]);
   if (own === listings) list.replaceChildren(...rows);
 }
@@ -128,7 +131,7 @@ async function showLinks() {
 function open() {
   const place = new URLSearchParams(location.hash.slice(1));
   const [start, end] = ['from', 'to'].map((name) => Date.parse(place.get(name) ?? '') / 1000);
-  const [now, marked] = [1000 * Math.floor(Date.now() / 1000), start < end];
+  const [now, marked] = [1000 * Math.floor((Date.now() + ahead) / 1000), start < end];
   camera.value = place.get('camera') ?? '';
   setTime(from, marked ? 1000 * Math.floor(start) : now);
   setTime(to, marked ? 1000 * Math.ceil(end) : now + USUAL_SPAN);
@@ -142,10 +145,10 @@ function open() {
 
 /**
  * Returns the button that opens all this.
- * @param {{findings?: string[]}} me
+ * @param {{findings?: string[], now: string}} me
  */
 export function offerSharing(me) {
-  hasFindings = Boolean(me.findings);
+  [hasFindings, ahead] = [Boolean(me.findings), Date.parse(me.now) - Date.now()];
   document.head.append(el('link', { rel: 'stylesheet', href: new URL('style.css', import.meta.url) }));
   document.body.append(dialog);
   return el('button', { id: 'share', onclick: open }, 'Share');

@@ -1,7 +1,7 @@
 // @ts-check
 // What the holder of a link is told: who shared what, and that it is about to end.
 
-import { api } from '../page.js';
+import { api, el, hasSignedIn, signIn } from '../page.js';
 import { announce } from '../signin/banner.js';
 import { recordingsOf, termsOf, when } from './words.js';
 
@@ -11,6 +11,12 @@ const LEEWAY = 1000; // for the relays' clocks
 const onLivePage = Boolean(document.getElementById('wall'));
 let refused = false;
 document.getElementById('notice')?.addEventListener('refused', () => { refused = true; });
+
+// A link comes before a sign-in for as long as this tab lasts, and its own maker may have opened it to try it.
+if (hasSignedIn()) {
+  const header = /** @type {HTMLElement} */ (document.querySelector('header'));
+  (header.querySelector('nav') ?? header).append(el('button', { id: 'leave-link', title: 'Back to your own sign-in', onclick: () => signIn('') }, 'Leave this link'));
+}
 
 function playerState() {
   return /** @type {(Element & {state: {denied?: boolean, moving?: boolean}}) | null} */ (document.querySelector('steadycast-player'))?.state;
@@ -42,6 +48,7 @@ function tell(link, now) {
 (function learnLink() {
   api('/api/me').then(({ link, now }) => {
     const ahead = Date.parse(now) - Date.now();
+    if (!link.recordings) document.getElementById('recordings')?.style.setProperty('display', 'none'); // it would only refuse
     const begun = Date.parse(link.from) + LEEWAY;
     let openedEarly = onLivePage && performance.timeOrigin + ahead < begun;
     const update = () => {

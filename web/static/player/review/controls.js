@@ -29,6 +29,30 @@ export const PIECES = [
   ].join('')],
 ];
 
+const [SOON, NEAR] = [800, 20]; // milliseconds and pixels
+
+/**
+ * Has a second tap on the same spot press a button again, though the first has laid the controls out anew.
+ * @param {HTMLElement} frame
+ * @param {HTMLElement[]} buttons
+ */
+export function repeatInPlace(frame, buttons) {
+  /** @type {{button: HTMLElement, x: number, y: number, at: number} | undefined} */
+  let last;
+  const intercept = (/** @type {MouseEvent} */ event) => {
+    const { type, detail, clientX: x, clientY: y, timeStamp: at } = event;
+    if (!detail) return; // a key, or the press that is made here
+    const again = last && at - last.at < SOON && Math.hypot(x - last.x, y - last.y) < NEAR ? last.button : undefined;
+    const button = again ?? buttons.find((one) => event.composedPath().includes(one));
+    last = button && { button, x, y, at };
+    if (!again) return;
+    event.stopPropagation();
+    if (type === 'click') again.click();
+  };
+  frame.addEventListener('click', intercept, true);
+  frame.addEventListener('dblclick', intercept, true);
+}
+
 export const STYLE = `
 #frame { --held: #c9a7ff; touch-action: pan-x pan-y; -webkit-user-select: none; user-select: none; }
 :host([thumbnail]) #frame { touch-action: auto; }
@@ -74,6 +98,7 @@ export const STYLE = `
 /* A narrow player has one row of buttons while it moves. While it is held it has two: moving in time, and then the rest. */
 @container (max-width: 480px) {
   #frame:not(.held) #further, #frame[data-zoomed]:not(.held) #quality, .held #delay { display: none; }
+  #frame:not(.held) :is(#closer, #save, #full) { order: 1; } /* the factor takes the quality's place, and nothing moves */
   .held #top { flex-wrap: wrap; }
   .held #bottom { gap: 4px; }
   .held #bottom #resume { flex: 1 0 calc(100% - 150px); margin: 0; }

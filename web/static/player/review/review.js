@@ -3,7 +3,7 @@
 
 import { put } from '../upright.js';
 import { ago, breaks, fading, timeOf, when } from './captions.js';
-import { PIECES, STYLE } from './controls.js';
+import { PIECES, STYLE, repeatInPlace } from './controls.js';
 import { Cursor } from './cursor.js';
 import { Magnifier } from './magnifier.js';
 import { Pictures } from './pictures.js';
@@ -42,6 +42,10 @@ export class Review {
   #hold;
   /** @type {Promise<void> | undefined} From when a hold is asked for until it ends. */
   #holding;
+  /** @type {Promise<unknown> | undefined} The last move that was asked for, until it is made. */
+  #going;
+  /** @type {Promise<unknown> | undefined} A snapshot that waits for a move. Later moves wait for it. */
+  #taking;
 
   /**
    * @param {ShadowRoot} root
@@ -70,6 +74,7 @@ export class Review {
         this.action(key)?.();
       };
     }
+    repeatInPlace(parts.frame, [parts.rewind, parts.closer]);
     // After a click, Space must hold the picture, and not press that button again.
     parts.bottom.addEventListener('click', ({ detail }) => detail && parts.frame.focus({ preventScroll: true }));
     parts.past.ondblclick = parts.picture.ondblclick;
@@ -88,8 +93,25 @@ export class Review {
     return { time: timeOf(frame), basis, delayed, telemetry, publisher, run, timestamp, layer, codec, width, height, index, count: timeline.last + 1, gap: timeline.gapBefore(index) };
   }
 
-  /** Returns the frame that is held, with its picture as it is at this moment. */
-  async snapshot() {
+  /** Whether a frame is held, or about to be. */
+  get holding() {
+    return Boolean(this.#holding);
+  }
+
+  /** Promises the frame that was last asked for. That is the one on the screen, unless it is still being decoded. */
+  snapshot() {
+    const holding = this.#holding;
+    if (!this.#going) return this.#take();
+    const taken = this.#going.then(() => {
+      if (holding !== this.#holding) throw new Error('That frame was left before it had been decoded.');
+      if (this.#hold?.cursor.failed) throw new Error('That frame could not be decoded.');
+      return this.#take();
+    });
+    this.#taking = taken.catch(() => {});
+    return taken;
+  }
+
+  async #take() {
     return { ...this.#hold?.timeline.frames[this.#hold.cursor.shown], ...this.#sharp, image: await createImageBitmap(this.#canvas) };
   }
 
@@ -105,7 +127,7 @@ export class Review {
 
   resume() {
     const hold = this.#hold;
-    this.#hold = this.#holding = undefined;
+    this.#hold = this.#holding = this.#going = this.#taking = undefined;
     if (!hold) return;
     this.stills.follow();
     clearInterval(hold.timer);
@@ -141,9 +163,18 @@ export class Review {
    * Holds the picture if it is not held yet, and moves to a frame.
    * @param {(timeline: Timeline, index: number) => number} choose
    */
-  async #go(choose) {
+  #go(choose) {
+    /** @type {Promise<Review['held']>} */
+    const going = this.#move(choose).finally(() => {
+      if (going === this.#going) this.#going = undefined;
+    });
+    return this.#going = going;
+  }
+
+  /** @param {(timeline: Timeline, index: number) => number} choose */
+  async #move(choose) {
     const holding = this.#holding ??= this.#begin();
-    await holding;
+    await Promise.all([holding, this.#taking]);
     const hold = this.#hold;
     if (!hold || holding !== this.#holding) return undefined;
     const moved = hold.cursor.moveTo(choose(hold.timeline, hold.cursor.wanted));
@@ -178,7 +209,8 @@ export class Review {
   async #sharpen() {
     if (!this.#hold) return;
     const [camera, line] = [this.#host.getAttribute('camera') ?? '', this.#line()];
-    await this.stills.show({ camera, line, shot: /** @type {import('./sharp.js').Shot} */ (await this.snapshot()) });
+    const shot = await this.snapshot().catch(() => undefined); // the remark says why
+    if (shot) await this.stills.show({ camera, line, shot: /** @type {import('./sharp.js').Shot} */ (shot) });
   }
 
   /** @param {import('./sharp.js').Shot} shot */

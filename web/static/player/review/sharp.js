@@ -2,7 +2,7 @@
 // Sharp stills: a frame as its camera took it, in place of the layer that the link allowed.
 
 import { decodeStill } from '../preview.js';
-import { saveFile, warnUnsaved } from '../saving.js';
+import { remindUnsaved, saveFile, warnUnsaved } from '../saving.js';
 import { still } from '../still.js';
 import { parseTelemetry } from '../telemetry.js';
 import { plainly } from '../tokenwords.js';
@@ -135,13 +135,19 @@ export class Stills {
     const fetching = (/** @type {number | undefined} */ share) => {
       const more = this.#queue.length > 1 ? ` (${this.#queue.length - 1} more to come)` : '';
       this.#say(`${share === undefined ? 'Asking the camera for' : 'Fetching'} a sharp still${more}`, true, share);
+      const { host } = /** @type {ShadowRoot} */ (this.#parts.frame.getRootNode());
+      const outOfSight = !host.isConnected || host.hasAttribute('thumbnail');
+      remindUnsaved(this, outOfSight ? `Not saved yet: a sharp still of ${choice.camera}, ${Math.floor(100 * (share ?? 0))}%${more}.` : '');
     };
     const fetch = async () => {
       const sharp = await this.fetch(choice, { signal: this.#stop.signal, onProgress: (loaded, total) => fetching(loaded / total) }, () => fetching(undefined));
       if (sharp.of && !sharp.offset) this.#onSharp(sharp);
       return sharp;
     };
-    const awaited = this.#awaited.get(frame) ?? fetch().finally(() => this.#awaited.delete(frame));
+    const awaited = this.#awaited.get(frame) ?? fetch().finally(() => {
+      this.#awaited.delete(frame);
+      if (!this.#awaited.size) remindUnsaved(this, '');
+    });
     this.#awaited.set(frame, awaited);
     return awaited;
   }

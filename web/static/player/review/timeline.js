@@ -4,10 +4,15 @@
 
 // An interval this many times the usual one has room for another frame.
 const GAP = 1.75;
+// Fewer intervals than this may be mostly gaps.
+const ENOUGH = 5;
+
+const streamOf = (/** @type {Frame} */ { run, layer }) => `${run} ${layer}`;
+const median = (/** @type {number[]} */ intervals) => intervals.sort((a, b) => a - b)[intervals.length - 1 >> 1] ?? 1000 / 30;
 
 /** Where held frames lie in time, and where there are none. */
 export class Timeline {
-  /** @type {Map<number, number>} Each run's median interval. */
+  /** @type {Map<string, number>} The median interval of each layer of each run. A low layer may have only every second picture. */
   #usual = new Map();
 
   /** @param {Frame[]} frames At least one, oldest first. */
@@ -15,9 +20,10 @@ export class Timeline {
     this.frames = frames;
     this.last = frames.length - 1;
     this.length = frames[this.last].at - frames[0].at;
-    for (const run of new Set(frames.map((frame) => frame.run))) {
-      const intervals = frames.flatMap((frame, i) => (frame.run === run && frames[i - 1]?.run === run ? [frame.at - frames[i - 1].at] : []));
-      this.#usual.set(run, intervals.sort((a, b) => a - b)[intervals.length - 1 >> 1] ?? 1000 / 30);
+    const intervals = (/** @type {(frame: Frame) => boolean} */ belongs) => frames.flatMap((frame, i) => (i && belongs(frame) && belongs(frames[i - 1]) ? [frame.at - frames[i - 1].at] : []));
+    for (const [stream, { run }] of new Map(frames.map((frame) => [streamOf(frame), frame]))) {
+      const own = intervals((frame) => streamOf(frame) === stream);
+      this.#usual.set(stream, median(own.length < ENOUGH ? intervals((frame) => frame.run === run) : own));
     }
   }
 
@@ -36,7 +42,8 @@ export class Timeline {
   gapBefore(index) {
     const [before, frame] = [this.frames[index - 1], this.frames[index]];
     if (!before || !frame) return 0;
-    return frame.at - before.at > GAP * (this.#usual.get(before.run) ?? 0) ? frame.at - before.at : 0;
+    const usual = Math.max(...[before, frame].filter(({ run }) => run === before.run).map((one) => this.#usual.get(streamOf(one)) ?? 0));
+    return frame.at - before.at > GAP * usual ? frame.at - before.at : 0;
   }
 
   /**
