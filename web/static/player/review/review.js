@@ -63,7 +63,7 @@ export class Review {
     this.#line = line;
     this.#onChange = onChange;
     this.#host = root.host;
-    this.stills = new Stills(parts, (shot) => this.#sharpened(shot));
+    this.stills = new Stills(parts, (shot) => this.#sharpened(shot), () => !this.#host.isConnected || this.#host.hasAttribute('thumbnail'));
     this.magnifier = new Magnifier(parts, () => {
       const shown = this.#hold ? this.#canvas : /** @type {HTMLCanvasElement | HTMLVideoElement} */ (parts.picture.firstChild ?? this.#canvas);
       return 'videoWidth' in shown ? shown.videoWidth / shown.videoHeight : shown.width / shown.height;

@@ -64,6 +64,7 @@ const labelOf = ({ camera, shot }) => `${camera}, ${when(shot).replace(/^./, (fi
 export class Stills {
   #parts;
   #onSharp;
+  #isOutOfSight;
   #queue = new Queue();
   #stop = new AbortController();
   /** @type {number | undefined} */
@@ -78,8 +79,10 @@ export class Stills {
   /**
    * @param {Record<string, HTMLElement>} parts
    * @param {(shot: Shot) => void} onSharp Is given each that is of the very frame.
+   * @param {() => boolean} isOutOfSight Reports whether the player has left the page, or become a small picture.
    */
-  constructor(parts, onSharp) {
+  constructor(parts, onSharp, isOutOfSight = () => false) {
+    this.#isOutOfSight = isOutOfSight;
     this.#parts = parts;
     this.#onSharp = onSharp;
     parts.enough.onclick = () => {
@@ -135,9 +138,7 @@ export class Stills {
     const fetching = (/** @type {number | undefined} */ share) => {
       const more = this.#queue.length > 1 ? ` (${this.#queue.length - 1} more to come)` : '';
       this.#say(`${share === undefined ? 'Asking the camera for' : 'Fetching'} a sharp still${more}`, true, share);
-      const { host } = /** @type {ShadowRoot} */ (this.#parts.frame.getRootNode());
-      const outOfSight = !host.isConnected || host.hasAttribute('thumbnail');
-      remindUnsaved(this, outOfSight ? `Not saved yet: a sharp still of ${choice.camera}, ${Math.floor(100 * (share ?? 0))}%${more}.` : '');
+      remindUnsaved(this, this.#isOutOfSight() ? `Not saved yet: a sharp still of ${choice.camera}, ${Math.floor(100 * (share ?? 0))}%${more}.` : '');
     };
     const fetch = async () => {
       const sharp = await this.fetch(choice, { signal: this.#stop.signal, onProgress: (loaded, total) => fetching(loaded / total) }, () => fetching(undefined));
