@@ -32,4 +32,5 @@ With the connection's queue stopped for 1,124 packets, the library dropped 99 in
 A change in the round trip may lie on either way, so it leaves a range in which the drift must be. The correction moves only when it is outside that range.
 It is written into the library's own field from its logger, which is called for each packet by the one goroutine that reads the field.
 
-True drift was tried only in virtual time.
+True drift was tried for 4 minutes on real sockets, through a proxy that scaled the sender's timestamps by 0.05% each way, which comes to 120 ms. From the sender's write to our read, the quickest packets took 130 ms with no drift, and stayed at 119 and 135 ms with it.
+With the fast clock, the latency that counts toward an age read 106 to 113 ms for 120. `srtTiming.shift` measures it from looks that are 47 ms apart. It may no longer be needed, now that only proved drift moves the clock.
