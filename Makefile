@@ -1,5 +1,5 @@
 # make test is all that CI runs. Each of its parts can be run alone.
-.PHONY: check same release player-package test test-virtual-time tools lint test-units test-player test-sim test-sim-longest test-sim-widest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-long test-fleet test-recovery test-survey survey-limits
+.PHONY: check same release player-package test test-virtual-time tools lint test-units test-player test-sim test-sim-longest test-sim-widest test-sim-others test-sim-race test-drills test-real-time test-floods test-peak test-collapse test-long test-fleet test-recovery test-survey survey-limits
 
 # These packages run on the real clock, so nothing may run beside them. The longest come first.
 REAL_TIME = $(filter-out %/camera/age %/camera/container %/camera/verify,$(shell go list ./web ./internal/camera ./internal/server ./cmd/... ./client/... \
@@ -104,6 +104,11 @@ test-peak:
 	for seed in $(SEEDS); do for fault in $(FAULTS); do \
 		echo "$$fault, seed $$seed"; $$dir/peak --binary $(or $(BINARY),$$dir/steadycast) --fault $$fault --seed $$seed --load $(LOAD) || status=1; \
 	done; done; exit $$status
+
+# Two real relays among 157 mocks, robbed of time. It needs root and ten idle cores.
+test-collapse:
+	@dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && go build -o $$dir ./cmd/steadycast ./lab/collapse && \
+	$$dir/collapse --binary $(or $(BINARY),$$dir/steadycast) $(FLAGS)
 
 # The scenarios that are too large for make test, or need the traces that docs/reference/scenarios.md names. They take an hour of CPU.
 TRACES := mahimahi/traces

@@ -93,19 +93,8 @@ func (f *fleet) add(c *scenario.Client, at time.Duration, sends bool, credential
 		if sends {
 			toward, away = away, toward
 		}
-		return crowd.Behind(named{m, c.Name}, toward, away, begin)
+		return crowd.Behind(crowd.Named{Shell: m, Name: c.Name}, toward, away, begin)
 	})
-}
-
-// named is a client's shell, whose offers carry its name, so that each goes on the client's own connections.
-type named struct {
-	session.Shell
-	name string
-}
-
-func (n named) Dial(relay session.Address, request session.Request) session.ID {
-	request.Viewing = n.name
-	return n.Shell.Dial(relay, request)
 }
 
 func (f *fleet) signal(ctx context.Context, relay session.Address, request session.Request, offer string) (transport.Answer, *session.Refusal) {
