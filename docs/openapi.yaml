@@ -150,7 +150,7 @@ paths:
       summary: End one's own sign-in at every relay
       description: |
         The token is an ID token, which may have expired. Relays then refuse every token with its name and `auth_time`. The person's links keep working.
-        422 if the token has no `auth_time`. 501 without --oidc-issuer. 507 if 10,000 sign-outs of the last 30 days are in force.
+        422 if the token has no `auth_time`. 501 without --oidc-issuer.
       tags: [people]
       parameters:
         - {name: earlier, in: query, description: The `auth_time` of other sign-ins of this person that are to end too., schema: {type: array, maxItems: 8, items: {type: integer}}}

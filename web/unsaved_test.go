@@ -222,3 +222,22 @@ func TestAPointerGoesOnlyWhenItIsSentAndWithItsMessage(t *testing.T) {
 	b.awaitFrames(10)
 	b.await(`document.querySelectorAll('#marker').length === 1`)
 }
+
+func TestASignOutThatItsRelayCannotConfirmIsTakenToEachOtherAndTheSilentAreNamed(t *testing.T) {
+	t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
+	w := startWorkplace(t, time.Hour)
+	b := openAfter(t, seeRecording, w.relays[0].url+"/#camera=mast&max-layer=0")
+	b.signInAs("ada+inspectors", func() {})
+	b.await(`$('#share') && performance.getEntriesByName(location.origin + '/api/relays').length && movingHeight()`)
+	b.awaitFrames(5)
+	bearer := eval[string](b, storedToken)
+	w.kill(w.relays[2].url)
+	// The page's own relay answers as one does that is cut off from its peers, and tells them nothing.
+	b.leave(`globalThis.fetch = ((real) => async (url, how) => (String(url).startsWith(location.origin + '/api/signout') ? Response.json({ confirmed: false }) : real(url, how)))(fetch);
+		$('#sign-out').click()`)
+	b.reach(fmt.Sprintf(`$('#sign-in') && $('#signing-out')?.textContent.includes('not yet confirmed by %s.')`, strings.TrimPrefix(w.relays[2].url, "http://")))
+	b.look("sign-out-unconfirmed")
+	if got := status(t, "GET", w.relays[1].url+"/api/me", bearer, ""); got != http.StatusUnauthorized {
+		t.Errorf("at another relay, the sign-in gets %d", got)
+	}
+}

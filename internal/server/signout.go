@@ -33,21 +33,17 @@ func (d *denials) signOut(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
-	now, list, own := time.Now(), d.door.revoked.Load(), revocation.Of()
-	if list.SignedOut(token.Pass{Subject: name, Issued: signedIn, Person: &token.Person{}}) {
+	if d.door.revoked.Load().SignedOut(token.Pass{Subject: name, Issued: signedIn, Person: &token.Person{}}) {
 		reply(w, http.StatusOK, map[string]bool{"confirmed": false}) // what has ended can end nothing else, nor keep every relay busy
 		return nil
 	}
-	var e revocation.Entry
-	for _, at := range append(times, signedIn) {
-		e = revocation.SignOutOf(now, name, at)
-		if list, err = list.Add(now, e); err != nil {
-			return refuse(http.StatusInsufficientStorage, "%v", err)
-		}
-		own = own.Merge(list.Only(e.Includes))
+	now := time.Now()
+	ended := []revocation.Entry{revocation.SignOutOf(now, name, signedIn)}
+	for _, at := range times {
+		ended = append(ended, revocation.SignOutOf(now, name, at))
 	}
 	poll := denylist.NewPoll(d.addrs.URL)
-	d.spread(poll, e, own)
+	d.spread(poll, ended[0], revocation.Of(ended...))
 	confirmed := poll.Receipt(nil).Confirmed
 	d.log.Info("signed out", "name", name, "from", r.RemoteAddr, "confirmed", confirmed)
 	reply(w, http.StatusOK, map[string]bool{"confirmed": confirmed})

@@ -265,6 +265,15 @@ export async function poll(interval, refresh) {
   }
 }
 
+/** Returns what the last page of this tab has left under a key. */
+function takeOnce(key) {
+  try {
+    const text = sessionStorage.getItem(key);
+    sessionStorage.removeItem(key);
+    return text;
+  } catch { return null; } // storage may be blocked
+}
+
 /** Adds the provider to the ways of signing in, if the relays have one. */
 async function offerProvider(notice, { afresh }) {
   const form = notice.querySelector('form');
@@ -274,6 +283,8 @@ async function offerProvider(notice, { afresh }) {
     if (status === 404 || status === 501) return;
     if (status !== 200 && status !== 503) continue; // the page that signs in says what is wrong with the provider
     if (!token) notice.firstChild.textContent = 'Sign in to see your cameras.';
+    const unheard = !token && takeOnce('steadycast-sign-out-unheard');
+    if (unheard) form.before(el('p', { id: 'signing-out', className: 'fair' }, unheard));
     form.querySelector('button').textContent = 'Use it';
     form.querySelector('input').placeholder = 'Or paste a token';
     return form.before(el('a', { id: 'sign-in', className: 'primary', href: signInAddress({ at: relay, afresh }) }, 'Sign in'));

@@ -93,9 +93,11 @@ type List struct {
 	entries    map[target]Entry
 	streamKeys map[string]string // their IDs, by the same in lower case
 	horizon    int64             // entries that expired before this have been dropped
-	signOuts   int               // of the entries
 	encoded    []byte
 	digest     string
+
+	signOuts      int   // of the entries
+	oldestSignOut Entry // once there are MaxSignOuts
 }
 
 type encoding struct {
@@ -124,6 +126,7 @@ func build(horizon int64, entries []Entry) *List {
 			l.streamKeys[strings.ToLower(e.ID)] = e.ID
 		}
 	}
+	l.dropOldSignOuts()
 	l.encoded, _ = json.Marshal(encoding{horizon, l.Entries()}) // strings and numbers cannot fail
 	l.digest = fmt.Sprintf("%.16x", sha256.Sum256(l.encoded))
 	return l
@@ -152,7 +155,7 @@ func (l *List) Covers(other *List) bool {
 	for t, e := range other.entries {
 		own, ok := l.entries[t]
 		dropped, outlasts := e.Expires != 0 && e.Expires < l.horizon, own.Expires == 0 || e.Expires != 0 && own.Expires >= e.Expires
-		if !dropped && !(ok && own.At == own.widerAt(e) && outlasts) {
+		if !dropped && !l.crowdsOut(e) && !(ok && own.At == own.widerAt(e) && outlasts) {
 			return false
 		}
 	}
@@ -183,17 +186,12 @@ var ErrFull = fmt.Errorf("%d revocations are in force, which is the limit; withd
 // so that a relay whose clock jumps forgets nothing by itself.
 func (l *List) Add(now time.Time, e Entry) (*List, error) {
 	next := l.Merge(Of(e))
-	if next.counted(e.Kind) <= max(MaxEntries, l.counted(e.Kind)) {
-		return next, nil
+	if next.revocations() > max(MaxEntries, l.revocations()) {
+		if next = build(max(l.horizon, now.Add(-clockSlack).Unix()), next.Entries()); next.revocations() > MaxEntries {
+			return nil, ErrFull
+		}
 	}
-	next = build(max(l.horizon, now.Add(-clockSlack).Unix()), next.Entries())
-	switch {
-	case next.counted(e.Kind) <= MaxEntries:
-		return next, nil
-	case e.Kind == SignOut:
-		return nil, ErrFullOfSignOuts
-	}
-	return nil, ErrFull
+	return next, nil
 }
 
 // Unexpired returns the List of the entries that may still revoke something, by any clock that is near now.

@@ -8,6 +8,6 @@
 
 **Fix.** `POST /api/signout` puts the sign-in on the list of revocations, which relays keep on disk and catch up with before they admit anybody. The page that signs in asks a relay about each new token, and if that is of a sign-in that has ended, has the provider ask for a password. [The decision](../../decisions/access/signing-out.md) has the other options.
 
-**Tests.** `TestASignOutAsksFirstAndHoldsAtEveryAddressThoughOneWasDown` in Chromium, `TestASignOutEndsOnlyItsOwnSignInsAndAllTheirRenewals` and `TestSignOutsTakeNoRoomFromAnOperator`. `startWorkplace` can now restart a relay, and the OpenAPI test calls the new route.
+**Tests.** `TestASignOutAsksFirstAndHoldsAtEveryAddressThoughOneWasDown` in Chromium, `TestASignOutEndsOnlyItsOwnSignInsAndAllTheirRenewals` and `TestTheLatestSignOutsAreKeptAndTakeNoRoomFromAnOperator`. `startWorkplace` can now restart a relay, and the OpenAPI test calls the new route.
 
 **Cost.** One request more at each sign-in, and about 100 bytes on every relay's list for each sign-out. The list has a new kind of entry, `sign_out`. The last release keeps and passes it on, does not enforce it, and counts it towards its 10,000.

@@ -11,7 +11,7 @@ Only the last option was built. The others were rejected by reading the code and
 | Always `prompt=login` | Every failover to another address would ask for a password, and the stored sign-in at the first address would remain |
 | Revoke the sign-in's ID, as an operator can | This was the first plan. A link is revoked with the sign-in that made it, so every guest would be thrown out. And a few hundred people who sign out daily would fill the operator's 10,000 places in two months |
 | End every sign-in of that name | A pilot who signs out on a laptop would stop the camera of their phone |
-| **A new kind of revocation, by name and `auth_time`** | Chosen. All the addresses of one browser get the same `auth_time` from the provider, and another device gets its own. It has its own limit, and links ignore it |
+| **A new kind of revocation, by name and `auth_time`** | Chosen. All the addresses of one browser get the same `auth_time` from the provider, and another device gets its own. The latest 8,000 are kept beside the operator's, and links ignore them |
 
 One browser can have two values of `auth_time`, if the provider asks for a password again at the second address. So a link between the pages carries the times of its sign-ins, which are no secret, and a sign-out names up to eight earlier ones.
 What remains is a person who gave a password at two addresses, and signs out at one that no link from the other has led to. Relays cannot tell that from two devices.

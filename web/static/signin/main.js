@@ -76,7 +76,10 @@ async function finish(attempt) {
   if (claimsOf(session.token).nonce !== nonce) throw new Error('The provider’s answer is to another sign-in.');
   const me = await fetch('api/me', { headers: { Authorization: `Bearer ${session.token}` }, signal: AbortSignal.timeout(5000) }).catch(() => undefined);
   // The provider may still know the last person, who has signed out at another address.
-  if (me?.status === 401 && prompt !== 'login' && /signed out/.test(await me.text())) return begin(client, next, 'login');
+  if (me?.status === 401 && /signed out/.test(await me.text())) {
+    if (prompt === 'login') throw new Error('The provider has not asked for a password, and has given the sign-in that was ended. Sign out at the provider, and try again.');
+    return begin(client, next, 'login');
+  }
   // OpenID Connect Core §11 lets a provider keep a refresh token back until it has been told to ask for consent.
   const withheld = !session.refresh && client.scope.includes('offline_access');
   if (withheld && prompt !== 'consent') return begin(client, next, 'consent');

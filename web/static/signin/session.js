@@ -182,6 +182,7 @@ export function forgetSession() {
 
 /** Forgets a session that has ended, and shows the page to whoever comes next. */
 export function leave() {
+  if (forgotten) return; // its own sign-out is still under way
   forgetSession();
   reloadRegardless();
 }

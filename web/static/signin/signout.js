@@ -3,11 +3,12 @@
 
 import { Refusal, hedged } from '../inspect/hedged.js';
 import { entriesOf } from '../inspect/outbox.js';
-import { el } from '../page.js';
+import { api, el, knownRelays } from '../page.js';
 import { hasUnsaved, reloadRegardless } from '../player/saving.js';
 import { forgetSession, stored } from './session.js';
 
 const RETRY = 1000;
+const MOST_NAMED = 3;
 
 /**
  * Reports whether the person means to go, though something may be unsaved.
@@ -20,6 +21,18 @@ async function mayGo(author) {
   return confirm(`${which} not saved yet. This browser keeps ${it}, and sends ${it} when you next sign in at ${location.host}. Sign out all the same?`);
 }
 
+/**
+ * Tells each relay directly, since they may be cut off from each other. It leaves word of those that do not answer for the next page.
+ * @param {string} path
+ */
+async function tellEach(path) {
+  const silent = await Promise.all(knownRelays().map((relay) => api(path, relay, 'POST').then(() => [], () => [new URL(relay).host])));
+  const hosts = silent.flat();
+  if (!hosts.length) return;
+  const named = hosts.length > MOST_NAMED ? `${hosts.length} relays` : hosts.join(', ');
+  sessionStorage.setItem('steadycast-sign-out-unheard', `Your sign-out is not yet confirmed by ${named}. A relay that is down or cut off learns of it when it is back.`);
+}
+
 /** @param {string | undefined} author */
 export async function signOut(author) {
   if (!await mayGo(author)) return;
@@ -30,7 +43,8 @@ export async function signOut(author) {
   document.documentElement.append(el('dialog', { className: 'card door', open: true }, status));
   document.body.hidden = true;
   for (;;) {
-    const failure = await hedged(`/api/signout?${earlier}`, { method: 'POST', keepalive: true, after: 500, patience: 8000 }).then(() => undefined, (error) => error);
+    const path = `/api/signout?${earlier}`;
+    const failure = await hedged(path, { method: 'POST', keepalive: true, after: 500, patience: 8000 }).then(({ confirmed }) => (confirmed ? undefined : tellEach(path))).catch((error) => error);
     if (!failure) break;
     status.textContent = `You are signed out at ${location.host}, but not yet at the other relays’ addresses: ${failure.message}. `;
     if (failure instanceof Refusal && failure.isFinal) {
