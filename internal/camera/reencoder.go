@@ -223,9 +223,16 @@ func (r *reencoder) close() {
 	}
 	r.settle()
 	close(r.queue)
-	defer r.giveUp()
-	defer ffmpeg.NewWatchdog(2*ingest.FinishPatience, r.giveUp).Stop()
-	r.running.Wait()
+	done := make(chan struct{})
+	go func() { r.running.Wait(); close(done) }()
+	awaitEncoder(done, func() int { return len(r.queue) }, r.giveUp)
+}
+
+// awaitEncoder returns once one is done. It gives up on one whose backlog has stopped shrinking.
+func awaitEncoder(done <-chan struct{}, backlog func() int, giveUp func()) {
+	_ = ingest.AwaitEnd(done, 2*ingest.FinishPatience, func() int64 { return int64(backlog()) }) // the encoder tells the recorder of what it then loses
+	giveUp()
+	<-done
 }
 
 // encode gives a picture to the next ffmpeg if one dies or hangs on it.

@@ -13,7 +13,6 @@ import (
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/camera/decode"
 	"github.com/steadycast/steadycast/internal/camera/encode"
-	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/source"
 	"github.com/steadycast/steadycast/internal/camera/verify"
@@ -104,9 +103,7 @@ func (t *transcoder) close() {
 	t.closed = true
 	close(t.queue)
 	t.mu.Unlock()
-	defer t.giveUp()
-	defer ffmpeg.NewWatchdog(2*ingest.FinishPatience, t.giveUp).Stop()
-	<-t.done
+	awaitEncoder(t.done, func() int { return len(t.queue) }, t.giveUp)
 }
 
 func (t *transcoder) run(ctx context.Context) {

@@ -72,7 +72,8 @@ type Archiver struct {
 	disk         *disk
 	uploader     *uploader         // nil without a store
 	ownAllowance *verify.Allowance // an agent's
-	unfetched    time.Time         // when the store last failed to give a piece for checking
+	proofreading atomic.Bool
+	unfetched    time.Time // when the store last failed to give a piece for checking
 	life         context.Context
 	stop         context.CancelFunc
 	closing      chan struct{}
@@ -84,10 +85,11 @@ type Archiver struct {
 	tended       atomic.Bool   // its folder has been claimed once, so its chores may begin
 
 	// These are for a fleet: see rest.go.
-	awake     atomic.Bool // it has a writer
-	schedules [schedules]schedule
-	lookedAt  time.Time
-	vetted    int64 // the inventory's stockings, by then
+	awake      atomic.Bool // it has a writer
+	keepsPlace atomic.Bool
+	schedules  [schedules]schedule
+	lookedAt   time.Time
+	vetted     int64 // the inventory's stockings, by then
 
 	mu         sync.Mutex
 	live       func() *client.Publisher // the newest connection's, in a fleet
@@ -293,12 +295,21 @@ func (a *Archiver) Close() error {
 	a.mu.Lock()
 	close(a.closing)
 	if !a.awake.Swap(true) {
-		go a.finish()
+		go func() {
+			if a.disk.place.mayBeCovered() {
+				a.run(a.life)
+			} else {
+				a.finish()
+			}
+		}()
 	}
 	a.mu.Unlock()
 	if !a.awaitWritten() {
 		a.fleet.noteLoss()
 		return errors.New("the end of the recording is lost, since the disk is full or has stalled")
+	}
+	if a.ownsFolder() && !a.yielding.Load() {
+		a.proofreadLast()
 	}
 	if a.uploader != nil && a.ownsFolder() && !a.yielding.Load() {
 		if a.disk.shared.Load() {

@@ -9,6 +9,14 @@ import (
 // A piece that is dated by capture calls each of its frames' times proved. So wherever a frame's own time leaves
 // the piece's line, that time prevails over its timestamp, and over what its arrival would suggest.
 
+// leeway is how far a unit's own time may be from the line, and not have left it. A playlist may give its dates in whole seconds.
+func (u unit) leeway() time.Duration {
+	if u.Segmented {
+		return time.Second + jitter
+	}
+	return archive.MaxOverlap
+}
+
 // ownStamp returns where a unit's own time of capture lies on a piece's line, if both have one that can be believed.
 // A suspectedPause is left to heedReport, which also moves the frames that came before the report.
 func (c *cutter) ownStamp(u unit, d *draft) (stamp time.Duration, known bool) {
@@ -24,7 +32,7 @@ func (c *cutter) ownStamp(u unit, d *draft) (stamp time.Duration, known bool) {
 func (c *cutter) bearsOut(u unit, d *draft) bool {
 	own, known := c.ownStamp(u, d)
 	stamp := u.PTS + c.rebase
-	return known && !u.unstepped && stamp > c.newest && (own-stamp).Abs() <= jitter
+	return known && !u.unstepped && stamp > c.newest && (own-stamp).Abs() <= u.leeway()-jitter
 }
 
 // heedCapture takes a unit that has been put on the line, and returns its timestamp. If it was taken later than that says, the time between is a gap.
@@ -33,7 +41,7 @@ func (c *cutter) heedCapture(u unit, d *draft) time.Duration {
 	own, known := c.ownStamp(u, d)
 	later := own - u.PTS
 	waited := u.Segmented || u.arrived-u.PTS-c.offset > later/2
-	if !known || later <= archive.MaxOverlap || u.unstepped || u.Key && !waited {
+	if !known || later <= u.leeway() || u.unstepped || u.Key && !waited {
 		return u.PTS
 	}
 	if c.rebase, c.onTrial = c.rebase+later, 0; !waited {
@@ -44,5 +52,5 @@ func (c *cutter) heedCapture(u unit, d *draft) time.Duration {
 
 func (c *cutter) leavesLine(u unit) bool {
 	own, known := c.ownStamp(u, c.open)
-	return known && (own-u.PTS).Abs() > archive.MaxOverlap
+	return known && (own-u.PTS).Abs() > u.leeway()
 }

@@ -53,3 +53,15 @@ func TestAClockThatIsSetBackBetweenKeyframesDatesTheFramesUntilTheNext(t *testin
 		t.Errorf("it ends at %v", r.last.End().Sub(dusk))
 	}
 }
+
+func TestAPlaylistsDatesInWholeSecondsMakeNoHoles(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units[:600], func(i int, u *unit) bool {
+		segment := time.Duration(i/60*60) * frame
+		u.Captured, u.Segmented = dusk.Add(segment.Truncate(second)+u.arrived-segment), true
+		return true
+	})
+	r.stop()
+	r.wantListed(24*second, "h264 0-24")
+}

@@ -59,7 +59,7 @@ func (f *Fleet) startChores(ctx context.Context) {
 	always := func(n int) func() int { return func() int { return n } }
 	requests := always(requestsAtOnce)
 	chores := []chore{
-		{forLooking, always(pollsAtOnce), flushEvery, (*Archiver).look, (*Archiver).needsLook, nil},
+		{forLooking, always(pollsAtOnce), flushEvery, (*Archiver).look, (*Archiver).mayNeedLook, nil},
 		{forTending, always(pollsAtOnce), often, (*Archiver).tend, func(a *Archiver) bool { return a.disk.needsStock() }, nil},
 	}
 	if f.config.Store != nil {
@@ -77,6 +77,18 @@ func (f *Fleet) startChores(ctx context.Context) {
 	}
 }
 
+// awakeFirst returns the cameras. Those that rest are in another order each time.
+func (f *Fleet) awakeFirst() []*Archiver {
+	all, awake := f.all(), 0
+	for i, a := range all {
+		if a.awake.Load() {
+			all[i], all[awake] = all[awake], a
+			awake++
+		}
+	}
+	return all
+}
+
 // keepDoing gives each camera that is due a turn.
 func (f *Fleet) keepDoing(ctx context.Context, c chore) {
 	restFor := 10 * time.Second
@@ -86,8 +98,9 @@ func (f *Fleet) keepDoing(ctx context.Context, c chore) {
 	var running atomic.Int32
 	ended := make(chan struct{}, 1)
 	for wait := time.Duration(0); sleep(ctx, wait); wait = c.every {
-		now := time.Now()
-		for _, a := range f.all() {
+		began := time.Now()
+		now, restingHadTurn := began, false
+		for _, a := range f.awakeFirst() {
 			for int(running.Load()) >= c.atOnce() {
 				select {
 				case <-ended:
@@ -96,6 +109,9 @@ func (f *Fleet) keepDoing(ctx context.Context, c chore) {
 					return
 				}
 				now = time.Now()
+			}
+			if now.Sub(began) > time.Second && !a.awake.Load() && restingHadTurn {
+				break // so that a camera which is flying does not wait for thousands that have gone
 			}
 			s := &a.schedules[c.schedule]
 			if s.busy.Swap(true) {
@@ -107,6 +123,7 @@ func (f *Fleet) keepDoing(ctx context.Context, c chore) {
 				continue
 			}
 			running.Add(1)
+			restingHadTurn = restingHadTurn || !a.awake.Load()
 			go func() {
 				s.last = time.Now()
 				wait := c.do(a, a.life)

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -37,6 +38,13 @@ func layCameras(t *testing.T, dir string, cameras int) (files []string) {
 	return files
 }
 
+// crowd gives a directory more cameras than may keep their folders open. They come before any other.
+func crowd(dir string) {
+	for n := range mostUnwrittenPlaces + 20 {
+		testkit.Must(0, os.MkdirAll(archive.Dir(dir).Path(fmt.Sprint("a", n), ""), 0o700))
+	}
+}
+
 // openIn counts this process's descriptors beneath a directory.
 func openIn(dir string) (n int) {
 	for _, fd := range testkit.Must(filepath.Glob("/proc/self/fd/*")) {
@@ -47,23 +55,26 @@ func openIn(dir string) (n int) {
 	return n
 }
 
-func TestACameraThatHasGoneKeepsNothingOpenAndIsRecordedWhenItReturns(t *testing.T) {
+func TestCamerasThatHaveGoneKeepLittleOpenAndAreRecordedWhenTheyReturn(t *testing.T) {
 	t.Parallel()
 	v := plain()
 	synctest.Test(t, func(t *testing.T) {
 		a, r := startAtDusk(t)
 		a.Close()
-		layCameras(t, r.Dir, 5)
+		crowd(r.Dir)
 		fleet := testkit.Must(StartFleet(r.Config))
 		for range 2 {
 			fly(fleet, "key", v.units)
 			time.Sleep(9 * second)
-			if synctest.Wait(); openIn(r.Dir) > 0 {
+			if synctest.Wait(); openIn(r.Dir) > mostUnwrittenPlaces+1 {
 				t.Errorf("%d files are open", openIn(r.Dir))
 			}
 		}
 		if _, err := StartFleet(r.Config); err != errTaken {
 			t.Errorf("another gateway in its directory gets %v", err)
+		}
+		if _, err := Start(r.Config); err != errTaken {
+			t.Errorf("an agent in its directory gets %v", err)
 		}
 		r.check(fleet.Close())
 		r.wantListed(11*second, "h264 0-1, h264 10-11, unknown 1-10")
@@ -172,22 +183,68 @@ func TestABacklogIsWrittenAPieceAtATime(t *testing.T) {
 	})
 }
 
-func TestADiskThatIsMountedLateGetsWhatAGuestOrARestingCameraRecordedBeneathIt(t *testing.T) {
+func TestADiskThatIsMountedLateGetsWhatRestingCamerasRecordedBeneathIt(t *testing.T) {
 	if t.Parallel(); !testkit.Isolated(t) {
 		return
 	}
-	dir := t.TempDir()
-	files := layCameras(t, dir, 3)
-	fleet := testkit.Must(StartFleet(Config{Dir: dir, Siblings: new(sibling), Log: slog.New(slog.DiscardHandler)}))
-	eventually(t, "its cameras rest", func() bool {
-		return openIn(dir) == 0 && !slices.ContainsFunc(fleet.all(), func(a *Archiver) bool { return !a.tended.Load() })
-	})
-	kernel(t, "mount -t tmpfs -o size=40m tmpfs "+dir)
-	defer syscall.Unmount(dir, syscall.MNT_DETACH)
-	testkit.Must(0, fleet.Close())
-	for _, file := range files {
-		if !exists(file) {
-			t.Errorf("%s is hidden", file)
+	for _, point := range []string{"", "/cam1"} {
+		dir := t.TempDir()
+		files := layCameras(t, dir, 3)
+		if point == "" {
+			crowd(dir)
+		}
+		fleet := testkit.Must(StartFleet(Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}))
+		eventually(t, "its cameras rest", func() bool {
+			return !slices.ContainsFunc(fleet.all(), func(a *Archiver) bool { return !a.tended.Load() || a.awake.Load() })
+		})
+		kernel(t, "mount -t tmpfs -o size=40m tmpfs "+dir+point)
+		defer syscall.Unmount(dir+point, syscall.MNT_DETACH)
+		testkit.Must(0, fleet.Close())
+		for _, file := range files {
+			if !exists(file) {
+				t.Errorf("%s is hidden", file)
+			}
 		}
 	}
+}
+
+func TestACameraIsRecordedThoughItsLockWasTakenWhileItRested(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		a.Close()
+		fleet := testkit.Must(StartFleet(r.Config))
+		synctest.Wait()
+		if !testkit.Must(r.lock.TryLock()) {
+			t.Fatal("it has kept its lock")
+		}
+		defer r.lock.Close()
+		fly(fleet, "key", v.units)
+		r.check(fleet.Close())
+		r.wantListed(second, "h264 0-1")
+	})
+}
+
+func TestACameraThatFliesWaitsForNoRoundOfThoseThatRest(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, turns := &Fleet{members: map[string]*member{}}, atomic.Int32{}
+		for n := range 1000 {
+			m := new(member)
+			m.started.Store(&Archiver{life: t.Context()})
+			m.started.Load().awake.Store(n == 0)
+			f.members[fmt.Sprint(n)] = m
+		}
+		go f.keepDoing(t.Context(), chore{atOnce: func() int { return 4 }, every: often, urgent: func(*Archiver) bool { return false },
+			do: func(a *Archiver, ctx context.Context) time.Duration {
+				if sleep(ctx, second/5); a.awake.Load() {
+					turns.Add(1)
+				}
+				return 0
+			}})
+		if time.Sleep(20 * second); turns.Load() < 10 {
+			t.Errorf("it has had %d turns in 20 s", turns.Load())
+		}
+	})
 }

@@ -171,7 +171,7 @@ func Upload(ctx context.Context, c Config) (sent int, err error) {
 		return 0, err
 	}
 	if err := u.claim(); errors.Is(err, errTaken) {
-		return 0, errors.New("an agent is recording that camera there; stop it first, or give it --store")
+		return 0, errors.New("an agent or a gateway is recording that camera there; stop it first, or give it --store")
 	} else if err != nil && !isPermanent(err) { // a disk that can only be read has no agent
 		return 0, err
 	}

@@ -211,6 +211,9 @@ func (c *cutter) admit(u unit) {
 	} else if d.damaged && d.mended == 0 {
 		d.mended = max(u.PTS, c.newest+d.step) - d.first
 	}
+	if u.Lost {
+		d.afterLoss = append(d.afterLoss, len(d.sizes))
+	}
 	d.lookups, d.arrivals, d.sizes = append(d.lookups, lookup), append(d.arrivals, u.arrived), append(d.sizes, len(u.Data))
 	d.pending = append(d.pending, archive.Frame{At: u.PTS - d.first, Key: key, Data: data, Telemetry: u.telemetry, Received: d.receive(u, c.silences)})
 	d.bytes, c.silences = d.bytes+len(data)+unitOverhead, nil

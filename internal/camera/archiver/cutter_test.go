@@ -288,3 +288,17 @@ func TestWhatAnotherRecorderHasIsNoHole(t *testing.T) {
 	r.check(os.CopyFS(r.path(""), os.DirFS(other.path(""))))
 	r.wantListed(41*second, "h264 0-1, h264 2-32, h264 40-41, unknown 1-2, unknown 32-40")
 }
+
+func TestStepsThatSpanALossAreNotTakenForTheCamerasPace(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.send(plain().units[:400], func(i int, u *unit) bool { u.Lost = i > 0 && i <= 300; return u.Key || i > 300 })
+	r.stop()
+	l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk.Add(16*second), dusk))
+	for at := second / 2; at < 12*second; at += second {
+		if !slices.ContainsFunc(l.Holes, func(h archive.Hole) bool { return h.From.Before(dusk.Add(at)) && h.To.After(dusk.Add(at)) }) {
+			t.Errorf("%v is in no hole: %s", at, told(t, r.store(), 0, 16*second))
+			break
+		}
+	}
+}

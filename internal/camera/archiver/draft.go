@@ -34,23 +34,24 @@ type draft struct {
 	parameters
 	encoder *archive.Encoder
 
-	first    time.Duration   // its first frame's timestamp
-	epoch    time.Time       // what the wall clock read at the zero of arrivals, as it began
-	origin   time.Time       // the same, as the units' arrivals are told
-	zero     time.Time       // its start, on that clock
-	fixed    time.Time       // its start, unless arrivals are to say
-	written  []time.Duration // the times of its frames, in order
-	steps    []time.Duration // between those, if they may be a camera's pace
-	keys     []time.Duration
-	pending  []archive.Frame
-	waited   int                // of those, how many a flush has left
-	frames   []archive.Frame    // those before them, without their Data
-	lookups  []telemetry.Lookup // of both
-	arrivals []time.Duration    // likewise
-	sizes    []int
-	log      arrivalLog
-	bytes    int
-	step     time.Duration // the usual one between frames
+	first     time.Duration   // its first frame's timestamp
+	epoch     time.Time       // what the wall clock read at the zero of arrivals, as it began
+	origin    time.Time       // the same, as the units' arrivals are told
+	zero      time.Time       // its start, on that clock
+	fixed     time.Time       // its start, unless arrivals are to say
+	written   []time.Duration // the times of its frames, in order
+	steps     []time.Duration // between those, if they may be a camera's pace
+	keys      []time.Duration
+	pending   []archive.Frame
+	waited    int                // of those, how many a flush has left
+	frames    []archive.Frame    // those before them, without their Data
+	lookups   []telemetry.Lookup // of both
+	arrivals  []time.Duration    // likewise
+	sizes     []int
+	afterLoss []int // those of them that follow one
+	log       arrivalLog
+	bytes     int
+	step      time.Duration // the usual one between frames
 
 	quickest, slowest time.Duration // of its frames' arrivals, less their timestamps
 	predicted         bool          // some of its frames are no keyframes
@@ -136,12 +137,29 @@ func (d *draft) take(n int) (frames []archive.Frame) {
 			d.steps[i] = archive.MaxPieceLength
 		}
 	}
-	if d.knowsStep() {
-		d.step = min(max(ms, slices.Sorted(slices.Values(steps))[(len(steps)-1)/2]), longestStep)
+	if paced := d.withoutLosses(steps); d.knowsStep() && len(paced) > 0 {
+		slices.Sort(paced)
+		d.step = min(max(ms, paced[(len(paced)-1)/2]), longestStep)
 	}
 	d.Length = (d.written[len(d.written)-1] + d.step).Round(ms)
 	d.Flaws = d.gapsAndDamage(steps)
 	return frames
+}
+
+// withoutLosses returns the steps between its frames that may be the camera's own. Any number of frames may be missing in the others.
+func (d *draft) withoutLosses(steps []time.Duration) (paced []time.Duration) {
+	spans := make([]bool, len(steps)+1)
+	for _, n := range d.afterLoss {
+		if i, written := slices.BinarySearch(d.written, d.frame(n).At); written {
+			spans[i] = true
+		}
+	}
+	for i, step := range steps {
+		if !spans[i+1] {
+			paced = append(paced, step)
+		}
+	}
+	return paced
 }
 
 // encode returns what to append to its file, given the frames that were last taken.

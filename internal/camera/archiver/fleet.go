@@ -32,6 +32,7 @@ type Fleet struct {
 	complain  rate.Sometimes
 	logRation *rate.Limiter
 	allowance atomic.Pointer[verify.Allowance] // see Proofread
+	places    atomic.Int32                     // see mostPlaces
 	floor     floor
 
 	mu      sync.Mutex

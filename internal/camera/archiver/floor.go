@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
 
+	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -18,7 +20,7 @@ type floor struct {
 	done   chan struct{}
 	hidden atomic.Bool // some of what a disk has covered is yet to be moved onto it
 
-	// lock is on the directory itself. It keeps another gateway from starting there, as the locks of resting cameras cannot.
+	// lock is on the directory itself. It keeps other programs from starting there, as the locks of resting cameras cannot.
 	lock    *flock.Flock
 	place   place
 	covered []place
@@ -109,4 +111,15 @@ func (fl *floor) close() error {
 		return errHidden
 	}
 	return nil
+}
+
+// isAGateways reports whether a running gateway has the camera's folder, though that may be resting and have no lock.
+func (c Config) isAGateways() bool {
+	if _, err := os.Stat(archive.Dir(c.Dir).Path(c.Camera, "")); err != nil {
+		return false
+	}
+	lock := flock.New(c.Dir, flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return !free && err == nil
 }

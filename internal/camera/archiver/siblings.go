@@ -26,9 +26,9 @@ func (c Config) siblingMayWrite() bool { return c.Siblings != nil && c.Siblings.
 
 func (c Config) hasMetSiblings() bool { return c.Siblings != nil && c.Siblings.Met() }
 
-// stayAsGuest is for a lock that another process has. It fails unless that may be a sibling.
+// stayAsGuest is for a lock that another process has. It fails unless that may be a sibling, or has taken it while a fleet's camera rested.
 func (d *disk) stayAsGuest() error {
-	if !d.guest.Load() && !d.hasMetSiblings() {
+	if rested := d.fleet != nil && d.claims > 0; !d.guest.Load() && !rested && !d.hasMetSiblings() {
 		return errTaken
 	}
 	d.guest.Store(true)

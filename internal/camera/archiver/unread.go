@@ -38,6 +38,7 @@ func (d *disk) noteUnread(p archive.Piece) error {
 	}
 	d.changed(d.unreadNote(""))
 	d.unread.Store(true)
+	d.leftUnread.Store(true)
 	return note.Close()
 }
 
@@ -57,14 +58,47 @@ func keepProofreading(ctx context.Context, allowance *verify.Allowance, cameras 
 	}
 }
 
+// proofreadLast is for a stop, after which nobody may read the pieces for long. A backlog that came all at once has just been left unread.
+func (a *Archiver) proofreadLast() {
+	const patience = 5 * time.Second
+	ctx, stop := context.WithTimeout(a.life, patience)
+	defer stop()
+	for allowance := a.allowance(); allowance != nil && a.disk.leftUnread.Load() && ctx.Err() == nil; sleep(ctx, often) {
+		if a.proofreading.CompareAndSwap(false, true) {
+			a.wholes.take(func() { a.proofreadDisk(ctx, allowance) })
+			a.proofreading.Store(false)
+			return
+		}
+	}
+}
+
 // proofread gives the camera a turn, and reports whether it had any note.
 func (a *Archiver) proofread(ctx context.Context, allowance *verify.Allowance) bool {
+	if !a.proofreading.CompareAndSwap(false, true) {
+		return true
+	}
+	defer a.proofreading.Store(false)
+	turnEnds := time.Now().Add(proofreadTurn)
+	if !a.proofreadDisk(ctx, allowance) {
+		return false
+	}
+	if a.uploader != nil && time.Since(a.unfetched) > time.Minute && ctx.Err() == nil { // a store that is away must not hold up what is on the disk
+		if err := a.proofreadStore(ctx, allowance, turnEnds); err != nil && ctx.Err() == nil {
+			a.unfetched = time.Now()
+			a.cannotCheck(err)
+		}
+	}
+	return true
+}
+
+func (a *Archiver) cannotCheck(err error) {
+	a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
+}
+
+func (a *Archiver) proofreadDisk(ctx context.Context, allowance *verify.Allowance) (noted bool) {
 	notes, _ := os.ReadDir(a.disk.unreadNote("")) // there may be none
 	if len(notes) == 0 || !a.disk.stocked.Load() {
 		return len(notes) > 0
-	}
-	complain := func(err error) {
-		a.complain.Do(func() { a.Log.Error("a piece cannot be checked for pictures that lack a part", "why", err) })
 	}
 	all, _ := a.disk.lists()
 	longest := map[string]*kept{}
@@ -83,7 +117,7 @@ func (a *Archiver) proofread(ctx context.Context, allowance *verify.Allowance) b
 			if info, err := note.Info(); err == nil && time.Since(info.ModTime()) > 24*time.Hour && !a.disk.hasPiece(name) {
 				os.Remove(path)
 			}
-		case time.Now().After(turnEnds):
+		case time.Now().After(turnEnds), ctx.Err() != nil:
 		default:
 			// One that is damaged cannot be read, and stays unchecked.
 			if err := a.amend(ctx, p, allowance); err == nil {
@@ -91,14 +125,8 @@ func (a *Archiver) proofread(ctx context.Context, allowance *verify.Allowance) b
 			} else if ctx.Err() != nil {
 				return true
 			} else if !errors.Is(err, fs.ErrNotExist) {
-				complain(err)
+				a.cannotCheck(err)
 			}
-		}
-	}
-	if a.uploader != nil && time.Since(a.unfetched) > time.Minute { // a store that is away must not hold up what is on the disk
-		if err := a.proofreadStore(ctx, allowance, turnEnds); err != nil && ctx.Err() == nil {
-			a.unfetched = time.Now()
-			complain(err)
 		}
 	}
 	return true
@@ -119,7 +147,7 @@ func (d *disk) noteRead(path string) {
 	if d.Store == nil {
 		os.Remove(path)
 	} else if os.Rename(path, path+readSuffix) == nil {
-		d.remark.Store(true)
+		d.read.Add(1)
 	}
 }
 
@@ -182,7 +210,7 @@ func (u *uploader) markUnread(ctx context.Context, p *kept) error {
 // updateMarks tells the store which pieces have been read, once it has any twin that was made of them, and of notes that came late.
 func (u *uploader) updateMarks(ctx context.Context) error {
 	var notes []fs.DirEntry
-	u.remark.Store(false)
+	defer u.told.Store(u.read.Load())                                // if this fails, it is tried again in a while
 	u.polls.take(func() { notes, _ = os.ReadDir(u.unreadNote("")) }) // there may be none
 	if len(notes) == 0 || !u.stocked.Load() {
 		return nil

@@ -252,3 +252,19 @@ func TestDamageThatOnlyADecoderCanFindIsNotListedAsSoundWhenNoneRuns(t *testing.
 		}
 	})
 }
+
+func TestAStopReadsWhatThereWasNoTimeForAMomentBefore(t *testing.T) {
+	t.Parallel()
+	v := plain()
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		a.Close()
+		fleet := testkit.Must(StartFleet(r.Config))
+		fly(fleet, "", v.units)
+		fleet.allowance.Store(verify.NewAllowance(1))
+		r.check(fleet.Close())
+		if l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk.Add(second), dusk)); len(l.Spans) != 1 || len(l.Unchecked()) > 0 {
+			t.Errorf("it lists %+v", l.Spans)
+		}
+	})
+}

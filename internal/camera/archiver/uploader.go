@@ -79,8 +79,10 @@ func (u *uploader) maySay(last *time.Time) bool {
 }
 
 func (u *uploader) needsReview() bool {
-	return u.failing.Load() || !u.answers.Load() || u.remark.Load()
+	return u.failing.Load() || !u.answers.Load() || u.owesMarks()
 }
+
+func (u *uploader) owesMarks() bool { return u.read.Load() != u.told.Load() }
 
 func (u *uploader) sendStep(ctx context.Context) time.Duration {
 	busy, err := u.sendNext(ctx)
@@ -136,7 +138,7 @@ func (u *uploader) unreleased(err error, wait time.Duration, said *time.Time) ti
 func (u *uploader) prepare(ctx context.Context) error {
 	err := u.review(ctx)
 	u.answers.Store(err == nil)
-	if err == nil && time.Since(u.marked) > seldom {
+	if err == nil && (time.Since(u.marked) > seldom || u.owesMarks()) {
 		u.marked = time.Now()
 		if unmarked := u.updateMarks(ctx); u.next() == nil {
 			return unmarked
@@ -337,7 +339,7 @@ func (u *uploader) compare(ctx context.Context, all []*kept) error {
 // drain waits a while for the store to have everything, unless it is failing.
 func (u *uploader) drain(patience time.Duration) {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if known, length := !u.outdated.Load() && u.stocked.Load(), u.backlog(); known && length == 0 {
+		if known, length := !u.outdated.Load() && u.stocked.Load(), u.backlog(); known && length == 0 && !u.owesMarks() {
 			return
 		} else if u.failing.Load() || time.Since(began) > patience {
 			u.Log.Warn("the store lacks the end of the recording, which is sent when the agent next runs, or by steadycast recording upload", "waiting", length)

@@ -32,6 +32,7 @@ func (a *Archiver) run(ctx context.Context) {
 }
 
 func (a *Archiver) finish() {
+	a.releasePlace()
 	a.disk.close()
 	close(a.written)
 }

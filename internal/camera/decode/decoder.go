@@ -80,6 +80,7 @@ type Decoder struct {
 	Each     func(Picture)
 	Counter  Counter
 	paced    bool
+	joined   bool // its observers have been shown a whole picture
 	pace     pace
 	busyness busyness
 	stalls   Stalls

@@ -313,8 +313,14 @@ func (g *Gateway) room() room {
 	for _, p := range g.pilots {
 		r.add(p.status())
 	}
-	for _, c := range g.elsewhere() {
+	elsewhere, now := g.elsewhere(), time.Now()
+	for _, c := range elsewhere {
 		r.add(c)
+	}
+	for name, last := range g.redials {
+		if now.Sub(last.leftAt) <= keptFor && g.pilots[name] == nil && !elsewhere[name].held() {
+			r.awaited++
+		}
 	}
 	for visitor := range g.guests {
 		if !visitor.standby.Load() {

@@ -1,6 +1,12 @@
 package gateway
 
-import "testing"
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+)
 
 const gib = 1 << 30
 
@@ -34,5 +40,21 @@ func TestAGatewaysMemoryIsItsContainersOrItsShareOfTheMachines(t *testing.T) {
 		if got := memoryOf(tc.machine*gib, tc.limit*gib, tc.cores); got != tc.want*gib {
 			t.Errorf("%+v: it plans for %d GiB", tc, got/gib)
 		}
+	}
+}
+
+func TestAGatewayThatIsFullByMemoryKeepsThePlaceOfAPilotWhoHasJustLeft(t *testing.T) {
+	g := &Gateway{config: Config{Cores: 4, Memory: Memory{4 * gib, true}}, pilots: map[string]*pilot{}, redials: map[string]*redial{}}
+	for n := range 65 {
+		name := strconv.Itoa(n)
+		if g.redials[name] = (&redial{leftAt: time.Now().Add(time.Hour)}); n >= 10 { // so that it lasts on a slow host
+			g.pilots[name] = &pilot{call: &ingest.Call{Protocol: "rtmp"}}
+		}
+	}
+	if err := g.makeWay(time.Now(), "newcomer", "rtmp"); err != errNoMemory {
+		t.Errorf("a newcomer gets %v", err)
+	}
+	if err := g.makeWay(time.Now(), "0", "rtmp"); err != nil {
+		t.Errorf("a pilot who calls again gets %v", err)
 	}
 }

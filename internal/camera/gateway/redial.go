@@ -59,7 +59,7 @@ func (r *redial) kept(now time.Time) float64 {
 
 // hasPlace reports whether a full gateway lets the camera's next call in. One that nobody watched kept no cores, and needs only to be read.
 func (r *redial) hasPlace(now time.Time, room room) bool {
-	return r.kept(now) > 0 || r != nil && now.Sub(r.leftAt) <= keptFor && room.resting < usable*room.cores && room.memory.holds(room.pilots, 0)
+	return r.kept(now) > 0 || r != nil && now.Sub(r.leftAt) <= keptFor && room.resting < usable*room.cores
 }
 
 // redialOf returns a camera's, and forgets those of others that have long gone. The lock is held.

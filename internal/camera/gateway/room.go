@@ -24,7 +24,8 @@ type room struct {
 	resting, decoding         float64 // cores
 	cutOff                    int     // pilots whose cameras reach no relay
 
-	memory Memory
+	memory  Memory
+	awaited int // pilots who have just left, and whose places are kept
 }
 
 func (r *room) add(call cameraStatus) {
@@ -56,7 +57,7 @@ func (r room) left() float64 {
 
 // forPilotWith is forPilot for a gateway whose roomiest helper has so many cores. If that could make the layers, the pilot need only be read here.
 func (r room) forPilotWith(protocol string, helper float64) error {
-	if r.pilots > 0 && !r.memory.holds(r.pilots+1, max(1, r.watched)) {
+	if r.pilots > 0 && !r.memory.holds(r.pilots+r.awaited+1, max(1, r.watched)) {
 		return errNoMemory
 	}
 	if helper >= r.usual && r.resting+restingCores[protocol] <= usable*r.cores {

@@ -10,7 +10,7 @@ import (
 func TestAGatewayTakesOnNoMoreThanItsCoresHold(t *testing.T) {
 	usual := transcode.UsualCores(client.VP8, nil)
 	fleet := func(cores float64, pilots, watched, strained int) room {
-		return room{cores, usual, pilots, watched, strained, float64(pilots) * restingCores["rtmp"], float64(watched) * usual, 0, Memory{}}
+		return room{cores, usual, pilots, watched, strained, float64(pilots) * restingCores["rtmp"], float64(watched) * usual, 0, Memory{}, 0}
 	}
 	for _, tc := range []struct {
 		rule           string

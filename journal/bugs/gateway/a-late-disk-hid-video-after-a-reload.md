@@ -8,6 +8,6 @@
 
 **Fix.** Every process keeps the whole directory open, and empties it onto a disk that covers it, whoever has the locks (`archiver/floor.go`). Resting cameras need that too.
 
-**Test.** `TestADiskThatIsMountedLateGetsWhatAGuestOrARestingCameraRecordedBeneathIt`.
+**Test.** `TestADiskThatIsMountedLateGetsWhatRestingCamerasRecordedBeneathIt`.
 
 **Cost.** Two processes may copy the same file.

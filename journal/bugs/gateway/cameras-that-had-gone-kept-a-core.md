@@ -6,8 +6,14 @@
 
 **Cause.** Each folder had a whole Archiver, with six loops, a lock, an open folder and a client of the store. The last call's publisher was kept too.
 
-**Fix.** A camera with nothing to write rests, with no goroutine and no open file (`archiver/rest.go`). The fleet's pools do its chores. The same case takes 0.08 cores and 77 descriptors, and still compares each camera with the store every minute.
+**Fix.** A camera with nothing to write rests, with no goroutine and no lock (`archiver/rest.go`). The fleet's pools do its chores. The same case takes 0.08 cores and 77 descriptors, and still compares each camera with the store every minute.
 
-**Test.** `TestACameraThatHasGoneKeepsNothingOpenAndIsRecordedWhenItReturns`.
+**Test.** `TestCamerasThatHaveGoneKeepLittleOpenAndAreRecordedWhenTheyReturn`.
 
-**Cost.** A resting camera has no lock. So `recording upload`, or an agent, may now take its folder beside a gateway. A lock on the directory itself still keeps a second gateway out, but not on Windows or NFS. Whoever writes a camera still takes its lock first.
+**Cost.** A lock on the directory itself now keeps other programs out, but not on Windows or NFS.
+
+**Faults of the fix,** found by an independent test of it.
+
+- `recording upload` could take a resting camera's lock, and that camera's next flight then waited in memory. It and an agent now heed the directory's lock, and a fleet writes as a guest whoever has taken a camera's: `TestACameraIsRecordedThoughItsLockWasTakenWhileItRested`.
+- A disk that was mounted over one resting camera's folder hid its flights. Up to 512 resting cameras now keep their folders open, of which 128 may be unwritten by this run. Beyond those, only a disk over the whole directory is seen.
+- A flying camera waited for a whole round of the resting ones, with a far store. It now comes first, each second: `TestACameraThatFliesWaitsForNoRoundOfThoseThatRest`.

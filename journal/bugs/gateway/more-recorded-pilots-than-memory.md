@@ -11,3 +11,5 @@
 **Test.** `TestAGatewayRefusesAPilotForWhomItHasNoMemory`, `TestAGatewaysMemoryIsItsContainersOrItsShareOfTheMachines`. `TestAGatewayTakesOnNoMoreThanItsCoresHold` gained an empty field.
 
 **Cost.** The plan is by the pilot and not by the bit rate, so 4 GiB refuse a 66th recorded pilot of 1 Mbps, who would have fitted. Two small libraries read the limit.
+
+**A fault of the fix,** found by an independent test of it. Newcomers took the memory of pilots who had just lost their connections, and 4 of 10 of those were refused. A place now counts for its 10 s: `TestAGatewayThatIsFullByMemoryKeepsThePlaceOfAPilotWhoHasJustLeft`.

@@ -17,3 +17,5 @@ The test of helpers' faults in `transcode/link` no longer asks that the recorder
 **Cost.** With a decoder running, the one or two pictures of each round that it has yet to reach are parsed twice.
 
 **Still open.** Other codecs than H.264, H.265 and JPEG have no check but the live decoder's.
+
+**A fault of the fix,** found by an independent test of it. A backlog that a full disk had held up outran the allowance, and a stop soon afterwards left it `unchecked`. A stop now reads for up to 5 s: `TestAStopReadsWhatThereWasNoTimeForAMomentBefore`.

@@ -1,0 +1,31 @@
+package decode
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
+	"github.com/steadycast/steadycast/internal/camera/source"
+	"github.com/steadycast/steadycast/internal/camera/verify"
+)
+
+// malformed notes which pictures are called so.
+type malformed []bool
+
+func (*malformed) Unit(source.ID, ingest.Unit) {}
+
+func (m *malformed) Picture(p source.Picture) { *m = append(*m, p.Malformed) }
+
+func TestADecoderThatHasJustJoinedCallsNoPictureMalformed(t *testing.T) {
+	var got malformed
+	d := new(Decoder)
+	d.Input.Ladder, d.Input.Observers.All = encode.Ladder{}.OrUsual(), []source.Observer{&got}
+	for _, damaged := range []bool{true, false, true} {
+		d.Distrust(verify.DecodingFailed)
+		d.Observe(Picture{Damaged: damaged}, false, false)
+	}
+	if !slices.Equal(got, malformed{false, false, true}) {
+		t.Errorf("it says %v", got)
+	}
+}
