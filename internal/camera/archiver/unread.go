@@ -61,15 +61,22 @@ func keepProofreading(ctx context.Context, allowance *verify.Allowance, cameras 
 // proofreadLast is for a stop, after which nobody may read the pieces for long. A backlog that came all at once has just been left unread.
 func (a *Archiver) proofreadLast() {
 	const patience = 5 * time.Second
-	ctx, stop := context.WithTimeout(a.life, patience)
-	defer stop()
-	for allowance := a.allowance(); allowance != nil && a.disk.leftUnread.Load() && ctx.Err() == nil; sleep(ctx, often) {
-		if a.proofreading.CompareAndSwap(false, true) {
-			a.wholes.take(func() { a.proofreadDisk(ctx, allowance) })
-			a.proofreading.Store(false)
-			return
-		}
+	allowance := a.allowance()
+	if allowance == nil || !a.disk.leftUnread.Load() {
+		return
 	}
+	ctx, stop := context.WithTimeout(a.life, patience)
+	go func() { // since the disk may stall
+		defer stop()
+		for !a.proofreading.CompareAndSwap(false, true) {
+			if !sleep(ctx, often) {
+				return
+			}
+		}
+		defer a.proofreading.Store(false)
+		a.wholes.take(func() { a.proofreadDisk(ctx, allowance) })
+	}()
+	<-ctx.Done()
 }
 
 // proofread gives the camera a turn, and reports whether it had any note.

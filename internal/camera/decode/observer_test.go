@@ -23,7 +23,7 @@ func TestADecoderThatHasJustJoinedCallsNoPictureMalformed(t *testing.T) {
 	d.Input.Ladder, d.Input.Observers.All = encode.Ladder{}.OrUsual(), []source.Observer{&got}
 	for _, damaged := range []bool{true, false, true} {
 		d.Distrust(verify.DecodingFailed)
-		d.Observe(Picture{Damaged: damaged}, false, false)
+		d.Observe(Picture{Damaged: damaged, Pixels: new(encode.Pixels)}, false, false)
 	}
 	if !slices.Equal(got, malformed{false, false, true}) {
 		t.Errorf("it says %v", got)
