@@ -6,7 +6,7 @@
 
 **Cause.** Each folder had a whole Archiver, with six loops, a lock, an open folder and a client of the store. The last call's publisher was kept too.
 
-**Fix.** A camera with nothing to write rests, with no goroutine and no lock (`archiver/rest.go`). The fleet's pools do its chores. The same case takes 0.08 cores and 77 descriptors, and still compares each camera with the store every minute.
+**Fix.** A camera with nothing to write rests, with no goroutine and no lock (`archiver/rest.go`). The fleet's pools do its chores. The same case takes 0.09 cores and 193 descriptors, and still compares each camera with the store every minute.
 
 **Test.** `TestCamerasThatHaveGoneKeepLittleOpenAndAreRecordedWhenTheyReturn`.
 

@@ -30,7 +30,7 @@ Go's limit is 80% of the budget, less 100 MiB for each decoder. The heap grows t
 | The disk returns to 36 pilots' 0.9 GiB | killed | 3,216 MiB |
 | A short disk, with 1,000 cameras | killed | 393 MiB |
 | 160 recorded pilots call | 142 taken, killed | 65 taken, 2,031 MiB |
-| 3,000 cameras have gone | 1 core, 9,012 descriptors | 0.08 cores, 77 |
+| 3,000 cameras have gone | 1 core, 9,012 descriptors | 0.09 cores, 193 |
 | 65 pilots and 3,000 folders in a real cgroup, through an outage and a full disk | not run | 3,276 MiB, nothing lost |
 
 Each is one run on a busy machine.
