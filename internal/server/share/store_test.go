@@ -73,3 +73,17 @@ func TestADirectorysObjectsAreAsOpenToItsGroupAsItsFoldersAre(t *testing.T) {
 		t.Errorf("its mode is %v, and not %v", got, want)
 	}
 }
+
+func TestANewRelayDoesNotMakeABareSharePassForTheStore(t *testing.T) {
+	if testkit.KnownBug(t, `the bare share passes`) {
+		return
+	}
+	root := t.TempDir()
+	old := In(archive.Dir(root))
+	testkit.Must(0, old.Put(t.Context(), "f/before", nil))
+	testkit.Must(0, os.Rename(filepath.Join(root, archive.SharedFolder), filepath.Join(t.TempDir(), "away")))
+	In(archive.Dir(root)).Put(t.Context(), "f/meanwhile", nil)
+	if keys, err := old.List(t.Context(), "f", "", 9); err == nil {
+		t.Errorf("the bare share passes, with %q", keys)
+	}
+}
