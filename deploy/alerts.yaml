@@ -137,10 +137,13 @@ groups:
         annotations: {summary: "Over a tenth of offers find a relay full or behind."}
 
       - alert: HandshakesFail
-        expr: rate(steadycast_failed_handshakes_total[10m]) / ignoring(answer) rate(steadycast_offers_total{answer="admitted"}[10m]) > 0.5
+        # Our own clients change to a WebSocket before a handshake counts as failed.
+        expr: >
+          rate(steadycast_failed_handshakes_total[10m]) / ignoring(answer) rate(steadycast_offers_total{answer="admitted"}[10m]) > 0.5
+          or steadycast_websocket_clients >= 5 and steadycast_port_clients == 0
         for: 10m
         labels: {severity: critical}
-        annotations: {summary: "Most clients of {{ $labels.instance }} never connect. Check --advertise and the firewall."}
+        annotations: {summary: "Most clients of {{ $labels.instance }} never connect to its port for video. Check --advertise and the firewall."}
 
       - alert: ViewersWithoutPicture
         # Those whose link has died soon lose their seats. They show as viewers who fell silent, and have not turned up elsewhere.
@@ -161,10 +164,16 @@ groups:
         annotations: {summary: "The gateway {{ $labels.instance }} is down or paused. Its pilots are neither shown nor recorded until they call another."}
 
       - alert: GatewayCutOff
-        expr: steadycast_gateway_pilots_cut_off > 0 or steadycast_gateway_relay_silence_seconds > 30
+        expr: steadycast_gateway_pilots_cut_off > 0 or steadycast_gateway_relay_silence_seconds > 30 or (steadycast_gateway_token_expiry_timestamp_seconds > 0) < time()
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The gateway {{ $labels.instance }} reaches no relay, or its token is refused. Its log says which."}
+
+      - alert: GatewayTokenExpiring
+        expr: (steadycast_gateway_token_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The token of the gateway {{ $labels.instance }} has under a week left. Replace its --token-file."}
 
       - alert: GatewayFull
         expr: steadycast_gateway_state{state="full"} == 1 or ignoring(state) rate(steadycast_gateway_denials_total[2m]) > 0

@@ -176,6 +176,25 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="HandshakesFail"}', value: 1}]}
 
+  - name: one relay's clients have all changed to WebSockets, and another has an office behind a firewall
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_websocket_clients{instance="a"}', values: 9x30}
+      - {series: 'steadycast_port_clients{instance="a"}', values: 0x30}
+      - {series: 'steadycast_websocket_clients{instance="b"}', values: 400x30}
+      - {series: 'steadycast_port_clients{instance="b"}', values: 1x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="HandshakesFail"}', value: 1}]}
+
+  - name: one gateway's token has expired, another's soon will, and a third has none
+    interval: 1m
+    input_series:
+      - {series: 'steadycast_gateway_token_expiry_timestamp_seconds{instance="a"}', values: 60x30}
+      - {series: 'steadycast_gateway_token_expiry_timestamp_seconds{instance="b"}', values: 500000x30}
+      - {series: 'steadycast_gateway_token_expiry_timestamp_seconds{instance="c"}', values: 0x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="GatewayCutOff"}', value: 1}, {labels: '{alertname="GatewayTokenExpiring"}', value: 2}]}
+
   - name: a camera with many viewers has stopped
     interval: 1m
     input_series:

@@ -144,7 +144,7 @@ func (s *site) checkMistakes(file string) {
 			s.Errorf("the set-up ended with %v, and does not say %q: %s", err, tc.want, said)
 		}
 	}
-	testkit.Must(m.boot(strings.Replace(file, "MACHINE=\n", "MACHINE=relay-1\n", 1)))
+	testkit.Must(m.boot(strings.NewReplacer("MACHINE=\n", "MACHINE=relay-1\n", "  release.tar.gz\n", "\n").Replace(file))) // with the checksum alone
 	m.put("/local/sbin/systemctl", "#!/bin/sh\n[ \"$2\" != is-active ]", 0o755)
 	m.put("/local/sbin/journalctl", "#!/bin/sh\necho steadycast: a bad setting", 0o755)
 	if said, err := m.command(nil, "steadycast-setup").CombinedOutput(); err == nil || !strings.Contains(string(said), "does not stay up: steadycast: a bad setting") {

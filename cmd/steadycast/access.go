@@ -60,11 +60,11 @@ func (a access) check() error {
 	return cmp.Or(badRelay, client.CheckPaths(a.paths), badToken)
 }
 
-// expired reports whether the token says that it has.
-func (a access) expired() bool {
+// expires returns when the token says that it does, or zero.
+func (a access) expires() time.Time {
 	text, _ := a.token()
 	pass, _ := token.Inspect(text)
-	return !pass.Expires.IsZero() && time.Now().After(pass.Expires)
+	return pass.Expires
 }
 
 // publishing returns a camera.Publication's Start.

@@ -172,7 +172,7 @@ func (c *serveGatewayCommand) config(ctx context.Context, log *slog.Logger, secr
 		RTMP: c.RTMP, SRT: c.SRT, Admin: c.Admin, TLSCert: c.TLSCert, TLSKey: c.TLSKey, Secrets: secrets,
 		Telemetry: c.Telemetry, DrainFor: c.Drain.DrainFor, UpgradeDrainFor: c.Drain.UpgradeDrainFor,
 		Memory:       gateway.Memory{Bytes: gateway.FindMemory(c.Cores), Records: c.Keep.Record != ""},
-		TokenExpired: c.Access.expired(), Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
+		TokenExpires: c.Access.expires, Cores: cores, PassThrough: c.PassThrough, Publish: c.publish,
 		Transcoding: gateway.Transcoding{Listen: c.Transcode.Listen, Peers: c.Transcode.Peers, Zone: c.Place.Zone},
 		Camera:      camera.Config{Source: source, Codec: c.firstCodec(), Ladder: c.Encoding.Layers, Log: log},
 	}

@@ -19,6 +19,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -35,6 +36,7 @@ type S3 struct {
 	secure         bool
 	host, region   string
 	bucket, prefix string
+	inOrderAt      *atomic.Pointer[time.Time] // when a long page of pieces last was
 }
 
 // The variables that have a store's secrets.
@@ -105,6 +107,7 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 	// So there is room for all that a relay's links can have in use at once.
 	const mostIdle = 2048
 	dialer := net.Dialer{Timeout: Patience}
+	s.inOrderAt = new(atomic.Pointer[time.Time])
 	s.client, err = minio.NewCore(s.host, &minio.Options{
 		Creds: s.keys, Secure: s.secure, Region: s.region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
 		Transport: genuineTransport{watchedTransport{&awaitingTransport{RoundTripper: &http.Transport{
@@ -182,11 +185,14 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 		folder := s.folder(camera)
 		var marks []Piece // those that may be of pieces still to come
 		last := minio.ObjectInfo{Key: folder + keyAt(from)}
-		for length := shortestPage; ; length = longestPage { // most callers want a few
+		for length := s.firstPage(); ; length = longestPage {
 			objects, err := s.page(ctx, folder, last.Key, length)
 			if err != nil {
 				yield(Piece{}, err)
 				return
+			}
+			if len(objects) > shortestPage {
+				s.inOrderAt.Store(new(time.Now()))
 			}
 			for _, object := range objects {
 				p, ok := ParseKey(strings.TrimPrefix(object.Key, folder))

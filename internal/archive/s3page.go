@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -14,6 +15,15 @@ const shortestPage, longestPage = 32, 1000
 
 // ErrUnsorted is why a store cannot be listed: what it left out of a page could not be told from what it lacks.
 var ErrUnsorted = &Refusal{Status: http.StatusServiceUnavailable, Why: "the store lists its keys out of order, so nobody can tell what it lacks; use one that sorts them, as S3 does"}
+
+// firstPage returns the length with which a listing of pieces begins. Most callers want a few. But some stores list
+// by the time of writing, which only a late upload shows, so a short page is trusted only just after a long one was in order.
+func (s *S3) firstPage() int {
+	if at := s.inOrderAt.Load(); at != nil && time.Since(*at) < time.Minute {
+		return shortestPage
+	}
+	return longestPage
+}
 
 // page returns the first objects under a prefix whose keys sort after one. There are fewer than most only at the end.
 func (s *S3) page(ctx context.Context, prefix, after string, most int) ([]minio.ObjectInfo, error) {
@@ -31,6 +41,7 @@ func (s *S3) page(ctx context.Context, prefix, after string, most int) ([]minio.
 					return nil, s.failed(object.Err)
 				}
 			case object.Key < previous:
+				s.inOrderAt.Store(nil)
 				return nil, kindOfError{ErrUnsorted, fs.ErrPermission} // an uploader then goes on as if it might not list
 			case object.Key > options.StartAfter: // some stores begin at the start, whatever they are asked
 				objects, failures = append(objects, object), retries{}

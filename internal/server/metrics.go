@@ -6,6 +6,7 @@ import (
 	"net/http/pprof"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -67,6 +68,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	m.files(s.files, s.door)
 	m.certificates(s.certificates)
 	m.denials(s.denials)
+	m.carriers(s.sessions, time.Now())
 	m.edges(latest.edges)
 	m.upstream(s.upstream)
 	m.webhooks(s.webhooks)

@@ -126,6 +126,7 @@ func (g *Gateway) addGauges() {
 	gauge("processes", "Its processes: more than 1 after an upgrade, until the older ones have drained.", func() float64 { return float64(g.Report().Processes) })
 	gauge("process_silence_seconds", "How long ago the most silent of its other processes last spoke.", func() float64 { return g.siblingSilence(time.Now()).Seconds() })
 	gauge("relay_silence_seconds", "How long ago a relay last said which stream keys are revoked.", func() float64 { return g.relaySilence(time.Now()).Seconds() })
+	gauge("token_expiry_timestamp_seconds", "When its token expires, or 0 if it has none.", func() float64 { return float64(max(0, g.tokenExpires().Unix())) })
 	gauge("takes_pilots", "0 if it only transcodes for other gateways.", func() float64 { return map[bool]float64{true: 1}[g.config.RTMP != "" || g.config.SRT != ""] })
 	gauge("transcode_peers", "Addresses in --transcode-peers that have a gateway which takes work.", func() float64 { working, _ := g.helpers.Count(); return float64(working) })
 	gauge("transcode_peers_failing", "Those that do not answer, are refused, or have just failed.", func() float64 { _, failing := g.helpers.Count(); return float64(failing) })

@@ -48,8 +48,8 @@ type Config struct {
 	Siblings *Siblings
 	// Serving, if set, is called whenever this process comes to have the ports.
 	Serving func()
-	// TokenExpired keeps it from replacing a gateway that works. Relays tell even such a token what is revoked.
-	TokenExpired bool
+	// TokenExpires, if set, returns when its present token does, or zero. Relays tell even an expired one what is revoked, so nothing else shows that.
+	TokenExpires func() time.Time
 	// Recorders is set if the gateway records.
 	Recorders *archiver.Fleet
 	// Camera is what every camera's settings are made from.

@@ -26,7 +26,7 @@ var (
 // A gateway with no siblings has read them since Start. If ctx ends first, the siblings go on, and Wait returns at once.
 func (g *Gateway) TakeOver(ctx context.Context) error {
 	if before, found := handover.Newest(g.siblings.peers(), 0); found && before.Status.Heard && !before.Status.Stopping {
-		if g.config.TokenExpired {
+		if end := g.tokenExpires(); !end.IsZero() && time.Now().After(end) {
 			return errOldToken
 		}
 		select {
@@ -241,4 +241,11 @@ func (g *Gateway) siblingSilence(now time.Time) (longest time.Duration) {
 		}
 	}
 	return longest
+}
+
+func (g *Gateway) tokenExpires() time.Time {
+	if g.config.TokenExpires == nil {
+		return time.Time{}
+	}
+	return g.config.TokenExpires()
 }

@@ -37,8 +37,14 @@ func TestTelemetryOfAnyLengthComesWithItsFrame(t *testing.T) {
 	for c := range media.Codec(media.Codecs) {
 		for size := range media.MaxTelemetry + 1 {
 			f := picture(c, size%2, 50)
-			f.Telemetry = media.Telemetry{JSON: strings.Repeat("x", size), Age: time.Duration(2*size) * time.Millisecond}
-			if got, _ := carry(t, new(TelemetryWriter), new(TelemetryReader), f); got.Telemetry != f.Telemetry {
+			f.Telemetry = media.Telemetry{JSON: strings.Repeat("x", size), Age: time.Duration(size) * time.Second}
+			var w TelemetryWriter
+			var r TelemetryReader
+			if before := picture(c, size%2-1, 50); f.Telemetry.Stale() { // such values are sent only as they come
+				before.Telemetry = media.Telemetry{JSON: "{}", Age: f.Telemetry.Age}
+				carry(t, &w, &r, before)
+			}
+			if got, _ := carry(t, &w, &r, f); got.Telemetry != f.Telemetry {
 				t.Fatalf("%v: %d bytes came as %+v", c, size, got.Telemetry)
 			}
 		}
