@@ -5,19 +5,27 @@
 ## access
 
 - [A bad token displaced a good one](access/a-bad-token-displaced-a-good-one.md)
+- [A guest's download ended with the live span](access/a-download-ended-with-the-live-span.md)
 - [A key file that hung stopped sessions from expiring](access/a-key-file-that-hangs.md)
 - [A revocation never reached a relay in a container](access/a-key-file-that-was-mounted-alone.md)
+- [A relay that knew no other said that no pilot was there](access/a-lone-relay-denied-the-pilot.md)
 - [A NATS password reached the log](access/a-nats-password-in-the-log.md)
 - [A token for NATS reached the log](access/a-nats-token-in-the-log.md)
+- [A token that was made after its name's revocation was revoked](access/a-new-token-was-revoked.md)
 - [A relay with no keys ended clients that had others to try](access/a-relay-with-no-keys-ended-clients.md)
 - [A removal that a peer ignored, and a full disk with no alert](access/a-removal-that-a-peer-ignored.md)
 - [The page lost a new token that was set during an outage](access/a-renewal-that-the-page-lost.md)
 - [A restart forgot who was removed or retired](access/a-restart-forgot-who-had-left.md)
+- [A restore left out findings, or brought revoked links back](access/a-restore-lost-findings-and-revived-links.md)
+- [A guest who was revoked by name came back](access/a-revoked-guest-came-back.md)
 - [A viewer that was revoked behind a cut drew the camera away](access/a-revoked-viewer-beyond-a-cut.md)
+- [A sign-out held at only one address](access/a-sign-out-held-at-one-address.md)
 - [A release could hold the signing key](access/a-signing-key-in-the-release.md)
+- [A still was judged by what held before it was sent](access/a-still-was-judged-too-early.md)
 - [`token` reported success on a full disk](access/a-token-on-a-full-disk.md)
 - [A token that came before its key was never tried again](access/a-token-that-came-before-its-key.md)
 - [A token's last session was held by one of no use](access/a-tokens-last-session.md)
+- [A withdrawal and a revocation were overwritten](access/a-withdrawal-was-overwritten.md)
 - [Backups of most relays, beside one that had said goodbye](access/backups-and-goodbyes.md)
 - [Bug 1: an honest player with no RTX crashed the relay](access/bug-01-player-without-rtx.md)
 - [Bug 2: a feed that never knew a rate crashed the relay](access/bug-02-never-knew-a-rate.md)
@@ -71,18 +79,27 @@
 - [A confirmed revocation had revoked nothing](access/bug-the-wrong-thing-was-revoked.md)
 - [Clients were sent to a relay with no keys, and gave up](access/clients-were-sent-to-a-relay-with-no-keys.md)
 - [Relays gave the cluster's credentials to a known stranger](access/credentials-to-a-stranger.md)
+- [Downloads were not found from 0, or by address](access/downloads-were-not-found.md)
+- [Guests' links stalled other people's video](access/guests-links-stalled-the-video.md)
 - [Half a certificate chain was taken for a whole one](access/half-a-certificate-chain.md)
 - [Keys from a pipe were revoked after 4 s](access/keys-from-a-pipe.md)
 - [A small check drew large answers for ever](access/large-answers-to-an-address-that-was-left.md)
 - [Every lead of access, and its outcome](access/leads-of-access-that-were-left.md)
+- [Names in the file of groups were read as numbers](access/names-were-read-as-numbers.md)
+- [One unreadable object hid the rest](access/one-unreadable-object-hid-the-rest.md)
 - [Places for connections, and the last key](access/places-and-keys.md)
 - [A relay with no keys said that it was ready](access/ready-with-no-keys.md)
 - [Renew forgot a good token](access/renew-forgot-a-good-token.md)
+- [A finding and a link were saved beneath a mount point](access/saved-beneath-a-mount-point.md)
+- [Sign-outs filled their list, and one that no other relay had heard looked complete](access/sign-outs-filled-their-list-and-went-unheard.md)
 - [Signing in again lost the wall](access/signing-in-again-lost-the-wall.md)
 - [A token fetched stills from 3 s before it was made](access/stills-from-before-a-token.md)
 - [The operator's page took its token to localhost](access/the-operators-page-dialled-localhost.md)
 - [The browser's player forgot a good token for one that came too soon](access/the-page-forgot-a-good-token.md)
+- [Three ordinary stores refused findings or links](access/three-ordinary-stores-refused-findings-or-links.md)
 - [Clients took their tokens to a web server that had a relay's old address](access/tokens-to-a-stranger.md)
+- [Two claims of a provider were misjudged](access/two-claims-of-a-provider-were-misjudged.md)
+- [Two limits counted what was not there](access/two-limits-counted-what-was-not-there.md)
 - [Two tokens were one](access/two-tokens-that-were-one.md)
 
 ## ages
@@ -92,6 +109,7 @@
 - [A delayed viewer lost the backlog that the next decoder skipped](ages/a-backlog-that-the-next-decoder-skipped.md)
 - [A backlog that was paid by nobody](ages/a-backlog-that-was-paid-by-nobody.md)
 - [A delayed picture lost a stalled pilot's backlog](ages/a-backlog-was-dropped.md)
+- [A bare pipe's age was understated on a busy host](ages/a-bare-pipes-age-on-a-busy-host.md)
 - [Late frames after a stock encoder's clock was carried on](ages/a-clock-that-was-carried-on.md)
 - [A far viewer's credit outlived a queue that crept](ages/a-credit-outlived-a-creeping-queue.md)
 - [A delayed viewer could take one publisher's frame for another's](ages/a-delayed-viewer-could-mistake-a-clock.md)
@@ -139,11 +157,13 @@
 - [A picture that outran word of its packet](cameras/a-picture-that-outran-its-packet.md)
 - [A pipe was taken for a recording](cameras/a-pipe-was-taken-for-a-recording.md)
 - [A pipe with sparse timestamps was garbled](cameras/a-pipe-with-sparse-timestamps.md)
+- [HLS and DASH in MP4 were shown and recorded on their side](cameras/a-playlists-mp4-was-on-its-side.md)
 - [A udp:// source's port was still held by its last probe](cameras/a-port-that-was-still-held.md)
 - [A queue that stood before a pipe's decoder was not counted](cameras/a-queue-before-a-pipes-decoder.md)
 - [A queue that stood in the decoder from the first was not counted](cameras/a-queue-in-the-decoder.md)
 - [A restarted sender was taken for a loss](cameras/a-restart-taken-for-a-loss.md)
 - [A camera whose frame rate follows the light went dark in its second night](cameras/a-second-night-was-counted-twice.md)
+- [A second sender of RTP displaced a camera that was still sending](cameras/a-second-sender-of-rtp.md)
 - [A sender that was replaced within a connection passed for the last one](cameras/a-sender-that-is-replaced.md)
 - [A named pipe that was silent for 3 s was dark for good](cameras/a-silent-named-pipe.md)
 - [A source that sends in bursts is dark for its first 12 s](cameras/a-source-in-bursts-was-slow-to-be-shown.md)
@@ -177,8 +197,10 @@
 - [Four healthy sources stayed dark](cameras/healthy-sources-that-stayed-dark.md)
 - [Joining a stream between keyframes took up to 70 s](cameras/joining-between-keyframes.md)
 - [Slow MJPEG with no lengths was older than was said](cameras/jpeg-with-no-length.md)
+- [A pulled RTSP camera whose datagrams had over 1,472 bytes was dark](cameras/large-datagrams-of-a-pulled-camera.md)
 - [MPEG-TS with large keyframes took 40 s to be shown](cameras/large-keyframes-in-mpeg-ts.md)
 - [Late pictures and dark sources that stay as they are](cameras/late-and-dark-cases-gone-through.md)
+- [A far librtmp pilot was hung up on for answering a ping](cameras/librtmps-answer-to-a-ping.md)
 - [`rtp://`, `rist://` and a `tcp://` that listens went past the tap](cameras/links-of-rtp-rist-and-tcp-callers.md)
 - [No loss was noticed in H.265 that refreshes gradually](cameras/losses-in-gradual-h265.md)
 - [A datagram of MPEG-TS passed for a rival's RTP](cameras/mpeg-ts-passed-for-a-rivals-rtp.md)
@@ -186,6 +208,7 @@
 - [NUT over UDP was shown garbled](cameras/nut-in-datagrams.md)
 - [NUT passed for MPEG-TS, and its writer was hung up on](cameras/nut-passed-for-mpeg-ts.md)
 - [A picture with one intra slice passed for a keyframe](cameras/one-intra-slice-passed-for-a-keyframe.md)
+- [Ordinary HLS cameras were dark, and the log gave a false cause](cameras/ordinary-hls-cameras-were-dark.md)
 - [A stall of the agent's own outlived the sender](cameras/our-own-stall-outlived-a-sender.md)
 - [Packets that were missing from RTSP over TCP were not noticed](cameras/packets-that-rtsp-left-out.md)
 - [Bare H.264 with parameter sets only at its start is dark after a silence](cameras/parameter-sets-only-at-the-start.md)
@@ -194,11 +217,14 @@
 - [Pipes whose parameter sets were out of reach](cameras/pipes-whose-headers-were-out-of-reach.md)
 - [Every datagram of an rtp:// source hinted at a loss](cameras/rtp-taken-for-a-loss.md)
 - [A slow MJPEG camera with bare newlines was dark](cameras/slow-mjpeg-with-bare-newlines.md)
+- [Small inputs took minutes or gigabytes, and a decoder's feed could end a gateway](cameras/small-inputs-took-minutes-or-gigabytes.md)
 - [A pipe's writer was hung up on when its sound outlasted its video](cameras/sound-that-outlasts-its-video.md)
 - [A source with no timestamps was dark unless it ran at 25 frames a second](cameras/sources-with-no-timestamps.md)
 - [SRT could not be called at a host's second address](cameras/srt-answered-from-another-address.md)
 - [SRT by the guide's URL repaired nothing](cameras/srt-repaired-nothing.md)
+- [An SRT pilot stayed dark after its uplink had recovered](cameras/srt-took-a-queue-for-drift.md)
 - [SRT's round trip was read too early](cameras/srts-round-trip-was-read-early.md)
+- [MPEG-TS whose tables ffmpeg reads was dark and unrecorded](cameras/tables-that-ffmpeg-reads.md)
 - [A lost keyframe passed for a pause, and a pause for one](cameras/the-list-of-references-shows-a-keyframe.md)
 - [Bare MJPEG of under 50 kB/s never had a picture](cameras/thin-bare-mjpeg.md)
 - [Three losses switched the check for missing pictures off](cameras/three-losses-switched-a-check-off.md)
@@ -206,15 +232,20 @@
 - [A `udp://` camera showed another camera's pictures](cameras/udp-took-every-address.md)
 - [Video that was dropped in silence](cameras/video-that-was-dropped-in-silence.md)
 - [Which picture is ffmpeg complaining of?](cameras/which-picture-a-complaint-is-about.md)
+- [Chance decided which of two programmes was recorded](cameras/which-programme-is-read.md)
 
 ## clients
 
+- [A click sent the pilot a ring that nobody chose](clients/a-click-sent-the-pilot-a-ring-that-nobody-chose.md)
+- [A damaged piece cost the good video around it](clients/a-damaged-piece-cost-the-video-around-it.md)
 - [A dead camera in focus kept a wall's small pictures paused](clients/a-dead-camera-kept-a-wall-paused.md)
 - [On plain WHEP, a dead camera in focus kept the wall's others paused](clients/a-dead-camera-paused-a-plain-wall.md)
 - [Choosing a delayed picture erased the last 30 s](clients/a-delay-erased-the-past.md)
 - [A token's expiry erased the picture and its past](clients/a-denial-erased-the-past.md)
+- [A download gave up in an outage, and the relays were blamed for the store](clients/a-download-gave-up-and-the-relays-were-blamed.md)
 - [A GStreamer player stayed dark after its camera restarted, and froze as it joined](clients/a-gstreamer-player-that-stays-dark.md)
 - [Limiting a wall's quality froze its main picture](clients/a-limit-passed-for-room.md)
+- [A link to a past flight opened on an error](clients/a-link-to-a-past-flight-opened-on-an-error.md)
 - [A link that was opened while a recording played showed the old camera](clients/a-link-was-written-over.md)
 - [A page got files of two versions](clients/a-page-of-two-versions.md)
 - [An inspector's page that was opened before any camera knew only its own relay](clients/a-page-that-knew-only-its-own-relay.md)
@@ -223,8 +254,13 @@
 - [The plain player saved a black frame as the camera's](clients/a-plain-player-saved-a-black-frame.md)
 - [A player that was given another cluster kept showing the first](clients/a-player-kept-its-old-cluster.md)
 - [A player that was set before its module loaded showed the wrong camera](clients/a-player-that-was-set-before-it-loaded.md)
+- [A reload lost a finding, with no word](clients/a-reload-lost-a-finding.md)
+- [A report left out a finding that was saved after its flight was listed](clients/a-report-left-out-a-later-finding.md)
+- [A save was of the frame from before a jump](clients/a-save-was-of-the-frame-before-a-jump.md)
 - [A very small tile gave no reason for being dark](clients/a-small-tile-gave-no-reason.md)
 - [A tap on + showed its tick only seconds later](clients/a-tap-showed-no-tick.md)
+- [A test took NEAR LIVE for another publisher's picture](clients/a-test-took-near-live-for-a-takeover.md)
+- [A token that was dated back expired with no warning](clients/a-token-that-was-dated-back-expired-unannounced.md)
 - [Bug 24: a stale picture was LIVE](clients/bug-24-stale-picture-live.md)
 - [Bug 36: a viewer who waited all night stayed dark in the morning](clients/bug-36-a-night-without-video.md)
 - [Bug 41: five states that a viewer never left](clients/bug-41-a-viewer-never-recovers.md)
@@ -237,7 +273,9 @@
 - [Late frames went to a relay with no delayed viewer](clients/late-frames-while-a-relay-searches.md)
 - [A path that loses every large packet (partly fixed)](clients/small-mtu.md)
 - [A page that has stopped](clients/stopped-pages.md)
+- [The live page gave false reasons, and showed false gaps](clients/the-live-page-gave-false-reasons.md)
 - [The page said "Saved" of files that Chromium had dropped](clients/the-page-saved-only-ten-files.md)
+- [Buttons moved under a finger, names looked alike, and other small faults of the pages](clients/the-pages-on-a-phone-and-small-faults.md)
 - [Waits that had no way out](clients/waits.md)
 
 ## cluster
@@ -254,36 +292,49 @@
 - [Without NATS, a full relay named no other](cluster/a-full-relay-without-nats.md)
 - [A relay that was back from a cut did not know of a new one](cluster/a-healed-relay-did-not-know-a-new-one.md)
 - [A camera that was killed was still offered](cluster/a-killed-camera-was-still-offered.md)
+- [160 idle relays did not form a cluster](cluster/a-large-cluster-did-not-form.md)
 - [After a restart of all, a complete list lacked a camera that only a peer's disk had](cluster/a-list-did-not-heed-a-peers-disk.md)
 - [A complete list lacked a camera that was failing over](cluster/a-list-lacked-a-moving-camera.md)
+- [A lone relay did not count the second](cluster/a-lone-relay-did-not-count-the-second.md)
 - [A small cluster found a returning camera late, and so did a relay that had been cut off](cluster/a-long-absence-in-a-small-cluster.md)
 - [A camera that returns after a long absence, without NATS](cluster/a-long-absence-without-nats.md)
+- [A split of over ten minutes never healed](cluster/a-long-split-never-healed.md)
 - [A new relay said that a peer's session had ended](cluster/a-new-relay-ended-a-peers-session.md)
 - [A camera with no picture was listed after a restart](cluster/a-parked-camera-was-listed-after-a-restart.md)
+- [One relay's pause undid a removal everywhere](cluster/a-pause-undid-a-removal.md)
 - [A peer was trusted before its roster had come](cluster/a-peer-trusted-before-its-roster.md)
 - [A pull did not get through a narrow path](cluster/a-pull-behind-a-narrow-path.md)
 - [A relay that had lost only NATS hid its cameras, and their rivals](cluster/a-relay-off-the-bus.md)
+- [A relay that named only itself never started](cluster/a-relay-that-named-only-itself-never-started.md)
 - [A camera that restarted as its relay died got 404](cluster/a-restart-as-its-relay-died.md)
 - [A restarted camera was unlisted for up to 5 s](cluster/a-restarted-camera-was-unlisted.md)
+- [A robbed relay shut itself, and stayed shut](cluster/a-robbed-relay-shut-itself.md)
 - [A rush onto one low relay](cluster/a-rush-onto-one-low-relay.md)
 - [A relay that was short of CPU went dark for all, and shed nobody](cluster/a-starved-relay-shed-nobody.md)
 - [A relay that had lost most of its CPU was dark for 25 s](cluster/a-starved-relay-was-slow-to-shed.md)
 - [A survivor that stalled](cluster/a-survivor-that-stalled.md)
 - [A thin member's pulls from several relays flapped](cluster/a-thin-members-pulls-flapped.md)
 - [All relays were cut off from each other (in part)](cluster/all-relays-cut-off.md)
+- [A relay with an empty disk denied the camera that it had just had](cluster/an-empty-relay-denied-its-camera.md)
 - [A camera with no picture got 201 at one relay and 404 at the rest](cluster/an-idle-camera-got-two-answers.md)
 - [A relay that had its CPU back refused every viewer for 25 s](cluster/an-idle-relay-refused-viewers.md)
+- [An impaired relay never returned](cluster/an-impaired-relay-never-returned.md)
 - [Bug 30: the last relay listed a dead peer's cameras for ever](cluster/bug-30-dead-cameras-stay-listed.md)
 - [Bug 43: relays whose one seed was dead stayed isolated](cluster/bug-43-relays-whose-seed-is-dead.md)
 - [Bug 62: a silent NATS delayed a start, and a lone survivor drained for 25 s](cluster/bug-62-slow-starts-and-stops.md)
 - [A viewer behind a cut stayed dark beside lent seats](cluster/bug-a-lent-seat-behind-a-cut.md)
 - [A long list never crossed a thin link](cluster/bug-a-long-list-on-a-thin-link.md)
+- [Bystanders froze when a relay was lost at just over 60% load](cluster/bystanders-froze-past-the-reserve.md)
 - [Cameras were denied after a restart of their relays](cluster/cameras-were-denied-after-a-restart.md)
 - [Relays stayed deaf after NATS had refused their subscriptions](cluster/deaf-after-nats-refused-a-subscription.md)
+- [A stated egress left viewers dark](cluster/egress-left-viewers-dark.md)
+- [A stated egress took the seat of a viewer who hopped](cluster/egress-took-the-seat-of-a-viewer-who-hopped.md)
 - [Lists lacked a camera that began just after its relay had lost NATS](cluster/every-list-asks.md)
 - [A nearly full cluster refused newcomers while seats were idle](cluster/idle-seats.md)
 - [Newcomers take the seats that are kept for a failover: still open](cluster/kept-seats-that-newcomers-take.md)
 - [While a relay was cut off, every list of cameras was short](cluster/lists-across-a-cut.md)
+- [One newcomer lowered everybody to the base layer](cluster/one-newcomer-lowered-everybody.md)
+- [Late relays lost their direct sessions](cluster/relays-lost-their-direct-sessions.md)
 - [With `--loops`, a cluster with room for a failure refused standbys](cluster/seats-kept-twice-by-loops.md)
 - [Quick hops left seats behind](cluster/seats-that-hops-left-behind.md)
 - [A relay off NATS: a camera that returned there was slow, and its return to NATS hid cameras](cluster/when-a-relay-off-the-bus-changes.md)
@@ -302,8 +353,10 @@
 - [An edge kept asking a relay that was cut off from its cluster](edges/an-edge-kept-asking-a-cut-off-relay.md)
 - [An edge lost the cameras of the side that it had left](edges/an-edge-lost-the-side-that-it-left.md)
 - [An edge misjudged the cluster's publisher of the same name](edges/an-edge-misjudged-its-namesake.md)
+- [An edge never denied a camera of its own site](edges/an-edge-never-denied-its-own-camera.md)
 - [An edge showed the earlier of two equal publishers](edges/an-edge-showed-the-earlier-of-two-equals.md)
 - [An edge stayed dark beside the cluster's spare](edges/an-edge-stayed-dark-beside-a-spare.md)
+- [An edge stayed with a relay that carried no video](edges/an-edge-stayed-with-a-relay-that-carried-no-video.md)
 - [An edge never left a far or thin relay](edges/an-edge-took-the-long-way.md)
 - [An edge could begin nothing once the relays of its `--upstream` were dead](edges/an-edge-was-dark-without-its-named-relays.md)
 - [An edge was forgotten when one of its two tokens was revoked](edges/an-edge-with-two-tokens.md)
@@ -352,6 +405,9 @@
 
 ## gateway
 
+- [A camera that hung kept a gateway from closing its recorders](gateway/a-camera-that-hung-kept-the-recorders-open.md)
+- [A dead gateway was forgotten at a rolling restart](gateway/a-dead-gateway-was-forgotten.md)
+- [A draining gateway refused its last pilot's new call](gateway/a-drain-refused-its-last-pilot.md)
 - [A full gateway hung up on a punctual pilot](gateway/a-full-gateway-hung-up-on-a-punctual-pilot.md)
 - [A gateway did not find a restored camera](gateway/a-gateway-did-not-find-a-restored-camera.md)
 - [A gateway forgot that a pilot was late](gateway/a-gateway-forgot-lateness.md)
@@ -360,11 +416,15 @@
 - [A gateway did not start while its disk was stalled](gateway/a-gateway-waited-for-its-disk.md)
 - [A gateway would not wait for its disk](gateway/a-gateway-would-not-wait-for-its-disk.md)
 - [All of a gateway's uploads shared 16 Mbps](gateway/a-gateways-uploads-shared-16-mbps.md)
+- [A healthy transcoding gateway was blamed](gateway/a-healthy-transcoder-was-blamed.md)
+- [After a reload, a disk that was mounted late hid recorded video](gateway/a-late-disk-hid-video-after-a-reload.md)
 - [A pilot who called again over a longer link stayed dark](gateway/a-longer-link-was-counted-twice.md)
 - [A gateway's newest still was 44 s old](gateway/a-newest-still-that-was-old.md)
 - [A gateway deleted pieces that it had yet to check](gateway/a-piece-was-deleted-before-it-was-checked.md)
 - [A pilot's new call dropped what the old one had delivered](gateway/a-pilots-new-call-dropped-the-old.md)
 - [On a full gateway, a pilot who called again lost the picture](gateway/a-redial-lost-its-cores.md)
+- [A reload dropped the video that waited for the disk](gateway/a-reload-dropped-video-that-waited-for-the-disk.md)
+- [The gateway hung up on a recorded pilot who was outranked](gateway/an-outranked-recorded-pilot-was-hung-up-on.md)
 - [An unwatched gateway lists a cut-off picture as sound](gateway/an-unwatched-gateway-reads-no-bits.md)
 - [A full gateway darkened a watched camera whose pictures grew](gateway/bug-a-full-gateway-darkened-a-camera-that-grew.md)
 - [A full gateway refused an unwatched pilot's next call](gateway/bug-a-full-gateway-refused-a-redial.md)
@@ -378,6 +438,8 @@
 - [systemd gave the gateway up for good](gateway/bug-a-unit-was-given-up.md)
 - [An SRT call whose numbers jumped was never closed](gateway/bug-an-srt-call-that-never-closed.md)
 - [One pilot could take a gateway's memory, or its SRT port](gateway/bug-one-pilot-took-a-gateway.md)
+- [Cameras that had gone kept their goroutines, descriptors and CPU](gateway/cameras-that-had-gone-kept-a-core.md)
+- [A gateway admitted more recorded pilots than its memory held](gateway/more-recorded-pilots-than-memory.md)
 - [Timestamps that began again froze a gateway's picture later](gateway/timestamps-that-began-again-froze-a-gateway.md)
 
 ## lab
@@ -459,7 +521,9 @@
 - [A receiver kept a false state after a refusing firewall, a pause or a restart](operations/a-refusal-passed-for-a-death.md)
 - [With DNS silent, `/metrics` and a stop waited for NATS](operations/a-relay-waited-for-dns.md)
 - [A relay with two names counted twice](operations/a-relay-with-two-names-counted-twice.md)
+- [A change of settings made the certificate worse](operations/a-reload-made-the-certificate-worse.md)
 - [A removed relay's alias hid its replacement](operations/a-removed-relays-alias-hid-its-replacement.md)
+- [Relays that drained together lost whole histories](operations/a-scale-in-lost-histories.md)
 - [A search by camera joined two visits](operations/a-search-by-camera-joined-two-visits.md)
 - [A history that was restored slowly under a running relay was dropped](operations/a-slow-restore-of-the-history.md)
 - [A cluster that was split in two raised no alert](operations/a-split-raised-no-alert.md)
@@ -487,9 +551,12 @@
 - [Overload hid the cause that no faster core would mend](operations/overload-hid-the-true-cause.md)
 - [Pages listed a relay twice](operations/pages-listed-a-relay-twice.md)
 - [The operator's API left out relays without a word](operations/relays-that-the-operator-did-not-see.md)
+- [Replacing relays in turn lost part of a large history](operations/replacing-relays-lost-a-large-history.md)
 - [Restarts lost the events that were waiting](operations/restarts-lost-waiting-events.md)
 - [NoRoomForAFailure counted seats that nobody could take](operations/seats-that-nobody-could-take.md)
+- [The chart left the admin ports open](operations/the-chart-left-admin-ports-open.md)
 - [The operator's page left a healthy relay, and the tutorial's pages died with theirs](operations/the-operators-page-left-a-healthy-relay.md)
+- [Three set-ups failed as they were shipped](operations/three-set-ups-failed-as-shipped.md)
 - [A viewing had time that was not watched](operations/time-that-was-not-watched.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](operations/up-for-a-dead-camera.md)
 - [The list of viewers hid a silent relay's](operations/viewers-of-a-silent-relay.md)
@@ -557,6 +624,7 @@
 - [A recorded file began again when its decoder died](recording/a-files-dead-decoder.md)
 - [A flaw fixed the first piece's date too soon](recording/a-flaw-fixed-the-first-pieces-date.md)
 - [A flight on another card was a hole](recording/a-flight-on-another-card-was-a-hole.md)
+- [After a draining queue and one stall, the rest of a flight was recorded 12% fast](recording/a-flight-was-recorded-fast-for-good.md)
 - [A forwarder's queue was given up after a minute](recording/a-forwarders-queue-was-given-up.md)
 - [A hole was listed over recorded video](recording/a-hole-over-recorded-video.md)
 - [A jump within a backlog misdated earlier frames](recording/a-jump-within-a-backlog.md)
@@ -565,6 +633,7 @@
 - [A disk that was mounted late, with little room, hid the flight beneath it](recording/a-late-disk-with-little-room.md)
 - [A list of nothing did not say so](recording/a-list-of-nothing.md)
 - [A long export left out later takes](recording/a-long-export-left-out-later-takes.md)
+- [A long list with holes took quadratic time](recording/a-long-list-with-holes-was-quadratic.md)
 - [A loss between two pieces was "not known"](recording/a-loss-between-pieces-was-not-known.md)
 - [A loss of power with a lost disk could list a false hole](recording/a-loss-of-power-made-a-false-hole.md)
 - [FLV by HTTP was recorded two frames early](recording/a-margin-was-taken-off-a-recordings-times.md)
@@ -577,15 +646,21 @@
 - [A dead decoder cost the recording of a source that ffmpeg reads](recording/a-pipes-dead-decoder.md)
 - [A playlist's frames were dated by when ffmpeg asked for them](recording/a-playlist-is-dated-by-when-it-is-asked.md)
 - [A playlist lost pictures with its decoder, and at a stop](recording/a-playlists-dead-decoder.md)
+- [A proxy's page passed for the store](recording/a-proxys-page-passed-for-the-store.md)
 - [A clip's receipt hid its holes](recording/a-receipt-that-hid-holes.md)
 - [The page of recordings showed another shape, frame or take](recording/a-recording-in-another-shape.md)
 - [After a stall of its disk, a recording did not go on](recording/a-recording-that-did-not-resume.md)
 - [A reserve that had been used never came back](recording/a-reserve-never-came-back.md)
 - [A restarted sender was swallowed, or misdated](recording/a-restarted-sender-was-swallowed.md)
+- [A full disk that got room killed the gateway, with all the video that waited](recording/a-returning-disk-killed-the-gateway.md)
+- [A store that came back killed the gateway](recording/a-returning-store-killed-the-gateway.md)
 - [A rollback hid pieces](recording/a-rollback-hid-pieces.md)
 - [A rollback set good video aside](recording/a-rollback-set-good-video-aside.md)
 - [`watch --save` hid its last hole, and called a refusal bad input](recording/a-saved-picture-hid-its-last-hole.md)
+- [A second flight by HLS was never recorded](recording/a-second-flight-by-hls.md)
 - [A second merge kept a short piece](recording/a-second-merge-kept-a-short-piece.md)
+- [A sender of single slices lost its first group of pictures, and its last picture](recording/a-sender-of-single-slices.md)
+- [A disk that ran short killed the gateway, and lost it far more pieces than it needed to](recording/a-short-disk-killed-the-gateway.md)
 - [A stream of under 4 kB that followed a container was not recorded](recording/a-short-stream-after-a-container.md)
 - [A silence over UDP cost the recording its frames until the next keyframe](recording/a-silent-udp-port-was-closed.md)
 - [A cache that was slow to read was dropped](recording/a-slow-cache-was-dropped.md)
@@ -593,6 +668,7 @@
 - [A small step in the timestamps misdated a recording](recording/a-small-step-misdated-a-recording.md)
 - [A stall cost the recording all that was queued](recording/a-stall-cost-the-recording.md)
 - [A stalled store kept a relay from starting](recording/a-stalled-store-kept-a-relay-down.md)
+- [A stop cut off the backlog of a slow decoder](recording/a-stop-cut-off-a-slow-decoder.md)
 - [A store ignored a conditional write](recording/a-store-ignored-a-conditional-write.md)
 - [A store that stalled or stumbled stopped everything](recording/a-store-that-stalls-or-stumbles.md)
 - [A store was called at another host than its URL had](recording/a-store-was-called-at-another-host.md)
@@ -610,28 +686,42 @@
 - [Chromium cannot play a recording of open GOPs](recording/chromium-cannot-play-open-gops.md)
 - [Three untruths of a recording that had been copied](recording/copies-of-a-recording-told-untruths.md)
 - [Pictures with no timestamps were misdated when their rate changed](recording/counted-pictures-were-misdated.md)
+- [DASH showed and recorded an earlier flight as this one](recording/dash-recorded-an-earlier-flight.md)
 - [Decoders that died slowly, or often, cost a recorded source its connection](recording/decoders-that-died-slowly-or-often.md)
 - [Many pieces that kept failing held up all others](recording/failing-pieces-held-up-all-others.md)
 - [A recording's frames waited for the next](recording/frames-that-waited-for-the-next.md)
 - [Frames were dated after they came](recording/frames-were-dated-after-they-came.md)
 - [Frames with no timestamps were misdated, or hung up on](recording/frames-with-no-timestamps-were-misdated.md)
+- [Garbled frames were listed as sound, for six reasons](recording/garbled-frames-were-listed-as-sound.md)
 - [Garbled pictures were listed as sound](recording/garbled-pictures-were-listed-as-sound.md)
+- [HLS stayed with a rendition that had ended, or whose neighbour had another key](recording/hls-stayed-with-a-dead-rendition.md)
 - [Late frames of a pipe were not recorded](recording/late-frames-of-a-pipe.md)
 - [The leads of recording that were left](recording/leads-of-recording-that-were-left.md)
 - [Lost B-frames lay before their hole](recording/lost-b-frames-lay-before-their-hole.md)
+- [Lost HLS segments passed for a restart](recording/lost-segments-passed-for-a-restart.md)
+- [Stills and clips of intra-refresh video with many slices were garbled](recording/many-slices-garbled-clips.md)
 - [MPEG video of two sizes was one clip](recording/mpeg-of-two-sizes-was-one-clip.md)
+- [Notes of unchecked pieces filled the disk](recording/notes-of-unchecked-pieces-filled-the-disk.md)
 - [One piece vouched for all before it](recording/one-piece-vouched-for-all.md)
 - [One take's holes were hidden by another, or laid on it](recording/one-takes-holes-were-anothers.md)
 - [Our own hang-up misdated late video](recording/our-own-hang-up-misdated-late-video.md)
 - [Pictures of MPEG-TS with no timestamp shared the last one's](recording/pictures-with-no-timestamp.md)
 - [Pieces stayed hidden beneath a mount point](recording/pieces-stayed-beneath-a-mount-point.md)
 - [`watch` and `camera` at the ends of pipes](recording/pipes-that-never-ended.md)
+- [A playlist of a rarer codec got no retry, and no restart was followed](recording/playlists-that-ffmpeg-read.md)
+- [Times that were called proved were 2 to 4 s early](recording/proved-times-were-seconds-early.md)
 - [Reading back starved the upload](recording/reading-back-starved-the-upload.md)
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recording/recordings-in-firefox.md)
 - [Recovery cut off sound video](recording/recovery-cut-off-sound-video.md)
+- [RTMP lost the end of a flight](recording/rtmp-lost-the-end-of-a-flight.md)
+- [RTP dropped pictures with many small slices](recording/rtp-dropped-pictures-of-many-slices.md)
+- [RTSP dropped the packets that waited at its end](recording/rtsp-dropped-what-waited-at-its-end.md)
 - [Saved output was not synced](recording/saved-output-was-not-synced.md)
+- [Segments that no list showed were lost with status 0](recording/segments-that-no-list-showed.md)
+- [SRT dropped video that had arrived](recording/srt-dropped-a-backlog.md)
 - [SRT lost the end of a flight](recording/srt-lost-the-end-of-a-flight.md)
 - [SRT's recordings were dated late by its latency](recording/srt-recordings-were-dated-late.md)
+- [The agent hung up on an encoder that had called again](recording/the-agent-hung-up-on-a-redial.md)
 - [The live decoder decided what was recorded](recording/the-decoder-decided-what-was-recorded.md)
 - [The last good copy was deleted or overwritten](recording/the-last-good-copy-was-deleted.md)
 - [The last picture of a flight](recording/the-last-picture-of-a-flight.md)
@@ -723,6 +813,7 @@
 - [KLV's time lacked its leap seconds](telemetry/klv-time-lacked-its-leap-seconds.md)
 - [Late video got another moment's KLV](telemetry/late-video-got-another-moments-klv.md)
 - [The leads of pictures, ages and positions that were left](telemetry/leads-of-pictures-that-were-left.md)
+- [Live frames had an earlier flight's position](telemetry/live-frames-had-an-earlier-flights-position.md)
 - [A repeated packet, or a post that had waited, passed for a new position](telemetry/old-telemetry-passed-for-new.md)
 - [Posted positions went by another date than the recording's](telemetry/positions-by-another-date-than-the-recordings.md)
 - [Frames had positions from across a step, or from before a stall](telemetry/positions-from-across-a-step.md)

@@ -4,6 +4,7 @@
 
 ## access
 
+- [A store that is not what it seems](access/a-store-that-is-not-what-it-seems.md)
 - [A token opens recordings only of its own span](access/a-tokens-span.md)
 - [Containing a panic](access/containing-panics.md)
 - [Directing the pilot: the phone remembers, and relays only pass things on](access/directing-the-pilot.md)
@@ -13,6 +14,7 @@
 - [Revocation without a leader](access/revocation.md)
 - [A link is a stored grant, held on a lease](access/sharing-one-flight.md)
 - [Signing in, with nothing of it on a relay](access/signing-in.md)
+- [Signing out](access/signing-out.md)
 
 ## ages
 
@@ -45,6 +47,7 @@
 - [Scale only for the layers that are wanted, and convert colours cheaply](cameras/scaling-for-the-wanted-layers.md)
 - [Sharp layers: more pixels and fewer frames at the same bitrates](cameras/sharp-layers.md)
 - [The age of a source](cameras/source-age.md)
+- [SRT's backlogs and drift](cameras/srt-backlogs-and-drift.md)
 - [The camera's side trusts nobody](cameras/the-cameras-side-trusts-nobody.md)
 - [The source's colours, and 8.5 s that were a colour](cameras/the-sources-colours.md)
 - [What the agent can prove of an age, and of its cause](cameras/what-the-agent-can-prove.md)
@@ -80,6 +83,7 @@
 - [A storm of handshakes among the relays](cluster/a-storm-among-relays.md)
 - [A zone lost at peak](cluster/a-zone-lost-at-peak.md)
 - [A zone lost on real machines](cluster/a-zone-lost-on-real-machines.md)
+- [An influx of failovers](cluster/an-influx.md)
 - [Saying that it is not known whether a name is contested](cluster/contested-is-not-known.md)
 - [What coordination costs a relay, as the fleet grows](cluster/coordination-cost.md)
 - [Which seats are kept, and for whom](cluster/keeping-seats.md)
@@ -113,6 +117,7 @@
 ## gateway
 
 - [A gateway drains, and hands its ports to a new process](gateway/a-gateway-drains.md)
+- [A gateway has one budget of memory](gateway/one-budget-of-memory.md)
 - [Gateways share their transcoding](gateway/sharing-transcoding.md)
 - [The gateway: many pilots, and decoding only what is watched](gateway/the-gateway.md)
 
@@ -184,6 +189,7 @@
 ## recording
 
 - [A whole recording](recording/a-whole-recording.md)
+- [Every recorded picture starts unchecked](recording/every-picture-starts-unchecked.md)
 - [Playing recordings on the page](recording/playing-recordings.md)
 - [Uploading beside live video](recording/uploading-beside-live-video.md)
 
