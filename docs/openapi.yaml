@@ -157,7 +157,7 @@ paths:
       responses:
         "200":
           description: It is in force on this relay, and on those that answer it. `confirmed` is as for a revocation, and false if it had ended already.
-          content: {application/json: {schema: {type: object, required: [confirmed], properties: {confirmed: {type: boolean}}}}}
+          content: {application/json: {schema: {type: object, required: [confirmed], properties: {confirmed: {type: boolean}, unreached: {type: array, items: {type: string}, description: The relays that did not answer.}}}}}
         4XX: {$ref: "#/components/responses/Refused"}
         5XX: {$ref: "#/components/responses/Unavailable"}
   /api/me:

@@ -241,3 +241,13 @@ func TestASignOutThatItsRelayCannotConfirmIsTakenToEachOtherAndTheSilentAreNamed
 		t.Errorf("at another relay, the sign-in gets %d", got)
 	}
 }
+
+func TestASignOutNamesARelayThatThePageMayNotDial(t *testing.T) {
+	w := startWorkplace(t, time.Hour)
+	b := openAfter(t, seeRecording, w.relays[0].url+"/cluster")
+	b.signInAs("ada+operators", func() {})
+	b.await(`$('#account')?.textContent`)
+	w.kill(w.relays[2].url)
+	b.leave(`$('#sign-out').click()`)
+	b.reach(fmt.Sprintf(`$('#sign-in') && $('#signing-out')?.textContent.includes(%q)`, strings.TrimPrefix(w.relays[2].url, "http://")))
+}

@@ -7,11 +7,18 @@ import (
 
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // mostEarlierSignIns is how many of a person's other sign-ins one sign-out may end.
 const mostEarlierSignIns = 8
+
+// signOutReceipt is as much of a revocation's as anybody who signs in may see.
+type signOutReceipt struct {
+	Confirmed bool              `json:"confirmed"`
+	Unreached []session.Address `json:"unreached,omitempty"`
+}
 
 // signOut ends a sign-in at every relay. A browser keeps one apart for each address, and the provider would renew them all.
 func (d *denials) signOut(w http.ResponseWriter, r *http.Request) *problem {
@@ -34,7 +41,7 @@ func (d *denials) signOut(w http.ResponseWriter, r *http.Request) *problem {
 		return no
 	}
 	if d.door.revoked.Load().SignedOut(token.Pass{Subject: name, Issued: signedIn, Person: &token.Person{}}) {
-		reply(w, http.StatusOK, map[string]bool{"confirmed": false}) // what has ended can end nothing else, nor keep every relay busy
+		reply(w, http.StatusOK, signOutReceipt{}) // what has ended can end nothing else, nor keep every relay busy
 		return nil
 	}
 	now := time.Now()
@@ -44,9 +51,13 @@ func (d *denials) signOut(w http.ResponseWriter, r *http.Request) *problem {
 	}
 	poll := denylist.NewPoll(d.addrs.URL)
 	d.spread(poll, ended[0], revocation.Of(ended...))
-	confirmed := poll.Receipt(nil).Confirmed
-	d.log.Info("signed out", "name", name, "from", r.RemoteAddr, "confirmed", confirmed)
-	reply(w, http.StatusOK, map[string]bool{"confirmed": confirmed})
+	receipt := poll.Receipt(nil)
+	answer := signOutReceipt{Confirmed: receipt.Confirmed}
+	for _, failure := range receipt.Unreached {
+		answer.Unreached = append(answer.Unreached, failure.Relay)
+	}
+	d.log.Info("signed out", "name", name, "from", r.RemoteAddr, "confirmed", answer.Confirmed)
+	reply(w, http.StatusOK, answer)
 	return nil
 }
 

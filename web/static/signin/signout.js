@@ -24,9 +24,10 @@ async function mayGo(author) {
 /**
  * Tells each relay directly, since they may be cut off from each other. It leaves word of those that do not answer for the next page.
  * @param {string} path
+ * @param {string[]} unreached By the relay that was asked. This page may not know them, nor be allowed to dial them.
  */
-async function tellEach(path) {
-  const silent = await Promise.all(knownRelays().map((relay) => api(path, relay, 'POST').then(() => [], () => [new URL(relay).host])));
+async function tellEach(path, unreached) {
+  const silent = await Promise.all([...new Set([...knownRelays(), ...unreached])].map((relay) => api(path, relay, 'POST').then(() => [], () => [new URL(relay).host])));
   const hosts = silent.flat();
   if (!hosts.length) return;
   const named = hosts.length > MOST_NAMED ? `${hosts.length} relays` : hosts.join(', ');
@@ -44,7 +45,8 @@ export async function signOut(author) {
   document.body.hidden = true;
   for (;;) {
     const path = `/api/signout?${earlier}`;
-    const failure = await hedged(path, { method: 'POST', keepalive: true, after: 500, patience: 8000 }).then(({ confirmed }) => (confirmed ? undefined : tellEach(path))).catch((error) => error);
+    const failure = await hedged(path, { method: 'POST', keepalive: true, after: 500, patience: 8000 }).then(({ confirmed, unreached = [] }) => (confirmed ? undefined : tellEach(path, unreached)))
+      .catch((error) => error);
     if (!failure) break;
     status.textContent = `You are signed out at ${location.host}, but not yet at the other relays’ addresses: ${failure.message}. `;
     if (failure instanceof Refusal && failure.isFinal) {
