@@ -34,19 +34,20 @@ type Config struct {
 
 // Follower is one reader's place in a playlist.
 type Follower struct {
-	config    Config
-	fetcher   fetcher
-	media     resource // the playlist that has the segments
-	choice    choice
-	resolved  time.Time
-	position  position
-	schedule  schedule
-	lastPoll  time.Duration // took so long, up to half of mostPatience
-	answered  time.Time     // when the playlist last came
-	blind     time.Duration // the longest that it has failed for, since one was believed
-	failing   bool          // the playlist is
-	begun     bool          // a segment has been given
-	endsLines bool          // the last playlist ended its last line
+	config     Config
+	fetcher    fetcher
+	media      resource // the playlist that has the segments
+	choice     choice
+	resolved   time.Time
+	position   position
+	schedule   schedule
+	lastPoll   time.Duration // took so long, up to half of mostPatience
+	answered   time.Time     // when the playlist last came
+	blind      time.Duration // the longest that it has failed for, since one was believed
+	endChecked time.Time     // when a list that has ended last was
+	failing    bool          // the playlist is
+	begun      bool          // a segment has been given
+	endsLines  bool          // the last playlist ended its last line
 	// What the next segment is to be told of those that were passed over.
 	afterLoss, afterGap bool
 	period              string // of a manifest, which the last segment was in
@@ -220,14 +221,23 @@ func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (ad
 	if f.position.beganAgain(list) {
 		return f.position.restart(now, list), nil
 	}
+	f.position.doubtsEnd = f.endInDoubt(now, list)
 	witness, was, doubted := f.position.witness(list)
 	if !doubted && f.position.wentBack(list) {
+		if f.lags(ctx, list) {
+			return nil, nil
+		}
 		return f.position.followBehind(now, list), nil
 	} else if !doubted {
 		return f.position.follow(now, list), nil
 	}
 	f.fetcher.forgetKey()
 	sum, err := f.checksumOf(ctx, witness)
+	if err == nil && sum != was.sum && f.position.doubtsEnd { // a server that makes each answer afresh would have its film read for ever
+		if again, err := f.checksumOf(ctx, witness); err != nil || again != sum {
+			return nil, err
+		}
+	}
 	switch {
 	case errors.Is(err, tap.Status(http.StatusNotFound)): // it has just been deleted, and proves nothing
 	case err != nil:

@@ -199,3 +199,59 @@ func TestAPlaylistWithVariablesIsRefusedByName(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACopyThatLagsJustAfterAJoinIsNoSecondFlight(t *testing.T) {
+	const joined, made = 30, 45
+	for _, dated := range []bool{false, true} {
+		inVirtualTime(t, fmt.Sprint("its files have dates: ", dated), func(t *testing.T, p *packager) {
+			p.began, p.window = p.began.Add(-(joined-3)*length), 12
+			p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+				n, err := strconv.Atoi(strings.Trim(path, "s.t"))
+				if now := p.made(0); isList(path) && now > joined && now < joined+5 {
+					return whole(p.list(now - 8)), nil
+				} else if err != nil || !dated {
+					return nil, nil
+				}
+				answer := whole(string(video(n)))
+				answer.Header = http.Header{"Last-Modified": {p.began.Add(time.Duration(n) * length).UTC().Format(http.TimeFormat)}}
+				return answer, nil
+			}
+			if f := p.follow(t, made); len(f.got) != made-joined+fromEnd {
+				t.Errorf("it gives %v", f.got)
+			}
+		})
+	}
+}
+
+func TestAManifestIsReadThoughItsServerDatesEveryFileEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &publisher{packager: newPackager(), layout: layouts[byClock]}
+		p.fault = func(ctx context.Context, path string, nth int) (answer *http.Response, err error) {
+			if answer, err = p.answer(ctx, path, nth); answer == nil {
+				answer = whole(string(video(testkit.Must(strconv.Atoi(path[1:])) - 1)))
+			}
+			answer.Header = http.Header{"Last-Modified": {time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat)}}
+			return answer, err
+		}
+		p.follow(t, 20).want(t, 20)
+	})
+}
+
+func TestAFinishedFlightThatTakesThePlaceOfAnotherIsRead(t *testing.T) {
+	const first = 3
+	for _, second := range []int{2, first, 5} {
+		inVirtualTime(t, fmt.Sprint(second), func(t *testing.T, p *packager) {
+			p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+				segments, before := first, 0
+				if p.made(0) > first {
+					segments, before = second, first
+				}
+				if isList(path) {
+					return whole(p.list(segments) + "#EXT-X-ENDLIST\n"), nil
+				}
+				return whole(string(video(before + testkit.Must(strconv.Atoi(strings.Trim(path, "s.t")))))), nil
+			}
+			p.follow(t, 40).want(t, first+second)
+		})
+	}
+}

@@ -49,7 +49,7 @@ func playlistOf(text []byte, head *http.Response, rank int) (*playlist, error) {
 	}
 	now := time.Now()
 	theirs := serversTime(head.Header, now)
-	list := &playlist{ended: !m.Live, epoch: m.Epoch, target: leastTarget}
+	list := &playlist{ended: !m.Live, epoch: m.Epoch, modified: modifiedAt(head.Header), target: leastTarget}
 	for _, period := range m.Periods {
 		segments, err := ofRank(period, rank).Segments(theirs)
 		if err == nil && len(list.segments)+len(segments) > dash.MostSegments {
@@ -155,9 +155,17 @@ func (p *position) unforetell(unmade func(wanted) bool) {
 
 var errLeftOver = fmt.Errorf("a segment's file is from before its presentation began: %w", io.EOF)
 
+// modifiedAt returns when an answer says that its file was, or zero.
+func modifiedAt(h http.Header) time.Time {
+	modified, _ := http.ParseTime(h.Get("Last-Modified"))
+	return modified
+}
+
 // isLeftOver reports whether the answer for a segment that is due by the clock is an older file of that name, which its packager has yet to write over.
+// A server may date all its files early. So the manifest's own date must be right, or the segment before must be younger.
 func (p *position) isLeftOver(e entry, h http.Header) bool {
-	modified, err := http.ParseTime(h.Get("Last-Modified"))
-	ofThisRun := e.number >= 0
-	return ofThisRun && !e.due.IsZero() && err == nil && modified.Before(p.list.epoch.Truncate(time.Second))
+	modified, began := modifiedAt(h), p.list.epoch.Truncate(time.Second)
+	foretold := e.number >= 0 && !e.due.IsZero()
+	datesTell := !p.list.modified.Before(began) || modified.Before(p.modified.Add(-time.Second))
+	return foretold && !modified.IsZero() && modified.Before(began) && datesTell
 }

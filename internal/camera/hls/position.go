@@ -41,12 +41,14 @@ type position struct {
 	grewAt      time.Time
 	wanted      []wanted
 	serial      int
+	modified    time.Time // the last segment that was read, if its server says
 	had         []had     // oldest first
 	behind      *playlist // the first of those in a row that have gone back from list
 	former      *playlist // the last of the sequence before, while a cache may have it
 	restartedAt time.Time
 	leapt       bool // its numbers did then, forward
 	stalled     bool // so a restart may have gone unseen
+	doubtsEnd   bool // the list has ended, and another flight's may have taken its place
 	renames     bool // the server gives a segment another name each time
 	lost        func(error)
 }
@@ -94,7 +96,7 @@ func (p *position) isFormer(now time.Time, list *playlist) bool {
 func (p *position) witness(list *playlist) (e entry, was had, doubted bool) {
 	wentBack, grown := list.last() < p.list.last(), list.last() > p.list.last()
 	renamed := !p.renames && !p.list.agrees(list)
-	if settled := !wentBack && !renamed; settled && !(p.stalled && grown) {
+	if settled := !wentBack && !renamed; settled && !(p.stalled && grown) && !p.doubtsEnd {
 		return entry{}, had{}, false
 	}
 	var places map[string]int

@@ -294,6 +294,7 @@ func (s *Segment) finish() {
 		s.Waited = s.answered.Sub(unlisted)
 	}
 	f.position.done(s.given, true)
+	f.position.modified = modifiedAt(s.answer.head.Header)
 	f.choice.served(time.Now())
 	f.fail(nil)
 	f.retrying.Store(nil)

@@ -49,9 +49,50 @@ func (f *Follower) missedTheEnd(ctx context.Context, before, after *playlist, bl
 	if _, reused := after.places()[next.name()]; !named || reused {
 		return true
 	}
-	a, err := f.fetcher.open(ctx, next, f.patience())
-	if err == nil {
-		a.close()
-	}
+	_, err := f.headOf(ctx, next)
 	return !errors.Is(err, tap.Status(http.StatusNotFound))
+}
+
+// lags reports whether a list that has gone back within the last one, and has grown since, is only a copy that is some segments behind.
+// Its newest segment is then older than the last that was read, or else the packager has gone on from that.
+func (f *Follower) lags(ctx context.Context, list *playlist) bool {
+	p := &f.position
+	if p.behind == nil || list.last() <= p.behind.last() || list.ended || list.last() < p.list.first() || !p.list.agrees(list) {
+		return false
+	}
+	if h, err := f.headOf(ctx, list.segments[len(list.segments)-1].resource); err == nil {
+		if modified := modifiedAt(h); !modified.IsZero() && !p.modified.IsZero() && !modified.Equal(p.modified) {
+			return modified.Before(p.modified)
+		}
+	}
+	next, named := p.list.successor()
+	if !named || p.list.ended {
+		return false
+	}
+	_, err := f.headOf(ctx, next)
+	return err == nil || list.last() == p.behind.last()+1 // or that segment may be just about to come
+}
+
+func (f *Follower) headOf(ctx context.Context, r resource) (http.Header, error) {
+	a, err := f.fetcher.open(ctx, r, f.patience())
+	if err != nil {
+		return nil, err
+	}
+	a.close()
+	return a.head.Header, nil
+}
+
+// endInDoubt reports whether it is time to see if a list that had ended is still of the same flight.
+// Another's may be put in its place whole, and be the same text, so that is seen to now and then in any case.
+func (f *Follower) endInDoubt(now time.Time, list *playlist) bool {
+	const every = 20 // target durations
+	before := f.position.list
+	if !before.ended || len(f.position.wanted) > 0 || f.endChecked.IsZero() {
+		f.endChecked = now
+	}
+	due := before.ended && (list.last() != before.last() || now.Sub(f.endChecked) > every*before.target)
+	if due {
+		f.endChecked = now
+	}
+	return due
 }

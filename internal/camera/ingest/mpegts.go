@@ -225,12 +225,16 @@ func (d *demuxer) pes(payload []byte, begins, padded bool) {
 	}
 }
 
+// readStamp takes the five bytes of a PES packet's timestamp.
+func (u *unwrapper) readStamp(f []byte) time.Duration {
+	const width = 33
+	return fromTicks(u.unwrap(int64(f[0]>>1&7)<<30|int64(binary.BigEndian.Uint16(f[1:])>>1)<<15|int64(binary.BigEndian.Uint16(f[3:])>>1), width))
+}
+
 // stamp takes a PES packet's timestamps, and the start of its video.
 func (d *demuxer) stamp(has byte, fields, start []byte) {
-	const pts, both, size, width = 2, 3, 5, 33
-	read := func(f []byte) time.Duration {
-		return fromTicks(d.clock.unwrap(int64(f[0]>>1&7)<<30|int64(binary.BigEndian.Uint16(f[1:])>>1)<<15|int64(binary.BigEndian.Uint16(f[3:])>>1), width))
-	}
+	const pts, both, size = 2, 3, 5
+	read := d.clock.readStamp
 	var u Unit
 	switch {
 	case has == both && len(fields) >= 2*size:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/asticode/go-astits"
 )
@@ -220,22 +221,32 @@ func (d *demuxer) readVideo(pid uint16, codec Codec) {
 	}
 }
 
+// untabledFor is how long a video must have come with no tables, which some multiplexers send only every few seconds.
+const untabledFor = 5 * time.Second
+
 // untabled follows the first video of a stream whose tables have not come.
 type untabled struct {
 	pid       uint16
+	rivalled  bool // another video has come too, and only a table could say which is the first
+	clock     unwrapper
+	first     time.Duration
 	keyframes int
 	pictures  int
 }
 
-// takeUntabled takes the start of a video's PES packet. Tables come with each keyframe at the latest, so after two with none,
-// the video is known by its own bytes, as it is to ffmpeg.
+// takeUntabled takes the start of a video's PES packet. After so long, and two keyframes, a lone video is known by its own bytes, as it is to ffmpeg.
 func (d *demuxer) takeUntabled(pid uint16, start []byte) {
-	const fixed = 9
+	const fixed, hasPTS, size = 9, 0x80, 5
 	u := &d.untabled
-	if u.pid = cmp.Or(u.pid, pid); pid != u.pid || len(start) < fixed {
+	u.pid = cmp.Or(u.pid, pid)
+	u.rivalled = u.rivalled || pid != u.pid
+	if pid != u.pid || len(start) < fixed+size || start[7]&hasPTS == 0 {
 		return
 	}
-	if u.pictures++; u.pictures > inARow {
+	stamp := u.clock.readStamp(start[fixed:])
+	if u.pictures++; u.pictures == 1 {
+		u.first = stamp
+	} else if u.pictures > inARow {
 		d.noteUnstarted(noTable)
 	}
 	start = start[min(fixed+int(start[fixed-1]), len(start)):]
@@ -243,11 +254,12 @@ func (d *demuxer) takeUntabled(pid uint16, start []byte) {
 	if codec == "" || !hasFirstSet(codec, start) {
 		return
 	}
-	if u.keyframes++; u.keyframes < 2 || u.pictures <= inARow {
+	if u.keyframes++; u.keyframes < 2 || stamp-u.first < untabledFor {
 		return
 	}
-	d.tell(noTable)
-	d.readVideo(pid, codec)
+	if d.tell(noTable); !u.rivalled {
+		d.readVideo(pid, codec)
+	}
 }
 
 // hasFirstSet reports whether the start of a picture has the first of its codec's parameter sets.

@@ -39,9 +39,9 @@ func tablePacket(pid uint16, sections ...[]byte) []byte {
 }
 
 // twoCameras returns the packets of each picture of two videos, whose second is the larger, and the units of each.
-func twoCameras() (filmed [2][][]byte, units [2][]Unit) {
+func twoCameras(options string) (filmed [2][][]byte, units [2][]Unit) {
 	for n, size := range []string{"96x64", "160x96"} {
-		stream := encoded(fmt.Sprint(x264, " -s ", size, " -mpegts_start_pid ", firstVideo+n, " -omit_video_pes_length 0 -f mpegts"))
+		stream := encoded(fmt.Sprint(x264, options, " -s ", size, " -mpegts_start_pid ", firstVideo+n, " -omit_video_pes_length 0 -f mpegts"))
 		units[n] = demuxed(stream)
 		for p := range slices.Chunk(stream, tsPacket) {
 			if int(pidAt(p[1:])) != firstVideo+n {
@@ -71,7 +71,7 @@ func readTS(t *testing.T, stream []byte) (units []Unit, lost string) {
 }
 
 func TestTheFirstProgrammeWithVideoIsReadWholeWhateverItsTablesAreLike(t *testing.T) {
-	filmed, units := twoCameras()
+	filmed, units := twoCameras("")
 	pat := func(entries ...uint16) []byte { return tablePacket(0, tsSection(patTable, 1, entries...)) }
 	one, two := tsPMT(1, firstVideo, 1), tsPMT(2, firstVideo+1, 1)
 	changed := func(s []byte, at int, by byte) []byte {
@@ -119,9 +119,24 @@ func TestTheFirstProgrammeWithVideoIsReadWholeWhateverItsTablesAreLike(t *testin
 }
 
 func TestVideoWithNoTablesIsReadFromALaterKeyframeAndItsStartIsToldAsLost(t *testing.T) {
-	filmed, units := twoCameras()
+	filmed, units := twoCameras(" -vf setpts=5*PTS -r 5")
 	got, lost := readTS(t, slices.Concat(filmed[0]...))
-	if judge(t, "no tables", got, units[0]); len(got) != pictures-inARow || !strings.Contains(lost, "no table") {
+	if judge(t, "no tables", got, units[0]); len(got) != 20 || !strings.Contains(lost, "no table") {
+		t.Errorf("it gives %s, and loses %q", outline(got), lost)
+	}
+	var both []byte
+	for n := range pictures {
+		both = slices.Concat(both, filmed[1][n], filmed[0][n])
+	}
+	if got, lost := readTS(t, both); got != nil || !strings.Contains(lost, "no table") {
+		t.Errorf("of two videos it gives %s, and loses %q", outline(got), lost)
+	}
+}
+
+func TestAJoinBetweenTablesThatAreSecondsApartWaitsForThem(t *testing.T) {
+	filmed, _ := twoCameras("")
+	tables := slices.Concat(tablePacket(0, tsSection(patTable, 1, 1, firstTable)), tablePacket(firstTable, tsPMT(1, firstVideo, 1)))
+	if got, lost := readTS(t, slices.Concat(slices.Concat(filmed[0][:40]...), tables, slices.Concat(filmed[0][40:]...))); len(got) != pictures-40 || lost != "" {
 		t.Errorf("it gives %s, and loses %q", outline(got), lost)
 	}
 }

@@ -175,6 +175,9 @@ func (s *Stream) readRTP(next pieces, kind uint8) error {
 			due = sender.take(p)
 		}
 		for _, p := range due {
+			if !p.arrived.IsZero() {
+				s.arrived, s.unread = p.arrived, p.unread
+			}
 			video.takeBytes(p.data, nil)
 		}
 		if err != nil {

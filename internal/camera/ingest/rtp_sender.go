@@ -20,9 +20,10 @@ type oneSender struct {
 
 	ssrc      uint32
 	heard     time.Time
-	pause     time.Duration // its longest between two packets
-	contested bool          // another has run beside it
-	others    []piece       // since it was heard, with the times that they came
+	stamp     uint32
+	pauses    [2]time.Duration // before its last two pictures. One stall does not move the lesser
+	contested bool             // another has run beside it
+	others    []piece          // since it was heard, with the times that they came
 	bytes     int
 }
 
@@ -39,11 +40,14 @@ func (o *oneSender) take(p piece) []piece {
 			o.contested = true
 			o.beside()
 		}
-		o.ssrc, o.heard, o.pause, o.others, o.bytes = h.SSRC, p.came, max(o.pause, silence), nil, 0
+		if h.Timestamp != o.stamp {
+			o.pauses = [2]time.Duration{silence, o.pauses[0]}
+		}
+		o.ssrc, o.heard, o.stamp, o.others, o.bytes = h.SSRC, p.came, h.Timestamp, nil, 0
 		return []piece{p}
 	}
 	o.others, o.bytes = append(o.others, p), o.bytes+len(p.data)+datagramOverhead
-	patience := min(max(leastSilence, 2*o.pause), senderPatience)
+	patience := min(max(leastSilence, 2*min(o.pauses[0], o.pauses[1])), senderPatience)
 	if o.contested {
 		patience = senderPatience
 	}

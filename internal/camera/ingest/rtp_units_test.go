@@ -48,7 +48,26 @@ func TestAPortKeepsToOneSenderOfRTPUntilThatHasStopped(t *testing.T) {
 		t.Errorf("beside another sender, it gives %s", outline(got))
 	}
 	next, _ := received(t, sending{0, second})
-	if got, _ := received(t, sending{0, first}, sending{2*time.Second + ms, second}); !slices.EqualFunc(got, append(want, next...), alike) {
+	if got, _ := received(t, sending{0, first}, sending{2*time.Second + ms, second}); !slices.EqualFunc(got, append(want, next...), alike) || got[len(want)+1].Arrived.Equal(got[len(want)].Arrived) {
 		t.Errorf("after a restart, it gives %s", outline(got))
+	}
+}
+
+func TestOneStallDoesNotHoldUpAnRTPSendersRestart(t *testing.T) {
+	o, now := oneSender{kind: video}, time.Unix(1, 0)
+	send := func(ssrc byte, after time.Duration) []piece {
+		now = now.Add(after)
+		data := slicePacket(0, uint32(now.UnixMilli()))
+		data[11] = ssrc
+		return o.take(piece{data: data, arrived: now})
+	}
+	for _, after := range []time.Duration{0, interval, 2 * time.Second, interval, interval} {
+		send(1, after)
+	}
+	began := now
+	for send(2, interval) == nil {
+	}
+	if waited := now.Sub(began); waited > leastSilence+interval {
+		t.Errorf("it waits for %v", waited)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,10 +29,11 @@ type connection struct {
 	observers Observers
 	called    time.Time
 	replay    Replay
-	reader    *Reader       // its last decoder's
-	next      int           // the first unit of another writer, at which the next decoder is to start
-	stalledAt Unit          // the last before a silence that ended a decoder
-	ended     chan struct{} // closed once all its units have been read
+	reader    *Reader                   // its last decoder's
+	next      int                       // the first unit of another writer, at which the next decoder is to start
+	stalledAt Unit                      // the last before a silence that ended a decoder
+	filmedAt  atomic.Pointer[time.Time] // its newest picture, by the quickest
+	ended     chan struct{}             // closed once all its units have been read
 
 	ledger  *ledger // if it is recorded
 	settled chan struct{}
@@ -101,6 +103,8 @@ func (c *connection) read(ctx context.Context, s dialer) {
 		}
 	})
 	defer watchdog.Stop()
+	var filming Filming
+	filming.Of(c.replay.Newest().Unit)
 	for throttle := rate.NewLimiter(2*MostUnitsASecond, mostReplayUnits); ; throttle.Wait(ctx) { // if ctx has ended, so has the stream
 		watchdog.Stop()
 		c.replay.awaitRoom(ctx, c.settled)
@@ -113,6 +117,8 @@ func (c *connection) read(ctx context.Context, s dialer) {
 			c.replay.End(err)
 			return
 		}
+		filming.Of(u)
+		c.filmedAt.Store(new(filming.filmed))
 		c.replay.Add(Unit{Unit: u}, false)
 	}
 }
@@ -161,6 +167,13 @@ func (c *connection) over() bool { return isClosed(c.ended) }
 // owes reports whether it has units, or may yet have, that are recorded only if they are decoded.
 func (c *connection) owes() bool {
 	return c.ledger != nil && c.stream.HasFormat() && !isClosed(c.settled)
+}
+
+// filmedSince reports whether it has brought a picture that was taken well after some time.
+func (c *connection) filmedSince(at time.Time) bool {
+	const margin = time.Second
+	filmed := c.filmedAt.Load()
+	return filmed != nil && filmed.After(at.Add(margin))
 }
 
 // silence returns how long ago its last unit came.

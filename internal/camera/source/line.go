@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/ffmpeg"
@@ -199,15 +200,20 @@ func (l *Line) seek(ctx context.Context, s dialer) (*connection, error) {
 	life, cancel := context.WithCancelCause(ctx)
 	giveUp := func() { cancel(nil) }
 	waiting, stop := context.WithCancel(ctx)
+	var admitted atomic.Pointer[time.Time]
+	s.admitted = func() { admitted.CompareAndSwap(nil, new(time.Now())) }
 	var watching sync.WaitGroup
 	if l.wanted == eitherOne {
 		watching.Go(func() {
-			if _, err := old.replay.Await(waiting, last+1); err == nil {
-				cancel(ingest.ErrNotNeeded)
+			// A sender that has called again has no more for the old connection than what was queued by then.
+			for u, err := old.replay.Await(waiting, last+1); err == nil; u, err = old.replay.Await(waiting, u.Nth+1) {
+				if at := admitted.Load(); at == nil || old.filmedSince(*at) {
+					cancel(ingest.ErrNotNeeded)
+					return
+				}
 			}
 		})
 	}
-	s.admitted = stop // a sender that has called again has no more for the old connection than what was queued
 	c, call, err := s.dialAgain(life)
 	stop()
 	if watching.Wait(); err != nil || life.Err() != nil {

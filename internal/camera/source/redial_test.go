@@ -15,6 +15,16 @@ import (
 
 func TestACallerThatWasLetInIsKeptThoughItsOldConnectionsQueueArrives(t *testing.T) {
 	t.Parallel()
+	callAgain(t, false)
+}
+
+func TestACallerThatSendsNothingGivesWayToAConnectionThatIsLiveAgain(t *testing.T) {
+	t.Parallel()
+	callAgain(t, true)
+}
+
+// callAgain has a second caller let in while the first is silent. That then brings its queue, and may go on.
+func callAgain(t *testing.T, goesOn bool) {
 	address := freeAddress()
 	call := func() net.Conn {
 		drone := &gortmplib.Client{URL: &url.URL{Scheme: "rtmp", Host: address, Path: "/live", Fragment: "key"}, Publish: true}
@@ -23,8 +33,8 @@ func TestACallerThatWasLetInIsKeptThoughItsOldConnectionsQueueArrives(t *testing
 		testkit.Must(0, drone.Write(&message.SetChunkSize{Value: 128}))
 		return drone.NetConn()
 	}
-	film := func(to net.Conn, ms byte) { // a keyframe of Sorenson's, in one chunk
-		to.Write([]byte{6, 0, 0, ms, 0, 0, 5, 9, 1, 0, 0, 0, 0x12, 'f', 'l', 'v', '1'})
+	film := func(to net.Conn, ms int64) { // a keyframe of Sorenson's, in one chunk
+		to.Write([]byte{6, byte(ms >> 16), byte(ms >> 8), byte(ms), 0, 0, 5, 9, 1, 0, 0, 0, 0x12, 'f', 'l', 'v', '1'})
 	}
 	recorder := new(unitTally)
 	l, next := NewLine(t.Context(), Source{Name: "rtmp://" + address + "/live/key", Listen: true}, Options{Recorder: recorder}), make(chan *connection)
@@ -33,7 +43,7 @@ func TestACallerThatWasLetInIsKeptThoughItsOldConnectionsQueueArrives(t *testing
 		next <- l.present
 	}
 	go connect()
-	first := call()
+	first, began := call(), time.Now()
 	film(first, 0)
 	old := <-next
 	old.replay.mu.Lock()
@@ -45,6 +55,17 @@ func TestACallerThatWasLetInIsKeptThoughItsOldConnectionsQueueArrives(t *testing
 	second := call()
 	film(first, 40)
 	eventually(t, "the queue has arrived", func() bool { return old.replay.Newest().Nth == 2 })
+	for goesOn {
+		select {
+		case c := <-next:
+			if waited := time.Since(began); c != old || waited >= ConnectPatience {
+				t.Errorf("after %v, it goes on with the old connection: %v", waited, c == old)
+			}
+			return
+		case <-time.After(frameTime):
+			film(first, 40+time.Since(began).Milliseconds())
+		}
+	}
 	select {
 	case <-next:
 		t.Fatal("the new call was given up")

@@ -8,4 +8,6 @@
 
 **Test.** `TestAFileOfAFlightFromBeforeTheJoinIsNotTakenForASegmentThatIsLate`.
 
-**Cost.** A server that presents old files as live, with their old dates and a recent start, is not read. The log says why.
+**The first fix made a new bug,** which an independent test found: a server that dated all its files an hour early was not read at all. So a date counts only if the manifest's own is right, or the segment before has a later one (`TestAManifestIsReadThoughItsServerDatesEveryFileEarly`).
+
+**Cost.** A server that presents old files as live, with their old dates, under a manifest that is dated now, is not read. The log says why.

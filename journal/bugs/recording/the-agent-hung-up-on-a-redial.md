@@ -8,4 +8,6 @@
 
 **Test.** `TestACallerThatWasLetInIsKeptThoughItsOldConnectionsQueueArrives`.
 
-**Cost.** If a second caller with the key is let in during a silence and then sends nothing, the first one's live picture waits for it for up to 20 s. Its recording does not.
+**The first fix made a new bug,** which an independent test found: a caller that was let in and sent nothing kept a recovered pilot dark for 20 s. So the old connection does end the search once it brings a picture that was taken a second after the new call was let in, which no queue can hold (`TestACallerThatSendsNothingGivesWayToAConnectionThatIsLiveAgain`).
+
+**Cost.** Beside such a caller, the first one's live picture waits until it has caught up, and for up to a second more. Its recording does not.
