@@ -1,12 +1,10 @@
 package archiver
 
 import (
-	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -129,19 +127,31 @@ func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskTakesNoMark(t *testing.T) 
 }
 
 func TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskHangs(t *testing.T) {
+	for what, flying := range map[string]bool{"flying": true, "resting": false} {
+		t.Run(what, func(t *testing.T) { revokeOnAHungDisk(t, flying) })
+	}
+}
+
+func revokeOnAHungDisk(t *testing.T, flying bool) {
 	t.Parallel()
 	r := newRig(t)
 	pieces, sound := r.flight()
-	a := &Archiver{Config: r.Config, disk: r.disk, closing: make(chan struct{}), written: make(chan struct{}), inAll: new(atomic.Int64)}
-	a.Store, a.fleet, a.Log = testkit.Must(archive.OpenS3(s3test.Start(t).URL)), &Fleet{}, slog.New(slog.DiscardHandler)
+	r.Store, r.disk.Log = testkit.Must(archive.OpenS3(s3test.Start(t).URL)), slog.New(slog.DiscardHandler)
 	for _, p := range pieces {
-		r.check(a.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
+		r.check(r.Store.Put(t.Context(), name, p.Piece, sound[p.Key()]))
 	}
-	r.check(r.writeWhole(a.beside(notesFolder, pieces[0].Recorder), []byte("stolen")))
-	r.takeStock()
-	r.sync = func(*os.File) error { select {} }
-	go a.run(t.Context())
-	go repeat(t.Context(), func(ctx context.Context) time.Duration { return max(second, a.keepStoreJudged(ctx)) })
+	r.check(r.writeWhole((&Archiver{Config: r.Config}).beside(notesFolder, pieces[0].Recorder), []byte("stolen")))
+	fleet := testkit.Must(StartFleet(r.Config))
+	defer fleet.stop()
+	a := testkit.Must(fleet.Connect(name, nil)).(connection).Archiver
+	defer a.stop()
+	eventually(t, "it rests", func() bool { return a.disk.everStocked.Load() && !a.awake.Swap(true) })
+	if a.disk.sync = func(*os.File) error { select {} }; flying {
+		a.ended = make(chan struct{})
+		go a.run(a.life)
+	} else {
+		a.awake.Store(false)
+	}
 	revoked := pieces[1].Start.Add(3 * second)
 	a.fleet.Heard(revocation.Of(revocation.Entry{Kind: revocation.StreamKey, ID: "stolen", At: revoked.Unix()}), true)
 	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * ms) {

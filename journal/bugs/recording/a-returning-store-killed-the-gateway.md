@@ -9,6 +9,6 @@
 **Fix.** A fleet has one bounded pool for each job (`archiver/chores.go`), and a piece is verified, summed and sent from its file (`archive/stream.go`). The same case now peaks at 158 MiB.
 [The decision](../../decisions/gateway/one-budget-of-memory.md) has the design.
 
-**Test.** `TestAStoreThatComesBackIsSentOnlySoManyPiecesAtOnce`. The tests' buckets gained `PutFile`. `TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskHangs` now starts the judge itself, since the writer no longer does.
+**Test.** `TestAStoreThatComesBackIsSentOnlySoManyPiecesAtOnce`. The tests' buckets gained `PutFile`. `TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskHangs` now runs a whole fleet, with the camera flying and resting, since the fleet starts the judge.
 
 **Cost.** A piece is read three times, mostly from the page cache, where it was read once.

@@ -11,4 +11,4 @@ Reading stops for a piece once it has a note, and begins for one only with some 
 
 **Test.** `TestNoNoteOutlivesItsPiece`, `TestANoteThatNamesADeletedPieceBecomesTheBookmark`. `TestAFullDiskStillNotesWhereAPieceThatIsYetToBeReadHasGone` now looks for the bookmark.
 
-**Cost.** Pieces that only the store has are checked only if the keys may list it. Otherwise they stay `unchecked`.
+**Cost.** Pieces that only the store has are checked only if the keys may list it. Otherwise they stay `unchecked`, as they do after a rollback, since earlier releases know no bookmark.

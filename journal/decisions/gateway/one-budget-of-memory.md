@@ -13,7 +13,7 @@ A gateway was many agents in one process, each of which took all that it wanted.
 | **Keep each camera's state, make each loop a step, and run the steps from one pool for each job** | Chosen. An agent repeats the same steps |
 
 The first version had one pool of 64 for uploads and reviews. It peaked at 158 MiB, but the store had none of 500 pieces after 20 s: all 64 shared the 17 Mbps with which uploads begin beside live pictures.
-So there are now 4 uploads, and one more for each 8 Mbps of room. Reviews have their own pool, since nothing can be deleted until the store has been asked, and they would have waited behind those uploads.
+So there are now 4 uploads, and one more for each 8 Mbps of room. That still finishes none in the first 20 s, since six pieces of 10 MB take 28 s at that rate. Reviews have their own pool, since nothing can be deleted until the store has been asked, and they would have waited behind those uploads.
 
 ## The budget
 
