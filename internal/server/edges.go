@@ -67,13 +67,13 @@ func (d *door) admitEdge(r *http.Request, want session.Request) (token.Pass, *pr
 	return pass, no
 }
 
-// admitEdgeTo lets an edge ask about the camera in a request's path.
-func (d *door) admitEdgeTo(r *http.Request) (token.Pass, *problem) {
+// admitEdgeTo lets an edge ask about the camera in a request's path, if it may have that role for it.
+func (d *door) admitEdgeTo(r *http.Request, role session.Role) (token.Pass, *problem) {
 	camera := r.PathValue("camera")
 	if err := token.CheckCamera(camera); err != nil {
 		return token.Pass{}, refuse(http.StatusBadRequest, "%v", err)
 	}
-	return d.admitEdge(r, session.Request{Role: session.Pull, Camera: camera, Edge: r.URL.Query().Get("edge")})
+	return d.admitEdge(r, session.Request{Role: role, Camera: camera, Edge: r.URL.Query().Get("edge")})
 }
 
 // edges is the last report of each edge's relay that reports to this one.
@@ -179,8 +179,10 @@ func (s *Server) listForEdge(w http.ResponseWriter, r *http.Request) *problem {
 
 // findForEdge answers as an offer to watch would be answered: with 404 only on the word of every relay.
 func (s *Server) findForEdge(w http.ResponseWriter, r *http.Request) *problem {
-	if _, no := s.door.admitEdgeTo(r); no != nil {
-		return no
+	if _, no := s.door.admitEdgeTo(r, session.Pull); no != nil {
+		if _, nor := s.door.admitEdgeTo(r, session.Publish); nor != nil { // it would learn of such a camera by publishing
+			return no
+		}
 	}
 	if refusal := s.confirmMissing(r.Context(), r.PathValue("camera")); refusal != nil {
 		return refuse(whip.Status(refusal.Reason, false), "%s", refusal.Detail)
@@ -191,7 +193,7 @@ func (s *Server) findForEdge(w http.ResponseWriter, r *http.Request) *problem {
 
 // serveStillToEdge counts all of an edge's viewers as one token's holder.
 func (s *stills) serveStillToEdge(w http.ResponseWriter, r *http.Request) *problem {
-	pass, no := s.door.admitEdgeTo(r)
+	pass, no := s.door.admitEdgeTo(r, session.Pull)
 	if no != nil {
 		return no
 	}

@@ -263,18 +263,15 @@ func (u *upstream) confirm(ctx context.Context, camera string, own *session.Refu
 	if u == nil || own == nil {
 		return own
 	}
-	if grant := u.token.current().Grant; grant.MayPublish(camera) && !grant.MayPull(camera) { // the site's own
-		if own.Reason != session.NoCamera {
-			return own
-		}
-		return &session.Refusal{Reason: session.NoCamera, Detail: "at this edge, which may not fetch that camera from the cluster, " + own.Detail}
-	}
 	no := &session.Refusal{Reason: session.Unreachable, Detail: "it is out of touch"}
 	if !u.down() {
 		_, no = u.get(ctx, upstreamPatience, edgeCamerasPath+"/"+camera, url.Values{}, &struct{}{})
 	}
 	switch {
 	case no == nil, no.Reason != session.NoCamera && !u.down() && u.askCutOff(ctx, edgeCamerasPath+"/"+camera, url.Values{}, &struct{}{}):
+		if !u.token.current().Grant.MayPull(camera) {
+			return &session.Refusal{Reason: session.NotKnown, Detail: fmt.Sprintf("%q is live elsewhere, and this edge's token was not made with --watch %[1]s", camera)}
+		}
 		u.endpoint.Do(ctx, func(now units.Instant) { u.relay.FoundUpstream(now, camera) })
 		return nil
 	case no.Reason != session.NoCamera:

@@ -6,8 +6,8 @@
 
 **The cause.** The edge asked the cluster for every name, and took the cluster's 403 for silence.
 
-**The fix.** For a name that its token may publish and may not fetch, the word of the edge's own relays is final. The 404 says that it speaks only of this edge.
+**The fix.** The cluster also answers an edge's question about a name that it may publish. The edge gives 404 if neither has the camera, and says why it cannot show one that is live elsewhere.
 
-The first try did so for every name that it may not fetch. An older test showed that this denies a camera which is live in the cluster, so such names still get 503.
+**What failed.** Twice the edge's own word was made final: for every name that it may not fetch, and then for those that it may publish. An older test, and then an independent test of the fix, showed that each denies a camera which is live in the cluster.
 
-**The test.** `TestAnEdgeDeniesACameraThatItLacksAndMayNotFetch`. The fix saves a request to the cluster.
+**The test.** `TestAnEdgeDeniesACameraOfItsSiteOnlyIfTheClusterLacksItToo`. The edge learns whether such a name is live, which it could learn by publishing. It gets 503 as before until the cluster is upgraded.
