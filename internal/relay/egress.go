@@ -51,6 +51,9 @@ func (r *Relay) measureEgress(now units.Instant) {
 		e.excess = min(int(math.Ceil(float64(over-limit.Times(egressFull))/e.perViewer())), e.seated)
 	}
 	r.capEgress(now, rate)
+	if e.depth > 0 { // or newcomers would pass those seats on, and hold the layers down for good
+		e.carried = [len(e.carried)]int{}
+	}
 }
 
 // capEgress takes the rate of the last sample.
@@ -98,7 +101,7 @@ func (e *egress) perNewcomer() float64 {
 	return max(float64(e.rate+viewerRate.Times(presumed))/float64(e.seated+presumed), e.perViewer())
 }
 
-// vacatedSeats returns how many viewers have left in the last few seconds. They may be back, as after a hop, and the relay was carrying them.
+// vacatedSeats returns how many viewers have left in the last few seconds. They may be back, as after a hop, and the relay was carrying them with no layer lowered.
 func (r *Relay) vacatedSeats() int { return slices.Max(r.egress.carried[:]) - r.seats.taken }
 
 // egressSeats returns how many more viewers the limit has room for.

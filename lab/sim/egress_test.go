@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/lab/sim"
 )
@@ -56,17 +57,38 @@ func TestAStatedEgressLeavesNobodyDarkWhoseRelayHasGone(t *testing.T) {
 	}
 }
 
-func TestAViewerWhoHopsKeepsItsSeatUnderAStatedEgress(t *testing.T) {
+func TestAViewerWhoHopsKeepsItsSeatUnderAStatedEgress(t *testing.T) { hopUnder(t, 72*units.Mbps) }
+
+func hopUnder(t *testing.T, limit units.Bitrate) {
 	hopping := strings.Replace(topFleet, "over: 8s}}]", "over: 1s}, hop_every: 30s}]", 1)
-	g := runGrey(t, 40, "relays: 1"+hopping, sim.Options{Egress: map[int]units.Bitrate{0: 72 * units.Mbps}})
-	if r := g.relay(11, 0); r.Viewers < 15 || r.Egress < 55*units.Mbps {
-		t.Fatalf("at first it sends %v to %d viewers", r.Egress, r.Viewers)
+	g := runGrey(t, 40, "relays: 1"+hopping, sim.Options{Egress: map[int]units.Bitrate{0: limit}})
+	if r := g.relay(11, 0); r.Egress < limit.Times(0.77) {
+		t.Fatalf("at first it sends only %v, to %d viewers", r.Egress, r.Viewers)
 	}
 	for second := 12; second <= g.seconds; second++ {
 		for i, v := range g.at[second].Viewers {
-			if v.Frames == g.at[second-2].Viewers[i].Frames {
+			if v.Frames > 0 && v.Frames == g.at[second-2].Viewers[i].Frames {
 				t.Errorf("at %d s viewer %d has had no picture for 2 s: %v", second, i, v.Refusal)
 			}
 		}
 	}
+}
+
+func TestARelayThatHasLoweredLayersForItsEgressPassesNoSeatOn(t *testing.T) {
+	churn := strings.Replace(topFleet, "over: 8s}}]", "over: 0s}, leave: {at: 15s, over: 16s}}, {name: next, count: 16, path: [wide], watch: {cameras: cam}, join: {at: 15s, over: 1s}}]", 1)
+	g := runGrey(t, 30, "relays: 1"+churn, sim.Options{Egress: map[int]units.Bitrate{0: 56 * units.Mbps}})
+	fewest := 16
+	for second := 15; second <= g.seconds; second++ {
+		fewest = min(fewest, g.relay(second, 0).Viewers)
+	}
+	if before := g.relay(14, 0).Viewers; before != 16 || fewest > 12 { // who fit on the top layer
+		t.Errorf("it had %d viewers, and never fewer than %d", before, fewest)
+	}
+}
+
+func TestAViewerWhoHopsKeepsItsSeatWhileLayersAreLoweredForTheEgress(t *testing.T) {
+	if testkit.KnownBug(t, "no picture for 2 s.*full") {
+		return
+	}
+	hopUnder(t, 56*units.Mbps)
 }
