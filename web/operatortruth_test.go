@@ -27,6 +27,9 @@ func TestTheOperatorIsToldOfViewersWhoseRelayDrainsOrHasDied(t *testing.T) {
 	b.run(`globalThis.change = (path, { relays }) => path === '/api/cluster' && relays.push({ ...relays[0], relay: 'http://old', address: 'http://old', ready: false, draining: true })`)
 	b.await(`figure('Relays ready') === '1 of 2' && figure('Viewers') === '1' && figure('Sent no video') === '0' && figure('May have moved') === '1'`)
 
+	b.run(`globalThis.change = (path, { viewers }) => path === '/api/viewers' && Object.assign(viewers[0], { loss: 0.15 })`)
+	b.await(`/it loses 15(\.0)?% of its packets/.test($('#viewers').textContent)`)
+
 	b.run(`globalThis.change = (path, answer) => {
 		const [viewing] = answer.viewings ?? [];
 		if (!viewing) return;

@@ -6,6 +6,7 @@ import { api, byId, el, formatRate, learnRelays, poll, refill, settings } from '
 import { LAYER_NAMES, Why } from './player/words.js';
 import { linkPlots } from './plots.js';
 
+const HEAVY_LOSS = 0.05; // a relay's reason may not name it
 const MAX_ROWS = 200;
 const MAX_RELAYS = settings.get('relays') ?? 64; // on one page
 
@@ -202,7 +203,7 @@ function showViewers({ viewers, total }, whenEmpty) {
     Camera: (v) => v.camera,
     Relay: (v) => host(v.relay),
     Layer: (v) => layerName(v.layer),
-    Why: (v) => tinted('prose', v.reason),
+    Why: (v) => tinted('prose', v.loss >= HEAVY_LOSS && v.why !== Why.BEST ? `${v.reason}; it loses ${percent(v.loss)} of its packets` : v.reason),
     'None sent': (v) => tinted(v.stopped_s ? 'bad' : '', `${v.stopped_s} s${v.stopped_s >= 119 ? ' or more' : ''}`), // a relay keeps two minutes
     'Late or lost': (v) => tinted('bad', v.undelivered_s ? `${v.undelivered_s} s` : ''),
     Changes: (v) => v.changes,

@@ -7,7 +7,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
-const recentLoss, usualLoss = 300 * time.Millisecond, 10 * time.Second
+const recentLoss, shownLoss, usualLoss = 300 * time.Millisecond, time.Second, 10 * time.Second
 
 // worstChance keeps an overflow that goes on from becoming the usual thing.
 const worstChance = 0.06
@@ -24,9 +24,11 @@ const lull, clustered = 15 * time.Millisecond, 5
 type Loss struct {
 	recent, usual tally
 	lone          tally // the packets that followed a lull
+	shown         tally // which Forget leaves alone
 	queued        bool  // the last that arrived had met a queue
 	inRun         bool
 	newest, since units.Instant
+	newestShown   units.Instant
 }
 
 type tally struct{ packets, lost, runs float64 }
@@ -37,6 +39,9 @@ func (t *tally) add(news tally, kept float64) {
 
 // Recent returns the share of packets lost in the last moments.
 func (l *Loss) Recent() float64 { return l.recent.lost / max(l.recent.packets, 1) }
+
+// Shown returns the share of packets lost in the last second or so, for people to read.
+func (l *Loss) Shown() float64 { return l.shown.lost / max(l.shown.packets, 1) }
 
 // Usual returns the share of packets that begin a run of losses when nothing
 // is wrong. It starts at 1%, so that a new link gets the benefit of the doubt.
@@ -68,11 +73,19 @@ func (l *Loss) Choked() bool { return l.Recent() > 0.5 && l.recent.runs >= 3 }
 func (l *Loss) Forget(now units.Instant) { l.recent, l.since = tally{}, now }
 
 func (l *Loss) take(samples []Sample) {
-	var news, lone tally
-	before := l.newest
+	var news, lone, shown tally
+	before, shownBefore := l.newest, l.newestShown
 	for i := range samples {
 		s := &samples[i]
-		if s.Train != 0 || s.Doubtful || s.At < l.since {
+		if s.Train != 0 || s.Doubtful {
+			continue
+		}
+		shown.packets++
+		if s.Lost {
+			shown.lost++
+		}
+		l.newestShown = max(l.newestShown, s.At)
+		if s.At < l.since {
 			continue
 		}
 		news.packets++
@@ -94,6 +107,7 @@ func (l *Loss) take(samples []Sample) {
 	}
 	elapsed := l.newest.Sub(before)
 	l.recent.add(news, kept(elapsed, recentLoss))
+	l.shown.add(shown, kept(l.newestShown.Sub(shownBefore), shownLoss))
 	l.usual.add(news, kept(elapsed, usualLoss))
 	l.lone.add(lone, kept(elapsed, 3*usualLoss))
 }

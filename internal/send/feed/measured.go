@@ -29,7 +29,7 @@ func (sg *signals) status() control.Status {
 	const ms = float32(time.Millisecond)
 	s := control.Status{
 		Layer: sg.track.stream.layer, Why: sg.chooser.why(),
-		QueueMs: float32(sg.link.Gauge.Queue) / ms, RTTMs: float32(sg.link.Gauge.RTT) / ms, Loss: float32(sg.link.Gauge.Loss.Recent()),
+		QueueMs: float32(sg.link.Gauge.Queue) / ms, RTTMs: float32(sg.link.Gauge.RTT) / ms, Loss: float32(sg.link.Gauge.Loss.Shown()),
 	}
 	if s.Why == control.LateSource {
 		s.Source = new(sg.link.sourceDelay())
