@@ -16,6 +16,8 @@ const (
 	starvedAfter, betterEvery = 2, 10
 	// leastGrowth is how many looks must find more segments. After a stall of them all, any rendition may be the first to have more.
 	leastGrowth = 2
+	// mostLag is how many segments a rendition may be behind another. If its numbers differ, only more than that show that it outlasts one that has ended.
+	mostLag = 10
 )
 
 // choice is a follower's among the variants of a master playlist, which it names by rank. It does no I/O.
@@ -143,7 +145,8 @@ func (f *Follower) lookAround(ctx context.Context) {
 		}
 		before, leadsInto := f.choice.grown(rank, list), f.position.leadsInto(list)
 		hasNoMore := list.ended && (!leadsInto || list.last() < f.position.next())
-		if !starved && !leadsInto || before == nil || hasNoMore || !f.hasNewest(ctx, list, patience) {
+		mayOnlyLag := f.position.list.ended && !leadsInto && before != nil && !f.position.leadsInto(before) && list.last()-before.last() <= mostLag
+		if !starved && !leadsInto || before == nil || hasNoMore || mayOnlyLag || !f.hasNewest(ctx, list, patience) {
 			continue
 		}
 		now := time.Now()

@@ -255,3 +255,31 @@ func TestAFinishedFlightThatTakesThePlaceOfAnotherIsRead(t *testing.T) {
 		})
 	}
 }
+
+func TestARenditionWithOtherNumbersIsTakenAfterTheEndOnlyIfItDoesMoreThanLag(t *testing.T) {
+	const end, lag = 10, 4
+	for _, lesserEnds := range []int{end, 40} {
+		inVirtualTime(t, fmt.Sprint(lesserEnds), func(t *testing.T, p *packager) {
+			p.window = 20
+			p.offerTwo(func(_ context.Context, rendition, file string) (*http.Response, error) {
+				made, last := p.made(0), end
+				if rendition == "lesser" {
+					made, last = max(1, made-lag), lesserEnds
+				}
+				list := strings.Replace(p.list(min(made, last)), "SEQUENCE:1", "SEQUENCE:"+fmt.Sprint(len(rendition)), 1)
+				if !isList(file) {
+					return nil, nil
+				} else if made >= last {
+					list += "#EXT-X-ENDLIST\n"
+				}
+				return whole(list), nil
+			})
+			f := p.follow(t, 50)
+			if lesserEnds == end {
+				f.want(t, end)
+			} else if f.got[len(f.got)-1] != lesserEnds-1 || len(f.got) < lesserEnds {
+				t.Errorf("it gives %v", f.got)
+			}
+		})
+	}
+}

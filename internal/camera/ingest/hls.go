@@ -150,9 +150,6 @@ func (r *segments) readAfterInit(body io.Reader, read func(io.Reader) error, soF
 	if err := read(bytes.NewReader(r.present.Init)); err != nil {
 		return err
 	}
-	if canBeMarked := r.mp4.codec == H264 || r.mp4.codec == H265; r.mp4.turns != 0 && !canBeMarked && !r.begun {
-		return errTurned
-	}
 	r.soFar = soFar
 	r.present.MayBeCut = func() bool { return r.begun && r.seam.mayBeCut(r.present, soFar()) }
 	if err := read(body); err != nil {

@@ -12,12 +12,10 @@ import (
 // A playlist whose codec is not read here is still followed here, since ffmpeg asks for no segment again, and follows no restart.
 // Its segments are joined into one stream, as a pipe would bring them.
 
-var errTurned = errors.New("its pictures are to be turned, and their codec has no mark for that")
-
 // hasOtherCodec takes why a playlist has brought no unit.
 func hasOtherCodec(why error) bool {
 	_, unsupported := errors.AsType[Unsupported](why)
-	return unsupported || errors.Is(why, errTurned)
+	return unsupported
 }
 
 // readJoined reads a playlist from its start again. One that has ended by now ends with its last segment.

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,7 +35,12 @@ func TestAPlaylistsPicturesAreTurnedAsItsMP4Says(t *testing.T) {
 			t.Errorf("%s is not shown as ffmpeg shows its file", bare)
 		}
 	}
-	if _, err := openWeb(t, filesOf(turned(t, "-c:v libvpx-vp9 -g 10")), at("/v.m3u8")).Read(); !errors.As(err, new(OtherSource)) {
-		t.Errorf("a codec that has no such mark is not left to ffmpeg: %v", err)
+}
+
+func TestATurnedPlaylistOfVP9IsStillRecordedAsItComes(t *testing.T) {
+	c := at("/v.m3u8")
+	c.AnyFormat = true
+	if u := openWeb(t, filesOf(turned(t, "-c:v libvpx-vp9 -g 10")), c).take(t, 1)[0]; u.Format != nil || u.Codec != VP9 {
+		t.Errorf("it comes as %s, with the format %v", u.Codec, u.Format)
 	}
 }

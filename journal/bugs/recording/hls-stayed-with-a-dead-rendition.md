@@ -8,4 +8,6 @@
 
 **Tests.** `TestARenditionThatHasEndedGivesWayToOneThatGoesOn` and `TestEachRenditionIsDecryptedWithItsOwnKeyOfOneName`.
 
+**The first fix made a new bug,** which an independent test found: at an ordinary end, a lesser rendition with other numbers that lagged by 4 s was taken, and its last seconds were recorded again. Such a rendition is now taken only once it has grown by over ten segments (`TestARenditionWithOtherNumbersIsTakenAfterTheEndOnlyIfItDoesMoreThanLag`). If it truly outlasts the best by less than that, its last segments are not read.
+
 **Cost.** After a flight, each rendition's playlist is fetched twice in a segment's length, as during a stall.
