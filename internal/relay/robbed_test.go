@@ -83,17 +83,55 @@ func TestALoopThatSeldomHasControlStillKeepsUpWithItsQueue(t *testing.T) {
 	}
 }
 
-func TestInALargeFleetACameraLooksAtAllRelaysSeldomButAtOnceWhenOneLeaves(t *testing.T) {
-	b := newBench(1000)
+// newFleet returns a relay that has so many more peers, in three zones, and a way to have one speak.
+func newFleet(peers int) (b *bench, say func(Load)) {
+	b = newBench(1000)
 	b.config.Zone = "eu/0"
-	say := func(load Load) {
+	say = func(load Load) {
 		message, _ := json.Marshal(load)
 		b.Heard(b.now, cluster.Subject, message)
 	}
-	for i := range 158 {
+	for i := range peers {
 		zone := placement.Zone(fmt.Sprint("eu/", i%3))
 		say(Load{Address: session.Address(fmt.Sprint("peer-", i)), Ready: true, Capacity: 1000, Weight: 1000, Room: 100, Zone: zone})
 	}
+	return b, say
+}
+
+func TestOnlyASmallFleetIsToldOfADoorForWantOfRoom(t *testing.T) {
+	for peers, names := range map[int]bool{30: true, 158: false} {
+		b, _ := newFleet(peers)
+		b.offer(insister)
+		b.strain.at, b.strain.overload.depth = b.now, 1
+		c := b.cameras["cam"]
+		if door := c.claimedDoor(b.now); door != self != names {
+			t.Errorf("among %d peers, a cold camera's door is %s", peers, door)
+		}
+		if c.seated = 1000 / hotShare; c.claimedDoor(b.now) == self {
+			t.Errorf("among %d peers, a hot camera names no door", peers)
+		}
+	}
+}
+
+func TestACamerasOrderFollowsItsPeersWithoutRankingThemAgainWhenOneComesOrGoes(t *testing.T) {
+	b, say := newFleet(30)
+	b.offer(insister)
+	c, random := b.cameras["cam"], rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		c.order()
+		load, ranked := b.cluster.LastLoad(session.Address(fmt.Sprint("peer-", random.IntN(30)))), &c.ranked[0]
+		resized := random.IntN(4) == 0
+		if load.Ready = !load.Ready; resized {
+			load.Weight += 500
+		}
+		if say(load); !slices.Equal(c.order(), b.order("cam")) || ranked != &c.ranked[0] != resized {
+			t.Fatalf("after %+v its order is %v, and not %v, or it was ranked again for nothing", load, c.order(), b.order("cam"))
+		}
+	}
+}
+
+func TestInALargeFleetACameraLooksAtAllRelaysSeldomButAtOnceWhenOneLeaves(t *testing.T) {
+	b, say := newFleet(158)
 	id, _ := b.offer(insister)
 	c, looks := b.cameras["cam"], 0
 	for range 20 {
