@@ -107,8 +107,8 @@ test-peak:
 
 # Two real relays among 157 mocks, robbed of time. It needs root and ten idle cores.
 test-collapse:
-	@dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && go build -o $$dir ./cmd/steadycast ./lab/collapse && \
-	$$dir/collapse --binary $(or $(BINARY),$$dir/steadycast) $(FLAGS)
+	@dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && go build -o $$dir ./cmd/steadycast ./lab/robbery && \
+	$$dir/robbery --binary $(or $(BINARY),$$dir/steadycast) $(FLAGS)
 
 # The scenarios that are too large for make test, or need the traces that docs/reference/scenarios.md names. They take an hour of CPU.
 TRACES := mahimahi/traces

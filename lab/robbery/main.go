@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command collapse runs a few real relays among many mock peers, robs their threads of time, and judges whether their viewers get a picture.
+// Command robbery runs a few real relays among many mock peers, robs their threads of time, and judges whether their viewers get a picture.
 // docs/reference/lab.md describes it. It exits with 0 if the run passes, 1 if it fails, and 2 if it could not be judged.
 package main
 
@@ -86,7 +86,7 @@ func main() {
 }
 
 // relayCores names the cores of the real relays to the process that has a network of its own.
-const relayCores = "STEADYCAST_COLLAPSE_CORES"
+const relayCores = "STEADYCAST_ROBBERY_CORES"
 
 // rerunInside runs this program again with a network of its own. The relays get three fifths of up to ten cores, and the clients the rest.
 func rerunInside() (status int, err error) {
@@ -118,7 +118,7 @@ func run(o options) (status int, err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	if o.dir == "" {
-		if o.dir, err = os.MkdirTemp("", "steadycast-collapse"); err != nil {
+		if o.dir, err = os.MkdirTemp("", "steadycast-robbery"); err != nil {
 			return 0, err
 		}
 		defer os.RemoveAll(o.dir)
