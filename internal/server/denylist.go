@@ -67,7 +67,7 @@ func (s *Server) openDenials() (err error) {
 			return fmt.Errorf("--state-dir: %w", err)
 		}
 		s.closers = append(s.closers, d.close)
-		s.recallJoining()
+		s.recallJoining(s.config.StateDir)
 	}
 	s.denials, d.replica = d, denylist.New(transport.Now(), s.addrs.URL, d.saved)
 	d.with(func(r *denylist.Replica) {

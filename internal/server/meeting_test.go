@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -33,6 +34,35 @@ func TestALoneRelayCountsOneThatItHasAnswered(t *testing.T) {
 	first.Close()
 	first = f.start(server.Config{StateDir: dir, Listen: first.Addrs().HTTP})
 	f.wantAnswer("after a restart", call("GET", first.url+"/api/relays", f.token(watching("*")), ""), 503, "admits nobody")
+}
+
+func TestARelayWhoseOnlyPeerSaidGoodbyeStartsAloneAsItsSettingsSay(t *testing.T) {
+	f, config := newFirm(t), server.Config{StateDir: t.TempDir(), Admin: "127.0.0.1:0"}
+	first := f.whenReady(f.start(config))
+	second := f.whenReady(f.start(server.Config{StateDir: t.TempDir(), Peers: []string{first.url}}))
+	first.awaitMetrics(t, "direct_peers 1\n")
+	waysToStop["drained"](second)
+	eventually(t, "it has heard the goodbye", func() bool { _, err := os.Stat(config.StateDir + "/joined"); return err != nil })
+	first.Close()
+	f.whenReady(f.start(config))
+}
+
+func TestARelayWithNoStateDirCountsOneThatJoinedAfterItsRestart(t *testing.T) {
+	f, home := newFirm(t), t.TempDir()
+	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	free.Close()
+	config := server.Config{Listen: free.Addr().String(), StateHome: func() (string, error) { return home, nil }}
+	first := f.whenReady(f.start(config))
+	second := f.whenReady(f.start(server.Config{Peers: []string{first.url}}))
+	eventually(t, "it counts the second", func() bool { return len(f.overview(first).Relays) == 2 })
+	eventually(t, "it has saved that", func() bool {
+		files := testkit.Must(filepath.Glob(home + "/steadycast/relays/*/members/members-1.json"))
+		return len(files) == 1 && bytes.Contains(testkit.Must(os.ReadFile(files[0])), []byte(second.url))
+	})
+	second.Close()
+	first.Close()
+	first = f.whenReady(f.start(config))
+	f.wantAnswer("the cameras", call("GET", first.url+"/api/cameras", f.token(watching("*")), ""), 200, second.url)
 }
 
 // It may be the one that all the others name, back with an empty disk.

@@ -89,7 +89,8 @@ type Server struct {
 	takenBack, leaving atomic.Bool  // see handon.go
 	historyMovedAt     atomic.Int64 // likewise; a time since began
 
-	joined atomic.Bool // see meeting.go
+	joined       atomic.Bool // see meeting.go
+	savingJoined sync.Mutex
 
 	life       context.Context
 	stop       context.CancelCauseFunc
@@ -151,6 +152,9 @@ func (s *Server) open() (err error) {
 		return err
 	}
 	s.openState()
+	if s.config.StateDir == "" {
+		s.recallJoining(s.state.dir)
+	}
 	if err := s.openRecordings(); err != nil {
 		return err
 	}
@@ -189,6 +193,9 @@ func (s *Server) open() (err error) {
 	s.goroutines.Go(s.keepHouse)
 	if s.clustered() {
 		s.goroutines.Go(func() { s.steal.Run(s.life) })
+	}
+	if s.joined.Load() {
+		go s.keepJoining()
 	}
 	s.goroutines.Go(s.keepPulling)
 	s.goroutines.Go(s.denials.keep)
