@@ -67,9 +67,7 @@ func TestADamagedPieceCostsOnlyItsOwnTime(t *testing.T) {
 	f.want(b, "opening the link", 690)
 	b.press(" ")
 	b.await(`$('#play').textContent === 'Play' && $('#periods').textContent.includes('Damaged')`)
-	if stopped := time.UnixMilli(eval[int64](b, `Date.parse(new URLSearchParams(location.hash.slice(1)).get('time'))`)); stopped.Before(f.at(748)) {
-		t.Errorf("playing stopped %v before the damage", f.at(750).Sub(stopped))
-	}
+	b.await(fmt.Sprintf(`Date.parse(new URLSearchParams(location.hash.slice(1)).get('time')) >= %d`, f.at(748).UnixMilli())) // the address lags a little
 
 	// The middle one is, and a clip has the video on both sides of it.
 	must(t, os.WriteFile(pieces[2], whole, 0o600))
