@@ -42,7 +42,7 @@ type mount struct {
 
 func mountOf(path string) mount {
 	info, err := os.Stat(path)
-	if err != nil {
+	if err != nil || !info.IsDir() {
 		return mount{}
 	}
 	return mount{true, device(info), mountID(path)}
