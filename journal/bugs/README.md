@@ -6,6 +6,7 @@
 
 - [A bad token displaced a good one](access/a-bad-token-displaced-a-good-one.md)
 - [A guest's download ended with the live span](access/a-download-ended-with-the-live-span.md)
+- [A file that had been in the way passed for a disk that had gone](access/a-file-in-the-way-passed-for-a-disk-that-had-gone.md)
 - [A key file that hung stopped sessions from expiring](access/a-key-file-that-hangs.md)
 - [A revocation never reached a relay in a container](access/a-key-file-that-was-mounted-alone.md)
 - [A relay that knew no other said that no pilot was there](access/a-lone-relay-denied-the-pilot.md)
@@ -274,6 +275,7 @@
 - [A path that loses every large packet (partly fixed)](clients/small-mtu.md)
 - [A page that has stopped](clients/stopped-pages.md)
 - [The live page gave false reasons, and showed false gaps](clients/the-live-page-gave-false-reasons.md)
+- [The operator's page showed no loss, too many viewers, and no cause](clients/the-operators-page-misled.md)
 - [The page said "Saved" of files that Chromium had dropped](clients/the-page-saved-only-ten-files.md)
 - [Buttons moved under a finger, names looked alike, and other small faults of the pages](clients/the-pages-on-a-phone-and-small-faults.md)
 - [Waits that had no way out](clients/waits.md)
@@ -558,6 +560,7 @@
 - [The operator's page left a healthy relay, and the tutorial's pages died with theirs](operations/the-operators-page-left-a-healthy-relay.md)
 - [Three set-ups failed as they were shipped](operations/three-set-ups-failed-as-shipped.md)
 - [A viewing had time that was not watched](operations/time-that-was-not-watched.md)
+- [No alert fired for an expired gateway token, or a closed port for video](operations/two-alerts-did-not-fire.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](operations/up-for-a-dead-camera.md)
 - [The list of viewers hid a silent relay's](operations/viewers-of-a-silent-relay.md)
 - [Webhooks fell ever later while the first relay could not reach the receiver](operations/webhooks-fell-ever-later.md)
@@ -646,6 +649,7 @@
 - [A dead decoder cost the recording of a source that ffmpeg reads](recording/a-pipes-dead-decoder.md)
 - [A playlist's frames were dated by when ffmpeg asked for them](recording/a-playlist-is-dated-by-when-it-is-asked.md)
 - [A playlist lost pictures with its decoder, and at a stop](recording/a-playlists-dead-decoder.md)
+- [A proved loss was listed with no length](recording/a-proved-loss-had-no-length.md)
 - [A proxy's page passed for the store](recording/a-proxys-page-passed-for-the-store.md)
 - [A clip's receipt hid its holes](recording/a-receipt-that-hid-holes.md)
 - [The page of recordings showed another shape, frame or take](recording/a-recording-in-another-shape.md)
@@ -669,11 +673,13 @@
 - [A stall cost the recording all that was queued](recording/a-stall-cost-the-recording.md)
 - [A stalled store kept a relay from starting](recording/a-stalled-store-kept-a-relay-down.md)
 - [A stop cut off the backlog of a slow decoder](recording/a-stop-cut-off-a-slow-decoder.md)
+- [A stop gave up on a recording's encoder that was still getting on](recording/a-stop-gave-up-on-an-encoder-that-was-getting-on.md)
 - [A store ignored a conditional write](recording/a-store-ignored-a-conditional-write.md)
 - [A store that stalled or stumbled stopped everything](recording/a-store-that-stalls-or-stumbles.md)
 - [A store was called at another host than its URL had](recording/a-store-was-called-at-another-host.md)
 - [A stream that followed a container was read away](recording/a-stream-that-followed-a-container.md)
 - [A URL such as `ftp://` lost frames with its decoder, and at a stop](recording/a-url-that-only-ffmpeg-reads.md)
+- [A viewer who opened an intra-refresh pilot had whole video listed as a loss](recording/a-viewer-made-a-false-loss.md)
 - [`watch --save` with no camera saved nothing, and exited with 0](recording/a-watch-with-no-camera-saved-nothing.md)
 - [A wrong clock expired new video](recording/a-wrong-clock-expired-new-video.md)
 - [Three faults that kept an agent from starting to record](recording/an-agent-would-not-start-to-record.md)
