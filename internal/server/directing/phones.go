@@ -70,7 +70,7 @@ func (ps *Phones) Deliver(ctx context.Context, d *Direction) Receipt {
 	phones := ps.of(d.Camera)
 	ps.mu.Unlock()
 	return bestOf(d.ID, phones, func(p *Phone) Receipt {
-		ctx, cancel := context.WithTimeout(ctx, ShowPatience)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ShowPatience) // ctx ends once any phone has shown it
 		defer cancel()
 		return p.deliver(ctx, d)
 	})
