@@ -13,6 +13,7 @@ That [the real fleet](a-collapse-at-159-relays.md) collapsed for the same reason
 | Suspended viewers were never resumed while writes trailed by 30 ms. The seeded test found this one | Such a loop resumes them too, unless it is swamped | `TestEveryGuardOfALoopLetsGoOnceItsLoadHasEased`, which failed on 23 of 60 seeds |
 | While a loop lagged, handshakes had 3/16 of a core, beside five idle ones | They have a whole core while video leaves 2.5 | `TestALoopThatLagsBesideIdleCoresLeavesHandshakesAWholeOne` |
 | Each camera's review looked at every relay, with all loops held | Among over 64 relays a route is kept for a quarter of a beat, unless a relay comes or goes | `TestInALargeFleetACameraLooksAtAllRelaysSeldomButAtOnceWhenOneLeaves` |
+| A full relay looked at every relay again for each camera's `Door`, and cameras ranked all relays anew when one came or went | Among over 64, only hot or moving cameras name a door. Ranks are kept. At 55% the loops are held for 18 to 25%, and not 28 to 30% | `TestOnlyASmallFleetIsToldOfADoorForWantOfRoom`, `TestACamerasOrderFollowsItsPeersWithoutRankingThemAgainWhenOneComesOrGoes` |
 | A Control did a fixed number of waiting calls, so the queue overflowed when Control was seldom had | It does half of a long queue | `TestALoopThatSeldomHasControlStillKeepsUpWithItsQueue` |
 
 `TestALoopThatIsIdleButStillStallsTakesNobodyBack` is unchanged: its peers have room.
@@ -27,13 +28,26 @@ The independent test tried prototypes one at a time, at 40%. Each figure is one 
 
 The first alone was at the edge: with the fixes of [the sessions](relays-lost-their-direct-sessions.md) it gave 0.1 to 21%, and 61% at a robbery of 55%.
 
-## Not kept
+## The runs
 
-With the fixes above, the rig passes without these.
+`make test-collapse` is that rig. Each figure is one run's share of dark viewers once all had joined. A run fails from 2%, in bold. Every run kept all 157 direct sessions.
+
+| Robbery | Without the fixes of doors and ranks, on a shared host | With all, on a shared host | With all, on an idle host |
+|---|---|---|---|
+| 40% | 0, 0, 0, 0.1 | | 0, 1.8, 0.4, 0, 0, 0 |
+| 55%, and four peers a second come or go | 0, 0.1, 1.2, **2.7**, 0.6, 0.6, **2.2** | **4.0**, **7.6**, 0 | **5.7**, 0.2, 0.4, 1.1, **2.5**, 1.4 |
+| 70% until 33 s, and then 30% | 0 | | 0.5, 0.2, 0.7 |
+| 35% in bursts of up to 300 ms, until 33 s | 0 | | 0.9, 0, 1.3 |
+
+The first run of each of the first two rows also had fresh handshakes go first. In the last two rows on the idle host, at most 0.1% were dark from 36 s, and nobody from 39 s.
+Nine more runs at 55%, without the fixes of doors and ranks, were on a machine whose own host kept its cores waiting for 186 to 616 s in each minute. They left 16 to 65% dark.
+
+**So 55% is at the edge.** Nothing stays shut there, but a tenth to a quarter of the viewers can be dark for some seconds at a time. That is not traced. In the two failing runs whose logs we read, a relay had called itself impaired and left service for a few seconds.
+
+## Not kept
 
 - **Fresh handshakes before those that have waited a second.** It [had done harm before](../../decisions/cluster/a-storm-among-relays.md), and it would let one network's storm go ahead of everybody else's joins.
 - **No ration at all beside idle cores.** A process may have fewer cores than it seems to, and the ration is what protects video then.
-- **No `Door` in the claims of cold cameras,** and **not ranking a camera's relays anew when one comes or goes.**
 
 ## What it costs
 
