@@ -283,3 +283,19 @@ func TestARenditionWithOtherNumbersIsTakenAfterTheEndOnlyIfItDoesMoreThanLag(t *
 		})
 	}
 }
+
+func TestTheLastFlightsFinishedPlaylistFromACacheIsNoRestart(t *testing.T) {
+	const joined, made = 30, 40
+	inVirtualTime(t, "", func(t *testing.T, p *packager) {
+		p.began, p.window = p.began.Add(-(joined-3)*length), 1000
+		p.fault = func(_ context.Context, path string, nth int) (*http.Response, error) {
+			if isList(path) && nth%3 == 0 {
+				return whole(p.list(10) + "#EXT-X-ENDLIST\n"), nil
+			}
+			return nil, nil
+		}
+		if f := p.follow(t, made); len(f.got) != made-joined+fromEnd {
+			t.Errorf("it gives %v", f.got)
+		}
+	})
+}

@@ -53,11 +53,12 @@ func (f *Follower) missedTheEnd(ctx context.Context, before, after *playlist, bl
 	return !errors.Is(err, tap.Status(http.StatusNotFound))
 }
 
-// lags reports whether a list that has gone back within the last one, and has grown since, is only a copy that is some segments behind.
+// lags reports whether a list that has gone back within the last one, and has grown since or has ended, is only an old copy.
 // Its newest segment is then older than the last that was read, or else the packager has gone on from that.
 func (f *Follower) lags(ctx context.Context, list *playlist) bool {
 	p := &f.position
-	if p.behind == nil || list.last() <= p.behind.last() || list.ended || list.last() < p.list.first() || !p.list.agrees(list) {
+	grown := p.behind != nil && list.last() > p.behind.last()
+	if !grown && !list.ended || list.last() < p.list.first() {
 		return false
 	}
 	if h, err := f.headOf(ctx, list.segments[len(list.segments)-1].resource); err == nil {
@@ -66,11 +67,12 @@ func (f *Follower) lags(ctx context.Context, list *playlist) bool {
 		}
 	}
 	next, named := p.list.successor()
-	if !named || p.list.ended {
+	if !named || p.list.ended || !list.ended && !p.list.agrees(list) {
 		return false
 	}
 	_, err := f.headOf(ctx, next)
-	return err == nil || list.last() == p.behind.last()+1 // or that segment may be just about to come
+	mayBeAboutToCome := time.Since(p.grewAt) < 2*p.list.target
+	return err == nil || mayBeAboutToCome
 }
 
 func (f *Follower) headOf(ctx context.Context, r resource) (http.Header, error) {

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ type oneSender struct {
 	stamp     uint32
 	pauses    [2]time.Duration // before its last two pictures. One stall does not move the lesser
 	contested bool             // another has run beside it
+	rival     uint32           // the last that did
 	others    []piece          // since it was heard, with the times that they came
 	bytes     int
 }
@@ -37,7 +39,7 @@ func (o *oneSender) take(p piece) []piece {
 	silence := p.came.Sub(cmp.Or(o.heard, p.came))
 	if o.heard.IsZero() || h.SSRC == o.ssrc {
 		if len(o.others) > 0 {
-			o.contested = true
+			o.contested, o.rival = true, ssrcOf(o.others[0])
 			o.beside()
 		}
 		if h.Timestamp != o.stamp {
@@ -54,10 +56,17 @@ func (o *oneSender) take(p piece) []piece {
 	if silence < patience && o.bytes < mostUnread {
 		return nil
 	}
-	taken := slices.DeleteFunc(o.others, func(other piece) bool { return !bytes.Equal(other.data[8:12], p.data[8:12]) })
-	*o = oneSender{kind: o.kind, beside: o.beside, ssrc: h.SSRC, heard: p.came}
+	next := h.SSRC
+	restart := slices.IndexFunc(o.others, func(other piece) bool { return ssrcOf(other) != o.rival })
+	if o.contested && restart >= 0 {
+		next = ssrcOf(o.others[restart])
+	}
+	taken := slices.DeleteFunc(o.others, func(other piece) bool { return ssrcOf(other) != next })
+	*o = oneSender{kind: o.kind, beside: o.beside, ssrc: next, heard: p.came, contested: o.contested && next != o.rival, rival: o.rival}
 	return taken
 }
+
+func ssrcOf(p piece) uint32 { return binary.BigEndian.Uint32(p.data[8:]) }
 
 // rest returns what waits at the end, unless that ran beside the video.
 func (o *oneSender) rest() []piece {

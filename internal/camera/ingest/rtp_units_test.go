@@ -71,3 +71,23 @@ func TestOneStallDoesNotHoldUpAnRTPSendersRestart(t *testing.T) {
 		t.Errorf("it waits for %v", waited)
 	}
 }
+
+func TestAnRTPSenderThatRestartsKeepsItsPortFromOneThatRanBesideIt(t *testing.T) {
+	const first, stray, restarted = 1, 2, 3
+	o, now := oneSender{kind: video, beside: func() {}}, time.Unix(1, 0)
+	for n := range 200 {
+		now = now.Add(interval)
+		for _, ssrc := range []byte{stray, []byte{first, restarted}[min(n/50, 1)]}[1-min(n, 1):] {
+			data := slicePacket(uint16(n), uint32(n))
+			data[11] = ssrc
+			for _, p := range o.take(piece{data: data, arrived: now}) {
+				if ssrcOf(p) == stray {
+					t.Fatalf("the stray one is read at picture %d", n)
+				}
+			}
+		}
+	}
+	if o.ssrc != restarted {
+		t.Error("the restarted one is never read")
+	}
+}

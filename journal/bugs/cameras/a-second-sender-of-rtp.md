@@ -8,6 +8,6 @@
 
 **Test.** `TestAPortKeepsToOneSenderOfRTPUntilThatHasStopped`.
 
-The first fix went by the longest pause, and gave the packets that had waited one time of arrival. An independent test found that one stall then darkened each later restart for 3 s, and misdated a flight by 2 s (`TestOneStallDoesNotHoldUpAnRTPSendersRestart`).
+The first fix went by the longest pause, and gave the packets that had waited one time of arrival. An independent test found that one stall then darkened each later restart for 3 s, and misdated a flight by 2 s (`TestOneStallDoesNotHoldUpAnRTPSendersRestart`). It also saw that the second sender could take the port as the first restarted, so a new SSRC now goes before one that has run beside the video (`TestAnRTPSenderThatRestartsKeepsItsPortFromOneThatRanBesideIt`).
 
 **Cost, and what is left.** A sender that restarts at once is shown up to 300 ms later. Two senders of bare MPEG-TS to one port are still mixed, which shows as a loss.

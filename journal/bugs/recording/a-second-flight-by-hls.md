@@ -8,7 +8,7 @@
 
 **Tests.** `TestASecondFlightIsReadThoughItNeverReachesTheSegmentsThatWereRead`, `TestAnOldCopyFromBeforeAJoinIsNoSecondFlight` and `TestSegmentsMayDifferOnlyInTheirQueryWhileTheSequenceStandsStill`. The tests' packager can now tell segments by their queries.
 
-**The first fix made a new bug,** which an independent test found: a copy that lagged by eight segments just after a join passed for a restart, and 150 frames were recorded twice. Such a list is now a copy if its newest segment's `Last-Modified` is before that of the last one read, or, with no dates, if the server has the segment that follows the last list's (`TestACopyThatLagsJustAfterAJoinIsNoSecondFlight`).
+**The first fix made a new bug,** which an independent test found: a copy that lagged by eight segments just after a join passed for a restart, and 150 frames were recorded twice. Such a list is now a copy if its newest segment's `Last-Modified` is before that of the last one read, or, with no dates, if the server has the segment that follows the last list's (`TestACopyThatLagsJustAfterAJoinIsNoSecondFlight`). So is an earlier flight's finished list (`TestTheLastFlightsFinishedPlaylistFromACacheIsNoRestart`).
 
 **The seeded test of all sources found one more,** which was old. A finished playlist that was replaced whole, by one as long or longer, was never checked for a restart. A segment that was read is now fetched again if the list has changed, and every twenty target durations in any case (`TestAFinishedFlightThatTakesThePlaceOfAnotherIsRead`).
 
