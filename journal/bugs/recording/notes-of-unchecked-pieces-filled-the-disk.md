@@ -9,6 +9,6 @@
 **Fix.** A note goes with its piece. The store's marks say the same, so a camera keeps one bookmark, from which those are listed (`archiver/departed.go`). Notes of earlier releases become that bookmark.
 Reading stops for a piece once it has a note, and begins for one only with some of the allowance to spare.
 
-**Test.** `TestNoNoteOutlivesItsPiece`, `TestANoteThatNamesADeletedPieceBecomesTheBookmark`. `TestAFullDiskStillNotesWhereAPieceThatIsYetToBeReadHasGone` now looks for the bookmark.
+**Test.** `TestNoNoteOutlivesItsPiece`, `TestANoteThatNamesADeletedPieceBecomesTheBookmark`. `TestAFullDiskStillNotesWhereAPieceThatIsYetToBeReadHasGone` now has a restarted recorder find and check those pieces in a real store, while the disk stays full.
 
 **Cost.** Pieces that only the store has are checked only if the keys may list it. Otherwise they stay `unchecked`, as they do after a rollback, since earlier releases know no bookmark.

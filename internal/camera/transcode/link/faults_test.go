@@ -88,6 +88,9 @@ func mixFaults(t *testing.T, random *rand.Rand) {
 			}
 		}
 	}
+	for _, f := range flights {
+		f.wantOwnVerdicts()
+	}
 	if _, moved := z.moves.Load(transcode.ForFailure); !moved {
 		t.Error("no fault has met a camera")
 	}

@@ -69,7 +69,7 @@ func (m model) Run(ctx context.Context, job *transcode.Job) error {
 		}
 		flowing = flowing || time.Since(u.Arrived) < 60*time.Millisecond
 		live := flowing && !job.Deadline.TooOld(time.Since(u.Dated))
-		job.Reports.Picture(transcode.Picture{Picture: source.Picture{ID: source.ID{Ticks: container.Ticks(u.PTS)}}, Unit: u, Dated: true, Live: live})
+		job.Reports.Picture(transcode.Picture{Picture: source.Picture{ID: source.ID{Ticks: container.Ticks(u.PTS)}, Malformed: isMalformed(numberOf(u))}, Unit: u, Dated: true, Live: live})
 		if live {
 			made.offer(u, status.Granted)
 		}
@@ -121,7 +121,7 @@ type flight struct {
 
 	mu      sync.Mutex
 	viewers [media.MaxLayers]viewer
-	judged  map[int]bool // by a decoder, for the recorder
+	judged  map[int]bool // whether each is malformed, as a decoder has told the recorder
 }
 
 type viewer struct {
@@ -172,10 +172,28 @@ func (f *flight) Picture(p source.Picture) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	number := int((p.ID.Ticks + 1500) / 3000)
-	if f.judged[number] {
+	if _, seen := f.judged[number]; seen {
 		f.Errorf("%s: picture %d was observed twice", f.crew.Camera, number)
 	}
-	f.judged[number] = true
+	f.judged[number] = p.Malformed
+}
+
+// isMalformed says which pictures every decoder finds so. A recorder lists those that it is told of, and reads
+// those of which it hears nothing. So damage can go unlisted only if it is given another picture's verdict, or none with the picture.
+func isMalformed(number int) bool { return number%7 == 3 }
+
+func (f *flight) wantOwnVerdicts() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	told := false
+	for number, malformed := range f.judged {
+		if told = told || malformed; malformed != isMalformed(number) {
+			f.Errorf("%s: the recorder is told that picture %d is malformed: %v", f.crew.Camera, number, malformed)
+		}
+	}
+	if !told {
+		f.Errorf("%s's recorder has heard of no damage", f.crew.Camera)
+	}
 }
 
 func (f *flight) show(frame client.Frame) {
