@@ -82,6 +82,9 @@ func (f *Framer) Orient(o wire.Orientation) (turned bool) {
 	return true
 }
 
+// SPS returns the last H.264 sequence parameter set, until the next Push.
+func (f *Framer) SPS() []byte { return f.sps }
+
 // Push takes the next payload, which it may alter, and returns the pieces that
 // are now ready. They are valid until the next Push.
 func (f *Framer) Push(c media.Codec, t media.Timestamp, marker bool, payload []byte) []Piece {

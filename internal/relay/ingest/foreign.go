@@ -39,6 +39,7 @@ type stranger struct {
 	seq      uint16        // of its newest video
 	timebase timebase
 	meter    media.Meter
+	size     pictureSize
 	compared bool          // with the streams that began before it
 	doubted  time.Duration // the part of its backlog that will lapse
 	origin   origin
@@ -164,6 +165,9 @@ func (s *Session) restamp(now, arrived units.Instant, st *stream, p *codec.Piece
 	}
 	if p.Timestamp = x.timebase.last; p.Keyframe && p.Last {
 		x.wanted, x.sets.ignored = 0, 0
+	}
+	if p.Keyframe && p.First {
+		x.size.note(now, p, st.framer.SPS())
 	}
 	x.meter.Add(now, p.Timestamp, units.Bytes(len(p.Payload)), p.Keyframe)
 	if st.layer == media.NoLayer && len(s.streams) == 1 {

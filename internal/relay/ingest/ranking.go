@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,9 +18,9 @@ const (
 	outdoFor = 2 * time.Second
 )
 
-// ranking orders a foreign publisher's streams by their measured rates. Nothing
-// else can be trusted: OBS lists its largest first, and browsers stay well
-// under the rates that they are given.
+// ranking orders a foreign publisher's streams by the size of their pictures, and those of one size by their measured rates.
+// Nothing else can be trusted: OBS lists its largest first, browsers stay well under the rates that
+// they are given, and on a poor uplink they send less of a large stream than of a small one.
 type ranking struct {
 	order    []*stream // from the slowest
 	inverted units.Instant
@@ -27,13 +28,12 @@ type ranking struct {
 
 func (s *Session) rank(now units.Instant) {
 	r := &s.foreign.ranking
-	rung := func(st *stream) media.Rung { return st.stranger.meter.Rung(now) }
 	for i := range s.streams {
 		st := &s.streams[i]
 		measured := st.stranger.since != 0 && now.Sub(st.stranger.since) >= measureFor
 		if measured && st.rate(now) > 0 && !slices.Contains(r.order, st) {
 			above := 0
-			for above < len(r.order) && r.order[above].rate(now) <= st.rate(now) {
+			for above < len(r.order) && cmp.Or(compareSizes(r.order[above], st), cmp.Compare(r.order[above].rate(now), st.rate(now))) <= 0 {
 				above++
 			}
 			r.order = slices.Insert(r.order, above, st)
@@ -42,8 +42,7 @@ func (s *Session) rank(now units.Instant) {
 
 	misplaced := -1
 	for i := 1; i < len(r.order); i++ {
-		lower, upper := r.order[i-1], r.order[i]
-		if rung(lower).Live && rung(upper).Live && lower.rate(now) > upper.rate(now).Times(outdoBy) {
+		if r.order[i-1].outdoes(now, r.order[i]) {
 			misplaced = i
 		}
 	}
@@ -64,6 +63,18 @@ func (s *Session) rank(now units.Instant) {
 			}
 		}
 	}
+}
+
+// outdoes reports whether a stream belongs above the one that is above it.
+func (st *stream) outdoes(now units.Instant, upper *stream) bool {
+	if order := compareSizes(st, upper); order != 0 {
+		return order > 0
+	}
+	own, other := st.stranger.meter.Rung(now), upper.stranger.meter.Rung(now)
+	if !own.Live && st.stranger.size.pixels == 0 && upper.stranger.size.pixels > 0 { // it stopped before any keyframe came through
+		return other.Live
+	}
+	return own.Live && other.Live && own.Rate > other.Rate.Times(outdoBy)
 }
 
 // layerOf leaves out the second best when there are too many, which keeps the
