@@ -106,6 +106,7 @@ func (c *Camera) Ladder(now units.Instant) (ladder Ladder) {
 	for l := range c.Tracks {
 		ladder[l] = c.Tracks[l].Rung(now)
 	}
+	c.bridgePause(now, &ladder)
 	return ladder
 }
 

@@ -106,6 +106,7 @@ type Meter struct {
 	declared    units.Bitrate
 	clump       clump
 	slowing     slowing
+	pause       pause
 }
 
 // surge is the outsize frames that have just come. It goes by the smallest, since
@@ -129,6 +130,9 @@ func (m *Meter) Declare(rate units.Bitrate) { m.declared, m.known = rate, false 
 
 // Add counts size bytes of the frame stamped t. Frames come in order.
 func (m *Meter) Add(now units.Instant, t Timestamp, size units.Bytes, keyframe bool) {
+	if m.heard != 0 && now.Sub(m.heard) >= m.patience()/2 {
+		m.pause = pause{m.heard, now}
+	}
 	if m.heard != 0 && t != m.stamp {
 		m.step(t.Sub(m.stamp))
 		if m.slowing.note(t.Sub(m.stamp), keyframe); m.slowing.pace >= max(stopped, 3*m.interval) {
@@ -145,9 +149,12 @@ func (m *Meter) Rung(now units.Instant) Rung {
 	if !m.known {
 		m.rung, m.known = m.measure(), true
 	}
-	m.rung.Live = m.heard != 0 && now.Sub(m.heard) < max(stopped, 3*m.rung.Interval)
+	m.rung.Live = m.heard != 0 && now.Sub(m.heard) < m.patience()
 	return m.rung
 }
+
+// patience returns the silence after which the layer counts as ended.
+func (m *Meter) patience() time.Duration { return max(stopped, 3*m.interval) }
 
 func (m *Meter) measure() Rung {
 	current, rate := m.long.rate(), m.busier(m.long).rate

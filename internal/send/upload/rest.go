@@ -105,7 +105,7 @@ func (l *restingLayer) asDeclared(rung media.Rung) media.Rung {
 
 // alive reports whether the camera is there, whatever its encoders are doing.
 func (s *Source) alive(now units.Instant) bool {
-	return s.camera.Tracks[media.Base].Rung(now).Live || s.rest.aliveAt != 0 && now.Sub(s.rest.aliveAt) < aliveFor
+	return s.camera.Ladder(now)[media.Base].Live || s.rest.aliveAt != 0 && now.Sub(s.rest.aliveAt) < aliveFor
 }
 
 // untrimmed returns what the camera has to offer, with no regard to its uplink.
