@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -64,6 +65,7 @@ type encoding struct {
 	rid      string
 	ssrc     uint32
 	size     int // of a frame
+	height   int // that its keyframes state, if any
 	origin   media.Timestamp
 	seq      uint16
 	keyframe bool
@@ -177,6 +179,12 @@ func (b *browser) encode(e *encoding, captured units.Instant) {
 	n := captured.Sub(start) / frameTime
 	b.arrived[start.Add(n*frameTime)] = b.now.Add(b.delay)
 	copy(frame[1:], []byte{e.rid[0], byte(n >> 8), byte(n)})
+	if frame[0] == 0 && e.height > 0 { // the start code takes the place of the low byte of n, which moves behind the size
+		frame[10] = frame[3]
+		binary.LittleEndian.PutUint16(frame[6:], uint16(e.height*16/9))
+		binary.LittleEndian.PutUint16(frame[8:], uint16(e.height))
+		copy(frame[3:], vp8StartCode)
+	}
 	payloads := e.vp8.Payload(1200, frame)
 	for i, payload := range payloads {
 		e.seq++
@@ -227,7 +235,11 @@ func (b *browser) readTrack(l media.Layer) {
 		if p == nil || !p.First {
 			continue
 		}
-		frame := received{*p, p.Payload[2], start.Add(frameTime * (time.Duration(p.Payload[3])<<8 | time.Duration(p.Payload[4])))}
+		low := p.Payload[4]
+		if bytes.HasPrefix(p.Payload[4:], []byte(vp8StartCode)) {
+			low = p.Payload[11]
+		}
+		frame := received{*p, p.Payload[2], start.Add(frameTime * (time.Duration(p.Payload[3])<<8 | time.Duration(low)))}
 		if n := len(b.received[l]); n > 0 {
 			last := b.received[l][n-1]
 			if follows := frame.rid == last.rid && frame.captured == last.captured.Add(frameTime); !follows && !frame.Keyframe ||

@@ -10,6 +10,9 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
+// vp8StartCode comes before the size in a keyframe (RFC 6386 §9.1).
+const vp8StartCode = "\x9d\x01\x2a"
+
 // pictureSize is what a stream's last keyframe stated.
 type pictureSize struct {
 	pixels    int           // zero if it is not known
@@ -23,13 +26,13 @@ func (s *pictureSize) note(now units.Instant, p *codec.Piece, sps []byte) {
 		if set := avc.ParseSPS(sps); set != nil {
 			pixels = set.Width() * set.Height()
 		}
-	} else if frame := p.Payload[1:]; len(frame) >= 10 && string(frame[3:6]) == "\x9d\x01\x2a" { // RFC 6386 §9.1
+	} else if frame := p.Payload[1:]; len(frame) >= 10 && string(frame[3:6]) == vp8StartCode {
 		pixels = int(binary.LittleEndian.Uint16(frame[6:])&0x3fff) * int(binary.LittleEndian.Uint16(frame[8:])&0x3fff)
 	}
 	if s.pixels != 0 && pixels != s.pixels {
 		s.changedAt = now
 	}
-	s.pixels = max(pixels, 0)
+	s.pixels = pixels
 }
 
 // compareSizes returns zero if the streams' pictures are of one size, or cannot be compared.

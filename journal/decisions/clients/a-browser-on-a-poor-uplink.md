@@ -90,4 +90,4 @@ A viewer is sent the lowest live layer if its own is not live, and the page take
 But the page calls 180p Medium or High, and a viewer who is capped at Low gets a larger stream while that is sent. Once the larger one flows, the order is right within 3 s (`TestAStreamThatBeganStarvedMovesUpOnceItFlows`).
 
 **Not mended.** The cure is to rank by the keyframes' sizes, and by rate only between equals. But the choice of a layer takes rates to rise with the layer, and the simulator's keyframes state sizes too, so that needs the whole suite.
-`TestABrowsersSmallestStreamIsTheBaseThoughALargerOneBeganStarved` is marked as a known bug.
+It was [mended later](../../bugs/publishers/smallest-stream-ranked-above-larger-ones.md), in that way.
