@@ -1236,6 +1236,7 @@ components:
         overloaded: {type: boolean}
         waited: {type: boolean}
         stale: {type: boolean}
+        doubted: {type: boolean}
     Uplink:
       type: object
       description: A named site, or a public address with several viewers.

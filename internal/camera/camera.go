@@ -225,6 +225,7 @@ func (c *Camera) encodeAt(ctx context.Context, pace *encode.FrameRate, src *deco
 			r.add(src, p, dates.HeldHere(p))
 		}
 		live := dated && !late && !p.Damaged
+		dates.Doubt(p.Damaged)
 		if err := dates.Review(p.Arrived, c.EncodedAge()); err != nil {
 			return err
 		}

@@ -197,6 +197,7 @@ func (r *Resting) follow(ctx context.Context, stream *ingest.Stream) error {
 		if dates.Following() {
 			past.remember()
 			dates.AddUnseen(r.meetDemand(ctx, p.Arrived, seen))
+			dates.Doubt(r.Crew.Withholding())
 			if err := dates.Review(p.Arrived, 0); err != nil {
 				return err
 			}

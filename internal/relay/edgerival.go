@@ -115,7 +115,7 @@ func (u *upstream) weighNamesake(now, arrived units.Instant, flowing bool) (usab
 		c.supplied.expire(now.Add(-rememberFor))
 	}
 	holder, other := u.namesake()
-	if other && flowing && !u.ingest.Ladder().Source.Late() {
+	if other && flowing && !u.ingest.Ladder().Source.Withheld() {
 		u.timelyAt = arrived
 	}
 	outranked := c.outranked(now)

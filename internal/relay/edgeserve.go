@@ -139,7 +139,7 @@ func (d *downstream) tellEdge(now units.Instant, supply *control.Supply) {
 		r.close(now, d.id)
 		return
 	}
-	if delay := c.video.Delay(now); !supply.Flowing && delay.Late() {
+	if delay := c.video.Delay(now); !supply.Flowing && delay.Withheld() {
 		supply.Late = &delay
 	}
 	supply.Head = c.headOf(now, d.edge.name)

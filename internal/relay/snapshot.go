@@ -199,7 +199,7 @@ func (w *watcher) viewerState() ViewerState {
 const longestStart = 3 * time.Second
 
 // explainBreaks are the reasons that say more than why there is no higher layer.
-var explainBreaks = []control.Why{control.TooSlow, control.LateSource}
+var explainBreaks = []control.Why{control.TooSlow, control.LateSource, control.Doubted}
 
 // ViewersAt is Viewers for operators, but only this loop's, in no order. It needs no Control.
 // A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
@@ -240,7 +240,7 @@ func (o *outlet) hasAbove(now units.Instant, layer media.Layer) bool {
 
 // silent reports whether the camera has stopped, whatever its last Ladder said.
 func (o *outlet) silent(now units.Instant) bool {
-	return !o.isLocal(now) && !o.video.Arriving(now) && !o.video.Delay(now).Late()
+	return !o.isLocal(now) && !o.video.Arriving(now) && !o.video.Delay(now).Withheld()
 }
 
 func (w *watcher) status() control.Status {

@@ -46,7 +46,7 @@ func (r *Relay) Statement(now units.Instant) cluster.Statement {
 // saysItIsIdle reports whether a publisher that has started here has no picture, by its own word. An edge's relay may only be waiting for one.
 func (s *source) saysItIsIdle() bool {
 	ladder := s.ingest.Ladder()
-	parked := ladder.Serial != 0 && !ladder.Source.Late() && !slices.ContainsFunc(ladder.Rungs[:], func(r media.Rung) bool { return r.Live })
+	parked := ladder.Serial != 0 && !ladder.Source.Withheld() && !slices.ContainsFunc(ladder.Rungs[:], func(r media.Rung) bool { return r.Live })
 	return !s.relayed && (parked || s.ingest.Blank())
 }
 

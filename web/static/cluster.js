@@ -208,7 +208,7 @@ function showViewers({ viewers, total }, whenEmpty) {
     'Late or lost': (v) => tinted('bad', v.undelivered_s ? `${v.undelivered_s} s` : ''),
     Changes: (v) => v.changes,
     Capacity: (v) => formatRate(v.capacity),
-    'Round trip': (v) => (v.why === Why.NO_CAMERA ? '–' : `${Math.round(v.rtt_ms)} ms`), // it is measured by video
+    'Round trip': (v) => ([Why.NO_CAMERA, Why.DOUBTED].includes(v.why) ? '–' : `${Math.round(v.rtt_ms)} ms`), // it is measured by video
     Loss: (v) => percent(v.loss),
   }, total);
 }

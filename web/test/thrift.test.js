@@ -14,6 +14,7 @@ const ROOMY = { moving: true, layer: 1, why: Why.LINK };
 // Each step is the focused picture's state, and for how many seconds. There are four others.
 for (const [rule, steps, want] of [
   ['a failover pauses nothing', [[ROOMY, 10], [STOPPED, 2], [ROOMY, 1]], 4],
+  ['a camera whose pictures are withheld pauses nothing', [[{ moving: false, why: Why.DOUBTED }, 60]], 4],
   ['a camera that is away pauses nothing', [[NO_CAMERA, 60]], 4],
   ['nor does an outage', [[ROOMY, 10], [STOPPED, 1], [{ ...STOPPED, silent: true }, 60]], 4],
   ['half are paused when the focused picture struggles', [[ROOMY, 10], [STOPPED, 3]], 2],

@@ -117,6 +117,8 @@ type Dater struct {
 	untold         bool // the log has yet to be told of said, since no relay is reached
 	sureAt         time.Time
 	explainedAt    time.Time
+
+	doubted, explainedDoubt bool // see Doubt; and what Explain was last told of it
 }
 
 // Connect starts on a new connection, whose first pictures have been read.
@@ -293,8 +295,8 @@ func (d *Dater) Review(now time.Time, encoded time.Duration) error {
 	case now.Sub(d.sureAt) > undatedFor:
 		verdict = undated
 	}
-	if d.Explain != nil && (delay.Late() || d.meter.Sure()) && (verdict != d.said || now.Sub(d.explainedAt) >= explainEvery) {
-		d.explainedAt = now
+	if d.Explain != nil && (delay.Late() || d.meter.Sure()) && (verdict != d.said || d.doubted != d.explainedDoubt || now.Sub(d.explainedAt) >= explainEvery) {
+		d.explainedAt, d.explainedDoubt, delay.Doubted = now, d.doubted, d.doubted
 		d.Explain(delay)
 	}
 	if verdict != d.said || verdict == late && delay.Overloaded != d.saidOverloaded {

@@ -21,6 +21,9 @@ const (
 	neverWhole = "the source's pictures can never be known to be whole, so none is sent"
 )
 
+// Doubt says whether pictures are being withheld as not known to be whole. The next Review tells the relay, for its viewers.
+func (d *Dater) Doubt(withheld bool) { d.doubted = withheld }
+
 // ReviewLoss takes a picture that may be damaged. It returns an error if only a new connection would bring a keyframe.
 func (d *Dater) ReviewLoss(p decode.Picture) error {
 	why, keyframeAt, _ := d.source.LastDoubt()

@@ -87,6 +87,13 @@ func (c *Crew) Working() bool {
 	return c.lead != nil
 }
 
+// Withholding reports whether the last picture that it decoded was not known to be whole.
+func (c *Crew) Withholding() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lead != nil && c.lead.damaged
+}
+
 // Rest ends its transcoders, and returns once they have given back their cores. It must not be called during a Review.
 func (c *Crew) Rest() {
 	c.mu.Lock()

@@ -34,6 +34,7 @@ type shift struct {
 	status   Status
 	pace     pace
 	behind   time.Duration
+	damaged  bool                       // its last picture may be
 	awaited  []awaitedPicture           // the last that were whole and dated
 	last     source.Unit                // of the very last
 	reached  [media.MaxLayers]time.Time // the date of its last frame on each layer
@@ -82,7 +83,7 @@ func (s *shift) Picture(p Picture) {
 		return
 	}
 	s.pace.picture(time.Now(), u.Nth, p.Live && s.status.Granted != 0)
-	s.behind, s.last, c.size = p.Behind, u, p.Size
+	s.behind, s.damaged, s.last, c.size = p.Behind, p.Damaged, u, p.Size
 	if s.helper == nil {
 		c.strained.Store(p.Strained)
 	}

@@ -47,6 +47,7 @@ var reduced = [...]string{
 
 var stopped = [...]string{
 	control.NoCamera:   "Nothing is coming from the camera.",
+	control.Doubted:    "The camera is sending, but its pictures may be damaged, so they are withheld. Its operator’s log says why.",
 	control.TooSlow:    "Your connection is too slow to bring the picture in time.",
 	control.NoLease:    "The relay cannot hear from you.",
 	control.Suspended:  "The relay is too busy to send any video. The picture will come back when it has room.",

@@ -118,7 +118,7 @@ func (v *Viewer) sight(now units.Instant) sight {
 	why := l.Pong.Why
 	age, anyCame := v.gate.Behind(now)
 	switch distant := why == control.TooFar || why == control.FarCamera || why == control.LateSource; {
-	case why == control.NoCamera, why == control.NoCodec, why == control.Suspended, why == control.Paused, v.wish.Paused:
+	case why.CameraSendsNone(), why == control.NoCodec, why == control.Suspended, why == control.Paused, v.wish.Paused:
 		return unknown
 	case v.gate.Grace() == 0 && now.Sub(v.auto.tooLateAt) < freeze:
 		return late

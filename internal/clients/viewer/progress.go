@@ -32,7 +32,7 @@ func (v *Viewer) Progress(now units.Instant) Progress {
 	switch {
 	case l == nil || l.PongAt == 0:
 		p.Excused = !p.Begun || v.lines.Refusal() != nil
-	case p.Why == control.NoCamera, p.Why == control.NoCodec, p.Why == control.Suspended, v.lines.Better(now) != nil:
+	case p.Why.CameraSendsNone(), p.Why == control.NoCodec, p.Why == control.Suspended, v.lines.Better(now) != nil:
 		p.Excused = true
 	case p.Why == control.LateSource, p.Why == control.TooFar, p.Why == control.FarCamera:
 		p.Excused = v.proof.frozen(now)

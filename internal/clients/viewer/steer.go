@@ -116,7 +116,7 @@ func (v *Viewer) takeSpare(now units.Instant) bool {
 	return true
 }
 
-func hasCamera(l *failover.Line) bool { return l.PongAt != 0 && l.Pong.Why != control.NoCamera }
+func hasCamera(l *failover.Line) bool { return l.PongAt != 0 && !l.Pong.Why.CameraSendsNone() }
 
 func (v *Viewer) activate(now units.Instant, l *failover.Line, length time.Duration) {
 	v.lease = lease{length: length, pledge: (l.RTT() + betweenPongs).Round(time.Millisecond)}

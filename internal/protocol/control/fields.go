@@ -112,6 +112,7 @@ func ParseSource(body []byte) (*media.SourceDelay, error) {
 		tinyjson.Int("unexplained", &d.Unexplained),
 		tinyjson.Int("uplink", &d.Uplink),
 		tinyjson.Bool("stale", &d.Stale),
+		tinyjson.Bool("doubted", &d.Doubted),
 	})})
 	if err != nil || d == (media.SourceDelay{}) {
 		return nil, err

@@ -14,7 +14,7 @@ type Ladder struct {
 	Timeline uint32       `json:"timeline"`
 	Rungs    media.Ladder `json:"rungs"`
 	// Source is left out by a publisher that knows nothing of it. While it is
-	// Late no video comes, and this is the only sign that the camera is there.
+	// Withheld no video comes, and this is the only sign that the camera is there.
 	Source media.SourceDelay `json:"source,omitzero"`
 	// Late says that the video is too old for any live viewer, and is sent and repaired for delayed ones.
 	Late bool `json:"late,omitempty"`

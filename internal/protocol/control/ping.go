@@ -131,6 +131,7 @@ const (
 	RelayBusy              // the relay is short of CPU
 	Suspended              // the relay has no CPU even for the base layer, and keeps the viewer waiting
 	Paused                 // the viewer asked for no video
+	Doubted                // the camera's pictures are withheld, since they are not known to be whole
 )
 
 // These are the least sizes. Words beyond them are left off while they are zero.

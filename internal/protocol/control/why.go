@@ -21,6 +21,7 @@ var whyWords = [...]string{
 	RelayBusy:   "the relay is too busy to send more",
 	Suspended:   "the relay is too busy to send any video, and will go on when it has room",
 	Paused:      "the viewer has paused the video, to leave room for another picture",
+	Doubted:     "the camera is sending, but its pictures are withheld because they are not known to be whole; the log of its agent or gateway says why",
 }
 
 // String returns the reason in plain words.
@@ -30,3 +31,6 @@ func (w Why) String() string {
 	}
 	return whyWords[w]
 }
+
+// CameraSendsNone reports whether the reason is that no video leaves the camera, however long a viewer would wait for a frame.
+func (w Why) CameraSendsNone() bool { return w == NoCamera || w == Doubted }

@@ -39,6 +39,9 @@ type SourceDelay struct {
 	Uplink      time.Duration `json:"uplink,omitempty"`
 	// Stale is set by the sender: the last frame was too old to cross its uplink by the time it was encoded.
 	Stale bool `json:"stale,omitempty"`
+
+	// Doubted is no delay. It says that pictures come, and none is sent because they are not known to be whole.
+	Doubted bool `json:"doubted,omitempty"`
 }
 
 // delayPart is one part of a SourceDelay, in words.
@@ -80,6 +83,9 @@ const onward = 50 * time.Millisecond
 
 // Late reports whether pictures have no chance of being on time when they set out.
 func (d SourceDelay) Late() bool { return d.Stale || PastLive(d.Total()) }
+
+// Withheld reports whether the camera is there, and sends no live picture because it is Late or Doubted.
+func (d SourceDelay) Withheld() bool { return d.Doubted || d.Late() }
 
 // WorthMending reports whether the source and its uplink take so much of the time that distant viewers will feel it.
 func (d SourceDelay) WorthMending() bool { return d.Total()+d.Unexplained+d.Uplink >= Deadline/3 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -43,10 +44,15 @@ func (ch *chooser) holdTo(now units.Instant, r selector.Reason, highest media.La
 	c.Set(r, min(highest, c.Highest(now, r)), units.Never)
 }
 
+// outlastDoubt are the reasons for which a viewer would have no picture even if the camera's were whole.
+var outlastDoubt = []control.Why{control.NoLease, control.LateSource, control.Suspended, control.Paused}
+
 // why returns what people are told. A picture is not the best until that layer's keyframe has come,
 // nor while a higher layer has yet to have a rate. One that has broken off is not starting.
 func (ch *chooser) why() control.Why {
 	switch why := ch.reason(); {
+	case ch.link.sourceDelay().Doubted && !slices.Contains(outlastDoubt, why):
+		return control.Doubted
 	case why == control.Starting && ch.track.stream.layer == media.NoLayer && ch.track.stream.sentAt != 0:
 		return control.Undelivered
 	case why != control.Best || ch.track.stream.layer >= max(ch.plan.decision.Layer, ch.plan.view.Ladder.Highest(media.MaxLayers-1)):

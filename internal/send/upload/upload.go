@@ -259,7 +259,7 @@ func (s *Sender) tell(now units.Instant, rungs media.Ladder) units.Instant {
 	}
 	names := control.NamesOf(now, s.camera)
 	changed := s.names != names || s.told.Epoch != s.epoch || s.told.Title != title || s.told.Timeline != s.camera.Timeline || s.told.Source.Late() != delay.Late()
-	changed = changed || s.told.Late != (s.overtime.grace > 0) || s.told.Codec != s.camera.Codec
+	changed = changed || s.told.Late != (s.overtime.grace > 0) || s.told.Codec != s.camera.Codec || s.told.Source.Doubted != delay.Doubted
 	for l, rung := range rungs {
 		told := s.told.Rungs[l]
 		changed = changed || rung.Periodic != told.Periodic
