@@ -118,7 +118,9 @@ func (s *Source) untrimmed(now units.Instant) media.Ladder {
 			l.pausedAt = now
 		}
 		if paused || l.last < l.pausedAt && now.Sub(l.pausedAt) < resumeWithin+rung.Interval {
-			rung.Live = s.alive(now)
+			// One that has yet to flow is not offered once the base layer has stopped, or every viewer would be put on it.
+			flows := !paused && rung.Live
+			rung.Live = s.alive(now) && (i == int(media.Base) || ladder[media.Base].Live || flows)
 		}
 		if l.pausedAt != 0 && l.bearsOut(*rung) {
 			*rung = l.asDeclared(*rung)
