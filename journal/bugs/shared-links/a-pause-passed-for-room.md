@@ -12,4 +12,4 @@
 
 **Figures.** With two thin links and a wide one, a thin one was put on the top layer in 16 of 40 runs of two minutes, and now in 1. With other seeds and starts it was 150 of 300, and now none. To give up only a sweep that should be padding left 9 of the 40, and to give up one that is planned just after a pause gained nothing.
 
-**Still open.** The first case still failed in one run of five on the real programs, on a busy host. In a logged run, the thin viewer had padded only as far as its own layer, the wide one had read 12.8 Mbps, and their group then gave both the top layer with no trial. A member's own link should prove a climb until the group is known to share one. That changes every crowd's packets, and was not tried. `TestAThinLinkIsNotAllottedWhatAWideOneAtItsAddressHasProved` is marked as a known bug.
+**Still open.** The first case still failed in two runs of seven on the real programs, on a busy host. In a logged run, the thin viewer had padded only as far as its own layer, the wide one had read 12.8 Mbps, and their group then gave both the top layer with no trial. A member's own link should prove a climb until the group is known to share one. That changes every crowd's packets, and was not tried. `TestAThinLinkIsNotAllottedWhatAWideOneAtItsAddressHasProved` is marked as a known bug.
