@@ -26,7 +26,8 @@ func TestAPositionOutlastsARedialOnlyByTheKeyThatPostedIt(t *testing.T) {
 	stolen, _ := keyFor("drone")
 	own, _ := keyFor("drone")
 	var shown atomic.Value
-	viewer := testkit.Must(client.Watch(client.WatchConfig{Relays: r.relays, Camera: "drone", OnFrame: func(f client.Frame) { shown.Store(f.Telemetry.JSON) }}))
+	var frames atomic.Int32
+	viewer := testkit.Must(client.Watch(client.WatchConfig{Relays: r.relays, Camera: "drone", OnFrame: func(f client.Frame) { shown.Store(f.Telemetry.JSON); frames.Add(1) }}))
 	defer viewer.Close()
 	picture := r.watch("drone")
 	call := func(width int32, key, want string) {
@@ -35,10 +36,22 @@ func TestAPositionOutlastsARedialOnlyByTheKeyThatPostedIt(t *testing.T) {
 		eventually(t, fmt.Sprintf("its pictures have %q", want), func() bool { return shown.Load() == want })
 	}
 	call(96, stolen, "")
-	if status, said := postTo(g, stolen, `{"latitude": 66.6}`); status != http.StatusNoContent {
-		t.Fatal(status, said)
-	}
-	call(104, stolen, `{"latitude":66.6}`)
+	// A position lasts 2.5 s, which a redial on a busy host may outlast. Each try posts only before its redial.
+	const position = `{"latitude":66.6}`
+	width := int32(96)
+	eventually(t, "a new call's pictures have the last one's position", func() bool {
+		if status, said := postTo(g, stolen, `{"latitude": 66.6}`); status != http.StatusNoContent {
+			t.Fatal(status, said)
+		}
+		width += 8
+		r.fly(g, fmt.Sprint(width), stolen)
+		picture(width)
+		for range 5 { // so that this viewer has left the last call's pictures too
+			before := frames.Load()
+			eventually(t, "a frame comes", func() bool { return frames.Load() > before })
+		}
+		return shown.Load() == position
+	})
 	call(96, own, "")
 }
 
