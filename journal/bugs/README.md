@@ -20,6 +20,7 @@
 - [A restore left out findings, or brought revoked links back](access/a-restore-lost-findings-and-revived-links.md)
 - [A guest who was revoked by name came back](access/a-revoked-guest-came-back.md)
 - [A viewer that was revoked behind a cut drew the camera away](access/a-revoked-viewer-beyond-a-cut.md)
+- [A second pilot could miss a direction](access/a-second-pilot-missed-a-direction.md)
 - [A sign-out held at only one address](access/a-sign-out-held-at-one-address.md)
 - [A release could hold the signing key](access/a-signing-key-in-the-release.md)
 - [A still was judged by what held before it was sent](access/a-still-was-judged-too-early.md)
@@ -426,6 +427,7 @@
 - [A pilot's new call dropped what the old one had delivered](gateway/a-pilots-new-call-dropped-the-old.md)
 - [On a full gateway, a pilot who called again lost the picture](gateway/a-redial-lost-its-cores.md)
 - [A reload dropped the video that waited for the disk](gateway/a-reload-dropped-video-that-waited-for-the-disk.md)
+- [A test of posted positions needed a quick redial](gateway/a-test-of-posts-needed-a-quick-redial.md)
 - [The gateway hung up on a recorded pilot who was outranked](gateway/an-outranked-recorded-pilot-was-hung-up-on.md)
 - [An unwatched gateway lists a cut-off picture as sound](gateway/an-unwatched-gateway-reads-no-bits.md)
 - [A full gateway darkened a watched camera whose pictures grew](gateway/bug-a-full-gateway-darkened-a-camera-that-grew.md)
@@ -443,6 +445,7 @@
 - [Cameras that had gone kept their goroutines, descriptors and CPU](gateway/cameras-that-had-gone-kept-a-core.md)
 - [A gateway admitted more recorded pilots than its memory held](gateway/more-recorded-pilots-than-memory.md)
 - [Timestamps that began again froze a gateway's picture later](gateway/timestamps-that-began-again-froze-a-gateway.md)
+- [Viewers of withheld pictures were told that nothing was coming](gateway/withheld-called-nothing-coming.md)
 
 ## lab
 
@@ -495,6 +498,7 @@
 - [Frames had the wrong layer's number around a change](layers/frames-with-a-wrong-layer.md)
 - [Jitter behind a policer passed for its limit](layers/jitter-behind-a-policer-is-no-limit.md)
 - [Keyframes that keep a rhythm kept a viewer low, or dark, for good](layers/keyframes-that-keep-a-rhythm.md)
+- [A camera's pause put a thin link on the top layer](layers/pause-puts-thin-link-on-top.md)
 - [A keyframe every 1.1 s cut every probe](layers/probes-that-keyframes-cut.md)
 - [An overtaken packet is no loss](layers/reordering.md)
 - [Repairs kept a thin link overflowing](layers/repairs-kept-a-thin-link-full.md)
@@ -601,6 +605,7 @@
 - [One early keyframe made a healthy source freeze again and again](publishers/one-early-keyframe-darkened-jitter.md)
 - [A waiting encoder's parameter sets were dropped with its pictures](publishers/parameter-sets-that-were-dropped.md)
 - [The agent said that pictures were sent, and reached no relay](publishers/sent-to-no-relay.md)
+- [A browser's smallest stream was called Medium or High](publishers/smallest-stream-ranked-above-larger-ones.md)
 - [Two stock encoders were dark, and nothing said why](publishers/stock-encoders-dark-for-no-reason-given.md)
 - [Stock encoders that were dark until they were restarted](publishers/stock-encoders-dark-until-restarted.md)
 
@@ -755,6 +760,7 @@
 - [With a top layer of over 5 Mbps, viewers at one address stayed on the base layer for good](shared-links/a-crowd-whose-ramps-end-too-late.md)
 - [A far crowd stayed low for good after a dip or an outage](shared-links/a-far-crowd-after-a-dip.md)
 - [A slow viewer took the office's level for its own](shared-links/a-level-that-was-only-watched.md)
+- [A camera's pause passed for room on a crowd's link](shared-links/a-pause-passed-for-room.md)
 - [A restart on a forbidden layer, in a crowd that had overfilled its link](shared-links/a-restart-in-an-overfilled-crowd.md)
 - [Lists denied a second publisher after a failover](shared-links/a-rival-after-a-failover.md)
 - [Viewers who share a policer but no address freeze each other: still open](shared-links/a-shared-policer-with-no-address.md)
@@ -768,6 +774,7 @@
 - [A lone viewer was taken for a crowd after a failover](shared-links/a-viewer-that-is-its-own-neighbour.md)
 - [A relay that woke counted a site's viewers a second time](shared-links/a-woken-relay-told-of-viewers-long-gone.md)
 - [A layer low for minutes, after a host was busy](shared-links/after-a-busy-host.md)
+- [An office with IPv6 was not known for one crowd](shared-links/an-ipv6-office-was-no-crowd.md)
 - [A crowd's redials fill its own way back (nobody stays dark; the 2 s are missed)](shared-links/bug-35-redials-fill-the-way-back.md)
 - [Bug 39: viewers with one address never left a base layer of 100 kbps](shared-links/bug-39-a-crowd-on-a-thin-base-layer.md)
 - [Without NATS a crowd oscillated in lockstep, or stayed low](shared-links/bug-44-a-crowd-without-nats.md)
