@@ -34,7 +34,7 @@ func TestTheOperatorIsToldOfViewersWhoseRelayDrainsOrHasDied(t *testing.T) {
 		const [viewing] = answer.viewings ?? [];
 		if (!viewing) return;
 		const hole = { from: viewing.to, to: viewing.to + 1000 };
-		const unknown = { ...hole, picture: 'unknown', reason: 'not known: no relay that answers has a record of this time' };
+		const unknown = { ...hole, picture: 'unknown', reason: 'not known: its relay may have died: it does not answer' };
 		answer.gaps = [{ ...hole, relay: viewing.relays[0], reason: 'it does not answer, and no other relay gave a copy' }];
 		Object.assign(viewing, { to: hole.to, reason: unknown.reason }).periods?.push(unknown, ...Array(9).fill(viewing.periods[0]));
 	}; 0`)

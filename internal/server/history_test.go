@@ -76,6 +76,13 @@ func TestAViewingIsOneRowAfterItsRelayHasDiedAndItsViewerHasLeft(t *testing.T) {
 			}) {
 				t.Errorf("complete = %v, and it lacks %v", answer.Complete, answer.Gaps)
 			}
+			for i, p := range answer.Viewings[0].Periods[1:] {
+				before := answer.Viewings[0].Periods[i].Sent
+				lacked := slices.ContainsFunc(answer.Gaps, func(g history.Gap) bool { return string(g.Relay) == home.url && g.From < p.To && g.To > p.From })
+				if p.Picture == history.Unknown && lacked && before != nil && string(before.Relay) == home.url && !strings.Contains(p.Reason, home.url+" may have died") {
+					t.Errorf("the time after its relay's death has the reason %q", p.Reason)
+				}
+			}
 			rows := testkit.Must(csv.NewReader(strings.NewReader(call("GET", other.url+"/api/viewings.csv", f.token(token.Everything), "").body)).ReadAll())
 			if rows[1][0] != "tester" || rows[1][1] != "drone" || !strings.HasPrefix(rows[2][len(rows[2])-1], "Incomplete: ") {
 				t.Errorf("the CSV is %q", rows)

@@ -184,6 +184,7 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 		viewings = history.Viewings(append(parts, elsewhere...), q.Interval, answer.Doubted())
 	}
 	answer.Viewings = slices.DeleteFunc(viewings, func(v history.Viewing) bool { return !camera.In(v.Camera) })
+	answer.NameSilentRelays()
 	return answer, nil
 }
 

@@ -60,6 +60,7 @@ func search(q Query, members []session.Address, stores ...*Store) Answer {
 	}
 	a := Answer{Gaps: got.Gaps(q.Interval, func(r session.Address) bool { return byHolder[r] != nil })}
 	a.Viewings = Viewings(parts, q.Interval, a.Doubted())
+	a.NameSilentRelays()
 	return a
 }
 
@@ -97,6 +98,19 @@ func TestALayerWhoseFramesDoNotArriveIsNoReducedPicture(t *testing.T) {
 	slow.Broken = true
 	if got := story(search(Query{Interval: between(0, 9)}, nil, play(s, 6, 9, slow))); got != "Ada: 0-5 reduced@a 5-9 undelivered@a" {
 		t.Error(got)
+	}
+}
+
+func TestAHoleIsPutDownOnlyToTheViewersOwnRelay(t *testing.T) {
+	watching, q := Sample{ada, best, false, false}, Query{Interval: between(0, 20)}
+	heir := func() *Store { return play(play(roomy("b"), 0, 9), 10, 20, watching) }
+	for want, answer := range map[string]Answer{
+		"not known: its relay a may have died: it does not answer, and no other relay gave a copy": search(q, nil, copyAll(heir(), play(roomy("a"), 0, 8, watching), Selection{Relay: "a"})),
+		noRecord: search(q, []session.Address{"c"}, heir(), play(play(roomy("a"), 0, 7, watching), 8, 20)),
+	} {
+		if v := answer.Viewings[0]; v.Reason != want || v.Periods[1].Reason != want {
+			t.Errorf("want %q, got %+v", want, v)
+		}
 	}
 }
 

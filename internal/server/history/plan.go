@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -84,6 +85,27 @@ type Answer struct {
 	Complete bool     `json:"complete"`
 	Gaps     []Gap    `json:"gaps"`
 	Caveats  []string `json:"caveats"` // what else it may lack
+}
+
+// NameSilentRelays says, of each time that a viewing has no record of, if the relay that it was on has a Gap then.
+func (a *Answer) NameSilentRelays() {
+	for i := range a.Viewings {
+		v := &a.Viewings[i]
+		for j := 1; j < len(v.Periods); j++ {
+			hole, before := &v.Periods[j], v.Periods[j-1].Sent
+			if hole.Picture != Unknown || before == nil {
+				continue
+			}
+			at := slices.IndexFunc(a.Gaps, func(g Gap) bool { return g.Relay == before.Relay && g.within(hole.Interval).length() > 0 })
+			if at < 0 {
+				continue
+			}
+			hole.Reason = fmt.Sprintf("not known: its relay %s may have died: %s", before.Relay, a.Gaps[at].Reason)
+			if v.Reason == noRecord {
+				v.Reason = hole.Reason
+			}
+		}
+	}
 }
 
 // EdgesLeftOut is the one caveat that takes nothing from the viewings that an Answer has, since no player moves between an edge and its cluster.

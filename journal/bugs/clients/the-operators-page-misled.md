@@ -6,8 +6,8 @@
 
 **Cause.** The column showed the policy's own tally, which `Loss.Forget` clears at each step down. A relay that drains counts a viewer until it finds that the viewer has left. The page had the dead relay's gap, but did not set it beside the viewing.
 
-**Fix.** `Loss.Shown` is a tally of the last second that only people read, and the page adds a heavy loss to a viewer's reason. Sessions without video that a draining relay may account for are shown apart, as "May have moved". A time with no record names the viewer's relay, if that has a gap then. A phone shows all periods.
+**Fix.** `Loss.Shown` is a tally of the last second that only people read, and the page adds a heavy loss to a viewer's reason. Sessions without video that a draining relay may account for are shown apart, as "May have moved". A time with no record names the viewer's relay, if that has a gap then. The relay gives that reason, so the API and the CSV have it too. A phone shows all periods.
 
-**Test.** `TestTheLossThatPeopleAreShownOutlastsWhatThePolicyForgets`, and `TestTheOperatorIsToldOfViewersWhoseRelayDrainsOrHasDied`, which changes a real relay's answers to be of those moments.
+**Test.** `TestAHoleIsPutDownOnlyToTheViewersOwnRelay`, a further check in `TestAViewingIsOneRowAfterItsRelayHasDiedAndItsViewerHasLeft`, `TestTheLossThatPeopleAreShownOutlastsWhatThePolicyForgets`, and `TestTheOperatorIsToldOfViewersWhoseRelayDrainsOrHasDied`, which changes a real relay's answers to be of those moments.
 
-**Cost.** 32 bytes for each viewer. The API's count of viewers and its reasons are as they were.
+**Cost.** 32 bytes for each viewer. Each relay's count of viewers in the API is as it was, which `TestTheRelaysOwnCountsHaveAViewerWhoMovesOnce` shows.

@@ -65,22 +65,6 @@ function showGaps({ gaps, caveats, complete }) {
   part('gaps').replaceChildren(...complete ? [] : [el('details', { open: lines.length < 4 }, summary, el('ul', {}, ...items))]);
 }
 
-/**
- * Returns the viewings, with its own relay's silence as the reason for a time of which a viewing has no record.
- * @param {Answer} answer
- */
-function explained({ viewings, gaps }) {
-  /** @type {(reason: string, relays: (string | undefined)[], during: {from: number, to: number}) => string} */
-  const explain = (reason, relays, { from, to }) => {
-    const gap = reason.startsWith('not known:') && gaps.find((one) => relays.includes(one.relay) && one.from < to && one.to > from);
-    return gap ? `its relay ${host(gap.relay)} may have died: ${gap.reason}` : reason;
-  };
-  return viewings.map((v) => ({
-    ...v, reason: explain(v.reason ?? '', v.relays, v),
-    periods: v.periods?.map((period, i, all) => ({ ...period, reason: explain(period.reason, [all[i - 1]?.relay], period) })),
-  }));
-}
-
 /** @param {Viewing} viewing */
 function shares({ ms, from, to }) {
   const pieces = Object.entries(ms).map(([picture, length]) => el('i', { className: `is-${picture}`, style: `flex: ${length} 0 0` }));
@@ -93,7 +77,7 @@ function search(event) {
   const { at, query } = wanted();
   /** @param {Viewing} chosen */
   const choose = ({ id, name, camera }) => ask('/api/viewings', { ...query, id, name, camera }, async (body) => {
-    const viewing = explained(JSON.parse(await body.text())).find((v) => v.name === name && v.camera === camera);
+    const viewing = /** @type {Answer} */ (JSON.parse(await body.text())).viewings.find((v) => v.name === name && v.camera === camera);
     if (viewing) showTimeline(part('viewing'), viewing, at);
     else part('viewing').replaceChildren(el('p', { className: 'fair' }, 'No relay that answers has that viewing now. Search again.'));
     part('viewing').scrollIntoView({ block: 'nearest', behavior: 'smooth' });
@@ -102,7 +86,7 @@ function search(event) {
   showDownloads(part('downloads'), query);
   ask('/api/viewings', { ...query, limit: String(LISTED) }, async (body) => {
     const answer = /** @type {Answer} */ (JSON.parse(await body.text()));
-    const [viewings, { total }] = [explained(answer), answer];
+    const { viewings, total } = answer;
     const found = total > viewings.length ? `The latest ${viewings.length} of ${total} viewings` : total === 1 ? 'One viewing' : `${total || 'No'} viewings`;
     const matching = !total && (query.name || query.camera) ? ' that match are' : '';
     showGaps(answer);
