@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/netem"
 )
@@ -160,4 +161,30 @@ func TestStillsThatOutlastTheirPlayerShowTheirProgress(t *testing.T) {
 	b.run(`globalThis.told = ''; new MutationObserver(() => { told += $('.steadycast-unsaved')?.textContent ?? ''; }).observe(document.body, { childList: true, subtree: true });
 		$('[data-key=yard]').click(); release()`)
 	b.await(`saved.length && /Not saved yet: a sharp still of mast, \d+%/.test(told) && !$('.steadycast-unsaved')`)
+}
+
+// A still that names no session is sent as fast as TCP can, which stops the video on a thin link.
+func TestAStillOfACameraThatWasLeftKeepsToWhatTheNewPictureLeaves(t *testing.T) {
+	if testkit.KnownBug(t, `the still is fetched beside no session`) {
+		return
+	}
+	r := startRelay(t)
+	r.photograph(r.url)
+	r.publish("yard")
+	b := openAfter(t, seeRecording+`;
+		globalThis.fetch = ((real) => (url, how) => {
+			if (!/\/still\/mast\?run=/.test(url)) return real(url, how);
+			globalThis.lastAsked = String(url);
+			return Promise.resolve(Response.json({ error: 'not yet' }, { status: 503 }));
+		})(fetch);`, r.page("/")+"&camera=mast&max-layer=0")
+	b.await(`movingHeight() && part('hold') && $('[data-key=yard]')`)
+	b.press("s")
+	b.await(`globalThis.lastAsked`)
+	b.run(`$('[data-key=yard]').click()`)
+	b.await(`players().some((one) => one.camera === 'yard' && !one.hasAttribute('thumbnail')) && movingHeight()`)
+	b.run(`lastAsked = ''`)
+	b.await(`lastAsked`)
+	if asked := eval[string](b, `lastAsked`); !strings.Contains(asked, "&session=") {
+		t.Errorf("the still is fetched beside no session: %s", asked)
+	}
 }

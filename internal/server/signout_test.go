@@ -1,13 +1,20 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/cluster/denylist"
+	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/server"
+	"github.com/steadycast/steadycast/internal/server/statedir"
 )
 
 func TestASignOutEndsOnlyItsOwnSignInsAndAllTheirRenewals(t *testing.T) {
@@ -38,5 +45,94 @@ func TestASignOutEndsOnlyItsOwnSignInsAndAllTheirRenewals(t *testing.T) {
 		"another person's of that second": {of("bo", now-100, 900), 200},
 	} {
 		f.wantAnswer(rule, call("GET", r.url+"/api/me", tc.text, ""), tc.status, map[int]string{401: "signed out"}[tc.status])
+	}
+}
+
+// signInAt returns the claims of somebody who gave their password at a time.
+func signInAt(name string, at time.Time) jwt.MapClaims {
+	return jwt.MapClaims{"sub": name, "email": name, "groups": "hosts", "auth_time": at.Unix(), "exp": time.Now().Add(10 * time.Minute).Unix()}
+}
+
+// mustAnswer ends the test unless a request gets that status.
+func (f *firm) mustAnswer(method, url, bearer string, status int) {
+	f.Helper()
+	if got := call(method, url, bearer, ""); got.StatusCode != status {
+		f.Fatalf("%s %s: %s %s", method, url, got.Status, got.body)
+	}
+}
+
+func TestASignOutOutlastsThousandsOfLaterOnes(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `her sign-in gets 200 again`) {
+		return
+	}
+	f := alone(t)
+	p, began := f.provider(), time.Now().Add(-time.Hour)
+	ended := []revocation.Entry{revocation.SignOutOf(began, "ada", began)}
+	for i := range revocation.MaxSignOuts - 1 {
+		ended = append(ended, revocation.SignOutOf(began.Add(time.Minute), fmt.Sprint(i), began))
+	}
+	config := server.Config{SignIn: p.Config, StateDir: t.TempDir()}
+	dir := testkit.Must(statedir.Lock(config.StateDir))
+	testkit.Must(0, dir.Save(denylist.State{List: revocation.Of(ended...)}))
+	dir.Close()
+	r, ada, bo := f.start(config), p.Sign(signInAt("ada", began)), p.Sign(signInAt("bo", began))
+	eventually(t, "it admits people", func() bool { return call("GET", r.url+"/api/me", bo, "").StatusCode == http.StatusOK })
+	f.mustAnswer("GET", r.url+"/api/me", ada, http.StatusUnauthorized)
+	f.mustAnswer("POST", r.url+"/api/signout", bo, http.StatusOK)
+	if got := call("GET", r.url+"/api/me", ada, "").StatusCode; got != http.StatusUnauthorized {
+		t.Errorf("her sign-in gets %d again", got)
+	}
+}
+
+// Only the provider's sid could tell a relay that both are of one browser.
+func TestASignOutEndsBothSignInsOfABrowserThatGaveItsPasswordTwice(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `the other address's sign-in gets 200`) {
+		return
+	}
+	f := alone(t)
+	p := f.provider()
+	r := f.start(server.Config{SignIn: p.Config, StateDir: t.TempDir()})
+	inHerBrowser := func(ago time.Duration) string {
+		claims := signInAt("ada", time.Now().Add(-ago))
+		claims["sid"] = "her-browser"
+		return p.Sign(claims)
+	}
+	here, there := inHerBrowser(time.Hour), inHerBrowser(time.Minute)
+	eventually(t, "it admits her", func() bool { return call("GET", r.url+"/api/me", here, "").StatusCode == http.StatusOK })
+	f.mustAnswer("POST", r.url+"/api/signout", here, http.StatusOK)
+	f.mustAnswer("GET", r.url+"/api/me", here, http.StatusUnauthorized)
+	if got := call("GET", r.url+"/api/me", there, "").StatusCode; got != http.StatusUnauthorized {
+		t.Errorf("the other address's sign-in gets %d", got)
+	}
+}
+
+// The sign-in page keeps what the provider gives, unless /api/me says that it was signed out of.
+func TestARelayThatHasNotHeardOfASignOutDoesNotSignTheNextPersonInAsTheFirst(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, `beyond the cut, the next person is .*"ada"`) {
+		return
+	}
+	f := alone(t)
+	var cut atomic.Bool
+	lab := server.Lab{HTTP: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if cut.Load() {
+			return nil, errors.New("no answer")
+		}
+		response, err := http.DefaultTransport.RoundTrip(r)
+		if err == nil && cut.Load() {
+			return nil, errors.Join(errors.New("no answer"), response.Body.Close())
+		}
+		return response, err
+	})}
+	p, began := f.provider(), time.Now().Add(-time.Minute)
+	relays := f.stateful(server.Config{SignIn: p.Config, StateDir: t.TempDir(), Lab: lab}, server.Config{SignIn: p.Config, StateDir: t.TempDir(), Lab: lab})
+	ada := p.Sign(signInAt("ada", began))
+	for _, r := range relays {
+		eventually(t, "it admits her", func() bool { return call("GET", r.url+"/api/me", ada, "").StatusCode == http.StatusOK })
+	}
+	cut.Store(true)
+	f.mustAnswer("POST", relays[0].url+"/api/signout", ada, http.StatusOK)
+	f.mustAnswer("GET", relays[0].url+"/api/me", ada, http.StatusUnauthorized)
+	if next := call("GET", relays[1].url+"/api/me", p.Sign(signInAt("ada", began)), ""); next.StatusCode == http.StatusOK {
+		t.Errorf("beyond the cut, the next person is %s", next.body)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
 )
@@ -31,5 +32,17 @@ func TestAViewerWhoMovesIsListedOnceWhicheverRelaySamplesFirst(t *testing.T) {
 		if n := min(len(tc.want), 1); all.Total != n || len(all.Worst) != n || n == 1 && all.Worst[0].Relay != tc.want {
 			t.Errorf("after %s and %s it counts %d, and lists %+v", tc.old, tc.heir, all.Total, all.Worst)
 		}
+	}
+}
+
+func TestTheRelaysOwnCountsHaveAViewerWhoMovesOnce(t *testing.T) {
+	if testkit.KnownBug(t, `the relays count 2 viewers, and there is 1`) {
+		return
+	}
+	old, heir := reportAfter("old", "xxx"), reportAfter("heir", "--x")
+	old.Relay.Viewers, old.Relay.Draining, heir.Relay.Viewers = 1, true, 1
+	all := Merge([]Report{old, heir}, 10)
+	if sum := all.Relays[0].Viewers + all.Relays[1].Viewers; sum != all.Total {
+		t.Errorf("the relays count %d viewers, and there is %d", sum, all.Total)
 	}
 }
