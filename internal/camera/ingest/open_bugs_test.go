@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+
+	"github.com/bluenviron/gortmplib/pkg/bytecounter"
+	"github.com/bluenviron/gortmplib/pkg/message"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
@@ -55,5 +59,53 @@ func TestAPlaylistOfVP9IsTurnedAsItsMP4Says(t *testing.T) {
 	first := func(folder string) Unit { return openWeb(t, filesOf(folder), at("/v.m3u8")).take(t, 1)[0] }
 	if u := first(turned(t, vp9)); u.Format == nil && bytes.Equal(u.Data, first(packaged(t, vp9+" -hls_segment_type fmp4")).Data) {
 		t.Error("nothing says that it is to be turned")
+	}
+}
+
+func TestALastPictureThatAHangUpCutsOffIsCountedAsLost(t *testing.T) {
+	if testkit.KnownBug(t, `got 19 units of 20, and was told of no loss`) {
+		return
+	}
+	ts := encoded(x264 + shortFlight)
+	if units, w := readAll(t, ts[:len(ts)-tsPacket]); units != shortFlightFrames && w.losses == nil {
+		t.Errorf("got %d units of %d, and was told of no loss", units, shortFlightFrames)
+	}
+}
+
+// closingSender models a socket that is closed once its kernel holds the rest of a flight. An acknowledgement then resets it.
+type closingSender struct {
+	unsent *bytes.Reader
+	reset  bool
+}
+
+func (c *closingSender) Read(b []byte) (int, error) {
+	if c.reset {
+		return 0, syscall.ECONNRESET
+	}
+	return c.unsent.Read(b)
+}
+
+func (c *closingSender) hear(m message.Message) error {
+	const kernelHolds = 1 << 20
+	if _, is := m.(*message.Acknowledge); is && c.unsent.Len() < kernelHolds {
+		c.reset = true
+	}
+	return nil
+}
+
+func TestAnRTMPSenderThatAsksForAcknowledgementsKeepsItsQueueAsItCloses(t *testing.T) {
+	if testkit.KnownBug(t, `it ended after 1\d of 20 pictures`) {
+		return
+	}
+	var flight bytes.Buffer
+	w := message.NewWriter(&flight, bytecounter.NewWriter(&flight), false)
+	testkit.Must(0, w.Write(&message.SetWindowAckSize{Value: firstWindow}))
+	flight.Write(rtmpPictures(20))
+	s, sender := bench(t), &closingSender{unsent: bytes.NewReader(flight.Bytes())}
+	r := newRTMPReader(sender, sender.hear)
+	r.acks.setWindow(wideWindow) // as for a caller, until it asks
+	err := r.readVideo(s.assembler())
+	if got := len(waiting(s)); got != 20 {
+		t.Errorf("it ended after %d of 20 pictures: %v", got, err)
 	}
 }
