@@ -22,11 +22,31 @@ type oneSender struct {
 	ssrc      uint32
 	heard     time.Time
 	stamp     uint32
-	pauses    [2]time.Duration // before its last two pictures. One stall does not move the lesser
-	contested bool             // another has run beside it
-	rival     uint32           // the last that did
-	others    []piece          // since it was heard, with the times that they came
+	pauses    pauses
+	contested bool    // another has run beside it
+	rival     uint32  // the last that did
+	others    []piece // since it was heard, with the times that they came
 	bytes     int
+}
+
+// pauses are those before a sender's last pictures, which are enough to span several of its bursts.
+type pauses struct {
+	last [256]time.Duration
+	next uint8
+}
+
+func (p *pauses) add(pause time.Duration) {
+	p.last[p.next] = pause
+	p.next++
+}
+
+// usual returns the second longest, which one stall does not move.
+func (p *pauses) usual() (second time.Duration) {
+	var longest time.Duration
+	for _, pause := range p.last {
+		longest, second = max(longest, pause), max(second, min(longest, pause))
+	}
+	return second
 }
 
 // take returns the datagrams that are now to be read, which are its caller's to keep.
@@ -43,13 +63,13 @@ func (o *oneSender) take(p piece) []piece {
 			o.beside()
 		}
 		if h.Timestamp != o.stamp {
-			o.pauses = [2]time.Duration{silence, o.pauses[0]}
+			o.pauses.add(silence)
 		}
 		o.ssrc, o.heard, o.stamp, o.others, o.bytes = h.SSRC, p.came, h.Timestamp, nil, 0
 		return []piece{p}
 	}
 	o.others, o.bytes = append(o.others, p), o.bytes+len(p.data)+datagramOverhead
-	patience := min(max(leastSilence, 2*min(o.pauses[0], o.pauses[1])), senderPatience)
+	patience := min(max(leastSilence, 2*o.pauses.usual()), senderPatience)
 	if o.contested {
 		patience = senderPatience
 	}

@@ -91,3 +91,26 @@ func TestAnRTPSenderThatRestartsKeepsItsPortFromOneThatRanBesideIt(t *testing.T)
 		t.Error("the restarted one is never read")
 	}
 }
+
+func TestAnRTPSenderKeepsItsPortBetweenItsBursts(t *testing.T) {
+	const bursty, other, perBurst = 1, 2, 15
+	o, now := oneSender{kind: video, beside: func() {}}, time.Unix(1, 0)
+	send := func(ssrc byte, n int) {
+		data := slicePacket(uint16(n), uint32(n))
+		data[11] = ssrc
+		for _, p := range o.take(piece{data: data, arrived: now}) {
+			if ssrcOf(p) == other {
+				t.Fatalf("the other is read at picture %d", n)
+			}
+		}
+	}
+	for n := range 10 * perBurst {
+		now = now.Add(interval)
+		for i := 0; n%perBurst == 0 && i < perBurst; i++ {
+			send(bursty, n+i)
+		}
+		if n >= 4*perBurst {
+			send(other, n)
+		}
+	}
+}
