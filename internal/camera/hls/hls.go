@@ -239,7 +239,7 @@ func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (ad
 		}
 	}
 	switch {
-	case errors.Is(err, tap.Status(http.StatusNotFound)): // it has just been deleted, and proves nothing
+	case errors.Is(err, tap.Status(http.StatusNotFound)), err == errPage: // it has just been deleted, and proves nothing
 	case err != nil:
 		return nil, err
 	case sum != was.sum:
@@ -256,6 +256,9 @@ func (f *Follower) checksumOf(ctx context.Context, e entry) (sum checksum, err e
 		return sum, err
 	}
 	defer a.close()
+	if err := (&Segment{answer: a}).sniff(); err != nil && err != errFormat && err != io.EOF {
+		return sum, err
+	}
 	_, err = io.Copy(&sum, a)
 	return sum, err
 }

@@ -299,3 +299,55 @@ func TestTheLastFlightsFinishedPlaylistFromACacheIsNoRestart(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondFlightIsReadThoughItsFilesPassForThoseOfAnOldCopy(t *testing.T) {
+	const joined, second, made = 30, 34, 44
+	for _, ends := range []bool{true, false} {
+		for _, dated := range []bool{true, false} {
+			inVirtualTime(t, fmt.Sprintf("it ends: %v, its dates go back: %v", ends, dated), func(t *testing.T, p *packager) {
+				p.began, p.window, p.restarts = p.began.Add(-(joined-3)*length), 1000, []int{second}
+				p.number = func(n int) int { return n % second }
+				p.name = func(n int) string { return fmt.Sprintf("s%d.ts", n%second) }
+				p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+					now := min(p.made(0), made)
+					if isList(path) && ends && now == made {
+						return whole(p.list(now) + "#EXT-X-ENDLIST\n"), nil
+					} else if isList(path) {
+						return whole(p.list(now)), nil
+					}
+					n, modified := testkit.Must(strconv.Atoi(strings.Trim(path, "s.t"))), p.began
+					if n+second < now {
+						n, modified = n+second, modified.Add(-time.Hour)
+					}
+					answer := whole(string(video(n))) // an earlier flight has left every name
+					if dated {
+						answer.Header = http.Header{"Last-Modified": {modified.UTC().Format(http.TimeFormat)}}
+					}
+					return answer, nil
+				}
+				f := p.follow(t, map[bool]int{true: made + 1, false: made + 40}[ends])
+				if len(f.got) != made-joined+fromEnd || f.got[len(f.got)-1] != made-1 || f.lost != nil {
+					t.Errorf("it gives %v, and loses %v", f.got, f.lost)
+				}
+			})
+		}
+	}
+}
+
+func TestAPageInPlaceOfAFinishedFlightsSegmentsIsNoSecondFlight(t *testing.T) {
+	const made = 3
+	inVirtualTime(t, "", func(t *testing.T, p *packager) {
+		p.fault = func(_ context.Context, path string, nth int) (*http.Response, error) {
+			if isList(path) {
+				return whole(p.list(made) + "#EXT-X-ENDLIST\n"), nil
+			} else if nth > 1 {
+				return whole("<html>Gone"), nil
+			}
+			return nil, nil
+		}
+		f := p.follow(t, 80)
+		if f.want(t, made); f.retrying != nil {
+			t.Errorf("a segment is owed: %v", f.retrying)
+		}
+	})
+}

@@ -59,3 +59,26 @@ func TestACopyThatLagsJustAfterAJoinIsNoSecondFlightThoughNothingIsDatedOrNumber
 		}
 	})
 }
+
+func TestAFinishedFlightWhoseSegmentsAreRemuxedInPlaceIsNotReadAgain(t *testing.T) {
+	if testkit.KnownBug(t, `it gives \[0 1 2 0 1 2\]`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const made = 3
+		p := newPackager()
+		nullPacket := fmt.Sprintf("\x47\x1f\xff\x10%184s", "")
+		p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+			if isList(path) {
+				return whole(p.list(made) + "#EXT-X-ENDLIST\n"), nil
+			}
+			return nil, nil
+		}
+		p.bytes = func(n int) []byte {
+			return append(video(n), strings.Repeat(nullPacket, min(1, p.made(0)-made))...)
+		}
+		if got := p.follow(t, 40).got; len(got) != made {
+			t.Errorf("it gives %v", got)
+		}
+	})
+}

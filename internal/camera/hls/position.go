@@ -10,6 +10,8 @@ import (
 const (
 	// fromEnd is how many segments back a live playlist is joined (§6.3.3).
 	fromEnd = 3
+	// cachedFor is for how many target durations a cache may give an old copy of a playlist.
+	cachedFor = 30
 	// mostRemembered bounds the segments whose checksums are kept, and mostUnlisted those that wait though they are no longer listed.
 	mostRemembered, mostUnlisted = 1024, 1024
 )
@@ -44,6 +46,7 @@ type position struct {
 	modified    time.Time // the last segment that was read, if its server says
 	had         []had     // oldest first
 	behind      *playlist // the first of those in a row that have gone back from list
+	behindAt    time.Time
 	former      *playlist // the last of the sequence before, while a cache may have it
 	restartedAt time.Time
 	leapt       bool // its numbers did then, forward
@@ -74,7 +77,6 @@ func (p *position) want(now time.Time, list *playlist, from int64) (added []want
 
 // isFormer reports whether a playlist is an old copy from before the last restart, which the present sequence cannot have become.
 func (p *position) isFormer(now time.Time, list *playlist) bool {
-	const cachedFor = 30 // target durations
 	old := p.former
 	if old == nil || now.Sub(p.restartedAt) > cachedFor*old.target {
 		return false
@@ -190,7 +192,7 @@ func (p *position) couldHaveFilmed(now time.Time, list *playlist, segments int64
 func (p *position) followBehind(now time.Time, list *playlist) (added []wanted) {
 	first := p.behind
 	if first == nil || list.first() < first.first() {
-		p.behind, first = list, list
+		p.behind, p.behindAt, first = list, now, list
 	}
 	if list.last() <= first.last() && !list.ended {
 		return nil

@@ -55,10 +55,14 @@ func (f *Follower) missedTheEnd(ctx context.Context, before, after *playlist, bl
 
 // lags reports whether a list that has gone back within the last one, and has grown since or has ended, is only an old copy.
 // Its newest segment is then older than the last that was read, or else the packager has gone on from that.
+// Those signs can mislead. But a copy that grows does not end short of the last list, nor stay short of it for long.
 func (f *Follower) lags(ctx context.Context, list *playlist) bool {
 	p := &f.position
 	grown := p.behind != nil && list.last() > p.behind.last()
 	if !grown && !list.ended || list.last() < p.list.first() {
+		return false
+	}
+	if grown && (list.ended || time.Since(p.behindAt) > cachedFor*p.list.target) {
 		return false
 	}
 	if h, err := f.headOf(ctx, list.segments[len(list.segments)-1].resource); err == nil {
