@@ -79,6 +79,7 @@ func (s *Server) handOn(signalled time.Time) {
 	peers, _ := s.freshPeers(ctx)
 	var handing sync.WaitGroup
 	handing.Go(func() { _ = s.state.each(ctx, (*durable.Keeper).Flush) }) // closeState tries again, and tells
+	handing.Go(func() { s.flushJoining(ctx) })
 	handing.Go(func() { s.handOnHistory(ctx, peers) })
 	handing.Go(func() { s.handOnEvents(ctx, peers) })
 	handing.Go(func() { s.denials.copySightings(ctx, s.door.postdated.sightings()) })

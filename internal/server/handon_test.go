@@ -3,6 +3,7 @@ package server_test
 import (
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -74,4 +75,20 @@ func TestARelayIsNotReadyWhileALargeHistoryKeepsComing(t *testing.T) {
 	if early := time.Until(copiedAt); early > 0 {
 		t.Errorf("it is ready %v before it has the whole copy", early)
 	}
+}
+
+func TestARelayThatStopsJustAfterItsOnlyPeersGoodbyeStartsAlone(t *testing.T) {
+	f, config := newFirm(t), server.Config{StateDir: t.TempDir(), Admin: "127.0.0.1:0"}
+	first := f.whenReady(f.start(config))
+	second := f.whenReady(f.start(server.Config{StateDir: t.TempDir(), Peers: []string{first.url}}))
+	first.awaitMetrics(t, "direct_peers 1\n")
+	waysToStop["drained"](second)
+	eventually(t, "it has heard the goodbye", func() bool {
+		return strings.Contains(call("GET", first.url+"/peer/members", f.secret.Credential("report", time.Now()), "").body, `"retired"`)
+	})
+	waysToStop["drained"](first)
+	if _, err := os.Stat(config.StateDir + "/joined"); err == nil {
+		t.Fatal("it would wait for that peer")
+	}
+	f.whenReady(f.start(config))
 }

@@ -70,6 +70,19 @@ func (s *Server) keepJoining() {
 	})
 }
 
+// flushJoining is for a stop, which may come just after a peer's goodbye.
+func (s *Server) flushJoining(ctx context.Context) {
+	if !s.joined.Load() {
+		return
+	}
+	saved := make(chan error, 1)
+	go func() { saved <- s.saveJoining() }()
+	select {
+	case <-saved: // keepJoining tells of a disk that fails
+	case <-ctx.Done():
+	}
+}
+
 var cannotJoin = refuse(http.StatusConflict, "this relay has no name by which to be in a cluster; start it with --url and --peers")
 
 // meet counts a peer that has shown the cluster's secret. It precedes any answer on which that peer may become ready.
