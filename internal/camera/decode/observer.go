@@ -30,8 +30,9 @@ func (d *Decoder) Observe(p Picture, dated, late bool) {
 	if p.Unit.Untimed { // whose picture has been stamped anew
 		shown.ID.Ticks = container.Ticks(p.Unit.PTS)
 	}
-	d.joined = d.joined || !p.Damaged // until then it may only lack earlier pictures, which a recording has
-	shown.Malformed = d.joined && p.Damaged && (d.Doubts(verify.PartMissing) || d.Doubts(verify.DecodingFailed))
+	d.joined = d.joined || !p.Damaged                                          // until then it may only lack earlier pictures, which a recording has
+	onlyCheck := p.Unit.Codec != "" && !verify.ReadWhole(string(p.Unit.Codec)) // its recorder cannot find the damage for itself
+	shown.Malformed = (d.joined || onlyCheck) && p.Damaged && (d.Doubts(verify.PartMissing) || d.Doubts(verify.DecodingFailed))
 	shown.Bare, shown.Skipped = !d.Input.RecordsUnits(), d.Input.From
 	if r := d.Input.rewritten; r != nil {
 		shown.Rewritten, shown.Skipped = true, shown.Skipped-r.looped(shown.Skipped+p.Stamp)

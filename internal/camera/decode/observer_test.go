@@ -29,3 +29,18 @@ func TestADecoderThatHasJustJoinedCallsNoPictureMalformed(t *testing.T) {
 		t.Errorf("it says %v", got)
 	}
 }
+
+func TestADecodersFirstPictureIsCalledMalformedIfNothingElseChecksItsCodec(t *testing.T) {
+	for codec, want := range map[ingest.Codec]bool{ingest.MPEG2: true, ingest.H264: false} {
+		var got malformed
+		d := new(Decoder)
+		d.Input.Ladder, d.Input.Observers.All = encode.Ladder{}.OrUsual(), []source.Observer{&got}
+		d.Distrust(verify.DecodingFailed)
+		p := Picture{Damaged: true, Pixels: new(encode.Pixels)}
+		p.Unit.Codec = codec
+		d.Observe(p, false, false)
+		if got[0] != want {
+			t.Errorf("of %s it says %v", codec, got)
+		}
+	}
+}
