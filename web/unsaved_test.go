@@ -251,3 +251,40 @@ func TestASignOutNamesARelayThatThePageMayNotDial(t *testing.T) {
 	b.leave(`$('#sign-out').click()`)
 	b.reach(fmt.Sprintf(`$('#sign-in') && $('#signing-out')?.textContent.includes(%q)`, strings.TrimPrefix(w.relays[2].url, "http://")))
 }
+
+func TestANoteThatIsTypedBeforeItsFrameIsReadyIsKept(t *testing.T) {
+	store := t.TempDir()
+	r, _ := startRelayWith(t, token.NewSigner(), "--store="+store, "--share")
+	r.publish("mast")
+	b := openAfter(t, seeInspection, r.url+"/#camera=mast&max-layer=0&token="+r.token(token.Grant{Watch: []string{"mast"}, Recordings: &token.Span{}, Inspection: token.WholeInspection}, time.Hour))
+	b.reach(`movingHeight() && $('#findings') && !$('#findings-mark').hidden`)
+	b.run(`((player, choose) => {
+		const [real, decoded] = [player[choose], new Promise((resolve) => { globalThis.decode = resolve; })];
+		player[choose] = () => Promise.all([real.call(player), decoded]).then(([choice]) => choice);
+	})(players()[0], Symbol.for('steadycast.choose'))`)
+	b.press("ma cracx" + kb.Backspace + "k" + kb.Enter)
+	b.run(`decode()`)
+	b.await(`$('#findings-saving').textContent.includes('Saved, at') && !$('#marker') && !players()[0].state.held`)
+	if stored := storedFindings(store); len(stored) != 1 || !strings.Contains(stored[0], `"a crack"`) {
+		t.Errorf("the store has %q", stored)
+	}
+	b.press("m")
+	b.await(`$('#marker-text')?.value === ''`)
+}
+
+func TestAPageWithAnUnsavedFindingStaysToSendItWhenRecordingsAreAtAnotherAddress(t *testing.T) {
+	t.Setenv("STEADYCAST_PLAIN_HTTP", "true")
+	w := startWorkplace(t, time.Hour)
+	bearer := w.tokenOf("ada", token.Grant{Watch: []string{"mast"}, Recordings: &token.Span{}, Inspection: token.WholeInspection})
+	b := openAfter(t, seeInspection, w.relays[0].url+"/#camera=mast&max-layer=0&token="+bearer)
+	b.leaveWhenAsked()
+	b.reach(`movingHeight() && $('#findings') && !$('#findings-mark').hidden && $('#recorded') && performance.getEntriesByName(location.origin + '/api/relays').length`)
+	unblock := blockFindings(t, w.flight.dir)
+	b.markFinding("A crack", func() {})
+	b.await(`$('#findings-saving').textContent.includes('still trying')`)
+	w.kill(w.relays[0].url)
+	b.run(`globalThis.open = (page) => (globalThis.newTab = page); recordings.dispatchEvent(new MouseEvent('click', { cancelable: true }))`)
+	b.await(`globalThis.newTab?.pathname === '/recordings' && newTab.origin !== location.origin`)
+	unblock()
+	b.await(`$('#findings-saving').textContent.includes('Saved, at')`)
+}

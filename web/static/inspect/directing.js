@@ -4,7 +4,7 @@
 import { el, learnAllRelays } from '../page.js';
 import { plainly } from '../player/tokenwords.js';
 import { Refusal, hedged } from './hedged.js';
-import { mark, oneLine } from './marker.js';
+import { holdTyping, mark, oneLine } from './marker.js';
 import { base64Of, jpegOf, newID } from './picture.js';
 import { covers } from './rights.js';
 import { styled } from './ring.js';
@@ -103,6 +103,7 @@ function say(event) {
 
 async function point() {
   card.open = true;
+  const release = holdTyping();
   try {
     const { camera, shot, middle } = await chooseFrame();
     const jpeg = jpegOf(shot.image, PICTURE).then(base64Of);
@@ -115,6 +116,8 @@ async function point() {
     await send(camera, marked.text, { jpeg: await jpeg, x: marked.x, y: marked.y, age_ms: Math.max(0, Math.round(Date.now() - shot.drawn)) });
   } catch (error) {
     list.prepend(el('li', { className: 'bad' }, `No pointer was sent. ${/** @type {Error} */ (error).message}`));
+  } finally {
+    release();
   }
 }
 

@@ -28,12 +28,44 @@ const within = (/** @type {number} */ share) => Math.max(0, Math.min(1, share));
 /** Returns a text without what a relay refuses in one: line breaks, and the invisible characters that come with pasting. */
 export const oneLine = (/** @type {string} */ text) => text.replace(/[\p{Cc}\p{Zl}\p{Zp}]/gu, ' ').replace(/(?![\p{Join_Control}\u{e0020}-\u{e007f}])\p{Cf}/gu, '').trim();
 
+/** @type {{text: string, end: string, listening: AbortController} | undefined} */
+let typedAhead;
+
+function takeTyping() {
+  const typed = typedAhead;
+  typed?.listening.abort();
+  typedAhead = undefined;
+  return typed;
+}
+
+/** Keeps what is typed for the next dialog, whose frame may take a moment, since the page would act on it. Returns what gives that up. */
+export function holdTyping() {
+  if (typedAhead) return () => {};
+  const typed = typedAhead = { text: '', end: '', listening: new AbortController() };
+  addEventListener('keydown', (event) => {
+    const { key, target, ctrlKey, metaKey, repeat } = event;
+    const [isText, isEnd] = [[...key].length === 1, ['Enter', 'Escape'].includes(key)];
+    const isShortcut = (ctrlKey || metaKey) && !event.getModifierState('AltGraph');
+    if (typed.end || isShortcut || !(isText || isEnd || key === 'Backspace') || /** @type {Element} */ (target).matches?.('input')) return;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+    if (repeat) return;
+    if (isEnd) typed.end = key;
+    else typed.text = isText ? typed.text + key : [...typed.text].slice(0, -1).join('');
+  }, { capture: true, signal: typed.listening.signal });
+  return () => {
+    if (typedAhead === typed) takeTyping();
+  };
+}
+
 /**
  * Promises the point and the text, or nothing if the person gives up.
  * @param {Task} task
  * @returns {Promise<Point & {text: string} | undefined>}
  */
 export function mark({ title, hint, placeholder, verb, maxLength, image, sharper, point = { x: 0.5, y: 0.5 }, text = '' }) {
+  const typed = takeTyping();
+  if (typed?.end === 'Escape') return Promise.resolve(undefined);
   if (document.querySelector('#marker[open]')) return Promise.resolve(undefined); // it was asked for twice, as by a double click
   const canvas = el('canvas');
   const draw = (/** @type {ImageBitmap | undefined} */ picture) => {
@@ -45,7 +77,7 @@ export function mark({ title, hint, placeholder, verb, maxLength, image, sharper
   sharper?.then(draw);
 
   const figure = Object.assign(ringed(canvas, point), { tabIndex: 0, role: 'application', ariaLabel: 'The frame. The arrow keys move the ring.' });
-  const input = el('input', { id: 'marker-text', value: text, placeholder, maxLength, ariaLabel: placeholder, autocomplete: 'off' });
+  const input = el('input', { id: 'marker-text', value: (text + (typed?.text ?? '')).slice(0, maxLength), placeholder, maxLength, ariaLabel: placeholder, autocomplete: 'off' });
   const confirm = el('button', { id: 'marker-confirm', className: 'primary' }, verb);
   const dialog = el('dialog', { id: 'marker', className: 'card', ariaLabel: title },
     el('p', {}, el('b', {}, title), ' ', el('span', { className: 'faint' }, hint)), figure,
@@ -85,5 +117,6 @@ export function mark({ title, hint, placeholder, verb, maxLength, image, sharper
       dialog.remove();
       resolve(undefined);
     };
+    if (typed?.end) confirm.click();
   });
 }

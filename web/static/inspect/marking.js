@@ -4,6 +4,7 @@
 import { el, learnAllRelays } from '../page.js';
 import { plainly } from '../player/tokenwords.js';
 import { keepFinding, resumeFindings } from './keeper.js';
+import { holdTyping } from './marker.js';
 import { covers } from './rights.js';
 import { styled } from './ring.js';
 import { addCard, addKey, chooseFrame, followCamera } from './wall.js';
@@ -44,7 +45,7 @@ function show(row) {
 
 /** @param {import('./rights.js').Me} me */
 async function markFrame({ name: author, ahead }) {
-  const fetching = new AbortController();
+  const [fetching, release] = [new AbortController(), holdTyping()];
   try {
     const { camera, shot, middle, sharpen } = await chooseFrame();
     // A camera that keeps no stills gives another frame, on which the ring would be in the wrong place.
@@ -55,6 +56,7 @@ async function markFrame({ name: author, ahead }) {
   } catch (error) {
     list.prepend(el('li', { className: 'bad' }, `Nothing was marked. ${/** @type {Error} */ (error).message}`));
   }
+  release();
   fetching.abort();
 }
 

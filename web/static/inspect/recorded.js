@@ -3,6 +3,7 @@
 
 import { detail } from '../links.js';
 import { api, el, knownRelays, learnAllRelays } from '../page.js';
+import { hasUnsaved } from '../player/saving.js';
 import { Refusal, hedged } from './hedged.js';
 import { styled } from './ring.js';
 import { focusedPlayer, followCamera } from './wall.js';
@@ -51,6 +52,18 @@ function livingRelay() {
   }));
 }
 
+/** @param {string} textContent */
+const notify = (textContent) => Object.assign(/** @type {HTMLElement} */ (document.getElementById('notice')), { hidden: false, textContent });
+
+/**
+ * The browser keeps unsaved findings for this address alone, which may never come back. So this page stays to send them.
+ * @param {URL} page
+ */
+function goTo(page) {
+  if (page.origin === location.origin || !hasUnsaved()) location.assign(page);
+  else if (!open(page)) notify('Something is not saved yet, and would be left behind. Wait for it, or open the recordings in a new tab.');
+}
+
 /**
  * The relay that the link names may have died a moment ago, and the browser's error page would cost the live picture too.
  * @param {MouseEvent} event
@@ -59,9 +72,7 @@ function follow(event) {
   if (event.defaultPrevented || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
   event.preventDefault();
   const { hash } = link; // which has the token only now
-  livingRelay().then((relay) => location.assign(`${relay}/recordings${hash}`), () => {
-    Object.assign(/** @type {HTMLElement} */ (document.getElementById('notice')), { hidden: false, textContent: 'No relay answers, so the recordings cannot be opened now.' });
-  });
+  livingRelay().then((relay) => goTo(new URL(`${relay}/recordings${hash}`, location.href)), () => notify('No relay answers, so the recordings cannot be opened now.'));
 }
 
 /** @param {import('./rights.js').Me} me */

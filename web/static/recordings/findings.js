@@ -3,6 +3,7 @@
 
 import { hedged } from '../inspect/hedged.js';
 import { keepFinding, resumeFindings } from '../inspect/keeper.js';
+import { holdTyping } from '../inspect/marker.js';
 import { covers, whoAmI } from '../inspect/rights.js';
 import { ringed, styled } from '../inspect/ring.js';
 import { addKey } from '../inspect/wall.js';
@@ -93,7 +94,8 @@ export async function offerLogbook(camera, parts, playback, middle) {
     if (!shown?.presented || missing) return parts.saving.prepend(el('li', { className: 'bad' }, 'Nothing was marked. There is no picture.'));
     const evidence = evidenceOf(shown);
     if (playback.playing) playback.pause();
-    const kept = await keepFinding({ author: me.name, camera, shown: await evidence, point: middle(), show });
+    const release = holdTyping();
+    const kept = await evidence.then((frame) => keepFinding({ author: me.name, camera, shown: frame, point: middle(), show })).finally(release);
     return kept ? logbook.refresh() : undefined;
   }
   if (!mayKeep) return;
