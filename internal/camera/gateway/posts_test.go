@@ -7,9 +7,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/gateway/handover"
 )
 
 func postTo(g *Gateway, key, body string) (status int, said string) {
@@ -23,35 +25,33 @@ func postTo(g *Gateway, key, body string) (status int, said string) {
 func TestAPositionOutlastsARedialOnlyByTheKeyThatPostedIt(t *testing.T) {
 	r := newRig(t)
 	g := r.gateway(func(c *Config) { c.Telemetry = "127.0.0.1:0" })
-	stolen, _ := keyFor("drone")
+	stolen, stolenID := keyFor("drone")
 	own, _ := keyFor("drone")
-	var shown atomic.Value
-	var frames atomic.Int32
-	viewer := testkit.Must(client.Watch(client.WatchConfig{Relays: r.relays, Camera: "drone", OnFrame: func(f client.Frame) { shown.Store(f.Telemetry.JSON); frames.Add(1) }}))
+	var shown atomic.Pointer[client.Frame]
+	viewer := testkit.Must(client.Watch(client.WatchConfig{Relays: r.relays, Camera: "drone", OnFrame: func(f client.Frame) { shown.Store(&f) }}))
 	defer viewer.Close()
 	picture := r.watch("drone")
 	call := func(width int32, key, want string) {
 		r.fly(g, fmt.Sprint(width), key)
 		picture(width)
-		eventually(t, fmt.Sprintf("its pictures have %q", want), func() bool { return shown.Load() == want })
+		since := time.Now() // an earlier picture may be the last call's
+		eventually(t, fmt.Sprintf("its pictures have %q", want), func() bool {
+			f := shown.Load()
+			return f != nil && f.Reached.After(since) && f.Telemetry.JSON == want
+		})
 	}
 	call(96, stolen, "")
-	// A position lasts 2.5 s, which a redial on a busy host may outlast. Each try posts only before its redial.
+	if status, said := postTo(g, stolen, `{"latitude": 66.6}`); status != http.StatusNoContent {
+		t.Fatal(status, said)
+	}
+	// A stale position is not sent, and a redial may be slow. So the first call is given it for each second to come.
 	const position = `{"latitude":66.6}`
-	width := int32(96)
-	eventually(t, "a new call's pictures have the last one's position", func() bool {
-		if status, said := postTo(g, stolen, `{"latitude": 66.6}`); status != http.StatusNoContent {
-			t.Fatal(status, said)
+	for ahead := time.Second; ahead < 10*time.Minute; ahead += time.Second {
+		if !g.keepPost(post{Camera: "drone", Key: stolenID, At: handover.At(time.Now().Add(ahead)), Object: position}) {
+			t.Fatal("the first call has gone")
 		}
-		width += 8
-		r.fly(g, fmt.Sprint(width), stolen)
-		picture(width)
-		for range 5 { // so that this viewer has left the last call's pictures too
-			before := frames.Load()
-			eventually(t, "a frame comes", func() bool { return frames.Load() > before })
-		}
-		return shown.Load() == position
-	})
+	}
+	call(104, stolen, position)
 	call(96, own, "")
 }
 

@@ -6,6 +6,8 @@
 
 **Cause,** by its log and by reading. A position is stale after 2.5 s, and is then not sent. The new call's first picture came about that long after the post.
 
-**Fix.** The test posts and redials until a new call shows the position. It still posts only before each redial, and it fails if a redial forgets what was posted. The product is unchanged.
+**Fix.** Before its one redial, the test gives the first call the same position for each of the next 600 seconds, so that it is never stale. It judges only pictures that were taken after the new call's first. Nor can staleness now hide a position that leaks to another key's call. The product is unchanged.
+
+**What failed.** The first repair posted and redialled until one call showed the position. An independent review found that a redial which lost it only now and then would pass.
 
 **Cost.** None.
