@@ -12,7 +12,7 @@ Agents have notes too. A late verdict makes a twin of its piece, and each malfor
 
 **Test.** `TestDamageIsListedWhateverTheLiveDecoderSays`, `TestAPictureIsReadAtOnceIfItsPieceCanHaveNoNote`.
 `TestAPictureThatLacksItsEndIsListedThoughNobodyWatches` and `TestAGatewayWithNoTimeToSpareLeavesEachPictureToItsRecorder` now look at a real recorder's list.
-The test of helpers' faults in `transcode/link` no longer asks that the recorder be told to check, since it checks unless it is told not to. It now asks that each picture reaches the recorder with its own verdict.
+The test of helpers' faults in `transcode/link` no longer asks that the recorder be told to check, since it checks unless it is told not to. It now asks that each picture reaches the recorder with its own verdict. At first one verdict of damage in a whole flight was enough for that, as an independent review found. `passedOver` bounds it again: every picture must have a verdict, but for at most 30 for each fault, filmed within a second of it. Two seeds showed runs of up to 13.
 
 **Cost.** With a decoder running, the one or two pictures of each round that it has yet to reach are parsed twice.
 

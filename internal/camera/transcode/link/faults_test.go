@@ -73,13 +73,16 @@ func mixFaults(t *testing.T, random *rand.Rand) {
 	for _, f := range flights {
 		f.longestWait()
 	}
+	var lasted [][2]time.Time
 	for _, fault := range faults {
 		n := random.IntN(len(helpers))
 		for i := 0; helpers[n].jobs.Load() == 0 && i < len(helpers); i++ {
 			n = (n + 1) % len(helpers)
 		}
 		z.log.Info("a helper "+fault.name, "helper", n, "jobs", helpers[n].jobs.Load())
+		began := time.Now()
 		fault.do(n)
+		lasted = append(lasted, [2]time.Time{began, time.Now()})
 		flights[random.IntN(len(flights))].keyframes[random.IntN(top+1)].Add(1)
 		time.Sleep(15*time.Second + upTo(time.Second))
 		for _, f := range flights {
@@ -90,6 +93,9 @@ func mixFaults(t *testing.T, random *rand.Rand) {
 	}
 	for _, f := range flights {
 		f.wantOwnVerdicts()
+		if numbers := f.passedOver(lasted); numbers != nil {
+			t.Errorf("no decoder judges %s's recorded pictures %v", f.crew.Camera, numbers)
+		}
 	}
 	if _, moved := z.moves.Load(transcode.ForFailure); !moved {
 		t.Error("no fault has met a camera")

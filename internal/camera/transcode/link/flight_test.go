@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -194,6 +195,28 @@ func (f *flight) wantOwnVerdicts() {
 	if !told {
 		f.Errorf("%s's recorder has heard of no damage", f.crew.Camera)
 	}
+}
+
+// passedOver returns the pictures of which the recorder has had no verdict. A fault may cost a second of those that were filmed
+// within a second of it, which the recorder then reads for itself. The flight's first and last seconds are left out.
+func (f *flight) passedOver(faults [][2]time.Time) (numbers []int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	spent := make([]int, len(faults))
+	for n := 30; time.Since(f.filmed(n)) > time.Second; n++ {
+		if _, judged := f.judged[n]; judged {
+			continue
+		}
+		i := slices.IndexFunc(faults, func(lasted [2]time.Time) bool {
+			return f.filmed(n+30).After(lasted[0]) && f.filmed(n-30).Before(lasted[1])
+		})
+		if i < 0 || spent[i] == 30 {
+			numbers = append(numbers, n)
+		} else {
+			spent[i]++
+		}
+	}
+	return numbers
 }
 
 func (f *flight) show(frame client.Frame) {
