@@ -226,6 +226,28 @@ func TestACameraIsRecordedThoughItsLockWasTakenWhileItRested(t *testing.T) {
 	})
 }
 
+func TestAnAgentWithACameraOfItsOwnRestartsBesideAGateway(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a, r := startAtDusk(t)
+		a.Close()
+		fleet := testkit.Must(StartFleet(r.Config))
+		own := r.Config
+		own.Camera = "mast"
+		for start := range 3 {
+			a, err := Start(own)
+			if err != nil {
+				t.Errorf("start %d: %v", start, err)
+				break
+			}
+			time.Sleep(2 * time.Minute) // in which the gateway looks its directory over
+			r.check(a.Close())
+			time.Sleep(2 * time.Minute)
+		}
+		r.check(fleet.Close())
+	})
+}
+
 func TestACameraThatFliesWaitsForNoRoundOfThoseThatRest(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
 
-	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
@@ -113,9 +113,10 @@ func (fl *floor) close() error {
 	return nil
 }
 
-// isAGateways reports whether a running gateway has the camera's folder, though that may be resting and have no lock.
+// isAGateways reports whether the camera is a pilot of a running gateway's, though it may be resting and have no lock.
+// Only a pilot has had notes of its keys. An agent's own camera may lie beside those.
 func (c Config) isAGateways() bool {
-	if _, err := os.Stat(archive.Dir(c.Dir).Path(c.Camera, "")); err != nil {
+	if _, err := os.Stat(filepath.Join(c.Dir, c.Camera, notesFolder)); err != nil {
 		return false
 	}
 	lock := flock.New(c.Dir, flock.SetFlag(os.O_RDONLY))
