@@ -11,7 +11,7 @@ import (
 
 // leeway is how far a unit's own time may be from the line, and not have left it. A playlist may give its dates in whole seconds.
 func (u unit) leeway() time.Duration {
-	if u.Segmented {
+	if u.Segmented && !u.ExactlyDated {
 		return time.Second + jitter
 	}
 	return archive.MaxOverlap

@@ -40,6 +40,17 @@ func TestATimeThatIsCalledProvedIsItsFramesOwn(t *testing.T) {
 	}
 }
 
+func TestAShortPauseThatAPlaylistDatesExactlyMovesItsFrames(t *testing.T) {
+	t.Parallel()
+	taken := func(i int) time.Duration { return time.Duration(i)*frame + time.Duration(min(1, i/100))*900*ms }
+	r := newRig(t)
+	r.send(plain().units, func(i int, u *unit) bool {
+		u.Captured, u.arrived, u.Segmented, u.ExactlyDated = dusk.Add(taken(i)), taken(i), true, true
+		return true
+	})
+	r.wantTimes(plain(), ms, taken)
+}
+
 func TestAClockThatIsSetBackBetweenKeyframesDatesTheFramesUntilTheNext(t *testing.T) {
 	if t.Parallel(); testkit.KnownBug(t, `it ends at 5s`) {
 		return

@@ -35,6 +35,7 @@ type segments struct {
 	dts, step time.Duration // the last unit's, and since the one before
 	newest    time.Duration // of the present segment's timestamps
 	listing   listing
+	dates     dates
 	seam      seam
 	soFar     func() progress // of the present segment
 }
@@ -232,9 +233,12 @@ func (r *segments) emit(u Unit) {
 			r.tellCut(r.seam.leave())
 		}
 		r.tellCut(r.seam.begin(r.present, r.soFar(), step > r.step*3/2))
+		before := r.zero
 		r.first, r.zero, r.newest = false, time.Time{}, u.PTS
 		if date := r.present.Date; !date.IsZero() {
-			r.zero = date.Add(-u.PTS)
+			if r.zero = date.Add(-u.PTS); !before.IsZero() && !u.Anew {
+				r.dates.take(date, r.zero.Sub(before))
+			}
 		}
 	}
 	if !r.heldOver {
@@ -250,7 +254,7 @@ func (r *segments) emit(u Unit) {
 	r.lost, r.begun, r.heldOver, r.dts, r.step = false, true, false, u.DTS, step
 	var taken time.Time
 	if !r.zero.IsZero() {
-		taken = r.zero.Add(u.PTS)
+		taken, u.ExactlyDated = r.zero.Add(u.PTS), r.dates.exact
 	}
 	r.stream.emitDated(u, arrived, taken)
 }

@@ -53,6 +53,8 @@ type Unit struct {
 	Awaited time.Duration
 	// Segmented says that it is from a playlist, whose units come in bursts.
 	Segmented bool
+	// ExactlyDated says that the playlist's dates are neither in whole seconds nor wavering.
+	ExactlyDated bool
 	// Polled is then how much sooner it could have come, had its playlist been watched with no pause. Listed is
 	// the most that even the quickest can have waited beyond that, which no timestamp shows.
 	Polled, Listed time.Duration

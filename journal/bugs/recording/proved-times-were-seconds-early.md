@@ -14,4 +14,4 @@
 
 **What remains.** A frame may be 250 ms from its own time before that counts. If the source's clock is set back between keyframes, the frames until the next keep the old clock's times, since a piece's times cannot go back.
 
-**A fault of the fix,** found by an independent test of it. A playlist whose dates were in whole seconds was listed as 7 takes with 4 holes. A playlist's date now counts only if it is over 1.1 s from the line, so its frames may be that far out: `TestAPlaylistsDatesInWholeSecondsMakeNoHoles`.
+**A fault of the fix,** found by an independent test of it. A playlist whose dates were in whole seconds was listed as 7 takes with 4 holes. A playlist's date now counts only if it is over 1.1 s from the line, so its frames may be that far out: `TestAPlaylistsDatesInWholeSecondsMakeNoHoles`. That [went too far for exact dates](a-short-pause-was-misdated.md).
