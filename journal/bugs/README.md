@@ -165,6 +165,7 @@
 - [A queue that stood in the decoder from the first was not counted](cameras/a-queue-in-the-decoder.md)
 - [A restarted sender was taken for a loss](cameras/a-restart-taken-for-a-loss.md)
 - [A camera whose frame rate follows the light went dark in its second night](cameras/a-second-night-was-counted-twice.md)
+- [A second sender of RTP took the port between a camera's bursts](cameras/a-second-rtp-sender-between-bursts.md)
 - [A second sender of RTP displaced a camera that was still sending](cameras/a-second-sender-of-rtp.md)
 - [A sender that was replaced within a connection passed for the last one](cameras/a-sender-that-is-replaced.md)
 - [A named pipe that was silent for 3 s was dark for good](cameras/a-silent-named-pipe.md)
@@ -245,10 +246,12 @@
 - [Choosing a delayed picture erased the last 30 s](clients/a-delay-erased-the-past.md)
 - [A token's expiry erased the picture and its past](clients/a-denial-erased-the-past.md)
 - [A download gave up in an outage, and the relays were blamed for the store](clients/a-download-gave-up-and-the-relays-were-blamed.md)
+- [The link to the recordings left a finding at a dead relay's address](clients/a-finding-was-left-at-a-dead-address.md)
 - [A GStreamer player stayed dark after its camera restarted, and froze as it joined](clients/a-gstreamer-player-that-stays-dark.md)
 - [Limiting a wall's quality froze its main picture](clients/a-limit-passed-for-room.md)
 - [A link to a past flight opened on an error](clients/a-link-to-a-past-flight-opened-on-an-error.md)
 - [A link that was opened while a recording played showed the old camera](clients/a-link-was-written-over.md)
+- [A note that was typed just after a jump was taken for shortcuts](clients/a-note-was-taken-for-shortcuts.md)
 - [A page got files of two versions](clients/a-page-of-two-versions.md)
 - [An inspector's page that was opened before any camera knew only its own relay](clients/a-page-that-knew-only-its-own-relay.md)
 - [A plain page waited out each relay that was paused](clients/a-plain-page-waited-out-paused-relays.md)
@@ -293,6 +296,7 @@
 - [Without NATS, a dead relay's cameras stayed listed](cluster/a-dead-relays-cameras-without-nats.md)
 - [A drain dropped a stock encoder's camera from complete lists](cluster/a-drain-dropped-a-stock-camera-from-lists.md)
 - [Without NATS, a full relay named no other](cluster/a-full-relay-without-nats.md)
+- [A goodbye just before a stop was not saved](cluster/a-goodbye-just-before-a-stop-was-not-saved.md)
 - [A relay that was back from a cut did not know of a new one](cluster/a-healed-relay-did-not-know-a-new-one.md)
 - [A camera that was killed was still offered](cluster/a-killed-camera-was-still-offered.md)
 - [160 idle relays did not form a cluster](cluster/a-large-cluster-did-not-form.md)
@@ -630,6 +634,7 @@
 - [A disk that left stopped the camera, or could not come back](recording/a-disk-that-left-stopped-the-camera.md)
 - [A disk that returned was not written](recording/a-disk-that-returned-was-not-written.md)
 - [A recorded file began again when its decoder died](recording/a-files-dead-decoder.md)
+- [MPEG-2 that was damaged from its first keyframe was listed as sound](recording/a-first-keyframes-damage-was-excused.md)
 - [A flaw fixed the first piece's date too soon](recording/a-flaw-fixed-the-first-pieces-date.md)
 - [A flight on another card was a hole](recording/a-flight-on-another-card-was-a-hole.md)
 - [After a draining queue and one stall, the rest of a flight was recorded 12% fast](recording/a-flight-was-recorded-fast-for-good.md)
@@ -660,6 +665,7 @@
 - [The page of recordings showed another shape, frame or take](recording/a-recording-in-another-shape.md)
 - [After a stall of its disk, a recording did not go on](recording/a-recording-that-did-not-resume.md)
 - [A reserve that had been used never came back](recording/a-reserve-never-came-back.md)
+- [A packager's restart passed for a lagging copy, and a tidied flight for a restart](recording/a-restart-passed-for-a-lagging-copy.md)
 - [A restarted sender was swallowed, or misdated](recording/a-restarted-sender-was-swallowed.md)
 - [A full disk that got room killed the gateway, with all the video that waited](recording/a-returning-disk-killed-the-gateway.md)
 - [A store that came back killed the gateway](recording/a-returning-store-killed-the-gateway.md)
@@ -670,6 +676,7 @@
 - [A second merge kept a short piece](recording/a-second-merge-kept-a-short-piece.md)
 - [A sender of single slices lost its first group of pictures, and its last picture](recording/a-sender-of-single-slices.md)
 - [A disk that ran short killed the gateway, and lost it far more pieces than it needed to](recording/a-short-disk-killed-the-gateway.md)
+- [A playlist with exact dates stayed 0.9 s early after a short pause](recording/a-short-pause-was-misdated.md)
 - [A stream of under 4 kB that followed a container was not recorded](recording/a-short-stream-after-a-container.md)
 - [A silence over UDP cost the recording its frames until the next keyframe](recording/a-silent-udp-port-was-closed.md)
 - [A cache that was slow to read was dropped](recording/a-slow-cache-was-dropped.md)
@@ -687,6 +694,7 @@
 - [A viewer who opened an intra-refresh pilot had whole video listed as a loss](recording/a-viewer-made-a-false-loss.md)
 - [`watch --save` with no camera saved nothing, and exited with 0](recording/a-watch-with-no-camera-saved-nothing.md)
 - [A wrong clock expired new video](recording/a-wrong-clock-expired-new-video.md)
+- [An agent in a gateway's directory started only once](recording/an-agent-beside-a-gateway-could-not-restart.md)
 - [Three faults that kept an agent from starting to record](recording/an-agent-would-not-start-to-record.md)
 - [A real outage cost what the camera had queued](recording/an-outage-cost-what-was-queued.md)
 - [A file that could not be opened was overwritten](recording/an-unreadable-file-was-overwritten.md)
@@ -700,6 +708,7 @@
 - [DASH showed and recorded an earlier flight as this one](recording/dash-recorded-an-earlier-flight.md)
 - [Decoders that died slowly, or often, cost a recorded source its connection](recording/decoders-that-died-slowly-or-often.md)
 - [Many pieces that kept failing held up all others](recording/failing-pieces-held-up-all-others.md)
+- [Five faults of sources that are still open](recording/five-faults-of-sources-that-are-open.md)
 - [A recording's frames waited for the next](recording/frames-that-waited-for-the-next.md)
 - [Frames were dated after they came](recording/frames-were-dated-after-they-came.md)
 - [Frames with no timestamps were misdated, or hung up on](recording/frames-with-no-timestamps-were-misdated.md)

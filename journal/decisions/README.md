@@ -135,6 +135,7 @@
 - [A check that owes nothing to our emulator](lab/kernel-check.md)
 - [The link model](lab/link-model.md)
 - [The link model beside the kernel](lab/links-beside-the-kernel.md)
+- [Nothing runs beside the tests on the real clock](lab/nothing-beside-the-real-clock.md)
 - [Places in the lab, and figures that excuse nothing](lab/places-in-the-lab.md)
 - [Where the promises left room](lab/reading-the-promises.md)
 - [Judging a real browser](lab/real-browsers.md)
