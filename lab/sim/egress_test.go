@@ -92,3 +92,20 @@ func TestAViewerWhoHopsKeepsItsSeatWhileLayersAreLoweredForTheEgress(t *testing.
 	}
 	hopUnder(t, 56*units.Mbps)
 }
+
+func TestAStatedEgressLimitsWhatOtherRelaysPull(t *testing.T) {
+	if testkit.KnownBug(t, "it sends .* under a limit") {
+		return
+	}
+	const limit = 12 * units.Mbps
+	g := runGrey(t, 30, `
+zones: [{name: eu/a}, {name: us/a}]
+backbone: {delay: 1ms}
+links: {wide: {capacity: 50Mbps, delay: [5ms, 20ms]}}
+cameras: [{name: east, in: eu, count: 8, path: [wide], declares_layers: true}]
+viewers: [{name: west, in: us, count: 8, path: [wide], watch: {cameras: east}, join: {at: 1s, over: 4s}}]
+`, sim.Options{Egress: map[int]units.Bitrate{0: limit}})
+	if sent := g.relay(g.seconds, 0).Egress; sent > limit {
+		t.Errorf("it sends %v under a limit of %v", sent, limit)
+	}
+}

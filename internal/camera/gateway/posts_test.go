@@ -41,9 +41,10 @@ func TestAPositionOutlastsARedialOnlyByTheKeyThatPostedIt(t *testing.T) {
 		})
 	}
 	call(96, stolen, "")
-	if status, said := postTo(g, stolen, `{"latitude": 66.6}`); status != http.StatusNoContent {
+	if status, said := postTo(g, stolen, `{"latitude": 11.1}`); status != http.StatusNoContent {
 		t.Fatal(status, said)
 	}
+	posted := time.Now()
 	// A stale position is not sent, and a redial may be slow. So the first call is given it for each second to come.
 	const position = `{"latitude":66.6}`
 	for ahead := time.Second; ahead < 10*time.Minute; ahead += time.Second {
@@ -52,6 +53,12 @@ func TestAPositionOutlastsARedialOnlyByTheKeyThatPostedIt(t *testing.T) {
 		}
 	}
 	call(104, stolen, position)
+	g.mu.Lock()
+	posts := g.pilots["drone"].camera.Posts
+	g.mu.Unlock()
+	if got := posts.Connection().At(0, posted).JSON; got != `{"latitude":11.1}` {
+		t.Errorf("for a picture of the time of the post, the new call has %q", got)
+	}
 	call(96, own, "")
 }
 

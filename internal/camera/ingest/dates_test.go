@@ -3,6 +3,8 @@ package ingest
 import (
 	"testing"
 	"time"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestOnlyDatesThatHaveAgreedAreExactWhereTheyMove(t *testing.T) {
@@ -23,5 +25,18 @@ func TestOnlyDatesThatHaveAgreedAreExactWhereTheyMove(t *testing.T) {
 		if d.exact != tc.exact {
 			t.Errorf("%s: exact is %t", rule, d.exact)
 		}
+	}
+}
+
+func TestAShortPauseThatEndsOnAWholeSecondIsNotTakenForRounding(t *testing.T) {
+	if testkit.KnownBug(t, "taken for rounding") {
+		return
+	}
+	var d dates
+	for _, segment := range []struct{ date, moved int64 }{{2150, 0}, {4250, 0}, {7000, 650}} {
+		d.take(time.UnixMilli(segment.date), time.Duration(segment.moved)*time.Millisecond)
+	}
+	if !d.exact {
+		t.Error("the pause is taken for rounding")
 	}
 }

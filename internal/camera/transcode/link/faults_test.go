@@ -73,7 +73,7 @@ func mixFaults(t *testing.T, random *rand.Rand) {
 	for _, f := range flights {
 		f.longestWait()
 	}
-	var lasted [][2]time.Time
+	hurt := map[*flight][][2]time.Time{} // the failures that stopped its picture
 	for _, fault := range faults {
 		n := random.IntN(len(helpers))
 		for i := 0; helpers[n].jobs.Load() == 0 && i < len(helpers); i++ {
@@ -82,18 +82,20 @@ func mixFaults(t *testing.T, random *rand.Rand) {
 		z.log.Info("a helper "+fault.name, "helper", n, "jobs", helpers[n].jobs.Load())
 		began := time.Now()
 		fault.do(n)
-		lasted = append(lasted, [2]time.Time{began, time.Now()})
+		lasted := [2]time.Time{began, time.Now()}
 		flights[random.IntN(len(flights))].keyframes[random.IntN(top+1)].Add(1)
 		time.Sleep(15*time.Second + upTo(time.Second))
 		for _, f := range flights {
 			if wait := f.longestWait(); wait > fault.hole {
 				t.Errorf("as helper %d %s, a viewer of %s waits %v", n, fault.name, f.crew.Camera, wait)
+			} else if wait > noHole {
+				hurt[f] = append(hurt[f], lasted)
 			}
 		}
 	}
 	for _, f := range flights {
 		f.wantOwnVerdicts()
-		if numbers := f.passedOver(lasted); numbers != nil {
+		if numbers := f.passedOver(hurt[f]); numbers != nil {
 			t.Errorf("no decoder judges %s's recorded pictures %v", f.crew.Camera, numbers)
 		}
 	}
