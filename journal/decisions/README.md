@@ -143,6 +143,7 @@
 - [Recovery as a property](lab/recovery.md)
 - [Finding a leak that load would hide](lab/soak.md)
 - [Choosing by populations](lab/survey.md)
+- [The tests that changed after e0295162, and who checked them](lab/tests-that-changed-after-e0295162.md)
 - [Virtual time](lab/virtual-time.md)
 
 ## layers

@@ -1,0 +1,19 @@
+# The tests that changed after e0295162, and who checked them
+
+Each was checked by a model that had not made the change, in an independent test of the fixes or in a separate review. It judged by reading, unless a row says otherwise. No test was deleted, no seed changed, and no allowance grew.
+
+| Test | The change, and why | Checked by | Verdict |
+|---|---|---|---|
+| `TestAnUnprovedPictureThatTakesOverWhileThePageIsBusyIsNotLive` | It took the first publisher's NEAR LIVE for the takeover, and now waits for STREAMING | The test of the pages' fixes, with two planted faults | As strict |
+| `TestAPilotIsShownTheFrameThatWasPointedAt…` | It presses Enter, since a click no longer sends | The tests of the store's and the pages' fixes | As strict |
+| `TestTelemetryOfAnyLengthComesWithItsFrame` | Stale values are no longer sent to a new viewer | The same two | Weaker at first, and mended |
+| cloud-init's `fillIn` | It also fills in a whole line of `SHA256SUMS` | The same two | Lost a case at first; now stricter |
+| `TestWithoutNATSACameraIsNotDroppedAsSoonAsItsRelayIsSilent` | It relied on a lone relay's not counting its caller, and now keeps the two apart itself | The same two | The same assertions |
+| `TestAPersonHasABoundedNumberOfLinksUntilSomeExpire`, `TestWhatTheFirstVersionStoredStillOpens`, `TestTheBarePlaceOfAnUnmountedDiskIsNotTakenForIt`, `TestAClustersAnswersAreAsTheOpenAPIFileSays`, and the helpers of `web` | They follow new signatures and routes | The same two | As strict |
+| `TestAStoreIsToldOfARevokedKeysPiecesThoughTheDiskHangs`, `TestAFullDiskStillNotesWhereAPieceThatIsYetToBeReadHasGone` | The recorder's new design | Three tests of the cameras' fixes | Weaker at first; now stricter |
+| `TestAPictureThatLacksItsEndIsListedThoughNobodyWatches`, `TestAGatewayWithNoTimeToSpareLeavesEachPictureToItsRecorder`, `TestADrainEndsWithItsLastPilotOrItsTime`, `TestAGatewayTakesOnNoMoreThanItsCoresHold`, `TestOnlyADirectoryThatCannotBeMeantIsRefusedAtTheStart`, `TestADiskThatFstabDoesNotNameIsAwaitedIfAUnitDoesOrItWasRecordedOn`, and the helpers of `archiver` and `hls` | Likewise | The same three | As strict, or stricter |
+| `TestHelpersThatComeGoAndFailCostNoWrongPictureOrAgeAndNoLongWait` | The recorder is no longer told when to check | Four tests, and a review | Weaker three times. The review asked that only a flight which a failure has stopped may lack verdicts. That is done, and nobody has read it since |
+| `TestAPositionOutlastsARedialOnlyByTheKeyThatPostedIt` | A stale position is no longer sent, so a slow redial failed it | The second test of the cameras' fixes, and a review | Weaker twice. The review asked that the new call have the post itself. That is done, and nobody has read it since |
+| `TestABrowsersSmallestStreamIsTheBaseThoughALargerOneBeganStarved`, and its helper `beganThin` | Its keyframes state their sizes, and it must now pass | The review | Stricter |
+| The history's tests, `thrift.test.js`, `lab/peak`, and the row of `world-small` that left `known-misses.md` | Additions, moved code, and an allowance of 40 that is now 0 | The review | As strict, or stricter. The row went on one run |
+| `lab/sim/ask.go`, and the order of `make test` | They follow the product, and [run in turn](nothing-beside-the-real-clock.md) | The test of the cluster's fixes | As strict |
