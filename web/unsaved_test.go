@@ -268,8 +268,15 @@ func TestANoteThatIsTypedBeforeItsFrameIsReadyIsKept(t *testing.T) {
 	if stored := storedFindings(store); len(stored) != 1 || !strings.Contains(stored[0], `"a crack"`) {
 		t.Errorf("the store has %q", stored)
 	}
-	b.press("m")
+	must(t, b.Do(chromedp.KeyEvent("m", asAKeyboard)))
 	b.await(`$('#marker-text')?.value === ''`)
+}
+
+// asAKeyboard has Chromium drop the character of a key whose keydown the page has taken. Otherwise that goes into a dialog which has opened meanwhile.
+func asAKeyboard(event *input.DispatchKeyEventParams) {
+	if event.Type == kb.KeyDown {
+		event.Type = input.DispatchKeyEventTypeRawKeyDown
+	}
 }
 
 func TestAPageWithAnUnsavedFindingStaysToSendItWhenRecordingsAreAtAnotherAddress(t *testing.T) {

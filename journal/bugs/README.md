@@ -265,6 +265,7 @@
 - [A very small tile gave no reason for being dark](clients/a-small-tile-gave-no-reason.md)
 - [A tap on + showed its tick only seconds later](clients/a-tap-showed-no-tick.md)
 - [A test took NEAR LIVE for another publisher's picture](clients/a-test-took-near-live-for-a-takeover.md)
+- [A test typed its shortcut into the dialog that this had opened](clients/a-test-typed-its-own-shortcut.md)
 - [A token that was dated back expired with no warning](clients/a-token-that-was-dated-back-expired-unannounced.md)
 - [Bug 24: a stale picture was LIVE](clients/bug-24-stale-picture-live.md)
 - [Bug 36: a viewer who waited all night stayed dark in the morning](clients/bug-36-a-night-without-video.md)

@@ -17,3 +17,4 @@ Each was checked by a model that had not made the change, in an independent test
 | `TestABrowsersSmallestStreamIsTheBaseThoughALargerOneBeganStarved`, and its helper `beganThin` | Its keyframes state their sizes, and it must now pass | The review | Stricter |
 | The history's tests, `thrift.test.js`, `lab/peak`, and the row of `world-small` that left `known-misses.md` | Additions, moved code, and an allowance of 40 that is now 0 | The review | As strict, or stricter. The row went on one run |
 | `lab/sim/ask.go`, and the order of `make test` | They follow the product, and [run in turn](nothing-beside-the-real-clock.md) | The test of the cluster's fixes | As strict |
+| `TestANoteThatIsTypedBeforeItsFrameIsReadyIsKept`, which is new | [Its last key is sent as a keyboard sends it](../../bugs/clients/a-test-typed-its-own-shortcut.md) | A second review | As strict |
