@@ -216,6 +216,7 @@
 - [Loops behind one port](speed/loops-behind-one-port.md)
 - [Quiet viewers, longer turns, and what a busy relay has left](speed/quiet-viewers.md)
 - [Several loops in one relay](speed/several-loops.md)
+- [Sixty thousand viewers](speed/sixty-thousand-viewers.md)
 - [Splitting the endpoint](speed/splitting-the-endpoint.md)
 - [Storms of joins](speed/storms-of-joins.md)
 - [Wakes, small sends and huge pages](speed/wakes-sends-and-pages.md)
