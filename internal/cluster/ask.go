@@ -179,6 +179,7 @@ func (n *Node) Answered(now units.Instant, a Answer) {
 // Poll asks what is due. It is to be called every few tens of milliseconds.
 func (n *Node) Poll(now units.Instant) {
 	n.rounds = slices.DeleteFunc(n.rounds, func(r *Round) bool { return r.review(now) })
+	n.reviewOutlook(now)
 	n.callRoll(now)
 	n.gossip(now)
 	for _, p := range n.unheard { // so that its dead cameras are forgotten, and an alias is found out, though nobody asks for a list

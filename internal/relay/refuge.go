@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
-	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // A viewer that needs its seat asks within heldFor of its session's opening. One that is only looking for its camera does not.
@@ -15,8 +13,6 @@ const heldFor = 500 * time.Millisecond
 
 // refuges is the relay's plan for the loss of a region that would crowd another. journal/decisions/cluster/a-region-lost.md has the trials.
 type refuges struct {
-	among   map[string]float64 // where each camera's viewers are among the relay's, from 0 to 1; nil until that is asked
-	chosen  map[string]session.Address
 	crowded bool          // this region would be, if some other were lost
 	downAt  units.Instant // when some region last had no relay open
 }
@@ -29,7 +25,9 @@ func (p *refuges) unsettled(now units.Instant) bool {
 // reviewRefuges starts the plan afresh, so that it follows the relays' loads. Each change costs a camera's clients a Route.
 func (r *Relay) reviewRefuges(now units.Instant) {
 	plan := &r.refuges
-	plan.among, plan.chosen = nil, nil
+	for _, c := range r.cameras {
+		c.plannedRefuge = ""
+	}
 	if !r.regional() {
 		plan.crowded = false
 		return
@@ -47,35 +45,26 @@ func (r *Relay) reviewRefuges(now units.Instant) {
 		zone := placement.Zone(region)
 		return !zone.Near(r.config.Zone) && fleet.Crowds(zone, r.config.Zone)
 	})
+	r.planRefuges(fleet)
 }
 
-// plannedRefuge returns the relay in another region for a camera's clients, or "" to leave that to the hash. fleet is in the camera's order.
-func (c *camera) plannedRefuge(now units.Instant, self placement.Relay, fleet placement.Fleet) session.Address {
-	r, plan := c.r, &c.r.refuges
-	if !r.regional() || plan.unsettled(now) {
-		return ""
-	}
-	if plan.among == nil {
-		plan.among, plan.chosen = r.lineUpCameras(), map[string]session.Address{}
-	}
-	if refuge, known := plan.chosen[c.name]; !known || refuge != "" && !r.describe(now, refuge).Open {
-		plan.chosen[c.name] = fleet.PlannedRefuge(self, plan.among[c.name]).Address
-	}
-	return plan.chosen[c.name]
-}
-
-// lineUpCameras returns the middle of each camera's stretch, if the relay's clients are laid from 0 to 1 in the order of their cameras' names.
-func (r *Relay) lineUpCameras() map[string]float64 {
+// planRefuges gives each camera the relay in another region for its clients. They are laid from 0 to 1 in the order
+// of their cameras' names, and each camera goes by the middle of its stretch. This relay is the last of fleet.
+func (r *Relay) planRefuges(fleet placement.Fleet) {
 	const publisher = 0.1 // of a viewer, so that cameras which nobody watches are spread too
-	among, total := make(map[string]float64, len(r.cameras)), 0.0
-	for _, name := range slices.Sorted(maps.Keys(r.cameras)) {
-		clients := float64(r.cameras[name].seated) + publisher
-		among[name], total = total+clients/2, total+clients
+	refuges := fleet.Refuges(fleet[len(fleet)-1])
+	if !refuges.Any() {
+		return
 	}
-	for name := range among {
-		among[name] /= total
+	cameras, total, before := r.camerasByName(), 0.0, 0.0
+	for _, c := range cameras {
+		total += float64(c.seated) + publisher
 	}
-	return among
+	for _, c := range cameras {
+		clients := float64(c.seated) + publisher
+		c.plannedRefuge = refuges.Planned(r.regionsFor(c.name), (before+clients/2)/total).Address
+		before += clients
+	}
 }
 
 // holdSeat reserves a seat for a viewer that insists, where a region's loss would crowd this one. Nobody has kept seats for

@@ -133,15 +133,12 @@ func TestACamerasOrderFollowsItsPeersWithoutRankingThemAgainWhenOneComesOrGoes(t
 func TestInALargeFleetACameraLooksAtAllRelaysSeldomButAtOnceWhenOneLeaves(t *testing.T) {
 	b, say := newFleet(158)
 	id, _ := b.offer(insister)
-	c, looks := b.cameras["cam"], 0
+	c := b.cameras["cam"]
 	for range 20 {
-		b.regions.scratch = nil
 		b.ping(id, 1, b.now)
-		if b.run(reviewEvery); b.regions.scratch != nil {
-			looks++
-		}
+		b.run(reviewEvery)
 	}
-	if looks == 0 || looks > 5 {
+	if looks := c.looks; looks == 0 || looks > 5 {
 		t.Errorf("it looked at all relays in %d of 20 reviews", looks)
 	}
 	leaver := b.cluster.LastLoad(c.standby)

@@ -21,6 +21,8 @@ const (
 	joinMemory = 250 * time.Millisecond
 	// hotFor outlasts a failover, after which the camera's new relay does not know at first that it is hot.
 	hotFor = 10 * time.Second
+	// Only a fleet of over 64 relays beats more slowly than slowBeat.
+	slowBeat = time.Second
 )
 
 // spill is how hot a camera is.
@@ -70,6 +72,17 @@ func (c *camera) doors(now units.Instant) int {
 
 // spreads reports whether a camera's viewers and standbys are placed by the relays' loads: always with zones, and without them for a crowd.
 func (r *Relay) spreads(name string) bool { return r.zoned() || r.claimOn(name).Doors > 0 }
+
+// claimedDoor is the door that the camera's claim names. A large fleet is told of one only for a camera that is hot or moving,
+// since peers know from its beats that a relay has no room. To say so in each claim would cost a look at every relay
+// in each review, and a roster to every peer whenever the room came or went.
+func (c *camera) claimedDoor(now units.Instant) session.Address {
+	r := c.r
+	if r.zoned() && r.cluster.Beat() > slowBeat && c.seated < max(1, r.config.Capacity/hotShare) && !c.bound(now) {
+		return r.config.Address
+	}
+	return c.door(now)
+}
 
 // doorInRegion returns where the next viewer of a camera that publishes here should go.
 func (c *camera) doorInRegion(now units.Instant) session.Address {

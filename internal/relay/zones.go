@@ -24,7 +24,7 @@ const reroutedBy = 30 * time.Millisecond
 type regions struct {
 	least   map[string]time.Duration // the shortest round trip to each
 	nearest []string
-	scratch placement.Fleet // for acrossZones
+	changes uint64 // of that
 }
 
 func (r *Relay) zoned() bool { return r.config.Zone != "" }
@@ -42,9 +42,13 @@ func (r *Relay) measureRegions(now units.Instant) units.Instant {
 			least[region] = min(cmp.Or(least[region], old), old)
 		}
 	}
-	r.regions.least, r.regions.nearest = least, slices.SortedFunc(maps.Keys(least), func(a, b string) int {
+	nearest := slices.SortedFunc(maps.Keys(least), func(a, b string) int {
 		return cmp.Or(cmp.Compare(least[a], least[b]), cmp.Compare(a, b))
 	})
+	if !slices.Equal(nearest, r.regions.nearest) {
+		r.regions.changes++
+	}
+	r.regions.least, r.regions.nearest = least, nearest
 	r.reviewRefuges(now)
 	return now.Add(time.Second)
 }
@@ -65,8 +69,12 @@ func (r *Relay) rank(name string, relays []session.Address) []session.Address {
 	for i, relay := range relays {
 		fleet[i] = placement.Relay{Address: relay, Zone: r.zoneOf(relay), Weight: cmp.Or(r.cluster.LastLoad(relay).Weight, r.config.Capacity)}
 	}
-	// Relays that have no zone are taken to be near, as they are while a cluster is being given zones.
-	return placement.Rank(name, fleet, append([]string{r.regionOf(name), r.config.Zone.Region(), ""}, r.regions.nearest...)).Addresses()
+	return placement.Rank(name, fleet, r.regionsFor(name)).Addresses()
+}
+
+// regionsFor returns the regions in a camera's order. Relays that have no zone are taken to be near, as they are while a cluster is being given zones.
+func (r *Relay) regionsFor(name string) []string {
+	return append([]string{r.regionOf(name), r.config.Zone.Region(), ""}, r.regions.nearest...)
 }
 
 // regionOf returns the region that a camera publishes in, or else this one.
@@ -86,10 +94,7 @@ func (r *Relay) describe(now units.Instant, relay session.Address) placement.Rel
 }
 
 func (r *Relay) fleet(now units.Instant, relays []session.Address) placement.Fleet {
-	return r.appendFleet(make(placement.Fleet, 0, len(relays)), now, relays)
-}
-
-func (r *Relay) appendFleet(fleet placement.Fleet, now units.Instant, relays []session.Address) placement.Fleet {
+	fleet := make(placement.Fleet, 0, len(relays))
 	for _, relay := range relays {
 		fleet = append(fleet, r.describe(now, relay))
 	}
@@ -132,8 +137,7 @@ func (r *Relay) lastResort(now units.Instant, address session.Address) bool {
 // acrossZones returns a route that outlasts this relay's zone. sources are the relays that have the camera, or would next.
 func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry bool) []session.Address {
 	r := c.r
-	r.regions.scratch = r.appendFleet(r.regions.scratch[:0], now, r.butStrangers(now, c.order()))
-	fleet, self := r.regions.scratch, r.describe(now, r.config.Address)
+	fleet, self := r.fleet(now, r.butStrangers(now, c.order())), r.describe(now, r.config.Address)
 	sources = firstDistinct(routeLength, self.Address, slices.Clone(r.butStrangers(now, sources)))
 	var afar []session.Address
 	if !c.local(now) && fleet.StandsByNear(self) { // a standby here has a pull of its own
@@ -152,7 +156,7 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 		sources = fallbacks[:1]
 	}
 	// The hash's choice then comes second, for a viewer whose handshake with the first loses a packet.
-	if refuge, i := c.plannedRefuge(now, self, fleet), slices.IndexFunc(fallbacks, r.far); refuge != "" && i >= 0 {
+	if refuge, i := c.plannedRefuge, slices.IndexFunc(fallbacks, r.far); i >= 0 && r.describe(now, refuge).Open {
 		fallbacks = slices.Concat(fallbacks[:i], []session.Address{refuge}, fallbacks[i:])
 		if len(afar) > 0 && !dry {
 			afar = slices.Insert(afar, 0, refuge)
@@ -175,19 +179,27 @@ func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, s
 	switch {
 	case c.move.to != "":
 		return c.move.to
-	case c.claimed && c.claim.Doors > 2 && !c.twinned && !pressed && len(standbys) > 0:
+	case c.needsTwin() && !pressed && len(standbys) > 0:
 		// Its standby is early in the order, and so about to get a share of the crowd as well.
 		c.twinned, c.reseatUntil = true, now.Add(aimFor)
 		return twin()
 	case source.Address != "" && !isCopy:
 		return source.Address
-	case standbys.Has(c.standby), len(standbys) == 0, c.awaitsTurn(now), c.awaitsTurnToLeave(now):
+	case standbys.Has(c.standby), len(standbys) == 0:
+		return c.standby
+	}
+	c.memo.provisional = true
+	switch {
+	case c.awaitsTurn(now), c.awaitsTurnToLeave(now):
 		return c.standby
 	case isCopy:
 		return twin()
 	}
 	return standbys.WithRoom(c.seated).Address
 }
+
+// needsTwin reports whether a crowd is joining a camera that publishes here, and has yet to be given a standby of its own.
+func (c *camera) needsTwin() bool { return c.claimed && c.claim.Doors > 2 && !c.twinned }
 
 // awaitsTurn reports whether standbys that work are to stay a little longer. When a zone comes up, all of them should go there, but not at once.
 func (c *camera) awaitsTurn(now units.Instant) bool {

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
@@ -18,8 +17,7 @@ func TestEachRefugeIsSentTheSameShareOfItsFreeSeats(t *testing.T) {
 	for _, r := range f[:6] {
 		viewers := r.Weight - r.Free
 		for v := range viewers {
-			order := Rank(fmt.Sprint("camera", v), f, []string{"eu", "us", "ap"})
-			sent[order.PlannedRefuge(r, (float64(v)+0.5)/float64(viewers)).Address]++
+			sent[f.Refuges(r).Planned([]string{"eu", "us", "ap"}, (float64(v)+0.5)/float64(viewers)).Address]++
 		}
 	}
 	for _, r := range f[6:] {
@@ -40,7 +38,7 @@ func TestARefugeIsPlannedOnlyWhereTheNextRegionWouldBeCrowded(t *testing.T) {
 	}{{50, 100, ""}, {51, 100, "us/a#1"}, {51, 0, ""}} {
 		f := fleetOf("eu/a#1", "us/a#1")
 		f[0].Free, f[1].Free = 100-tc.viewers, tc.free
-		if got := f.PlannedRefuge(f[0], 0.5).Address; got != tc.want {
+		if got := f.Refuges(f[0]).Planned([]string{"eu", "us"}, 0.5).Address; got != tc.want {
 			t.Errorf("for %d viewers and %d free seats, got %q", tc.viewers, tc.free, got)
 		}
 	}
