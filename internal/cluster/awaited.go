@@ -17,23 +17,57 @@ type awaiting struct {
 	awaitUntil units.Instant   // zero once it is over
 }
 
-// Cameras returns what to save for the next process: the name of each that is live, or may be about to be, and whether it is this relay's own.
-func (d *Directory) Cameras() map[string]bool {
-	all := make(map[string]bool, len(d.locations)+len(d.own))
-	maps.Copy(all, d.awaited)
-	for camera := range d.vanished {
-		all[camera] = false
-	}
-	for camera := range d.locations {
-		all[camera] = false
-	}
-	for camera := range d.own {
-		all[camera] = true
-	}
-	return all
+// CameraNews is what to save for the next process.
+type CameraNews struct {
+	// Live has cameras that are live, or may be about to be, and whether each is this relay's own.
+	Live map[string]bool
+	// Gone has some that are neither. If Whole is set, so are all that are not in Live.
+	Gone  []string
+	Whole bool
 }
 
-// Await takes the Cameras of the last process.
+// CameraNews returns all that may have changed since the last call. Other relays' cameras cost nothing until they come or go.
+func (d *Directory) CameraNews() CameraNews {
+	news, touched := CameraNews{Live: map[string]bool{}, Whole: d.touched == nil}, d.touched
+	maps.Copy(news.Live, d.awaited)
+	for camera := range d.vanished {
+		news.Live[camera] = false
+	}
+	for camera := range d.own {
+		news.Live[camera] = true
+	}
+	d.touched = maps.Clone(news.Live) // these end without being located anew
+	located := func(camera string) {
+		_, own := d.own[camera]
+		news.Live[camera] = own
+	}
+	if news.Whole {
+		for camera := range d.locations {
+			located(camera)
+		}
+	}
+	for _, cameras := range []map[string]bool{touched, d.touched} {
+		for camera := range cameras {
+			if _, ok := d.locations[camera]; ok {
+				located(camera)
+			} else if _, live := news.Live[camera]; !live {
+				news.Gone = append(news.Gone, camera)
+			}
+		}
+	}
+	return news
+}
+
+// touch notes that a camera has got a location, or lost it. If that is not asked about in time, the next news is whole.
+func (d *Directory) touch(camera string) {
+	if len(d.touched) >= maxCameras {
+		d.touched = nil
+	} else if d.touched != nil {
+		d.touched[camera] = true
+	}
+}
+
+// Await takes the cameras that the last process saved.
 func (d *Directory) Await(now units.Instant, cameras map[string]bool) {
 	d.awaiting = awaiting{maps.Clone(cameras), now.Add(ExpectedFor)}
 }

@@ -1,10 +1,14 @@
 package cluster
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/protocol/control"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -12,7 +16,7 @@ import (
 func (w *world) restart(m *member) *member {
 	m.dead = true
 	next := w.join(m.self)
-	next.Await(w.now, m.Cameras())
+	next.Await(w.now, m.CameraNews().Live)
 	return next
 }
 
@@ -102,6 +106,38 @@ func TestNobodyDeniesACameraWhoseRelayIsBackWithAnEmptyDisk(t *testing.T) {
 		w.busDown = false
 		if w.run(2 * ExpectedFor); !a.denies("drone") || !b.denies("drone") || !a.listsAll() {
 			t.Errorf("the Bus was down: %t, and the camera is awaited for good", busDown)
+		}
+	}
+}
+
+func TestCameraNewsAddsUpToTheWholeAndLeavesOutWhatIsAsItWas(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	a, random, saved := w.members[0], rand.New(rand.NewPCG(1, 1)), map[string]bool{}
+	for i := range 200 {
+		w.members[1].Claim(w.now, Claim{Camera: fmt.Sprint("mast-", i)})
+	}
+	a.Await(w.now, map[string]bool{"drone-0": true, "drone-1": false, "mast-0": true, "lost": true})
+	w.run(time.Second)
+	maps.Copy(saved, a.CameraNews().Live)
+	for step := range 300 {
+		m, camera := w.members[random.IntN(3)], fmt.Sprint("drone-", random.IntN(8))
+		if random.IntN(3) == 0 {
+			m.Claim(w.now, Claim{Camera: camera, Epoch: control.Epoch(step)})
+		} else {
+			m.Disclaim(camera)
+		}
+		w.run(time.Duration(random.IntN(1500)) * time.Millisecond)
+		news := a.CameraNews()
+		maps.Copy(saved, news.Live)
+		for _, camera := range news.Gone {
+			delete(saved, camera)
+		}
+		touched := a.touched
+		a.touched = nil
+		whole := a.CameraNews()
+		a.touched = touched
+		if !maps.Equal(saved, whole.Live) || news.Whole || len(news.Live)+len(news.Gone) > 10 {
+			t.Fatalf("step %d: with %+v, %d cameras are saved, of %d", step, news, len(saved), len(whole.Live))
 		}
 	}
 }

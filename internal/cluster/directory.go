@@ -47,6 +47,7 @@ type Directory struct {
 	awaiting
 	own       map[string]Claim
 	locations map[string]Location // claimed by peers
+	touched   map[string]bool     // since the last CameraNews; nil if the next is to be whole
 	sightings map[string]sighting
 	// vanished has the cameras whose claims were withdrawn while they were sending.
 	// Each may be failing over, or giving way to a spare, and word of the next claim comes later.
@@ -191,6 +192,9 @@ func (d *Directory) weigh(now units.Instant, p *peer, claim Claim) {
 	if ok && held.Relay != p.Address && !d.beaten(held, claim) {
 		return
 	}
+	if !ok {
+		d.touch(claim.Camera)
+	}
 	d.locations[claim.Camera] = Location{Claim: claim, Relay: p.Address}
 	if d.Moved != nil && !claim.Dry && (held.Relay != p.Address || held.Dry) {
 		d.Moved(now, claim.Camera)
@@ -220,6 +224,7 @@ func (d *Directory) unlocate(now units.Instant, camera string, from *peer) {
 	}
 	d.vanish(now, from.Address, d.locations[camera].Claim, d.recent(now, from))
 	delete(d.locations, camera)
+	d.touch(camera)
 	d.weighOthers(now, camera, from)
 }
 

@@ -36,7 +36,7 @@ func (s *Server) recallMembers(known memberfile.Known, whole bool) {
 			node.Merge(now, now, known.Relays)
 			node.RecallTrueNames(now, known.TrueNames)
 		}
-		node.Await(now, known.Cameras)
+		node.Await(now, known.Cameras.Live)
 		if whole {
 			node.SetForgetful(false)
 		}
@@ -47,7 +47,7 @@ func (s *Server) recallMembers(known memberfile.Known, whole bool) {
 func (s *Server) noteMembers() *memberfile.Known {
 	known, err := ask(s.life, s, func(r *relay.Relay, now units.Instant) *memberfile.Known {
 		node := r.Cluster()
-		return &memberfile.Known{At: time.Now(), Relays: node.Records(now)[1:], TrueNames: node.TrueNames(), Edges: node.EdgeWords(now), Cameras: node.Cameras()}
+		return &memberfile.Known{At: time.Now(), Relays: node.Records(now)[1:], TrueNames: node.TrueNames(), Edges: node.EdgeWords(now), Cameras: node.CameraNews()}
 	})
 	if err == nil {
 		known.Reports, known.Upstream = s.edges.list(known.At), s.upstream.knownSpares()

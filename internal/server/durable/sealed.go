@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
 )
@@ -93,4 +95,25 @@ func ReadList[T any](f *File, firstField string) (records Records[T], err error)
 // WriteList makes a File such a list.
 func WriteList[T any](f *File, records Records[T]) error {
 	return f.Replace(func(w io.Writer) error { return json.NewEncoder(w).Encode(records) })
+}
+
+// WriteListWith is WriteList, with more records that are Sealed and encoded already.
+func WriteListWith[T any](f *File, records Records[T], more iter.Seq[[]byte]) error {
+	list, err := records.MarshalJSON()
+	if err != nil {
+		return err
+	}
+	return f.Replace(func(w io.Writer) error {
+		out, empty := bufio.NewWriterSize(w, 64<<10), len(records) == 0
+		out.Write(list[:len(list)-1]) // Flush returns the first error of any write
+		for record := range more {
+			if !empty {
+				out.WriteByte(',')
+			}
+			empty = false
+			out.Write(record)
+		}
+		out.WriteString("]\n")
+		return out.Flush()
+	})
 }

@@ -30,7 +30,7 @@ type Known struct {
 	Gateways []overview.Gateway
 
 	TrueNames map[session.Address]session.Address // by alias
-	Cameras   map[string]bool                     // true for the relay's own
+	Cameras   cluster.CameraNews                  // since the last Known
 	Upstream  *Upstream                           // nil except on an edge
 }
 
@@ -70,19 +70,25 @@ type File struct {
 	recall  func(k Known, whole bool)
 	current func() *Known
 	saved   map[string]int64 // when each fact last held
-	cameras map[string]bool  // those that were saved, which are too many to list as facts twice a second
+	cameras map[string]keptCamera
+}
+
+// keptCamera has its entry encoded once. A large fleet has too many to do that whenever one comes or goes.
+type keptCamera struct {
+	own   bool
+	entry []byte
 }
 
 // New returns the one in a directory. It is loaded into recall, and saved from current, unless that gives nil.
 func New(directory string, recall func(k Known, whole bool), current func() *Known) *File {
-	return &File{file: durable.File{Path: filepath.Join(directory, fileName), Merges: true}, recall: recall, current: current}
+	return &File{file: durable.File{Path: filepath.Join(directory, fileName), Merges: true}, recall: recall, current: current, cameras: map[string]keptCamera{}}
 }
 
 // Load recalls each entry that is whole, older by the time since it was saved.
 func (f *File) Load() error {
 	f.saved = nil
 	entries, err := durable.ReadList[entry](&f.file, "saved")
-	k := Known{At: time.Now(), TrueNames: map[session.Address]session.Address{}, Cameras: map[string]bool{}}
+	k := Known{At: time.Now(), TrueNames: map[session.Address]session.Address{}, Cameras: cluster.CameraNews{Live: map[string]bool{}, Whole: true}}
 	for _, e := range entries {
 		switch since := max(0, k.At.UnixMilli()-e.Saved); {
 		case e.Relay != nil:
@@ -100,7 +106,7 @@ func (f *File) Load() error {
 		case e.Alias != nil:
 			k.TrueNames[e.Alias.Address] = e.Alias.Of
 		case e.Camera != nil:
-			k.Cameras[e.Camera.Name] = e.Camera.Own
+			k.Cameras.Live[e.Camera.Name] = e.Camera.Own
 		case e.Upstream != nil:
 			k.Upstream = e.Upstream
 		}
@@ -135,17 +141,43 @@ func (f *File) Save() error {
 		entries, facts[fmt.Sprintln("upstream", *k.Upstream)] = append(entries, entry{Saved: at, Upstream: k.Upstream}), 0
 	}
 	recent := func(a, b int64) bool { return max(a-b, b-a) < refreshAfter.Milliseconds() }
-	if f.saved != nil && maps.EqualFunc(facts, f.saved, recent) && maps.Equal(k.Cameras, f.cameras) {
+	if changed := f.takeCameras(at, k.Cameras); !changed && f.saved != nil && maps.EqualFunc(facts, f.saved, recent) {
 		return nil
 	}
-	for name, own := range k.Cameras {
-		entries = append(entries, entry{Saved: at, Camera: &camera{name, own}})
-	}
-	err := durable.WriteList(&f.file, entries)
+	f.saved = nil
+	err := durable.WriteListWith(&f.file, entries, func(yield func([]byte) bool) {
+		for _, c := range f.cameras {
+			if !yield(c.entry) {
+				return
+			}
+		}
+	})
 	if err == nil {
-		f.saved, f.cameras = facts, maps.Clone(k.Cameras)
+		f.saved = facts
 	}
 	return err
+}
+
+// takeCameras brings them up to date, and reports whether that has changed any.
+func (f *File) takeCameras(at int64, news cluster.CameraNews) (changed bool) {
+	before := len(f.cameras)
+	if news.Whole {
+		maps.DeleteFunc(f.cameras, func(name string, _ keptCamera) bool {
+			_, live := news.Live[name]
+			return !live
+		})
+	}
+	for _, name := range news.Gone {
+		delete(f.cameras, name)
+	}
+	changed = len(f.cameras) < before
+	for name, own := range news.Live {
+		if kept, ok := f.cameras[name]; !ok || kept.own != own {
+			text, _ := durable.Sealed[entry]{Record: entry{Saved: at, Camera: &camera{name, own}}}.MarshalJSON() // its types cannot fail
+			f.cameras[name], changed = keptCamera{own, text}, true
+		}
+	}
+	return changed
 }
 
 // Unread is as in durable.Copy.
