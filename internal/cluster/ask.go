@@ -180,6 +180,7 @@ func (n *Node) Answered(now units.Instant, a Answer) {
 func (n *Node) Poll(now units.Instant) {
 	n.rounds = slices.DeleteFunc(n.rounds, func(r *Round) bool { return r.review(now) })
 	n.reviewOutlook(now)
+	n.reviewDoubtful(now)
 	n.callRoll(now)
 	n.gossip(now)
 	for _, p := range n.unheard { // so that its dead cameras are forgotten, and an alias is found out, though nobody asks for a list

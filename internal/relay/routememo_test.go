@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
@@ -14,7 +16,6 @@ import (
 // beatingFleet is a relay with one watched camera, among peers that beat on time.
 type beatingFleet struct {
 	*bench
-	say    func(Load)
 	loads  []Load
 	silent map[int]bool
 	viewer session.ID
@@ -24,7 +25,7 @@ type beatingFleet struct {
 
 func newBeatingFleet(relays int) *beatingFleet {
 	f := &beatingFleet{silent: map[int]bool{}}
-	f.bench, f.say = newFleet(0)
+	f.bench, _ = newFleet(0)
 	for i := range relays - 1 {
 		load := Load{Address: session.Address(fmt.Sprint("peer-", i)), Ready: true, Capacity: 1000, Weight: 1000, Room: 100, Zone: placement.Zone(fmt.Sprint("eu/", i%3))}
 		if i < 2 {
@@ -35,6 +36,14 @@ func newBeatingFleet(relays int) *beatingFleet {
 	}
 	f.viewer, _ = f.offer(insister)
 	return f
+}
+
+func (f *beatingFleet) say(load Load, claims ...cluster.Claim) {
+	message, _ := json.Marshal(struct {
+		Load
+		Claims []cluster.Claim `json:"claims"`
+	}{load, claims})
+	f.Heard(f.now, cluster.Subject, message)
 }
 
 // step lets the time between two reviews pass. Each peer whose beat is due may first change its load.
@@ -146,5 +155,30 @@ func TestAKeptRouteIsTheOneThatWouldBeChosenAfresh(t *testing.T) {
 		if kept < 100 {
 			t.Errorf("seed %d: only %d routes were kept", seed, kept)
 		}
+	}
+}
+
+func TestThePeersOutOfReachAreFoundAmongTheFewInDoubt(t *testing.T) {
+	f, random, found := newBeatingFleet(12), rand.New(rand.NewPCG(1, 1)), 0
+	for step := range 3000 {
+		i := random.IntN(len(f.loads))
+		switch relay := f.loads[i].Address; random.IntN(20) {
+		case 0:
+			f.silent[i] = random.IntN(3) == 0
+		case 1:
+			f.mute[relay] = random.IntN(3) == 0
+		case 2, 3, 4:
+			f.neighbour(f.now, relay)
+		}
+		f.step(func(*Load) {})
+		want := slices.DeleteFunc(f.Peers(), func(relay session.Address) bool { return !f.outOfReach(f.now, relay) })
+		slices.Sort(want)
+		if got := f.cluster.OutOfReach(f.now); !slices.Equal(got, want) {
+			t.Fatalf("step %d: %v are out of reach, and not %v", step, want, got)
+		}
+		found += len(want)
+	}
+	if found == 0 {
+		t.Error("none ever was")
 	}
 }

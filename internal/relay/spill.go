@@ -6,6 +6,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/cluster/placement"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -97,7 +98,12 @@ func (c *camera) doorInRegion(now units.Instant) session.Address {
 
 // placeInRegion returns the relay for a new viewer, from the door on, or "" if all are full.
 func (r *Relay) placeInRegion(now units.Instant, name string, door session.Address) session.Address {
-	order, origin := r.fleet(now, r.order(name)), r.describe(now, r.origin(now, name))
+	origin := r.describe(now, r.origin(now, name))
+	order := placement.Fleet{origin}
+	// Most viewers go to their camera's relay, and no other needs to be ranked for that.
+	if plain := door == origin.Address && origin.Open && origin.Room > 0 && r.claimOn(name).Doors <= 1 && !r.keepsNear(door); !plain {
+		order = r.fleet(now, r.order(name))
+	}
 	if origin.Address == "" {
 		origin = order[0]
 	}

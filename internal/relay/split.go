@@ -31,8 +31,8 @@ type scouting struct {
 // sundered reports whether several peers are out of reach. One alone would know itself to be cut off.
 func (r *Relay) sundered(now units.Instant) bool {
 	far := 0
-	for relay := range r.neighbours { // which include every peer that is gone
-		if r.outOfReach(now, relay) {
+	for _, relay := range r.cluster.OutOfReach(now) {
+		if r.neighbours[relay] != nil { // as is every peer that is gone
 			far++
 		}
 	}
@@ -42,10 +42,11 @@ func (r *Relay) sundered(now units.Instant) bool {
 // farSide returns the relays that are out of reach, with those first where another publisher is likeliest to be.
 func (c *camera) farSide(now units.Instant, s *source) []session.Address {
 	r := c.r
-	far := slices.DeleteFunc(slices.Clone(c.order()), func(relay session.Address) bool { return !r.outOfReach(now, relay) || r.stranger(now, relay) })
+	far := slices.DeleteFunc(r.cluster.OutOfReach(now), func(relay session.Address) bool { return !r.cluster.Knows(relay) || r.stranger(now, relay) })
 	if len(far) == 0 {
 		return nil
 	}
+	far = r.usableFirst(r.rank(c.name, far))
 	// Without the Bus, nothing is known of a relay that is no neighbour.
 	location, _ := r.cluster.Locate(c.name)
 	for _, relay := range []session.Address{location.Relay, s.partner} {

@@ -33,11 +33,16 @@ func (f Fleet) Doors(door session.Address, n int) Fleet {
 
 // Shuffled returns the relays in a random order, in which each comes first in proportion to its free seats.
 func (f Fleet) Shuffled(random *rand.Rand) Fleet {
-	waits := make(map[session.Address]float64, len(f))
-	for _, r := range f {
-		waits[r.Address] = random.ExpFloat64() / float64(max(r.Free, 1))
+	waits, places := make([]float64, len(f)), make([]int, len(f))
+	for i, r := range f {
+		waits[i], places[i] = random.ExpFloat64()/float64(max(r.Free, 1)), i
 	}
-	return slices.SortedFunc(slices.Values(f), func(a, b Relay) int { return cmp.Compare(waits[a.Address], waits[b.Address]) })
+	slices.SortFunc(places, func(a, b int) int { return cmp.Compare(waits[a], waits[b]) })
+	shuffled := make(Fleet, len(f))
+	for i, place := range places {
+		shuffled[i] = f[place]
+	}
+	return shuffled
 }
 
 // Seats returns the relays that have room, and then all that have a seat.
