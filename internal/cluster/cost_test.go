@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -111,5 +112,65 @@ func BenchmarkFleet(b *testing.B) {
 			report("newcomer", newcomer.heard, 1)
 			report("churn", f.cost(func() { f.churn(seconds*time.Second, 2*time.Second) }), seconds)
 		})
+	}
+}
+
+// flicker runs for a time in which one claim of each relay changes that often, as when a camera's first viewer comes or its last goes.
+func (f *fleet) flicker(length, every time.Duration) {
+	for range length / gather {
+		for _, m := range f.members {
+			if f.random.Int64N(int64(every)) < int64(gather) {
+				claim := m.roster()[0]
+				claim.Video.Resting = !claim.Video.Resting
+				m.Claim(f.now, claim)
+			}
+		}
+		f.run(gather)
+	}
+}
+
+func TestAClaimThatChangesCostsALargeFleetNoRoster(t *testing.T) {
+	const span = 6 * time.Second
+	f := newFleet(70, 30)
+	quiet := f.cost(func() { f.run(span) }).bytes
+	if busy := f.cost(func() { f.flicker(span, 4*time.Second) }).bytes; busy > quiet*3/2 {
+		t.Errorf("a relay hears %d bytes while claims change, and %d while they do not", busy, quiet)
+	}
+}
+
+func TestALargeFleetRepeatsANewClaimBeforeTheNextRoster(t *testing.T) {
+	f := newFleet(70, 1)
+	listener, speaker := f.members[0], f.members[1]
+	f.run(speaker.nextBeat.Sub(f.now) + gather)
+	f.launch(speaker)
+	speaker.next.Claims = nil // as if that were lost
+	f.run(repeatAfter + 2*gather)
+	listener.finds(t, fmt.Sprint("turbine-", f.cameras), speaker.self, "at the repeat")
+}
+
+func TestEachCamerasClaimantsAreCounted(t *testing.T) {
+	f := newFleet(5, 3)
+	for step := range 300 {
+		m, camera := f.members[f.random.IntN(len(f.members))], fmt.Sprint("turbine-", f.random.IntN(20))
+		switch f.random.IntN(30) {
+		case 0:
+			f.restart()
+		case 1:
+			f.members[0].Merge(f.now, f.now, []Record{{Address: m.self, Standing: Removed}})
+		case 2, 3, 4, 5, 6, 7, 8, 9, 10, 11:
+			m.Claim(f.now, Claim{Camera: camera, Dry: step%4 == 0})
+		default:
+			m.Disclaim(camera)
+		}
+		f.run(300 * time.Millisecond)
+		want := map[string]int{}
+		for _, p := range f.members[0].all {
+			for _, claim := range p.claims {
+				want[claim.Camera]++
+			}
+		}
+		if got := f.members[0].claimants; !maps.Equal(got, want) {
+			t.Fatalf("step %d: they are counted as %v, and are %v", step, got, want)
+		}
 	}
 }

@@ -47,6 +47,7 @@ type Directory struct {
 	awaiting
 	own       map[string]Claim
 	locations map[string]Location // claimed by peers
+	claimants map[string]int      // how many peers claim each camera
 	touched   map[string]bool     // since the last CameraNews; nil if the next is to be whole
 	sightings map[string]sighting
 	// vanished has the cameras whose claims were withdrawn while they were sending.
@@ -87,7 +88,20 @@ func (n *Node) Claim(now units.Instant, claim Claim) {
 	n.own[claim.Camera] = claim
 	n.next.Claims = append(n.next.Claims, claim)
 	n.Announce(now)
-	n.repeatAt = min(n.repeatAt, now.Add(repeatAfter))
+	n.repeatAt, n.changed = min(n.repeatAt, now.Add(repeatAfter)), append(n.changed, claim.Camera)
+}
+
+// repeatNews says again the claims that have changed. Where beats are slow, some claim changes between any two,
+// and whole rosters would be most of what relays send each other. Only a roster can withdraw a claim, though.
+func (n *Node) repeatNews(now units.Instant) {
+	if withdrawing := n.beats == 0; withdrawing || n.Beat() == leastBeat {
+		n.next.Roster = true
+	} else {
+		for _, camera := range n.changed {
+			n.Repeat(camera)
+		}
+	}
+	n.nextAt, n.repeatAt, n.changed = now, units.Never, nil
 }
 
 // Repeat has the next beat say a claim again. Peers go by the best claim on a
@@ -139,13 +153,15 @@ func (d *Directory) learn(now units.Instant, p *peer, a announcement) {
 			d.faded[claim.Camera] = now
 		}
 	}
-	if p.claims = p.claims.with(taken); a.Roster {
-		for _, claim := range before {
-			if camera := claim.Camera; !p.claims.has(camera) {
-				d.unlocate(now, camera, p)
-				if _, located := d.locations[camera]; !located && (!a.Ready || a.Draining) {
-					d.orphanedAt = now
-				}
+	p.claims = p.claims.with(taken)
+	for camera := range p.claims.without(before) {
+		d.claimants[camera]++
+	}
+	if a.Roster {
+		for camera := range before.without(p.claims) {
+			d.unlocate(now, camera, p)
+			if _, located := d.locations[camera]; !located && (!a.Ready || a.Draining) {
+				d.orphanedAt = now
 			}
 		}
 		// What comes first after a cut may have waited in a socket since it began.
@@ -209,16 +225,17 @@ func (d *Directory) beaten(held Location, by Claim) bool {
 func (d *Directory) withdraw(now units.Instant, p *peer, but claims) {
 	before := p.claims
 	p.claims = slices.DeleteFunc(slices.Clone(before), func(claim Claim) bool { return !but.has(claim.Camera) })
-	for _, claim := range before {
-		if !but.has(claim.Camera) {
-			d.unlocate(now, claim.Camera, p)
-		}
+	for camera := range before.without(but) {
+		d.unlocate(now, camera, p)
 	}
 }
 
 // unlocate withdraws a peer's claim. The best of those that it had beaten takes its
 // place: a camera that is restarted begins again at the lowest epoch.
 func (d *Directory) unlocate(now units.Instant, camera string, from *peer) {
+	if d.claimants[camera]--; d.claimants[camera] == 0 {
+		delete(d.claimants, camera)
+	}
 	if d.locations[camera].Relay != from.Address {
 		return
 	}
@@ -232,6 +249,9 @@ func (d *Directory) unlocate(now units.Instant, camera string, from *peer) {
 func (d *Directory) weighOthers(now units.Instant, camera string, from *peer) {
 	if held, ok := d.locations[camera]; ok && held.Relay != from.Address {
 		return
+	}
+	if others := d.claimants[camera]; others == 0 || others == 1 && from.claims.has(camera) {
+		return // as for nearly every camera that ends, anywhere in the fleet
 	}
 	for _, p := range d.list {
 		if at, ok := p.claims.search(camera); ok && p != from && !p.claims[at].Dry && d.current(now, p) {

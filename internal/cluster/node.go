@@ -117,13 +117,14 @@ type Node struct {
 	next     announcement // what is waiting to be said
 	nextAt   units.Instant
 	repeatAt units.Instant
+	changed  []string // the cameras whose claims are then to be repeated
 	budget   newsBudget
 }
 
 // Join starts listening to the cluster.
 func Join(now units.Instant, c Config) *Node {
 	n := &Node{config: c, edges: map[string]*edge{}, nextBeat: now, nextAt: units.Never, repeatAt: units.Never}
-	n.Directory = Directory{Peers: newPeers(now, c), own: map[string]Claim{}, locations: map[string]Location{}, sightings: map[string]sighting{}, vanished: map[string]vanishing{}, faded: map[string]units.Instant{}, disputes: disputes{}}
+	n.Directory = Directory{Peers: newPeers(now, c), own: map[string]Claim{}, locations: map[string]Location{}, claimants: map[string]int{}, sightings: map[string]sighting{}, vanished: map[string]vanishing{}, faded: map[string]units.Instant{}, disputes: disputes{}}
 	n.caughtUp = len(c.Seeds) > 0 && len(n.list) == 0
 	c.Bus.Subscribe(inbox(c.Self))
 	c.Bus.Subscribe(Subject)
@@ -190,7 +191,7 @@ func (n *Node) Advance(now units.Instant) units.Instant {
 		n.catchUp(now)
 	}
 	if now >= n.repeatAt {
-		n.next.Roster, n.nextAt, n.repeatAt = true, now, units.Never
+		n.repeatNews(now)
 	}
 	switch {
 	case now >= n.nextBeat:
