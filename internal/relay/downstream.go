@@ -17,6 +17,7 @@ type downstream struct {
 	sender *upload.Sender // nil until the session opens
 	heard  units.Instant
 	spoke  bool // since it opened
+	needs  repeats[control.Need]
 	need   control.Need
 	head   session.Address // of its region, if that is another
 	edge   fromEdge
@@ -66,7 +67,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 		d.uplink.receive(now, arrived, d.id, datagram)
 		c.askThrough(now)
 	case kind == control.KindNeed:
-		if need, ok := decode[control.Need](c.r, body); ok {
+		if need, ok := d.needs.decode(c.r, body); ok {
 			need = d.edge.believed(need)
 			c.noteEdgesSpare(now, d.edge)
 			if d.need = need; need.Link != nil {

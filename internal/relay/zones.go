@@ -67,7 +67,11 @@ func (r *Relay) rank(name string, relays []session.Address) []session.Address {
 	}
 	fleet := make(placement.Fleet, len(relays))
 	for i, relay := range relays {
-		fleet[i] = placement.Relay{Address: relay, Zone: r.zoneOf(relay), Weight: cmp.Or(r.cluster.LastLoad(relay).Weight, r.config.Capacity)}
+		load := r.cluster.LastLoad(relay)
+		if relay == r.config.Address {
+			load.Zone = r.config.Zone
+		}
+		fleet[i] = placement.Relay{Address: relay, Zone: load.Zone, Weight: cmp.Or(load.Weight, r.config.Capacity)}
 	}
 	return placement.Rank(name, fleet, r.regionsFor(name)).Addresses()
 }
