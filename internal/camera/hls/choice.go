@@ -16,7 +16,7 @@ const (
 	starvedAfter, betterEvery = 2, 10
 	// leastGrowth is how many looks must find more segments. After a stall of them all, any rendition may be the first to have more.
 	leastGrowth = 2
-	// mostLag is how many segments a rendition may be behind another. If its numbers differ, only more than that show that it outlasts one that has ended.
+	// mostLag is how many segments a rendition may be behind another. If its numbers and timestamps differ, only more than that show that it outlasts one that has ended.
 	mostLag = 10
 )
 
@@ -26,7 +26,8 @@ type choice struct {
 	rank     int
 	noVideo  map[int]bool
 	seen     map[int]growth
-	servedAt time.Time // when the chosen one last brought a segment
+	compared map[int]int64 // each one's last segment whose pictures have been
+	servedAt time.Time     // when the chosen one last brought a segment
 	lookedAt time.Time
 }
 
@@ -47,7 +48,8 @@ func (c *choice) offer(master *playlist, at *url.URL) {
 }
 
 func (c *choice) choose(now time.Time, rank int) {
-	c.rank, c.servedAt, c.lookedAt, c.seen = rank, now, now, map[int]growth{}
+	c.rank, c.servedAt, c.lookedAt = rank, now, now
+	c.seen, c.compared = map[int]growth{}, map[int]int64{}
 }
 
 // served says that a segment has been read, so the lesser renditions are of no more interest.
@@ -144,18 +146,29 @@ func (f *Follower) lookAround(ctx context.Context) {
 			continue
 		}
 		before, leadsInto := f.choice.grown(rank, list), f.position.leadsInto(list)
+		if exhausted := f.Ended() && f.Exhausted(); exhausted && before != nil && !leadsInto {
+			if from, found := f.sequel(ctx, rank, list); found {
+				f.changeTo(rank, from, list, list)
+				return
+			}
+		}
 		hasNoMore := list.ended && (!leadsInto || list.last() < f.position.next())
 		mayOnlyLag := f.position.list.ended && !leadsInto && before != nil && !f.position.leadsInto(before) && list.last()-before.last() <= mostLag
 		if !starved && !leadsInto || before == nil || hasNoMore || mayOnlyLag || !f.hasNewest(ctx, list, patience) {
 			continue
 		}
-		now := time.Now()
-		f.choose(now, rank)
-		f.position.changeTo(now, before, list, f.begun)
-		f.schedule.seek(now, list.target)
-		f.failing, f.afterGap = false, true
+		f.changeTo(rank, f.position.next(), before, list)
 		return
 	}
+}
+
+// changeTo reads another rendition from one of its numbers on.
+func (f *Follower) changeTo(rank int, from int64, before, list *playlist) {
+	now := time.Now()
+	f.choose(now, rank)
+	f.position.changeTo(now, from, before, list, f.begun)
+	f.schedule.seek(now, list.target)
+	f.failing, f.afterGap = false, true
 }
 
 // hasNewest reports whether a playlist's server has its newest segment.

@@ -2,6 +2,7 @@
 // It asks again for a segment that fails, follows a packager that restarts, and outlives a server that is down. It parses no video.
 //
 // playlist.go, variant.go and manifest.go read the lists, choice.go says which rendition to read, position.go which segments are new, and schedule.go when to ask for more.
+// unseen.go, content.go and leftover.go ask the server which flight a list or a file is of.
 // fetch.go makes one request, and segment.go makes it again. journal/decisions/cameras/reading-hls-in-go.md has the reasons.
 package hls
 
@@ -30,6 +31,8 @@ type Config struct {
 	Failed func(why error)
 	// Chosen, if set, is told of each change of rendition. The best has the rank 0.
 	Chosen func(rank int)
+	// Compare, if set, reads a segment that may have no new video. Only its format, Init and Key are set.
+	Compare func(s *Segment, body io.Reader) Content
 }
 
 // Follower is one reader's place in a playlist.
@@ -41,6 +44,7 @@ type Follower struct {
 	resolved   time.Time
 	position   position
 	schedule   schedule
+	files      fileClock
 	lastPoll   time.Duration // took so long, up to half of mostPatience
 	answered   time.Time     // when the playlist last came
 	blind      time.Duration // the longest that it has failed for, since one was believed
@@ -231,10 +235,10 @@ func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (ad
 	} else if !doubted {
 		return f.position.follow(now, list), nil
 	}
-	f.fetcher.forgetKey()
-	sum, err := f.checksumOf(ctx, witness)
-	if err == nil && sum != was.sum && f.position.doubtsEnd { // a server that makes each answer afresh would have its film read for ever
-		if again, err := f.checksumOf(ctx, witness); err != nil || again != sum {
+	sum, content, err := f.inspect(ctx, witness)
+	same := sum == was.sum || content.Given && list.ended
+	if err == nil && !same && f.position.doubtsEnd { // a server that makes each answer afresh would have its film read for ever
+		if again, _, err := f.inspect(ctx, witness); err != nil || again != sum {
 			return nil, err
 		}
 	}
@@ -242,25 +246,12 @@ func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (ad
 	case errors.Is(err, tap.Status(http.StatusNotFound)), err == errPage: // it has just been deleted, and proves nothing
 	case err != nil:
 		return nil, err
-	case sum != was.sum:
+	case !same:
 		return f.position.restart(now, list), nil
 	default:
 		f.position.confirm(witness, was)
 	}
 	return f.position.follow(now, list), nil
-}
-
-func (f *Follower) checksumOf(ctx context.Context, e entry) (sum checksum, err error) {
-	a, err := f.fetcher.open(ctx, e.resource, f.patience())
-	if err != nil {
-		return sum, err
-	}
-	defer a.close()
-	if err := (&Segment{answer: a}).sniff(); err != nil && err != errFormat && err != io.EOF {
-		return sum, err
-	}
-	_, err = io.Copy(&sum, a)
-	return sum, err
 }
 
 // pollUntil returns at a time, and asks for the playlist whenever that is due before.

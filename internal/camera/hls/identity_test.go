@@ -7,6 +7,7 @@ import (
 	"crypto/cipher"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -350,4 +351,103 @@ func TestAPageInPlaceOfAFinishedFlightsSegmentsIsNoSecondFlight(t *testing.T) {
 			t.Errorf("a segment is owed: %v", f.retrying)
 		}
 	})
+}
+
+func TestARenditionWithOtherNumbersIsReadThoughItOutlastsTheBestOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ends := map[string]int{"best": 10, "lesser": 16}
+		p := newPackager()
+		p.window = 20
+		p.offerTwo(func(_ context.Context, rendition, file string) (*http.Response, error) {
+			if !isList(file) {
+				return nil, nil
+			}
+			made := min(p.made(0), ends[rendition])
+			list := strings.Replace(p.list(made), "SEQUENCE:1", fmt.Sprint("SEQUENCE:", len(rendition)), 1)
+			if made == ends[rendition] {
+				list += "#EXT-X-ENDLIST\n"
+			}
+			return whole(list), nil
+		})
+		p.follow(t, 40).want(t, ends["lesser"])
+	})
+}
+
+func TestACopyThatLagsJustAfterAJoinIsNoSecondFlightThoughNothingIsDatedOrNumbered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const joined, made, lag = 30, 45, 8
+		p := newPackager()
+		p.began, p.window = p.began.Add(-(joined-3)*length), 12
+		p.name = func(n int) string { return fmt.Sprintf("%c%c.ts", 'a'+n%26, 'a'+n/26) }
+		p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+			if now := p.made(0); isList(path) && now > joined && now < joined+5 {
+				return whole(p.list(now - lag)), nil
+			}
+			return nil, nil
+		}
+		if got := p.follow(t, made).got; !slices.IsSorted(got) {
+			t.Errorf("it gives segments twice or out of order: %v", got)
+		} else if len(got) != made-joined+fromEnd {
+			t.Errorf("it gives %v", got)
+		}
+	})
+}
+
+func TestAFinishedFlightWhoseSegmentsAreRemuxedInPlaceIsNotReadAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const made = 3
+		p := newPackager()
+		nullPacket := fmt.Sprintf("\x47\x1f\xff\x10%184s", "")
+		p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
+			if isList(path) {
+				return whole(p.list(made) + "#EXT-X-ENDLIST\n"), nil
+			}
+			return nil, nil
+		}
+		p.bytes = func(n int) []byte {
+			return append(video(n), strings.Repeat(nullPacket, min(1, p.made(0)-made))...)
+		}
+		if got := p.follow(t, 40).got; len(got) != made {
+			t.Errorf("it gives %v", got)
+		}
+	})
+}
+
+func TestALeftoverIsNotReadThoughItIsTheFirstSegmentAndItsManifestHasNoUsefulDate(t *testing.T) {
+	for rule, tc := range map[string]struct {
+		dated bool
+		early time.Duration
+	}{
+		"the manifest has no date":                  {false, 0},
+		"it was written before its start":           {true, 0},
+		"its server dates every file early as well": {true, 24 * time.Hour},
+	} {
+		t.Run(rule, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const earlier = 100
+				p := &publisher{packager: newPackager(), layout: layouts[byClock]}
+				dated := func(at time.Time) http.Header {
+					return http.Header{"Last-Modified": {at.Add(-tc.early).UTC().Format(http.TimeFormat)}}
+				}
+				p.fault = func(ctx context.Context, path string, nth int) (*http.Response, error) {
+					if isList(path) {
+						answer, err := p.answer(ctx, path, nth)
+						if tc.dated {
+							answer.Header = dated(p.filmed(0).Add(-time.Minute))
+						}
+						return answer, err
+					}
+					n := testkit.Must(strconv.Atoi(path[1:])) - 1
+					written := p.filmed(max(n+1, 3)).Add(length / 4) // its packager is held up at first
+					if written.After(time.Now()) {
+						n, written = n+earlier, written.Add(-time.Hour)
+					}
+					answer := whole(string(video(n)))
+					answer.Header = dated(written)
+					return answer, nil
+				}
+				p.follow(t, 20).want(t, 20)
+			})
+		})
+	}
 }

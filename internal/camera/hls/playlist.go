@@ -115,7 +115,8 @@ type playlist struct {
 	ended    bool
 	trimmed  bool      // it had too many segments, and the oldest are left out
 	epoch    time.Time // when a live manifest says that its presentation began
-	modified time.Time // a manifest, if its server says
+	// upcoming returns a segment that a manifest will offer within a target duration.
+	upcoming func() resource
 }
 
 func (p *playlist) first() int64 { return p.segments[0].number }

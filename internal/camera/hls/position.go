@@ -239,17 +239,17 @@ func (p *position) next() int64 {
 
 // leadsInto reports whether another rendition's playlist has the next segment, or will have it next.
 // Packagers number their renditions alike, though only their timestamps must match (§6.2.4).
-func (p *position) leadsInto(list *playlist) bool {
-	return list.first() <= p.next() && p.next() <= list.last()+1
-}
+func (p *position) leadsInto(list *playlist) bool { return list.reaches(p.next()) }
 
-// changeTo takes another rendition's playlist, and one that it had before. Nothing is lost before a segment has been given.
-func (p *position) changeTo(now time.Time, before, list *playlist, begun bool) {
-	from, first := p.next(), list
-	if !p.leadsInto(list) {
+func (p *playlist) reaches(number int64) bool { return p.first() <= number && number <= p.last()+1 }
+
+// changeTo takes the next number that is wanted, another rendition's playlist, and one that it had before. Nothing is lost before a segment has been given.
+func (p *position) changeTo(now time.Time, from int64, before, list *playlist, begun bool) {
+	first := list
+	if !list.reaches(from) {
 		first = before
 	}
-	afterLoss := !p.leadsInto(first)
+	afterLoss := !first.reaches(from)
 	if afterLoss {
 		from = first.last()
 	}

@@ -55,6 +55,7 @@ func (f *Follower) missedTheEnd(ctx context.Context, before, after *playlist, bl
 
 // lags reports whether a list that has gone back within the last one, and has grown since or has ended, is only an old copy.
 // Its newest segment is then older than the last that was read, or else the packager has gone on from that.
+// With no dates and no numbers to ask by, it is enough that it gives the same names to the same segments.
 // Those signs can mislead. But a copy that grows does not end short of the last list, nor stay short of it for long.
 func (f *Follower) lags(ctx context.Context, list *playlist) bool {
 	p := &f.position
@@ -71,8 +72,11 @@ func (f *Follower) lags(ctx context.Context, list *playlist) bool {
 		}
 	}
 	next, named := p.list.successor()
-	if !named || p.list.ended || !list.ended && !p.list.agrees(list) {
+	if p.list.ended || !list.ended && !p.list.agrees(list) {
 		return false
+	}
+	if !named {
+		return !list.ended
 	}
 	_, err := f.headOf(ctx, next)
 	mayBeAboutToCome := time.Since(p.grewAt) < 2*p.list.target

@@ -19,6 +19,7 @@ import (
 // segments makes units of a playlist's.
 type segments struct {
 	stream *Stream
+	given  *given
 	ts     demuxer
 	mp4    fragments
 	webm   clusters
@@ -50,12 +51,14 @@ func (s *Stream) follow(c hls.Config, text []byte, at *url.URL) (*hls.Follower, 
 
 // readHLS ends only with the stream, once it has brought a unit.
 func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
-	follower, err := s.follow(c, text, at)
+	g, comparing := new(given), c
+	comparing.Compare = g.compare
+	follower, err := s.follow(comparing, text, at)
 	if err != nil {
 		return err
 	}
 	for {
-		err := s.readRendition(follower)
+		err := s.readRendition(follower, g)
 		if s.emitted.Load() == 0 && hasOtherCodec(err) && s.config.AnyFormat && !s.config.Synchronised {
 			return s.readJoined(c, text, at)
 		}
@@ -79,8 +82,8 @@ func (s *Stream) loseIfRetrying() {
 	}
 }
 
-func (s *Stream) readRendition(follower *hls.Follower) error {
-	r := &segments{stream: s, buffer: make([]byte, maxDatagram)}
+func (s *Stream) readRendition(follower *hls.Follower, g *given) error {
+	r := &segments{stream: s, given: g, buffer: make([]byte, maxDatagram)}
 	r.ts.emit, r.ts.klv.log, r.mp4.emit, r.webm.emit = r.emit, s.config.Telemetry, r.emit, r.emit
 	unstarted := &s.omissions.unstarted
 	r.ts.unstarted, r.mp4.unstarted, r.webm.unstarted = unstarted, unstarted, unstarted
@@ -248,6 +251,8 @@ func (r *segments) emit(u Unit) {
 	}
 	arrived := r.stream.LastHeard()
 	u.Lost, u.Segmented, r.newest = (u.Lost || r.lost) && r.begun, true, max(r.newest, u.PTS)
+	r.given.add(u)
+	r.given.newest, r.given.clock = r.newest, r.ts.clock
 	u.Polled, u.Listed = r.listing.waits(arrived, u.PTS, r.target)
 	// Until now, what could not be read would have been left to another reader, and so was no loss.
 	r.ts.stream, r.mp4.stream, r.webm.stream = r.stream, r.stream, r.stream
