@@ -132,7 +132,7 @@ func (a *Archiver) proofreadStore(ctx context.Context, allowance *verify.Allowan
 		if err != nil {
 			return err
 		}
-		if listed = true; !p.Unchecked || archive.Dir(a.Dir).IsUnchecked(a.Camera, p) {
+		if listed = true; !p.Unchecked || undecodable(p) || archive.Dir(a.Dir).IsUnchecked(a.Camera, p) {
 			continue
 		}
 		if time.Now().Before(turnEnds) {

@@ -12,13 +12,21 @@ import (
 
 // Every picture starts unchecked. The live decoder may vouch for it while it is queued. Otherwise the writer reads it to its
 // end as it puts it in a piece. If there is no time for that, the piece is noted as unread before any of those bytes are written.
+// So is every piece of a codec that only a decoder can check, which is decoded once it is finished.
 
 // agentsAllowance is in cores. It keeps an agent's writer from falling behind a source that is too heavy to read.
 const agentsAllowance = 0.5
 
 // check reports whether a unit that has just been given a piece lacks a part.
 func (a *Archiver) check(reader *verify.Proofreader, u unit, d *draft) (broken bool) {
-	if a.Unchecked || u.reencoded || !verify.ReadWhole(string(u.Codec)) {
+	if a.Unchecked || u.reencoded {
+		return false
+	}
+	if !verify.ReadWhole(string(u.Codec)) {
+		if verify.NeedsDecoder(string(u.Codec)) && !d.Unchecked {
+			d.Unchecked = true
+			_ = a.disk.noteUnread(d.Piece) // if that fails, it is noted as it is saved
+		}
 		return false
 	}
 	if u.checked && !reader.Wary() || d.Unchecked {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/archive"
+	"github.com/steadycast/steadycast/internal/camera/decode"
+	"github.com/steadycast/steadycast/internal/camera/ingest"
 	"github.com/steadycast/steadycast/internal/camera/verify"
 )
 
@@ -159,7 +161,7 @@ func (d *disk) noteRead(path string) {
 }
 
 func (a *Archiver) amend(ctx context.Context, p *kept, allowance *verify.Allowance) error {
-	if p.unreadable.Load() {
+	if p.unreadable.Load() || undecodable(p.Piece) {
 		return fs.ErrNotExist
 	}
 	data, err := os.ReadFile(a.disk.path(p.Key()))
@@ -176,12 +178,36 @@ func (a *Archiver) amend(ctx context.Context, p *kept, allowance *verify.Allowan
 // amended reads a piece's pictures. It returns no bytes unless they have damage that its name lacks.
 func amended(ctx context.Context, p archive.Piece, data []byte, allowance *verify.Allowance) (archive.Piece, []byte, error) {
 	broken := allowance.Proofreader(ctx, p.Codec)
+	if verify.NeedsDecoder(p.Codec) {
+		verdicts, err := decoded(ctx, p, data, allowance)
+		if err != nil {
+			return p, nil, err
+		}
+		n := -1
+		broken = func([]byte, bool) bool { n++; return verdicts[n] }
+	}
 	twin, data, err := archive.Amend(p, data, func(f archive.Frame) bool { return broken(f.Data, f.Key) })
 	if err = cmp.Or(err, ctx.Err()); err != nil || twin.Key() == p.Key() {
 		return p, nil, err
 	}
 	return twin, data, nil
 }
+
+// decoded reports which of a piece's frames are malformed, from its first keyframe on.
+func decoded(ctx context.Context, p archive.Piece, data []byte, allowance *verify.Allowance) (malformed []bool, err error) {
+	var units []ingest.Unit
+	if _, _, err = archive.Amend(p, data, func(f archive.Frame) bool {
+		units = append(units, ingest.Unit{Codec: ingest.Codec(p.Codec), Key: f.Key, Data: f.Data})
+		return false
+	}); err != nil {
+		return nil, err
+	}
+	allowance.Await(ctx, func() { malformed, err = decode.Malformed(ctx, units) })
+	return malformed, cmp.Or(ctx.Err(), err)
+}
+
+// undecodable reports whether a piece can be checked only by a decoder, and none can start on it. It stays unchecked.
+func undecodable(p archive.Piece) bool { return p.Keyless && verify.NeedsDecoder(p.Codec) }
 
 func (d *disk) writeTwin(twin archive.Piece, data []byte) error {
 	err := d.writeShared(d.path(twin.Key()), data)

@@ -233,9 +233,7 @@ func TestANoteThatNamesADeletedPieceBecomesTheBookmark(t *testing.T) {
 }
 
 func TestDamageThatOnlyADecoderCanFindIsNotListedAsSoundWhenNoneRuns(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it is listed as sound`) {
-		return
-	}
+	t.Parallel()
 	v := encode(ingest.MPEG2, "96x64", 1, "-c:v mpeg2video -g 25 -f mpegts")
 	synctest.Test(t, func(t *testing.T) {
 		a, r := startAtDusk(t)
@@ -247,8 +245,8 @@ func TestDamageThatOnlyADecoderCanFindIsNotListedAsSoundWhenNoneRuns(t *testing.
 			time.Sleep(frame)
 		}
 		r.check(a.Close())
-		if l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk.Add(second), dusk)); len(l.Holes)+len(l.Unchecked()) == 0 {
-			t.Errorf("it is listed as sound: %+v", l.Spans)
+		if l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk.Add(second), dusk)); len(l.Holes) != 1 || l.Holes[0].From.Sub(dusk) != 10*frame || len(l.Unchecked()) > 0 {
+			t.Errorf("it lists %+v and the holes %+v", l.Spans, l.Holes)
 		}
 	})
 }

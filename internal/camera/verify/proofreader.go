@@ -65,14 +65,18 @@ func (p *Proofreader) Skim(u ingest.Unit) {
 	p.parts.skim(string(u.Codec), u.Data, u.Key)
 }
 
-// Proofreader returns what takes each of an MP4 file's samples, and reports whether it lacks a part.
-// It waits for what live pictures leave of the allowance, until ctx ends.
+// Await runs a job with what live pictures leave of the allowance, unless ctx ends first.
+func (a *Allowance) Await(ctx context.Context, job func()) {
+	for ctx.Err() == nil && !a.spendAbove(0.5, job) {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// Proofreader returns what takes each of an MP4 file's samples, and reports whether it lacks a part. It awaits the allowance.
 func (a *Allowance) Proofreader(ctx context.Context, codec string) func(sample []byte, key bool) bool {
 	p := Proofreader{parts: parts{lengthSize: 4}}
 	return func(sample []byte, key bool) (broken bool) {
-		for ctx.Err() == nil && !a.spendAbove(0.5, func() { broken = p.broken(codec, sample, key) }) {
-			time.Sleep(100 * time.Millisecond)
-		}
+		a.Await(ctx, func() { broken = p.broken(codec, sample, key) })
 		return broken
 	}
 }

@@ -12,6 +12,9 @@ import (
 // ReadWhole reports whether all of a codec's packets are read, to see that they lack no part.
 func ReadWhole(codec string) bool { return codec == "h264" || codec == "hevc" || codec == "mjpeg" }
 
+// NeedsDecoder reports whether a lost part shows in a codec's pictures only as they are decoded.
+func NeedsDecoder(codec string) bool { return slices.Contains(toldByDecoder, codec) }
+
 // toldByDecoder are the other codecs in which a lost part shows. ffmpeg counts the blocks of the first few, and the bytes of the rest.
 // In VP8 or VP9 it decodes whatever is left, and says nothing.
 var toldByDecoder = append(strings.Fields("mpeg1video mpeg2video mpeg4 h263 flv1 png"), uncompressed...)
