@@ -17,15 +17,9 @@ type Explicit struct {
 	defaults    bitstream.Defaults
 }
 
-// colourings are for the codecs whose decoders keep earlier colours.
-var colourings = map[ingest.Codec]func(bitstream.Defaults, []byte) []byte{
-	ingest.H264: bitstream.Defaults.Apply, ingest.H265: bitstream.Defaults.ApplyToH265,
-	ingest.MPEG2: bitstream.Defaults.ApplyToMPEG2, ingest.MPEG4: bitstream.Defaults.ApplyToMPEG4,
-}
-
 // Data takes each unit in turn.
 func (e *Explicit) Data(u ingest.Unit) []byte {
-	colour := colourings[u.Codec]
+	colour := ingest.Colourings[u.Codec]
 	if colour == nil {
 		return u.Data
 	}
@@ -64,7 +58,7 @@ func defaultsOf(codec ingest.Codec, f *container.Format) (d bitstream.Defaults) 
 type unsaid struct{ matrix, levels bool }
 
 func unsaidIn(codec ingest.Codec, header []byte) unsaid {
-	colour := colourings[codec]
+	colour := ingest.Colourings[codec]
 	usual := colour(bitstream.Defaults{}, header)
 	takes := func(d bitstream.Defaults) bool { return !bytes.Equal(colour(d, header), usual) }
 	return unsaid{takes(bitstream.Defaults{Matrix: bt709Matrix}), takes(bitstream.Defaults{FullRange: true})}

@@ -40,7 +40,7 @@ func startSurvey(ctx context.Context, s source.Source) *survey {
 		var first *unsaid
 		// A file that cannot be read here is left to its decoder, which will say why.
 		_ = newPackedFile(s).read(ctx, 0, func(u ingest.FileUnit) {
-			if colourings[u.Codec] == nil {
+			if ingest.Colourings[u.Codec] == nil {
 				stop()
 				return
 			}

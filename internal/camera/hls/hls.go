@@ -307,7 +307,7 @@ func (f *Follower) openFirst(ctx context.Context) (*Segment, error) {
 	if f.afterGap {
 		f.forget()
 	}
-	s := &Segment{Date: w.date, Length: w.duration, Nominal: w.nominal, Rank: f.choice.rank, Discontinuous: f.afterGap, AfterLoss: f.afterLoss, follower: f, ctx: ctx, patience: f.patience()}
+	s := &Segment{Date: w.date, FineDates: f.position.list.fineDates, Length: w.duration, Nominal: w.nominal, Rank: f.choice.rank, Discontinuous: f.afterGap, AfterLoss: f.afterLoss, follower: f, ctx: ctx, patience: f.patience()}
 	if err := s.open(); err != nil {
 		return nil, err
 	}

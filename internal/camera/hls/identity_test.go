@@ -451,3 +451,12 @@ func TestALeftoverIsNotReadThoughItIsTheFirstSegmentAndItsManifestHasNoUsefulDat
 		})
 	}
 }
+
+func TestAPlaylistsDatesAreFineOnlyIfItStatesAFraction(t *testing.T) {
+	for date, fine := range map[string]bool{"00.000Z": false, "00.150Z": true} {
+		list := testkit.Must(parse([]byte("#EXTM3U\n#EXT-X-PROGRAM-DATE-TIME:2026-01-01T00:00:"+date+"\n#EXTINF:2.1,\na.ts\n#EXTINF:2.1,\nb.ts\n"), nil))
+		if list.fineDates != fine {
+			t.Errorf("%s: fine is %v", date, list.fineDates)
+		}
+	}
+}

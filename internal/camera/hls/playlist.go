@@ -115,6 +115,8 @@ type playlist struct {
 	ended    bool
 	trimmed  bool      // it had too many segments, and the oldest are left out
 	epoch    time.Time // when a live manifest says that its presentation began
+	// fineDates says that it states some date to a fraction of a second.
+	fineDates bool
 	// upcoming returns a segment that a manifest will offer within a target duration.
 	upcoming func() resource
 }
@@ -214,6 +216,7 @@ func (p *parser) tag(tag, value string) (err error) {
 		err = p.setMap(value)
 	case "#EXT-X-PROGRAM-DATE-TIME":
 		p.next.date = dateOf(value)
+		p.fineDates = p.fineDates || p.next.date.Nanosecond() != 0
 	case "#EXT-X-DISCONTINUITY":
 		p.next.discontinuous = true
 	case "#EXT-X-DEFINE":

@@ -58,6 +58,8 @@ type Segment struct {
 	Init []byte
 	// Date is when the playlist says that its first picture was taken, or zero.
 	Date time.Time
+	// FineDates says that the playlist does not round its dates to seconds.
+	FineDates bool
 	// Length is how long the playlist says that it lasts, or zero. Rank is its rendition's.
 	Length time.Duration
 	Rank   int

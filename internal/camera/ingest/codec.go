@@ -9,6 +9,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
 
+	"github.com/steadycast/steadycast/internal/camera/bitstream"
 	"github.com/steadycast/steadycast/internal/protocol/codec/avc"
 	"github.com/steadycast/steadycast/internal/protocol/sei"
 )
@@ -28,6 +29,12 @@ const (
 	MJPEG    Codec = "mjpeg"
 	Sorenson Codec = "flv1"
 )
+
+// Colourings write colours into the headers of those codecs whose decoders keep earlier ones.
+var Colourings = map[Codec]func(bitstream.Defaults, []byte) []byte{
+	H264: bitstream.Defaults.Apply, H265: bitstream.Defaults.ApplyToH265,
+	MPEG2: bitstream.Defaults.ApplyToMPEG2, MPEG4: bitstream.Defaults.ApplyToMPEG4,
+}
 
 const startCode = "\x00\x00\x01"
 

@@ -9,6 +9,7 @@ const sameDate = 10 * time.Millisecond
 type dates struct {
 	agreeing int  // how many more have agreed with the one before than have not
 	coarse   bool // one that did not was a whole second
+	fine     bool // some are stated to a fraction of one, so none is rounded
 	exact    bool // the present segment's can be relied on, even if it does not agree
 }
 
@@ -21,5 +22,5 @@ func (d *dates) take(date time.Time, moved time.Duration) {
 		d.agreeing--
 		d.coarse = d.coarse || date.Nanosecond() == 0
 	}
-	d.exact = before > 0 && !d.coarse
+	d.exact = before > 0 && (d.fine || !d.coarse)
 }

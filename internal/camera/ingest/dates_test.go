@@ -3,8 +3,6 @@ package ingest
 import (
 	"testing"
 	"time"
-
-	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 func TestOnlyDatesThatHaveAgreedAreExactWhereTheyMove(t *testing.T) {
@@ -29,10 +27,7 @@ func TestOnlyDatesThatHaveAgreedAreExactWhereTheyMove(t *testing.T) {
 }
 
 func TestAShortPauseThatEndsOnAWholeSecondIsNotTakenForRounding(t *testing.T) {
-	if testkit.KnownBug(t, "taken for rounding") {
-		return
-	}
-	var d dates
+	d := dates{fine: true}
 	for _, segment := range []struct{ date, moved int64 }{{2150, 0}, {4250, 0}, {7000, 650}} {
 		d.take(time.UnixMilli(segment.date), time.Duration(segment.moved)*time.Millisecond)
 	}

@@ -35,6 +35,9 @@ func (s *Stream) readFLV(next pieces) error {
 			f.interrupt()
 		}
 		if err = cmp.Or(f.write(p.data), err); err != nil {
+			if tag := f.rest[min(f.trailer, len(f.rest)):]; !f.astray && len(tag) > tagHeader && tag[0] == flvVideoTag {
+				f.loseLast()
+			}
 			f.endMarked()
 			return err
 		}

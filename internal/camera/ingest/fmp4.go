@@ -12,6 +12,7 @@ import (
 
 	"github.com/abema/go-mp4"
 
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/hls"
 )
 
@@ -40,7 +41,7 @@ type fragments struct {
 	flvVideo // whose records and samples are those of MP4
 	defaults mp4.Trex
 	scale    int64 // ticks a second
-	turns    int   // see container.Look
+	look     container.Look
 	next     int64 // the next sample's, if its fragment does not say
 	pending  []sample
 	// first and following are the sequence numbers of the segment's first fragment, and of the one after its last.
@@ -213,7 +214,7 @@ func (f *fragments) movie(body []byte) error {
 		}
 		for _, extension := range boxesIn(body, "mvex", "trex") {
 			if parseIn(extension, &f.defaults) && f.defaults.TrackID == header.TrackID {
-				f.scale, f.turns = int64(media.Timescale), turnsOf(header)
+				f.scale, f.look = int64(media.Timescale), lookOf(track, header)
 				return f.describe(bytes.Join(boxesIn(track, "mdia", "minf", "stbl", "stsd"), nil))
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/bitstream"
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/hls"
 	"github.com/steadycast/steadycast/internal/camera/tap"
 )
@@ -229,7 +230,9 @@ func (r *segments) emit(u Unit) {
 		step = u.DTS - r.dts
 	}
 	r.decrypt(&u)
+	r.given.add(u)
 	r.turn(&u)
+	r.colour(&u)
 	if r.first && !r.heldOver {
 		if u.Anew = r.begun && r.beginsAnew(step); u.Anew {
 			r.listing = listing{}
@@ -240,6 +243,7 @@ func (r *segments) emit(u Unit) {
 		r.first, r.zero, r.newest = false, time.Time{}, u.PTS
 		if date := r.present.Date; !date.IsZero() {
 			if r.zero = date.Add(-u.PTS); !before.IsZero() && !u.Anew {
+				r.dates.fine = r.dates.fine || r.present.FineDates
 				r.dates.take(date, r.zero.Sub(before))
 			}
 		}
@@ -251,7 +255,6 @@ func (r *segments) emit(u Unit) {
 	}
 	arrived := r.stream.LastHeard()
 	u.Lost, u.Segmented, r.newest = (u.Lost || r.lost) && r.begun, true, max(r.newest, u.PTS)
-	r.given.add(u)
 	r.given.newest, r.given.clock = r.newest, r.ts.clock
 	u.Polled, u.Listed = r.listing.waits(arrived, u.PTS, r.target)
 	// Until now, what could not be read would have been left to another reader, and so was no loss.
@@ -277,12 +280,20 @@ func (r *segments) decrypt(u *Unit) {
 
 // turn writes into a picture how its MP4 says that it is to be turned, since its recording keeps only the picture.
 func (r *segments) turn(u *Unit) {
-	switch turns := r.mp4.turns; {
+	switch turns := r.mp4.look.Turns; {
 	case !r.present.MP4 || turns == 0:
 	case u.Codec == H264 && !bitstream.Marked(u.Data):
 		u.Data = (&bitstream.Orientation{Turns: turns}).Apply(u.Data)
 	case u.Codec == H265:
 		u.Data = bitstream.TurnH265(u.Data, turns)
+	}
+}
+
+// colour writes into a header that names no colours those that its MP4 does.
+func (r *segments) colour(u *Unit) {
+	look, apply := r.mp4.look, Colourings[u.Codec]
+	if named := look.Matrix != "" || look.FullRange; named && r.present.MP4 && apply != nil {
+		u.Data = apply(bitstream.Defaults{Matrix: container.MatrixNumber(look.Matrix), FullRange: look.FullRange}, u.Data)
 	}
 }
 

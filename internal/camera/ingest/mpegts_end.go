@@ -17,18 +17,27 @@ func (d *demuxer) end() {
 }
 
 // endPicture takes the end of the link, and whether that is known to be within a picture.
-// A last picture with no mark may be whole, or cut off by the hang-up, and only its bits say which.
-// If they cannot, and it was the source that hung up, the picture counts as lost.
+// A last picture with no mark may be whole, or cut off by the hang-up, and only its bits say which. Those of MPEG-1, -2 and -4
+// are left to a decoder, as all their others are. Any other that is not proved whole counts as lost, unless it was we who hung up.
 func (a *assembler) endPicture(cutOff bool) {
 	if a.open && !a.spoiled && a.read(a.unit.Data).head {
-		switch verdict := a.judge(a.unit.Data); {
-		case verdict == intact.Whole:
+		toDecoder := (a.codec == MPEG2 || a.codec == MPEG4) && !cutOff && a.sourceEnded()
+		if toDecoder || a.judge(a.unit.Data) == intact.Whole {
 			a.flush(false)
-		case verdict == intact.Unknown && !cutOff && a.stream != nil && !a.stream.stopping():
-			a.omit(unclosedEnd)
+		} else {
+			a.loseLast()
 		}
 	}
 	a.end()
+}
+
+func (a *assembler) sourceEnded() bool { return a.stream != nil && !a.stream.stopping() }
+
+// loseLast takes the end of the link within a picture.
+func (a *assembler) loseLast() {
+	if a.sourceEnded() {
+		a.omit(unclosedEnd)
+	}
 }
 
 // endMarked is endPicture for a container that has a mark for each picture, unless its sender has shown otherwise.

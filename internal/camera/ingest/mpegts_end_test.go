@@ -2,10 +2,14 @@ package ingest
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"testing"
 
+	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/pion/rtp"
+
+	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
 const (
@@ -31,7 +35,7 @@ func TestALastPictureWithNoEndMarkIsReadIfItIsWhole(t *testing.T) {
 		if units, w := readAll(t, withoutLastMark(ts)); units != shortFlightFrames || w.losses != nil {
 			t.Errorf("%s: got %d units of %d, and was told %+v", codec, units, shortFlightFrames, w)
 		}
-		if units, w := readAll(t, ts[:len(ts)-tsPacket]); units != shortFlightFrames-1 || w.losses != nil {
+		if units, w := readAll(t, ts[:len(ts)-tsPacket]); units != shortFlightFrames-1 || w.losses == nil {
 			t.Errorf("%s: with the last cut off, got %d units, and was told %+v", codec, units, w)
 		}
 	}
@@ -73,9 +77,39 @@ func TestAnEndWithNoPictureOrByOurOwnStopIsNoLoss(t *testing.T) {
 		w.heed(&s.config)
 		s.finishing.Store(tc.ours)
 		d := demuxer{assembler: s.assembler()}
-		d.codec, d.open, d.unit.Data = MPEG2, true, []byte(tc.last)
+		d.codec, d.open, d.unit.Data, d.left = MPEG2, true, []byte(tc.last), 1
 		if d.end(); (w.losses != nil) != tc.lost {
 			t.Errorf("%s: it was told %+v", tc.rule, w)
 		}
+	}
+}
+
+func TestAWholeLastPictureOfMPEG2IsReadThoughNothingMarksItsEnd(t *testing.T) {
+	if units, _ := readAll(t, withoutLastMark(encoded("-c:v mpeg2video"+shortFlight))); units != shortFlightFrames {
+		t.Errorf("got %d units of %d", units, shortFlightFrames)
+	}
+}
+
+func TestALastPictureThatAHangUpCutsOffIsCountedAsLost(t *testing.T) {
+	t.Parallel()
+	for _, container := range []string{"", " -f flv", " -f mp4 -movflags empty_moov+frag_every_frame+skip_trailer"} {
+		stream := encoded(x264 + shortFlight + container)
+		for cut, want := range map[int]int{0: shortFlightFrames, tsPacket: shortFlightFrames - 1} {
+			c, w, units := Config{AnyFormat: true}, new(told), 0
+			w.heed(&c)
+			s := testkit.Must(OpenPipe(t.Context(), c, io.NopCloser(bytes.NewReader(stream[:len(stream)-cut]))))
+			for _, err := s.Read(); err == nil; _, err = s.Read() {
+				units++
+			}
+			if units != want || (w.losses != nil) != (cut > 0) {
+				t.Errorf("%q without %d bytes: got %d units, and was told %+v", container, cut, units, w)
+			}
+		}
+	}
+	s, w, flight := bench(t), new(told), rtmpPictures(3)
+	w.heed(&s.config)
+	newRTMPReader(bytes.NewReader(flight[:len(flight)-1]), func(message.Message) error { return nil }).readVideo(s.assembler())
+	if units := len(waiting(s)); units != 2 || w.losses == nil {
+		t.Errorf("RTMP: got %d units, and was told %+v", units, w)
 	}
 }

@@ -40,7 +40,7 @@ const (
 	noTable     omission = "are video in MPEG-TS that no table describes; have the source repeat its PAT and PMT every half second"
 	noSets      omission = "came before any parameter sets or keyframe; have the source repeat those every second"
 	tooLarge    omission = "make a picture of over 8 MB; lower the source's bitrate"
-	unclosedEnd omission = "make a last picture with no mark of its end, which may be whole or cut off, and is left out"
+	unclosedEnd omission = "make a last picture that the end of its connection seems to have cut off, and that is left out"
 	overrunSRT  omission = "came by SRT faster than this machine could read them"
 	noPicture   omission = "make no whole picture"
 )

@@ -133,6 +133,16 @@ func (r *chunkReader) comesNext(stamp uint32) bool {
 	return true
 }
 
+// within reports whether a message of some kind has begun, and has not ended.
+func (r *chunkReader) within(kind uint8) bool {
+	for _, s := range r.streams {
+		if s.kind == kind && len(s.body) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // release lets go of the message so far. s may be nil.
 func (r *chunkReader) release(s *chunkStream) {
 	if s != nil {

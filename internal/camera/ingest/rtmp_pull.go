@@ -56,7 +56,9 @@ func (s *Stream) playRTMP(socket net.Conn, proof string) (r rtmpReader, err erro
 	if _, _, err := handshake.DoClient(tap.TimeFirstTurn(socket, s.Link.NoteRoundTrip), false, false); err != nil {
 		return r, err
 	}
-	r = newRTMPReader(socket, message.NewWriter(socket, bytecounter.NewWriter(socket), false).Write)
+	watch := &windowWatch{Conn: socket}
+	r = newRTMPReader(watch, message.NewWriter(socket, bytecounter.NewWriter(socket), false).Write)
+	defer func() { watch.acks = r.acks }() // until then it leaves the deadline alone
 	app, stream := splitRTMP(s.config.Rest)
 	if _, err := r.call("connect", connecting, amf0.Object{
 		{Key: "app", Value: app + proof}, {Key: "flashVer", Value: "LNX 9,0,124,2"},

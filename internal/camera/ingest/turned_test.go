@@ -44,3 +44,16 @@ func TestATurnedPlaylistOfVP9IsStillRecordedAsItComes(t *testing.T) {
 		t.Errorf("it comes as %s, with the format %v", u.Codec, u.Format)
 	}
 }
+
+func TestColoursThatOnlyAPlaylistsMP4NamesAreHeeded(t *testing.T) {
+	plain := packaged(t, x264+" -hls_segment_type fmp4")
+	named := packaged(t, x264+" -colorspace bt709 -color_primaries bt709 -color_trc bt709 -bsf:v h264_metadata=matrix_coefficients=2:colour_primaries=2:transfer_characteristics=2 -hls_segment_type fmp4")
+	if !bytes.Contains(testkit.Must(os.ReadFile(filepath.Join(named, "init.mp4"))), []byte("colrnclx")) {
+		t.Skip("this ffmpeg writes no colours into MP4")
+	}
+	first := func(folder string) Unit { return openWeb(t, filesOf(folder), at("/v.m3u8")).take(t, 1)[0] }
+	shown := func(u Unit) []byte { return decodedBy(u.Data, "-f h264 -i - -pix_fmt rgb24") }
+	if u := first(named); u.Format == nil && bytes.Equal(shown(u), shown(first(plain))) {
+		t.Error("its first picture names no matrix")
+	}
+}
