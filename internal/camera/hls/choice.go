@@ -178,5 +178,5 @@ func (f *Follower) hasNewest(ctx context.Context, list *playlist, patience time.
 		return false
 	}
 	defer a.close()
-	return (&Segment{answer: a}).sniff() == nil
+	return (&Segment{answer: a}).sniff(f.config.Accepts) == nil
 }

@@ -25,7 +25,7 @@ func (f *Follower) inspect(ctx context.Context, e entry) (sum checksum, c Conten
 		return sum, c, err
 	}
 	defer s.answer.close()
-	if err = s.sniff(); err != nil && err != errFormat && err != io.EOF {
+	if err = s.sniff(f.config.Accepts); err != nil && err != ErrFormat && err != io.EOF {
 		return sum, c, err
 	}
 	body := &lastingError{Reader: io.TeeReader(s.answer, &sum)}

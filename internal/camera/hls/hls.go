@@ -31,6 +31,8 @@ type Config struct {
 	Failed func(why error)
 	// Chosen, if set, is told of each change of rendition. The best has the rank 0.
 	Chosen func(rank int)
+	// Accepts, if set, takes the start of a segment that is neither MPEG-TS, fragmented MP4 nor WebM, and reports whether its reader can use that.
+	Accepts func(start []byte) bool
 	// Compare, if set, reads a segment that may have no new video. Only its format, Init and Key are set.
 	Compare func(s *Segment, body io.Reader) Content
 }

@@ -30,8 +30,9 @@ const (
 var (
 	// ErrLost says that the rest of a segment cannot be had. The follower's Lost has been told why.
 	ErrLost = errors.New("a segment is lost")
+	// ErrFormat says that one is of another container than any that its reader accepts.
+	ErrFormat = errors.New("a segment is neither MPEG-TS, fragmented MP4 nor WebM")
 
-	errFormat   = errors.New("a segment is neither MPEG-TS, fragmented MP4 nor WebM")
 	errPage     = passing{errors.New("its server gives a page in place of a segment")}
 	errReplaced = errors.New("a segment was written over while it was read")
 	errCutShort = fmt.Errorf("a segment ends within a packet or a box: %w", io.ErrUnexpectedEOF)
@@ -50,7 +51,7 @@ func (c *checksum) Write(p []byte) (int, error) {
 
 // Segment is one that has begun to come. Read gives its bytes once each, however often it has to be asked for, and ends with io.EOF or ErrLost.
 type Segment struct {
-	// MP4 says that it is fragmented MP4, and WebM that it is that. Any other is MPEG-TS.
+	// MP4 says that it is fragmented MP4, and WebM that it is that. Any other is MPEG-TS, or one that Config.Accepts.
 	MP4, WebM bool
 	// Key is set if its pictures are encrypted.
 	Key *SampleKey
@@ -84,6 +85,7 @@ type Segment struct {
 	failing  time.Time // since when it has been, while the playlist was not
 	tries    int       // that have failed
 	aligned  bool      // it begins with a packet of MPEG-TS
+	other    bool      // its container is one that Config.Accepts
 	cutAt    int64     // where an answer last seemed to be cut short
 	ended    error
 }
@@ -115,7 +117,7 @@ func (s *Segment) ask() (err error) {
 	case f.isLeftOver(s.ctx, e, s.answer.head.Header):
 		err = errLeftOver
 	case s.given.size == 0:
-		err = s.sniff()
+		err = s.sniff(f.config.Accepts)
 	default:
 		err = s.passOverGiven()
 	}
@@ -126,7 +128,7 @@ func (s *Segment) ask() (err error) {
 }
 
 // sniff finds its format. A server may answer with a page that tells of an error, and call that a success.
-func (s *Segment) sniff() error {
+func (s *Segment) sniff(accepts func([]byte) bool) error {
 	body := bufio.NewReaderSize(s.answer.Reader, readSize)
 	s.answer.Reader = body
 	start, err := body.Peek(3 * tsPacket)
@@ -143,8 +145,11 @@ func (s *Segment) sniff() error {
 		return nil
 	case bytes.HasPrefix(bytes.TrimSpace(start), []byte("<")):
 		return errPage
+	case accepts != nil && accepts(start):
+		s.other, s.aligned = true, false
+		return nil
 	}
-	return errFormat
+	return ErrFormat
 }
 
 // isMPEGTS allows for a tag before the first packet, or for the end of the last segment's.
@@ -271,7 +276,7 @@ func (s *Segment) resume(why error) {
 
 // mayBeCutShort reports whether an answer that has ended should be asked for once more. A server may give a file that is still being written.
 func (s *Segment) mayBeCutShort() bool {
-	within := s.given.size%tsPacket != 0 && !s.WebM && (s.aligned || s.answer.endsUnmarked())
+	within := s.given.size%tsPacket != 0 && !s.WebM && !s.other && (s.aligned || s.answer.endsUnmarked())
 	if s.MP4 {
 		within = s.boxes.unfinished()
 	}

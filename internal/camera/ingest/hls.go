@@ -60,7 +60,7 @@ func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
 	}
 	for {
 		err := s.readRendition(follower, g)
-		if s.emitted.Load() == 0 && hasOtherCodec(err) && s.config.AnyFormat && !s.config.Synchronised {
+		if s.emitted.Load() == 0 && (hasOtherCodec(err) || err == hls.ErrFormat) && s.config.AnyFormat && !s.config.Synchronised {
 			return s.readJoined(c, text, at)
 		}
 		if !errors.Is(err, ErrNoVideo) || !follower.PassOver(s.life) {

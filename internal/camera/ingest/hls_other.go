@@ -9,7 +9,7 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/hls"
 )
 
-// A playlist whose codec is not read here is still followed here, since ffmpeg asks for no segment again, and follows no restart.
+// A playlist whose codec or container is not read here is still followed here, since ffmpeg asks for no segment again, and follows no restart.
 // Its segments are joined into one stream, as a pipe would bring them.
 
 // hasOtherCodec takes why a playlist has brought no unit.
@@ -20,6 +20,7 @@ func hasOtherCodec(why error) bool {
 
 // readJoined reads a playlist from its start again. One that has ended by now ends with its last segment.
 func (s *Stream) readJoined(c hls.Config, text []byte, at *url.URL) error {
+	c.Accepts = needsNoSeek
 	follower, err := s.follow(c, text, at)
 	if err != nil {
 		return err

@@ -2,25 +2,10 @@ package ingest
 
 import (
 	"bytes"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
-
-func TestAPlaylistOfAnyContainerIsFollowedByTheAgent(t *testing.T) {
-	if testkit.KnownBug(t, `nothing that the agent reads by itself`) {
-		return
-	}
-	folder := t.TempDir()
-	testkit.Must(0, os.WriteFile(filepath.Join(folder, "0.flv"), encoded(x264+" -f flv"), 0o600))
-	c := at("/list")
-	c.AnyFormat = true
-	if _, err := openWeb(t, listOf(folder, "0.flv"), c).Read(); err != nil {
-		t.Error(err)
-	}
-}
 
 func TestAPlaylistOfVP9IsTurnedAsItsMP4Says(t *testing.T) {
 	if testkit.KnownBug(t, `nothing says that it is to be turned`) {

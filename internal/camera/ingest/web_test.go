@@ -444,3 +444,13 @@ func FuzzFragmentedMP4(f *testing.F) {
 		r.read(bytes.NewReader(said))
 	})
 }
+
+func TestAPlaylistOfAnyContainerIsFollowedByTheAgent(t *testing.T) {
+	folder := t.TempDir()
+	testkit.Must(0, os.WriteFile(filepath.Join(folder, "0.flv"), encoded(x264+" -f flv"), 0o600))
+	c := at("/list")
+	c.AnyFormat = true
+	if _, err := openWeb(t, listOf(folder, "0.flv"), c).Read(); err != nil {
+		t.Error(err)
+	}
+}

@@ -159,3 +159,19 @@ func logWhileCallsFail(t *testing.T, s dialer, wordless bool) (said []string) {
 }
 
 var liftOff = time.Unix(1e9, 0)
+
+func TestARunFailsIfAConnectionThatMayHaveKeptItsCameraDarkHadNoQueue(t *testing.T) {
+	for _, queued := range []bool{false, true} {
+		c := &connection{replay: Replay{waits: decoderQueue, start: 1}, ended: make(chan struct{})}
+		c.stream = testkit.Must(ingest.OpenPipe(t.Context(), ingest.Config{}, io.NopCloser(strings.NewReader(""))))
+		silentFrom := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+		c.replay.Add(Unit{Unit: ingest.Unit{Arrived: silentFrom}}, false)
+		line, at := NewLine(t.Context(), Source{Name: "rtmp://camera/live"}, Options{}), silentFrom.Add(2*time.Minute)
+		if line.refusals.review(recorded(Source{Name: "rtmp://camera/live"}), c, failedCall{at, at, true}); queued {
+			c.replay.Add(Unit{Unit: ingest.Unit{Arrived: at}}, false)
+		}
+		if err := line.Wait(); (err == nil) != queued {
+			t.Errorf("it had a queue: %v, and the run ends with %v", queued, err)
+		}
+	}
+}
