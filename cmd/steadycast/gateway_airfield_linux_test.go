@@ -43,6 +43,7 @@ type airfield struct {
 	site
 	relay, rtmp, srt, admin, posts string
 	flags                          string
+	s3                             *s3test.Server
 	disk, store                    archive.Dir
 	flights                        []*flight
 	processes                      []*gatewayProcess
@@ -56,7 +57,7 @@ func newAirfield(t *testing.T) *airfield {
 	s3, donor := s3test.Start(t), httptest.NewTLSServer(nil)
 	donor.Close()
 	a := &airfield{
-		relay: string(relay.Addrs().URL), store: archive.Dir(s3.Dir),
+		relay: string(relay.Addrs().URL), s3: s3, store: archive.Dir(s3.Dir),
 		rtmp: cameratest.FreeAddress(), srt: cameratest.FreeAddress(), admin: cameratest.FreeAddress(), posts: cameratest.FreeAddress(),
 		web: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}},
 	}

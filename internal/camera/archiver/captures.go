@@ -50,6 +50,14 @@ func (c *cutter) heedCapture(u unit, d *draft) time.Duration {
 	return own
 }
 
+// heedSetBack takes a unit that has been put on the line. If it was taken earlier than that says, and no piece can begin
+// with it, the source's clock has been set back. Its piece's times are then only estimates.
+func (c *cutter) heedSetBack(u unit, d *draft) {
+	if own, known := c.ownStamp(u, d); known && !u.Key && !d.Keyless && u.PTS-own > u.leeway() {
+		d.Basis = u.basis
+	}
+}
+
 func (c *cutter) leavesLine(u unit) bool {
 	own, known := c.ownStamp(u, c.open)
 	return known && (own-u.PTS).Abs() > u.leeway()

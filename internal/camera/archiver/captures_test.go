@@ -1,9 +1,12 @@
 package archiver
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
 )
 
@@ -51,17 +54,22 @@ func TestAShortPauseThatAPlaylistDatesExactlyMovesItsFrames(t *testing.T) {
 	r.wantTimes(plain(), ms, taken)
 }
 
-func TestAClockThatIsSetBackBetweenKeyframesDatesTheFramesUntilTheNext(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `it ends at 5s`) {
-		return
-	}
+func TestNoTimeIsCalledProvedThatAClockGaveBeforeItWasSetBack(t *testing.T) {
+	t.Parallel()
+	const setAt, step = 360, 300 * ms
 	r := newRig(t)
-	r.send(plain().units[:125], func(i int, u *unit) bool {
-		u.Captured = dusk.Add(time.Duration(i)*frame - time.Duration(min(1, i/110))*300*ms)
+	r.send(plain().units[:600], func(i int, u *unit) bool {
+		u.Captured = dusk.Add(time.Duration(i)*frame - time.Duration(min(1, i/setAt))*step)
 		return true
 	})
-	if r.stop(); r.last.End().Sub(dusk) != 4700*ms {
-		t.Errorf("it ends at %v", r.last.End().Sub(dusk))
+	r.stop()
+	l := testkit.Must(archive.List(t.Context(), r.store(), name, dusk, dusk.Add(time.Minute), dusk))
+	var got []string
+	for _, s := range l.Spans {
+		got = append(got, fmt.Sprint(s.From.Sub(dusk), " to ", s.To.Sub(dusk), ", estimated: ", s.Estimated))
+	}
+	if want := []string{"0s to 10s, estimated: false", "10s to 15s, estimated: true", "14.7s to 23.7s, estimated: false"}; !slices.Equal(got, want) {
+		t.Errorf("it lists %q", got)
 	}
 }
 

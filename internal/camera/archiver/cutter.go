@@ -196,6 +196,7 @@ func (c *cutter) admit(u unit) {
 		return
 	}
 	d = c.open
+	c.heedSetBack(u, d)
 	c.unkept.resume()
 	c.rush.Follow(time.Unix(0, 0).Add(u.arrived-u.Behind), u.PTS)
 	if key {

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -15,5 +17,18 @@ func TestAPlaylistOfVP9IsTurnedAsItsMP4Says(t *testing.T) {
 	first := func(folder string) Unit { return openWeb(t, filesOf(folder), at("/v.m3u8")).take(t, 1)[0] }
 	if u := first(turned(t, vp9)); u.Format == nil && bytes.Equal(u.Data, first(packaged(t, vp9+" -hls_segment_type fmp4")).Data) {
 		t.Error("nothing says that it is to be turned")
+	}
+}
+
+func TestAPlaylistOfMPEGPSIsFollowedByTheAgent(t *testing.T) {
+	if testkit.KnownBug(t, `nothing that the agent reads by itself`) {
+		return
+	}
+	folder := t.TempDir()
+	testkit.Must(0, os.WriteFile(filepath.Join(folder, "0.mpg"), encoded("-c:v mpeg2video -f mpeg"), 0o600))
+	c := at("/list")
+	c.AnyFormat = true
+	if _, err := openWeb(t, listOf(folder, "0.mpg"), c).Read(); err != nil {
+		t.Error(err)
 	}
 }
