@@ -17,6 +17,8 @@ import (
 type Defaults struct {
 	Matrix    int // its number in ITU-T H.273 §8.3, or 0 for BT.601
 	FullRange bool
+	// Aspect, if set, is a pixel's width and height, for H.264 and H.265. Each has 16 bits.
+	Aspect [2]int
 	// InOrder says that no picture is reordered. A decoder that is not told so may hold back as many as it has room for.
 	InOrder bool
 }
@@ -115,7 +117,13 @@ func (d Defaults) fill(sps []byte) []byte {
 // fillVUI copies its start, which is alike in H.264 and H.265.
 func (c *copier) fillVUI(d Defaults) {
 	const extendedSAR = 255
-	if c.flag() && c.fixed(8) == extendedSAR {
+	stated := c.from.Fixed(1) == 1
+	c.putFlag(stated || d.Aspect != [2]int{})
+	if !stated && d.Aspect != [2]int{} {
+		c.put(extendedSAR, 8)
+		c.put(d.Aspect[0], 16)
+		c.put(d.Aspect[1], 16)
+	} else if stated && c.fixed(8) == extendedSAR {
 		c.fixed(16)
 		c.fixed(16)
 	}

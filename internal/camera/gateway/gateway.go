@@ -110,7 +110,7 @@ func Start(c Config) (*Gateway, error) {
 	g := &Gateway{
 		config: c, log: c.Camera.Log, door: door{secrets: c.Secrets},
 		siblings: c.Siblings, news: make(chan struct{}, 1), drain: drain{limit: c.DrainFor, upgradeLimit: c.UpgradeDrainFor},
-		counters: newCounters(), logRation: rate.NewLimiter(5, 100), proofreading: verify.NewAllowance(c.Cores * (1 - usable) / 2),
+		counters: newCounters(), logRation: rate.NewLimiter(5, 100), proofreading: verify.NewAllowance(leastChecking * c.Cores),
 	}
 	if err := errors.Join(c.check(), c.Transcoding.check(), g.readFiles()); err != nil {
 		return nil, err

@@ -136,7 +136,19 @@ func (g *Gateway) keepReviewing() {
 			return
 		}
 		g.review()
+		g.allowChecking()
 	}
+}
+
+// allowChecking gives the idle cores to the one process that takes new pilots.
+func (g *Gateway) allowChecking() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	cores := leastChecking * g.config.Cores
+	if g.drain.phase == serving {
+		cores = g.room().forChecking()
+	}
+	g.proofreading.SetCores(cores)
 }
 
 // review acts on the siblings' state and its own, and tells them that.

@@ -55,6 +55,12 @@ func (r room) left() float64 {
 	return usable*r.cores - r.resting - r.decoding
 }
 
+// leastChecking is the part of its cores that a gateway may always spend on checking recorded pictures.
+const leastChecking = (1 - usable) / 2
+
+// forChecking returns the cores for that. Half of those that are left stay idle, for the cameras that are watched next.
+func (r room) forChecking() float64 { return leastChecking*r.cores + r.left()/2 }
+
 // forPilotWith is forPilot for a gateway whose roomiest helper has so many cores. If that could make the layers, the pilot need only be read here.
 func (r room) forPilotWith(protocol string, helper float64) error {
 	if r.pilots > 0 && !r.memory.holds(r.pilots+r.awaited+1, max(1, r.watched)) {

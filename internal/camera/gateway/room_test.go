@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"testing"
 
 	"github.com/steadycast/steadycast/client"
@@ -26,6 +27,22 @@ func TestAGatewayTakesOnNoMoreThanItsCoresHold(t *testing.T) {
 	} {
 		if pilot, decoder := tc.room.forPilot("rtmp"), tc.room.forDecoder(0, usual); pilot != tc.pilot || decoder != tc.decoder {
 			t.Errorf("%s: a pilot: %v; a decoder: %v", tc.rule, pilot, decoder)
+		}
+	}
+}
+
+func TestRecordedPicturesAreCheckedWithHalfOfTheIdleCores(t *testing.T) {
+	for _, tc := range []struct {
+		room
+		want float64
+	}{
+		{room{cores: 10}, 5},
+		{room{cores: 10, resting: 1, decoding: 5}, 2},
+		{room{cores: 10, decoding: 9}, 1},
+		{room{cores: 10, decoding: 2, watched: 2, strained: 2}, 1},
+	} {
+		if got := tc.forChecking(); math.Abs(got-tc.want) > 0.01 {
+			t.Errorf("%+v has %.2f cores for that", tc.room, got)
 		}
 	}
 }

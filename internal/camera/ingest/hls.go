@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/url"
 	"time"
 
@@ -289,11 +290,15 @@ func (r *segments) turn(u *Unit) {
 	}
 }
 
-// colour writes into a header that names no colours those that its MP4 does.
+// colour writes into a header the colours and the pixel's shape that only its MP4 states.
 func (r *segments) colour(u *Unit) {
 	look, apply := r.mp4.look, Colourings[u.Codec]
-	if named := look.Matrix != "" || look.FullRange; named && r.present.MP4 && apply != nil {
-		u.Data = apply(bitstream.Defaults{Matrix: container.MatrixNumber(look.Matrix), FullRange: look.FullRange}, u.Data)
+	d := bitstream.Defaults{Matrix: container.MatrixNumber(look.Matrix), FullRange: look.FullRange}
+	if wide, high := look.Aspect[0], look.Aspect[1]; wide != high && min(wide, high) > 0 && max(wide, high) <= math.MaxUint16 {
+		d.Aspect = look.Aspect
+	}
+	if d != (bitstream.Defaults{}) && r.present.MP4 && apply != nil {
+		u.Data = apply(d, u.Data)
 	}
 }
 

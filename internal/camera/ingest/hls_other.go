@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/url"
 
+	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/hls"
 )
 
@@ -20,7 +21,7 @@ func hasOtherCodec(why error) bool {
 
 // readJoined reads a playlist from its start again. One that has ended by now ends with its last segment.
 func (s *Stream) readJoined(c hls.Config, text []byte, at *url.URL) error {
-	c.Accepts = needsNoSeek
+	c.Accepts = func(start []byte) bool { return needsNoSeek(start) || container.BeginsStream(start) }
 	follower, err := s.follow(c, text, at)
 	if err != nil {
 		return err

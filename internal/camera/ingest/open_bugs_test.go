@@ -2,8 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -20,15 +18,11 @@ func TestAPlaylistOfVP9IsTurnedAsItsMP4Says(t *testing.T) {
 	}
 }
 
-func TestAPlaylistOfMPEGPSIsFollowedByTheAgent(t *testing.T) {
+func TestAPlaylistOfSWFIsFollowedByTheAgent(t *testing.T) {
 	if testkit.KnownBug(t, `nothing that the agent reads by itself`) {
 		return
 	}
-	folder := t.TempDir()
-	testkit.Must(0, os.WriteFile(filepath.Join(folder, "0.mpg"), encoded("-c:v mpeg2video -f mpeg"), 0o600))
-	c := at("/list")
-	c.AnyFormat = true
-	if _, err := openWeb(t, listOf(folder, "0.mpg"), c).Read(); err != nil {
+	if err := firstOfPlaylist(t, "-c:v flv -f swf"); err != nil {
 		t.Error(err)
 	}
 }

@@ -3,7 +3,9 @@ package ingest
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
@@ -55,5 +57,19 @@ func TestColoursThatOnlyAPlaylistsMP4NamesAreHeeded(t *testing.T) {
 	shown := func(u Unit) []byte { return decodedBy(u.Data, "-f h264 -i - -pix_fmt rgb24") }
 	if u := first(named); u.Format == nil && bytes.Equal(shown(u), shown(first(plain))) {
 		t.Error("its first picture names no matrix")
+	}
+}
+
+func TestAPixelsShapeThatOnlyAPlaylistsMP4StatesIsHeeded(t *testing.T) {
+	for bare, encoder := range map[string]string{"h264": x264, "hevc": x265} {
+		folder := packaged(t, encoder+" -vf setsar=0 -hls_segment_type fmp4")
+		remux := exec.Command("ffmpeg", strings.Fields("-i v.m3u8 -c copy -aspect 3 -f hls -hls_segment_type fmp4 -hls_fmp4_init_filename wide.mp4 wide.m3u8")...)
+		remux.Dir = folder
+		testkit.Must(remux.Output())
+		probe := exec.Command("ffmpeg", "-f", bare, "-i", "-", "-f", "null", "-")
+		probe.Stdin = bytes.NewReader(openWeb(t, filesOf(folder), at("/wide.m3u8")).take(t, 1)[0].Data)
+		if said := testkit.Must(probe.CombinedOutput()); !bytes.Contains(said, []byte("DAR 3:1")) {
+			t.Errorf("%s: %s", bare, said)
+		}
 	}
 }

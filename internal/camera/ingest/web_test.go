@@ -445,12 +445,20 @@ func FuzzFragmentedMP4(f *testing.F) {
 	})
 }
 
-func TestAPlaylistOfAnyContainerIsFollowedByTheAgent(t *testing.T) {
+// firstOfPlaylist reads one whose only segment is of some container.
+func firstOfPlaylist(t *testing.T, options string) error {
 	folder := t.TempDir()
-	testkit.Must(0, os.WriteFile(filepath.Join(folder, "0.flv"), encoded(x264+" -f flv"), 0o600))
+	testkit.Must(0, os.WriteFile(filepath.Join(folder, "0.seg"), encoded(options), 0o600))
 	c := at("/list")
 	c.AnyFormat = true
-	if _, err := openWeb(t, listOf(folder, "0.flv"), c).Read(); err != nil {
-		t.Error(err)
+	_, err := openWeb(t, listOf(folder, "0.seg"), c).Read()
+	return err
+}
+
+func TestAPlaylistOfAnyContainerIsFollowedByTheAgent(t *testing.T) {
+	for _, options := range []string{x264 + " -f flv", x264 + " -f nut", "-c:v mpeg2video -f mpeg"} {
+		if err := firstOfPlaylist(t, options); err != nil {
+			t.Errorf("%s: %v", options, err)
+		}
 	}
 }

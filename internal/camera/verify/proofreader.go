@@ -9,14 +9,18 @@ import (
 	"github.com/steadycast/steadycast/internal/camera/ingest"
 )
 
+const microsASecond = 1e6
+
 // Allowance is processor time that several cameras share.
 type Allowance struct{ micros *rate.Limiter }
 
 // NewAllowance returns one of so many cores.
 func NewAllowance(cores float64) *Allowance {
-	const second = 1e6
-	return &Allowance{rate.NewLimiter(rate.Limit(cores*second), int(cores*second))}
+	return &Allowance{rate.NewLimiter(rate.Limit(cores*microsASecond), int(cores*microsASecond))}
 }
+
+// SetCores changes it from now on. What may be spent in one go stays as it was.
+func (a *Allowance) SetCores(cores float64) { a.micros.SetLimit(rate.Limit(cores * microsASecond)) }
 
 // Spend runs a job, unless none is left. Pictures are of use only if all of their piece's are read, so one that begins a piece needs some to spare.
 func (a *Allowance) Spend(job func(), begins bool) bool {
