@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"net/url"
+	"sync"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/camera/container"
 	"github.com/steadycast/steadycast/internal/camera/hls"
@@ -64,6 +67,7 @@ func (j *joinedSegments) next() error {
 	} else if segment.Key != nil { // which only ffmpeg's own reader could decrypt
 		return errNoPicture
 	}
+	j.stream.joinedListing.begin(segment, j.follower.Target())
 	body := heardReader{segment, j.stream}
 	start, err := io.ReadAll(io.LimitReader(body, mostHeld))
 	if err == hls.ErrLost { // of which the follower has told
@@ -76,6 +80,35 @@ func (j *joinedSegments) next() error {
 	}
 	j.rest = io.MultiReader(bytes.NewReader(start), body)
 	return nil
+}
+
+// joinedListing is a listing for joined segments, whose units ffmpeg may give on another goroutine.
+type joinedListing struct {
+	mu      sync.Mutex
+	listing listing
+	target  time.Duration
+	present *hls.Segment
+	arrived time.Time     // its last unit, if it has brought any
+	newest  time.Duration // of its timestamps
+}
+
+// begin takes the next segment, once the last has been read.
+func (j *joinedListing) begin(next *hls.Segment, target time.Duration) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if next.Discontinuous {
+		j.listing = listing{}
+	} else if !j.arrived.IsZero() {
+		j.listing.segment(j.arrived, j.newest, j.present.Waited)
+	}
+	j.present, j.target, j.arrived, j.newest = next, target, time.Time{}, math.MinInt64
+}
+
+func (j *joinedListing) date(u *Unit) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.arrived, j.newest, u.Segmented = u.Arrived, max(j.newest, u.PTS), true
+	u.Polled, u.Listed = j.listing.waits(u.Arrived, u.PTS, j.target)
 }
 
 // IsPlaylist reports whether the stream follows one, which it asks again by itself for as long as it lasts.

@@ -159,7 +159,8 @@ type Stream struct {
 	format             *container.Format // of the units to come
 	anyCodec           bool              // its link brings no RTP, and its MPEG-TS may have a codec that only ffmpeg knows
 	joined             bool              // it is a playlist's segments, one after another
-	remuxing           bool              // so its link is read by another goroutine
+	joinedListing      joinedListing
+	remuxing           bool // so its link is read by another goroutine
 	formatted, remuxed atomic.Bool
 	emitted            atomic.Int64
 	// afterlife outlasts life, for an ffmpeg that still holds some pictures.
@@ -269,6 +270,9 @@ func (s *Stream) emit(u Unit) {
 		u.Arrived, u.Unread = cmp.Or(s.arrived, u.Arrived), s.unread
 	}
 	u.Unmarked = u.Unmarked || s.config.Trails
+	if s.joined && !u.Untimed {
+		s.joinedListing.date(&u)
+	}
 	s.emitted.Add(1)
 	s.omissions.unstarted.Store(nil)
 	u.Held, u.Ended = s.Link.Heard().Latency, s.ended

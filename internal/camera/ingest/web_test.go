@@ -451,7 +451,10 @@ func firstOfPlaylist(t *testing.T, options string) error {
 	testkit.Must(0, os.WriteFile(filepath.Join(folder, "0.seg"), encoded(options), 0o600))
 	c := at("/list")
 	c.AnyFormat = true
-	_, err := openWeb(t, listOf(folder, "0.seg"), c).Read()
+	u, err := openWeb(t, listOf(folder, "0.seg"), c).Read()
+	if err == nil && (!u.Segmented || u.Listed == 0) {
+		return errors.New("its pictures pass for those of a stream")
+	}
 	return err
 }
 
