@@ -42,7 +42,7 @@ func (w *watcher) advanceActivation(now units.Instant) units.Instant {
 	case w.startAt == 0:
 	case now < w.startAt:
 		return w.startAt
-	case w.r.postpones(&w.Task):
+	case w.r.postpones(&w.Task, w):
 	default:
 		grant := w.kept
 		grant.Sent = 0 // it has been answered, but for the camera's clock
@@ -105,7 +105,7 @@ func (w *watcher) activate(now, arrived units.Instant, ping control.Ping) {
 	}
 	var surety *feed.Surety
 	if now.Sub(arrived) < stall { // a relay that reads late lives on its credit, and keeps it
-		surety = r.neighbour(now, w.partner).pledgeable(now)
+		surety = r.suretyOf(now, w.partner)
 	}
 	w.feed.Pledge(surety)
 	w.feed.SetGrace(r.allow(w.grace))

@@ -40,7 +40,7 @@ func (c *camera) expect(now units.Instant, request session.Request) approach {
 
 // Checked implements session.Server. After a false start, the activation is a round trip away.
 func (r *Relay) Checked(now units.Instant, id session.ID) {
-	if w, ok := r.parties[id].(*watcher); ok && w.approach.falseStart {
+	if w, ok := r.partyTo(id).(*watcher); ok && w.approach.falseStart {
 		w.approach.checkedAt = now
 		w.expectIn(now, now.Sub(w.approach.offeredAt))
 		r.agenda.Set(&w.Task, now)

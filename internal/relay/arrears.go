@@ -117,11 +117,13 @@ func (r *Relay) hearOfArrears(now units.Instant, camera string, a account) {
 	at := r.ledger.note(now, camera, a)
 	paid := slices.ContainsFunc(r.ledger[camera], func(o account) bool { return o.Run == a.Run && a.addsNothingTo(o) && len(o.Streams) == 0 })
 	if c := r.cameras[camera]; c != nil && a.AgoMs != 0 && !paid {
-		for _, s := range c.sources {
-			if s.first != 0 {
-				s.ingest.InheritLate(now, at, a.Streams)
+		c.r.apartOn(now, func(now units.Instant) {
+			for _, s := range c.sources {
+				if s.first != 0 {
+					s.ingest.InheritLate(now, at, a.Streams)
+				}
 			}
-		}
+		})
 	}
 }
 

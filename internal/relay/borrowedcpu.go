@@ -94,6 +94,13 @@ func (r *Relay) shedCameras(now units.Instant, elapsed time.Duration, share floa
 	if load <= max(ownCameraLoad, float64(r.seated)*viewerLoop) {
 		return
 	}
+	var watched loopSet // on which their viewers are counted
+	for _, s := range sources {
+		watched |= s.touches()
+	}
+	if _, missed := r.grip.take(now, watched, false); missed != 0 {
+		return // until the next period
+	}
 	slices.SortStableFunc(sources, func(a, b *source) int {
 		return cmp.Or(cmp.Compare(a.camera.viewers(now), b.camera.viewers(now)), cmp.Compare(b.load(now), a.load(now)))
 	})
@@ -134,9 +141,12 @@ func (r *Relay) giveBack(now units.Instant, h *holder, s *source, surging bool) 
 // dearestPublisher returns the token whose cameras take most of this loop, if any does, and those of its sessions.
 func (r *Relay) dearestPublisher(now units.Instant) (dearest *holder, load float64, _ []*source) {
 	loads, sources := map[*holder]float64{}, map[*holder][]*source{}
-	for _, c := range r.camerasByName() {
+	for _, c := range r.camerasHere() {
+		if c.r != r {
+			continue
+		}
 		for _, s := range c.sources {
-			if h := r.holders.bySession[s.id]; h != nil && c.r == r && s.load(now) > 0 {
+			if h := r.holders.bySession[s.id]; h != nil && s.load(now) > 0 {
 				if loads[h], sources[h] = loads[h]+s.load(now), append(sources[h], s); loads[h] > loads[dearest] {
 					dearest = h
 				}

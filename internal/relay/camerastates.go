@@ -2,28 +2,44 @@ package relay
 
 import (
 	"cmp"
+	"maps"
+	"reflect"
 	"slices"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 )
 
-// LoopCameras is what one loop has of a Snapshot's cameras.
-type LoopCameras struct {
-	sources []CameraState
-	unfit   []Unfit
-	guests  map[string][media.MaxLayers]int // its viewers of other loops' cameras
+// LoopPart is what one loop has of a Snapshot.
+type LoopPart struct {
+	lag         time.Duration
+	counts      Counts
+	sources     []CameraState
+	unfit       []Unfit
+	pulls       []Link
+	outranked   map[string]string
+	unforwarded map[string]time.Duration
+	guests      map[string][media.MaxLayers]int // its viewers of other loops' cameras
 }
 
-// CamerasAt returns this loop's part of a Snapshot. It needs no Control.
-func (r *Relay) CamerasAt(now units.Instant) LoopCameras {
-	own := LoopCameras{sources: make([]CameraState, 0, r.weight/usualAudience), guests: map[string][media.MaxLayers]int{}}
-	for _, c := range r.cameras {
-		if c.r != r {
-			if o := c.outletOn(r); o != nil {
-				own.guests[c.name] = o.layersSent(now)
-			}
+// Part returns this loop's part of a Snapshot. It needs a Control of this loop, which need hold no other.
+func (r *Relay) Part(now units.Instant) LoopPart {
+	own := LoopPart{
+		lag: r.lag.recent(now), counts: r.counts, sources: make([]CameraState, 0, r.weight/usualAudience),
+		outranked: map[string]string{}, unforwarded: map[string]time.Duration{}, guests: map[string][media.MaxLayers]int{},
+	}
+	for c, o := range r.outlets {
+		if o.remote() {
+			own.guests[c.name] = o.layersSent(now)
 			continue
+		}
+		own.pulls = c.appendPulls(own.pulls, now)
+		if p := c.sendingInVain(now); p != nil {
+			own.outranked[c.name] = p.name
+		}
+		if p := c.publisher(); p != nil && r.isEdge() && r.Publishes(c.name) && (c.uplink == nil || now.Sub(c.uplink.answeredAt) > standbySilence) {
+			own.unforwarded[c.name] = now.Sub(p.began)
 		}
 		if p := c.publisher(); p != nil && p.ingest != nil {
 			if why := p.ingest.Unfit(now); why != "" {
@@ -37,11 +53,17 @@ func (r *Relay) CamerasAt(now units.Instant) LoopCameras {
 	return own
 }
 
-// AddCameras completes an Outline with the parts of all the loops.
-func (s *Snapshot) AddCameras(parts []LoopCameras) {
+// AddParts completes an Outline with the parts of all the loops.
+func (s *Snapshot) AddParts(parts []LoopPart) {
+	var pulls []Link
 	for _, part := range parts {
-		s.Sources, s.Unfit = append(s.Sources, part.sources...), append(s.Unfit, part.unfit...)
+		s.Sources, s.Unfit, pulls = append(s.Sources, part.sources...), append(s.Unfit, part.unfit...), append(pulls, part.pulls...)
+		s.Lag = max(s.Lag, part.lag)
+		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(part.counts))
+		maps.Copy(s.Outranked, part.outranked)
+		maps.Copy(s.Unforwarded, part.unforwarded)
 	}
+	s.Links = sumLinks(pulls)
 	slices.SortFunc(s.Sources, func(a, b CameraState) int { return cmp.Compare(a.Name, b.Name) })
 	slices.SortFunc(s.Unfit, func(a, b Unfit) int { return cmp.Compare(a.Camera, b.Camera) })
 	for i := range s.Sources {

@@ -39,7 +39,7 @@ func (r *Relay) beginCensus(now units.Instant) {
 
 func (r *Relay) countClients(peersLossy bool) census {
 	own := census{viewers: make(health.Census, r.feeds), cameras: health.Census{}}
-	for _, c := range r.cameras {
+	for c := range r.outlets {
 		for _, w := range r.watchersOf(c) {
 			if w.terms.WebSocket { // TCP hides its losses
 				continue

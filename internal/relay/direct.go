@@ -60,7 +60,7 @@ func (r *Relay) Tell(now units.Instant, peer session.Address, message []byte) bo
 // Dial implements mesh.Shell.
 func (d *direct) Dial(relay session.Address) session.ID {
 	id := d.r.shell.Dial(relay, session.Request{Role: session.Pull, Camera: noCamera + MeshSuffix, Steered: true, Insist: true, Purpose: session.Standby})
-	d.r.parties[id] = meshSession{d.Mesh, id}
+	d.r.carry(id, meshSession{d.Mesh, id})
 	return id
 }
 
@@ -71,7 +71,7 @@ func (d *direct) Send(id session.ID, head, body []byte) {
 
 // Close implements mesh.Shell.
 func (d *direct) Close(id session.ID) {
-	delete(d.r.parties, id)
+	d.r.drop(id)
 	d.r.config.Guard.Try(id, func() { d.r.shell.Close(id) })
 }
 

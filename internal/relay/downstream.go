@@ -69,7 +69,7 @@ func (d *downstream) receive(now, arrived units.Instant, datagram []byte) {
 	case kind == control.KindNeed:
 		if need, ok := d.needs.decode(c.r, body); ok {
 			need = d.edge.believed(need)
-			c.noteEdgesSpare(now, d.edge)
+			c.noteEdgesSpare(now, &d.edge)
 			if d.need = need; need.Link != nil {
 				d.sender.Share(now, *need.Link)
 			}

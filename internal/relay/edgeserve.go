@@ -27,6 +27,7 @@ type fromEdge struct {
 	head  bool            // it takes the layers for all of the edge's relays
 	// displaced is the run of a publisher there, by its own word, and displacedBy the one that it gave way to.
 	displaced, displacedBy control.Run
+	spare                  bool // it has such a one, and may forward the camera
 }
 
 // believed returns as much of a Need as the cluster acts on.
@@ -62,11 +63,11 @@ func (c *camera) passToForward(edge string) (token.Pass, bool) {
 }
 
 // noteEdgesSpare follows a Need. Its word stands for as long as the edge may take to begin forwarding.
-func (c *camera) noteEdgesSpare(now units.Instant, e fromEdge) {
-	if e.displaced == 0 || e.displacedBy == 0 {
+func (c *camera) noteEdgesSpare(now units.Instant, e *fromEdge) {
+	if e.spare = false; e.displaced == 0 || e.displacedBy == 0 {
 		return
 	}
-	if _, ok := c.passToForward(e.name); ok {
+	if _, e.spare = c.passToForward(e.name); e.spare {
 		c.edgeSpareUntil = now.Add(cluster.ExpectedFor)
 	}
 }
@@ -112,13 +113,7 @@ func (c *camera) withEdgesRivals(now units.Instant, all control.Publishers) cont
 // outrankedOnEdge is for the Need of a relay that only pulls the camera, since the camera's own relay does not hear that edge.
 // Each such relay has a pull of its own to the camera's, so the word need not be passed on.
 func (c *camera) outrankedOnEdge(now units.Instant) bool {
-	return !c.local(now) && slices.ContainsFunc(c.downstreams, func(d *downstream) bool {
-		if d.edge.displaced == 0 || d.edge.displacedBy == 0 {
-			return false
-		}
-		_, ok := c.passToForward(d.edge.name)
-		return ok
-	})
+	return !c.local(now) && slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.edge.spare })
 }
 
 func (r *Relay) judgeEdgePull(camera string) *session.Refusal {

@@ -25,19 +25,27 @@ func (o *outlet) weight() int {
 }
 
 // Place implements session.Loop. All of a camera's sessions are on one loop, but for the viewers that it has no room for.
-func (r *Relay) Place(request session.Request) int {
-	to := r.first()
-	switch c := r.cameras[request.Camera]; {
+func (r *Relay) Place(request session.Request) (loop int, ok bool) {
+	to, c := r, r.cameras[request.Camera]
+	switch {
 	case IsNeighbour(request):
+		return r.first().index, true
+	case c != nil && request.Role != session.Watch:
+		to = c.r
+	case r != r.first(): // which has chosen this one
 	case c == nil:
 		to = r.firstWithRoom()
-	case request.Role != session.Watch:
-		to = c.r
 	default:
 		to = c.loopForViewer()
 	}
-	r.several = r.several || to != r.first()
-	return to.index
+	if to != r && !r.several {
+		r.several, r.published.stale = true, true
+	}
+	if to != r || c == nil {
+		return to.index, true
+	}
+	_, missed := r.grip.take(r.lag.now, c.r, false)
+	return r.index, missed == 0
 }
 
 func (r *Relay) firstWithRoom() *Relay {

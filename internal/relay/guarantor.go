@@ -33,7 +33,7 @@ type guarantor struct {
 
 func newGuarantor(r *Relay, id session.ID) *guarantor {
 	g := &guarantor{r: r, id: id}
-	g.Run = r.guarded(&g.id, g.advance)
+	g.Run, g.Note = r.guarded(&g.id, g.advance), ownLoop
 	for g.bond == 0 || r.guarantors[g.bond] != nil {
 		g.bond = control.Bond(r.config.Rand.Uint32())
 	}

@@ -151,6 +151,9 @@ func (d *downstream) tellRegion(supply *control.Supply) {
 
 // distance returns the round trip to a relay's region.
 func (r *Relay) distance(relay session.Address) time.Duration {
+	if r.apart() {
+		return r.published.Load().distances[r.zoneOf(relay).Region()]
+	}
 	return r.regions.least[r.zoneOf(relay).Region()]
 }
 

@@ -69,7 +69,9 @@ func (r *Relay) watchHealth(now units.Instant) {
 		if now.Sub(h.sampledAt) < health.SampleEvery || r.config.Heedless {
 			return
 		}
-		r.measureEgress(now)
+		if r.config.Egress != 0 {
+			r.within(now, allLoops, r.measureEgress)
+		}
 		r.beginCensus(now)
 		h.sampledAt = now
 		if r.several {
@@ -86,10 +88,11 @@ func (r *Relay) sampleHealth(taken *censusTaking) health.Sample {
 	s := health.Sample{Viewers: taken.sum.viewers, Cameras: taken.sum.cameras, Seated: r.seats.taken, PeersLossy: taken.peersLossy, Pings: taken.pings}
 	var stalls int64
 	for _, l := range r.loops {
-		lowered, behind := l.strain.overload.depth > 0, l.lag.behind()
+		noted := l.lastNoted()
+		lowered, behind := l.strain.overload.depth > 0, noted.behind
 		s.Short = s.Short || lowered && (behind || l.strain.means[0].Loop >= stillShort)
 		s.Behind = s.Behind || behind
-		stalls += l.counts.Stalls
+		stalls += noted.stalls
 	}
 	s.Stalled, r.health.stalls = stalls > r.health.stalls, stalls
 	if r.config.Stolen != nil {
@@ -166,7 +169,11 @@ func (r *Relay) reviewHealth(now units.Instant) {
 	if isNews(before, h.report) || h.withdrawn != wasWithdrawn {
 		r.cluster.Announce(now)
 	}
-	r.evacuate(now, peers, region)
+	if owed, all := r.evacuees(now, region); owed > 0 || all {
+		r.within(now, allLoops, func(now units.Instant) { r.evacuate(now, peers, region) })
+	} else {
+		r.evacuate(now, peers, region) // which then only counts
+	}
 	r.tellFeedsOfHealth(now)
 }
 
@@ -174,7 +181,7 @@ func (r *Relay) reviewHealth(now units.Instant) {
 func (r *Relay) tellFeedsOfHealth(now units.Instant) {
 	calm, lossy := r.health.Calm() && !r.health.hiccups.UnderWay(), r.health.Impaired() != "" || r.health.Full(now)
 	r.onEachLoop(now, func(l *Relay, _ units.Instant) {
-		for _, c := range l.cameras {
+		for c := range l.outlets {
 			for _, w := range l.watchersOf(c) {
 				if w.feed.Disown(lossy && c.move.hurried); calm && !lossy {
 					w.feed.RelayWell()

@@ -120,6 +120,13 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 	if err := json.Unmarshal(message, &word); err != nil {
 		return err
 	}
+	r.within(now, cameraNamed{r.machine, word.Camera}, func(now units.Instant) {
+		r.config.Guard.Try(0, func() { word.tell(now, r) }) // every relay is sent the same message
+	})
+	return nil
+}
+
+func (word rumour) tell(now units.Instant, r *Relay) {
 	switch c := r.cameras[word.Camera]; {
 	case word.Encoder.First != 0:
 		rec, o := r.record(now, word.Camera), word.observation(now)
@@ -146,7 +153,6 @@ func (r *Relay) heardRumour(now units.Instant, message []byte) error {
 			}
 		}
 	}
-	return nil
 }
 
 // borneOut reports whether the Bus's word of a rival may be believed. What has waited, in the Bus or while

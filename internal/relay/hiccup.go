@@ -14,16 +14,18 @@ func (r *Relay) reviewHiccups(now units.Instant, choke health.Choke) {
 		return
 	}
 	// A camera's viewers are in the same wave, so that one keyframe serves them.
-	for _, c := range r.camerasByName() {
-		if int(crc32.ChecksumIEEE([]byte(c.name))%health.Waves) != wave-1 {
-			continue
-		}
-		for _, w := range c.watchers {
-			if w.feed.Recall(now) {
-				w.r.agenda.Set(&w.Task, now)
+	r.onEachLoop(now, func(l *Relay, now units.Instant) {
+		for _, c := range l.camerasHere() {
+			if int(crc32.ChecksumIEEE([]byte(c.name))%health.Waves) != wave-1 {
+				continue
+			}
+			for _, w := range l.watchersOf(c) {
+				if w.feed.Recall(now) {
+					l.agenda.Set(&w.Task, now)
+				}
 			}
 		}
-	}
+	})
 }
 
 // peersChoked reports whether the paths to all near sentinels have just lost or delayed Pings.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/budget"
@@ -31,6 +32,7 @@ type holder struct {
 	sessions, handshakes int
 	seated               []*watcher       // oldest first
 	feedback             []budget.Account // on each loop
+	many                 atomic.Bool      // sessions is over ownShare; loops read this apart
 	givenBack            givenBack
 }
 
@@ -41,6 +43,11 @@ type holders struct {
 	handshaking map[session.ID]bool
 	borrowers   []*holder  // of seats
 	referred    []referred // oldest first
+}
+
+func (h *holder) count(sessions int) {
+	h.sessions += sessions
+	h.many.Store(h.sessions > ownShare)
 }
 
 func newHolders() holders {
@@ -57,7 +64,7 @@ func (r *Relay) hold(id session.ID, token session.Holder, handshaking bool) {
 		h = &holder{Holder: token, feedback: make([]budget.Account, len(r.loops))}
 	}
 	r.holders.byToken[token], r.holders.bySession[id] = h, h
-	if h.sessions++; handshaking {
+	if h.count(+1); handshaking {
 		r.holders.handshaking[id] = true
 		h.handshakes++
 	}
@@ -74,7 +81,7 @@ func (hs *holders) forget(id session.ID) {
 	if h := hs.bySession[id]; h != nil {
 		hs.endHandshake(id)
 		delete(hs.bySession, id)
-		if h.sessions--; h.sessions == 0 {
+		if h.count(-1); h.sessions == 0 {
 			delete(hs.byToken, h.Holder)
 		}
 	}

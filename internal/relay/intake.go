@@ -51,7 +51,7 @@ func (in *intake) takes(arrived units.Instant, datagram []byte) bool {
 }
 
 func (w *watcher) takes(arrived units.Instant, datagram []byte) bool {
-	if w.holder == nil || !w.holder.Unlimited || w.holder.sessions <= ownShare {
+	if w.holder == nil || !w.holder.Unlimited || !w.holder.many.Load() {
 		return w.intake.takes(arrived, datagram)
 	}
 	account, limit := &w.usual, usualLimit

@@ -52,7 +52,7 @@ func (c *camera) keepKeyframes(now units.Instant, grown media.LayerSet) {
 			continue
 		}
 		if frame := c.lastKeyframe(l); frame != nil {
-			k.add(frame, min(cameraKeeps, relayKeeps/max(c.r.claimed, 1)))
+			k.add(frame, min(cameraKeeps, relayKeeps/max(c.r.outlookFrom(now).claimed, 1)))
 			c.demandKeyframe(media.NoLayer)
 		}
 	}

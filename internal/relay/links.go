@@ -26,22 +26,40 @@ type Link struct {
 	Parity float64 `json:"parity"`
 }
 
-// links returns those on which the relay sends, by address.
+// links returns those on which the relay sends, by address. It needs all loops held.
 func (r *Relay) links(now units.Instant) []Link {
-	links := map[session.Address]Link{}
+	var pulls []Link
 	for _, c := range r.cameras {
-		for _, d := range c.downstreams {
-			if to := d.need.From; d.sender != nil && to != "" {
-				l, pull := links[to], d.sender.State(now)
-				if l.From, l.To, l.Far = r.config.Address, to, r.far(to); pull.Layers == 0 {
-					l.Ready++
-				} else {
-					l.Cameras, l.Shedding, l.Rate = l.Cameras+1, l.Shedding+int(min(pull.Withheld, 1)), l.Rate+pull.Rate
-					l.RTTMs, l.Loss, l.Parity = max(l.RTTMs, pull.RTT.Seconds()*1000), max(l.Loss, pull.Loss), max(l.Parity, pull.Parity)
-				}
-				links[to] = l
+		pulls = c.appendPulls(pulls, now)
+	}
+	return sumLinks(pulls)
+}
+
+// appendPulls appends a Link for each pull of the camera.
+func (c *camera) appendPulls(pulls []Link, now units.Instant) []Link {
+	for _, d := range c.downstreams {
+		if to := d.need.From; d.sender != nil && to != "" {
+			l, pull := Link{From: c.r.config.Address, To: to, Far: c.r.far(to)}, d.sender.State(now)
+			if pull.Layers == 0 {
+				l.Ready = 1
+			} else {
+				l.Cameras, l.Shedding, l.Rate = 1, int(min(pull.Withheld, 1)), pull.Rate
+				l.RTTMs, l.Loss, l.Parity = pull.RTT.Seconds()*1000, pull.Loss, pull.Parity
 			}
+			pulls = append(pulls, l)
 		}
+	}
+	return pulls
+}
+
+// sumLinks joins those that are to the same relay.
+func sumLinks(pulls []Link) []Link {
+	links := map[session.Address]Link{}
+	for _, l := range pulls {
+		sum := links[l.To]
+		l.Cameras, l.Shedding, l.Ready, l.Rate = l.Cameras+sum.Cameras, l.Shedding+sum.Shedding, l.Ready+sum.Ready, l.Rate+sum.Rate
+		l.RTTMs, l.Loss, l.Parity = max(l.RTTMs, sum.RTTMs), max(l.Loss, sum.Loss), max(l.Parity, sum.Parity)
+		links[l.To] = l
 	}
 	return slices.SortedFunc(maps.Values(links), func(a, b Link) int { return cmp.Compare(a.To, b.To) })
 }

@@ -27,7 +27,7 @@ func (b loopBus) Subscribe(subject string) { b.r.direct.Subscribe(subject) }
 func (b loopBus) Unsubscribe(subject string) {
 	name, isGroup := strings.CutPrefix(subject, share.Subject)
 	if b.r.apart() {
-		b.r.later(0, func(units.Instant) {
+		b.r.later(0, ownLoop, func(units.Instant) {
 			if b.r.groups[name] == nil {
 				b.Unsubscribe(subject)
 			}
@@ -39,20 +39,14 @@ func (b loopBus) Unsubscribe(subject string) {
 
 func (b loopBus) Publish(subject string, message []byte) {
 	r := b.r
-	if r.several {
-		message = slices.Clone(message)
-	}
 	if r.apart() {
-		r.later(0, func(units.Instant) { b.Publish(subject, message) })
+		message = slices.Clone(message)
+		r.later(0, ownLoop, func(units.Instant) { b.Publish(subject, message) })
 		return
 	}
 	r.direct.Publish(subject, message)
-	name, isGroup := strings.CutPrefix(subject, share.Subject)
-	tally := &share.Message{Text: message}
-	for _, l := range r.loops {
-		if l != r && isGroup && l.heeds(name) {
-			l.later(0, func(now units.Instant) { _ = l.heardOfGroup(now, subject, tally) }) // it is one of our own
-		}
+	if name, isGroup := strings.CutPrefix(subject, share.Subject); isGroup && r.several {
+		r.tellLoops(r.lag.now, r, name, message)
 	}
 }
 
@@ -61,13 +55,21 @@ func (r *Relay) heeds(name string) bool {
 	return r.groups[name] != nil || (r.index == 0 || r.weight > 0) && slices.Contains(share.RateGroups, name)
 }
 
-// tellLoops gives each loop another relay's tally.
-func (r *Relay) tellLoops(now units.Instant, subject string, message []byte) (err error) {
-	tally := &share.Message{Text: message}
-	for _, l := range r.loops {
-		if err == nil && l.heeds(strings.TrimPrefix(subject, share.Subject)) {
-			err = l.heardOfGroup(now, subject, tally)
+// tellLoops gives a tally to each loop that heeds it, but for the one that it is from, if any.
+func (m *machine) tellLoops(now units.Instant, from *Relay, name string, message []byte) {
+	var tally *share.Message
+	for _, l := range m.loops {
+		if l == from || !l.heeds(name) {
+			continue
+		}
+		if tally == nil {
+			tally = share.Parse(message)
+		}
+		take := func(now units.Instant) { l.heardOfGroup(now, name, tally) }
+		if from == nil {
+			l.apartOn(now, take)
+		} else { // not within the call of the group that made it
+			l.config.Post(l.index, take)
 		}
 	}
-	return err
 }

@@ -31,11 +31,16 @@ func (u *upstream) reviewLink(now units.Instant) {
 		return
 	}
 	region := r.zoneOf(u.relay).Region()
-	l := r.memberLinks[region]
-	if now.Sub(l.reviewedAt) >= linkEvery {
-		l.review(now, r, region)
+	if l := r.memberLinks[region]; now.Sub(l.reviewedAt) >= linkEvery {
+		l.reviewedAt = now
 		r.memberLinks[region] = l
+		r.within(now, allLoops, func(now units.Instant) {
+			l := r.memberLinks[region]
+			l.review(now, r, region)
+			r.memberLinks[region] = l
+		})
 	}
+	l := r.memberLinks[region]
 	if l.several {
 		l.Turn = l.turn.has(now, u.camera.name)
 		u.link = new(l.SharedLink)

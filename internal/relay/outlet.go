@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/steadycast/steadycast/internal/base/agenda"
@@ -37,33 +39,27 @@ type cameraCopy struct {
 
 func (o *outlet) remote() bool { return o.r != o.camera.r }
 
-// outletOn returns the camera's outlet on a loop, or nil.
-func (c *camera) outletOn(r *Relay) *outlet {
-	if r == c.r {
-		return &c.outlet
-	}
-	if i := slices.IndexFunc(c.remotes, func(o *outlet) bool { return o.r == r }); i >= 0 {
-		return c.remotes[i]
-	}
-	return nil
-}
-
 // watchersOf returns those of a camera's that have their feeds on this loop.
 func (r *Relay) watchersOf(c *camera) []*watcher {
-	if o := c.outletOn(r); o != nil {
+	if o := r.outlets[c]; o != nil {
 		return o.watchers
 	}
 	return nil
 }
 
+// camerasHere returns the cameras that have an outlet on this loop, by name.
+func (r *Relay) camerasHere() []*camera {
+	return slices.SortedFunc(maps.Keys(r.outlets), func(a, b *camera) int { return cmp.Compare(a.name, b.name) })
+}
+
 // enter counts a viewer's session on a loop, and returns its outlet.
 func (c *camera) enter(now units.Instant, r *Relay) *outlet {
-	o := c.outletOn(r)
+	o := r.outlets[c]
 	if o == nil {
 		o = &outlet{r: r, camera: c, video: new(media.Camera), local: c.local(now), flowing: c.flowing(now)}
 		o.task.Run = o.advance
 		r.agenda.Bind(&o.task)
-		c.remotes = append(c.remotes, o)
+		c.remotes, r.outlets[c] = append(c.remotes, o), o
 	}
 	o.count(+1)
 	return o
@@ -74,6 +70,7 @@ func (o *outlet) leave() {
 	if o.count(-1); o.audience == 0 && o.remote() {
 		o.r.agenda.End(&o.task)
 		o.camera.remotes = without(o.camera.remotes, o)
+		delete(o.r.outlets, o.camera)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 func (r *Relay) Cluster() *cluster.Node { return r.cluster }
 
 func (r *Relay) hearing() cluster.Hearing {
-	h := cluster.Hearing{ContactAt: r.reach.heard, WokeAt: r.lag.wokeAt}
+	h := cluster.Hearing{ContactAt: r.reach.heard, WokeAt: r.wokeAt()}
 	if r.reach.cutOff {
 		h.CutAt = r.reach.heard.Add(cutAfter)
 	}
@@ -42,8 +42,8 @@ func (r *Relay) Answered(now units.Instant, a Answer) {
 }
 
 // Peers returns all the other relays that this one knows of, even those believed to be gone.
-func (r *Relay) Peers() []session.Address {
-	usable, rest := r.cluster.Peers()
+func (m *machine) Peers() []session.Address {
+	usable, rest := m.cluster.Peers()
 	return append(usable, rest...)
 }
 

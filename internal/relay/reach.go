@@ -45,7 +45,7 @@ type reach struct {
 
 // listen starts listening for the sentinels, which are given time to answer.
 func (r *Relay) listen(now units.Instant) {
-	r.reach.Run, r.reach.began = r.advanceReach, now
+	r.reach.Run, r.reach.Note, r.reach.began = r.advanceReach, ownLoop, now
 	r.agenda.Set(&r.reach.Task, now)
 }
 
@@ -91,7 +91,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 		}
 		r.cluster.Announce(now) // which may still be heard
 		for _, c := range r.camerasByName() {
-			c.reviewNow(now)
+			c.r.apartOn(now, c.reviewNow)
 		}
 	}
 	r.watchHealth(now)

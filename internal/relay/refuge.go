@@ -88,6 +88,8 @@ func (w *watcher) reviewHeldSeat(now units.Instant) units.Instant {
 	}
 	if due := w.openedAt.Add(heldFor); now < due {
 		return due
+	} else if w.r.postpones(&w.Task, w) {
+		return units.Never
 	}
 	w.held = false
 	if w.seated && w.handover == nil {

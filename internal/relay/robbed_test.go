@@ -75,7 +75,7 @@ func TestALoopThatSeldomHasControlStillKeepsUpWithItsQueue(t *testing.T) {
 	r.several = true
 	for end := now.Add(20 * time.Second); now < end; now = now.Add(250 * ms) {
 		for range 1000 {
-			r.later(0, func(units.Instant) {})
+			r.later(0, ownLoop, func(units.Instant) {})
 		}
 		if r.Control(now, nil); len(r.waiting.calls) > mostWaiting/4 {
 			t.Fatalf("%d calls are waiting", len(r.waiting.calls))

@@ -103,6 +103,7 @@ func (w *watcher) standBy(now units.Instant, primary session.Address) bool {
 
 // release gives up the viewer's seat, or the promise of one.
 func (w *watcher) release() {
+	w.r.grip.take(0, w, true) // the seat may be wanted for a viewer on another loop
 	w.arrived()
 	if w.endStandby(); w.seated {
 		w.seated = false

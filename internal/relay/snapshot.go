@@ -126,16 +126,16 @@ func (r *Relay) Load() Load {
 
 // Snapshot returns the relay's state. It shares no memory with the relay.
 func (r *Relay) Snapshot(now units.Instant) Snapshot {
-	var parts []LoopCameras
+	var parts []LoopPart
 	for _, l := range r.loops {
-		parts = append(parts, l.CamerasAt(now))
+		parts = append(parts, l.Part(now))
 	}
 	s := r.Outline(now)
-	s.AddCameras(parts)
+	s.AddParts(parts)
 	return s
 }
 
-// Outline is a Snapshot without Sources and Unfit, which take too long to look at while all loops are held.
+// Outline is the machine's part of a Snapshot, for which no other loop need be held.
 func (r *Relay) Outline(now units.Instant) Snapshot {
 	s := Snapshot{
 		Load: r.Load(), Isolated: r.isolated(now),
@@ -143,21 +143,9 @@ func (r *Relay) Outline(now units.Instant) Snapshot {
 		Down: r.cluster.Down(), Standings: r.cluster.Standings(), KnowsAll: r.cluster.KnowsAllMembers(),
 		Aliases: r.cluster.Aliases(), Edges: r.cluster.KnownEdges(now), Unforwarded: map[string]time.Duration{}, Outranked: map[string]string{},
 	}
-	for _, l := range r.loops {
-		s.Lag = max(s.Lag, l.lag.recent(now))
-		addUp(reflect.ValueOf(&s.Counts).Elem(), reflect.ValueOf(l.counts))
-	}
-	s.Mesh, s.Heard, s.Links = r.direct.Stats(), r.direct.heard, r.links(now)
+	s.Mesh, s.Heard = r.direct.Stats(), r.direct.heard
 	s.Lowered, s.Suspended, s.Hold, s.Egress = r.lowered(), r.suspended(), r.health.Hold(), r.egress.rate
 	s.Counts.BadMessages += s.Mesh.Malformed
-	for _, c := range r.cameras {
-		if p := c.sendingInVain(now); p != nil {
-			s.Outranked[c.name] = p.name
-		}
-		if p := c.publisher(); p != nil && r.isEdge() && r.Publishes(c.name) && (c.uplink == nil || now.Sub(c.uplink.answeredAt) > standbySilence) {
-			s.Unforwarded[c.name] = now.Sub(p.began)
-		}
-	}
 	return s
 }
 
@@ -205,7 +193,7 @@ var explainBreaks = []control.Why{control.TooSlow, control.LateSource, control.D
 // A feed keeps its layer for a while after its camera has fallen silent, but has no picture.
 func (r *Relay) ViewersAt(now units.Instant) []ViewerState {
 	viewers := make([]ViewerState, 0, r.feeds)
-	for _, c := range r.cameras {
+	for c := range r.outlets {
 		for _, w := range r.watchersOf(c) {
 			if !w.seated {
 				continue

@@ -95,7 +95,7 @@ func meanWeight(elapsed, memory time.Duration) float64 {
 // Worked implements session.Server.
 func (r *Relay) Worked(now units.Instant, work session.Work) {
 	if r.apart() {
-		r.later(0, func(now units.Instant) { r.Worked(now, work) })
+		r.later(0, ownLoop, func(now units.Instant) { r.Worked(now, work) })
 		return
 	}
 	s, sent := &r.strain, r.counts.Feeds
@@ -142,7 +142,7 @@ func (r *Relay) limitedNewcomers(now units.Instant) (n int) {
 	if float64(r.seated) <= r.strain.settled.count() {
 		return 0
 	}
-	for _, c := range r.cameras {
+	for c := range r.outlets {
 		for _, w := range r.watchersOf(c) {
 			if w.seated && now.Sub(w.openedAt) < (settleSeconds-1)*time.Second && w.feed.LinkLimited() {
 				n++

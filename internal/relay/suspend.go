@@ -87,7 +87,7 @@ func (s *suspension) resume(now units.Instant, p period, viewers int, atEase boo
 // A stock player cannot be told to wait, so its session is closed.
 func (r *Relay) suspendViewers() {
 	s := &r.strain.suspension
-	for _, c := range r.camerasByName() {
+	for _, c := range r.camerasHere() {
 		for _, w := range c.watchers {
 			if s.owed < 1 || w.r != r || w.suspended || slices.Contains(r.condemned, w.id) {
 				continue

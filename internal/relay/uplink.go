@@ -148,7 +148,7 @@ func (c *camera) newUplink(now units.Instant, run control.Run, began units.Insta
 		Camera: c.name, Codec: codec, EitherCodec: eitherCodec, Run: uint32(run), Video: &c.video,
 		Relays: r.config.Edge.gates(c.name), Lateness: r.config.Lateness, Rand: r.config.Rand,
 	}, u)
-	u.Run = u.advance
+	u.Run, u.Note = u.advance, c
 	r.agenda.Set(&u.Task, now)
 	return u
 }
@@ -240,7 +240,7 @@ func (u *uplink) Dial(relay session.Address, request session.Request) session.ID
 	request.Edge, request.Age = r.config.Edge.Name, u.now.Sub(u.began)
 	d := newDownstream(u.camera, r.shell.Dial(relay, request), "")
 	d.uplink, d.need = u, control.Need{From: Upstream, Playing: ^media.LayerSet(0)}
-	r.parties[d.id] = d
+	r.carry(d.id, d)
 	return d.id
 }
 

@@ -49,6 +49,7 @@ func (r *Relay) measureRegions(now units.Instant) units.Instant {
 		r.regions.changes++
 	}
 	r.regions.least, r.regions.nearest = least, nearest
+	r.published.stale = true
 	r.reviewRefuges(now)
 	return now.Add(time.Second)
 }
@@ -56,6 +57,8 @@ func (r *Relay) measureRegions(now units.Instant) units.Instant {
 func (r *Relay) zoneOf(relay session.Address) placement.Zone {
 	if relay == r.config.Address {
 		return r.config.Zone
+	} else if r.apart() {
+		return r.published.Load().zones[relay]
 	}
 	return r.cluster.LastLoad(relay).Zone
 }

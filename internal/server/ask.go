@@ -27,7 +27,7 @@ func (s *Server) carry(q cluster.Question) {
 	ready := s.relay.Ready()
 	s.goroutines.Go(func() {
 		a := s.put(q, ready)
-		s.endpoint.Do(s.life, func(now units.Instant) { s.relay.Answered(now, a) })
+		s.endpoint.DoBeside(s.life, func(now units.Instant) { s.relay.Answered(now, a) })
 	})
 }
 

@@ -126,7 +126,7 @@ func (d *denials) keep() {
 		case !behind:
 		case d.caughtUp():
 			behind = false
-			d.endpoint.Post(d.heedDoor)
+			d.endpoint.PostBeside(d.heedDoor)
 			d.log.Info("caught up with revocations", "count", d.door.revoked.Load().Len())
 		case time.Since(d.began) < denylist.Listen+time.Second:
 			pause = 50 * time.Millisecond
@@ -174,13 +174,13 @@ func (d *denials) recallMembers() {
 		records = append(records, cluster.Record{Address: member, Standing: cluster.Member, AgeMs: math.MaxInt64})
 	}
 	if d.dir != nil && d.clustered() {
-		d.endpoint.Post(d.heedDoor)
+		d.endpoint.PostBeside(d.heedDoor)
 		d.mergeRecords(d.life, transport.Now(), records...)
 	}
 }
 
 func (d *denials) members(ctx context.Context) (denylist.Members, error) {
-	return ask(ctx, d.Server, func(r *relay.Relay, now units.Instant) (m denylist.Members) {
+	return askBeside(ctx, d.Server, func(r *relay.Relay, now units.Instant) (m denylist.Members) {
 		standings := r.Cluster().Standings()
 		m.Complete = !d.clustered() || r.Cluster().KnowsAllMembers()
 		m.Expected = len(d.config.BusRoutes)+len(d.config.NATS) > 0

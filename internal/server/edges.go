@@ -126,7 +126,7 @@ func (s *Server) hearEdge(w http.ResponseWriter, r *http.Request) *problem {
 		s.edges.hear(time.Now(), e)
 	}
 	partial := r.URL.Query().Get("partial") == "true"
-	s.endpoint.Post(func(now units.Instant) { s.relay.Cluster().HeardEdge(now, pass, partial) })
+	s.endpoint.PostBeside(func(now units.Instant) { s.relay.Cluster().HeardEdge(now, pass, partial) })
 	reply(w, http.StatusOK, s.ownSide())
 	return nil
 }

@@ -30,7 +30,7 @@ func eachAtOnce(peers []session.Address, f func(int, session.Address)) {
 }
 
 func (s *Server) mergeRecords(ctx context.Context, asked units.Instant, records ...cluster.Record) *problem {
-	if _, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) bool { r.Cluster().Merge(now, asked, records); return true }); err != nil {
+	if _, err := askBeside(ctx, s, func(r *relay.Relay, now units.Instant) bool { r.Cluster().Merge(now, asked, records); return true }); err != nil {
 		return stuck
 	}
 	return nil
@@ -40,7 +40,7 @@ func (s *Server) ownRecords(ctx context.Context, parameters url.Values) (any, *p
 	if no := s.meet(ctx, session.Address(cmp.Or(parameters.Get("asker"), parameters.Get("from")))); no != nil {
 		return nil, no
 	}
-	records, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record {
+	records, err := askBeside(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record {
 		r.Cluster().AskedBy(now, session.Address(parameters.Get("from")), peerPatience)
 		return r.Cluster().Records(now)
 	})
@@ -116,7 +116,7 @@ func (s *Server) ownHearing(_ context.Context, parameters url.Values) (any, *pro
 
 func (s *Server) removeHere(ctx context.Context, parameters url.Values) (any, *problem) {
 	address := session.Address(parameters.Get("relay"))
-	standing, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) cluster.Standing {
+	standing, err := askBeside(ctx, s, func(r *relay.Relay, now units.Instant) cluster.Standing {
 		r.Cluster().Merge(now, now, []cluster.Record{{Address: address, Standing: cluster.Removed}})
 		return r.Cluster().Standing(address)
 	})

@@ -45,7 +45,7 @@ func (s *Server) recallMembers(known memberfile.Known, whole bool) {
 
 // noteMembers returns what the relay knows or, once its loops have stopped, what it last knew. That may be nil.
 func (s *Server) noteMembers() *memberfile.Known {
-	known, err := ask(s.life, s, func(r *relay.Relay, now units.Instant) *memberfile.Known {
+	known, err := askBeside(s.life, s, func(r *relay.Relay, now units.Instant) *memberfile.Known {
 		node := r.Cluster()
 		return &memberfile.Known{At: time.Now(), Relays: node.Records(now)[1:], TrueNames: node.TrueNames(), Edges: node.EdgeWords(now), Cameras: node.CameraNews()}
 	})

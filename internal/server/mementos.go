@@ -78,7 +78,7 @@ func (s *Server) keepMementos(exists bool) {
 		case <-s.life.Done():
 			return
 		}
-		cameras, err := ask(s.life, s, (*relay.Relay).Mementos)
+		cameras, err := askBeside(s.life, s, (*relay.Relay).Mementos)
 		if err != nil {
 			return
 		}

@@ -90,7 +90,7 @@ func (h *meshHTTP) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (h *meshHTTP) tell(ctx context.Context, peer session.Address, m meshMessage) bool {
 	message, _ := json.Marshal(m)
-	sent, err := ask(ctx, h.s, func(r *relay.Relay, now units.Instant) bool { return r.Tell(now, peer, message) })
+	sent, err := askBeside(ctx, h.s, func(r *relay.Relay, now units.Instant) bool { return r.Tell(now, peer, message) })
 	return err == nil && sent
 }
 

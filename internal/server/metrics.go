@@ -60,7 +60,8 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 		m.counters("loop_busy_seconds_total", "Time that each of the relay's loops has worked. One is full at 1 a second.", "loop", map[string]float64{
 			strconv.Itoa(i + 1): loop.Busy.Seconds(),
 		})
-		m.counter("loops_held_seconds_total", "Time for which one loop has held the others, to work on what they share.", loop.Control.Seconds())
+		m.counter("loops_shared_seconds_total", "Time that several loops have spent, one at a time, on what they share.", loop.Shared.Seconds())
+		m.counter("loops_held_seconds_total", "Time for which one loop has held another, to work on what they share.", loop.Control.Seconds())
 	}
 	m.gauge("bus_connected", "1 while NATS can be reached.", truth(bus.Connected))
 	m.gauge("direct_peers", "Other relays that this one would still hear without NATS.", float64(latest.snapshot.Mesh.Peers))

@@ -32,21 +32,22 @@ type sample struct {
 func (s *Server) takeSample() {
 	last, next := s.sample.Load(), &sample{began: time.Now()}
 	viewers := make([]relay.ViewerState, 0, last.snapshot.Viewers)
-	cameras := make([]relay.LoopCameras, len(s.loops))
+	parts := make([]relay.LoopPart, len(s.loops))
 	for i, r := range s.loops { // one at a time, or all would wait for thousands of viewers to be looked at
 		e := s.endpoint.Loops()[i]
 		var own []relay.ViewerState
-		if e.Visit(s.life, func(now units.Instant) { own, cameras[i] = r.ViewersAt(now), r.CamerasAt(now) }) != nil {
+		if e.Visit(s.life, func(now units.Instant) { own = r.ViewersAt(now) }) != nil ||
+			e.DoBeside(s.life, func(now units.Instant) { parts[i] = r.Part(now) }) != nil {
 			return
 		}
 		viewers, next.loops = append(viewers, own...), append(next.loops, e.Stats())
 	}
 	slices.SortFunc(viewers, func(a, b relay.ViewerState) int { return cmp.Compare(a.Session, b.Session) })
 	var err error
-	if next.snapshot, err = ask(s.life, s, (*relay.Relay).Outline); err != nil {
+	if next.snapshot, err = askBeside(s.life, s, (*relay.Relay).Outline); err != nil {
 		return
 	}
-	next.snapshot.AddCameras(cameras)
+	next.snapshot.AddParts(parts)
 	next.at = time.Now()
 	next.edges, next.gateways = s.edges.list(next.at), s.gateways.list(next.at)
 	for i, before := range last.loops {

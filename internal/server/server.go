@@ -237,9 +237,9 @@ func (s *Server) keepHouse() {
 			}
 			s.expire(now)
 			s.crowd.sweep(now)
-			s.endpoint.Post(s.setWallClock)
-			s.endpoint.Post(s.heedDoor)
-			s.endpoint.Post(s.reviewEdges)
+			s.endpoint.PostBeside(s.setWallClock)
+			s.endpoint.PostBeside(s.heedDoor)
+			s.endpoint.PostBeside(s.reviewEdges)
 			s.takeSample()
 		case <-s.life.Done():
 			return

@@ -127,7 +127,7 @@ func (s *Server) searchHistory(ctx context.Context, parameters url.Values) (answ
 	ctx, cancel := context.WithTimeout(ctx, 2*requestLimit)
 	defer cancel()
 	asked := time.Now() // no later than the ages are counted from
-	records, err := ask(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record { return r.Cluster().Records(now) })
+	records, err := askBeside(ctx, s, func(r *relay.Relay, now units.Instant) []cluster.Record { return r.Cluster().Records(now) })
 	if err != nil {
 		return answer, stuck
 	}

@@ -16,10 +16,13 @@ import (
 // spinFor outlasts nearly every call to a machine. To sleep on a lock and be woken takes as long.
 const spinFor = 100 * time.Microsecond
 
+// A loop that could not be held is not spun for again within missedFor, or a queue of errands would each take spinFor.
+const missedFor = time.Millisecond
+
 // crew is the loops behind one port. The first listens, and the others start when they are first given a session.
 //
-// Each calls its machine under a lock of its own, which nobody else wants but for session.Loop.Control.
-// That takes them all, so the calls are kept short: reading, encrypting and writing are done outside them.
+// Each calls its machine under a lock of its own, which nobody else wants but a session.Loop.Control that must
+// hold it. So the calls are kept short: reading, encrypting and writing are done outside them.
 type crew struct {
 	loops   []*Endpoint
 	working atomic.Int32 // how many have started, from the first on
@@ -27,11 +30,10 @@ type crew struct {
 	start   func(*Endpoint)
 	port    sharedPort
 
-	turn sync.Mutex // to take all the locks
-	late int        // the loop whose lock could last not be had
-	// Whoever has them all may write these.
-	holder       *Endpoint
-	controlledAt units.Instant
+	turn         sync.Mutex // held in Control, which alone may touch the rest
+	controller   *Endpoint
+	holding      int // how many other loops it holds
+	holdingSince units.Instant
 }
 
 // Loops returns the endpoint and the others behind its port. Each is the Shell of one machine.
@@ -48,10 +50,9 @@ func (e *engine) newID() session.ID {
 	return session.ID(e.config.IDs.Add(1)*uint64(len(e.crew.loops)) + uint64(e.index))
 }
 
-// employ starts the loops up to one. It is called within a Control, which then holds them too.
+// employ starts the loops up to one. It is called within a Control.
 func (c *crew) employ(index int) *Endpoint {
 	for n := len(c.atWork()); n <= index; n++ {
-		c.loops[n].calling.Lock()
 		c.working.Add(1)
 		udp.ReserveAnother()
 		c.start(c.loops[n])
@@ -61,8 +62,8 @@ func (c *crew) employ(index int) *Endpoint {
 
 // running returns the loop on whose goroutine the endpoint's machine is being called.
 func (e *Endpoint) running() *Endpoint {
-	if e.crew.holder != nil {
-		return e.crew.holder
+	if e.holder != nil {
+		return e.holder
 	}
 	return e
 }
@@ -143,7 +144,7 @@ func (e *Endpoint) enter(now units.Instant) units.Instant {
 			lock(&e.calling)
 			e.waited += max(Now().Sub(began)-spinFor, 0)
 		}
-		e.now = max(e.now, e.crew.controlledAt)
+		e.now = max(e.now, e.heldAt)
 		e.outbox.Hold(e.crew.several())
 	}
 	return max(now, e.now)
@@ -156,20 +157,32 @@ func (e *Endpoint) leave() {
 	}
 }
 
-// inControl has f run within session.Loop.Control, which among several loops may be in a later turn.
-func (e *Endpoint) inControl(f func(units.Instant)) {
-	if e.loop == nil || e.inbox.leaving.Load() {
-		f(e.now)
-	} else if e.crew.several() || !e.control(f) {
-		e.errands = append(e.errands, f)
+// errand is work for session.Loop.Control. It reports false if it must be tried again, since it could not hold a loop.
+type errand func(now units.Instant) (done bool)
+
+// inControl has an errand run, which among several loops may be in a later turn.
+func (e *Endpoint) inControl(run errand) {
+	if e.loop == nil {
+		run(e.now)
+	} else if e.inbox.leaving.Load() {
+		return
+	} else if e.crew.several() || !e.control(func(now units.Instant) { run(now) }) {
+		e.errands = append(e.errands, run)
 	}
 }
 
 // runErrands runs what inControl has kept, for about a turn at the most.
 func (e *Endpoint) runErrands() {
-	for until := e.now.Add(gather); len(e.errands) > 0 && e.now < until && e.control(e.errands[0]); {
+	var again []errand
+	try := func(now units.Instant) {
+		if !e.errands[0](now) {
+			again = append(again, e.errands[0])
+		}
+	}
+	for until := e.now.Add(gather); len(e.errands) > 0 && e.now < until && e.control(try); {
 		e.errands[0], e.errands = nil, e.errands[1:]
 	}
+	e.errands = append(e.errands, again...)
 }
 
 // control calls session.Loop.Control, and reports whether it could. It never waits for a loop
@@ -178,42 +191,51 @@ func (e *Endpoint) control(f func(units.Instant)) bool {
 	c := e.crew
 	if !spin(&c.turn) {
 		return false
-	} else if !c.lockAll() {
-		c.turn.Unlock()
-		return false
 	}
-	e.now, e.controlling = Now(), true
-	c.holder, c.controlledAt = e, e.now
+	e.calling.Lock() // which only a Control could have
+	e.now, e.controlling, c.controller = Now(), true, e
+	began := e.now
 	e.outbox.Hold(c.several())
 	e.loop.Control(e.now, f)
 	if c.several() {
-		e.count.Control.Add(int64(Now().Sub(c.controlledAt)))
+		e.count.Shared.Add(int64(Now().Sub(began)))
 	}
-	c.holder, e.controlling = nil, false
-	unlockAll(c.atWork())
+	e.controlling, c.controller = false, nil
+	e.calling.Unlock()
 	c.turn.Unlock()
 	e.outbox.Hold(false)
 	return true
 }
 
-// lockAll begins with the loop that was last late, so that it holds no other while that one still is.
-func (c *crew) lockAll() bool {
-	loops := c.atWork()
-	for n := range loops {
-		if i := (c.late + n) % len(loops); !spin(&loops[i].calling) {
-			for held := range n {
-				loops[(c.late+held)%len(loops)].calling.Unlock()
-			}
-			c.late = i
-			return false
-		}
+// Hold keeps the loop out of its machine until LetGo, for another loop that is in Control, and returns the time.
+// Unless told to wait, it gives up on one that has lost its core.
+func (e *Endpoint) Hold(wait bool) (now units.Instant, ok bool) {
+	c := e.crew
+	switch {
+	case e.calling.TryLock():
+	case wait:
+		lock(&e.calling)
+	case Now().Sub(e.missedAt) < missedFor:
+		return 0, false
+	case !spin(&e.calling):
+		e.missedAt = Now()
+		return 0, false
 	}
-	return true
+	now = Now()
+	e.holder, c.controller.now = c.controller, now
+	if c.holding++; c.holding == 1 {
+		c.holdingSince = now
+	}
+	return now, true
 }
 
-func unlockAll(loops []*Endpoint) {
-	for _, e := range loops {
-		e.calling.Unlock()
+// LetGo undoes Hold.
+func (e *Endpoint) LetGo() {
+	c := e.crew
+	e.holder, e.heldAt = nil, c.controller.now
+	e.calling.Unlock()
+	if c.holding--; c.holding == 0 {
+		c.controller.count.Control.Add(int64(Now().Sub(c.holdingSince)))
 	}
 }
 
@@ -266,7 +288,7 @@ func (l locked) Advance(now units.Instant) units.Instant {
 	return next
 }
 
-// Admit is called within a Control, which may be another loop's.
+// Admit is called within a Control.
 func (l locked) Admit(now units.Instant, id session.ID, request session.Request) *session.Refusal {
 	return l.e.loop.Admit(now, id, request)
 }

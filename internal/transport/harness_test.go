@@ -33,6 +33,7 @@ type probe struct {
 	moved    chan netip.AddrPort
 	delayed  chan time.Duration
 	place    atomic.Int32 // the loop for the next session
+	held     []*Endpoint  // by the Control under way
 }
 
 type opening struct {
@@ -115,9 +116,29 @@ func (p *probe) Delayed(from, until units.Instant)                              
 func (p *probe) Worked(units.Instant, session.Work)                                {}
 func (p *probe) Heard(units.Instant, string, []byte)                               {}
 
-func (p *probe) Control(now units.Instant, f func(units.Instant)) { f(now) }
-func (p *probe) ControlDue() units.Instant                        { return units.Never }
-func (p *probe) Place(session.Request) int                        { return int(p.place.Load()) }
+func (p *probe) Control(now units.Instant, f func(units.Instant)) {
+	f(now)
+	for _, e := range p.held {
+		e.LetGo()
+	}
+	p.held = nil
+}
+
+func (p *probe) HoldAll() bool {
+	for _, e := range p.Loops() {
+		if e == p.crew.controller {
+			continue
+		}
+		if _, ok := e.Hold(false); !ok {
+			return false
+		}
+		p.held = append(p.held, e)
+	}
+	return true
+}
+
+func (p *probe) ControlDue() units.Instant         { return units.Never }
+func (p *probe) Place(session.Request) (int, bool) { return int(p.place.Load()), true }
 
 func (p *probe) do(f func(now units.Instant)) {
 	p.t.Helper()

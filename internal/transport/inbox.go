@@ -145,7 +145,35 @@ func (in *inbox) close() {
 // Do runs f on the loop, where it may call the machine while no other loop does, and waits for it.
 // Advance follows. If Do returns an error, f has not run and never will.
 func (e *Endpoint) Do(ctx context.Context, f func(now units.Instant)) error {
-	return e.inbox.doBy(ctx, e.inControl, f)
+	return e.doOnce(ctx, e.holdAll, f)
+}
+
+// DoBeside is Do while the other loops go on, so f may touch only this loop and what all share.
+// A loop that has yet to start has nothing to show, and f is then not run.
+func (e *Endpoint) DoBeside(ctx context.Context, f func(now units.Instant)) error {
+	if e.index >= len(e.crew.atWork()) {
+		return nil
+	}
+	return e.doOnce(ctx, holdNone, f)
+}
+
+func (e *Endpoint) holdAll() bool { return e.loop == nil || e.loop.HoldAll() }
+
+func holdNone() bool { return true }
+
+// doOnce runs f in the first Control in which hold succeeds, and waits for it.
+func (e *Endpoint) doOnce(ctx context.Context, hold func() bool, f func(now units.Instant)) error {
+	return e.inbox.doBy(ctx, func(task func(units.Instant)) { e.inControl(e.errand(hold, task)) }, f)
+}
+
+func (e *Endpoint) errand(hold func() bool, f func(now units.Instant)) errand {
+	return func(units.Instant) bool {
+		held := hold()
+		if held {
+			f(e.now)
+		}
+		return held
+	}
 }
 
 // do is Do for what needs only this loop.
@@ -186,12 +214,19 @@ func (in *inbox) doBy(ctx context.Context, run func(func(units.Instant)), f func
 
 // Post is Do without the wait. It reports false, and f never runs, if the loop
 // has ended or has too much waiting.
-func (e *Endpoint) Post(f func(now units.Instant)) bool {
+func (e *Endpoint) Post(f func(now units.Instant)) bool { return e.postErrand(e.errand(e.holdAll, f)) }
+
+// PostBeside is DoBeside without the wait, as in Post.
+func (e *Endpoint) PostBeside(f func(now units.Instant)) bool {
+	return e.postErrand(e.errand(holdNone, f))
+}
+
+func (e *Endpoint) postErrand(run errand) bool {
 	return !e.inbox.leaving.Load() && e.inbox.offer(func(units.Instant) {
 		if len(e.errands) >= maxWaiting {
 			e.count.Drop(Overflow, 1)
 		} else if !e.inbox.leaving.Load() {
-			e.inControl(f)
+			e.inControl(run)
 		}
 	})
 }

@@ -57,17 +57,36 @@ func (l *listener) Accept(ctx context.Context, request session.Request, sdp stri
 
 // admitOnLoop marks local with the session's loop, and returns once that has the session.
 func (l *listener) admitOnLoop(ctx context.Context, request session.Request, agreed jsep.Agreement, local *jsep.Party) (id session.ID, refusal *session.Refusal) {
-	c := l.engine.crew
-	if c.loops[0].Do(ctx, func(units.Instant) { id, refusal = l.admit(request, agreed, local) }) != nil {
-		refusal = &session.Refusal{Reason: session.Busy, Detail: "the relay is stopping, or too far behind to answer"}
+	for on := l.engine.crew.loops[0]; ; {
+		next := on
+		place := func() (ok bool) {
+			next, ok = on.place(request)
+			return ok
+		}
+		err := on.doOnce(ctx, place, func(units.Instant) {
+			if next == on {
+				id, refusal = l.admit(on, request, agreed, local)
+			}
+		})
+		if err != nil {
+			return 0, &session.Refusal{Reason: session.Busy, Detail: "the relay is stopping, or too far behind to answer"}
+		} else if next == on {
+			return id, refusal
+		}
+		on = next
 	}
-	if to := c.carrier(id); to.index != 0 {
-		to.barrier()
-	}
-	return id, refusal
 }
 
-func (l *listener) admit(request session.Request, agreed jsep.Agreement, local *jsep.Party) (session.ID, *session.Refusal) {
+// place is session.Loop.Place, and starts the loop that it names.
+func (e *Endpoint) place(request session.Request) (to *Endpoint, ok bool) {
+	if e.loop == nil {
+		return e, true
+	}
+	index, ok := e.loop.Place(request)
+	return e.crew.employ(index), ok
+}
+
+func (l *listener) admit(to *Endpoint, request session.Request, agreed jsep.Agreement, local *jsep.Party) (session.ID, *session.Refusal) {
 	if l.engine.server == nil || l.udp == nil {
 		return 0, &session.Refusal{Reason: session.Denied, Detail: "this endpoint takes no offers"}
 	}
@@ -78,22 +97,15 @@ func (l *listener) admit(request session.Request, agreed jsep.Agreement, local *
 	if handshakes >= session.MaxHandshakes {
 		return 0, &session.Refusal{Reason: session.Busy, Detail: "too many handshakes are under way; try again in a moment"}
 	}
-	first, to := c.loops[0], c.loops[0]
-	if first.loop != nil {
-		to = c.employ(first.loop.Place(request))
-	}
 	id := to.newID()
-	if refusal := to.server.Admit(first.now, id, request); refusal != nil {
+	if refusal := to.server.Admit(to.now, id, request); refusal != nil {
 		return 0, refusal
 	}
 	local.Ufrag = string(to.mark()) + local.Ufrag[1:]
-	party := *local
-	first.on(to, func() {
-		p := to.add(id, party)
-		p.Agreement, p.role, p.wantsChannel = agreed, request.Role, agreed.DataChannel && request.Steered
-		to.ufrags[party.Ufrag] = p
-		to.suit(p, request)
-	})
+	p := to.add(id, *local)
+	p.Agreement, p.role, p.wantsChannel = agreed, request.Role, agreed.DataChannel && request.Steered
+	to.ufrags[local.Ufrag] = p
+	to.suit(p, request)
 	return id, nil
 }
 

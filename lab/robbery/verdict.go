@@ -12,19 +12,19 @@ import (
 
 // second is what one second of the run showed. Rates are the mean real relay's.
 type second struct {
-	at                                          time.Duration
-	watching, dark, fps, direct, neighboursLost float64
-	offers, cpu, held, excess, tallies, ownCPU  float64
-	loops, pong, stall, refused, lowered        float64
+	at                                           time.Duration
+	watching, dark, fps, direct, neighboursLost  float64
+	offers, cpu, held, excess, tallies, ownCPU   float64
+	loops, pong, stall, refused, lowered, shared float64
 }
 
 // watch measures each second of the run, and prints their means as it goes.
 func watch(ctx context.Context, o options, f *fleet, ms *mocks, c *clients) (seconds []second) {
-	// A relay's metrics are as of its last sample, which itself needs all the loops held. So rates go by the samples' own times.
+	// A relay's metrics are as of its last sample, which itself needs a turn of each loop. So rates go by the samples' own times.
 	before, rates := make([]map[string]float64, o.reals), make([]map[string]float64, o.reals)
 	start := time.Now()
 	var cpu, own, lost, offers float64
-	fmt.Println("   s  viewers  dark   fps  direct  nb.lost  pong99  offers  refused  lowered  cores  held  excess  tallies  loops | rig: cores stall")
+	fmt.Println("   s  viewers  dark   fps  direct  nb.lost  pong99  offers  refused  lowered  cores shared   held  excess  tallies  loops | rig: cores stall")
 	for at := time.Second; at <= o.duration; at += time.Second {
 		time.Sleep(time.Until(start.Add(at)))
 		watching, dark, frames, stall := c.look()
@@ -47,6 +47,7 @@ func watch(ctx context.Context, o options, f *fleet, ms *mocks, c *clients) (sec
 				before[i] = seen
 			}
 			s.held += 100 * rates[i]["loops_held_seconds_total"] / n
+			s.shared += 100 * rates[i]["loops_shared_seconds_total"] / n
 			s.excess += rates[i]["excess_datagrams_total"] / n
 			s.tallies += rates[i][`peer_messages_total{subject="rate_group"}`] / n
 			s.refused += rates[i][`offers_total{answer="refused"}`] / n
@@ -70,14 +71,14 @@ func mean(seconds []second) (m second) {
 	for _, s := range seconds {
 		m = second{0, m.watching + s.watching/n, m.dark + s.dark/n, m.fps + s.fps/n, m.direct + s.direct/n, m.neighboursLost + s.neighboursLost/n,
 			m.offers + s.offers/n, m.cpu + s.cpu/n, m.held + s.held/n, m.excess + s.excess/n, m.tallies + s.tallies/n, m.ownCPU + s.ownCPU/n,
-			m.loops + s.loops/n, m.pong + s.pong/n, max(m.stall, s.stall), m.refused + s.refused/n, m.lowered + s.lowered/n}
+			m.loops + s.loops/n, m.pong + s.pong/n, max(m.stall, s.stall), m.refused + s.refused/n, m.lowered + s.lowered/n, m.shared + s.shared/n}
 	}
 	return m
 }
 
 func (s second) String() string {
-	return fmt.Sprintf(" %8.0f %4.1f%% %5.1f %7.0f %8.1f %7.0f %7.0f %8.0f %8.1f %6.2f %4.1f%% %7.0f %8.0f %6.1f | %10.1f %5.0f",
-		s.watching, s.dark, s.fps, s.direct, s.neighboursLost, s.pong, s.offers, s.refused, s.lowered, s.cpu, s.held, s.excess, s.tallies, s.loops, s.ownCPU, s.stall)
+	return fmt.Sprintf(" %8.0f %4.1f%% %5.1f %7.0f %8.1f %7.0f %7.0f %8.0f %8.1f %6.2f %5.1f%% %5.2f%% %7.0f %8.0f %6.1f | %10.1f %5.0f",
+		s.watching, s.dark, s.fps, s.direct, s.neighboursLost, s.pong, s.offers, s.refused, s.lowered, s.cpu, s.shared, s.held, s.excess, s.tallies, s.loops, s.ownCPU, s.stall)
 }
 
 // judge goes by the time after the last viewer has joined, and by the direct sessions all along.
@@ -92,8 +93,8 @@ func judge(o options, seconds []second) (status int, err error) {
 		}
 	}
 	fmt.Printf("peak%s\nlast%s\n", after, last)
-	fmt.Printf("dark since the joins: %.1f%%; in the last 10 s: %.1f%%; fewest direct sessions: %.0f of %.0f; held: %.0f%%; cores: %.2f; offers a second: %.0f\n",
-		after.dark, last.dark, fewest, whole, after.held, after.cpu, after.offers)
+	fmt.Printf("dark since the joins: %.1f%%; in the last 10 s: %.1f%%; fewest direct sessions: %.0f of %.0f; shared: %.1f%%; held: %.2f%%; cores: %.2f; offers a second: %.0f\n",
+		after.dark, last.dark, fewest, whole, after.shared, after.held, after.cpu, after.offers)
 	switch {
 	case stalls > 3:
 		return unjudged, fmt.Errorf("the rig's own clients stalled for over 200 ms in %d seconds; it needs idle cores", stalls)

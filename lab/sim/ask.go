@@ -20,7 +20,7 @@ func (r *relay) ask(q cluster.Question) {
 		r.whenAwake(func() {
 			if !settled && r.process == process {
 				settled, a.Question, a.RoundTrip = true, q, r.Now()-asked
-				r.control(func(now units.Instant) { process.Answered(now, a) })
+				r.controlBeside(func(now units.Instant) { process.Answered(now, a) })
 			}
 		})
 	}

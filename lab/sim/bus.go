@@ -105,7 +105,7 @@ func (b *bus) deliver(from, to *relay, subject string, message []byte) {
 	p.size = busOverhead + units.Bytes(len(subject)+len(message))
 	p.effect = func(netip.AddrPort) {
 		if to.process != nil {
-			to.control(func(now units.Instant) { to.process.Heard(now, subject, message) })
+			to.controlBeside(func(now units.Instant) { to.process.Heard(now, subject, message) })
 			to.touch()
 		}
 	}

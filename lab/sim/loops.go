@@ -20,8 +20,10 @@ type crew struct {
 	host     *host
 	random   *rand.Rand
 	loops    []*loop
+	others   int // that have been started, after the first
 	carriers map[session.ID]*loop
 	running  *loop
+	patient  bool // its caller cannot try again later
 }
 
 // loop is the shell of one of them.
@@ -33,12 +35,14 @@ type loop struct {
 	timer   *vtime.Timer
 	due     time.Duration
 	stalled time.Duration // until
+	inCall  time.Duration // until when that is within a call to the relay, so that no Control can hold it
 }
 
 // startCrew starts a relay whose loops all take sessions from the first, as if it were busy.
 func (r *relay) startCrew(c relays.Config, loops int) {
 	crew := &crew{host: r.host, random: rand.New(rand.NewPCG(c.Rand.Uint64(), 0)), carriers: map[session.ID]*loop{}}
 	c.Fill, c.Post = 1, func(to int, f func(units.Instant)) { crew.loops[to].give(f) }
+	c.Hold, c.LetGo = crew.hold, func(int) {}
 	for i := range loops {
 		l := &loop{host: r.host, crew: crew, due: vtime.Never}
 		l.timer, crew.loops = r.Timer(l.turn), append(crew.loops, l)
@@ -51,15 +55,36 @@ func (r *relay) startCrew(c relays.Config, loops int) {
 	r.process, r.machine = crew.loops[0].relay, crew
 }
 
-// control calls the relay's process from outside its sessions.
+// control calls the relay's process from outside its sessions, with all its loops held.
 func (h *host) control(f func(now units.Instant)) {
+	h.controlBeside(func(now units.Instant) {
+		if c, several := h.machine.(*crew); several {
+			c.running.relay.HoldAll()
+		}
+		f(now)
+	})
+}
+
+// controlBeside is control, with only the first loop.
+func (h *host) controlBeside(f func(now units.Instant)) {
 	if c, several := h.machine.(*crew); several {
-		c.running = c.loops[0]
-		c.running.relay.Control(h.now(), f)
-		c.running.wakeBy(h.Now())
+		c.control(c.loops[0], f)
 	} else {
 		f(h.now())
 	}
+}
+
+func (c *crew) control(l *loop, f func(now units.Instant)) {
+	c.running, c.patient = l, true
+	l.relay.Control(l.now(), f)
+	c.patient = false
+	l.wakeBy(l.Now())
+}
+
+// hold is relays.Config.Hold.
+func (c *crew) hold(index int, wait bool) (units.Instant, bool) {
+	l := c.loops[index]
+	return l.now(), wait || c.patient || l.Now() >= l.inCall
 }
 
 func (l *loop) give(f func(units.Instant)) {
@@ -73,7 +98,8 @@ func (l *loop) wakeBy(at time.Duration) {
 		return
 	}
 	if at += time.Duration(l.crew.random.Int64N(int64(loopTurn))); l.crew.random.IntN(coreWaitOdds) == 0 {
-		l.stalled = max(l.stalled, l.Now()+coreWait)
+		l.inCall = max(l.inCall, l.Now()+coreWait)
+		l.stalled = max(l.stalled, l.inCall)
 	}
 	l.due = max(at, l.stalled)
 	l.timer.Set(l.due)
@@ -144,10 +170,16 @@ func (l *loop) Dial(address session.Address, request session.Request) session.ID
 }
 
 func (c *crew) Admit(_ units.Instant, id session.ID, request session.Request) (refusal *session.Refusal) {
-	c.host.control(func(now units.Instant) {
-		c.carriers[id] = c.loops[c.running.relay.Place(request)]
-		refusal = c.carriers[id].relay.Admit(now, id, request)
-	})
+	for next := c.loops[0]; c.carriers[id] != next; {
+		c.carriers[id] = next
+		c.control(next, func(now units.Instant) {
+			index, _ := c.running.relay.Place(request)
+			c.others = max(c.others, index)
+			if next = c.loops[index]; next == c.running {
+				refusal = next.relay.Admit(now, id, request)
+			}
+		})
+	}
 	return refusal
 }
 
@@ -184,7 +216,7 @@ func (c *crew) Moved(_ units.Instant, id session.ID, remote session.AddrPort) {
 
 // Advance only has the loops go on after a pause, since each has a timer of its own.
 func (c *crew) Advance(units.Instant) units.Instant {
-	for _, l := range c.loops {
+	for _, l := range c.loops[:1+c.others] {
 		if l.due == vtime.Never {
 			l.wakeBy(l.Now())
 		}

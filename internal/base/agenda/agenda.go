@@ -6,6 +6,7 @@ import "github.com/steadycast/steadycast/internal/base/units"
 // Task is something with work to do at a time of its choosing.
 type Task struct {
 	Run   func(now units.Instant) (next units.Instant)
+	Note  any // for whoever runs the agenda
 	due   units.Instant
 	place int // in the agenda, from 1; zero while it is not there
 	ended bool

@@ -54,7 +54,7 @@ func NewChorus(self session.Address, bus session.Bus) *Chorus {
 // Set says that the wall clock reads wall at now.
 func (c *Chorus) Set(now units.Instant, wall time.Time) {
 	c.wall.Set(now, wall)
-	c.origin = c.wall.origin.Add(-c.offset)
+	c.setOrigin(c.wall.origin().Add(-c.offset))
 }
 
 // Offset returns how far the wall clock has been found ahead of the lead's.
@@ -63,7 +63,8 @@ func (c *Chorus) Offset() time.Duration { return -c.offset }
 // Ask asks the lead for the time, and returns when to ask again.
 func (c *Chorus) Ask(now units.Instant, lead session.Address) units.Instant {
 	if c.asked = now; lead == c.self {
-		c.offset, c.origin = 0, c.wall.origin
+		c.offset = 0
+		c.setOrigin(c.wall.origin())
 	} else {
 		c.publish(lead, call{From: c.self, Asked: now})
 	}
@@ -79,9 +80,9 @@ func (c *Chorus) Heard(now units.Instant, message []byte) error {
 	case m.From == "":
 		return errors.New("beat: a call must say which relay it is from")
 	case m.Wall == 0:
-		c.publish(m.From, call{From: c.self, Asked: m.Asked, Wall: int64(now - c.wall.origin)})
+		c.publish(m.From, call{From: c.self, Asked: m.Asked, Wall: int64(now - c.wall.origin())})
 	case m.Asked == c.asked:
-		c.answered(time.Duration(m.Wall)-now.Sub(c.wall.origin), now.Sub(m.Asked))
+		c.answered(time.Duration(m.Wall)-now.Sub(c.wall.origin()), now.Sub(m.Asked))
 	}
 	return nil
 }
@@ -96,7 +97,7 @@ func (c *Chorus) answered(least, roundTrip time.Duration) {
 	if c.offset, c.doubt = least+doubt, doubt; agrees(0) {
 		c.offset = 0
 	}
-	c.origin = c.wall.origin.Add(-c.offset)
+	c.setOrigin(c.wall.origin().Add(-c.offset))
 }
 
 func (c *Chorus) publish(to session.Address, m call) {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
@@ -21,11 +22,18 @@ const (
 // Surety is a standby relay's word that it starts none of this relay's viewers
 // before Until. All the feeds whose viewers stand by there share one.
 type Surety struct {
+	Until units.Instant // which is first, for atomic access: see Extend
 	Bond  control.Bond
-	Until units.Instant
 	// Ask is called over and over while some feed needs Until to be put off.
 	Ask func(now units.Instant)
 }
+
+// Extend puts Until off, while feeds on other goroutines may be reading it.
+func (s *Surety) Extend(until units.Instant) {
+	atomic.StoreInt64((*int64)(&s.Until), int64(max(s.Until, until)))
+}
+
+func (s *Surety) until() units.Instant { return units.Instant(atomic.LoadInt64((*int64)(&s.Until))) }
 
 // pledge is the feed's promise to use the last control.Credit of its lease only
 // while a surety holds. Running out of that is no lapse: the viewer is not
@@ -68,7 +76,7 @@ func (ln *link) unvouched(now units.Instant) bool {
 	if now.Add(creditNotice) >= ln.leaseEnds().Add(-control.Credit) && ln.Ledger.Acked() != 0 {
 		ln.pledge.needed = now
 	}
-	return ln.onCredit(now) && now >= ln.pledge.surety.Until.Add(-session.StaleAfter)
+	return ln.onCredit(now) && now >= ln.pledge.surety.until().Add(-session.StaleAfter)
 }
 
 func (ln *link) askSurety(now units.Instant) {

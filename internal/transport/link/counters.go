@@ -27,7 +27,7 @@ func (d Drop) String() string {
 
 // Counters is transport.Stats as the endpoint's goroutines write it.
 type Counters struct {
-	Open, Handshaking, PathsUp, PathsDead, BytesIn, BytesOut, Busy, Writing, Control atomic.Int64
+	Open, Handshaking, PathsUp, PathsDead, BytesIn, BytesOut, Busy, Writing, Shared, Control atomic.Int64
 
 	PacketsIn, PacketsOut, FailedHandshakes, ExpiredConnections, Moves, Stalls atomic.Uint64
 
