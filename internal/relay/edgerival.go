@@ -73,8 +73,11 @@ func (c *camera) outranked(now units.Instant) bool {
 	}
 	return c.connected(now) && slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
 		holder, other := u.namesake()
+		if !other {
+			return false
+		}
 		better := holder.Rank > rank || holder.Rank == rank && c.beganLast(now, holder.Run)
-		return other && now.Sub(u.timelyAt) < goneAfter && (better && !c.crossing.blocked || !contends) && !u.ingest.Far()
+		return now.Sub(u.timelyAt) < goneAfter && (better && !c.crossing.blocked || !contends) && !u.ingest.Far()
 	})
 }
 
