@@ -107,13 +107,24 @@ func (n *Node) callRoll(now units.Instant) {
 	n.lastCall, n.nextCall = n.begin(now, n.nextCall, rollCallPatience), nil
 }
 
-// Canvass is for one of many cameras that are sought where no beat would tell of them. It has the roll
-// called every so often, which serves them all, and returns a peer that has lately stated this one, or "".
+// Canvass is for one of many cameras that are sought where no beat would tell of them. It asks the peers that are not heard
+// every so often, which serves all those cameras, and returns one that has lately stated this one, or "".
 func (n *Node) Canvass(now units.Instant, camera string, every time.Duration) session.Address {
-	if n.lastCall == nil || now.Sub(n.lastCall.began) >= every {
-		n.RollCall(now)
+	peers := n.unheard
+	if n.Isolated(now) {
+		peers = n.list
+		if n.lastCall == nil || now.Sub(n.lastCall.began) >= every {
+			n.RollCall(now)
+		}
+	} else {
+		every = max(every, time.Duration(len(n.list))*rollCallEach) // all the others are asking them too
+		for _, p := range peers {
+			if p.asking[AboutCameras].due(now, every) {
+				n.ask(now, p, AboutCameras, "", nil)
+			}
+		}
 	}
-	for _, p := range n.list {
+	for _, p := range peers {
 		if now.Sub(p.said.at) < every+Patience && p.said.here.has(camera) {
 			return p.Address
 		}

@@ -13,23 +13,6 @@ const (
 	// A pull that is no longer needed lingers, in case it soon is again, and so
 	// that in a handover its last packets still arrive.
 	linger = time.Second
-	// While the Bus is heard, a claim will tell where a missing camera is. Only
-	// if none has come after trustBus are peers asked directly.
-	trustBus = time.Second
-	// sweepWidth is how many peers are asked at once, from the top of the
-	// camera's order. Each sweep asks one more from further down.
-	sweepWidth = 4
-	// Sweeps come less often as a camera stays missing.
-	fastestSweep, slowestSweep = 200 * time.Millisecond, 5 * time.Second
-	// Without the Bus, a camera that returns is found only by sweeps. They
-	// then stay this frequent, and reach all relays in blindRound of them, unless that takes over mostFurther each.
-	blindSweep              = 400 * time.Millisecond
-	blindRound, mostFurther = 3, 8
-	// blindOffer is the time that each of their offers takes up. Where many cameras are missing they take turns, lest they swamp the peers.
-	blindOffer = 2 * time.Millisecond
-	// A crowded relay makes no sweep while mostOpening of its pulls are not yet open. Where all relays are late,
-	// many cameras seem to be missing, and sweeps for them would keep out the pulls that can bring them.
-	mostOpening = 8
 	// seekFor is how long a camera is fetched on the chance that a viewer comes.
 	seekFor = 3 * time.Second
 )
@@ -134,76 +117,7 @@ func (c *camera) reviewUpstreams(now units.Instant) {
 	}
 }
 
-// search looks for a camera that is needed here: where it is said to be, where
-// it was going next, and at last on the relays of its order.
-func (c *camera) search(now units.Instant) {
-	if c.missingSince == 0 {
-		c.missingSince, c.sweepAt = now, now
-	}
-	c.sweepForRegained(now)
-	c.canvass(now)
-	location, _ := c.r.cluster.Locate(c.name)
-	if now < c.sweepAt && location.Relay == c.tried {
-		c.searchUnheard(now)
-		return
-	}
-	missing := now.Sub(c.missingSince)
-	every, further := min(max(missing/8, fastestSweep), slowestSweep), 1
-	if rest := len(c.order()) - sweepWidth; every > blindSweep && (c.r.cluster.Isolated(now) || c.healing(now)) {
-		if wait := max(blindSweep, c.r.blindUntil.Sub(now)); wait < every {
-			every, further = wait, min((rest+blindRound-1)/blindRound, mostFurther)
-			c.r.blindUntil = now.Add(wait + time.Duration(sweepWidth+further)*blindOffer)
-		}
-	}
-	c.tried, c.sweepAt = location.Relay, now.Add(every)
-	c.connect(now, location.Relay)
-	c.connect(now, c.r.cluster.Sighted(now, c.name))
-	c.connect(now, c.lastHeir)
-	c.strayAt = now.Add(blindSweep)
-	c.sweepAmong(now, c.r.cluster.Unheard(now))
-	if missing < trustBus && !c.r.cluster.Isolated(now) {
-		return
-	}
-	c.sweep(now, further)
-}
-
-// sweepForRegained brings the next sweep forward when a peer answers again. The camera
-// may have been there all along, and the Bus then has no news of it.
-func (c *camera) sweepForRegained(now units.Instant) {
-	if c.regained == c.r.reach.regained {
-		return
-	}
-	c.regained = c.r.reach.regained
-	if turn := max(now, c.r.blindUntil); c.sweepAt.Sub(turn) > blindSweep {
-		c.sweepAt, c.r.blindUntil = turn, turn.Add((sweepWidth+1)*blindOffer)
-	}
-}
-
-// healing reports whether a dial that was made during a cut may still stand in the way of a new one.
-func (c *camera) healing(now units.Instant) bool {
-	return c.regained > c.missingSince && now.Sub(c.regained) < dialTimeout
-}
-
-// sweep asks the first relays of the camera's order, and so many of the rest.
-func (c *camera) sweep(now units.Instant, further int) {
-	c.sweepOver(now, c.order(), further, &c.sweeps)
-}
-
-// sweepOver takes the rest in turn, by a count that it keeps.
-func (c *camera) sweepOver(now units.Instant, order []session.Address, further int, turn *int) {
-	if c.r.pressure.crowded(now) && c.r.openingPulls >= mostOpening {
-		return
-	}
-	top := order[:min(len(order), sweepWidth)]
-	for _, relay := range top {
-		c.connect(now, relay)
-	}
-	for rest := order[len(top):]; len(rest) > 0 && further > 0; further-- {
-		c.connect(now, rest[*turn%len(rest)])
-		*turn++
-	}
-}
-
+// connect pulls from a relay, unless the camera already does.
 func (c *camera) connect(now units.Instant, relay session.Address) {
 	if relay != "" && relay != c.r.config.Address &&
 		!slices.ContainsFunc(c.upstreams, func(u *upstream) bool { return u.relay == relay }) {

@@ -27,20 +27,21 @@ func (c *camera) hiddenFor(now units.Instant, s *source) (time.Duration, bool) {
 // rare sweeps have become. Missing cameras take turns, as they do when all sweeps are blind.
 func (c *camera) searchUnheard(now units.Instant) {
 	r := c.r
-	if now < c.strayAt || r.cluster.Isolated(now) {
+	if now < c.strayAt || r.cluster.Isolated(now) || !r.mayGuess(now) {
 		return
 	}
 	if unheard := r.cluster.Unheard(now); len(unheard) > 0 {
 		c.strayAt = max(now.Add(blindSweep), r.reach.straysBusy)
 		r.reach.straysBusy = c.strayAt.Add(time.Duration(min(len(unheard), sweepWidth+1)) * blindOffer)
-		c.sweepAmong(now, unheard)
+		c.guess(now, func() { c.sweepAmong(now, unheard) })
 	}
 }
 
 // canvass finds the camera by the peers' Statements, while so many are missing that blind sweeps wait long for their turns.
 func (c *camera) canvass(now units.Instant) {
 	r := c.r
-	if now >= c.canvassAt && max(r.blindUntil, r.reach.straysBusy).Sub(now) > 3*blindSweep/2 {
+	waits := max(r.blindUntil, r.reach.straysBusy).Sub(now) > 3*blindSweep/2 || !r.mayGuess(now)
+	if waits && now >= c.canvassAt {
 		c.canvassAt = now.Add(blindSweep)
 		c.connect(now, r.cluster.Canvass(now, c.name, blindSweep))
 	}
