@@ -79,8 +79,10 @@ func (d *detours) note(key detour, now time.Time) (again bool) {
 	return again
 }
 
-func (s *Server) answers(peer session.Address) bool {
-	return s.askPeer(s.life, peer, "/peer/report", url.Values{"limit": {"0"}}, &struct{}{}) == nil
+func (s *Server) answers(peer session.Address) bool { return s.answersWithin(peerPatience, peer) }
+
+func (s *Server) answersWithin(patience time.Duration, peer session.Address) bool {
+	return s.askPeerWithin(s.life, patience, peer, "/peer/report", url.Values{"limit": {"0"}}, &struct{}{}) == nil
 }
 
 func (d *detours) lookAt(peer session.Address, answers func() bool) func() bool {

@@ -17,12 +17,15 @@ const (
 	// reachAtOnce is how many peers one look takes in turn, beside those that failed the last. If each relay asked all the
 	// others, that would take a tenth of their CPU in a fleet of 160.
 	reachAtOnce = 8
+	// reachPatience is long, since nobody waits for a look, and a peer that is only late has no fault in its proxy.
+	reachPatience = 4 * time.Second
 )
 
 // reachability is what came of last asking each peer at its URL.
 type reachability struct {
 	mu          sync.Mutex
 	askedAt     time.Time
+	looking     bool
 	unreachable []session.Address
 	next        int // the place, among the peers, of the next to take its turn
 }
@@ -45,8 +48,8 @@ func (r *reachability) due(self session.Address, peers []session.Address) (due [
 func (s *Server) unreachablePeers() int {
 	s.reach.mu.Lock()
 	defer s.reach.mu.Unlock()
-	if time.Since(s.reach.askedAt) >= reachGoodFor {
-		s.reach.askedAt = time.Now()
+	if !s.reach.looking && time.Since(s.reach.askedAt) >= reachGoodFor {
+		s.reach.askedAt, s.reach.looking = time.Now(), true
 		go s.lookAtPeers() // which ends with the relay's life
 	}
 	return len(s.reach.unreachable)
@@ -57,7 +60,7 @@ func (s *Server) lookAtPeers() {
 	slices.Sort(peers)
 	peers = s.reach.due(s.addrs.URL, peers)
 	eachAtOnce(peers, func(i int, peer session.Address) {
-		if s.answers(peer) {
+		if s.answersWithin(reachPatience, peer) {
 			peers[i] = ""
 		}
 	})
@@ -69,5 +72,5 @@ func (s *Server) lookAtPeers() {
 			s.log.Warn("a relay is heard, but does not answer at its URL; check its proxy", "relay", peer)
 		}
 	}
-	s.reach.unreachable = peers
+	s.reach.unreachable, s.reach.looking = peers, false
 }

@@ -33,6 +33,8 @@ type Dialer struct {
 
 	http  http.Client
 	token func(session.Request) string
+	// pooled says that it has only peerConnections to each relay, and keeps them.
+	pooled bool
 
 	mu       sync.Mutex
 	sessions map[string]session.Request // the open ones, by URL
@@ -45,7 +47,9 @@ func NewDialer(roundTripper http.RoundTripper, token func(session.Request) strin
 	if roundTripper == nil {
 		roundTripper = tether(ordinary())
 	}
+	guarded, _ := roundTripper.(*guard)
 	return &Dialer{
+		pooled: guarded != nil && guarded.transport != nil && guarded.transport.MaxConnsPerHost == peerConnections,
 		http: http.Client{
 			Transport: roundTripper, Timeout: patience,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -86,7 +90,7 @@ func (d *Dialer) Signal(ctx context.Context, relay session.Address, request sess
 	ctx = context.WithValue(ctx, joining{}, request.Purpose == session.Join)
 	if request.Role == session.Watch && !request.Insist { // no other takes a seat before it opens
 		var done func()
-		ctx, done = lingering(ctx)
+		ctx, done = lingering(ctx, answerTime)
 		defer done()
 	}
 	way := wayTo(relay)
@@ -257,6 +261,15 @@ func (d *Dialer) PassOn(ctx context.Context, relay session.Address, method, path
 func (d *Dialer) Close() { d.http.CloseIdleConnections() }
 
 func (d *Dialer) do(ctx context.Context, method, target, token, sdp string, limit int64) (*http.Response, []byte, error) {
+	if d.pooled && method != http.MethodPost { // a relay does not admit an offer that has been withdrawn
+		return seeThrough(ctx, func(ctx context.Context) (*http.Response, []byte, error) {
+			return d.exchange(ctx, method, target, token, sdp, limit)
+		})
+	}
+	return d.exchange(ctx, method, target, token, sdp, limit)
+}
+
+func (d *Dialer) exchange(ctx context.Context, method, target, token, sdp string, limit int64) (*http.Response, []byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(sdp))
 	if err != nil {
 		return nil, nil, err

@@ -3,11 +3,14 @@ package whip
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
@@ -102,5 +105,43 @@ func TestTransfersTakeNoneOfTheConnectionsToAPeer(t *testing.T) {
 		if no := d.Get(t.Context(), session.Address(peer.URL), "/", "", &struct{}{}); no != nil {
 			t.Fatal(no.Detail)
 		}
+	}
+}
+
+func TestAQuestionThatIsGivenUpKeepsItsConnectionToAPeer(t *testing.T) {
+	var connections atomic.Int64
+	asked, answer, idle := make(chan struct{}), make(chan struct{}), make(chan struct{}, 1)
+	peer := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/late" {
+			close(asked)
+			<-answer
+		}
+		w.Write([]byte("{}"))
+	}))
+	peer.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connections.Add(1)
+		}
+	}
+	peer.Start()
+	t.Cleanup(peer.Close)
+	d := NewDialer(TrustSecret(token.NewSecret(), false).Guard(nil), nil)
+
+	ctx, giveUp := context.WithCancel(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{PutIdleConn: func(error) { idle <- struct{}{} }}))
+	go func() {
+		<-asked
+		giveUp()
+	}()
+	no := d.Get(ctx, session.Address(peer.URL), "/late", "", &struct{}{})
+	close(answer)
+	if no == nil || no.Reason != session.Unreachable {
+		t.Fatalf("the question that was given up came to %+v", no)
+	}
+	select {
+	case <-idle:
+	case <-time.After(2 * lateAnswer):
+	}
+	if no := d.Get(t.Context(), session.Address(peer.URL), "/", "", &struct{}{}); no != nil || connections.Load() != 1 {
+		t.Errorf("the next came to %+v, and the two took %d connections", no, connections.Load())
 	}
 }
