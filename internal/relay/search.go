@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/cluster"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
@@ -99,6 +100,17 @@ func (c *camera) sweep(now units.Instant, further int) {
 // mayGuess reports whether the relay may offer pulls to peers that are not said to have the camera.
 func (r *Relay) mayGuess(now units.Instant) bool {
 	return r.guessesPaid.Sub(now) < guessCredit || r.cluster.Isolated(now)
+}
+
+// knownSilentOn reports whether a relay that is short of guesses takes a peer's word that the camera sends nothing there.
+// Its viewers are then spared a search of their own, in which each would make an offer a second.
+func (c *camera) knownSilentOn(now units.Instant, relay session.Address) bool {
+	r := c.r
+	if r.guessesPaid.Sub(now) < guessCredit/2 || r.cluster.State(now, relay) != cluster.Alive || r.cluster.LastLoad(relay).CutOff {
+		return false
+	}
+	location, _ := r.cluster.Locate(c.name)
+	return location.Relay != relay || location.Dry || c.hears(now, relay)
 }
 
 // guess makes such offers, if the relay may.

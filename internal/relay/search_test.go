@@ -114,3 +114,20 @@ func TestASearchGathersOnlySoManyPulls(t *testing.T) {
 		t.Errorf("one missing camera has %d pulls", len(c.upstreams))
 	}
 }
+
+func TestViewersOfManySilentCamerasAreNotSentToLookForThem(t *testing.T) {
+	for _, tc := range []struct {
+		rule        string
+		dry, adrift bool
+	}{
+		{"its relay says that it is silent", true, false},
+		{"its relay says that it sends, and answers no pull", false, true},
+	} {
+		f := losing(20, 100)
+		f.claims[f.Peers()[1]] = []cluster.Claim{{Camera: "drone0", Dry: tc.dry}}
+		f.listen(3*time.Second, nil)
+		if route := f.cameras["drone0"].viewerRoute; !route.Dry || route.Adrift != tc.adrift {
+			t.Errorf("%s: the route is %+v", tc.rule, route.Route)
+		}
+	}
+}
