@@ -172,6 +172,12 @@ func (r *Relay) stalled(from, until units.Instant) {
 	l.stalledAt = until
 }
 
+// catchingUp reports whether the newest span is a stall, prolonged only by reading the reports that came during it.
+// The relay has then sent next to nothing while they were unread.
+func (l *lag) catchingUp() bool {
+	return l.stalledAt > l.from && l.until.Sub(l.stalledAt) < feed.Unread
+}
+
 func (l *lag) decayed(now units.Instant) time.Duration {
 	return time.Duration(float64(l.stalled) * math.Exp(-max(0, now.Sub(l.stalledAt).Seconds())/lagMemory.Seconds()))
 }

@@ -1,11 +1,14 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/bwe"
+	"github.com/steadycast/steadycast/internal/send/feed"
 )
 
 func TestAFeedIsToldOfEveryLateWriteSinceItLastRan(t *testing.T) {
@@ -42,5 +45,41 @@ func TestWritesThatEachTrailALittleDoNotAddUpToAStall(t *testing.T) {
 	}
 	if r.Delayed(at.Add(-stall), at); !r.lag.held {
 		t.Error("a stall among them went unnoticed")
+	}
+}
+
+// interrupted counts the probes that a feed would have ended.
+type interrupted struct {
+	*bwe.Policy
+	times *int
+}
+
+func (i interrupted) Interrupt(units.Instant, units.Instant) { *i.times++ }
+
+func TestReadingWhatCameDuringAStallEndsNoProbe(t *testing.T) {
+	for _, tc := range []struct {
+		rule            string
+		stalled, unread time.Duration // the second follows the first
+		ends            bool
+	}{
+		{"a relay that stood still sent nothing meanwhile", 40 * ms, 5 * ms, false},
+		{"one that goes on sending after that, and does not read, may do harm", 40 * ms, feed.Unread, true},
+		{"and so may one that never stood still", 0, stall, true},
+	} {
+		b, times := newBench(10), 0
+		b.config.Policy = func(r *rand.Rand) feed.Policy { return interrupted{bwe.NewPolicy(r), &times} }
+		id, _ := b.offer(insister)
+		b.ping(id, 1, b.now)
+		b.run(100 * ms)
+		arrived, w := b.now, b.cameras["cam"].watchers[0]
+		if b.run(tc.stalled); tc.stalled > 0 {
+			b.Delayed(arrived, b.now)
+			w.tellLag()
+		}
+		b.run(tc.unread)
+		b.noteLag(b.now, arrived)
+		if w.tellLag(); times > 0 != tc.ends {
+			t.Errorf("%s: the probe was ended %d times", tc.rule, times)
+		}
 	}
 }

@@ -17,8 +17,8 @@ const (
 	stallMemory = time.Second
 	// Late is the least lateness that a relay takes for its own fault, and tells its feeds of.
 	Late = 20 * time.Millisecond
-	// A report that waited this long to be read is in doubt.
-	unread = 50 * time.Millisecond
+	// Unread is the wait to be read from which a report is in doubt.
+	Unread = 50 * time.Millisecond
 	// When all have been Late for so long, that is the relay's habit and no stall.
 	habitAfter = time.Second
 	// A viewer has found its layer this long after its session opened.
@@ -62,7 +62,7 @@ func (l *lag) read(now, arrived units.Instant) (doubtful bool) {
 		return false
 	}
 	l.firstLate, l.lastLate = cmp.Or(l.firstLate, now), now
-	return waited >= unread && !l.habitual()
+	return waited >= Unread && !l.habitual()
 }
 
 // habitual reports whether reports have been read late for too long for a stall to explain.

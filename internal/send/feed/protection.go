@@ -61,7 +61,7 @@ func (g *protection) reserves(room time.Duration) time.Duration {
 
 // waits notes how long reports wait to be read. The plan cannot wait for its turn.
 func (g *protection) waits(d time.Duration) {
-	if d < unread {
+	if d < Unread {
 		d = 0
 	} else if g.waited == 0 {
 		g.planned = g.planned.Add(-planEvery)
