@@ -19,9 +19,9 @@ const (
 	muchGrown = 0.8
 	// The rest of its viewers then start at one of influxTurns times, influxTurn apart.
 	influxTurns, influxTurn = 100, 8 * time.Millisecond
-	// All who came need new standbys, so the loop is wary for as long as those take. It is overloaded as soon as it is saturated
+	// All who came need new standbys, so the loop is wary until waryAfter past their turns. It is overloaded as soon as it is saturated
 	// and waryLate, and gives no layer back unless it has standbysShare of its time left for the handshakes.
-	waryFor, waryLate, standbysShare = standbySpread + 4*time.Second, 50 * time.Millisecond, 0.25
+	waryAfter, waryLate, standbysShare = 4 * time.Second, 50 * time.Millisecond, 0.25
 )
 
 // influx is the viewers who have lately failed over from one failure domain.
@@ -57,20 +57,25 @@ func (w *watcher) joinInflux(now units.Instant) time.Duration {
 	if in.came++; in.grown(r.seats.backing[w.domain]-1) < muchGrown {
 		return 0
 	}
-	r.strain.overload.waryUntil = now.Add(waryFor)
+	r.strain.overload.influxAt = now
 	return time.Duration(placement.Loop(w.camera.name, influxTurns)) * influxTurn // so that one keyframe still serves a camera's viewers
+}
+
+// wary reports whether the viewers of an influx may still be dialling their standbys.
+func (o *overload) wary(now units.Instant) bool {
+	return o.influxAt != 0 && now.Sub(o.influxAt) < o.spread+waryAfter
 }
 
 // brace takes all layers if a wary loop is late.
 func (o *overload) brace(now units.Instant, p period) {
-	if now < o.waryUntil && o.depth < deepest && p.share >= saturated && p.longest >= waryLate {
+	if o.wary(now) && o.depth < deepest && p.share >= saturated && p.longest >= waryLate {
 		o.depth, o.shedAt, o.restoredAt = deepest, now, 0
 	}
 }
 
 // reserved returns the share of its time that the loop leaves unused when it gives layers back.
 func (o *overload) reserved(now units.Instant) float64 {
-	if now < o.waryUntil {
+	if o.wary(now) {
 		return max(o.caution, standbysShare)
 	}
 	return o.caution

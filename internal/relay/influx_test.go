@@ -80,7 +80,7 @@ func TestOnlyAnInfluxThatMaySaturateALoopStartsInTurnsAndCostsLayersAtOnce(t *te
 }
 
 func TestAfterAnInfluxLayersWaitForTheStandbysUnlessThereIsRoomForBoth(t *testing.T) {
-	for share, backAfter := range map[float64]time.Duration{0.7: waryFor, 0.4: 0} {
+	for share, backAfter := range map[float64]time.Duration{0.7: standbySpread + waryAfter, 0.4: 0} {
 		s := newSurvivor(0.65)
 		s.failOver(60)
 		s.work(100*ms, 60*ms, 1)

@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // When a zone is lost, two thirds of all clients need a new standby. A relay with time to spare lets them
-// dial at once. A busy one has them take turns, since their handshakes would hold up the video.
+// dial at once. A busy one has them take turns, over as long as their handshakes need in the time that video leaves.
+// See journal/decisions/speed/the-slow-phases.md.
 const (
 	// A relay is busy once video takes busyFrom of a loop or of its cores, and until that has been under busyUntil for busyFor.
 	busyFrom, busyUntil, busyFor = 0.3, 0.25, 10 * time.Second
@@ -19,7 +21,12 @@ const (
 	// From crowdedFrom, video leaves handshakes little time. The relay says so for crowdedFor after that.
 	crowdedFrom, crowdedFor = 0.6, 5 * time.Second
 	// standbySpread leaves time, within the 15 s that are promised, to notice the loss and for the handshake.
+	// With room for the handshakes it is halved, down to leastSpread.
 	standbySpread = 9 * time.Second
+	leastSpread   = standbySpread / 8
+	// Those handshakes take as much CPU as about 1.3 s of the relay's video, on a fast core or a slow one. They are given a third of
+	// what video leaves of fullShare, as if they took standbysCost. A loop does loopsPart of that work, and any core the rest.
+	standbysCost, fullShare, loopsPart = 4 * time.Second, 0.9, 0.15
 	// A viewer that is refused for want of CPU comes back after leastRetry, and up to retrySpread more. To refuse it costs CPU too.
 	leastRetry, retrySpread = time.Second, 2 * time.Second
 )
@@ -28,6 +35,25 @@ const (
 type pressure struct {
 	busy, thrifty, quiet latch
 	crowdedUntil         units.Instant
+	spread               time.Duration // the longest that a loop has asked for within busyFor
+	spreadAt             units.Instant
+}
+
+// noteRoom takes what one loop's video has used in the last second, and how many of the relay's cores that of all loops has.
+func (p *pressure) noteRoom(now units.Instant, own session.Work, used, cores float64) {
+	// A loop that has to wait for its core, or for other loops, waits as long in its part of a handshake.
+	part, used := max(own.Cores, own.Loop), max(used, own.Loop)
+	fits := func(spread time.Duration) bool {
+		more := float64(standbysCost) / float64(spread)
+		return used*(1+more) <= fullShare*cores && own.Loop+part*more*loopsPart <= fullShare
+	}
+	spread := leastSpread
+	for spread < standbySpread && !fits(spread) {
+		spread *= 2
+	}
+	if spread >= p.spread || now.Sub(p.spreadAt) >= busyFor {
+		p.spread, p.spreadAt = spread, now
+	}
 }
 
 // note takes the share of its time, or of the cores, that some loop has used in the last second.
@@ -62,7 +88,7 @@ func (c *camera) spreadMs() int {
 	if !c.r.pressure.busy.on || urgent {
 		return 0
 	}
-	return int(standbySpread.Milliseconds())
+	return int(c.r.pressure.spread.Milliseconds())
 }
 
 // retryAfter returns a session.Refusal's.

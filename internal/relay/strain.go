@@ -127,6 +127,8 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 		}
 	}
 	s.lately = lately
+	r.pressure.noteRoom(now, s.means[0].Work, used, float64(max(r.config.Cores, 1)))
+	s.overload.spread = r.pressure.spread
 	r.shed(now, period{elapsed, share, lately, s.means[0].video / max(s.means[0].seated, 1), r.lag.takeStalls()})
 	if s.overload.relieved && s.overload.depth > 0 {
 		s.means[1] = s.means[0] // what it measured while it waited for its core says nothing of the load now

@@ -13,8 +13,9 @@ const (
 	// A standby is dialled at a random time in this span, which keeps its
 	// handshake clear of the first keyframe, and a crowd's from coming at once.
 	standbyAfter, standbySpread = 300 * time.Millisecond, 1500 * time.Millisecond
-	// A busy relay widens the span, up to widestSpread. It then begins after settleFor, when the failovers are over.
-	settleFor, widestSpread = 2 * time.Second, 10 * time.Second
+	// A busy relay widens the span, up to widestSpread. The failovers come first, so the span begins after
+	// one settlePart of its own length, and after settleFor at the latest.
+	settlePart, settleFor, widestSpread = 4, 2 * time.Second, 10 * time.Second
 	// A busy relay that has been dry for dryPatience is not just waiting for its camera to fail over.
 	dryPatience = time.Second
 	// A client that comes to want a standby within joinedFor of its first dial has only just joined.
@@ -51,7 +52,8 @@ func (t *standbyTurn) soon() units.Instant { return t.wantedAt.Add(standbyAfter 
 // within returns its turn in a span that a busy relay has asked for. That relay's own lateness
 // looks like a brief jam, which draws a new place, so the span begins when the first was drawn.
 func (t *standbyTurn) within(spread time.Duration) units.Instant {
-	return t.since.Add(settleFor + time.Duration(float64(min(spread, widestSpread))*t.place.Seconds()/t.span.Seconds()))
+	settle := min(max(spread/settlePart, standbyAfter), settleFor)
+	return t.since.Add(settle + time.Duration(float64(min(spread, widestSpread))*t.place.Seconds()/t.span.Seconds()))
 }
 
 // standbyDue returns when to dial the standby that is wanted.

@@ -40,6 +40,7 @@ func TestWhenEachOfManyClientsDialsItsNextStandby(t *testing.T) {
 	}{
 		{"after a failover to an idle relay, soon", loseActive(control.Route{}), 300 * ms, 1800 * ms},
 		{"to a busy one, over the span that it names", loseActive(busy), 2 * time.Second, 10 * time.Second},
+		{"which begins the sooner the shorter it is", loseActive(control.Route{SpreadMs: 1125}), 300 * ms, 1425 * ms},
 		{"but within the promise, whatever it names", loseActive(control.Route{SpreadMs: 1 << 30}), 2 * time.Second, 12 * time.Second},
 		{"likewise if only the standby was lost", loseStandby(busy), 2 * time.Second, 10 * time.Second},
 		{"a relay that is dry for a moment causes no rush", func(w *world) { loseStandby(dry)(w); w.run(700*ms).route(busy, relays[2]) }, 1300 * ms, 9300 * ms},
