@@ -230,8 +230,3 @@ func isNews(before, after *health.Report) bool {
 func (r *Relay) Impaired() (cause health.Cause, withdrawn bool) {
 	return r.health.Impaired(), r.health.withdrawn
 }
-
-// impairedInService reports whether some relay is impaired, and yet ready since the others cannot do without it. No load is moved to even it out.
-func (r *Relay) impairedInService(now units.Instant) bool {
-	return slices.ContainsFunc(append(r.cluster.Loads(now), r.Load()), func(load Load) bool { return load.Ready && load.Health.Impairment() != "" })
-}

@@ -37,6 +37,9 @@ func (c *camera) sendViewersHome(now units.Instant, most int) int {
 		}
 		tried[first.home] = true
 		to := c.entranceTo(now, first.home)
+		if !c.r.calm.settled(now, to.Address) && !c.stranded() {
+			continue
+		}
 		var some []*watcher
 		for _, w := range c.watchers {
 			if w.home == first.home && w.seated && len(some) < min(most, to.Free/2) { // other relays are sending theirs too

@@ -16,7 +16,7 @@ import (
 
 const (
 	rebalanceEvery = time.Second
-	// calmFor is how long no relay must have come or gone, and a camera must have stayed, before anything is moved.
+	// calmFor is how long the cluster must have been calm, and a camera must have stayed, before anything is moved.
 	calmFor = 15 * time.Second
 	// A camera that is stranded waits only for urgentAfter, since its viewers have less time with each second.
 	urgentAfter = 4 * time.Second
@@ -34,34 +34,17 @@ const (
 	farMs, frailTolerance = 150, 0.3
 )
 
-// calm is since when the cluster has had the same relays, all in touch.
-type calm struct {
-	version           uint64
-	changed, troubled units.Instant
-}
-
-// changedAt returns when the cluster's membership was first seen to have a version.
-func (c *calm) changedAt(now units.Instant, version uint64) units.Instant {
-	if version != c.version {
-		c.version, c.changed = version, now
-	}
-	return c.changed
-}
-
 func (r *Relay) rebalance(now units.Instant) units.Instant {
 	next := now.Add(rebalanceEvery/2 + time.Duration(r.config.Rand.Int64N(int64(rebalanceEvery)))) // or all would choose on the same news
 	fleet := r.fleet(now, append(r.Peers(), r.config.Address))
 	self := fleet[len(fleet)-1]
-	failing := slices.ContainsFunc(fleet, func(p placement.Relay) bool { return !p.Open && r.cluster.Usable(p.Address) })
-	if failing = failing || r.impairedInService(now); failing || !self.Open || r.reach.cutOff || r.lag.behind() {
-		r.calm.troubled = now
-	}
+	r.reviewCalm(now, fleet, self)
 	r.keepCPU(now)
 	cameras, standbys := r.camerasByName(), fleet.Near(self.Zone).Standbys(self)
 	for _, c := range cameras {
 		c.reviewExposure(now, standbys)
 	}
-	quiet := now.Sub(max(r.calm.troubled, r.calm.changedAt(now, r.cluster.Version())))
+	quiet := now.Sub(r.calm.since(self.Zone))
 	if quiet >= reseatAfter {
 		r.reseatStandbys(now, standbys, cameras)
 		r.evenOutStandbys(now, standbys, cameras)
@@ -83,7 +66,7 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 	for _, c := range movable {
 		if sent := c.sendViewersHome(now, min(budget, r.affordableHandovers())); sent > 0 {
 			budget, moving = budget-sent, moving+1
-		} else if to := c.belongsOn(now, region); to.Open && to.Address != self.Address && budget > 0 {
+		} else if to := c.belongsOn(now, region); to.Open && to.Address != self.Address && budget > 0 && (r.calm.settled(now, to.Address) || c.stranded()) {
 			c.moveTo(now, to.Address)
 			budget, moving = budget-1-c.seated, moving+1
 		}
@@ -151,30 +134,49 @@ func (c *camera) welcomeAt(to placement.Relay) bool {
 	return to.Room >= c.seated || to.Address == c.standby && to.Free >= c.seated
 }
 
-// level starts a move that evens out the region's load, or leaves that to another relay. It reports whether there is one to make.
+// level starts moves that even out the region's load, or leaves that to another relay. It reports whether there are any to make.
 func (r *Relay) level(now units.Instant, self placement.Relay, region placement.Fleet, movable []*camera, tolerance float64) bool {
-	mean, overbooked, found := region.Load(), region.Standbys(self).Overbooked(), false
+	mean, found := region.Load(), false
 	for _, i := range r.config.Rand.Perm(len(region)) { // or all would choose the emptiest
-		var best *camera
-		to, most := region[i], 0.0
-		if !placement.Uneven(self, to, mean, tolerance) {
+		to := region[i]
+		if !placement.Uneven(self, to, mean, tolerance) || !r.calm.settled(now, to.Address) {
 			continue
 		}
-		for _, c := range movable {
-			if gain := placement.Gain(self, to, c.seated, mean); gain > most && (overbooked || c.welcomeAt(to) || to.Zone == self.Zone) &&
-				c.seated <= r.affordableHandovers() && !c.hasStockViewers() && (tolerance > placement.Tolerance || !c.hasFrailViewers()) {
-				best, most = c, gain
+		going, viewers := r.camerasFor(self, to, region, movable, tolerance)
+		if len(going) == 0 {
+			continue
+		}
+		if found = true; r.takesTurn(now, to, region, viewers) {
+			for _, c := range going {
+				c.moveTo(now, to.Address)
 			}
-		}
-		if best == nil {
-			continue
-		}
-		if found = true; r.takesTurn(now, to, region, best.seated) {
-			best.moveTo(now, to.Address)
 			break
 		}
 	}
 	return found
+}
+
+// camerasFor returns the cameras to move to a relay together, best first, and how many viewers they have.
+// The first may be of any size that gains. Others join it for as long as the two relays stay uneven, and the target gets no more than this relay's part.
+func (r *Relay) camerasFor(self, to placement.Relay, region placement.Fleet, movable []*camera, tolerance float64) (going []*camera, viewers int) {
+	mean, overbooked, affordable := region.Load(), region.Standbys(self).Overbooked(), r.affordableHandovers()
+	part := min(region.Part(self, to, len(region) > smallRegion), joinsPerDoor, affordable)
+	for most := affordable; placement.Uneven(self, to, mean, tolerance); most = part - viewers - len(going) {
+		var best *camera
+		greatest := 0.0
+		for _, c := range movable {
+			if gain := placement.Gain(self, to, c.seated, mean); gain > greatest && c.seated <= most && (overbooked || c.welcomeAt(to) || to.Zone == self.Zone) &&
+				!slices.Contains(going, c) && !c.hasStockViewers() && (tolerance > placement.Tolerance || !c.hasFrailViewers()) {
+				best, greatest = c, gain
+			}
+		}
+		if best == nil {
+			break
+		}
+		going, viewers = append(going, best), viewers+best.seated
+		self.Free, to.Free, to.Room = self.Free+best.seated, to.Free-best.seated, to.Room-best.seated
+	}
+	return going, viewers
 }
 
 // takesTurn reports whether this relay is among those that may now send so many viewers to another. In a large region,
@@ -210,7 +212,7 @@ func (r *Relay) split(now units.Instant, self placement.Relay, region placement.
 				}
 			}
 		}
-		if len(some) >= leastSplit && placement.Uneven(self, to, mean, placement.Tolerance) {
+		if len(some) >= leastSplit && placement.Uneven(self, to, mean, placement.Tolerance) && r.calm.settled(now, to.Address) {
 			c.moveSome(now, to.Address, some)
 			return
 		}

@@ -211,7 +211,7 @@ func (c *camera) needsTwin() bool { return c.claimed && c.claim.Doors > 2 && !c.
 // awaitsTurn reports whether standbys that work are to stay a little longer. When a zone comes up, all of them should go there, but not at once.
 func (c *camera) awaitsTurn(now units.Instant) bool {
 	turn := time.Duration(placement.Loop(c.name+string(c.r.config.Address), reseatTurns)) * time.Second
-	return now.Sub(c.r.calm.changedAt(now, c.r.cluster.Version())) < turn && c.r.describe(now, c.standby).Open
+	return now.Sub(c.r.changedAt(now)) < turn && c.r.describe(now, c.standby).Open
 }
 
 // awaitsTurnToLeave reports whether a busy relay's standbys stay a little longer on one that is impaired. The handovers from that one go first.
@@ -222,7 +222,7 @@ func (c *camera) awaitsTurnToLeave(now units.Instant) bool {
 		return false
 	}
 	turn := hurriedAim + hurriedHandover + time.Duration(placement.Loop(c.name, turns))*time.Second
-	return now.Sub(r.calm.changedAt(now, r.cluster.Version())) < turn
+	return now.Sub(r.leftAt(now, c.standby)) < turn
 }
 
 // chooseSentinels returns the peers to listen for. With zones they are taken from each zone of the region in turn,
