@@ -60,14 +60,17 @@ func TestReadingWhatCameDuringAStallEndsNoProbe(t *testing.T) {
 	for _, tc := range []struct {
 		rule            string
 		stalled, unread time.Duration // the second follows the first
+		load            float64
 		ends            bool
 	}{
-		{"a relay that stood still sent nothing meanwhile", 40 * ms, 5 * ms, false},
-		{"one that goes on sending after that, and does not read, may do harm", 40 * ms, feed.Unread, true},
-		{"and so may one that never stood still", 0, stall, true},
+		{"a relay that stood still sent nothing meanwhile", 40 * ms, 5 * ms, 0.2, false},
+		{"but padding gives way to video that has little time to spare", 40 * ms, 5 * ms, 0.7, true},
+		{"one that goes on sending after that, and does not read, may do harm", 40 * ms, feed.Unread, 0.2, true},
+		{"and so may one that never stood still", 0, stall, 0.2, true},
 	} {
 		b, times := newBench(10), 0
 		b.config.Policy = func(r *rand.Rand) feed.Policy { return interrupted{bwe.NewPolicy(r), &times} }
+		b.robbed(3*time.Second, 0, tc.load, 100)
 		id, _ := b.offer(insister)
 		b.ping(id, 1, b.now)
 		b.run(100 * ms)
