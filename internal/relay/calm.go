@@ -75,15 +75,20 @@ func (r *Relay) reviewCalm(now units.Instant, fleet placement.Fleet, self placem
 // since returns when the cluster was last disturbed, for a relay of that zone.
 func (c *calm) since(zone placement.Zone) units.Instant {
 	all := slices.Collect(maps.Values(c.relays))
-	return max(c.troubled, disturbedAt(all), disturbedAt(slices.DeleteFunc(all, func(s seenRelay) bool { return !s.zone.Near(zone) })))
+	near := slices.DeleteFunc(slices.Clone(all), func(s seenRelay) bool { return !s.zone.Near(zone) })
+	small := len(all) <= smallRegion
+	return max(c.troubled, disturbedAt(all, small), disturbedAt(near, small))
 }
 
-// disturbedAt returns the last time since which too many of the relays have been unsettled.
-func disturbedAt(relays []seenRelay) units.Instant {
+// disturbedAt returns the last time since which too many of the relays have been unsettled. In a small cluster, one is too many.
+func disturbedAt(relays []seenRelay, small bool) units.Instant {
 	if len(relays) == 0 {
 		return 0
 	}
 	slices.SortFunc(relays, func(a, b seenRelay) int { return cmp.Compare(b.at, a.at) })
+	if small {
+		return relays[0].at
+	}
 	return relays[max(len(relays)/disturbedPart, 1)-1].at
 }
 

@@ -39,7 +39,7 @@ func TestMovesWaitOnlyIfAFifthOfTheRelaysHaveComeOrGone(t *testing.T) {
 		out   []int
 		waits bool
 	}{
-		{"one of six is much", 5, []int{4}, true},
+		{"one of twelve is much", 11, []int{4}, true},
 		{"three of thirty are not", 29, []int{4, 5, 6}, false},
 		{"six of thirty are", 29, []int{4, 5, 6, 7, 8, 9}, true},
 	} {
@@ -69,24 +69,19 @@ func TestOthersThatComeAndGoKeepNoStandbyOnARelayThatHasLeft(t *testing.T) {
 	}
 }
 
-func TestSmallCamerasMoveTogetherUpToTheRelaysPartOfWhatTheTargetLacks(t *testing.T) {
+func TestSmallCamerasMoveTogetherWhereRelaysTakeTurns(t *testing.T) {
 	b := newBench(600)
 	var cameras []*camera
 	for i := range 60 {
 		cameras = append(cameras, b.camera(b.now, fmt.Sprint("cam-", i)))
 		cameras[i].seated = 5
 	}
-	full := placement.Relay{Address: self, Weight: 600, Open: true, Free: 450}
-	region := placement.Fleet{full, full, {Address: next, Weight: 600, Open: true, Free: 600, Room: 600}}
-	region[1].Address = third
-	b.level(b.now, full, region, cameras, placement.Tolerance)
-	going := 0
-	for _, c := range cameras {
-		if c.move.to == next {
-			going += c.seated
+	full := placement.Relay{Address: self, Weight: 600, Open: true, Free: 360}
+	empty := placement.Relay{Address: next, Weight: 600, Open: true, Free: 600, Room: 600}
+	for peers, want := range map[int]int{2: 5, 29: 50} { // with their cameras, 50 viewers are joinsPerDoor
+		region := slices.Repeat(placement.Fleet{full, full, empty}, (peers+1)/3)
+		if _, viewers := b.camerasFor(full, empty, region, cameras, placement.Tolerance); viewers > want || viewers < want*4/5 {
+			t.Errorf("beside %d peers, %d viewers go at once", peers, viewers)
 		}
-	}
-	if going < 25 || going > 50 { // it lacks 100, which two relays may send
-		t.Errorf("%d viewers go at once", going)
 	}
 }

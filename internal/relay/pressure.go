@@ -40,12 +40,13 @@ type pressure struct {
 }
 
 // noteRoom takes what one loop's video has used in the last second, and how many of the relay's cores that of all loops has.
+// Video keeps one core to itself at the least, since handshakes that share it delay every turn.
 func (p *pressure) noteRoom(now units.Instant, own session.Work, used, cores float64) {
 	// A loop that has to wait for its core, or for other loops, waits as long in its part of a handshake.
 	part, used := max(own.Cores, own.Loop), max(used, own.Loop)
 	fits := func(spread time.Duration) bool {
 		more := float64(standbysCost) / float64(spread)
-		return used*(1+more) <= fullShare*cores && own.Loop+part*more*loopsPart <= fullShare
+		return max(used, 1)+used*more <= fullShare*cores && own.Loop+part*more*loopsPart <= fullShare
 	}
 	spread := leastSpread
 	for spread < standbySpread && !fits(spread) {
@@ -81,6 +82,11 @@ func (l *latch) note(now units.Instant, share, from, until float64) {
 }
 
 func (p *pressure) crowded(now units.Instant) bool { return now < p.crowdedUntil }
+
+// tight reports whether video leaves so little time that a stall may be of the relay's own making.
+func (p *pressure) tight(now units.Instant) bool {
+	return p.crowded(now) || p.busy.on && p.spread == standbySpread
+}
 
 // spreadMs returns that of the camera's routes. A move cannot wait for its clients' standbys, nor can viewers across a cut.
 func (c *camera) spreadMs() int {

@@ -28,7 +28,7 @@ func TestStandbysTakeTurnsOnlyForAsLongAsTheirHandshakesNeed(t *testing.T) {
 		{"a relay that is not busy names no span", 8, session.Work{Loop: 0.2, Cores: 0.4}, 0},
 		{"a busy loop beside idle cores needs the least", 8, session.Work{Loop: 0.4, Cores: 0.7}, leastSpread},
 		{"the same video on two cores needs more", 2, session.Work{Loop: 0.4, Cores: 0.7}, standbySpread / 2},
-		{"half of the only core needs it all", 1, session.Work{Loop: 0.5, Cores: 0.5}, standbySpread},
+		{"a relay with one core has none idle", 1, session.Work{Loop: 0.35, Cores: 0.35}, standbySpread},
 		{"and so does a loop that is nearly full, which has its part in each", 8, session.Work{Loop: 0.8, Cores: 1.3}, standbySpread},
 	} {
 		b := newBench(1000)

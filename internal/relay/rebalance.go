@@ -157,10 +157,13 @@ func (r *Relay) level(now units.Instant, self placement.Relay, region placement.
 }
 
 // camerasFor returns the cameras to move to a relay together, best first, and how many viewers they have.
-// The first may be of any size that gains. Others join it for as long as the two relays stay uneven, and the target gets no more than this relay's part.
+// The first may be of any size that gains. Where relays take turns, others join it while the two stay uneven, up to half of what the target lacks.
 func (r *Relay) camerasFor(self, to placement.Relay, region placement.Fleet, movable []*camera, tolerance float64) (going []*camera, viewers int) {
 	mean, overbooked, affordable := region.Load(), region.Standbys(self).Overbooked(), r.affordableHandovers()
-	part := min(region.Part(self, to, len(region) > smallRegion), joinsPerDoor, affordable)
+	part := 0
+	if len(region) > smallRegion { // or nothing would keep all others from sending as many
+		part = min(placement.Surplus(self, to, mean), lacks(to, mean)/2, joinsPerDoor, affordable)
+	}
 	for most := affordable; placement.Uneven(self, to, mean, tolerance); most = part - viewers - len(going) {
 		var best *camera
 		greatest := 0.0
@@ -179,6 +182,11 @@ func (r *Relay) camerasFor(self, to placement.Relay, region placement.Fleet, mov
 	return going, viewers
 }
 
+// lacks returns how many viewers would bring a relay to the mean load.
+func lacks(to placement.Relay, mean float64) int {
+	return int((mean - to.Load(0)) * float64(to.Weight))
+}
+
 // takesTurn reports whether this relay is among those that may now send so many viewers to another. In a large region,
 // one that is low would otherwise be sent a camera by each of the rest, before any had heard of the others' moves.
 // The turn goes round by the cluster's clock, to as many at a time as would make up half of what that one lacks.
@@ -189,7 +197,7 @@ func (r *Relay) takesTurn(now units.Instant, to placement.Relay, region placemen
 	place := func(relay session.Address) int {
 		return len(region.Where(func(p placement.Relay) bool { return p.Address < relay }))
 	}
-	senders := max(int((region.Load()-to.Load(0))*float64(to.Weight))/max(2*viewers, 1), 1)
+	senders := max(lacks(to, region.Load())/max(2*viewers, 1), 1)
 	turn, _ := r.beat.Count(now, moveShows)
 	n := int64(len(region))
 	return (int64(place(r.config.Address)+place(to.Address))+(turn%n+n)*stride)%n < int64(senders)

@@ -49,7 +49,7 @@ type strain struct {
 	sent     feed.Counts // by then
 	means    [len(memories)]mean
 	lately   float64 // as in its last period
-	tight    bool    // video leaves so little time that a stall may be of the relay's own making, and padding would add to it
+	tight    bool    // see pressure.tight; padding would then add to its stalls
 	settled  settled
 	limited  int // newcomers whose links have been found to carry no more than they are sent
 	trains   probe.Quota
@@ -136,7 +136,7 @@ func (r *Relay) Worked(now units.Instant, work session.Work) {
 	}
 	r.shedCameras(now, elapsed, share)
 	r.pressure.note(now, lately)
-	s.tight = r.pressure.crowded(now) || r.pressure.spread == standbySpread
+	s.tight = r.pressure.tight(now)
 	s.trains.SetThrifty(r.pressure.thrifty.on || r.config.Thrifty, r.pressure.quiet.on || r.config.Thrifty)
 	s.trains.Refill(max(leastTrains, int((full.loop-share)/trainLoop/2)), share > pressed || r.pressure.thrifty.on)
 	s.trains.Strain(r.expected().Loop > strained || r.spare(limit{strained, strained}) <= 0, share >= full.loop || r.loopsOnMost() && work.Cores >= noRest)

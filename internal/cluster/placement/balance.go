@@ -45,13 +45,3 @@ func Surplus(from, to Relay, mean float64) int {
 	}
 	return int(min((from.Load(0)-mean)*float64(from.Weight), (mean-to.Load(0))*float64(to.Weight)))
 }
-
-// Part returns how many viewers one of a region's relays may send another at once. All that are over the mean may choose the same one
-// before they hear of each other, so they share what it lacks. If they take turns, one may send half of that.
-func (f Fleet) Part(from, to Relay, inTurns bool) int {
-	mean, senders := f.Load(), 2
-	if !inTurns {
-		senders = max(len(f.Where(func(r Relay) bool { return r.Load(0) > mean })), 1)
-	}
-	return min(Surplus(from, to, mean), int((mean-to.Load(0))*float64(to.Weight))/senders)
-}
