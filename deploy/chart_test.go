@@ -140,11 +140,19 @@ func TestNothingKillsARelayBeforeItsLongestStop(t *testing.T) {
 }
 
 func TestAGroupWhoseNameLooksLikeANumberKeepsThatName(t *testing.T) {
-	if testkit.KnownBug(t, `the group 007 is now 7`) {
-		return
-	}
 	out, err := helm(t, render, `signIn: {issuer: "https://login.example.com", clientID: pages, groups: {007: {operate: true}}}`)
 	if err == nil && strings.Contains(out, `groups.yaml: "\"7\":`) {
 		t.Error("the group 007 is now 7")
+	}
+	const signIn = "signIn:\n  issuer: https://login.example.com\n  clientID: pages\n  groups: "
+	for _, name := range []string{"007", "0x1F", "1_000", "1.50", "1e30", "no", "On", ".Inf"} {
+		if out, err := helm(t, render, signIn+"{"+name+": {operate: true}}"); err == nil || !strings.Contains(out, "give the groups as text") {
+			t.Errorf("the group %s: %v: %.500s", name, err, out)
+		}
+	}
+	for groups, want := range map[string]string{`{"007": {operate: true}}`: `"\"007\":`, "|\n    007: {operate: true}": `"007: {operate: true}`} {
+		if out, err := helm(t, render, signIn+groups); err != nil || !strings.Contains(out, "groups.yaml: "+want) || strings.Contains(out, "arning") {
+			t.Errorf("%s: %v: %.1500s", groups, err, out)
+		}
 	}
 }

@@ -30,8 +30,9 @@ signIn:
   issuer: ""
   clientID: ""
   # What each group may do, such as inspectors: {watch: [turbine-*]}. A change needs no restart.
-  # Put quotes round a name such as "007" or "no", since Helm reads those as a number and a boolean.
-  groups: {}
+  # Helm renames a group such as 007 or no, so for a name like a number or a boolean, give the file of groups as text:
+  # after `groups: |`, or by --set-file signIn.groups=groups.yaml.
+  groups:
 
 relays:
   # Each relay's own name in DNS, and the static address of its load balancer. Add and remove only at the end.

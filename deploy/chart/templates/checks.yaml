@@ -29,6 +29,14 @@
   {{- end }}
 {{- end }}
 
+{{- if kindIs "map" $v.signIn.groups }}
+  {{- range $name, $_ := $v.signIn.groups }}
+    {{- if regexMatch "^(-?(0|[1-9][0-9]*)([.][0-9]+)?(e[-+][0-9]+)?|-?[.]inf|[.]nan|true|false)$" $name }}
+      {{- $wrong = append $wrong (printf "signIn.groups has %s, which Helm may have made of another name, as it makes 7 of 007: give the groups as text, after `groups: |`" $name) }}
+    {{- end }}
+  {{- end }}
+{{- end }}
+
 {{- $secrets := list "secret" "other-secret" "webhook-secret" "acme-eab" "token" }}
 {{- $ours := list "config" "listen" "url" "udp" "advertise" "admin" "keys" "open" "state-dir" "peers" "zone" "store" "tls-cert" "tls-key" "acme" "acme-names" "acme-listen" "acme-email"
   "oidc-issuer" "oidc-client-id" "oidc-groups" "remove-on-stop" "rtmp" "srt" "telemetry" "name" "relay" "token-file" "record" "drain-for" "take-over" "detach" "transcode-listen" "transcode-peers" }}

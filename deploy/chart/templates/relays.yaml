@@ -6,7 +6,7 @@ metadata:
   labels: {{- include "steadycast.labels" $part | nindent 4 }}
 data:
   steadycast.pub: {{ quote $v.publicKeys }}
-  groups.yaml: {{ toYaml $v.signIn.groups | quote }}
+  groups.yaml: {{ ternary $v.signIn.groups (toYaml ($v.signIn.groups | default dict)) (kindIs "string" $v.signIn.groups) | quote }}
   roots.pem: {{ quote $v.trustedRoots }}
   {{- include "steadycast.relaySettings" . | trim | nindent 2 }}
 ---
