@@ -142,15 +142,25 @@ func TestACallerThatCountsFailuresIsShownEach(t *testing.T) {
 func TestAStoreThatListsByTheTimeOfWritingIsFoundOut(t *testing.T) {
 	for _, later := range []int{2 * shortestPage, longestPage} {
 		t.Run(fmt.Sprint(later), func(t *testing.T) {
-			if later == longestPage && testkit.KnownBug(t, `a late upload is passed over`) {
-				return
-			}
 			var keys []string
 			for i := range later + 1 {
 				keys = append(keys, dusk.Add(time.Duration(i)*time.Minute).UTC().Format("2006-01-02/15/20060102T150405.000Z")+"_10000ms_h264-32x32-original-key_arrival-200_fe9d6fea-1-1_none-0.mp4")
 			}
 			if err := firstError(t, storeAt(t, listing(append(keys[1:], keys[0])))); !errors.Is(err, ErrUnsorted) {
 				t.Errorf("a late upload is passed over: %v", err)
+			}
+			var late atomic.Bool
+			s := storeAt(t, func(w http.ResponseWriter, r *http.Request) {
+				if late.Load() {
+					listing(append(keys[1:], keys[0]))(w, r)
+				} else {
+					listing(keys[1:])(w, r)
+				}
+			})
+			testkit.Must(0, firstError(t, s))
+			late.Store(true)
+			if err := firstError(t, s); !errors.Is(err, ErrUnsorted) {
+				t.Errorf("just after a listing that was in order, a late upload is passed over: %v", err)
 			}
 		})
 	}

@@ -37,6 +37,7 @@ type S3 struct {
 	host, region   string
 	bucket, prefix string
 	inOrderAt      *atomic.Pointer[time.Time] // when a long page of pieces last was
+	seeks          *atomic.Pointer[bool]      // whether a listing begins where it is asked to, once that is known
 }
 
 // The variables that have a store's secrets.
@@ -107,7 +108,7 @@ func (s *S3) connect(wrap func(*net.TCPConn) net.Conn) (err error) {
 	// So there is room for all that a relay's links can have in use at once.
 	const mostIdle = 2048
 	dialer := net.Dialer{Timeout: Patience}
-	s.inOrderAt = new(atomic.Pointer[time.Time])
+	s.inOrderAt, s.seeks = new(atomic.Pointer[time.Time]), new(atomic.Pointer[bool])
 	s.client, err = minio.NewCore(s.host, &minio.Options{
 		Creds: s.keys, Secure: s.secure, Region: s.region, BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
 		Transport: genuineTransport{watchedTransport{&awaitingTransport{RoundTripper: &http.Transport{
@@ -185,7 +186,7 @@ func (s *S3) Pieces(ctx context.Context, camera string, from time.Time) iter.Seq
 		folder := s.folder(camera)
 		var marks []Piece // those that may be of pieces still to come
 		last := minio.ObjectInfo{Key: folder + keyAt(from)}
-		for length := s.firstPage(); ; length = longestPage {
+		for length := s.firstPage(); ; length = s.nextPage() {
 			objects, err := s.page(ctx, folder, last.Key, length)
 			if err != nil {
 				yield(Piece{}, err)

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"io/fs"
+	"math"
 	"net/http"
 	"time"
 
@@ -22,7 +23,34 @@ func (s *S3) firstPage() int {
 	if at := s.inOrderAt.Load(); at != nil && time.Since(*at) < time.Minute {
 		return shortestPage
 	}
+	return s.nextPage()
+}
+
+// nextPage returns the length of any other. What a store that cannot seek lists is all read, so that is one page.
+func (s *S3) nextPage() int {
+	if seeks := s.seeks.Load(); seeks != nil && !*seeks {
+		return math.MaxInt
+	}
 	return longestPage
+}
+
+// canSeek reports whether the store begins a listing after a key that it lacks. One that does not sort its keys cannot,
+// and may list any key last. The prefix must have some key.
+func (s *S3) canSeek(ctx context.Context, prefix string) (bool, error) {
+	if seeks := s.seeks.Load(); seeks != nil {
+		return *seeks, nil
+	}
+	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + "~", Recursive: true, MaxKeys: 1, FetchOwner: new(false)}
+	seeks, err := retry(ctx, func() (bool, error) {
+		for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+			return object.Key > options.StartAfter, object.Err
+		}
+		return true, ctx.Err()
+	})
+	if err == nil {
+		s.seeks.Store(&seeks)
+	}
+	return seeks, s.failed(err)
 }
 
 // page returns the first objects under a prefix whose keys sort after one. There are fewer than most only at the end.
@@ -47,8 +75,18 @@ func (s *S3) page(ctx context.Context, prefix, after string, most int) ([]minio.
 				objects, failures = append(objects, object), retries{}
 				options.StartAfter = object.Key
 			}
-			if previous = object.Key; again || len(objects) == length {
+			previous = object.Key
+			if again {
 				break
+			}
+			if len(objects) == length {
+				seeks, err := s.canSeek(ctx, prefix)
+				if err != nil {
+					return nil, err
+				}
+				if seeks {
+					break
+				}
 			}
 		}
 	}
