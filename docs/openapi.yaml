@@ -1391,7 +1391,7 @@ components:
       type: object
       required: [kind, id]
       properties:
-        kind: {type: string, enum: [token, name, stream_key, sign_out], description: Only POST /api/signout makes the last.}
+        kind: {type: string, enum: [token, name, stream_key, sign_out, sign_outs_until], description: Only POST /api/signout makes the last two.}
         id: {type: string}
         at: {type: integer, format: int64, description: "Unix seconds. In a request, it may be left out."}
         expires: {type: integer, format: int64, description: "When what it names expires, if that is known."}

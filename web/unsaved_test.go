@@ -295,3 +295,30 @@ func TestAPageWithAnUnsavedFindingStaysToSendItWhenRecordingsAreAtAnotherAddress
 	unblock()
 	b.await(`$('#findings-saving').textContent.includes('Saved, at')`)
 }
+
+func TestASignOutThatNoRelayHasHeardEndsTheBrowsersSignInsAtOtherAddresses(t *testing.T) {
+	w := startWorkplace(t, time.Hour)
+	// The sign-out reaches no relay.
+	b := openAfter(t, seeRecording+`;
+		globalThis.fetch = ((real) => async (url, how) => (String(url).includes('/api/signout') ? Response.json({ confirmed: true }) : real(url, how)))(fetch);`, w.relays[0].url+"/cluster")
+	visit := func(i int, place string) { b.leave(fmt.Sprintf(`location = %q`, w.relays[i].url+place)) }
+	b.signInAs("ada+operators", func() {})
+	b.await(`$('#account')?.textContent`)
+	visit(1, "/signin#afresh=true&next=cluster")
+	b.reach(`$('[name=login]')`)
+	b.leave(`$('[name=login]').value = 'ada+operators'; $('[name=password]').value = 'x'; $('form').submit()`)
+	b.consent()
+	b.reach(`$('#account')?.textContent`)
+	b.leave(`$('#sign-out').click()`)
+	b.reach(`$('#sign-in')`)
+
+	visit(0, "/cluster")
+	b.reach(`$('#sign-in') && !localStorage['steadycast-signin']`)
+	visit(2, "/cluster")
+	b.signInAs("bo+operators", func() {}) // which waits for the provider to ask
+	b.reach(`$('#account')?.textContent === 'bo@example.com'`)
+
+	b.leave(fmt.Sprintf(`location = %q`, w.url+"/signin#next=cluster")) // one password is enough
+	b.consent()
+	b.reach(`$('#account')?.textContent === 'bo@example.com'`)
+}

@@ -8,7 +8,6 @@ import (
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
 	"github.com/steadycast/steadycast/internal/protocol/session"
-	"github.com/steadycast/steadycast/internal/protocol/token"
 )
 
 // mostEarlierSignIns is how many of a person's other sign-ins one sign-out may end.
@@ -29,7 +28,8 @@ func (d *denials) signOut(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
-	name, signedIn, err := d.door.people.Signer(r.Context(), text)
+	signer, err := d.door.people.Signer(r.Context(), text)
+	name, signedIn := signer.Subject, signer.Issued
 	switch {
 	case err != nil:
 		return refuse(statusOf(err), "%v", err)
@@ -40,12 +40,15 @@ func (d *denials) signOut(w http.ResponseWriter, r *http.Request) *problem {
 	if no != nil {
 		return no
 	}
-	if d.door.revoked.Load().SignedOut(token.Pass{Subject: name, Issued: signedIn, Person: &token.Person{}}) {
+	if d.door.revoked.Load().SignedOut(signer) {
 		reply(w, http.StatusOK, signOutReceipt{}) // what has ended can end nothing else, nor keep every relay busy
 		return nil
 	}
 	now := time.Now()
 	ended := []revocation.Entry{revocation.SignOutOf(now, name, signedIn)}
+	if signer.Person.Session != "" {
+		ended = append(ended, revocation.SignOutOfSession(now, name, signer.Person.Session))
+	}
 	for _, at := range times {
 		ended = append(ended, revocation.SignOutOf(now, name, at))
 	}

@@ -62,9 +62,7 @@ func (f *firm) mustAnswer(method, url, bearer string, status int) {
 }
 
 func TestASignOutOutlastsThousandsOfLaterOnes(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `her sign-in gets 200 again`) {
-		return
-	}
+	t.Parallel()
 	f := alone(t)
 	p, began := f.provider(), time.Now().Add(-time.Hour)
 	ended := []revocation.Entry{revocation.SignOutOf(began, "ada", began)}
@@ -86,9 +84,7 @@ func TestASignOutOutlastsThousandsOfLaterOnes(t *testing.T) {
 
 // Only the provider's sid could tell a relay that both are of one browser.
 func TestASignOutEndsBothSignInsOfABrowserThatGaveItsPasswordTwice(t *testing.T) {
-	if t.Parallel(); testkit.KnownBug(t, `the other address's sign-in gets 200`) {
-		return
-	}
+	t.Parallel()
 	f := alone(t)
 	p := f.provider()
 	r := f.start(server.Config{SignIn: p.Config, StateDir: t.TempDir()})

@@ -28,7 +28,7 @@ type Marks struct {
 func (l *List) Marks(secrets token.Secrets) *Marks {
 	m := &Marks{l, make(map[string]int64, l.Len())}
 	for t, e := range l.entries {
-		if e.Kind == SignOut { // no mark stands for one
+		if e.Kind == SignOut || e.Kind == SignOutsUntil { // no mark stands for one
 			continue
 		}
 		for _, secret := range secrets {

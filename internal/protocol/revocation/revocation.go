@@ -97,6 +97,7 @@ type List struct {
 	digest     string
 
 	signOuts      int   // of the entries
+	summaries     int   // likewise
 	oldestSignOut Entry // once there are MaxSignOuts
 }
 
@@ -111,7 +112,8 @@ func Of(entries ...Entry) *List { return build(0, entries) }
 func build(horizon int64, entries []Entry) *List {
 	l := &List{entries: make(map[target]Entry, len(entries)), streamKeys: map[string]string{}, horizon: horizon}
 	for _, e := range entries {
-		if e.Expires != 0 && e.Expires < horizon {
+		if e.Expires != 0 && e.Expires < horizon || e.Kind == SignOutsUntil {
+			l.summarise(e)
 			continue
 		}
 		if old, ok := l.entries[target{e.Kind, e.ID}]; ok {
@@ -155,7 +157,8 @@ func (l *List) Covers(other *List) bool {
 	for t, e := range other.entries {
 		own, ok := l.entries[t]
 		dropped, outlasts := e.Expires != 0 && e.Expires < l.horizon, own.Expires == 0 || e.Expires != 0 && own.Expires >= e.Expires
-		if !dropped && !l.crowdsOut(e) && !(ok && own.At == own.widerAt(e) && outlasts) {
+		dropped = (dropped || l.crowdsOut(e)) && l.summarises(e)
+		if !dropped && !(ok && own.At == own.widerAt(e) && outlasts) {
 			return false
 		}
 	}

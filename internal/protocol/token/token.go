@@ -104,6 +104,8 @@ type Person struct {
 	Share  []string // patterns of the cameras for which they may make links
 	// Renewed is when their ID token was made, and so since when they are known to have those groups. It is zero if that does not say.
 	Renewed time.Time
+	// Session is the provider's own name for their browser's session there, if its ID token has a sid.
+	Session string
 	// Openings stand in for Grant.Recordings, since each group opens its own time of its own cameras.
 	Openings []Opening
 }

@@ -39,6 +39,7 @@ func (p *Provider) Check(ctx context.Context, text string) (token.Pass, error) {
 		return token.Pass{}, fmt.Errorf("the account %s is in no group that has rights here; %w", identity.Subject, ErrNoRights)
 	default:
 		pass.Person.Renewed = identity.Renewed
+		pass.Person.Session, _ = identity.Claims["sid"].(string)
 		return pass, nil
 	}
 }

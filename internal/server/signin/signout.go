@@ -13,12 +13,12 @@ import (
 // ErrSignedOut is why every token of a sign-in is refused, once its person has ended it. The pages look for these words.
 var ErrSignedOut = errors.New("you have signed out; sign in again")
 
-// Signer returns whose an ID token is, and when they gave their password, which is zero if it does not say.
+// Signer returns a Pass that allows nothing, and says whose an ID token is. Its Issued is zero if that does not say when they gave their password.
 // The token may have expired, and needs no rights: another address may still be able to renew its sign-in.
-func (p *Provider) Signer(ctx context.Context, text string) (name string, signedIn time.Time, err error) {
+func (p *Provider) Signer(ctx context.Context, text string) (token.Pass, error) {
 	var said jwt.RegisteredClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(text, &said); err != nil || said.ExpiresAt == nil {
-		return "", signedIn, token.ErrMalformed
+		return token.Pass{}, token.ErrMalformed
 	}
 	at := time.Now()
 	if !at.Before(said.ExpiresAt.Time) {
@@ -26,8 +26,9 @@ func (p *Provider) Signer(ctx context.Context, text string) (name string, signed
 	}
 	identity, err := p.identify(ctx, text, func() time.Time { return at })
 	if err != nil {
-		return "", signedIn, err
+		return token.Pass{}, err
 	}
-	name, err = p.config.nameIn(identity.Claims)
-	return name, identity.Issued, err
+	name, err := p.config.nameIn(identity.Claims)
+	session, _ := identity.Claims["sid"].(string)
+	return token.Pass{Subject: name, Issued: identity.Issued, Person: &token.Person{Session: session}}, err
 }

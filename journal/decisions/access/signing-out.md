@@ -17,3 +17,20 @@ One browser can have two values of `auth_time`, if the provider asks for a passw
 What remains is a person who gave a password at two addresses, and signs out at one that no link from the other has led to. Relays cannot tell that from two devices.
 
 A token that has expired may still sign out, since the provider may be down at that moment and back later. A sign-in that has ended cannot end others.
+
+## What a list drops, and what no relay hears
+
+These too were chosen by reading.
+
+| For a sign-out that must be dropped | Why not |
+|---|---|
+| One date, before which every sign-in has ended | One person's 900 requests, of nine sign-outs each, would sign the whole firm out |
+| One date for each name | A firm can have more people than the list has places |
+| **One date for each of 1,024 cohorts of names** | Chosen. It is bounded, merges by the later date, and a flood ends only the sign-ins that are older than a dropped one of their own cohort |
+
+| For an address that has not heard | Why not |
+|---|---|
+| The provider's `sid` alone | `oidc-provider` sends none by default, and a cut-off relay still knows nothing |
+| A password whenever a member is silent | That is every failover to another address |
+| A cookie with the ended sign-ins' times | It tells every site of the domain when people signed in, and still lacks a second password's time |
+| **A cookie with a random name for the last sign-out** | Chosen. Each stored sign-in remembers which it followed |

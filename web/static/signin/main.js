@@ -2,6 +2,7 @@
 // The page that leads to the provider, and that the provider leads back to: the authorization code flow with PKCE
 // (RFC 7636). What it must remember is in this tab, so any relay at this address can serve either half.
 
+import { lastSignOut, notePassword } from './farewell.js';
 import { claimsOf, datedBy, following, redeem, signInsOf, store, stored, wasSignedOut } from './session.js';
 
 /**
@@ -80,12 +81,15 @@ async function finish(attempt) {
     if (prompt === 'login') throw new Error('The provider has not asked for a password, and has given the sign-in that was ended. Sign out at the provider, and try again.');
     return begin(client, next, 'login');
   }
+  if (prompt === 'login') notePassword(client);
+  const { id: after, passwordDue } = lastSignOut(client);
+  if (passwordDue && prompt !== 'login') return begin(client, next, 'login'); // this relay may not have heard
   // OpenID Connect Core §11 lets a provider keep a refresh token back until it has been told to ask for consent.
   const withheld = !session.refresh && client.scope.includes('offline_access');
   if (withheld && prompt !== 'consent') return begin(client, next, 'consent');
   const before = stored();
   const earlier = before && claimsOf(before.token).sub === claimsOf(session.token).sub ? signInsOf(before) : [];
-  store(following(datedBy(session, Date.parse(me?.headers.get('Date') ?? '')), earlier));
+  store({ ...following(datedBy(session, Date.parse(me?.headers.get('Date') ?? '')), earlier), after });
   sessionStorage.removeItem('steadycast-token'); // one that was pasted here would come first
   return location.replace(next);
 }
@@ -98,7 +102,8 @@ try {
     next = attempt?.next ?? next;
     await finish(attempt);
   } else {
-    await begin(await askRelay(), next, asked.has('afresh') || wasSignedOut() ? 'login' : '');
+    const client = await askRelay();
+    await begin(client, next, asked.has('afresh') || wasSignedOut() || lastSignOut(client).passwordDue ? 'login' : '');
   }
 } catch (error) {
   const [status, retry] = ['status', 'retry'].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)));

@@ -3,6 +3,7 @@
 // can lose a refresh token that has just been rotated, and no relay ever sees one.
 
 import { reloadRegardless } from '../player/saving.js';
+import { lastSignOut } from './farewell.js';
 
 /**
  * @typedef {object} Client What `GET /api/signin` gives.
@@ -21,6 +22,7 @@ import { reloadRegardless } from '../player/saving.js';
  * @property {string} [refresh] Gone once the provider has refused it.
  * @property {number} renewAt
  * @property {number} endsAt
+ * @property {string} [after] The browser's last sign-out before it began.
  * @property {number[]} [earlier] When its person gave their password for sign-ins that this browser may still have at other addresses.
  */
 
@@ -121,7 +123,7 @@ async function renew() {
     throw error;
   });
   const present = stored();
-  if (present?.token === old.token) store({ ...next, earlier: present.earlier }); // or somebody has signed in or out meanwhile
+  if (present?.token === old.token) store({ ...next, earlier: present.earlier, after: present.after }); // or somebody has signed in or out meanwhile
 }
 
 /** @type {(time: number) => Promise<void>} */
@@ -139,12 +141,19 @@ const renewInTurn = () => new Promise((done) => {
   });
 });
 
+/** Leaves the session if the browser has signed out since it began, at any address. */
+function heedSignOut() {
+  const session = stored();
+  if (session && !['', session.after].includes(lastSignOut(session.client).id)) leave();
+}
+
 /**
  * Keeps the session renewed, and tells of each token. It settles once there is one to begin with.
  * @param {(token: string) => void} onToken
  * @param {number[]} earlier The sign-ins of the page that led here.
  */
 export async function follow(onToken, earlier) {
+  heedSignOut();
   const first = stored();
   if (!first) return;
   if (earlier.some((time) => !signInsOf(first).includes(time))) navigator.locks.request(KEY, () => {
@@ -152,6 +161,7 @@ export async function follow(onToken, earlier) {
     if (present) store(following(present, earlier));
   });
   const tell = () => {
+    heedSignOut();
     if (forgotten) return;
     const { token } = stored() ?? {};
     if (token && claimsOf(token).sub === claimsOf(first.token).sub) onToken(token);

@@ -5,6 +5,7 @@ import { Refusal, hedged } from '../inspect/hedged.js';
 import { entriesOf } from '../inspect/outbox.js';
 import { api, el, knownRelays } from '../page.js';
 import { hasUnsaved, reloadRegardless } from '../player/saving.js';
+import { noteSignOut } from './farewell.js';
 import { forgetSession, stored } from './session.js';
 
 const RETRY = 1000;
@@ -37,8 +38,10 @@ async function tellEach(path, unreached) {
 /** @param {string | undefined} author */
 export async function signOut(author) {
   if (!await mayGo(author)) return;
-  const earlier = new URLSearchParams(stored()?.earlier?.map((time) => ['earlier', `${time}`]));
+  const session = stored();
+  const earlier = new URLSearchParams(session?.earlier?.map((time) => ['earlier', `${time}`]));
   forgetSession();
+  if (session) noteSignOut(session.client);
   const status = el('p', { id: 'signing-out', role: 'status' }, 'Signing out…');
   for (const player of document.querySelectorAll('steadycast-player')) player.remove();
   document.documentElement.append(el('dialog', { className: 'card door', open: true }, status));
