@@ -73,6 +73,7 @@ func (d *denials) answer(ctx context.Context, m denylist.Message) (answer denyli
 		view = d.view(ctx, *m.About, m.List) // before its sessions end
 	}
 	d.with(func(r *denylist.Replica) { answer = r.Asked(m) })
+	answer.Leaving = d.leaving.Load()
 	if answer.View = view; m.List != nil {
 		if err := d.save(); err != nil {
 			answer.Unsaved = err.Error()

@@ -274,6 +274,27 @@ func TestAPostdatedTokenIsRememberedThoughTheRelayThatSawItIsGone(t *testing.T) 
 	}
 }
 
+func TestAPostdatedTokenIsCopiedPastPeersThatAreLeaving(t *testing.T) {
+	f := newFirm(t)
+	ada := f.issuerAhead("steadycast")("old")
+	disks, configs := map[string]string{}, make([]server.Config, 4)
+	for i := range configs {
+		configs[i].StateDir = t.TempDir()
+	}
+	relays := slices.Clone(f.stateful(configs...))
+	for i, r := range relays {
+		disks[r.url] = configs[i].StateDir
+	}
+	slices.SortFunc(relays, func(a, b relay) int { return strings.Compare(a.url, b.url) })
+	relays[1].BeginLeaving()
+	relays[2].BeginLeaving()
+	call("GET", relays[0].url+"/api/relays", ada, "")
+	eventually(t, "the peer that stays has a copy", func() bool {
+		text, _ := os.ReadFile(filepath.Join(disks[relays[3].url], "postdated.json"))
+		return strings.Contains(string(text), `"old"`)
+	})
+}
+
 func TestAPostdatedTokenThatOnlyAnEdgeHasSeenIsDepositedWithItsName(t *testing.T) {
 	f := newFirm(t)
 	ada, grant := f.issuerAhead("steadycast-edge:ship")("old"), token.Grant{Edge: "ship", Watch: []string{"*"}}

@@ -53,7 +53,7 @@ func (d *denials) keepSightingsCopied() {
 	}
 }
 
-// copySightings tries the peers that follow this relay by name, but for those that are known to be silent.
+// copySightings tries the peers that follow this relay by name, but for those that are known to be silent. One that is leaving too does not count.
 func (d *denials) copySightings(ctx context.Context, seen []sighted) {
 	var m denylist.Message
 	var peers, silent []session.Address
@@ -62,7 +62,7 @@ func (d *denials) copySightings(ctx context.Context, seen []sighted) {
 	peers = slices.DeleteFunc(slices.Concat(peers[next:], peers[:next]), func(p session.Address) bool { return slices.Contains(silent, p) })
 	m.Sightings = sightingsOf(seen)
 	for copies := 0; len(m.Sightings) > 0 && len(peers) > 0 && copies < sightingCopies; peers = peers[1:] {
-		if _, err := d.tell(ctx, peers[0], m); err == nil {
+		if answer, err := d.tell(ctx, peers[0], m); err == nil && !answer.Leaving {
 			copies++
 		}
 	}

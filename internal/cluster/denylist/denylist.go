@@ -50,6 +50,8 @@ type Message struct {
 	View  *View             `json:"view,omitempty"`
 	// Sightings are for the receiver to keep.
 	Sightings []Sighting `json:"sightings,omitempty"`
+	// Leaving, in an answer, says that the relay is stopping, and may have handed on its own Sightings already.
+	Leaving bool `json:"leaving,omitempty"`
 }
 
 // Sighting is of a token that was shown before its own iat. Its times are in seconds since 1970.
