@@ -165,9 +165,6 @@ func TestStillsThatOutlastTheirPlayerShowTheirProgress(t *testing.T) {
 
 // A still that names no session is sent as fast as TCP can, which stops the video on a thin link.
 func TestAStillOfACameraThatWasLeftKeepsToWhatTheNewPictureLeaves(t *testing.T) {
-	if testkit.KnownBug(t, `the still is fetched beside no session`) {
-		return
-	}
 	r := startRelay(t)
 	r.photograph(r.url)
 	r.publish("yard")

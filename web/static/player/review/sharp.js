@@ -101,6 +101,11 @@ export class Stills {
     if (this.#claimed && this.#claimed !== this.#held) this.#say('');
   }
 
+  /** Whether any is on its way. */
+  get busy() {
+    return this.#queue.length > 0;
+  }
+
   /** @param {Pick<Frame, 'run' | 'timestamp'>} frame */
   awaits(frame) {
     return this.#awaited.has(nameOf(frame));
