@@ -115,6 +115,6 @@ func (sm *sample) report(f overview.Filter) overview.Report {
 			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
 		Links: overview.BusiestLinks(sm.snapshot.Links), Edges: sm.edges, Gateways: sm.gateways,
-		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: worst, Total: sm.viewers.Count(f), Moves: sm.viewers.Moves(f, worst),
+		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: worst, Total: sm.viewers.Count(f), Moves: sm.viewers.Moves(f, worst, sm.snapshot.Load.Draining),
 	}
 }

@@ -179,7 +179,7 @@ function showCluster({ relays, zones, edges, gateways, links, cameras, uplinks, 
     'What would help': (c) => tinted('prose', c.remedy),
   });
   table('uplinks', uplinks, `No two viewers${reach} who are sent video come from one address.`, {
-    From: (u) => u.site ?? u.address,
+    From: (u) => u.site ?? (u.address?.endsWith('::') ? `${u.address}/64` : u.address),
     Capacity: (u) => (u.capacity ? `${u.capacity / 1e6} Mbps` : ''),
     'Viewers on each layer': (u) => layerBar(u.viewers),
     Bottleneck: (u) => (u.shared ? tinted('fair', u.suspected ? 'Seems shared, and rationed' : 'Shared, and rationed') : tinted('faint', 'None found')),

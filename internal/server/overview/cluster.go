@@ -37,10 +37,18 @@ type Report struct {
 	Worst    []Viewer  `json:"worst"`
 	Total    int       `json:"total"` // of the viewers that Worst was cut from
 	Moves
+	Folder  Folder  `json:"folder,omitzero"`
 	Earlier Earlier `json:"earlier,omitempty"`
 	// Omitted is what has been cut from Sources, and MostOmitted the most viewers that any of that has.
 	Omitted     Omitted `json:"omitted,omitzero"`
 	MostOmitted int     `json:"most_omitted,omitempty"`
+}
+
+// Folder is what a relay knows of the shared folder in a directory store. One that says nothing has never seen it.
+type Folder struct {
+	Seen   bool `json:"seen,omitempty"`
+	New    bool `json:"new,omitempty"`    // its cluster had seen none when it asked, and it has looked each second since
+	Unsure bool `json:"unsure,omitempty"` // it has yet to look
 }
 
 // Camera is one camera, on all the relays that carry it.
@@ -93,6 +101,7 @@ func Merge(reports []Report, limit int) Cluster {
 	})
 	// A relay that was renamed may still answer at its old address.
 	reports = slices.CompactFunc(reports, func(a, b Report) bool { return a.Relay.Address == b.Relay.Address })
+	dropMoved(reports)
 	all := Cluster{Relays: []Relay{}, Edges: latestEdges(reports), Gateways: latestGateways(reports)}
 	var loads []relay.Load
 	cameras := map[string]Camera{}

@@ -43,7 +43,7 @@ func TestAViewersFiguresOutliveItsRelay(t *testing.T) {
 		}
 		earlier := EarlierIn(copied, at(second), f)
 		all := Merge([]Report{
-			{Relay: Relay{Load: relay.Load{Address: "heir"}}, Worst: heir.Worst(f), Moves: heir.Moves(f, heir.Worst(f)), Earlier: earlier},
+			{Relay: Relay{Load: relay.Load{Address: "heir"}}, Worst: heir.Worst(f), Moves: heir.Moves(f, heir.Worst(f), false), Earlier: earlier},
 			{Relay: Relay{Load: relay.Load{Address: "keeper"}}, Earlier: earlier},
 		}, f.Limit)
 		moved, other := all.Worst[0], all.Worst[1]

@@ -54,6 +54,7 @@ type Viewer struct {
 	Shown       int      `json:"shown_s"`   // the seconds that those means are of
 	History     []Sample `json:"history,omitempty"`
 
+	stay   int // how many samples of this session came before
 	site   *site.Site
 	player player
 }
@@ -139,6 +140,9 @@ func (vs Viewers) Next(at time.Time, self session.Address, states []relay.Viewer
 			Status: s.Status, Reason: s.Reason(), History: history[max(0, len(history)-remembered):],
 		}
 		v.Wanted, v.Since = history[len(history)-1].wanted, v.History[0].At
+		if old, was := vs.bySession[s.Session]; was {
+			v.stay = old.stay + 1
+		}
 		v.count(v.History)
 		next.bySession[s.Session] = v
 	}
@@ -211,7 +215,7 @@ func worstOf(viewers []Viewer, limit int) []Viewer {
 	return append([]Viewer{}, viewers[:min(limit, len(viewers))]...)
 }
 
-// Uplink is the viewers who come from one named site, or else from one public address.
+// Uplink is the viewers who come from one named site, or else from one public address or IPv6 /64.
 type Uplink struct {
 	Site     string               `json:"site,omitempty"`
 	Capacity units.Bitrate        `json:"capacity,omitempty"` // as the operator gave it
@@ -228,7 +232,7 @@ func (vs Viewers) Uplinks() []Uplink {
 	var all []Uplink
 	for _, v := range vs.bySession {
 		if v.Layer != media.NoLayer {
-			u := Uplink{Address: v.Remote.Addr(), Shared: v.Why == control.Shared || v.Why == control.MaybeShared, Suspected: v.Why == control.MaybeShared}
+			u := Uplink{Address: relay.Network(v.Remote.Addr()), Shared: v.Why == control.Shared || v.Why == control.MaybeShared, Suspected: v.Why == control.MaybeShared}
 			if v.site != nil {
 				u.Site, u.Capacity, u.Address = v.site.Name, v.site.Capacity, netip.Addr{}
 			}

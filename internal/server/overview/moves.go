@@ -19,6 +19,10 @@ type Moves struct {
 	Left []Viewer `json:"left,omitempty"` // as they were then
 	// Players has the digest of each viewer in the Report.
 	Players map[session.ID]uint64 `json:"players,omitempty"`
+	// Newcomers has the players that came in the last few samples and have video, with how many samples ago.
+	Newcomers map[uint64]int `json:"newcomers,omitempty"`
+	// Parting has the players that may be served elsewhere by now, listed or not: those with no video, or all in a drain.
+	Parting []uint64 `json:"parting,omitempty"`
 }
 
 // digest is zero for a client that does not name its sessions, whose moves cannot be known.
@@ -48,12 +52,51 @@ func (vs Viewers) movesTo(at time.Time, next Viewers) (m Moves) {
 }
 
 // Moves returns the last ones. Of those who left, it has only those that match.
-func (vs Viewers) Moves(f Filter, listed []Viewer) Moves {
-	m := Moves{vs.moves.Came, slices.DeleteFunc(slices.Clone(vs.moves.Left), func(v Viewer) bool { return !f.matches(v) }), map[session.ID]uint64{}}
+func (vs Viewers) Moves(f Filter, listed []Viewer, draining bool) Moves {
+	const lingers = 10 // samples, which is longer than a relay keeps the seat of a viewer who has gone
+	m := Moves{
+		Came: vs.moves.Came, Left: slices.DeleteFunc(slices.Clone(vs.moves.Left), func(v Viewer) bool { return !f.matches(v) }),
+		Players: map[session.ID]uint64{}, Newcomers: map[uint64]int{},
+	}
+	for _, v := range vs.bySession {
+		isNew, mayPart := v.stay < lingers && v.Layer != media.NoLayer, draining || v.Layer == media.NoLayer
+		if !isNew && !mayPart || v.player.viewing == "" || !f.matches(v) {
+			continue
+		}
+		if isNew {
+			m.Newcomers[v.player.digest()] = v.stay
+		}
+		if mayPart {
+			m.Parting = append(m.Parting, v.player.digest())
+		}
+	}
 	for _, v := range slices.Concat(listed, m.Left) {
 		m.Players[v.Session] = v.player.digest()
 	}
 	return m
+}
+
+// dropMoved takes each player that another relay has begun to serve out of its old relay's counts and rows.
+func dropMoved(reports []Report) {
+	type arrival struct{ report, stay int }
+	latest := map[uint64]arrival{}
+	for i, r := range reports {
+		for player, stay := range r.Newcomers {
+			if other, known := latest[player]; !known || stay < other.stay || stay == other.stay && !r.Relay.Draining {
+				latest[player] = arrival{i, stay}
+			}
+		}
+	}
+	for i := range reports {
+		r, moved := &reports[i], map[uint64]bool{}
+		for _, player := range r.Parting {
+			if to, known := latest[player]; known && to.report != i {
+				moved[player] = true
+			}
+		}
+		r.Relay.Viewers, r.Total = max(r.Relay.Viewers-len(moved), 0), r.Total-len(moved)
+		r.Worst = slices.DeleteFunc(slices.Clone(r.Worst), func(v Viewer) bool { return moved[r.Players[v.Session]] })
+	}
 }
 
 // allowForMoves counts each player once. One who has left is kept until any relay that it went to must have sampled it.
