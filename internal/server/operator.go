@@ -82,6 +82,7 @@ func (s *Server) ownReport(_ context.Context, parameters url.Values) (any, *prob
 
 func (s *Server) reportFor(sm *sample, parameters url.Values) overview.Report {
 	report := sm.report(filterOf(parameters))
+	report.Folder = s.folderWord()
 	report.Earlier = overview.EarlierIn(s.history, sm.at, filterOf(parameters))
 	report.Hears = sm.hears(parameters)
 	if parameters.Get("only") == "viewers" {

@@ -198,6 +198,7 @@ func (s *Server) open() (err error) {
 		go s.keepJoining()
 	}
 	s.goroutines.Go(s.keepPulling)
+	s.goroutines.Go(s.watchFolder)
 	s.goroutines.Go(s.denials.keep)
 	return nil
 }

@@ -47,14 +47,14 @@ func openSharing(s *Server) {
 			complain.Do(func() { s.log.Warn("links and downloads cannot be read or saved", "why", err) })
 		},
 	}
-	if s.recordings.disk != nil { // so that the folder is known to have been there, though only another relay has been asked for it
-		look := func() { s.recordings.shared.List(s.life, "none", "", 1) }
-		s.goroutines.Go(func() { look(); s.every(time.Second, look) })
-	}
 	s.sharing.downloads = share.NewDownloads(shell)
 	if s.door.people != nil {
 		shell.Groups = s.door.people.Groups
 		s.door.links = share.NewLinks(shell)
+		s.door.links.Secrets = s.config.secrets()
+		if s.config.Secret == "" {
+			s.door.links.Secrets = token.Secrets{s.ownSecret()}
+		}
 		s.goroutines.Go(func() { s.door.links.Run(s.life) })
 	}
 }

@@ -35,6 +35,7 @@ type recordings struct {
 	store                 archive.Store
 	shared                share.Store   // the one folder that a relay may write to
 	disk                  *mounted.Disk // nil for a bucket
+	newStore              *newStore
 	pace                  *rate.Limiter
 	listing, small, large *semaphore.Weighted
 	glancing              *semaphore.Weighted // as listing, for live pages, which must not keep anybody from a recording
@@ -62,13 +63,15 @@ func (s *Server) openRecordings() error {
 	}
 	s.recordings = &recordings{
 		store:    archive.Unrevoked(store, func() *revocation.List { return s.door.revoked.Load() }),
-		shared:   share.NotedIn(store, s.state.file("shared-disk.json")),
+		shared:   share.In(store),
+		newStore: &newStore{Server: s, folder: share.FolderIn(s.config.Store, s.state.file("shared-disk.json"))},
 		complain: rate.Sometimes{Interval: 10 * time.Second}, pace: rate.NewLimiter(storeRate, storeRate/16),
 		listing: semaphore.NewWeighted(listers), small: semaphore.NewWeighted(smallClipMemory), large: semaphore.NewWeighted(largeClipMemory),
 		glancing: semaphore.NewWeighted(listers),
 	}
 	if _, onDisk := store.(archive.Dir); onDisk {
 		s.recordings.disk = disk
+		s.recordings.shared = share.OnDisk(s.recordings.newStore.folder, s.recordings.newStore.confirm)
 	}
 	return nil
 }

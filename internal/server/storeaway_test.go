@@ -56,3 +56,23 @@ func TestARelayThatIsNeverAskedLearnsOfTheSharedFolder(t *testing.T) {
 	testkit.Must(0, os.Remove(config.Store+"/steadycast.shared"))
 	f.wantAnswer("the findings", call("GET", r.url+"/api/findings/drone-1", f.token(keeps("drone-1", token.Span{})), ""), 503, "store")
 }
+
+func TestANewRelayAsksItsPeersBeforeItTakesABareShareForANewStore(t *testing.T) {
+	f, store, away := newFirm(t), t.TempDir(), t.TempDir()+"/away"
+	author := f.token(keeps("drone-1", token.Span{}))
+	save := func(at relay, note string) response {
+		finding, kind := findingForm(draftAt("2027-01-08T23:59:47Z", note), greyJPEG(8, 8))
+		return call("POST", at.url+"/api/findings/drone-1", author, finding, "Content-Type", kind)
+	}
+	old := f.whenReady(f.start(server.Config{Store: store, Share: true}))
+	f.wantAnswer("the first finding", save(old, "before"), 201, "before")
+	testkit.Must(0, os.Rename(store+"/steadycast.shared", away))
+
+	fresh := f.whenReady(f.start(server.Config{Store: store, Share: true, Peers: []string{old.url}}))
+	f.wantAnswer("a finding on the bare share", save(fresh, "meanwhile"), 503, "store")
+	old.Close()
+	f.wantAnswer("its list", call("GET", fresh.url+"/api/findings/drone-1", author, ""), 503, "store")
+
+	testkit.Must(0, os.Rename(away, store+"/steadycast.shared"))
+	f.wantAnswer("the list, once it is back", call("GET", fresh.url+"/api/findings/drone-1", author, ""), 200, "before")
+}

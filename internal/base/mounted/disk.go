@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrAway is wrapped by the error of a Disk that is not there.
@@ -22,10 +23,13 @@ var ErrAway = errors.New("its disk has failed or is not mounted")
 type Disk struct {
 	Path string
 	// Lasting says that the directory is never deleted, so that once it has been seen, its lack means that its disk is away.
+	// So does another directory in its place, which it tells by a file that it leaves there.
 	// That is all that shows in a container, or on a share whose server lacks the disk.
 	Lasting bool
 	// Note, if set, is a file in which the next process learns what this one has seen. Deleting it is an operator's word to go on.
 	Note string
+
+	existed atomic.Pointer[bool] // as in seen
 
 	mu    sync.Mutex
 	good  mount // where the directory was when it last passed
@@ -52,6 +56,7 @@ func mountOf(path string) mount {
 type sighting struct {
 	Path    string   `json:"path"`
 	Existed bool     `json:"existed"`
+	Mark    string   `json:"mark,omitempty"`
 	Points  []string `json:"mount_points"` // the nearest above it, before and after links are followed
 }
 
@@ -74,9 +79,10 @@ func isWithin(path, folder string) bool {
 func (d *Disk) Check() error {
 	now := mountOf(d.Path)
 	d.mu.Lock()
-	asBefore := now.exists && now == d.good && !d.away
+	mark := d.seen.Mark
+	asBefore := now.exists && now == d.good && !d.away && (mark != "" || !d.Lasting)
 	d.mu.Unlock()
-	if asBefore {
+	if asBefore && !lacks(d.Path, mark) {
 		return nil
 	}
 	path, err := filepath.Abs(d.Path)
@@ -91,22 +97,42 @@ func (d *Disk) Check() error {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	defer func() { d.existed.Store(new(d.seen.Existed)) }()
 	d.recall(path)
-	d.away = d.Lasting && d.seen.Existed && !now.exists
+	replaced := now.exists && lacks(path, d.seen.Mark)
+	d.away = d.Lasting && d.seen.Existed && !now.exists || replaced
 	for i, was := range d.seen.Points[:min(len(d.seen.Points), len(paths))] {
 		d.away = d.away || isWithin(paths[i], was) && len(sees.Points[i]) < len(was)
 	}
-	switch {
-	case d.away && d.noted:
-		return fmt.Errorf("%s: %w; mount it again, or to go on without what it had, delete %s", d.Path, ErrAway, d.Note)
-	case d.away:
-		return fmt.Errorf("%s: %w; mount it again, or restart to go on without what it had", d.Path, ErrAway)
+	if d.away {
+		return d.explain(replaced)
 	}
-	if d.Note != "" && (!d.noted || sees.Existed != d.seen.Existed || !slices.Equal(sees.Points, d.seen.Points)) {
+	sees.Mark = d.seen.Mark
+	if d.Lasting && now.exists && sees.Mark == "" {
+		sees.Mark = markOf(path)
+	}
+	if d.Note != "" && (!d.noted || sees.Existed != d.seen.Existed || sees.Mark != d.seen.Mark || !slices.Equal(sees.Points, d.seen.Points)) {
 		d.noted = d.save(sees) == nil // without it, only the next process knows less
 	}
 	d.seen, d.good = sees, now
 	return nil
+}
+
+func (d *Disk) explain(replaced bool) error {
+	remedy, word := "mount it again", "restart"
+	if replaced {
+		remedy = "this is another folder than it had, so mount the first again, or copy all of the first into this one"
+	}
+	if d.noted {
+		word = "delete " + d.Note
+	}
+	return fmt.Errorf("%s: %w; %s, or to go on without what it had, %s", d.Path, ErrAway, remedy, word)
+}
+
+// Seen reports whether the directory has been there, which is not known until a Check has read the Note. It does not wait for the disk.
+func (d *Disk) Seen() (seen, known bool) {
+	existed := d.existed.Load()
+	return existed != nil && *existed, existed != nil
 }
 
 // recall reads the Note, and forgets what was seen if that has been deleted.

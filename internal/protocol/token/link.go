@@ -1,10 +1,12 @@
 package token
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -36,6 +38,26 @@ func (p Pass) ForDownloads() Pass {
 
 // NewLink returns the text of one, which has 128 random bits.
 func NewLink() string { return linkPrefix + rand.Text()[:26] }
+
+// linkMarkLength is how many of a link's last letters are a mark. One guess in a million has a right one.
+const linkMarkLength = 4
+
+// MarkedLink returns the text of a new link, whose end is made from the rest and the secret. To others it is as random as any.
+func (s Secret) MarkedLink() string {
+	text := NewLink()
+	return s.withLinkMark(text[:len(text)-linkMarkLength])
+}
+
+func (s Secret) withLinkMark(start string) string {
+	return start + s.Mark("link " + start)[:linkMarkLength]
+}
+
+// MadeLink reports whether one of the secrets made a link's text. That says nothing of what it opens, but tells it from a guess.
+func (ss Secrets) MadeLink(text string) bool {
+	return linkText.MatchString(text) && slices.ContainsFunc(ss, func(s Secret) bool {
+		return s != "" && hmac.Equal([]byte(text), []byte(s.withLinkMark(text[:len(text)-linkMarkLength])))
+	})
+}
 
 // LooksLikeLink reports whether a text is meant as a link, though it may be cut short.
 func LooksLikeLink(text string) bool { return strings.HasPrefix(text, linkPrefix) }

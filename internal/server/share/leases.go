@@ -24,7 +24,7 @@ const (
 	idleAfter = 15 * time.Second
 	// mostLeases bounds the links in use on one relay, and so its requests to the store each second.
 	mostLeases = 500
-	// Anybody can have the store asked about a link that the relay does not know, so that has a rate.
+	// Anybody can have the store asked about a link that the relay does not know, so that has a rate, unless it has the cluster's mark.
 	strangerRate, strangerBurst = 50, 200
 )
 
@@ -100,12 +100,12 @@ func (ls *leases) renew(ctx context.Context, id string, known *Grant) error {
 }
 
 // await asks the store about a link, unless it has a lease.
-func (ls *leases) await(ctx context.Context, id string) error {
+func (ls *leases) await(ctx context.Context, id string, marked bool) error {
 	if _, err := ls.use(id); err == nil {
 		return nil
 	}
 	answer := ls.looking.DoChan(id, func() (any, error) {
-		if !ls.strangers.Allow() {
+		if !marked && !ls.strangers.Allow() {
 			return nil, ErrUnchecked
 		}
 		return nil, ls.renew(context.WithoutCancel(ctx), id, nil)

@@ -18,10 +18,12 @@ import (
 const (
 	// mostLinks is how many one person may have that have not expired, revoked ones included.
 	mostLinks = 200
+	// mostEntries bounds a person's list, which also has those that were never made.
+	mostEntries = 5 * mostLinks
 	// Patience is how long the store has for a request. A page waits a little longer.
 	Patience = 3500 * time.Millisecond
 
-	grantFile, revokedFile = "grant.json", "revoked.json"
+	grantFile, revokedFile, unmadeFile = "grant.json", "revoked.json", "unmade.json"
 )
 
 var (
@@ -29,6 +31,7 @@ var (
 	ErrStore = errors.New("the store does not answer as it should; try again, or see the relay's log")
 	// ErrTooMany is why a person can make no further link.
 	ErrTooMany = fmt.Errorf("you have %d links that have not expired, which is the limit", mostLinks)
+	errCrowded = fmt.Errorf("the links that you asked for at the same moment would pass the limit of %d; try again", mostLinks)
 
 	linkID = regexp.MustCompile(`^[0-9a-f]{32}$`)
 )
@@ -45,6 +48,9 @@ func (s Shell) failed(err error) error { return Explain(err, s.Complain) }
 
 // Links makes, lists, checks and revokes them. Run must be running.
 type Links struct {
+	// Secrets, if they are set before any call, mark new links, so that no flood of made-up ones keeps those waiting.
+	Secrets token.Secrets
+
 	shell  Shell
 	leases leases
 }
@@ -82,7 +88,7 @@ func makersFolder(name string) string {
 // It reads the grant unless that is given, since none changes.
 func (l *Links) look(ctx context.Context, id string, known *Grant) (standing, error) {
 	files, err := l.shell.Store.List(ctx, folderOf(id), "", 10)
-	if err != nil || !slices.Contains(files, grantFile) {
+	if err != nil || !slices.Contains(files, grantFile) || slices.Contains(files, unmadeFile) {
 		return standing{}, l.shell.failed(err)
 	}
 	if known == nil {
@@ -105,12 +111,17 @@ func (l *Links) Make(ctx context.Context, by token.Pass, terms Terms) (Link, err
 	if err != nil {
 		return Link{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	whole, cancel := context.WithTimeout(ctx, Patience*4/3) // for the second count too
 	defer cancel()
-	if err := l.hasRoom(ctx, by.Subject); err != nil {
+	ctx, cancel = context.WithTimeout(whole, Patience)
+	defer cancel()
+	if err := l.hasAtMost(ctx, by.Subject, mostLinks-1); err != nil {
 		return Link{}, err
 	}
 	text := token.NewLink()
+	if len(l.Secrets) > 0 && l.Secrets[0] != "" {
+		text = l.Secrets[0].MarkedLink()
+	}
 	id, _ := token.LinkID(text)
 	// The maker's list comes last, so that a failure leaves nothing there that counts toward the limit unseen.
 	err = write(ctx, l.shell.Store, folderOf(id)+"/"+grantFile, grant)
@@ -120,22 +131,42 @@ func (l *Links) Make(ctx context.Context, by token.Pass, terms Terms) (Link, err
 	if err != nil {
 		return Link{}, l.shell.failed(err)
 	}
+	// Each request counts again after its own entry. The last of several at once sees them all, on whichever relays they are.
+	if err := l.hasAtMost(whole, by.Subject, mostLinks); err != nil {
+		return Link{}, l.unmake(ctx, id, err)
+	}
 	link := l.describe(id, standing{grant: &grant})
 	link.Token = text
 	return link, nil
 }
 
-// hasRoom counts only the entries that have a grant, since an earlier release left others. Requests at once can pass the limit by a few.
-func (l *Links) hasRoom(ctx context.Context, maker string) error {
+// unmake takes back a link whose second count has failed, and returns what its maker is told.
+func (l *Links) unmake(ctx context.Context, id string, why error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Patience)
+	defer cancel()
+	if err := write(ctx, l.shell.Store, folderOf(id)+"/"+unmadeFile, versioned{version}); err != nil {
+		return l.shell.failed(err)
+	}
+	if why == ErrTooMany {
+		return errCrowded
+	}
+	return why
+}
+
+// hasAtMost returns ErrTooMany if a person has more links. It counts only the entries that have a grant.
+func (l *Links) hasAtMost(ctx context.Context, maker string, most int) error {
 	ids, err := l.idsOf(ctx, maker)
-	if err != nil || len(ids) < mostLinks {
+	switch {
+	case err != nil || len(ids) <= most:
 		return err
+	case len(ids) == mostEntries: // any further one would be neither listed nor counted
+		return ErrTooMany
 	}
 	made, _, err := ReadEach(ctx, ids, func(ctx context.Context, id string) (bool, error) {
 		s, err := l.look(ctx, id, &Grant{})
 		return s.grant != nil, err
 	})
-	if len(slices.DeleteFunc(made, func(made bool) bool { return !made })) >= mostLinks {
+	if len(slices.DeleteFunc(made, func(made bool) bool { return !made })) > most {
 		return ErrTooMany
 	}
 	return err
@@ -143,7 +174,7 @@ func (l *Links) hasRoom(ctx context.Context, maker string) error {
 
 // idsOf returns those of a person's links that have not expired.
 func (l *Links) idsOf(ctx context.Context, maker string) (ids []string, _ error) {
-	keys, err := l.shell.Store.List(ctx, makersFolder(maker), fmt.Sprintf("%013d", time.Now().UnixMilli()), 5*mostLinks)
+	keys, err := l.shell.Store.List(ctx, makersFolder(maker), fmt.Sprintf("%013d", time.Now().UnixMilli()), mostEntries)
 	for _, key := range keys {
 		if _, id, _ := strings.Cut(strings.TrimSuffix(key, ".json"), "-"); linkID.MatchString(id) {
 			ids = append(ids, id)
@@ -243,7 +274,7 @@ func (l *Links) Check(ctx context.Context, text string) (token.Pass, error) {
 	if !whole {
 		return token.Pass{}, ErrCutShort
 	}
-	if err := l.leases.await(ctx, id); err != nil {
+	if err := l.leases.await(ctx, id, l.Secrets.MadeLink(text)); err != nil {
 		return token.Pass{}, err
 	}
 	return l.current(id)

@@ -166,9 +166,6 @@ func TestAFullListOfLinksComesFromAFarStoreAndASlowOneCanRevoke(t *testing.T) {
 }
 
 func TestAnObjectWhoseReadingHangsHidesNoOther(t *testing.T) {
-	if testkit.KnownBug(t, `the whole list fails`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		store := newMemory()
 		links := NewLinks(shellOf(store))
@@ -180,16 +177,44 @@ func TestAnObjectWhoseReadingHangsHidesNoOther(t *testing.T) {
 			}
 			return key == bad
 		}}
-		if _, err := NewLinks(shellOf(hanging)).List(t.Context(), ada(), "ada"); err != nil {
-			t.Errorf("the whole list fails: %v", err)
+		if got, err := NewLinks(shellOf(hanging)).List(t.Context(), ada(), "ada"); err != nil || len(got.Links) != 1 || len(got.Unreadable) != 1 {
+			t.Errorf("the whole list fails: %+v, %v", got, err)
 		}
+		time.Sleep(time.Minute) // for the readings to end
 	})
 }
 
-func TestRequestsAtOnceDoNotPassTheLimitOfLinks(t *testing.T) {
-	if testkit.KnownBug(t, `she has 20\d links`) {
-		return
+func TestOnlyAnObjectThatAloneNeverComesIsSaidToHang(t *testing.T) {
+	store := newMemory()
+	store.objects["f/a.json"] = []byte("{}")
+	var tries atomic.Int32
+	for rule, tc := range map[string]struct {
+		takes func(key string) time.Duration
+		want  error
+	}{
+		"no object comes": {func(string) time.Duration { return time.Minute }, ErrStore},
+		"all come slowly": {func(string) time.Duration { return 12 * time.Second }, nil},
+		"one request is lost": {func(string) time.Duration {
+			if tries.Add(1) == 1 {
+				return time.Minute
+			}
+			return 0
+		}, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancel()
+			slow := faulty{store, func(_, key string) bool { time.Sleep(tc.takes(key)); return false }}
+			err := Read(ctx, slow, "f/a.json", 9, func([]byte) error { return nil })
+			if got := Explain(err, func(error) {}); got != tc.want {
+				t.Errorf("%s: got %v", rule, err)
+			}
+			time.Sleep(2 * time.Minute)
+		})
 	}
+}
+
+func TestRequestsAtOnceDoNotPassTheLimitOfLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newMemory()
 		links := NewLinks(shellOf(store))
@@ -204,6 +229,10 @@ func TestRequestsAtOnceDoNotPassTheLimitOfLinks(t *testing.T) {
 		making.Wait()
 		if n := len(testkit.Must(links.List(t.Context(), ada(), "ada")).Links); n > mostLinks {
 			t.Errorf("she has %d links", n)
+		}
+		links.Make(t.Context(), ada(), anHour())
+		if n := len(testkit.Must(links.List(t.Context(), ada(), "ada")).Links); n != mostLinks {
+			t.Errorf("after another try she has %d links", n)
 		}
 	})
 }

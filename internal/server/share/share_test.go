@@ -163,6 +163,21 @@ func TestMadeUpLinksCostTheStoreLittleAndTheLinksInUseNothing(t *testing.T) {
 	})
 }
 
+func TestAFloodOfMadeUpLinksKeepsNoNewGuestOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, secret := newMemory(), token.NewSecret()
+		maker, user := NewLinks(shellOf(store)), NewLinks(shellOf(store))
+		maker.Secrets, user.Secrets = token.Secrets{secret}, token.Secrets{token.NewSecret(), secret} // as while the secret is changed
+		link := testkit.Must(maker.Make(t.Context(), ada(), anHour()))
+		for range 2 * strangerBurst {
+			user.Check(t.Context(), token.NewLink())
+		}
+		if _, err := user.Check(t.Context(), link.Token); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAPersonHasABoundedNumberOfLinksUntilSomeExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		links := NewLinks(shellOf(newMemory()))

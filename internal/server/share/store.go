@@ -5,6 +5,7 @@
 //
 //	links/v1/ID/grant.json           what a link allows
 //	links/v1/ID/revoked.json         if it has been revoked
+//	links/v1/ID/unmade.json          if it was refused after all, and nobody has its text
 //	makers/v1/MAKER/EXPIRES-ID.json  empty; a person's links, by the hash of their name
 //	downloads/v1/AGE/AGE-CAMERA.RANDOM.json  one clip that was sent
 //
@@ -17,6 +18,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -24,6 +26,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/mounted"
@@ -50,16 +53,21 @@ type Store interface {
 }
 
 // In returns the shared folder of a store of recordings.
-func In(recordings archive.Store) Store { return NotedIn(recordings, "") }
-
-// NotedIn is In, with a file in which a directory's disk is remembered for the next process.
-func NotedIn(recordings archive.Store, note string) Store {
+func In(recordings archive.Store) Store {
 	if s3, ok := recordings.(*archive.S3); ok {
 		return s3.Shared()
 	}
-	root := string(recordings.(archive.Dir))
-	disk := &mounted.Disk{Path: filepath.Join(root, archive.SharedFolder), Lasting: true, Note: note}
-	return dir{root, disk, semaphore.NewWeighted(mostDiskCalls)}
+	return OnDisk(FolderIn(string(recordings.(archive.Dir)), ""), func() error { return nil })
+}
+
+// FolderIn returns the shared folder of a directory of recordings. note is as in a mounted.Disk.
+func FolderIn(root, note string) *mounted.Disk {
+	return &mounted.Disk{Path: filepath.Join(root, archive.SharedFolder), Lasting: true, Note: note}
+}
+
+// OnDisk returns the Store in such a folder. Until the folder has been seen, it fails unless isNew returns nil.
+func OnDisk(folder *mounted.Disk, isNew func() error) Store {
+	return dir{filepath.Dir(folder.Path), folder, isNew, semaphore.NewWeighted(mostDiskCalls), new(singleflight.Group)}
 }
 
 // versioned is the start of every object.
@@ -79,7 +87,9 @@ func write(ctx context.Context, s Store, key string, object any) error {
 type dir struct {
 	root  string
 	disk  *mounted.Disk
+	isNew func() error
 	calls *semaphore.Weighted
+	reads *singleflight.Group // so that a file which hangs holds one call, however often it is asked for
 }
 
 const unfinished = ".unfinished"
@@ -111,7 +121,11 @@ func onDisk[T any](ctx context.Context, d dir, call func() (T, error)) (none T, 
 // check fails if what is missing may only be out of reach.
 func (d dir) check() error {
 	_, err := os.Stat(d.root)
-	return cmp.Or(d.disk.Check(), err)
+	err = cmp.Or(d.disk.Check(), err)
+	if seen, _ := d.disk.Seen(); err != nil || seen {
+		return err
+	}
+	return d.isNew()
 }
 
 func (d dir) path(key string) string {
@@ -165,14 +179,26 @@ func create(name string, data []byte) error {
 }
 
 func (d dir) Get(ctx context.Context, key string, most int64) ([]byte, error) {
-	return onDisk(ctx, d, func() ([]byte, error) {
-		file, err := os.Open(d.path(key))
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		return io.ReadAll(io.LimitReader(file, most))
+	if err := d.calls.Acquire(ctx, 1); err != nil { // or each key that is asked of a disk which hangs would hold a goroutine
+		return nil, err
+	}
+	d.calls.Release(1)
+	read := d.reads.DoChan(fmt.Sprint(key, " ", most), func() (any, error) {
+		return onDisk(context.WithoutCancel(ctx), d, func() ([]byte, error) {
+			file, err := os.Open(d.path(key))
+			if err != nil {
+				return nil, err
+			}
+			defer file.Close()
+			return io.ReadAll(io.LimitReader(file, most))
+		})
 	})
+	select {
+	case result := <-read:
+		return result.Val.([]byte), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (d dir) List(ctx context.Context, folder, after string, most int) ([]string, error) {

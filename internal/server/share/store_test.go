@@ -75,9 +75,6 @@ func TestADirectorysObjectsAreAsOpenToItsGroupAsItsFoldersAre(t *testing.T) {
 }
 
 func TestANewRelayDoesNotMakeABareSharePassForTheStore(t *testing.T) {
-	if testkit.KnownBug(t, `the bare share passes`) {
-		return
-	}
 	root := t.TempDir()
 	old := In(archive.Dir(root))
 	testkit.Must(0, old.Put(t.Context(), "f/before", nil))
@@ -85,5 +82,23 @@ func TestANewRelayDoesNotMakeABareSharePassForTheStore(t *testing.T) {
 	In(archive.Dir(root)).Put(t.Context(), "f/meanwhile", nil)
 	if keys, err := old.List(t.Context(), "f", "", 9); err == nil {
 		t.Errorf("the bare share passes, with %q", keys)
+	}
+}
+
+// Nothing tells a relay that has neither a note nor a peer that the bare place is no new store.
+func TestWhatALoneRelayFirstSavesOnABareShareOutlastsTheSharesReturn(t *testing.T) {
+	if testkit.KnownBug(t, `it is hidden`) {
+		return
+	}
+	root, share := t.TempDir(), t.TempDir()
+	testkit.Must(0, In(archive.Dir(share)).Put(t.Context(), "f/before", nil))
+	lone := In(archive.Dir(root))
+	if lone.Put(t.Context(), "f/meanwhile", nil) != nil {
+		return
+	}
+	testkit.Must(0, os.Rename(filepath.Join(root, archive.SharedFolder), filepath.Join(t.TempDir(), "hidden")))
+	testkit.Must(0, os.Rename(filepath.Join(share, archive.SharedFolder), filepath.Join(root, archive.SharedFolder)))
+	if keys, err := lone.List(t.Context(), "f", "", 9); len(keys) != 2 {
+		t.Errorf("it is hidden: %q, %v", keys, err)
 	}
 }

@@ -34,5 +34,16 @@ The first rule took two failures that lasted a second. That was wrong by arithme
 | Any key that may write `steadycast.shared/` can forge a link | Possible, not done: grants could be signed with the cluster's secret, but the last release's unsigned links must open for 30 days more, and a change of the secret would end all links |
 | With no `--state-dir` nothing can be revoked, and the history is still on disk | Possible, not done: the default folder could hold revocations, but every such cluster would then need an operator after some restarts |
 | A deleted or broken key file revokes nothing | Kept: a blank file does, and a failed copy must not shut everybody out |
-| A still from up to 1.4 s before a token; a delayed picture from 3 s before | Not tried |
-| RTMP and SRT in clear; KLV for all who may watch; secrets in cloud-init's user data; the floods and the trust in 127.0.0.1 of `security.md`; a revoked pilot's older pieces; `govulncheck` | Not tried |
+| A still from up to 1.4 s before a token | No fix: a token's `iat` is in whole seconds, and the rest is the 400 ms for which a live viewer is shown that frame too |
+| A delayed picture from up to `--max-delay` before a token | No fix that keeps the picture: those frames reach the relay after the viewer was admitted, from a source that is that late. To withhold them would darken a healthy camera at each join, and a source of unknown delay shows the same |
+| Made-up links keep new guests out | [Fixed](../../bugs/access/made-up-links-kept-guests-out.md) |
+| Requests from 127.0.0.1 are believed | No fix without a setting: a proxy that names its client, and one that passes on a client's own header, send the same bytes. A local process can take the CPU without asking |
+| The right to findings can fill the store | No fix without a quota: nothing is ever deleted, so any rate only delays that |
+| A process of the gateway's user can take its ports; the cluster's secret gets certificates | No fix: that user can also stop the gateway and read its secrets, and a relay has the certificates' keys |
+| A publisher keeps equal ranks off its camera | No fix: one of two equals must lose. Ranks say which |
+| RTMP and SRT in clear | No fix here: the pilot's encoder chooses, and many have nothing else |
+| KLV for all who may watch | Not done: it needs a new right |
+| Secrets in cloud-init's user data | Not done: a rule that keeps services from the metadata server differs by cloud, which also serves DNS there, and could be tried on none |
+| A revoked pilot's pieces, read with `recording --in` | No fix: whoever reads the store has the files, and no list of revocations |
+| Silent connections and guesses at an agent or gateway; new connections to the media port; one token's cameras on a starved host | Not tried again |
+| `govulncheck` | Not run: it needs its database's host |
