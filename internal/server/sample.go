@@ -108,13 +108,14 @@ func (s *Server) tellOfUnfit(told map[relay.Unfit]bool, unfit []relay.Unfit) map
 }
 
 func (sm *sample) report(f overview.Filter) overview.Report {
-	worst := sm.viewers.Worst(f)
+	worst, load := sm.viewers.Worst(f), sm.snapshot.Load
+	load.Viewers = sm.viewers.Len() // and not its seats, of which some wait for viewers that another relay still serves
 	return overview.Report{
 		Relay: overview.Relay{
-			Load: sm.snapshot.Load, Loops: len(sm.loops), Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
+			Load: load, Loops: len(sm.loops), Isolated: sm.snapshot.Isolated, LagMs: sm.snapshot.Lag.Seconds() * 1000, Busy: sm.busy,
 			SkewMs: sm.snapshot.Skew.Seconds() * 1000,
 		},
 		Links: overview.BusiestLinks(sm.snapshot.Links), Edges: sm.edges, Gateways: sm.gateways,
-		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: worst, Total: sm.viewers.Count(f), Moves: sm.viewers.Moves(f, worst, sm.snapshot.Load.Draining),
+		Sources: sm.snapshot.Sources, Uplinks: sm.viewers.Uplinks(), Worst: worst, Total: sm.viewers.Count(f), Moves: sm.viewers.Moves(f, worst, load.Draining),
 	}
 }

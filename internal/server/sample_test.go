@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/cluster"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/relay"
+	"github.com/steadycast/steadycast/internal/server/overview"
 )
 
 func TestOperatorsAreNotAnsweredFromBeforeAPause(t *testing.T) {
@@ -43,5 +45,14 @@ func TestAPageOfViewersNamesAnEdgeThatReportsToNoneOfItsRelays(t *testing.T) {
 	page := s.gather(t.Context(), url.Values{"relays": {"1"}, "only": {"viewers"}})
 	if list := page.ViewerList(); list.Next == "" || list.Complete || !slices.Equal(list.Edges, []string{"ship"}) {
 		t.Errorf("the first is %+v", list)
+	}
+}
+
+func TestASeatThatWaitsForAnotherRelaysViewerIsNoViewer(t *testing.T) {
+	var sm sample
+	sm.snapshot.Viewers = 2
+	sm.viewers = sm.viewers.Next(time.Now(), "a", []relay.ViewerState{{Session: 1}}, func(session.ID) (string, string) { return "", "" })
+	if got := sm.report(overview.Filter{Name: "nobody"}).Relay.Viewers; got != 1 {
+		t.Errorf("it reports %d", got)
 	}
 }

@@ -196,6 +196,9 @@ func (vs Viewers) Worst(f Filter) []Viewer {
 	return worstOf(found, f.Limit)
 }
 
+// Len returns how many there are.
+func (vs Viewers) Len() int { return len(vs.bySession) }
+
 // Count returns how many match, whatever the limit.
 func (vs Viewers) Count(f Filter) (n int) {
 	for _, v := range vs.bySession {
