@@ -53,9 +53,7 @@ func (n *newStore) confirm() error {
 	}
 	_, err, _ := n.asking.Do("", func() (any, error) {
 		for began := time.Now(); ; time.Sleep(pause) {
-			final, err := n.askPeers()
-			if final || time.Since(began) > patience || n.life.Err() != nil {
-				n.isNew.Store(err == nil)
+			if final, err := n.askPeers(); final || time.Since(began) > patience || n.life.Err() != nil {
 				return nil, err
 			}
 		}
@@ -69,6 +67,9 @@ func (n *newStore) askPeers() (final bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	if len(members.All) == 0 && (members.Complete || !members.Expected) { // only for now, since a peer may yet find this one
+		return true, nil
+	}
 	words, silent := make([]overview.Folder, len(members.All)), make([]bool, len(members.All))
 	eachAtOnce(members.All, func(i int, peer session.Address) {
 		var report overview.Report
@@ -78,8 +79,9 @@ func (n *newStore) askPeers() (final bool, _ error) {
 	if i := slices.IndexFunc(words, func(w overview.Folder) bool { return w.Seen }); i >= 0 {
 		return true, fmt.Errorf("%s is missing, though %s has seen it: %w; mount it, or to begin an empty store, create that folder", n.folder.Path, members.All[i], mounted.ErrAway)
 	}
-	allAnswered := (members.Complete || !members.Expected) && !slices.Contains(silent, true)
+	allAnswered := members.Complete && !slices.Contains(silent, true)
 	if allAnswered || slices.ContainsFunc(words, func(w overview.Folder) bool { return w.New }) {
+		n.isNew.Store(true)
 		return true, nil
 	}
 	return false, fmt.Errorf("the store has no %s, and a relay that may have seen one does not answer; start the others, or if the store is new, create %s", archive.SharedFolder, n.folder.Path)

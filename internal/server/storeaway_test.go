@@ -76,3 +76,15 @@ func TestANewRelayAsksItsPeersBeforeItTakesABareShareForANewStore(t *testing.T) 
 	testkit.Must(0, os.Rename(away, store+"/steadycast.shared"))
 	f.wantAnswer("the list, once it is back", call("GET", fresh.url+"/api/findings/drone-1", author, ""), 200, "before")
 }
+
+func TestARelayThatStartedAloneHeedsThePeerThatFindsIt(t *testing.T) {
+	f, store := newFirm(t), t.TempDir()
+	author := f.token(keeps("drone-1", token.Span{}))
+	seed := f.whenReady(f.start(server.Config{Store: t.TempDir(), Share: true}))
+	f.wantAnswer("alone", call("GET", seed.url+"/api/findings/drone-1", author, ""), 200, "")
+	testkit.Must(0, os.Mkdir(store+"/steadycast.shared", 0o700))
+	f.start(server.Config{Store: store, Share: true, Peers: []string{seed.url}})
+	eventually(t, "it takes its own for bare", func() bool {
+		return call("GET", seed.url+"/api/findings/drone-1", author, "").StatusCode == 503
+	})
+}

@@ -8,8 +8,9 @@ import (
 	"github.com/steadycast/steadycast/internal/archive"
 )
 
-// suspectAfter is how long a reading may take before the store is asked whether it is well. The verdict takes as long again.
-const suspectAfter = 2 * time.Second
+// suspectAfter is how long a reading may take before the store is asked whether it is well, or a third of its time if that is less.
+// The verdict takes as long again.
+const suspectAfter = 5 * time.Second
 
 // errHangs is the failure of an object that does not come, from a store that answers other requests.
 var errHangs = errors.New("its reading never ends")
@@ -32,8 +33,9 @@ func getUnlessItHangs(ctx context.Context, s Store, key string, most int64, well
 		ended <- reading{data, err}
 	}()
 	inquiry := time.AfterFunc(patience, func() {
-		switch start, err := inquire(archive.WithoutRetries(ctx), s, key, min(most, mostBytes), patience, well); {
-		case err == errHangs, err == nil && (len(start) < mostBytes || most <= mostBytes):
+		start, err := inquire(archive.WithoutRetries(ctx), s, key, min(most, mostBytes), patience, well)
+		isWhole := err == nil && (len(start) < mostBytes || most <= mostBytes)
+		if isWhole || err == errHangs {
 			ended <- reading{start, err}
 		}
 	})
@@ -53,7 +55,7 @@ func inquire(ctx context.Context, s Store, key string, most int64, patience time
 	if !well(ctx, errHangs) { // so that a store which hangs is asked little more
 		return nil, ErrStore
 	}
-	patience = max(patience, 2*time.Since(began)) // a slow store's object has the time of two requests
+	patience = max(patience, 2*time.Since(began)) // so that a slow store has as long for the object as for those
 	starts, verdicts := make(chan []byte, mostTries), make(chan bool, mostTries)
 	for range mostTries - 1 {
 		go func() {
