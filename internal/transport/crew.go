@@ -185,11 +185,11 @@ func (e *Endpoint) runErrands() {
 	e.errands = append(e.errands, again...)
 }
 
-// control calls session.Loop.Control, and reports whether it could. It never waits for a loop
-// that has lost its core: the host may keep that for half a second, and this one has video to carry.
+// control calls session.Loop.Control, and reports whether it could. It never waits for another loop's
+// Control: the host may keep that one's core for half a second, and this one has video to carry.
 func (e *Endpoint) control(f func(units.Instant)) bool {
 	c := e.crew
-	if !spin(&c.turn) {
+	if !c.turn.TryLock() {
 		return false
 	}
 	e.calling.Lock() // which only a Control could have

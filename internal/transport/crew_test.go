@@ -116,8 +116,8 @@ func TestALoopThatIsStuckHoldsUpControlAndNoOthersVideo(t *testing.T) {
 	others := []pair{connect(t, relay.next(0), Config{}), connect(t, relay.next(2), Config{})}
 	stuck, release, controlled := make(chan bool), make(chan bool), make(chan bool, 1)
 	relay.Loops()[1].Hand(func(units.Instant) {
-		relay.crew.port.reader.mu.Lock() // as if it were reading for all, too
-		defer relay.crew.port.reader.mu.Unlock()
+		relay.crew.port.readers[0].mu.Lock() // as if it were reading for all, too
+		defer relay.crew.port.readers[0].mu.Unlock()
 		stuck <- true
 		<-release
 	})
@@ -171,4 +171,16 @@ func TestAStrangerIsCountedOnceHoweverManyLoopsLook(t *testing.T) {
 	if got := strangers() - before; got != 1 {
 		t.Errorf("it was counted %d times", got)
 	}
+}
+
+func TestTwoLoopsThatAreStuckReadingThePortHoldUpNoThird(t *testing.T) {
+	relay := startLoops(t)
+	third := connect(t, relay.next(2), Config{})
+	for i := range 2 {
+		r := relay.crew.port.readers[i]
+		r.mu.Lock()
+		defer r.mu.Unlock()
+	}
+	third.viewer.send(third.atViewer.id, receiverReport())
+	await(t, relay.received)
 }

@@ -13,9 +13,8 @@ import (
 // sharedPort gets what comes to a crew's ports to the loop that carries its session. Whichever loop
 // begins a turn reads for them all. What is from an address that none has goes to the first, which passes on what it cannot place.
 type sharedPort struct {
-	reader, spare reader
-	stuckAt       atomic.Uint64 // reader.reads, when it was last found to stand still
-	readTo        atomic.Int64  // the Instant before which all that arrived has been handed out
+	readers []*reader    // one for each loop, though as a rule all use the first
+	readTo  atomic.Int64 // the Instant before which all that arrived has been handed out
 
 	mu     sync.RWMutex
 	routes map[link.Route]tenancy

@@ -21,6 +21,7 @@ const (
 type reader struct {
 	mu      sync.Mutex
 	reads   atomic.Uint64
+	stuckAt atomic.Uint64 // reads, when it was last found to stand still
 	crew    *crew
 	socket  udp.Shared
 	senders []link.Route
@@ -40,7 +41,7 @@ func (c *crew) readPort(began units.Instant) {
 	}
 	defer r.mu.Unlock()
 	if r.reads.Add(1); r.socket == nil {
-		if r.crew, r.socket = c, socket; r == &p.spare {
+		if r.crew, r.socket = c, socket; r != p.readers[0] {
 			r.socket = socket.Another()
 		}
 	}
@@ -49,21 +50,28 @@ func (c *crew) readPort(began units.Instant) {
 }
 
 // takeReader returns one that is locked, or nil if another loop has read enough.
+// Loops read one at a time, to keep datagrams in order, but for those that have lost their cores.
 func (p *sharedPort) takeReader(began units.Instant) *reader {
-	for reads, since := p.reader.reads.Load(), Now(); !p.reader.mu.TryLock(); time.Sleep(spinFor) {
-		switch latest := p.reader.reads.Load(); {
-		case latest == p.stuckAt.Load():
-			lock(&p.spare.mu)
-			return &p.spare
-		case began.Sub(units.Instant(p.readTo.Load())) < farBehind:
-			return nil
-		case latest != reads:
-			reads, since = latest, Now()
-		case Now().Sub(since) >= readerStuck:
-			p.stuckAt.Store(latest)
+	for _, r := range p.readers {
+		for reads, since := r.reads.Load(), Now(); ; time.Sleep(spinFor) {
+			if r.mu.TryLock() {
+				return r
+			}
+			latest := r.reads.Load()
+			if latest == r.stuckAt.Load() {
+				break
+			}
+			switch {
+			case began.Sub(units.Instant(p.readTo.Load())) < farBehind:
+				return nil
+			case latest != reads:
+				reads, since = latest, Now()
+			case Now().Sub(since) >= readerStuck:
+				r.stuckAt.Store(latest)
+			}
 		}
 	}
-	return &p.reader
+	return nil
 }
 
 func (r *reader) Prepare(from []link.Route) {
