@@ -110,6 +110,7 @@ func (n *Node) callRoll(now units.Instant) {
 // Canvass is for one of many cameras that are sought where no beat would tell of them. It asks the peers that are not heard
 // every so often, which serves all those cameras, and returns one that has lately stated this one, or "".
 func (n *Node) Canvass(now units.Instant, camera string, every time.Duration) session.Address {
+	every = max(every, time.Duration(len(n.list))*rollCallEach) // all the others are asking them too
 	peers := n.unheard
 	if n.Isolated(now) {
 		peers = n.list
@@ -117,7 +118,6 @@ func (n *Node) Canvass(now units.Instant, camera string, every time.Duration) se
 			n.RollCall(now)
 		}
 	} else {
-		every = max(every, time.Duration(len(n.list))*rollCallEach) // all the others are asking them too
 		for _, p := range peers {
 			if p.asking[AboutCameras].due(now, every) {
 				n.ask(now, p, AboutCameras, "", nil)

@@ -131,3 +131,12 @@ func TestViewersOfManySilentCamerasAreNotSentToLookForThem(t *testing.T) {
 		}
 	}
 }
+
+// A relay whose first loop is two seconds late hears no beat either.
+func TestALargeClusterWithNoBusIsCanvassedLessOften(t *testing.T) {
+	p := missingAmong(159, 100)
+	p.home = p.Peers()[100]
+	if p.wait(2500 * ms); !p.asked[p.home] || p.questions > 2*158 {
+		t.Errorf("in 2.5 s it is pulled: %v, after %d questions", p.asked[p.home], p.questions)
+	}
+}
