@@ -12,7 +12,7 @@ import (
 // Until the true name is known, the address is the only way there.
 func (ps *Peers) calledItself(asked units.Instant, p *peer, name session.Address) (alias bool) {
 	if p.aliasOf = ""; name != p.Address && (name == ps.self || ps.Knows(name)) {
-		p.aliasOf, p.aliasAt = name, asked
+		p.aliasOf, p.aliasAt, ps.doubtful.until = name, asked, 0
 	}
 	return p.aliasOf != ""
 }

@@ -188,7 +188,7 @@ func (n *Node) Poll(now units.Instant) {
 			n.askInTurn(now, p, AboutCameras)
 		}
 	}
-	for _, p := range n.all {
+	for _, p := range n.doubted(now) {
 		switch every := n.lookEvery(now, p); {
 		case every == 0 || !p.asking[AboutAddress].due(now, every):
 		case every < askEvery: // which lists wait for

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -172,5 +173,20 @@ func TestEachCamerasClaimantsAreCounted(t *testing.T) {
 		if got := f.members[0].claimants; !maps.Equal(got, want) {
 			t.Fatalf("step %d: they are counted as %v, and are %v", step, got, want)
 		}
+	}
+}
+
+func TestOnlyThePeersThatAreInDoubtAreLookedAtBetweenBeats(t *testing.T) {
+	f := newFleet(70, 1)
+	m, dead := f.members[0], f.members[1]
+	dead.dead = true
+	for range 4 * m.Beat() / gather {
+		f.run(gather)
+		if m.Poll(f.now); len(m.doubted(f.now)) > 1 {
+			t.Fatalf("%d peers are looked at, though only one is silent", len(m.doubted(f.now)))
+		}
+	}
+	if got := m.OutOfReach(f.now); !slices.Equal(got, []session.Address{dead.self}) {
+		t.Errorf("%v are out of reach, and not %s", got, dead.self)
 	}
 }

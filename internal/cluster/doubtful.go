@@ -5,7 +5,8 @@ import (
 	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
-// doubtful is the only peers that can be out of reach for a short while to come. Cameras ask after those in each review.
+// doubtful is the only peers that can be out of reach, or need to be asked after, for a short while to come.
+// Reviews, Probe and Poll go through those many times a second, and through no others.
 type doubtful struct {
 	peers []*peer
 	until units.Instant
@@ -28,17 +29,22 @@ func (ps *Peers) reviewDoubtful(now units.Instant) {
 	*d = doubtful{d.peers[:0], now.Add(AnswerTimeout / 2), ps.shape, len(ps.all)}
 	for _, p := range ps.all {
 		c := &p.contact
-		if p.gone || !ps.current(d.until, p) || c.Since != 0 && d.until.Sub(max(c.AnsweredAt, c.Since)) > AnswerTimeout {
+		quiet := !ps.current(d.until, p) || c.Since != 0 && d.until.Sub(max(c.AnsweredAt, c.Since)) > AnswerTimeout
+		if quiet || p.gone || c.unheard || p.standing == Retired || p.aliasOf != "" {
 			d.peers = append(d.peers, p)
 		}
 	}
 }
 
+// doubted returns at least the peers that are doubtful, by address.
+func (ps *Peers) doubted(now units.Instant) []*peer {
+	if ps.doubtfulHolds(now) {
+		return ps.doubtful.peers
+	}
+	return ps.all
+}
+
 // OutOfReach returns the peers whose State is Unreachable or worse, by address.
 func (ps *Peers) OutOfReach(now units.Instant) []session.Address {
-	among := ps.all
-	if ps.doubtfulHolds(now) {
-		among = ps.doubtful.peers
-	}
-	return addresses(among, func(p *peer) bool { return ps.state(now, p) >= Unreachable })
+	return addresses(ps.doubted(now), func(p *peer) bool { return ps.state(now, p) >= Unreachable })
 }

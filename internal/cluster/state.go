@@ -195,7 +195,10 @@ func (ps *Peers) Release(relay session.Address) (released bool) {
 // Probe calls dial for each peer that is gone, since only a session can tell one that is Unheard from one that is Lost.
 func (ps *Peers) Probe(now units.Instant, dial func(session.Address)) {
 	ps.unheard = ps.unheard[:0]
-	for _, p := range ps.list {
+	for _, p := range ps.doubted(now) {
+		if !p.known {
+			continue
+		}
 		c := &p.contact
 		if p.gone && (!c.failed || now.Sub(c.DialledAt) >= probeEvery) && ps.hasTurnToProbe(now, p) {
 			dial(p.Address)
